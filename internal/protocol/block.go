@@ -1,0 +1,97 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/codec"
+)
+
+// Block is a header with the body that it commits to. The body is the concatenation of the batches.
+type Block struct {
+	*Header
+	Batches []*Batch
+}
+
+// SignBlock completes the body commitment of header from batches, and signs it.
+func SignBlock(genesisHash Hash, signer Signer, header Header, batches []*Batch) *Block {
+	header.BodyHash, header.BodySizeBytes, header.OperationCount = summarizeBody(batches)
+	header.Sign(genesisHash, signer)
+	return &Block{Header: &header, Batches: batches}
+}
+
+// summarizeBody hashes each batch's digest and signature, so that payload bytes are hashed once.
+func summarizeBody(batches []*Batch) (hash Hash, sizeBytes, operationCount uint32) {
+	hasher := sha256.New()
+	for _, batch := range batches {
+		hasher.Write(batch.Digest[:])
+		hasher.Write(batch.Signature[:])
+		sizeBytes += uint32(len(batch.Encoded))
+		operationCount += uint32(len(batch.Operations))
+	}
+	return Hash(hasher.Sum(nil)), sizeBytes, operationCount
+}
+
+// AppendBody appends the encoded body.
+func (b *Block) AppendBody(buffer []byte) []byte {
+	for _, batch := range b.Batches {
+		buffer = batch.AppendTo(buffer)
+	}
+	return buffer
+}
+
+// AppendTo appends the encoded header and body.
+func (b *Block) AppendTo(buffer []byte) []byte { return b.AppendBody(b.Header.AppendTo(buffer)) }
+
+// DecodeBlock decodes one block that fills data.
+func DecodeBlock(data []byte) (*Block, error) { return codec.Decode(data, ReadBlock) }
+
+// ReadBlock decodes a block and checks its body against its header.
+func ReadBlock(reader *codec.Reader) *Block {
+	header := ReadHeader(reader)
+	block, err := DecodeBody(header, reader.ReadFixed(int(header.BodySizeBytes)))
+	if err != nil {
+		reader.Fail("%w", err)
+	}
+	return block
+}
+
+// DecodeBody decodes body and checks it against the commitment in header.
+func DecodeBody(header *Header, body []byte) (*Block, error) {
+	block := &Block{Header: header}
+	reader := codec.NewReader(body)
+	for remainingCount := int(header.OperationCount); remainingCount > 0 && reader.HasMore(); {
+		batch := ReadBatch(reader)
+		block.Batches = append(block.Batches, batch)
+		remainingCount -= len(batch.Operations)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("body of block %s: %w", header.Hash, err)
+	}
+	hash, sizeBytes, operationCount := summarizeBody(block.Batches)
+	if hash != header.BodyHash || sizeBytes != header.BodySizeBytes || operationCount != header.OperationCount {
+		return nil, fmt.Errorf("body of block %s does not match its header", header.Hash)
+	}
+	return block, nil
+}
+
+// CollectSignatures implements Signed.
+func (b *Block) CollectSignatures(checks *SignatureChecks) error {
+	if err := b.Header.CollectSignatures(checks); err != nil {
+		return err
+	}
+	epoch, err := checks.Network.GetEpoch(b.Anchor.View.Epoch)
+	if err != nil {
+		return err
+	}
+	signatureCount := 0
+	for _, batch := range b.Batches {
+		if signatureCount += batch.CountSignatures(); signatureCount > epoch.Parameters.MaxBlockSignatures {
+			return fmt.Errorf("block %s exceeds max_block_signatures %d", b.Hash, epoch.Parameters.MaxBlockSignatures)
+		}
+		if err := batch.CollectSignatures(checks); err != nil {
+			return err
+		}
+	}
+	return nil
+}

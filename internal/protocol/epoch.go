@@ -1,0 +1,127 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+)
+
+// Epoch is a configuration with its derived look-up tables. It is safe for concurrent use.
+type Epoch struct {
+	*Configuration
+	Hash Hash
+	// Producers, Signers and Peers are in ascending order. Peers are the members that may connect.
+	Producers, Signers, Peers []MemberIndex
+	// Quorum is the number of signers in a certificate.
+	Quorum int
+
+	scheduleSeed  Hash
+	memberIndexes map[string]MemberIndex
+	regionPeers   map[string][]MemberIndex
+	rotations     [64]atomic.Pointer[rotation] // A direct-mapped cache.
+}
+
+// rotation is one pass through all producers.
+type rotation struct {
+	number    uint64
+	producers []MemberIndex
+}
+
+// NewEpoch derives the tables of a valid configuration.
+func NewEpoch(genesisHash Hash, configuration *Configuration) *Epoch {
+	epoch := &Epoch{
+		Configuration: configuration,
+		Hash:          configuration.ComputeHash(),
+		// The seed omits the configuration, which a member could grind by choosing its keys.
+		scheduleSeed:  sha256.Sum256(binary.BigEndian.AppendUint32(genesisHash[:], configuration.Number)),
+		memberIndexes: make(map[string]MemberIndex, len(configuration.Members)),
+		regionPeers:   map[string][]MemberIndex{},
+	}
+	for index, member := range configuration.Members {
+		memberIndex := MemberIndex(index)
+		epoch.memberIndexes[member.Name] = memberIndex
+		if member.IsProducer {
+			epoch.Producers = append(epoch.Producers, memberIndex)
+		}
+		if member.IsSigner {
+			epoch.Signers = append(epoch.Signers, memberIndex)
+		}
+		if member.State != MemberRemoved {
+			epoch.Peers = append(epoch.Peers, memberIndex)
+			epoch.regionPeers[member.Region] = append(epoch.regionPeers[member.Region], memberIndex)
+		}
+	}
+	epoch.Quorum = 2*len(epoch.Signers)/3 + 1
+	return epoch
+}
+
+// FindMember returns the index of the member with the given name.
+func (c *Epoch) FindMember(name string) (MemberIndex, bool) {
+	index, isFound := c.memberIndexes[name]
+	return index, isFound
+}
+
+// GetRegionPeers returns the peers of a region in ascending order.
+func (c *Epoch) GetRegionPeers(region string) []MemberIndex { return c.regionPeers[region] }
+
+// IsSigner reports whether member exists and is a signer.
+func (c *Configuration) IsSigner(member MemberIndex) bool {
+	return int(member) < len(c.Members) && c.Members[member].IsSigner
+}
+
+// IsProducer reports whether member exists and is a producer.
+func (c *Configuration) IsProducer(member MemberIndex) bool {
+	return int(member) < len(c.Members) && c.Members[member].IsProducer
+}
+
+// IsActive reports whether member exists and is neither suspended nor removed.
+func (c *Configuration) IsActive(member MemberIndex) bool {
+	return int(member) < len(c.Members) && c.Members[member].State == MemberActive
+}
+
+// FindCurrency returns the currency with the given code, or nil.
+func (c *Configuration) FindCurrency(code CurrencyCode) *Currency {
+	for index := range c.Currencies {
+		if c.Currencies[index].Code == code {
+			return &c.Currencies[index]
+		}
+	}
+	return nil
+}
+
+// GetSlotProducers returns the distinct owners of slot.
+func (c *Epoch) GetSlotProducers(slot Slot) []MemberIndex {
+	producersPerSlot, producerCount := uint64(c.Parameters.ProducersPerSlot), uint64(len(c.Producers))
+	owners := make([]MemberIndex, 0, producersPerSlot)
+	for turn := uint64(slot) * producersPerSlot; turn < uint64(slot+1)*producersPerSlot; turn++ {
+		if owner := c.getRotation(turn / producerCount)[turn%producerCount]; !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
+		}
+	}
+	return owners
+}
+
+func (c *Epoch) getRotation(number uint64) []MemberIndex {
+	cached := &c.rotations[number%uint64(len(c.rotations))]
+	if entry := cached.Load(); entry != nil && entry.number == number {
+		return entry.producers
+	}
+	producers := ShuffleMembers(c.Producers, sha256.Sum256(binary.BigEndian.AppendUint64(c.scheduleSeed[:], number)))
+	cached.Store(&rotation{number, producers})
+	return producers
+}
+
+// ShuffleMembers returns a permutation of members that every node computes alike from seed. It is a
+// Fisher-Yates shuffle over the ChaCha8Rand stream, whose output is fixed by its specification;
+// rand.Shuffle makes no such promise across Go versions.
+func ShuffleMembers(members []MemberIndex, seed Hash) []MemberIndex {
+	shuffled := slices.Clone(members)
+	stream := rand.NewChaCha8(seed)
+	for index := len(shuffled) - 1; index > 0; index-- {
+		other := stream.Uint64() % uint64(index+1)
+		shuffled[index], shuffled[other] = shuffled[other], shuffled[index]
+	}
+	return shuffled
+}

@@ -1,0 +1,76 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+// GenesisFormatVersion is the version of the genesis file.
+const GenesisFormatVersion = 1
+
+// Genesis founds a ledger. Every signature covers its hash, which is also the genesis block's hash.
+type Genesis struct {
+	FormatVersion int       `json:"format_version"`
+	Name          string    `json:"name"`
+	StartTime     time.Time `json:"start_time"` // The time of slot 0, in whole milliseconds.
+	Timing        Timing    `json:"timing"`
+	// BalancesHash is the SHA-256 of the opening balances file.
+	BalancesHash  Hash          `json:"balances_hash"`
+	Configuration Configuration `json:"configuration"`
+}
+
+// Timing holds the durations that never change, because nodes discard data according to them.
+type Timing struct {
+	SlotMs            int64 `json:"slot_ms"`
+	MergeDepthMs      int64 `json:"merge_depth_ms"`
+	EpochGraceMs      int64 `json:"epoch_grace_ms"`
+	MaxLifetimeMs     int64 `json:"max_lifetime_ms"`
+	DuplicateWindowMs int64 `json:"duplicate_window_ms"`
+}
+
+// GetDefaultTiming returns the default durations.
+func GetDefaultTiming() Timing {
+	const minuteMs = 60_000
+	return Timing{SlotMs: 200, MergeDepthMs: 20 * minuteMs, EpochGraceMs: minuteMs, MaxLifetimeMs: 60 * minuteMs, DuplicateWindowMs: 24 * 60 * minuteMs}
+}
+
+// CountSlots converts a duration in milliseconds to whole slots, rounding up.
+func (t Timing) CountSlots(durationMs int64) Slot {
+	return Slot((durationMs + t.SlotMs - 1) / t.SlotMs)
+}
+
+// ComputeHash returns the SHA-256 of the compact JSON encoding with StartTime in UTC, so that the
+// white space of the file does not matter.
+func (g *Genesis) ComputeHash() Hash {
+	canonical := *g
+	canonical.StartTime = g.StartTime.UTC()
+	return hashJSON(&canonical)
+}
+
+// ParseGenesis decodes and validates a genesis file.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	genesis := &Genesis{}
+	if err := DecodeJSON(data, genesis); err != nil {
+		return nil, fmt.Errorf("decode genesis: %w", err)
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	return genesis, nil
+}
+
+// DecodeJSON decodes one JSON document, after any byte order mark, and refuses unknown fields.
+func DecodeJSON(data []byte, destination any) error {
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(destination); err != nil {
+		return err
+	}
+	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
+		return fmt.Errorf("unexpected data after the JSON document at offset %d", decoder.InputOffset())
+	}
+	return nil
+}

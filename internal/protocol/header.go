@@ -1,0 +1,96 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/codec"
+)
+
+// Anchor names a notarized block and the view that notarized it.
+type Anchor struct {
+	View  View
+	Block Hash
+	Slot  Slot // The slot of Block.
+}
+
+// AppendTo appends the encoding of a.
+func (a Anchor) AppendTo(buffer []byte) []byte {
+	return codec.AppendUint(a.Block.AppendTo(a.View.AppendTo(buffer)), a.Slot)
+}
+
+// ReadAnchor decodes an anchor.
+func ReadAnchor(reader *codec.Reader) Anchor {
+	return Anchor{View: ReadView(reader), Block: ReadHash(reader), Slot: ReadSlot(reader)}
+}
+
+// Header places a block in the DAG. The block's epoch is that of its anchor.
+type Header struct {
+	Producer       MemberIndex
+	Slot           Slot
+	Anchor         Anchor
+	Parents        []Hash
+	BodyHash       Hash
+	BodySizeBytes  uint32
+	OperationCount uint32
+	Signature      Signature
+
+	// Hash identifies the block. It covers the signature, so that a header which is vouched for by
+	// a certificate cannot be stored with another, invalid signature.
+	Hash Hash
+}
+
+func (h *Header) appendContent(buffer []byte) []byte {
+	buffer = h.Anchor.AppendTo(codec.AppendUint(codec.AppendUint(buffer, h.Producer), h.Slot))
+	buffer = h.BodyHash.AppendTo(codec.AppendList(buffer, h.Parents, Hash.AppendTo))
+	return codec.AppendUint(codec.AppendUint(buffer, h.BodySizeBytes), h.OperationCount)
+}
+
+// AppendTo appends the encoding of h.
+func (h *Header) AppendTo(buffer []byte) []byte {
+	return append(h.appendContent(buffer), h.Signature[:]...)
+}
+
+// Sign sets Signature and Hash from the other fields.
+func (h *Header) Sign(genesisHash Hash, signer Signer) {
+	h.Signature = signer.Sign(BuildSignedMessage(DomainHeader, genesisHash, h.appendContent(nil)))
+	h.Hash = sha256.Sum256(h.AppendTo(nil))
+}
+
+// ReadHeader decodes a header and sets its Hash. The result does not alias the buffer.
+func ReadHeader(reader *codec.Reader) *Header {
+	startOffset := reader.GetOffset()
+	header := &Header{
+		Producer:       ReadMemberIndex(reader),
+		Slot:           ReadSlot(reader),
+		Anchor:         ReadAnchor(reader),
+		Parents:        codec.ReadList(reader, "parent count", MaxParentCount, ReadHash),
+		BodyHash:       ReadHash(reader),
+		BodySizeBytes:  uint32(reader.ReadBounded("body size", MaxBodySizeBytes)),
+		OperationCount: uint32(reader.ReadBounded("operation count", maxHeaderOperationCount)),
+		Signature:      ReadSignature(reader),
+	}
+	header.Hash = sha256.Sum256(reader.GetBytesSince(startOffset))
+	return header
+}
+
+// CollectSignatures implements Signed. It checks slot ownership and the block limits.
+func (h *Header) CollectSignatures(checks *SignatureChecks) error {
+	epoch, err := checks.Network.GetEpoch(h.Anchor.View.Epoch)
+	if err != nil {
+		return err
+	}
+	switch parameters := &epoch.Parameters; {
+	case !slices.Contains(epoch.GetSlotProducers(h.Slot), h.Producer):
+		return fmt.Errorf("producer %d does not own slot %d", h.Producer, h.Slot)
+	case len(h.Parents) == 0 || len(h.Parents) > parameters.MaxParents:
+		return fmt.Errorf("parent count %d is outside 1 to max_parents %d", len(h.Parents), parameters.MaxParents)
+	case int(h.BodySizeBytes) > parameters.MaxBlockBytes:
+		return fmt.Errorf("body size %d exceeds max_block_bytes %d", h.BodySizeBytes, parameters.MaxBlockBytes)
+	case int(h.OperationCount) > parameters.MaxBlockOperations:
+		return fmt.Errorf("operation count %d exceeds max_block_operations %d", h.OperationCount, parameters.MaxBlockOperations)
+	}
+	checks.Add(epoch.Members[h.Producer].Keys.Consensus, DomainHeader, h.appendContent(nil), h.Signature)
+	return nil
+}

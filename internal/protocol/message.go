@@ -1,0 +1,47 @@
+package protocol
+
+// MessageType is the first byte of a frame between peers.
+type MessageType uint8
+
+// The first message type of each package's range. A range has 16 types.
+const (
+	FirstFinalityMessageType   MessageType = 16
+	FirstSubmissionMessageType MessageType = 32
+	FirstFetchMessageType      MessageType = 48
+	FirstBroadcastMessageType  MessageType = 64
+	FirstSnapshotMessageType   MessageType = 80
+)
+
+// Message is a decoded peer message whose signatures may be unverified. It is immutable.
+type Message interface {
+	Signed
+	GetType() MessageType
+	// AppendTo appends the payload, without the type.
+	AppendTo(buffer []byte) []byte
+}
+
+// Unsigned is embedded in a message that is authenticated by its connection only.
+type Unsigned struct{}
+
+// CollectSignatures implements Signed.
+func (Unsigned) CollectSignatures(*SignatureChecks) error { return nil }
+
+// VerifiedMessage is a message that passed its stateless checks. Protocol logic accepts only this type.
+type VerifiedMessage struct{ message Message }
+
+// AssumeVerified wraps a message that passed VerifyAll, or that this process created or simulated.
+func AssumeVerified(message Message) VerifiedMessage { return VerifiedMessage{message} }
+
+// GetMessage returns the wrapped message.
+func (v VerifiedMessage) GetMessage() Message { return v.message }
+
+// Envelope addresses one message to its recipients, which never include the sender.
+type Envelope struct {
+	Recipients []MemberIndex
+	Message    Message
+}
+
+// NewEnvelope addresses message to one recipient.
+func NewEnvelope(recipient MemberIndex, message Message) Envelope {
+	return Envelope{Recipients: []MemberIndex{recipient}, Message: message}
+}

@@ -1,0 +1,151 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"math"
+
+	"github.com/lindqvist-cooperative/ledger/internal/codec"
+)
+
+// OperationKind selects which fields of an Operation apply. The others are zero.
+type OperationKind uint8
+
+// The operation kinds.
+const (
+	// KindTransfer moves Amount from DebitAccount to the CreditAccount of Creditor.
+	KindTransfer OperationKind = iota + 1
+	// KindOpenAccount opens CreditAccount in Currency. Creditor equals Member.
+	KindOpenAccount
+	// KindIssue creates Amount in the CreditAccount of Creditor.
+	KindIssue
+	// KindRedeem destroys Amount from DebitAccount.
+	KindRedeem
+	// KindExchange is a transfer that applies together with the CounterLeg in Payload, or not at all.
+	KindExchange
+	// KindGovernance carries an administrative action in Payload, under the administration key.
+	KindGovernance
+)
+
+var operationKindNames = [...]string{"", "transfer", "open_account", "issue", "redeem", "exchange", "governance"}
+
+func (k OperationKind) String() string { return operationKindNames[k] }
+
+func (k OperationKind) hasPayload() bool { return k == KindExchange || k == KindGovernance }
+
+// Operation is the envelope of every ledger command.
+type Operation struct {
+	Kind          OperationKind
+	Currency      CurrencyCode
+	Member        MemberIndex // The signing member: the debtor of a transfer.
+	Creditor      MemberIndex
+	ID            OperationID
+	ExpiresAtMs   int64  // Unix time. The operation executes only at a ledger time up to this.
+	Amount        uint64 // Minor units.
+	DebitAccount  []byte
+	CreditAccount []byte
+	Memo          []byte // An encryption envelope, opaque to the ledger.
+	Payload       []byte
+
+	// Hash is the SHA-256 of the encoding. Decoding sets it.
+	Hash Hash
+}
+
+// GetKey returns the key that the operation consumes.
+func (o *Operation) GetKey() OperationKey { return OperationKey{o.Member, o.ID} }
+
+// AppendTo appends the encoding of o.
+func (o *Operation) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, o.Kind), o.Member)
+	buffer = codec.AppendUint(append(buffer, o.ID[:]...), uint64(o.ExpiresAtMs))
+	buffer = codec.AppendUint(codec.AppendBytes(buffer, o.DebitAccount), o.Creditor)
+	buffer = codec.AppendUint(codec.AppendBytes(buffer, o.CreditAccount), o.Amount)
+	buffer = codec.AppendBytes(append(buffer, o.Currency[:]...), o.Memo)
+	if o.Kind.hasPayload() {
+		buffer = codec.AppendBytes(buffer, o.Payload)
+	}
+	return buffer
+}
+
+// ReadOperation decodes an operation and sets its Hash.
+func ReadOperation(reader *codec.Reader) (o Operation) {
+	startOffset := reader.GetOffset()
+	if o.Kind = OperationKind(reader.ReadBounded("operation kind", uint64(KindGovernance))); o.Kind == 0 {
+		reader.Fail("operation kind 0 is undefined")
+	}
+	o.Member = ReadMemberIndex(reader)
+	reader.ReadInto(o.ID[:])
+	o.ExpiresAtMs = int64(reader.ReadBounded("expiry", maxUnixMs))
+	o.DebitAccount = readAccountName(reader, "debit_account")
+	o.Creditor = ReadMemberIndex(reader)
+	o.CreditAccount = readAccountName(reader, "credit_account")
+	o.Amount = reader.ReadBounded("amount", math.MaxUint64)
+	o.Currency = readCurrencyCode(reader)
+	o.Memo = reader.ReadBytes("memo size", MaxMemoBytes)
+	if o.Kind.hasPayload() {
+		o.Payload = reader.ReadBytes("payload size", MaxPayloadBytes)
+	}
+	o.Hash = sha256.Sum256(reader.GetBytesSince(startOffset))
+	return o
+}
+
+// maxUnixMs is the end of the year 9999, the last time that RFC 3339 can express.
+const maxUnixMs = 253402300799999
+
+func readAccountName(reader *codec.Reader, field string) []byte {
+	name := reader.ReadBytes(field, MaxAccountNameBytes)
+	if len(name) > 0 {
+		if err := ValidateName(name); err != nil {
+			reader.Fail("%s: %w", field, err)
+		}
+	}
+	return name
+}
+
+func readCurrencyCode(reader *codec.Reader) (code CurrencyCode) {
+	if reader.ReadInto(code[:]); code != (CurrencyCode{}) && !code.isValid() {
+		reader.Fail("currency %q is not three upper-case letters", code.String())
+	}
+	return code
+}
+
+// CounterLeg is the second leg of an exchange: the operation's Creditor pays its Member. The
+// creditor's signature covers both legs, the ID and the expiry, so it is valid for one exchange.
+type CounterLeg struct {
+	DebitAccount  []byte // An account of the operation's Creditor.
+	CreditAccount []byte // An account of the operation's Member.
+	Amount        uint64
+	Currency      CurrencyCode
+	Key           PublicKey // The payment key of the operation's Creditor.
+	Signature     Signature // Over GetExchangeTerms in DomainExchange.
+}
+
+func (l *CounterLeg) appendTerms(buffer []byte) []byte {
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, l.DebitAccount), l.CreditAccount)
+	return append(codec.AppendUint(buffer, l.Amount), l.Currency[:]...)
+}
+
+// AppendTo appends the encoding of l, which is the Payload of an exchange.
+func (l *CounterLeg) AppendTo(buffer []byte) []byte {
+	return append(append(l.appendTerms(buffer), l.Key[:]...), l.Signature[:]...)
+}
+
+// DecodeCounterLeg decodes the Payload of an exchange.
+func DecodeCounterLeg(payload []byte) (CounterLeg, error) {
+	return codec.Decode(payload, func(reader *codec.Reader) (l CounterLeg) {
+		l.DebitAccount = readAccountName(reader, "counter debit_account")
+		l.CreditAccount = readAccountName(reader, "counter credit_account")
+		l.Amount = reader.ReadUint("counter amount")
+		l.Currency = readCurrencyCode(reader)
+		reader.ReadInto(l.Key[:])
+		l.Signature = ReadSignature(reader)
+		return l
+	})
+}
+
+// GetExchangeTerms returns the content that the creditor of an exchange signs: the operation
+// without its memo, with the unsigned counter leg as its payload.
+func GetExchangeTerms(operation *Operation, leg *CounterLeg) []byte {
+	terms := *operation
+	terms.Memo, terms.Payload = nil, leg.appendTerms(nil)
+	return terms.AppendTo(nil)
+}

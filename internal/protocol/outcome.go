@@ -1,0 +1,69 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Outcome is the result of executing one occurrence of an operation. The values below
+// OutcomeDuplicate are part of the Merkle log and never change.
+type Outcome uint8
+
+// Outcomes that take a position and consume the operation's ID.
+const (
+	OutcomeApplied Outcome = iota + 1
+	OutcomeInsufficientFunds
+	OutcomeUnknownDebitAccount
+	OutcomeUnknownCreditAccount
+	OutcomeCurrencyMismatch
+	OutcomeZeroAmount
+	OutcomeAmountOverflow
+	OutcomeInactiveCreditor
+	OutcomeAccountExists
+	OutcomeNotIssuer
+	OutcomeIssueLimitExceeded
+	OutcomeCounterpartyUnauthorized
+	OutcomeInvalidOperation
+)
+
+// Outcomes that take no position and consume nothing.
+const (
+	OutcomeDuplicate Outcome = iota + 128
+	OutcomeExpired
+	OutcomeLifetimeExceeded
+	OutcomeUnauthorized
+	OutcomeUnknownReference
+)
+
+// HasPosition reports whether the occurrence became a ledger entry.
+func (o Outcome) HasPosition() bool { return o < OutcomeDuplicate }
+
+var rejectionReasons = map[Outcome][2]string{
+	OutcomeInsufficientFunds:        {"AM04", "the debit account has insufficient funds"},
+	OutcomeUnknownDebitAccount:      {"AC02", "the debit account does not exist"},
+	OutcomeUnknownCreditAccount:     {"AC03", "the credit account does not exist"},
+	OutcomeCurrencyMismatch:         {"AM03", "the currency is not on the ledger or differs from an account's currency"},
+	OutcomeZeroAmount:               {"AM01", "the amount is zero"},
+	OutcomeAmountOverflow:           {"AM02", "the resulting balance or supply would exceed 2^64 - 1 minor units"},
+	OutcomeInactiveCreditor:         {"CNOR", "the creditor is not an active member"},
+	OutcomeAccountExists:            {"DUPL", "the account already exists"},
+	OutcomeNotIssuer:                {"AG01", "the member is not an issuer of the currency"},
+	OutcomeIssueLimitExceeded:       {"AM14", "the issuer's outstanding amount would leave the range from zero to its cap"},
+	OutcomeCounterpartyUnauthorized: {"DS0H", "the counter leg is not signed with the creditor's payment key"},
+	OutcomeInvalidOperation:         {"FF01", "the operation's content is not valid"},
+}
+
+// GetReason returns the ISO 20022 code and description of a rejection, or empty strings.
+func (o Outcome) GetReason() (code, detail string) {
+	reason := rejectionReasons[o]
+	return reason[0], reason[1]
+}
+
+// HashEntry returns the RFC 6962 leaf hash of a ledger entry.
+func HashEntry(position uint64, operationHash Hash, outcome Outcome) Hash {
+	var leaf [1 + 8 + len(Hash{}) + 1]byte
+	binary.BigEndian.PutUint64(leaf[1:], position)
+	copy(leaf[9:], operationHash[:])
+	leaf[len(leaf)-1] = byte(outcome)
+	return sha256.Sum256(leaf[:])
+}

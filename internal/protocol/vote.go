@@ -1,0 +1,177 @@
+package protocol
+
+import (
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/codec"
+)
+
+// Checkpoint names a block and the result of executing the order up to and including it.
+type Checkpoint struct {
+	Block      Hash   `json:"block"`
+	Slot       Slot   `json:"slot"` // The slot of Block, which determines the ledger time.
+	LedgerSize uint64 `json:"ledger_size"`
+	LogRoot    Hash   `json:"log_root"`
+	// NextConfiguration is the hash of the next epoch's configuration if Block ends an epoch, and
+	// otherwise zero.
+	NextConfiguration Hash `json:"next_configuration,omitzero"`
+}
+
+// EndsEpoch reports whether the checkpoint is the last of its epoch.
+func (c Checkpoint) EndsEpoch() bool { return c.NextConfiguration != Hash{} }
+
+// AppendTo appends the encoding of c.
+func (c Checkpoint) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(c.Block.AppendTo(buffer), c.Slot), c.LedgerSize)
+	if buffer = codec.AppendBool(c.LogRoot.AppendTo(buffer), c.EndsEpoch()); c.EndsEpoch() {
+		buffer = c.NextConfiguration.AppendTo(buffer)
+	}
+	return buffer
+}
+
+// ReadCheckpoint decodes a checkpoint.
+func ReadCheckpoint(reader *codec.Reader) Checkpoint {
+	checkpoint := Checkpoint{Block: ReadHash(reader), Slot: ReadSlot(reader), LedgerSize: reader.ReadUint("ledger size"), LogRoot: ReadHash(reader)}
+	if reader.ReadBool("epoch end flag") {
+		if checkpoint.NextConfiguration = ReadHash(reader); !checkpoint.EndsEpoch() {
+			reader.Fail("the next configuration hash is zero")
+		}
+	}
+	return checkpoint
+}
+
+// VoteKind is the type of a vote and of the certificate that a quorum of such votes forms.
+type VoteKind uint8
+
+// The vote kinds.
+const (
+	VoteNotarize VoteKind = iota
+	VoteFinalize
+	VoteSkip
+	VoteTieBreak // Its view is the first view after the tie-break window.
+)
+
+func (k VoteKind) String() string { return [...]string{"notarize", "finalize", "skip", "tie_break"}[k] }
+
+// HasCheckpoint reports whether votes of this kind name a checkpoint.
+func (k VoteKind) HasCheckpoint() bool { return k <= VoteFinalize }
+
+// Statement is the signed content of a vote. It is comparable.
+type Statement struct {
+	Kind       VoteKind
+	View       View
+	Checkpoint Checkpoint // Zero unless Kind.HasCheckpoint.
+}
+
+// GetAnchor returns the anchor that a notarization or finalization of s establishes.
+func (s Statement) GetAnchor() Anchor {
+	return Anchor{View: s.View, Block: s.Checkpoint.Block, Slot: s.Checkpoint.Slot}
+}
+
+// AppendTo appends the encoding of s.
+func (s Statement) AppendTo(buffer []byte) []byte {
+	if buffer = s.View.AppendTo(codec.AppendUint(buffer, s.Kind)); s.Kind.HasCheckpoint() {
+		buffer = s.Checkpoint.AppendTo(buffer)
+	}
+	return buffer
+}
+
+// ReadStatement decodes a statement.
+func ReadStatement(reader *codec.Reader) Statement {
+	statement := Statement{Kind: VoteKind(reader.ReadBounded("vote kind", uint64(VoteTieBreak))), View: ReadView(reader)}
+	if statement.Kind.HasCheckpoint() {
+		statement.Checkpoint = ReadCheckpoint(reader)
+	}
+	return statement
+}
+
+// VoteSignature is one signer's signature over a statement.
+type VoteSignature struct {
+	Signer    MemberIndex `json:"signer"`
+	Signature Signature   `json:"signature"`
+}
+
+// AppendTo appends the encoding of v.
+func (v VoteSignature) AppendTo(buffer []byte) []byte {
+	return append(codec.AppendUint(buffer, v.Signer), v.Signature[:]...)
+}
+
+func readVoteSignature(reader *codec.Reader) VoteSignature {
+	return VoteSignature{Signer: ReadMemberIndex(reader), Signature: ReadSignature(reader)}
+}
+
+// Vote is a statement with one signature.
+type Vote struct {
+	Statement
+	VoteSignature
+}
+
+// SignVote returns the vote of member for statement.
+func SignVote(genesisHash Hash, member MemberIndex, signer Signer, statement Statement) Vote {
+	signature := signer.Sign(BuildSignedMessage(DomainVote, genesisHash, statement.AppendTo(nil)))
+	return Vote{statement, VoteSignature{member, signature}}
+}
+
+// AppendTo appends the encoding of v.
+func (v Vote) AppendTo(buffer []byte) []byte {
+	return v.VoteSignature.AppendTo(v.Statement.AppendTo(buffer))
+}
+
+// ReadVote decodes a vote.
+func ReadVote(reader *codec.Reader) Vote {
+	return Vote{ReadStatement(reader), readVoteSignature(reader)}
+}
+
+// CollectSignatures implements Signed.
+func (v Vote) CollectSignatures(checks *SignatureChecks) error {
+	return collectVoteSignatures(checks, v.Statement, []VoteSignature{v.VoteSignature})
+}
+
+// Certificate is a quorum of signatures over one statement, in ascending order of signer.
+type Certificate struct {
+	Statement
+	Signatures []VoteSignature
+}
+
+// AppendTo appends the encoding of c.
+func (c *Certificate) AppendTo(buffer []byte) []byte {
+	return codec.AppendList(c.Statement.AppendTo(buffer), c.Signatures, VoteSignature.AppendTo)
+}
+
+// ReadCertificate decodes a certificate. The result does not alias the buffer.
+func ReadCertificate(reader *codec.Reader) *Certificate {
+	return &Certificate{ReadStatement(reader), codec.ReadList(reader, "signature count", MaxMemberCount, readVoteSignature)}
+}
+
+// CollectSignatures implements Signed. It requires a quorum of distinct signers of the view's epoch.
+func (c *Certificate) CollectSignatures(checks *SignatureChecks) error {
+	epoch, err := checks.Network.GetEpoch(c.View.Epoch)
+	if err != nil {
+		return err
+	}
+	if len(c.Signatures) < epoch.Quorum {
+		return fmt.Errorf("%s certificate for view %s has %d signatures, expected a quorum of %d", c.Kind, c.View, len(c.Signatures), epoch.Quorum)
+	}
+	return collectVoteSignatures(checks, c.Statement, c.Signatures)
+}
+
+func collectVoteSignatures(checks *SignatureChecks, statement Statement, signatures []VoteSignature) error {
+	epoch, err := checks.Network.GetEpoch(statement.View.Epoch)
+	if err != nil {
+		return err
+	}
+	if statement.View.Number == 0 {
+		return fmt.Errorf("view %s starts its epoch and takes no votes", statement.View)
+	}
+	content := statement.AppendTo(nil)
+	for index, signature := range signatures {
+		if !epoch.IsSigner(signature.Signer) {
+			return fmt.Errorf("member %d is not a signer in epoch %d", signature.Signer, epoch.Number)
+		}
+		if index > 0 && signature.Signer <= signatures[index-1].Signer {
+			return fmt.Errorf("signer %d is repeated or out of order", signature.Signer)
+		}
+		checks.Add(epoch.Members[signature.Signer].Keys.Consensus, DomainVote, content, signature.Signature)
+	}
+	return nil
+}
