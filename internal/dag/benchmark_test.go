@@ -1,0 +1,124 @@
+package dag
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// workload generates one block per slot, each visible to the others after about inFlightCount slots.
+type workload struct {
+	*DAG
+	random         *rand.Rand
+	inFlightCount  int
+	isLossy        bool // Every hundredth block is never referenced.
+	inFlight, tips []*protocol.Header
+	slot           protocol.Slot
+}
+
+func newWorkload(k, inFlightCount int, mergeDepthSlots protocol.Slot) *workload {
+	config := makeConfig(makeParameters(k, 192, 10*k), mergeDepthSlots)
+	config.GetPriority = func(slot protocol.Slot, _ protocol.MemberIndex) uint64 { return uint64(slot) }
+	return &workload{
+		DAG: New(config), random: rand.New(rand.NewPCG(1, 1)), inFlightCount: inFlightCount,
+		tips: []*protocol.Header{{Hash: config.GenesisHash}},
+	}
+}
+
+func (w *workload) insertNext(b *testing.B) *Block {
+	w.slot++
+	// A random delivery count makes the block times irregular, with a mean of inFlightCount blocks in flight.
+	for len(w.inFlight) > w.inFlightCount*3/4+w.random.IntN(w.inFlightCount) {
+		delivered := w.inFlight[0]
+		w.inFlight = w.inFlight[1:]
+		if block := w.GetBlock(delivered.Hash); !w.isLossy || block.Slot%100 != 0 {
+			remaining := w.tips[:0]
+			for _, tip := range w.tips {
+				if !block.HasInPast(w.GetBlock(tip.Hash)) {
+					remaining = append(remaining, tip)
+				}
+			}
+			w.tips = append(remaining, delivered)
+		}
+	}
+	header := &protocol.Header{Slot: w.slot, Anchor: protocol.Anchor{Block: w.config.GenesisHash}, Parents: make([]protocol.Hash, len(w.tips))}
+	binary.BigEndian.PutUint64(header.Hash[:], uint64(w.slot))
+	for index, tip := range w.tips {
+		header.Parents[index] = tip.Hash
+	}
+	block, err := w.Insert(header)
+	if err != nil {
+		b.Fatal(err)
+	}
+	w.inFlight = append(w.inFlight, header)
+	return block
+}
+
+func getHeapBytes() float64 {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+// BenchmarkInsert includes header generation. Run it with -cpu 1, so that garbage collection is included too.
+func BenchmarkInsert(b *testing.B) {
+	for _, test := range []struct {
+		k, inFlightCount, historyCount int
+		isPruned, isLossy              bool
+	}{
+		{32, 10, 100_000, true, false},
+		{124, 50, 1000, false, false},
+		{124, 50, 100_000, false, false},
+		{124, 50, 1_000_000, false, false},
+		{124, 50, 1_000_000, true, false},
+		{124, 50, 1_000_000, true, true},
+	} {
+		name := fmt.Sprintf("k=%d/in_flight=%d/history=%d/pruned=%t/lossy=%t", test.k, test.inFlightCount, test.historyCount, test.isPruned, test.isLossy)
+		b.Run(name, func(b *testing.B) {
+			initialBytes := getHeapBytes()
+			w := newWorkload(test.k, test.inFlightCount, 12_000)
+			w.isLossy = test.isLossy
+			insertBlock := func() *Block {
+				block := w.insertNext(b)
+				if test.isPruned && w.slot%10 == 0 {
+					minSlot := subtractSlots(w.slot, 2000)
+					w.SetFinal(block.findLowestOnChain(func(ancestor *Block) bool { return ancestor.Slot >= minSlot }))
+				}
+				return block
+			}
+			for range test.historyCount {
+				insertBlock()
+			}
+			memberCount, inFlightCount := 0, 0
+			for b.Loop() {
+				memberCount += len(insertBlock().mergeset)
+				inFlightCount += len(w.inFlight)
+			}
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "blocks/s")
+			b.ReportMetric(float64(memberCount)/float64(b.N), "mergeset")
+			b.ReportMetric(float64(inFlightCount)/float64(b.N), "in-flight")
+			b.ReportMetric((getHeapBytes()-initialBytes)/float64(w.GetBlockCount()), "B/retained")
+		})
+	}
+}
+
+func BenchmarkSelectParents(b *testing.B) {
+	for _, test := range []struct {
+		name                      string
+		branchLength, branchCount int
+	}{{"siblings", 0, 5000}, {"branch", 6000, 1}, {"siblings_on_branch", 6000, 5000}} {
+		b.Run(test.name, func(b *testing.B) {
+			f := newFixture(b, makeConfig(makeParameters(32, 192, 320), 20_000))
+			best := f.addChain("h", "A", 1, 6100)
+			f.addSiblings("s", getName(f.addChain("f", "A", 1, test.branchLength)), 6001, test.branchCount)
+			for b.Loop() {
+				f.SelectParents(best, f.anchor, 7000, nil)
+			}
+		})
+	}
+}
