@@ -1,0 +1,60 @@
+// Package durablefile creates directories and files so that they survive a power loss.
+package durablefile
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// TemporarySuffix ends the name of a file that Replace has not completed.
+const TemporarySuffix = ".tmp"
+
+// ErrCorrupt reports stored data that fails its checksum or is missing.
+var ErrCorrupt = errors.New("corrupt data")
+
+// CreateDirectory durably creates directory and its missing ancestors.
+func CreateDirectory(fs vfs.FS, directory string) error {
+	parent := fs.PathDir(directory)
+	if _, err := fs.Stat(directory); !errors.Is(err, os.ErrNotExist) || parent == directory {
+		return err
+	}
+	if err := CreateDirectory(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, parent)
+}
+
+// SyncDirectory makes the creations, renames and removals in directory durable.
+func SyncDirectory(fs vfs.FS, directory string) error {
+	file, err := fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Replace durably creates or replaces path with what write produces. After a crash, path has
+// either its old or its new content.
+func Replace(fs vfs.FS, path string, write func(vfs.File) error) error {
+	temporaryPath := path + TemporarySuffix
+	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, fs.Remove(temporaryPath)))
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}
