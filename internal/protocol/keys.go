@@ -5,6 +5,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
 	"github.com/lindqvist-cooperative/ledger/internal/codec"
 )
@@ -26,6 +27,14 @@ func (k PublicKey) IsSafeSigningKey() bool {
 	compressed := curve.CompressedEdwardsY(k)
 	point, err := curve.NewEdwardsPoint().SetCompressedY(&compressed)
 	return err == nil && compressed.IsCanonicalVartime() && !point.IsSmallOrder()
+}
+
+// IsSafeMemoKey reports whether k is an X25519 point of large order. Key agreement with any other
+// point fails, so nobody could send a memo to its owner.
+func (k PublicKey) IsSafeMemoKey() bool {
+	// Clamping makes every scalar a multiple of the cofactor, so any private key gives the same answer.
+	_, err := x25519.X25519(make([]byte, x25519.ScalarSize), k[:])
+	return err == nil
 }
 
 // Signature is an Ed25519 signature.

@@ -18,7 +18,8 @@ const (
 	KindOpenAccount
 	// KindIssue creates Amount in the CreditAccount of Creditor.
 	KindIssue
-	// KindRedeem destroys Amount from DebitAccount.
+	// KindRedeem destroys Amount from DebitAccount. If DebitAccount is empty, it destroys Amount from
+	// the CreditAccount of Creditor, which must be a removed member.
 	KindRedeem
 	// KindExchange is a transfer that applies together with the CounterLeg in Payload, or not at all.
 	KindExchange
@@ -52,6 +53,14 @@ type Operation struct {
 
 // GetKey returns the key that the operation consumes.
 func (o *Operation) GetKey() OperationKey { return OperationKey{o.Member, o.ID} }
+
+// GetCounterparty returns Creditor, or Member if the operation does not use Creditor.
+func (o *Operation) GetCounterparty() MemberIndex {
+	if o.Kind == KindGovernance || (o.Kind == KindRedeem && len(o.DebitAccount) > 0) {
+		return o.Member
+	}
+	return o.Creditor
+}
 
 // AppendTo appends the encoding of o.
 func (o *Operation) AppendTo(buffer []byte) []byte {

@@ -1,0 +1,162 @@
+package governance
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Change is the subject of a vote. Its fields apply in order, and all together or not at all.
+type Change struct {
+	Admit     []protocol.Member `json:"admit,omitempty"`
+	Reinstate []string          `json:"reinstate,omitempty"`
+	// Suspend and Remove also take away the members' roles. Removal is permanent.
+	Suspend []string `json:"suspend,omitempty"`
+	Remove  []string `json:"remove,omitempty"`
+	Roles   []Roles  `json:"roles,omitempty"`
+	// Updates recover members that lost their administration key.
+	Updates []MemberUpdate `json:"updates,omitempty"`
+	// Currencies adds currencies, or replaces the issuers of existing ones.
+	Currencies []protocol.Currency `json:"currencies,omitempty"`
+	// Parameters replaces all parameters.
+	Parameters      *protocol.Parameters `json:"parameters,omitempty"`
+	ProtocolVersion uint32               `json:"protocol_version,omitempty"`
+}
+
+// Roles sets both roles of a member.
+type Roles struct {
+	Member     string `json:"member"`
+	IsProducer bool   `json:"is_producer"`
+	IsSigner   bool   `json:"is_signer"`
+}
+
+// Update replaces a member's address and keys. A zero field keeps its value.
+type Update struct {
+	Address           string             `json:"address,omitempty"`
+	IdentityKey       protocol.PublicKey `json:"identity_key,omitzero"`
+	ConsensusKey      protocol.PublicKey `json:"consensus_key,omitzero"`
+	PaymentKey        protocol.PublicKey `json:"payment_key,omitzero"`
+	AdministrationKey protocol.PublicKey `json:"administration_key,omitzero"`
+	// MemoKey becomes the next generation. Earlier generations stay listed.
+	MemoKey protocol.PublicKey `json:"memo_key,omitzero"`
+}
+
+// MemberUpdate is an update of a named member.
+type MemberUpdate struct {
+	Member string `json:"member"`
+	Update
+}
+
+// ComputeHash returns the SHA-256 of the compact JSON encoding, which identifies the proposal.
+func (c *Change) ComputeHash() protocol.Hash { return sha256.Sum256(encodeJSON(c)) }
+
+// Apply returns the valid configuration that results from c, with the epoch number of current. It
+// does not modify current. A client calls it to learn why a proposal would be rejected.
+func (c *Change) Apply(current *protocol.Configuration, timing protocol.Timing) (*protocol.Configuration, error) {
+	next, err := c.applyUnchecked(current)
+	if err != nil {
+		return nil, err
+	}
+	if reflect.DeepEqual(next, current) {
+		return nil, errors.New("the change has no effect")
+	}
+	if err := errors.Join(next.Validate(timing), validateNewMemoKeys(current, next)); err != nil {
+		return nil, fmt.Errorf("the resulting configuration is invalid: %w", err)
+	}
+	return next, nil
+}
+
+func validateNewMemoKeys(current, next *protocol.Configuration) error {
+	for index := range next.Members {
+		member, oldKeyCount := &next.Members[index], 0
+		if index < len(current.Members) {
+			oldKeyCount = len(current.Members[index].Keys.Memo)
+		}
+		switch newKeys := member.Keys.Memo[oldKeyCount:]; {
+		case len(newKeys) > 1:
+			return fmt.Errorf("member %q has %d new memo keys, expected at most 1", member.Name, len(newKeys))
+		case len(newKeys) == 1 && !newKeys[0].IsSafeMemoKey():
+			return fmt.Errorf("member %q: memo key %s is not an X25519 point of large order", member.Name, newKeys[0])
+		}
+	}
+	return nil
+}
+
+// applyUnchecked is Apply without the validation of the result, which dominates its cost.
+func (c *Change) applyUnchecked(current *protocol.Configuration) (*protocol.Configuration, error) {
+	next := *current
+	next.Members, next.Currencies = slices.Concat(current.Members, c.Admit), slices.Clone(current.Currencies)
+	if index := slices.IndexFunc(c.Admit, func(member protocol.Member) bool { return member.State != protocol.MemberActive }); index >= 0 {
+		return nil, fmt.Errorf("admit: member %q has state %q, expected none", c.Admit[index].Name, c.Admit[index].State)
+	}
+	if err := c.applyToMembers(next.Members); err != nil {
+		return nil, err
+	}
+	for _, currency := range c.Currencies {
+		switch existing := next.FindCurrency(currency.Code); {
+		case existing == nil:
+			next.Currencies = append(next.Currencies, currency)
+		case existing.Exponent != currency.Exponent:
+			return nil, fmt.Errorf("the exponent of %s is %d and cannot change to %d", currency.Code, existing.Exponent, currency.Exponent)
+		default:
+			*existing = currency
+		}
+	}
+	if c.Parameters != nil {
+		next.Parameters = *c.Parameters
+	}
+	if c.ProtocolVersion != 0 {
+		if c.ProtocolVersion <= current.ProtocolVersion {
+			return nil, fmt.Errorf("protocol_version %d is not above the current version %d", c.ProtocolVersion, current.ProtocolVersion)
+		}
+		next.ProtocolVersion = c.ProtocolVersion
+	}
+	return &next, nil
+}
+
+func (c *Change) applyToMembers(members []protocol.Member) error {
+	var firstErr error
+	editMember := func(name string, edit func(*protocol.Member)) {
+		if firstErr != nil {
+			return
+		}
+		index := slices.IndexFunc(members, func(member protocol.Member) bool { return member.Name == name })
+		if index < 0 || members[index].State == protocol.MemberRemoved {
+			firstErr = fmt.Errorf("member %q does not exist or is removed", name)
+			return
+		}
+		edit(&members[index])
+	}
+	deactivateMembers := func(names []string, state protocol.MemberState) {
+		for _, name := range names {
+			editMember(name, func(member *protocol.Member) { member.State, member.IsProducer, member.IsSigner = state, false, false })
+		}
+	}
+	for _, name := range c.Reinstate {
+		editMember(name, func(member *protocol.Member) { member.State = protocol.MemberActive })
+	}
+	deactivateMembers(c.Suspend, protocol.MemberSuspended)
+	deactivateMembers(c.Remove, protocol.MemberRemoved)
+	for _, roles := range c.Roles {
+		editMember(roles.Member, func(member *protocol.Member) { member.IsProducer, member.IsSigner = roles.IsProducer, roles.IsSigner })
+	}
+	for _, update := range c.Updates {
+		editMember(update.Member, update.applyTo)
+	}
+	return firstErr
+}
+
+func (u Update) applyTo(member *protocol.Member) {
+	keys := &member.Keys
+	member.Address = cmp.Or(u.Address, member.Address)
+	keys.Identity, keys.Consensus = cmp.Or(u.IdentityKey, keys.Identity), cmp.Or(u.ConsensusKey, keys.Consensus)
+	keys.Payment, keys.Administration = cmp.Or(u.PaymentKey, keys.Payment), cmp.Or(u.AdministrationKey, keys.Administration)
+	if u.MemoKey != (protocol.PublicKey{}) {
+		keys.Memo = append(slices.Clip(keys.Memo), u.MemoKey) // Earlier configurations share the array.
+	}
+}

@@ -1,0 +1,186 @@
+package governance
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Limits of proposals. An action beyond a limit is rejected.
+const (
+	MaxOpenProposalsPerMember = 4
+	ProposalLifetimeMs        = 14 * 24 * 3_600_000
+	// maxValidationsPerBlock bounds the time of one chain block: a validation checks every key.
+	maxValidationsPerBlock = 8
+)
+
+// ErrRateLimited reports an action that may succeed later.
+var ErrRateLimited = errors.New("rate limited")
+
+// Session applies the governance actions of one chain block. Their changes accumulate in one new
+// configuration.
+type Session struct {
+	state            State
+	initial, current *protocol.Configuration
+	timing           protocol.Timing
+	timeMs           int64
+	validationCount  int
+}
+
+// NewSession starts a chain block at the ledger time timeMs. It modifies none of its arguments, so
+// a node can also use it to try an action before submitting it.
+func NewSession(state State, configuration *protocol.Configuration, timing protocol.Timing, timeMs int64) *Session {
+	return &Session{
+		state:   State{state.GetOpenProposals(timeMs), copyActiveUsage(state.updateUsage, timeMs), copyActiveUsage(state.validationUsage, timeMs)},
+		initial: configuration, current: configuration, timing: timing, timeMs: timeMs,
+	}
+}
+
+// Finish ends the session. It returns the state after the block, and the next epoch's configuration
+// or nil.
+func (s *Session) Finish() (State, *protocol.Configuration) {
+	if s.current == s.initial {
+		return s.state, nil
+	}
+	s.current.Number = s.initial.Number + 1
+	return s.state, s.current
+}
+
+// ApplyAction applies the payload that member signed with its administration key, as the entry at
+// position. After an error only the rate limits have changed.
+func (s *Session) ApplyAction(member protocol.MemberIndex, position uint64, payload []byte) error {
+	if !s.current.IsActive(member) {
+		return fmt.Errorf("member %d is not active", member)
+	}
+	action, err := DecodeAction(payload)
+	if err != nil {
+		return err
+	}
+	switch action.Type {
+	case ActionRevokePaymentKey:
+		return s.revokePaymentKey(member)
+	case ActionUpdate:
+		return s.updateMember(member, action.Update)
+	}
+	hash := action.Change.ComputeHash()
+	index := slices.IndexFunc(s.state.Proposals, func(proposal Proposal) bool { return proposal.Hash == hash })
+	switch {
+	case index < 0 && action.Type == ActionPropose:
+		return s.openProposal(action.Change, Proposal{Hash: hash, Proposer: member, Position: position, ExpiresAtMs: s.timeMs + ProposalLifetimeMs})
+	case index < 0:
+		return fmt.Errorf("proposal %s is not open: it was enacted, withdrawn, expired or never proposed", hash)
+	case action.Type != ActionWithdraw:
+		return s.recordSupport(member, index, action)
+	case s.state.Proposals[index].Proposer != member:
+		return fmt.Errorf("proposal %s belongs to member %d, not to member %d", hash, s.state.Proposals[index].Proposer, member)
+	}
+	s.state.Proposals = slices.Delete(s.state.Proposals, index, index+1)
+	return nil
+}
+
+// revokePaymentKey needs no limit, because only a rate-limited update or a vote sets a key again.
+// It needs no validation, because the zero payment key is always valid.
+func (s *Session) revokePaymentKey(member protocol.MemberIndex) error {
+	if s.current.Members[member].Keys.Payment == (protocol.PublicKey{}) {
+		return fmt.Errorf("the payment key of member %d is already revoked", member)
+	}
+	next := *s.current
+	next.Members = slices.Clone(next.Members)
+	next.Members[member].Keys.Payment = protocol.PublicKey{}
+	s.current = &next
+	return nil
+}
+
+func (s *Session) updateMember(member protocol.MemberIndex, update *Update) error {
+	if err := updateLimit.checkToken(s.state.updateUsage, member, s.timeMs); err != nil {
+		return err
+	}
+	next, err := s.validateChange(member, &Change{Updates: []MemberUpdate{{s.current.Members[member].Name, *update}}})
+	if err != nil {
+		return err
+	}
+	s.current, s.state.updateUsage = next, updateLimit.takeToken(s.state.updateUsage, member, s.timeMs)
+	return nil
+}
+
+// openProposal never enacts: one member is at most a quarter of the active members.
+func (s *Session) openProposal(change *Change, proposal Proposal) error {
+	openCount := 0
+	for index := range s.state.Proposals {
+		if s.state.Proposals[index].Proposer == proposal.Proposer {
+			openCount++
+		}
+	}
+	if openCount >= MaxOpenProposalsPerMember {
+		return fmt.Errorf("member %d has the maximum of %d open proposals", proposal.Proposer, MaxOpenProposalsPerMember)
+	}
+	if _, err := s.validateChange(proposal.Proposer, change); err != nil {
+		return err
+	}
+	proposal.Voters = []protocol.MemberIndex{proposal.Proposer}
+	s.state.Proposals = append(s.state.Proposals, proposal)
+	return nil
+}
+
+// recordSupport adds a vote or a declaration of readiness, and enacts the proposal if it then has
+// enough of both. A repeated one only counts again, which matters after the membership changed.
+func (s *Session) recordSupport(member protocol.MemberIndex, index int, action Action) error {
+	proposal := s.state.Proposals[index]
+	supporters := &proposal.Voters
+	if action.Type == ActionReady {
+		supporters = &proposal.ReadyMembers
+	}
+	var isNew bool
+	if *supporters, isNew = addMember(*supporters, member); !isNew {
+		if err := s.takeValidationToken(member); err != nil {
+			return err
+		}
+	}
+	isDecided, err := s.isDecided(&proposal, action.Change)
+	if err != nil {
+		return err
+	}
+	if !isDecided {
+		s.state.Proposals[index] = proposal
+		return nil
+	}
+	next, err := s.validateChange(member, action.Change)
+	if err != nil {
+		return err
+	}
+	s.current, s.state.Proposals = next, slices.Delete(s.state.Proposals, index, index+1)
+	return nil
+}
+
+func (s *Session) isDecided(proposal *Proposal, change *Change) (bool, error) {
+	if !proposal.CountVotes(s.current).IsReached() {
+		return false, nil
+	}
+	next, err := change.applyUnchecked(s.current)
+	if err != nil {
+		return false, err
+	}
+	return proposal.CountReadySigners(s.current, next).IsReached(), nil
+}
+
+// validateChange is Change.Apply within the limits of the block and of member.
+func (s *Session) validateChange(member protocol.MemberIndex, change *Change) (*protocol.Configuration, error) {
+	if s.validationCount == maxValidationsPerBlock {
+		return nil, fmt.Errorf("%w: the chain block used its %d %s", ErrRateLimited, maxValidationsPerBlock, validationLimit.name)
+	}
+	if err := s.takeValidationToken(member); err != nil {
+		return nil, err
+	}
+	s.validationCount++
+	return change.Apply(s.current, s.timing)
+}
+
+func (s *Session) takeValidationToken(member protocol.MemberIndex) error {
+	if err := validationLimit.checkToken(s.state.validationUsage, member, s.timeMs); err != nil {
+		return err
+	}
+	s.state.validationUsage = validationLimit.takeToken(s.state.validationUsage, member, s.timeMs)
+	return nil
+}
