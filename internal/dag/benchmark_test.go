@@ -15,9 +15,11 @@ type workload struct {
 	*DAG
 	random         *rand.Rand
 	inFlightCount  int
+	isPruned       bool
 	isLossy        bool // Every hundredth block is never referenced.
 	inFlight, tips []*protocol.Header
 	slot           protocol.Slot
+	anchor         protocol.Anchor
 }
 
 func newWorkload(k, inFlightCount int, mergeDepthSlots protocol.Slot) *workload {
@@ -25,14 +27,14 @@ func newWorkload(k, inFlightCount int, mergeDepthSlots protocol.Slot) *workload 
 	config.GetPriority = func(slot protocol.Slot, _ protocol.MemberIndex) uint64 { return uint64(slot) }
 	return &workload{
 		DAG: New(config), random: rand.New(rand.NewPCG(1, 1)), inFlightCount: inFlightCount,
-		tips: []*protocol.Header{{Hash: config.GenesisHash}},
+		tips: []*protocol.Header{{Hash: config.GenesisHash}}, anchor: protocol.Anchor{Block: config.GenesisHash},
 	}
 }
 
 func (w *workload) insertNext(b *testing.B) *Block {
 	w.slot++
 	// A random delivery count makes the block times irregular, with a mean of inFlightCount blocks in flight.
-	for len(w.inFlight) > w.inFlightCount*3/4+w.random.IntN(w.inFlightCount) {
+	for len(w.inFlight) > w.inFlightCount*3/4+w.random.IntN(w.inFlightCount/2) {
 		delivered := w.inFlight[0]
 		w.inFlight = w.inFlight[1:]
 		if block := w.GetBlock(delivered.Hash); !w.isLossy || block.Slot%100 != 0 {
@@ -45,16 +47,25 @@ func (w *workload) insertNext(b *testing.B) *Block {
 			w.tips = append(remaining, delivered)
 		}
 	}
-	header := &protocol.Header{Slot: w.slot, Anchor: protocol.Anchor{Block: w.config.GenesisHash}, Parents: make([]protocol.Hash, len(w.tips))}
+	header := &protocol.Header{Slot: w.slot, Anchor: w.anchor, Parents: append(make([]protocol.Hash, 0, 1+len(w.tips)), w.anchor.Block)}
 	binary.BigEndian.PutUint64(header.Hash[:], uint64(w.slot))
-	for index, tip := range w.tips {
-		header.Parents[index] = tip.Hash
+	for _, tip := range w.tips {
+		if tip.Hash != w.anchor.Block {
+			header.Parents = append(header.Parents, tip.Hash)
+		}
 	}
 	block, err := w.Insert(header)
 	if err != nil {
 		b.Fatal(err)
 	}
 	w.inFlight = append(w.inFlight, header)
+	if w.slot%500 == 0 {
+		if w.isPruned {
+			w.SetFinal(w.GetBlock(w.anchor.Block))
+		}
+		parent := block.SelectedParent
+		w.anchor = protocol.Anchor{View: protocol.View{Number: uint64(w.slot)}, Block: parent.Hash, Slot: parent.Slot}
+	}
 	return block
 }
 
@@ -82,21 +93,13 @@ func BenchmarkInsert(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			initialBytes := getHeapBytes()
 			w := newWorkload(test.k, test.inFlightCount, 12_000)
-			w.isLossy = test.isLossy
-			insertBlock := func() *Block {
-				block := w.insertNext(b)
-				if test.isPruned && w.slot%10 == 0 {
-					minSlot := subtractSlots(w.slot, 2000)
-					w.SetFinal(block.findLowestOnChain(func(ancestor *Block) bool { return ancestor.Slot >= minSlot }))
-				}
-				return block
-			}
+			w.isPruned, w.isLossy = test.isPruned, test.isLossy
 			for range test.historyCount {
-				insertBlock()
+				w.insertNext(b)
 			}
 			memberCount, inFlightCount := 0, 0
 			for b.Loop() {
-				memberCount += len(insertBlock().mergeset)
+				memberCount += len(w.insertNext(b).mergeset)
 				inFlightCount += len(w.inFlight)
 			}
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "blocks/s")

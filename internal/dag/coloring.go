@@ -71,9 +71,11 @@ func (colorer *colorer) findBlueAnticone(candidate *Block, k int) bool {
 
 // scanBlues appends the blues outside candidate's past to anticone, and returns false if that makes candidate red.
 func (colorer *colorer) scanBlues(blues []blueEntry, candidate *Block, k int) bool {
+	past := &candidate.past
 	for index := range blues {
 		blue := &blues[index]
-		if candidate.past.hasIndex(blue.index) {
+		// This is past.hasIndex, which the compiler does not inline, in the innermost loop of Insert.
+		if past.hasTailIndex(blue.index) || (blue.index < past.tailStart && past.hasTrieIndex(blue.index)) {
 			if blue.isOnChain {
 				break // All earlier blues are in this chain block's past.
 			}

@@ -28,15 +28,18 @@ type trieNode struct {
 type leafWords [leafWordCount]uint64
 
 func (set *indexSet) hasIndex(index uint64) bool {
-	if offset := index - set.tailStart; offset < tailBitCount {
-		return set.tail[offset/64]>>(offset%64)&1 != 0
-	}
-	return set.hasTrieIndex(index)
+	return set.hasTailIndex(index) || (index < set.tailStart && set.hasTrieIndex(index))
+}
+
+// hasTailIndex is the part of hasIndex that the compiler can inline. A false result is inconclusive.
+func (set *indexSet) hasTailIndex(index uint64) bool {
+	offset := index - set.tailStart
+	return offset < tailBitCount && set.tail[offset/64]>>(offset%64)&1 != 0
 }
 
 func (set *indexSet) hasTrieIndex(index uint64) bool {
 	leafIndex := index / leafBitCount
-	if index >= set.tailStart || leafIndex>>(fanOutBits*set.rootLevel) != 0 {
+	if leafIndex>>(fanOutBits*set.rootLevel) != 0 {
 		return false
 	}
 	node := set.root

@@ -154,6 +154,34 @@ func TestSetFinalPrunesAndRemovesAbandonedTips(t *testing.T) {
 	assertEqual(t, "selected parent at the boundary", nil, f.getNamed("h10").SelectedParent)
 }
 
+// TestColoringReachesThreeMergeDepths shows that the retention is not longer than necessary: with h40 final, the
+// color of "member" depends on "oldest", 29 slots below h40.
+func TestColoringReachesThreeMergeDepths(t *testing.T) {
+	config := makeConfig(makeParameters(12, 3, 4), 10)
+	original, restored := newFixture(t, config), newFixture(t, config)
+	addBlock := func(name string, slot protocol.Slot, parents ...string) {
+		header := original.makeHeader(name, slot, parents...)
+		if record := original.insertHeader(header).AppendRecord(nil); slot >= config.GetRetentionSlot(40) {
+			if _, err := restored.Restore(header, record); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	addBlock("h10", 10, "A")
+	addBlock("oldest", 11, "h10")
+	addBlock("h15", 15, "h10")
+	addBlock("h20", 20, "h15")
+	addBlock("h21", 21, "h20", "oldest")
+	addBlock("member", 22, "h20")
+	addBlock("h30", 30, "h21")
+	addBlock("h40", 40, "h30")
+	restored.SetFinal(restored.getNamed("h40"))
+	header := original.makeHeader("x", 41, "h30", "member")
+	if !bytes.Equal(original.insertHeader(header).AppendRecord(nil), restored.insertHeader(header).AppendRecord(nil)) {
+		t.Fatal("the record of x differs after Restore")
+	}
+}
+
 func TestChainContinuesAfterLongGap(t *testing.T) {
 	f := newRuleFixture(t)
 	f.setAnchor(0, 1, "h40")

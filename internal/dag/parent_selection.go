@@ -77,7 +77,7 @@ func (dag *DAG) SelectParents(best *Block, anchor protocol.Anchor, slot protocol
 		selector.anchorBlock = dag.GetBlock(anchor.Block)
 	}
 	for _, head := range selector.addFreshBlocks(dag.tips) {
-		if !selector.hasParentCapacity() {
+		if !selector.hasParentCapacity() || selector.sliceTotals.Blocks >= max(1, selector.limit.Blocks/2) {
 			break
 		}
 		selector.addSlice(head)

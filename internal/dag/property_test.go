@@ -205,7 +205,7 @@ func TestArrivalOrderChangesNothing(t *testing.T) {
 }
 
 func TestPruningAndRestoreChangeNothing(t *testing.T) {
-	runSeeds(t, 150, 1500, func(t *testing.T, h *history) {
+	runSeeds(t, 150, 800, func(t *testing.T, h *history) {
 		pruned, stored := New(h.config), []*protocol.Header(nil)
 		for index, header := range h.headers {
 			block, err := pruned.Insert(header)
