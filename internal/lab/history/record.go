@@ -1,0 +1,148 @@
+// Package history checks what clients saw during a run against the final order. It replays the order
+// with its own accounting and its own Merkle tree, and shares no execution code with the node.
+package history
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
+)
+
+// Outcome is the last byte of an entry's Merkle leaf.
+type Outcome uint8
+
+// The outcomes that a workload can cause.
+const (
+	OutcomeApplied           Outcome = 1
+	OutcomeInsufficientFunds Outcome = 2
+)
+
+func (o Outcome) String() string {
+	if o == OutcomeApplied {
+		return "final"
+	}
+	return "rejected"
+}
+
+// Status is what a client knows about one request.
+type Status uint8
+
+// The request statuses.
+const (
+	// StatusNotSent means that no byte of the request left the client.
+	StatusNotSent Status = iota
+	// StatusUnknown means that the request may have been accepted.
+	StatusUnknown
+	// StatusRefused means that a node answered that it did not accept the request.
+	StatusRefused
+	// StatusConflict means that a node answered that the ID has other content.
+	StatusConflict
+	// StatusAcknowledged means that a node answered pending or tentative.
+	StatusAcknowledged
+	// StatusCommitted means that a node answered final or rejected, with a position.
+	StatusCommitted
+	// StatusExpired means that a node answered that the transfer can never be applied.
+	StatusExpired
+)
+
+// Answer is a node's statement about one transfer. Position and Outcome belong to StatusCommitted.
+// Positions fit 32 bits because a workload is smaller than that.
+type Answer struct {
+	Position uint32
+	Status   Status
+	Outcome  Outcome
+}
+
+// Event is a committed or expired transfer in a member's event stream.
+type Event struct {
+	Answer
+	Number uint32
+}
+
+// Entry is one element of the final order.
+type Entry struct {
+	workload.Content
+	Position      uint64
+	Number        uint32
+	Outcome       Outcome
+	OperationHash [32]byte
+}
+
+// CheckpointSample is a checkpoint that an honest node reported.
+type CheckpointSample struct {
+	Node       int
+	LedgerSize uint64
+	LogRoot    [32]byte
+}
+
+// BalanceSample is a final balance that an honest node reported, with the size of its ledger then.
+type BalanceSample struct {
+	Node       int
+	LedgerSize uint64
+	Member     uint16
+	Account    uint32
+	Balance    uint64
+}
+
+// EntrySample is a ledger entry that an honest node reported.
+type EntrySample struct {
+	Node int
+	Entry
+}
+
+// Record is everything that clients saw. Its methods are safe for concurrent use. Each element of
+// Answers and Events has one writer at a time, and all writers stop before Check.
+type Record struct {
+	Workload *workload.Workload
+	// Answers has the latest answer to each of the workload's requests.
+	Answers []Answer
+	// Events has each member's event stream from the start of the ledger.
+	Events [][]Event
+
+	mutex       sync.Mutex
+	checkpoints []CheckpointSample
+	balances    []BalanceSample
+	entries     []EntrySample
+	violations  Violations
+}
+
+// NewRecord returns the record of a run in which nothing has been sent yet.
+func NewRecord(load *workload.Workload) *Record {
+	return &Record{Workload: load, Answers: make([]Answer, len(load.Requests)), Events: make([][]Event, load.MemberCount)}
+}
+
+// AddCheckpoint records a sample.
+func (r *Record) AddCheckpoint(sample CheckpointSample) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.checkpoints = append(r.checkpoints, sample)
+}
+
+// AddBalance records a sample.
+func (r *Record) AddBalance(sample BalanceSample) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.balances = append(r.balances, sample)
+}
+
+// AddEntry records a sample.
+func (r *Record) AddEntry(sample EntrySample) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.entries = append(r.entries, sample)
+}
+
+// AddViolation records a violation. Clients call it for those that need no replay.
+func (r *Record) AddViolation(rule Rule, format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.violations == nil {
+		r.violations = Violations{}
+	}
+	group := r.violations[rule]
+	if group.Count++; len(group.Examples) < maxExampleCount {
+		group.Examples = append(group.Examples, fmt.Sprintf(format, arguments...))
+	}
+	r.violations[rule] = group
+}
