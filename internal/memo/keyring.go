@@ -1,0 +1,178 @@
+package memo
+
+import (
+	"crypto/ecdh"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// maxCachedSecretCount bounds the cache of pairwise secrets, which is emptied when it is full.
+const maxCachedSecretCount = 4 * protocol.MaxMemberCount
+
+// Keyring seals and opens the memos of one member. It is safe for concurrent use.
+type Keyring struct {
+	network     *protocol.Network
+	self        protocol.MemberIndex
+	privateKeys map[protocol.PublicKey]*ecdh.PrivateKey
+
+	mutex   sync.RWMutex
+	secrets map[keyPair]Key
+}
+
+type keyPair struct {
+	own  *ecdh.PrivateKey
+	peer protocol.PublicKey
+}
+
+// NewKeyring returns the keyring of self. privateKeys are X25519 keys in any order, and may include
+// one that the ledger does not list yet.
+func NewKeyring(network *protocol.Network, self protocol.MemberIndex, privateKeys [][32]byte) (*Keyring, error) {
+	if len(privateKeys) == 0 {
+		return nil, errors.New("a keyring needs at least one private memo key")
+	}
+	keyring := &Keyring{network: network, self: self, privateKeys: map[protocol.PublicKey]*ecdh.PrivateKey{}, secrets: map[keyPair]Key{}}
+	for index, encoded := range privateKeys {
+		privateKey, err := ecdh.X25519().NewPrivateKey(encoded[:])
+		if err != nil {
+			return nil, fmt.Errorf("private memo key %d: %w", index, err)
+		}
+		keyring.privateKeys[getPublicKey(privateKey)] = privateKey
+	}
+	return keyring, nil
+}
+
+// Seal encrypts plaintext for an operation of the keyring's member. Until a key is rotated, equal
+// members, ID and plaintext give an equal envelope. An empty plaintext stays empty.
+func (k *Keyring) Seal(operation *protocol.Operation, plaintext []byte) ([]byte, error) {
+	if err := checkPlaintextSize(plaintext); err != nil || len(plaintext) == 0 {
+		return nil, err
+	}
+	binding := newContext(k.network.GenesisHash, operation, formatPairwise)
+	if binding.debtor != k.self {
+		return nil, fmt.Errorf("member %d cannot seal a memo of member %d", k.self, binding.debtor)
+	}
+	creditorKeys := k.getMemberKeys(binding.creditor)
+	if len(creditorKeys) == 0 {
+		return nil, fmt.Errorf("creditor %d is not a member", binding.creditor)
+	}
+	privateKey, generation := k.findNewestKey()
+	if privateKey == nil {
+		return nil, fmt.Errorf("the keyring holds none of the memo keys that the ledger lists for member %d", k.self)
+	}
+	binding.debtorGeneration, binding.creditorGeneration = generation, byte(len(creditorKeys)-1)
+	secret, err := k.getSecret(keyPair{privateKey, creditorKeys[binding.creditorGeneration]})
+	if err != nil {
+		return nil, err
+	}
+	// The salt depends on the plaintext, so two plaintexts under one ID never share a key stream.
+	digest := sha256.Sum256(plaintext)
+	derived := binding.deriveValue(purposeSalt, secret, digest)
+	salt := derived[:saltSizeBytes]
+	return binding.buildEnvelope(binding.deriveMemoKey(secret, salt), salt, plaintext, digest), nil
+}
+
+func (c *memoContext) deriveMemoKey(secret Key, salt []byte) Key {
+	var padded [32]byte
+	copy(padded[:], salt)
+	return c.deriveValue(purposeMemoKey, secret, padded)
+}
+
+// Open returns the plaintext of the operation's memo, or ErrNotAddressed or ErrUnreadable. An empty
+// memo stays empty.
+func (k *Keyring) Open(operation *protocol.Operation) ([]byte, error) {
+	if len(operation.Memo) == 0 {
+		return nil, nil
+	}
+	_, plaintext, err := k.openEnvelope(operation)
+	return plaintext, err
+}
+
+// DiscloseKey returns the key with which anyone can pass the operation to OpenWithKey.
+func (k *Keyring) DiscloseKey(operation *protocol.Operation) (Key, error) {
+	key, _, err := k.openEnvelope(operation)
+	return key, err
+}
+
+func (k *Keyring) openEnvelope(operation *protocol.Operation) (Key, []byte, error) {
+	if operation.Member != k.self && operation.GetCounterparty() != k.self {
+		return Key{}, nil, ErrNotAddressed
+	}
+	parsed, err := parseEnvelope(k.network.GenesisHash, operation)
+	if err != nil {
+		return Key{}, nil, err
+	}
+	key, err := k.recoverKey(&parsed)
+	if err != nil {
+		return Key{}, nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	plaintext, err := parsed.decryptWithKey(key)
+	if err != nil {
+		return Key{}, nil, err
+	}
+	return key, plaintext, nil
+}
+
+func (k *Keyring) recoverKey(parsed *envelope) (Key, error) {
+	debtorKeys, creditorKeys := k.getMemberKeys(parsed.debtor), k.getMemberKeys(parsed.creditor)
+	if int(parsed.debtorGeneration) >= len(debtorKeys) || int(parsed.creditorGeneration) >= len(creditorKeys) {
+		return Key{}, fmt.Errorf("key generations %d and %d are not both on the ledger", parsed.debtorGeneration, parsed.creditorGeneration)
+	}
+	ownKey, peerKey := debtorKeys[parsed.debtorGeneration], creditorKeys[parsed.creditorGeneration]
+	isDebtor := parsed.debtor == k.self && (parsed.creditor != k.self || k.privateKeys[ownKey] != nil)
+	if !isDebtor {
+		ownKey, peerKey = peerKey, ownKey
+	}
+	privateKey := k.privateKeys[ownKey]
+	switch {
+	case privateKey == nil:
+		return Key{}, fmt.Errorf("the keyring lacks the private key of %s", ownKey)
+	case parsed.format == formatEphemeral:
+		return parsed.unwrapKey(privateKey, isDebtor)
+	}
+	secret, err := k.getSecret(keyPair{privateKey, peerKey})
+	return parsed.deriveMemoKey(secret, parsed.keyMaterial), err
+}
+
+// getMemberKeys returns every generation of a member's public key, or nil for an unknown member.
+func (k *Keyring) getMemberKeys(member protocol.MemberIndex) []protocol.PublicKey {
+	if members := k.network.GetCurrentEpoch().Members; int(member) < len(members) {
+		return members[member].Keys.Memo
+	}
+	return nil
+}
+
+// findNewestKey skips generations that the keyring lacks, so that a node keeps paying between a
+// rotation on the ledger and the installation of the new key.
+func (k *Keyring) findNewestKey() (*ecdh.PrivateKey, byte) {
+	for generation, publicKey := range slices.Backward(k.getMemberKeys(k.self)) {
+		if privateKey := k.privateKeys[publicKey]; privateKey != nil {
+			return privateKey, byte(generation)
+		}
+	}
+	return nil, 0
+}
+
+func (k *Keyring) getSecret(pair keyPair) (Key, error) {
+	k.mutex.RLock()
+	secret, isCached := k.secrets[pair]
+	k.mutex.RUnlock()
+	if isCached {
+		return secret, nil
+	}
+	secret, err := agreeOnSecret(pair.own, pair.peer)
+	if err != nil {
+		return Key{}, err
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if len(k.secrets) == maxCachedSecretCount {
+		clear(k.secrets)
+	}
+	k.secrets[pair] = secret
+	return secret, nil
+}
