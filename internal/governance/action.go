@@ -46,7 +46,7 @@ func (a Action) Encode() []byte { return encodeJSON(a) }
 
 // BuildOperation returns the operation that carries a. Its batch needs the administration key.
 func (a Action) BuildOperation(member protocol.MemberIndex, id protocol.OperationID, expiresAtMs int64) protocol.Operation {
-	return protocol.Operation{Kind: protocol.KindGovernance, Member: member, ID: id, ExpiresAtMs: expiresAtMs, Payload: a.Encode()}
+	return protocol.Operation{Kind: protocol.KindGovernance, Member: member, Creditor: member, ID: id, ExpiresAtMs: expiresAtMs, Payload: a.Encode()}
 }
 
 // DecodeAction decodes a payload. It accepts only what Encode returns, so that validity does not

@@ -35,10 +35,11 @@ func (e *execution) applyOperation(operation *protocol.Operation) protocol.Outco
 }
 
 // IsWellFormed reports whether operation sets the fields that its kind requires, and none that its
-// kind does not use. It does not decode the payload.
+// kind does not use. An unused Creditor may be zero or Member. It does not decode the payload.
 func IsWellFormed(operation *protocol.Operation) bool {
 	hasDebit, hasCredit := len(operation.DebitAccount) > 0, len(operation.CreditAccount) > 0
 	hasCurrency, hasAmountOrMemo := operation.Currency != protocol.CurrencyCode{}, operation.Amount > 0 || len(operation.Memo) > 0
+	hasCreditor := operation.Creditor != 0 && operation.Creditor != operation.Member
 	switch operation.Kind {
 	case protocol.KindTransfer:
 		return hasCurrency && hasDebit && hasCredit
@@ -47,11 +48,11 @@ func IsWellFormed(operation *protocol.Operation) bool {
 	case protocol.KindIssue:
 		return hasCurrency && !hasDebit && hasCredit
 	case protocol.KindRedeem:
-		return hasCurrency && hasDebit != hasCredit && (hasCredit || operation.Creditor == 0)
+		return hasCurrency && hasDebit != hasCredit && (hasCredit || !hasCreditor)
 	case protocol.KindExchange:
 		return hasCurrency && hasDebit && hasCredit && operation.Creditor != operation.Member
 	default:
-		return !hasCurrency && !hasDebit && !hasCredit && !hasAmountOrMemo && operation.Creditor == 0
+		return !hasCurrency && !hasDebit && !hasCredit && !hasAmountOrMemo && !hasCreditor
 	}
 }
 

@@ -1,0 +1,86 @@
+// Package receipt verifies ledger receipts offline, from the genesis file alone.
+//
+// A receipt proves the content, position and outcome of one operation. It holds a Merkle inclusion
+// path, the certificate with which the signers finalized the log root, and one certificate for each
+// change of configuration since genesis.
+package receipt
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/receiptbuilder"
+)
+
+// The values of Entry.Status.
+const (
+	StatusFinal    = "final"
+	StatusRejected = "rejected"
+)
+
+// Receipt is the proven content of a receipt file. Hashes are hexadecimal.
+type Receipt struct {
+	Ledger      string `json:"ledger"` // The name in the genesis file.
+	GenesisHash string `json:"genesis_hash"`
+	Entry
+	Checkpoint Checkpoint `json:"checkpoint"`
+}
+
+// Entry is an operation with its position and outcome. Fields that its type does not use are empty.
+type Entry struct {
+	// Type is transfer, open_account, issue, redeem, exchange or governance.
+	Type string `json:"type"`
+	ID   string `json:"id"`
+	// Status is StatusFinal if the operation was applied, and StatusRejected if no money moved.
+	Status       string `json:"status"`
+	Reason       string `json:"reason,omitempty"` // The ISO 20022 code of a rejection.
+	ReasonDetail string `json:"reason_detail,omitempty"`
+	Position     uint64 `json:"position"`
+	// Debtor is the member that signed the operation.
+	Debtor        string `json:"debtor"`
+	DebitAccount  string `json:"debit_account,omitempty"`
+	Creditor      string `json:"creditor,omitempty"`
+	CreditAccount string `json:"credit_account,omitempty"`
+	// Amount is a decimal number. It is empty if Currency is not on the ledger.
+	Amount   string `json:"amount,omitempty"`
+	Currency string `json:"currency,omitempty"`
+	// The counter fields are the leg of an exchange in which Creditor pays Debtor.
+	CounterDebitAccount  string `json:"counter_debit_account,omitempty"`
+	CounterCreditAccount string `json:"counter_credit_account,omitempty"`
+	CounterAmount        string `json:"counter_amount,omitempty"`
+	CounterCurrency      string `json:"counter_currency,omitempty"`
+	// Action is the payload of a governance operation.
+	Action    json.RawMessage `json:"action,omitempty"`
+	ExpiresAt time.Time       `json:"expires_at"`
+	// HasMemo reports whether the operation has a memo. If the receipt discloses it, the plaintext is
+	// in Memo, or in BinaryMemo if it is not UTF-8.
+	HasMemo    bool   `json:"has_memo"`
+	Memo       string `json:"memo,omitempty"`
+	BinaryMemo []byte `json:"binary_memo,omitempty"`
+}
+
+// Checkpoint is a finalized prefix of the ledger.
+type Checkpoint struct {
+	LedgerSize uint64 `json:"ledger_size"`
+	LogRoot    string `json:"log_root"`
+	// Time is the ledger time of the checkpoint. Its entries executed at that time or earlier.
+	Time  time.Time `json:"time"`
+	Block string    `json:"block"`
+	Epoch uint32    `json:"epoch"` // The epoch whose signers finalized the checkpoint.
+}
+
+// Verify checks a receipt file against a genesis file, and returns what it proves. It fails if any
+// field was altered, added or repeated. A valid receipt can prove a rejection, so check Status.
+func Verify(genesisJSON, receiptJSON []byte) (*Receipt, error) {
+	genesis, err := protocol.ParseGenesis(genesisJSON)
+	if err != nil {
+		return nil, err
+	}
+	document, err := receiptbuilder.Verify(genesis, receiptJSON)
+	if err != nil {
+		return nil, fmt.Errorf("invalid receipt: %w", err)
+	}
+	return &Receipt{document.Ledger, document.GenesisHash.String(), Entry(document.Entry), Checkpoint(document.Checkpoint)}, nil
+}
