@@ -1,0 +1,242 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	defaultMaxAttemptCount = 8
+	defaultRequestTimeout  = 30 * time.Second
+	initialRetryDelay      = 100 * time.Millisecond
+	maxRetryDelay          = 5 * time.Second
+	maxProblemSizeBytes    = 64 << 10
+	// maxResponseSizeBytes holds the largest bulk answer with every memo byte escaped.
+	maxResponseSizeBytes = 256 << 20
+)
+
+// Endpoint is one node's API.
+type Endpoint struct {
+	URL   string // For example http://127.0.0.1:8480.
+	Token string
+}
+
+// Config configures a Client. Only Node is required.
+type Config struct {
+	// Node is the member's own node. It alone receives the requests that a node signs, and it alone
+	// is asked for the member directory, since a false one would misdirect payments and memos.
+	Node Endpoint
+	// FailoverNodes receive signed batches and ledger reads when Node fails. Their answers are only
+	// as trustworthy as their operators; a receipt proves one.
+	FailoverNodes []Endpoint
+	// HTTPClient defaults to NewHTTPClient(nil).
+	HTTPClient *http.Client
+	// MaxAttemptCount limits consecutive failed attempts at one request. The default is 8, and 1
+	// disables retries.
+	MaxAttemptCount int
+	// RequestTimeout limits one attempt, not counting the time for which the node is asked to wait
+	// for finality. The default is 30 s.
+	RequestTimeout time.Duration
+}
+
+// Client calls a node's API. It is safe for concurrent use.
+type Client struct {
+	endpoints       []Endpoint // The member's own node is first.
+	httpClient      *http.Client
+	maxAttemptCount int
+	requestTimeout  time.Duration
+	// failoverIndex is the endpoint at which requests that allow failover start.
+	failoverIndex atomic.Int64
+}
+
+// New returns a client. It does not connect.
+func New(config Config) (*Client, error) {
+	client := &Client{
+		endpoints:       append([]Endpoint{config.Node}, config.FailoverNodes...),
+		httpClient:      config.HTTPClient,
+		maxAttemptCount: cmp.Or(config.MaxAttemptCount, defaultMaxAttemptCount),
+		requestTimeout:  cmp.Or(config.RequestTimeout, defaultRequestTimeout),
+	}
+	for index, endpoint := range client.endpoints {
+		parsed, err := url.Parse(endpoint.URL)
+		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			return nil, fmt.Errorf("API URL %q is not of the form http://HOST:PORT or https://HOST:PORT", endpoint.URL)
+		}
+		client.endpoints[index].URL = strings.TrimRight(endpoint.URL, "/")
+	}
+	if client.httpClient == nil {
+		client.httpClient = NewHTTPClient(nil)
+	}
+	return client, nil
+}
+
+// NewHTTPClient returns an HTTP client that keeps enough connections for thousands of concurrent
+// waiting requests. It uses neither proxies nor redirects. tlsConfig may be nil.
+func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
+	return &http.Client{
+		Transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			TLSClientConfig:     tlsConfig,
+			TLSHandshakeTimeout: 10 * time.Second,
+			ForceAttemptHTTP2:   true,
+			DisableCompression:  true,
+			MaxIdleConnsPerHost: 16_384,
+			IdleConnTimeout:     time.Minute,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// request is one API call. Every call is idempotent.
+type request struct {
+	path          string
+	query         url.Values
+	body          []byte // Nil for GET.
+	allowFailover bool
+	waitTimeout   time.Duration // How long the node may hold the answer.
+}
+
+// fetch sends a request with retries and returns the body of its successful answer.
+func (c *Client) fetch(ctx context.Context, request request) ([]byte, error) {
+	for failureCount := 1; ; failureCount++ {
+		endpointIndex := c.selectEndpoint(request.allowFailover)
+		body, err := c.fetchOnce(ctx, c.endpoints[endpointIndex], request)
+		if err == nil || !isRetryable(err) {
+			return body, err
+		}
+		hasUntriedNode := request.allowFailover && failureCount < len(c.endpoints)
+		if request.allowFailover && !errors.Is(ctx.Err(), context.Canceled) {
+			c.advanceEndpoint(endpointIndex)
+		}
+		if failureCount >= c.maxAttemptCount || ctx.Err() != nil {
+			return nil, err
+		}
+		if !hasUntriedNode {
+			if sleepErr := sleepBeforeRetry(ctx, failureCount, err); sleepErr != nil {
+				return nil, sleepErr
+			}
+		}
+	}
+}
+
+func (c *Client) selectEndpoint(allowFailover bool) int {
+	if allowFailover {
+		return int(c.failoverIndex.Load())
+	}
+	return 0
+}
+
+// advanceEndpoint moves past a failed endpoint once, however many requests saw it fail.
+func (c *Client) advanceEndpoint(failedIndex int) {
+	c.failoverIndex.CompareAndSwap(int64(failedIndex), int64((failedIndex+1)%len(c.endpoints)))
+}
+
+func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request request) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.requestTimeout+request.waitTimeout)
+	defer cancel()
+	response, err := c.openResponse(ctx, endpoint, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseSizeBytes))
+	if err != nil {
+		return nil, fmt.Errorf("read the answer of %s%s: %w", endpoint.URL, request.path, err)
+	}
+	return body, nil
+}
+
+// openResponse sends one request. An answer other than 2xx becomes a *Problem.
+func (c *Client) openResponse(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
+	method, address := http.MethodGet, endpoint.URL+request.path
+	if request.body != nil {
+		method = http.MethodPost
+	}
+	if len(request.query) > 0 {
+		address += "?" + request.query.Encode()
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(request.body))
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+endpoint.Token)
+	if request.body != nil {
+		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	response, err := c.httpClient.Do(httpRequest)
+	if err != nil || response.StatusCode/100 == 2 {
+		return response, err
+	}
+	defer response.Body.Close()
+	return nil, readProblem(response)
+}
+
+// readProblem also describes answers that are no problem documents, such as a load balancer's.
+func readProblem(response *http.Response) *Problem {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemSizeBytes))
+	problem := &Problem{}
+	if json.Unmarshal(body, problem) != nil || problem.Code == "" {
+		problem = &Problem{
+			Title:       http.StatusText(response.StatusCode),
+			Status:      response.StatusCode,
+			Detail:      fmt.Sprintf("unexpected answer %.200q", bytes.TrimSpace(body)),
+			Code:        CodeUnavailable,
+			IsRetryable: response.StatusCode >= 500 || response.StatusCode == http.StatusTooManyRequests,
+		}
+	}
+	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
+		problem.RetryAfterSeconds = seconds
+	}
+	return problem
+}
+
+func isRetryable(err error) bool {
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
+		// Absence and pending finality are answers, which only a waiting caller asks for again.
+		return problem.IsRetryable && problem.Code != CodeNotFound && problem.Code != CodeNotFinal
+	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return !isUntrusted
+}
+
+// sleepBeforeRetry backs off exponentially with jitter, and for at least the Retry-After of cause.
+func sleepBeforeRetry(ctx context.Context, failureCount int, cause error) error {
+	delay := min(maxRetryDelay, initialRetryDelay<<min(failureCount-1, 10))
+	if problem, isProblem := errors.AsType[*Problem](cause); isProblem {
+		delay = max(delay, time.Duration(problem.RetryAfterSeconds)*time.Second)
+	}
+	select {
+	case <-time.After(delay + rand.N(delay/4)):
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w; the last attempt failed: %w", ctx.Err(), cause)
+	}
+}
+
+// fetchJSON is fetch with a decoded answer. It ignores unknown fields, which newer nodes may add.
+func fetchJSON[T any](ctx context.Context, client *Client, request request) (T, error) {
+	var value T
+	body, err := client.fetch(ctx, request)
+	if err != nil {
+		return value, err
+	}
+	if err := json.Unmarshal(body, &value); err != nil {
+		return value, fmt.Errorf("decode the answer of %s: %w", request.path, err)
+	}
+	return value, nil
+}

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	// CursorLatest starts an event stream at the node's current checkpoint.
+	CursorLatest = "latest"
+	// eventIdleTimeout is several heartbeat intervals of the node.
+	eventIdleTimeout = 20 * time.Second
+)
+
+// EventQuery selects an event stream.
+type EventQuery struct {
+	// Cursor is that of the last event processed, or CursorLatest. Empty starts at position 0.
+	Cursor string
+	// Member defaults to the member of the client's own node. Setting it allows failover; other
+	// members' nodes know neither its memos nor its expiries.
+	Member string
+	// IncludeTentative adds tentative events and their reversals. They are not replayed: a new
+	// connection announces the current tentative entries again.
+	IncludeTentative bool
+}
+
+// StreamEvents yields events without gaps, and reconnects from the last cursor. It ends with an
+// error when ctx ends, a problem is not retryable, or MaxAttemptCount connections fail in a row.
+func (c *Client) StreamEvents(ctx context.Context, query EventQuery) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		stream := eventStream{client: c, query: query, yield: yield}
+		for {
+			endpointIndex := c.selectEndpoint(query.Member != "")
+			err := stream.readConnection(ctx, c.endpoints[endpointIndex])
+			if err == nil {
+				return
+			}
+			if query.Member != "" && ctx.Err() == nil {
+				c.advanceEndpoint(endpointIndex)
+			}
+			if stream.failureCount++; isRetryable(err) && stream.failureCount < c.maxAttemptCount {
+				err = sleepBeforeRetry(ctx, stream.failureCount, err)
+			}
+			if err != nil {
+				yield(Event{}, err)
+				return
+			}
+		}
+	}
+}
+
+type eventStream struct {
+	client       *Client
+	query        EventQuery // Its cursor advances.
+	yield        func(Event, error) bool
+	failureCount int
+}
+
+// readConnection returns nil once the consumer stops.
+func (s *eventStream) readConnection(ctx context.Context, endpoint Endpoint) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idleTimer := time.AfterFunc(eventIdleTimeout, cancel)
+	defer idleTimer.Stop()
+	values := url.Values{"cursor": {s.query.Cursor}, "member": {s.query.Member}, "include_tentative": {strconv.FormatBool(s.query.IncludeTentative)}}
+	response, err := s.client.openResponse(ctx, endpoint, request{path: "/v1/events", query: values})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var event *Event
+	cursor := s.query.Cursor
+	scanner := bufio.NewScanner(response.Body)
+	for ; scanner.Scan(); idleTimer.Reset(eventIdleTimeout) {
+		switch field, value, _ := bytes.Cut(scanner.Bytes(), []byte(": ")); {
+		case string(field) == "id":
+			cursor = string(value)
+		case string(field) == "data":
+			event = &Event{}
+			if err := json.Unmarshal(value, event); err != nil {
+				return fmt.Errorf("decode the event after cursor %q: %w", s.query.Cursor, err)
+			}
+		case len(scanner.Bytes()) == 0: // Only a complete message advances the cursor.
+			idleTimer.Stop()
+			if event != nil && !s.yield(*event, nil) {
+				return nil
+			}
+			event, s.query.Cursor, s.failureCount = nil, cursor, 0
+		}
+	}
+	return fmt.Errorf("read events from %s: %w", endpoint.URL, cmp.Or(scanner.Err(), io.ErrUnexpectedEOF))
+}

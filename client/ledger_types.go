@@ -1,0 +1,100 @@
+package client
+
+import "time"
+
+// Checkpoint identifies a final prefix of the ledger. Hashes are hexadecimal.
+type Checkpoint struct {
+	LedgerSize uint64    `json:"ledger_size"`
+	LogRoot    string    `json:"log_root" doc:"The RFC 6962 root of the first ledger_size entries."`
+	Time       time.Time `json:"time" doc:"The ledger time."`
+	Block      string    `json:"block"`
+	Slot       uint64    `json:"slot"`
+	Height     uint64    `json:"height" doc:"The number of selected-chain blocks since genesis."`
+	Epoch      uint32    `json:"epoch" doc:"The epoch in force after this checkpoint."`
+	IsCurrent  bool      `json:"is_current" doc:"False while the node is syncing or stalled: other nodes may hold later checkpoints."`
+}
+
+// Entry is a final operation with the inputs of its Merkle leaf.
+type Entry struct {
+	Operation
+	Outcome       uint8  `json:"outcome" doc:"The outcome byte of the Merkle leaf; 1 means applied."`
+	OperationHash string `json:"operation_hash" doc:"The SHA-256 of the operation's encoding."`
+	Encoded       []byte `json:"encoded,omitzero" doc:"The operation's encoding in base64, with include_encoding=true."`
+}
+
+// LedgerPage is a run of consecutive final entries.
+type LedgerPage struct {
+	Entries    []Entry    `json:"entries" nullable:"false"`
+	Checkpoint Checkpoint `json:"checkpoint"`
+}
+
+// Account is the state of one account.
+type Account struct {
+	Member           string     `json:"member"`
+	Account          string     `json:"account"`
+	Currency         string     `json:"currency"`
+	Balance          string     `json:"balance" doc:"The final balance at the checkpoint."`
+	TentativeBalance string     `json:"tentative_balance" doc:"The balance after the unfinalized order. It can change."`
+	Checkpoint       Checkpoint `json:"checkpoint"`
+}
+
+// StatementEntry is one debit or credit of an account.
+type StatementEntry struct {
+	Position            uint64    `json:"position"`
+	Time                time.Time `json:"time"`
+	Type                string    `json:"type"`
+	Debtor              string    `json:"debtor" doc:"The member that signed the operation. With id, it identifies the operation."`
+	ID                  string    `json:"id" format:"uuid"`
+	Direction           string    `json:"direction" enum:"debit,credit"`
+	Amount              string    `json:"amount"`
+	Balance             string    `json:"balance" doc:"The balance after this entry."`
+	Counterparty        string    `json:"counterparty,omitzero"`
+	CounterpartyAccount string    `json:"counterparty_account,omitzero"`
+	Memo                string    `json:"memo,omitzero"`
+}
+
+// Statement is one page of an account's history. OpeningBalance plus the page's credits minus its
+// debits equals ClosingBalance, which is the next page's OpeningBalance.
+type Statement struct {
+	Member         string           `json:"member"`
+	Account        string           `json:"account"`
+	Currency       string           `json:"currency"`
+	OpeningBalance string           `json:"opening_balance"`
+	ClosingBalance string           `json:"closing_balance"`
+	Entries        []StatementEntry `json:"entries" nullable:"false"`
+	NextCursor     string           `json:"next_cursor,omitzero" doc:"Absent on the last page."`
+	Checkpoint     Checkpoint       `json:"checkpoint"`
+}
+
+// ConsistencyProof is the RFC 6962 proof that the log of NewSize entries extends that of OldSize.
+type ConsistencyProof struct {
+	OldSize    uint64     `json:"old_size"`
+	NewSize    uint64     `json:"new_size"`
+	Hashes     []string   `json:"hashes" nullable:"false"`
+	Checkpoint Checkpoint `json:"checkpoint"`
+}
+
+// EventType says what an event means for the member.
+type EventType string
+
+// The event types.
+const (
+	EventCredit EventType = "credit"
+	EventDebit  EventType = "debit"
+	// EventDebitAndCredit is an exchange, or a transfer between two of the member's accounts.
+	EventDebitAndCredit EventType = "debit_and_credit"
+	// EventApplied is a final operation that moves none of the member's money.
+	EventApplied   EventType = "applied"
+	EventRejection EventType = "rejection"
+	EventExpiry    EventType = "expiry"
+	// EventTentative and EventReversal are opt-in. A reversal withdraws an earlier tentative event.
+	EventTentative EventType = "tentative"
+	EventReversal  EventType = "reversal"
+)
+
+// Event is the data of one server-sent event.
+type Event struct {
+	Event  EventType `json:"event" enum:"credit,debit,debit_and_credit,applied,rejection,expiry,tentative,reversal"`
+	Cursor string    `json:"cursor" doc:"Resumes the stream after this event."`
+	Operation
+}

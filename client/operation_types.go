@@ -1,0 +1,137 @@
+package client
+
+import "time"
+
+// Limits of the API.
+const (
+	MaxBulkTransferCount = 20_000
+	MaxMemoSizeBytes     = 2048
+)
+
+// TransferRequest asks the member's node to pay from one of the member's accounts.
+type TransferRequest struct {
+	ID            string    `json:"id" format:"uuid" doc:"Chosen by the debtor, for example the UETR. A repeat with the same ID never pays twice."`
+	DebitAccount  string    `json:"debit_account"`
+	Creditor      string    `json:"creditor" doc:"The name of the member that is paid."`
+	CreditAccount string    `json:"credit_account"`
+	Amount        string    `json:"amount" example:"1234.50" doc:"A positive decimal, exact to the currency's exponent."`
+	Currency      string    `json:"currency" example:"USD"`
+	Memo          string    `json:"memo,omitzero" doc:"Up to 2,048 bytes of UTF-8 that only the debtor and the creditor can read."`
+	ExpiresAt     time.Time `json:"expires_at,omitzero" doc:"The last ledger time at which it can execute. Default: ledger time plus the default lifetime."`
+}
+
+// BulkRequest holds up to MaxBulkTransferCount independent transfers.
+type BulkRequest struct {
+	Transfers []TransferRequest `json:"transfers" maxItems:"20000" nullable:"false"`
+}
+
+// OpenAccountRequest opens an empty account of the node's member.
+type OpenAccountRequest struct {
+	ID        string    `json:"id" format:"uuid"`
+	Account   string    `json:"account"`
+	Currency  string    `json:"currency"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+}
+
+// IssueRequest creates money. The node's member must be an issuer of the currency.
+type IssueRequest struct {
+	ID            string    `json:"id" format:"uuid"`
+	Creditor      string    `json:"creditor"`
+	CreditAccount string    `json:"credit_account"`
+	Amount        string    `json:"amount"`
+	Currency      string    `json:"currency"`
+	Memo          string    `json:"memo,omitzero"`
+	ExpiresAt     time.Time `json:"expires_at,omitzero"`
+}
+
+// RedeemRequest destroys money in an account of the node's member, which must be an issuer.
+type RedeemRequest struct {
+	ID           string    `json:"id" format:"uuid"`
+	DebitAccount string    `json:"debit_account"`
+	Amount       string    `json:"amount"`
+	Currency     string    `json:"currency"`
+	Memo         string    `json:"memo,omitzero"`
+	ExpiresAt    time.Time `json:"expires_at,omitzero"`
+}
+
+// CounterLeg is the second leg of an exchange, in which the creditor pays the debtor.
+type CounterLeg struct {
+	DebitAccount  string `json:"debit_account" doc:"An account of the creditor."`
+	CreditAccount string `json:"credit_account" doc:"An account of the debtor."`
+	Amount        string `json:"amount"`
+	Currency      string `json:"currency"`
+	Key           string `json:"key,omitzero" doc:"The creditor's payment key, in hexadecimal."`
+	Signature     string `json:"signature,omitzero" doc:"The creditor's signature over both legs, in hexadecimal."`
+}
+
+// ExchangeRequest is a transfer that applies together with its counter leg, or not at all. The
+// creditor's signature covers ExpiresAt, which is therefore required.
+type ExchangeRequest struct {
+	TransferRequest
+	CounterLeg CounterLeg `json:"counter_leg"`
+}
+
+// ExchangeOffer is an exchange that Debtor proposes to its creditor for signing.
+type ExchangeOffer struct {
+	Debtor string `json:"debtor"`
+	ExchangeRequest
+}
+
+// SignedBatch is one or more operations of one member under one signature. Store it before sending
+// it: resending the same bytes is always safe.
+type SignedBatch struct {
+	Encoded []byte `json:"batch" doc:"The binary encoding of the signed batch, in base64."`
+}
+
+// Status is the stage of an operation.
+type Status string
+
+// The statuses.
+const (
+	// StatusPending is on the node's disk, and the node resends it.
+	StatusPending Status = "pending"
+	// StatusTentative is in the unfinalized order. Its position and outcome can change.
+	StatusTentative Status = "tentative"
+	// StatusFinal is applied at its position, forever.
+	StatusFinal Status = "final"
+	// StatusRejected is at its position, forever, and moved no money.
+	StatusRejected Status = "rejected"
+	// StatusExpired has no position and can never be applied.
+	StatusExpired Status = "expired"
+)
+
+// IsTerminal reports whether the status can no longer change.
+func (s Status) IsTerminal() bool {
+	return s == StatusFinal || s == StatusRejected || s == StatusExpired
+}
+
+// Operation is a transfer or another ledger command, with its state.
+type Operation struct {
+	Type          string      `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance"`
+	ID            string      `json:"id" format:"uuid"`
+	Debtor        string      `json:"debtor" doc:"The member that signed the operation."`
+	DebitAccount  string      `json:"debit_account,omitzero"`
+	Creditor      string      `json:"creditor,omitzero"`
+	CreditAccount string      `json:"credit_account,omitzero"`
+	Amount        string      `json:"amount,omitzero"`
+	Currency      string      `json:"currency,omitzero"`
+	CounterLeg    *CounterLeg `json:"counter_leg,omitzero"`
+	Memo          string      `json:"memo,omitzero" doc:"Only where this node's member can decrypt it."`
+	ExpiresAt     time.Time   `json:"expires_at"`
+	Status        Status      `json:"status" enum:"pending,tentative,final,rejected,expired"`
+	Position      *uint64     `json:"position,omitzero" nullable:"false" doc:"The index in the ledger. It can change while tentative."`
+	Time          time.Time   `json:"time,omitzero" doc:"The ledger time of execution."`
+	Reason        string      `json:"reason,omitzero" doc:"An ISO 20022 code, such as AM04."`
+	ReasonDetail  string      `json:"reason_detail,omitzero"`
+}
+
+// Result is the answer for one item of a bulk request or batch. Exactly one field is not nil.
+type Result struct {
+	*Operation
+	Error *Problem `json:"error,omitzero"`
+}
+
+// Results holds one Result per item, in request order.
+type Results struct {
+	Results []Result `json:"results" nullable:"false"`
+}

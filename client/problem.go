@@ -1,0 +1,49 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+)
+
+// The stable values of Problem.Code.
+const (
+	CodeMalformedRequest = "malformed_request"
+	CodeInvalidField     = "invalid_field"
+	CodeInvalidSignature = "invalid_signature"
+	CodeUnauthenticated  = "unauthenticated"
+	CodeKeyNotAuthorized = "key_not_authorized"
+	CodeNotFound         = "not_found"
+	CodeMethodNotAllowed = "method_not_allowed"
+	CodeRequestTimeout   = "request_timeout"
+	CodeIDConflict       = "id_conflict"
+	CodeNotFinal         = "not_final"
+	CodeHistoryPruned    = "history_pruned"
+	CodeRequestTooLarge  = "request_too_large"
+	CodeOverloaded       = "overloaded"
+	CodeSyncing          = "syncing"
+	CodeStalled          = "stalled"
+	CodeUnavailable      = "unavailable"
+	CodeInternalError    = "internal_error"
+)
+
+// Problem is an RFC 9457 error. It says nothing about an earlier attempt with the same ID.
+type Problem struct {
+	Type              string      `json:"type"`
+	Title             string      `json:"title"`
+	Status            int         `json:"status" doc:"The HTTP status code."`
+	Detail            string      `json:"detail"`
+	Code              string      `json:"code" doc:"A stable identifier of the cause."`
+	IsRetryable       bool        `json:"retryable" doc:"Whether the same request can succeed later."`
+	RetryAfterSeconds int         `json:"retry_after_seconds,omitzero" doc:"The value of Retry-After."`
+	Field             string      `json:"field,omitzero" doc:"The invalid field or parameter."`
+	Reason            string      `json:"reason,omitzero" doc:"An ISO 20022 reason code."`
+	Checkpoint        *Checkpoint `json:"checkpoint,omitzero" doc:"The checkpoint up to which the node searched."`
+}
+
+func (p *Problem) Error() string { return fmt.Sprintf("%s (HTTP %d, %s)", p.Detail, p.Status, p.Code) }
+
+// HasCode reports whether err is or wraps a Problem with the given code.
+func HasCode(err error, code string) bool {
+	problem, isProblem := errors.AsType[*Problem](err)
+	return isProblem && problem.Code == code
+}

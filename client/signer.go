@@ -1,0 +1,205 @@
+package client
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/api/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// batchOverheadBytes bounds a batch's key, reference, operation count and signature.
+const batchOverheadBytes = 192
+
+// Signer signs one member's operations without contacting a node. It is safe for concurrent use if
+// its key is. Its batches cite the reference block of the Network that it was made from, so replace
+// it well within that network's maximum lifetime (an hour by default).
+type Signer struct {
+	key         crypto.Signer
+	publicKey   protocol.PublicKey
+	member      protocol.MemberIndex
+	genesisHash protocol.Hash
+	epoch       *protocol.Epoch
+	reference   protocol.Reference
+
+	referenceTime, createdAt     time.Time
+	defaultLifetime, maxLifetime time.Duration
+}
+
+// NewSigner returns a signer for member. network is a fresh result of Client.GetNetwork, and key is
+// the member's Ed25519 payment key: an ed25519.PrivateKey or a handle to a hardware module.
+func NewSigner(network Network, member string, key crypto.Signer) (*Signer, error) {
+	signer := &Signer{
+		key:             key,
+		reference:       protocol.Reference{Slot: protocol.Slot(network.Reference.Slot)},
+		referenceTime:   network.Reference.Time,
+		createdAt:       time.Now(),
+		defaultLifetime: time.Duration(network.DefaultLifetimeMs) * time.Millisecond,
+		maxLifetime:     time.Duration(network.MaxLifetimeMs) * time.Millisecond,
+	}
+	configuration, err := buildConfiguration(network)
+	err = errors.Join(err, signer.genesisHash.UnmarshalText([]byte(network.GenesisHash)), signer.reference.Block.UnmarshalText([]byte(network.Reference.Block)))
+	if err != nil {
+		return nil, fmt.Errorf("invalid network description: %w", err)
+	}
+	signer.epoch = protocol.NewEpoch(signer.genesisHash, configuration)
+	var isMember bool
+	if signer.member, isMember = signer.epoch.FindMember(member); !isMember {
+		return nil, fmt.Errorf("%q is not a member of %s", member, network.Name)
+	}
+	publicKey, isEd25519 := key.Public().(ed25519.PublicKey)
+	if !isEd25519 {
+		return nil, fmt.Errorf("the key has type %T, expected ed25519.PublicKey", key.Public())
+	}
+	if expected := network.Members[signer.member].PaymentKey; hex.EncodeToString(publicKey) != expected {
+		return nil, fmt.Errorf("key %x is not the payment key %s of %s", publicKey, expected, member)
+	}
+	signer.publicKey = protocol.PublicKey(publicKey)
+	return signer, nil
+}
+
+// buildConfiguration returns the part of a configuration that signing needs.
+func buildConfiguration(network Network) (*protocol.Configuration, error) {
+	configuration := &protocol.Configuration{}
+	for index, member := range network.Members {
+		if member.Index != index {
+			return nil, fmt.Errorf("member %q has index %d, expected %d", member.Name, member.Index, index)
+		}
+		memoKeys := make([]protocol.PublicKey, len(member.MemoKeys))
+		for keyIndex, key := range member.MemoKeys {
+			if err := memoKeys[keyIndex].UnmarshalText([]byte(key)); err != nil {
+				return nil, fmt.Errorf("memo key of %q: %w", member.Name, err)
+			}
+		}
+		configuration.Members = append(configuration.Members, protocol.Member{Name: member.Name, Keys: protocol.MemberKeys{Memo: memoKeys}})
+	}
+	for _, currency := range network.Currencies {
+		code, err := protocol.ParseCurrencyCode(currency.Code)
+		if err != nil {
+			return nil, err
+		}
+		configuration.Currencies = append(configuration.Currencies, protocol.Currency{Code: code, Exponent: currency.Exponent})
+	}
+	return configuration, nil
+}
+
+// SignTransfers encrypts the memos and signs the transfers, in order, in as few batches as the size
+// limits allow. It signs nothing if a transfer is invalid.
+func (s *Signer) SignTransfers(transfers ...TransferRequest) ([]SignedBatch, error) {
+	operations := make([]protocol.Operation, len(transfers))
+	for index, transfer := range transfers {
+		var err error
+		if operations[index], err = s.buildOperation(protocol.KindTransfer, transfer); err != nil {
+			return nil, fmt.Errorf("transfer %d: %w", index, err)
+		}
+	}
+	var batches []SignedBatch
+	for len(operations) > 0 {
+		count := countBatchOperations(operations)
+		batch, err := s.signBatch(operations[:count])
+		if err != nil {
+			return nil, err
+		}
+		batches, operations = append(batches, batch), operations[count:]
+	}
+	return batches, nil
+}
+
+// countBatchOperations returns how many leading operations fit in one batch.
+func countBatchOperations(operations []protocol.Operation) int {
+	operations = operations[:min(len(operations), protocol.MaxBatchOperationCount)]
+	sizeBytes := batchOverheadBytes
+	var encoded []byte
+	for index := range operations {
+		encoded = operations[index].AppendTo(encoded[:0])
+		if sizeBytes += len(encoded); sizeBytes > protocol.MaxBatchSizeBytes {
+			return index
+		}
+	}
+	return len(operations)
+}
+
+// SignCounterLeg agrees to an offer as its creditor, and returns the counter leg with its signature.
+func (s *Signer) SignCounterLeg(offer ExchangeOffer) (CounterLeg, error) {
+	leg := offer.CounterLeg
+	message, err := operationbuilder.BuildCounterLegMessage(s.genesisHash, s.epoch, s.member, offer.Debtor,
+		operationbuilder.Fields(offer.TransferRequest), operationbuilder.CounterLegFields(leg))
+	if err != nil {
+		return CounterLeg{}, err
+	}
+	signature, err := s.signMessage(message)
+	if err != nil {
+		return CounterLeg{}, err
+	}
+	leg.Key, leg.Signature = s.publicKey.String(), hex.EncodeToString(signature[:])
+	return leg, nil
+}
+
+// SignExchange signs, as its debtor, an exchange whose counter leg the creditor has signed.
+func (s *Signer) SignExchange(exchange ExchangeRequest) (SignedBatch, error) {
+	operation, err := s.buildOperation(protocol.KindExchange, exchange.TransferRequest)
+	if err != nil {
+		return SignedBatch{}, err
+	}
+	leg, err := operationbuilder.BuildCounterLeg(s.epoch, operationbuilder.CounterLegFields(exchange.CounterLeg), true)
+	if err != nil {
+		return SignedBatch{}, err
+	}
+	operation.Payload = leg.AppendTo(nil)
+	return s.signBatch([]protocol.Operation{operation})
+}
+
+func (s *Signer) buildOperation(kind protocol.OperationKind, transfer TransferRequest) (protocol.Operation, error) {
+	operation, err := operationbuilder.BuildOperation(s.epoch, kind, s.member, operationbuilder.Fields(transfer))
+	if err != nil {
+		return operation, err
+	}
+	if operation.ExpiresAtMs == 0 {
+		// Ledger time is estimated from the reference and a duration, never from the local wall clock.
+		operation.ExpiresAtMs = s.referenceTime.Add(time.Since(s.createdAt) + s.defaultLifetime).UnixMilli()
+		if time.Since(s.createdAt) < s.maxLifetime/2 {
+			operation.ExpiresAtMs = min(operation.ExpiresAtMs, s.referenceTime.Add(s.maxLifetime).UnixMilli())
+		}
+	}
+	if limit := s.referenceTime.Add(s.maxLifetime); operation.ExpiresAtMs > limit.UnixMilli() {
+		return operation, fmt.Errorf("expires_at %s is after %s, the limit of this signer's reference block: use an earlier expiry or a new signer",
+			time.UnixMilli(operation.ExpiresAtMs).UTC().Format(time.RFC3339), limit.Format(time.RFC3339))
+	}
+	members := s.epoch.Members
+	operation.Memo, err = memo.SealForMembers(s.genesisHash, &operation, members[s.member].Keys.Memo, members[operation.Creditor].Keys.Memo, operation.Memo)
+	return operation, err
+}
+
+func (s *Signer) signBatch(operations []protocol.Operation) (SignedBatch, error) {
+	batch, err := protocol.BuildBatch(s.genesisHash, s.publicKey, s.reference, operations, s.signMessage)
+	if err != nil {
+		return SignedBatch{}, err
+	}
+	return SignedBatch{Encoded: slices.Clip(batch.Encoded)}, nil
+}
+
+func (s *Signer) signMessage(message []byte) (protocol.Signature, error) {
+	signature, err := s.key.Sign(rand.Reader, message, crypto.Hash(0))
+	if err != nil {
+		return protocol.Signature{}, err
+	}
+	if len(signature) != ed25519.SignatureSize {
+		return protocol.Signature{}, fmt.Errorf("the key returned a signature of %d bytes, expected %d", len(signature), ed25519.SignatureSize)
+	}
+	return protocol.Signature(signature), nil
+}
+
+func (b SignedBatch) countOperations() (int, error) {
+	batch, err := protocol.DecodeBatch(b.Encoded)
+	if err != nil {
+		return 0, fmt.Errorf("decode signed batch: %w", err)
+	}
+	return len(batch.Operations), nil
+}

@@ -1,0 +1,204 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	// waitTimeout is how long one request asks the node to wait for a terminal status.
+	waitTimeout = 30 * time.Second
+	// failoverWaitTimeout is shorter, so that a node which accepts a batch and withholds it delays
+	// the batch by less than members expect a payment to take.
+	failoverWaitTimeout = 6 * time.Second
+)
+
+// Options modifies a submission or look-up.
+type Options struct {
+	// Wait holds the call until every status is terminal or the context ends. A submission waits
+	// by repeating itself, so that an ID which other content consumed is reported as a conflict.
+	// If the wait fails, the last known state is returned together with the error.
+	Wait bool
+	// OmitMemos leaves memos out of the answer.
+	OmitMemos bool
+}
+
+func (c *Client) newOperationRequest(path string, allowFailover bool, options Options) request {
+	request := request{path: path, query: url.Values{}, allowFailover: allowFailover}
+	if options.Wait {
+		request.query.Set("wait", "final")
+		if request.waitTimeout = waitTimeout; allowFailover && len(c.endpoints) > 1 {
+			request.waitTimeout = failoverWaitTimeout
+		}
+		request.query.Set("timeout", request.waitTimeout.String())
+	}
+	if options.OmitMemos {
+		request.query.Set("omit_memos", "true")
+	}
+	return request
+}
+
+// SubmitTransfer has the member's node sign and send one transfer.
+func (c *Client) SubmitTransfer(ctx context.Context, transfer TransferRequest, options Options) (Operation, error) {
+	return c.submitOperation(ctx, "/v1/transfers", &transfer, options)
+}
+
+// OpenAccount opens an account of the node's member.
+func (c *Client) OpenAccount(ctx context.Context, account OpenAccountRequest, options Options) (Operation, error) {
+	return c.submitOperation(ctx, "/v1/accounts", &account, options)
+}
+
+// IssueMoney creates money within the member's cap as an issuer.
+func (c *Client) IssueMoney(ctx context.Context, issue IssueRequest, options Options) (Operation, error) {
+	return c.submitOperation(ctx, "/v1/issuances", &issue, options)
+}
+
+// RedeemMoney destroys money in an account of the member, which must be an issuer.
+func (c *Client) RedeemMoney(ctx context.Context, redemption RedeemRequest, options Options) (Operation, error) {
+	return c.submitOperation(ctx, "/v1/redemptions", &redemption, options)
+}
+
+// SubmitExchange sends an exchange whose counter leg the creditor has signed.
+func (c *Client) SubmitExchange(ctx context.Context, exchange ExchangeRequest, options Options) (Operation, error) {
+	return c.submitOperation(ctx, "/v1/exchanges", &exchange, options)
+}
+
+// SignCounterLeg has the member's node sign, as the creditor, the counter leg of an offer. Until
+// the expiry, the debtor can execute the exchange with the result.
+func (c *Client) SignCounterLeg(ctx context.Context, offer ExchangeOffer) (CounterLeg, error) {
+	body, err := encodeBody(&offer)
+	if err != nil {
+		return CounterLeg{}, err
+	}
+	return fetchJSON[CounterLeg](ctx, c, request{path: "/v1/exchanges/counter-legs", body: body})
+}
+
+func encodeBody(value any) ([]byte, error) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return nil, fmt.Errorf("encode request: %w", err)
+	}
+	return body, nil
+}
+
+func (c *Client) submitOperation(ctx context.Context, path string, body any, options Options) (operation Operation, err error) {
+	request := c.newOperationRequest(path, false, options)
+	if request.body, err = encodeBody(body); err != nil {
+		return operation, err
+	}
+	for {
+		latest, err := fetchJSON[Operation](ctx, c, request)
+		if err != nil {
+			return operation, err
+		}
+		if operation = latest; !options.Wait || operation.Status.IsTerminal() {
+			return operation, nil
+		}
+	}
+}
+
+// SubmitTransfers has the member's node sign and send any number of transfers, in requests of up to
+// MaxBulkTransferCount. It retries the items that were refused retryably. There is one result per
+// transfer; with an error, those for which no answer arrived are empty.
+func (c *Client) SubmitTransfers(ctx context.Context, transfers []TransferRequest, options Options) ([]Result, error) {
+	results := make([]Result, len(transfers))
+	for start := 0; start < len(transfers); start += MaxBulkTransferCount {
+		end := min(len(transfers), start+MaxBulkTransferCount)
+		err := c.repeatUntilResolved(ctx, results[start:end], options, func(indexes []int) ([]Result, error) {
+			bulk := BulkRequest{Transfers: make([]TransferRequest, len(indexes))}
+			for bulkIndex, index := range indexes {
+				bulk.Transfers[bulkIndex] = transfers[start+index]
+			}
+			return c.postItems(ctx, c.newOperationRequest("/v1/transfers/bulk", false, options), &bulk, len(indexes))
+		})
+		if err != nil {
+			return results, err
+		}
+	}
+	return results, nil
+}
+
+// SubmitBatch sends a signed batch and returns one result per operation. When a node fails, refuses
+// or does not finalize the batch in time, the same bytes go to the next node.
+func (c *Client) SubmitBatch(ctx context.Context, batch SignedBatch, options Options) ([]Result, error) {
+	operationCount, err := batch.countOperations()
+	if err != nil {
+		return nil, err
+	}
+	results := make([]Result, operationCount)
+	endpointIndex := -1
+	return results, c.repeatUntilResolved(ctx, results, options, func(indexes []int) ([]Result, error) {
+		if endpointIndex >= 0 {
+			c.advanceEndpoint(endpointIndex)
+		}
+		endpointIndex = c.selectEndpoint(true)
+		answers, err := c.postItems(ctx, c.newOperationRequest("/v1/batches", true, options), &batch, operationCount)
+		if err != nil {
+			return nil, err
+		}
+		for answerIndex, index := range indexes {
+			answers[answerIndex] = answers[index]
+		}
+		return answers, nil
+	})
+}
+
+func (c *Client) postItems(ctx context.Context, request request, body any, itemCount int) (_ []Result, err error) {
+	if request.body, err = encodeBody(body); err != nil {
+		return nil, err
+	}
+	answer, err := fetchJSON[Results](ctx, c, request)
+	if err != nil {
+		return nil, err
+	}
+	isMalformed := func(result Result) bool { return (result.Operation == nil) == (result.Error == nil) }
+	if len(answer.Results) != itemCount || slices.ContainsFunc(answer.Results, isMalformed) {
+		return nil, fmt.Errorf("%s answered with %d results, expected %d that are each an operation or an error", request.path, len(answer.Results), itemCount)
+	}
+	return answer.Results, nil
+}
+
+// repeatUntilResolved fills results by calling send with the ascending indexes of the unresolved
+// items. A round in which every item is refused counts as a failed attempt.
+func (c *Client) repeatUntilResolved(ctx context.Context, results []Result, options Options, send func(indexes []int) ([]Result, error)) error {
+	indexes := make([]int, len(results))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	for failureCount := 0; ; {
+		answers, err := send(indexes)
+		if err != nil {
+			return err
+		}
+		var refusal *Problem
+		unresolved, refusedCount := indexes[:0], 0
+		for answerIndex, index := range indexes {
+			switch results[index] = answers[answerIndex]; {
+			case results[index].Error != nil && results[index].Error.IsRetryable:
+				refusal, refusedCount = results[index].Error, refusedCount+1
+				unresolved = append(unresolved, index)
+			case results[index].Error == nil && options.Wait && !results[index].Status.IsTerminal():
+				unresolved = append(unresolved, index)
+			}
+		}
+		if refusedCount < len(indexes) {
+			failureCount = 0
+		}
+		if indexes = unresolved; refusal != nil {
+			failureCount++
+		}
+		if len(indexes) == 0 || (failureCount >= c.maxAttemptCount && refusedCount == len(indexes)) {
+			return nil
+		}
+		if refusal != nil {
+			if err := sleepBeforeRetry(ctx, failureCount, refusal); err != nil {
+				return err
+			}
+		}
+	}
+}

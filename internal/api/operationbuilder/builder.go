@@ -1,0 +1,207 @@
+// Package operationbuilder converts the text fields of API requests to operations. The node and the
+// client's signer share it, so that both accept the same input.
+package operationbuilder
+
+import (
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Fields has the layout of client.TransferRequest, which converts to it.
+type Fields struct {
+	ID, DebitAccount, Creditor, CreditAccount, Amount, Currency, Memo string
+	ExpiresAt                                                         time.Time
+}
+
+// CounterLegFields has the layout of client.CounterLeg, which converts to it.
+type CounterLegFields struct {
+	DebitAccount, CreditAccount, Amount, Currency, Key, Signature string
+}
+
+// FieldError reports an invalid field.
+type FieldError struct {
+	Field  string
+	Reason string // An ISO 20022 code, or empty.
+	Detail string
+}
+
+func (e *FieldError) Error() string { return e.Field + ": " + e.Detail }
+
+// parser keeps the first error, so that a caller checks once.
+type parser struct {
+	epoch *protocol.Epoch
+	err   error
+}
+
+func (p *parser) fail(field, reason, format string, arguments ...any) {
+	if p.err == nil {
+		p.err = &FieldError{Field: field, Reason: reason, Detail: fmt.Sprintf(format, arguments...)}
+	}
+}
+
+func (p *parser) checkPresence(field, text string) bool {
+	if text == "" {
+		p.fail(field, "CH21", "the field is required")
+	}
+	return text != ""
+}
+
+// BuildOperation validates the fields that kind uses. The result has the plaintext memo, and an
+// expiry of 0 if none is given. An error is a *FieldError.
+func BuildOperation(epoch *protocol.Epoch, kind protocol.OperationKind, member protocol.MemberIndex, fields Fields) (protocol.Operation, error) {
+	parser := parser{epoch: epoch}
+	operation := protocol.Operation{Kind: kind, Member: member, Creditor: member, ID: parser.parseID(fields.ID)}
+	// One allocation backs the three byte strings.
+	text := []byte(fields.DebitAccount + fields.CreditAccount + fields.Memo)
+	creditOffset, memoOffset := len(fields.DebitAccount), len(fields.DebitAccount)+len(fields.CreditAccount)
+	if kind != protocol.KindIssue && kind != protocol.KindOpenAccount {
+		operation.DebitAccount = parser.parseAccount("debit_account", "AC02", text[:creditOffset:creditOffset])
+	}
+	if kind == protocol.KindOpenAccount {
+		operation.CreditAccount = parser.parseAccount("account", "AC01", text[creditOffset:memoOffset:memoOffset])
+		operation.Currency, _ = parser.parseCurrency("currency", fields.Currency)
+	} else {
+		if kind != protocol.KindRedeem {
+			operation.Creditor = parser.parseCreditor(fields.Creditor)
+			operation.CreditAccount = parser.parseAccount("credit_account", "AC03", text[creditOffset:memoOffset:memoOffset])
+		}
+		operation.Amount, operation.Currency = parser.parseMoney("amount", fields.Amount, "currency", fields.Currency)
+	}
+	operation.Memo = parser.parseMemo(text[memoOffset:])
+	operation.ExpiresAtMs = parser.parseExpiry(fields.ExpiresAt, kind == protocol.KindExchange)
+	return operation, parser.err
+}
+
+// BuildCounterLeg validates the terms of a counter leg, and its key and signature if isSigned.
+func BuildCounterLeg(epoch *protocol.Epoch, fields CounterLegFields, isSigned bool) (protocol.CounterLeg, error) {
+	parser := parser{epoch: epoch}
+	leg := protocol.CounterLeg{
+		DebitAccount:  parser.parseAccount("counter_leg.debit_account", "AC02", []byte(fields.DebitAccount)),
+		CreditAccount: parser.parseAccount("counter_leg.credit_account", "AC03", []byte(fields.CreditAccount)),
+	}
+	leg.Amount, leg.Currency = parser.parseMoney("counter_leg.amount", fields.Amount, "counter_leg.currency", fields.Currency)
+	if isSigned {
+		if err := leg.Key.UnmarshalText([]byte(fields.Key)); err != nil {
+			parser.fail("counter_leg.key", "DS0B", "%v", err)
+		}
+		if err := leg.Signature.UnmarshalText([]byte(fields.Signature)); err != nil {
+			parser.fail("counter_leg.signature", "DS0B", "%v", err)
+		}
+	}
+	return leg, parser.err
+}
+
+// BuildCounterLegMessage returns the message with which creditor agrees to an exchange.
+func BuildCounterLegMessage(genesisHash protocol.Hash, epoch *protocol.Epoch, creditor protocol.MemberIndex,
+	debtorName string, fields Fields, legFields CounterLegFields) ([]byte, error) {
+	debtor, isMember := epoch.FindMember(debtorName)
+	if !isMember {
+		return nil, &FieldError{Field: "debtor", Reason: "DNOR", Detail: fmt.Sprintf("%.70q is not a member", debtorName)}
+	}
+	operation, err := BuildOperation(epoch, protocol.KindExchange, debtor, fields)
+	if err != nil {
+		return nil, err
+	}
+	if operation.Creditor != creditor {
+		return nil, &FieldError{Field: "creditor", Reason: "DS0H", Detail: fmt.Sprintf("%q is not the signing member %q", fields.Creditor, epoch.Members[creditor].Name)}
+	}
+	leg, err := BuildCounterLeg(epoch, legFields, false)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.BuildSignedMessage(protocol.DomainExchange, genesisHash, protocol.GetExchangeTerms(&operation, &leg)), nil
+}
+
+// ParseID parses a UUID in its 36-character form. An error is a *FieldError.
+func ParseID(text string) (protocol.OperationID, error) {
+	var parser parser
+	id := parser.parseID(text)
+	return id, parser.err
+}
+
+func (p *parser) parseID(text string) protocol.OperationID {
+	const hyphenatedLength = 36 // uuid.Parse accepts other forms, one of them without checking it.
+	id, err := uuid.Parse(text)
+	if p.checkPresence("id", text) && (err != nil || len(text) != hyphenatedLength) {
+		p.fail("id", "FF08", "%.50q is not a UUID such as 8a562c67-ca16-48ba-b074-65581be6f011", text)
+	}
+	return id
+}
+
+func (p *parser) parseAccount(field, reason string, name []byte) []byte {
+	if len(name) == 0 {
+		p.checkPresence(field, "")
+	} else if err := protocol.ValidateName(name); err != nil {
+		p.fail(field, reason, "%v", err)
+	}
+	return name
+}
+
+func (p *parser) parseCreditor(name string) protocol.MemberIndex {
+	index, isMember := p.epoch.FindMember(name)
+	if p.checkPresence("creditor", name) && !isMember {
+		p.fail("creditor", "CNOR", "%.70q is not a member", name)
+	}
+	return index
+}
+
+func (p *parser) parseCurrency(field, text string) (code protocol.CurrencyCode, exponent uint8) {
+	copy(code[:], text)
+	if currency := p.epoch.FindCurrency(code); currency != nil && len(text) == len(code) {
+		return code, currency.Exponent
+	}
+	if p.checkPresence(field, text) {
+		codes := make([]string, len(p.epoch.Currencies))
+		for index, currency := range p.epoch.Currencies {
+			codes[index] = currency.Code.String()
+		}
+		p.fail(field, "AM03", "%.10q is not one of the ledger's currencies %v", text, codes)
+	}
+	return code, 0
+}
+
+func (p *parser) parseMoney(amountField, amountText, currencyField, currencyText string) (uint64, protocol.CurrencyCode) {
+	p.checkPresence(amountField, amountText)
+	code, exponent := p.parseCurrency(currencyField, currencyText)
+	amount, err := protocol.ParseAmount(amountText, exponent)
+	switch {
+	case errors.Is(err, protocol.ErrAmountPrecision):
+		p.fail(amountField, "CH20", "%v", err)
+	case err != nil:
+		p.fail(amountField, "AM12", "%v", err)
+	case amount == 0:
+		p.fail(amountField, "AM01", "the amount must be greater than zero")
+	}
+	return amount, code
+}
+
+func (p *parser) parseMemo(memo []byte) []byte {
+	switch {
+	case len(memo) == 0:
+		return nil
+	case len(memo) > protocol.MaxMemoPlaintextBytes:
+		p.fail("memo", "CH15", "size %d bytes exceeds the maximum %d", len(memo), protocol.MaxMemoPlaintextBytes)
+	case !utf8.Valid(memo):
+		p.fail("memo", "FF01", "the text is not valid UTF-8")
+	}
+	return memo
+}
+
+func (p *parser) parseExpiry(expiresAt time.Time, isRequired bool) int64 {
+	if expiresAt.IsZero() {
+		if isRequired {
+			p.checkPresence("expires_at", "")
+		}
+		return 0
+	}
+	if expiresAt.UnixMilli() <= 0 || expiresAt.UTC().Year() > 9999 {
+		p.fail("expires_at", "DT01", "%s is outside the years 1970 to 9999", expiresAt.Format(time.RFC3339))
+	}
+	return expiresAt.UnixMilli()
+}
