@@ -1,0 +1,220 @@
+package finality
+
+import (
+	"maps"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// viewState is what a node has received for one view.
+type viewState struct {
+	// certificates and tallies are indexed by the kinds notarize, finalize and skip.
+	certificates [protocol.VoteTieBreak]*protocol.Certificate
+	tallies      [protocol.VoteTieBreak]tally
+	nominations  nominationRound
+}
+
+// getNotarization returns proof that the view is notarized, or nil. A finalization is such proof,
+// because an honest signer casts finalize only on a notarization.
+func (s *viewState) getNotarization() *protocol.Certificate {
+	if s == nil {
+		return nil
+	}
+	if finalization := s.certificates[protocol.VoteFinalize]; finalization != nil {
+		return finalization
+	}
+	return s.certificates[protocol.VoteNotarize]
+}
+
+func (s *viewState) getSkipCertificate() *protocol.Certificate {
+	if s == nil {
+		return nil
+	}
+	return s.certificates[protocol.VoteSkip]
+}
+
+func (m *Machine) getOrCreateView(number uint64) *viewState {
+	state := m.views[number]
+	if state == nil {
+		state = &viewState{}
+		m.views[number] = state
+	}
+	return state
+}
+
+// certificateSource decides whether a new certificate is logged and forwarded.
+type certificateSource uint8
+
+const (
+	sourceLog   certificateSource = iota // Neither.
+	sourceLocal                          // Logged.
+	sourcePeer                           // Logged and forwarded. Includes those assembled from votes.
+)
+
+// addPeerCertificates adds certificates and returns those that were new.
+func (m *Machine) addPeerCertificates(certificates []*protocol.Certificate) (added []*protocol.Certificate) {
+	for _, certificate := range certificates {
+		if m.addCertificate(certificate, sourcePeer) {
+			added = append(added, certificate)
+		}
+	}
+	return added
+}
+
+// addCertificate reports whether certificate is new and relevant to the current epoch's open views.
+func (m *Machine) addCertificate(certificate *protocol.Certificate, source certificateSource) bool {
+	if certificate.Kind.HasCheckpoint() && m.announced.add(certificate.Statement) {
+		m.output.Certificates = append(m.output.Certificates, certificate)
+	}
+	isStored := certificate.View.Epoch == m.epoch.Number && m.storeCertificate(certificate)
+	if isStored || !m.isResumed {
+		m.checkOwnSignature(certificate)
+	}
+	if !isStored {
+		return false
+	}
+	// A signer logs every certificate, so each vote follows its justification in the log.
+	if m.isSigner && source != sourceLog {
+		m.appendRecord(encodeCertificateRecord(certificate))
+	}
+	if m.isSigner && source == sourcePeer && certificate.View.Number+maxForwardedViewAge >= m.view {
+		m.forwardCertificate(certificate)
+	}
+	return true
+}
+
+func (m *Machine) storeCertificate(certificate *protocol.Certificate) bool {
+	number := certificate.View.Number
+	if certificate.Kind == protocol.VoteTieBreak {
+		if number <= m.getTieBreakEndView() {
+			return false
+		}
+		m.tieBreak = certificate
+		maps.DeleteFunc(m.tieBreakTallies, func(endView uint64, _ *tally) bool { return endView <= number })
+		return true
+	}
+	if number <= m.finalView || (number < m.lowestView && certificate.Kind != protocol.VoteFinalize) {
+		return false
+	}
+	state := m.getOrCreateView(number)
+	if state.certificates[certificate.Kind] != nil {
+		return false
+	}
+	state.certificates[certificate.Kind] = certificate
+	for _, signature := range certificate.Signatures {
+		m.detectDoubleVote(state, protocol.Vote{Statement: certificate.Statement, VoteSignature: signature})
+	}
+	if certificate.Kind == protocol.VoteSkip {
+		m.statistics.SkippedViewCount++
+		m.demoteCitedNominator(&state.nominations)
+	} else {
+		m.anchorView = max(m.anchorView, number)
+		m.voter.hasNewNotarization = true
+	}
+	if certificate.Kind == protocol.VoteFinalize {
+		m.final, m.finalView = certificate, number
+		m.statistics.FinalizationCount++
+		m.delay.recordFinalization(m.clock.elapsed)
+		m.pull.finalizationDeadline = never
+	}
+	m.updateViews(number)
+	return true
+}
+
+// updateViews restores the invariants of the view numbers after certifiedView gained a certificate.
+func (m *Machine) updateViews(certifiedView uint64) {
+	if certifiedView >= m.view {
+		m.view = certifiedView + 1
+		m.pull.lagDeadline = never
+		maps.DeleteFunc(m.tieBreakTallies, func(endView uint64, _ *tally) bool { return endView <= m.view })
+	}
+	m.firstUnskippedView = max(m.firstUnskippedView, m.anchorView+1)
+	for m.views[m.firstUnskippedView].getSkipCertificate() != nil {
+		m.firstUnskippedView++
+	}
+	m.lowestView = max(m.finalView, m.anchorView-min(m.anchorView, maxRetainedViewCount))
+	for number, state := range m.views {
+		if number < m.lowestView {
+			delete(m.views, number)
+		} else if number+maxPastViewCount < m.view {
+			*state = viewState{certificates: state.certificates}
+		}
+	}
+	m.recordProgress()
+}
+
+// isCaughtUp reports whether every view between the anchor and the current view has a skip certificate.
+func (m *Machine) isCaughtUp() bool { return m.firstUnskippedView == m.view }
+
+// justification is a notarized checkpoint that a vote in the current view may extend.
+type justification struct {
+	anchor protocol.Anchor
+	// epochEnd is set if the checkpoint ends the current epoch. It is then the only valid candidate.
+	epochEnd *protocol.Checkpoint
+}
+
+func (j justification) permits(candidate protocol.Checkpoint) bool {
+	return j.epochEnd == nil || *j.epochEnd == candidate
+}
+
+// findJustifiedAnchor succeeds if anchorView is notarized and every later view below the current one
+// has a skip certificate. None of those views can be finalized, so no finalization conflicts with a
+// block that extends the anchor.
+func (m *Machine) findJustifiedAnchor(anchorView uint64) (justification, bool) {
+	if anchorView < m.lowestView || anchorView > m.anchorView {
+		return justification{}, false
+	}
+	for number := anchorView + 1; number < m.view; number++ {
+		if m.views[number].getSkipCertificate() == nil {
+			return justification{}, false
+		}
+	}
+	if anchorView == 0 {
+		start := protocol.Statement{View: m.qualifyView(0), Checkpoint: protocol.Checkpoint{Block: m.config.Network.GenesisHash}}
+		if m.transition != nil {
+			start.Checkpoint = m.transition.Checkpoint
+		}
+		return justification{anchor: start.GetAnchor()}, true
+	}
+	notarization := m.views[anchorView].getNotarization()
+	if notarization == nil {
+		return justification{}, false
+	}
+	result := justification{anchor: notarization.GetAnchor()}
+	if notarization.Checkpoint.EndsEpoch() {
+		result.epochEnd = &notarization.Checkpoint
+	}
+	return result, true
+}
+
+func (m *Machine) getTieBreakEndView() uint64 {
+	if m.tieBreak == nil {
+		return 0
+	}
+	return m.tieBreak.View.Number
+}
+
+// statementSet remembers the latest maxAnnouncedCount statements.
+type statementSet struct {
+	members     map[protocol.Statement]struct{}
+	ring        []protocol.Statement
+	oldestIndex int
+}
+
+// add reports whether statement is new.
+func (s *statementSet) add(statement protocol.Statement) bool {
+	if _, isMember := s.members[statement]; isMember {
+		return false
+	}
+	if s.members == nil {
+		s.members = map[protocol.Statement]struct{}{}
+	}
+	s.members[statement] = struct{}{}
+	if len(s.ring) < maxAnnouncedCount {
+		s.ring = append(s.ring, statement)
+		return true
+	}
+	delete(s.members, s.ring[s.oldestIndex])
+	s.ring[s.oldestIndex], s.oldestIndex = statement, (s.oldestIndex+1)%maxAnnouncedCount
+	return true
+}

@@ -1,0 +1,74 @@
+package finality
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	minDelayBound = 200 * time.Millisecond
+	maxDelayBound = 3 * time.Second
+	// processingDelay allows for an fsync, signature checks and queueing on top of the network delay.
+	processingDelay      = 50 * time.Millisecond
+	delayRefreshInterval = time.Second
+	// toleratedViewLag is the number of views without a finalization after which each raises Δ.
+	toleratedViewLag = 6
+	// raiseHalfLife is the least time between two halvings of the raise.
+	raiseHalfLife = 5 * time.Second
+)
+
+// delayEstimator maintains Δ, the bound on the one-way delay between signers.
+type delayEstimator struct {
+	measured time.Duration
+	// raiseCount is the number of halves of measured that failed views have added.
+	raiseCount                     int
+	nextRefreshTime, nextDecayTime time.Duration
+	roundTripTimes                 []time.Duration // Reused by refresh.
+}
+
+func (d *delayEstimator) getBound() time.Duration {
+	return min(d.measured+d.measured/2*time.Duration(d.raiseCount), maxDelayBound)
+}
+
+// refresh measures the round trip to the nearest quorum. Signers that delay their answers sort last,
+// so they affect it only when no quorum exists without them.
+func (d *delayEstimator) refresh(elapsed time.Duration, config Config, epoch *protocol.Epoch) {
+	if elapsed < d.nextRefreshTime {
+		return
+	}
+	d.nextRefreshTime = elapsed + delayRefreshInterval
+	d.roundTripTimes = slices.Grow(d.roundTripTimes[:0], len(epoch.Signers))
+	for _, signer := range epoch.Signers {
+		if signer == config.Self {
+			d.roundTripTimes = append(d.roundTripTimes, 0)
+		} else if roundTripTime, isLive := config.Peers.GetRoundTripTime(signer); isLive {
+			d.roundTripTimes = append(d.roundTripTimes, roundTripTime)
+		}
+	}
+	if len(d.roundTripTimes) >= epoch.Quorum {
+		slices.Sort(d.roundTripTimes)
+		d.measured = min(max(d.roundTripTimes[epoch.Quorum-1]/2+processingDelay, minDelayBound), maxDelayBound)
+	}
+}
+
+// recordViewStart raises Δ if the view is viewLag views above the last finalization.
+func (d *delayEstimator) recordViewStart(elapsed time.Duration, viewLag uint64) {
+	if viewLag > toleratedViewLag && d.getBound() < maxDelayBound {
+		d.raiseCount++
+		d.nextDecayTime = elapsed + raiseHalfLife
+	}
+}
+
+// recordFinalization lowers Δ gradually: the next view would otherwise fail for the same reason.
+func (d *delayEstimator) recordFinalization(elapsed time.Duration) {
+	if elapsed >= d.nextDecayTime {
+		d.raiseCount /= 2
+		d.nextDecayTime = elapsed + raiseHalfLife
+	}
+}
+
+func (m *Machine) getRegularTimeout() time.Duration {
+	return 2*m.config.Network.GetSlotDuration() + 6*m.delay.getBound()
+}

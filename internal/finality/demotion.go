@@ -1,0 +1,56 @@
+package finality
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// demotionList holds the demoted nominators, oldest first. Each signer infers its own from the votes;
+// a difference between two signers' lists can only fail a view.
+type demotionList []demotion
+
+type demotion struct {
+	member  protocol.MemberIndex
+	endTime time.Duration
+}
+
+func (l demotionList) containsMember(member protocol.MemberIndex) bool {
+	return slices.ContainsFunc(l, func(entry demotion) bool { return entry.member == member })
+}
+
+// trimDemotions ends the expired demotions, and the oldest beyond a third of the signers.
+func (m *Machine) trimDemotions() {
+	for len(m.demotions) > 0 && (m.demotions[0].endTime <= m.clock.elapsed || len(m.demotions) > len(m.epoch.Signers)/3) {
+		m.demotions = m.demotions[1:]
+	}
+}
+
+// selectNominators returns the nominators of the current view in priority order, demoted ones last.
+func (m *Machine) selectNominators() []protocol.MemberIndex {
+	m.trimDemotions()
+	var preferred, demoted []protocol.MemberIndex
+	for _, signer := range m.committee.computePriorityOrder(m.view) {
+		if m.demotions.containsMember(signer) {
+			demoted = append(demoted, signer)
+		} else if preferred = append(preferred, signer); len(preferred) == nominatorCount {
+			return preferred
+		}
+	}
+	return append(preferred, demoted...)[:min(nominatorCount, len(m.epoch.Signers))]
+}
+
+// demoteCitedNominator demotes the best-ranked nominator that a vote in a skipped view followed. Had
+// it reached every signer in time with a valid block, the view would have succeeded.
+func (m *Machine) demoteCitedNominator(round *nominationRound) {
+	rank := slices.IndexFunc(round.nominators, func(nominator protocol.MemberIndex) bool { return slices.Contains(round.cited, nominator) })
+	if rank < 0 {
+		return
+	}
+	member := round.nominators[rank]
+	m.demotions = slices.DeleteFunc(m.demotions, func(entry demotion) bool { return entry.member == member })
+	m.demotions = append(m.demotions, demotion{member, m.clock.elapsed + demotionDuration})
+	m.statistics.DemotionCount++
+	m.trimDemotions()
+}

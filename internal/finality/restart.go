@@ -1,0 +1,149 @@
+package finality
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// queryState tracks the restart query to the current epoch's signers. A new epoch starts it again.
+type queryState struct {
+	// replied lists the other signers that have answered, and reliable those of them not recovering.
+	replied, reliable []protocol.MemberIndex
+	retryDeadline     time.Duration
+}
+
+// getReplyProgress returns the signers whose replies count toward resuming, and how many are required.
+func (m *Machine) getReplyProgress() (counted []protocol.MemberIndex, requiredCount int) {
+	if m.log.trust == trustRecovering {
+		return m.query.reliable, m.epoch.Quorum
+	}
+	return m.query.replied, m.epoch.Quorum - 1
+}
+
+func (m *Machine) advanceRestart() {
+	counted, requiredCount := m.getReplyProgress()
+	if len(counted) >= requiredCount && m.tryResume() {
+		return
+	}
+	if m.clock.elapsed < m.query.retryDeadline {
+		return
+	}
+	m.query.retryDeadline = m.clock.elapsed + requestRetryInterval
+	recipients := slices.DeleteFunc(slices.Clone(m.epoch.Signers), func(signer protocol.MemberIndex) bool {
+		return signer == m.config.Self || slices.Contains(counted, signer)
+	})
+	if len(recipients) > 0 {
+		// As a synced message, the query also makes a change to the recovering state durable.
+		query := &RestartQuery{Nonce: m.config.Nonce, Progress: m.getProgress()}
+		m.output.SyncedMessages = append(m.output.SyncedMessages, protocol.Envelope{Recipients: recipients, Message: query})
+	}
+}
+
+// tryResume completes the restart once enough replies have arrived.
+func (m *Machine) tryResume() bool {
+	firstSafeView := m.qualifyView(m.view - 1 + recoveryViewMargin)
+	switch m.log.trust {
+	case trustRecovering:
+		// If the epoch may have ended, the next one may be at any view, and its signers must be asked.
+		// Otherwise this signer has cast no vote in a later epoch.
+		if justified, isJustified := m.findJustifiedAnchor(m.anchorView); !isJustified || justified.epochEnd != nil {
+			return false
+		}
+		m.log.firstVotingView = selectLaterView(m.log.firstVotingView, firstSafeView)
+		m.logTrust(trustComplete)
+	case trustOverridden:
+		m.log.adoptionEndView = selectLaterView(m.log.firstVotingView, firstSafeView)
+		m.log.firstVotingView = m.qualifyView(m.view)
+		m.logTrust(trustComplete)
+	}
+	m.isResumed = true
+	m.voter = voterState{retransmissionDeadline: m.clock.elapsed, hasNewNotarization: true}
+	return true
+}
+
+func selectLaterView(a, b protocol.View) protocol.View {
+	if a.Compare(b) > 0 {
+		return a
+	}
+	return b
+}
+
+func (m *Machine) handleRestartQuery(from protocol.MemberIndex, query *RestartQuery) {
+	if !m.admitRequest(&m.peers[from].nextQueryTime) {
+		return
+	}
+	certificates := m.collectMissingCertificates(from, query.Progress)
+	if query.Progress.View.Epoch != m.epoch.Number {
+		if len(certificates) > 0 {
+			m.send([]protocol.MemberIndex{from}, NewCertificateMessage(certificates...))
+		}
+		return
+	}
+	// A recovering peer relies on this signer never having voted above its current view.
+	view := m.qualifyView(m.view)
+	isReliable := m.isSigner && m.log.trust == trustComplete && m.log.isViewOpen(view) && view.Compare(m.log.adoptionEndView) >= 0
+	m.send([]protocol.MemberIndex{from}, &RestartReply{
+		Nonce: query.Nonce, Epoch: m.epoch.Number, IsRecovering: !isReliable,
+		Certificates: certificates, Votes: slices.Clone(m.peers[from].latestVotes),
+	})
+}
+
+func (m *Machine) handleRestartReply(from protocol.MemberIndex, reply *RestartReply) {
+	if reply.Nonce != m.config.Nonce || from == m.config.Self {
+		return
+	}
+	for _, vote := range reply.Votes {
+		if vote.Signer == m.config.Self && m.log.isMissingVote(vote.Statement) {
+			m.handleMissingVote(vote)
+		}
+	}
+	for _, certificate := range reply.Certificates {
+		m.addCertificate(certificate, sourceLocal)
+	}
+	if m.isResumed || reply.Epoch != m.epoch.Number || !m.epoch.IsSigner(from) {
+		return
+	}
+	if !slices.Contains(m.query.replied, from) {
+		m.query.replied = append(m.query.replied, from)
+	}
+	if !reply.IsRecovering && !slices.Contains(m.query.reliable, from) {
+		m.query.reliable = append(m.query.reliable, from)
+	}
+	m.needsAdvance = true
+}
+
+// checkOwnSignature looks in certificate for an own vote that the log lacks. During a restart that
+// reveals a rollback. Later it most likely reveals a second process with this key, which recovery
+// cannot stop, so it is only counted for an alert.
+func (m *Machine) checkOwnSignature(certificate *protocol.Certificate) {
+	index, isFound := slices.BinarySearchFunc(certificate.Signatures, m.config.Self,
+		func(signature protocol.VoteSignature, member protocol.MemberIndex) int {
+			return cmp.Compare(signature.Signer, member)
+		})
+	if !isFound || !m.log.isMissingVote(certificate.Statement) {
+		return
+	}
+	if m.isResumed {
+		m.statistics.UnloggedOwnVoteCount++
+		return
+	}
+	m.handleMissingVote(protocol.Vote{Statement: certificate.Statement, VoteSignature: certificate.Signatures[index]})
+}
+
+// handleMissingVote reacts to proof that the log has lost an own vote, and therefore maybe others.
+func (m *Machine) handleMissingVote(vote protocol.Vote) {
+	switch {
+	case m.log.trust == trustRecovering:
+	case m.log.trust == trustOverridden || vote.View.Compare(m.log.adoptionEndView) < 0:
+		if !m.log.hasConflict(vote.Statement) {
+			m.logVote(vote)
+		}
+	default:
+		m.statistics.UnloggedOwnVoteCount++
+		m.logTrust(trustRecovering)
+		m.isResumed, m.query, m.needsAdvance = false, queryState{}, true
+	}
+}

@@ -1,0 +1,113 @@
+package finality
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Mode is a node's part in voting.
+type Mode uint8
+
+// The modes.
+const (
+	// ModeObserving is a node that is no signer of the current epoch, or lacks its key.
+	ModeObserving Mode = iota
+	// ModeQuerying is a signer that waits for replies to its restart query.
+	ModeQuerying
+	// ModeRecovering is a signer that has lost votes and has not reached its first voting view.
+	ModeRecovering
+	ModeVoting
+)
+
+func (m Mode) String() string { return [...]string{"observing", "querying", "recovering", "voting"}[m] }
+
+// Statistics counts events since the start.
+type Statistics struct {
+	// StartedViewCount counts the views in which this signer could vote. TieBreakViewCount is a part of it.
+	StartedViewCount, TieBreakViewCount uint64
+	// FinalizationCount and SkippedViewCount count certificates of open views.
+	FinalizationCount, SkippedViewCount uint64
+	// TimeoutCount and EarlySkipCount count own skip votes by cause.
+	TimeoutCount, EarlySkipCount          uint64
+	CastVoteCount, RetransmittedVoteCount uint64
+	ForwardedCertificateCount             uint64
+	CertificateRequestCount               uint64
+	DemotionCount                         uint64
+	CompactionCount                       uint64
+	// DoubleVoteCount counts conflicting votes of any signer.
+	DoubleVoteCount uint64
+	// UnloggedOwnVoteCount counts proofs of a rolled-back log or of a second process with this key.
+	UnloggedOwnVoteCount uint64
+	// FutureMessageDropCount counts votes and nominations too far above the current view.
+	FutureMessageDropCount uint64
+	// RequestDropCount counts requests above a peer's rate limit.
+	RequestDropCount uint64
+}
+
+// Status is a snapshot of a Machine for operators. It shares no mutable memory with the machine.
+type Status struct {
+	View, AnchorView, FinalView, FirstVotingView protocol.View
+	IsTieBreakView                               bool
+	Mode                                         Mode
+	// Reason says why a signer does not vote. It is empty if it votes, and for other members.
+	Reason string
+	// DelayBound is the current Δ.
+	DelayBound          time.Duration
+	SignerCount, Quorum int
+	// HeardSigners sent a message in the last 10 seconds, and include Self. Only a signer hears all.
+	HeardSigners   []protocol.MemberIndex
+	DemotedSigners []protocol.MemberIndex
+	// Evidence has the first double vote of each member since the start.
+	Evidence   []Evidence
+	Statistics Statistics
+}
+
+// GetStatistics returns the counters.
+func (m *Machine) GetStatistics() Statistics { return m.statistics }
+
+// GetStatus returns a snapshot as of the last event.
+func (m *Machine) GetStatus() Status {
+	status := Status{
+		View: m.qualifyView(m.view), AnchorView: m.qualifyView(m.anchorView), FinalView: m.qualifyView(m.finalView),
+		FirstVotingView: m.log.firstVotingView, IsTieBreakView: m.voter.isTieBreak && m.voter.startedView == m.view,
+		DelayBound: m.delay.getBound(), SignerCount: len(m.epoch.Signers), Quorum: m.epoch.Quorum,
+		Evidence: slices.Clone(m.evidence), Statistics: m.statistics,
+	}
+	status.Mode, status.Reason = m.describeMode()
+	for _, signer := range m.epoch.Signers {
+		if signer == m.config.Self || m.peers[signer].heardUntil > m.clock.elapsed {
+			status.HeardSigners = append(status.HeardSigners, signer)
+		}
+	}
+	for _, entry := range m.demotions {
+		status.DemotedSigners = append(status.DemotedSigners, entry.member)
+	}
+	return status
+}
+
+func (m *Machine) describeMode() (Mode, string) {
+	counted, requiredCount := m.getReplyProgress()
+	switch {
+	case !m.epoch.IsSigner(m.config.Self):
+		return ModeObserving, ""
+	case !m.isSigner:
+		return ModeObserving, fmt.Sprintf("the consensus key is %s, but epoch %d lists %s",
+			m.config.Signer.GetPublicKey(), m.epoch.Number, m.epoch.Members[m.config.Self].Keys.Consensus)
+	case m.log.trust == trustRecovering && len(counted) < requiredCount:
+		return ModeRecovering, fmt.Sprintf("the vote log is missing, corrupt or outdated: recovery needs replies from %d other signers "+
+			"that are not recovering, and has %d; if too few remain, only an operator override resumes voting", requiredCount, len(counted))
+	case m.log.trust == trustRecovering:
+		return ModeRecovering, "the vote log is missing, corrupt or outdated: recovery waits for missing certificates or the next epoch"
+	case !m.isResumed:
+		return ModeQuerying, fmt.Sprintf("the restart query needs replies from %d other signers, and has %d", requiredCount, len(counted))
+	case !m.log.isViewOpen(m.qualifyView(m.view)):
+		return ModeRecovering, fmt.Sprintf("the current view %s is below the first voting view %s",
+			m.qualifyView(m.view), selectLaterView(m.log.firstVotingView, m.log.truncationView))
+	case m.isEpochEnded():
+		return ModeVoting, fmt.Sprintf("epoch %d has ended and its last block is not yet executed", m.epoch.Number)
+	}
+	return ModeVoting, ""
+}
