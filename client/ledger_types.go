@@ -38,6 +38,12 @@ type Account struct {
 	Checkpoint       Checkpoint `json:"checkpoint"`
 }
 
+// The values of StatementEntry.Direction.
+const (
+	DirectionDebit  = "debit"
+	DirectionCredit = "credit"
+)
+
 // StatementEntry is one debit or credit of an account.
 type StatementEntry struct {
 	Position            uint64    `json:"position"`

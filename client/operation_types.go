@@ -46,12 +46,13 @@ type IssueRequest struct {
 
 // RedeemRequest destroys money in an account of the node's member, which must be an issuer.
 type RedeemRequest struct {
-	ID           string    `json:"id" format:"uuid"`
-	DebitAccount string    `json:"debit_account"`
-	Amount       string    `json:"amount"`
-	Currency     string    `json:"currency"`
-	Memo         string    `json:"memo,omitzero"`
-	ExpiresAt    time.Time `json:"expires_at,omitzero"`
+	ID            string    `json:"id" format:"uuid"`
+	DebitAccount  string    `json:"debit_account"`
+	RemovedMember string    `json:"removed_member,omitzero" doc:"Redeems from this removed member's account instead. The operation then shows it as creditor and credit_account."`
+	Amount        string    `json:"amount"`
+	Currency      string    `json:"currency"`
+	Memo          string    `json:"memo,omitzero"`
+	ExpiresAt     time.Time `json:"expires_at,omitzero"`
 }
 
 // CounterLeg is the second leg of an exchange, in which the creditor pays the debtor.

@@ -36,9 +36,15 @@ func (c *Client) GetTransfer(ctx context.Context, debtor, id string, options Opt
 	}
 }
 
-// GetReceipt returns the JSON receipt of a final or rejected operation, for receipt.Verify.
-func (c *Client) GetReceipt(ctx context.Context, debtor, id string) ([]byte, error) {
-	return c.fetch(ctx, request{path: formatTransferPath(debtor, id) + "/receipt", allowFailover: true})
+// GetReceipt returns the JSON receipt of a final or rejected operation, for receipt.Verify. The
+// debtor's and the creditor's nodes disclose the memo in it, unless options.OmitMemos is set.
+func (c *Client) GetReceipt(ctx context.Context, debtor, id string, options Options) ([]byte, error) {
+	if options.Wait {
+		if _, err := c.GetTransfer(ctx, debtor, id, options); err != nil {
+			return nil, err
+		}
+	}
+	return c.fetch(ctx, c.newOperationRequest(formatTransferPath(debtor, id)+"/receipt", true, Options{OmitMemos: options.OmitMemos}))
 }
 
 // GetAccount returns any member's account.

@@ -68,10 +68,15 @@ func BuildOperation(epoch *protocol.Epoch, kind protocol.OperationKind, member p
 		operation.Currency, _ = parser.parseCurrency("currency", fields.Currency)
 	} else {
 		if kind != protocol.KindRedeem {
-			operation.Creditor = parser.parseCreditor(fields.Creditor)
+			operation.Creditor = parser.parseMember("creditor", fields.Creditor)
 			operation.CreditAccount = parser.parseAccount("credit_account", "AC03", text[creditOffset:memoOffset:memoOffset])
 		}
 		operation.Amount, operation.Currency = parser.parseMoney("amount", fields.Amount, "currency", fields.Currency)
+	}
+	if kind == protocol.KindRedeem && fields.Creditor != "" {
+		// Only the creditor fields can name another member's account.
+		operation.Creditor = parser.parseMember("removed_member", fields.Creditor)
+		operation.DebitAccount, operation.CreditAccount = nil, operation.DebitAccount
 	}
 	operation.Memo = parser.parseMemo(text[memoOffset:])
 	operation.ExpiresAtMs = parser.parseExpiry(fields.ExpiresAt, kind == protocol.KindExchange)
@@ -143,10 +148,10 @@ func (p *parser) parseAccount(field, reason string, name []byte) []byte {
 	return name
 }
 
-func (p *parser) parseCreditor(name string) protocol.MemberIndex {
+func (p *parser) parseMember(field, name string) protocol.MemberIndex {
 	index, isMember := p.epoch.FindMember(name)
-	if p.checkPresence("creditor", name) && !isMember {
-		p.fail("creditor", "CNOR", "%.70q is not a member", name)
+	if p.checkPresence(field, name) && !isMember {
+		p.fail(field, "CNOR", "%.70q is not a member", name)
 	}
 	return index
 }

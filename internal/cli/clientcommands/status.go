@@ -1,0 +1,82 @@
+package clientcommands
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show a node's state, checkpoint, DAG and peers",
+		Long:  "Show a node's state, checkpoint, DAG and peers. The exit status is non-zero unless the node is ready.",
+		Args:  cobra.NoArgs,
+	}
+	environment := newEnvironment(command)
+	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
+		status, err := apiClient.GetStatus(command.Context())
+		if err != nil {
+			return err
+		}
+		if err := environment.printResult(command, &status, describeStatus(&status)); err != nil {
+			return err
+		}
+		if status.State != client.NodeReady {
+			return fmt.Errorf("the node is %s: %s", status.State, status.Reason)
+		}
+		return nil
+	})
+	command.AddCommand(&cobra.Command{Use: "peers", Short: "List the node's peer connections", Args: cobra.NoArgs, RunE: environment.withClient(environment.showPeers)})
+	return command
+}
+
+func describeStatus(status *client.StatusReport) []field {
+	submissions := "accepted"
+	if status.IsRefusingSubmissions || status.State == client.NodeSyncing {
+		submissions = "refused"
+	}
+	finality, dag := &status.Finality, &status.DAG
+	fields := []field{
+		{"Member", status.Member},
+		{"State", string(status.State)},
+		{"Reason", status.Reason},
+		{"Submissions", submissions},
+		{"Checkpoint", formatCheckpoint(status.Checkpoint)},
+		{"Checkpoint age", status.Time.Sub(status.Checkpoint.Time).Round(time.Millisecond).String()},
+		{"Log root", status.Checkpoint.LogRoot},
+		{"Finality", fmt.Sprintf("epoch %d, view %d; %d skipped and %d tie-break views", finality.Epoch, finality.View, finality.SkippedViewCount, finality.TieBreakViewCount)},
+		{"Signers", fmt.Sprintf("%d of %d reachable, quorum %d", finality.ReachableSignerCount, finality.SignerCount, finality.Quorum)},
+		{"This signer", strings.TrimSuffix(finality.SignerState+": "+finality.SignerReason, ": ")},
+		{"DAG", fmt.Sprintf("blue score %d, %d tips, %d of %d blocks red, %d tentative operations", dag.BlueScore, dag.TipCount, dag.RedBlockCount, dag.BlockCount, dag.TentativeOperationCount)},
+		{"Peers", fmt.Sprintf("%d of %d connected", status.Peers.ConnectedCount, status.Peers.TotalCount)},
+		{"Clock offset", fmt.Sprintf("%d ms", status.ClockOffsetMs)},
+	}
+	for _, evidence := range status.Evidence {
+		fields = append(fields, field{"Equivocation", fmt.Sprintf("%s signed conflicting %ss: %s", evidence.Member, evidence.Kind, evidence.Detail)})
+	}
+	return fields
+}
+
+func (e *environment) showPeers(command *cobra.Command, apiClient *client.Client, _ []string) error {
+	peers, err := apiClient.GetPeers(command.Context())
+	if err != nil {
+		return err
+	}
+	if e.isJSON {
+		return printJSON(command.OutOrStdout(), &client.PeerList{Peers: peers})
+	}
+	rows := [][]string{{"MEMBER", "REGION", "ADDRESS", "CONNECTION"}}
+	for _, peer := range peers {
+		connection := strings.TrimSuffix("disconnected: "+peer.LastError, ": ")
+		if peer.IsConnected {
+			connection = fmt.Sprintf("round trip %.1f ms, clock offset %d ms", peer.RoundTripTimeMs, peer.ClockOffsetMs)
+		}
+		rows = append(rows, []string{peer.Member, peer.Region, peer.Address, connection})
+	}
+	return printTable(command.OutOrStdout(), rows)
+}

@@ -1,0 +1,120 @@
+package clientcommands
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+const defaultTimeout = time.Minute
+
+// submissionFlags are the flags of every command that submits an operation.
+type submissionFlags struct {
+	id, expiresAt string
+	skipWait      bool
+	timeout       time.Duration
+}
+
+func addSubmissionFlags(command *cobra.Command) *submissionFlags {
+	flags := &submissionFlags{}
+	command.Flags().StringVar(&flags.id, "id", "", "`UUID` of the operation; repeating a command with the same one never executes twice (default: random)")
+	command.Flags().StringVar(&flags.expiresAt, "expires-at", "", "RFC 3339 `TIME` after which the operation cannot execute (default: the ledger's default lifetime)")
+	command.Flags().BoolVar(&flags.skipWait, "no-wait", false, "return once the node has stored the operation")
+	command.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "how long to wait for finality")
+	return flags
+}
+
+type submitFunc func(ctx context.Context, id string, expiresAt time.Time, options client.Options) (client.Operation, error)
+
+// submitOperation submits, waits and prints. It fails unless the operation is final, or is accepted
+// with --no-wait.
+func (e *environment) submitOperation(command *cobra.Command, flags *submissionFlags, submit submitFunc) error {
+	expiresAt, err := parseTimeFlag("expires-at", flags.expiresAt)
+	if err != nil {
+		return err
+	}
+	id := cmp.Or(flags.id, uuid.NewString())
+	if flags.id == "" {
+		// The ID is shown before anything is sent, so that an interrupted command can be repeated.
+		command.PrintErrf("Using --id %s\n", id)
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
+	defer cancel()
+	operation, err := submit(ctx, id, expiresAt, client.Options{})
+	if err == nil && !flags.skipWait && !operation.Status.IsTerminal() {
+		var latest client.Operation
+		if latest, err = submit(ctx, id, expiresAt, client.Options{Wait: true}); latest.Status != "" {
+			operation = latest
+		}
+	}
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Status < http.StatusInternalServerError && !problem.IsRetryable {
+		return err
+	}
+	if operation.Status != "" {
+		if err := e.printResult(command, &operation, describeOperation(&operation)); err != nil {
+			return err
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the outcome is not known yet; repeat the command with --id %s, which cannot execute twice: %w", id, err)
+	}
+	return checkOutcome(&operation)
+}
+
+func checkOutcome(operation *client.Operation) error {
+	if operation.Status == client.StatusRejected || operation.Status == client.StatusExpired {
+		return fmt.Errorf("%s %s is %s: %s %s", operation.Type, operation.ID, operation.Status, operation.Reason, operation.ReasonDetail)
+	}
+	return nil
+}
+
+func describeOperation(operation *client.Operation) []field {
+	fields := []field{
+		{"Type", operation.Type},
+		{"ID", operation.ID},
+		{"Status", string(operation.Status)},
+		{"Reason", strings.TrimSpace(operation.Reason + " " + operation.ReasonDetail)},
+		{"From", formatAccount(operation.Debtor, operation.DebitAccount)},
+		{"To", formatAccount(operation.Creditor, operation.CreditAccount)},
+	}
+	if operation.Amount != "" {
+		fields = append(fields, field{"Amount", operation.Amount + " " + operation.Currency})
+	} else {
+		fields = append(fields, field{"Currency", operation.Currency})
+	}
+	if leg := operation.CounterLeg; leg != nil {
+		fields = append(fields, field{"Counter leg", fmt.Sprintf("%s %s from %s to %s", leg.Amount, leg.Currency,
+			formatAccount(operation.Creditor, leg.DebitAccount), formatAccount(operation.Debtor, leg.CreditAccount))})
+	}
+	fields = append(fields, field{"Memo", operation.Memo})
+	if operation.Position == nil {
+		return append(fields, field{"Expires at", formatTime(operation.ExpiresAt)})
+	}
+	return append(fields, field{"Position", strconv.FormatUint(*operation.Position, 10)}, field{"Ledger time", formatTime(operation.Time)})
+}
+
+func formatAccount(member, account string) string {
+	if account == "" {
+		return ""
+	}
+	return member + "/" + account
+}
+
+// requireFlags marks flags that the caller has just defined.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}

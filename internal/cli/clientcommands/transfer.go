@@ -1,0 +1,80 @@
+package clientcommands
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+func newTransferCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "transfer --from ACCOUNT --to MEMBER/ACCOUNT --amount AMOUNT --currency CODE",
+		Short: "Send a transfer and wait until it is final",
+		Long:  "Send a transfer and wait until it is final. The exit status is non-zero if it is rejected, expires or is not final within --timeout.",
+		Example: "  lindqvist transfer --devnet devnet --from usd --to member-001/usd --amount 12.50 --currency USD --memo 'Invoice 17'\n" +
+			"  lindqvist transfer show --devnet devnet member-000/8a562c67-ca16-48ba-b074-65581be6f011",
+		Args: cobra.NoArgs,
+	}
+	environment, flags := newEnvironment(command), addSubmissionFlags(command)
+	var transfer client.TransferRequest
+	var destination string
+	command.Flags().StringVar(&transfer.DebitAccount, "from", "", "`ACCOUNT` of the node's member to debit")
+	command.Flags().StringVar(&destination, "to", "", "`MEMBER/ACCOUNT` to credit")
+	addMoneyFlags(command, &transfer.Amount, &transfer.Currency, &transfer.Memo)
+	requireFlags(command, "from", "to")
+	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
+		var isQualified bool
+		if transfer.Creditor, transfer.CreditAccount, isQualified = strings.Cut(destination, "/"); !isQualified {
+			return fmt.Errorf("--to %q is not of the form MEMBER/ACCOUNT", destination)
+		}
+		return environment.submitOperation(command, flags, func(ctx context.Context, id string, expiresAt time.Time, options client.Options) (client.Operation, error) {
+			transfer.ID, transfer.ExpiresAt = id, expiresAt
+			return apiClient.SubmitTransfer(ctx, transfer, options)
+		})
+	})
+	command.AddCommand(newTransferShowCommand(environment))
+	return command
+}
+
+func addMoneyFlags(command *cobra.Command, amount, currency, memo *string) {
+	command.Flags().StringVar(amount, "amount", "", "decimal `AMOUNT`, such as 1234.50")
+	command.Flags().StringVar(currency, "currency", "", "ISO 4217 `CODE`, such as USD")
+	command.Flags().StringVar(memo, "memo", "", "`TEXT` of up to 2,048 bytes that only the two members can read")
+	requireFlags(command, "amount", "currency")
+}
+
+func newTransferShowCommand(environment *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "show [DEBTOR/]ID",
+		Short: "Look up a transfer or another operation",
+		Long:  "Look up a transfer or another operation. The exit status is non-zero if it is unknown, rejected or expired.",
+		Args:  cobra.ExactArgs(1),
+	}
+	shouldWait := command.Flags().Bool("wait", false, "wait until the status is terminal")
+	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait")
+	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		debtor, id, err := resolveName(ctx, apiClient, arguments[0])
+		if err != nil {
+			return err
+		}
+		operation, err := apiClient.GetTransfer(ctx, debtor, id, client.Options{Wait: *shouldWait})
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf("no terminal status of %s/%s within --timeout %s, which does not mean that it failed: %w", debtor, id, *timeout, err)
+		}
+		if err != nil {
+			return err
+		}
+		if err := environment.printResult(command, &operation, describeOperation(&operation)); err != nil {
+			return err
+		}
+		return checkOutcome(&operation)
+	})
+	return command
+}
