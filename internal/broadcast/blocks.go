@@ -1,0 +1,65 @@
+package broadcast
+
+import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+
+// handleBlock receives a whole block, sent directly or down a tree.
+func (b *Broadcaster) handleBlock(from protocol.MemberIndex, message *BlockMessage) error {
+	epoch, state, err := b.findProducer(identifyHeader(message.Header))
+	if err != nil {
+		return err
+	}
+	state.mutex.Lock()
+	record, err := b.admitHeaderLocked(state, epoch, message.Header)
+	state.mutex.Unlock()
+	if record == nil {
+		return err
+	}
+	block, err := protocol.DecodeBody(message.Header, message.Body)
+	if err != nil || !state.finish(record) {
+		return err
+	}
+	if message.IsTreePush {
+		state.mutex.Lock()
+		isAllowed := record.slot.reserveForwardLocked()
+		state.mutex.Unlock()
+		if isAllowed {
+			b.forwardInTree(epoch, message)
+		}
+	}
+	b.metrics.wholeBlocks.Inc()
+	b.config.Deliver(from, block)
+	return nil
+}
+
+func (b *Broadcaster) handleAnnounce(from protocol.MemberIndex, message *AnnounceMessage) error {
+	epoch, state, err := b.findProducer(identifyHeader(message.Header))
+	if err != nil {
+		return err
+	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	record, err := b.admitHeaderLocked(state, epoch, message.Header)
+	if record == nil {
+		return err
+	}
+	// Only the first header starts the timer, so that repeated announcements cannot postpone the pull.
+	isFirst := record.header == nil
+	if record.noteSourceLocked(from, message.Header); isFirst {
+		b.restartTimerLocked(state, record)
+	}
+	return nil
+}
+
+// admitHeaderLocked verifies header and returns its record, or nil if the block is not needed.
+func (b *Broadcaster) admitHeaderLocked(state *producerState, epoch *protocol.Epoch, header *protocol.Header) (*blockRecord, error) {
+	record, isNew, err := b.admitLocked(state, epoch, identifyHeader(header), header)
+	if err != nil || record.isFinished {
+		return nil, err
+	}
+	if !isNew && record.commitment != nil { // The commitment may be all that has been verified.
+		if err := b.config.Network.Verify(header); err != nil {
+			return nil, err
+		}
+	}
+	return record, nil
+}

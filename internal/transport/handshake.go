@@ -1,0 +1,171 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+var errUnauthorized = errors.New("unauthorized peer")
+
+// isRejection reports whether either side refused the other's key, genesis or protocol version.
+func isRejection(err error) bool {
+	var operationError *net.OpError
+	return errors.Is(err, errUnauthorized) || (errors.As(err, &operationError) && operationError.Op == "remote error")
+}
+
+// newTLSConfig returns the settings of both roles. The certificate only carries the identity key:
+// each handshake pins the key, and ignores names and validity periods.
+func newTLSConfig(identitySeed [32]byte, genesisHash protocol.Hash) (*tls.Config, error) {
+	key := ed25519.NewKeyFromSeed(identitySeed[:])
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("create the identity certificate: %w", err)
+	}
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+		NextProtos:                  []string{fmt.Sprintf("lindqvist/%d/%s", protocol.Version, genesisHash)},
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // VerifyConnection replaces the chain verification.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+// identifyPeer returns the peer of the current epoch that owns the presented key.
+func (t *Transport) identifyPeer(state tls.ConnectionState) (*peer, error) {
+	if expected := t.tlsConfig.NextProtos[0]; state.NegotiatedProtocol != expected {
+		return nil, fmt.Errorf("%w: application protocol %q, expected %q", errUnauthorized, state.NegotiatedProtocol, expected)
+	}
+	key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !isEd25519 {
+		return nil, fmt.Errorf("%w: the certificate has no Ed25519 key", errUnauthorized)
+	}
+	members := t.refreshMembership()
+	if p := members.peersByKey[protocol.PublicKey(key)]; p != nil {
+		return p, nil
+	}
+	return nil, fmt.Errorf("%w: identity key %x is not a peer's in epoch %d", errUnauthorized, []byte(key), members.epoch.Number)
+}
+
+func (t *Transport) acceptConnections() {
+	handshakes := semaphore.NewWeighted(maxInboundHandshakeCount)
+	limiter := rate.NewLimiter(maxInboundHandshakesPerSecond, maxInboundHandshakeCount)
+	for limiter.Wait(t.ctx) == nil && handshakes.Acquire(t.ctx, 1) == nil {
+		conn, err := t.listener.Accept()
+		if err != nil {
+			handshakes.Release(1)
+			select {
+			case <-t.ctx.Done():
+			case <-time.After(t.timing.redialInterval): // File descriptors may become available.
+				t.config.Logger.Warn("failed to accept a peer connection", "error", err)
+			}
+			continue
+		}
+		t.goroutines.Go(func() {
+			defer handshakes.Release(1)
+			if err := t.establishConnection(conn, nil, 0); err != nil {
+				t.metrics.failedHandshakes.Inc()
+				t.config.Logger.Debug("refused a connection", "address", conn.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+func (t *Transport) dialPeer(p *peer, lane Lane) error {
+	ctx, cancel := context.WithTimeout(t.ctx, t.timing.connectTimeout)
+	defer cancel()
+	conn, err := t.config.Dial(ctx, p.index, p.address)
+	if err != nil {
+		return err
+	}
+	return t.establishConnection(conn, p, lane)
+}
+
+// establishConnection authenticates conn and attaches it to its peer, or closes it. For an inbound
+// connection, dialed is nil and the peer chooses the lane.
+func (t *Transport) establishConnection(conn net.Conn, dialed *peer, lane Lane) error {
+	ctx, cancel := context.WithTimeout(t.ctx, t.timing.handshakeTimeout)
+	defer cancel()
+	cancelClose := context.AfterFunc(ctx, func() { conn.Close() })
+
+	c, startedAt := &connection{lane: lane, socket: newSocket(t, conn)}, t.getUptime()
+	tlsConfig := t.tlsConfig.Clone()
+	tlsConfig.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		if c.peer, err = t.identifyPeer(state); err == nil && dialed != nil && c.peer != dialed {
+			err = fmt.Errorf("%w: member %d answered at %s, expected member %d", errUnauthorized, c.peer.index, dialed.address, dialed.index)
+		}
+		return err
+	}
+	// The handshake's duration is the first, pessimistic, round-trip sample.
+	roundTripCount := time.Duration(1)
+	if dialed == nil {
+		c.session = tls.Server(c.socket, tlsConfig)
+	} else {
+		c.session, roundTripCount = tls.Client(c.socket, tlsConfig), 2
+	}
+	remote, err := c.exchangeHellos(dialed != nil)
+	if !cancelClose() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return fmt.Errorf("handshake: %w", err)
+	}
+	now := t.getUptime()
+	c.socket.metrics = &t.metrics.lanes[c.lane]
+	c.socket.lastReadAtNs.Store(int64(now))
+	c.lastMessageAtNs.Store(int64(now))
+	c.peer.attach(c, remote.Incarnation, (now-startedAt)/roundTripCount)
+	return nil
+}
+
+// hello is the first data in each direction, in big-endian order. The dialer sends first.
+type hello struct {
+	Lane        Lane
+	Incarnation uint64
+	// Sequence increases with each connection of the sender's process.
+	Sequence uint64
+}
+
+// exchangeHellos completes the TLS handshake, and sets the lane and the sequence of c.
+func (c *connection) exchangeHellos(isDialer bool) (remote hello, err error) {
+	if err := c.session.Handshake(); err != nil {
+		return remote, err
+	}
+	if !isDialer {
+		if err := binary.Read(c.session, binary.BigEndian, &remote); err != nil {
+			return remote, err
+		}
+		c.lane = remote.Lane
+	}
+	if c.lane >= laneCount {
+		return remote, fmt.Errorf("lane %d exceeds the maximum %d", c.lane, laneCount-1)
+	}
+	t := c.peer.transport
+	c.sequence = t.connectionCount.Add(1)
+	err = binary.Write(c.session, binary.BigEndian, hello{c.lane, t.incarnation, c.sequence})
+	if err == nil && isDialer {
+		err = binary.Read(c.session, binary.BigEndian, &remote)
+	}
+	if c.peer.index < t.config.Self {
+		c.sequence = remote.Sequence
+	}
+	return remote, err
+}

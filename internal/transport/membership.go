@@ -1,0 +1,74 @@
+package transport
+
+import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+
+// membership is the immutable table of the peers of one epoch.
+type membership struct {
+	epoch      *protocol.Epoch
+	peers      []*peer // By member index; nil for Self and for removed members.
+	peersByKey map[protocol.PublicKey]*peer
+}
+
+func (m *membership) findPeer(member protocol.MemberIndex) *peer {
+	if int(member) >= len(m.peers) {
+		return nil
+	}
+	return m.peers[member]
+}
+
+// refreshMembership returns the membership of the current epoch. On a new epoch, it closes the peers
+// that were removed or whose identity key or address changed.
+func (t *Transport) refreshMembership() *membership {
+	if current := t.membership.Load(); current.epoch == t.config.Network.GetCurrentEpoch() {
+		return current
+	}
+	t.membershipMutex.Lock()
+	defer t.membershipMutex.Unlock()
+	previous, epoch := t.membership.Load(), t.config.Network.GetCurrentEpoch()
+	if previous.epoch == epoch || t.ctx.Err() != nil {
+		return previous
+	}
+	next := &membership{epoch: epoch, peers: make([]*peer, len(epoch.Members)), peersByKey: map[protocol.PublicKey]*peer{}}
+	for _, index := range epoch.Peers {
+		member := &epoch.Members[index]
+		if index == t.config.Self {
+			t.warnOnIdentityMismatch(epoch)
+			continue
+		}
+		p := previous.findPeer(index)
+		if p == nil || p.key != member.Keys.Identity || p.address != member.Address {
+			p = newPeer(t, index, member)
+		}
+		p.setWarmLanes(selectWarmLanes(epoch, t.config.Self, index))
+		next.peers[index], next.peersByKey[p.key] = p, p
+	}
+	t.membership.Store(next)
+	for index, p := range previous.peers {
+		if p != nil && p != next.peers[index] {
+			p.close()
+		}
+	}
+	return next
+}
+
+// warnOnIdentityMismatch does not fail, because the key may be that of an epoch still to be fetched.
+func (t *Transport) warnOnIdentityMismatch(epoch *protocol.Epoch) {
+	expected := epoch.Members[t.config.Self].Keys.Identity
+	if actual := protocol.NewSigner(t.config.IdentitySeed).GetPublicKey(); actual != expected {
+		t.config.Logger.Warn("the identity key is not the registered one; peers in this epoch refuse it",
+			"epoch", epoch.Number, "identity_key", actual, "registered_key", expected)
+	}
+}
+
+// selectWarmLanes returns the lanes that stay connected between self and other without traffic.
+func selectWarmLanes(epoch *protocol.Epoch, self, other protocol.MemberIndex) [laneCount]bool {
+	if int(self) >= len(epoch.Members) {
+		// A new member has no region yet, and needs live peers from which to catch up.
+		return [laneCount]bool{LaneControl: epoch.IsSigner(other), LaneBlock: epoch.IsProducer(other)}
+	}
+	isSameRegion := epoch.Members[self].Region == epoch.Members[other].Region
+	return [laneCount]bool{
+		LaneControl: isSameRegion || (epoch.IsSigner(self) && epoch.IsSigner(other)),
+		LaneBlock:   isSameRegion || epoch.IsProducer(self) || epoch.IsProducer(other),
+	}
+}

@@ -1,0 +1,64 @@
+package transport
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// dropReason is the label of a message that was not sent.
+type dropReason string
+
+const (
+	dropOversized   dropReason = "oversized"
+	dropUnknownPeer dropReason = "unknown_peer"
+	dropQueueFull   dropReason = "queue_full"
+	dropStale       dropReason = "stale"
+)
+
+type laneMetrics struct {
+	receivedBytes, sentBytes, receivedMessages, sentMessages prometheus.Counter
+	connections                                              prometheus.Gauge
+}
+
+type metrics struct {
+	lanes                                                             [laneCount]laneMetrics
+	droppedMessages                                                   *prometheus.CounterVec
+	invalidMessages, failedDials, failedHandshakes, failedConnections prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, t *Transport) *metrics {
+	const prefix = "lindqvist_network_"
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string, labels prometheus.Labels) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help, ConstLabels: labels})
+	}
+	m := &metrics{
+		droppedMessages: factory.NewCounterVec(
+			prometheus.CounterOpts{Name: prefix + "dropped_messages_total", Help: "Messages that were not sent."}, []string{"lane", "reason"}),
+		invalidMessages:   newCounter("invalid_messages_total", "Received messages that closed their connection.", nil),
+		failedDials:       newCounter("failed_dials_total", "Outbound connections that were not established.", nil),
+		failedHandshakes:  newCounter("failed_handshakes_total", "Inbound connections that were not authenticated.", nil),
+		failedConnections: newCounter("failed_connections_total", "Established connections that ended with an error or a timeout.", nil),
+	}
+	for lane := range laneCount {
+		labels := prometheus.Labels{"lane": lane.String()}
+		m.lanes[lane] = laneMetrics{
+			receivedBytes:    newCounter("received_bytes_total", "Bytes received, with framing, probes and TLS records.", labels),
+			sentBytes:        newCounter("sent_bytes_total", "Bytes sent, with framing, probes and TLS records.", labels),
+			receivedMessages: newCounter("received_messages_total", "Messages received, without probes.", labels),
+			sentMessages:     newCounter("sent_messages_total", "Messages sent, without probes.", labels),
+			connections:      factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "connections", Help: "Established connections.", ConstLabels: labels}),
+		}
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "queued_bytes", Help: "Bytes in all send queues."},
+		func() float64 { return float64(t.queuedBytes.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "live_peers", Help: "Peers that answered recently."},
+		func() float64 { return float64(t.countLivePeers()) })
+	return m
+}
+
+func (m *metrics) countDrops(lane Lane, reason dropReason, count int) {
+	if count > 0 {
+		m.droppedMessages.WithLabelValues(lane.String(), string(reason)).Add(float64(count))
+	}
+}

@@ -1,0 +1,254 @@
+package transport
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// peer is another member under one identity key and address.
+type peer struct {
+	transport *Transport
+	index     protocol.MemberIndex
+	key       protocol.PublicKey
+	address   string
+
+	liveRoundTripNs atomic.Int64 // Zero while the peer is not live.
+
+	mutex       sync.Mutex // Guards the fields below, and the marked fields of the peer's connections.
+	links       [laneCount]link
+	samples     sampleFilter
+	incarnation uint64 // That of the latest connection.
+	isClosed    bool
+	lastError   error
+}
+
+// link is the state of one lane to one peer. It outlives its connections.
+type link struct {
+	queue      sendQueue
+	active     *connection
+	superseded *connection // Only read, until the peer has switched to active as well.
+	isWarm     bool
+	isDialing  bool
+	nextDialAt time.Duration
+}
+
+func newPeer(t *Transport, index protocol.MemberIndex, member *protocol.Member) *peer {
+	p := &peer{transport: t, index: index, key: member.Keys.Identity, address: member.Address}
+	for lane := range laneCount {
+		p.links[lane].queue = sendQueue{limits: &limits[lane], totalBytes: &t.queuedBytes}
+	}
+	return p
+}
+
+func (p *peer) setWarmLanes(isWarm [laneCount]bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for lane := range laneCount {
+		p.links[lane].isWarm = isWarm[lane]
+	}
+}
+
+// isMonitoredLocked reports whether lane carries heartbeats when idle. One warm lane per peer
+// suffices for liveness; the others are checked only when they carry data.
+func (p *peer) isMonitoredLocked(lane Lane) bool {
+	for _, candidate := range [...]Lane{LaneBlock, LaneControl} {
+		if p.links[candidate].isWarm {
+			return lane == candidate
+		}
+	}
+	return true
+}
+
+func (p *peer) enqueue(lane Lane, frame []byte, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if lane == LaneControl && !p.links[LaneControl].isWarm && p.links[LaneBlock].isWarm {
+		// An occasional request between a plain member and a producer is not worth a handshake.
+		lane = LaneBlock
+	}
+	l := &p.links[lane]
+	switch {
+	case p.isClosed:
+		p.transport.metrics.countDrops(lane, dropUnknownPeer, 1)
+	case !l.queue.push(frame, now):
+		p.transport.metrics.countDrops(lane, dropQueueFull, 1)
+	case l.active != nil:
+		l.active.startWriterLocked()
+	case p.canDialLocked(lane, now):
+		p.startDialLocked(lane, now)
+	}
+}
+
+func (p *peer) canDialLocked(lane Lane, now time.Duration) bool {
+	l := &p.links[lane]
+	return l.active == nil && !l.isDialing && now >= l.nextDialAt && p.transport.isRunning.Load()
+}
+
+func (p *peer) startDialLocked(lane Lane, now time.Duration) {
+	t, l := p.transport, &p.links[lane]
+	l.isDialing, l.nextDialAt = true, now+t.timing.redialInterval
+	t.goroutines.Go(func() {
+		err := t.dialPeer(p, lane)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if l.isDialing = false; err != nil {
+			p.lastError = err
+			t.metrics.failedDials.Inc()
+		}
+		if isRejection(err) {
+			l.nextDialAt = now + t.timing.rejectedRedialInterval
+		}
+	})
+}
+
+// attach adopts an authenticated connection. Of two connections on one lane, both members keep the
+// one with the higher sequence, whatever the order in which their handshakes complete.
+func (p *peer) attach(c *connection, incarnation uint64, roundTripBound time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		c.socket.Close()
+		return
+	}
+	if incarnation != p.incarnation {
+		p.incarnation = incarnation
+		p.closeConnectionsLocked(errors.New("the peer restarted"))
+	}
+	t, l, now := p.transport, &p.links[c.lane], p.transport.getUptime()
+	t.metrics.lanes[c.lane].connections.Inc()
+	t.goroutines.Go(c.readFrames)
+	loser := c
+	if l.active == nil || c.sequence > l.active.sequence {
+		loser, l.active = l.active, c
+		c.isProbeDue = true
+		c.startWriterLocked()
+	}
+	if loser != nil {
+		p.closeConnectionLocked(l.superseded, nil)
+		l.superseded, loser.supersededAt = loser, now
+	}
+	for lane := range laneCount {
+		p.links[lane].nextDialAt = 0
+	}
+	p.lastError = nil
+	p.samples.add(sample{roundTrip: roundTripBound})
+	p.updateLivenessLocked(now)
+}
+
+func (p *peer) closeConnection(c *connection, cause error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.closeConnectionLocked(c, cause)
+}
+
+// closeConnectionLocked ignores a nil or closed connection. cause is nil unless c failed.
+func (p *peer) closeConnectionLocked(c *connection, cause error) {
+	if c == nil || c.isClosed {
+		return
+	}
+	c.isClosed = true
+	t, l, now := p.transport, &p.links[c.lane], p.transport.getUptime()
+	// Close waits for a write in progress on some net.Conn implementations, so it runs unlocked.
+	t.goroutines.Go(func() { c.socket.closeSocket(cause != nil) })
+	t.metrics.lanes[c.lane].connections.Dec()
+	if c == l.superseded {
+		l.superseded = nil
+		return
+	}
+	// Both members notice the close at once; the jitter makes simultaneous dials unlikely.
+	l.active, l.nextDialAt = nil, now+rand.N(t.timing.redialInterval/2)
+	if cause != nil {
+		p.lastError = cause
+		t.metrics.failedConnections.Inc()
+		t.config.Logger.Debug("closed a peer connection", "peer", p.index, "lane", c.lane, "error", cause)
+	}
+	p.updateLivenessLocked(now)
+}
+
+func (p *peer) closeConnectionsLocked(cause error) {
+	for lane := range laneCount {
+		p.closeConnectionLocked(p.links[lane].superseded, cause)
+		p.closeConnectionLocked(p.links[lane].active, cause)
+	}
+}
+
+// close disconnects the peer permanently.
+func (p *peer) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+	p.closeConnectionsLocked(nil)
+	for lane := range laneCount {
+		p.links[lane].queue.clear()
+	}
+}
+
+func (p *peer) updateLivenessLocked(now time.Duration) {
+	var roundTrip time.Duration
+	for lane := range laneCount {
+		if c := p.links[lane].active; c != nil && now-c.getLastHeardAt(now) < p.transport.timing.livenessTimeout {
+			roundTrip = p.samples.roundTrip
+		}
+	}
+	p.liveRoundTripNs.Store(int64(roundTrip))
+}
+
+// maintain runs the timers of the peer. A dial that only warms a link takes one from dialBudget.
+func (p *peer) maintain(now, resumedAt time.Duration, dialBudget *int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		return
+	}
+	if now-resumedAt >= p.transport.timing.heartbeatInterval {
+		p.updateLivenessLocked(now)
+	}
+	for lane := range laneCount {
+		l := &p.links[lane]
+		p.transport.metrics.countDrops(lane, dropStale, l.queue.dropStale(now))
+		if l.superseded != nil && now-l.superseded.supersededAt > p.transport.timing.replyTimeout {
+			p.closeConnectionLocked(l.superseded, nil)
+		}
+		switch {
+		case l.active != nil:
+			p.maintainConnectionLocked(l.active, now, resumedAt)
+		case !p.canDialLocked(lane, now):
+		case !l.queue.isEmpty():
+			p.startDialLocked(lane, now)
+		// While the peer is unreachable, dials on one lane suffice to notice its return.
+		case l.isWarm && *dialBudget > 0 && (p.isMonitoredLocked(lane) || p.liveRoundTripNs.Load() != 0):
+			*dialBudget--
+			p.startDialLocked(lane, now)
+		}
+	}
+}
+
+var errReplyTimeout = errors.New("the peer did not answer within the reply timeout")
+
+func (p *peer) maintainConnectionLocked(c *connection, now, resumedAt time.Duration) {
+	timing := &p.transport.timing
+	if c.getLastHeardAt(now) >= c.unansweredSince {
+		c.unansweredSince = 0
+	}
+	if c.unansweredSince == 0 && c.isWriting && now-c.lastWriteAt >= timing.heartbeatInterval {
+		c.unansweredSince = now // A blocked write sends no heartbeat, but awaits the peer all the same.
+	}
+	switch isReceiving := c.isReceiving.Load(); {
+	case c.unansweredSince != 0 && now-max(c.unansweredSince, resumedAt) > timing.replyTimeout:
+		p.closeConnectionLocked(c, errReplyTimeout)
+		if p.liveRoundTripNs.Load() == 0 {
+			// The idle lanes cross the same failed path.
+			p.closeConnectionsLocked(errReplyTimeout)
+		}
+	case !p.links[c.lane].isWarm && !c.isWriting && !isReceiving && now-time.Duration(c.lastMessageAtNs.Load()) > timing.idleTimeout:
+		p.closeConnectionLocked(c, nil)
+	case now-c.lastWriteAt >= timing.heartbeatInterval && (p.isMonitoredLocked(c.lane) || isReceiving || c.owesReply.Load()):
+		c.isProbeDue = true
+		c.startWriterLocked()
+	}
+}

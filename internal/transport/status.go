@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// PeerStatus describes a peer that is connected or that this node tries to keep connected.
+type PeerStatus struct {
+	Member protocol.MemberIndex
+	IsLive bool
+	// RoundTripTime and ClockOffset are zero unless IsLive. ClockOffset is the peer's clock minus
+	// the local clock, and is meaningful if HasClockOffset.
+	RoundTripTime, ClockOffset time.Duration
+	HasClockOffset             bool
+	ConnectionCount            int
+	QueuedBytes                int
+	// LastError is the latest failure of a dial or connection since the last successful handshake.
+	LastError string
+}
+
+// GetRoundTripTime implements protocol.PeerView without taking a lock. It returns false for Self.
+func (t *Transport) GetRoundTripTime(member protocol.MemberIndex) (time.Duration, bool) {
+	p := t.membership.Load().findPeer(member)
+	if p == nil {
+		return 0, false
+	}
+	roundTrip := time.Duration(p.liveRoundTripNs.Load())
+	return roundTrip, roundTrip != 0
+}
+
+// GetPeers returns, in ascending order, the peers that are connected or should be.
+func (t *Transport) GetPeers() []PeerStatus {
+	var statuses []PeerStatus
+	for _, p := range t.membership.Load().peers {
+		if p == nil {
+			continue
+		}
+		if status, isRelevant := p.getStatus(); isRelevant {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}
+
+func (p *peer) getStatus() (status PeerStatus, isRelevant bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	status = PeerStatus{Member: p.index, IsLive: p.liveRoundTripNs.Load() != 0}
+	if status.IsLive {
+		status.RoundTripTime, status.ClockOffset, status.HasClockOffset = p.samples.roundTrip, p.samples.clockOffset, p.samples.hasClockOffset
+	}
+	if p.lastError != nil {
+		status.LastError = p.lastError.Error()
+	}
+	for lane := range laneCount {
+		l := &p.links[lane]
+		status.QueuedBytes += l.queue.sizeBytes
+		if l.active != nil {
+			status.ConnectionCount++
+		}
+		isRelevant = isRelevant || l.isWarm || l.active != nil
+	}
+	return status, isRelevant
+}
+
+// GetClockOffset returns the median over the live peers of their clock minus the local clock, which
+// is positive if the local clock is behind. It returns false until a peer has been measured.
+func (t *Transport) GetClockOffset() (time.Duration, bool) {
+	var offsets []time.Duration
+	for _, status := range t.GetPeers() {
+		if status.HasClockOffset {
+			offsets = append(offsets, status.ClockOffset)
+		}
+	}
+	if len(offsets) == 0 {
+		return 0, false
+	}
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2], true
+}
+
+func (t *Transport) countLivePeers() int {
+	count := 0
+	for _, p := range t.membership.Load().peers {
+		if p != nil && p.liveRoundTripNs.Load() != 0 {
+			count++
+		}
+	}
+	return count
+}

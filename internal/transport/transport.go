@@ -1,0 +1,174 @@
+// Package transport connects members over mutually authenticated TLS 1.3 on TCP.
+//
+// A pair of members has at most one active connection per lane, used in both directions. Delivery is
+// best effort: a message can be lost when a queue overflows or a connection fails, and two messages
+// can be reordered when a connection is replaced. docs/network.md describes the protocol.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Config holds the dependencies of a Transport.
+type Config struct {
+	Network *protocol.Network
+	// Self may be absent from the current epoch: a new member starts at genesis and catches up.
+	Self          protocol.MemberIndex
+	IdentitySeed  [32]byte
+	ListenAddress string
+	// Dial opens a connection to peer, and nil selects TCP. ctx bounds the dial only.
+	Dial func(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error)
+	// Handle runs on the connection's reader goroutine and owns payload. Blocking is backpressure,
+	// and an error closes the connection. It must return once the context of Run has ended.
+	Handle func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error
+	// Registerer and Logger may be nil.
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+}
+
+// Transport is one member's endpoint. Its methods are safe for concurrent use.
+type Transport struct {
+	config      Config
+	timing      timing
+	metrics     *metrics
+	listener    net.Listener
+	tlsConfig   *tls.Config
+	startTime   time.Time
+	incarnation uint64 // Distinguishes this process from earlier ones of the same member.
+
+	ctx        context.Context // Ends when Run stops.
+	cancel     context.CancelFunc
+	isRunning  atomic.Bool
+	goroutines sync.WaitGroup
+
+	membershipMutex sync.Mutex // Serializes changes of membership.
+	membership      atomic.Pointer[membership]
+
+	connectionCount atomic.Uint64 // The source of hello.sequence.
+	queuedBytes     atomic.Int64  // The sum over all links.
+	receiveBudget   receiveBudget
+}
+
+// Listen binds the listen address. The caller must call Run, which releases it.
+func Listen(config Config) (*Transport, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Dial == nil {
+		config.Dial = dialTCP
+	}
+	tlsConfig, err := newTLSConfig(config.IdentitySeed, config.Network.GenesisHash)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers on %q: %w", config.ListenAddress, err)
+	}
+	t := &Transport{
+		config: config, timing: defaultTiming, listener: listener, tlsConfig: tlsConfig,
+		startTime: time.Now(), incarnation: rand.Uint64(),
+		receiveBudget: receiveBudget{limitBytes: maxIncompleteFrameBytes},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.membership.Store(&membership{})
+	t.refreshMembership()
+	t.metrics = newMetrics(config.Registerer, t)
+	return t, nil
+}
+
+func dialTCP(ctx context.Context, _ protocol.MemberIndex, address string) (net.Conn, error) {
+	return (&net.Dialer{}).DialContext(ctx, "tcp", address)
+}
+
+// GetListenAddress returns the bound address.
+func (t *Transport) GetListenAddress() net.Addr { return t.listener.Addr() }
+
+// Run serves connections until ctx ends. It returns nil once every connection is closed and every
+// call of Config.Handle has returned.
+func (t *Transport) Run(ctx context.Context) error {
+	if t.isRunning.Swap(true) {
+		return errors.New("the transport has already been started")
+	}
+	t.goroutines.Go(t.acceptConnections)
+	defer t.stop()
+	ticker := time.NewTicker(t.timing.tickInterval)
+	defer ticker.Stop()
+	var previousTickAt, resumedAt time.Duration
+	for ctx.Err() == nil {
+		now := t.getUptime()
+		if now-previousTickAt > t.timing.heartbeatInterval {
+			// This process was suspended, so the silence of its peers is no evidence against them.
+			resumedAt = now
+		}
+		previousTickAt = now
+		t.maintainPeers(now, resumedAt)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// maintainPeers starts at a random peer, so that unreachable ones cannot take every paced dial.
+func (t *Transport) maintainPeers(now, resumedAt time.Duration) {
+	peers := t.refreshMembership().peers
+	dialBudget, firstIndex := maxWarmDialsPerTick, rand.IntN(len(peers))
+	for offset := range peers {
+		if p := peers[(firstIndex+offset)%len(peers)]; p != nil {
+			p.maintain(now, resumedAt, &dialBudget)
+		}
+	}
+}
+
+func (t *Transport) stop() {
+	t.cancel()
+	t.listener.Close()
+	t.membershipMutex.Lock()
+	for _, p := range t.membership.Load().peers {
+		if p != nil {
+			p.close()
+		}
+	}
+	t.membershipMutex.Unlock()
+	t.goroutines.Wait()
+}
+
+// getUptime returns the monotonic time that all timestamps of this package use.
+func (t *Transport) getUptime() time.Duration { return time.Since(t.startTime) }
+
+// Send encodes the message once and queues it for each recipient, dialing where necessary. It never
+// blocks. It ignores Self, and drops and counts what exceeds a limit.
+func (t *Transport) Send(lane Lane, envelope protocol.Envelope) {
+	if len(envelope.Recipients) == 0 {
+		return
+	}
+	frame := encodeFrame(envelope.Message)
+	if sizeBytes, maxSizeBytes := len(frame)-frameHeaderSizeBytes, limits[lane].maxPayloadBytes; sizeBytes > maxSizeBytes {
+		t.config.Logger.Error("dropped an oversized message", "lane", lane, "type", frame[0], "size_bytes", sizeBytes, "max_size_bytes", maxSizeBytes)
+		t.metrics.countDrops(lane, dropOversized, len(envelope.Recipients))
+		return
+	}
+	members, now := t.refreshMembership(), t.getUptime()
+	for _, recipient := range envelope.Recipients {
+		if p := members.findPeer(recipient); p != nil {
+			p.enqueue(lane, frame, now)
+		} else if recipient != t.config.Self {
+			t.metrics.countDrops(lane, dropUnknownPeer, 1)
+		}
+	}
+}
