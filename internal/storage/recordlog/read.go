@@ -8,6 +8,8 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
 const scanBufferSizeBytes = 64 << 10
@@ -45,10 +47,7 @@ func (l *Log) Read(location Location) ([]byte, error) {
 }
 
 func (l *Log) describeReadError(location Location, err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = fmt.Errorf("%w: the file is truncated", ErrCorrupt)
-	}
-	return fmt.Errorf("read %s at offset %d: %w", l.getSegmentPath(location.Segment), location.Offset, err)
+	return fmt.Errorf("read %s at offset %d: %w", l.getSegmentPath(location.Segment), location.Offset, durablefile.ClassifyReadError(err))
 }
 
 // Scan calls visit for each record that follows after and was appended before the call. The zero

@@ -1,0 +1,159 @@
+// Package accounttable holds every account in memory, outside the Go heap, in 19 bytes plus its name.
+//
+// The table is split into shards, so that growing or copying it locks only a 256th at a time.
+package accounttable
+
+import (
+	"fmt"
+	"hash/maphash"
+	"iter"
+	"sync/atomic"
+
+	"github.com/lindqvist-cooperative/ledger/internal/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/offheap"
+)
+
+const (
+	shardCount = 256
+	// indexBytesPerAccount is the size of a slot divided by the load of a new index.
+	indexBytesPerAccount = 6
+)
+
+// Table maps (member, name) to an account. It is safe for concurrent use. Currencies must be valid codes.
+type Table struct {
+	seed               maphash.Seed // Random per process, because members choose the names.
+	shards             [shardCount]shard
+	count, recordBytes atomic.Int64
+}
+
+// DuplicateError reports an account that was given to Build twice.
+type DuplicateError struct {
+	Member protocol.MemberIndex
+	Name   string
+}
+
+func (e *DuplicateError) Error() string {
+	return fmt.Sprintf("account %q of member %d occurs twice", e.Name, e.Member)
+}
+
+// Build returns a table of the accounts that load adds. It indexes them afterwards, one shard at a
+// time, which stays in the processor's cache.
+func Build(load func(addAccount func(ledger.AccountChange)) error) (*Table, error) {
+	table := &Table{seed: maphash.MakeSeed()}
+	err := load(func(change ledger.AccountChange) {
+		table.getShard(table.computeHash(change.Member, change.Name)).appendRecord(change.Member, change.Name, change.Account)
+	})
+	for index := 0; index < shardCount && err == nil; index++ {
+		shard := &table.shards[index]
+		if duplicate := shard.rebuildIndex(table); duplicate != nil {
+			err = &DuplicateError{duplicate.getMember(), string(duplicate.getName())}
+		}
+		table.count.Add(int64(shard.count))
+		table.recordBytes.Add(int64(len(shard.records)))
+	}
+	if err != nil {
+		table.Release()
+		return nil, err
+	}
+	return table, nil
+}
+
+// computeHash returns a hash whose low bits select the shard, whose next bits go into the slot, and
+// whose high half selects the slot.
+func (t *Table) computeHash(member protocol.MemberIndex, name []byte) uint64 {
+	return maphash.Bytes(t.seed, name) ^ maphash.Comparable(t.seed, uint32(member))
+}
+
+func (t *Table) getShard(hash uint64) *shard { return &t.shards[hash%shardCount] }
+
+// Get returns an account.
+func (t *Table) Get(member protocol.MemberIndex, name []byte) (account ledger.Account, isFound bool) {
+	hash := t.computeHash(member, name)
+	shard := t.getShard(hash)
+	shard.mutex.Lock()
+	found, _ := shard.findRecord(hash, member, name)
+	if found != nil {
+		account = found.getAccount()
+	}
+	shard.mutex.Unlock()
+	return account, found != nil
+}
+
+// Apply updates or adds accounts. It does not retain the names.
+func (t *Table) Apply(changes []ledger.AccountChange) {
+	for index := range changes {
+		t.setAccount(&changes[index])
+	}
+}
+
+func (t *Table) setAccount(change *ledger.AccountChange) {
+	hash := t.computeHash(change.Member, change.Name)
+	shard := t.getShard(hash)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	found, index := shard.findRecord(hash, change.Member, change.Name)
+	if found != nil {
+		found.setAccount(change.Account)
+		return
+	}
+	if offset := shard.appendRecord(change.Member, change.Name, change.Account); shard.needsNewIndex() {
+		shard.rebuildIndex(t)
+	} else {
+		shard.setSlot(index, hash, offset)
+	}
+	t.count.Add(1)
+	t.recordBytes.Add(int64(nameOffset + len(change.Name)))
+}
+
+// iterateShards yields a copy of each shard's records, valid until the next one.
+func (t *Table) iterateShards() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var buffer []byte
+		for index := range t.shards {
+			shard := &t.shards[index]
+			shard.mutex.Lock()
+			buffer = append(buffer[:0], shard.records...)
+			shard.mutex.Unlock()
+			if !yield(buffer) {
+				return
+			}
+		}
+	}
+}
+
+// IterateAccounts yields every account once, in no defined order. A name is valid until the next
+// account. An account that changes meanwhile has its old or its new value.
+func (t *Table) IterateAccounts() iter.Seq[ledger.AccountChange] {
+	return func(yield func(ledger.AccountChange) bool) {
+		for records := range t.iterateShards() {
+			for _, current := range iterateRecords(records) {
+				if !yield(ledger.AccountChange{Member: current.getMember(), Name: current.getName(), Account: current.getAccount()}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// GetCount returns the number of accounts.
+func (t *Table) GetCount() int { return int(t.count.Load()) }
+
+// GetMemoryBytes estimates the resident size of the table.
+func (t *Table) GetMemoryBytes() int {
+	return int(t.recordBytes.Load()) + t.GetCount()*indexBytesPerAccount
+}
+
+// Release frees the memory and leaves the table empty.
+func (t *Table) Release() {
+	for index := range t.shards {
+		shard := &t.shards[index]
+		shard.mutex.Lock()
+		offheap.Free(shard.records)
+		offheap.Free(shard.slots)
+		shard.records, shard.slots, shard.count = nil, nil, 0
+		shard.mutex.Unlock()
+	}
+	t.count.Store(0)
+	t.recordBytes.Store(0)
+}
