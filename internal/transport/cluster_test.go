@@ -1,0 +1,227 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+const (
+	testMessageType protocol.MessageType = 16
+	waitTimeout                          = 20 * time.Second
+)
+
+type testMessage struct {
+	protocol.Unsigned
+	payload []byte
+}
+
+func (testMessage) GetType() protocol.MessageType   { return testMessageType }
+func (m testMessage) AppendTo(buffer []byte) []byte { return append(buffer, m.payload...) }
+
+type receivedMessage struct {
+	from    protocol.MemberIndex
+	payload []byte
+}
+
+// testCluster runs transports on loopback. Its dial function maps a member's registered address to
+// the listener that the test started for it, and never dials any other.
+type testCluster struct {
+	t         testing.TB
+	genesis   *protocol.Genesis
+	timing    timing
+	addresses sync.Map
+	// isPartitioned makes every connection discard its data silently, and every dial time out.
+	isPartitioned atomic.Bool
+	writeCount    atomic.Int64 // System calls of the dialing sides.
+}
+
+type testNode struct {
+	*Transport
+	received chan receivedMessage
+	stop     func()
+}
+
+func newTestCluster(t testing.TB, memberCount, producerCount, signerCount int) *testCluster {
+	timing := defaultTiming
+	for _, duration := range []*time.Duration{
+		&timing.tickInterval, &timing.probeInterval, &timing.heartbeatInterval, &timing.livenessTimeout, &timing.replyTimeout,
+		&timing.connectTimeout, &timing.redialInterval, &timing.rejectedRedialInterval,
+	} {
+		*duration /= 5
+	}
+	return &testCluster{t: t, genesis: protocoltest.NewFixture(memberCount, producerCount, signerCount).Genesis, timing: timing}
+}
+
+func (c *testCluster) startNode(self protocol.MemberIndex, adjustments ...func(*Config)) *testNode {
+	node := &testNode{received: make(chan receivedMessage, 4096)}
+	config := Config{
+		Network: protocol.NewNetwork(c.genesis), Self: self, IdentitySeed: protocoltest.GetSeed(self, "identity"),
+		ListenAddress: "127.0.0.1:0", Dial: c.dialMember, Registerer: prometheus.NewRegistry(),
+		Handle: func(from protocol.MemberIndex, _ protocol.MessageType, payload []byte) error {
+			node.received <- receivedMessage{from, payload}
+			return nil
+		},
+	}
+	for _, adjust := range adjustments {
+		adjust(&config)
+	}
+	var err error
+	if node.Transport, err = Listen(config); err != nil {
+		c.t.Fatal(err)
+	}
+	node.timing = c.timing
+	registeredAddress := protocoltest.NewMember(self).Address
+	c.addresses.Store(registeredAddress, node.GetListenAddress().String())
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- node.Run(ctx) }()
+	node.stop = sync.OnceFunc(func() {
+		for address := range c.addresses.Range {
+			c.addresses.CompareAndDelete(address, node.GetListenAddress().String())
+		}
+		cancel()
+		if err := <-result; err != nil {
+			c.t.Error(err)
+		}
+	})
+	c.t.Cleanup(node.stop)
+	return node
+}
+
+func (c *testCluster) dialMember(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error) {
+	if c.isPartitioned.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	listenAddress, isListening := c.addresses.Load(address)
+	if !isListening {
+		return nil, errors.New("connection refused")
+	}
+	conn, err := dialTCP(ctx, peer, listenAddress.(string))
+	if err != nil {
+		return nil, err
+	}
+	return &partitionableConn{Conn: conn, cluster: c}, nil
+}
+
+// partitionableConn never recovers from a partition, like a connection in TCP's longest backoff.
+type partitionableConn struct {
+	net.Conn
+	cluster  *testCluster
+	isBroken atomic.Bool
+}
+
+func (c *partitionableConn) checkBroken() bool {
+	if c.cluster.isPartitioned.Load() {
+		c.isBroken.Store(true)
+	}
+	return c.isBroken.Load()
+}
+
+func (c *partitionableConn) Read(buffer []byte) (int, error) {
+	for {
+		if sizeBytes, err := c.Conn.Read(buffer); err != nil || !c.checkBroken() {
+			return sizeBytes, err
+		}
+	}
+}
+
+func (c *partitionableConn) Write(data []byte) (int, error) {
+	if c.cluster.writeCount.Add(1); c.checkBroken() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func disableDial(config *Config) {
+	config.Dial = func(context.Context, protocol.MemberIndex, string) (net.Conn, error) {
+		return nil, errors.New("dialing is disabled")
+	}
+}
+
+func (n *testNode) sendPayload(lane Lane, recipient protocol.MemberIndex, payload []byte) {
+	n.Send(lane, protocol.NewEnvelope(recipient, testMessage{payload: payload}))
+}
+
+func (n *testNode) receiveMessage(t testing.TB) receivedMessage {
+	t.Helper()
+	select {
+	case message := <-n.received:
+		return message
+	case <-time.After(waitTimeout):
+		t.Fatalf("member %d received no message within %s", n.config.Self, waitTimeout)
+		return receivedMessage{}
+	}
+}
+
+func (n *testNode) expectMessage(t testing.TB, from protocol.MemberIndex, expected string) {
+	t.Helper()
+	if actual := n.receiveMessage(t); actual.from != from || string(actual.payload) != expected {
+		t.Fatalf("received %.40q from member %d, expected %.40q from member %d", actual.payload, actual.from, expected, from)
+	}
+}
+
+func (n *testNode) isLive(member protocol.MemberIndex) bool {
+	_, isLive := n.GetRoundTripTime(member)
+	return isLive
+}
+
+func (n *testNode) getPeerStatus(member protocol.MemberIndex) PeerStatus {
+	for _, status := range n.GetPeers() {
+		if status.Member == member {
+			return status
+		}
+	}
+	return PeerStatus{}
+}
+
+// addEpoch adds to each node the next epoch, whose members change adjusts.
+func addEpoch(change func([]protocol.Member) []protocol.Member, nodes ...*testNode) {
+	for _, node := range nodes {
+		configuration := *node.config.Network.GetCurrentEpoch().Configuration
+		configuration.Number++
+		configuration.Members = change(slices.Clone(configuration.Members))
+		node.config.Network.AddEpoch(&configuration)
+	}
+}
+
+func readCounter(t testing.TB, counter prometheus.Counter) float64 {
+	var metric dto.Metric
+	if err := counter.Write(&metric); err != nil {
+		t.Fatal(err)
+	}
+	return metric.GetCounter().GetValue()
+}
+
+func (n *testNode) countDrops(t testing.TB, lane Lane, reason dropReason) float64 {
+	return readCounter(t, n.metrics.droppedMessages.WithLabelValues(lane.String(), string(reason)))
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out after %s waiting until %s", waitTimeout, description)
+		}
+	}
+}
+
+func waitUntilConnected(t testing.TB, left, right *testNode, connectionCount int) {
+	t.Helper()
+	waitUntil(t, "both members are connected", func() bool {
+		return left.getPeerStatus(right.config.Self).ConnectionCount == connectionCount &&
+			right.getPeerStatus(left.config.Self).ConnectionCount == connectionCount
+	})
+}
