@@ -12,6 +12,9 @@ const (
 	FirstSnapshotMessageType   MessageType = 80
 )
 
+// GetRange returns the first message type of t's range.
+func (t MessageType) GetRange() MessageType { return t &^ 15 }
+
 // Message is a decoded peer message whose signatures may be unverified. It is immutable.
 type Message interface {
 	Signed
@@ -35,7 +38,7 @@ func AssumeVerified(message Message) VerifiedMessage { return VerifiedMessage{me
 // GetMessage returns the wrapped message.
 func (v VerifiedMessage) GetMessage() Message { return v.message }
 
-// Envelope addresses one message to its recipients, which never include the sender.
+// Envelope addresses one message to its recipients. The node loops a copy for itself back.
 type Envelope struct {
 	Recipients []MemberIndex
 	Message    Message

@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/rand"
 	"errors"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
@@ -62,8 +63,25 @@ func (c *SignatureChecks) verifyEntries() []bool {
 	return nil
 }
 
+// GetCount returns the number of signatures added, which measures the cost of Verify.
+func (c *SignatureChecks) GetCount() int { return len(c.entries) }
+
+// Verify returns ErrInvalidSignature unless every added signature is valid.
+func (c *SignatureChecks) Verify() error {
+	if slices.Contains(c.verifyEntries(), false) {
+		return ErrInvalidSignature
+	}
+	return nil
+}
+
 // Verify checks the stateless rules and the signatures of value.
-func (n *Network) Verify(value Signed) error { return VerifyAll(n, []Signed{value})[0] }
+func (n *Network) Verify(value Signed) error {
+	checks := SignatureChecks{Network: n}
+	if err := value.CollectSignatures(&checks); err != nil {
+		return err
+	}
+	return checks.Verify()
+}
 
 // VerifyAll checks values in one signature batch, and returns an error or nil for each.
 func VerifyAll[T Signed](network *Network, values []T) []error {

@@ -1,0 +1,154 @@
+package catchup
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// unknownRoundTripTime stands in for a peer that has not been measured.
+	unknownRoundTripTime = 300 * time.Millisecond
+	initialWindowBytes   = 256 << 10
+	maxWindowBytes       = 4 << 20
+	minPeerBackoff       = 250 * time.Millisecond
+	maxPeerBackoff       = 8 * time.Second
+	// maxBulkPeerCount bounds the peers, and so the connections, that a bulk download uses at once.
+	maxBulkPeerCount = 32
+	rankingInterval  = 2 * time.Second
+)
+
+// peerState is the download record of one peer.
+type peerState struct {
+	inFlightBytes int
+	// windowBytes doubles with each delivery and resets on a failure.
+	windowBytes  int
+	backoff      time.Duration
+	backoffUntil time.Time
+}
+
+// peerSelector chooses whom to ask.
+type peerSelector struct {
+	network  *protocol.Network
+	self     protocol.MemberIndex
+	view     protocol.PeerView
+	random   *rand.Rand
+	states   map[protocol.MemberIndex]*peerState
+	ranking  []protocol.MemberIndex // The members of reachable regions, nearest first.
+	rankedAt time.Time
+}
+
+func (p *peerSelector) getState(member protocol.MemberIndex) *peerState {
+	if p.states[member] == nil {
+		p.states[member] = &peerState{windowBytes: initialWindowBytes}
+	}
+	return p.states[member]
+}
+
+func (p *peerSelector) getRoundTripTime(member protocol.MemberIndex) time.Duration {
+	if roundTripTime, isLive := p.view.GetRoundTripTime(member); isLive {
+		return roundTripTime
+	}
+	return unknownRoundTripTime
+}
+
+func (p *peerSelector) isLive(member protocol.MemberIndex) bool {
+	_, isLive := p.view.GetRoundTripTime(member)
+	return isLive && member != p.self
+}
+
+// chooseLive returns a random live member of candidates, or else any other peer.
+func (p *peerSelector) chooseLive(candidates []protocol.MemberIndex) protocol.MemberIndex {
+	const maxDrawCount = 16
+	for range min(maxDrawCount, 4*len(candidates)) {
+		if member := candidates[p.random.IntN(len(candidates))]; p.isLive(member) {
+			return member
+		}
+	}
+	peers := p.network.GetCurrentEpoch().Peers
+	for drawCount := 0; ; drawCount++ {
+		if member := peers[p.random.IntN(len(peers))]; p.isLive(member) || (drawCount >= maxDrawCount && member != p.self) {
+			return member
+		}
+	}
+}
+
+// chooseForAttempt starts with the first source, which is known to have the item. Later attempts
+// spread over the other sources and the first one's region, which received the same broadcast.
+func (p *peerSelector) chooseForAttempt(sources []protocol.MemberIndex, attemptCount int) protocol.MemberIndex {
+	epoch := p.network.GetCurrentEpoch()
+	switch {
+	case len(sources) == 0:
+		return p.chooseLive(epoch.Signers)
+	case attemptCount%4 == 0 && len(sources) == 1 && sources[0] != p.self:
+		return sources[0]
+	case attemptCount%4 == 2 && len(sources) == 1:
+		return p.chooseLive(epoch.GetRegionPeers(epoch.Members[p.self].Region))
+	case attemptCount%4 == 3:
+		return p.chooseLive(epoch.Producers)
+	case len(sources) == 1:
+		return p.chooseLive(epoch.GetRegionPeers(epoch.Members[sources[0]].Region))
+	}
+	return p.chooseLive(sources)
+}
+
+// listBulkPeers returns the nearest peers that are not backed off.
+func (p *peerSelector) listBulkPeers(now time.Time) []protocol.MemberIndex {
+	if now.Sub(p.rankedAt) >= rankingInterval {
+		p.rankPeers()
+		p.rankedAt = now
+	}
+	var peers []protocol.MemberIndex
+	for _, member := range p.ranking {
+		if state := p.states[member]; state == nil || !now.Before(state.backoffUntil) {
+			if peers = append(peers, member); len(peers) == maxBulkPeerCount {
+				break
+			}
+		}
+	}
+	return peers
+}
+
+// rankPeers orders peers by whether they delivered lately, then by their region's distance. Peers
+// without a connection are included, or a returning region would download from producers only. The
+// order within a region differs per node, which spreads that load.
+func (p *peerSelector) rankPeers() {
+	epoch := p.network.GetCurrentEpoch()
+	regionDistances := map[string]time.Duration{}
+	for _, member := range epoch.Peers {
+		if region := epoch.Members[member].Region; p.isLive(member) {
+			regionDistances[region] = min(cmp.Or(regionDistances[region], time.Hour), 1+p.getRoundTripTime(member))
+		}
+	}
+	ownRegion := epoch.Members[p.self].Region
+	p.ranking = slices.DeleteFunc(protocol.ShuffleMembers(epoch.Peers, protocol.Hash{byte(p.self), byte(p.self >> 8)}), func(member protocol.MemberIndex) bool {
+		region := epoch.Members[member].Region
+		isConnectionExpected := region == ownRegion || epoch.IsProducer(member)
+		return regionDistances[region] == 0 || member == p.self || (isConnectionExpected && !p.isLive(member))
+	})
+	getPenalty := func(member protocol.MemberIndex) time.Duration {
+		penalty := regionDistances[epoch.Members[member].Region].Round(50 * time.Millisecond)
+		if state := p.states[member]; state != nil {
+			penalty += state.backoff / 4
+		}
+		return penalty
+	}
+	slices.SortStableFunc(p.ranking, func(a, b protocol.MemberIndex) int { return cmp.Compare(getPenalty(a), getPenalty(b)) })
+}
+
+func (s *peerState) recordDelivery(sizeBytes int) {
+	s.windowBytes, s.backoff = min(s.windowBytes+sizeBytes, maxWindowBytes), 0
+}
+
+// recordFailure backs off once per episode, however many requests fail together.
+func (s *peerState) recordFailure(now time.Time, minBackoff time.Duration) {
+	if now.Before(s.backoffUntil) {
+		return
+	}
+	s.windowBytes = max(s.windowBytes/2, initialWindowBytes)
+	s.backoff = min(max(2*s.backoff, minBackoff), maxPeerBackoff)
+	s.backoffUntil = now.Add(s.backoff)
+}

@@ -1,0 +1,216 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Limits on serving, so that it never takes the CPU and bandwidth that votes need.
+const (
+	bulkBytesPerSecond        = 32 << 20 // For all peers together.
+	recentBytesPerSecond      = 24 << 20 // For all peers together.
+	peerRecentBytesPerSecond  = 3 << 20
+	peerLookupsPerSecond      = 4096 // Disk look-ups that one peer may cause.
+	targetSegmentSizeBytes    = 8 << 20
+	targetSegmentHeaderCount  = 512
+	minResponseCostBytes      = 16 << 10
+	allPeers                  = protocol.MemberIndex(protocol.MaxMemberCount) // The key of a shared bucket.
+	servingBurst              = time.Second
+	chainSearchCostLookups    = 64
+	maxHistoryResponseHeaders = 2048
+)
+
+// ChainLink describes one block of the final selected chain.
+type ChainLink struct {
+	Slot        protocol.Slot
+	Blocks      []protocol.Hash       // Its mergeset in execution order, then itself.
+	Certificate *protocol.Certificate // Its finalization, if it was finalized directly.
+}
+
+// Source is the stored data that a Server sends. An absent item is nil without an error.
+type Source interface {
+	ReadHeader(protocol.Hash) (*protocol.Header, error)
+	// ReadEncodedBlock returns the block as Block.AppendTo encodes it.
+	ReadEncodedBlock(protocol.Hash) ([]byte, error)
+	ReadCertificate(protocol.View) (*protocol.Certificate, error)
+	// GetChainRange returns the lowest and highest heights that ReadChainLink accepts.
+	GetChainRange() (firstHeight, lastHeight uint64)
+	ReadChainLink(height uint64) (ChainLink, error)
+}
+
+// Server answers requests from a Source within rate limits. It is not safe for concurrent use.
+type Server struct {
+	source                                     Source
+	bulkBytes, recentBytes, peerBytes, lookups memberBudget
+	// RefusedCount counts the requests and blocks that a rate limit refused.
+	RefusedCount uint64
+}
+
+// NewServer returns a server of source.
+func NewServer(source Source) *Server {
+	return &Server{
+		source:      source,
+		bulkBytes:   newMemberBudget(bulkBytesPerSecond, servingBurst),
+		recentBytes: newMemberBudget(recentBytesPerSecond, servingBurst),
+		peerBytes:   newMemberBudget(peerRecentBytesPerSecond, servingBurst),
+		lookups:     newMemberBudget(peerLookupsPerSecond, servingBurst),
+	}
+}
+
+// IsRequest reports whether a message is for a Server instead of a Fetcher.
+func IsRequest(messageType protocol.MessageType) bool {
+	return messageType == typeBlockRequest || messageType == typeHeaderRequest || messageType == typeAnchorRequest || messageType == typeHistoryRequest
+}
+
+// HandleRequest returns the responses to request. An error is a local storage error.
+func (s *Server) HandleRequest(now time.Time, from protocol.MemberIndex, request protocol.Message) ([]protocol.Message, error) {
+	if !s.lookups.trySpend(now, from, 16) {
+		s.RefusedCount++
+		return nil, nil
+	}
+	switch request := request.(type) {
+	case *BlockRequest:
+		return s.serveBlocks(now, from, request)
+	case *HeaderRequest:
+		response, err := s.serveHeaders(request.Hashes)
+		if len(response.Headers) == 0 {
+			return []protocol.Message{&Unavailable{Hashes: request.Hashes}}, err
+		}
+		s.lookups.trySpend(now, from, len(response.Headers))
+		return []protocol.Message{response}, err
+	case *AnchorRequest:
+		certificate, err := s.source.ReadCertificate(request.View)
+		if certificate == nil {
+			return nil, err
+		}
+		return []protocol.Message{&AnchorResponse{certificate}}, nil
+	case *HistoryRequest:
+		response, headerCount, err := s.serveHistory(request.AfterSlot)
+		s.lookups.trySpend(now, from, chainSearchCostLookups+2*headerCount)
+		return []protocol.Message{response}, err
+	}
+	return nil, nil
+}
+
+func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *BlockRequest) ([]protocol.Message, error) {
+	var responses []protocol.Message
+	var unavailable []protocol.Hash
+	s.lookups.trySpend(now, from, len(request.Hashes))
+	for _, hash := range request.Hashes {
+		header, err := s.source.ReadHeader(hash)
+		if err != nil {
+			return nil, err
+		}
+		var encoded []byte
+		if header != nil && s.trySpendBytes(now, from, request.IsBulk, max(int(header.BodySizeBytes), minResponseCostBytes)) {
+			if encoded, err = s.source.ReadEncodedBlock(hash); err != nil {
+				return nil, err
+			}
+		}
+		if encoded == nil {
+			unavailable = append(unavailable, hash)
+		} else {
+			responses = append(responses, &EncodedBlockResponse{Request: request, Encoded: encoded})
+		}
+	}
+	if len(unavailable) > 0 {
+		responses = append(responses, &Unavailable{Hashes: unavailable})
+	}
+	return responses, nil
+}
+
+func (s *Server) trySpendBytes(now time.Time, from protocol.MemberIndex, isBulk bool, sizeBytes int) bool {
+	isAllowed := false
+	if isBulk {
+		isAllowed = s.bulkBytes.trySpend(now, allPeers, sizeBytes)
+	} else {
+		isAllowed = s.peerBytes.trySpend(now, from, sizeBytes) && s.recentBytes.trySpend(now, allPeers, sizeBytes)
+	}
+	if !isAllowed {
+		s.RefusedCount++
+	}
+	return isAllowed
+}
+
+// serveHeaders walks from hashes toward genesis, highest slot first.
+func (s *Server) serveHeaders(hashes []protocol.Hash) (*HeaderResponse, error) {
+	response := &HeaderResponse{}
+	isVisited := map[protocol.Hash]bool{}
+	var frontier []*protocol.Header // In ascending slot order.
+	for {
+		for _, hash := range hashes {
+			if isVisited[hash] {
+				continue
+			}
+			isVisited[hash] = true
+			header, err := s.source.ReadHeader(hash)
+			if err != nil {
+				return response, err
+			}
+			if header != nil {
+				index, _ := slices.BinarySearchFunc(frontier, header, func(a, b *protocol.Header) int { return cmp.Compare(a.Slot, b.Slot) })
+				frontier = slices.Insert(frontier, index, header)
+			}
+		}
+		if len(frontier) == 0 || len(response.Headers) == maxResponseHeaderCount {
+			return response, nil
+		}
+		header := frontier[len(frontier)-1]
+		frontier, hashes = frontier[:len(frontier)-1], header.Parents
+		response.Headers = append(response.Headers, header)
+	}
+}
+
+// serveHistory cuts the chain after afterSlot into segments at the first finalization past the target size.
+func (s *Server) serveHistory(afterSlot protocol.Slot) (response *HistoryResponse, headerCount int, err error) {
+	response = &HistoryResponse{}
+	height, lastHeight, err := s.findHeightAfter(afterSlot)
+	var segment Segment
+	for sizeBytes := 0; err == nil && height <= lastHeight; height++ {
+		link, err := s.source.ReadChainLink(height)
+		if err != nil {
+			return response, headerCount, err
+		}
+		for _, hash := range link.Blocks {
+			header, err := s.source.ReadHeader(hash)
+			if header == nil {
+				return response, headerCount, err
+			}
+			segment.Headers = append(segment.Headers, header)
+			sizeBytes += int(header.BodySizeBytes)
+			headerCount++
+		}
+		if segment.Certificate = link.Certificate; segment.Certificate == nil {
+			continue
+		}
+		isLast := height == lastHeight || segment.Certificate.Checkpoint.EndsEpoch()
+		if isLast || sizeBytes >= targetSegmentSizeBytes || len(segment.Headers) >= targetSegmentHeaderCount {
+			response.Segments = append(response.Segments, segment)
+			segment, sizeBytes = Segment{}, 0
+			if isLast || len(response.Segments) == maxSegmentCount || headerCount >= maxHistoryResponseHeaders {
+				break
+			}
+		}
+	}
+	return response, headerCount, err
+}
+
+// findHeightAfter returns the lowest height whose slot exceeds slot, and the highest height.
+func (s *Server) findHeightAfter(slot protocol.Slot) (height, lastHeight uint64, err error) {
+	firstHeight, lastHeight := s.source.GetChainRange()
+	isAfter := func(height uint64) bool {
+		link, readErr := s.source.ReadChainLink(height)
+		err = cmp.Or(err, readErr)
+		return link.Slot > slot
+	}
+	// During a stall every node polls for history that nobody has, so that case reads one link.
+	if lastHeight < firstHeight || !isAfter(lastHeight) {
+		return lastHeight + 1, lastHeight, err
+	}
+	offset := sort.Search(int(lastHeight-firstHeight), func(offset int) bool { return isAfter(firstHeight + uint64(offset)) })
+	return firstHeight + uint64(offset), lastHeight, err
+}

@@ -1,0 +1,106 @@
+package consensus
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// permanentSlot marks an anchor that is never pruned.
+	permanentSlot = protocol.Slot(math.MaxUint64)
+	// maxUnheldAnchorCount bounds the notarizations that wait for their block. The lowest is dropped.
+	maxUnheldAnchorCount = 16
+)
+
+type anchorEntry struct {
+	anchor protocol.Anchor
+	// lastUsedSlot is the highest slot that cites it. A stall keeps an old anchor in use.
+	lastUsedSlot protocol.Slot
+}
+
+// anchorRegistry holds the anchors that are known to be notarized, from a certificate or because an
+// accepted block cites them.
+type anchorRegistry struct {
+	entries map[protocol.View]anchorEntry
+	// unheld lists the certificates above the node's anchor, in ascending view order.
+	unheld []*protocol.Certificate
+}
+
+// add reports whether anchor is new.
+func (r *anchorRegistry) add(anchor protocol.Anchor, usedSlot protocol.Slot) bool {
+	entry, isKnown := r.entries[anchor.View]
+	r.entries[anchor.View] = anchorEntry{anchor, max(entry.lastUsedSlot, usedSlot)}
+	return !isKnown
+}
+
+func (r *anchorRegistry) has(anchor protocol.Anchor) bool {
+	entry, isKnown := r.entries[anchor.View]
+	return isKnown && entry.anchor == anchor
+}
+
+func (r *anchorRegistry) prune(retentionSlot protocol.Slot) {
+	maps.DeleteFunc(r.entries, func(_ protocol.View, entry anchorEntry) bool { return entry.lastUsedSlot < retentionSlot })
+}
+
+// getEpochAnchor returns view 0 of the epoch that follows finalization.
+func getEpochAnchor(finalization *protocol.Certificate) protocol.Anchor {
+	anchor := finalization.GetAnchor()
+	anchor.View = protocol.View{Epoch: anchor.View.Epoch + 1}
+	return anchor
+}
+
+// handleCertificate takes a notarization, or a finalization, which implies one.
+func (c *Core) handleCertificate(now time.Time, certificate *protocol.Certificate) {
+	anchor := certificate.GetAnchor()
+	if c.anchors.add(anchor, max(anchor.Slot, c.network.GetSlotAt(now))) {
+		c.config.Blocks.AddCertificate(certificate)
+		c.fetcher.RetryBlocked(now)
+	}
+	if certificate.Kind == protocol.VoteFinalize {
+		c.addFinalization(now, certificate)
+	}
+	if anchor.View.Compare(c.chain.anchor.View) <= 0 {
+		return
+	}
+	c.fetcher.RequireCertified(now, certificate)
+	unheld := c.anchors.unheld
+	if index, isFound := slices.BinarySearchFunc(unheld, anchor.View, func(other *protocol.Certificate, view protocol.View) int {
+		return other.View.Compare(view)
+	}); !isFound {
+		unheld = slices.Insert(unheld, index, certificate)
+		c.anchors.unheld = unheld[max(0, len(unheld)-maxUnheldAnchorCount):]
+	}
+}
+
+// adoptHighestAnchor moves the anchor to the highest notarization whose block is in the DAG.
+func (c *Core) adoptHighestAnchor() {
+	for index, certificate := range slices.Backward(c.anchors.unheld) {
+		if c.adoptAnchor(certificate.GetAnchor()); certificate.View.Compare(c.chain.anchor.View) <= 0 {
+			c.anchors.unheld = slices.Delete(c.anchors.unheld, 0, index+1)
+			return
+		}
+	}
+}
+
+// adoptAnchor makes a notarized anchor the node's, if it is higher and its block is in the DAG.
+func (c *Core) adoptAnchor(anchor protocol.Anchor) {
+	if anchor.View.Compare(c.chain.anchor.View) <= 0 {
+		return
+	}
+	block := c.dag.GetBlock(anchor.Block)
+	if block == nil {
+		return
+	}
+	if !block.HasOnChain(c.chain.final) {
+		c.fail(newSafetyError("the notarization of view %s names block %s, which does not extend the final block %s", anchor.View, block.Hash, c.chain.final.Hash))
+		return
+	}
+	if !c.chain.getBest().HasOnChain(block) {
+		c.statistics.AnchorOverrideCount++
+	}
+	c.chain.setAnchor(anchor, block)
+}

@@ -1,0 +1,119 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/submission"
+)
+
+// StoredState is what a Core resumes from, besides its BlockStore.
+type StoredState struct {
+	// Head is the state after the last commit, and Certificate its finalization (nil at genesis).
+	Head        *ledger.Summary
+	Certificate *protocol.Certificate
+	// EpochEnds holds the finalization that ended each finished epoch.
+	EpochEnds       []*protocol.Certificate
+	VoteLog         [][]byte
+	IsVoteLogIntact bool
+}
+
+// NewDAGConfig returns the DAG rules of network.
+func NewDAGConfig(network *protocol.Network) dag.Config {
+	return dag.Config{
+		GenesisHash:     network.GenesisHash,
+		MergeDepthSlots: network.Timing.CountSlots(network.Timing.MergeDepthMs),
+		EpochGraceSlots: network.Timing.CountSlots(network.Timing.EpochGraceMs),
+		GetPriority:     network.GetBlockPriority,
+		GetParameters: func(number uint32) *protocol.Parameters {
+			if epoch, err := network.GetEpoch(number); err == nil {
+				return &epoch.Parameters
+			}
+			return nil
+		},
+	}
+}
+
+// NewCore resumes a node from its stored state.
+func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
+	network := config.Network
+	if err := checkProtocolVersion(network.GetCurrentEpoch()); err != nil {
+		return nil, err
+	}
+	c := &Core{
+		config:   config,
+		network:  network,
+		dag:      dag.New(NewDAGConfig(network)),
+		executor: ledger.NewExecutor(network, config.State, stored.Head),
+		queue:    submission.NewQueue(network, config.Self),
+		anchors:  anchorRegistry{entries: map[protocol.View]anchorEntry{}},
+		progress: finalityProgress{
+			finalSummary: stored.Head, committed: stored.Head, startSlot: network.GetSlotAt(now), finalizedAt: now, nextPollAt: now,
+		},
+		// A block for the current slot may have been signed before the restart.
+		production: productionState{lastSlot: network.GetSlotAt(now)},
+	}
+	c.fetcher = catchup.NewFetcher(catchup.Config{Network: network, Self: config.Self, Peers: config.Peers, Host: fetcherHost{c}})
+	final, err := c.restoreDAG(stored.Head.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	c.restoreAnchors(final, stored)
+	c.fetcher.SetFinalSlot(now, final.Slot)
+
+	votingConfig := finality.Config{Network: network, Self: config.Self, Signer: config.Signer, Chain: votingChain{c}, Peers: config.Peers, Nonce: config.Nonce}
+	if config.AdjustVoting != nil {
+		config.AdjustVoting(&votingConfig)
+	}
+	c.voting, err = finality.NewMachine(votingConfig, now, stored.Certificate, stored.VoteLog, stored.IsVoteLogIntact)
+	return c, err
+}
+
+func (c *Core) restoreDAG(head protocol.Checkpoint) (*dag.Block, error) {
+	retentionSlot := c.dag.GetRetentionSlot(head.Slot)
+	c.fetcher.SetRetentionSlot(retentionSlot)
+	err := c.config.Blocks.ScanRecords(retentionSlot, func(header *protocol.Header, record []byte) error {
+		c.registerHeader(header)
+		c.fetcher.RegisterBlock(header)
+		_, err := c.dag.Restore(header, record)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("restore the DAG: %w", err)
+	}
+	final := c.dag.GetBlock(head.Block)
+	if final == nil {
+		return nil, fmt.Errorf("the block store lacks the final block %s of slot %d", head.Block, head.Slot)
+	}
+	c.dag.SetFinal(final)
+	return final, nil
+}
+
+func (c *Core) restoreAnchors(final *dag.Block, stored StoredState) {
+	anchor := protocol.Anchor{Block: c.network.GenesisHash}
+	c.anchors.add(anchor, permanentSlot)
+	for _, certificate := range stored.EpochEnds {
+		c.anchors.add(getEpochAnchor(certificate), permanentSlot)
+	}
+	if stored.Certificate != nil {
+		if anchor = stored.Certificate.GetAnchor(); stored.Certificate.Checkpoint.EndsEpoch() {
+			anchor = getEpochAnchor(stored.Certificate)
+		}
+		c.anchors.add(anchor, anchor.Slot)
+	}
+	c.chain = selectedChain{final: final, acceptedAt: map[*dag.Block]time.Time{}}
+	c.chain.setAnchor(anchor, final)
+}
+
+func checkProtocolVersion(epoch *protocol.Epoch) error {
+	if epoch.ProtocolVersion > protocol.Version {
+		return fmt.Errorf("epoch %d activates protocol version %d, but this build implements version %d: upgrade lindqvist and start it again",
+			epoch.Number, epoch.ProtocolVersion, protocol.Version)
+	}
+	return nil
+}
