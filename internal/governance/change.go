@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -62,7 +61,8 @@ func (c *Change) Apply(current *protocol.Configuration, timing protocol.Timing) 
 	if err != nil {
 		return nil, err
 	}
-	if reflect.DeepEqual(next, current) {
+	// A structural comparison would tell nil from empty lists, which differ between equal genesis files.
+	if next.ComputeHash() == current.ComputeHash() {
 		return nil, errors.New("the change has no effect")
 	}
 	if err := errors.Join(next.Validate(timing), validateNewMemoKeys(current, next)); err != nil {

@@ -28,6 +28,14 @@ func (g *Genesis) Validate() error {
 	); err != nil {
 		return err
 	}
+	// Governance checks each later memo key when it is added, which keeps Configuration.Validate cheaper.
+	for _, member := range g.Configuration.Members {
+		for _, key := range member.Keys.Memo {
+			if !key.IsSafeMemoKey() {
+				return fmt.Errorf("member %q: memo key %s is not an X25519 point of large order", member.Name, key)
+			}
+		}
+	}
 	return g.Configuration.Validate(timing)
 }
 
