@@ -1,0 +1,138 @@
+package outbox
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
+)
+
+// The limits of the operations that are not terminal. Beyond them new attempts get ErrOverloaded.
+// journal/admission-control.md has the reasons for the values.
+const (
+	maxBacklogCount     = 250_000
+	maxBacklogSizeBytes = 128 << 20
+
+	// An operation is overdue after baseOverdueAge + 2 round trips.
+	baseOverdueAge = 4 * time.Second
+	// The backlog may take baseMaxDrainTime + 4 round trips to complete.
+	baseMaxDrainTime = 5 * time.Second
+	maxRoundTripTime = 600 * time.Millisecond
+	// The delay counts only if 1 / overdueShareDivisor of the backlog is overdue, so that a few
+	// operations that need resends cause no refusal.
+	overdueShareDivisor = 32
+	// A smaller backlog adds no noticeable load, and is too small to measure a rate.
+	minRefusalCount = 64
+
+	cohortDuration = 250 * time.Millisecond
+	// The completion rate is the highest over rateWindowCount windows, so that a short pause of
+	// finality does not look like lost capacity.
+	rateWindow      = 4 * time.Second
+	rateWindowCount = 3
+)
+
+// cohort counts the unresolved records that were accepted at about the same time.
+type cohort struct {
+	startTime time.Time
+	count     int
+	logFloor  recordlog.Location // None of its records is earlier in the log.
+}
+
+// backlog measures the unresolved records. It reads no clock.
+type backlog struct {
+	maxCount, maxSizeBytes int
+
+	count, sizeBytes int
+	cohorts          []*cohort // Oldest first.
+	roundTripTime    time.Duration
+	// completions counts resolved records per window; the last one began at windowStartTime.
+	completions     [rateWindowCount]int
+	windowStartTime time.Time
+}
+
+func (b *backlog) add(now time.Time, sizeBytes int, logFloor recordlog.Location) *cohort {
+	if len(b.cohorts) == 0 || now.Sub(b.cohorts[len(b.cohorts)-1].startTime) >= cohortDuration {
+		b.cohorts = append(b.cohorts, &cohort{startTime: now, logFloor: logFloor})
+	}
+	newest := b.cohorts[len(b.cohorts)-1]
+	newest.count++
+	b.count, b.sizeBytes = b.count+1, b.sizeBytes+sizeBytes
+	return newest
+}
+
+func (b *backlog) remove(from *cohort, sizeBytes int) {
+	from.count--
+	b.count, b.sizeBytes = b.count-1, b.sizeBytes-sizeBytes
+}
+
+func (b *backlog) recordCommit(now time.Time, resolvedCount int, roundTripTime time.Duration) {
+	b.cohorts = slices.DeleteFunc(b.cohorts, func(candidate *cohort) bool { return candidate.count == 0 })
+	b.roundTripTime = min(roundTripTime, maxRoundTripTime)
+	b.advanceWindow(now)
+	b.completions[rateWindowCount-1] += resolvedCount
+}
+
+func (b *backlog) advanceWindow(now time.Time) {
+	if now.Sub(b.windowStartTime) >= rateWindowCount*rateWindow {
+		b.completions, b.windowStartTime = [rateWindowCount]int{}, now
+	}
+	for ; now.Sub(b.windowStartTime) >= rateWindow; b.windowStartTime = b.windowStartTime.Add(rateWindow) {
+		copy(b.completions[:], b.completions[1:])
+		b.completions[rateWindowCount-1] = 0
+	}
+}
+
+func (b *backlog) checkCapacity(count, sizeBytes int) error {
+	if b.count+count > b.maxCount || b.sizeBytes+sizeBytes > b.maxSizeBytes {
+		return fmt.Errorf("%w: its outbox is at the limit of %d operations or %d bytes", ErrOverloaded, b.maxCount, b.maxSizeBytes)
+	}
+	return nil
+}
+
+// checkDelay refuses if operations are already overdue, and a new one would wait too long at the
+// recent completion rate. Either condition alone also holds on a healthy network: the first while
+// finality recovers from a crash, the second when a large file arrives at a quiet node.
+func (b *backlog) checkDelay(now time.Time) error {
+	if b.count < minRefusalCount {
+		return nil
+	}
+	overdueAge, overdueCount := baseOverdueAge+2*b.roundTripTime, 0
+	for _, candidate := range b.cohorts {
+		if now.Sub(candidate.startTime) < overdueAge {
+			break
+		}
+		overdueCount += candidate.count
+	}
+	b.advanceWindow(now)
+	maxDrainTime := baseMaxDrainTime + 4*b.roundTripTime
+	drainableCount := int(time.Duration(slices.Max(b.completions[:])) * maxDrainTime / rateWindow)
+	if overdueCount*overdueShareDivisor < b.count || b.count <= drainableCount {
+		return nil
+	}
+	return fmt.Errorf("%w: %d operations are waiting, %d of them for more than %s", ErrOverloaded, b.count, overdueCount, overdueAge.Round(time.Second))
+}
+
+func (s *Service) checkDelayLocked() error {
+	if s.config.IgnoresStalls {
+		return nil
+	}
+	return s.backlog.checkDelay(time.Now())
+}
+
+// getTypicalRoundTripTime returns the median over the connected producers, which a lying third
+// cannot raise beyond an honest producer's.
+func (s *Service) getTypicalRoundTripTime() time.Duration {
+	producers := s.config.Network.GetCurrentEpoch().Producers
+	times := make([]time.Duration, 0, len(producers))
+	for _, producer := range producers {
+		if roundTripTime, isConnected := s.config.Peers.GetRoundTripTime(producer); isConnected {
+			times = append(times, roundTripTime)
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[len(times)/2]
+}

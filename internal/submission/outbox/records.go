@@ -1,0 +1,132 @@
+package outbox
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// record is an accepted attempt. Service.mutex guards its fields.
+type record struct {
+	operation *protocol.Operation
+	sizeBytes int
+	group     *writeGroup // Nil if the record was restored from the log.
+	cohort    *cohort
+
+	isResolved bool
+	resolution Result
+	resolved   chan struct{} // Made by the first waiter, and closed on resolution.
+}
+
+// addRecordLocked starts an attempt, or extends the pending one to the later of the two expiries.
+func (s *Service) addRecordLocked(now time.Time, operation *protocol.Operation, sizeBytes int, group *writeGroup) *record {
+	key := operation.GetKey()
+	if existing := s.records[key]; existing != nil {
+		if operation.ExpiresAtMs > existing.operation.ExpiresAtMs {
+			existing.operation, existing.group = operation, group
+			existing.sizeBytes += sizeBytes
+			s.backlog.sizeBytes += sizeBytes
+		}
+		return existing
+	}
+	added := &record{operation: operation, sizeBytes: sizeBytes, group: group, cohort: s.backlog.add(now, sizeBytes, s.lastLocation)}
+	s.records[key] = added
+	s.memberCounts[key.Member]++
+	s.minExpiryMs = min(s.minExpiryMs, operation.ExpiresAtMs)
+	return added
+}
+
+// resolveRecordLocked ends an attempt with the terminal state of its key.
+func (s *Service) resolveRecordLocked(resolved *record, state State) {
+	resolved.isResolved, resolved.resolution = true, s.matchState(resolved.operation, Result{State: state})
+	if resolved.resolved != nil {
+		close(resolved.resolved)
+	}
+	delete(s.records, resolved.operation.GetKey())
+	s.memberCounts[resolved.operation.Member]--
+	s.backlog.remove(resolved.cohort, resolved.sizeBytes)
+}
+
+// runResolver applies commits to the records.
+func (s *Service) runResolver() error {
+	for {
+		select {
+		case <-s.stopped:
+			return nil
+		case diffs := <-s.commits:
+			if err := s.applyCommit(diffs); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *Service) applyCommit(diffs []*ledger.Diff) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last, previousCount := diffs[len(diffs)-1], len(s.records)
+	if last.Height <= s.final.Height {
+		return nil
+	}
+	hasRecords := func(member protocol.MemberIndex) bool { return s.memberCounts[member] > 0 }
+	for _, diff := range diffs {
+		visitEntries(diff, hasRecords, func(entry ledger.Entry) {
+			if pending := s.records[entry.Operation.GetKey()]; pending != nil {
+				s.resolveRecordLocked(pending, NewFinalState(entry))
+			}
+		})
+	}
+	hasGap := diffs[0].Height > s.final.Height+1
+	s.final = last.Summary
+	if err := s.sweepRecordsLocked(hasGap); err != nil {
+		return err
+	}
+	s.backlog.recordCommit(time.Now(), previousCount-len(s.records), s.getTypicalRoundTripTime())
+	s.metrics.setBacklog(&s.backlog)
+	s.tentative = tentativeIndex{} // Releases the committed diffs.
+	close(s.commitSignal)
+	s.commitSignal = make(chan struct{})
+	return nil
+}
+
+// sweepRecordsLocked expires the records that the final checkpoint has passed. The store confirms
+// that each has no position. If hasGap, commits were missed, and it checks every record there.
+func (s *Service) sweepRecordsLocked(hasGap bool) error {
+	finalTimeMs := s.config.Network.GetSlotTimeMs(s.final.Checkpoint.Slot)
+	if !hasGap && s.minExpiryMs >= finalTimeMs {
+		return nil
+	}
+	var expired []*protocol.Operation
+	s.minExpiryMs = math.MaxInt64
+	for key, pending := range s.records {
+		isPassed := pending.operation.ExpiresAtMs < finalTimeMs
+		if !isPassed {
+			s.minExpiryMs = min(s.minExpiryMs, pending.operation.ExpiresAtMs)
+		}
+		if !isPassed && !hasGap {
+			continue
+		}
+		switch entry, isFound, err := s.config.Store.FindEntry(key); {
+		case err != nil:
+			return fmt.Errorf("find operation %s of member %d: %w", key.ID, key.Member, err)
+		case isFound:
+			s.resolveRecordLocked(pending, NewFinalState(entry))
+		case isPassed:
+			expired = append(expired, pending.operation)
+		}
+	}
+	slices.SortFunc(expired, func(a, b *protocol.Operation) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	if err := s.expiries.add(expired, s.final.Checkpoint); err != nil {
+		return err
+	}
+	for _, operation := range expired {
+		s.resolveRecordLocked(s.records[operation.GetKey()], State{Operation: operation, Status: StatusExpired, Slot: s.final.Checkpoint.Slot})
+	}
+	s.metrics.expiredOperations.Add(float64(len(expired)))
+	return nil
+}

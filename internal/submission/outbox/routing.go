@@ -1,0 +1,60 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+type arrivedBlock struct {
+	block       *protocol.Block
+	arrivalTime time.Time
+}
+
+// runRouter feeds the router and sends its messages. It never takes the mutex or waits for a disk,
+// so neither can make it miss a departure deadline.
+func (s *Service) runRouter() error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-s.stopped:
+			return nil
+		case <-timer.C:
+		case arrived := <-s.routerBlocks:
+			s.router.HandleBlock(arrived.arrivalTime, arrived.block)
+		case diffs := <-s.routerCommits:
+			s.router.HandleCommit(time.Now(), diffs)
+			s.metrics.routerStatistics.Store(new(s.router.GetStatistics()))
+		case items := <-s.routerWork:
+			for _, item := range items {
+				s.routeItem(item)
+			}
+		}
+		// A block that waits in the queue must not count as overdue.
+		for range len(s.routerBlocks) {
+			arrived := <-s.routerBlocks
+			s.router.HandleBlock(arrived.arrivalTime, arrived.block)
+		}
+		envelopes := s.router.Advance(time.Now())
+		for _, envelope := range envelopes {
+			s.config.Send(envelope)
+		}
+		if len(envelopes) > 0 {
+			s.metrics.routerStatistics.Store(new(s.router.GetStatistics()))
+		}
+		if deadline := s.router.GetDeadline(); !deadline.IsZero() {
+			timer.Reset(time.Until(deadline))
+		}
+	}
+}
+
+func (s *Service) routeItem(item logItem) {
+	switch {
+	case item.batch != nil:
+		s.router.AddBatch(item.batch)
+	case s.config.PaymentSigner != nil:
+		// Without the key, a restored operation waits for its earlier copy or for its expiry.
+		s.router.AddOperation(item.operation)
+	}
+}

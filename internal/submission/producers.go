@@ -1,0 +1,139 @@
+package submission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// A producer that omitted a batch is avoided for this long, times 4 for each earlier omission.
+	baseAvoidanceTime = 10 * time.Second
+	maxOmissionLevel  = 4
+	// After this many omissions without an inclusion the sender is probably late, and after
+	// systemicOmissionCount it certainly is not the fault of the producers.
+	lateOmissionCount     = 3
+	systemicOmissionCount = 8
+
+	marginIncrement = 10 * time.Millisecond
+	// maxIsolatedMargin bounds what isolated omissions, which a lying producer can cause, add.
+	maxIsolatedMargin = 100 * time.Millisecond
+	// The learned margin loses 1 / marginDecayDivisor in each slot.
+	marginDecayDivisor = 256
+
+	// A block is overdue after the one-way delay + baseBlockTimeout + twice the median extra delay.
+	baseBlockTimeout = 150 * time.Millisecond
+	maxBlockTimeout  = 5 * time.Second
+	delaySampleCount = 31
+)
+
+type producerState struct {
+	// The producer is missing while a slot of its own is overdue and it has no later timely block.
+	lastOverdueSlot, lastTimelySlot protocol.Slot
+	omissionLevel                   int
+	avoidedUntil                    time.Time
+	hasIncluded                     bool
+}
+
+// producerHistory is what a router has learned about the producers and about its own timing.
+type producerHistory struct {
+	network *protocol.Network
+	states  map[protocol.MemberIndex]*producerState
+	// extraDelays holds, for recent blocks, the time from slot to arrival less the one-way delay.
+	extraDelays    [delaySampleCount]time.Duration
+	nextDelayIndex int
+	blockTimeout   time.Duration
+	// nextSlot is the first slot whose blocks are not overdue yet.
+	nextSlot       protocol.Slot
+	omissionStreak int
+	learnedMargin  time.Duration
+}
+
+func newProducerHistory(network *protocol.Network, now time.Time) *producerHistory {
+	history := &producerHistory{network: network, states: map[protocol.MemberIndex]*producerState{}, nextSlot: network.GetSlotAt(now) + 1}
+	// The first estimate is generous, because a timeout that is too short duplicates batches.
+	for index := range history.extraDelays {
+		history.extraDelays[index] = 2 * baseBlockTimeout
+	}
+	history.updateBlockTimeout()
+	return history
+}
+
+func (h *producerHistory) getState(producer protocol.MemberIndex) *producerState {
+	state := h.states[producer]
+	if state == nil {
+		state = &producerState{}
+		h.states[producer] = state
+	}
+	return state
+}
+
+// updateBlockTimeout uses the median, which a third of late producers cannot move far, and which
+// grows under overload, when resends would only add load.
+func (h *producerHistory) updateBlockTimeout() {
+	sorted := h.extraDelays
+	slices.Sort(sorted[:])
+	h.blockTimeout = min(maxBlockTimeout, baseBlockTimeout+2*max(0, sorted[delaySampleCount/2]))
+}
+
+func (h *producerHistory) recordBlock(now time.Time, header *protocol.Header, oneWayDelay time.Duration) {
+	extraDelay := now.Sub(h.network.GetSlotTime(header.Slot)) - oneWayDelay
+	if extraDelay > 2*maxBlockTimeout {
+		return // Catch-up or a late branch, which says nothing about current delays.
+	}
+	if state := h.getState(header.Producer); extraDelay <= 2*h.blockTimeout {
+		state.lastTimelySlot = max(state.lastTimelySlot, header.Slot)
+	}
+	h.extraDelays[h.nextDelayIndex], h.nextDelayIndex = extraDelay, (h.nextDelayIndex+1)%delaySampleCount
+	h.updateBlockTimeout()
+}
+
+// advance notes the slots that have become overdue, whether or not this node sent anything for them.
+func (h *producerHistory) advance(now time.Time) {
+	const maxSlotCount = 1024 // Bounds the work after a pause.
+	epoch, endSlot := h.network.GetCurrentEpoch(), h.network.GetSlotAt(now.Add(-2*h.blockTimeout))
+	for h.nextSlot = max(h.nextSlot, endSlot-min(endSlot, maxSlotCount)); h.nextSlot < endSlot; h.nextSlot++ {
+		for _, producer := range epoch.GetSlotProducers(h.nextSlot) {
+			h.recordOverdue(producer, h.nextSlot)
+		}
+		h.learnedMargin -= h.learnedMargin / marginDecayDivisor
+	}
+}
+
+func (h *producerHistory) recordOverdue(producer protocol.MemberIndex, slot protocol.Slot) {
+	state := h.getState(producer)
+	state.lastOverdueSlot = max(state.lastOverdueSlot, slot)
+}
+
+func (h *producerHistory) recordInclusion(producer protocol.MemberIndex) {
+	state := h.getState(producer)
+	state.hasIncluded, state.omissionLevel, h.omissionStreak = true, max(0, state.omissionLevel-1), 0
+}
+
+// recordOmission reacts to both possible causes: the producer censors, or the batch arrived late.
+func (h *producerHistory) recordOmission(now time.Time, producer protocol.MemberIndex) {
+	state, increasedMargin := h.getState(producer), h.learnedMargin*3/2+marginIncrement
+	if h.omissionStreak++; h.omissionStreak > lateOmissionCount {
+		h.learnedMargin = min(increasedMargin, skewedArrivalDelay)
+	} else if state.hasIncluded && state.omissionLevel == 0 {
+		h.learnedMargin = max(h.learnedMargin, min(increasedMargin, maxIsolatedMargin))
+	}
+	h.avoidProducer(now, producer)
+	if h.omissionStreak >= systemicOmissionCount {
+		for _, state := range h.states {
+			state.omissionLevel, state.avoidedUntil = 0, time.Time{}
+		}
+	}
+}
+
+func (h *producerHistory) avoidProducer(now time.Time, producer protocol.MemberIndex) {
+	state := h.getState(producer)
+	state.avoidedUntil = now.Add(baseAvoidanceTime << (2 * min(state.omissionLevel, maxOmissionLevel-1)))
+	state.omissionLevel = min(state.omissionLevel+1, maxOmissionLevel)
+}
+
+func (h *producerHistory) isSuspect(now time.Time, producer protocol.MemberIndex) bool {
+	state := h.getState(producer)
+	return state.lastOverdueSlot > state.lastTimelySlot || now.Before(state.avoidedUntil)
+}

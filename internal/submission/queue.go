@@ -1,0 +1,216 @@
+package submission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// maxQueueBlockCount bounds the queue, in full blocks. On overflow the sender that holds the most
+	// loses its newest batch.
+	maxQueueBlockCount = 4
+	// maxQueueTime bounds how long a batch waits. It exceeds the gap between two slots of a producer.
+	maxQueueTime = 12 * time.Second
+	// skewedArrivalDelay is the delay after its slot beyond which a batch is kept for the next block.
+	// No routing margin corrects so large a delay, so the sender's resends would be late too.
+	skewedArrivalDelay = time.Second
+	// An included batch is refused for one to two generations. A generation is short, because a
+	// router resends a batch whose block finality bypassed.
+	includedGenerationMs       = 3000
+	maxIncludedGenerationCount = 1 << 16
+)
+
+// QueueStatistics holds the size of a Queue and its counters, all in batches except SizeBytes.
+type QueueStatistics struct {
+	BatchCount, SizeBytes                                                    int
+	TakenCount, DuplicateCount, UnauthorizedCount, StaleCount, OverflowCount uint64
+}
+
+type queuedBatch struct {
+	batch  *protocol.Batch
+	usage  usage
+	sender *senderQueue
+	// lastSlot is the last slot whose block may hold the batch. After it, the sender resends.
+	lastSlot protocol.Slot
+}
+
+type senderQueue struct {
+	member  protocol.MemberIndex
+	entries []*queuedBatch // Oldest first. It may hold removed entries, whose batch is nil.
+	usage   usage
+}
+
+// Queue holds the batches that wait for a producer's next block. Capacity is shared between the
+// sending peers, because the connection authenticates them.
+type Queue struct {
+	network *protocol.Network
+	self    protocol.MemberIndex
+	senders []*senderQueue // In ascending order of member.
+	entries map[protocol.Hash]*queuedBatch
+	usage   usage
+	// included holds the digests in recent blocks: the current generation, then the previous one.
+	included       [2]map[protocol.Hash]struct{}
+	generationSlot protocol.Slot
+	statistics     QueueStatistics
+}
+
+// NewQueue returns the empty queue of self.
+func NewQueue(network *protocol.Network, self protocol.MemberIndex) *Queue {
+	return &Queue{network: network, self: self, entries: map[protocol.Hash]*queuedBatch{}, included: [2]map[protocol.Hash]struct{}{{}, {}}}
+}
+
+// HandleMessage queues the batches of a BatchMessage.
+func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified protocol.VerifiedMessage) {
+	message, isBatchMessage := verified.GetMessage().(*BatchMessage)
+	epoch := q.network.GetCurrentEpoch()
+	if !isBatchMessage || !epoch.IsProducer(q.self) {
+		return
+	}
+	q.advanceGeneration(q.network.GetSlotAt(now))
+	lastSlot := q.network.GetSlotAt(now.Add(maxQueueTime))
+	if message.Slot >= q.network.GetSlotAt(now.Add(-skewedArrivalDelay)) {
+		lastSlot = min(lastSlot, message.Slot)
+	}
+	limits := getBlockLimits(epoch).scale(maxQueueBlockCount, 1)
+	for _, batch := range message.Batches {
+		switch entry := q.entries[batch.Digest]; {
+		case entry != nil:
+			entry.lastSlot = max(entry.lastSlot, lastSlot)
+			q.statistics.DuplicateCount++
+		case q.isIncluded(batch.Digest):
+			q.statistics.DuplicateCount++
+		case !HasAuthority(epoch.Configuration, batch):
+			q.statistics.UnauthorizedCount++
+		default:
+			q.addBatch(from, batch, lastSlot)
+			for !q.usage.isWithin(limits) {
+				q.evictBatch(limits)
+			}
+		}
+	}
+}
+
+func (q *Queue) addBatch(from protocol.MemberIndex, batch *protocol.Batch, lastSlot protocol.Slot) {
+	index, isFound := slices.BinarySearchFunc(q.senders, from, func(sender *senderQueue, member protocol.MemberIndex) int {
+		return cmp.Compare(sender.member, member)
+	})
+	if !isFound {
+		q.senders = slices.Insert(q.senders, index, &senderQueue{member: from})
+	}
+	sender := q.senders[index]
+	entry := &queuedBatch{batch: batch, usage: measureBatch(batch), sender: sender, lastSlot: lastSlot}
+	sender.entries, sender.usage = append(sender.entries, entry), sender.usage.add(entry.usage)
+	q.entries[batch.Digest], q.usage = entry, q.usage.add(entry.usage)
+}
+
+func (q *Queue) removeEntry(entry *queuedBatch) {
+	delete(q.entries, entry.batch.Digest)
+	entry.batch, entry.sender.usage, q.usage = nil, entry.sender.usage.subtract(entry.usage), q.usage.subtract(entry.usage)
+}
+
+func (q *Queue) evictBatch(limits BlockLimits) {
+	sender := slices.MaxFunc(q.senders, func(a, b *senderQueue) int { return cmp.Compare(a.usage.getShare(limits), b.usage.getShare(limits)) })
+	entry := sender.entries[len(sender.entries)-1]
+	sender.entries = sender.entries[:len(sender.entries)-1]
+	if entry.batch != nil {
+		q.removeEntry(entry)
+		q.statistics.OverflowCount++
+	}
+}
+
+// HandleBlock drops the batches that block includes, and those that are stale by its slot.
+func (q *Queue) HandleBlock(block *protocol.Block) {
+	if len(q.senders) == 0 && !q.network.GetCurrentEpoch().IsProducer(q.self) {
+		return
+	}
+	for _, batch := range block.Batches {
+		if entry := q.entries[batch.Digest]; entry != nil {
+			q.removeEntry(entry)
+			q.statistics.DuplicateCount++
+		}
+		q.markIncluded(batch.Digest)
+	}
+	q.advanceGeneration(block.Slot)
+}
+
+// TakeBatches removes and returns the body of the block for slot. Senders get equal shares of
+// limits, and a share that one leaves unused goes to the others.
+func (q *Queue) TakeBatches(slot protocol.Slot, limits BlockLimits) []*protocol.Batch {
+	q.discardBefore(slot)
+	type candidate struct {
+		entry *queuedBatch
+		share int // The sender's share of the block, up to and including entry.
+	}
+	candidates := make([]candidate, 0, len(q.entries))
+	for offset := range q.senders {
+		var senderUsage usage // The first sender rotates, so that ties favor nobody.
+		for _, entry := range q.senders[(offset+int(slot))%len(q.senders)].entries {
+			senderUsage = senderUsage.add(entry.usage)
+			candidates = append(candidates, candidate{entry, senderUsage.getShare(limits)})
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.share, b.share) })
+	var batches []*protocol.Batch
+	for _, candidate := range candidates {
+		if entry := candidate.entry; entry.usage.isWithin(limits) {
+			batches, limits = append(batches, entry.batch), limits.subtract(entry.usage)
+			q.markIncluded(entry.batch.Digest)
+			q.removeEntry(entry)
+		}
+	}
+	q.statistics.TakenCount += uint64(len(batches))
+	q.discardBefore(slot + 1)
+	return batches
+}
+
+// discardBefore drops the batches that no block from slot on may hold, and all removed entries.
+func (q *Queue) discardBefore(slot protocol.Slot) {
+	q.senders = slices.DeleteFunc(q.senders, func(sender *senderQueue) bool {
+		sender.entries = slices.DeleteFunc(sender.entries, func(entry *queuedBatch) bool {
+			if entry.batch != nil && entry.lastSlot < slot {
+				q.removeEntry(entry)
+				q.statistics.StaleCount++
+			}
+			return entry.batch == nil
+		})
+		return len(sender.entries) == 0
+	})
+}
+
+func (q *Queue) isIncluded(digest protocol.Hash) bool {
+	_, isCurrent := q.included[0][digest]
+	_, isPrevious := q.included[1][digest]
+	return isCurrent || isPrevious
+}
+
+func (q *Queue) markIncluded(digest protocol.Hash) {
+	if len(q.included[0]) >= maxIncludedGenerationCount {
+		q.startGeneration()
+	}
+	q.included[0][digest] = struct{}{}
+}
+
+// advanceGeneration ends the current generation if slot is beyond it. It also discards stale batches,
+// which a producer that makes no blocks would otherwise keep.
+func (q *Queue) advanceGeneration(slot protocol.Slot) {
+	if slotCount := q.network.Timing.CountSlots(includedGenerationMs); slot >= q.generationSlot+slotCount {
+		q.generationSlot = slot
+		q.startGeneration()
+		q.discardBefore(slot - slotCount)
+	}
+}
+
+func (q *Queue) startGeneration() {
+	clear(q.included[1])
+	q.included[0], q.included[1] = q.included[1], q.included[0]
+}
+
+// GetStatistics returns the queue's size and counters.
+func (q *Queue) GetStatistics() QueueStatistics {
+	statistics := q.statistics
+	statistics.BatchCount, statistics.SizeBytes = len(q.entries), q.usage.SizeBytes
+	return statistics
+}
