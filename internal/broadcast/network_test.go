@@ -209,11 +209,3 @@ func (n *testNetwork) listMissing(block *protocol.Block) []protocol.MemberIndex 
 	}
 	return members
 }
-
-func (n *testNetwork) countSent(messageType protocol.MessageType) int {
-	count := 0
-	for _, node := range n.nodes {
-		count += node.sentByType[messageType]
-	}
-	return count
-}
