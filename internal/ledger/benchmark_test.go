@@ -13,16 +13,15 @@ import (
 )
 
 const (
-	benchmarkMemberCount  = 400
-	benchmarkAccountCount = 1000 // Per member.
-	benchmarkBlockCount   = 10
-	transfersPerBlock     = 2000
+	benchmarkMemberCount = 400
+	benchmarkBlockCount  = 10
+	transfersPerBlock    = 2000
 )
 
-func newLargeChain(b *testing.B) *chaintest.Chain {
+func newLargeChain(b *testing.B, accountsPerMember int) *chaintest.Chain {
 	fixture := protocoltest.NewFixture(benchmarkMemberCount, 50, 100)
 	balances := bytes.NewBuffer(fixture.Balances)
-	for index := range benchmarkMemberCount * benchmarkAccountCount {
+	for index := range benchmarkMemberCount * accountsPerMember {
 		fmt.Fprintf(balances, "member-%03d,account-%d,USD,1000000\n", index%benchmarkMemberCount, index/benchmarkMemberCount)
 	}
 	fixture.Balances, fixture.Genesis.BalancesHash = balances.Bytes(), sha256.Sum256(balances.Bytes())
@@ -30,7 +29,7 @@ func newLargeChain(b *testing.B) *chaintest.Chain {
 }
 
 // buildBranch returns blocks of transfers between uniformly random accounts.
-func buildBranch(chain *chaintest.Chain, random *rand.Rand) (blocks []*protocol.Block) {
+func buildBranch(chain *chaintest.Chain, random *rand.Rand, accountsPerMember int) (blocks []*protocol.Block) {
 	parent := chain.Network.GenesisHash
 	for slot := range protocol.Slot(benchmarkBlockCount) {
 		batches := make([]*protocol.Batch, 100)
@@ -38,8 +37,8 @@ func buildBranch(chain *chaintest.Chain, random *rand.Rand) (blocks []*protocol.
 			member, operations := protocol.MemberIndex(random.IntN(benchmarkMemberCount)), make([]protocol.Operation, transfersPerBlock/len(batches))
 			for index := range operations {
 				operations[index] = newTransfer(random.Uint64(), member, protocol.MemberIndex(random.IntN(benchmarkMemberCount)), 1)
-				operations[index].DebitAccount = fmt.Append(nil, "account-", random.IntN(benchmarkAccountCount))
-				operations[index].CreditAccount = fmt.Append(nil, "account-", random.IntN(benchmarkAccountCount))
+				operations[index].DebitAccount = fmt.Append(nil, "account-", random.IntN(accountsPerMember))
+				operations[index].CreditAccount = fmt.Append(nil, "account-", random.IntN(accountsPerMember))
 			}
 			batches[batchIndex] = chain.SignBatch(operations...)
 		}
@@ -51,8 +50,14 @@ func buildBranch(chain *chaintest.Chain, random *rand.Rand) (blocks []*protocol.
 
 // BenchmarkReorganization reverts 20,000 tentative transfers and executes 20,000 others.
 func BenchmarkReorganization(b *testing.B) {
-	chain, random := newLargeChain(b), rand.New(rand.NewPCG(1, 0))
-	branches := [][]*protocol.Block{buildBranch(chain, random), buildBranch(chain, random)}
+	for _, accountsPerMember := range []int{10, 1000} {
+		b.Run(fmt.Sprintf("accounts=%d", benchmarkMemberCount*accountsPerMember), func(b *testing.B) { runReorganizations(b, accountsPerMember) })
+	}
+}
+
+func runReorganizations(b *testing.B, accountsPerMember int) {
+	chain, random := newLargeChain(b, accountsPerMember), rand.New(rand.NewPCG(1, 0))
+	branches := [][]*protocol.Block{buildBranch(chain, random, accountsPerMember), buildBranch(chain, random, accountsPerMember)}
 	for round := 0; b.Loop(); round++ {
 		chain.Executor.Retain(func(protocol.Hash) bool { return false })
 		for _, block := range branches[round%2] {

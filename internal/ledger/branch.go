@@ -1,25 +1,21 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
+	"hash/maphash"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// accountKey has a fixed size, so that a look-up does not allocate. Names contain no zero byte, so
-// the padding is unambiguous.
-type accountKey struct {
-	member protocol.MemberIndex
-	name   [protocol.MaxAccountNameBytes]byte
-}
-
 // layer is an executed chain block with the journals that apply or revert it.
 type layer struct {
 	*Diff
-	parent        *layer              // Nil once the layer is committed.
-	accountWrites []write[accountKey] // Parallel to Diff.Accounts.
-	consumptions  []write[protocol.OperationKey]
+	parent        *layer  // Nil once the layer is committed.
+	accountWrites []write // Parallel to Diff.Accounts.
+	consumptions  []write // Parallel to consumedKeys.
+	consumedKeys  []protocol.OperationKey
 	isDropped     bool
 }
 
@@ -29,9 +25,21 @@ type layer struct {
 type branch struct {
 	state FinalState
 	// layers starts at the committed head and has consecutive heights.
-	layers       []*layer
-	accounts     overlay[accountKey]
-	consumptions overlay[protocol.OperationKey]
+	layers                 []*layer
+	accounts, consumptions overlay
+	// seed is random, like that of a Go map, so that no member can choose colliding keys. It affects
+	// no result.
+	seed maphash.Seed
+}
+
+func newBranch(state FinalState, head *layer) branch {
+	return branch{state, []*layer{head}, newOverlay(), newOverlay(), maphash.MakeSeed()}
+}
+
+// hashKey hashes an account name or an operation ID of member.
+func (b *branch) hashKey(member protocol.MemberIndex, name []byte) uint32 {
+	const goldenRatio = 0x9e3779b9 // Spreads the members that use one name over the table.
+	return uint32(maphash.Bytes(b.seed, name)) + uint32(member)*goldenRatio
 }
 
 func (b *branch) getCommittedHeight() uint64 { return b.layers[0].Height }
@@ -55,25 +63,25 @@ func (b *branch) switchTo(target *layer) {
 		b.revertTip()
 	}
 	for _, next := range slices.Backward(missing) {
-		b.accounts.apply(next.accountWrites, next.Height)
-		b.consumptions.apply(next.consumptions, next.Height)
+		b.accounts.applyJournal(next.accountWrites, next.Height, b.getCommittedHeight())
+		b.consumptions.applyJournal(next.consumptions, next.Height, b.getCommittedHeight())
 		b.layers = append(b.layers, next)
 	}
 }
 
 func (b *branch) revertTip() {
 	tip := b.getTip()
-	b.accounts.revert(tip.accountWrites, b.getCommittedHeight())
-	b.consumptions.revert(tip.consumptions, b.getCommittedHeight())
+	b.accounts.revertJournal(tip.accountWrites, tip.Height, b.getCommittedHeight())
+	b.consumptions.revertJournal(tip.consumptions, tip.Height, b.getCommittedHeight())
 	b.layers = slices.Delete(b.layers, len(b.layers)-1, len(b.layers))
 }
 
 // releaseOldest makes the layer above the committed head the committed head.
 func (b *branch) releaseOldest() {
 	head := b.layers[1]
-	b.accounts.release(head.accountWrites, head.Height)
-	b.consumptions.release(head.consumptions, head.Height)
-	head.parent, head.accountWrites, head.consumptions = nil, nil, nil
+	b.accounts.releaseJournal(head.accountWrites, head.Height)
+	b.consumptions.releaseJournal(head.consumptions, head.Height)
+	head.parent, head.accountWrites, head.consumptions, head.consumedKeys = nil, nil, nil, nil
 	b.layers[0], b.layers = nil, b.layers[1:]
 }
 
@@ -88,31 +96,55 @@ func (b *branch) hasChainBlock(reference protocol.Reference) bool {
 	return isFound && b.layers[index].Checkpoint.Block == reference.Block
 }
 
-// findConsumption returns the slot in which key was last consumed, and its write if it is uncommitted.
-func (b *branch) findConsumption(key protocol.OperationKey) (slot protocol.Slot, latest location, isFound bool, err error) {
-	if latest, isFound = b.consumptions[key]; isFound {
-		return b.getLayer(latest.height).Checkpoint.Slot, latest, true, nil
+// loadedConsumption is the state of one operation key.
+type loadedConsumption struct {
+	key        protocol.OperationKey
+	isConsumed bool
+	slot       protocol.Slot // The slot of the latest consumption.
+	hash       uint32
+	latest     location
+}
+
+func (b *branch) loadConsumption(key protocol.OperationKey) (loadedConsumption, error) {
+	loaded := loadedConsumption{key: key, hash: b.hashKey(key.Member, key.ID[:])}
+	loaded.latest = b.consumptions.findWrite(loaded.hash, func(candidate location) bool {
+		return b.getLayer(candidate.height).consumedKeys[candidate.index] == key
+	})
+	if loaded.latest.height != 0 {
+		loaded.slot, loaded.isConsumed = b.getLayer(loaded.latest.height).Checkpoint.Slot, true
+		return loaded, nil
 	}
 	consumption, isFound, err := b.state.FindConsumption(key)
-	return consumption.Slot, location{}, isFound, err
+	loaded.slot, loaded.isConsumed = consumption.Slot, isFound
+	return loaded, err
+}
+
+// storeConsumption consumes the key in the tip, which is being executed.
+func (b *branch) storeConsumption(loaded *loadedConsumption) {
+	tip := b.getTip()
+	tip.consumptions = b.consumptions.recordWrite(tip.consumptions, tip.Height, loaded.hash, loaded.latest)
+	tip.consumedKeys = append(tip.consumedKeys, loaded.key)
 }
 
 // loadedAccount is a copy of an account. Changes to it take effect in storeAccount.
 type loadedAccount struct {
 	AccountChange
-	key    accountKey
+	hash   uint32
 	latest location
 }
 
-// loadAccount fills a zero account and reports whether it exists.
+// loadAccount fills account and reports whether it exists.
 func (b *branch) loadAccount(account *loadedAccount, member protocol.MemberIndex, name []byte) (exists bool) {
-	account.Member, account.Name, account.key.member = member, name, member
-	copy(account.key.name[:], name)
-	if account.latest, exists = b.accounts[account.key]; exists {
-		account.Account = b.getLayer(account.latest.height).Accounts[account.latest.index].Account
-	} else {
-		account.Account, exists = b.state.GetAccount(member, name)
+	account.Member, account.Name, account.hash = member, name, b.hashKey(member, name)
+	account.latest = b.accounts.findWrite(account.hash, func(candidate location) bool {
+		change := &b.getLayer(candidate.height).Accounts[candidate.index]
+		account.Account = change.Account
+		return change.Member == member && bytes.Equal(change.Name, name)
+	})
+	if account.latest.height != 0 {
+		return true
 	}
+	account.Account, exists = b.state.GetAccount(member, name)
 	return exists
 }
 
@@ -124,6 +156,6 @@ func (b *branch) storeAccount(account *loadedAccount) {
 		tip.Accounts[account.latest.index].Account = account.Account
 		return
 	}
-	tip.accountWrites = b.accounts.record(tip.accountWrites, tip.Height, account.key, account.latest)
+	tip.accountWrites = b.accounts.recordWrite(tip.accountWrites, tip.Height, account.hash, account.latest)
 	tip.Accounts = append(tip.Accounts, account.AccountChange)
 }

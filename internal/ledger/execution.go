@@ -82,16 +82,15 @@ func (e *execution) executeBatch(batch *protocol.Batch) error {
 }
 
 func (e *execution) executeUnlessDuplicate(operation *protocol.Operation) (protocol.Outcome, error) {
-	key := operation.GetKey()
-	slot, latest, isFound, err := e.branch.findConsumption(key)
+	consumption, err := e.branch.loadConsumption(operation.GetKey())
 	if err != nil {
-		return 0, fmt.Errorf("find operation %s of member %d: %w", key.ID, key.Member, err)
+		return 0, fmt.Errorf("find operation %s of member %d: %w", operation.ID, operation.Member, err)
 	}
 	// The bound is inclusive, like the expiry, so a window equal to the maximum lifetime is safe.
-	if isFound && e.timeMs-e.network.GetSlotTimeMs(slot) <= e.network.Timing.DuplicateWindowMs {
+	if consumption.isConsumed && e.timeMs-e.network.GetSlotTimeMs(consumption.slot) <= e.network.Timing.DuplicateWindowMs {
 		return protocol.OutcomeDuplicate, nil
 	}
 	outcome := e.applyOperation(operation)
-	e.layer.consumptions = e.branch.consumptions.record(e.layer.consumptions, e.layer.Height, key, latest)
+	e.branch.storeConsumption(&consumption)
 	return outcome, nil
 }

@@ -32,7 +32,7 @@ func NewExecutor(network *protocol.Network, state FinalState, head *Summary) *Ex
 	final := &layer{Diff: &Diff{Summary: head}}
 	return &Executor{
 		network: network,
-		branch:  branch{state, []*layer{final}, overlay[accountKey]{}, overlay[protocol.OperationKey]{}},
+		branch:  newBranch(state, final),
 		final:   final,
 		layers:  map[protocol.Hash]*layer{head.Checkpoint.Block: final},
 	}
@@ -87,12 +87,12 @@ func newLayer(parent *layer, blocks []*protocol.Block) *layer {
 			operationCount += len(batch.Operations)
 		}
 	}
-	// A transfer writes at most two accounts; hot accounts bring the mean below that.
-	accountCount := operationCount + operationCount/2
+	accountCount := 2 * operationCount // Only exchanges write more.
 	return &layer{
 		parent:        parent,
-		accountWrites: make([]write[accountKey], 0, accountCount),
-		consumptions:  make([]write[protocol.OperationKey], 0, operationCount),
+		accountWrites: make([]write, 0, accountCount),
+		consumptions:  make([]write, 0, operationCount),
+		consumedKeys:  make([]protocol.OperationKey, 0, operationCount),
 		Diff: &Diff{
 			Parent: parent.Checkpoint.Block, Summary: &summary, Blocks: blocks, FirstPosition: summary.Checkpoint.LedgerSize,
 			Outcomes: make([]protocol.Outcome, 0, operationCount), Accounts: make([]AccountChange, 0, accountCount),

@@ -2,5 +2,5 @@ package ledger
 
 // CountCachedValues returns the layers and overlay entries that the executor holds.
 func (e *Executor) CountCachedValues() int {
-	return len(e.layers) + len(e.branch.accounts) + len(e.branch.consumptions)
+	return len(e.layers) + e.branch.accounts.count + e.branch.consumptions.count
 }
