@@ -175,6 +175,29 @@ func TestReceiptIsReadable(t *testing.T) {
 	if verified := h.verifyReceipt(data); !verified.HasMemo || verified.Memo != "" || bytes.Contains(data, []byte("memo_key")) {
 		t.Errorf("a receipt without a keyring is %s", data)
 	}
+	var redacted map[string]any
+	if err := json.Unmarshal(h.buildReceipt(0, h.getLastCertificate(), h.keyring), &redacted); err != nil {
+		t.Fatal(err)
+	}
+	delete(redacted, "memo")
+	delete(redacted["proof"].(map[string]any), "memo_key")
+	h.verifyReceipt(encodeJSON(t, redacted))
+}
+
+func TestReceiptSpansEveryKindOfMemberChange(t *testing.T) {
+	h, keys := newHistory(t), protocoltest.NewMember(50).Keys
+	h.enactChange(&governance.Change{Remove: []string{"member-008"}, Roles: []governance.Roles{{Member: "member-007", IsSigner: true}}, Updates: []governance.MemberUpdate{
+		{Member: "member-000", Update: governance.Update{Address: "bank.example:1"}},
+		{Member: "member-002", Update: governance.Update{IdentityKey: keys.Identity}},
+		{Member: "member-003", Update: governance.Update{ConsensusKey: keys.Consensus}},
+		{Member: "member-004", Update: governance.Update{PaymentKey: keys.Payment}},
+		{Member: "member-005", Update: governance.Update{AdministrationKey: keys.Administration}},
+		{Member: "member-006", Update: governance.Update{MemoKey: keys.Memo[0]}},
+	}})
+	h.commitOperations()
+	if actual := h.verifyReceipt(h.buildReceipt(0, h.getLastCertificate(), h.keyring)); actual.Checkpoint.Epoch != 3 || actual.Memo != memoText {
+		t.Fatalf("receipt is %+v, expected the memo in epoch 3", actual)
+	}
 }
 
 // visitAlterations calls check once per alteration of value, each time with that one in effect.

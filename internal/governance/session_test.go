@@ -166,6 +166,12 @@ func TestInvalidChangeCannotBeProposed(t *testing.T) {
 	}
 }
 
+func TestEmptyIssuerListEqualsAbsentOne(t *testing.T) {
+	h := newHarness(t)
+	h.configuration.Currencies[1].Issuers = []protocol.Issuer{}
+	h.assertRejection(0, newAction(governance.ActionPropose, &governance.Change{Currencies: h.configuration.Currencies}), "no effect")
+}
+
 func TestDecidingVoteValidatesAgainstCurrentConfiguration(t *testing.T) {
 	h := newHarness(t)
 	admission := &governance.Change{Admit: []protocol.Member{protocoltest.NewMember(7)}}

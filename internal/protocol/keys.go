@@ -5,7 +5,6 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
 	"github.com/lindqvist-cooperative/ledger/internal/codec"
 )
@@ -29,12 +28,12 @@ func (k PublicKey) IsSafeSigningKey() bool {
 	return err == nil && compressed.IsCanonicalVartime() && !point.IsSmallOrder()
 }
 
-// IsSafeMemoKey reports whether k is an X25519 point of large order. Key agreement with any other
-// point fails, so nobody could send a memo to its owner.
+// IsSafeMemoKey reports whether k is an X25519 point of large order. Key agreement with a point of
+// small order fails, so nobody could send a memo to its owner.
 func (k PublicKey) IsSafeMemoKey() bool {
-	// Clamping makes every scalar a multiple of the cofactor, so any private key gives the same answer.
-	_, err := x25519.X25519(make([]byte, x25519.ScalarSize), k[:])
-	return err == nil
+	montgomery := curve.MontgomeryPoint(k)
+	point, err := curve.NewEdwardsPoint().SetMontgomery(&montgomery, 0)
+	return err == nil && !point.IsSmallOrder()
 }
 
 // Signature is an Ed25519 signature.

@@ -3,7 +3,6 @@ package receiptbuilder
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -49,11 +48,19 @@ func compareConfigurations(previous, next *protocol.Configuration) (difference t
 		difference.Currencies = next.Currencies
 	}
 	for index := range next.Members {
-		if index >= len(previous.Members) || !reflect.DeepEqual(&next.Members[index], &previous.Members[index]) {
+		if index >= len(previous.Members) || !isSameMember(&next.Members[index], &previous.Members[index]) {
 			difference.Members = append(difference.Members, next.Members[index])
 		}
 	}
 	return difference
+}
+
+// isSameMember compares the members at one index, whose name, region and identifiers never change.
+// It runs per member and epoch, where reflect.DeepEqual would dominate the cost of a receipt.
+func isSameMember(left, right *protocol.Member) bool {
+	return left.Address == right.Address && left.State == right.State && left.IsProducer == right.IsProducer && left.IsSigner == right.IsSigner &&
+		left.Keys.Identity == right.Keys.Identity && left.Keys.Consensus == right.Keys.Consensus && left.Keys.Payment == right.Keys.Payment &&
+		left.Keys.Administration == right.Keys.Administration && slices.Equal(left.Keys.Memo, right.Keys.Memo)
 }
 
 // isSameCurrency treats nil and empty issuers alike, as the configuration hash does.
