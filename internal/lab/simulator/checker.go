@@ -1,0 +1,189 @@
+package simulator
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+// The two kinds of failure that Run reports.
+var (
+	ErrSafety   = errors.New("safety violation")
+	ErrLiveness = errors.New("no recovery")
+)
+
+type voteKey struct {
+	signer protocol.MemberIndex
+	kind   protocol.VoteKind
+	view   protocol.View
+}
+
+type slotKey struct {
+	producer protocol.MemberIndex
+	slot     protocol.Slot
+}
+
+// checker is the global record against which every honest vote, block and commit is checked as it
+// happens.
+type checker struct {
+	chain     []protocol.Checkpoint // The final chain, by height - 1.
+	votes     map[voteKey]protocol.Checkpoint
+	blocks    map[slotKey]protocol.Hash
+	positions map[protocol.OperationKey]uint64
+	isExpired map[protocol.OperationKey]bool
+	// notarized has the checkpoint of each view that any honest node has acted on.
+	notarized map[protocol.View]protocol.Checkpoint
+	// balances replays the "usd" accounts independently of the ledger package.
+	balances map[protocol.MemberIndex]uint64
+	// lastFinal is the finalization with the highest view that any node has committed.
+	lastFinal protocol.Statement
+}
+
+func newChecker() checker {
+	return checker{
+		votes: map[voteKey]protocol.Checkpoint{}, blocks: map[slotKey]protocol.Hash{}, positions: map[protocol.OperationKey]uint64{},
+		isExpired: map[protocol.OperationKey]bool{}, notarized: map[protocol.View]protocol.Checkpoint{}, balances: map[protocol.MemberIndex]uint64{},
+	}
+}
+
+func (s *simulation) failSafety(format string, arguments ...any) {
+	s.fail(fmt.Errorf("%w: %s", ErrSafety, fmt.Sprintf(format, arguments...)))
+}
+
+func (s *simulation) checkHonestBlock(node *simulatedNode, block *protocol.Block) {
+	key := slotKey{node.member, block.Slot}
+	// A clock that stepped back, together with a lost disk, is outside the assumptions.
+	if other, isSigned := s.checker.blocks[key]; isSigned && other != block.Hash && !s.hasClockFault(node.member) {
+		s.failSafety("member %d signed two blocks for slot %d", node.member, block.Slot)
+	}
+	s.checker.blocks[key] = block.Hash
+}
+
+func (s *simulation) hasClockFault(member protocol.MemberIndex) bool {
+	hasFault := func(kinds ...FaultKind) bool {
+		return slices.ContainsFunc(s.Faults, func(fault Fault) bool {
+			return slices.Contains(kinds, fault.Kind) && slices.Contains(fault.Members, member)
+		})
+	}
+	return hasFault(FaultClockSkew) && hasFault(FaultEmptyDisk, FaultRestore, FaultOldDisk)
+}
+
+func (s *simulation) checkHonestMessage(node *simulatedNode, message protocol.Message) {
+	votes, isVotes := message.(*finality.VoteMessage)
+	if !isVotes || node.hasLostVotes {
+		return
+	}
+	for _, vote := range votes.Votes {
+		key := voteKey{node.member, vote.Kind, vote.View}
+		if other, isCast := s.checker.votes[key]; !isCast {
+			s.checker.votes[key] = vote.Checkpoint
+			s.checkNewVote(node, vote)
+		} else if other != vote.Checkpoint {
+			s.failSafety("member %d cast two %s votes in view %s", node.member, vote.Kind, vote.View)
+		}
+	}
+}
+
+func (s *simulation) checkNewVote(node *simulatedNode, vote protocol.Vote) {
+	_, hasSkipped := s.checker.votes[voteKey{node.member, protocol.VoteSkip, vote.View}]
+	_, hasFinalized := s.checker.votes[voteKey{node.member, protocol.VoteFinalize, vote.View}]
+	if hasSkipped && hasFinalized {
+		s.failSafety("member %d cast both skip and finalize in view %s", node.member, vote.View)
+	}
+	if !node.disk.hasSyncedVote(vote) {
+		s.failSafety("member %d sent its %s vote of view %s before it was synced", node.member, vote.Kind, vote.View)
+	}
+	switch final := s.checker.lastFinal; {
+	case vote.Kind == protocol.VoteFinalize:
+		if other, isNotarized := s.checker.notarized[vote.View]; isNotarized && other != vote.Checkpoint {
+			s.failSafety("view %s has two notarizations", vote.View)
+		}
+		s.checker.notarized[vote.View] = vote.Checkpoint
+	case vote.Kind == protocol.VoteNotarize && final.View.Number > 0 && final.View.Compare(vote.View) < 0:
+		dag := node.process.core.GetDAG()
+		candidate, finalBlock := dag.GetBlock(vote.Checkpoint.Block), dag.GetBlock(final.Checkpoint.Block)
+		// The voter may have pruned that block for a later one, whose own commit is checked next.
+		if ownFinal, _, _ := node.process.core.GetForkChoice(); finalBlock == nil && final.Checkpoint.Slot < dag.GetRetentionSlot(ownFinal.Slot) {
+			finalBlock = ownFinal
+		}
+		if candidate == nil || finalBlock == nil || !candidate.HasOnChain(finalBlock) {
+			s.failSafety("member %d voted in view %s for a block that does not extend the checkpoint of view %s", node.member, vote.View, final.View)
+		}
+	}
+}
+
+// hasSyncedVote looks for the vote's signature in the synced part of the log, newest first.
+func (d *disk) hasSyncedVote(vote protocol.Vote) bool {
+	for _, item := range slices.Backward(d.voteLog.records[:d.voteLog.syncedCount]) {
+		if slices.ContainsFunc(item.records, func(record []byte) bool { return bytes.Contains(record, vote.Signature[:]) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkCommit checks promises 1 and 2 for every node, and promise 3 for the first to commit a block.
+func (s *simulation) checkCommit(node *simulatedNode, commit consensus.Commit) {
+	if commit.Certificate.View.Compare(s.checker.lastFinal.View) > 0 {
+		s.checker.lastFinal = commit.Certificate.Statement
+		s.trace("member %d commits view %s at slot %d", node.member, commit.Certificate.View, commit.Certificate.Checkpoint.Slot)
+		s.result.CommitTimes = append(s.result.CommitTimes, s.elapsed)
+	}
+	for _, diff := range commit.Diffs {
+		if diff.Height > uint64(len(s.checker.chain)) {
+			s.checker.chain = append(s.checker.chain, diff.Checkpoint)
+			s.checkEntries(diff)
+		}
+		if expected := s.checker.chain[diff.Height-1]; diff.Checkpoint != expected {
+			s.failSafety("member %d finalized %+v at height %d, where another finalized %+v", node.member, diff.Checkpoint, diff.Height, expected)
+		}
+	}
+}
+
+func (s *simulation) checkEntries(diff *ledger.Diff) {
+	for entry := range diff.GetEntries() {
+		operation := entry.Operation
+		if position, isConsumed := s.checker.positions[operation.GetKey()]; isConsumed {
+			s.failSafety("operation %s has the positions %d and %d", operation.ID, position, entry.Position)
+		}
+		if s.checker.isExpired[operation.GetKey()] {
+			s.failSafety("operation %s was reported as expired, and then got position %d", operation.ID, entry.Position)
+		}
+		if s.checker.positions[operation.GetKey()] = entry.Position; operation.Kind != protocol.KindTransfer || s.nodes[operation.Member].isLiar {
+			continue
+		}
+		// Balances are offsets from the opening balance, and wrap around.
+		isFunded := protocoltest.OpeningBalance+s.checker.balances[operation.Member] >= operation.Amount
+		if isFunded != (entry.Outcome == protocol.OutcomeApplied) {
+			s.failSafety("transfer %s at position %d has outcome %d, but its funding is %t", operation.ID, entry.Position, entry.Outcome, isFunded)
+		}
+		if isFunded {
+			s.checker.balances[operation.Member] -= operation.Amount
+			s.checker.balances[operation.Creditor] += operation.Amount
+		}
+	}
+}
+
+// checkRecovered returns why the network has not yet recovered from the faults, or nil.
+func (s *simulation) checkRecovered() error {
+	for _, node := range s.nodes {
+		p := node.process
+		if p == nil || node.isLiar {
+			continue
+		}
+		status := p.core.GetStatus(node.getLocalTime())
+		committedAt := p.network.GetSlotTime(p.state.GetHead().Checkpoint.Slot).Sub(s.fixture.Genesis.StartTime)
+		if status.State != consensus.StateReady || committedAt < s.Duration || len(node.outbox) > 0 {
+			return fmt.Errorf("member %d has committed up to %s, and has %d unresolved operations: %+v", node.member, committedAt.Round(time.Millisecond), len(node.outbox), status)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package simulator
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// simulatedLog is an append-only file. A power loss keeps the synced records and a random prefix of
+// the others. A torn record counts as dropped, which the record log's own tests show at every offset.
+type simulatedLog[T any] struct {
+	records     []T
+	syncedCount int
+}
+
+func (l *simulatedLog[T]) loseUnsynced(random *rand.Rand) {
+	l.syncedCount += random.IntN(len(l.records) - l.syncedCount + 1)
+	l.records = slices.Clone(l.records[:l.syncedCount])
+}
+
+// getBackup returns the synced records. Capacity is clipped, so appends to the copy do not alias.
+func (l *simulatedLog[T]) getBackup() simulatedLog[T] {
+	return simulatedLog[T]{slices.Clip(l.records[:l.syncedCount]), l.syncedCount}
+}
+
+// blockItem is one record of the block store.
+type blockItem struct {
+	block       *protocol.Block
+	header      *protocol.Header
+	record      []byte
+	certificate *protocol.Certificate
+}
+
+// voteItem is one write to the vote log.
+type voteItem struct {
+	records       [][]byte
+	isReplacement bool
+}
+
+// disk is what a node keeps across restarts.
+type disk struct {
+	blockLog simulatedLog[blockItem]
+	voteLog  simulatedLog[voteItem]
+	commits  []consensus.Commit // Durable as soon as they are applied.
+}
+
+func (d *disk) getBackup() disk {
+	return disk{d.blockLog.getBackup(), d.voteLog.getBackup(), slices.Clip(d.commits)}
+}
+
+func (d *disk) readVoteLog() (records [][]byte, isIntact bool) {
+	for _, item := range d.voteLog.records {
+		if item.isReplacement {
+			records, isIntact = nil, true
+		}
+		if isIntact {
+			records = append(records, item.records...)
+		}
+	}
+	return records, isIntact
+}
+
+// store indexes a disk for one run of a node. It is a consensus.BlockStore and a catchup.Source.
+type store struct {
+	disk         *disk
+	blocks       map[protocol.Hash]*protocol.Block
+	certificates map[protocol.View]*protocol.Certificate
+	links        []catchup.ChainLink // By height - 1.
+	// encodeBlock stands in for the encoding, so that the receiver can share the decoded block.
+	encodeBlock func(*protocol.Block) []byte
+}
+
+func openStore(disk *disk, encodeBlock func(*protocol.Block) []byte) *store {
+	opened := &store{
+		disk: disk, encodeBlock: encodeBlock,
+		blocks: map[protocol.Hash]*protocol.Block{}, certificates: map[protocol.View]*protocol.Certificate{},
+	}
+	for _, item := range disk.blockLog.records {
+		opened.indexItem(item)
+	}
+	for _, commit := range disk.commits {
+		opened.indexCommit(commit)
+	}
+	return opened
+}
+
+func (s *store) indexItem(item blockItem) {
+	if item.block != nil {
+		s.blocks[item.block.Hash] = item.block
+	} else if item.certificate != nil {
+		s.certificates[item.certificate.View] = item.certificate
+	}
+}
+
+func (s *store) indexCommit(commit consensus.Commit) {
+	for _, diff := range commit.Diffs {
+		link := catchup.ChainLink{Slot: diff.Checkpoint.Slot}
+		for _, block := range diff.Blocks {
+			link.Blocks = append(link.Blocks, block.Hash)
+		}
+		s.links = append(s.links, link)
+	}
+	s.links[len(s.links)-1].Certificate = commit.Certificate
+}
+
+func (s *store) appendItem(item blockItem) {
+	s.disk.blockLog.records = append(s.disk.blockLog.records, item)
+	s.indexItem(item)
+}
+
+func (s *store) AddBlock(block *protocol.Block) { s.appendItem(blockItem{block: block}) }
+
+func (s *store) AddRecord(header *protocol.Header, record []byte) {
+	s.appendItem(blockItem{header: header, record: record})
+}
+
+func (s *store) AddCertificate(certificate *protocol.Certificate) {
+	s.appendItem(blockItem{certificate: certificate})
+}
+
+func (s *store) ReadBlock(hash protocol.Hash) (*protocol.Block, error) {
+	if block := s.blocks[hash]; block != nil {
+		return block, nil
+	}
+	return nil, fmt.Errorf("block %s is not on the disk", hash)
+}
+
+func (s *store) ScanRecords(fromSlot protocol.Slot, visit func(*protocol.Header, []byte) error) error {
+	items := map[protocol.Hash]blockItem{}
+	for _, item := range s.disk.blockLog.records {
+		if item.header != nil && item.header.Slot >= fromSlot {
+			items[item.header.Hash] = item
+		}
+	}
+	for _, item := range slices.SortedFunc(maps.Values(items), func(a, b blockItem) int {
+		return cmp.Or(cmp.Compare(a.header.Slot, b.header.Slot), a.header.Hash.Compare(b.header.Hash))
+	}) {
+		if err := visit(item.header, item.record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *store) ReadHeader(hash protocol.Hash) (*protocol.Header, error) {
+	if block := s.blocks[hash]; block != nil {
+		return block.Header, nil
+	}
+	return nil, nil
+}
+
+func (s *store) ReadEncodedBlock(hash protocol.Hash) ([]byte, error) {
+	if block := s.blocks[hash]; block != nil {
+		return s.encodeBlock(block), nil
+	}
+	return nil, nil
+}
+
+func (s *store) ReadCertificate(view protocol.View) (*protocol.Certificate, error) {
+	return s.certificates[view], nil
+}
+
+func (s *store) GetChainRange() (firstHeight, lastHeight uint64) { return 1, uint64(len(s.links)) }
+
+func (s *store) ReadChainLink(height uint64) (catchup.ChainLink, error) {
+	return s.links[height-1], nil
+}

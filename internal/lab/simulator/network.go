@@ -1,0 +1,114 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// failureDetectionDelay is how long a peer stays live in a PeerView after it became unreachable.
+	failureDetectionDelay = 3 * time.Second
+	// linkBytesPerSecond sets the serialization delay of a block.
+	linkBytesPerSecond = 20 << 20
+	// relayDelay is the least time of a block's second hop, within the region.
+	relayDelay = 20 * time.Millisecond
+)
+
+// GetRoundTripTime implements protocol.PeerView.
+func (n *simulatedNode) GetRoundTripTime(member protocol.MemberIndex) (time.Duration, bool) {
+	s, peer := n.simulation, n.nodes[member]
+	detectedBefore := s.elapsed - failureDetectionDelay
+	if peer == n || (peer.process == nil && peer.stoppedAt <= detectedBefore) {
+		return 0, false
+	}
+	for _, fault := range s.activeFaults {
+		isCut := fault.cutsLink(n.member, member, s.elapsed) || fault.cutsLink(member, n.member, s.elapsed)
+		if fault.At <= detectedBefore && (isCut || (fault.Kind == FaultPause && slices.Contains(fault.Members, member))) {
+			return 0, false
+		}
+	}
+	return s.Config.GetRoundTripTime(n.member, member), true
+}
+
+// send transmits an envelope of node from.
+func (s *simulation) send(from *simulatedNode, envelope protocol.Envelope) {
+	message, transferTime := envelope.Message, time.Duration(0)
+	if response, isEncoded := message.(*catchup.EncodedBlockResponse); isEncoded {
+		block := s.blocks[protocol.Hash(response.Encoded)]
+		if message, transferTime = (&catchup.BlockResponse{Block: block}), getTransferTime(block); response.Request.IsVouched {
+			message = &catchup.VouchedBlockResponse{Block: block}
+		}
+	}
+	if !from.isLiar {
+		s.checkHonestMessage(from, message)
+	}
+	for _, member := range envelope.Recipients {
+		s.transmit(from, s.nodes[member], message, transferTime)
+	}
+}
+
+// publish stands in for broadcast: one hop to each region, and one within it.
+func (s *simulation) publish(from *simulatedNode, block *protocol.Block) {
+	message := &catchup.BlockResponse{Block: block}
+	if !from.isLiar {
+		s.checkHonestBlock(from, block)
+	}
+	for _, to := range s.nodes {
+		if to != from {
+			s.transmit(from, to, message, relayDelay+s.drawDuration(relayDelay)+getTransferTime(block))
+		}
+	}
+}
+
+func getTransferTime(block *protocol.Block) time.Duration {
+	return time.Duration(block.BodySizeBytes) * time.Second / linkBytesPerSecond
+}
+
+func (s *simulation) transmit(from, to *simulatedNode, message protocol.Message, delay time.Duration) {
+	if from == to {
+		to.process.runAfter(0, func(p *process) { p.receive(from.member, message) })
+		return
+	}
+	roundTripTime, copyCount := s.GetRoundTripTime(from.member, to.member), 1
+	delay += roundTripTime/2 + s.drawDuration(4*time.Millisecond)
+	if s.LateMessagesPerMille > 0 && s.random.IntN(1000) < s.LateMessagesPerMille {
+		delay += 200*time.Millisecond + roundTripTime
+	}
+	for _, fault := range s.activeFaults {
+		isAffected := fault.Kind == FaultBadNetwork && (slices.Contains(fault.Members, from.member) || slices.Contains(fault.Members, to.member))
+		switch {
+		case fault.cutsLink(from.member, to.member, s.elapsed), isAffected && s.random.IntN(100) < fault.LossPercent:
+			return
+		case isAffected:
+			if delay += s.drawDuration(fault.ExtraDelay); s.random.IntN(100) < fault.DuplicatePercent {
+				copyCount++
+			}
+		}
+	}
+	// An honest message passes the stateless checks, unless the receiver has not reached its epoch.
+	epochNumber := from.process.network.GetCurrentEpoch().Number
+	for copyIndex := range copyCount {
+		s.result.MessageCount++
+		s.runAfter(delay*time.Duration(copyIndex+1), func() {
+			to.process.runNow(func(p *process) {
+				if (!from.isLiar && epochNumber <= p.network.GetCurrentEpoch().Number) || p.passesStatelessChecks(message) {
+					p.receive(from.member, message)
+				}
+			})
+		})
+	}
+}
+
+// passesStatelessChecks is verification without the signature arithmetic. Liars cannot forge,
+// because they hold only their own signers.
+func (p *process) passesStatelessChecks(message protocol.Message) bool {
+	err := message.CollectSignatures(&protocol.SignatureChecks{Network: p.network})
+	if err != nil && !errors.Is(err, protocol.ErrUnknownEpoch) {
+		p.result.InvalidMessageCount++
+	}
+	return err == nil
+}

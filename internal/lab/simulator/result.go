@@ -1,0 +1,78 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Sample is the fate of one transfer at the node that accepted it.
+type Sample struct {
+	SubmittedAt, Latency time.Duration
+	IsExpired            bool
+}
+
+// Result holds the measurements of a run.
+type Result struct {
+	Samples []Sample
+	// RefusalTimes are the times at which a running honest node refused a transfer.
+	RefusalTimes []time.Duration
+	// CommitTimes are the times at which any node first committed a later view.
+	CommitTimes []time.Duration
+	// FinalCheckpoint is the highest checkpoint that any node committed.
+	FinalCheckpoint protocol.Checkpoint
+	FinalEpoch      uint32
+
+	StepCount, MessageCount, InvalidMessageCount uint64
+	// The remaining counts are sums over the honest nodes.
+	ViewCount, SkippedViewCount, TieBreakViewCount      uint64
+	FinalBlockCount, RedBlockCount, AnchorOverrideCount uint64
+	RequestedBlockCount, HistorySegmentCount            uint64
+	ExecutedOperationCount, EvidenceCount               uint64
+	// LargestReorganization is the most tentative entries that an honest node undid at once.
+	LargestReorganization uint64
+}
+
+// GetLatency returns a percentile, in tenths of a percent, of the transfers submitted from one time
+// up to another.
+func (r *Result) GetLatency(perMille int, from, to time.Duration) time.Duration {
+	var latencies []time.Duration
+	for _, sample := range r.Samples {
+		if sample.SubmittedAt >= from && sample.SubmittedAt < to {
+			latencies = append(latencies, sample.Latency)
+		}
+	}
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[(len(latencies)-1)*perMille/1000]
+}
+
+func (s *simulation) addStatistics(p *process) {
+	if p.isLiar {
+		return
+	}
+	status, result := p.core.GetStatus(p.getLocalTime()), &s.result
+	result.ViewCount += status.Voting.Statistics.StartedViewCount
+	result.SkippedViewCount += status.Voting.Statistics.SkippedViewCount
+	result.TieBreakViewCount += status.Voting.Statistics.TieBreakViewCount
+	result.FinalBlockCount += status.Statistics.FinalBlockCount
+	result.RedBlockCount += status.Statistics.RedBlockCount
+	result.AnchorOverrideCount += status.Statistics.AnchorOverrideCount
+	result.RequestedBlockCount += status.Fetching.RequestedBlockCount
+	result.HistorySegmentCount += status.Fetching.HistorySegmentCount
+	result.ExecutedOperationCount += status.Statistics.ExecutedOperationCount
+	result.EvidenceCount += uint64(len(status.Equivocations) + len(status.Voting.Evidence))
+	result.LargestReorganization = max(result.LargestReorganization, status.Statistics.LargestReorganization)
+}
+
+func (s *simulation) completeResult() {
+	for _, node := range s.nodes {
+		if node.process != nil {
+			s.addStatistics(node.process)
+		}
+	}
+	s.result.FinalCheckpoint, s.result.FinalEpoch = s.checker.lastFinal.Checkpoint, s.checker.lastFinal.View.Epoch
+}

@@ -1,0 +1,179 @@
+// Package simulator runs the production protocol logic of many nodes on simulated time, network and
+// disks. A configuration, seed included, determines the whole run.
+//
+// Signatures are replaced by hashes, and broadcast by its two-hop delay. CPU time is not simulated.
+package simulator
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+// Config describes one run.
+type Config struct {
+	Seed                                    uint64
+	MemberCount, ProducerCount, SignerCount int
+	// GetRoundTripTime returns the round trip between two members.
+	GetRoundTripTime func(a, b protocol.MemberIndex) time.Duration
+	// LateMessagesPerMille are delayed by a retransmission, as TCP does after a lost packet.
+	LateMessagesPerMille int
+	// AdjustGenesis, if set, changes the default timing and parameters.
+	AdjustGenesis func(*protocol.Genesis)
+	MinimumLead   int
+	IgnoresStalls bool
+
+	// Load lasts for Duration. Afterwards every fault that ends has ended, and within RecoveryTimeout
+	// every running honest node must be current and have resolved all its transfers.
+	Duration, RecoveryTimeout time.Duration
+	TransfersPerSecond        int
+	Faults                    []Fault
+
+	// Liars may send anything that they can sign. NewHooks makes them do so, at each of their starts.
+	Liars    []protocol.MemberIndex
+	NewHooks func(member protocol.MemberIndex, startTime time.Time) Hooks
+	Bug      Bug
+	// Trace, if set, receives a line for each fault and commit.
+	Trace func(format string, arguments ...any)
+}
+
+// Hooks interpose on a lying node, as node.Hooks do on a real one. Either may be nil.
+type Hooks struct {
+	WrapMachine func(*consensus.Core, consensus.Config) consensus.Machine
+	WrapSend    func(send func(protocol.Envelope)) func(protocol.Envelope)
+}
+
+// Bug is a defect to plant in every node, to show that the checks catch it.
+type Bug int
+
+// The planted bugs.
+const (
+	BugNone Bug = iota
+	// BugNoChainCheck votes for the best block of the DAG, whether or not it extends the anchor.
+	BugNoChainCheck
+	// BugNoSyncBeforeVote sends votes before the vote log is synced.
+	BugNoSyncBeforeVote
+	// BugSmallQuorum lowers the quorum by one.
+	BugSmallQuorum
+)
+
+// scheduled is a function to run at an offset from the start.
+type scheduled struct {
+	at       time.Duration
+	sequence uint64 // Orders equal times by scheduling order.
+	run      func()
+}
+
+type schedule []scheduled
+
+func (s schedule) Len() int      { return len(s) }
+func (s schedule) Swap(i, j int) { s[i], s[j] = s[j], s[i] }
+func (s schedule) Less(i, j int) bool {
+	return s[i].at < s[j].at || (s[i].at == s[j].at && s[i].sequence < s[j].sequence)
+}
+func (s *schedule) Push(item any) { *s = append(*s, item.(scheduled)) }
+func (s *schedule) Pop() any      { panic("the simulation removes the root in place") }
+
+// simulation is the state of one run.
+type simulation struct {
+	Config
+	fixture  *protocoltest.Fixture
+	random   *rand.Rand
+	elapsed  time.Duration
+	queue    schedule
+	sequence uint64
+
+	nodes        []*simulatedNode
+	activeFaults []*Fault
+	// blocks maps the stand-in encoding of each served block, its hash, to the block.
+	blocks  map[protocol.Hash]*protocol.Block
+	checker checker
+	result  Result
+	err     error
+}
+
+// Run simulates config. The error describes the first violation of safety or liveness.
+func Run(config Config) (Result, error) {
+	s := &simulation{
+		Config:  config,
+		fixture: protocoltest.NewFixture(config.MemberCount, config.ProducerCount, config.SignerCount),
+		random:  rand.New(rand.NewPCG(config.Seed, 1)),
+		blocks:  map[protocol.Hash]*protocol.Block{},
+		checker: newChecker(),
+	}
+	s.fixture.Genesis.Name = fmt.Sprint("seed-", config.Seed) // Varies the schedule and the priorities.
+	if config.AdjustGenesis != nil {
+		config.AdjustGenesis(s.fixture.Genesis)
+	}
+	if err := s.fixture.Genesis.Validate(); err != nil {
+		return Result{}, err
+	}
+	for member := range config.MemberCount {
+		s.nodes = append(s.nodes, newNode(s, protocol.MemberIndex(member)))
+	}
+	for _, node := range s.nodes {
+		s.runAfter(s.drawDuration(100*time.Millisecond), node.start)
+	}
+	for index := range config.Faults {
+		s.scheduleFault(&config.Faults[index])
+	}
+	s.scheduleNextTransfer()
+	s.runUntil(config.Duration)
+	for deadline := config.Duration + config.RecoveryTimeout; s.err == nil; s.runUntil(s.elapsed + 250*time.Millisecond) {
+		err := s.checkRecovered()
+		if err == nil {
+			break
+		}
+		if s.elapsed >= deadline {
+			s.fail(fmt.Errorf("%w: %w", ErrLiveness, err))
+		}
+	}
+	s.completeResult()
+	return s.result, s.err
+}
+
+func (s *simulation) runUntil(end time.Duration) {
+	for s.err == nil && len(s.queue) > 0 && s.queue[0].at <= end {
+		next, lastIndex := s.queue[0], len(s.queue)-1
+		s.queue[0], s.queue[lastIndex] = s.queue[lastIndex], scheduled{}
+		if s.queue = s.queue[:lastIndex]; lastIndex > 0 {
+			heap.Fix(&s.queue, 0)
+		}
+		s.elapsed = next.at
+		s.result.StepCount++
+		next.run()
+	}
+	if s.err == nil {
+		s.elapsed = end
+	}
+}
+
+func (s *simulation) runAfter(delay time.Duration, run func()) {
+	s.sequence++
+	s.queue = append(s.queue, scheduled{s.elapsed + delay, s.sequence, run})
+	heap.Fix(&s.queue, len(s.queue)-1)
+}
+
+// drawDuration returns a uniform duration below limit.
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(max(limit, 1))))
+}
+
+func (s *simulation) getTime() time.Time { return s.fixture.Genesis.StartTime.Add(s.elapsed) }
+
+func (s *simulation) fail(err error) {
+	if s.err == nil {
+		s.err = fmt.Errorf("seed %d at %s: %w", s.Seed, s.elapsed, err)
+	}
+}
+
+func (s *simulation) trace(format string, arguments ...any) {
+	if s.Trace != nil {
+		s.Trace("%9.3fs "+format, append([]any{s.elapsed.Seconds()}, arguments...)...)
+	}
+}
