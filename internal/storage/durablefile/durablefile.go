@@ -42,6 +42,13 @@ func SyncDirectory(fs vfs.FS, directory string) error {
 // Replace durably creates or replaces path with what write produces. After a crash, path has
 // either its old or its new content.
 func Replace(fs vfs.FS, path string, write func(vfs.File) error) error {
+	if err := replaceFile(fs, path, write); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}
+
+func replaceFile(fs vfs.FS, path string, write func(vfs.File) error) error {
 	temporaryPath := path + TemporarySuffix
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -51,7 +58,7 @@ func Replace(fs vfs.FS, path string, write func(vfs.File) error) error {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, fs.Remove(temporaryPath)))
+		return errors.Join(err, fs.Remove(temporaryPath))
 	}
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err

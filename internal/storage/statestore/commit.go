@@ -1,10 +1,12 @@
 package statestore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,7 +30,7 @@ func (s *Store) Commit(diffs []*ledger.Diff, certificate *protocol.Certificate) 
 		return err
 	}
 	startTime := time.Now()
-	record, err := buildCommitRecord(s.GetHead(), diffs, certificate)
+	record, err := s.buildCommitRecord(diffs, certificate)
 	if err != nil {
 		return fmt.Errorf("invalid commit: %w", err)
 	}
@@ -47,11 +49,12 @@ func (s *Store) Commit(diffs []*ledger.Diff, certificate *protocol.Certificate) 
 }
 
 // buildCommitRecord validates a commit and returns its record, without the chain records' locations.
-func buildCommitRecord(head Head, diffs []*ledger.Diff, certificate *protocol.Certificate) (*commitRecord, error) {
+func (s *Store) buildCommitRecord(diffs []*ledger.Diff, certificate *protocol.Certificate) (*commitRecord, error) {
 	if len(diffs) == 0 || certificate == nil {
 		return nil, errors.New("expected at least one diff and a certificate")
 	}
-	record, parent := &commitRecord{parent: head.Checkpoint.Block}, head.Summary
+	parent := s.GetHead().Summary
+	record := &commitRecord{parent: parent.Checkpoint.Block}
 	for index, diff := range diffs {
 		if diff.Parent != parent.Checkpoint.Block || diff.Height != parent.Height+1 || diff.FirstPosition != parent.Checkpoint.LedgerSize {
 			return nil, fmt.Errorf("block %s at height %d does not extend block %s at height %d", diff.Checkpoint.Block, diff.Height, parent.Checkpoint.Block, parent.Height)
@@ -59,7 +62,7 @@ func buildCommitRecord(head Head, diffs []*ledger.Diff, certificate *protocol.Ce
 		if diff.Checkpoint.EndsEpoch() && index < len(diffs)-1 {
 			return nil, fmt.Errorf("height %d ends an epoch and needs its own certificate", diff.Height)
 		}
-		change, err := buildStateChange(diff)
+		change, err := s.buildStateChange(diff, record.changes)
 		if err != nil {
 			return nil, err
 		}
@@ -74,18 +77,48 @@ func buildCommitRecord(head Head, diffs []*ledger.Diff, certificate *protocol.Ce
 	return record, nil
 }
 
-func buildStateChange(diff *ledger.Diff) (change stateChange, err error) {
+// buildStateChange returns the change of diff, which follows earlierChanges in its commit.
+func (s *Store) buildStateChange(diff *ledger.Diff, earlierChanges []stateChange) (change stateChange, err error) {
 	change.Reference = protocol.Reference{Slot: diff.Checkpoint.Slot, Block: diff.Checkpoint.Block}
 	change.ledgerSize, change.accounts = diff.Checkpoint.LedgerSize, diff.Accounts
 	change.keys = make([]protocol.OperationKey, 0, len(diff.Outcomes))
+	selfPaidAccounts := map[string]bool{}
 	for entry := range diff.GetEntries() {
-		change.keys = append(change.keys, entry.Operation.GetKey())
+		operation := entry.Operation
+		change.keys = append(change.keys, operation.GetKey())
+		if operation.Member == s.config.Self && operation.Creditor == s.config.Self && entry.Outcome == protocol.OutcomeApplied &&
+			bytes.Equal(operation.DebitAccount, operation.CreditAccount) && len(operation.DebitAccount) > 0 {
+			selfPaidAccounts[string(operation.DebitAccount)] = true
+		}
+	}
+	if len(selfPaidAccounts) > 0 {
+		change.accounts = append(s.findOwnAccounts(selfPaidAccounts, earlierChanges), change.accounts...)
 	}
 	if change.getFirstPosition() != diff.FirstPosition {
 		return change, fmt.Errorf("height %d has %d entries from position %d, but ledger size %d", diff.Height, len(change.keys), diff.FirstPosition, change.ledgerSize)
 	}
 	change.merkleHashes, err = orderMerkleNodes(diff)
 	return change, err
+}
+
+// findOwnAccounts returns the values of the member's named accounts after earlierChanges. A diff may
+// omit an account that only paid itself, but the member history needs its balance. Placed first in
+// the change, these values yield to the diff's own.
+func (s *Store) findOwnAccounts(names map[string]bool, earlierChanges []stateChange) []ledger.AccountChange {
+	latest := map[string]ledger.AccountChange{}
+	for name := range names {
+		if account, isFound := s.accounts.Get(s.config.Self, []byte(name)); isFound {
+			latest[name] = ledger.AccountChange{Member: s.config.Self, Name: []byte(name), Account: account}
+		}
+	}
+	for _, change := range earlierChanges {
+		for _, account := range change.accounts {
+			if account.Member == s.config.Self && names[string(account.Name)] {
+				latest[string(account.Name)] = account
+			}
+		}
+	}
+	return slices.Collect(maps.Values(latest))
 }
 
 // writeCommit makes a commit durable and returns the location of its commit record.

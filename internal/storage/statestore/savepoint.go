@@ -60,11 +60,14 @@ func readSavepointHead(reader *codec.Reader) *savepointHead {
 	}
 }
 
-// startSavepointIfDue keeps the log to replay below about half of the image's size. Writing images
+// getSavepointInterval keeps the log to replay below about half of the image's size. Writing images
 // thus costs a constant per transfer, and a restart a constant per account.
+func (s *Store) getSavepointInterval() (sizeBytes int) {
+	return max(s.limits.minSavepointIntervalBytes, s.accounts.GetMemoryBytes()/2)
+}
+
 func (s *Store) startSavepointIfDue() {
-	intervalBytes := max(s.limits.minSavepointIntervalBytes, s.accounts.GetMemoryBytes()/2)
-	if s.bytesSinceLastSavepoint < intervalBytes || !s.isWritingSavepoint.CompareAndSwap(false, true) {
+	if s.bytesSinceLastSavepoint < s.getSavepointInterval() || !s.isWritingSavepoint.CompareAndSwap(false, true) {
 		return
 	}
 	s.bytesSinceLastSavepoint = 0

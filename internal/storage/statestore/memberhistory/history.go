@@ -117,12 +117,13 @@ func (h *History) GetStallCount() uint64 {
 	return h.stallCount
 }
 
-// Add queues the member's part of the next chain block: its entries, the accounts that they changed
+// Add queues the member's part of the next chain block: its entries, the accounts that they post to
 // and the ledger size after them. It retains none of the arguments.
 func (h *History) Add(entries iter.Seq[ledger.Entry], accounts []ledger.AccountChange, ledgerSize uint64) error {
 	var ownEntries []ledger.Entry
 	for entry := range entries {
-		if operation := entry.Operation; operation.Member == h.member || (operation.Creditor == h.member && hasCreditor(operation.Kind)) {
+		// Without a credit account, a zero Creditor is an unused field and not member 0.
+		if operation := entry.Operation; operation.Member == h.member || (operation.Creditor == h.member && len(operation.CreditAccount) > 0) {
 			ownEntries = append(ownEntries, entry)
 		}
 	}
@@ -142,11 +143,6 @@ func (h *History) Add(entries iter.Seq[ledger.Entry], accounts []ledger.AccountC
 	h.queuedBytes += batch.Len()
 	h.changed.Broadcast()
 	return nil
-}
-
-// hasCreditor reports whether Creditor names a member. Otherwise it is zero, which is not member 0.
-func hasCreditor(kind protocol.OperationKind) bool {
-	return kind != protocol.KindRedeem && kind != protocol.KindGovernance
 }
 
 // buildBatch derives the running balances backward from those after the last entry.
@@ -178,7 +174,7 @@ func (h *History) buildBatch(entries []ledger.Entry, accounts []ledger.AccountCh
 			}
 			balance := balances[string(posting.Account)]
 			if balance == nil {
-				return nil, fmt.Errorf("position %d posts to account %q, which is not among the changed accounts", entry.Position, posting.Account)
+				return nil, fmt.Errorf("position %d posts to account %q, which is not among the given accounts", entry.Position, posting.Account)
 			}
 			key, value = appendPostingKey(key[:0], posting.Account, entry.Position, postingIndex), codec.AppendUint(value[:0], *balance)
 			if err := batch.Set(key, value, nil); err != nil {
