@@ -106,7 +106,7 @@ func (m *Machine) storeCertificate(certificate *protocol.Certificate) bool {
 	}
 	if certificate.Kind == protocol.VoteSkip {
 		m.statistics.SkippedViewCount++
-		m.demoteCitedNominator(&state.nominations)
+		m.demoteCitedNominator(number, state.nominations.cited)
 	} else {
 		m.anchorView = max(m.anchorView, number)
 		m.voter.hasNewNotarization = true

@@ -41,14 +41,21 @@ func (m *Machine) selectNominators() []protocol.MemberIndex {
 	return append(preferred, demoted...)[:min(nominatorCount, len(m.epoch.Signers))]
 }
 
-// demoteCitedNominator demotes the best-ranked nominator that a vote in a skipped view followed. Had
-// it reached every signer in time with a valid block, the view would have succeeded.
-func (m *Machine) demoteCitedNominator(round *nominationRound) {
-	rank := slices.IndexFunc(round.nominators, func(nominator protocol.MemberIndex) bool { return slices.Contains(round.cited, nominator) })
+// demoteCitedNominator demotes the best-ranked nominator that a vote in a skipped tie-break view
+// followed. Had it reached every signer in time with a valid block, the view would have succeeded.
+//
+// The rank ignores demotions, so signers whose lists differ demote the same one and converge. By their
+// own orders, each side would demote a different signer and the difference would persist.
+func (m *Machine) demoteCitedNominator(view uint64, cited []protocol.MemberIndex) {
+	if view >= m.getTieBreakEndView() {
+		return
+	}
+	order := m.committee.computePriorityOrder(view)
+	rank := slices.IndexFunc(order, func(signer protocol.MemberIndex) bool { return slices.Contains(cited, signer) })
 	if rank < 0 {
 		return
 	}
-	member := round.nominators[rank]
+	member := order[rank]
 	m.demotions = slices.DeleteFunc(m.demotions, func(entry demotion) bool { return entry.member == member })
 	m.demotions = append(m.demotions, demotion{member, m.clock.elapsed + demotionDuration})
 	m.statistics.DemotionCount++

@@ -13,6 +13,8 @@ type queryState struct {
 	// replied lists the other signers that have answered, and reliable those of them not recovering.
 	replied, reliable []protocol.MemberIndex
 	retryDeadline     time.Duration
+	// firstSafeView is above the votes that precede the restart. It is set when the query completes.
+	firstSafeView protocol.View
 }
 
 // getReplyProgress returns the signers whose replies count toward resuming, and how many are required.
@@ -59,7 +61,7 @@ func (m *Machine) tryResume() bool {
 		m.log.firstVotingView = m.qualifyView(m.view)
 		m.logTrust(trustComplete)
 	}
-	m.isResumed = true
+	m.isResumed, m.query.firstSafeView = true, firstSafeView
 	m.voter = voterState{retransmissionDeadline: m.clock.elapsed, hasNewNotarization: true}
 	return true
 }
@@ -115,9 +117,9 @@ func (m *Machine) handleRestartReply(from protocol.MemberIndex, reply *RestartRe
 	m.needsAdvance = true
 }
 
-// checkOwnSignature looks in certificate for an own vote that the log lacks. During a restart that
-// reveals a rollback. Later it most likely reveals a second process with this key, which recovery
-// cannot stop, so it is only counted for an alert.
+// checkOwnSignature looks in certificate for an own vote that the log lacks. In a view that can precede
+// the restart, that reveals a rollback. In a later one it reveals a second process with this key,
+// which recovery cannot stop, so it is only counted for an alert.
 func (m *Machine) checkOwnSignature(certificate *protocol.Certificate) {
 	index, isFound := slices.BinarySearchFunc(certificate.Signatures, m.config.Self,
 		func(signature protocol.VoteSignature, member protocol.MemberIndex) int {
@@ -126,7 +128,7 @@ func (m *Machine) checkOwnSignature(certificate *protocol.Certificate) {
 	if !isFound || !m.log.isMissingVote(certificate.Statement) {
 		return
 	}
-	if m.isResumed {
+	if m.isResumed && certificate.View.Compare(m.query.firstSafeView) >= 0 {
 		m.statistics.UnloggedOwnVoteCount++
 		return
 	}
