@@ -1,0 +1,21 @@
+// Command lindqvist-lab runs benchmarks, emulated networks and fault injection. None of it links
+// into lindqvist.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labcommands"
+)
+
+func main() {
+	root := &cobra.Command{Use: "lindqvist-lab", Short: "Benchmarks, emulated networks and fault injection for Lindqvist"}
+	root.AddCommand(
+		labcommands.NewBenchCommand(), labcommands.NewHostCommand(), labcommands.NewDevnetCommand(), labcommands.NewNodeCommand(),
+		labcommands.NewSimulateCommand(), operatorcommands.NewVersionCommand(),
+	)
+	os.Exit(operatorcommands.Execute(root))
+}

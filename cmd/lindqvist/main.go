@@ -1,0 +1,18 @@
+// Command lindqvist runs a node or a devnet, and holds the client and operator commands.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/internal/cli/clientcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
+)
+
+func main() {
+	root := &cobra.Command{Use: "lindqvist", Short: "A Byzantine fault tolerant blockDAG ledger for payments between members"}
+	root.AddCommand(clientcommands.NewCommands()...)
+	root.AddCommand(operatorcommands.NewCommands()...)
+	os.Exit(operatorcommands.Execute(root))
+}

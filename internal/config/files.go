@@ -1,0 +1,113 @@
+package config
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+)
+
+// The modes of created files.
+const (
+	PrivateMode fs.FileMode = 0o600
+	PublicMode  fs.FileMode = 0o644
+)
+
+const (
+	maxPrivateFileSizeBytes = 64 << 10
+	minTokenLength          = 16
+)
+
+// CreateFile durably creates path and its directory. It never overwrites a file.
+func CreateFile(path string, data []byte, mode fs.FileMode) error {
+	return CreateFileWith(path, mode, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// CreateFileWith is CreateFile for the content that write produces. After an error path is absent.
+func CreateFileWith(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	if err := durablefile.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return durablefile.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+// CheckAbsent returns an error if one of paths exists. A command that creates several files calls it
+// first, so that a refusal changes nothing.
+func CheckAbsent(paths ...string) error {
+	for _, path := range paths {
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%s already exists and is never overwritten", path)
+		}
+	}
+	return nil
+}
+
+// readPrivateFile reads a secret, unless users other than its owner have access to it.
+func readPrivateFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 && !info.IsDir() {
+		return nil, fmt.Errorf("%s has mode %04o, which gives other users access; run: chmod 600 %[1]s", path, mode)
+	}
+	return io.ReadAll(io.LimitReader(file, maxPrivateFileSizeBytes))
+}
+
+// GenerateToken returns a random API token.
+func GenerateToken() string { return rand.Text() }
+
+// WriteToken creates a token file.
+func WriteToken(path, token string) error { return CreateFile(path, []byte(token+"\n"), PrivateMode) }
+
+// ReadToken returns the API token in a private file, without surrounding white space.
+func ReadToken(path string) (string, error) {
+	data, err := readPrivateFile(path)
+	if err != nil {
+		return "", err
+	}
+	token := strings.TrimSpace(strings.TrimPrefix(string(data), "\uFEFF"))
+	if len(token) < minTokenLength || strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return "", fmt.Errorf("%s must hold one token of at least %d printable ASCII characters without spaces", path, minTokenLength)
+	}
+	return token, nil
+}
+
+// CreateJSONFile is CreateFile for a public, indented JSON document.
+func CreateJSONFile(path string, document any) error {
+	return CreateFileWith(path, PublicMode, func(file io.Writer) error { return WriteJSON(file, document) })
+}
+
+// WriteJSON writes an indented JSON document.
+func WriteJSON(file io.Writer, document any) error {
+	encoder := json.NewEncoder(file)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(document)
+}

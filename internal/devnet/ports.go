@@ -1,0 +1,85 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strconv"
+	"time"
+)
+
+const (
+	// Devnets take ports from firstPort up to the kernel's ephemeral range, so that no outgoing
+	// connection can take the port of a node that is down.
+	firstPort                 = 10_000
+	defaultFirstEphemeralPort = 32_768
+	// minPortCount ports are used even where the ephemeral range overlaps them.
+	minPortCount = 4096
+	// portReleaseTimeout lets the nodes of a killed supervisor exit before their ports count as taken.
+	portReleaseTimeout = 3 * time.Second
+)
+
+// portReservations keeps other devnets off TCP ports, whether or not a node listens on them. The
+// lock on a port is the UDP socket with the same number, which the kernel releases with the process.
+type portReservations struct {
+	locks map[string]net.PacketConn
+	// candidates starts at a random port, so that a stopped devnet's ports are unlikely to be taken.
+	candidates []int
+}
+
+func newPortReservations() *portReservations {
+	firstEphemeralPort := defaultFirstEphemeralPort
+	if data, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(data), &firstEphemeralPort) // The default stays if the file is malformed.
+	}
+	portCount := max(minPortCount, firstEphemeralPort-firstPort)
+	start, candidates := rand.N(portCount), make([]int, portCount)
+	for index := range candidates {
+		candidates[index] = firstPort + (start+index)%portCount
+	}
+	return &portReservations{locks: map[string]net.PacketConn{}, candidates: candidates}
+}
+
+func (r *portReservations) reserveFreeAddress() (string, error) {
+	err := errors.New("all are reserved")
+	for len(r.candidates) > 0 {
+		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(r.candidates[0]))
+		r.candidates = r.candidates[1:]
+		if err = r.reserveAddress(address); err == nil {
+			return address, nil
+		}
+	}
+	return "", fmt.Errorf("no loopback port from %d up is free: %w", firstPort, err)
+}
+
+func (r *portReservations) reserveAddress(address string) error {
+	lock, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	r.locks[address] = lock
+	return listener.Close()
+}
+
+// reserveStoredAddress reserves an address that a configuration file fixes.
+func (r *portReservations) reserveStoredAddress(ctx context.Context, address string) error {
+	for deadline := time.Now().Add(portReleaseTimeout); r.locks[address] == nil; {
+		if err := r.reserveAddress(address); err != nil && (time.Now().After(deadline) || Sleep(ctx, pollInterval) != nil) {
+			return fmt.Errorf("address %s is in use; stop the process that holds it: %w", address, err)
+		}
+	}
+	return nil
+}
+
+func (r *portReservations) releaseAll() {
+	for _, lock := range r.locks {
+		lock.Close()
+	}
+}

@@ -1,0 +1,62 @@
+package labcommands
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/config"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+)
+
+// NewDevnetCommand returns the command that runs a devnet with emulated delay, loss and faults.
+func NewDevnetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "devnet", Short: "Run a local ledger with emulated delay, loss and faults", Args: cobra.NoArgs}
+	shared, flags := operatorcommands.AddDevnetFlags(command), command.Flags()
+	spec := labnet.Spec{ReportExit: operatorcommands.NewExitReporter(command)}
+	flags.StringVar(&spec.Network, "network", labnet.NetworkLAN, "`NAME` of the emulated network: lan, wan or harsh")
+	flags.Float64Var(&spec.LossPercent, "loss-percent", 0, "packet loss between regions")
+	flags.Uint64Var(&spec.Seed, "seed", 1, "the seed of all keys and tokens")
+	flags.StringVar(&spec.LogDirectory, "log-dir", "", "write the nodes' logs to `DIR` (default: each member's directory)")
+	flags.BoolVar(&spec.ServesProfiles, "pprof", false, "serve pprof from each node, at the URL in its member's "+profileURLFileName)
+	flags.BoolVar(&spec.DisableStallRefusal, "ignore-stalls", false, "set consensus.ignore_stalls in a new devnet")
+	flags.IntVar(&spec.MinimumLead, "minimum-lead", 0, "set consensus.minimum_lead in a new devnet")
+	broadcastMode := flags.String("broadcast-mode", config.GetDefaultFile().Consensus.BroadcastMode, "set consensus.broadcast_mode in a new devnet")
+	faultsPath := flags.String("faults", "", "apply the schedule in JSON `FILE`, counted from when all nodes are ready")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		spec.Directory, spec.BalancesFile = shared.Directory, shared.BalancesFile
+		spec.NodeCount, spec.ProducerCount, spec.SignerCount = shared.NodeCount, shared.ProducerCount, shared.SignerCount
+		if spec.BroadcastMode, err = config.ParseBroadcastMode(*broadcastMode); err != nil {
+			return fmt.Errorf("--broadcast-mode: %w", err)
+		}
+		if *faultsPath != "" {
+			if spec.Faults, err = labnet.ReadFaults(*faultsPath); err != nil {
+				return err
+			}
+		}
+		return runDevnet(command, spec, shared.RunsDemo)
+	}
+	return command
+}
+
+func runDevnet(command *cobra.Command, spec labnet.Spec, runsDemo bool) error {
+	ctx := command.Context()
+	fmt.Fprintf(command.OutOrStdout(), "Starting the nodes on network %s\n", spec.Network)
+	cluster, err := labnet.Start(ctx, spec)
+	if err != nil {
+		return operatorcommands.IgnoreInterruption(ctx, err)
+	}
+	var faults sync.WaitGroup
+	faults.Go(func() {
+		if err = operatorcommands.IgnoreInterruption(ctx, cluster.RunFaults(ctx, time.Now())); err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), err)
+		}
+	})
+	operatorcommands.ServeDevnet(command, cluster.Devnet, runsDemo)
+	faults.Wait()
+	return errors.Join(err, cluster.Stop())
+}

@@ -1,0 +1,77 @@
+package labcommands
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/node"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const profileURLFileName = "pprof.url"
+
+// NewNodeCommand returns the command that runs one node under emulated conditions.
+func NewNodeCommand() *cobra.Command {
+	var conditionsPath string
+	var servesProfiles bool
+	command := operatorcommands.NewNodeCommand(func(command *cobra.Command, configPath string, config *node.Config) error {
+		if servesProfiles {
+			if err := serveProfiles(filepath.Join(filepath.Dir(configPath), profileURLFileName)); err != nil {
+				return err
+			}
+		}
+		self, isMember := protocol.NewNetwork(config.Genesis).GetCurrentEpoch().FindMember(config.Member)
+		if !isMember {
+			return fmt.Errorf("member %q is not in genesis", config.Member)
+		}
+		emulator, err := labnet.NewEmulator(command.Context(), conditionsPath, self)
+		if err != nil {
+			return err
+		}
+		if lie, isLiar := emulator.FindLie(); isLiar {
+			if config.Hooks, err = buildLiarHooks(config, lie); err != nil {
+				return err
+			}
+		}
+		config.Hooks.Dial = emulator.Dial
+		return nil
+	})
+	command.Short = "Run one node under emulated conditions; devnet and bench start it"
+	command.Flags().StringVar(&conditionsPath, "conditions", "", "the cluster's conditions.json `FILE`")
+	command.Flags().BoolVar(&servesProfiles, "pprof", false, "serve pprof on a loopback port, and write its URL to "+profileURLFileName+" beside the configuration")
+	operatorcommands.RequireFlags(command, "conditions")
+	return command
+}
+
+// buildLiarHooks is the one place where a node becomes a liar: it turns lie.Behaviors and
+// lie.GetStartTime into the WrapMachine and WrapSend hooks.
+func buildLiarHooks(config *node.Config, lie labnet.Lie) (node.Hooks, error) {
+	return node.Hooks{}, fmt.Errorf("%s cannot lie: behaviors %q are not supported", config.Member, lie.Behaviors)
+}
+
+// serveProfiles serves until the process exits.
+func serveProfiles(urlPath string) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	go func() { _ = (&http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}).Serve(listener) }()
+	return devnet.ReplaceFile(urlPath, func(file io.Writer) error {
+		_, err := fmt.Fprintf(file, "http://%s/debug/pprof\n", listener.Addr())
+		return err
+	})
+}

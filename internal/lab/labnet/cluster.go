@@ -1,0 +1,138 @@
+package labnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+)
+
+// Cluster is the lab nodes that run on this machine. Nodes, Stop and CheckNodes come from Devnet.
+type Cluster struct {
+	*devnet.Devnet
+	conditions Conditions
+	startedAt  time.Time
+}
+
+// Start runs every node on loopback, as `node` of this executable, and waits until all are ready.
+// ctx limits only the start.
+func Start(ctx context.Context, spec Spec) (*Cluster, error) {
+	if len(spec.Hosts) > 0 {
+		return nil, fmt.Errorf("a local cluster cannot use hosts %q", spec.Hosts)
+	}
+	return startCluster(ctx, spec.buildOptions(), spec.buildConditions(), func(d *devnet.Devnet) error { return d.StartAndWait(ctx) })
+}
+
+func startCluster(ctx context.Context, options devnet.Options, conditions Conditions, startNodes func(*devnet.Devnet) error) (*Cluster, error) {
+	if err := conditions.validateNetwork(); err != nil {
+		return nil, err
+	}
+	d, err := devnet.Open(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{Devnet: d, conditions: conditions, startedAt: time.Now()}
+	if err = ValidateFaults(conditions.Faults, len(d.Genesis.Configuration.Members)); err == nil {
+		err = cluster.writeConditions()
+	}
+	if err == nil {
+		err = startNodes(d)
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Stop())
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) writeConditions() error {
+	return c.conditions.write(filepath.Join(c.Directory, conditionsFileName))
+}
+
+// RunFaults announces loadStart to the local nodes, which apply partitions and lies themselves, and
+// applies the other faults to them on time. It returns after the last fault, or when ctx ends.
+// Faults that were due before the cluster started, as after a power loss, are not repeated: only
+// the nodes that they left down or paused are put in that state.
+func (c *Cluster) RunFaults(ctx context.Context, loadStart time.Time) error {
+	c.conditions.LoadStart = loadStart
+	if err := c.writeConditions(); err != nil {
+		return err
+	}
+	for _, fault := range collapseFaults(c.conditions.Faults, c.startedAt.Sub(loadStart)) {
+		if err := devnet.Sleep(ctx, time.Until(loadStart.Add(fault.GetOffset()))); err != nil {
+			return err
+		}
+		if err := c.applyFault(fault); err != nil {
+			return fmt.Errorf("fault %q at %g s: %w", fault.Action, fault.AtSeconds, err)
+		}
+	}
+	return nil
+}
+
+// collapseFaults returns faults in order of time, with those before elapsed replaced by their effect.
+func collapseFaults(faults []Fault, elapsed time.Duration) []Fault {
+	var collapsed []Fault
+	actions := map[int]string{} // By member: the latest past action on its process.
+	for _, fault := range sortFaults(faults) {
+		if fault.GetOffset() >= elapsed {
+			collapsed = append(collapsed, fault)
+			continue
+		}
+		for _, member := range fault.Members {
+			switch {
+			case fault.Action == ActionKill || fault.Action == ActionWipe:
+				actions[member] = ActionKill
+			case fault.Action == ActionRestart || (fault.Action != ActionLie && actions[member] != ActionKill):
+				actions[member] = fault.Action
+			}
+		}
+	}
+	for member, action := range actions {
+		if action == ActionKill || action == ActionPause {
+			collapsed = slices.Insert(collapsed, 0, Fault{AtSeconds: elapsed.Seconds(), Action: action, Members: []int{member}})
+		}
+	}
+	return collapsed
+}
+
+func (c *Cluster) applyFault(fault Fault) error {
+	var group errgroup.Group
+	for _, member := range fault.Members {
+		name := devnet.GetMemberName(member)
+		if index := slices.IndexFunc(c.Nodes, func(node devnet.Node) bool { return node.Member == name }); index >= 0 {
+			group.Go(func() error { return c.applyAction(fault.Action, index) })
+		}
+	}
+	if err := group.Wait(); err != nil || fault.Action != ActionRestart {
+		return err
+	}
+	return c.WriteManifest()
+}
+
+func (c *Cluster) applyAction(action string, index int) error {
+	switch action {
+	case ActionPause:
+		return c.SignalNode(index, syscall.SIGSTOP)
+	case ActionResume:
+		return c.SignalNode(index, syscall.SIGCONT)
+	case ActionLie:
+		return nil
+	}
+	if err := c.KillNode(index); err != nil {
+		return err
+	}
+	switch action {
+	case ActionWipe:
+		return os.RemoveAll(c.Nodes[index].DataDirectory)
+	case ActionRestart:
+		return c.StartNode(index)
+	}
+	return nil
+}

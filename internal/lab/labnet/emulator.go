@@ -1,0 +1,152 @@
+package labnet
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/config"
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	conditionsFileName      = "conditions.json"
+	conditionsFormatVersion = 1
+	loadStartPollInterval   = 100 * time.Millisecond
+	maxLossPercent          = 50
+)
+
+// Conditions is the file from which a lab node learns what to emulate.
+type Conditions struct {
+	FormatVersion int     `json:"format_version"`
+	Network       string  `json:"network"`
+	LossPercent   float64 `json:"loss_percent"`
+	Faults        []Fault `json:"faults"`
+	// LoadStart is the origin of the faults' times. It is absent until Cluster.RunFaults.
+	LoadStart time.Time `json:"load_start,omitzero"`
+}
+
+func (c Conditions) validateNetwork() error {
+	if !slices.Contains(Networks, c.Network) {
+		return fmt.Errorf("network %q is not one of %q", c.Network, Networks)
+	}
+	if !(c.LossPercent >= 0 && c.LossPercent <= maxLossPercent) {
+		return fmt.Errorf("loss percent %g is outside the range 0 to %d", c.LossPercent, maxLossPercent)
+	}
+	return nil
+}
+
+func (c Conditions) write(path string) error {
+	c.FormatVersion, c.Faults = conditionsFormatVersion, sortFaults(c.Faults)
+	return devnet.ReplaceFile(path, func(file io.Writer) error { return config.WriteJSON(file, c) })
+}
+
+func readConditions(path string) (conditions Conditions, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return conditions, err
+	}
+	if err := protocol.DecodeJSON(data, &conditions); err != nil {
+		return conditions, fmt.Errorf("%s: %w", path, err)
+	}
+	if conditions.FormatVersion != conditionsFormatVersion {
+		return conditions, fmt.Errorf("%s has format_version %d, expected %d", path, conditions.FormatVersion, conditionsFormatVersion)
+	}
+	return conditions, conditions.validateNetwork()
+}
+
+// Emulator applies Conditions inside one node. It acts on both directions of the connections that
+// the node dials, so every connection of the cluster passes through exactly one Emulator.
+type Emulator struct {
+	conditions Conditions
+	self       int
+	loadStart  atomic.Pointer[time.Time]
+}
+
+// NewEmulator reads the conditions file, and watches it for the start of the load until ctx ends.
+func NewEmulator(ctx context.Context, path string, self protocol.MemberIndex) (*Emulator, error) {
+	conditions, err := readConditions(path)
+	if err != nil {
+		return nil, err
+	}
+	e := &Emulator{conditions: conditions, self: int(self)}
+	e.loadStart.Store(&conditions.LoadStart)
+	if len(conditions.Faults) > 0 {
+		go func() {
+			for e.loadStart.Load().IsZero() && devnet.Sleep(ctx, loadStartPollInterval) == nil {
+				if latest, err := readConditions(path); err == nil {
+					e.loadStart.Store(&latest.LoadStart)
+				}
+			}
+		}()
+	}
+	return e, nil
+}
+
+// Lie is a node's part in a fault with ActionLie.
+type Lie struct {
+	Behaviors []string
+	// Members holds every liar of that fault, so that they can collude.
+	Members []int
+	// GetStartTime returns when the lying starts, or false while the load has not been scheduled.
+	// It is cheap and safe for concurrent use.
+	GetStartTime func() (time.Time, bool)
+}
+
+// FindLie returns the lie of this node, if the schedule has one.
+func (e *Emulator) FindLie() (Lie, bool) {
+	for _, fault := range e.conditions.Faults {
+		if fault.Action == ActionLie && slices.Contains(fault.Members, e.self) {
+			return Lie{Behaviors: fault.Behaviors, Members: fault.Members, GetStartTime: func() (time.Time, bool) {
+				loadStart := e.loadStart.Load()
+				return loadStart.Add(fault.GetOffset()), !loadStart.IsZero()
+			}}, true
+		}
+	}
+	return Lie{}, false
+}
+
+// Dial is node.Hooks.Dial. It takes a round trip, and gets no answer during a partition.
+func (e *Emulator) Dial(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error) {
+	link := e.newLink(int(peer))
+	for wait := 2 * link.delay; ; {
+		if err := devnet.Sleep(ctx, wait); err != nil {
+			return nil, fmt.Errorf("dial %s: %w", address, err)
+		}
+		now := time.Now()
+		if wait = link.getOutageEnd(now).Sub(now); wait <= 0 {
+			break
+		}
+		wait += 2 * link.delay
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil || (link.delay == 0 && link.lossRatio == 0 && len(link.outages) == 0) {
+		return conn, err
+	}
+	return newEmulatedConn(conn.(*net.TCPConn), link), nil
+}
+
+func (e *Emulator) newLink(peer int) *link {
+	l := &link{delay: GetDelay(e.conditions.Network, e.self, peer), loadStart: &e.loadStart}
+	if devnet.GetRegionIndex(e.self) != devnet.GetRegionIndex(peer) {
+		l.lossRatio = e.conditions.LossPercent / 100
+	}
+	isSeparated := false
+	for _, fault := range e.conditions.Faults {
+		if (fault.Action != ActionPartition && fault.Action != ActionHeal) || fault.separatesMembers(e.self, peer) == isSeparated {
+			continue
+		}
+		if isSeparated = !isSeparated; isSeparated {
+			l.outages = append(l.outages, outage{start: fault.GetOffset(), end: 2 * maxFaultSeconds * time.Second})
+		} else {
+			l.outages[len(l.outages)-1].end = fault.GetOffset()
+		}
+	}
+	return l
+}

@@ -1,0 +1,122 @@
+package labnet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// The values of Fault.Action.
+const (
+	// ActionKill sends SIGKILL.
+	ActionKill = "kill"
+	// ActionRestart starts the nodes, after killing those that still run.
+	ActionRestart = "restart"
+	ActionPause   = "pause"
+	ActionResume  = "resume"
+	// ActionWipe kills the nodes and deletes their data directories. They stay down until a restart.
+	ActionWipe = "wipe"
+	// ActionPartition separates Sides from each other, and replaces any earlier partition. A member
+	// on no side reaches all.
+	ActionPartition = "partition"
+	ActionHeal      = "heal"
+	// ActionLie makes the nodes show Behaviors from then on.
+	ActionLie = "lie"
+)
+
+var actions = []string{ActionKill, ActionRestart, ActionPause, ActionResume, ActionWipe, ActionPartition, ActionHeal, ActionLie}
+
+// maxFaultSeconds keeps every offset far from the overflow of time.Duration.
+const maxFaultSeconds = 365 * 24 * 3600
+
+// Fault is one step of a schedule. Members are identified by index.
+type Fault struct {
+	// AtSeconds counts from the start of the load.
+	AtSeconds float64  `json:"at_seconds"`
+	Action    string   `json:"action"`
+	Members   []int    `json:"members,omitempty"`
+	Sides     [][]int  `json:"sides,omitempty"`
+	Behaviors []string `json:"behaviors,omitempty"`
+}
+
+// GetOffset returns AtSeconds as a duration.
+func (f Fault) GetOffset() time.Duration { return time.Duration(f.AtSeconds * float64(time.Second)) }
+
+// ReadFaults reads a JSON array of faults, and returns them in order of time.
+func ReadFaults(path string) ([]Fault, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read faults: %w", err)
+	}
+	var faults []Fault
+	if err = protocol.DecodeJSON(data, &faults); err == nil {
+		err = ValidateFaults(faults, protocol.MaxMemberCount)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return sortFaults(faults), nil
+}
+
+func sortFaults(faults []Fault) []Fault {
+	return slices.SortedStableFunc(slices.Values(faults), func(a, b Fault) int { return cmp.Compare(a.AtSeconds, b.AtSeconds) })
+}
+
+// ValidateFaults checks a schedule for a cluster of nodeCount members.
+func ValidateFaults(faults []Fault, nodeCount int) error {
+	var liars []int
+	for index, fault := range faults {
+		err := cmp.Or(fault.validateFields(), checkMembers(slices.Concat(fault.Members, slices.Concat(fault.Sides...)), nodeCount))
+		if err == nil && fault.Action == ActionLie {
+			liars = append(liars, fault.Members...)
+			err = checkMembers(liars, nodeCount)
+		}
+		if err != nil {
+			return fmt.Errorf("fault %d: %w", index+1, err)
+		}
+	}
+	return nil
+}
+
+func (f Fault) validateFields() error {
+	isPartition := f.Action == ActionPartition
+	switch {
+	case !slices.Contains(actions, f.Action):
+		return fmt.Errorf("action %q is not one of %q", f.Action, actions)
+	case !(f.AtSeconds >= 0 && f.AtSeconds <= maxFaultSeconds):
+		return fmt.Errorf("at_seconds %g is outside the range 0 to %d", f.AtSeconds, maxFaultSeconds)
+	case (len(f.Members) == 0) != (isPartition || f.Action == ActionHeal):
+		return errors.New("members is required for every action except partition and heal, which take none")
+	case (len(f.Sides) > 0) != isPartition || len(f.Sides) == 1:
+		return errors.New("sides is only for partition, which requires two or more")
+	case (len(f.Behaviors) > 0) != (f.Action == ActionLie):
+		return errors.New("behaviors is only for lie, which requires one or more")
+	}
+	return nil
+}
+
+func checkMembers(members []int, nodeCount int) error {
+	for index, member := range members {
+		if member < 0 || member >= nodeCount {
+			return fmt.Errorf("member %d is outside the range 0 to %d", member, nodeCount-1)
+		}
+		if slices.Contains(members[:index], member) {
+			return fmt.Errorf("member %d is repeated", member)
+		}
+	}
+	return nil
+}
+
+// separatesMembers reports whether the fault puts two members on different sides.
+func (f Fault) separatesMembers(a, b int) bool {
+	findSide := func(member int) int {
+		return slices.IndexFunc(f.Sides, func(side []int) bool { return slices.Contains(side, member) })
+	}
+	sideA, sideB := findSide(a), findSide(b)
+	return sideA >= 0 && sideB >= 0 && sideA != sideB
+}

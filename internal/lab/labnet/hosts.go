@@ -1,0 +1,132 @@
+package labnet
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+)
+
+// Member i accepts peers on firstHostPort + 2i, and serves its API on the next port. These ports
+// are below every common ephemeral range.
+const (
+	firstHostPort = 7000
+	lastHostPort  = 16_383
+)
+
+// GetHostIndex returns the index in Spec.Hosts of a member's machine. The regions divide the hosts
+// in order, and share them if there are fewer than five. A region's members take its hosts in turn,
+// which spreads the producers and signers evenly, since they are the first members.
+func (s *Spec) GetHostIndex(member int) int { return GetHostIndex(member, len(s.Hosts)) }
+
+// GetHostIndex is Spec.GetHostIndex for hostCount hosts.
+func GetHostIndex(member, hostCount int) int {
+	region, regionCount := devnet.GetRegionIndex(member), len(devnet.Regions)
+	first, end := region*hostCount/regionCount, (region+1)*hostCount/regionCount
+	return first + member/regionCount%max(1, end-first)
+}
+
+func (s *Spec) getHost(member int) string { return s.Hosts[s.GetHostIndex(member)] }
+
+func formatAddresses(host string, member int) (peerAddress, apiAddress string) {
+	port := firstHostPort + 2*member
+	return net.JoinHostPort(host, strconv.Itoa(port)), net.JoinHostPort(host, strconv.Itoa(port+1))
+}
+
+// buildHostOptions applies the defaults that every machine must agree on.
+func (s *Spec) buildHostOptions() (devnet.Options, error) {
+	options := s.buildOptions()
+	if len(s.Hosts) == 0 || slices.Contains(s.Hosts, "") {
+		return options, fmt.Errorf("hosts %q must be one or more names or addresses", s.Hosts)
+	}
+	if err := options.ApplyDefaults(); err != nil {
+		return options, err
+	}
+	if maxCount := (lastHostPort - firstHostPort + 1) / 2; options.NodeCount > maxCount {
+		return options, fmt.Errorf("%d nodes exceed the %d that have fixed ports", options.NodeCount, maxCount)
+	}
+	return options, nil
+}
+
+// StartHost starts the members of Spec.Hosts[hostIndex]. Every machine derives the same genesis from
+// the same Spec, without contacting another. The network between them is real, so it adds no delay
+// and no loss. It does not wait for readiness, which depends on the other machines.
+func StartHost(ctx context.Context, spec Spec, hostIndex int) (*Cluster, error) {
+	options, err := spec.buildHostOptions()
+	if err != nil {
+		return nil, err
+	}
+	if err := spec.Validate(); err != nil {
+		return nil, err
+	}
+	if spec.StartTime.IsZero() {
+		return nil, errors.New("the start time is required, since it is part of genesis")
+	}
+	var members []int
+	for member := range options.NodeCount {
+		if spec.GetHostIndex(member) == hostIndex {
+			members = append(members, member)
+		}
+	}
+	if len(members) == 0 {
+		return nil, fmt.Errorf("host index %d has none of the %d nodes on %d hosts", hostIndex, options.NodeCount, len(spec.Hosts))
+	}
+	listenHost := "0.0.0.0"
+	if host := spec.Hosts[hostIndex]; net.ParseIP(host).IsLoopback() {
+		listenHost = host
+	}
+	options.GetPlacement = func(member int) devnet.Placement {
+		placement := devnet.Placement{IsRemote: !slices.Contains(members, member)}
+		placement.PeerAddress, _ = formatAddresses(spec.getHost(member), member)
+		placement.PeerListenAddress, placement.APIListenAddress = formatAddresses(listenHost, member)
+		return placement
+	}
+	return startCluster(ctx, options, Conditions{Network: NetworkLAN, Faults: spec.Faults}, func(d *devnet.Devnet) error {
+		for index, member := range members {
+			d.Nodes[index].APIURL = spec.getAPIURL(member)
+		}
+		return d.StartNodes()
+	})
+}
+
+func (s *Spec) getAPIURL(member int) string {
+	_, apiAddress := formatAddresses(s.getHost(member), member)
+	return "https://" + apiAddress
+}
+
+// Description is what a driver needs to reach the nodes that StartHost starts.
+type Description struct {
+	// Nodes holds every member, without the fields that only its own machine knows.
+	Nodes     []devnet.Node
+	TLSConfig *tls.Config
+}
+
+// Describe derives the Description from spec alone. Without hosts it is empty, because Start
+// chooses the ports of a local cluster.
+func Describe(spec Spec) (Description, error) {
+	if len(spec.Hosts) == 0 {
+		return Description{}, nil
+	}
+	options, err := spec.buildHostOptions()
+	if err != nil {
+		return Description{}, err
+	}
+	certificate, err := buildCertificate(&spec)
+	if err != nil {
+		return Description{}, err
+	}
+	description := Description{TLSConfig: &tls.Config{RootCAs: x509.NewCertPool()}}
+	description.TLSConfig.RootCAs.AddCert(certificate)
+	for member := range options.NodeCount {
+		node := options.DescribeMember(member)
+		node.APIURL, node.APIToken = spec.getAPIURL(member), getToken(spec.Seed, member)
+		description.Nodes = append(description.Nodes, node)
+	}
+	return description, nil
+}

@@ -1,0 +1,98 @@
+// Package labnet runs devnets for experiments: with emulated delay and loss, with a schedule of
+// faults, and on one machine or several. Every secret derives from a public seed, so such a ledger
+// must never hold anything of value.
+package labnet
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/config"
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Spec describes a cluster. Zero fields have the defaults of devnet.Layout and of the configuration.
+type Spec struct {
+	NodeCount, ProducerCount, SignerCount int
+	// Network is one of Networks; the default is "lan".
+	Network string
+	// LossPercent is the packet loss between regions.
+	LossPercent float64
+	Seed        uint64
+	// Directory is created or resumed. Empty means a temporary one, which Cluster.Stop removes.
+	Directory string
+	// LogDirectory receives the nodes' logs instead of the members' directories.
+	LogDirectory string
+	// Hosts lists the machines region by region, for StartHost and Describe.
+	Hosts []string
+	// StartTime is that of genesis. StartHost requires it.
+	StartTime  time.Time
+	Timing     *protocol.Timing
+	Parameters *protocol.Parameters
+
+	// These three apply when Directory is created.
+	BroadcastMode       broadcast.Mode
+	DisableStallRefusal bool
+	MinimumLead         int
+
+	// BalancesFile and WriteBalances are those of devnet.Layout.
+	BalancesFile  string
+	WriteBalances func(io.Writer) error
+	Faults        []Fault
+	// ServesProfiles starts each node with --pprof.
+	ServesProfiles bool
+	// ReportExit is that of devnet.Options.
+	ReportExit func(error)
+}
+
+// Validate checks the counts, the network and the faults, as for a new directory.
+func (s *Spec) Validate() error {
+	options := s.buildOptions()
+	if err := options.ApplyDefaults(); err != nil {
+		return err
+	}
+	return cmp.Or(s.buildConditions().validateNetwork(), ValidateFaults(s.Faults, options.NodeCount))
+}
+
+func (s *Spec) buildConditions() Conditions {
+	return Conditions{Network: cmp.Or(s.Network, NetworkLAN), LossPercent: s.LossPercent, Faults: s.Faults}
+}
+
+func (s *Spec) buildOptions() devnet.Options {
+	return devnet.Options{
+		Layout: devnet.Layout{
+			Directory: s.Directory, NodeCount: s.NodeCount, ProducerCount: s.ProducerCount, SignerCount: s.SignerCount,
+			StartTime: s.StartTime, Timing: s.Timing, Parameters: s.Parameters, BalancesFile: s.BalancesFile, WriteBalances: s.WriteBalances,
+			GetKeys:      func(member int) config.PrivateKeys { return GetKeys(s.Seed, member) },
+			GetToken:     func(member int) string { return getToken(s.Seed, member) },
+			AdjustConfig: s.adjustConfig,
+		},
+		GetNodeArguments: func(directory string) []string {
+			arguments := []string{"--conditions", filepath.Join(directory, conditionsFileName)}
+			if s.ServesProfiles {
+				arguments = append(arguments, "--pprof")
+			}
+			return arguments
+		},
+		LogDirectory: s.LogDirectory, ReportExit: s.ReportExit,
+	}
+}
+
+func (s *Spec) adjustConfig(directory string, file *config.File) error {
+	if int(s.BroadcastMode) >= len(config.BroadcastModeNames) {
+		return fmt.Errorf("broadcast mode %d is unknown", s.BroadcastMode)
+	}
+	file.Consensus.BroadcastMode = config.BroadcastModeNames[s.BroadcastMode]
+	file.Consensus.IgnoresStalls = s.DisableStallRefusal
+	file.Consensus.MinimumLead = cmp.Or(s.MinimumLead, file.Consensus.MinimumLead)
+	if len(s.Hosts) == 0 {
+		return nil
+	}
+	file.API.TLSCertificateFile, file.API.TLSKeyFile = "api.crt", "api.key"
+	return writeCertificate(s, filepath.Join(directory, file.API.TLSCertificateFile), filepath.Join(directory, file.API.TLSKeyFile))
+}
