@@ -11,7 +11,7 @@ const (
 	// A producer that omitted a batch is avoided for this long, times 4 for each earlier omission.
 	baseAvoidanceTime = 10 * time.Second
 	maxOmissionLevel  = 4
-	// After this many omissions without an inclusion the sender is probably late, and after
+	// After this many consecutive omitted first attempts the sender is probably late, and after
 	// systemicOmissionCount it certainly is not the fault of the producers.
 	lateOmissionCount     = 3
 	systemicOmissionCount = 8
@@ -106,13 +106,20 @@ func (h *producerHistory) recordOverdue(producer protocol.MemberIndex, slot prot
 	state.lastOverdueSlot = max(state.lastOverdueSlot, slot)
 }
 
-func (h *producerHistory) recordInclusion(producer protocol.MemberIndex) {
+// recordFinalInclusion credits producer only for a final block, because a block that nobody else
+// receives includes batches too.
+func (h *producerHistory) recordFinalInclusion(producer protocol.MemberIndex) {
 	state := h.getState(producer)
-	state.hasIncluded, state.omissionLevel, h.omissionStreak = true, max(0, state.omissionLevel-1), 0
+	state.hasIncluded, state.omissionLevel = true, max(0, state.omissionLevel-1)
 }
 
 // recordOmission reacts to both possible causes: the producer censors, or the batch arrived late.
-func (h *producerHistory) recordOmission(now time.Time, producer protocol.MemberIndex) {
+// Only a first attempt measures the margin, because a resend does not wait for its departure time.
+func (h *producerHistory) recordOmission(now time.Time, producer protocol.MemberIndex, isFirstAttempt bool) {
+	if !isFirstAttempt {
+		h.avoidProducer(now, producer)
+		return
+	}
 	state, increasedMargin := h.getState(producer), h.learnedMargin*3/2+marginIncrement
 	if h.omissionStreak++; h.omissionStreak > lateOmissionCount {
 		h.learnedMargin = min(increasedMargin, skewedArrivalDelay)
@@ -131,6 +138,14 @@ func (h *producerHistory) avoidProducer(now time.Time, producer protocol.MemberI
 	state := h.getState(producer)
 	state.avoidedUntil = now.Add(baseAvoidanceTime << (2 * min(state.omissionLevel, maxOmissionLevel-1)))
 	state.omissionLevel = min(state.omissionLevel+1, maxOmissionLevel)
+}
+
+// recordBypass counts as two omissions, because it costs seconds and lateness does not cause it.
+func (h *producerHistory) recordBypass(now time.Time, producer protocol.MemberIndex) {
+	if !now.Before(h.getState(producer).avoidedUntil) {
+		h.avoidProducer(now, producer)
+		h.avoidProducer(now, producer)
+	}
 }
 
 func (h *producerHistory) isSuspect(now time.Time, producer protocol.MemberIndex) bool {

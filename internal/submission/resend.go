@@ -131,10 +131,12 @@ func (r *Router) HandleBlock(now time.Time, block *protocol.Block) {
 			}
 		}
 	}
-	if holdsTrackedBatch {
-		r.history.recordInclusion(block.Producer)
-	}
-	isAtFault := false
+	r.finishAttempts(now, block, holdsTrackedBatch)
+}
+
+// finishAttempts ends the attempts that await block, and learns from their results.
+func (r *Router) finishAttempts(now time.Time, block *protocol.Block, holdsTrackedBatch bool) {
+	isAtFault, isFirstAttempt := false, false
 	for _, awaited := range r.dispatches {
 		index := slices.IndexFunc(awaited.attempts, func(pending attempt) bool { return pending.target == target{block.Slot, block.Producer} })
 		if index < 0 {
@@ -143,12 +145,14 @@ func (r *Router) HandleBlock(now time.Time, block *protocol.Block) {
 		if awaited.attempts = slices.Delete(awaited.attempts, index, index+1); r.pruneDispatch(awaited) {
 			r.statistics.OmissionCount++
 			if !r.isCongested(block, awaited.usage, holdsTrackedBatch) {
-				awaited.hasFailed, isAtFault = true, true
+				awaited.hasFailed, isAtFault, isFirstAttempt = true, true, isFirstAttempt || awaited.roundCount == 0
 			}
+		} else if awaited.roundCount == 0 {
+			r.history.omissionStreak = 0
 		}
 	}
 	if isAtFault && !r.isStalled(now) {
-		r.history.recordOmission(now, block.Producer)
+		r.history.recordOmission(now, block.Producer, isFirstAttempt)
 	}
 }
 
@@ -260,12 +264,16 @@ func (r *Router) collectBypassedBatches(now time.Time) {
 		}
 		// After a partition there are many old inclusions, and their producers are not at fault.
 		isRecent := network.GetSlotTime(r.final.Slot).Sub(network.GetSlotTime(included.arrivalSlot)) < stallThreshold
-		if isRecent && !r.history.isSuspect(now, included.producer) {
-			r.history.avoidProducer(now, included.producer)
+		if isRecent {
+			r.history.recordBypass(now, included.producer)
 		}
 		if collected == nil || !collected.hasRoom(included.usage, limits) {
-			collected = &dispatch{roundCount: 1}
-			r.deferred.dispatches = append(r.deferred.dispatches, collected)
+			// Two failures, because each further bypass would cost seconds.
+			if collected = (&dispatch{roundCount: 1, failureCount: 2}); isRecent && !r.isStalled(now) {
+				r.resends = append(r.resends, collected)
+			} else {
+				r.deferred.dispatches = append(r.deferred.dispatches, collected)
+			}
 		}
 		included.isIncluded = false
 		collected.addHandle(batchHandle{included.trackedBatch, included.round})

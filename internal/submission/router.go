@@ -48,15 +48,20 @@ type Router struct {
 	config  RouterConfig
 	history *producerHistory
 
-	final          protocol.Reference
-	lastCommitTime time.Time
-	newestSlot     protocol.Slot
+	final           protocol.Reference
+	lastCommitTime  time.Time
+	newestSlot      protocol.Slot
+	lastAdvanceSlot protocol.Slot
 
 	operations []*protocol.Operation // Not signed yet, oldest first.
 	unsent     []batchHandle         // Client batches that were never sent, oldest first.
 	newUsage   usage                 // Of operations and unsent.
 	// closedSlot is the last slot whose departure deadline was used.
 	closedSlot protocol.Slot
+	// timerDelay is a decaying maximum of how long after departureTime Advance ran. Without it, a busy
+	// node would miss one departure after another.
+	departureTime time.Time
+	timerDelay    time.Duration
 
 	tracked    map[protocol.Hash]*trackedBatch
 	bookings   map[target]usage
@@ -103,9 +108,7 @@ func (r *Router) trackBatch(batch *protocol.Batch, isOwn bool) batchHandle {
 }
 
 func (r *Router) releaseBatch(tracked *trackedBatch) {
-	if r.tracked[tracked.batch.Digest] == tracked {
-		delete(r.tracked, tracked.batch.Digest)
-	}
+	delete(r.tracked, tracked.batch.Digest)
 	tracked.batch = nil
 }
 
@@ -120,11 +123,15 @@ func (r *Router) HandleCommit(now time.Time, diffs []*ledger.Diff) {
 		}
 		outcomes := diff.Outcomes
 		for _, block := range diff.Blocks {
+			trackedCount := len(r.tracked)
 			for _, batch := range block.Batches {
 				if tracked := r.tracked[batch.Digest]; tracked != nil {
 					r.finishBatch(tracked, outcomes[:len(batch.Operations)])
 				}
 				outcomes = outcomes[len(batch.Operations):]
+			}
+			if len(r.tracked) < trackedCount {
+				r.history.recordFinalInclusion(block.Producer)
 			}
 		}
 	}
@@ -145,8 +152,12 @@ func (r *Router) finishBatch(tracked *trackedBatch, outcomes []protocol.Outcome)
 // Advance returns the messages that are due. A recipient may be the node itself.
 func (r *Router) Advance(now time.Time) []protocol.Envelope {
 	r.deadline, r.envelopes = time.Time{}, nil
-	r.history.advance(now)
 	currentSlot := r.config.Network.GetSlotAt(now)
+	if currentSlot+1 < r.lastAdvanceSlot {
+		r.resetTiming(now)
+	}
+	r.lastAdvanceSlot = currentSlot
+	r.history.advance(now)
 	maps.DeleteFunc(r.bookings, func(booked target, _ usage) bool { return booked.slot <= currentSlot })
 	r.expireAttempts(now)
 	r.sendResends(now)
@@ -158,6 +169,16 @@ func (r *Router) Advance(now time.Time) []protocol.Envelope {
 		}
 	}
 	return r.envelopes
+}
+
+// resetTiming drops everything that refers to a future which the clock has stepped back from. The
+// router would otherwise wait for the length of the step.
+func (r *Router) resetTiming(now time.Time) {
+	r.history, r.closedSlot, r.lastCommitTime, r.deferred.lastSendTime = newProducerHistory(r.config.Network, now), 0, now, time.Time{}
+	clear(r.bookings)
+	for _, awaited := range r.dispatches {
+		awaited.attempts = nil
+	}
 }
 
 // GetDeadline returns when Advance is next needed without any event, or zero if never. It is valid
@@ -180,6 +201,10 @@ func (r *Router) GetStatistics() RouterStatistics {
 // sendNewBatches sends full messages at once, and the remainder at the departure deadline of the
 // earliest reachable slot. Waiting until then costs no latency and saves signatures.
 func (r *Router) sendNewBatches(now time.Time) {
+	if !r.departureTime.IsZero() && !now.Before(r.departureTime) {
+		r.timerDelay = min(max(r.timerDelay*7/8, now.Sub(r.departureTime)), maxTimerDelay)
+	}
+	r.departureTime = time.Time{}
 	limits := getDispatchLimits(r.config.Network.GetCurrentEpoch())
 	for len(r.operations) > 0 || len(r.unsent) > 0 {
 		found, isFound := r.findRoute(now, r.newUsage.clamp(limits), r.closedSlot+1, nil)
@@ -189,6 +214,7 @@ func (r *Router) sendNewBatches(now time.Time) {
 		}
 		if r.newUsage.isWithin(limits) {
 			if now.Before(found.departureTime) {
+				r.departureTime = found.departureTime
 				r.lowerDeadline(found.departureTime)
 				return
 			}
@@ -216,7 +242,7 @@ func (r *Router) takeDispatch(limits usage) *dispatch {
 	}
 	takeClientBatches(limits.scale(1, 2))
 	for len(r.operations) > 0 && taken.hasRoom(measureOperation(r.operations[0]).add(usage{batchOverheadBytes, 0, 1}), limits) {
-		if batch := r.signBatch(limits.subtract(taken.usage)); batch != nil {
+		if batch := r.signBatch(limits.subtract(taken.usage)); batch != nil && r.tracked[batch.Digest] == nil {
 			taken.addHandle(r.trackBatch(batch, true))
 		}
 	}

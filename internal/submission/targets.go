@@ -13,6 +13,8 @@ const (
 	jitterDivisor = 16
 	// departureTolerance is the part of the margin that a late timer may use.
 	departureTolerance = baseMargin / 2
+	// maxTimerDelay bounds how much earlier the router wakes because its timer has been late.
+	maxTimerDelay = 100 * time.Millisecond
 	// A message is assumed to move at linkBytesPerSecond, and at windowSizeBytes per round trip.
 	linkBytesPerSecond = 32 << 20
 	windowSizeBytes    = 1 << 20
@@ -61,6 +63,7 @@ func (r *Router) findRoute(now time.Time, load usage, minSlot protocol.Slot, exc
 	epoch := network.GetCurrentEpoch()
 	// The extra eighth lets ordinary traffic pass a large file that has booked the next blocks.
 	budget := getDispatchLimits(epoch).scale(9, 8)
+	margin := baseMargin + r.history.learnedMargin + r.timerDelay
 	var fallback route
 	firstSlot := max(minSlot, network.GetSlotAt(now)+1)
 	for slot := firstSlot; slot <= firstSlot+network.Timing.CountSlots(routingHorizon.Milliseconds()); slot++ {
@@ -72,10 +75,10 @@ func (r *Router) findRoute(now time.Time, load usage, minSlot protocol.Slot, exc
 		for _, producer := range epoch.GetSlotProducers(slot) {
 			delay, isConnected := r.getOneWayDelay(producer)
 			candidate := route{target{slot, producer}, slotTime.Add(
-				-delay - delay/jitterDivisor - getTransferTime(load.SizeBytes, delay) - baseMargin - r.history.learnedMargin)}
+				-delay - delay/jitterDivisor - getTransferTime(load.SizeBytes, delay) - margin)}
 			booked, isBooked := r.bookings[candidate.target]
 			switch {
-			case !isConnected, now.Sub(candidate.departureTime) > departureTolerance, slices.Contains(excluded, producer),
+			case !isConnected, now.Sub(candidate.departureTime) > departureTolerance+r.timerDelay, slices.Contains(excluded, producer),
 				isBooked && !booked.add(load).isWithin(budget):
 			case r.history.isSuspect(now, producer):
 				if fallback.slot == 0 {

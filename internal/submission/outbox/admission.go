@@ -26,10 +26,11 @@ const (
 	minRefusalCount = 64
 
 	cohortDuration = 250 * time.Millisecond
-	// The completion rate is the highest over rateWindowCount windows, so that a short pause of
-	// finality does not look like lost capacity.
-	rateWindow      = 4 * time.Second
-	rateWindowCount = 3
+	// The completion rate is the highest over any windowBucketCount consecutive buckets, so that a
+	// short pause of finality does not look like lost capacity.
+	bucketDuration    = 250 * time.Millisecond
+	bucketCount       = 48
+	windowBucketCount = 10
 )
 
 // cohort counts the unresolved records that were accepted at about the same time.
@@ -46,9 +47,9 @@ type backlog struct {
 	count, sizeBytes int
 	cohorts          []*cohort // Oldest first.
 	roundTripTime    time.Duration
-	// completions counts resolved records per window; the last one began at windowStartTime.
-	completions     [rateWindowCount]int
-	windowStartTime time.Time
+	// completions counts resolved records per bucket; the last one began at bucketStartTime.
+	completions     [bucketCount]int
+	bucketStartTime time.Time
 }
 
 func (b *backlog) add(now time.Time, sizeBytes int, logFloor recordlog.Location) *cohort {
@@ -69,18 +70,29 @@ func (b *backlog) remove(from *cohort, sizeBytes int) {
 func (b *backlog) recordCommit(now time.Time, resolvedCount int, roundTripTime time.Duration) {
 	b.cohorts = slices.DeleteFunc(b.cohorts, func(candidate *cohort) bool { return candidate.count == 0 })
 	b.roundTripTime = min(roundTripTime, maxRoundTripTime)
-	b.advanceWindow(now)
-	b.completions[rateWindowCount-1] += resolvedCount
+	b.advanceBuckets(now)
+	b.completions[bucketCount-1] += resolvedCount
 }
 
-func (b *backlog) advanceWindow(now time.Time) {
-	if now.Sub(b.windowStartTime) >= rateWindowCount*rateWindow {
-		b.completions, b.windowStartTime = [rateWindowCount]int{}, now
+func (b *backlog) advanceBuckets(now time.Time) {
+	if now.Sub(b.bucketStartTime) >= bucketCount*bucketDuration {
+		b.completions, b.bucketStartTime = [bucketCount]int{}, now
 	}
-	for ; now.Sub(b.windowStartTime) >= rateWindow; b.windowStartTime = b.windowStartTime.Add(rateWindow) {
+	for ; now.Sub(b.bucketStartTime) >= bucketDuration; b.bucketStartTime = b.bucketStartTime.Add(bucketDuration) {
 		copy(b.completions[:], b.completions[1:])
-		b.completions[rateWindowCount-1] = 0
+		b.completions[bucketCount-1] = 0
 	}
+}
+
+func (b *backlog) getPeakCompletionCount() int {
+	peakCount, windowCount := 0, 0
+	for index, count := range b.completions {
+		if windowCount += count; index >= windowBucketCount {
+			windowCount -= b.completions[index-windowBucketCount]
+		}
+		peakCount = max(peakCount, windowCount)
+	}
+	return peakCount
 }
 
 func (b *backlog) checkCapacity(count, sizeBytes int) error {
@@ -104,9 +116,9 @@ func (b *backlog) checkDelay(now time.Time) error {
 		}
 		overdueCount += candidate.count
 	}
-	b.advanceWindow(now)
+	b.advanceBuckets(now)
 	maxDrainTime := baseMaxDrainTime + 4*b.roundTripTime
-	drainableCount := int(time.Duration(slices.Max(b.completions[:])) * maxDrainTime / rateWindow)
+	drainableCount := int(time.Duration(b.getPeakCompletionCount()) * maxDrainTime / (windowBucketCount * bucketDuration))
 	if overdueCount*overdueShareDivisor < b.count || b.count <= drainableCount {
 		return nil
 	}

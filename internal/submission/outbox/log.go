@@ -114,14 +114,15 @@ func (s *Service) runWriter() error {
 		if err != nil {
 			return fmt.Errorf("write the outbox: %w", err)
 		}
+		s.mutex.Lock()
+		s.lastLocation = location
+		s.metrics.setBacklog(&s.backlog)
+		s.mutex.Unlock()
 		close(group.synced)
 		s.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
 		select {
 		case <-s.stopped:
 		case s.routerWork <- items:
-		}
-		if err := s.truncateLog(location); err != nil {
-			return fmt.Errorf("truncate the outbox: %w", err)
 		}
 		time.Sleep(minSyncInterval - time.Since(startTime))
 	}
@@ -140,20 +141,14 @@ func (s *Service) writeItems(buffer *[]byte, items []logItem) (location recordlo
 	return location, s.log.Sync()
 }
 
-// truncateLog deletes the segments that hold only terminal operations, whenever a segment is added.
-func (s *Service) truncateLog(lastLocation recordlog.Location) error {
+// getLogFloor returns a location before which the log holds only terminal operations.
+func (s *Service) getLogFloor() recordlog.Location {
 	s.mutex.Lock()
-	hasNewSegment, floor := lastLocation.Segment != s.lastLocation.Segment, lastLocation
-	s.lastLocation = lastLocation
+	defer s.mutex.Unlock()
 	if len(s.backlog.cohorts) > 0 {
-		floor = s.backlog.cohorts[0].logFloor
+		return s.backlog.cohorts[0].logFloor
 	}
-	s.metrics.setBacklog(&s.backlog)
-	s.mutex.Unlock()
-	if !hasNewSegment {
-		return nil
-	}
-	return s.log.DeleteBefore(floor)
+	return s.lastLocation
 }
 
 // restoreRecords hands the router every logged attempt that is not terminal. It runs before the

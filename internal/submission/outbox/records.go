@@ -52,8 +52,9 @@ func (s *Service) resolveRecordLocked(resolved *record, state State) {
 	s.backlog.remove(resolved.cohort, resolved.sizeBytes)
 }
 
-// runResolver applies commits to the records.
+// runResolver applies commits to the records, and deletes the log segments that they make obsolete.
 func (s *Service) runResolver() error {
+	var firstSegment uint32
 	for {
 		select {
 		case <-s.stopped:
@@ -62,6 +63,12 @@ func (s *Service) runResolver() error {
 			if err := s.applyCommit(diffs); err != nil {
 				return err
 			}
+		}
+		if floor := s.getLogFloor(); floor.Segment > firstSegment {
+			if err := s.log.DeleteBefore(floor); err != nil {
+				return fmt.Errorf("truncate the outbox: %w", err)
+			}
+			firstSegment = floor.Segment
 		}
 	}
 }

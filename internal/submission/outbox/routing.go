@@ -6,6 +6,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+// clockOffsetInterval is how often the router reads the clock offset.
+const clockOffsetInterval = time.Second
+
 type arrivedBlock struct {
 	block       *protocol.Block
 	arrivalTime time.Time
@@ -16,15 +19,18 @@ type arrivedBlock struct {
 func (s *Service) runRouter() error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var clockOffset time.Duration // The router runs on the peers' time, because they start the slots.
+	var offsetTime time.Time
+	handleBlock := func(arrived arrivedBlock) { s.router.HandleBlock(arrived.arrivalTime.Add(clockOffset), arrived.block) }
 	for {
 		select {
 		case <-s.stopped:
 			return nil
 		case <-timer.C:
 		case arrived := <-s.routerBlocks:
-			s.router.HandleBlock(arrived.arrivalTime, arrived.block)
+			handleBlock(arrived)
 		case diffs := <-s.routerCommits:
-			s.router.HandleCommit(time.Now(), diffs)
+			s.router.HandleCommit(time.Now().Add(clockOffset), diffs)
 			s.metrics.routerStatistics.Store(new(s.router.GetStatistics()))
 		case items := <-s.routerWork:
 			for _, item := range items {
@@ -33,10 +39,14 @@ func (s *Service) runRouter() error {
 		}
 		// A block that waits in the queue must not count as overdue.
 		for range len(s.routerBlocks) {
-			arrived := <-s.routerBlocks
-			s.router.HandleBlock(arrived.arrivalTime, arrived.block)
+			handleBlock(<-s.routerBlocks)
 		}
-		envelopes := s.router.Advance(time.Now())
+		if now := time.Now(); now.Sub(offsetTime) >= clockOffsetInterval {
+			if measured, isKnown := s.config.Peers.GetClockOffset(); isKnown {
+				clockOffset, offsetTime = measured, now
+			}
+		}
+		envelopes := s.router.Advance(time.Now().Add(clockOffset))
 		for _, envelope := range envelopes {
 			s.config.Send(envelope)
 		}
@@ -44,7 +54,7 @@ func (s *Service) runRouter() error {
 			s.metrics.routerStatistics.Store(new(s.router.GetStatistics()))
 		}
 		if deadline := s.router.GetDeadline(); !deadline.IsZero() {
-			timer.Reset(time.Until(deadline))
+			timer.Reset(time.Until(deadline) - clockOffset)
 		}
 	}
 }

@@ -39,6 +39,13 @@ type Store interface {
 	HasChainBlock(protocol.Reference) bool
 }
 
+// PeerView is what the transport has measured. *transport.Transport implements it.
+type PeerView interface {
+	protocol.PeerView
+	// GetClockOffset returns the median of how far the peers' clocks are ahead of this node's.
+	GetClockOffset() (time.Duration, bool)
+}
+
 // Config connects a Service to a node.
 type Config struct {
 	Directory string
@@ -49,7 +56,7 @@ type Config struct {
 	PaymentSigner protocol.Signer
 	Keyring       *memo.Keyring
 	Store         Store
-	Peers         protocol.PeerView
+	Peers         PeerView
 	// Send must not block for long. The recipients may include Self.
 	Send func(protocol.Envelope)
 	// IgnoresStalls turns off the refusal on queueing delay, so that a partitioned node accepts

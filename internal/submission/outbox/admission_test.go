@@ -1,0 +1,91 @@
+package outbox
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
+)
+
+// queueModel is a network that finalizes a member's operations in order, at a fixed capacity.
+type queueModel struct {
+	name                  string
+	rate, capacity        int // Operations per second.
+	latency, pause        time.Duration
+	roundTripTime         time.Duration
+	fileCount, stuckCount int
+	stepsPerCommit        int // A step is 100 ms. Zero means 1.
+}
+
+// runModel returns the latencies of the completed operations and the number refused. The pause of
+// finality and the file come after 20 s.
+func (m queueModel) runModel(duration time.Duration) (latencies []time.Duration, refusedCount int) {
+	const step, eventTime = 100 * time.Millisecond, 20 * time.Second
+	type waiting struct {
+		acceptTime time.Duration
+		cohort     *cohort
+	}
+	var queue []waiting
+	measured, startTime := &backlog{maxCount: maxBacklogCount, maxSizeBytes: maxBacklogSizeBytes}, time.Unix(1000, 0)
+	for range m.stuckCount {
+		measured.add(startTime, 0, recordlog.Location{})
+	}
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
+		now, arrivalCount := startTime.Add(elapsed), m.rate/10
+		if elapsed == eventTime {
+			arrivalCount += m.fileCount
+		}
+		refusal := measured.checkDelay(now)
+		for range arrivalCount {
+			if refusal != nil || measured.checkCapacity(1, 500) != nil {
+				refusedCount++
+			} else {
+				queue = append(queue, waiting{elapsed, measured.add(now, 500, recordlog.Location{})})
+			}
+		}
+		stepCount := max(1, m.stepsPerCommit)
+		if (elapsed >= eventTime && elapsed < eventTime+m.pause) || int(elapsed/step)%stepCount != 0 {
+			continue
+		}
+		count := 0
+		for ; count < stepCount*m.capacity/10 && len(queue) > 0 && elapsed-queue[0].acceptTime >= m.latency; count, queue = count+1, queue[1:] {
+			measured.remove(queue[0].cohort, 500)
+			latencies = append(latencies, elapsed-queue[0].acceptTime)
+		}
+		measured.recordCommit(now, count, m.roundTripTime)
+	}
+	slices.Sort(latencies)
+	return latencies, refusedCount
+}
+
+func TestHealthyLoadIsNeverRefused(t *testing.T) {
+	const wan, harsh = 150 * time.Millisecond, 600 * time.Millisecond
+	for _, model := range []queueModel{
+		{name: "burst", rate: 8000, capacity: 12_000, latency: 2500 * time.Millisecond, roundTripTime: wan},
+		{name: "payroll on a quiet member", rate: 10, capacity: 5000, latency: 1500 * time.Millisecond, roundTripTime: wan, fileCount: 20_000},
+		{name: "slow payroll", rate: 100, capacity: 2500, latency: 1500 * time.Millisecond, roundTripTime: wan, fileCount: 20_000},
+		{name: "payroll behind stuck operations", rate: 10, capacity: 5000, latency: time.Second, roundTripTime: wan, fileCount: 20_000, stuckCount: 20},
+		{name: "crash", rate: 1600, capacity: 5000, latency: 1500 * time.Millisecond, pause: 3 * time.Second, roundTripTime: wan},
+		{name: "harsh and byzantine", rate: 1600, capacity: 5000, latency: 5 * time.Second, pause: 2 * time.Second, roundTripTime: harsh},
+	} {
+		latencies, refusedCount := model.runModel(time.Minute)
+		if t.Logf("%s: %d refused, max latency %v", model.name, refusedCount, slices.Max(latencies)); refusedCount > 0 {
+			t.Errorf("%s: expected no refusal, actual %d", model.name, refusedCount)
+		}
+	}
+}
+
+func TestOverloadKeepsLatencyAndThroughput(t *testing.T) {
+	const durationSeconds = 180
+	for _, model := range []queueModel{{capacity: 30}, {capacity: 500}, {capacity: 4000}, {capacity: 1000, stepsPerCommit: 10}, {capacity: 2000, stepsPerCommit: 20}} {
+		capacity := model.capacity
+		model.rate, model.latency, model.roundTripTime = 2*capacity, 1500*time.Millisecond, 150*time.Millisecond
+		latencies, _ := model.runModel(durationSeconds * time.Second)
+		p99, throughputPercent := latencies[len(latencies)*99/100], 100*len(latencies)/(capacity*durationSeconds)
+		t.Logf("capacity %d/s: p50 %v, p99 %v, throughput %d%%", capacity, latencies[len(latencies)/2], p99, throughputPercent)
+		if p99 > 12*time.Second || throughputPercent < 90 {
+			t.Errorf("capacity %d/s: expected p99 within 12s at 90%% throughput, actual %v at %d%%", capacity, p99, throughputPercent)
+		}
+	}
+}
