@@ -17,8 +17,8 @@ import (
 
 const (
 	demoTransferCount = 5
-	// demoPollInterval is short enough to observe the tentative status on loopback.
-	demoPollInterval = 5 * time.Millisecond
+	// demoPollInterval is short because on loopback the tentative status can last under 10 ms.
+	demoPollInterval = time.Millisecond
 	demoTimeout      = time.Minute
 	// demoAmount is in whole units, so that it is exact in every currency.
 	demoAmount = "25"

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,6 +43,8 @@ type Devnet struct {
 	isTemporary bool
 	lock        io.Closer
 	ports       *portReservations
+	// isStarting is set while StartAndWait returns an exit as its error, instead of ReportExit.
+	isStarting atomic.Bool
 
 	mutex     sync.Mutex
 	processes []*process // The latest one of each node.

@@ -52,7 +52,7 @@ func (d *Devnet) StartNode(index int) error {
 	threadCount := max(minThreadCount, runtime.GOMAXPROCS(0)/len(d.Nodes))
 	p.command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)}, os.Environ()...)
 	started := make(chan error)
-	go p.runCommand(node, started, d.options.ReportExit)
+	go d.runProcess(p, node, started)
 	if err := <-started; err != nil {
 		return fmt.Errorf("start %s: %w", node.Member, err)
 	}
@@ -60,7 +60,7 @@ func (d *Devnet) StartNode(index int) error {
 	return nil
 }
 
-func (p *process) runCommand(node Node, started chan<- error, reportExit func(error)) {
+func (d *Devnet) runProcess(p *process, node Node, started chan<- error) {
 	// Linux sends the parent-death signal when the thread that started the process ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -74,8 +74,8 @@ func (p *process) runCommand(node Node, started chan<- error, reportExit func(er
 		p.exitErr = fmt.Errorf("%w, which ends with:\n%s", p.exitErr, readLogTail(node.LogFile))
 	}
 	close(p.exited)
-	if reportExit != nil && !p.isExitExpected.Load() {
-		reportExit(p.exitErr)
+	if d.options.ReportExit != nil && !p.isExitExpected.Load() && !d.isStarting.Load() {
+		d.options.ReportExit(p.exitErr)
 	}
 }
 

@@ -21,10 +21,15 @@ const (
 // StartAndWait starts every node, waits until all are ready, and writes devnet.json. It fails if a
 // node exits first.
 func (d *Devnet) StartAndWait(ctx context.Context) error {
+	d.isStarting.Store(true)
 	if err := d.StartNodes(); err != nil {
 		return err
 	}
 	if err := d.waitUntilReady(ctx); err != nil {
+		return err
+	}
+	d.isStarting.Store(false)
+	if err := d.CheckNodes(); err != nil {
 		return err
 	}
 	return d.WriteManifest()

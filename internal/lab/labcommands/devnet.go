@@ -1,3 +1,4 @@
+// Package labcommands implements the commands of lindqvist-lab.
 package labcommands
 
 import (

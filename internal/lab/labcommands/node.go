@@ -14,11 +14,16 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
 	"github.com/lindqvist-cooperative/ledger/internal/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/liar"
 	"github.com/lindqvist-cooperative/ledger/internal/node"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-const profileURLFileName = "pprof.url"
+const (
+	profileURLFileName = "pprof.url"
+	// mixedLieSeed is fixed, so that runs of the mixed behavior are comparable.
+	mixedLieSeed = 1
+)
 
 // NewNodeCommand returns the command that runs one node under emulated conditions.
 func NewNodeCommand() *cobra.Command {
@@ -39,7 +44,7 @@ func NewNodeCommand() *cobra.Command {
 			return err
 		}
 		if lie, isLiar := emulator.FindLie(); isLiar {
-			if config.Hooks, err = buildLiarHooks(config, lie); err != nil {
+			if config.Hooks, err = buildLiarHooks(config, self, lie); err != nil {
 				return err
 			}
 		}
@@ -55,8 +60,16 @@ func NewNodeCommand() *cobra.Command {
 
 // buildLiarHooks is the one place where a node becomes a liar: it turns lie.Behaviors and
 // lie.GetStartTime into the WrapMachine and WrapSend hooks.
-func buildLiarHooks(config *node.Config, lie labnet.Lie) (node.Hooks, error) {
-	return node.Hooks{}, fmt.Errorf("%s cannot lie: behaviors %q are not supported", config.Member, lie.Behaviors)
+func buildLiarHooks(config *node.Config, self protocol.MemberIndex, lie labnet.Lie) (node.Hooks, error) {
+	if config.Keys.Payment == nil {
+		return node.Hooks{}, fmt.Errorf("%s cannot lie without its payment key", config.Member)
+	}
+	liarConfig := liar.Config{Self: self, Behaviors: lie.Behaviors, GetStartTime: lie.GetStartTime, Seed: mixedLieSeed, PaymentSigner: protocol.NewSigner(*config.Keys.Payment)}
+	for _, member := range lie.Members {
+		liarConfig.Liars = append(liarConfig.Liars, protocol.MemberIndex(member))
+	}
+	lyingNode, err := liar.New(liarConfig)
+	return node.Hooks{WrapMachine: lyingNode.WrapMachine, WrapSend: lyingNode.WrapSend}, err
 }
 
 // serveProfiles serves until the process exits.

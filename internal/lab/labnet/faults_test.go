@@ -66,9 +66,9 @@ func TestNodeLearnsWhenItsLieStarts(t *testing.T) {
 }
 
 func TestHostsServeOneRegionAndShareRolesEvenly(t *testing.T) {
-	spec, signerCounts := Spec{Hosts: make([]string, 50)}, make([]int, 50)
+	signerCounts := make([]int, 50)
 	for member := range 100 {
-		host := spec.GetHostIndex(member)
+		host := GetHostIndex(member, len(signerCounts))
 		if signerCounts[host]++; host/10 != member%5 {
 			t.Errorf("member %d is on host %d of another region", member, host)
 		}

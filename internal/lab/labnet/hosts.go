@@ -23,16 +23,13 @@ const (
 // GetHostIndex returns the index in Spec.Hosts of a member's machine. The regions divide the hosts
 // in order, and share them if there are fewer than five. A region's members take its hosts in turn,
 // which spreads the producers and signers evenly, since they are the first members.
-func (s *Spec) GetHostIndex(member int) int { return GetHostIndex(member, len(s.Hosts)) }
-
-// GetHostIndex is Spec.GetHostIndex for hostCount hosts.
 func GetHostIndex(member, hostCount int) int {
 	region, regionCount := devnet.GetRegionIndex(member), len(devnet.Regions)
 	first, end := region*hostCount/regionCount, (region+1)*hostCount/regionCount
 	return first + member/regionCount%max(1, end-first)
 }
 
-func (s *Spec) getHost(member int) string { return s.Hosts[s.GetHostIndex(member)] }
+func (s *Spec) getHost(member int) string { return s.Hosts[GetHostIndex(member, len(s.Hosts))] }
 
 func formatAddresses(host string, member int) (peerAddress, apiAddress string) {
 	port := firstHostPort + 2*member
@@ -62,15 +59,12 @@ func StartHost(ctx context.Context, spec Spec, hostIndex int) (*Cluster, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := spec.Validate(); err != nil {
-		return nil, err
-	}
 	if spec.StartTime.IsZero() {
 		return nil, errors.New("the start time is required, since it is part of genesis")
 	}
 	var members []int
 	for member := range options.NodeCount {
-		if spec.GetHostIndex(member) == hostIndex {
+		if GetHostIndex(member, len(spec.Hosts)) == hostIndex {
 			members = append(members, member)
 		}
 	}
@@ -107,12 +101,8 @@ type Description struct {
 	TLSConfig *tls.Config
 }
 
-// Describe derives the Description from spec alone. Without hosts it is empty, because Start
-// chooses the ports of a local cluster.
+// Describe derives the Description from spec alone.
 func Describe(spec Spec) (Description, error) {
-	if len(spec.Hosts) == 0 {
-		return Description{}, nil
-	}
 	options, err := spec.buildHostOptions()
 	if err != nil {
 		return Description{}, err

@@ -50,15 +50,6 @@ type Spec struct {
 	ReportExit func(error)
 }
 
-// Validate checks the counts, the network and the faults, as for a new directory.
-func (s *Spec) Validate() error {
-	options := s.buildOptions()
-	if err := options.ApplyDefaults(); err != nil {
-		return err
-	}
-	return cmp.Or(s.buildConditions().validateNetwork(), ValidateFaults(s.Faults, options.NodeCount))
-}
-
 func (s *Spec) buildConditions() Conditions {
 	return Conditions{Network: cmp.Or(s.Network, NetworkLAN), LossPercent: s.LossPercent, Faults: s.Faults}
 }
