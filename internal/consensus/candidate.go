@@ -38,6 +38,12 @@ func (c votingChain) SelectCandidate(now time.Time, anchor protocol.Anchor) (pro
 	return checkpoint, isVotable && !c.isInFuture(now, checkpoint.Slot)
 }
 
+// CitesRecentView reports whether block is recent enough to be a regular candidate above anchorView.
+func CitesRecentView(block *dag.Block, anchorView protocol.View) bool {
+	cited := block.Anchor.View
+	return cited.Epoch == anchorView.Epoch && cited.Number+citationLag >= anchorView.Number
+}
+
 // findCandidate returns the lowest chain block above the anchor that cites a recent view, once it
 // has its lead. The step thus grows when views are slow.
 func (c *Core) findCandidate() *dag.Block {
@@ -47,9 +53,7 @@ func (c *Core) findCandidate() *dag.Block {
 	}
 	above, highest := chain.getBlocksAbove(chain.anchorBlock), chain.getHighestWithin(chain.anchorBlock, stepLimit)
 	index := slices.IndexFunc(above, func(block *dag.Block) bool {
-		cited := block.Anchor.View
-		isRecent := cited.Epoch == chain.anchor.View.Epoch && cited.Number+citationLag >= chain.anchor.View.Number
-		return isRecent || (block == highest && block != chain.getBest())
+		return CitesRecentView(block, chain.anchor.View) || (block == highest && block != chain.getBest())
 	})
 	if index < 0 {
 		return nil

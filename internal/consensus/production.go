@@ -27,6 +27,13 @@ type productionState struct {
 	nextSlot protocol.Slot
 	epoch    *protocol.Epoch
 	dueAt    time.Time
+	delegate func(protocol.Header, []*protocol.Batch) bool
+}
+
+// DelegateProduction offers each block to delegate before it is signed. If delegate returns true, the
+// Core makes no block for that slot. Only the lab's lying nodes call it.
+func (c *Core) DelegateProduction(delegate func(header protocol.Header, batches []*protocol.Batch) bool) {
+	c.production.delegate = delegate
 }
 
 // produceIfDue makes the block of an owned slot that has started. No vote is awaited.
@@ -67,8 +74,11 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 		})
 	}
 	parents := c.dag.SelectParents(best, c.chain.anchor, slot, func(tip *dag.Block) bool { return c.fetcher.IsEquivocator(now, tip.Producer) })
-	block := protocol.SignBlock(c.network.GenesisHash, c.config.Signer,
-		protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}, batches)
+	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
+	if delegate := c.production.delegate; delegate != nil && delegate(header, batches) {
+		return
+	}
+	block := protocol.SignBlock(c.network.GenesisHash, c.config.Signer, header, batches)
 	c.config.Blocks.AddBlock(block)
 	c.fetcher.RegisterBlock(block.Header)
 	if err := c.acceptBlock(now, block.Header); err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -45,6 +46,8 @@ func (s *simulation) send(from *simulatedNode, envelope protocol.Envelope) {
 	}
 	if !from.isLiar {
 		s.checkHonestMessage(from, message)
+	} else if message.GetType().GetRange() == protocol.FirstBroadcastMessageType {
+		message, transferTime = s.translateBroadcast(from, message)
 	}
 	for _, member := range envelope.Recipients {
 		s.transmit(from, s.nodes[member], message, transferTime)
@@ -53,10 +56,12 @@ func (s *simulation) send(from *simulatedNode, envelope protocol.Envelope) {
 
 // publish stands in for broadcast: one hop to each region, and one within it.
 func (s *simulation) publish(from *simulatedNode, block *protocol.Block) {
-	message := &catchup.BlockResponse{Block: block}
-	if !from.isLiar {
-		s.checkHonestBlock(from, block)
+	if from.isLiar {
+		s.publishAsLiar(from, block)
+		return
 	}
+	s.checkHonestBlock(from, block)
+	message := &catchup.BlockResponse{Block: block}
 	for _, to := range s.nodes {
 		if to != from {
 			s.transmit(from, to, message, relayDelay+s.drawDuration(relayDelay)+getTransferTime(block))
@@ -111,4 +116,9 @@ func (p *process) passesStatelessChecks(message protocol.Message) bool {
 		p.result.InvalidMessageCount++
 	}
 	return err == nil
+}
+
+// GetNamedNetwork returns the round trips of the lab network "lan", "wan" or "harsh".
+func GetNamedNetwork(name string) func(a, b protocol.MemberIndex) time.Duration {
+	return func(a, b protocol.MemberIndex) time.Duration { return 2 * labnet.GetDelay(name, int(a), int(b)) }
 }

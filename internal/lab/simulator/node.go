@@ -113,6 +113,8 @@ func (p *process) openCore() (err error) {
 		AdjustVoting: func(voting *finality.Config) {
 			if voting.CompactionRecordCount = compactionRecordCount; p.Bug == BugNoChainCheck {
 				voting.Chain = uncheckedChain{voting.Chain, p}
+			} else if p.isInSplitMinority() {
+				voting.Chain = splitChain{voting.Chain, p}
 			}
 		},
 	}
@@ -168,7 +170,7 @@ func (p *process) runNow(step func(*process)) {
 
 func (p *process) receive(from protocol.MemberIndex, message protocol.Message) {
 	if !catchup.IsRequest(message.GetType()) {
-		p.applyEvent(consensus.MessageEvent{From: from, Message: protocol.AssumeVerified(message)})
+		p.applyEvent(convertToEvent(from, message))
 		return
 	}
 	responses, _ := p.server.HandleRequest(p.getLocalTime(), from, message) // The simulated store cannot fail.

@@ -30,6 +30,9 @@ type Result struct {
 	FinalBlockCount, RedBlockCount, AnchorOverrideCount uint64
 	RequestedBlockCount, HistorySegmentCount            uint64
 	ExecutedOperationCount, EvidenceCount               uint64
+	InvalidBlockCount, DroppedBlockCount                uint64
+	RequestTimeoutCount, RejectedHistoryCount           uint64
+	RefusedRequestCount, DemotionCount, OmissionCount   uint64
 	// LargestReorganization is the most tentative entries that an honest node undid at once.
 	LargestReorganization uint64
 }
@@ -65,6 +68,13 @@ func (s *simulation) addStatistics(p *process) {
 	result.HistorySegmentCount += status.Fetching.HistorySegmentCount
 	result.ExecutedOperationCount += status.Statistics.ExecutedOperationCount
 	result.EvidenceCount += uint64(len(status.Equivocations) + len(status.Voting.Evidence))
+	result.InvalidBlockCount += status.Statistics.InvalidBlockCount
+	result.DroppedBlockCount += status.Fetching.DroppedBlockCount
+	result.RequestTimeoutCount += status.Fetching.RequestTimeoutCount
+	result.RejectedHistoryCount += status.Fetching.RejectedHistoryCount
+	result.RefusedRequestCount += p.server.RefusedCount + status.Voting.Statistics.RequestDropCount
+	result.DemotionCount += status.Voting.Statistics.DemotionCount
+	result.OmissionCount += p.client.router.GetStatistics().OmissionCount
 	result.LargestReorganization = max(result.LargestReorganization, status.Statistics.LargestReorganization)
 }
 

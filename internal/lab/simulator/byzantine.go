@@ -1,0 +1,125 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/liar"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+// Lie makes members show behaviors, which are among liar.Behaviors, from At on.
+type Lie struct {
+	Members   []protocol.MemberIndex
+	Behaviors []string
+	// Duration is how long they lie. With zero, the network must recover while they continue.
+	At, Duration time.Duration
+	// MaxFillerCount is that of liar.Config.
+	MaxFillerCount int
+}
+
+// SetLie sets Liars and NewHooks.
+func (c *Config) SetLie(lie Lie) error {
+	seed := c.Seed
+	c.Liars, c.NewHooks = lie.Members, func(member protocol.MemberIndex, startTime time.Time) Hooks {
+		lyingNode, _ := liar.New(liar.Config{ // The caller has seen the only possible error.
+			Self: member, Liars: lie.Members, Behaviors: lie.Behaviors, Duration: lie.Duration, Seed: seed, MaxFillerCount: lie.MaxFillerCount,
+			GetStartTime:  func() (time.Time, bool) { return startTime.Add(lie.At), true },
+			PaymentSigner: hashSigner{protocoltest.NewMember(member).Keys.Payment},
+		})
+		return Hooks{WrapMachine: lyingNode.WrapMachine, WrapSend: lyingNode.WrapSend}
+	}
+	return liar.ValidateBehaviors(lie.Behaviors)
+}
+
+// drawLie makes some of the faulty members lie, in half of the configurations.
+func (g *scenarioGenerator) drawLie() {
+	const maxFillerCount = 50 // Keeps a run fast.
+	if g.IntN(2) == 0 {
+		return
+	}
+	duration := g.config.Duration
+	lie := Lie{Members: g.faulty[min(g.IntN(4)/3, len(g.faulty)-1):], At: g.drawDuration(0, duration/2), MaxFillerCount: maxFillerCount}
+	if g.IntN(2) == 0 {
+		lie.Duration = g.drawDuration(time.Second, duration-lie.At)
+	}
+	for range 1 + g.IntN(3) {
+		lie.Behaviors = append(lie.Behaviors, liar.Behaviors[g.IntN(len(liar.Behaviors))])
+	}
+	g.config.SplitsRegularViews = g.IntN(10) == 0
+	_ = g.config.SetLie(lie) // The behaviors are valid.
+}
+
+// publishAsLiar passes a liar's block through its send hook, as broadcast does.
+func (s *simulation) publishAsLiar(from *simulatedNode, block *protocol.Block) {
+	envelope := protocol.Envelope{Message: &liar.BlockMessage{Block: block}}
+	for _, to := range s.nodes {
+		if to != from {
+			envelope.Recipients = append(envelope.Recipients, to.member)
+		}
+	}
+	from.process.sendEnvelope(envelope)
+}
+
+// invalidBlockMessage is a block that a node rejects for a batch signature.
+type invalidBlockMessage struct{ catchup.BlockResponse }
+
+// translateBroadcast returns what the receiver's broadcaster makes of a liar's message, and the delay.
+func (s *simulation) translateBroadcast(from *simulatedNode, message protocol.Message) (protocol.Message, time.Duration) {
+	const announcementDelay = 100 * time.Millisecond // A header is passed on when its body is overdue.
+	switch message := message.(type) {
+	case *broadcast.AnnounceMessage:
+		return &catchup.HeaderResponse{Headers: []*protocol.Header{message.Header}}, announcementDelay
+	case *liar.BlockMessage:
+		response := catchup.BlockResponse{Block: message.Block}
+		if batches := message.Batches; len(batches) > 0 && !hasValidSignature(from.process.network, batches[0]) {
+			return &invalidBlockMessage{response}, 0
+		}
+		return &response, getTransferTime(message.Block)
+	}
+	return message, 0
+}
+
+func hasValidSignature(network *protocol.Network, batch *protocol.Batch) bool {
+	return batch.Signature == hashSigner{batch.Key}.Sign(protocol.BuildSignedMessage(protocol.DomainBatch, network.GenesisHash, batch.Digest[:]))
+}
+
+// convertToEvent returns the event that the node's inbound path makes of a message.
+func convertToEvent(from protocol.MemberIndex, message protocol.Message) consensus.Event {
+	if invalid, isInvalid := message.(*invalidBlockMessage); isInvalid {
+		return consensus.InvalidBlockEvent{Hash: invalid.Hash}
+	}
+	return consensus.MessageEvent{From: from, Message: protocol.AssumeVerified(message)}
+}
+
+// splitChain is Config.SplitsRegularViews at an honest signer of the minority: it votes for its anchor again.
+type splitChain struct {
+	finality.Chain
+	process *process
+}
+
+func (c splitChain) SelectCandidate(now time.Time, anchor protocol.Anchor) (protocol.Checkpoint, bool) {
+	checkpoint, isFound := c.Chain.SelectCandidate(now, anchor)
+	if isFound {
+		if anchorCheckpoint, isKnown := c.process.checker.notarized[anchor.View]; isKnown {
+			return anchorCheckpoint, true
+		}
+	}
+	return checkpoint, isFound
+}
+
+// isInSplitMinority selects every second honest member.
+func (n *simulatedNode) isInSplitMinority() bool {
+	honestCount := 0
+	for member := range n.member {
+		if !slices.Contains(n.Liars, member) {
+			honestCount++
+		}
+	}
+	return n.SplitsRegularViews && !n.isLiar && honestCount%2 == 1
+}
