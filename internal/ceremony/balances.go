@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -14,13 +13,12 @@ import (
 	"strings"
 
 	iso4217 "github.com/bojanz/currency"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
+	"github.com/lindqvist-cooperative/ledger/internal/csvtable"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-var balanceColumns = strings.Split(protocol.BalancesHeader, ",")
+var balanceColumns = []csvtable.Column{{Name: "member"}, {Name: "account"}, {Name: "currency"}, {Name: "balance"}}
 
 // Balances is a validated set of opening balances, sorted by member and account, so that its
 // canonical file does not depend on how the input was ordered or saved.
@@ -76,81 +74,56 @@ func ReadBalancesFile(path string, rules BalanceRules) (*Balances, error) {
 	return balances, nil
 }
 
-// ReadBalances reads CSV as spreadsheets save it: UTF-8 or UTF-16, LF or CRLF, quotes, commas,
-// semicolons or tabs, blank rows, and a header in any case and order. A row's number is its line.
+// ReadBalances reads CSV in any form that csvtable accepts. A row's number is its line.
 func ReadBalances(file io.Reader, rules BalanceRules) (*Balances, error) {
-	reader := newCSVReader(file)
+	reader, err := csvtable.NewReader(file, balanceColumns)
+	if err != nil {
+		return nil, err
+	}
 	parser := &balanceParser{
-		Balances:       Balances{Currencies: slices.Clone(rules.Currencies), memberNames: rules.MemberNames},
+		Balances: Balances{Currencies: slices.Clone(rules.Currencies), memberNames: rules.MemberNames}, reader: reader,
 		addsCurrencies: rules.AddsCurrencies, members: map[string]protocol.MemberIndex{}, supply: map[protocol.CurrencyCode]uint64{},
 	}
 	for index, name := range rules.MemberNames {
 		parser.members[name] = protocol.MemberIndex(index)
 	}
 	for {
-		fields, err := reader.Read()
+		row, err := reader.ReadRow()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return nil, err
 		}
-		rowNumber, _ := reader.FieldPos(0)
-		if err := parser.parseRow(fields, rowNumber); err != nil {
-			return nil, fmt.Errorf("row %d: %w", rowNumber, err)
+		if err := parser.parseRow(row.Cells, row.Number); err != nil {
+			return nil, fmt.Errorf("row %d: %w", row.Number, err)
 		}
-	}
-	if parser.columnIndexes == nil {
-		return nil, fmt.Errorf("row 1: the file is empty, expected the header %q", protocol.BalancesHeader)
 	}
 	slices.SortFunc(parser.Currencies[len(rules.Currencies):], compareCurrencies)
 	return &parser.Balances, parser.sortRows()
 }
 
-func newCSVReader(file io.Reader) *csv.Reader {
-	text := bufio.NewReaderSize(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), 1<<16)
-	start, _ := text.Peek(256) // Read reports any error again.
-	reader := csv.NewReader(text)
-	if index := bytes.IndexAny(start, ",;\t"); index >= 0 {
-		reader.Comma = rune(start[index])
-	}
-	reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = -1, true, reader.Comma != '\t'
-	return reader
-}
-
 type balanceParser struct {
 	Balances
+	reader         *csvtable.Reader
 	addsCurrencies bool
 	members        map[string]protocol.MemberIndex
 	supply         map[protocol.CurrencyCode]uint64
-	columnIndexes  []int // The field index of each of balanceColumns; nil before the header.
-	fieldCount     int
 }
 
-func (p *balanceParser) parseRow(fields []string, rowNumber int) error {
-	for index := range fields {
-		fields[index] = strings.TrimSpace(fields[index])
-	}
-	switch {
-	case !slices.ContainsFunc(fields, func(field string) bool { return field != "" }):
-		return nil
-	case p.columnIndexes == nil:
-		return p.parseHeader(fields)
-	case len(fields) != p.fieldCount:
-		return fmt.Errorf("%d fields, but the header has %d", len(fields), p.fieldCount)
-	}
-	getField := func(column int) string { return fields[p.columnIndexes[column]] }
-	member, isMember := p.members[getField(0)]
+func (p *balanceParser) parseRow(cells []string, rowNumber int) error {
+	memberName, account, currencyCode, balanceText := cells[0], cells[1], cells[2], cells[3]
+	member, isMember := p.members[memberName]
 	if !isMember {
-		return fmt.Errorf("member %q is not one of the %d members", getField(0), len(p.members))
+		return fmt.Errorf("member %q is not one of the %d members", memberName, len(p.members))
 	}
-	if err := protocol.ValidateName(getField(1)); err != nil {
+	if err := protocol.ValidateName(account); err != nil {
 		return fmt.Errorf("account: %w", err)
 	}
-	currency, err := p.findCurrency(strings.ToUpper(getField(2)))
+	currency, err := p.findCurrency(strings.ToUpper(currencyCode))
 	if err != nil {
 		return err
 	}
-	balance, err := protocol.ParseAmount(getField(3), currency.Exponent)
+	balance, err := p.reader.ParseAmount(balanceText, currency)
 	if err != nil {
 		return fmt.Errorf("balance: %w", err)
 	}
@@ -159,20 +132,7 @@ func (p *balanceParser) parseRow(fields []string, rowNumber int) error {
 		return fmt.Errorf("the balances in %s add up to more than 2^64 - 1 minor units", currency.Code)
 	}
 	p.supply[currency.Code] = supply
-	p.rows = append(p.rows, balanceRow{strings.Clone(getField(1)), balance, uint32(rowNumber), member, currency.Code, currency.Exponent})
-	return nil
-}
-
-func (p *balanceParser) parseHeader(fields []string) error {
-	for _, column := range balanceColumns {
-		isColumn := func(field string) bool { return strings.EqualFold(field, column) }
-		index := slices.IndexFunc(fields, isColumn)
-		if index < 0 || slices.ContainsFunc(fields[index+1:], isColumn) {
-			return fmt.Errorf("the header needs exactly one column %q, as in %q", column, protocol.BalancesHeader)
-		}
-		p.columnIndexes = append(p.columnIndexes, index)
-	}
-	p.fieldCount = len(fields)
+	p.rows = append(p.rows, balanceRow{strings.Clone(account), balance, uint32(rowNumber), member, currency.Code, currency.Exponent})
 	return nil
 }
 

@@ -35,12 +35,12 @@ func requireError(t *testing.T, err error, expected string) {
 }
 
 func TestSavedFormsGiveOneCanonicalFile(t *testing.T) {
-	const expected = header + "a,dinar,IQD,1.500\na,yen,JPY,7\nb,main,USD,0.10\n"
+	const expected = header + "a,dinar,IQD,1234.500\na,yen,JPY,7\nb,main,USD,0.10\n"
 	utf16Text, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(expected, ",", "\t"))
 	for _, text := range []string{
 		expected, utf16Text, strings.ReplaceAll(expected, ",", ";"),
-		"\uFEFF\"Member\",ACCOUNT, Currency ,Balance\r\n\"b\",main,usd, \"0.1\"\r\n\r\na,yen,JPY,7.00\r\n,,,\r\na,dinar,IQD,1.5",
-		"balance,note,currency,account,member\n7,\"x, y\",JPY,yen,a\n.1,,USD,main,b\n1.5,,IQD,dinar,a\n",
+		"\uFEFF\"Member\",ACCOUNT, Currency ,Balance\r\n\"b\",main,usd, \"0.1\"\r\n\r\na,yen,JPY,7.00\r\n,,,\r\na,dinar,IQD,1234.5",
+		"balance,note,currency,account,member\n7,\"x, y\",JPY,yen,a\n.1,,USD,main,b\n1234.5,,IQD,dinar,a\n",
 	} {
 		if actual, err := convertBalances(text); err != nil || actual != expected {
 			t.Errorf("%q gives %q, error %v", text, actual, err)
@@ -57,10 +57,11 @@ func TestBalanceErrorsNameTheRow(t *testing.T) {
 		header + "a,x,ZZZ,1\n":            "row 2: currency",
 		header + "a,x,USD,-1\n":           "row 2: balance",
 		header + "a,x,USD,\n":             "row 2: balance",
-		header + "a,x,USD,1.005\n":        "row 2: balance: too many decimal digits",
+		header + "a,x,USD,1.0005\n":       "row 2: balance: too many decimal digits",
+		header + "a,x,USD,1.000\n":        "row 2: balance: ambiguous amount",
 		header + "a,x,USD,\"1,000\"\n":    "row 2: balance",
 		header + "a,x,USD,1,000\n":        "row 2: 5 fields",
-		header + "a,\"x,USD,1\n":          "line 2",
+		header + "a,\"x,USD,1\n":          "row 2",
 		header + "a,x,USD,1\na,x,EUR,1\n": `row 3: account "x" of a is already in row 2`,
 		header + "a,x,JPY,1\nb,x,JPY,18446744073709551615": "row 3: the balances in JPY add up",
 	} {

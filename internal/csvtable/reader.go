@@ -1,0 +1,221 @@
+// Package csvtable reads CSV as people and spreadsheets save it: UTF-8, or UTF-16 with a byte order
+// mark; any line ending; commas, semicolons, tabs or bars; title rows; empty rows; and a header in
+// any case and order. It refuses what has two readings.
+package csvtable
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	unicodeencoding "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// The header must lie within both limits.
+	maxHeaderOffsetBytes = 64 << 10
+	maxHeaderRowNumber   = 50
+
+	delimiters = ",;\t|"
+)
+
+// Column describes one column. Names match regardless of case, spaces and punctuation.
+type Column struct {
+	Name       string
+	Aliases    []string
+	IsOptional bool
+}
+
+func (c Column) matchesCell(cell string) bool {
+	name := normalizeName(cell)
+	return name == normalizeName(c.Name) || slices.ContainsFunc(c.Aliases, func(alias string) bool { return name == normalizeName(alias) })
+}
+
+func normalizeName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, name)
+}
+
+// Row is one data row.
+type Row struct {
+	Number int // The line on which the row starts, from 1.
+	// Cells has one trimmed cell per Column, empty for an absent one. The next ReadRow overwrites it.
+	Cells []string
+}
+
+// Reader reads the data rows of one table.
+type Reader struct {
+	// IgnoredColumns are the header's names that match no Column.
+	IgnoredColumns []string
+	// DecimalSeparator is '.' or ',' if the user stated it, and otherwise 0.
+	DecimalSeparator byte
+
+	records *csv.Reader
+	header  header
+	cells   []string
+}
+
+// header is the reading of one line as the header.
+type header struct {
+	delimiter    rune
+	rowNumber    int
+	fields       []string
+	fieldIndexes []int    // One per Column; -1 if absent.
+	missingNames []string // The required columns that are absent.
+}
+
+// NewReader reads up to the header.
+func NewReader(file io.Reader, columns []Column) (*Reader, error) {
+	text := bufio.NewReaderSize(transform.NewReader(file, unicodeencoding.BOMOverride(transform.Nop)), maxHeaderOffsetBytes)
+	start, err := text.Peek(maxHeaderOffsetBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if bytes.IndexByte(start, 0) >= 0 {
+		return nil, errors.New(`the file is not text in UTF-8; save it as "CSV UTF-8"`)
+	}
+	if !bytes.Contains(start, []byte("\n")) || bytes.Count(start, []byte("\r")) > 2*bytes.Count(start, []byte("\n")) {
+		start = bytes.ReplaceAll(start, []byte("\r"), []byte("\n"))
+		text = bufio.NewReader(transform.NewReader(text, runes.If(runes.Predicate(isCarriageReturn), runes.Map(func(rune) rune { return '\n' }), nil)))
+	}
+	lines := strings.SplitAfterN(string(start), "\n", maxHeaderRowNumber+1)
+	found, err := findHeader(lines[:min(len(lines), maxHeaderRowNumber)], columns)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := text.Discard(len(strings.Join(lines[:found.rowNumber], ""))); err != nil {
+		return nil, err
+	}
+	reader := &Reader{records: newRecordReader(text, found.delimiter), header: found, cells: make([]string, len(columns))}
+	for index, name := range found.fields {
+		if name != "" && !slices.Contains(found.fieldIndexes, index) {
+			reader.IgnoredColumns = append(reader.IgnoredColumns, name)
+		}
+	}
+	return reader, nil
+}
+
+func isCarriageReturn(character rune) bool { return character == '\r' }
+
+func newRecordReader(text io.Reader, delimiter rune) *csv.Reader {
+	records := csv.NewReader(text)
+	records.Comma, records.FieldsPerRecord, records.ReuseRecord, records.TrimLeadingSpace = delimiter, -1, true, delimiter != '\t'
+	return records
+}
+
+// splitLine returns the trimmed fields of one line, or nil if its quotes are unbalanced.
+func splitLine(line string, delimiter rune) []string {
+	fields, err := newRecordReader(strings.NewReader(line), delimiter).Read()
+	if err != nil {
+		return nil
+	}
+	trimFields(fields)
+	return fields
+}
+
+// trimFields trims white space and invisible characters, and returns the number of fields that are
+// not empty.
+func trimFields(fields []string) (filledCount int) {
+	for index, field := range fields {
+		fields[index] = strings.TrimFunc(field, func(character rune) bool {
+			return unicode.IsSpace(character) || character == '\uFEFF' || character == '\u200B' || character == '\x1a'
+		})
+		if fields[index] != "" {
+			filledCount++
+		}
+	}
+	return filledCount
+}
+
+// findHeader returns the first line that has every required column.
+func findHeader(lines []string, columns []Column) (header, error) {
+	closest := matchHeader(nil, columns)
+	requiredNames := closest.missingNames
+	closest.rowNumber = 1
+	for index, line := range lines {
+		for _, delimiter := range delimiters {
+			candidate := matchHeader(splitLine(line, delimiter), columns)
+			if candidate.delimiter, candidate.rowNumber = delimiter, index+1; len(candidate.missingNames) < len(closest.missingNames) {
+				closest = candidate
+			}
+		}
+		if len(closest.missingNames) == 0 {
+			return closest, closest.validate(lines[:index], columns, len(requiredNames))
+		}
+	}
+	expected := strings.Join(requiredNames, ",")
+	if strings.TrimSpace(strings.Join(lines, "")) == "" {
+		return closest, fmt.Errorf("row 1: the file is empty, expected the header %q", expected)
+	}
+	return closest, fmt.Errorf("row %d: the header needs exactly one column %q, as in %q", closest.rowNumber, closest.missingNames[0], expected)
+}
+
+func matchHeader(fields []string, columns []Column) header {
+	candidate := header{fields: fields}
+	for _, column := range columns {
+		index := slices.IndexFunc(fields, column.matchesCell)
+		if candidate.fieldIndexes = append(candidate.fieldIndexes, index); index < 0 && !column.IsOptional {
+			candidate.missingNames = append(candidate.missingNames, column.Name)
+		}
+	}
+	return candidate
+}
+
+// validate refuses a repeated column, and a title that could be data, which must not be skipped.
+func (h *header) validate(titleLines []string, columns []Column, requiredCount int) error {
+	for index, column := range columns {
+		if fieldIndex := h.fieldIndexes[index]; fieldIndex >= 0 && slices.ContainsFunc(h.fields[fieldIndex+1:], column.matchesCell) {
+			return fmt.Errorf("row %d: the header needs exactly one column %q, but has several", h.rowNumber, column.Name)
+		}
+	}
+	for index, line := range titleLines {
+		if filledCount := trimFields(splitLine(line, h.delimiter)); filledCount >= requiredCount {
+			return fmt.Errorf("row %d: %d cells above the header in row %d could be data; move the row below the header or delete it", index+1, filledCount, h.rowNumber)
+		}
+	}
+	return nil
+}
+
+// ReadRow returns the next row that is not empty, or io.EOF. A row must have as many fields as the
+// header, because another count can mean that a decimal comma split an amount or that the file is
+// truncated.
+func (r *Reader) ReadRow() (Row, error) {
+	for {
+		fields, err := r.records.Read()
+		if parseErr, isParseErr := errors.AsType[*csv.ParseError](err); isParseErr {
+			return Row{}, fmt.Errorf("row %d: %w; put the cell in quotes and double each quote inside it", r.header.rowNumber+parseErr.StartLine, parseErr.Err)
+		} else if err != nil {
+			return Row{}, err
+		}
+		if trimFields(fields) == 0 {
+			continue
+		}
+		lineNumber, _ := r.records.FieldPos(0)
+		row := Row{Number: r.header.rowNumber + lineNumber, Cells: r.cells}
+		if len(fields) != len(r.header.fields) {
+			return Row{}, fmt.Errorf("row %d: %d fields, but the header has %d; a cell that contains %q needs quotes", row.Number, len(fields), len(r.header.fields), r.header.delimiter)
+		}
+		for index, fieldIndex := range r.header.fieldIndexes {
+			if fieldIndex < 0 {
+				continue
+			}
+			if row.Cells[index] = fields[fieldIndex]; !utf8.ValidString(row.Cells[index]) {
+				return Row{}, fmt.Errorf(`row %d: %s %.40q is not UTF-8; save the file as "CSV UTF-8"`, row.Number, r.header.fields[fieldIndex], row.Cells[index])
+			}
+		}
+		return row, nil
+	}
+}
