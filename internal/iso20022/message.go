@@ -1,0 +1,103 @@
+// Package iso20022 reads pacs.008 credit transfers and writes pacs.002 status reports.
+package iso20022
+
+import (
+	"cmp"
+	"fmt"
+	"math/big"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// Message is a pacs.008 message. Its fields hold the file's text without surrounding white space.
+type Message struct {
+	ID string
+	// Definition is for example pacs.008.001.08, or pacs.008 if the file names no version.
+	Definition       string
+	TransactionCount string // NbOfTxs.
+	ControlSum       string
+	TotalAmount      string
+	TotalCurrency    string
+	SettlementDate   string
+	Transactions     []Transaction
+}
+
+// Transaction is one CdtTrfTxInf element.
+type Transaction struct {
+	UETR, EndToEndID, InstructionID, TransactionID string
+	Amount, Currency                               string // IntrBkSttlmAmt.
+	SettlementDate, Purpose                        string
+	DebtorAgent, CreditorAgent                     Agent
+	Debtor, Creditor                               Party
+	// Remittance holds the unstructured lines and the structured references, in file order.
+	Remittance []string
+}
+
+// Agent is a financial institution.
+type Agent struct {
+	BIC, ClearingID, LEI, OtherID, Name string
+	// Account is the institution's own account (DbtrAgtAcct or CdtrAgtAcct), not its customer's.
+	Account string
+}
+
+// GetIdentifier returns the first of the BIC, clearing ID, LEI, other ID and name that is present.
+func (a Agent) GetIdentifier() string { return cmp.Or(a.BIC, a.ClearingID, a.LEI, a.OtherID, a.Name) }
+
+// Party is a customer.
+type Party struct {
+	Name, Account string
+	Address       []string
+}
+
+// Error is a defect of a message.
+type Error struct {
+	Reason string // An ISO 20022 status reason code.
+	Detail string
+}
+
+func (e *Error) Error() string { return e.Reason + " " + e.Detail }
+
+// NewError formats an Error.
+func NewError(reason, format string, arguments ...any) *Error {
+	return &Error{reason, fmt.Sprintf(format, arguments...)}
+}
+
+// decimalPattern is the non-negative xs:decimal, bounded in length.
+var decimalPattern = regexp.MustCompile(`^\+?(\d{1,40}\.?\d{0,40}|\.\d{1,40})$`)
+
+func parseDecimal(text string) (*big.Rat, bool) {
+	if !decimalPattern.MatchString(text) {
+		return nil, false
+	}
+	return new(big.Rat).SetString(text)
+}
+
+// CheckTotals compares the group header's count and sums with all transactions. It returns the defects.
+func (m *Message) CheckTotals() (defects []*Error) {
+	if count, err := strconv.Atoi(m.TransactionCount); err != nil || count != len(m.Transactions) {
+		defects = append(defects, NewError("AM18", "GrpHdr/NbOfTxs is %.20q, but the message has %d transactions", m.TransactionCount, len(m.Transactions)))
+	}
+	sum, decimalCount, otherCurrency := new(big.Rat), 0, ""
+	for index := range m.Transactions {
+		transaction := &m.Transactions[index]
+		amount, isValid := parseDecimal(transaction.Amount)
+		if !isValid {
+			return append(defects, NewError("AM12", "CdtTrfTxInf[%d]/IntrBkSttlmAmt %.40q is not a decimal number such as 1234.50", index+1, transaction.Amount))
+		}
+		_, fraction, _ := strings.Cut(transaction.Amount, ".")
+		sum, decimalCount = sum.Add(sum, amount), max(decimalCount, len(fraction))
+		if transaction.Currency != m.TotalCurrency {
+			otherCurrency = transaction.Currency
+		}
+	}
+	for _, total := range [][2]string{{"CtrlSum", m.ControlSum}, {"TtlIntrBkSttlmAmt", m.TotalAmount}} {
+		if stated, isValid := parseDecimal(total[1]); total[1] != "" && (!isValid || stated.Cmp(sum) != 0) {
+			defects = append(defects, NewError("AM10", "GrpHdr/%s is %.40q, but the transactions add up to %s", total[0], total[1], sum.FloatString(decimalCount)))
+		}
+	}
+	if m.TotalAmount != "" && otherCurrency != "" {
+		defects = append(defects, NewError("AM10", "GrpHdr/TtlIntrBkSttlmAmt is in %.10q, but a transaction is in %.10q", m.TotalCurrency, otherCurrency))
+	}
+	return defects
+}

@@ -1,0 +1,140 @@
+package iso20022
+
+import (
+	"encoding/xml"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Status is an ISO 20022 transaction or group status.
+type Status string
+
+// The statuses.
+const (
+	StatusAccepted          Status = "ACTC" // Validated and queued.
+	StatusPending           Status = "PDNG"
+	StatusSettled           Status = "ACSC"
+	StatusRejected          Status = "RJCT"
+	statusPartiallyAccepted Status = "PART"
+)
+
+// maxDetailLength is that of Max105Text, in characters.
+const maxDetailLength = 105
+
+var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
+
+// TransactionStatus is the answer to one transaction.
+type TransactionStatus struct {
+	Status         Status
+	Reason, Detail string
+	AcceptedAt     time.Time // Zero unless settled.
+	// LedgerID is the operation's UUID, if it was submitted.
+	LedgerID string
+}
+
+// Report is the answer to a message.
+type Report struct {
+	ID        string // At most 35 characters.
+	CreatedAt time.Time
+	Original  *Message
+	// Rejections, if any, refuse the message as a whole. Otherwise Statuses has one element per
+	// transaction of Original.
+	Rejections []*Error
+	Statuses   []TransactionStatus
+}
+
+// The fields of the elements are in the order of the schema.
+type reportElement struct {
+	XMLName      xml.Name                   `xml:"urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10 Document"`
+	ID           string                     `xml:"FIToFIPmtStsRpt>GrpHdr>MsgId"`
+	CreatedAt    time.Time                  `xml:"FIToFIPmtStsRpt>GrpHdr>CreDtTm"`
+	Group        groupStatusElement         `xml:"FIToFIPmtStsRpt>OrgnlGrpInfAndSts"`
+	Transactions []transactionStatusElement `xml:"FIToFIPmtStsRpt>TxInfAndSts"`
+}
+
+type groupStatusElement struct {
+	ID               string          `xml:"OrgnlMsgId"`
+	Definition       string          `xml:"OrgnlMsgNmId"`
+	TransactionCount int             `xml:"OrgnlNbOfTxs"`
+	Status           Status          `xml:"GrpSts"`
+	Reasons          []reasonElement `xml:"StsRsnInf"`
+}
+
+type transactionStatusElement struct {
+	InstructionID string          `xml:"OrgnlInstrId,omitempty"`
+	EndToEndID    string          `xml:"OrgnlEndToEndId"`
+	TransactionID string          `xml:"OrgnlTxId,omitempty"`
+	UETR          string          `xml:"OrgnlUETR,omitempty"`
+	Status        Status          `xml:"TxSts"`
+	Reasons       []reasonElement `xml:"StsRsnInf"`
+	AcceptedAt    *time.Time      `xml:"AccptncDtTm"`
+	LedgerID      string          `xml:"ClrSysRef,omitempty"`
+}
+
+type reasonElement struct {
+	Code    string   `xml:"Rsn>Cd"`
+	Details []string `xml:"AddtlInf"`
+}
+
+func newReasonElement(code, detail string) reasonElement {
+	element := reasonElement{Code: code}
+	for characters := range slices.Chunk([]rune(detail), maxDetailLength) {
+		element.Details = append(element.Details, string(characters))
+	}
+	return element
+}
+
+// WriteXML writes the report as pacs.002.001.10.
+func (r *Report) WriteXML(output io.Writer) error {
+	document := reportElement{ID: r.ID, CreatedAt: r.CreatedAt.UTC(), Group: groupStatusElement{
+		ID: r.Original.ID, Definition: r.Original.Definition, TransactionCount: len(r.Original.Transactions), Status: r.getGroupStatus(),
+	}}
+	for _, rejection := range r.Rejections {
+		document.Group.Reasons = append(document.Group.Reasons, newReasonElement(rejection.Reason, rejection.Detail))
+	}
+	for index, status := range r.Statuses {
+		document.Transactions = append(document.Transactions, newTransactionStatusElement(&r.Original.Transactions[index], status))
+	}
+	encoded, err := xml.MarshalIndent(document, "", "  ")
+	if err == nil {
+		_, err = output.Write(slices.Concat([]byte(xml.Header), encoded, []byte("\n")))
+	}
+	return err
+}
+
+func newTransactionStatusElement(original *Transaction, status TransactionStatus) transactionStatusElement {
+	element := transactionStatusElement{
+		InstructionID: original.InstructionID, EndToEndID: original.EndToEndID, TransactionID: original.TransactionID,
+		Status: status.Status, LedgerID: strings.ReplaceAll(status.LedgerID, "-", ""), // With hyphens it exceeds Max35Text.
+	}
+	if uetr := strings.ToLower(original.UETR); uetrPattern.MatchString(uetr) {
+		element.UETR = uetr
+	}
+	if status.Reason != "" {
+		element.Reasons = []reasonElement{newReasonElement(status.Reason, status.Detail)}
+	}
+	if !status.AcceptedAt.IsZero() {
+		element.AcceptedAt = new(status.AcceptedAt.UTC())
+	}
+	return element
+}
+
+func (r *Report) getGroupStatus() Status {
+	counts := map[Status]int{}
+	for _, status := range r.Statuses {
+		counts[status.Status]++
+	}
+	switch {
+	case len(counts) == 0:
+		return StatusRejected
+	case len(counts) == 1:
+		return r.Statuses[0].Status
+	case counts[StatusAccepted]+counts[StatusPending] > 0:
+		return StatusPending
+	default:
+		return statusPartiallyAccepted
+	}
+}
