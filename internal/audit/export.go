@@ -1,0 +1,228 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+)
+
+const (
+	pageSize = 2000
+	// maxPendingPageCount bounds the concurrent requests, and so the load on the node.
+	maxPendingPageCount = 4
+	// syncIntervalBytes bounds what a power loss can damage. Resuming discards no more than that and
+	// one page, so that it cannot destroy entries which the node may no longer hold.
+	syncIntervalBytes = 64 << 20
+)
+
+// Exporter appends to an export file, which it locks.
+type Exporter struct {
+	// StartCount is the number of entries that the file already had, and EndCount the number that
+	// Run brings it to.
+	StartCount, EndCount uint64
+
+	node        *client.Client
+	network     *protocol.Network
+	file        *os.File
+	receipt     []byte // Covers EndCount entries.
+	isCertified bool   // Whether the file ends with a receipt.
+}
+
+// OpenExporter creates the file at path or resumes it, up to the node's current checkpoint.
+func OpenExporter(ctx context.Context, node *client.Client, path string) (*Exporter, error) {
+	genesisJSON, err := node.GetGenesis(ctx)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := protocol.ParseGenesis(genesisJSON)
+	if err != nil {
+		return nil, err
+	}
+	exporter := &Exporter{node: node, network: protocol.NewNetwork(genesis)}
+	if err := exporter.fetchReceipt(ctx); err != nil {
+		return nil, err
+	}
+	if exporter.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+		return nil, err
+	}
+	if err := exporter.resumeFile(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), exporter.Close())
+	}
+	return exporter, nil
+}
+
+// Close releases the file.
+func (e *Exporter) Close() error { return e.file.Close() }
+
+// fetchReceipt selects the checkpoint: any receipt carries the node's latest certificate and the
+// committee changes that lead to it.
+func (e *Exporter) fetchReceipt(ctx context.Context) error {
+	status, err := e.node.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if status.Checkpoint.LedgerSize == 0 {
+		return errors.New("the node's ledger has no entries to export")
+	}
+	entries, err := e.fetchEntries(ctx, status.Checkpoint.LedgerSize-1, 1)
+	if err != nil {
+		return err
+	}
+	if e.receipt, err = e.node.GetReceipt(ctx, entries[0].Debtor, entries[0].ID, client.Options{OmitMemos: true}); err != nil {
+		return err
+	}
+	document, err := receiptbuilder.Verify(e.network.Genesis, e.receipt)
+	if err != nil {
+		return fmt.Errorf("the node's receipt is not valid: %w", err)
+	}
+	e.EndCount = document.Checkpoint.LedgerSize
+	return nil
+}
+
+func (e *Exporter) fetchEntries(ctx context.Context, from uint64, count int) ([]client.Entry, error) {
+	page, err := e.node.ReadLedger(ctx, client.LedgerQuery{From: from, Limit: count, IncludeEncoding: true, OmitMemos: true})
+	if err == nil && len(page.Entries) != count {
+		err = fmt.Errorf("the node returned %d entries, expected %d", len(page.Entries), count)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the ledger from position %d: %w", from, err)
+	}
+	return page.Entries, nil
+}
+
+// resumeFile finds the end of the intact frames, and changes nothing unless the file is an export
+// of the node's ledger.
+func (e *Exporter) resumeFile(ctx context.Context) error {
+	if err := unix.Flock(int(e.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("another export may be writing the file: %w", err)
+	}
+	info, err := e.file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() == 0 {
+		_, err := e.file.Write(encodeHeader(e.network.GenesisHash))
+		return errors.Join(err, e.file.Sync())
+	}
+	reader, err := newFrameReader(io.NewSectionReader(e.file, 0, info.Size()), e.network.GenesisHash)
+	if err != nil {
+		return err
+	}
+	var lastEntry ledger.Entry
+	for err == nil {
+		var current frame
+		if current, err = reader.readFrame(); err == nil {
+			if e.isCertified = current.receipt != nil; !e.isCertified {
+				lastEntry = current.entries[len(current.entries)-1]
+			}
+			err = ctx.Err()
+		}
+	}
+	isTornTail := errors.Is(err, durablefile.ErrCorrupt) && info.Size()-reader.offset <= syncIntervalBytes+maxFrameSizeBytes
+	if !isTornTail && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if e.StartCount = reader.entryCount; e.StartCount > 0 {
+		if err := e.compareEntry(ctx, lastEntry); err != nil {
+			return err
+		}
+	}
+	return e.file.Truncate(reader.offset)
+}
+
+func (e *Exporter) compareEntry(ctx context.Context, stored ledger.Entry) error {
+	if stored.Position >= e.EndCount {
+		return fmt.Errorf("the file has %d entries and the node only %d; let the node catch up, or use another", stored.Position+1, e.EndCount)
+	}
+	entries, err := e.fetchEntries(ctx, stored.Position, 1)
+	if err == nil && (sha256.Sum256(entries[0].Encoded) != stored.Operation.Hash || entries[0].Outcome != uint8(stored.Outcome)) {
+		err = fmt.Errorf("the file and the node differ at position %d; export to a new file and audit both", stored.Position)
+	}
+	return err
+}
+
+// Run appends the missing entries and the receipt. It calls addProgress with each count of entries
+// written. After an error, a new Exporter resumes the file.
+func (e *Exporter) Run(ctx context.Context, addProgress func(count int)) error {
+	if e.StartCount == e.EndCount && e.isCertified {
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	pages := make(chan chan encodedPage, maxPendingPageCount-1)
+	group.Go(func() error {
+		defer close(pages)
+		for from := e.StartCount; from < e.EndCount; from += pageSize {
+			result := make(chan encodedPage, 1)
+			select {
+			case pages <- result:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			group.Go(func() error {
+				result <- e.fetchPage(ctx, from, int(min(pageSize, e.EndCount-from)))
+				return nil
+			})
+		}
+		return nil
+	})
+	group.Go(func() error { return e.writePages(pages, addProgress) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return errors.Join(durablefile.WriteFrame(e.file, append([]byte{frameReceipt}, e.receipt...)), e.file.Sync())
+}
+
+// encodedPage holds the frames of one request's entries.
+type encodedPage struct {
+	frames     bytes.Buffer
+	entryCount int
+	err        error
+}
+
+func (e *Exporter) fetchPage(ctx context.Context, from uint64, count int) (page encodedPage) {
+	var entries []client.Entry
+	entries, page.err = e.fetchEntries(ctx, from, count)
+	for page.entryCount < len(entries) && page.err == nil {
+		payload := startEntryFrame(from + uint64(page.entryCount))
+		for ; page.entryCount < len(entries) && len(payload) < entryFrameSizeBytes; page.entryCount++ {
+			entry := &entries[page.entryCount]
+			payload = appendEntry(payload, e.network.GetSlotAt(entry.Time), entry.Outcome, entry.Encoded)
+		}
+		page.err = durablefile.WriteFrame(&page.frames, payload)
+	}
+	return page
+}
+
+func (e *Exporter) writePages(pages <-chan chan encodedPage, addProgress func(count int)) error {
+	unsyncedSizeBytes := 0
+	for result := range pages {
+		page := <-result
+		if page.err != nil {
+			return page.err
+		}
+		if _, err := e.file.Write(page.frames.Bytes()); err != nil {
+			return err
+		}
+		if unsyncedSizeBytes += page.frames.Len(); unsyncedSizeBytes >= syncIntervalBytes {
+			if err := e.file.Sync(); err != nil {
+				return err
+			}
+			unsyncedSizeBytes = 0
+		}
+		addProgress(page.entryCount)
+	}
+	return nil
+}
