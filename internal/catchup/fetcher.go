@@ -63,6 +63,9 @@ type pendingBlock struct {
 	// sponsor pays if the block turns out to be an equivocation.
 	sponsor protocol.MemberIndex
 	sources []protocol.MemberIndex
+	holders []holder
+	// hasCertifiedHolders is set once holders includes the signers of a certificate.
+	hasCertifiedHolders bool
 	// waiters are the pending blocks that wait for this one, as their first missing parent.
 	waiters []*pendingBlock
 
@@ -156,11 +159,11 @@ func (f *Fetcher) handleHeaders(now time.Time, from protocol.MemberIndex, header
 			continue
 		}
 		isNew := entry == nil || entry.header == nil
-		if entry = f.admitHeader(now, from, header); entry != nil && isNew {
+		if entry = f.admitHeader(now, from, header); entry != nil && isNew && (!entry.request.isInFlight || entry.request.isForHeader) {
 			f.completeRequest(&entry.request)
 			entry.request = request{dueAt: now}
-			for _, parent := range header.Parents {
-				f.requireBlock(now, parent, entry)
+			for index := range entry.holders {
+				entry.holders[index].isAsked = false // They were asked for the header only.
 			}
 		}
 	}
@@ -187,6 +190,9 @@ func (f *Fetcher) admitHeader(now time.Time, from protocol.MemberIndex, header *
 		return nil
 	}
 	f.setHeader(now, entry, header)
+	for _, parent := range header.Parents {
+		f.requireBlock(now, parent, entry)
+	}
 	return entry
 }
 
@@ -235,7 +241,8 @@ func (f *Fetcher) requireBlock(now time.Time, hash protocol.Hash, dependent *pen
 		}
 		entry = f.addEntry(now, hash)
 		entry.referenceSlot, entry.sponsor, entry.sources = dependent.referenceSlot, dependent.sponsor, dependent.sources
-		if entry.request.dueAt = now; !f.isOld(now, entry) {
+		// Broadcast did not deliver a dependent that had to be requested, so it will not deliver its parents.
+		if entry.request.dueAt = now; !f.isOld(now, entry) && dependent.request.attemptCount == 0 {
 			entry.request.dueAt = now.Add(broadcastGracePeriod)
 		}
 		if !dependent.isVouched && len(f.pending) > maxPendingCount {
@@ -257,6 +264,9 @@ func (f *Fetcher) addBody(now time.Time, from protocol.MemberIndex, entry *pendi
 	}
 	if entry.request.bulkBytes > 0 && entry.request.peer == from {
 		f.peers.getState(from).recordDelivery(entry.request.bulkBytes)
+	}
+	if entry.request.attemptCount > 0 && entry.request.peer == from && from != entry.header.Producer {
+		f.peers.getState(from).missCount /= 2 // The producer's copy may be its late broadcast.
 	}
 	f.completeRequest(&entry.request)
 	entry.hasBody = true

@@ -72,6 +72,8 @@ type Unavailable struct {
 type HeaderRequest struct {
 	protocol.Unsigned
 	Hashes []protocol.Hash
+	// MinSlot ends the response, after its first header, at the first header below that slot.
+	MinSlot protocol.Slot
 }
 
 // HeaderResponse lists headers, children before parents. Broadcast announces a block with it too.
@@ -154,7 +156,9 @@ func (m *EncodedBlockResponse) AppendTo(buffer []byte) []byte { return append(bu
 func (m *Unavailable) AppendTo(buffer []byte) []byte { return appendHashes(buffer, m.Hashes) }
 
 // AppendTo implements protocol.Message.
-func (m *HeaderRequest) AppendTo(buffer []byte) []byte { return appendHashes(buffer, m.Hashes) }
+func (m *HeaderRequest) AppendTo(buffer []byte) []byte {
+	return codec.AppendUint(appendHashes(buffer, m.Hashes), m.MinSlot)
+}
 
 // AppendTo implements protocol.Message.
 func (m *HeaderResponse) AppendTo(buffer []byte) []byte { return appendHeaders(buffer, m.Headers) }
@@ -212,7 +216,7 @@ func readMessage(messageType protocol.MessageType, reader *codec.Reader) protoco
 	case typeUnavailable:
 		return &Unavailable{Hashes: readHashes(reader)}
 	case typeHeaderRequest:
-		return &HeaderRequest{Hashes: readHashes(reader)}
+		return &HeaderRequest{Hashes: readHashes(reader), MinSlot: protocol.ReadSlot(reader)}
 	case typeHeaderResponse:
 		return &HeaderResponse{codec.ReadList(reader, "header count", maxResponseHeaderCount, protocol.ReadHeader)}
 	case typeAnchorRequest:

@@ -28,6 +28,8 @@ type peerState struct {
 	windowBytes  int
 	backoff      time.Duration
 	backoffUntil time.Time
+	// missCount rises with each recent block that the peer did not send in time, and halves with a delivery.
+	missCount int
 }
 
 // peerSelector chooses whom to ask.
@@ -132,7 +134,7 @@ func (p *peerSelector) rankPeers() {
 	getPenalty := func(member protocol.MemberIndex) time.Duration {
 		penalty := regionDistances[epoch.Members[member].Region].Round(50 * time.Millisecond)
 		if state := p.states[member]; state != nil {
-			penalty += state.backoff / 4
+			penalty += state.backoff/4 + time.Duration(state.missCount)*minPeerBackoff
 		}
 		return penalty
 	}

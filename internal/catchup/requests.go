@@ -33,7 +33,9 @@ const (
 // request is the retry state of one wanted item.
 type request struct {
 	dueAt        time.Time // When to send it, or when it times out if it is in flight.
+	overdueAt    time.Time // When another holder may be asked although it is in flight.
 	isInFlight   bool
+	isForHeader  bool
 	peer         protocol.MemberIndex
 	attemptCount int
 	bulkBytes    int // What it holds of the bulk windows.
@@ -49,6 +51,7 @@ type pass struct {
 type requestKey struct {
 	peer                        protocol.MemberIndex
 	isHeader, isVouched, isBulk bool
+	minSlot                     protocol.Slot
 }
 
 // GetDeadline returns when Advance is next needed, or zero.
@@ -75,10 +78,7 @@ func (f *Fetcher) Advance(now time.Time) {
 	for _, certified := range f.certifiedRoots {
 		f.visitPast(current, certified, f.Self)
 	}
-	// The first root to reach a block sponsors it, so the order rotates.
-	members := slices.Sorted(maps.Keys(f.memberRoots))
-	for offset := range members {
-		member := members[(offset+int(f.passNumber%uint64(len(members))))%len(members)]
+	for _, member := range f.orderRootMembers() {
 		roots := slices.DeleteFunc(f.memberRoots[member], func(live root) bool {
 			return !f.isPending(live.block) || now.Sub(live.addedAt) > rootLifetime
 		})
@@ -95,6 +95,21 @@ func (f *Fetcher) Advance(now time.Time) {
 	f.requestAnchors(now)
 }
 
+// orderRootMembers rotates, because the first root to reach a block sponsors it and becomes a holder.
+// In most passes, the members that answer requests come first.
+func (f *Fetcher) orderRootMembers() []protocol.MemberIndex {
+	const unrankedPassInterval = 4
+	members := slices.Sorted(maps.Keys(f.memberRoots))
+	if len(members) == 0 {
+		return nil
+	}
+	offset := f.peers.random.IntN(len(members))
+	if members = slices.Concat(members[offset:], members[:offset]); f.passNumber%unrankedPassInterval != 0 {
+		slices.SortStableFunc(members, f.peers.compareMisses)
+	}
+	return members
+}
+
 func (f *Fetcher) visitPast(current *pass, start root, sponsor protocol.MemberIndex) {
 	for stack := []*pendingBlock{start.block}; len(stack) > 0; {
 		entry := stack[len(stack)-1]
@@ -109,6 +124,7 @@ func (f *Fetcher) visitPast(current *pass, start root, sponsor protocol.MemberIn
 			continue
 		}
 		if !entry.hasBody {
+			f.addRootHolders(current.now, entry, start)
 			f.requestIfDue(current, entry)
 		}
 		if entry.header != nil {
@@ -124,10 +140,13 @@ func (f *Fetcher) isOld(now time.Time, entry *pendingBlock) bool {
 }
 
 func (f *Fetcher) requestIfDue(current *pass, entry *pendingBlock) {
+	isOld, next := f.isOld(current.now, entry), f.findBestHolder(entry)
+	if next != nil {
+		f.preemptRequest(current.now, &entry.request, next)
+	}
 	if !f.isRequestDue(current.now, &entry.request) {
 		return
 	}
-	isOld := f.isOld(current.now, entry)
 	if isOld && entry.header != nil {
 		current.bulk = append(current.bulk, entry)
 		return
@@ -136,14 +155,24 @@ func (f *Fetcher) requestIfDue(current *pass, entry *pendingBlock) {
 	if entry.header != nil {
 		sizeBytes = int(entry.header.BodySizeBytes)
 	}
-	peer := f.peers.chooseForAttempt(entry.sources, entry.request.attemptCount)
+	var peer protocol.MemberIndex
+	if next != nil {
+		peer, next.isAsked = next.member, true
+	} else {
+		peer = f.peers.chooseForAttempt(entry.sources, entry.request.attemptCount)
+	}
 	f.sendRequest(current, entry, requestKey{peer: peer, isHeader: isOld, isVouched: entry.isVouched && !isOld}, sizeBytes)
+	// The headers of its past arrive with it, so a missing branch takes two round trips at any depth.
+	if next != nil && entry.header == nil && !isOld {
+		f.addToRequest(current, entry, requestKey{peer: peer, isHeader: true, minSlot: f.Network.GetSlotAt(current.now.Add(-rareBlockAge / 2))})
+	}
 }
 
 // isRequestDue times out an overdue request, and reports whether a new one may be sent.
 func (f *Fetcher) isRequestDue(now time.Time, state *request) bool {
 	if state.isInFlight && !now.Before(state.dueAt) {
 		f.statistics.RequestTimeoutCount++
+		f.peers.getState(state.peer).recordMiss()
 		f.failRequest(now, state, maxPeerBackoff/2)
 	}
 	return !now.Before(state.dueAt)
@@ -172,7 +201,11 @@ func (f *Fetcher) requestBulk(current *pass) {
 		})
 		// A block that few peers hold is not among the nearest ones, so retries go to its sources.
 		isFromSource := entry.request.attemptCount%3 == 2 && len(entry.sources) > 0
-		if f.bulkInFlightBytes >= maxBulkInFlightBytes || (len(peers) == 0 && !isFromSource) {
+		var next *holder
+		if entry.request.attemptCount > 0 || f.mayBeRare(current.now, entry) {
+			next = f.findBestHolder(entry)
+		}
+		if f.bulkInFlightBytes >= maxBulkInFlightBytes || (len(peers) == 0 && !isFromSource && next == nil) {
 			continue
 		}
 		costBytes := max(int(entry.header.BodySizeBytes), minBulkCostBytes)
@@ -180,9 +213,12 @@ func (f *Fetcher) requestBulk(current *pass) {
 			continue
 		}
 		var peer protocol.MemberIndex
-		if isFromSource {
+		switch {
+		case next != nil:
+			peer, next.isAsked = next.member, true
+		case isFromSource:
 			peer = f.peers.chooseForAttempt(entry.sources, entry.request.attemptCount/3)
-		} else {
+		default:
 			peer = peers[0]
 		}
 		state := f.peers.getState(peer)
@@ -197,11 +233,16 @@ func (f *Fetcher) requestBulk(current *pass) {
 func (f *Fetcher) sendRequest(current *pass, entry *pendingBlock, key requestKey, sizeBytes int) {
 	f.statistics.RequestedBlockCount++
 	f.startRequest(current.now, &entry.request, key.peer, sizeBytes)
+	entry.request.isForHeader = key.isHeader
+	f.addToRequest(current, entry, key)
+}
+
+func (f *Fetcher) addToRequest(current *pass, entry *pendingBlock, key requestKey) {
 	index, isOpen := current.requestFor[key]
 	if !isOpen {
 		var message protocol.Message = &BlockRequest{IsVouched: key.isVouched, IsBulk: key.isBulk}
 		if key.isHeader {
-			message = &HeaderRequest{}
+			message = &HeaderRequest{MinSlot: key.minSlot}
 		}
 		index, f.outgoing = len(f.outgoing), append(f.outgoing, protocol.NewEnvelope(key.peer, message))
 		current.requestFor[key] = index
@@ -222,6 +263,7 @@ func (f *Fetcher) startRequest(now time.Time, state *request, peer protocol.Memb
 	// Three round trips cover a new connection's handshake.
 	timeout := 100*time.Millisecond + 3*f.peers.getRoundTripTime(peer) + time.Duration(sizeBytes)*time.Second/assumedBytesPerSecond
 	state.isInFlight, state.peer, state.dueAt = true, peer, now.Add(timeout)
+	state.overdueAt = now.Add(overdueMargin + f.peers.getRoundTripTime(peer) + time.Duration(sizeBytes)*time.Second/overdueBytesPerSecond)
 	state.attemptCount++
 }
 

@@ -76,7 +76,7 @@ func (s *Server) HandleRequest(now time.Time, from protocol.MemberIndex, request
 	case *BlockRequest:
 		return s.serveBlocks(now, from, request)
 	case *HeaderRequest:
-		response, err := s.serveHeaders(request.Hashes)
+		response, err := s.serveHeaders(request.Hashes, request.MinSlot)
 		if len(response.Headers) == 0 {
 			return []protocol.Message{&Unavailable{Hashes: request.Hashes}}, err
 		}
@@ -137,7 +137,7 @@ func (s *Server) trySpendBytes(now time.Time, from protocol.MemberIndex, isBulk 
 }
 
 // serveHeaders walks from hashes toward genesis, highest slot first.
-func (s *Server) serveHeaders(hashes []protocol.Hash) (*HeaderResponse, error) {
+func (s *Server) serveHeaders(hashes []protocol.Hash, minSlot protocol.Slot) (*HeaderResponse, error) {
 	response := &HeaderResponse{}
 	isVisited := map[protocol.Hash]bool{}
 	var frontier []*protocol.Header // In ascending slot order.
@@ -160,6 +160,9 @@ func (s *Server) serveHeaders(hashes []protocol.Hash) (*HeaderResponse, error) {
 			return response, nil
 		}
 		header := frontier[len(frontier)-1]
+		if header.Slot < minSlot && len(response.Headers) > 0 {
+			return response, nil
+		}
 		frontier, hashes = frontier[:len(frontier)-1], header.Parents
 		response.Headers = append(response.Headers, header)
 	}

@@ -42,6 +42,7 @@ func NewRandomConfig(seed uint64) Config {
 	for range 1 + g.IntN(6) {
 		g.config.Faults = append(g.config.Faults, g.drawFault())
 	}
+	g.drawLie()
 	return g.config
 }
 

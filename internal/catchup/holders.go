@@ -1,0 +1,83 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// A response is overdue after a round trip, overdueMargin, and its size at overdueBytesPerSecond.
+	overdueMargin         = 50 * time.Millisecond
+	overdueBytesPerSecond = 4 << 20
+	maxMissCount          = 8
+	// rareBlockAge is the age up to which a missing block may be one that few nodes have.
+	rareBlockAge = 12 * time.Second
+)
+
+// holder is a member that claims to have a pending block: it produced, nominated or voted for that
+// block or a descendant. A lying producer can show a block to one honest member only, so the holders
+// may be the only peers that have it (journal/byzantine-latency.md).
+type holder struct {
+	member  protocol.MemberIndex
+	isAsked bool
+}
+
+// addRootHolders adds the members behind a root as holders of entry, which is in its past.
+func (f *Fetcher) addRootHolders(now time.Time, entry *pendingBlock, start root) {
+	if isCertified := len(start.sources) > 1; isCertified {
+		if entry.hasCertifiedHolders || !f.mayBeRare(now, entry) {
+			return
+		}
+		entry.hasCertifiedHolders = true
+	}
+	for _, member := range start.sources {
+		if !slices.ContainsFunc(entry.holders, func(other holder) bool { return other.member == member }) {
+			entry.holders = append(entry.holders, holder{member: member})
+		}
+	}
+}
+
+func (f *Fetcher) mayBeRare(now time.Time, entry *pendingBlock) bool {
+	return entry.referenceSlot >= f.Network.GetSlotAt(now.Add(-rareBlockAge))
+}
+
+// findBestHolder returns the live holder that has not been asked and has missed the fewest responses,
+// then the nearest, or nil. It passes over those whose bulk window is full.
+func (f *Fetcher) findBestHolder(entry *pendingBlock) (best *holder) {
+	for index := range entry.holders {
+		other := &entry.holders[index]
+		if state := f.peers.getState(other.member); other.isAsked || state.inFlightBytes >= state.windowBytes || !f.peers.isLive(other.member) {
+			continue
+		}
+		if best == nil || cmp.Or(f.peers.compareMisses(other.member, best.member),
+			cmp.Compare(f.peers.getRoundTripTime(other.member), f.peers.getRoundTripTime(best.member))) < 0 {
+			best = other
+		}
+	}
+	return best
+}
+
+// preemptRequest makes a retry due at once if asking next is better than waiting.
+func (f *Fetcher) preemptRequest(now time.Time, state *request, next *holder) {
+	if state.attemptCount == 0 {
+		return
+	}
+	// A bulk response that is overdue may only be queued behind the others.
+	asked := f.peers.getState(state.peer)
+	if state.isInFlight && state.bulkBytes == 0 && !now.Before(state.overdueAt) {
+		asked.recordMiss()
+	} else if state.isInFlight && asked.missCount <= f.peers.getState(next.member).missCount+1 {
+		return
+	}
+	f.completeRequest(state)
+	state.dueAt = now
+}
+
+func (p *peerSelector) compareMisses(a, b protocol.MemberIndex) int {
+	return cmp.Compare(p.getState(a).missCount, p.getState(b).missCount)
+}
+
+func (s *peerState) recordMiss() { s.missCount = min(s.missCount+1, maxMissCount) }
