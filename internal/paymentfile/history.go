@@ -81,8 +81,26 @@ func (s *series) countMissingLookups() int {
 	return max(missingCount, len(s.operations)-len(s.paymentIndexes))
 }
 
+// isCovered reports whether each payment of current has its own attempt that has not failed. More
+// lookups could then change nothing, which halves those of a plain rerun.
+func (f *File) isCovered(current *series) bool {
+	attemptCounts := map[content]int{}
+	for _, operation := range current.operations {
+		if operation != nil && rankAttempt(operation) == 0 {
+			attemptCounts[f.getAttemptContent(operation)]++
+		}
+	}
+	for _, index := range current.paymentIndexes {
+		key := f.getPaymentContent(index)
+		if attemptCounts[key]--; attemptCounts[key] < 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // loadHistory fills in the operations of every series.
-func loadHistory(ctx context.Context, node *client.Client, member string, allSeries []*series) error {
+func (f *File) loadHistory(ctx context.Context, node *client.Client, allSeries []*series) error {
 	for incomplete := slices.Clone(allSeries); len(incomplete) > 0; {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(lookupConcurrency)
@@ -90,13 +108,13 @@ func loadHistory(ctx context.Context, node *client.Client, member string, allSer
 			firstIndex := len(current.operations)
 			current.operations = append(current.operations, make([]*client.Operation, current.countMissingLookups())...)
 			for index := firstIndex; index < len(current.operations); index++ {
-				group.Go(func() error { return current.loadOperation(ctx, node, member, index) })
+				group.Go(func() error { return current.loadOperation(ctx, node, f.network.Member, index) })
 			}
 		}
 		if err := group.Wait(); err != nil {
 			return fmt.Errorf("nothing was sent, because the search for earlier payments failed: %w", err)
 		}
-		incomplete = slices.DeleteFunc(incomplete, func(candidate *series) bool { return candidate.countMissingLookups() == 0 })
+		incomplete = slices.DeleteFunc(incomplete, func(candidate *series) bool { return candidate.countMissingLookups() == 0 || f.isCovered(candidate) })
 	}
 	return nil
 }

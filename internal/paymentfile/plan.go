@@ -26,11 +26,20 @@ type Plan struct {
 // content is what must be equal for an operation to be a payment's earlier attempt.
 type content struct{ kind, debitAccount, creditor, creditAccount, amount, currency, memo string }
 
-// NewPlan looks up what earlier runs sent, and sends nothing. With retryRejected, a payment without
+func (f *File) getAttemptContent(attempt *client.Operation) content {
+	return content{attempt.Type, attempt.DebitAccount, attempt.Creditor, attempt.CreditAccount, attempt.Amount, attempt.Currency, f.getMemoContent(attempt.Memo)}
+}
+
+func (f *File) getPaymentContent(index int) content {
+	transfer := &f.Payments[index].Transfer
+	return content{"transfer", transfer.DebitAccount, transfer.Creditor, transfer.CreditAccount, transfer.Amount, transfer.Currency, f.getMemoContent(transfer.Memo)}
+}
+
+// NewPlan looks up the accounts and what earlier runs sent. It sends nothing. With retryRejected, a payment without
 // a stated ID that the ledger rejected gets a new ID.
 func NewPlan(ctx context.Context, node *client.Client, file *File, retryRejected bool) (*Plan, error) {
 	allSeries := file.groupPayments()
-	if err := loadHistory(ctx, node, file.network.Member, allSeries); err != nil {
+	if err := file.loadHistory(ctx, node, allSeries); err != nil {
 		return nil, err
 	}
 	plan := &Plan{file: file, node: node, Results: make([]Result, len(file.Payments)), requests: make([]client.TransferRequest, len(file.Payments))}
@@ -39,6 +48,9 @@ func NewPlan(ctx context.Context, node *client.Client, file *File, retryRejected
 	}
 	for _, current := range allSeries {
 		plan.assignIDs(current, retryRejected && current.statedID == "")
+	}
+	if err := plan.checkAccounts(ctx); err != nil {
+		return nil, err
 	}
 	if plan.invalid.DefectCount > 0 {
 		return nil, &plan.invalid
@@ -66,14 +78,13 @@ func (p *Plan) assignIDs(current *series, retryRejected bool) {
 	slices.SortStableFunc(attempts, func(left, right *client.Operation) int { return cmp.Compare(rankAttempt(left), rankAttempt(right)) })
 	unclaimed := map[content][]*client.Operation{}
 	for _, attempt := range attempts {
-		key := content{attempt.Type, attempt.DebitAccount, attempt.Creditor, attempt.CreditAccount, attempt.Amount, attempt.Currency, p.file.getMemoContent(attempt.Memo)}
+		key := p.file.getAttemptContent(attempt)
 		unclaimed[key] = append(unclaimed[key], attempt)
 	}
 	var newIndexes []int
 	isClaimed := map[*client.Operation]bool{}
 	for _, index := range current.paymentIndexes {
-		request := &p.requests[index]
-		key := content{"transfer", request.DebitAccount, request.Creditor, request.CreditAccount, request.Amount, request.Currency, p.file.getMemoContent(request.Memo)}
+		key := p.file.getPaymentContent(index)
 		if candidates := unclaimed[key]; len(candidates) > 0 {
 			p.claimAttempt(index, candidates[0])
 			unclaimed[key], isClaimed[candidates[0]] = candidates[1:], true
