@@ -21,13 +21,42 @@ func newMemberBudget(unitsPerSecond int, burst time.Duration) memberBudget {
 // trySpend charges units unless the bucket is empty. The last charge may overdraw the bucket, so an
 // item larger than the burst still passes.
 func (b *memberBudget) trySpend(now time.Time, member protocol.MemberIndex, units int) bool {
+	if b.refilledAt[member].Sub(now) >= b.burst {
+		return false
+	}
+	b.overdraw(now, member, units)
+	return true
+}
+
+// overdraw charges units whatever the bucket holds.
+func (b *memberBudget) overdraw(now time.Time, member protocol.MemberIndex, units int) {
 	refilledAt := b.refilledAt[member]
 	if refilledAt.Before(now) {
 		refilledAt = now
 	}
-	if refilledAt.Sub(now) >= b.burst {
-		return false
-	}
 	b.refilledAt[member] = refilledAt.Add(time.Duration(units) * time.Second / time.Duration(b.unitsPerSecond))
-	return true
+}
+
+// fairBudget is a rate that all members share. Each also has a small claim on a second shared rate, so
+// members that exhaust the first cannot starve one that asks for little.
+type fairBudget struct{ shared, reserve, claims memberBudget }
+
+func newFairBudget(sharedPerSecond, reservePerSecond int) fairBudget {
+	const claimDivisor = 128 // A third of 100 signers take a quarter of the reserve.
+	return fairBudget{
+		newMemberBudget(sharedPerSecond, servingBurst), newMemberBudget(reservePerSecond, servingBurst),
+		newMemberBudget(reservePerSecond/claimDivisor, 4*servingBurst),
+	}
+}
+
+func (b *fairBudget) trySpend(now time.Time, member protocol.MemberIndex, units int) bool {
+	return b.shared.trySpend(now, allPeers, units) || (b.claims.trySpend(now, member, units) && b.reserve.trySpend(now, allPeers, units))
+}
+
+// charge adds the cost of a request that trySpend admitted before its cost was known.
+func (b *fairBudget) charge(now time.Time, member protocol.MemberIndex, units int) {
+	if !b.shared.trySpend(now, allPeers, units) {
+		b.claims.overdraw(now, member, units)
+		b.reserve.overdraw(now, allPeers, units)
+	}
 }

@@ -12,6 +12,9 @@ import (
 const (
 	// maxPendingCount bounds the entries that no certificate vouches for. Further ones are dropped.
 	maxPendingCount = 50_000
+	// maxUnresolvedCount bounds the unknown or invalid blocks that one sponsor's blocks cite. Beyond it,
+	// its further dependencies are dropped, so that invented parents cannot fill the pool.
+	maxUnresolvedCount = 1024
 	// maxRootsPerMember bounds the pending blocks whose past is fetched on one member's word.
 	maxRootsPerMember = 4
 	rootLifetime      = 30 * time.Second
@@ -96,6 +99,8 @@ type Fetcher struct {
 	// blocked holds the blocks with a body and all parents that wait for their slot or anchor.
 	blocked        []*pendingBlock
 	anchorRequests map[protocol.View]*request
+	// unresolvedCounts is by sponsor. Each pass counts again.
+	unresolvedCounts map[protocol.MemberIndex]int
 
 	// isHistoryOnly suspends everything but history while the node is far behind.
 	isHistoryOnly bool
@@ -116,12 +121,13 @@ func NewFetcher(config Config) *Fetcher {
 			network: config.Network, self: config.Self, view: config.Peers,
 			random: rand.New(rand.NewPCG(uint64(config.Self), 0)), states: map[protocol.MemberIndex]*peerState{},
 		},
-		pending:        map[protocol.Hash]*pendingBlock{},
-		slots:          newSlotRegistry(),
-		history:        history{isQueued: map[protocol.Hash]bool{}},
-		memberRoots:    map[protocol.MemberIndex][]root{},
-		anchorRequests: map[protocol.View]*request{},
-		backfillBudget: newMemberBudget(backfillBytesPerSecond, time.Second),
+		pending:          map[protocol.Hash]*pendingBlock{},
+		slots:            newSlotRegistry(),
+		history:          history{isQueued: map[protocol.Hash]bool{}},
+		memberRoots:      map[protocol.MemberIndex][]root{},
+		unresolvedCounts: map[protocol.MemberIndex]int{},
+		anchorRequests:   map[protocol.View]*request{},
+		backfillBudget:   newMemberBudget(backfillBytesPerSecond, time.Second),
 	}
 }
 
@@ -179,7 +185,7 @@ func (f *Fetcher) admitHeader(now time.Time, from protocol.MemberIndex, header *
 		return nil
 	}
 	isEquivocation := f.slots.checkEquivocation(now, header)
-	isAdmitted := entry != nil && (entry.isVouched || !isEquivocation || f.slots.equivocationBudget.trySpend(now, entry.sponsor, 1))
+	isAdmitted := entry != nil && (entry.isVouched || f.admitDependency(now, entry.sponsor, header, isEquivocation))
 	if entry == nil && !f.isHistoryOnly && len(f.pending) < maxPendingCount && f.isLive(now, header) && !f.IsEquivocator(now, header.Producer) {
 		entry, isAdmitted = f.addEntry(now, header.Hash), true
 		entry.sponsor, entry.sources = header.Producer, []protocol.MemberIndex{from}
@@ -190,10 +196,21 @@ func (f *Fetcher) admitHeader(now time.Time, from protocol.MemberIndex, header *
 		return nil
 	}
 	f.setHeader(now, entry, header)
-	for _, parent := range header.Parents {
-		f.requireBlock(now, parent, entry)
+	if !entry.isInvalid {
+		previousCount := len(f.pending)
+		for _, parent := range header.Parents {
+			f.requireBlock(now, parent, entry)
+		}
+		f.unresolvedCounts[entry.sponsor] += len(f.pending) - previousCount - 1
 	}
 	return entry
+}
+
+// admitDependency applies the limits on what a sponsor's blocks can import. A refusal is not final: the
+// block is requested again, and may have another sponsor by then.
+func (f *Fetcher) admitDependency(now time.Time, sponsor protocol.MemberIndex, header *protocol.Header, isEquivocation bool) bool {
+	return header.Slot <= f.Network.GetSlotAt(now.Add(recentBlockAge)) && f.unresolvedCounts[sponsor] < maxUnresolvedCount &&
+		(!isEquivocation || f.slots.equivocationBudget.trySpend(now, sponsor, 1))
 }
 
 // isLive reports whether a block is near the present, by the DAG if the local clock is ahead of it.

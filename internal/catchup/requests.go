@@ -70,6 +70,7 @@ func (f *Fetcher) Advance(now time.Time) {
 	}
 	f.nextPassAt = now.Add(passInterval + time.Duration(len(f.pending))*4*time.Microsecond)
 	f.passNumber++
+	clear(f.unresolvedCounts)
 	current := &pass{now: now, requestFor: map[requestKey]int{}}
 	for _, segment := range f.history.segments[:f.history.admittedCount] {
 		f.visitPast(current, root{block: f.pending[segment.Certificate.Checkpoint.Block]}, f.Self)
@@ -119,6 +120,9 @@ func (f *Fetcher) visitPast(current *pass, start root, sponsor protocol.MemberIn
 		entry.visitedPass, entry.neededAt, entry.sponsor = f.passNumber, current.now, sponsor
 		if entry != start.block || entry.header == nil || entry.isVouched {
 			entry.sources = start.sources // Otherwise the peer that announced it stays its source.
+		}
+		if entry.isInvalid || entry.header == nil {
+			f.unresolvedCounts[sponsor]++
 		}
 		if entry.isInvalid {
 			continue

@@ -13,6 +13,7 @@ import (
 const (
 	bulkBytesPerSecond        = 32 << 20 // For all peers together.
 	recentBytesPerSecond      = 24 << 20 // For all peers together.
+	headersPerSecond          = 16 << 10 // For all peers together.
 	peerRecentBytesPerSecond  = 3 << 20
 	peerLookupsPerSecond      = 4096 // Disk look-ups that one peer may cause.
 	targetSegmentSizeBytes    = 8 << 20
@@ -44,8 +45,9 @@ type Source interface {
 
 // Server answers requests from a Source within rate limits. It is not safe for concurrent use.
 type Server struct {
-	source                                     Source
-	bulkBytes, recentBytes, peerBytes, lookups memberBudget
+	source                        Source
+	bulkBytes, peerBytes, lookups memberBudget
+	recentBytes, headers          fairBudget
 	// RefusedCount counts the requests and blocks that a rate limit refused.
 	RefusedCount uint64
 }
@@ -55,7 +57,8 @@ func NewServer(source Source) *Server {
 	return &Server{
 		source:      source,
 		bulkBytes:   newMemberBudget(bulkBytesPerSecond, servingBurst),
-		recentBytes: newMemberBudget(recentBytesPerSecond, servingBurst),
+		recentBytes: newFairBudget(recentBytesPerSecond, recentBytesPerSecond/2),
+		headers:     newFairBudget(headersPerSecond, headersPerSecond/2),
 		peerBytes:   newMemberBudget(peerRecentBytesPerSecond, servingBurst),
 		lookups:     newMemberBudget(peerLookupsPerSecond, servingBurst),
 	}
@@ -68,7 +71,8 @@ func IsRequest(messageType protocol.MessageType) bool {
 
 // HandleRequest returns the responses to request. An error is a local storage error.
 func (s *Server) HandleRequest(now time.Time, from protocol.MemberIndex, request protocol.Message) ([]protocol.Message, error) {
-	if !s.lookups.trySpend(now, from, 16) {
+	readsHeaders := request.GetType() == typeHeaderRequest || request.GetType() == typeHistoryRequest
+	if !s.lookups.trySpend(now, from, 16) || (readsHeaders && !s.headers.trySpend(now, from, 1)) {
 		s.RefusedCount++
 		return nil, nil
 	}
@@ -80,7 +84,8 @@ func (s *Server) HandleRequest(now time.Time, from protocol.MemberIndex, request
 		if len(response.Headers) == 0 {
 			return []protocol.Message{&Unavailable{Hashes: request.Hashes}}, err
 		}
-		s.lookups.trySpend(now, from, len(response.Headers))
+		s.lookups.overdraw(now, from, len(response.Headers))
+		s.headers.charge(now, from, len(response.Headers))
 		return []protocol.Message{response}, err
 	case *AnchorRequest:
 		certificate, err := s.source.ReadCertificate(request.View)
@@ -90,7 +95,8 @@ func (s *Server) HandleRequest(now time.Time, from protocol.MemberIndex, request
 		return []protocol.Message{&AnchorResponse{certificate}}, nil
 	case *HistoryRequest:
 		response, headerCount, err := s.serveHistory(request.AfterSlot)
-		s.lookups.trySpend(now, from, chainSearchCostLookups+2*headerCount)
+		s.lookups.overdraw(now, from, chainSearchCostLookups+2*headerCount)
+		s.headers.charge(now, from, headerCount)
 		return []protocol.Message{response}, err
 	}
 	return nil, nil
@@ -99,7 +105,7 @@ func (s *Server) HandleRequest(now time.Time, from protocol.MemberIndex, request
 func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *BlockRequest) ([]protocol.Message, error) {
 	var responses []protocol.Message
 	var unavailable []protocol.Hash
-	s.lookups.trySpend(now, from, len(request.Hashes))
+	s.lookups.overdraw(now, from, len(request.Hashes))
 	for _, hash := range request.Hashes {
 		header, err := s.source.ReadHeader(hash)
 		if err != nil {
@@ -128,7 +134,7 @@ func (s *Server) trySpendBytes(now time.Time, from protocol.MemberIndex, isBulk 
 	if isBulk {
 		isAllowed = s.bulkBytes.trySpend(now, allPeers, sizeBytes)
 	} else {
-		isAllowed = s.peerBytes.trySpend(now, from, sizeBytes) && s.recentBytes.trySpend(now, allPeers, sizeBytes)
+		isAllowed = s.peerBytes.trySpend(now, from, sizeBytes) && s.recentBytes.trySpend(now, from, sizeBytes)
 	}
 	if !isAllowed {
 		s.RefusedCount++
