@@ -127,7 +127,7 @@ func (c votingChain) EvaluateNomination(now time.Time, anchor protocol.Anchor, h
 	}
 	// A capped voter cannot demand its tip's score, but still demands progress where it could make some.
 	own, isCapped := c.findNomination(heldSince)
-	isFresh := block.BlueScore >= own.BlueScore || checkpoint.EndsEpoch() || (isCapped && block != anchorBlock)
+	isFresh := heldSince.IsZero() || block.BlueScore >= own.BlueScore || checkpoint.EndsEpoch() || (isCapped && block != anchorBlock)
 	switch {
 	case !isFresh:
 		return protocol.Checkpoint{}, finality.VerdictRejected

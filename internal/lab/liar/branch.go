@@ -8,6 +8,13 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+const (
+	// Liars that can block a quorum need no split. In each stallPeriod, late-branch then lies for
+	// stallDuration, which at 8,000 transfers/s leaves over 20,000 above the anchor, and is otherwise honest.
+	stallPeriod   = 30 * time.Second
+	stallDuration = 2600 * time.Millisecond
+)
+
 // branchState tracks the liars' rival to the chain that honest signers are about to notarize.
 type branchState struct {
 	anchor          protocol.Anchor
@@ -16,8 +23,16 @@ type branchState struct {
 	private []*protocol.Block
 }
 
-// trackAnchor releases a private branch that a new notarization has made useless.
+func (m *machine) canBlockQuorum() bool {
+	epoch := m.getEpoch()
+	return len(m.selectHonest(epoch.Signers)) < epoch.Quorum
+}
+
+// trackAnchor releases a private branch that a new notarization has made useless, or whose time is over.
 func (m *machine) trackAnchor() {
+	if !m.behaviors.hasAny(lateBranch) {
+		m.releaseBranch()
+	}
 	if _, anchor, _ := m.core.GetForkChoice(); anchor != m.branch.anchor {
 		m.branch.anchor, m.branch.anchorAdoptedAt = anchor, m.now
 		m.releaseBranch()
@@ -62,7 +77,7 @@ func (m *machine) selectRivalParents(header *protocol.Header) {
 func (m *machine) deliverRivalBlock(block *protocol.Block) {
 	m.shareBlock(block)
 	m.branch.private = append(m.branch.private, block)
-	if !m.behaviors.hasAny(lateBranch) || m.now.Sub(m.branch.anchorAdoptedAt) < 2*m.delayBound {
+	if !m.behaviors.hasAny(lateBranch) || (m.now.Sub(m.branch.anchorAdoptedAt) < 2*m.delayBound && !m.canBlockQuorum()) {
 		m.releaseBranch()
 	}
 }

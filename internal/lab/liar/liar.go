@@ -53,18 +53,6 @@ func (l *Liar) isColluder(member protocol.MemberIndex) bool {
 	return slices.Contains(l.config.Liars, member)
 }
 
-func (l *Liar) selectBehaviors(now time.Time) behavior {
-	startTime, isScheduled := l.config.GetStartTime()
-	elapsed := now.Sub(startTime)
-	switch {
-	case !isScheduled || elapsed < 0 || (l.config.Duration > 0 && elapsed >= l.config.Duration):
-		return 0
-	case l.configured.hasAny(mixed):
-		return l.configured | drawMixedBehaviors(l.config.Seed, slices.Index(l.config.Liars, l.config.Self), int(elapsed/mixedPeriod))
-	}
-	return l.configured
-}
-
 // WrapMachine returns the state machine that the node drives instead of core.
 func (l *Liar) WrapMachine(core *consensus.Core, config consensus.Config) consensus.Machine {
 	l.network.Store(config.Network)
@@ -100,6 +88,20 @@ type machine struct {
 type timer struct {
 	dueAt time.Time
 	run   func()
+}
+
+func (m *machine) selectBehaviors(now time.Time) behavior {
+	startTime, isScheduled := m.config.GetStartTime()
+	elapsed := now.Sub(startTime)
+	switch {
+	case !isScheduled || elapsed < 0 || (m.config.Duration > 0 && elapsed >= m.config.Duration):
+		return 0
+	case m.configured == lateBranch && elapsed%stallPeriod >= stallDuration && m.canBlockQuorum():
+		return 0
+	case m.configured.hasAny(mixed):
+		return m.configured | drawMixedBehaviors(m.config.Seed, slices.Index(m.config.Liars, m.config.Self), int(elapsed/mixedPeriod))
+	}
+	return m.configured
 }
 
 // ApplyEvent implements consensus.Machine.

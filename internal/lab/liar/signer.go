@@ -112,7 +112,9 @@ func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.
 		m.send(honest, m.signVotes(statement, protocol.Statement{Kind: protocol.VoteSkip, View: view}))
 	}
 	if statement.Kind == protocol.VoteSkip {
-		m.releaseBranch()
+		if !m.canBlockQuorum() {
+			m.releaseBranch()
+		}
 		if m.behaviors.hasAny(lateNotarization) {
 			m.runAfter(m.delayBound, func() { m.completeNotarization(view, honest) })
 		}

@@ -33,6 +33,7 @@ type Result struct {
 	InvalidBlockCount, DroppedBlockCount                uint64
 	RequestTimeoutCount, RejectedHistoryCount           uint64
 	RefusedRequestCount, DemotionCount, OmissionCount   uint64
+	EarlySkipCount                                      uint64
 	// LargestReorganization is the most tentative entries that an honest node undid at once.
 	LargestReorganization uint64
 }
@@ -75,6 +76,7 @@ func (s *simulation) addStatistics(p *process) {
 	result.RefusedRequestCount += p.server.RefusedCount + status.Voting.Statistics.RequestDropCount
 	result.DemotionCount += status.Voting.Statistics.DemotionCount
 	result.OmissionCount += p.client.router.GetStatistics().OmissionCount
+	result.EarlySkipCount += status.Voting.Statistics.EarlySkipCount
 	result.LargestReorganization = max(result.LargestReorganization, status.Statistics.LargestReorganization)
 }
 

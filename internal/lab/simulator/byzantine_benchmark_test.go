@@ -1,0 +1,73 @@
+package simulator
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/liar"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	faultStart = 10 * time.Second
+	// onsetDuration counts the transfers that are in flight when the fault begins.
+	onsetDuration = 3 * time.Second
+)
+
+// listFaultyThird returns floor((n - 1) / 3) of the signers and of the producers, even over the regions.
+func listFaultyThird(producerCount, signerCount int) []protocol.MemberIndex {
+	faultyProducerCount := (producerCount - 1) / 3
+	return slices.Concat(listMemberRange(0, faultyProducerCount), listMemberRange(producerCount, (signerCount-1)/3-faultyProducerCount))
+}
+
+// newAttackConfig returns a network in which a third has fault from faultStart on: "healthy", "crash",
+// "worst" (every regular view is split as well), or one of liar.Behaviors.
+func newAttackConfig(seed uint64, network, fault string, producerCount, signerCount int, duration time.Duration) Config {
+	config := Config{
+		Seed: seed, MemberCount: signerCount, ProducerCount: producerCount, SignerCount: signerCount,
+		GetRoundTripTime: GetNamedNetwork(network), LateMessagesPerMille: 10, MinimumLead: consensus.DefaultMinimumLead,
+		Duration: faultStart + duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: 100,
+	}
+	lie := Lie{Members: listFaultyThird(producerCount, signerCount), Behaviors: []string{fault}, At: faultStart}
+	switch fault {
+	case "healthy":
+		return config
+	case "crash":
+		config.Faults = []Fault{{Kind: FaultPowerLoss, At: faultStart, Duration: forever, Members: lie.Members}}
+		return config
+	case "worst":
+		config.SplitsRegularViews, lie.Behaviors = true, []string{"split-nomination", "late-notarization"}
+	}
+	if err := config.SetLie(lie); err != nil {
+		panic(err)
+	}
+	return config
+}
+
+// BenchmarkLatency reports simulated submit-to-final times with 100 signers and 50 producers, over a fault
+// phase of three minutes and its onset. Each iteration is another seed, and the worst one is reported.
+func BenchmarkLatency(b *testing.B) {
+	for _, network := range []string{"wan", "harsh"} {
+		for _, fault := range append([]string{"healthy", "crash", "worst"}, liar.Behaviors...) {
+			b.Run(network+"/"+fault, func(b *testing.B) {
+				worst := map[string]float64{}
+				for seed := uint64(1); b.Loop(); seed++ {
+					result, err := Run(newAttackConfig(seed, network, fault, 50, 100, 3*time.Minute))
+					if err != nil {
+						b.Fatal(err)
+					}
+					for unit, perMille := range map[string]int{"p50-s": 500, "p99-s": 990, "p99.9-s": 999} {
+						worst[unit] = max(worst[unit], result.GetLatency(perMille, faultStart-onsetDuration, math.MaxInt64).Seconds())
+					}
+					worst["skipped-%"] = max(worst["skipped-%"], 100*float64(result.SkippedViewCount)/float64(result.ViewCount))
+				}
+				for unit, value := range worst {
+					b.ReportMetric(value, unit)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/liar"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// attackRecord is the result of a run, with what the liars were seen to send.
+type attackRecord struct {
+	Result
+	// oldNominationCount counts own nominations over three slots below the best block, and lateVoteCount the
+	// notarize votes that go to one signer alone.
+	oldNominationCount, lateVoteCount, historyResponseCount uint64
+}
+
+// runAttack runs ten nodes of which three have fault. For the behaviors that need it, every regular
+// view is split, or five plain members are cut off and then fetch history.
+func runAttack(t *testing.T, fault, setting string) attackRecord {
+	var record attackRecord
+	config := newAttackConfig(1, "wan", fault, 10, 10, 30*time.Second)
+	config.TransfersPerSecond = 20
+	switch setting {
+	case "split views":
+		config.SplitsRegularViews = true
+	case "catch-up":
+		config.MemberCount += 5
+		config.Faults = []Fault{{Kind: FaultPartition, At: faultStart, Duration: 20 * time.Second, Members: listMemberRange(10, 5)}}
+	}
+	if newHooks := config.NewHooks; newHooks != nil {
+		config.NewHooks = func(member protocol.MemberIndex, startTime time.Time) Hooks {
+			return record.observeHooks(member, newHooks(member, startTime))
+		}
+	}
+	record.Result = runOrFail(t, config)
+	return record
+}
+
+func (r *attackRecord) observeHooks(self protocol.MemberIndex, hooks Hooks) Hooks {
+	var core *consensus.Core
+	observe := func(envelope protocol.Envelope) {
+		switch message := envelope.Message.(type) {
+		case *finality.NominationMessage:
+			_, _, best := core.GetForkChoice()
+			if block := core.GetDAG().GetBlock(message.Nomination.Block); message.Nomination.Nominator == self && block.Slot+3 < best.Slot {
+				r.oldNominationCount++
+			}
+		case *finality.VoteMessage:
+			if len(envelope.Recipients) == 1 && envelope.Recipients[0] != self && message.Votes[0].Kind == protocol.VoteNotarize {
+				r.lateVoteCount++
+			}
+		case *catchup.HistoryResponse:
+			r.historyResponseCount += uint64(len(message.Segments))
+		}
+	}
+	return Hooks{
+		WrapMachine: func(wrapped *consensus.Core, config consensus.Config) consensus.Machine {
+			core = wrapped
+			return hooks.WrapMachine(wrapped, config)
+		},
+		WrapSend: func(send func(protocol.Envelope)) func(protocol.Envelope) {
+			return hooks.WrapSend(func(envelope protocol.Envelope) {
+				observe(envelope)
+				send(envelope)
+			})
+		},
+	}
+}
+
+// attackEffect is a count that an attack must raise above that of the same run with a control fault.
+type attackEffect struct {
+	setting, control string
+	count            func(r attackRecord) int64
+}
+
+var attackEffects = map[string]attackEffect{
+	"equivocate":         {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
+	"equivocation-flood": {"", "healthy", func(r attackRecord) int64 { return int64(min(r.EvidenceCount, r.DroppedBlockCount)) }},
+	"withhold-blocks":    {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestTimeoutCount) }},
+	"withhold-shards":    {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount / 100) }},
+	"partial-delivery":   {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount / 100) }},
+	"late-branch":        {"", "healthy", func(r attackRecord) int64 { return int64(r.LargestReorganization) }},
+	"balance":            {"", "silent", func(r attackRecord) int64 { return int64(r.AnchorOverrideCount + r.SkippedViewCount) }},
+	"stale-parents":      {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
+	"backfill":           {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
+	"censor":             {"", "healthy", func(r attackRecord) int64 { return int64(r.OmissionCount / 20) }},
+	"full-blocks":        {"", "healthy", func(r attackRecord) int64 { return int64(r.ExecutedOperationCount / 1e6) }},
+	"invalid-blocks":     {"", "healthy", func(r attackRecord) int64 { return int64(r.InvalidBlockCount) }},
+	"silent":             {"", "censor", func(r attackRecord) int64 { return -int64(r.FinalBlockCount / 100) }},
+	"double-vote":        {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
+	// With the liars' votes in, one dissenting honest signer ends a view early instead of at its timeout.
+	"invalid-vote":      {"split views", "silent", func(r attackRecord) int64 { return int64(r.EarlySkipCount) }},
+	"split-nomination":  {"split views", "balance", func(r attackRecord) int64 { return int64(r.DemotionCount) }},
+	"stale-nomination":  {"split views", "split-nomination", func(r attackRecord) int64 { return int64(r.oldNominationCount) }},
+	"late-notarization": {"split views", "balance", func(r attackRecord) int64 { return int64(r.lateVoteCount) }},
+	"late-vote":         {"", "healthy", func(r attackRecord) int64 { return -int64(r.ViewCount / 20) }},
+	"false-history":     {"catch-up", "healthy", func(r attackRecord) int64 { return int64(r.RejectedHistoryCount) }},
+	"stall-history":     {"catch-up", "censor", func(r attackRecord) int64 { return -int64(r.historyResponseCount) }},
+	"request-flood":     {"", "healthy", func(r attackRecord) int64 { return int64(r.RefusedRequestCount / 100) }},
+	"mixed":             {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount/100 + r.EvidenceCount) }},
+}
+
+func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
+	for _, behavior := range liar.Behaviors {
+		t.Run(behavior, func(t *testing.T) {
+			t.Parallel()
+			effect := attackEffects[behavior]
+			attacked, control := runAttack(t, behavior, effect.setting), runAttack(t, effect.control, effect.setting)
+			if actual, baseline := effect.count(attacked), effect.count(control); actual <= baseline {
+				t.Errorf("the attack's count is %d, expected more than the %d of %s", actual, baseline, effect.control)
+			}
+			if latency := attacked.GetLatency(1000, 0, forever); effect.setting != "catch-up" && latency > 12*time.Second {
+				t.Errorf("a transfer took %s of simulated time, expected at most 12 s", latency)
+			}
+		})
+	}
+}
+
+// A third of the signers can hold the anchor only by luck, so one more withholds its votes.
+func TestLateBranchReordersSecondsOfTransfers(t *testing.T) {
+	t.Parallel()
+	const honestCount, minReorderedTime = 10, 2500 * time.Millisecond // 20,000 transfers at 8,000/s.
+	config := newAttackConfig(1, "wan", "healthy", 16, 16, 70*time.Second)
+	if err := config.SetLie(Lie{Members: listMemberRange(honestCount, 6), Behaviors: []string{"late-branch"}, At: faultStart}); err != nil {
+		t.Fatal(err)
+	}
+	result := runOrFail(t, config)
+	if expected := uint64(time.Duration(len(result.Samples)) * minReorderedTime / config.Duration); result.LargestReorganization < expected {
+		t.Errorf("the largest reorganization has %d entries, expected at least %d", result.LargestReorganization, expected)
+	}
+	if latency := result.GetLatency(990, faultStart-onsetDuration, forever); latency > 6*time.Second {
+		t.Errorf("p99 is %s of simulated time, expected at most 6 s", latency)
+	}
+}
+
+func TestLiarRejectsUnknownBehavior(t *testing.T) {
+	if err := new(Config).SetLie(Lie{Behaviors: []string{"censor", "unknown"}}); err == nil {
+		t.Error("SetLie accepted an unknown behavior")
+	}
+}
