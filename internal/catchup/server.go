@@ -130,7 +130,7 @@ func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *
 }
 
 func (s *Server) trySpendBytes(now time.Time, from protocol.MemberIndex, isBulk bool, sizeBytes int) bool {
-	isAllowed := false
+	var isAllowed bool
 	if isBulk {
 		isAllowed = s.bulkBytes.trySpend(now, allPeers, sizeBytes)
 	} else {
