@@ -17,7 +17,7 @@ const (
 	CodeRequestTimeout   = "request_timeout"
 	CodeIDConflict       = "id_conflict"
 	CodeNotFinal         = "not_final"
-	CodeHistoryPruned    = "history_pruned"
+	CodeBatchRefused     = "batch_refused"
 	CodeRequestTooLarge  = "request_too_large"
 	CodeOverloaded       = "overloaded"
 	CodeSyncing          = "syncing"

@@ -58,6 +58,13 @@ func (s *Service) ReadExpiries(afterSequence uint64, limit int) ([]Expiry, error
 	return s.expiries.readOwn(afterSequence, limit)
 }
 
+// GetLastExpirySequence returns the sequence after which ReadExpiries returns only future expiries.
+func (s *Service) GetLastExpirySequence() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.expiries.lastSequence
+}
+
 // WaitUntilTerminal updates results, which Submit or SubmitBatch returned, until each is terminal
 // or has an error. If ctx ends first, the others have their current state.
 func (s *Service) WaitUntilTerminal(ctx context.Context, results []Result) {

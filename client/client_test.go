@@ -1,0 +1,170 @@
+package client_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/api/apitest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+var wait = client.Options{Wait: true}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func assertEqual[T comparable](t *testing.T, name string, expected, actual T) {
+	t.Helper()
+	if expected != actual {
+		t.Errorf("%s: expected %v, actual %v", name, expected, actual)
+	}
+}
+
+func newTransfer(memo string) client.TransferRequest {
+	return client.TransferRequest{ID: uuid.NewString(), DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: "1", Currency: "USD", Memo: memo}
+}
+
+func getPaymentKey(member protocol.MemberIndex) ed25519.PrivateKey {
+	seed := protocoltest.GetSeed(member, "payment")
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// startServer returns the endpoint of a server that accepts the token of node.
+func startServer(t *testing.T, node *apitest.Node, handler http.HandlerFunc) client.Endpoint {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return client.Endpoint{URL: server.URL, Token: node.Token}
+}
+
+func TestSignedBatchesFailOverAndPayOnce(t *testing.T) {
+	ledger := apitest.NewLedger(t, 3)
+	ledger.StartFinalizing()
+	signer := must(client.NewSigner(must(ledger.Nodes[0].Client.GetNetwork(t.Context())), "member-000", getPaymentKey(0)))
+	memo := strings.Repeat("m", client.MaxMemoSizeBytes)
+	var transfers []client.TransferRequest
+	for range 300 {
+		transfers = append(transfers, newTransfer(memo))
+	}
+	batches := must(signer.SignTransfers(transfers...))
+	assertEqual(t, "batch count", 2, len(batches))
+
+	// The first node accepts the batch and loses the answer, and the second refuses it.
+	losingNode := startServer(t, ledger.Nodes[0], func(_ http.ResponseWriter, request *http.Request) {
+		ledger.Nodes[0].Handler.ServeHTTP(httptest.NewRecorder(), request)
+		panic(http.ErrAbortHandler)
+	})
+	refusingNode := startServer(t, ledger.Nodes[0], func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) })
+	failoverClient := must(client.New(client.Config{Node: losingNode, FailoverNodes: []client.Endpoint{refusingNode, ledger.Nodes[2].Endpoint}}))
+	var results []client.Result
+	for _, batch := range batches {
+		results = append(results, must(failoverClient.SubmitBatch(t.Context(), batch, wait))...)
+	}
+	for index, transfer := range transfers {
+		assertEqual(t, "result at a third member's node", transfer.ID+"final", results[index].ID+string(results[index].Status)+results[index].Memo)
+	}
+	assertEqual(t, "balance", "999700.00", must(failoverClient.GetAccount(t.Context(), "member-000", "usd")).Balance)
+	assertEqual(t, "the creditor's memo", memo, must(ledger.Nodes[1].Client.GetTransfer(t.Context(), "member-000", transfers[0].ID, wait)).Memo)
+
+	_, err := must(client.New(client.Config{Node: refusingNode, FailoverNodes: []client.Endpoint{ledger.Nodes[2].Endpoint}, MaxAttemptCount: 2})).
+		SubmitTransfer(t.Context(), newTransfer(""), wait)
+	assertEqual(t, "a node-signed transfer stays at its own node", true, client.HasCode(err, client.CodeUnavailable))
+	batches[0].Encoded[len(batches[0].Encoded)-40] ^= 1
+	_, err = failoverClient.SubmitBatch(t.Context(), batches[0], wait)
+	assertEqual(t, "an altered signature is refused", true, client.HasCode(err, client.CodeInvalidSignature))
+}
+
+func TestSignerRefusesWrongKeysAndInvalidTransfers(t *testing.T) {
+	network := must(apitest.NewLedger(t, 1).Nodes[0].Client.GetNetwork(t.Context()))
+	_, keyErr := client.NewSigner(network, "member-000", getPaymentKey(1))
+	signer := must(client.NewSigner(network, "member-000", getPaymentKey(0)))
+	_, memoErr := signer.SignTransfers(newTransfer(""), newTransfer("\xff"))
+	late := newTransfer("")
+	late.ExpiresAt = time.Now().Add(2 * time.Hour)
+	_, expiryErr := signer.SignTransfers(late)
+	for expected, err := range map[string]error{"not the payment key": keyErr, "transfer 1: memo": memoErr, "expires_at": expiryErr} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("expected an error with %q, actual %v", expected, err)
+		}
+	}
+}
+
+func TestLocallySignedExchange(t *testing.T) {
+	ledger := apitest.NewLedger(t, 1)
+	ledger.StartFinalizing()
+	network := must(ledger.Nodes[0].Client.GetNetwork(t.Context()))
+	exchange := client.ExchangeRequest{TransferRequest: newTransfer("rate 1.0"), CounterLeg: client.CounterLeg{DebitAccount: "eur", CreditAccount: "eur", Amount: "1", Currency: "EUR"}}
+	exchange.ExpiresAt = time.Now().Add(time.Minute)
+	exchange.CounterLeg = must(must(client.NewSigner(network, "member-001", getPaymentKey(1))).SignCounterLeg(client.ExchangeOffer{Debtor: "member-002", ExchangeRequest: exchange}))
+	batch := must(must(client.NewSigner(network, "member-002", getPaymentKey(2))).SignExchange(exchange))
+	assertEqual(t, "status", client.StatusFinal, must(ledger.Nodes[0].Client.SubmitBatch(t.Context(), batch, wait))[0].Status)
+}
+
+func TestRefusedItemsAreRetriedAfterRetryAfter(t *testing.T) {
+	ledger := apitest.NewLedger(t, 1)
+	ledger.StartFinalizing()
+	node, known := ledger.Nodes[0], newTransfer("")
+	must(node.Client.SubmitTransfer(t.Context(), known, wait))
+	node.SetState(client.NodeStalled)
+	endpoint := startServer(t, node, func(writer http.ResponseWriter, request *http.Request) {
+		node.Handler.ServeHTTP(writer, request)
+		node.SetState(client.NodeReady)
+	})
+	start, invalid := time.Now(), newTransfer("")
+	invalid.Amount = "0"
+	results := must(must(client.New(client.Config{Node: endpoint})).SubmitTransfers(t.Context(), []client.TransferRequest{known, invalid, newTransfer("")}, wait))
+	assertEqual(t, "results", "final AM01 final", string(results[0].Status)+" "+results[1].Error.Reason+" "+string(results[2].Status))
+	assertEqual(t, "Retry-After was honored", true, time.Since(start) >= time.Second)
+}
+
+func TestWaitEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, err := apitest.NewLedger(t, 1).Nodes[0].Client.SubmitTransfer(ctx, newTransfer(""), wait)
+	assertEqual(t, "the error is the deadline", true, errors.Is(err, context.DeadlineExceeded))
+}
+
+func TestEventStreamResumesAfterTheLastCompleteEvent(t *testing.T) {
+	var connectionCount atomic.Int32
+	endpoint := startServer(t, &apitest.Node{}, func(writer http.ResponseWriter, request *http.Request) {
+		switch cursor := request.URL.Query().Get("cursor"); connectionCount.Add(1) {
+		case 1:
+			_, _ = io.WriteString(writer, "id: 1\ndata: {\"id\":\"a\"}\n\n: heartbeat\nid: 5\n\nid: 6\ndata: {\"id\":\"truncated\"}\n")
+		case 2:
+			_, _ = io.WriteString(writer, "id: 6\ndata: {\"id\":\"after "+cursor+"\"}\n\n")
+		default:
+			writer.WriteHeader(http.StatusUnauthorized)
+		}
+	})
+	var ids []string
+	var lastErr error
+	for event, err := range must(client.New(client.Config{Node: endpoint})).StreamEvents(t.Context(), client.EventQuery{}) {
+		ids, lastErr = append(ids, event.ID), err
+	}
+	assertEqual(t, "events", "a,after 5,", strings.Join(ids, ","))
+	assertEqual(t, "the stream ends with the refusal", true, lastErr != nil)
+}
+
+func TestEscapeCSVCell(t *testing.T) {
+	for _, text := range []string{"=1", "+1", "-1", "@A1", " =1", "\t1", "\r1", "\u200b=1", "＝1"} {
+		assertEqual(t, "formula", "'"+text, client.EscapeCSVCell(text))
+	}
+	for _, text := range []string{"", "a=1", "1-2"} {
+		assertEqual(t, "text", text, client.EscapeCSVCell(text))
+	}
+}

@@ -1,0 +1,164 @@
+package api
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+const (
+	// maxOperationBodyBytes holds one operation with every memo byte escaped.
+	maxOperationBodyBytes = 64 << 10
+	// maxItemBodyBytes bounds a batch in base64, and what the bulk decoder buffers for one item.
+	maxItemBodyBytes = 1 << 20
+	// maxBulkBodyBytes holds 20,000 memos of 2 KB that escaping has tripled. The body is streamed,
+	// and at most maxBulkMemoryBytes of it are kept.
+	maxBulkBodyBytes   = 128 << 20
+	maxBulkMemoryBytes = 48 << 20
+)
+
+var strictDecoding = json.RejectUnknownMembers(true)
+
+// decodeBody strictly decodes a body that is one JSON object.
+func decodeBody(writer http.ResponseWriter, request *http.Request, maxSizeBytes int64, destination any) error {
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
+	if _, err := buffer.ReadFrom(http.MaxBytesReader(writer, request.Body, maxSizeBytes)); err != nil {
+		return describeDecodingError(err)
+	}
+	return decodeObject(buffer.Bytes(), destination)
+}
+
+func decodeObject(data []byte, destination any) error {
+	if err := json.Unmarshal(data, destination, strictDecoding); err != nil {
+		return describeDecodingError(err)
+	}
+	return nil
+}
+
+// describeDecodingError names the field. It never quotes a value, which could be a memo.
+func describeDecodingError(err error) *client.Problem {
+	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newProblem(http.StatusRequestEntityTooLarge, client.CodeRequestTooLarge, "the body, or one item of it, exceeds %d bytes", tooLarge.Limit)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return newRefusal(http.StatusRequestTimeout, client.CodeRequestTimeout, "the body did not arrive within %s", readTimeout)
+	}
+	if syntactic, isSyntactic := errors.AsType[*jsontext.SyntacticError](err); isSyntactic {
+		problem := newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "invalid JSON at byte %d: %v", syntactic.ByteOffset, syntactic.Err)
+		if problem.Field = formatPointer(syntactic.JSONPointer); problem.Field != "" {
+			problem.Detail = problem.Field + ": " + problem.Detail
+		}
+		return problem
+	}
+	if semantic, isSemantic := errors.AsType[*json.SemanticError](err); isSemantic {
+		return describeSemanticError(semantic)
+	}
+	return newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "read the body: %v", err)
+}
+
+func describeSemanticError(err *json.SemanticError) *client.Problem {
+	field := formatPointer(err.JSONPointer)
+	switch {
+	case field == "":
+		return newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "expected a JSON object")
+	case errors.Is(err.Err, json.ErrUnknownName):
+		return newFieldProblem(http.StatusBadRequest, field, "unknown field")
+	case err.GoType == reflect.TypeFor[time.Time]():
+		return withReason("DT01", newFieldProblem(http.StatusBadRequest, field, `expected an RFC 3339 time such as "2030-01-31T12:00:00Z"`))
+	case err.GoType == reflect.TypeFor[[]byte]():
+		return newFieldProblem(http.StatusBadRequest, field, "expected a base64 string")
+	case err.JSONPointer.LastToken() == "amount":
+		return withReason("AM12", newFieldProblem(http.StatusBadRequest, field, `expected a decimal string such as "12.50"; a JSON number can lose precision`))
+	case err.GoType == reflect.TypeFor[string]():
+		return newFieldProblem(http.StatusBadRequest, field, "expected a string")
+	}
+	return newFieldProblem(http.StatusBadRequest, field, "expected a JSON object")
+}
+
+func formatPointer(pointer jsontext.Pointer) string {
+	const maxFieldLength = 100
+	field := strings.ReplaceAll(strings.TrimPrefix(string(pointer), "/"), "/", ".")
+	return strings.ToValidUTF8(field[:min(len(field), maxFieldLength)], "?")
+}
+
+// itemReader fails once it has supplied maxItemBodyBytes for one item, since the decoder would
+// buffer a value of any size.
+type itemReader struct {
+	io.Reader
+	itemSizeBytes int
+}
+
+func (r *itemReader) Read(buffer []byte) (int, error) {
+	if r.itemSizeBytes > maxItemBodyBytes {
+		return 0, &http.MaxBytesError{Limit: maxItemBodyBytes}
+	}
+	size, err := r.Reader.Read(buffer)
+	r.itemSizeBytes += size
+	return size, err
+}
+
+// decodeBulk streams {"transfers": [...]} and calls visit with each item or its error. It returns
+// the size of the body.
+func decodeBulk(writer http.ResponseWriter, request *http.Request, visit func(client.TransferRequest, error)) (int64, error) {
+	if request.ContentLength > maxBulkBodyBytes {
+		return 0, describeDecodingError(&http.MaxBytesError{Limit: maxBulkBodyBytes})
+	}
+	bufferSizeBytes := int(min(uint64(request.ContentLength), chunkSizeBytes)) // An unknown length is -1.
+	reader := &itemReader{Reader: bufio.NewReaderSize(http.MaxBytesReader(writer, request.Body, maxBulkBodyBytes), bufferSizeBytes)}
+	// The outer decoder is lenient so that these two errors fail only their item.
+	decoder := jsontext.NewDecoder(reader, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	if err := expectTokens(decoder, "{", `"transfers"`, "["); err != nil {
+		return 0, err
+	}
+	var transfer client.TransferRequest
+	for itemCount := 0; decoder.PeekKind() != ']'; itemCount++ {
+		item, err := decoder.ReadValue()
+		if err != nil {
+			return 0, describeDecodingError(err)
+		}
+		if itemCount == client.MaxBulkTransferCount {
+			problem := newProblem(http.StatusRequestEntityTooLarge, client.CodeRequestTooLarge, "transfers: more than %d items", client.MaxBulkTransferCount)
+			problem.Field = "transfers"
+			return 0, withReason("AM18", problem)
+		}
+		reader.itemSizeBytes, transfer = 0, client.TransferRequest{}
+		err = decodeObject(item, &transfer)
+		visit(transfer, err)
+	}
+	if err := expectTokens(decoder, "]", "}"); err != nil {
+		return 0, err
+	}
+	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
+		return 0, newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "unexpected data after the JSON object")
+	}
+	return decoder.InputOffset(), nil
+}
+
+// expectTokens reads the given delimiters and quoted names of a bulk body.
+func expectTokens(decoder *jsontext.Decoder, expectedTokens ...string) error {
+	for _, expected := range expectedTokens {
+		token, err := decoder.ReadToken()
+		if err != nil {
+			return describeDecodingError(err)
+		}
+		if byte(token.Kind()) != expected[0] || token.String() != strings.Trim(expected, `"`) {
+			field := "transfers"
+			if token.Kind() == '"' && decoder.StackDepth() == 1 {
+				field = formatPointer(decoder.StackPointer())
+			}
+			return newFieldProblem(http.StatusBadRequest, field, `the body must be an object whose only field is the array "transfers"`)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/api/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/submission/outbox"
+)
+
+// findMember returns 404 for an unknown name, unless the node may not know the member yet.
+func (s *server) findMember(field, name string) (protocol.MemberIndex, error) {
+	isCurrent, syncErr := s.checkSynced()
+	if member, isMember := s.Network.GetCurrentEpoch().FindMember(name); isMember {
+		return member, nil
+	}
+	if syncErr != nil {
+		return 0, syncErr
+	}
+	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "%s: %.70q is not a member", field, name)
+	problem.Field, problem.Checkpoint = field, new(s.describeCheckpoint(s.Store.GetHead(), isCurrent))
+	return 0, problem
+}
+
+func (s *server) parseOperationKey(request *http.Request) (key protocol.OperationKey, err error) {
+	if key.ID, err = operationbuilder.ParseID(request.PathValue("id")); err == nil {
+		key.Member, err = s.findMember("debtor", request.PathValue("debtor"))
+	}
+	return key, err
+}
+
+// findState reads the node's state and head before it searches, so that a 404 is true of the
+// checkpoint that it names.
+func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
+	isCurrent, syncErr := s.checkSynced()
+	head := s.Store.GetHead()
+	state, isFound, err := s.Submissions.GetState(key)
+	if isFound || err != nil {
+		return state, err
+	}
+	if syncErr != nil {
+		return state, syncErr
+	}
+	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "this node knows no operation %s of %s up to ledger size %d; that does not mean that it failed",
+		key.ID, s.getMemberName(key.Member), head.Checkpoint.LedgerSize)
+	problem.IsRetryable, problem.Checkpoint = true, new(s.describeCheckpoint(head, isCurrent))
+	return state, problem
+}
+
+func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) error {
+	options, err := parseAnswerOptions(request)
+	if err != nil {
+		return err
+	}
+	key, err := s.parseOperationKey(request)
+	if err != nil {
+		return err
+	}
+	if options.waitTimeout > 0 {
+		ctx, cancel := context.WithTimeout(request.Context(), options.waitTimeout)
+		defer cancel()
+		if state, isFound, err := s.Submissions.WaitForKey(ctx, key); err == nil && isFound {
+			return s.writeState(writer, http.StatusOK, state, options)
+		}
+	}
+	state, err := s.findState(key)
+	if err != nil {
+		return err
+	}
+	return s.writeState(writer, http.StatusOK, state, options)
+}
+
+func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {
+	query := newQueryParser(request)
+	omitMemo := query.parseBool("omit_memos")
+	if query.err != nil {
+		return query.err
+	}
+	key, err := s.parseOperationKey(request)
+	if err != nil {
+		return err
+	}
+	state, err := s.findState(key)
+	if err != nil {
+		return err
+	}
+	if state.Status != outbox.StatusFinal && state.Status != outbox.StatusRejected {
+		problem := newProblem(http.StatusConflict, client.CodeNotFinal, "operation %s is %s; only a final or rejected one has a receipt", key.ID, state.Status)
+		problem.IsRetryable = !state.Status.IsTerminal()
+		return problem
+	}
+	entries, err := s.Store.ReadEntries(state.Position, 1)
+	if err != nil {
+		return err
+	}
+	head := s.Store.GetHead()
+	evidence := receiptbuilder.Evidence{Entry: entries[0], Certificate: head.Certificate}
+	if evidence.InclusionPath, err = s.Store.ProveInclusion(state.Position, head.Checkpoint.LedgerSize); err != nil {
+		return err
+	}
+	for _, transition := range s.Store.GetTransitions() {
+		evidence.Transitions = append(evidence.Transitions, transition.Certificate)
+	}
+	if !omitMemo {
+		evidence.Keyring = s.Keyring
+	}
+	document, err := receiptbuilder.Build(s.Network, evidence)
+	if err == nil {
+		writeBody(writer, http.StatusOK, jsonContentType, document)
+	}
+	return err
+}

@@ -1,0 +1,120 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+var textContentType = []string{"text/plain; charset=utf-8"}
+
+// describeUnreadiness returns the 503 of a node that is syncing or stalled.
+func describeUnreadiness(status *NodeStatus) *client.Problem {
+	code := client.CodeUnavailable
+	switch status.State {
+	case client.NodeSyncing:
+		code = client.CodeSyncing
+	case client.NodeStalled:
+		code = client.CodeStalled
+	}
+	return newRefusal(http.StatusServiceUnavailable, code, "the node is %s: %s", status.State, cmp.Or(status.Reason, "try again later"))
+}
+
+// checkSynced fails while the node is syncing, and otherwise reports whether it is current. Call it
+// before reading the store: what is read afterwards is at least as recent.
+func (s *server) checkSynced() (isCurrent bool, _ error) {
+	status := s.Node.GetStatus()
+	if status.State == client.NodeSyncing {
+		return false, describeUnreadiness(&status)
+	}
+	return status.State == client.NodeReady, nil
+}
+
+func (s *server) isCurrent() bool { return s.Node.GetStatus().State == client.NodeReady }
+
+func checkLiveness(writer http.ResponseWriter, _ *http.Request) error {
+	writeBody(writer, http.StatusOK, textContentType, []byte("ok\n"))
+	return nil
+}
+
+func (s *server) checkReadiness(writer http.ResponseWriter, _ *http.Request) error {
+	if status := s.Node.GetStatus(); status.State != client.NodeReady {
+		return describeUnreadiness(&status)
+	}
+	writeBody(writer, http.StatusOK, textContentType, []byte("ready\n"))
+	return nil
+}
+
+func (s *server) getMetrics(writer http.ResponseWriter, request *http.Request) error {
+	promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(writer, request)
+	return nil
+}
+
+func (s *server) getStatus(writer http.ResponseWriter, _ *http.Request) error {
+	status := s.Node.GetStatus()
+	return writeJSON(writer, http.StatusOK, &client.StatusReport{
+		Member:     s.getMemberName(s.Self),
+		NodeStatus: status,
+		Checkpoint: s.describeCheckpoint(s.Store.GetHead(), status.State == client.NodeReady),
+		Time:       time.Now().UTC().Truncate(time.Millisecond),
+	})
+}
+
+func (s *server) getPeers(writer http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(writer, http.StatusOK, &client.PeerList{Peers: s.Node.GetPeers()})
+}
+
+// getGenesis uses the encoder that defines the genesis hash.
+func (s *server) getGenesis(writer http.ResponseWriter, _ *http.Request) error {
+	document, err := json.MarshalIndent(s.Network.Genesis, "", "  ")
+	if err == nil {
+		writeBody(writer, http.StatusOK, jsonContentType, append(document, '\n'))
+	}
+	return err
+}
+
+func (s *server) getNetwork(writer http.ResponseWriter, _ *http.Request) error {
+	isCurrent, err := s.checkSynced()
+	if err != nil {
+		return err
+	}
+	head := s.Store.GetHead()
+	network := client.Network{
+		Name:              s.Network.Name,
+		GenesisHash:       s.Network.GenesisHash.String(),
+		Member:            s.getMemberName(s.Self),
+		DefaultLifetimeMs: head.Configuration.Parameters.DefaultLifetimeMs,
+		MaxLifetimeMs:     s.Network.Timing.MaxLifetimeMs,
+		DuplicateWindowMs: s.Network.Timing.DuplicateWindowMs,
+		Reference:         s.describeCheckpoint(head, isCurrent),
+	}
+	for index, member := range head.Configuration.Members {
+		network.Members = append(network.Members, describeMember(index, member))
+	}
+	for _, currency := range head.Configuration.Currencies {
+		description := client.Currency{Code: currency.Code.String(), Exponent: currency.Exponent}
+		for _, issuer := range currency.Issuers {
+			description.Issuers = append(description.Issuers, client.Issuer{Member: issuer.Member, Cap: protocol.FormatAmount(issuer.CapMinorUnits, currency.Exponent)})
+		}
+		network.Currencies = append(network.Currencies, description)
+	}
+	return writeJSON(writer, http.StatusOK, &network)
+}
+
+func describeMember(index int, member protocol.Member) client.Member {
+	description := client.Member{
+		Index: index, Name: member.Name, Region: member.Region, BIC: member.BIC, ClearingID: member.ClearingID,
+		State: cmp.Or(string(member.State), "active"), IsProducer: member.IsProducer, IsSigner: member.IsSigner,
+		PaymentKey: member.Keys.Payment.String(),
+	}
+	for _, key := range member.Keys.Memo {
+		description.MemoKeys = append(description.MemoKeys, key.String())
+	}
+	return description
+}

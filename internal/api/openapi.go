@@ -1,0 +1,86 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"reflect"
+	"regexp"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+const securitySchemeName = "token"
+
+var pathParameterPattern = regexp.MustCompile(`\{(\w+)\}`)
+
+func newOpenAPIConfig() huma.Config {
+	return huma.Config{Formats: huma.DefaultFormats, OpenAPI: &huma.OpenAPI{
+		OpenAPI: "3.1.0",
+		Info: &huma.Info{
+			Title:       "Lindqvist ledger API",
+			Version:     "1",
+			Description: "Amounts are decimal strings. Repeating a request never pays twice. An error never means that a payment failed.",
+		},
+		Components: &huma.Components{
+			Schemas:         huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer),
+			SecuritySchemes: map[string]*huma.SecurityScheme{securitySchemeName: {Type: "http", Scheme: "bearer"}},
+		},
+	}}
+}
+
+// buildOpenAPI adds routes to document and encodes it.
+func buildOpenAPI(document *huma.OpenAPI, routes []route) ([]byte, error) {
+	for _, route := range routes {
+		document.AddOperation(describeRoute(document.Components.Schemas, route))
+	}
+	// Answers may gain fields, which must not break generated clients. Requests stay strict.
+	for name, schema := range document.Components.Schemas.Map() {
+		if !strings.HasSuffix(name, "Request") && name != "ExchangeOffer" && name != "SignedBatch" {
+			schema.AdditionalProperties = nil
+		}
+	}
+	return json.Marshal(document)
+}
+
+func describeRoute(registry huma.Registry, route route) *huma.Operation {
+	describeContent := func(mediaType string, example any) map[string]*huma.MediaType {
+		return map[string]*huma.MediaType{mediaType: {Schema: registry.Schema(reflect.TypeOf(example), true, "")}}
+	}
+	content := map[string]*huma.MediaType{}
+	if route.response != nil {
+		content = describeContent("application/json", route.response)
+	}
+	if route.textMediaType != "" {
+		content[route.textMediaType] = &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString}}
+	}
+	operation := &huma.Operation{
+		OperationID: route.id, Method: route.method, Path: route.path, Summary: route.summary,
+		Responses: map[string]*huma.Response{
+			"200":     {Description: http.StatusText(http.StatusOK), Content: content},
+			"default": {Description: "An RFC 9457 problem.", Content: describeContent(problemContentType[0], client.Problem{})},
+		},
+	}
+	if _, isOperation := route.response.(client.Operation); isOperation && route.method == http.MethodPost {
+		operation.Responses["202"] = &huma.Response{Description: "Accepted, and not terminal yet.", Content: content}
+	}
+	if route.eventData != nil {
+		operation.Responses["200"].Content = describeContent(eventContentType[0], route.eventData)
+	}
+	if route.request != nil {
+		operation.RequestBody = &huma.RequestBody{Required: true, Content: describeContent("application/json", route.request)}
+	}
+	if strings.HasPrefix(route.path, "/v1") {
+		operation.Security = []map[string][]string{{securitySchemeName: {}}}
+	}
+	for _, match := range pathParameterPattern.FindAllStringSubmatch(route.path, -1) {
+		operation.Parameters = append(operation.Parameters, &huma.Param{Name: match[1], In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeString}})
+	}
+	for _, parameter := range route.parameters {
+		operation.Parameters = append(operation.Parameters,
+			&huma.Param{Name: parameter.name, In: "query", Description: parameter.description, Schema: &huma.Schema{Type: parameter.schemaType}})
+	}
+	return operation
+}

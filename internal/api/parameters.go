@@ -1,0 +1,100 @@
+package api
+
+import (
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+const (
+	defaultWaitTimeout = 30 * time.Second
+	maxWaitTimeout     = 10 * time.Minute
+	defaultPageSize    = 1000
+	maxPageSize        = 10_000
+)
+
+// queryParser keeps the first error, so that a handler checks once.
+type queryParser struct {
+	url.Values
+	err error
+}
+
+func newQueryParser(request *http.Request) queryParser {
+	values, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		err = newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "query: %v", err)
+	}
+	return queryParser{values, err}
+}
+
+func (p *queryParser) fail(name, expected string) {
+	if p.err == nil {
+		p.err = newFieldProblem(http.StatusBadRequest, name, "%.70q is not %s", p.Get(name), expected)
+	}
+}
+
+func (p *queryParser) parseUint(name string, defaultValue, maxValue uint64) uint64 {
+	if p.Get(name) == "" {
+		return defaultValue
+	}
+	value, err := strconv.ParseUint(p.Get(name), 10, 64)
+	if err != nil || value > maxValue {
+		p.fail(name, "an integer from 0 to "+strconv.FormatUint(maxValue, 10))
+	}
+	return value
+}
+
+// parsePageSize lowers a limit above the maximum, since a short page loses nothing.
+func (p *queryParser) parsePageSize() int {
+	limit := p.parseUint("limit", defaultPageSize, math.MaxUint64)
+	if limit == 0 {
+		p.fail("limit", "a positive integer")
+	}
+	return int(min(limit, maxPageSize))
+}
+
+func (p *queryParser) parseBool(name string) bool {
+	value := p.Get(name)
+	if value != "" && value != "true" && value != "false" {
+		p.fail(name, "true or false")
+	}
+	return value == "true"
+}
+
+// parseTime returns the zero time for an absent parameter.
+func (p *queryParser) parseTime(name string) time.Time {
+	instant, err := time.Parse(time.RFC3339, p.Get(name))
+	if err != nil && p.Get(name) != "" {
+		p.fail(name, "an RFC 3339 time such as 2030-01-31T00:00:00Z")
+	}
+	return instant
+}
+
+// answerOptions are the parameters of submissions and look-ups.
+type answerOptions struct {
+	waitTimeout time.Duration // Zero: answer at once.
+	omitMemos   bool
+}
+
+func parseAnswerOptions(request *http.Request) (answerOptions, error) {
+	query := newQueryParser(request)
+	options := answerOptions{waitTimeout: defaultWaitTimeout, omitMemos: query.parseBool("omit_memos")}
+	if text := query.Get("timeout"); text != "" {
+		var err error
+		if options.waitTimeout, err = time.ParseDuration(text); err != nil || options.waitTimeout < 0 || options.waitTimeout > maxWaitTimeout {
+			query.fail("timeout", "a duration such as 30s, up to "+maxWaitTimeout.String())
+		}
+	}
+	switch query.Get("wait") {
+	case "final":
+	case "":
+		options.waitTimeout = 0
+	default:
+		query.fail("wait", `"final"`)
+	}
+	return options, query.err
+}

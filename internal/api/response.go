@@ -1,0 +1,113 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+// chunkSizeBytes is how much of a long answer is buffered before it is written.
+const chunkSizeBytes = 64 << 10
+
+// Header values are shared, since assigning them saves an allocation per request.
+var (
+	jsonContentType    = []string{"application/json"}
+	problemContentType = []string{"application/problem+json"}
+)
+
+var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func acquireBuffer() *bytes.Buffer { return bufferPool.Get().(*bytes.Buffer) }
+
+func releaseBuffer(buffer *bytes.Buffer) {
+	if buffer.Cap() <= 4*chunkSizeBytes {
+		buffer.Reset()
+		bufferPool.Put(buffer)
+	}
+}
+
+// writeBody ignores write errors, which mean that the client is gone.
+func writeBody(writer http.ResponseWriter, status int, contentType []string, body []byte) {
+	writer.Header()["Content-Type"] = contentType
+	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	writer.WriteHeader(status)
+	_, _ = writer.Write(body)
+}
+
+func writeJSON(writer http.ResponseWriter, status int, value any) error {
+	return writeDocument(writer, status, jsonContentType, value)
+}
+
+func writeDocument(writer http.ResponseWriter, status int, contentType []string, value any) error {
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
+	if err := json.MarshalWrite(buffer, value); err != nil {
+		return err
+	}
+	buffer.WriteByte('\n')
+	writeBody(writer, status, contentType, buffer.Bytes())
+	return nil
+}
+
+// responseStream writes a long 200 answer in constant memory. After an error it discards its input.
+type responseStream struct {
+	*bytes.Buffer
+	writer http.ResponseWriter
+	err    error
+}
+
+func newResponseStream(writer http.ResponseWriter, contentType []string) *responseStream {
+	writer.Header()["Content-Type"] = contentType
+	return &responseStream{Buffer: acquireBuffer(), writer: writer}
+}
+
+func (s *responseStream) writeJSON(value any) {
+	if s.err == nil {
+		s.err = json.MarshalWrite(s.Buffer, value)
+	}
+	if s.Len() >= chunkSizeBytes {
+		s.writeChunk()
+	}
+}
+
+// writeArrayElement writes the element of a JSON array that has the given index.
+func (s *responseStream) writeArrayElement(index int, value any) {
+	if index > 0 {
+		s.WriteByte(',')
+	}
+	s.writeJSON(value)
+}
+
+func (s *responseStream) writeChunk() {
+	if s.err == nil {
+		if s.err = http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(writeTimeout)); errors.Is(s.err, http.ErrNotSupported) {
+			s.err = nil
+		}
+	}
+	if s.err == nil {
+		_, s.err = s.writer.Write(s.Bytes())
+	}
+	s.Reset()
+}
+
+// flush sends everything written so far to the client.
+func (s *responseStream) flush() {
+	if s.writeChunk(); s.err == nil {
+		s.err = http.NewResponseController(s.writer).Flush()
+	}
+}
+
+// finish writes the remainder. After an error it aborts the connection or stream, so that the client
+// cannot take a truncated answer for a complete one.
+func (s *responseStream) finish() {
+	s.writeChunk()
+	releaseBuffer(s.Buffer)
+	if s.err != nil {
+		panic(http.ErrAbortHandler)
+	}
+}

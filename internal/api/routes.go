@@ -1,0 +1,106 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+// route is one operation of the API with its OpenAPI description.
+type route struct {
+	id, method, path, summary string
+	handle                    handlerFunc
+	parameters                []queryParameter
+	// request, response and eventData are zero values of the JSON types, or nil.
+	request, response, eventData any
+	textMediaType                string // Of an answer that is not JSON.
+}
+
+type queryParameter struct{ name, schemaType, description string }
+
+var (
+	omitMemosParameter = queryParameter{"omit_memos", huma.TypeBoolean, "Leaves memos out of the answer."}
+	limitParameter     = queryParameter{"limit", huma.TypeInteger, "Entries per page: 1,000 by default and at most 10,000."}
+	answerParameters   = []queryParameter{
+		{"wait", huma.TypeString, "`final` holds the answer until the status is terminal or the timeout passes."},
+		{"timeout", huma.TypeString, "The longest wait: 30s by default and at most 10m."},
+		omitMemosParameter,
+	}
+)
+
+func (s *server) listRoutes() []route {
+	return slices.Concat(s.listSubmissionRoutes(), s.listLedgerRoutes(), s.listNodeRoutes())
+}
+
+func (s *server) listSubmissionRoutes() []route {
+	newRoute := func(id, path, summary string, handle handlerFunc, request, response any) route {
+		return route{id: id, method: http.MethodPost, path: path, summary: summary, handle: handle, parameters: answerParameters, request: request, response: response}
+	}
+	return []route{
+		newRoute("submitTransfer", "/v1/transfers", "Pay from an account of this node's member",
+			s.submitTransfer, client.TransferRequest{}, client.Operation{}),
+		newRoute("submitTransfers", "/v1/transfers/bulk", "Submit up to 20,000 independent transfers",
+			s.submitTransfers, client.BulkRequest{}, client.Results{}),
+		newRoute("submitBatch", "/v1/batches", "Submit a batch that any member signed",
+			s.submitBatch, client.SignedBatch{}, client.Results{}),
+		newRoute("openAccount", "/v1/accounts", "Open an account",
+			s.openAccount, client.OpenAccountRequest{}, client.Operation{}),
+		newRoute("issueMoney", "/v1/issuances", "Issue money within this member's cap",
+			s.issueMoney, client.IssueRequest{}, client.Operation{}),
+		newRoute("redeemMoney", "/v1/redemptions", "Redeem money as its issuer",
+			s.redeemMoney, client.RedeemRequest{}, client.Operation{}),
+		newRoute("submitExchange", "/v1/exchanges", "Exchange two amounts atomically",
+			s.submitExchange, client.ExchangeRequest{}, client.Operation{}),
+		{id: "signCounterLeg", method: http.MethodPost, path: "/v1/exchanges/counter-legs", summary: "Agree to an exchange as its creditor",
+			handle: s.signCounterLeg, request: client.ExchangeOffer{}, response: client.CounterLeg{}},
+	}
+}
+
+func (s *server) listLedgerRoutes() []route {
+	return []route{
+		{id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}", summary: "Look up a transfer or another operation",
+			handle: s.getTransfer, parameters: answerParameters, response: client.Operation{}},
+		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
+			handle: s.getReceipt, parameters: []queryParameter{omitMemosParameter}, response: map[string]any{}},
+		{id: "readLedger", method: http.MethodGet, path: "/v1/ledger", summary: "Read final entries in order",
+			handle: s.readLedger, response: client.LedgerPage{}, parameters: []queryParameter{
+				{"from", huma.TypeInteger, "The first position."}, limitParameter, omitMemosParameter,
+				{"include_encoding", huma.TypeBoolean, "Adds each operation's binary encoding."},
+			}},
+		{id: "getConsistencyProof", method: http.MethodGet, path: "/v1/ledger/consistency", summary: "Prove that one final prefix extends another",
+			handle: s.getConsistencyProof, response: client.ConsistencyProof{}, parameters: []queryParameter{
+				{"old_size", huma.TypeInteger, "The earlier ledger size."},
+				{"new_size", huma.TypeInteger, "The later ledger size; the latest by default."},
+			}},
+		{id: "getAccount", method: http.MethodGet, path: "/v1/accounts/{member}/{account}", summary: "Get an account's balances",
+			handle: s.getAccount, response: client.Account{}},
+		{id: "readStatement", method: http.MethodGet, path: "/v1/accounts/{member}/{account}/statement", summary: "Read a statement of an account of this node's member",
+			handle: s.readStatement, response: client.Statement{}, textMediaType: "text/csv", parameters: []queryParameter{
+				{"from", huma.TypeString, "The first ledger time, in RFC 3339."},
+				{"to", huma.TypeString, "The ledger time before which the statement ends."},
+				{"cursor", huma.TypeString, "The previous page's next_cursor."}, limitParameter,
+				{"format", huma.TypeString, "`json` or `csv`. With CSV, the Next-Cursor header holds the cursor."},
+			}},
+		{id: "streamEvents", method: http.MethodGet, path: "/v1/events", summary: "Stream a member's events as server-sent events",
+			handle: s.streamEvents, eventData: client.Event{}, parameters: []queryParameter{
+				{"cursor", huma.TypeString, "An event ID, or `latest`. The Last-Event-ID header overrides it. By default the stream starts at position 0."},
+				{"member", huma.TypeString, "This node's member by default."},
+				{"include_tentative", huma.TypeBoolean, "Adds tentative events and their reversals."}, omitMemosParameter,
+			}},
+	}
+}
+
+func (s *server) listNodeRoutes() []route {
+	return []route{
+		{id: "getStatus", method: http.MethodGet, path: "/v1/status", summary: "Get the node's state", handle: s.getStatus, response: client.StatusReport{}},
+		{id: "getPeers", method: http.MethodGet, path: "/v1/peers", summary: "List the peer connections", handle: s.getPeers, response: client.PeerList{}},
+		{id: "getNetwork", method: http.MethodGet, path: "/v1/network", summary: "Get the members, currencies and signing reference", handle: s.getNetwork, response: client.Network{}},
+		{id: "getGenesis", method: http.MethodGet, path: "/v1/genesis", summary: "Get the genesis file", handle: s.getGenesis, response: map[string]any{}},
+		{id: "checkLiveness", method: http.MethodGet, path: "/healthz", summary: "Check that the process runs", handle: checkLiveness, textMediaType: "text/plain"},
+		{id: "checkReadiness", method: http.MethodGet, path: "/readyz", summary: "Check that the node is ready", handle: s.checkReadiness, textMediaType: "text/plain"},
+		{id: "getMetrics", method: http.MethodGet, path: "/metrics", summary: "Get Prometheus metrics", handle: s.getMetrics, textMediaType: "text/plain"},
+	}
+}

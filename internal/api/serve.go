@@ -1,0 +1,67 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	readHeaderTimeout  = 10 * time.Second
+	readTimeout        = time.Minute
+	idleTimeout        = 2 * time.Minute
+	shutdownTimeout    = 3 * time.Second
+	maxHeaderSizeBytes = 16 << 10
+	// writeTimeout limits how long a client may leave a part of an answer unread.
+	writeTimeout = 30 * time.Second
+	// http2WindowSizeBytes lets a bulk upload fill a link with a round trip of tens of milliseconds.
+	http2WindowSizeBytes = 2 << 20
+)
+
+// Serve answers HTTP/1.1 and HTTP/2 on listener until ctx ends, which also ends every wait and
+// event stream. Without tlsConfig it serves cleartext, with HTTP/2 by prior knowledge.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
+	server := &http.Server{
+		Handler:           handler,
+		TLSConfig:         tlsConfig.Clone(),
+		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      readTimeout + maxWaitTimeout + writeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderSizeBytes,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+		Protocols:         new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxConcurrentRequestCount,
+			MaxReceiveBufferPerConnection: http2WindowSizeBytes,
+			MaxReceiveBufferPerStream:     http2WindowSizeBytes / 2,
+		},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	serveErrors := make(chan error, 1)
+	go func() {
+		if tlsConfig != nil {
+			serveErrors <- server.ServeTLS(listener, "", "")
+		} else {
+			serveErrors <- server.Serve(listener)
+		}
+	}()
+	select {
+	case err := <-serveErrors:
+		return fmt.Errorf("serve the API on %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownCtx) != nil {
+		return server.Close()
+	}
+	return nil
+}
