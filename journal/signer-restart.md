@@ -1,0 +1,54 @@
+# Signer restart
+
+A signer that forgets a vote is Byzantine. Yet a power loss on all nodes must cost only seconds, and a signer with an
+empty disk must return without an operator.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Trust any log that parses | An old backup parses. |
+| Always wait for a quorum of other signers and skip 3 views | After a power loss on all nodes, nobody could certify those views. |
+| Require a new key after every lost log | Safe, but each disk failure needs a governance vote. |
+| Query at every start, and recover only on evidence of loss | Chosen. An unrevealed rollback remains unsafe beside a full Byzantine third (`UNREVEALED_ROLLBACK`). |
+
+## What recovery needs
+
+`spec/check` finds two conflicting finalizations when any one of these rules is removed. With all of them and two
+lost logs it finds none in 10.5 million states (3.6 million with epochs).
+
+| Rule | Reason | Macro |
+|---|---|---|
+| First voting view = highest certified view + 3 | A vote in v needs a certificate for v - 1, whose honest voters hold only v - 2. | `RECOVERY_MARGIN=2` |
+| Count only replies from signers that are not recovering | A second wiped signer reports too low a view. The code also excludes one below its first voting view. | `BREAK_RELIABLE_REPLIES` |
+| Do not finish while the anchor ends the epoch | The signer may have voted in the next epoch. | `BREAK_RECOVERY_EPOCH_END` |
+| Hold every skip certificate above the anchor first | A reply can reveal a later view without the notarization that ended the epoch. | `BREAK_RECOVERY_CATCH_UP` |
+
+The design counts the 3 views across an epoch boundary. I replaced that. Once the last block is finalized, a different
+committee can pass any number of views while the old signers still answer from the old epoch, so no fixed margin is
+enough. Instead the signer asks the next committee whenever the epoch may have ended. If the justified anchor does not
+end the epoch, no finalization of its end preceded the start, so the signer has no vote in a later epoch.
+
+## The log
+
+- A signer logs every certificate of an open view, about 9 KB per view at 100 signers. Choosing those that justify each
+  vote would save little, and the margin of 3 depends on never missing one.
+- Votes are keyed by epoch and view, apart from the current epoch's state, because the log can be ahead of a restored
+  ledger (`TestLogAheadOfTheLedger`).
+- The truncation point does not move during the restart query. Otherwise catching up would close the very views whose
+  votes prove a rollback.
+- An own signature that the log lacks starts recovery if its view can precede the restart. In a later view it means a
+  second live process, which recovery cannot stop, so it only raises an alert.
+
+## The override
+
+An override that only set a first voting view would not work: the stalled view usually holds the signer's own forgotten
+votes, and the first reply would start recovery again. So an overridden signer still queries, and adopts those votes
+into its log. The operator names no view and cannot name a wrong one.
+
+## Evidence
+
+`go test ./internal/finality -run RandomFaults -seeds 3000` passed: 9 nodes, 3 epochs, up to 2 liars among 7 signers,
+loss, partitions, power losses and a repeatedly wiped signer. It checks that no vote leaves before its fsync and that no
+honest signer contradicts itself. With two liars *and* a wiped signer it checks safety only, since the remaining four
+are no quorum. In `TestPowerLossOnAllNodes`, finality resumes within 3 simulated seconds in each of 100 power losses.
