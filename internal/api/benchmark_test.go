@@ -46,7 +46,7 @@ func (l load) generate() {
 	httpClient := client.NewHTTPClient(nil)
 	if l.IsHTTP2 {
 		transport := httpClient.Transport.(*http.Transport)
-		transport.Protocols, transport.MaxConnsPerHost = new(http.Protocols), 1
+		transport.Protocols, transport.MaxConnsPerHost = new(http.Protocols), 64
 		transport.Protocols.SetUnencryptedHTTP2(true)
 	}
 	memo, bulkSize := strings.Repeat("m", l.MemoSizeBytes), cmp.Or(l.BulkSize, 1)
@@ -67,7 +67,10 @@ func (l load) generate() {
 				request := must(http.NewRequest(method, l.Endpoint.URL+l.Path, bytes.NewReader(body)))
 				request.Header.Set("Authorization", "Bearer "+l.Endpoint.Token)
 				response, err := httpClient.Do(request)
-				answer := must(io.ReadAll(must(response, err).Body))
+				if err != nil {
+					panic(err)
+				}
+				answer := must(io.ReadAll(response.Body))
 				if response.Body.Close(); response.StatusCode != http.StatusOK || bytes.Contains(answer, []byte(`"error":`)) {
 					panic(fmt.Sprintf("HTTP %d: %.300s", response.StatusCode, answer))
 				}
@@ -114,6 +117,7 @@ func BenchmarkSubmit(b *testing.B) {
 		{"liveness_http2", load{Path: "/healthz", TransferCount: 60_000, Concurrency: 4000, IsRead: true, IsHTTP2: true}},
 		{"single_http1", load{Path: single, TransferCount: 60_000, MemoSizeBytes: 400, Concurrency: 4000}},
 		{"single_http2", load{Path: single, TransferCount: 60_000, MemoSizeBytes: 400, Concurrency: 4000, IsHTTP2: true}},
+		{"single_16000_http2", load{Path: single, TransferCount: 80_000, MemoSizeBytes: 400, Concurrency: 16_000, IsHTTP2: true}},
 		{"bulk_400B", load{Path: bulk, TransferCount: 100_000, BulkSize: 1000, MemoSizeBytes: 400, Concurrency: 20}},
 		{"bulk_2KB", load{Path: bulk, TransferCount: 40_000, BulkSize: 20_000, MemoSizeBytes: 2048, Concurrency: 1}},
 	} {

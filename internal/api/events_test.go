@@ -105,7 +105,10 @@ func TestStoppedConsumerDelaysNothingAndLosesNothing(t *testing.T) {
 	request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+"/v1/events", nil))
 	request.Header = http.Header{"Authorization": {"Bearer " + node.Token}, "Last-Event-Id": {"1"}}
 	response, err := http.DefaultClient.Do(request)
-	defer must(response, err).Body.Close()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
 	const transferCount = 6000 // 14 MB of events exceed the socket buffers.
 	must(node.Client.SubmitTransfers(t.Context(), newTransfers(transferCount, strings.Repeat("m", 2048)), client.Options{Wait: true, OmitMemos: true}))
 	scanner := bufio.NewScanner(response.Body)

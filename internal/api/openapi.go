@@ -42,6 +42,8 @@ func buildOpenAPI(document *huma.OpenAPI, routes []route) ([]byte, error) {
 			schema.AdditionalProperties = nil
 		}
 	}
+	// A result has either an operation's fields or an error.
+	document.Components.Schemas.Map()["Result"].Required = nil
 	return json.Marshal(document)
 }
 

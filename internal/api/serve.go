@@ -18,6 +18,9 @@ const (
 	maxHeaderSizeBytes = 16 << 10
 	// writeTimeout limits how long a client may leave a part of an answer unread.
 	writeTimeout = 30 * time.Second
+	// maxHTTP2StreamCount makes a client spread its waiting requests over connections, because
+	// net/http scans a connection's open streams for every frame that it writes (journal/api-cost.md).
+	maxHTTP2StreamCount = 1000
 	// http2WindowSizeBytes lets a bulk upload fill a link with a round trip of tens of milliseconds.
 	http2WindowSizeBytes = 2 << 20
 )
@@ -37,7 +40,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          maxConcurrentRequestCount,
+			MaxConcurrentStreams:          maxHTTP2StreamCount,
 			MaxReceiveBufferPerConnection: http2WindowSizeBytes,
 			MaxReceiveBufferPerStream:     http2WindowSizeBytes / 2,
 		},

@@ -62,7 +62,10 @@ func sendRequest(node *apitest.Node, method, path, body string, headers ...strin
 		request.Header.Set(headers[index], headers[index+1])
 	}
 	response, err := http.DefaultClient.Do(request)
-	defer must(response, err).Body.Close()
+	if err != nil {
+		panic(err)
+	}
+	defer response.Body.Close()
 	return answer{response.StatusCode, response.Header, must(io.ReadAll(response.Body))}
 }
 
