@@ -22,7 +22,7 @@ const (
 	emptyMemoPercent   = 10
 	// memoScaleBytes is the scale of the exponential memo size distribution. With the empty memos, the
 	// cap, the encryption envelope and the other fields, the mean encoded transfer has 500 bytes.
-	memoScaleBytes = 490
+	memoScaleBytes = 462
 	maxAmount      = 1_000_00
 	// Arrivals per 10,000 of each exceptional kind.
 	retryShare, conflictShare, overdraftShare, doubleSpendShare = 100, 10, 50, 10

@@ -40,7 +40,7 @@ func TestSeedDeterminesWorkload(t *testing.T) {
 }
 
 func TestTrafficHasTheRequiredShape(t *testing.T) {
-	const envelopeSizeBytes = 17
+	const envelopeSizeBytes = 51
 	load := generateWorkload(t, 1, Traffic{})
 	sentCounts, kindCounts, sizeBytes := make([]int, load.MemberCount), map[Kind]int{}, 0
 	for index, request := range load.Requests {

@@ -1,0 +1,124 @@
+package bench
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/history"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
+)
+
+// transfer is a node's description of a transfer, in the workload's terms.
+type transfer struct {
+	workload.Content
+	history.Answer
+	number uint32
+}
+
+func buildTransferRequest(load *workload.Workload, request *workload.Request) client.TransferRequest {
+	return client.TransferRequest{
+		ID:            load.GetID(request.Number).String(),
+		DebitAccount:  load.FormatAccount(request.DebitAccount),
+		Creditor:      workload.FormatMember(request.Creditor),
+		CreditAccount: load.FormatAccount(request.CreditAccount),
+		Amount:        workload.FormatAmount(request.Amount),
+		Currency:      workload.GetCurrency(request.DebitAccount),
+		Memo:          load.GetMemo(request),
+	}
+}
+
+// decodeTransfer fails if the workload cannot have caused operation.
+func decodeTransfer(load *workload.Workload, operation *client.Operation) (decoded transfer, _ error) {
+	id, err := uuid.Parse(operation.ID)
+	number, isKnown := load.FindNumber(id)
+	if err != nil || !isKnown || operation.Type != "transfer" {
+		return decoded, fmt.Errorf("%s %q is not in the workload", operation.Type, operation.ID)
+	}
+	var errs [7]error
+	decoded.number = number
+	decoded.Debtor, errs[0] = load.ParseMember(operation.Debtor)
+	decoded.Creditor, errs[1] = load.ParseMember(operation.Creditor)
+	decoded.DebitAccount, errs[2] = load.ParseAccount(operation.DebitAccount)
+	decoded.CreditAccount, errs[3] = load.ParseAccount(operation.CreditAccount)
+	decoded.Amount, errs[4] = workload.ParseAmount(operation.Amount)
+	decoded.Answer, errs[5] = decodeAnswer(operation)
+	if operation.Currency != workload.GetCurrency(decoded.DebitAccount) {
+		errs[6] = fmt.Errorf("currency %q is not that of the debit account", operation.Currency)
+	}
+	if err := errors.Join(errs[:]...); err != nil {
+		return decoded, fmt.Errorf("transfer %s: %w", operation.ID, err)
+	}
+	return decoded, nil
+}
+
+func decodeAnswer(operation *client.Operation) (history.Answer, error) {
+	answer := history.Answer{Status: history.StatusCommitted}
+	switch {
+	case operation.Status == client.StatusPending || operation.Status == client.StatusTentative:
+		return history.Answer{Status: history.StatusAcknowledged}, nil
+	case operation.Status == client.StatusExpired:
+		return history.Answer{Status: history.StatusExpired}, nil
+	case operation.Status == client.StatusFinal && operation.Reason == "":
+		answer.Outcome = history.OutcomeApplied
+	case operation.Status == client.StatusRejected && operation.Reason == "AM04":
+		answer.Outcome = history.OutcomeInsufficientFunds
+	default:
+		return answer, fmt.Errorf("status %q with reason %q is impossible for this workload", operation.Status, operation.Reason)
+	}
+	if operation.Position == nil || *operation.Position > math.MaxUint32 {
+		return answer, fmt.Errorf("status %q comes without a possible position", operation.Status)
+	}
+	answer.Position = uint32(*operation.Position)
+	return answer, nil
+}
+
+// decodeEntry converts a ledger entry. One that the workload cannot have caused is a violation, and
+// gets history.UnknownNumber.
+func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
+	result := history.Entry{Number: history.UnknownNumber, Outcome: history.Outcome(entry.Outcome)}
+	if entry.Position != nil {
+		result.Position = *entry.Position
+	}
+	hashErr := decodeHash(&result.OperationHash, entry.OperationHash)
+	decoded, err := decodeTransfer(record.Workload, &entry.Operation)
+	switch err = errors.Join(err, hashErr); {
+	case err != nil:
+		record.AddViolation(history.RuleUnsentTransfer, "position %d: %v", result.Position, err)
+	case decoded.Outcome != result.Outcome:
+		record.AddViolation(history.RuleWrongAnswer, "position %d has status %s and outcome byte %d", result.Position, entry.Status, entry.Outcome)
+	default:
+		result.Number, result.Content = decoded.number, decoded.Content
+	}
+	return result
+}
+
+func decodeHash(hash *[32]byte, text string) error {
+	if len(text) != 2*len(hash) {
+		return fmt.Errorf("hash %q has %d characters, expected %d", text, len(text), 2*len(hash))
+	}
+	_, err := hex.Decode(hash[:], []byte(text))
+	return err
+}
+
+// isBoundToHash reports whether the entry's fields are those that its operation hash commits to, by
+// rebuilding the encoding up to the sealed memo.
+func isBoundToHash(load *workload.Workload, source *client.Entry, entry history.Entry) bool {
+	const transferKind = 1
+	appendText := func(buffer []byte, text string) []byte {
+		return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
+	}
+	id := load.GetID(entry.Number)
+	prefix := append(binary.AppendUvarint([]byte{transferKind}, uint64(entry.Debtor)), id[:]...)
+	prefix = appendText(binary.AppendUvarint(prefix, uint64(source.ExpiresAt.UnixMilli())), source.DebitAccount)
+	prefix = appendText(binary.AppendUvarint(prefix, uint64(entry.Creditor)), source.CreditAccount)
+	prefix = append(binary.AppendUvarint(prefix, entry.Amount), source.Currency...)
+	return bytes.HasPrefix(source.Encoded, prefix) && sha256.Sum256(source.Encoded) == entry.OperationHash
+}

@@ -1,0 +1,118 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// pingTimeout, twice over, detects a host that lost power without closing its connections.
+	pingTimeout  = 5 * time.Second
+	queryTimeout = 10 * time.Second
+	// maxConnectionCount bounds the dials that a burst of requests starts to one node.
+	maxConnectionCount = 64
+)
+
+// node is the benchmark's client of one member's node, with what it has observed there.
+type node struct {
+	*client.Client
+	index      int
+	endpoint   client.Endpoint
+	httpClient *http.Client
+
+	// These describe the latest status request.
+	isReachable, isReady atomic.Bool
+	ledgerSize           atomic.Uint64
+	// The node's sampler owns the other fields until it stops.
+	statuses []statusSample
+	usage    usage
+	// consensusCounts is from the latest status.
+	consensusCounts ConsensusCounts
+}
+
+func newNode(index int, endpoint client.Endpoint, tlsConfig *tls.Config) (*node, error) {
+	protocols := &http.Protocols{}
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	httpClient := &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     tlsConfig.Clone(),
+		TLSHandshakeTimeout: queryTimeout,
+		Protocols:           protocols,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+		DisableCompression:  true,
+		MaxConnsPerHost:     maxConnectionCount,
+		MaxIdleConnsPerHost: maxConnectionCount,
+	}}
+	// The benchmark decides about every repetition itself, since each one is part of the history.
+	apiClient, err := client.New(client.Config{Node: endpoint, HTTPClient: httpClient, MaxAttemptCount: 1, RequestTimeout: queryTimeout})
+	return &node{Client: apiClient, index: index, endpoint: endpoint, httpClient: httpClient}, err
+}
+
+func (n *node) openResponse(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, n.endpoint.URL+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+n.endpoint.Token)
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	return n.httpClient.Do(request)
+}
+
+var responseBuffers = sync.Pool{New: func() any { return &bytes.Buffer{} }}
+
+// postJSON makes one attempt and decodes a successful answer into result. An answer with an error
+// status is a *client.Problem. If isSent is false, the node cannot have received the request.
+func (n *node) postJSON(ctx context.Context, path string, body, result any) (isSent bool, _ error) {
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return false, err
+	}
+	var isConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
+	response, err := n.openResponse(ctx, http.MethodPost, path, bytes.NewReader(encoded))
+	if err != nil {
+		return isConnected.Load(), err
+	}
+	defer response.Body.Close()
+	buffer := responseBuffers.Get().(*bytes.Buffer)
+	defer responseBuffers.Put(buffer)
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(response.Body); err != nil {
+		return true, err
+	}
+	if response.StatusCode/100 == 2 {
+		return true, json.Unmarshal(buffer.Bytes(), result)
+	}
+	problem := &client.Problem{}
+	if json.Unmarshal(buffer.Bytes(), problem) != nil || problem.Code == "" {
+		return true, fmt.Errorf("HTTP status %d without a problem document", response.StatusCode)
+	}
+	return true, problem
+}
+
+// sleepFor reports whether the duration passed before ctx ended.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

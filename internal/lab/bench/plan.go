@@ -1,0 +1,264 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
+)
+
+const (
+	// wideK covers an honest anticone of two slots of 50 producers, with a margin.
+	wideK           = 124
+	payrollFileSize = 20_000
+	payrollInterval = 30 * time.Second
+	// onsetDuration moves the transfers that are in flight when a fault begins into the fault's phase.
+	onsetDuration = 3 * time.Second
+	// Above maxSingleRatePerSecond, transfers are coalesced for defaultCoalesceInterval.
+	maxSingleRatePerSecond  = 12_000
+	defaultCoalesceInterval = 10 * time.Millisecond
+	// genesisLead is how long before the load the hosts of a distributed run can start the ledger.
+	genesisLead = 15 * time.Minute
+	// maxClientSignedDuration keeps a run within the lifetime of one client.Signer.
+	maxClientSignedDuration = 30 * time.Minute
+)
+
+// Options selects a scenario and overrides its values. A zero field keeps the scenario's value.
+type Options struct {
+	Scenario              string
+	AccountCount          int
+	RatePerSecond         float64
+	Duration, Recovery    time.Duration
+	Behaviors             []string
+	TraceFile, FaultsFile string
+	// SubmitMode is "single" or "bulk". The default depends on the rate.
+	SubmitMode string
+	// LoadStart is the absolute start of the load on Cluster.Hosts.
+	LoadStart time.Time
+	// Cluster has the seed, the hosts, the directories and the nodes' settings, and may override the
+	// counts, the network and the packet loss. The plan fills in the rest.
+	Cluster labnet.Spec
+}
+
+// phase is an interval of scheduled times that has its own latency targets.
+type phase struct {
+	name          string
+	start, end    time.Duration
+	p50, p99      Target
+	hasTailLimits bool
+}
+
+// Plan is everything that Options determine about a run. Equal options give equal plans on every
+// machine, which is how hosts and driver agree without communicating.
+type Plan struct {
+	// Spec describes the cluster and its fault schedule.
+	Spec labnet.Spec
+
+	options  Options
+	scenario Scenario
+	accounts workload.Accounts
+	traffic  workload.Traffic
+	// coalesceInterval is 0 if each transfer is a request of its own.
+	coalesceInterval time.Duration
+	outages          [][]outage // By member.
+	// senders are the members that are honest and end the run healthy.
+	senders, lyingMembers, wipedMembers []int
+}
+
+// NewPlan validates options and resolves them against their scenario.
+func NewPlan(options Options) (*Plan, error) {
+	scenario, err := findScenario(options.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	if !(options.RatePerSecond >= 0) || min(options.Duration, options.Recovery) < 0 {
+		return nil, errors.New("--rate, --duration and --recovery must be positive")
+	}
+	if (len(options.Cluster.Hosts) > 0) == options.LoadStart.IsZero() {
+		return nil, errors.New("--hosts and --load-start must be given together")
+	}
+	if len(options.Behaviors) > 0 && scenario.fault != faultLie {
+		return nil, fmt.Errorf("--behaviors does not apply to scenario %s, in which no node lies", scenario.Name)
+	}
+	p := &Plan{options: options, scenario: scenario}
+	p.resolveTimeline()
+	for _, resolve := range []func() error{p.resolveCluster, p.resolveFaults, p.resolveTraffic} {
+		if err := resolve(); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+// resolveTimeline shortens the lead-in and the recovery along with a short main phase.
+func (p *Plan) resolveTimeline() {
+	scenario := &p.scenario
+	if duration := p.options.Duration; duration > 0 {
+		scenario.leadIn = min(scenario.leadIn, max(duration/2, 2*onsetDuration))
+		scenario.recovery = min(scenario.recovery, max(duration, 30*time.Second))
+	}
+	scenario.duration = cmp.Or(p.options.Duration, scenario.duration, defaultDuration)
+	scenario.recovery = cmp.Or(p.options.Recovery, scenario.recovery)
+	scenario.ratePerSecond = cmp.Or(p.options.RatePerSecond, scenario.ratePerSecond, peakRatePerSecond)
+}
+
+func (p *Plan) resolveCluster() (err error) {
+	p.Spec = p.options.Cluster
+	spec, scenario := &p.Spec, p.scenario
+	layout := devnet.Layout{NodeCount: cmp.Or(spec.NodeCount, scenario.nodeCount, defaultNodeCount), ProducerCount: spec.ProducerCount}
+	layout.SignerCount = cmp.Or(spec.SignerCount, min(layout.NodeCount, cmp.Or(scenario.signerCount, devnet.DefaultSignerCount)))
+	if scenario.fault == faultPartitionRoles {
+		layout.ProducerCount = cmp.Or(spec.ProducerCount, layout.SignerCount/2)
+	}
+	if err := layout.ApplyDefaults(); err != nil {
+		return err
+	}
+	spec.NodeCount, spec.ProducerCount, spec.SignerCount = layout.NodeCount, layout.ProducerCount, layout.SignerCount
+	if spec.Network = cmp.Or(spec.Network, scenario.network, labnet.NetworkWAN); !slices.Contains(labnet.Networks, spec.Network) {
+		return fmt.Errorf("--network %q is not one of %q", spec.Network, labnet.Networks)
+	}
+	spec.LossPercent, spec.DisableStallRefusal = cmp.Or(spec.LossPercent, scenario.lossPercent), scenario.disableStallRefusal
+	if len(spec.Hosts) > 0 {
+		spec.StartTime = p.options.LoadStart.Add(-genesisLead).Truncate(time.Millisecond)
+	}
+	if scenario.isWide {
+		spec.Timing, spec.Parameters = layout.Timing, layout.Parameters
+		spec.Timing.SlotMs, spec.Parameters.ProducersPerSlot = 1000, spec.ProducerCount
+		spec.Parameters.K = max(wideK, 2*spec.ProducerCount)
+		spec.Parameters.MaxMergesetBlocks = 10 * spec.Parameters.K
+	}
+	p.accounts, err = workload.NewAccounts(spec.Seed, spec.NodeCount, p.options.AccountCount)
+	spec.WriteBalances = p.accounts.WriteBalances
+	return err
+}
+
+func (p *Plan) resolveFaults() (err error) {
+	behaviors := p.options.Behaviors
+	if len(behaviors) == 0 {
+		behaviors = []string{p.scenario.behavior}
+	}
+	if p.options.FaultsFile == "" {
+		p.Spec.Faults = buildFaults(p.Spec, p.scenario.fault, behaviors, p.scenario.leadIn, p.scenario.leadIn+p.scenario.duration)
+	} else if p.Spec.Faults, err = labnet.ReadFaults(p.options.FaultsFile); err != nil {
+		return err
+	}
+	if err := labnet.ValidateFaults(p.Spec.Faults, p.Spec.NodeCount); err != nil {
+		return err
+	}
+	for _, fault := range p.Spec.Faults {
+		switch fault.Action {
+		case labnet.ActionLie:
+			p.lyingMembers = append(p.lyingMembers, fault.Members...)
+		case labnet.ActionWipe:
+			p.wipedMembers = append(p.wipedMembers, fault.Members...)
+		}
+	}
+	p.outages = findOutages(p.Spec)
+	for member, outages := range p.outages {
+		if len(outages) == 0 || outages[len(outages)-1].end != never {
+			p.senders = append(p.senders, member)
+		}
+	}
+	if len(p.senders) == 0 {
+		return errors.New("the fault schedule must end with a quorum of signers running and connected")
+	}
+	return nil
+}
+
+func (p *Plan) resolveTraffic() error {
+	scenario := p.scenario
+	p.traffic = workload.Traffic{Senders: p.senders, IsMaxSize: scenario.isMaxSize, Segments: []workload.Segment{
+		{Duration: scenario.leadIn, RatePerSecond: scenario.ratePerSecond * cmp.Or(scenario.leadInRateShare, 1)},
+		{Duration: scenario.duration + scenario.recovery, RatePerSecond: scenario.ratePerSecond},
+	}}
+	if scenario.hasPayroll {
+		p.traffic.PayrollSize, p.traffic.PayrollInterval = payrollFileSize, min(payrollInterval, scenario.duration)
+	}
+	switch mode := p.options.SubmitMode; {
+	case mode != "" && mode != "single" && mode != "bulk":
+		return fmt.Errorf("--submit %q is not single or bulk", mode)
+	case mode == "bulk" && scenario.isClientSigned:
+		return fmt.Errorf("--submit bulk does not apply to scenario %s, which signs each transfer", scenario.Name)
+	case mode == "bulk" || (mode == "" && scenario.ratePerSecond > maxSingleRatePerSecond && !scenario.isClientSigned):
+		p.coalesceInterval = defaultCoalesceInterval
+	}
+	return nil
+}
+
+// buildWorkload returns the requests and the duration of the load.
+func (p *Plan) buildWorkload() (load *workload.Workload, duration time.Duration, err error) {
+	if p.options.TraceFile == "" {
+		load, err = workload.Generate(p.accounts, p.traffic)
+		duration = p.scenario.leadIn + p.scenario.duration + p.scenario.recovery
+	} else if load, err = p.readTrace(); err == nil {
+		duration = load.Requests[len(load.Requests)-1].ScheduledAt + time.Millisecond
+	}
+	if p.scenario.isClientSigned && duration > maxClientSignedDuration {
+		return nil, 0, fmt.Errorf("the load lasts %v, above the maximum %v for client-signed transfers", duration, maxClientSignedDuration)
+	}
+	return load, duration, err
+}
+
+func (p *Plan) readTrace() (*workload.Workload, error) {
+	file, err := os.Open(p.options.TraceFile)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	load, err := workload.ReadTrace(p.accounts, file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", p.options.TraceFile, err)
+	}
+	for _, request := range load.Requests {
+		if _, isSender := slices.BinarySearch(p.senders, int(request.Debtor)); !isSender {
+			return nil, fmt.Errorf("%s: debtor %s lies or stays down under the fault schedule", p.options.TraceFile, workload.FormatMember(request.Debtor))
+		}
+	}
+	return load, nil
+}
+
+// buildPhases divides a load at each scheduled fault, and at the end of a lead-in without one.
+func (p *Plan) buildPhases(loadDuration time.Duration) []phase {
+	scenario := p.scenario
+	main := phase{name: "load", p50: scenario.p50, p99: scenario.p99, hasTailLimits: scenario.hasTailLimits && p.Spec.Network != labnet.NetworkHarsh}
+	phases := []phase{main}
+	appendPhase := func(name string, start time.Duration) {
+		if last := &phases[len(phases)-1]; start <= last.start {
+			last.name, last.p99 = name, main.p99
+		} else if start < loadDuration {
+			phases = append(phases, main)
+			phases[len(phases)-1].name, phases[len(phases)-1].start = name, start
+		}
+	}
+	if len(p.Spec.Faults) > 0 || scenario.leadIn > 0 {
+		phases[0].name, phases[0].p99 = "lead-in", Target{Limit: healthyP99Seconds}
+		if p.Spec.Network == labnet.NetworkHarsh || scenario.isMaxSize || scenario.fault == faultNone {
+			phases[0].p99.Limit = max(healthyP99Seconds, scenario.p99.Limit)
+		}
+	}
+	if len(p.Spec.Faults) == 0 && scenario.leadIn > 0 {
+		appendPhase(main.name, scenario.leadIn)
+	}
+	for _, fault := range p.Spec.Faults {
+		start := fault.GetOffset()
+		if !isRepair(fault) {
+			start -= onsetDuration
+		}
+		appendPhase(fault.Action, start)
+	}
+	for index := range phases {
+		if phases[index].end = loadDuration; index+1 < len(phases) {
+			phases[index].end = phases[index+1].start
+		}
+	}
+	return phases
+}
+
+// GetLoadStart returns the start of the load on separate machines, and otherwise the zero time.
+func (p *Plan) GetLoadStart() time.Time { return p.options.LoadStart }

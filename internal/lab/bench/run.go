@@ -1,0 +1,244 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/history"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
+)
+
+const (
+	// settleDuration separates the readiness of a local cluster from the load.
+	settleDuration   = 2 * time.Second
+	progressInterval = 10 * time.Second
+	pollInterval     = 200 * time.Millisecond
+)
+
+// timestamp is the milliseconds since the start of the load, plus 1. Zero means never.
+type timestamp uint32
+
+func (t timestamp) getDuration() time.Duration { return time.Duration(t-1) * time.Millisecond }
+
+// run is the state of one execution of a plan.
+type run struct {
+	*Plan
+	progress     io.Writer
+	record       *history.Record
+	loadDuration time.Duration
+	loadStart    time.Time
+	// drainTimeout bounds each wait after the load: for answers, for nodes and for events.
+	drainTimeout time.Duration
+	nodes        []*node
+	regions      []string // By member.
+
+	// answerTimes has the time of each request's terminal answer, and one writer per element.
+	answerTimes []timestamp
+	// The timestamps of the first terminal event at the debtor and at the creditor, by request number.
+	debtorEventTimes, creditorEventTimes []atomic.Uint32
+	// The sampled entries give the mean size of a transfer's encoding without its plaintext memo.
+	sampledEntryCount, sampledOverheadBytes atomic.Int64
+	ledgerMemoBytes, pageCount, exitCount   atomic.Int64
+}
+
+func (r *run) getElapsed() time.Duration { return time.Since(r.loadStart) }
+
+func (r *run) getTimestamp() timestamp { return timestamp(max(0, r.getElapsed().Milliseconds()) + 1) }
+
+// Run executes a plan. Without hosts it starts and stops a local cluster; with hosts it drives the
+// nodes that `host` processes run there. An error means that there is no verdict.
+func Run(ctx context.Context, plan *Plan, progress io.Writer) (_ *Report, err error) {
+	r, err := newRun(plan, progress)
+	if err != nil {
+		return nil, err
+	}
+	if len(plan.Spec.Hosts) > 0 {
+		description, err := labnet.Describe(plan.Spec)
+		if err != nil {
+			return nil, err
+		}
+		return r.execute(ctx, description.Nodes, description.TLSConfig, func(context.Context, time.Time) error { return nil })
+	}
+	spec := plan.Spec
+	spec.ReportExit = func(err error) {
+		r.exitCount.Add(1)
+		fmt.Fprintln(progress, err)
+	}
+	fmt.Fprintf(progress, "starting %d nodes with %d accounts\n", spec.NodeCount, plan.options.AccountCount)
+	cluster, err := labnet.Start(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	return r.execute(ctx, cluster.Nodes, nil, cluster.RunFaults)
+}
+
+func newRun(plan *Plan, progress io.Writer) (*run, error) {
+	load, duration, err := plan.buildWorkload()
+	if err != nil {
+		return nil, err
+	}
+	count := len(load.Requests)
+	return &run{
+		Plan: plan, progress: progress, record: history.NewRecord(load), loadDuration: duration, drainTimeout: time.Minute,
+		answerTimes: make([]timestamp, count), debtorEventTimes: make([]atomic.Uint32, count), creditorEventTimes: make([]atomic.Uint32, count),
+	}, nil
+}
+
+func (r *run) execute(ctx context.Context, entries []devnet.Node, tlsConfig *tls.Config, runFaults func(context.Context, time.Time) error) (*Report, error) {
+	for index, entry := range entries {
+		n, err := newNode(index, client.Endpoint{URL: entry.APIURL, Token: entry.APIToken}, tlsConfig)
+		if err != nil {
+			return nil, err
+		}
+		defer n.httpClient.CloseIdleConnections()
+		r.nodes, r.regions = append(r.nodes, n), append(r.regions, entry.Region)
+	}
+	if err := r.waitUntilReady(ctx); err != nil {
+		return nil, err
+	}
+	d, err := newDriver(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	ending, err := r.applyLoad(ctx, d, runFaults)
+	if err != nil {
+		return nil, err
+	}
+	ledgerSize := r.readLedgerSize(ctx)
+	fmt.Fprintf(r.progress, "checking %d entries\n", ledgerSize)
+	checkStart := time.Now()
+	result, err := history.Check(ctx, r.record, ledgerSize, r.readPage)
+	if err != nil {
+		return nil, err
+	}
+	return d.buildReport(ending, result, time.Since(checkStart)), nil
+}
+
+// waitUntilReady returns shortly before the load starts, when every node is ready and connected.
+func (r *run) waitUntilReady(ctx context.Context) error {
+	deadline := time.Now().Add(r.drainTimeout)
+	if r.loadStart = r.options.LoadStart; !r.loadStart.IsZero() {
+		if deadline = r.loadStart; time.Until(deadline) < settleDuration {
+			return fmt.Errorf("--load-start %s is not at least %v in the future", deadline.Format(time.RFC3339), settleDuration)
+		}
+		fmt.Fprintf(r.progress, "the load starts in %v\n", time.Until(deadline).Round(time.Second))
+	}
+	readyContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	var group errgroup.Group
+	for _, n := range r.nodes {
+		group.Go(func() error { return n.waitUntilReady(readyContext) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if r.loadStart.IsZero() {
+		r.loadStart = time.Now().Add(settleDuration)
+	}
+	sleepFor(ctx, -r.getElapsed()-settleDuration)
+	return ctx.Err()
+}
+
+func (n *node) waitUntilReady(ctx context.Context) error {
+	for cause := errors.New("no answer"); ; {
+		status, err := n.GetStatus(ctx)
+		switch {
+		case err == nil && status.Checkpoint.LedgerSize > 0:
+			return fmt.Errorf("node %d already has %d entries, expected an empty ledger", n.index, status.Checkpoint.LedgerSize)
+		case err == nil && status.State == client.NodeReady:
+			return nil
+		case err == nil:
+			cause = fmt.Errorf("state %s: %s", status.State, status.Reason)
+		case ctx.Err() == nil:
+			cause = err
+		}
+		if !sleepFor(ctx, pollInterval) {
+			return fmt.Errorf("node %d at %s is not ready for the load: %w", n.index, n.endpoint.URL, cause)
+		}
+	}
+}
+
+// applyLoad runs the load, the faults and the observers, and returns once the record is complete.
+func (r *run) applyLoad(ctx context.Context, d *driver, runFaults func(context.Context, time.Time) error) (ending ending, _ error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	sampleContext, stopSampling := context.WithCancel(ctx)
+	requestContext, stopRequests := context.WithCancel(ctx)
+	var samplers, streams sync.WaitGroup
+	defer func() {
+		cancel(nil)
+		stopSampling()
+		stopRequests()
+		d.requests.Wait()
+		samplers.Wait()
+		streams.Wait()
+	}()
+	for _, n := range r.nodes {
+		if !slices.Contains(r.lyingMembers, n.index) {
+			streams.Go(func() { r.followEvents(ctx, n) })
+			samplers.Go(func() {
+				n.scrapeMetrics(sampleContext, r.getElapsed())
+				r.sampleNode(sampleContext, n)
+			})
+		}
+	}
+	samplers.Go(func() { d.printProgress(sampleContext) })
+	var load sync.WaitGroup
+	load.Go(func() { d.sendWorkload(requestContext) })
+	if err := runFaults(ctx, r.loadStart); err != nil {
+		cancel(fmt.Errorf("apply the fault schedule: %w", err))
+	}
+	load.Wait()
+	if faults := r.Spec.Faults; len(faults) > 0 {
+		sleepFor(ctx, faults[len(faults)-1].GetOffset()-r.getElapsed())
+	}
+	r.waitUntil(ctx, func() bool { return d.inFlightCount.Load() == 0 })
+	stopRequests()
+	d.requests.Wait()
+	ending.unresolvedCount = r.resolveAcknowledged(ctx)
+	ending.laggingCount = r.waitForNodes(ctx)
+	stopSampling()
+	samplers.Wait()
+	r.takeFinalSamples(ctx)
+	ending.silentStreamCount = r.waitForEvents(ctx)
+	return ending, context.Cause(ctx)
+}
+
+// waitUntil polls condition for at most the drain timeout.
+func (r *run) waitUntil(ctx context.Context, condition func() bool) {
+	for deadline := time.Now().Add(r.drainTimeout); !condition() && time.Now().Before(deadline); {
+		if !sleepFor(ctx, pollInterval) {
+			return
+		}
+	}
+}
+
+func (d *driver) printProgress(ctx context.Context) {
+	for sleepFor(ctx, progressInterval-d.getElapsed()%progressInterval) {
+		d.mutex.Lock()
+		fmt.Fprintf(d.progress, "%v of %v: %d final, %d requests in flight, not accepted: %s\n", d.getElapsed().Round(time.Second),
+			d.loadDuration.Round(time.Second), d.getLargestLedgerSize(), d.inFlightCount.Load(), formatCounts(d.failureCounts))
+		d.mutex.Unlock()
+	}
+}
+
+func (r *run) getLargestLedgerSize() (size uint64) {
+	for _, n := range r.nodes {
+		size = max(size, n.ledgerSize.Load())
+	}
+	return size
+}
+
+func (r *run) getRequest(index uint32) *workload.Request { return &r.record.Workload.Requests[index] }

@@ -1,0 +1,123 @@
+// Package bench runs a scenario against real nodes: it drives open-loop load through the public API,
+// observes every node, has the history checked, and compares the figures with limits and goals.
+package bench
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Target is the limit that a figure must not exceed and the goal to optimize toward. Zero is none.
+type Target struct{ Limit, Goal float64 }
+
+type faultKind uint8
+
+const (
+	faultNone faultKind = iota
+	faultCrash
+	faultLie
+	faultPartitionRegion
+	faultPartitionSplit
+	faultPartitionRoles
+	faultPowerLoss
+)
+
+// Scenario is a named combination of traffic, network, faults and targets. Times in targets are
+// seconds. Its load has up to three phases: the lead-in, the main phase, during which its fault
+// lasts, and the recovery.
+type Scenario struct {
+	Name, Summary string
+
+	network                    string  // Default wan.
+	nodeCount, signerCount     int     // Defaults: defaultNodeCount, and at most 100.
+	ratePerSecond              float64 // Default peakRatePerSecond.
+	lossPercent                float64
+	leadIn, duration, recovery time.Duration
+	// leadInRateShare is the rate of the lead-in relative to that of the main phase. Default 1.
+	leadInRateShare float64
+
+	isMaxSize, isClientSigned, hasPayroll, isWide, disableStallRefusal bool
+	// allowsRefusals leaves retryable refusals out of the latency.
+	allowsRefusals bool
+	fault          faultKind
+	behavior       string
+
+	// p50 and p99 hold in the main phase. The lead-in has the p99 limit of a healthy network.
+	p50, p99 Target
+	// hasTailLimits bounds each member's p99 and the overall p99.9, and applies p99 to creditors too.
+	hasTailLimits                          bool
+	payrollFile, redBlockPercent           Target
+	finalityResume, catchUp, normalLatency Target
+	// minReorganizationSize is the number of entries that a run at the peak rate must reorder at once.
+	minReorganizationSize float64
+	// hasCostTargets applies the CPU, traffic and memory goals of a node.
+	hasCostTargets bool
+	// hasTrendLimits compares the last quarter of the run with the second.
+	hasTrendLimits bool
+	// note states a condition that the benchmark cannot create by itself.
+	note string
+}
+
+const (
+	defaultNodeCount  = 16
+	peakRatePerSecond = 8000
+	defaultDuration   = 3 * time.Minute
+	faultLeadIn       = 20 * time.Second
+	partitionDuration = 10 * time.Minute
+	// expectedWaitSeconds is the wait that members expect, even while nodes are down or lying.
+	expectedWaitSeconds = 12
+	// healthyP99Seconds is the p99 limit of a healthy lan or wan.
+	healthyP99Seconds = 3
+)
+
+// Scenarios lists every scenario.
+var Scenarios = []Scenario{
+	{Name: "steady", Summary: "node-signed batches", p50: Target{Goal: 1.1}, p99: Target{3, 1.8}, hasTailLimits: true, hasCostTargets: true},
+	{Name: "steady-client-signed", Summary: "one client signature per transfer", isClientSigned: true, p50: Target{Goal: 1.1}, p99: Target{3, 1.8}, hasTailLimits: true},
+	{Name: "idle", Summary: "10 transfers/s", ratePerSecond: 10, p99: Target{3, 1.8}, hasTailLimits: true},
+	{Name: "max-size", Summary: "every transfer has 2 KB", isMaxSize: true, p99: Target{5, 2.5}, hasTailLimits: true},
+	{Name: "lossy", Summary: "1% packet loss between regions", lossPercent: 1, p99: Target{5, 2.5}, hasTailLimits: true},
+	{Name: "crash", Summary: "a third of the signers and producers lose power", fault: faultCrash, leadIn: faultLeadIn, p99: Target{6, 2.5}, hasTailLimits: true},
+	{Name: "byzantine", Summary: "a third of the signers and producers lie", fault: faultLie, behavior: "mixed", leadIn: faultLeadIn, p99: Target{6, 4}, hasTailLimits: true},
+	{Name: "harsh", Summary: "300 ms one way between regions", network: "harsh", p99: Target{12, 4}},
+	{Name: "harsh-crash", Summary: "crash on the harsh network", network: "harsh", fault: faultCrash, leadIn: faultLeadIn, p99: Target{12, 5}},
+	{Name: "harsh-byzantine", Summary: "byzantine on the harsh network", network: "harsh", fault: faultLie, behavior: "mixed", leadIn: faultLeadIn, p99: Target{12, 8}},
+	{Name: "wide", Summary: "all producers at once, every second, on the harsh network", network: "harsh", nodeCount: 50, isWide: true, p99: Target{12, 5}, redBlockPercent: Target{Limit: 1}},
+	{Name: "late-branch", Summary: "a withheld heavier branch reorders tentative transfers", fault: faultLie, behavior: "late-branch", leadIn: faultLeadIn,
+		minReorganizationSize: 20_000, p99: Target{Limit: 6}, hasTailLimits: true},
+	{Name: "payroll", Summary: "files of 20,000 transfers on top of steady", hasPayroll: true, p99: Target{Limit: 3}, payrollFile: Target{12, 4}, hasTailLimits: true},
+	{Name: "burst", Summary: "16,000 transfers/s", ratePerSecond: 16_000, p99: Target{Limit: 3}, hasTailLimits: true},
+	{Name: "burst-40k", Summary: "from 8,000 to 40,000 transfers/s for 90 s", ratePerSecond: 40_000, leadIn: faultLeadIn, leadInRateShare: 0.2, duration: 90 * time.Second, p99: Target{Limit: 12}, hasTailLimits: true},
+	{Name: "burst-60k", Summary: "60,000 transfers/s", ratePerSecond: 60_000, duration: 90 * time.Second, p99: Target{Goal: 3}},
+	{Name: "overload", Summary: "twice the highest sustained rate", ratePerSecond: 120_000, duration: time.Minute, allowsRefusals: true, p99: Target{Limit: 12},
+		note: "set --rate to twice the highest sustained rate; the goal is 90% of that rate as throughput"},
+	{Name: "partition-region", Summary: "one region cut off for 10 minutes", fault: faultPartitionRegion,
+		leadIn: faultLeadIn, duration: partitionDuration, recovery: 200 * time.Second, p99: Target{Limit: 6}, catchUp: Target{180, 45}},
+	{Name: "partition-region-max-size", Summary: "partition-region with 2 KB transfers", fault: faultPartitionRegion, isMaxSize: true,
+		leadIn: faultLeadIn, duration: partitionDuration, recovery: 380 * time.Second, p99: Target{Limit: 6}, catchUp: Target{360, 45}},
+	{Name: "partition-split", Summary: "a 40/60 split for 10 minutes", fault: faultPartitionSplit,
+		leadIn: faultLeadIn, duration: partitionDuration, recovery: 150 * time.Second, finalityResume: Target{15, 3}, normalLatency: Target{120, 60}},
+	{Name: "partition-split-no-refusal", Summary: "partition-split with the stall refusal off", fault: faultPartitionSplit, disableStallRefusal: true,
+		leadIn: faultLeadIn, duration: partitionDuration, recovery: 270 * time.Second, finalityResume: Target{15, 3}, normalLatency: Target{240, 60}},
+	{Name: "partition-split-roles", Summary: "60% of the signers on one side, 80% of the producers on the other", fault: faultPartitionRoles,
+		leadIn: faultLeadIn, duration: partitionDuration, recovery: 150 * time.Second, finalityResume: Target{15, 3}, normalLatency: Target{120, 60}},
+	{Name: "power-loss", Summary: "all nodes stop at once", fault: faultPowerLoss,
+		leadIn: faultLeadIn, duration: 10 * time.Second, recovery: time.Minute, finalityResume: Target{30, 10},
+		note: "SIGKILL keeps unsynced writes: to drop them, cut the hosts' power from outside"},
+	{Name: "large", Summary: "1,000 nodes", nodeCount: 1000, p99: Target{12, 3}},
+	{Name: "large-signers", Summary: "400 signers", nodeCount: 400, signerCount: 400, p99: Target{12, 3}},
+	{Name: "soak", Summary: "one hour", duration: time.Hour, hasTrendLimits: true},
+}
+
+func findScenario(name string) (Scenario, error) {
+	if index := slices.IndexFunc(Scenarios, func(scenario Scenario) bool { return scenario.Name == name }); index >= 0 {
+		return Scenarios[index], nil
+	}
+	var names []string
+	for _, scenario := range Scenarios {
+		names = append(names, scenario.Name)
+	}
+	return Scenario{}, fmt.Errorf("--scenario %q is not one of %s", name, strings.Join(names, ", "))
+}

@@ -1,0 +1,160 @@
+package labcommands
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/config"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+)
+
+// verdictError ends a benchmark that ran to completion with an exit code other than that of an error.
+type verdictError struct {
+	message  string
+	exitCode int
+}
+
+func (e verdictError) Error() string { return e.message }
+
+// GetExitCode returns the exit code of the process.
+func (e verdictError) GetExitCode() int { return e.exitCode }
+
+var (
+	errViolation   = verdictError{"the history has a violation", 3}
+	errMissedLimit = verdictError{"a limit was missed", 4}
+)
+
+// benchGCPercent keeps the driver's memory near the size of the history, which has no pointers and
+// so costs the collector nothing.
+const benchGCPercent = 50
+
+// AddScenarioFlags adds the flags that `bench` and `host` share. The returned function resolves them
+// to a plan, whose Spec describes the cluster.
+func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
+	var options bench.Options
+	flags, spec := command.Flags(), &options.Cluster
+	flags.StringVar(&options.Scenario, "scenario", "steady", "`NAME` of the scenario")
+	flags.IntVar(&spec.NodeCount, "nodes", 0, "number of nodes (default 16, or the scenario's)")
+	flags.IntVar(&spec.ProducerCount, "producers", 0, "number of producers (default: up to 50)")
+	flags.IntVar(&spec.SignerCount, "signers", 0, "number of signers (default: up to 100)")
+	flags.IntVar(&options.AccountCount, "accounts", 10_000_000, "number of accounts")
+	flags.Float64Var(&options.RatePerSecond, "rate", 0, "transfers per second (default: the scenario's)")
+	flags.DurationVar(&options.Duration, "duration", 0, "length of the main phase, during which the fault lasts (default: the scenario's)")
+	flags.DurationVar(&options.Recovery, "recovery", 0, "length of the load after the main phase (default: the scenario's)")
+	flags.Uint64Var(&spec.Seed, "seed", 1, "the seed of the traffic, balances, keys and tokens")
+	flags.StringVar(&spec.Network, "network", "", "`NAME` of the network: lan, wan or harsh (default: the scenario's)")
+	flags.Float64Var(&spec.LossPercent, "loss-percent", 0, "emulated packet loss between regions (default: the scenario's)")
+	flags.StringSliceVar(&options.Behaviors, "behaviors", nil, "`NAMES` of the lying nodes' behaviors (default: the scenario's)")
+	flags.StringVar(&options.TraceFile, "trace", "", "replay the traffic in CSV `FILE`")
+	flags.StringVar(&options.FaultsFile, "faults", "", "replace the scenario's faults with the schedule in JSON `FILE`")
+	flags.StringVar(&options.SubmitMode, "submit", "", "`MODE`: single or bulk (default: bulk above 12,000 transfers/s)")
+	flags.StringVar(&spec.Directory, "data-dir", "", "keep the nodes' files in `DIR` (default: a temporary directory)")
+	flags.StringVar(&spec.LogDirectory, "log-dir", "", "write the nodes' logs to `DIR` (default: each member's directory)")
+	flags.BoolVar(&spec.ServesProfiles, "pprof", false, "serve pprof from each node, at the URL in its member's "+profileURLFileName)
+	flags.IntVar(&spec.MinimumLead, "minimum-lead", 0, "set consensus.minimum_lead")
+	broadcastMode := flags.String("broadcast-mode", config.GetDefaultFile().Consensus.BroadcastMode, "set consensus.broadcast_mode")
+	flags.StringSliceVar(&spec.Hosts, "hosts", nil, "`NAMES` of the machines that run the host command, region by region")
+	loadStart := flags.String("load-start", "", "with --hosts, the RFC 3339 `TIME` at which the load starts")
+	return func() (_ *bench.Plan, err error) {
+		if spec.BroadcastMode, err = config.ParseBroadcastMode(*broadcastMode); err != nil {
+			return nil, fmt.Errorf("--broadcast-mode: %w", err)
+		}
+		if *loadStart != "" {
+			if options.LoadStart, err = time.Parse(time.RFC3339, *loadStart); err != nil {
+				return nil, fmt.Errorf("--load-start: %w", err)
+			}
+		}
+		return bench.NewPlan(options)
+	}
+}
+
+// NewBenchCommand returns the command that runs a scenario and checks its history.
+func NewBenchCommand() *cobra.Command {
+	var help strings.Builder
+	fmt.Fprintf(&help, "Run a scenario against real nodes, and check its history.\n\nThe exit code is %d on a violation, %d on a missed limit and 1 on an error.\n\nScenarios:",
+		errViolation.exitCode, errMissedLimit.exitCode)
+	for _, scenario := range bench.Scenarios {
+		fmt.Fprintf(&help, "\n  %-28s %s", scenario.Name, scenario.Summary)
+	}
+	command := &cobra.Command{Use: "bench", Short: "Run a scenario against real nodes, and check its history", Long: help.String(), Args: cobra.NoArgs}
+	buildPlan := AddScenarioFlags(command)
+	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
+	printsSchedule := command.Flags().Bool("print-schedule", false, "print the fault schedule and exit; with --json, in the format of --faults")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		plan, err := buildPlan()
+		if err != nil {
+			return err
+		}
+		switch {
+		case *printsSchedule && *isJSON:
+			return writeJSON(command, append([]labnet.Fault{}, plan.Spec.Faults...))
+		case *printsSchedule:
+			plan.WriteSchedule(command.OutOrStdout())
+			return nil
+		}
+		return runBench(command, plan, *isJSON)
+	}
+	return command
+}
+
+func runBench(command *cobra.Command, plan *bench.Plan, isJSON bool) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
+	report, err := bench.Run(command.Context(), plan, command.ErrOrStderr())
+	if report == nil {
+		return err
+	}
+	if isJSON {
+		err = errors.Join(err, writeJSON(command, report))
+	} else {
+		err = errors.Join(err, report.WriteText(command.OutOrStdout()))
+	}
+	switch {
+	case report.HasViolation():
+		return errors.Join(errViolation, err)
+	case report.HasMissedLimit():
+		return errors.Join(errMissedLimit, err)
+	}
+	return err
+}
+
+func writeJSON(command *cobra.Command, value any) error {
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// NewHostCommand returns the command that runs one machine's nodes of a distributed benchmark.
+func NewHostCommand() *cobra.Command {
+	command := &cobra.Command{Use: "host", Short: "Run one machine's nodes for `bench --hosts`, until interrupted", Args: cobra.NoArgs}
+	buildPlan := AddScenarioFlags(command)
+	hostIndex := command.Flags().Int("host-index", -1, "this machine's index in --hosts")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		plan, err := buildPlan()
+		if err != nil {
+			return err
+		}
+		ctx, spec := command.Context(), plan.Spec
+		if *hostIndex < 0 || *hostIndex >= len(spec.Hosts) {
+			return fmt.Errorf("--host-index %d is not an index into the %d names of --hosts", *hostIndex, len(spec.Hosts))
+		}
+		spec.ReportExit = operatorcommands.NewExitReporter(command)
+		cluster, err := labnet.StartHost(ctx, spec, *hostIndex)
+		if err != nil {
+			return operatorcommands.IgnoreInterruption(ctx, err)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Started %d nodes in %s\n", len(cluster.Nodes), cluster.Directory)
+		if err = cluster.RunFaults(ctx, plan.GetLoadStart()); err == nil {
+			<-ctx.Done()
+		}
+		return errors.Join(operatorcommands.IgnoreInterruption(ctx, err), cluster.Stop())
+	}
+	return command
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
+)
+
+// peerRequest is a catch-up request that waits for the server.
+type peerRequest struct {
+	from    protocol.MemberIndex
+	message protocol.Message
+}
+
+// storedHistory is the catchup.Source over a node's stores.
+type storedHistory struct {
+	*blockstore.Store
+	state *statestore.Store
+}
+
+func (h storedHistory) GetChainRange() (firstHeight, lastHeight uint64) {
+	return 1, h.state.GetHead().Height
+}
+
+func (h storedHistory) ReadChainLink(height uint64) (catchup.ChainLink, error) {
+	record, err := h.state.ReadChainRecord(height)
+	return catchup.ChainLink{Slot: record.Checkpoint.Slot, Blocks: record.Blocks, Certificate: record.Certificate}, err
+}
+
+// runServer answers peers' requests from disk, on its own goroutine so that votes never wait for it.
+func (n *node) runServer(ctx context.Context) error {
+	server := catchup.NewServer(storedHistory{n.blocks, n.state})
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case request := <-n.requests:
+			refusedCount := server.RefusedCount
+			responses, err := server.HandleRequest(time.Now(), request.from, request.message)
+			if err != nil {
+				return err
+			}
+			n.metrics.droppedMessages.WithLabelValues("serving_limit").Add(float64(server.RefusedCount - refusedCount))
+			for _, response := range responses {
+				n.sendEnvelope(protocol.NewEnvelope(request.from, response))
+			}
+		}
+	}
+}

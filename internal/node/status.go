@@ -1,0 +1,124 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/api"
+	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// maxStatusAge is how old the core's last status may be before the node stops trusting it, as
+	// after a pause of the process or of its disk.
+	maxStatusAge = 5 * time.Second
+	// maxTolerableClockOffset is the offset from the peers' clocks that a status reason reports.
+	maxTolerableClockOffset = time.Second
+)
+
+// statusSnapshot is the core's status as other goroutines see it.
+type statusSnapshot struct {
+	takenAt time.Time
+	core    consensus.Status
+	report  api.NodeStatus
+}
+
+func (n *node) publishStatus(now time.Time) {
+	status := n.core.GetStatus(now)
+	snapshot := &statusSnapshot{takenAt: now, core: status, report: n.buildReport(status)}
+	if previous := n.status.Swap(snapshot); previous != nil && previous.core.State != status.State {
+		n.Logger.Info("state changed", "state", status.State, "reason", snapshot.report.Reason)
+	}
+}
+
+func (n *node) buildReport(status consensus.Status) api.NodeStatus {
+	epoch, voting := n.network.GetCurrentEpoch(), &status.Voting
+	clockOffset, _ := n.transport.GetClockOffset()
+	report := api.NodeStatus{
+		State: client.NodeState(status.State), Reason: status.Reason, IsRefusingSubmissions: status.RefusesSubmissions,
+		ClockOffsetMs: clockOffset.Milliseconds(),
+		DAG: client.DAGStatus{
+			SelectedTip: status.Tip.String(), SelectedTipSlot: uint64(status.TipSlot), BlueScore: status.BlueScore, TipCount: status.TipCount,
+			OrphanCount: status.Fetching.PendingCount, BlockCount: status.Statistics.AcceptedBlockCount, RedBlockCount: status.Statistics.RedBlockCount,
+			ReorganizationCount: status.Statistics.ReorganizationCount, TentativeOperationCount: status.Unfinalized.Operations,
+		},
+		Finality: client.FinalityStatus{
+			Epoch: voting.View.Epoch, View: voting.View.Number, TieBreakViewCount: voting.Statistics.TieBreakViewCount,
+			SkippedViewCount: voting.Statistics.SkippedViewCount, SignerState: voting.Mode.String(), SignerReason: voting.Reason,
+			SignerCount: voting.SignerCount, ReachableSignerCount: n.countReachable(epoch.Signers), Quorum: voting.Quorum,
+		},
+		Peers:    client.PeerCounts{ConnectedCount: n.countReachable(epoch.Peers) - 1, TotalCount: len(epoch.Peers) - 1},
+		Evidence: listEvidence(epoch, status),
+	}
+	if status.State == consensus.StateReady {
+		return report
+	}
+	// Only a signer keeps a connection to every signer.
+	if epoch.IsSigner(n.self) && report.Finality.ReachableSignerCount < voting.Quorum {
+		report.Reason += fmt.Sprintf("; %d of %d signers are reachable, and a checkpoint needs %d", report.Finality.ReachableSignerCount, voting.SignerCount, voting.Quorum)
+	}
+	if report.Peers.ConnectedCount == 0 {
+		report.Reason += "; no peer is reachable"
+	}
+	if voting.Reason != "" {
+		report.Reason += "; this signer does not vote: " + voting.Reason
+	}
+	if clockOffset.Abs() > maxTolerableClockOffset {
+		report.Reason += fmt.Sprintf("; the peers' clocks differ from this node's by %s", clockOffset.Round(time.Millisecond))
+	}
+	return report
+}
+
+// countReachable counts the members that are this node or have a live connection to it.
+func (n *node) countReachable(members []protocol.MemberIndex) (count int) {
+	for _, member := range members {
+		if _, isLive := n.transport.GetRoundTripTime(member); isLive || member == n.self {
+			count++
+		}
+	}
+	return count
+}
+
+func listEvidence(epoch *protocol.Epoch, status consensus.Status) []client.Equivocation {
+	evidence := []client.Equivocation{}
+	for _, blocks := range status.Equivocations {
+		evidence = append(evidence, client.Equivocation{Member: epoch.Members[blocks.Header.Producer].Name, Kind: "block",
+			Detail: fmt.Sprintf("slot %d has the blocks %s and %s", blocks.Header.Slot, blocks.OtherHash, blocks.Header.Hash)})
+	}
+	for _, votes := range status.Voting.Evidence {
+		evidence = append(evidence, client.Equivocation{Member: epoch.Members[votes.First.Signer].Name, Kind: "vote",
+			Detail: fmt.Sprintf("view %s has the %s vote %x and the %s vote %x", votes.First.View,
+				votes.First.Kind, votes.First.AppendTo(nil), votes.Second.Kind, votes.Second.AppendTo(nil))})
+	}
+	return evidence
+}
+
+// GetStatus implements api.NodeView.
+func (n *node) GetStatus() api.NodeStatus {
+	snapshot := n.status.Load()
+	report := snapshot.report
+	if age := time.Since(snapshot.takenAt); age > maxStatusAge {
+		report.State, report.IsRefusingSubmissions = client.NodeSyncing, true
+		report.Reason = fmt.Sprintf("consensus has not run for %s: the process or its disk was paused", age.Round(time.Second))
+	}
+	return report
+}
+
+// GetPeers implements api.NodeView.
+func (n *node) GetPeers() []api.PeerStatus {
+	var peers []api.PeerStatus
+	for _, peer := range n.transport.GetPeers() {
+		member := &n.network.GetCurrentEpoch().Members[peer.Member]
+		peers = append(peers, api.PeerStatus{
+			Member: member.Name, Region: member.Region, Address: member.Address, IsConnected: peer.IsLive,
+			RoundTripTimeMs: float64(peer.RoundTripTime) / float64(time.Millisecond), ClockOffsetMs: peer.ClockOffset.Milliseconds(),
+		})
+	}
+	return peers
+}
+
+// GetTentativeChain implements api.NodeView.
+func (n *node) GetTentativeChain() []*ledger.Diff { return *n.tentativeChain.Load() }
