@@ -22,9 +22,9 @@ func TestReadFaultsNamesTheInvalidFault(t *testing.T) {
 		`{"action": "partition", "sides": [[0, 1]]}`:              "fault 2: sides",
 		`{"action": "partition", "sides": [[0, 1], [1]]}`:         "fault 2: member 1 is repeated",
 		`{"action": "lie", "members": [1]}`:                       "fault 2: behaviors",
-		`{"action": "lie", "members": [0], "behaviors": ["two"]}`: "fault 2: member 0 is repeated",
+		`{"action": "lie", "members": [0], "behaviors": ["silent"]}`: "fault 2: member 0 is repeated",
 	} {
-		requireNoError(t, os.WriteFile(path, []byte(`[{"action": "lie", "members": [0], "behaviors": ["one"]}, `+fault+"]"), 0o600))
+		requireNoError(t, os.WriteFile(path, []byte(`[{"action": "lie", "members": [0], "behaviors": ["censor"]}, `+fault+"]"), 0o600))
 		if _, err := ReadFaults(path); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error %v, expected %q in it", fault, err, expected)
 		}
