@@ -61,9 +61,14 @@ func (c *Configuration) Validate(timing Timing) error {
 	)
 }
 
+// ComputeHonestAnticoneSize returns the lowest valid K. An honest block is parallel to the other blocks
+// of every slot that is closer than BlockDelayBoundMs.
+func (p *Parameters) ComputeHonestAnticoneSize(timing Timing) int {
+	return (2*int(timing.CountSlots(int64(p.BlockDelayBoundMs)))-1)*p.ProducersPerSlot - 1
+}
+
 func (p *Parameters) validate(timing Timing, producerCount int) error {
-	// An honest block is parallel to the other blocks of every slot that is closer than the delay bound.
-	honestAnticoneSize := (2*int(timing.CountSlots(int64(p.BlockDelayBoundMs)))-1)*p.ProducersPerSlot - 1
+	honestAnticoneSize := p.ComputeHonestAnticoneSize(timing)
 	return errors.Join(
 		checkRange("producers_per_slot", p.ProducersPerSlot, 1, min(producerCount, MaxParentCount-1)),
 		checkRange("block_delay_bound_ms", p.BlockDelayBoundMs, 1, 60_000),

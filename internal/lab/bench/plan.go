@@ -39,6 +39,8 @@ type Options struct {
 	TraceFile, FaultsFile string
 	// SubmitMode is "single" or "bulk". The default depends on the rate.
 	SubmitMode string
+	// Slots overrides the slot duration, the producers per slot and k.
+	Slots labnet.SlotParameters
 	// LoadStart is the absolute start of the load on Cluster.Hosts.
 	LoadStart time.Time
 	// Cluster has the seed, the hosts, the directories and the nodes' settings, and may override the
@@ -127,11 +129,13 @@ func (p *Plan) resolveCluster() (err error) {
 	if len(spec.Hosts) > 0 {
 		spec.StartTime = p.options.LoadStart.Add(-genesisLead).Truncate(time.Millisecond)
 	}
+	spec.Timing, spec.Parameters = layout.Timing, layout.Parameters
 	if scenario.isWide {
-		spec.Timing, spec.Parameters = layout.Timing, layout.Parameters
 		spec.Timing.SlotMs, spec.Parameters.ProducersPerSlot = 1000, spec.ProducerCount
 		spec.Parameters.K = max(wideK, 2*spec.ProducerCount)
-		spec.Parameters.MaxMergesetBlocks = 10 * spec.Parameters.K
+	}
+	if err := p.options.Slots.Apply(spec.Timing, spec.Parameters); err != nil {
+		return err
 	}
 	p.accounts, err = workload.NewAccounts(spec.Seed, spec.NodeCount, p.options.AccountCount)
 	spec.WriteBalances = p.accounts.WriteBalances
