@@ -60,6 +60,7 @@ func newIssueCommand(environment *environment) *cobra.Command {
 	flags := addSubmissionFlags(command)
 	var issue client.IssueRequest
 	addMoneyFlags(command, &issue.Amount, &issue.Currency, &issue.Memo)
+	requireFlags(command, "amount", "currency")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) (err error) {
 		if issue.Creditor, issue.CreditAccount, err = resolveName(command.Context(), apiClient, arguments[0]); err != nil {
 			return err
@@ -78,6 +79,7 @@ func newRedeemCommand(environment *environment) *cobra.Command {
 	var redemption client.RedeemRequest
 	command.Flags().StringVar(&redemption.RemovedMember, "removed-member", "", "redeem from the account of the removed member `NAME` instead")
 	addMoneyFlags(command, &redemption.Amount, &redemption.Currency, &redemption.Memo)
+	requireFlags(command, "amount", "currency")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 		return environment.submitOperation(command, flags, func(ctx context.Context, id string, expiresAt time.Time, options client.Options) (client.Operation, error) {
 			redemption.ID, redemption.ExpiresAt, redemption.DebitAccount = id, expiresAt, arguments[0]

@@ -5,5 +5,8 @@ import "github.com/spf13/cobra"
 
 // NewCommands returns the client commands.
 func NewCommands() []*cobra.Command {
-	return []*cobra.Command{newTransferCommand(), newAccountCommand(), newStatusCommand(), newReceiptCommand(), newStatementCommand()}
+	return []*cobra.Command{
+		newTransferCommand(), newAccountCommand(), newStatusCommand(), newReceiptCommand(), newStatementCommand(),
+		newAuditCommand(), newISO20022Command(),
+	}
 }

@@ -13,10 +13,11 @@ import (
 
 func newTransferCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "transfer --from ACCOUNT --to MEMBER/ACCOUNT --amount AMOUNT --currency CODE",
-		Short: "Send a transfer and wait until it is final",
-		Long:  "Send a transfer and wait until it is final. The exit status is non-zero if it is rejected, expires or is not final within --timeout.",
+		Use:   "transfer (--from ACCOUNT --to MEMBER/ACCOUNT --amount AMOUNT --currency CODE | --file FILE)",
+		Short: "Send a transfer, or a CSV or pacs.008 file, and wait for finality",
+		Long:  "Send a transfer, or a CSV or pacs.008 file, and wait for finality. The exit status is non-zero if a transfer is rejected, expires or is not final within --timeout.",
 		Example: "  lindqvist transfer --devnet devnet --from usd --to member-001/usd --amount 12.50 --currency USD --memo 'Invoice 17'\n" +
+			"  lindqvist transfer --devnet devnet --file payroll.csv --reference 2030-01 --report results.csv\n" +
 			"  lindqvist transfer show --devnet devnet member-000/8a562c67-ca16-48ba-b074-65581be6f011",
 		Args: cobra.NoArgs,
 	}
@@ -26,8 +27,18 @@ func newTransferCommand() *cobra.Command {
 	command.Flags().StringVar(&transfer.DebitAccount, "from", "", "`ACCOUNT` of the node's member to debit")
 	command.Flags().StringVar(&destination, "to", "", "`MEMBER/ACCOUNT` to credit")
 	addMoneyFlags(command, &transfer.Amount, &transfer.Currency, &transfer.Memo)
-	requireFlags(command, "from", "to")
+	file := addFileFlags(command)
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if !command.Flags().Changed("file") {
+			requireFlags(command, "from", "to", "amount", "currency")
+		}
+		return nil
+	}
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
+		if command.Flags().Changed("file") {
+			file.options.DebitAccount = transfer.DebitAccount
+			return environment.sendFile(command, apiClient, file, flags)
+		}
 		var isQualified bool
 		if transfer.Creditor, transfer.CreditAccount, isQualified = strings.Cut(destination, "/"); !isQualified {
 			return fmt.Errorf("--to %q is not of the form MEMBER/ACCOUNT", destination)
@@ -45,7 +56,6 @@ func addMoneyFlags(command *cobra.Command, amount, currency, memo *string) {
 	command.Flags().StringVar(amount, "amount", "", "decimal `AMOUNT`, such as 1234.50")
 	command.Flags().StringVar(currency, "currency", "", "ISO 4217 `CODE`, such as USD")
 	command.Flags().StringVar(memo, "memo", "", "`TEXT` of up to 2,048 bytes that only the two members can read")
-	requireFlags(command, "amount", "currency")
 }
 
 func newTransferShowCommand(environment *environment) *cobra.Command {

@@ -39,8 +39,9 @@ func addFileFlags(command *cobra.Command) *fileFlags {
 	for _, name := range []string{"file", "report", "reference", "credit-account", "decimal-separator", "resume", "retry-rejected", "dry-run"} {
 		command.MarkFlagsMutuallyExclusive("to", name)
 	}
-	command.MarkFlagsMutuallyExclusive("file", "id")
-	command.MarkFlagsMutuallyExclusive("file", "memo")
+	for _, name := range []string{"id", "memo", "amount", "currency"} {
+		command.MarkFlagsMutuallyExclusive("file", name)
+	}
 	command.MarkFlagsMutuallyExclusive("dry-run", "report")
 	return file
 }
