@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 )
 
@@ -69,7 +70,7 @@ func getRecordPrefix(slot protocol.Slot) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kindRecord}, uint64(slot))
 }
 
-func indexItem(batch *pebble.Batch, i item, location recordlog.Location) error {
+func indexItem(batch *pebbledb.Batch, i item, location recordlog.Location) error {
 	var key []byte
 	value := location.AppendTo(nil)
 	if err := batch.Set(lastIndexedKey, value, nil); err != nil {

@@ -33,7 +33,7 @@ const (
 type Store struct {
 	directory string
 	log       *recordlog.Log
-	index     *pebble.DB
+	index     *pebbledb.DB
 	buffer    []byte // Reused by Flush.
 
 	mutex sync.Mutex
@@ -58,7 +58,7 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	index, err := pebbledb.Open(fs, fs.PathJoin(directory, "index"), logger)
+	index, err := pebbledb.Open(fs, fs.PathJoin(directory, "index"), logger, pebbledb.Options{})
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}

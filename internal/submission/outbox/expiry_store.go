@@ -10,7 +10,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
 )
 
@@ -26,7 +25,7 @@ const (
 // expiryStore keeps expired attempts forever. The ledger has no trace of them, and a node that forgot
 // one would take a repeat for a new attempt, and pay after it had answered expired.
 type expiryStore struct {
-	database     *pebble.DB
+	database     *pebbledb.DB
 	directory    string
 	self         protocol.MemberIndex
 	isEmpty      bool
@@ -35,11 +34,8 @@ type expiryStore struct {
 
 func openExpiryStore(config Config) (*expiryStore, error) {
 	store := &expiryStore{directory: config.FS.PathJoin(config.Directory, "expiries"), self: config.Self}
-	err := durablefile.CreateDirectory(config.FS, store.directory)
-	if err != nil {
-		return nil, store.describeError(err)
-	}
-	if store.database, err = pebbledb.Open(config.FS, store.directory, config.Logger); err != nil {
+	var err error
+	if store.database, err = pebbledb.Open(config.FS, store.directory, config.Logger, pebbledb.Options{FlushesOnSync: true}); err != nil {
 		return nil, err
 	}
 	iterator, err := store.database.NewIter(nil)

@@ -18,6 +18,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
 )
 
 const (
@@ -26,13 +27,11 @@ const (
 	// syncIntervalEntryCount bounds the ledger entries whose blocks must be read again after a crash.
 	syncIntervalEntryCount = 1 << 15
 	memtableSizeBytes      = 8 << 20
-	// cacheSizeBytes includes the memtables, which Pebble charges to its cache.
-	cacheSizeBytes = 2*memtableSizeBytes + 4<<20
 )
 
 // update is the history of the entries up to ledgerSize that no earlier update has.
 type update struct {
-	batch      *pebble.Batch
+	batch      *pebbledb.Batch
 	ledgerSize uint64
 }
 
@@ -40,7 +39,7 @@ type update struct {
 type History struct {
 	directory string
 	member    protocol.MemberIndex
-	database  *pebble.DB
+	database  *pebbledb.DB
 	users     sync.WaitGroup // The writer goroutine and the readers of database.
 
 	mutex       sync.Mutex
@@ -55,24 +54,11 @@ type History struct {
 
 // Open opens the history of member in directory, and creates it if absent.
 func Open(fs vfs.FS, directory string, member protocol.MemberIndex, logger *slog.Logger) (*History, error) {
-	if err := durablefile.CreateDirectory(fs, directory); err != nil {
-		return nil, err
-	}
-	options := &pebble.Options{
-		FS: fs, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatValueSeparation,
-		CacheSize: cacheSizeBytes, MemTableSize: memtableSizeBytes, L0CompactionThreshold: 4, L0StopWritesThreshold: 64,
-		// Without a listener Pebble ends the process. With one, the read returns the error.
-		EventListener: &pebble.EventListener{DataCorruption: func(information pebble.DataCorruptionInfo) {
-			logger.Error("the member history is corrupt", "path", information.Path, "error", information.Details)
-		}},
-	}
-	// Most of the bytes are encrypted memos.
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	history := &History{directory: directory, member: member}
 	history.changed = sync.NewCond(&history.mutex)
 	var err error
-	if history.database, err = pebble.Open(directory, options); err != nil {
-		return nil, history.describeError(err)
+	if history.database, err = pebbledb.Open(fs, directory, logger, pebbledb.Options{MemtableSizeBytes: memtableSizeBytes}); err != nil {
+		return nil, err
 	}
 	if history.addedSize, err = history.readProgress(); err != nil {
 		return nil, history.describeError(errors.Join(err, history.database.Close()))
@@ -146,7 +132,7 @@ func (h *History) Add(entries iter.Seq[ledger.Entry], accounts []ledger.AccountC
 }
 
 // buildBatch derives the running balances backward from those after the last entry.
-func (h *History) buildBatch(entries []ledger.Entry, accounts []ledger.AccountChange) (*pebble.Batch, error) {
+func (h *History) buildBatch(entries []ledger.Entry, accounts []ledger.AccountChange) (*pebbledb.Batch, error) {
 	batch := h.database.NewBatch()
 	if len(entries) == 0 {
 		return batch, nil
@@ -219,16 +205,7 @@ func (h *History) runWriter() {
 	}
 }
 
-func (h *History) writeUpdate(next update, needsSync bool) (err error) {
-	defer func() {
-		if failure := recover(); failure != nil {
-			fatal, isFatal := failure.(fatalError)
-			if !isFatal {
-				panic(failure)
-			}
-			err = fatal
-		}
-	}()
+func (h *History) writeUpdate(next update, needsSync bool) error {
 	if !next.batch.Empty() || needsSync {
 		if err := next.batch.Set([]byte{progressKeyPrefix}, encodeProgress(h.member, next.ledgerSize), nil); err != nil {
 			return err
@@ -259,21 +236,4 @@ func (h *History) Close() error {
 	h.mutex.Unlock()
 	h.users.Wait()
 	return errors.Join(err, h.describeError(h.database.Close()))
-}
-
-// fatalError is the panic value for a failed write of Pebble's log, which Pebble does not return.
-type fatalError struct{ error }
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("member history", "detail", fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("member history", "detail", fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(fatalError{fmt.Errorf(format, arguments...)})
 }
