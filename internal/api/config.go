@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/console"
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -29,6 +31,9 @@ type Config struct {
 	Gatherer      prometheus.Gatherer
 	Registerer    prometheus.Registerer
 	Logger        *slog.Logger
+	// Console and CaptureImage are optional. They serve /v1/console and /v1/backup.
+	Console      *console.Monitor
+	CaptureImage func() (*backup.Image, error)
 }
 
 // NodeStatus is the node's view of consensus. New submissions are refused while its State is

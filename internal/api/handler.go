@@ -77,6 +77,7 @@ func NewHandler(config Config) http.Handler {
 			return err
 		})
 	})
+	addConsolePage(mux)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		server.serve(writer, request, func(writer http.ResponseWriter, request *http.Request) error {
 			return describeUnroutedRequest(mux, writer, request)

@@ -8,6 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/submission"
 )
 
 const (
@@ -56,6 +57,7 @@ type Status struct {
 	Statistics           Statistics
 	Fetching             catchup.Statistics
 	Voting               finality.Status
+	Queue                submission.QueueStatistics
 	Equivocations        []catchup.Equivocation
 }
 
@@ -66,6 +68,7 @@ func (c *Core) GetStatus(now time.Time) Status {
 		Tip: best.Hash, TipSlot: best.Slot, BlueScore: best.BlueScore, TipCount: c.dag.GetTipCount(), BlockCount: c.dag.GetBlockCount(),
 		Unfinalized: best.ChainTotals.SubtractTotals(c.chain.final.ChainTotals),
 		Statistics:  c.statistics, Fetching: c.fetcher.GetStatistics(), Voting: c.voting.GetStatus(), Equivocations: c.fetcher.GetEquivocations(),
+		Queue: c.queue.GetStatistics(),
 	}
 	status.State, status.Reason, status.RefusesSubmissions = c.GetState(now)
 	return status

@@ -53,6 +53,8 @@ func (n *node) runCore(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
+		case inspect := <-n.inspections:
+			inspect()
 		case <-n.localEvents.isReady:
 			for _, event := range n.localEvents.takeAll() {
 				n.machine.ApplyEvent(time.Now(), event)
@@ -172,6 +174,7 @@ func (n *node) runCommits(ctx context.Context) error {
 			for _, diff := range commit.Diffs {
 				n.blocks.Release(diff.Blocks)
 			}
+			n.monitor.RecordCommit(time.Now(), commit.Diffs)
 			n.metrics.checkpointDelaySeconds.Observe(time.Since(n.network.GetSlotTime(commit.Certificate.Checkpoint.Slot)).Seconds())
 		}
 	}

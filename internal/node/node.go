@@ -18,8 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/internal/api"
+	"github.com/lindqvist-cooperative/ledger/internal/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/console"
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -49,6 +51,10 @@ type node struct {
 	done     <-chan struct{}
 	closers  []io.Closer // In the order of opening.
 
+	// fileSystem must carry every write to the data directory except the vote log's, or a backup is inconsistent.
+	fileSystem *backup.FileSystem
+	monitor    *console.Monitor
+
 	blocks       *blockstore.Store
 	state        *statestore.Store
 	voteLog      *votelog.Log
@@ -66,6 +72,7 @@ type node struct {
 	commits     chan consensus.Commit
 	localEvents localQueue
 	requests    chan peerRequest
+	inspections chan func() // Functions that read the core, on its goroutine.
 
 	status         atomic.Pointer[statusSnapshot]
 	tentativeChain atomic.Pointer[[]*ledger.Diff]
@@ -78,8 +85,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		Config: config, network: protocol.NewNetwork(config.Genesis), registry: prometheus.NewRegistry(), done: groupContext.Done(),
 		events: make(chan consensus.Event, eventQueueLength), syncJobs: make(chan consensus.Output, syncQueueLength),
 		commits: make(chan consensus.Commit, commitQueueLength), requests: make(chan peerRequest, requestQueueLength),
-		localEvents: localQueue{isReady: make(chan struct{}, 1)},
+		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()), fileSystem: backup.NewFileSystem(),
 	}
+	n.monitor = console.NewMonitor(n.network, n.readGraph)
 	defer func() {
 		for _, closer := range slices.Backward(n.closers) {
 			if closeErr := closer.Close(); err == nil && !errors.Is(closeErr, net.ErrClosed) {
@@ -133,6 +141,9 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 		return stored, err
 	}
 	n.closers = append(n.closers, lock)
+	if err := checkRestoreIsComplete(n.DataDirectory); err != nil {
+		return stored, err
+	}
 	if err := checkIdentity(n.DataDirectory, n.network.GenesisHash, n.Member); err != nil {
 		return stored, err
 	}
@@ -140,12 +151,12 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	if n.self, isMember = n.network.GetCurrentEpoch().FindMember(n.Member); !isMember {
 		return stored, fmt.Errorf("member %q is not in the genesis file", n.Member)
 	}
-	if n.blocks, err = blockstore.Open(vfs.Default, n.getPath(blocksDirectoryName), n.Logger); err != nil {
+	if n.blocks, err = blockstore.Open(n.fileSystem, n.getPath(blocksDirectoryName), n.Logger); err != nil {
 		return stored, err
 	}
 	n.closers = append(n.closers, n.blocks)
 	if n.state, err = statestore.Open(statestore.Config{
-		Directory: n.getPath(stateDirectoryName), Network: n.network, Self: n.self, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
+		Directory: n.getPath(stateDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.self, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
 		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) },
 	}); err != nil {
 		return stored, err
@@ -212,7 +223,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 		paymentSigner = protocol.NewSigner(*n.Keys.Payment)
 	}
 	if n.submissions, err = outbox.Open(outbox.Config{
-		Directory: n.getPath(outboxDirectoryName), FS: vfs.Default, Network: n.network, Self: n.self, PaymentSigner: paymentSigner,
+		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.self, PaymentSigner: paymentSigner,
 		Keyring: keyring, Store: n.state, Peers: n.transport, Send: n.sendEnvelope, IgnoresStalls: n.IgnoresStalls, Registerer: n.registry, Logger: n.Logger,
 	}); err != nil {
 		return nil, err
@@ -225,6 +236,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	handler := api.NewHandler(api.Config{
 		Network: n.network, Self: n.self, Token: n.APIToken, Store: n.state, Submissions: n.submissions, Keyring: keyring,
 		PaymentSigner: paymentSigner, Node: n, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
+		Console: n.monitor, CaptureImage: n.captureImage,
 	})
 	return func(ctx context.Context) error { return api.Serve(ctx, listener, handler, n.APITLS) }, nil
 }

@@ -21,7 +21,7 @@ const repeatedSignalDelay = time.Second
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newDevnetCommand(), newNodeCommand(), newKeygenCommand(), newGenesisCommand(), newInitCommand(),
-		newOverrideRecoveryCommand(), NewVersionCommand(),
+		newOverrideRecoveryCommand(), newBackupCommand(), newRestoreCommand(), NewVersionCommand(),
 	}
 }
 
