@@ -117,7 +117,8 @@ func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	signature := s.PaymentSigner.Sign(message)
-	leg.Key, leg.Signature = s.PaymentSigner.GetPublicKey().String(), hex.EncodeToString(signature[:])
+	signer := protocol.SelectSigner(s.PaymentSigner, s.Network.GetCurrentEpoch().GetMemberKeys(s.Self).Payment)
+	signature := signer.Sign(message)
+	leg.Key, leg.Signature = signer.GetPublicKey().String(), hex.EncodeToString(signature[:])
 	return writeJSON(writer, http.StatusOK, &leg)
 }

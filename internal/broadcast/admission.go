@@ -63,10 +63,14 @@ type blockRecord struct {
 	isAnnounced    bool
 }
 
-// findProducer returns the epoch of id and the state of its producer. The error is a dropReason.
+// findProducer returns the epoch of id and the state of its producer. The error is a dropReason, or
+// protocol.ErrUnknownEpoch for a message to defer.
 func (b *Broadcaster) findProducer(id blockID) (*protocol.Epoch, *producerState, error) {
 	network := b.config.Network
 	epoch, err := network.GetEpoch(id.epoch)
+	if err != nil && b.config.Defer != nil {
+		return nil, nil, err
+	}
 	if err != nil || id.epoch+1 < network.GetCurrentEpoch().Number || int(b.config.Self) >= len(epoch.Members) {
 		return nil, nil, dropOtherEpoch
 	}

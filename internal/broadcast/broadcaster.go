@@ -45,6 +45,8 @@ type Config struct {
 	Deliver func(from protocol.MemberIndex, block *protocol.Block)
 	// Announce receives a verified header whose body is overdue, and a peer that probably has it.
 	Announce func(from protocol.MemberIndex, header *protocol.Header)
+	// Defer, unless nil, receives the messages of an epoch that this node has not reached.
+	Defer func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte)
 	// Registerer and Logger may be nil.
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
@@ -136,6 +138,10 @@ func (b *Broadcaster) HandleMessage(from protocol.MemberIndex, messageType proto
 		err = b.handleAnnounce(from, message)
 	case *RepairRequest:
 		b.handleRepairRequest(from, message)
+	}
+	if b.config.Defer != nil && errors.Is(err, protocol.ErrUnknownEpoch) {
+		b.config.Defer(from, messageType, payload)
+		return nil
 	}
 	var reason dropReason
 	if errors.As(err, &reason) {

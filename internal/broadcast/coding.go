@@ -64,7 +64,11 @@ func buildShardMessages(config *Config, header *protocol.Header, commitment Comm
 		return nil, err
 	}
 	commitment.Root = protocol.Hash(root)
-	commitment.Sign(config.Network.GenesisHash, config.Signer)
+	signer := config.Signer
+	if epoch, err := config.Network.GetEpoch(commitment.Epoch); err == nil {
+		signer = protocol.SelectSigner(signer, epoch.GetMemberKeys(config.Self).Consensus)
+	}
+	commitment.Sign(config.Network.GenesisHash, signer)
 	messages := make([]*ShardMessage, len(shards))
 	for index, shard := range shards {
 		proof, err := tlog.ProveRecord(int64(len(shards)), int64(index), hashReader)

@@ -53,7 +53,7 @@ func (f *Fetcher) PollHistory(now time.Time) time.Time {
 		return now.Add(idlePollInterval)
 	}
 	if !now.Before(state.dueAt) {
-		peer := f.peers.chooseLive(f.Network.GetCurrentEpoch().Peers)
+		peer := f.peers.chooseLive(f.Network.GetPeerEpoch().Peers)
 		f.startRequest(now, state, peer, assumedBlockSizeBytes)
 		f.outgoing = append(f.outgoing, protocol.NewEnvelope(peer, &HistoryRequest{AfterSlot: f.history.getLastSlot()}))
 	}

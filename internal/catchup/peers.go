@@ -70,7 +70,7 @@ func (p *peerSelector) chooseLive(candidates []protocol.MemberIndex) protocol.Me
 			return member
 		}
 	}
-	peers := p.network.GetCurrentEpoch().Peers
+	peers := p.network.GetPeerEpoch().Peers
 	for drawCount := 0; ; drawCount++ {
 		if member := peers[p.random.IntN(len(peers))]; p.isLive(member) || (drawCount >= maxDrawCount && member != p.self) {
 			return member
@@ -81,7 +81,7 @@ func (p *peerSelector) chooseLive(candidates []protocol.MemberIndex) protocol.Me
 // chooseForAttempt starts with the first source, which is known to have the item. Later attempts
 // spread over the other sources and the first one's region, which received the same broadcast.
 func (p *peerSelector) chooseForAttempt(sources []protocol.MemberIndex, attemptCount int) protocol.MemberIndex {
-	epoch := p.network.GetCurrentEpoch()
+	epoch := p.network.GetPeerEpoch()
 	switch {
 	case len(sources) == 0:
 		return p.chooseLive(epoch.Signers)
@@ -118,7 +118,7 @@ func (p *peerSelector) listBulkPeers(now time.Time) []protocol.MemberIndex {
 // without a connection are included, or a returning region would download from producers only. The
 // order within a region differs per node, which spreads that load.
 func (p *peerSelector) rankPeers() {
-	epoch := p.network.GetCurrentEpoch()
+	epoch := p.network.GetPeerEpoch()
 	regionDistances := map[string]time.Duration{}
 	for _, member := range epoch.Peers {
 		if region := epoch.Members[member].Region; p.isLive(member) {

@@ -61,6 +61,7 @@ func (f *File) Resolve(directory string, logOutput io.Writer) (node.Config, erro
 		APITLS:            r.readTLS(f),
 		Logger:            r.buildLogger(f, logOutput),
 	}
+	config.PeerConfiguration = r.readPeerConfiguration(f, config.Genesis)
 	r.recordError("member", protocol.ValidateName(f.Member))
 	r.recordError("peer.listen_address", ValidateAddress(f.Peer.ListenAddress))
 	r.resolveConsensus(f, &config)
@@ -123,6 +124,7 @@ func (r *resolver) readKeys(f *File) node.Keys {
 	for _, path := range f.Keys.MemoFiles {
 		keys.Memo = append(keys.Memo, readFileAtKey(r, "keys.memo_files", path, ReadMemoKey))
 	}
+	r.addRotatedKeys(f, &keys)
 	return keys
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"text/template"
 
@@ -32,12 +33,14 @@ type File struct {
 	Member        string `toml:"member"`
 	GenesisFile   string `toml:"genesis_file"`
 	BalancesFile  string `toml:"balances_file"`
+	EpochsFile    string `toml:"epochs_file"`
 	DataDirectory string `toml:"data_directory"`
 	Keys          struct {
-		IdentityFile  string   `toml:"identity_file"`
-		ConsensusFile string   `toml:"consensus_file"`
-		PaymentFile   string   `toml:"payment_file"`
-		MemoFiles     []string `toml:"memo_files"`
+		IdentityFile     string   `toml:"identity_file"`
+		ConsensusFile    string   `toml:"consensus_file"`
+		PaymentFile      string   `toml:"payment_file"`
+		MemoFiles        []string `toml:"memo_files"`
+		RotatedDirectory string   `toml:"rotated_directory"`
 	} `toml:"keys"`
 	Peer struct {
 		ListenAddress string `toml:"listen_address"`
@@ -78,6 +81,7 @@ func (f *File) SetKeyDirectory(directory string) {
 	f.Keys.ConsensusFile = GetKeyPath(directory, PurposeConsensus)
 	f.Keys.PaymentFile = GetKeyPath(directory, PurposePayment)
 	f.Keys.MemoFiles = []string{GetKeyPath(directory, PurposeMemo)}
+	f.Keys.RotatedDirectory = filepath.Join(directory, RotatedKeyDirectoryName)
 }
 
 // ReadFile decodes the file at path over the defaults. It opens none of the files that it names.

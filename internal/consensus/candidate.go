@@ -147,7 +147,7 @@ func (c *Core) executeForVote(anchor protocol.Anchor, block *dag.Block) (protoco
 	for summary != nil && summary.Configuration.Number > anchor.View.Epoch {
 		if summary.Checkpoint.EndsEpoch() && summary.Configuration.Number == anchor.View.Epoch+1 {
 			// An epoch's end below the anchor would mean that a notarization has passed it.
-			return summary.Checkpoint, block.Slot >= anchor.Slot
+			return summary.Checkpoint, summary.Checkpoint.Slot >= anchor.Slot
 		}
 		if block == c.chain.final {
 			return protocol.Checkpoint{}, false

@@ -39,7 +39,8 @@ func (c *Core) isExecutable(block *dag.Block) bool {
 }
 
 // executeTo returns the state after block, which extends the final block, and executes the chain
-// blocks that have no diff yet. It returns nil after a storage error.
+// blocks that have no diff yet. It returns nil after a storage error, and an earlier state if
+// that one isLastExecutable.
 func (c *Core) executeTo(block *dag.Block) *ledger.Summary {
 	var unexecuted []*dag.Block
 	summary := c.progress.finalSummary
@@ -51,6 +52,9 @@ func (c *Core) executeTo(block *dag.Block) *ledger.Summary {
 		unexecuted = append(unexecuted, block)
 	}
 	for _, chainBlock := range slices.Backward(unexecuted) {
+		if isLastExecutable(summary) {
+			break
+		}
 		diff, err := c.executeChainBlock(chainBlock)
 		if err != nil {
 			c.fail(fmt.Errorf("execute block %s of slot %d: %w", chainBlock.Hash, chainBlock.Slot, err))
@@ -99,10 +103,14 @@ func (c *Core) executeTentatively(now time.Time) {
 	} else {
 		state.chainVersion, state.lastSlot = chain.version, c.network.GetSlotAt(now)
 	}
-	if c.executeTo(target) == nil {
+	summary := c.executeTo(target)
+	if summary == nil {
 		return
 	}
-	for height := executed.Height + 1; height <= target.Height; height++ {
+	if isLastExecutable(summary) {
+		state.chainVersion, state.dueAt = chain.version, time.Time{}
+	}
+	for slot := executed.Slot; slot < summary.Checkpoint.Slot; slot = chain.blocks[len(state.diffs)-1].Slot {
 		state.diffs = append(state.diffs, c.executor.GetDiff(chain.blocks[len(state.diffs)].Hash))
 	}
 	c.publishTentativeChain()

@@ -40,7 +40,7 @@ func (c *Core) DelegateProduction(delegate func(header protocol.Header, batches 
 func (c *Core) produceIfDue(now time.Time) {
 	state := &c.production
 	epoch, err := c.network.GetEpoch(c.chain.anchor.View.Epoch)
-	if state.dueAt = (time.Time{}); err != nil || !epoch.IsProducer(c.config.Self) {
+	if state.dueAt = (time.Time{}); err != nil || !epoch.IsProducer(c.config.Self) || c.selectSigner(epoch) == nil {
 		return
 	}
 	state.lastSlot = max(state.lastSlot, c.network.GetSlotAt(now.Add(-maxProductionDelay-c.network.GetSlotDuration())))
@@ -78,7 +78,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	if delegate := c.production.delegate; delegate != nil && delegate(header, batches) {
 		return
 	}
-	block := protocol.SignBlock(c.network.GenesisHash, c.config.Signer, header, batches)
+	block := protocol.SignBlock(c.network.GenesisHash, c.selectSigner(epoch), header, batches)
 	c.config.Blocks.AddBlock(block)
 	c.fetcher.RegisterBlock(block.Header)
 	if err := c.acceptBlock(now, block.Header); err != nil {
@@ -87,6 +87,15 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	}
 	c.output.ProducedBlocks = append(c.output.ProducedBlocks, block)
 	c.statistics.ProducedBlockCount++
+}
+
+// selectSigner returns the consensus key that epoch lists, or nil if this node lacks it.
+func (c *Core) selectSigner(epoch *protocol.Epoch) protocol.Signer {
+	key := epoch.GetMemberKeys(c.config.Self).Consensus
+	if signer := protocol.SelectSigner(c.config.Signer, key); signer.GetPublicKey() == key {
+		return signer
+	}
+	return nil
 }
 
 // findBestParent returns the best descendant of the anchor that a block of slot may cite, or nil.

@@ -39,6 +39,7 @@ type epochState struct {
 	committee committee
 	// isSigner means that the epoch lists Self as a signer with the configured key.
 	isSigner bool
+	signer   protocol.Signer // The key that the epoch lists, if this node holds it.
 	// transition is the finalization that is view 0. It is nil in epoch 0, and after a restart from a
 	// later finalization.
 	transition *protocol.Certificate
@@ -121,10 +122,13 @@ func (m *Machine) StartEpoch(now time.Time, finalization *protocol.Certificate) 
 
 func (m *Machine) enterEpoch(epoch *protocol.Epoch, transition *protocol.Certificate) {
 	self := m.config.Self
+	key := epoch.GetMemberKeys(self).Consensus
+	signer := protocol.SelectSigner(m.config.Signer, key)
 	m.epochState = epochState{
 		epoch:      epoch,
 		committee:  newCommittee(m.config.Network.GenesisHash, epoch),
-		isSigner:   epoch.IsSigner(self) && epoch.Members[self].Keys.Consensus == m.config.Signer.GetPublicKey(),
+		isSigner:   epoch.IsSigner(self) && signer.GetPublicKey() == key,
+		signer:     signer,
 		transition: transition,
 		view:       1, firstUnskippedView: 1,
 		views: map[uint64]*viewState{}, tieBreakTallies: map[uint64]*tally{},

@@ -105,7 +105,7 @@ func (m *Machine) nominateBlock(round *nominationRound) {
 		return
 	}
 	nomination := Nomination{View: m.qualifyView(m.view), Nominator: m.config.Self, AnchorView: m.anchorView, Block: block}
-	nomination.Sign(m.config.Network.GenesisHash, m.config.Signer)
+	nomination.Sign(m.config.Network.GenesisHash, m.signer)
 	round.received = append(round.received, &receivedNomination{Nomination: nomination, sender: m.config.Self, verdict: VerdictPending})
 	var certificates []*protocol.Certificate
 	if notarization := m.views[m.anchorView].getNotarization(); notarization != nil {

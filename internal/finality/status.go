@@ -54,6 +54,8 @@ type Status struct {
 	Mode                                         Mode
 	// Reason says why a signer does not vote. It is empty if it votes, and for other members.
 	Reason string
+	// NeedsRecovery means that the vote log is not trusted, whether or not this node is a signer.
+	NeedsRecovery bool
 	// DelayBound is the current Δ.
 	DelayBound          time.Duration
 	SignerCount, Quorum int
@@ -74,7 +76,7 @@ func (m *Machine) GetStatus() Status {
 		View: m.qualifyView(m.view), AnchorView: m.qualifyView(m.anchorView), FinalView: m.qualifyView(m.finalView),
 		FirstVotingView: m.log.firstVotingView, IsTieBreakView: m.voter.isTieBreak && m.voter.startedView == m.view,
 		DelayBound: m.delay.getBound(), SignerCount: len(m.epoch.Signers), Quorum: m.epoch.Quorum,
-		Evidence: slices.Clone(m.evidence), Statistics: m.statistics,
+		Evidence: slices.Clone(m.evidence), Statistics: m.statistics, NeedsRecovery: m.log.trust == trustRecovering,
 	}
 	status.Mode, status.Reason = m.describeMode()
 	for _, signer := range m.epoch.Signers {

@@ -69,7 +69,7 @@ func (m *Machine) castVote(statement protocol.Statement) bool {
 	if !m.log.permitsVote(statement) {
 		return false
 	}
-	vote := protocol.SignVote(m.config.Network.GenesisHash, m.config.Self, m.config.Signer, statement)
+	vote := protocol.SignVote(m.config.Network.GenesisHash, m.config.Self, m.signer, statement)
 	m.logVote(vote)
 	m.outgoingVotes = append(m.outgoingVotes, vote)
 	m.voter.retransmissionDeadline = m.clock.elapsed + retransmissionInterval

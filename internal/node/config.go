@@ -17,6 +17,9 @@ import (
 // Config is everything that a node needs to run, with files already read and defaults applied.
 type Config struct {
 	Genesis *protocol.Genesis
+	// PeerConfiguration, unless nil, is a certified configuration after genesis. It supplies the peers,
+	// and the index of a member admitted later, until the node has executed up to it.
+	PeerConfiguration *protocol.Configuration
 	// BalancesFile is the opening balances file. Only a node with an empty data directory reads it.
 	BalancesFile string
 	// Member is the name of the member that runs this node.
@@ -46,6 +49,7 @@ type Keys struct {
 	// Payment is nil if only the member's clients sign batches.
 	Payment *[32]byte
 	Memo    [][32]byte
+	Rotated RotatedKeys
 }
 
 // Hooks let the lab interpose on a node. A production node has none.

@@ -39,12 +39,13 @@ type peerAllowance struct {
 type inbound struct {
 	*node
 	voteFilter *votefilter.Filter
+	deferred   *deferredFrames
 	mutex      sync.Mutex
 	allowances map[protocol.MemberIndex]*peerAllowance
 }
 
 func newInbound(n *node) *inbound {
-	return &inbound{node: n, voteFilter: votefilter.New(n.network), allowances: map[protocol.MemberIndex]*peerAllowance{}}
+	return &inbound{node: n, voteFilter: votefilter.New(n.network), deferred: newDeferredFrames(), allowances: map[protocol.MemberIndex]*peerAllowance{}}
 }
 
 func (i *inbound) getAllowance(peer protocol.MemberIndex) *peerAllowance {
@@ -99,7 +100,11 @@ func (i *inbound) handleFrame(from protocol.MemberIndex, messageType protocol.Me
 		if err != nil {
 			return err
 		}
-		return i.verifyAndDeliver(from, message, i.getAllowance(from).votes)
+		if err = i.verifyAndDeliver(from, message, i.getAllowance(from).votes); errors.Is(err, protocol.ErrUnknownEpoch) {
+			i.deferFrame(from, messageType, payload)
+			return nil
+		}
+		return err
 	case protocol.FirstSubmissionMessageType:
 		message, err := submission.DecodeMessage(messageType, payload)
 		if err != nil || !i.network.GetCurrentEpoch().IsProducer(i.self) {
@@ -133,7 +138,7 @@ func (i *inbound) handleFetchFrame(from protocol.MemberIndex, messageType protoc
 		return nil
 	}
 	if !catchup.IsRequest(messageType) {
-		return i.verifyAndDeliver(from, message, nil)
+		return i.filterVerificationError(i.verifyAndDeliver(from, message, nil))
 	}
 	select {
 	case i.requests <- peerRequest{from, message}:
@@ -147,7 +152,7 @@ func (i *inbound) handleFetchFrame(from protocol.MemberIndex, messageType protoc
 func (i *inbound) verifyAndDeliver(from protocol.MemberIndex, message protocol.Message, limiter *rate.Limiter) error {
 	checks := protocol.SignatureChecks{Network: i.network}
 	if err := message.CollectSignatures(&checks); err != nil {
-		return i.filterVerificationError(err)
+		return err
 	}
 	if limiter != nil && !limiter.AllowN(time.Now(), min(max(1, checks.GetCount()), limiter.Burst())) {
 		i.countDrop("signature_limit")

@@ -72,6 +72,7 @@ func (n *node) runCore(ctx context.Context) error {
 			return err
 		}
 		n.dispatchOutput(output)
+		n.inbound.deferred.setEpochNumber(n.core.GetEpochNumber())
 		n.metrics.stepSeconds.Observe(time.Since(now).Seconds())
 		if now.Sub(n.status.Load().takenAt) >= statusInterval {
 			n.publishStatus(now)

@@ -117,7 +117,7 @@ func (n *node) open() ([]func(context.Context) error, error) {
 		return nil, err
 	}
 	n.metrics = newMetrics(n)
-	consensusSigner := protocol.NewSigner(n.Keys.Consensus)
+	consensusSigner := n.Keys.newConsensusSigner()
 	if err := n.openNetwork(consensusSigner); err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func (n *node) open() ([]func(context.Context) error, error) {
 		return nil, err
 	}
 	return []func(context.Context) error{
-		n.runCore, n.runSync, n.runCommits, n.runServer, n.transport.Run, n.broadcaster.Run, n.submissions.Run, serveAPI,
+		n.runCore, n.runSync, n.runCommits, n.runServer, n.runEpochChanges, n.transport.Run, n.broadcaster.Run, n.submissions.Run, serveAPI,
 	}, nil
 }
 
@@ -147,9 +147,8 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	if err := checkIdentity(n.DataDirectory, n.network.GenesisHash, n.Member); err != nil {
 		return stored, err
 	}
-	var isMember bool
-	if n.self, isMember = n.network.GetCurrentEpoch().FindMember(n.Member); !isMember {
-		return stored, fmt.Errorf("member %q is not in the genesis file", n.Member)
+	if err := n.findSelf(); err != nil {
+		return stored, err
 	}
 	if n.blocks, err = blockstore.Open(n.fileSystem, n.getPath(blocksDirectoryName), n.Logger); err != nil {
 		return stored, err
@@ -181,7 +180,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 func (n *node) openNetwork(consensusSigner protocol.Signer) (err error) {
 	n.inbound = newInbound(n)
 	if n.transport, err = transport.Listen(transport.Config{
-		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, ListenAddress: n.PeerListenAddress,
+		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
 		Dial: n.Hooks.Dial, Handle: n.inbound.handleFrame, Registerer: n.registry, Logger: n.Logger,
 	}); err != nil {
 		return err
@@ -191,7 +190,7 @@ func (n *node) openNetwork(consensusSigner protocol.Signer) (err error) {
 	}
 	n.broadcaster = broadcast.New(broadcast.Config{
 		Network: n.network, Self: n.self, Signer: consensusSigner, Mode: n.BroadcastMode, Peers: n.transport, Send: n.sendEnvelope,
-		Deliver: n.inbound.deliverBlock, Announce: n.inbound.announceBlock, Registerer: n.registry, Logger: n.Logger,
+		Deliver: n.inbound.deliverBlock, Announce: n.inbound.announceBlock, Defer: n.inbound.deferFrame, Registerer: n.registry, Logger: n.Logger,
 	})
 	return nil
 }
@@ -218,10 +217,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	if err != nil {
 		return nil, err
 	}
-	var paymentSigner protocol.Signer
-	if n.Keys.Payment != nil {
-		paymentSigner = protocol.NewSigner(*n.Keys.Payment)
-	}
+	paymentSigner := n.Keys.newPaymentSigner()
 	if n.submissions, err = outbox.Open(outbox.Config{
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.self, PaymentSigner: paymentSigner,
 		Keyring: keyring, Store: n.state, Peers: n.transport, Send: n.sendEnvelope, IgnoresStalls: n.IgnoresStalls, Registerer: n.registry, Logger: n.Logger,

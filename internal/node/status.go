@@ -36,6 +36,7 @@ func (n *node) publishStatus(now time.Time) {
 
 func (n *node) buildReport(status consensus.Status) api.NodeStatus {
 	epoch, voting := n.network.GetCurrentEpoch(), &status.Voting
+	peers := n.network.GetPeerEpoch().Peers
 	clockOffset, _ := n.transport.GetClockOffset()
 	report := api.NodeStatus{
 		State: client.NodeState(status.State), Reason: status.Reason, IsRefusingSubmissions: status.RefusesSubmissions,
@@ -50,7 +51,7 @@ func (n *node) buildReport(status consensus.Status) api.NodeStatus {
 			SkippedViewCount: voting.Statistics.SkippedViewCount, SignerState: voting.Mode.String(), SignerReason: voting.Reason,
 			SignerCount: voting.SignerCount, ReachableSignerCount: n.countReachable(epoch.Signers), Quorum: voting.Quorum,
 		},
-		Peers:    client.PeerCounts{ConnectedCount: n.countReachable(epoch.Peers) - 1, TotalCount: len(epoch.Peers) - 1},
+		Peers:    client.PeerCounts{ConnectedCount: n.countReachable(peers) - 1, TotalCount: len(peers) - 1},
 		Evidence: listEvidence(epoch, status),
 	}
 	if status.State == consensus.StateReady {
@@ -111,7 +112,7 @@ func (n *node) GetStatus() api.NodeStatus {
 func (n *node) GetPeers() []api.PeerStatus {
 	var peers []api.PeerStatus
 	for _, peer := range n.transport.GetPeers() {
-		member := &n.network.GetCurrentEpoch().Members[peer.Member]
+		member := &n.network.GetPeerEpoch().Members[peer.Member]
 		peers = append(peers, api.PeerStatus{
 			Member: member.Name, Region: member.Region, Address: member.Address, IsConnected: peer.IsLive,
 			RoundTripTimeMs: float64(peer.RoundTripTime) / float64(time.Millisecond), ClockOffsetMs: peer.ClockOffset.Milliseconds(),

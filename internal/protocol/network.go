@@ -20,6 +20,7 @@ type Network struct {
 	*Genesis
 	GenesisHash Hash
 	epochs      atomic.Pointer[[]*Epoch]
+	peerEpoch   atomic.Pointer[Epoch]
 }
 
 // NewNetwork returns the network of a valid genesis, in epoch 0.

@@ -47,6 +47,9 @@ type trackedBatch struct {
 type Router struct {
 	config  RouterConfig
 	history *producerHistory
+	// paymentSigner is the key of config.PaymentSigner that paymentEpoch lists.
+	paymentSigner protocol.Signer
+	paymentEpoch  *protocol.Epoch
 
 	final           protocol.Reference
 	lastCommitTime  time.Time
@@ -77,11 +80,13 @@ type Router struct {
 
 // NewRouter returns a router whose latest final checkpoint is final.
 func NewRouter(config RouterConfig, now time.Time, final protocol.Checkpoint) *Router {
-	return &Router{
+	r := &Router{
 		config: config, history: newProducerHistory(config.Network, now),
 		final: protocol.Reference{Slot: final.Slot, Block: final.Block}, lastCommitTime: now,
-		tracked: map[protocol.Hash]*trackedBatch{}, bookings: map[target]usage{},
+		tracked: map[protocol.Hash]*trackedBatch{}, bookings: map[target]usage{}, paymentSigner: config.PaymentSigner,
 	}
+	r.adoptPaymentKey()
+	return r
 }
 
 // AddOperation queues an operation of the node's member. It must be encodable and have its expiry.
@@ -114,6 +119,7 @@ func (r *Router) releaseBatch(tracked *trackedBatch) {
 
 // HandleCommit reports chain blocks that became final, in order.
 func (r *Router) HandleCommit(now time.Time, diffs []*ledger.Diff) {
+	r.adoptPaymentKey()
 	for _, diff := range diffs {
 		if diff.Checkpoint.Slot > r.final.Slot {
 			r.final, r.lastCommitTime = protocol.Reference{Slot: diff.Checkpoint.Slot, Block: diff.Checkpoint.Block}, now
@@ -270,7 +276,7 @@ func (r *Router) signBatch(limits usage) *protocol.Batch {
 	if len(operations) == 0 {
 		return nil
 	}
-	batch, err := protocol.SignBatch(r.config.Network.GenesisHash, r.config.PaymentSigner, r.final, operations)
+	batch, err := protocol.SignBatch(r.config.Network.GenesisHash, r.paymentSigner, r.final, operations)
 	if err != nil {
 		panic(fmt.Errorf("AddOperation received an operation that cannot be encoded: %w", err))
 	}

@@ -3,13 +3,10 @@ package transport
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/big"
 	"net"
 	"time"
 
@@ -29,23 +26,16 @@ func isRejection(err error) bool {
 
 // newTLSConfig returns the settings of both roles. The certificate only carries the identity key:
 // each handshake pins the key, and ignores names and validity periods.
-func newTLSConfig(identitySeed [32]byte, genesisHash protocol.Hash) (*tls.Config, error) {
-	key := ed25519.NewKeyFromSeed(identitySeed[:])
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return nil, fmt.Errorf("create the identity certificate: %w", err)
-	}
+func newTLSConfig(genesisHash protocol.Hash) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 		NextProtos:                  []string{fmt.Sprintf("lindqvist/%d/%s", protocol.Version, genesisHash)},
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection replaces the chain verification.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}, nil
+	}
 }
 
 // identifyPeer returns the peer of the current epoch that owns the presented key.
@@ -107,6 +97,7 @@ func (t *Transport) establishConnection(conn net.Conn, dialed *peer, lane Lane) 
 
 	c, startedAt := &connection{lane: lane, socket: newSocket(t, conn)}, t.getUptime()
 	tlsConfig := t.tlsConfig.Clone()
+	tlsConfig.Certificates = []tls.Certificate{t.selectCertificate(dialed, lane)}
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if c.peer, err = t.identifyPeer(state); err == nil && dialed != nil && c.peer != dialed {
 			err = fmt.Errorf("%w: member %d answered at %s, expected member %d", errUnauthorized, c.peer.index, dialed.address, dialed.index)

@@ -7,6 +7,8 @@ type membership struct {
 	epoch      *protocol.Epoch
 	peers      []*peer // By member index; nil for Self and for removed members.
 	peersByKey map[protocol.PublicKey]*peer
+	// identityIndex selects the element of Transport.identities that the epoch lists.
+	identityIndex int
 }
 
 func (m *membership) findPeer(member protocol.MemberIndex) *peer {
@@ -16,30 +18,30 @@ func (m *membership) findPeer(member protocol.MemberIndex) *peer {
 	return m.peers[member]
 }
 
-// refreshMembership returns the membership of the current epoch. On a new epoch, it closes the peers
+// refreshMembership returns the membership of the peer epoch. On a new epoch, it closes the peers
 // that were removed or whose identity key or address changed.
 func (t *Transport) refreshMembership() *membership {
-	if current := t.membership.Load(); current.epoch == t.config.Network.GetCurrentEpoch() {
+	if current := t.membership.Load(); current.epoch == t.config.Network.GetPeerEpoch() {
 		return current
 	}
 	t.membershipMutex.Lock()
 	defer t.membershipMutex.Unlock()
-	previous, epoch := t.membership.Load(), t.config.Network.GetCurrentEpoch()
+	previous, epoch := t.membership.Load(), t.config.Network.GetPeerEpoch()
 	if previous.epoch == epoch || t.ctx.Err() != nil {
 		return previous
 	}
 	next := &membership{epoch: epoch, peers: make([]*peer, len(epoch.Members)), peersByKey: map[protocol.PublicKey]*peer{}}
+	next.identityIndex = t.findRegisteredIdentity(epoch)
 	for _, index := range epoch.Peers {
 		member := &epoch.Members[index]
 		if index == t.config.Self {
-			t.warnOnIdentityMismatch(epoch)
 			continue
 		}
 		p := previous.findPeer(index)
 		if p == nil || p.key != member.Keys.Identity || p.address != member.Address {
 			p = newPeer(t, index, member)
 		}
-		p.setWarmLanes(selectWarmLanes(epoch, t.config.Self, index))
+		p.enterEpoch(selectWarmLanes(epoch, t.config.Self, index))
 		next.peers[index], next.peersByKey[p.key] = p, p
 	}
 	t.membership.Store(next)
@@ -49,15 +51,6 @@ func (t *Transport) refreshMembership() *membership {
 		}
 	}
 	return next
-}
-
-// warnOnIdentityMismatch does not fail, because the key may be that of an epoch still to be fetched.
-func (t *Transport) warnOnIdentityMismatch(epoch *protocol.Epoch) {
-	expected := epoch.Members[t.config.Self].Keys.Identity
-	if actual := protocol.NewSigner(t.config.IdentitySeed).GetPublicKey(); actual != expected {
-		t.config.Logger.Warn("the identity key is not the registered one; peers in this epoch refuse it",
-			"epoch", epoch.Number, "identity_key", actual, "registered_key", expected)
-	}
 }
 
 // selectWarmLanes returns the lanes that stay connected between self and other without traffic.

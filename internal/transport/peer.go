@@ -35,6 +35,8 @@ type link struct {
 	isWarm     bool
 	isDialing  bool
 	nextDialAt time.Duration
+	// identityOffset is the distance from the registered identity to the one for the next dial.
+	identityOffset int
 }
 
 func newPeer(t *Transport, index protocol.MemberIndex, member *protocol.Member) *peer {
@@ -45,11 +47,13 @@ func newPeer(t *Transport, index protocol.MemberIndex, member *protocol.Member) 
 	return p
 }
 
-func (p *peer) setWarmLanes(isWarm [laneCount]bool) {
+// enterEpoch sets the warm lanes, and forgets rejections, which the new epoch may resolve.
+func (p *peer) enterEpoch(isWarm [laneCount]bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for lane := range laneCount {
-		p.links[lane].isWarm = isWarm[lane]
+		l := &p.links[lane]
+		l.isWarm, l.identityOffset, l.nextDialAt = isWarm[lane], 0, 0
 	}
 }
 
@@ -100,7 +104,7 @@ func (p *peer) startDialLocked(lane Lane, now time.Duration) {
 			p.lastError = err
 			t.metrics.failedDials.Inc()
 		}
-		if isRejection(err) {
+		if isRejection(err) && p.recordRejectionLocked(l) {
 			l.nextDialAt = now + t.timing.rejectedRedialInterval
 		}
 	})

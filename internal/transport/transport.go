@@ -29,6 +29,8 @@ type Config struct {
 	Self          protocol.MemberIndex
 	IdentitySeed  [32]byte
 	ListenAddress string
+	// RotatedIdentitySeeds are further identity keys. The transport presents the registered one.
+	RotatedIdentitySeeds [][32]byte
 	// Dial opens a connection to peer, and nil selects TCP. ctx bounds the dial only.
 	Dial func(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error)
 	// Handle runs on the connection's reader goroutine and owns payload. Blocking is backpressure,
@@ -46,6 +48,7 @@ type Transport struct {
 	metrics     *metrics
 	listener    net.Listener
 	tlsConfig   *tls.Config
+	identities  []identity
 	startTime   time.Time
 	incarnation uint64 // Distinguishes this process from earlier ones of the same member.
 
@@ -70,7 +73,7 @@ func Listen(config Config) (*Transport, error) {
 	if config.Dial == nil {
 		config.Dial = dialTCP
 	}
-	tlsConfig, err := newTLSConfig(config.IdentitySeed, config.Network.GenesisHash)
+	identities, err := newIdentities(config)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +82,7 @@ func Listen(config Config) (*Transport, error) {
 		return nil, fmt.Errorf("listen for peers on %q: %w", config.ListenAddress, err)
 	}
 	t := &Transport{
-		config: config, timing: defaultTiming, listener: listener, tlsConfig: tlsConfig,
+		config: config, timing: defaultTiming, listener: listener, tlsConfig: newTLSConfig(config.Network.GenesisHash), identities: identities,
 		startTime: time.Now(), incarnation: rand.Uint64(),
 		receiveBudget: receiveBudget{limitBytes: maxIncompleteFrameBytes},
 	}

@@ -14,14 +14,14 @@ import (
 func TestReadFaultsNamesTheInvalidFault(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "faults.json")
 	for fault, expected := range map[string]string{
-		`{"action": "burn", "members": [1]}`:                      `fault 2: action "burn"`,
-		`{"action": "kill"}`:                                      "fault 2: members is required",
-		`{"action": "kill", "members": [-1]}`:                     "fault 2: member -1",
-		`{"action": "kill", "members": [1], "at_seconds": -1}`:    "fault 2: at_seconds",
-		`{"action": "kill", "member": 1}`:                         `unknown field "member"`,
-		`{"action": "partition", "sides": [[0, 1]]}`:              "fault 2: sides",
-		`{"action": "partition", "sides": [[0, 1], [1]]}`:         "fault 2: member 1 is repeated",
-		`{"action": "lie", "members": [1]}`:                       "fault 2: behaviors",
+		`{"action": "burn", "members": [1]}`:                         `fault 2: action "burn"`,
+		`{"action": "kill"}`:                                         "fault 2: members is required",
+		`{"action": "kill", "members": [-1]}`:                        "fault 2: member -1",
+		`{"action": "kill", "members": [1], "at_seconds": -1}`:       "fault 2: at_seconds",
+		`{"action": "kill", "member": 1}`:                            `unknown field "member"`,
+		`{"action": "partition", "sides": [[0, 1]]}`:                 "fault 2: sides",
+		`{"action": "partition", "sides": [[0, 1], [1]]}`:            "fault 2: member 1 is repeated",
+		`{"action": "lie", "members": [1]}`:                          "fault 2: behaviors",
 		`{"action": "lie", "members": [0], "behaviors": ["silent"]}`: "fault 2: member 0 is repeated",
 	} {
 		requireNoError(t, os.WriteFile(path, []byte(`[{"action": "lie", "members": [0], "behaviors": ["censor"]}, `+fault+"]"), 0o600))

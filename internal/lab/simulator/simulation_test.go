@@ -130,7 +130,9 @@ func TestFinalityResumesAfterStallBeyondMergeDepth(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			fault.At, fault.Duration = start, end-start
 			config := newWANConfig(5, 5, 4, end+5*time.Second, fault)
-			config.AdjustGenesis = func(genesis *protocol.Genesis) { genesis.Timing.MergeDepthMs, genesis.Timing.EpochGraceMs = 30_000, 1000 }
+			config.AdjustGenesis = func(genesis *protocol.Genesis) {
+				genesis.Timing.MergeDepthMs, genesis.Timing.EpochGraceMs = 30_000, 1000
+			}
 			checkStall(t, runOrFail(t, config), start, end)
 		})
 	}

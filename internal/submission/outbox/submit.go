@@ -103,6 +103,7 @@ func (s *Service) admitOperationLocked(now time.Time, operation *protocol.Operat
 		return result
 	}
 	sizeBytes, signer := submission.GetMaxSizeBytes(operation), s.config.PaymentSigner
+	signer = protocol.SelectSigner(signer, s.final.Configuration.GetMemberKeys(s.config.Self).Payment)
 	var err error
 	switch {
 	case signer == nil:

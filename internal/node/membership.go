@@ -1,0 +1,62 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// RotatedKeys holds the signing keys that the member has rotated to, or is about to. In each epoch the
+// node uses the key that the ledger lists, so a rotation takes effect without a restart.
+type RotatedKeys struct{ Identity, Consensus, Payment [][32]byte }
+
+// findSelf sets the member's index, which for a member admitted after genesis is in PeerConfiguration.
+func (n *node) findSelf() error {
+	if n.PeerConfiguration != nil {
+		n.network.SetPeerEpoch(n.PeerConfiguration)
+	}
+	var isMember bool
+	if n.self, isMember = n.network.GetPeerEpoch().FindMember(n.Member); !isMember {
+		return fmt.Errorf("member %q is not in epoch %d: a member admitted later needs an epochs_file that was exported after its admission",
+			n.Member, n.network.GetPeerEpoch().Number)
+	}
+	return nil
+}
+
+// checkMembership logs a new epoch. It fails if the ledger contradicts the index from findSelf.
+func (n *node) checkMembership() error {
+	epoch := n.network.GetCurrentEpoch()
+	if int(n.self) >= len(epoch.Members) {
+		return nil
+	}
+	member := &epoch.Members[n.self]
+	if member.Name != n.Member {
+		return fmt.Errorf("epochs_file gives member %q the index %d, which is %q in epoch %d: export the file again and start with an empty data directory",
+			n.Member, n.self, member.Name, epoch.Number)
+	}
+	n.Logger.Info("entered an epoch", "epoch", epoch.Number, "signer_count", len(epoch.Signers), "producer_count", len(epoch.Producers),
+		"is_signer", member.IsSigner, "is_producer", member.IsProducer, "is_active", epoch.IsActive(n.self))
+	return nil
+}
+
+func (k *Keys) newConsensusSigner() protocol.Signer {
+	return protocol.NewKeySet(k.Consensus, k.Rotated.Consensus...)
+}
+
+// newPaymentSigner returns nil if only the member's clients sign.
+func (k *Keys) newPaymentSigner() protocol.Signer {
+	if k.Payment == nil {
+		return nil
+	}
+	return protocol.NewKeySet(*k.Payment, k.Rotated.Payment...)
+}
+
+// listSigningSeeds returns every Ed25519 key that the node uses.
+func (k *Keys) listSigningSeeds() [][32]byte {
+	seeds := slices.Concat([][32]byte{k.Identity, k.Consensus}, k.Rotated.Identity, k.Rotated.Consensus)
+	if k.Payment != nil {
+		seeds = append(append(seeds, *k.Payment), k.Rotated.Payment...)
+	}
+	return seeds
+}

@@ -1,0 +1,49 @@
+package protocol
+
+// KeySet holds a member's private keys of one purpose across rotations. As a Signer it uses its
+// first key; SelectSigner returns the one that an epoch lists.
+type KeySet struct {
+	Signer
+	signers map[PublicKey]Signer
+}
+
+// NewKeySet returns the set of the key with firstSeed and the keys with otherSeeds.
+func NewKeySet(firstSeed [32]byte, otherSeeds ...[32]byte) *KeySet {
+	set := &KeySet{Signer: NewSigner(firstSeed), signers: map[PublicKey]Signer{}}
+	for _, seed := range otherSeeds {
+		signer := NewSigner(seed)
+		set.signers[signer.GetPublicKey()] = signer
+	}
+	return set
+}
+
+// SelectSigner returns the signer for key if signer is a KeySet that holds it, and otherwise signer.
+func SelectSigner(signer Signer, key PublicKey) Signer {
+	if set, isSet := signer.(*KeySet); isSet && set.signers[key] != nil {
+		return set.signers[key]
+	}
+	return signer
+}
+
+// GetMemberKeys returns the keys of member, which are zero if it joins in a later epoch.
+func (c *Configuration) GetMemberKeys(member MemberIndex) MemberKeys {
+	if int(member) >= len(c.Members) {
+		return MemberKeys{}
+	}
+	return c.Members[member].Keys
+}
+
+// SetPeerEpoch records a certified epoch that this node has not executed yet.
+func (n *Network) SetPeerEpoch(configuration *Configuration) {
+	n.peerEpoch.Store(NewEpoch(n.GenesisHash, configuration))
+}
+
+// GetPeerEpoch returns the later of the current epoch and that of SetPeerEpoch. It only selects the
+// peers, with their addresses and identity keys, and never decides the validity of a message.
+func (n *Network) GetPeerEpoch() *Epoch {
+	current := n.GetCurrentEpoch()
+	if later := n.peerEpoch.Load(); later != nil && later.Number > current.Number {
+		return later
+	}
+	return current
+}
