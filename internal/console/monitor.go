@@ -40,7 +40,6 @@ type MemberSummary struct {
 // Snapshot is what the page shows beyond the node's status and peers.
 type Snapshot struct {
 	Ledger string       `json:"ledger"`
-	SlotMs int64        `json:"slot_ms"`
 	Blocks []GraphBlock `json:"blocks"`
 	// Commits are in ascending order.
 	Commits []Commit `json:"commits"`
@@ -91,7 +90,7 @@ func (m *Monitor) GetSnapshot(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{Ledger: m.network.Name, SlotMs: m.network.GetSlotDuration().Milliseconds(), Blocks: graph, Commits: m.listCommits()}
+	snapshot := &Snapshot{Ledger: m.network.Name, Blocks: graph, Commits: m.listCommits()}
 	for _, member := range m.network.GetCurrentEpoch().Members {
 		snapshot.Members = append(snapshot.Members, MemberSummary{
 			Name: member.Name, Region: member.Region, IsProducer: member.IsProducer, IsSigner: member.IsSigner, IsRemoved: member.State == protocol.MemberRemoved,

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"path/filepath"
 	"strings"
 
 	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/internal/console"
 )
 
 // maxListedNodeCount keeps the instructions on one screen.
@@ -25,6 +28,7 @@ func (d *Devnet) PrintInstructions(ctx context.Context, output io.Writer, runsDe
 	for _, node := range d.Nodes[:min(len(d.Nodes), maxListedNodeCount)] {
 		fmt.Fprintf(output, "  %s  %-13s  %s  pid %d\n", node.Member, node.Region, node.APIURL, node.PID)
 	}
+	fmt.Fprintf(output, "\nTo watch the ledger in a browser:\n\n  %s%s#token=%s\n", d.Nodes[0].APIURL, console.Path, url.QueryEscape(d.Nodes[0].APIToken))
 	fmt.Fprintf(output, "\nTo use the client commands as %s, in another terminal:\n\n  %s\n", d.Nodes[0].Member, formatExports(d.Nodes[0]))
 	if len(examples) > 0 {
 		fmt.Fprintf(output, "\nTo send a transfer and wait until it is final:\n\n%s\n", d.formatCurlCommand(examples[0]))

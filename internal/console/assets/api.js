@@ -1,0 +1,87 @@
+// The node's API, as far as the console uses it. Every request is a GET.
+
+/**
+ * @typedef {object} Status
+ * @property {string} member
+ * @property {string} state
+ * @property {string} [reason]
+ * @property {string[]} [warnings]
+ * @property {string} time
+ * @property {number} clock_offset_ms
+ * @property {{ledger_size: number, time: string, slot: number}} checkpoint
+ * @property {{tip_count: number, block_count: number, red_block_count: number, tentative_operation_count: number}} dag
+ * @property {{epoch: number, view: number, signer_count: number, reachable_signer_count: number, quorum: number}} finality
+ * @property {{connected_count: number, total_count: number}} peers
+ */
+
+/**
+ * @typedef {object} Block
+ * @property {string} hash
+ * @property {number} slot
+ * @property {number} producer An index into Snapshot.members.
+ * @property {number} operation_count
+ * @property {number} blue_score
+ * @property {"chain" | "blue" | "red" | "unmerged"} role
+ * @property {boolean} is_final
+ * @property {number[]} parents Indexes into Snapshot.blocks.
+ * @property {number} selected_parent
+ */
+
+/** @typedef {{block: string, ledger_size: number, committed_at_ms: number, latency_ms: number}} Commit */
+/** @typedef {{name: string, region: string, is_producer: boolean, is_signer: boolean, is_removed: boolean}} Member */
+/** @typedef {{ledger: string, blocks: Block[], commits: Commit[], members: Member[]}} Snapshot */
+/** @typedef {{member: string, is_connected: boolean, round_trip_time_ms: number, last_error?: string}} Peer */
+
+/**
+ * @typedef {object} Operation
+ * @property {string} type
+ * @property {string} status
+ * @property {string} debtor
+ * @property {string} [debit_account]
+ * @property {string} [creditor]
+ * @property {string} [credit_account]
+ * @property {string} [amount]
+ * @property {string} [currency]
+ * @property {{amount: string, currency: string}} [counter_leg]
+ * @property {string} [memo]
+ * @property {number} [position]
+ * @property {string} [time]
+ * @property {string} [reason]
+ * @property {string} [reason_detail]
+ */
+
+const tokenKey = "lindqvist-token";
+const requestTimeoutMs = 5000;
+
+/** An answer other than 200. */
+export class ProblemError extends Error {
+  /** @param {number} status @param {string} detail */
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+export const getToken = () => sessionStorage.getItem(tokenKey) ?? "";
+
+/** @param {string} token */
+export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
+
+/**
+ * @template T
+ * @param {string} path Below /v1/.
+ * @returns {Promise<T>}
+ */
+export async function fetchJSON(path) {
+  const response = await fetch(`../v1/${path}`, {
+    headers: { Authorization: `Bearer ${getToken()}` },
+    cache: "no-store",
+    signal: AbortSignal.timeout(requestTimeoutMs),
+  });
+  const body = await response.json();
+  if (!response.ok) throw new ProblemError(response.status, body.detail);
+  return body;
+}
+
+/** @param {unknown} error */
+export const describeError = (error) => (error instanceof ProblemError ? error.message : `The node does not answer (${error}).`);
