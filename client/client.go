@@ -41,8 +41,8 @@ type Config struct {
 	// Node is the member's own node. It alone receives the requests that a node signs, and it alone
 	// is asked for the member directory, since a false one would misdirect payments and memos.
 	Node Endpoint
-	// FailoverNodes receive signed batches and ledger reads when Node fails. Their answers are only
-	// as trustworthy as their operators; a receipt proves one.
+	// FailoverNodes receive signed batches and ledger reads from when Node fails until it is ready
+	// again. Their answers are only as trustworthy as their operators; a receipt proves one.
 	FailoverNodes []Endpoint
 	// HTTPClient defaults to NewHTTPClient(nil).
 	HTTPClient *http.Client
@@ -62,6 +62,7 @@ type Client struct {
 	requestTimeout  time.Duration
 	// failoverIndex is the endpoint at which requests that allow failover start.
 	failoverIndex atomic.Int64
+	isProbing     atomic.Bool
 }
 
 // New returns a client. It does not connect.
@@ -115,11 +116,14 @@ type request struct {
 func (c *Client) fetch(ctx context.Context, request request) ([]byte, error) {
 	for failureCount := 1; ; failureCount++ {
 		endpointIndex := c.selectEndpoint(request.allowFailover)
-		body, err := c.fetchOnce(ctx, c.endpoints[endpointIndex], request)
+		hasUntriedNode, answerTimeout := request.allowFailover && failureCount < len(c.endpoints), c.requestTimeout
+		if hasUntriedNode {
+			answerTimeout = failoverAnswerTimeout
+		}
+		body, err := c.fetchOnce(ctx, c.endpoints[endpointIndex], request, answerTimeout)
 		if err == nil || !isRetryable(err) {
 			return body, err
 		}
-		hasUntriedNode := request.allowFailover && failureCount < len(c.endpoints)
 		if request.allowFailover && !errors.Is(ctx.Err(), context.Canceled) {
 			c.advanceEndpoint(endpointIndex)
 		}
@@ -134,22 +138,18 @@ func (c *Client) fetch(ctx context.Context, request request) ([]byte, error) {
 	}
 }
 
-func (c *Client) selectEndpoint(allowFailover bool) int {
-	if allowFailover {
-		return int(c.failoverIndex.Load())
-	}
-	return 0
-}
-
-// advanceEndpoint moves past a failed endpoint once, however many requests saw it fail.
-func (c *Client) advanceEndpoint(failedIndex int) {
-	c.failoverIndex.CompareAndSwap(int64(failedIndex), int64((failedIndex+1)%len(c.endpoints)))
-}
-
-func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request request) ([]byte, error) {
+// fetchOnce makes one attempt. answerTimeout limits the time until the answer's header.
+func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request request, answerTimeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.requestTimeout+request.waitTimeout)
 	defer cancel()
+	stopTimer := func() bool { return true }
+	if answerTimeout < c.requestTimeout {
+		stopTimer = time.AfterFunc(answerTimeout+request.waitTimeout, cancel).Stop
+	}
 	response, err := c.openResponse(ctx, endpoint, request)
+	if isTimely := stopTimer(); err != nil && !isTimely {
+		return nil, fmt.Errorf("%s did not answer within %s", endpoint.URL, answerTimeout+request.waitTimeout)
+	}
 	if err != nil {
 		return nil, err
 	}

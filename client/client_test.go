@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -167,4 +168,38 @@ func TestEscapeCSVCell(t *testing.T) {
 	for _, text := range []string{"", "a=1", "1-2"} {
 		assertEqual(t, "text", text, client.EscapeCSVCell(text))
 	}
+}
+
+func TestLostConnectionReversesTentativeEvents(t *testing.T) {
+	var connectionCount atomic.Int32
+	endpoint := startServer(t, &apitest.Node{}, func(writer http.ResponseWriter, _ *http.Request) {
+		if connectionCount.Add(1) > 1 {
+			writer.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		for position, event := range [][2]string{{"tentative", "a"}, {"tentative", "b"}, {"tentative", "c"}, {"tentative", "d"}, {"reversal", "d"}, {"credit", "a"}} {
+			fmt.Fprintf(writer, "id: 1\ndata: {\"event\":%q,\"id\":%q,\"position\":%d}\n\n", event[0], event[1], position)
+		}
+	})
+	var events []string
+	for event := range must(client.New(client.Config{Node: endpoint})).StreamEvents(t.Context(), client.EventQuery{IncludeTentative: true}) {
+		events = append(events, string(event.Event)+" "+event.ID)
+	}
+	assertEqual(t, "last events", "credit a,reversal c,reversal b, ", strings.Join(events[5:], ","))
+}
+
+func TestLocallySignedMoneyOperations(t *testing.T) {
+	ledger := apitest.NewLedger(t, 1)
+	ledger.StartFinalizing()
+	node := ledger.Nodes[0].Client
+	signer := must(client.NewSigner(must(node.GetNetwork(t.Context())), "member-000", getPaymentKey(0)))
+	for _, batch := range []client.SignedBatch{
+		must(signer.SignOpenAccount(client.OpenAccountRequest{ID: uuid.NewString(), Account: "reserve", Currency: "USD"})),
+		must(signer.SignIssuance(client.IssueRequest{ID: uuid.NewString(), Creditor: "member-000", CreditAccount: "reserve", Amount: "10", Currency: "USD", Memo: "deposit"})),
+		must(signer.SignRedemption(client.RedeemRequest{ID: uuid.NewString(), DebitAccount: "reserve", Amount: "3", Currency: "USD", Memo: "withdrawal"})),
+	} {
+		must(node.SubmitBatch(t.Context(), batch, wait))
+	}
+	statement := must(node.ReadStatement(t.Context(), client.StatementQuery{Member: "member-000", Account: "reserve"}))
+	assertEqual(t, "statement", "7.00 deposit withdrawal", statement.ClosingBalance+" "+statement.Entries[0].Memo+" "+statement.Entries[1].Memo)
 }

@@ -5,10 +5,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -29,8 +32,8 @@ type EventQuery struct {
 	// Member defaults to the member of the client's own node. Setting it allows failover; other
 	// members' nodes know neither its memos nor its expiries.
 	Member string
-	// IncludeTentative adds tentative events and their reversals. They are not replayed: a new
-	// connection announces the current tentative entries again.
+	// IncludeTentative adds tentative events. Each is followed by its operation's final event or by a
+	// reversal. A lost connection reverses all of them, and the next announces those that still hold.
 	IncludeTentative bool
 }
 
@@ -38,12 +41,15 @@ type EventQuery struct {
 // error when ctx ends, a problem is not retryable, or MaxAttemptCount connections fail in a row.
 func (c *Client) StreamEvents(ctx context.Context, query EventQuery) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		stream := eventStream{client: c, query: query, yield: yield}
+		stream := eventStream{client: c, query: query, yield: yield, tentative: map[operationKey]Event{}}
 		for {
 			endpointIndex := c.selectEndpoint(query.Member != "")
-			err := stream.readConnection(ctx, c.endpoints[endpointIndex])
-			if err == nil {
+			err := stream.readConnection(ctx, endpointIndex)
+			if err == nil || !stream.reverseTentativeEvents() {
 				return
+			}
+			if errors.Is(err, errFailoverEnded) {
+				continue
 			}
 			if query.Member != "" && ctx.Err() == nil {
 				c.advanceEndpoint(endpointIndex)
@@ -59,15 +65,47 @@ func (c *Client) StreamEvents(ctx context.Context, query EventQuery) iter.Seq2[E
 	}
 }
 
+var errFailoverEnded = errors.New("the member's own node is ready again")
+
+type operationKey struct{ debtor, id string }
+
 type eventStream struct {
 	client       *Client
 	query        EventQuery // Its cursor advances.
 	yield        func(Event, error) bool
 	failureCount int
+	// tentative holds the tentative events that are neither final nor reversed.
+	tentative map[operationKey]Event
+}
+
+// deliverEvent reports whether the consumer continues.
+func (s *eventStream) deliverEvent(event Event) bool {
+	if key := (operationKey{event.Debtor, event.ID}); event.Event == EventTentative {
+		s.tentative[key] = event
+	} else if event.Event != EventExpiry {
+		delete(s.tentative, key)
+	}
+	return s.yield(event, nil)
+}
+
+// reverseTentativeEvents stands in for the reversals that a lost connection can no longer deliver.
+// It reports whether the consumer continues.
+func (s *eventStream) reverseTentativeEvents() bool {
+	getPosition := func(event Event) uint64 { return *cmp.Or(event.Position, new(uint64)) }
+	byDescendingPosition := func(left, right Event) int { return cmp.Compare(getPosition(right), getPosition(left)) }
+	for _, event := range slices.SortedFunc(maps.Values(s.tentative), byDescendingPosition) {
+		event.Event, event.Cursor, event.Status = EventReversal, s.query.Cursor, StatusPending
+		event.Position, event.Time, event.Reason, event.ReasonDetail = nil, time.Time{}, "", ""
+		if !s.deliverEvent(event) {
+			return false
+		}
+	}
+	return true
 }
 
 // readConnection returns nil once the consumer stops.
-func (s *eventStream) readConnection(ctx context.Context, endpoint Endpoint) error {
+func (s *eventStream) readConnection(ctx context.Context, endpointIndex int) error {
+	endpoint := s.client.endpoints[endpointIndex]
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	idleTimer := time.AfterFunc(eventIdleTimeout, cancel)
@@ -92,10 +130,13 @@ func (s *eventStream) readConnection(ctx context.Context, endpoint Endpoint) err
 			}
 		case len(scanner.Bytes()) == 0: // Only a complete message advances the cursor.
 			idleTimer.Stop()
-			if event != nil && !s.yield(*event, nil) {
+			if event != nil && !s.deliverEvent(*event) {
 				return nil
 			}
 			event, s.query.Cursor, s.failureCount = nil, cursor, 0
+			if endpointIndex != 0 && s.client.selectEndpoint(true) == 0 {
+				return errFailoverEnded
+			}
 		}
 	}
 	return fmt.Errorf("read events from %s: %w", endpoint.URL, cmp.Or(scanner.Err(), io.ErrUnexpectedEOF))

@@ -57,6 +57,7 @@ type StatementEntry struct {
 	Counterparty        string    `json:"counterparty,omitzero"`
 	CounterpartyAccount string    `json:"counterparty_account,omitzero"`
 	Memo                string    `json:"memo,omitzero"`
+	IsMemoUnreadable    bool      `json:"is_memo_unreadable,omitzero"`
 }
 
 // Statement is one page of an account's history. OpeningBalance plus the page's credits minus its
@@ -65,6 +66,9 @@ type Statement struct {
 	Member         string           `json:"member"`
 	Account        string           `json:"account"`
 	Currency       string           `json:"currency"`
+	From           time.Time        `json:"from,omitzero"`
+	To             time.Time        `json:"to,omitzero"`
+	IsPeriodClosed bool             `json:"is_period_closed" doc:"The checkpoint has reached the time to, so no entry can be added to the period."`
 	OpeningBalance string           `json:"opening_balance"`
 	ClosingBalance string           `json:"closing_balance"`
 	Entries        []StatementEntry `json:"entries" nullable:"false"`

@@ -108,22 +108,23 @@ func (s Status) IsTerminal() bool {
 
 // Operation is a transfer or another ledger command, with its state.
 type Operation struct {
-	Type          string      `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance"`
-	ID            string      `json:"id" format:"uuid"`
-	Debtor        string      `json:"debtor" doc:"The member that signed the operation."`
-	DebitAccount  string      `json:"debit_account,omitzero"`
-	Creditor      string      `json:"creditor,omitzero"`
-	CreditAccount string      `json:"credit_account,omitzero"`
-	Amount        string      `json:"amount,omitzero"`
-	Currency      string      `json:"currency,omitzero"`
-	CounterLeg    *CounterLeg `json:"counter_leg,omitzero"`
-	Memo          string      `json:"memo,omitzero" doc:"Only where this node's member can decrypt it."`
-	ExpiresAt     time.Time   `json:"expires_at"`
-	Status        Status      `json:"status" enum:"pending,tentative,final,rejected,expired"`
-	Position      *uint64     `json:"position,omitzero" nullable:"false" doc:"The index in the ledger. It can change while tentative."`
-	Time          time.Time   `json:"time,omitzero" doc:"The ledger time of execution."`
-	Reason        string      `json:"reason,omitzero" doc:"An ISO 20022 code, such as AM04."`
-	ReasonDetail  string      `json:"reason_detail,omitzero"`
+	Type             string      `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance"`
+	ID               string      `json:"id" format:"uuid"`
+	Debtor           string      `json:"debtor" doc:"The member that signed the operation."`
+	DebitAccount     string      `json:"debit_account,omitzero"`
+	Creditor         string      `json:"creditor,omitzero"`
+	CreditAccount    string      `json:"credit_account,omitzero"`
+	Amount           string      `json:"amount,omitzero"`
+	Currency         string      `json:"currency,omitzero"`
+	CounterLeg       *CounterLeg `json:"counter_leg,omitzero"`
+	Memo             string      `json:"memo,omitzero" doc:"Only where this node's member can decrypt it."`
+	IsMemoUnreadable bool        `json:"is_memo_unreadable,omitzero" doc:"The memo is for this node's member, but the node cannot decrypt it. The payment is unaffected."`
+	ExpiresAt        time.Time   `json:"expires_at"`
+	Status           Status      `json:"status" enum:"pending,tentative,final,rejected,expired"`
+	Position         *uint64     `json:"position,omitzero" nullable:"false" doc:"The index in the ledger. It can change while tentative."`
+	Time             time.Time   `json:"time,omitzero" doc:"The ledger time of execution."`
+	Reason           string      `json:"reason,omitzero" doc:"An ISO 20022 code, such as AM04."`
+	ReasonDetail     string      `json:"reason_detail,omitzero"`
 }
 
 // Result is the answer for one item of a bulk request or batch. Exactly one field is not nil.

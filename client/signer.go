@@ -156,6 +156,30 @@ func (s *Signer) SignExchange(exchange ExchangeRequest) (SignedBatch, error) {
 	return s.signBatch([]protocol.Operation{operation})
 }
 
+// SignOpenAccount signs the opening of an account.
+func (s *Signer) SignOpenAccount(account OpenAccountRequest) (SignedBatch, error) {
+	return s.signOperation(protocol.KindOpenAccount, TransferRequest{ID: account.ID, CreditAccount: account.Account, Currency: account.Currency, ExpiresAt: account.ExpiresAt})
+}
+
+// SignIssuance signs an issuance.
+func (s *Signer) SignIssuance(issue IssueRequest) (SignedBatch, error) {
+	return s.signOperation(protocol.KindIssue, TransferRequest{issue.ID, "", issue.Creditor, issue.CreditAccount, issue.Amount, issue.Currency, issue.Memo, issue.ExpiresAt})
+}
+
+// SignRedemption signs a redemption.
+func (s *Signer) SignRedemption(redemption RedeemRequest) (SignedBatch, error) {
+	return s.signOperation(protocol.KindRedeem, TransferRequest{ID: redemption.ID, DebitAccount: redemption.DebitAccount, Creditor: redemption.RemovedMember,
+		Amount: redemption.Amount, Currency: redemption.Currency, Memo: redemption.Memo, ExpiresAt: redemption.ExpiresAt})
+}
+
+func (s *Signer) signOperation(kind protocol.OperationKind, fields TransferRequest) (SignedBatch, error) {
+	operation, err := s.buildOperation(kind, fields)
+	if err != nil {
+		return SignedBatch{}, err
+	}
+	return s.signBatch([]protocol.Operation{operation})
+}
+
 func (s *Signer) buildOperation(kind protocol.OperationKind, transfer TransferRequest) (protocol.Operation, error) {
 	operation, err := operationbuilder.BuildOperation(s.epoch, kind, s.member, operationbuilder.Fields(transfer))
 	if err != nil {
