@@ -74,8 +74,16 @@ func (s *server) getFirstSlotFrom(instant time.Time) protocol.Slot {
 	return slot
 }
 
-func (s *server) parseStatementQuery(request *http.Request) (_ statestore.StatementQuery, isCSV bool, _ error) {
+// statementQuery is a query with the period and the format as the client stated them.
+type statementQuery struct {
+	statestore.StatementQuery
+	from, to time.Time
+	isCSV    bool
+}
+
+func (s *server) parseStatementQuery(request *http.Request) (statementQuery, error) {
 	query := newQueryParser(request)
+	query.checkNames("from", "to", "cursor", "limit", "format")
 	from, to := query.parseTime("from"), query.parseTime("to")
 	parsed := statestore.StatementQuery{FromSlot: s.getFirstSlotFrom(from), Cursor: query.parseUint("cursor", 0, math.MaxInt64), Limit: query.parsePageSize()}
 	if query.Get("to") != "" {
@@ -88,11 +96,11 @@ func (s *server) parseStatementQuery(request *http.Request) (_ statestore.Statem
 	if format != "" && format != "json" && format != "csv" {
 		query.fail("format", "json or csv")
 	}
-	return parsed, format == "csv", query.err
+	return statementQuery{parsed, from, to, format == "csv"}, query.err
 }
 
 func (s *server) readStatement(writer http.ResponseWriter, request *http.Request) error {
-	query, isCSV, err := s.parseStatementQuery(request)
+	query, err := s.parseStatementQuery(request)
 	if err != nil {
 		return err
 	}
@@ -110,7 +118,7 @@ func (s *server) readStatement(writer http.ResponseWriter, request *http.Request
 	}
 	defer reservation.shrink(0)
 	query.Account = []byte(account.name)
-	page, err := s.Store.ReadStatement(query)
+	page, err := s.Store.ReadStatement(query.StatementQuery)
 	if errors.Is(err, statestore.ErrUnknownAccount) {
 		return s.describeUnknownAccount(account, s.Store.GetHead())
 	}
@@ -118,7 +126,9 @@ func (s *server) readStatement(writer http.ResponseWriter, request *http.Request
 		return err
 	}
 	statement := s.describeStatement(account, &page)
-	if !isCSV {
+	// Later chain blocks have higher slots than the checkpoint.
+	statement.From, statement.To, statement.IsPeriodClosed = query.from.UTC(), query.to.UTC(), query.ToSlot != 0 && page.Head.Checkpoint.Slot+1 >= query.ToSlot
+	if !query.isCSV {
 		return writeJSON(writer, http.StatusOK, &statement)
 	}
 	var document bytes.Buffer
@@ -130,6 +140,7 @@ func (s *server) readStatement(writer http.ResponseWriter, request *http.Request
 	}
 	writer.Header().Set("Checkpoint-Ledger-Size", strconv.FormatUint(statement.Checkpoint.LedgerSize, 10))
 	writer.Header().Set("Checkpoint-Is-Current", strconv.FormatBool(account.isCurrent))
+	writer.Header().Set("Period-Is-Closed", strconv.FormatBool(statement.IsPeriodClosed))
 	writeBody(writer, http.StatusOK, csvContentType, document.Bytes())
 	return nil
 }
@@ -148,8 +159,9 @@ func (s *server) describeStatement(account accountRequest, page *statestore.Stat
 		entry := client.StatementEntry{
 			Position: line.Entry.Position, Time: s.Network.GetSlotTime(line.Entry.Slot), Type: operation.Kind.String(),
 			Debtor: s.getMemberName(operation.Member), ID: operation.ID.String(), Direction: client.DirectionCredit,
-			Amount: s.formatMoney(line.Posting.Amount, page.Currency), Balance: s.formatMoney(line.Balance, page.Currency), Memo: s.openMemo(operation),
+			Amount: s.formatMoney(line.Posting.Amount, page.Currency), Balance: s.formatMoney(line.Balance, page.Currency),
 		}
+		entry.Memo, entry.IsMemoUnreadable = s.openMemo(operation)
 		if line.Posting.IsDebit {
 			entry.Direction = client.DirectionDebit
 		}

@@ -2,11 +2,13 @@ package api
 
 import (
 	"encoding/hex"
+	"errors"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/submission/outbox"
@@ -30,17 +32,14 @@ func (s *server) formatMoney(minorUnits uint64, code protocol.CurrencyCode) stri
 	return protocol.FormatAmount(minorUnits, exponent)
 }
 
-// openMemo returns the empty string if the keyring cannot open the memo. A client that signs its
+// openMemo returns no text for a memo of other members or an unreadable one. A client that signs its
 // own batches can encrypt any bytes, and JSON carries only UTF-8.
-func (s *server) openMemo(operation *protocol.Operation) string {
-	if len(operation.Memo) == 0 || (operation.Member != s.Self && operation.Creditor != s.Self) {
-		return ""
+func (s *server) openMemo(operation *protocol.Operation) (text string, isUnreadable bool) {
+	if len(operation.Memo) == 0 {
+		return "", false
 	}
 	plaintext, err := s.Keyring.Open(operation)
-	if err != nil {
-		return ""
-	}
-	return strings.ToValidUTF8(string(plaintext), "\uFFFD")
+	return strings.ToValidUTF8(string(plaintext), "\uFFFD"), errors.Is(err, memo.ErrUnreadable)
 }
 
 func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client.Checkpoint {
@@ -78,7 +77,7 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 		description.CounterLeg = s.describeCounterLeg(operation.Payload)
 	}
 	if !omitMemo {
-		description.Memo = s.openMemo(operation)
+		description.Memo, description.IsMemoUnreadable = s.openMemo(operation)
 	}
 	switch state.Status {
 	case outbox.StatusPending:

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -40,6 +41,7 @@ type eventStream struct {
 
 func (s *server) newEventStream(request *http.Request) (*eventStream, error) {
 	query := newQueryParser(request)
+	query.checkNames("cursor", "member", "include_tentative", "omit_memos")
 	stream := &eventStream{server: s, includeTentative: query.parseBool("include_tentative"), omitMemos: query.parseBool("omit_memos")}
 	cursorName := "cursor"
 	if lastEventID := request.Header.Get("Last-Event-ID"); lastEventID != "" {
@@ -137,10 +139,12 @@ func (e *eventStream) sendChanges() error {
 // other expiry is due. An expiry thus precedes the entry of a later attempt with the same ID.
 func (e *eventStream) sendExpiries() (_ uint64, err error) {
 	if len(e.expiries) == 0 && e.member == e.Self {
-		e.expiries, err = e.Submissions.ReadExpiries(e.expirySequence, readChunkSize)
+		if e.expiries, err = e.Submissions.ReadExpiries(e.expirySequence, readChunkSize); err != nil {
+			return 0, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
+		}
 	}
 	if len(e.expiries) == 0 {
-		return math.MaxUint64, err
+		return math.MaxUint64, nil
 	}
 	for ; len(e.expiries) > 0; e.expiries = e.expiries[1:] {
 		if e.expiries[0].LedgerSize > e.position {

@@ -63,8 +63,11 @@ func (s *server) getConsistencyProof(writer http.ResponseWriter, request *http.R
 	isCurrent, head := s.isCurrent(), s.Store.GetHead()
 	query := newQueryParser(request)
 	proof := client.ConsistencyProof{NewSize: query.parseUint("new_size", head.Checkpoint.LedgerSize, math.MaxInt64), Checkpoint: s.describeCheckpoint(head, isCurrent)}
-	if proof.OldSize = query.parseUint("old_size", 0, proof.NewSize); query.Get("old_size") == "" {
-		query.fail("old_size", "a ledger size")
+	switch proof.OldSize = query.parseUint("old_size", 0, math.MaxInt64); {
+	case query.Get("new_size") == "" && query.Get("old_size") != "":
+		proof.NewSize = max(proof.NewSize, proof.OldSize) // Another node may be ahead of this one.
+	case query.Get("old_size") == "" || proof.OldSize > proof.NewSize:
+		query.fail("old_size", "a ledger size up to new_size")
 	}
 	if query.err != nil {
 		return query.err

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/api/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/submission/outbox"
@@ -37,9 +39,16 @@ func (s *server) parseOperationKey(request *http.Request) (key protocol.Operatio
 func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 	isCurrent, syncErr := s.checkSynced()
 	head := s.Store.GetHead()
+	// A final entry is read from its block, which must not happen under the outbox's mutex.
+	if entry, isFound, err := s.Store.FindEntry(key); err == nil && isFound {
+		return outbox.NewFinalState(entry), nil
+	}
 	state, isFound, err := s.Submissions.GetState(key)
-	if isFound || err != nil {
-		return state, err
+	if err != nil { // The outbox has stopped, and the node reports why.
+		return state, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
+	}
+	if isFound {
+		return state, nil
 	}
 	if syncErr != nil {
 		return state, syncErr
@@ -50,23 +59,29 @@ func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 	return state, problem
 }
 
-func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) error {
-	options, err := parseAnswerOptions(request)
-	if err != nil {
-		return err
+// lookUpOperation returns the state of the operation in the request's path, after the requested wait.
+func (s *server) lookUpOperation(request *http.Request) (state outbox.State, options answerOptions, err error) {
+	if options, err = parseAnswerOptions(request); err != nil {
+		return state, options, err
 	}
 	key, err := s.parseOperationKey(request)
 	if err != nil {
-		return err
+		return state, options, err
 	}
-	if options.waitTimeout > 0 {
-		ctx, cancel := context.WithTimeout(request.Context(), options.waitTimeout)
-		defer cancel()
-		if state, isFound, err := s.Submissions.WaitForKey(ctx, key); err == nil && isFound {
-			return s.writeState(writer, http.StatusOK, state, options)
-		}
+	if state, err = s.findState(key); options.waitTimeout == 0 || (err == nil && state.Status.IsTerminal()) {
+		return state, options, err
 	}
-	state, err := s.findState(key)
+	ctx, cancel := context.WithTimeout(request.Context(), options.waitTimeout)
+	defer cancel()
+	if state, isFound, err := s.Submissions.WaitForKey(ctx, key); err == nil && isFound {
+		return state, options, nil
+	}
+	state, err = s.findState(key)
+	return state, options, err
+}
+
+func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) error {
+	state, options, err := s.lookUpOperation(request)
 	if err != nil {
 		return err
 	}
@@ -75,36 +90,27 @@ func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) 
 
 func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
-	omitMemo := query.parseBool("omit_memos")
-	if query.err != nil {
+	if query.checkNames("wait", "timeout", "omit_memos"); query.err != nil {
 		return query.err
 	}
-	key, err := s.parseOperationKey(request)
-	if err != nil {
-		return err
-	}
-	state, err := s.findState(key)
+	state, options, err := s.lookUpOperation(request)
 	if err != nil {
 		return err
 	}
 	if state.Status != outbox.StatusFinal && state.Status != outbox.StatusRejected {
-		problem := newProblem(http.StatusConflict, client.CodeNotFinal, "operation %s is %s; only a final or rejected one has a receipt", key.ID, state.Status)
+		problem := newProblem(http.StatusConflict, client.CodeNotFinal, "operation %s is %s; only a final or rejected one has a receipt", state.Operation.ID, state.Status)
 		problem.IsRetryable = !state.Status.IsTerminal()
 		return problem
 	}
-	entries, err := s.Store.ReadEntries(state.Position, 1)
-	if err != nil {
-		return err
-	}
 	head := s.Store.GetHead()
-	evidence := receiptbuilder.Evidence{Entry: entries[0], Certificate: head.Certificate}
+	evidence := receiptbuilder.Evidence{Entry: ledger.Entry{Position: state.Position, Operation: state.Operation, Outcome: state.Outcome}, Certificate: head.Certificate}
 	if evidence.InclusionPath, err = s.Store.ProveInclusion(state.Position, head.Checkpoint.LedgerSize); err != nil {
 		return err
 	}
 	for _, transition := range s.Store.GetTransitions() {
 		evidence.Transitions = append(evidence.Transitions, transition.Certificate)
 	}
-	if !omitMemo {
+	if !options.omitMemos {
 		evidence.Keyring = s.Keyring
 	}
 	document, err := receiptbuilder.Build(s.Network, evidence)

@@ -1,10 +1,14 @@
 package api
 
 import (
+	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -34,6 +38,16 @@ func newQueryParser(request *http.Request) queryParser {
 func (p *queryParser) fail(name, expected string) {
 	if p.err == nil {
 		p.err = newFieldProblem(http.StatusBadRequest, name, "%.70q is not %s", p.Get(name), expected)
+	}
+}
+
+// checkNames refuses other parameters than names, for requests in which a misspelled one would
+// silently select other data or disclose a memo.
+func (p *queryParser) checkNames(names ...string) {
+	for _, name := range slices.Sorted(maps.Keys(p.Values)) {
+		if p.err == nil && !slices.Contains(names, name) {
+			p.err = newFieldProblem(http.StatusBadRequest, fmt.Sprintf("%.70s", name), "unknown parameter, expected one of %v", names)
+		}
 	}
 }
 
@@ -67,7 +81,8 @@ func (p *queryParser) parseBool(name string) bool {
 
 // parseTime returns the zero time for an absent parameter.
 func (p *queryParser) parseTime(name string) time.Time {
-	instant, err := time.Parse(time.RFC3339, p.Get(name))
+	// A query decodes the unescaped plus sign of a UTC offset as a space.
+	instant, err := time.Parse(time.RFC3339, strings.Replace(p.Get(name), " ", "+", 1))
 	if err != nil && p.Get(name) != "" {
 		p.fail(name, "an RFC 3339 time such as 2030-01-31T00:00:00Z")
 	}

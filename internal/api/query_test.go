@@ -93,3 +93,28 @@ func TestStatementPagesReconcile(t *testing.T) {
 	assertEqual(t, "cells", "|1.00|1000001.00|USD|member-000|usd|' =1+1", strings.Join(rows[2][5:], "|"))
 	assertEqual(t, "Next-Cursor", "1", answer.header.Get("Next-Cursor"))
 }
+
+func TestStatementSaysWhetherItsPeriodIsClosed(t *testing.T) {
+	ledger := apitest.NewLedger(t, 1)
+	ledger.StartFinalizing()
+	node := ledger.Nodes[0]
+	transfer := must(node.Client.SubmitTransfer(t.Context(), newTransfer("1"), wait))
+	for offset, expected := range map[time.Duration]bool{0: true, time.Millisecond: true, time.Second: false} {
+		// The plus sign of the UTC offset is not escaped, as people type it.
+		to := transfer.Time.Add(offset).In(time.FixedZone("", 3600)).Format(time.RFC3339Nano)
+		statement := decodeAnswer[client.Statement](sendRequest(node, "GET", "/v1/accounts/member-000/usd/statement?to="+to, ""))
+		assertEqual(t, "period ending "+offset.String()+" after the checkpoint", fmt.Sprint(expected, transfer.Time.Add(offset)), fmt.Sprint(statement.IsPeriodClosed, statement.To))
+	}
+}
+
+func TestMisspelledParametersAreRefused(t *testing.T) {
+	node := apitest.NewLedger(t, 1).Nodes[0]
+	for name, path := range map[string]string{
+		"form":      "/v1/accounts/member-000/usd/statement?form=2030-01-01T00:00:00Z",
+		"omit_memo": "/v1/transfers/member-000/" + newTransfer("1").ID + "/receipt?omit_memo=true",
+		"after":     "/v1/events?after=5",
+	} {
+		assertEqual(t, path, name, decodeAnswer[client.Problem](sendRequest(node, "GET", path, "")).Field)
+	}
+	assertEqual(t, "old_size beyond this node", client.CodeNotFinal, decodeAnswer[client.Problem](sendRequest(node, "GET", "/v1/ledger/consistency?old_size=5", "")).Code)
+}

@@ -64,7 +64,7 @@ func (s *server) listLedgerRoutes() []route {
 		{id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}", summary: "Look up a transfer or another operation",
 			handle: s.getTransfer, parameters: answerParameters, response: client.Operation{}},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
-			handle: s.getReceipt, parameters: []queryParameter{omitMemosParameter}, response: map[string]any{}},
+			handle: s.getReceipt, parameters: answerParameters, response: map[string]any{}},
 		{id: "readLedger", method: http.MethodGet, path: "/v1/ledger", summary: "Read final entries in order",
 			handle: s.readLedger, response: client.LedgerPage{}, parameters: []queryParameter{
 				{"from", huma.TypeInteger, "The first position."}, limitParameter, omitMemosParameter,

@@ -5,6 +5,7 @@
 package receiptbuilder
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -97,8 +98,12 @@ func Build(network *protocol.Network, evidence Evidence) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("build receipt for position %d: %w", evidence.Entry.Position, err)
 	}
-	encoded, err := json.MarshalIndent(document, "", "  ")
-	return append(encoded, '\n'), err
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false) // People read the memo in the file.
+	err = encoder.Encode(document)
+	return encoded.Bytes(), err
 }
 
 func buildDocument(network *protocol.Network, evidence Evidence, memoKey []byte) (*Document, error) {
