@@ -15,12 +15,12 @@ func newAccountCommand() *cobra.Command {
 		Short: "Show or open an account; issue or redeem money",
 		Example: "  lindqvist account --devnet devnet usd\n" +
 			"  lindqvist account open --devnet devnet payroll --currency USD",
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments(1),
 	}
 	environment := newEnvironment(command)
 	command.RunE = environment.withClient(environment.showAccount)
 	command.AddCommand(
-		&cobra.Command{Use: "show [MEMBER/]ACCOUNT", Short: "Show an account's balances", Args: cobra.ExactArgs(1), RunE: command.RunE},
+		&cobra.Command{Use: "show [MEMBER/]ACCOUNT", Short: "Show an account's balances", Args: requireArguments(1), RunE: command.RunE},
 		newOpenCommand(environment), newIssueCommand(environment), newRedeemCommand(environment))
 	return command
 }
@@ -43,7 +43,7 @@ func (e *environment) showAccount(command *cobra.Command, apiClient *client.Clie
 }
 
 func newOpenCommand(environment *environment) *cobra.Command {
-	command := &cobra.Command{Use: "open ACCOUNT --currency CODE", Short: "Open an empty account of the node's member", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "open ACCOUNT --currency CODE", Short: "Open an empty account of the node's member", Args: requireArguments(1)}
 	flags := addSubmissionFlags(command)
 	currency := command.Flags().String("currency", "", "ISO 4217 `CODE`, such as USD")
 	requireFlags(command, "currency")
@@ -56,7 +56,7 @@ func newOpenCommand(environment *environment) *cobra.Command {
 }
 
 func newIssueCommand(environment *environment) *cobra.Command {
-	command := &cobra.Command{Use: "issue [MEMBER/]ACCOUNT --amount AMOUNT --currency CODE", Short: "Create money in an account, as an issuer", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "issue [MEMBER/]ACCOUNT --amount AMOUNT --currency CODE", Short: "Create money in an account, as an issuer", Args: requireArguments(1)}
 	flags := addSubmissionFlags(command)
 	var issue client.IssueRequest
 	addMoneyFlags(command, &issue.Amount, &issue.Currency, &issue.Memo)
@@ -74,7 +74,7 @@ func newIssueCommand(environment *environment) *cobra.Command {
 }
 
 func newRedeemCommand(environment *environment) *cobra.Command {
-	command := &cobra.Command{Use: "redeem ACCOUNT --amount AMOUNT --currency CODE", Short: "Destroy money in an account of the node's member, as an issuer", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "redeem ACCOUNT --amount AMOUNT --currency CODE", Short: "Destroy money in an account of the node's member, as an issuer", Args: requireArguments(1)}
 	flags := addSubmissionFlags(command)
 	var redemption client.RedeemRequest
 	command.Flags().StringVar(&redemption.RemovedMember, "removed-member", "", "redeem from the account of the removed member `NAME` instead")

@@ -1,10 +1,12 @@
 package clientcommands
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -14,23 +16,24 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+const balancesFileName = "opening-balances.csv"
+
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "audit --genesis FILE --balances FILE EXPORT",
+		Use:   "audit --genesis FILE EXPORT",
 		Short: "Replay an exported ledger offline, or export one",
 		Long: "Replay an exported ledger offline: recompute every outcome and the log root, verify the certificates from genesis on, " +
 			"and reconcile the supply of each currency. The exit status is 0 only if every check passes.",
 		Example: "  lindqvist audit export --devnet devnet --output ledger.export\n" +
-			"  lindqvist audit --genesis devnet/genesis.json --balances devnet/opening-balances.csv ledger.export",
-		Args: cobra.ExactArgs(1),
+			"  lindqvist audit --genesis devnet/genesis.json ledger.export",
+		Args: requireArguments(1),
 	}
-	genesisPath := command.Flags().String("genesis", "", "the ledger's genesis `FILE`, from a source that you trust")
-	balancesPath := command.Flags().String("balances", "", "the opening balances `FILE` that was written with the genesis file")
+	genesisPath := addGenesisFlag(command)
+	balancesPath := command.Flags().String("balances", "", "the opening balances `FILE` that was written with the genesis file (default: "+balancesFileName+" beside it)")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	requireFlags(command, "genesis", "balances")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		command.SilenceUsage = true
-		report, err := verifyExport(command, *genesisPath, *balancesPath, arguments[0])
+		report, err := verifyExport(command, *genesisPath, cmp.Or(*balancesPath, filepath.Join(filepath.Dir(*genesisPath), balancesFileName)), arguments[0])
 		if err != nil {
 			return fmt.Errorf("audit of %s failed: %w", arguments[0], err)
 		}
@@ -74,7 +77,7 @@ func verifyExport(command *cobra.Command, genesisPath, balancesPath, exportPath 
 func describeAudit(report *audit.Report) []field {
 	fields := []field{
 		{"Audit", "passed for ledger " + report.Ledger},
-		{"Checkpoint", fmt.Sprintf("%d entries at %s, certified in epoch %d", report.Checkpoint.LedgerSize, formatTime(report.Checkpoint.Time), report.Checkpoint.Epoch)},
+		{"Checkpoint", fmt.Sprintf("%s, certified in epoch %d", formatLedgerSize(report.Checkpoint.LedgerSize, report.Checkpoint.Time), report.Checkpoint.Epoch)},
 		{"Log root", report.Checkpoint.LogRoot},
 		{"Outcomes", fmt.Sprintf("%d applied, %d rejected", report.AppliedCount, report.RejectedCount)},
 		{"Accounts", strconv.Itoa(report.AccountCount)},

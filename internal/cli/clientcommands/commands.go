@@ -7,6 +7,6 @@ import "github.com/spf13/cobra"
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newTransferCommand(), newAccountCommand(), newStatusCommand(), newReceiptCommand(), newStatementCommand(),
-		newAuditCommand(), newISO20022Command(),
+		newEventsCommand(), newExchangeCommand(), newAuditCommand(), newISO20022Command(),
 	}
 }

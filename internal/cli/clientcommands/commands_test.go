@@ -69,7 +69,7 @@ func startLedger(t *testing.T, nodeCount int) *apitest.Ledger {
 func TestTransferToReceiptAndStatement(t *testing.T) {
 	ledger := startLedger(t, 1)
 	transfer := "transfer --from usd --to member-001/usd --currency USD --memo =A1\x1b[2J --amount "
-	expectError(t, transfer+"12.5 --timeout 500ms --id "+transferID, "repeat the command with --id "+transferID)
+	expectError(t, transfer+"12.5 --timeout 500ms --id "+transferID, transferID+" is not known yet; repeat the command")
 	ledger.StartFinalizing()
 	expectOutput(t, transfer+"12.5 --id "+transferID, "Status: final", "Amount: 12.50 USD", "Position: 0", `Memo: "=A1\x1b[2J"`)
 	expectError(t, transfer+"13 --id "+transferID, "id_conflict")

@@ -70,16 +70,21 @@ func printFields(output io.Writer, fields []field) error {
 	return printTable(output, rows)
 }
 
-// printTable quotes cells with control characters, since another member's memo could otherwise
-// forge a line or send commands to the terminal.
+// quoteCell quotes text with control characters, since another member's memo could otherwise forge a
+// line or send commands to the terminal.
+func quoteCell(text string) string {
+	if strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsGraphic(character) }) {
+		return strconv.QuoteToGraphic(text)
+	}
+	return text
+}
+
 func printTable(output io.Writer, rows [][]string) error {
 	var buffer bytes.Buffer
 	table := tabwriter.NewWriter(&buffer, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
 		for index, cell := range row {
-			if strings.ContainsFunc(cell, func(character rune) bool { return !unicode.IsGraphic(character) }) {
-				row[index] = strconv.QuoteToGraphic(cell)
-			}
+			row[index] = quoteCell(cell)
 		}
 		fmt.Fprintln(table, strings.Join(row, "\t"))
 	}
@@ -97,8 +102,15 @@ func formatTime(instant time.Time) string {
 	return instant.UTC().Format("2006-01-02T15:04:05.000Z07:00")
 }
 
+func formatLedgerSize(ledgerSize uint64, ledgerTime time.Time) string {
+	if ledgerSize == 1 {
+		return "1 entry at " + formatTime(ledgerTime)
+	}
+	return fmt.Sprintf("%d entries at %s", ledgerSize, formatTime(ledgerTime))
+}
+
 func formatCheckpoint(checkpoint client.Checkpoint) string {
-	text := fmt.Sprintf("%d entries at %s", checkpoint.LedgerSize, formatTime(checkpoint.Time))
+	text := formatLedgerSize(checkpoint.LedgerSize, checkpoint.Time)
 	if !checkpoint.IsCurrent {
 		text += " (not current: other nodes may be ahead)"
 	}

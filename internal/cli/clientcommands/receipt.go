@@ -17,7 +17,7 @@ func newReceiptCommand() *cobra.Command {
 		Short: "Fetch the receipt of a final or rejected transfer, or verify one",
 		Example: "  lindqvist receipt --devnet devnet 8a562c67-ca16-48ba-b074-65581be6f011 --output receipt.json\n" +
 			"  lindqvist receipt verify --genesis genesis.json receipt.json",
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments(1),
 	}
 	environment := newEnvironment(command)
 	outputPath := command.Flags().StringP("output", "o", "", "write the receipt to the new `FILE` instead of standard output")
@@ -47,7 +47,7 @@ func newReceiptCommand() *cobra.Command {
 		command.PrintErrf("Wrote %s\n", *outputPath)
 		return nil
 	})
-	command.AddCommand(newVerifyCommand(environment))
+	command.AddCommand(newVerifyCommand(environment), newConsistencyCommand(environment))
 	return command
 }
 
@@ -56,23 +56,74 @@ func newVerifyCommand(environment *environment) *cobra.Command {
 		Use:   "verify --genesis FILE RECEIPT",
 		Short: "Verify a receipt offline",
 		Long:  "Verify a receipt offline. The exit status is 0 only for a valid receipt. A valid receipt can prove a rejection, so read its status.",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments(1),
 	}
-	genesisPath := command.Flags().String("genesis", "", "the ledger's genesis `FILE`, from a source that you trust")
-	requireFlags(command, "genesis")
+	genesisPath := addGenesisFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		command.SilenceUsage = true
-		genesis, genesisErr := os.ReadFile(*genesisPath)
-		document, documentErr := os.ReadFile(arguments[0])
-		if err := errors.Join(genesisErr, documentErr); err != nil {
-			return err
-		}
-		verified, err := receipt.Verify(genesis, document)
+		verified, err := verifyReceiptFile(*genesisPath, arguments[0])
 		if err != nil {
-			return fmt.Errorf("%s is not a valid receipt: %w", arguments[0], err)
+			return err
 		}
 		return environment.printResult(command, verified, describeReceipt(verified))
 	}
+	return command
+}
+
+func addGenesisFlag(command *cobra.Command) (path *string) {
+	path = command.Flags().String("genesis", "", "the ledger's genesis `FILE`, from a source that you trust")
+	requireFlags(command, "genesis")
+	return path
+}
+
+func verifyReceiptFile(genesisPath, path string) (*receipt.Receipt, error) {
+	genesis, genesisErr := os.ReadFile(genesisPath)
+	document, documentErr := os.ReadFile(path)
+	if err := errors.Join(genesisErr, documentErr); err != nil {
+		return nil, err
+	}
+	verified, err := receipt.Verify(genesis, document)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a valid receipt: %w", path, err)
+	}
+	return verified, nil
+}
+
+func newConsistencyCommand(environment *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "consistency --genesis FILE RECEIPT RECEIPT",
+		Short: "Verify that the checkpoint of one receipt extends that of another",
+		Long:  "Verify two receipts, and that the later checkpoint starts with every entry of the earlier one. The node supplies the proof, and need not be trusted.",
+		Args:  requireArguments(2),
+	}
+	genesisPath := addGenesisFlag(command)
+	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
+		first, firstErr := verifyReceiptFile(*genesisPath, arguments[0])
+		second, secondErr := verifyReceiptFile(*genesisPath, arguments[1])
+		if err := errors.Join(firstErr, secondErr); err != nil {
+			return err
+		}
+		older, newer := first.Checkpoint, second.Checkpoint
+		if older.LedgerSize > newer.LedgerSize {
+			older, newer = newer, older
+		}
+		proof, err := apiClient.GetConsistencyProof(command.Context(), older.LedgerSize, newer.LedgerSize)
+		if err == nil {
+			err = receipt.VerifyConsistency(older, newer, proof.Hashes)
+		}
+		if err != nil {
+			return err
+		}
+		result := struct {
+			Older  receipt.Checkpoint `json:"older"`
+			Newer  receipt.Checkpoint `json:"newer"`
+			Hashes []string           `json:"hashes"`
+		}{older, newer, proof.Hashes}
+		return environment.printResult(command, result, []field{
+			{"Consistency", "the newer checkpoint extends the older"},
+			{"Older", formatLedgerSize(older.LedgerSize, older.Time)}, {"Newer", formatLedgerSize(newer.LedgerSize, newer.Time)},
+		})
+	})
 	return command
 }
 
@@ -87,5 +138,5 @@ func describeReceipt(verified *receipt.Receipt) []field {
 			Amount: verified.CounterAmount, Currency: verified.CounterCurrency}
 	}
 	fields := append([]field{{"Receipt", "valid for ledger " + verified.Ledger}}, describeOperation(&operation)...)
-	return append(fields, field{"Checkpoint", fmt.Sprintf("%d entries at %s", verified.Checkpoint.LedgerSize, formatTime(verified.Checkpoint.Time))})
+	return append(fields, field{"Checkpoint", formatLedgerSize(verified.Checkpoint.LedgerSize, verified.Checkpoint.Time)})
 }

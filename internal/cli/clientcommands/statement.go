@@ -16,7 +16,7 @@ func newStatementCommand() *cobra.Command {
 		Use:     "statement ACCOUNT",
 		Short:   "Print the final debits and credits of an account of the node's member",
 		Example: "  lindqvist statement --devnet devnet usd --from 2030-01-01 --to 2030-02-01 --csv > january.csv",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireArguments(1),
 	}
 	environment := newEnvironment(command)
 	from := command.Flags().String("from", "", "first ledger `TIME`: a UTC date or RFC 3339 (default: genesis)")
@@ -59,6 +59,7 @@ func printStatementCSV(command *cobra.Command, apiClient *client.Client, query c
 			return err
 		}
 		isFirstPage = false
+		warnOfOpenPeriod(command, &page)
 	}
 	return nil
 }
@@ -73,12 +74,22 @@ func readWholeStatement(command *cobra.Command, apiClient *client.Client, query 
 		}
 		statement = page
 	}
+	warnOfOpenPeriod(command, &statement)
 	return statement, nil
+}
+
+// warnOfOpenPeriod warns if the last page of a statement can still gain entries before --to.
+func warnOfOpenPeriod(command *cobra.Command, page *client.Statement) {
+	if page.NextCursor == "" && !page.To.IsZero() && !page.IsPeriodClosed {
+		command.PrintErrf("The period is not closed: the statement ends at the node's checkpoint of %s, before --to %s\n", formatTime(page.Checkpoint.Time), formatTime(page.To))
+	}
 }
 
 func printStatement(command *cobra.Command, statement *client.Statement) error {
 	err := printFields(command.OutOrStdout(), []field{
 		{"Account", formatAccount(statement.Member, statement.Account)},
+		{"From", formatTime(statement.From)},
+		{"Before", formatTime(statement.To)},
 		{"Opening balance", statement.OpeningBalance + " " + statement.Currency},
 		{"Closing balance", statement.ClosingBalance + " " + statement.Currency},
 		{"Entries", strconv.Itoa(len(statement.Entries))},
@@ -96,7 +107,7 @@ func printStatement(command *cobra.Command, statement *client.Statement) error {
 		if counterparty == "" {
 			counterparty = "(" + entry.Type + ")"
 		}
-		rows = append(rows, []string{strconv.FormatUint(entry.Position, 10), formatTime(entry.Time), sign + entry.Amount, entry.Balance, counterparty, entry.ID, entry.Memo})
+		rows = append(rows, []string{strconv.FormatUint(entry.Position, 10), formatTime(entry.Time), sign + entry.Amount, entry.Balance, counterparty, entry.ID, formatMemo(entry.Memo, entry.IsMemoUnreadable)})
 	}
 	return printTable(command.OutOrStdout(), rows)
 }

@@ -26,9 +26,14 @@ type submissionFlags struct {
 }
 
 func addSubmissionFlags(command *cobra.Command) *submissionFlags {
-	flags := &submissionFlags{}
+	flags := addWaitFlags(command)
 	command.Flags().StringVar(&flags.id, "id", "", "`UUID` of the operation; repeating a command with the same one never executes twice (default: random)")
 	command.Flags().StringVar(&flags.expiresAt, "expires-at", "", "RFC 3339 `TIME` after which the operation cannot execute (default: the ledger's default lifetime)")
+	return flags
+}
+
+func addWaitFlags(command *cobra.Command) *submissionFlags {
+	flags := &submissionFlags{}
 	command.Flags().BoolVar(&flags.skipWait, "no-wait", false, "return once the node has stored the operation")
 	command.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "how long to wait for finality")
 	return flags
@@ -65,7 +70,9 @@ func (e *environment) submitOperation(command *cobra.Command, flags *submissionF
 			return err
 		}
 	}
-	if err != nil {
+	if err != nil && flags.id != "" {
+		return fmt.Errorf("the outcome of %s is not known yet; repeat the command, which cannot execute twice: %w", id, err)
+	} else if err != nil {
 		return fmt.Errorf("the outcome is not known yet; repeat the command with --id %s, which cannot execute twice: %w", id, err)
 	}
 	return checkOutcome(&operation)
@@ -92,15 +99,26 @@ func describeOperation(operation *client.Operation) []field {
 	} else {
 		fields = append(fields, field{"Currency", operation.Currency})
 	}
-	if leg := operation.CounterLeg; leg != nil {
-		fields = append(fields, field{"Counter leg", fmt.Sprintf("%s %s from %s to %s", leg.Amount, leg.Currency,
-			formatAccount(operation.Creditor, leg.DebitAccount), formatAccount(operation.Debtor, leg.CreditAccount))})
-	}
-	fields = append(fields, field{"Memo", operation.Memo})
+	fields = append(fields, field{"Counter leg", formatCounterLeg(operation)}, field{"Memo", formatMemo(operation.Memo, operation.IsMemoUnreadable)})
 	if operation.Position == nil {
 		return append(fields, field{"Expires at", formatTime(operation.ExpiresAt)})
 	}
 	return append(fields, field{"Position", strconv.FormatUint(*operation.Position, 10)}, field{"Ledger time", formatTime(operation.Time)})
+}
+
+func formatCounterLeg(operation *client.Operation) string {
+	leg := operation.CounterLeg
+	if leg == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s %s from %s to %s", leg.Amount, leg.Currency, formatAccount(operation.Creditor, leg.DebitAccount), formatAccount(operation.Debtor, leg.CreditAccount))
+}
+
+func formatMemo(memo string, isUnreadable bool) string {
+	if isUnreadable {
+		return "(this node cannot decrypt the memo)"
+	}
+	return memo
 }
 
 func formatAccount(member, account string) string {
@@ -108,6 +126,16 @@ func formatAccount(member, account string) string {
 		return ""
 	}
 	return member + "/" + account
+}
+
+// requireArguments is cobra.ExactArgs with an error that shows the usage.
+func requireArguments(expectedCount int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) != expectedCount {
+			return fmt.Errorf("the argument count is %d, expected %d; usage: %s", len(arguments), expectedCount, command.UseLine())
+		}
+		return nil
+	}
 }
 
 // requireFlags marks flags that the caller has just defined.

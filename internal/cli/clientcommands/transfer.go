@@ -3,7 +3,6 @@ package clientcommands
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,9 +22,7 @@ func newTransferCommand() *cobra.Command {
 	}
 	environment, flags := newEnvironment(command), addSubmissionFlags(command)
 	var transfer client.TransferRequest
-	var destination string
-	command.Flags().StringVar(&transfer.DebitAccount, "from", "", "`ACCOUNT` of the node's member to debit")
-	command.Flags().StringVar(&destination, "to", "", "`MEMBER/ACCOUNT` to credit")
+	destination := addAccountFlags(command, &transfer.DebitAccount)
 	addMoneyFlags(command, &transfer.Amount, &transfer.Currency, &transfer.Memo)
 	file := addFileFlags(command)
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
@@ -39,9 +36,9 @@ func newTransferCommand() *cobra.Command {
 			file.options.DebitAccount = transfer.DebitAccount
 			return environment.sendFile(command, apiClient, file, flags)
 		}
-		var isQualified bool
-		if transfer.Creditor, transfer.CreditAccount, isQualified = strings.Cut(destination, "/"); !isQualified {
-			return fmt.Errorf("--to %q is not of the form MEMBER/ACCOUNT", destination)
+		var err error
+		if transfer.Creditor, transfer.CreditAccount, err = parseDestination(*destination); err != nil {
+			return err
 		}
 		return environment.submitOperation(command, flags, func(ctx context.Context, id string, expiresAt time.Time, options client.Options) (client.Operation, error) {
 			transfer.ID, transfer.ExpiresAt = id, expiresAt
@@ -50,6 +47,11 @@ func newTransferCommand() *cobra.Command {
 	})
 	command.AddCommand(newTransferShowCommand(environment))
 	return command
+}
+
+func addAccountFlags(command *cobra.Command, debitAccount *string) (destination *string) {
+	command.Flags().StringVar(debitAccount, "from", "", "`ACCOUNT` of the node's member to debit")
+	return command.Flags().String("to", "", "`MEMBER/ACCOUNT` to credit")
 }
 
 func addMoneyFlags(command *cobra.Command, amount, currency, memo *string) {
@@ -63,7 +65,7 @@ func newTransferShowCommand(environment *environment) *cobra.Command {
 		Use:   "show [DEBTOR/]ID",
 		Short: "Look up a transfer or another operation",
 		Long:  "Look up a transfer or another operation. The exit status is non-zero if it is unknown, rejected or expired.",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments(1),
 	}
 	shouldWait := command.Flags().Bool("wait", false, "wait until the status is terminal")
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait")
