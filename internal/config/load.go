@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/node"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -161,6 +162,8 @@ func (r *resolver) resolveConsensus(f *File, config *node.Config) {
 	config.StallTimeout, config.IgnoresStalls, config.MinimumLead = stallTimeout, f.Consensus.IgnoresStalls, f.Consensus.MinimumLead
 	config.BroadcastMode, err = ParseBroadcastMode(f.Consensus.BroadcastMode)
 	r.recordError("consensus.broadcast_mode", err)
+	config.VoteDissemination, err = voterelay.ParseMode(f.Consensus.VoteDissemination)
+	r.recordError("consensus.vote_dissemination", err)
 }
 
 // ParseBroadcastMode returns the mode with one of BroadcastModeNames.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 )
 
 // Defaults that commands share with the configuration.
@@ -52,10 +53,11 @@ type File struct {
 		TLSKeyFile         string `toml:"tls_key_file"`
 	} `toml:"api"`
 	Consensus struct {
-		StallTimeout  string `toml:"stall_timeout"`
-		IgnoresStalls bool   `toml:"ignore_stalls"`
-		MinimumLead   int    `toml:"minimum_lead"`
-		BroadcastMode string `toml:"broadcast_mode"`
+		StallTimeout      string `toml:"stall_timeout"`
+		IgnoresStalls     bool   `toml:"ignore_stalls"`
+		MinimumLead       int    `toml:"minimum_lead"`
+		BroadcastMode     string `toml:"broadcast_mode"`
+		VoteDissemination string `toml:"vote_dissemination"`
 	} `toml:"consensus"`
 	Log struct {
 		Level  string `toml:"level"`
@@ -71,6 +73,7 @@ func GetDefaultFile() File {
 	file.Consensus.StallTimeout = consensus.DefaultStallTimeout.String()
 	file.Consensus.MinimumLead = consensus.DefaultMinimumLead
 	file.Consensus.BroadcastMode = BroadcastModeNames[broadcast.ModeShards]
+	file.Consensus.VoteDissemination = voterelay.ModeAutomatic.String()
 	file.Log.Level, file.Log.Format = "info", "text"
 	return file
 }

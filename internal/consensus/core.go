@@ -8,6 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/submission"
@@ -110,6 +111,8 @@ type Config struct {
 	IgnoresStalls bool
 	// MinimumLead is how far the blocks that extend a candidate must outnumber those that bypass it.
 	MinimumLead int
+	// VoteDissemination selects the recipients of votes.
+	VoteDissemination voterelay.Mode
 	// AdjustVoting, if set, changes the voting configuration. The simulator plants bugs with it.
 	AdjustVoting func(*finality.Config)
 }
@@ -122,13 +125,14 @@ const (
 
 // Core is one node's protocol state. It is not safe for concurrent use.
 type Core struct {
-	config   Config
-	network  *protocol.Network
-	dag      *dag.DAG
-	voting   *finality.Machine
-	executor *ledger.Executor
-	fetcher  *catchup.Fetcher
-	queue    *submission.Queue
+	config     Config
+	network    *protocol.Network
+	dag        *dag.DAG
+	voting     *finality.Machine
+	voteRouter *voterelay.Router
+	executor   *ledger.Executor
+	fetcher    *catchup.Fetcher
+	queue      *submission.Queue
 
 	chain      selectedChain
 	anchors    anchorRegistry
@@ -160,7 +164,7 @@ func (c *Core) ApplyEvent(now time.Time, event Event) {
 func (c *Core) handleMessage(now time.Time, from protocol.MemberIndex, verified protocol.VerifiedMessage) {
 	switch message := verified.GetMessage(); message.GetType().GetRange() {
 	case protocol.FirstFinalityMessageType:
-		c.voting.HandleMessage(now, from, verified)
+		c.voting.HandleMessage(now, from, voterelay.UnwrapMessage(verified))
 	case protocol.FirstSubmissionMessageType:
 		c.queue.HandleMessage(now, from, verified)
 	case protocol.FirstFetchMessageType:
@@ -197,7 +201,7 @@ func (c *Core) Advance(now time.Time) (Output, error) {
 }
 
 func (c *Core) collectVotingOutput(now time.Time) {
-	output := c.voting.TakeOutput()
+	output := c.voteRouter.TakeOutput(now)
 	c.output.Messages = append(c.output.Messages, output.Messages...)
 	c.output.SyncedMessages = append(c.output.SyncedMessages, output.SyncedMessages...)
 	if output.ReplacesLog {
@@ -213,7 +217,7 @@ func (c *Core) collectVotingOutput(now time.Time) {
 // GetDeadline implements Machine.
 func (c *Core) GetDeadline() time.Time {
 	deadline := c.progress.nextPollAt
-	for _, other := range [...]time.Time{c.voting.GetDeadline(), c.fetcher.GetDeadline(), c.production.dueAt, c.tentative.dueAt, c.chain.retryAt} {
+	for _, other := range [...]time.Time{c.voting.GetDeadline(), c.voteRouter.GetDeadline(), c.fetcher.GetDeadline(), c.production.dueAt, c.tentative.dueAt, c.chain.retryAt} {
 		if !other.IsZero() && other.Before(deadline) {
 			deadline = other
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/submission"
@@ -71,6 +72,7 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 		config.AdjustVoting(&votingConfig)
 	}
 	c.voting, err = finality.NewMachine(votingConfig, now, stored.Certificate, stored.VoteLog, stored.IsVoteLogIntact)
+	c.voteRouter = voterelay.NewRouter(c.voting, config.Self, config.VoteDissemination)
 	return c, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/submission"
 )
@@ -57,6 +58,7 @@ type Status struct {
 	Statistics           Statistics
 	Fetching             catchup.Statistics
 	Voting               finality.Status
+	VoteRouting          voterelay.Statistics
 	Queue                submission.QueueStatistics
 	Equivocations        []catchup.Equivocation
 }
@@ -70,6 +72,7 @@ func (c *Core) GetStatus(now time.Time) Status {
 		Statistics:  c.statistics, Fetching: c.fetcher.GetStatistics(), Voting: c.voting.GetStatus(), Equivocations: c.fetcher.GetEquivocations(),
 		Queue: c.queue.GetStatistics(),
 	}
+	status.VoteRouting = c.voteRouter.GetStatistics()
 	status.State, status.Reason, status.RefusesSubmissions = c.GetState(now)
 	return status
 }

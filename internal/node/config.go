@@ -11,6 +11,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -34,10 +35,11 @@ type Config struct {
 	APITLS *tls.Config
 
 	// StallTimeout, IgnoresStalls and MinimumLead are those of consensus.Config.
-	StallTimeout  time.Duration
-	IgnoresStalls bool
-	MinimumLead   int
-	BroadcastMode broadcast.Mode
+	StallTimeout      time.Duration
+	IgnoresStalls     bool
+	MinimumLead       int
+	BroadcastMode     broadcast.Mode
+	VoteDissemination voterelay.Mode
 
 	Logger *slog.Logger
 	Hooks  Hooks

@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/finality/votefilter"
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/submission"
 )
@@ -38,14 +39,19 @@ type peerAllowance struct {
 // outside the core.
 type inbound struct {
 	*node
-	voteFilter *votefilter.Filter
-	deferred   *deferredFrames
-	mutex      sync.Mutex
-	allowances map[protocol.MemberIndex]*peerAllowance
+	voteFilter  *votefilter.Filter
+	voteBatcher *votefilter.Batcher
+	deferred    *deferredFrames
+	mutex       sync.Mutex
+	allowances  map[protocol.MemberIndex]*peerAllowance
 }
 
 func newInbound(n *node) *inbound {
-	return &inbound{node: n, voteFilter: votefilter.New(n.network), deferred: newDeferredFrames(), allowances: map[protocol.MemberIndex]*peerAllowance{}}
+	i := &inbound{node: n, voteFilter: votefilter.New(n.network, protocol.VerifyAll), deferred: newDeferredFrames(), allowances: map[protocol.MemberIndex]*peerAllowance{}}
+	i.voteBatcher = votefilter.NewBatcher(votefilter.BatcherConfig{
+		Filter: i.voteFilter, Deliver: i.deliver, RunAfter: func(delay time.Duration, run func()) { time.AfterFunc(delay, run) },
+	})
+	return i
 }
 
 func (i *inbound) getAllowance(peer protocol.MemberIndex) *peerAllowance {
@@ -96,7 +102,7 @@ func (i *inbound) handleFrame(from protocol.MemberIndex, messageType protocol.Me
 	case protocol.FirstBroadcastMessageType:
 		return i.broadcaster.HandleMessage(from, messageType, payload)
 	case protocol.FirstFinalityMessageType:
-		message, err := finality.DecodeMessage(messageType, payload)
+		message, err := voterelay.DecodeMessage(messageType, payload)
 		if err != nil {
 			return err
 		}
@@ -151,12 +157,15 @@ func (i *inbound) handleFetchFrame(from protocol.MemberIndex, messageType protoc
 // verifyAndDeliver passes message to the core if its signatures are valid and within limiter, if any.
 func (i *inbound) verifyAndDeliver(from protocol.MemberIndex, message protocol.Message, limiter *rate.Limiter) error {
 	checks := protocol.SignatureChecks{Network: i.network}
-	if err := message.CollectSignatures(&checks); err != nil {
+	if err := i.voteFilter.RemoveKnownCertificates(message).CollectSignatures(&checks); err != nil {
 		return err
 	}
 	if limiter != nil && !limiter.AllowN(time.Now(), min(max(1, checks.GetCount()), limiter.Burst())) {
 		i.countDrop("signature_limit")
 		return nil
+	}
+	if votes, isVotes := message.(*finality.VoteMessage); isVotes {
+		return i.voteBatcher.AddVotes(from, votes)
 	}
 	messages := []protocol.Message{message}
 	if err := i.voteFilter.VerifyAll(messages)[0]; err != nil {

@@ -60,6 +60,8 @@ func registerCounters(n *node, factory promauto.Factory) {
 	add("skipped_views_total", "Views with a skip certificate.", func(s *status) uint64 { return s.Voting.Statistics.SkippedViewCount })
 	add("view_timeouts_total", "Skip votes cast at a timeout.", func(s *status) uint64 { return s.Voting.Statistics.TimeoutCount })
 	add("certificate_requests_total", "Pulls of missing certificates.", func(s *status) uint64 { return s.Voting.Statistics.CertificateRequestCount })
+	add("relayed_votes_total", "Own votes sent to relays only.", func(s *status) uint64 { return s.VoteRouting.RelayedVoteCount })
+	add("vote_fallbacks_total", "Relayed votes sent to all signers after a timeout.", func(s *status) uint64 { return s.VoteRouting.FallbackCount })
 	add("double_votes_total", "Conflicting votes seen.", func(s *status) uint64 { return s.Voting.Statistics.DoubleVoteCount })
 	add("unlogged_own_votes_total", "Votes with this node's key that its log lacks.", func(s *status) uint64 { return s.Voting.Statistics.UnloggedOwnVoteCount })
 	add("dropped_future_votes_total", "Votes too far above the current view.", func(s *status) uint64 { return s.Voting.Statistics.FutureMessageDropCount })

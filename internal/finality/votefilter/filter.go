@@ -21,23 +21,28 @@ type Statistics struct {
 	DroppedVoteCount, ReusedCertificateCount, VerifiedCertificateCount uint64
 }
 
+// Verifier is protocol.VerifyAll, or the simulator's stand-in for it.
+type Verifier func(*protocol.Network, []protocol.Signed) []error
+
 // Filter verifies the messages of one node. It is safe for concurrent use.
 type Filter struct {
-	network *protocol.Network
+	network  *protocol.Network
+	verifier Verifier
 	// verificationMutex makes copies of a certificate in flight wait for the first one's result.
 	verificationMutex sync.Mutex
 
 	mutex        sync.RWMutex
 	certificates map[protocol.Statement]*protocol.Certificate
 	arrivalOrder []protocol.Statement
-	finalView    protocol.View
+	// finalView and highestView are those of the highest finalization and of the highest certificate.
+	finalView, highestView protocol.View
 
 	droppedVoteCount, reusedCertificateCount, verifiedCertificateCount atomic.Uint64
 }
 
 // New returns an empty filter.
-func New(network *protocol.Network) *Filter {
-	return &Filter{network: network, certificates: map[protocol.Statement]*protocol.Certificate{}}
+func New(network *protocol.Network, verifier Verifier) *Filter {
+	return &Filter{network: network, verifier: verifier, certificates: map[protocol.Statement]*protocol.Certificate{}}
 }
 
 // AddCertificates records trusted certificates. Pass it every finality.Output.Certificates, so that it
@@ -48,6 +53,9 @@ func (f *Filter) AddCertificates(certificates ...*protocol.Certificate) {
 	for _, certificate := range certificates {
 		if certificate.Kind == protocol.VoteFinalize && certificate.View.Compare(f.finalView) > 0 {
 			f.finalView = certificate.View
+		}
+		if certificate.Kind != protocol.VoteTieBreak && certificate.View.Compare(f.highestView) > 0 {
+			f.highestView = certificate.View
 		}
 		if f.certificates[certificate.Statement] != nil {
 			continue
@@ -61,17 +69,38 @@ func (f *Filter) AddCertificates(certificates ...*protocol.Certificate) {
 	}
 }
 
+func (f *Filter) getHighestView() protocol.View {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.highestView
+}
+
+func (f *Filter) verify(values []protocol.Signed) []error { return f.verifier(f.network, values) }
+
+// RemoveKnownCertificates returns the part of message whose signatures count toward its sender's limit.
+func (f *Filter) RemoveKnownCertificates(message protocol.Message) protocol.Signed {
+	certificates, hasCertificates := message.(*finality.CertificateMessage)
+	if !hasCertificates {
+		return message
+	}
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return finality.NewCertificateMessage(slices.DeleteFunc(slices.Clone(certificates.Certificates), func(certificate *protocol.Certificate) bool {
+		return f.certificates[certificate.Statement] != nil
+	})...)
+}
+
 // VerifyAll takes the place of protocol.VerifyAll for messages of any package. It REPLACES elements of
 // messages with copies that lack the votes of certified statements and finalized views, and that
 // hold the verified copy of each known certificate. Deliver the replaced element if its error is nil.
-// A vote message may end up empty; it still tells the machine that its sender is running.
+// A vote message may end up empty.
 func (f *Filter) VerifyAll(messages []protocol.Message) []error {
 	unverified := make([]protocol.Signed, len(messages))
 	certificateErrors := make([]error, len(messages))
 	for index, message := range messages {
 		messages[index], unverified[index], certificateErrors[index] = f.reduceMessage(message)
 	}
-	errs := protocol.VerifyAll(f.network, unverified)
+	errs := f.verify(unverified)
 	for index, err := range certificateErrors {
 		if err != nil {
 			errs[index] = err
@@ -139,7 +168,7 @@ func (f *Filter) verifyCertificate(certificate *protocol.Certificate) (*protocol
 		return known, nil
 	}
 	f.verifiedCertificateCount.Add(1)
-	if err := f.network.Verify(certificate); err != nil {
+	if err := f.verify([]protocol.Signed{certificate})[0]; err != nil {
 		return nil, err
 	}
 	f.AddCertificates(certificate)

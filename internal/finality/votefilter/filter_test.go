@@ -10,7 +10,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
-func newFilter() *Filter { return New(protocol.NewNetwork(protocoltest.NewFixture(4, 1, 4).Genesis)) }
+func newFilter() *Filter {
+	return New(protocol.NewNetwork(protocoltest.NewFixture(4, 1, 4).Genesis), protocol.VerifyAll)
+}
 
 func signVote(filter *Filter, member protocol.MemberIndex, kind protocol.VoteKind, view uint64, block byte) protocol.Vote {
 	statement := protocol.Statement{Kind: kind, View: protocol.View{Number: view}, Checkpoint: protocol.Checkpoint{Block: protocol.Hash{block}}}

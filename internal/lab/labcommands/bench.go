@@ -12,6 +12,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
 	"github.com/lindqvist-cooperative/ledger/internal/config"
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 )
@@ -64,11 +65,15 @@ func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
 	flags.IntVar(&options.Slots.K, "k", 0, "GHOSTDAG's k in genesis (default 32, or the honest anticone size if that is higher)")
 	flags.IntVar(&spec.MinimumLead, "minimum-lead", 0, "set consensus.minimum_lead")
 	broadcastMode := flags.String("broadcast-mode", config.GetDefaultFile().Consensus.BroadcastMode, "set consensus.broadcast_mode")
+	voteDissemination := flags.String("vote-dissemination", voterelay.ModeAutomatic.String(), "set consensus.vote_dissemination: auto, direct or regional")
 	flags.StringSliceVar(&spec.Hosts, "hosts", nil, "`NAMES` of the machines that run the host command, region by region")
 	loadStart := flags.String("load-start", "", "with --hosts, the RFC 3339 `TIME` at which the load starts")
 	return func() (_ *bench.Plan, err error) {
 		if spec.BroadcastMode, err = config.ParseBroadcastMode(*broadcastMode); err != nil {
 			return nil, fmt.Errorf("--broadcast-mode: %w", err)
+		}
+		if spec.VoteDissemination, err = voterelay.ParseMode(*voteDissemination); err != nil {
+			return nil, fmt.Errorf("--vote-dissemination: %w", err)
 		}
 		if *loadStart != "" {
 			if options.LoadStart, err = time.Parse(time.RFC3339, *loadStart); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -35,10 +36,11 @@ type Spec struct {
 	Timing     *protocol.Timing
 	Parameters *protocol.Parameters
 
-	// These three apply when Directory is created.
+	// These apply when Directory is created.
 	BroadcastMode       broadcast.Mode
 	DisableStallRefusal bool
 	MinimumLead         int
+	VoteDissemination   voterelay.Mode
 
 	// BalancesFile and WriteBalances are those of devnet.Layout.
 	BalancesFile  string
@@ -79,6 +81,7 @@ func (s *Spec) adjustConfig(directory string, file *config.File) error {
 		return fmt.Errorf("broadcast mode %d is unknown", s.BroadcastMode)
 	}
 	file.Consensus.BroadcastMode = config.BroadcastModeNames[s.BroadcastMode]
+	file.Consensus.VoteDissemination = s.VoteDissemination.String()
 	file.Consensus.IgnoresStalls = s.DisableStallRefusal
 	file.Consensus.MinimumLead = cmp.Or(s.MinimumLead, file.Consensus.MinimumLead)
 	if len(s.Hosts) == 0 {

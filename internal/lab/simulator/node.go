@@ -44,6 +44,7 @@ type process struct {
 	server  *catchup.Server
 	client  *simulatedClient
 
+	voteReceiver *voteReceiver
 	sendEnvelope func(protocol.Envelope)
 	timerAt      time.Duration // Of the earliest scheduled timer.
 	waitingSync  []consensus.Output
@@ -109,7 +110,7 @@ func (p *process) openCore() (err error) {
 	stored.VoteLog, stored.IsVoteLogIntact = p.disk.readVoteLog()
 	config := consensus.Config{
 		Network: p.network, Self: p.member, Signer: hashSigner{p.getKeys().Consensus}, Peers: p.simulatedNode, Blocks: p.store, State: p.state,
-		StallTimeout: consensus.DefaultStallTimeout, IgnoresStalls: p.IgnoresStalls, MinimumLead: p.MinimumLead,
+		StallTimeout: consensus.DefaultStallTimeout, IgnoresStalls: p.IgnoresStalls, MinimumLead: p.MinimumLead, VoteDissemination: p.VoteDissemination,
 		AdjustVoting: func(voting *finality.Config) {
 			if voting.CompactionRecordCount = compactionRecordCount; p.Bug == BugNoChainCheck {
 				voting.Chain = uncheckedChain{voting.Chain, p}
@@ -169,6 +170,9 @@ func (p *process) runNow(step func(*process)) {
 }
 
 func (p *process) receive(from protocol.MemberIndex, message protocol.Message) {
+	if p.filterMessage(from, message) {
+		return
+	}
 	if !catchup.IsRequest(message.GetType()) {
 		p.applyEvent(convertToEvent(from, message))
 		return
@@ -197,6 +201,7 @@ func (p *process) advance() {
 	for _, envelope := range output.Messages {
 		p.sendEnvelope(envelope)
 	}
+	p.recordCertificates(output.Certificates)
 	if output.NeedsSync() {
 		p.waitingSync = append(p.waitingSync, output)
 		p.startSync()

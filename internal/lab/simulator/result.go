@@ -25,6 +25,7 @@ type Result struct {
 	FinalEpoch      uint32
 
 	StepCount, MessageCount, InvalidMessageCount uint64
+	VoteCosts                                    VoteCosts
 	// The remaining counts are sums over the honest nodes.
 	ViewCount, SkippedViewCount, TieBreakViewCount      uint64
 	FinalBlockCount, RedBlockCount, AnchorOverrideCount uint64
@@ -34,6 +35,7 @@ type Result struct {
 	RequestTimeoutCount, RejectedHistoryCount           uint64
 	RefusedRequestCount, DemotionCount, OmissionCount   uint64
 	EarlySkipCount                                      uint64
+	RelayedVoteCount, VoteFallbackCount                 uint64
 	// LargestReorganization is the most tentative entries that an honest node undid at once.
 	LargestReorganization uint64
 }
@@ -77,6 +79,8 @@ func (s *simulation) addStatistics(p *process) {
 	result.DemotionCount += status.Voting.Statistics.DemotionCount
 	result.OmissionCount += p.client.router.GetStatistics().OmissionCount
 	result.EarlySkipCount += status.Voting.Statistics.EarlySkipCount
+	result.RelayedVoteCount += status.VoteRouting.RelayedVoteCount
+	result.VoteFallbackCount += status.VoteRouting.FallbackCount
 	result.LargestReorganization = max(result.LargestReorganization, status.Statistics.LargestReorganization)
 }
 

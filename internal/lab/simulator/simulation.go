@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
@@ -24,9 +25,11 @@ type Config struct {
 	// LateMessagesPerMille are delayed by a retransmission, as TCP does after a lost packet.
 	LateMessagesPerMille int
 	// AdjustGenesis, if set, changes the default timing and parameters.
-	AdjustGenesis func(*protocol.Genesis)
-	MinimumLead   int
-	IgnoresStalls bool
+	AdjustGenesis     func(*protocol.Genesis)
+	MinimumLead       int
+	IgnoresStalls     bool
+	VoteDissemination voterelay.Mode
+	VoteFiltering     VoteFiltering
 
 	// Load lasts for Duration. Afterwards every fault that ends has ended, and within RecoveryTimeout
 	// every running honest node must be current and have resolved all its transfers.

@@ -1,0 +1,63 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
+)
+
+func enableRelays(config Config) Config {
+	config.VoteDissemination, config.VoteFiltering = voterelay.ModeRegional, VoteFilteringBatched
+	return config
+}
+
+// checkRandomFaultsWithRelays runs the random schedules with relays and the node's vote filter.
+func checkRandomFaultsWithRelays(tb testing.TB, seedCount uint64) {
+	var fallbackCount uint64
+	RunSeeds(tb.Context(), 0, seedCount, func(seed uint64) Config { return enableRelays(NewRandomConfig(seed)) }, func(_ uint64, result Result, err error) {
+		if err != nil {
+			tb.Error(err)
+		}
+		fallbackCount += result.VoteFallbackCount
+	})
+	if fallbackCount == 0 {
+		tb.Error("no seed caused a fallback")
+	}
+}
+
+func TestRandomFaultsKeepPromisesWithRelays(t *testing.T) { checkRandomFaultsWithRelays(t, 40) }
+
+// BenchmarkRandomFaultsWithRelays is the long form of the test.
+func BenchmarkRandomFaultsWithRelays(b *testing.B) {
+	for b.Loop() {
+		checkRandomFaultsWithRelays(b, 2000)
+	}
+}
+
+func TestRelaysReduceMessagesWithoutFallbacks(t *testing.T) {
+	config := newDisseminationConfig(1, "wan", "healthy", 10, 45, 0)
+	config.TransfersPerSecond, config.LateMessagesPerMille = 5, 0
+	regional := runOrFail(t, enableRelays(config))
+	config.VoteDissemination, config.VoteFiltering = voterelay.ModeDirect, VoteFilteringBatched
+	direct := runOrFail(t, config)
+	if regional.VoteFallbackCount > 0 || direct.RelayedVoteCount > 0 || 2*regional.VoteCosts.MessageCount > direct.VoteCosts.MessageCount {
+		t.Errorf("%d fallbacks and %d messages with relays; %d relayed votes and %d messages without",
+			regional.VoteFallbackCount, regional.VoteCosts.MessageCount, direct.RelayedVoteCount, direct.VoteCosts.MessageCount)
+	}
+}
+
+// Five of the six or seven signers of two regions are silent, so every honest vote is needed.
+func TestRegionWithSilentRelaysStillVotes(t *testing.T) {
+	config := newDisseminationConfig(1, "wan", "silent-relays", 10, 31, 20*time.Second)
+	config.TransfersPerSecond, config.Liars = 5, nil
+	for _, member := range listMemberRange(0, 31) {
+		if member%5 <= 1 && len(config.Liars) < 10 {
+			config.Liars = append(config.Liars, member)
+		}
+	}
+	result := runOrFail(t, enableRelays(config))
+	if actual := result.GetLatency(1000, 0, forever); result.VoteFallbackCount == 0 || actual > 12*time.Second {
+		t.Errorf("%d fallbacks and a highest latency of %s, expected some and at most 12 s", result.VoteFallbackCount, actual)
+	}
+}
