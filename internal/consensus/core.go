@@ -101,6 +101,8 @@ type Config struct {
 	Peers   protocol.PeerView
 	Blocks  BlockStore
 	State   ledger.FinalState
+	// GetClockOffset, if set, returns how far the peers' clocks are ahead, and false until that is measured.
+	GetClockOffset func() (time.Duration, bool)
 	// Nonce is random, and new at every start.
 	Nonce [16]byte
 	// StallTimeout is the time without a finalization after which the node is stalled.

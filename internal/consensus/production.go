@@ -28,6 +28,9 @@ type productionState struct {
 	epoch    *protocol.Epoch
 	dueAt    time.Time
 	delegate func(protocol.Header, []*protocol.Batch) bool
+	// hasLostBlocks is true if the disk may lack blocks that were produced before startedAt.
+	hasLostBlocks bool
+	startedAt     time.Time
 }
 
 // DelegateProduction offers each block to delegate before it is signed. If delegate returns true, the
@@ -63,7 +66,7 @@ func (c *Core) produceIfDue(now time.Time) {
 func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) {
 	isThrottled := c.isStalled(now) && !c.config.IgnoresStalls
 	best := c.findBestParent(slot)
-	if best == nil || c.progress.isFarBehind || (isThrottled && slot%stalledSlotStride != 0) {
+	if best == nil || c.mayHaveSigned(slot) || c.progress.isFarBehind || (isThrottled && slot%stalledSlotStride != 0) {
 		return
 	}
 	var batches []*protocol.Batch

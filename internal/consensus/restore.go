@@ -56,8 +56,7 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 		progress: finalityProgress{
 			finalSummary: stored.Head, committed: stored.Head, startSlot: network.GetSlotAt(now), finalizedAt: now, nextPollAt: now,
 		},
-		// A block for the current slot may have been signed before the restart.
-		production: productionState{lastSlot: network.GetSlotAt(now)},
+		production: newProductionState(network, now, stored),
 	}
 	c.fetcher = catchup.NewFetcher(catchup.Config{Network: network, Self: config.Self, Peers: config.Peers, Host: fetcherHost{c}})
 	final, err := c.restoreDAG(stored.Head.Checkpoint)

@@ -198,7 +198,7 @@ func (n *node) openNetwork(consensusSigner protocol.Signer) (err error) {
 func (n *node) openCore(consensusSigner protocol.Signer, stored consensus.StoredState) (err error) {
 	config := consensus.Config{
 		Network: n.network, Self: n.self, Signer: consensusSigner, Peers: n.transport, Blocks: n.blocks, State: n.state,
-		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, MinimumLead: n.MinimumLead, VoteDissemination: n.VoteDissemination,
+		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, MinimumLead: n.MinimumLead, GetClockOffset: n.transport.GetClockOffset, VoteDissemination: n.VoteDissemination,
 	}
 	rand.Read(config.Nonce[:])
 	if n.core, err = consensus.NewCore(config, time.Now(), stored); err != nil {

@@ -1,0 +1,28 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// mayHaveSigned reports whether an earlier process may have signed a block for slot, which is after
+// the start by the local clock. That is possible only if the clock is behind.
+//
+// An intact disk holds every such block. A lost or restored one does not, so the node then waits
+// for a measurement of its clock, and skips the slots that began before the start by its peers' clocks.
+func (c *Core) mayHaveSigned(slot protocol.Slot) bool {
+	if c.fetcher.HasSlotBlock(slot, c.config.Self) {
+		return true
+	}
+	if !c.production.hasLostBlocks || c.config.GetClockOffset == nil {
+		return false
+	}
+	offset, isMeasured := c.config.GetClockOffset()
+	return !isMeasured || slot <= c.network.GetSlotAt(c.production.startedAt.Add(offset))
+}
+
+func newProductionState(network *protocol.Network, now time.Time, stored StoredState) productionState {
+	// A block for the current slot may have been signed before the restart.
+	return productionState{lastSlot: network.GetSlotAt(now), startedAt: now, hasLostBlocks: !stored.IsVoteLogIntact}
+}
