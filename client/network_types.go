@@ -59,6 +59,7 @@ const (
 type NodeStatus struct {
 	State                 NodeState      `json:"state" enum:"ready,syncing,stalled"`
 	Reason                string         `json:"reason,omitzero" doc:"Why the node is not ready."`
+	Warnings              []string       `json:"warnings,omitzero" doc:"What the operator of a ready node should repair."`
 	IsRefusingSubmissions bool           `json:"is_refusing_submissions"`
 	ClockOffsetMs         int64          `json:"clock_offset_ms" doc:"The median offset between the peers' clocks and this node's."`
 	DAG                   DAGStatus      `json:"dag"`

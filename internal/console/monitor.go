@@ -24,7 +24,7 @@ type Commit struct {
 	Block         protocol.Hash `json:"block"`
 	LedgerSize    uint64        `json:"ledger_size"`
 	CommittedAtMs int64         `json:"committed_at_ms"`
-	// LatencyMs is the time since the slot of the oldest block that the checkpoint finalized.
+	// LatencyMs is the time since the slot of the checkpoint, or of its oldest block with operations.
 	LatencyMs int64 `json:"latency_ms"`
 }
 
@@ -72,7 +72,9 @@ func (m *Monitor) RecordCommit(now time.Time, diffs []*ledger.Diff) {
 	oldestSlot := checkpoint.Slot
 	for _, diff := range diffs {
 		for _, block := range diff.Blocks {
-			oldestSlot = min(oldestSlot, block.Slot)
+			if block.OperationCount > 0 {
+				oldestSlot = min(oldestSlot, block.Slot)
+			}
 		}
 	}
 	m.commitMutex.Lock()

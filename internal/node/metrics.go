@@ -1,13 +1,16 @@
 package node
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/finality"
 )
 
 const metricPrefix = "lindqvist_"
@@ -64,6 +67,11 @@ func registerCounters(n *node, factory promauto.Factory) {
 	add("vote_fallbacks_total", "Relayed votes sent to all signers after a timeout.", func(s *status) uint64 { return s.VoteRouting.FallbackCount })
 	add("double_votes_total", "Conflicting votes seen.", func(s *status) uint64 { return s.Voting.Statistics.DoubleVoteCount })
 	add("unlogged_own_votes_total", "Votes with this node's key that its log lacks.", func(s *status) uint64 { return s.Voting.Statistics.UnloggedOwnVoteCount })
+	add("producer_queue_taken_batches_total", "Queued batches that this producer put in a block.", func(s *status) uint64 { return s.Queue.TakenCount })
+	add("producer_queue_duplicate_batches_total", "Batches that were already queued or in a block.", func(s *status) uint64 { return s.Queue.DuplicateCount })
+	add("producer_queue_unauthorized_batches_total", "Batches whose key has no authority.", func(s *status) uint64 { return s.Queue.UnauthorizedCount })
+	add("producer_queue_stale_batches_total", "Batches dropped after their last slot.", func(s *status) uint64 { return s.Queue.StaleCount })
+	add("producer_queue_overflow_batches_total", "Batches evicted from a full queue.", func(s *status) uint64 { return s.Queue.OverflowCount })
 	add("dropped_future_votes_total", "Votes too far above the current view.", func(s *status) uint64 { return s.Voting.Statistics.FutureMessageDropCount })
 }
 
@@ -72,12 +80,18 @@ func registerGauges(n *node, factory promauto.Factory) {
 	add := func(name, help string, getValue func(*snapshot) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return getValue(n.status.Load()) })
 	}
-	add("ready", "1 if the node is ready.", func(s *snapshot) float64 {
-		if s.core.State == consensus.StateReady {
-			return 1
+	add("ready", "1 if the node is ready.", func(*snapshot) float64 { return convertBool(n.GetStatus().State == client.NodeReady) })
+	add("is_signer", "1 if the member is a signer.", func(*snapshot) float64 { return convertBool(n.network.GetCurrentEpoch().IsSigner(n.self)) })
+	add("is_voting", "1 if this node votes.", func(s *snapshot) float64 { return convertBool(s.core.Voting.Mode == finality.ModeVoting) })
+	add("disk_available_bytes", "Free space on the data directory's file system.", func(*snapshot) float64 {
+		usage, err := n.fileSystem.GetDiskUsage(n.DataDirectory)
+		if err != nil {
+			return math.NaN()
 		}
-		return 0
+		return float64(usage.AvailBytes)
 	})
+	add("producer_queue_batches", "Batches that wait for this producer's next block.", func(s *snapshot) float64 { return float64(s.core.Queue.BatchCount) })
+	add("producer_queue_bytes", "Size of the queued batches.", func(s *snapshot) float64 { return float64(s.core.Queue.SizeBytes) })
 	add("checkpoint_age_seconds", "Age of the last committed checkpoint.", func(*snapshot) float64 {
 		return time.Since(n.network.GetSlotTime(n.state.GetHead().Checkpoint.Slot)).Seconds()
 	})
@@ -91,4 +105,11 @@ func registerGauges(n *node, factory promauto.Factory) {
 	add("clock_offset_seconds", "Median offset of the peers' clocks.", func(s *snapshot) float64 { return float64(s.report.ClockOffsetMs) / 1000 })
 	add("event_queue_length", "Messages that wait for the protocol logic.", func(*snapshot) float64 { return float64(len(n.events)) })
 	add("commit_queue_length", "Checkpoints that wait for the state store.", func(*snapshot) float64 { return float64(len(n.commits)) })
+}
+
+func convertBool(isTrue bool) float64 {
+	if isTrue {
+		return 1
+	}
+	return 0
 }

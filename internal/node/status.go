@@ -11,13 +11,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-const (
-	// maxStatusAge is how old the core's last status may be before the node stops trusting it, as
-	// after a pause of the process or of its disk.
-	maxStatusAge = 5 * time.Second
-	// maxTolerableClockOffset is the offset from the peers' clocks that a status reason reports.
-	maxTolerableClockOffset = time.Second
-)
+// maxStatusAge is how old the core's last status may be before the node stops trusting it, as after a
+// pause of the process or of its disk.
+const maxStatusAge = 5 * time.Second
 
 // statusSnapshot is the core's status as other goroutines see it.
 type statusSnapshot struct {
@@ -54,29 +50,25 @@ func (n *node) buildReport(status consensus.Status) api.NodeStatus {
 		Peers:    client.PeerCounts{ConnectedCount: n.countReachable(peers) - 1, TotalCount: len(peers) - 1},
 		Evidence: listEvidence(epoch, status),
 	}
-	if status.State == consensus.StateReady {
-		return report
+	observed := observations{isSigner: epoch.IsSigner(n.self), tipAge: time.Since(n.network.GetSlotTime(status.TipSlot))}
+	for _, signer := range epoch.Signers {
+		if observed.isSigner && !n.isReachable(signer) {
+			observed.unreachableSigners = append(observed.unreachableSigners, epoch.Members[signer].Name)
+		}
 	}
-	// Only a signer keeps a connection to every signer.
-	if epoch.IsSigner(n.self) && report.Finality.ReachableSignerCount < voting.Quorum {
-		report.Reason += fmt.Sprintf("; %d of %d signers are reachable, and a checkpoint needs %d", report.Finality.ReachableSignerCount, voting.SignerCount, voting.Quorum)
-	}
-	if report.Peers.ConnectedCount == 0 {
-		report.Reason += "; no peer is reachable"
-	}
-	if voting.Reason != "" {
-		report.Reason += "; this signer does not vote: " + voting.Reason
-	}
-	if clockOffset.Abs() > maxTolerableClockOffset {
-		report.Reason += fmt.Sprintf("; the peers' clocks differ from this node's by %s", clockOffset.Round(time.Millisecond))
-	}
+	addDiagnosis(&report, observed)
 	return report
 }
 
-// countReachable counts the members that are this node or have a live connection to it.
+// isReachable reports whether member is this node or has a live connection to it.
+func (n *node) isReachable(member protocol.MemberIndex) bool {
+	_, isLive := n.transport.GetRoundTripTime(member)
+	return isLive || member == n.self
+}
+
 func (n *node) countReachable(members []protocol.MemberIndex) (count int) {
 	for _, member := range members {
-		if _, isLive := n.transport.GetRoundTripTime(member); isLive || member == n.self {
+		if n.isReachable(member) {
 			count++
 		}
 	}
@@ -114,7 +106,7 @@ func (n *node) GetPeers() []api.PeerStatus {
 	for _, peer := range n.transport.GetPeers() {
 		member := &n.network.GetPeerEpoch().Members[peer.Member]
 		peers = append(peers, api.PeerStatus{
-			Member: member.Name, Region: member.Region, Address: member.Address, IsConnected: peer.IsLive,
+			Member: member.Name, Region: member.Region, Address: member.Address, IsConnected: peer.IsLive, LastError: peer.LastError,
 			RoundTripTimeMs: float64(peer.RoundTripTime) / float64(time.Millisecond), ClockOffsetMs: peer.ClockOffset.Milliseconds(),
 		})
 	}

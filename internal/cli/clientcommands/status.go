@@ -41,6 +41,10 @@ func describeStatus(status *client.StatusReport) []field {
 		submissions = "refused"
 	}
 	finality, dag := &status.Finality, &status.DAG
+	signers := fmt.Sprintf("%d of %d reachable, quorum %d", finality.ReachableSignerCount, finality.SignerCount, finality.Quorum)
+	if finality.SignerState == "observing" && finality.SignerReason == "" {
+		signers += " (this node is no signer, so it connects to only some)"
+	}
 	fields := []field{
 		{"Member", status.Member},
 		{"State", string(status.State)},
@@ -50,11 +54,14 @@ func describeStatus(status *client.StatusReport) []field {
 		{"Checkpoint age", status.Time.Sub(status.Checkpoint.Time).Round(time.Millisecond).String()},
 		{"Log root", status.Checkpoint.LogRoot},
 		{"Finality", fmt.Sprintf("epoch %d, view %d; %d skipped and %d tie-break views", finality.Epoch, finality.View, finality.SkippedViewCount, finality.TieBreakViewCount)},
-		{"Signers", fmt.Sprintf("%d of %d reachable, quorum %d", finality.ReachableSignerCount, finality.SignerCount, finality.Quorum)},
+		{"Signers", signers},
 		{"This signer", strings.TrimSuffix(finality.SignerState+": "+finality.SignerReason, ": ")},
 		{"DAG", fmt.Sprintf("blue score %d, %d tips, %d of %d blocks red, %d tentative operations", dag.BlueScore, dag.TipCount, dag.RedBlockCount, dag.BlockCount, dag.TentativeOperationCount)},
 		{"Peers", fmt.Sprintf("%d of %d connected", status.Peers.ConnectedCount, status.Peers.TotalCount)},
-		{"Clock offset", fmt.Sprintf("%d ms", status.ClockOffsetMs)},
+		{"Clock offset", fmt.Sprintf("%d ms (positive if this node's clock is behind)", status.ClockOffsetMs)},
+	}
+	for _, warning := range status.Warnings {
+		fields = append(fields, field{"Warning", warning})
 	}
 	for _, evidence := range status.Evidence {
 		fields = append(fields, field{"Equivocation", fmt.Sprintf("%s signed conflicting %ss: %s", evidence.Member, evidence.Kind, evidence.Detail)})

@@ -10,7 +10,7 @@
  * @property {number} clock_offset_ms
  * @property {{ledger_size: number, time: string, slot: number}} checkpoint
  * @property {{tip_count: number, block_count: number, red_block_count: number, tentative_operation_count: number}} dag
- * @property {{epoch: number, view: number, signer_count: number, reachable_signer_count: number, quorum: number}} finality
+ * @property {{epoch: number, view: number, signer_state: string, signer_count: number, reachable_signer_count: number, quorum: number}} finality
  * @property {{connected_count: number, total_count: number}} peers
  */
 

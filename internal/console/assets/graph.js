@@ -7,7 +7,7 @@ import { createSVG, formatCount, getElement } from "./dom.js";
 const labelWidth = 104;
 const rightMargin = 40;
 const topMargin = 22;
-const slotWidth = 26;
+const slotWidth = 36;
 const maxScrollSlotCount = 10;
 const roleNames = { chain: "selected chain", blue: "blue", red: "red", unmerged: "not merged yet" };
 
@@ -76,7 +76,7 @@ function drawBlocks({ blocks, commits, members }, points) {
 /** @param {number} x @param {number} height */
 function drawFinalBoundary(x, height) {
   return [
-    createSVG("rect", { class: "final-area", x: -10_000, y: topMargin, width: Math.max(0, x + 10_000), height }),
+    createSVG("rect", { class: "final-area", x: -10_000, y: topMargin, width: x + 10_000, height }),
     createSVG("line", { class: "final-line", x1: x, x2: x, y1: 0, y2: height }),
     createSVG("text", { class: "final-label", x: x - 8, y: 13, "text-anchor": "end" }, "final"),
     createSVG("text", { x: x + 8, y: 13 }, "tentative"),

@@ -30,12 +30,13 @@ function computeRate(commits, nowMs) {
 export function renderFigures({ checkpoint, dag, finality, peers, time, clock_offset_ms }, { commits }) {
   const nowMs = Date.parse(time);
   const latencies = commits.map((commit) => commit.latency_ms);
+  const signerNote = finality.signer_state === "observing" ? "; only a signer dials all" : "";
   const figures = [
     ["Final entries", formatCount(checkpoint.ledger_size), `${formatCount(dag.tentative_operation_count)} tentative`],
     ["Throughput", `${formatCount(computeRate(commits, nowMs))} /s`, `${formatCount(dag.red_block_count)} of ${formatCount(dag.block_count)} blocks red`],
     ["Finality, median", formatDuration(getQuantile(latencies, 0.5)), `p99 ${formatDuration(getQuantile(latencies, 0.99))}`],
     ["Checkpoint age", formatDuration(nowMs - Date.parse(checkpoint.time)), `epoch ${finality.epoch}, view ${formatCount(finality.view)}`],
-    ["Signers reachable", `${finality.reachable_signer_count} of ${finality.signer_count}`, `quorum ${finality.quorum}`],
+    ["Signers reachable", `${finality.reachable_signer_count} of ${finality.signer_count}`, `quorum ${finality.quorum}${signerNote}`],
     ["Peers connected", `${peers.connected_count} of ${peers.total_count}`, `clock offset ${formatDuration(clock_offset_ms)}`],
   ];
   updateChildren(

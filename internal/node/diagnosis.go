@@ -1,0 +1,90 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+const (
+	// maxTolerableClockOffset is the offset from the peers' clocks beyond which the status reports it.
+	maxTolerableClockOffset = time.Second
+	// maxTolerableTipAge is the time without a new block that the status names as a cause of a stall.
+	maxTolerableTipAge = 10 * time.Second
+	// maxListedSignerCount keeps a reason to a few lines.
+	maxListedSignerCount = 5
+)
+
+// observations holds what a diagnosis needs beyond the status report.
+type observations struct {
+	// unreachableSigners is empty unless isSigner: only a signer keeps a connection to every signer.
+	isSigner           bool
+	unreachableSigners []string
+	tipAge             time.Duration
+}
+
+// addDiagnosis explains the likely causes in the reason of a node that is not ready, and in the
+// warnings of one that is.
+func addDiagnosis(report *client.NodeStatus, observed observations) {
+	var findings []string
+	for _, finding := range []string{diagnoseConnections(report, observed), diagnoseVoting(report), diagnoseClock(report)} {
+		if finding != "" {
+			findings = append(findings, finding)
+		}
+	}
+	if report.State == client.NodeReady {
+		report.Warnings = findings
+	} else {
+		report.Reason = strings.Join(append([]string{report.Reason}, findings...), "; ")
+	}
+}
+
+func diagnoseConnections(report *client.NodeStatus, observed observations) string {
+	finality := &report.Finality
+	describeSigners := func(consequence string) string {
+		return fmt.Sprintf("%d of %d signers are reachable, %s (unreachable: %s)",
+			finality.ReachableSignerCount, finality.SignerCount, consequence, listNames(observed.unreachableSigners))
+	}
+	switch {
+	case report.Peers.ConnectedCount == 0:
+		return "no peer is reachable: check this node's network, and the errors in 'lindqvist status peers'"
+	case observed.isSigner && finality.ReachableSignerCount < finality.Quorum:
+		return describeSigners(fmt.Sprintf("and a checkpoint needs %d", finality.Quorum))
+	case report.State == client.NodeReady && observed.isSigner && finality.ReachableSignerCount == finality.Quorum:
+		return describeSigners("so finality stalls if one more fails")
+	case report.State != client.NodeStalled:
+		return ""
+	case observed.tipAge > maxTolerableTipAge:
+		return fmt.Sprintf("the newest block is %s old, so no producer is running or reachable", observed.tipAge.Round(time.Second))
+	case observed.isSigner:
+		return "blocks arrive and enough signers are reachable, so too few of them vote: ask their operators for their status"
+	}
+	return "blocks arrive, so too few signers are running, reachable or voting: the status of a signer's node says which"
+}
+
+func diagnoseVoting(report *client.NodeStatus) string {
+	if report.Finality.SignerReason == "" {
+		return ""
+	}
+	return "this signer does not vote: " + report.Finality.SignerReason
+}
+
+func diagnoseClock(report *client.NodeStatus) string {
+	offset, direction := time.Duration(report.ClockOffsetMs)*time.Millisecond, "behind"
+	if offset.Abs() <= maxTolerableClockOffset {
+		return ""
+	}
+	if offset < 0 {
+		direction = "ahead of"
+	}
+	return fmt.Sprintf("this node's clock is %s %s its peers' clocks: synchronize it", offset.Abs(), direction)
+}
+
+func listNames(names []string) string {
+	if len(names) <= maxListedSignerCount {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedSignerCount], ", "), len(names)-maxListedSignerCount)
+}

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+func TestDiagnosisNamesTheCause(t *testing.T) {
+	const ready, syncing, stalled = client.NodeReady, client.NodeSyncing, client.NodeStalled
+	for _, testCase := range []struct {
+		state            client.NodeState
+		unreachableCount int // Of 19 signers, with a quorum of 13.
+		isPlainMember    bool
+		clockOffsetMs    int64
+		tipAge           time.Duration
+		signerReason     string
+		expected         string
+	}{
+		{state: ready, unreachableCount: 5, clockOffsetMs: 1000},
+		{state: ready, unreachableCount: 15, isPlainMember: true},
+		{state: ready, unreachableCount: 6, expected: "13 of 19 signers are reachable, so finality stalls if one more fails (unreachable: a, b, c, d, e and 1 more)"},
+		{state: ready, clockOffsetMs: 2500, expected: "clock is 2.5s behind"},
+		{state: ready, signerReason: "the vote log is missing", expected: "does not vote: the vote log is missing"},
+		{state: syncing, tipAge: time.Hour},
+		{state: syncing, clockOffsetMs: -60_000, expected: "clock is 1m0s ahead of"},
+		{state: stalled, unreachableCount: 18, expected: "no peer is reachable"},
+		{state: stalled, unreachableCount: 7, expected: "12 of 19 signers are reachable, and a checkpoint needs 13"},
+		{state: stalled, tipAge: time.Minute, expected: "newest block is 1m0s old"},
+		{state: stalled, unreachableCount: 6, expected: "too few of them vote"},
+		{state: stalled, unreachableCount: 15, isPlainMember: true, expected: "the status of a signer's node"},
+	} {
+		report := client.NodeStatus{
+			State: testCase.state, ClockOffsetMs: testCase.clockOffsetMs, Peers: client.PeerCounts{ConnectedCount: 18 - testCase.unreachableCount},
+			Finality: client.FinalityStatus{SignerCount: 19, Quorum: 13, ReachableSignerCount: 19 - testCase.unreachableCount, SignerReason: testCase.signerReason},
+		}
+		names := strings.Split("abcdefghijklmnopqr"[:testCase.unreachableCount], "")
+		addDiagnosis(&report, observations{isSigner: !testCase.isPlainMember, unreachableSigners: names, tipAge: testCase.tipAge})
+		actual, unused := report.Reason, strings.Join(report.Warnings, "\n")
+		if testCase.state == ready {
+			actual, unused = unused, actual
+		}
+		if !strings.Contains(actual, testCase.expected) || (testCase.expected == "" && actual != "") || unused != "" {
+			t.Errorf("%+v: reason %q and warnings %q", testCase, report.Reason, report.Warnings)
+		}
+	}
+}
