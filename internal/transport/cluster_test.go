@@ -109,7 +109,7 @@ func (c *testCluster) dialMember(ctx context.Context, peer protocol.MemberIndex,
 	if !isListening {
 		return nil, errors.New("connection refused")
 	}
-	conn, err := dialTCP(ctx, peer, listenAddress.(string))
+	conn, err := DialTCP(ctx, listenAddress.(string))
 	if err != nil {
 		return nil, err
 	}

@@ -71,13 +71,17 @@ func Listen(config Config) (*Transport, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	if config.Dial == nil {
-		config.Dial = dialTCP
+		config.Dial = func(ctx context.Context, _ protocol.MemberIndex, address string) (net.Conn, error) {
+			return DialTCP(ctx, address)
+		}
 	}
 	identities, err := newIdentities(config)
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", config.ListenAddress)
+	listenConfig := net.ListenConfig{Control: enlargeReceiveWindow}
+	listenConfig.SetMultipathTCP(false) // Peers dial plain TCP.
+	listener, err := listenConfig.Listen(context.Background(), "tcp", config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers on %q: %w", config.ListenAddress, err)
 	}
@@ -93,8 +97,9 @@ func Listen(config Config) (*Transport, error) {
 	return t, nil
 }
 
-func dialTCP(ctx context.Context, _ protocol.MemberIndex, address string) (net.Conn, error) {
-	return (&net.Dialer{}).DialContext(ctx, "tcp", address)
+// DialTCP opens the connection below TLS, as a transport without Config.Dial does.
+func DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{Control: enlargeReceiveWindow}).DialContext(ctx, "tcp", address)
 }
 
 // GetListenAddress returns the bound address.

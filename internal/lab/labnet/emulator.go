@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
 const (
@@ -125,7 +126,7 @@ func (e *Emulator) Dial(ctx context.Context, peer protocol.MemberIndex, address 
 		}
 		wait += 2 * link.delay
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := transport.DialTCP(ctx, address)
 	if err != nil || (link.delay == 0 && link.lossRatio == 0 && len(link.outages) == 0) {
 		return conn, err
 	}

@@ -2,7 +2,13 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
+
+// enlargeReceiveWindow keeps the system's default window.
+func enlargeReceiveWindow(_, _ string, _ syscall.RawConn) error { return nil }
 
 // selectCongestionControl keeps the system's default, because only Linux offers BBR per socket.
 func selectCongestionControl(net.Conn) {}
