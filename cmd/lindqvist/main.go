@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/internal/cli/clientcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/governancecommands"
 	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
 )
 
@@ -14,5 +15,6 @@ func main() {
 	root := &cobra.Command{Use: "lindqvist", Short: "A Byzantine fault tolerant blockDAG ledger for payments between members"}
 	root.AddCommand(clientcommands.NewCommands()...)
 	root.AddCommand(operatorcommands.NewCommands()...)
+	root.AddCommand(governancecommands.NewCommand())
 	os.Exit(operatorcommands.Execute(root))
 }

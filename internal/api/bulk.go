@@ -76,7 +76,7 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	if err := s.Network.Verify(batch); err != nil {
 		return newSignatureProblem("batch", err)
 	}
-	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getRefusal())
+	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getBatchRefusal(batch))
 	s.waitUntilTerminal(request.Context(), results, options)
 	return s.writeResults(writer, results, options)
 }

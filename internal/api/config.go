@@ -28,9 +28,11 @@ type Config struct {
 	// PaymentSigner signs the counter legs of exchanges. It is nil if the node has no payment key.
 	PaymentSigner protocol.Signer
 	Node          NodeView
-	Gatherer      prometheus.Gatherer
-	Registerer    prometheus.Registerer
-	Logger        *slog.Logger
+	// DescribeGovernanceNode, unless nil, returns the node's keys and its ability to sign.
+	DescribeGovernanceNode func() client.GovernanceNode
+	Gatherer               prometheus.Gatherer
+	Registerer             prometheus.Registerer
+	Logger                 *slog.Logger
 	// Console and CaptureImage are optional. They serve /v1/console and /v1/backup.
 	Console      *console.Monitor
 	CaptureImage func() (*backup.Image, error)

@@ -32,7 +32,7 @@ var (
 )
 
 func (s *server) listRoutes() []route {
-	return slices.Concat(s.listSubmissionRoutes(), s.listLedgerRoutes(), s.listNodeRoutes(), s.listOperatorRoutes())
+	return slices.Concat(s.listSubmissionRoutes(), s.listLedgerRoutes(), s.listGovernanceRoutes(), s.listNodeRoutes(), s.listOperatorRoutes())
 }
 
 func (s *server) listSubmissionRoutes() []route {

@@ -97,12 +97,20 @@ func (d *Descriptor) Verify() error {
 	return nil
 }
 
-func validateMember(member *protocol.Member) error {
-	if err := config.ValidateAddress(member.Address); err != nil {
+// ValidatePeerAddress checks that other members can dial address.
+func ValidatePeerAddress(address string) error {
+	if err := config.ValidateAddress(address); err != nil {
 		return fmt.Errorf("address: %w", err)
 	}
-	if host, _, _ := net.SplitHostPort(member.Address); host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("address %q has no host that other members can dial", member.Address)
+	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("address %q has no host that other members can dial", address)
+	}
+	return nil
+}
+
+func validateMember(member *protocol.Member) error {
+	if err := ValidatePeerAddress(member.Address); err != nil {
+		return err
 	}
 	if member.BIC != "" && !bicPattern.MatchString(member.BIC) {
 		return fmt.Errorf("bic %q is not 8 or 11 upper-case letters and digits with a country code, such as LINDSESS", member.BIC)

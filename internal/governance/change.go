@@ -51,13 +51,16 @@ type MemberUpdate struct {
 	Update
 }
 
+// Encode returns the compact JSON encoding.
+func (c *Change) Encode() []byte { return encodeJSON(c) }
+
 // ComputeHash returns the SHA-256 of the compact JSON encoding, which identifies the proposal.
-func (c *Change) ComputeHash() protocol.Hash { return sha256.Sum256(encodeJSON(c)) }
+func (c *Change) ComputeHash() protocol.Hash { return sha256.Sum256(c.Encode()) }
 
 // Apply returns the valid configuration that results from c, with the epoch number of current. It
 // does not modify current. A client calls it to learn why a proposal would be rejected.
 func (c *Change) Apply(current *protocol.Configuration, timing protocol.Timing) (*protocol.Configuration, error) {
-	next, err := c.applyUnchecked(current)
+	next, err := c.ApplyUnchecked(current)
 	if err != nil {
 		return nil, err
 	}
@@ -87,8 +90,8 @@ func validateNewMemoKeys(current, next *protocol.Configuration) error {
 	return nil
 }
 
-// applyUnchecked is Apply without the validation of the result, which dominates its cost.
-func (c *Change) applyUnchecked(current *protocol.Configuration) (*protocol.Configuration, error) {
+// ApplyUnchecked is Apply without the validation of the result, which dominates its cost.
+func (c *Change) ApplyUnchecked(current *protocol.Configuration) (*protocol.Configuration, error) {
 	next := *current
 	next.Members, next.Currencies = slices.Concat(current.Members, c.Admit), slices.Clone(current.Currencies)
 	if index := slices.IndexFunc(c.Admit, func(member protocol.Member) bool { return member.State != protocol.MemberActive }); index >= 0 {

@@ -158,7 +158,7 @@ func (s *Session) isDecided(proposal *Proposal, change *Change) (bool, error) {
 	if !proposal.CountVotes(s.current).IsReached() {
 		return false, nil
 	}
-	next, err := change.applyUnchecked(s.current)
+	next, err := change.ApplyUnchecked(s.current)
 	if err != nil {
 		return false, err
 	}

@@ -231,7 +231,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	n.closers = append(n.closers, listener)
 	handler := api.NewHandler(api.Config{
 		Network: n.network, Self: n.self, Token: n.APIToken, Store: n.state, Submissions: n.submissions, Keyring: keyring,
-		PaymentSigner: paymentSigner, Node: n, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
+		PaymentSigner: paymentSigner, Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
 		Console: n.monitor, CaptureImage: n.captureImage,
 	})
 	return func(ctx context.Context) error { return api.Serve(ctx, listener, handler, n.APITLS) }, nil

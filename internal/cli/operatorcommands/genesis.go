@@ -1,14 +1,9 @@
 package operatorcommands
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
-	"strconv"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -95,66 +90,21 @@ func (f *genesisFlags) parseTerms() (terms ceremony.Terms, err error) {
 		return terms, fmt.Errorf("--start-time %q is not an RFC 3339 time such as 2030-01-31T12:00:00Z", f.startTime)
 	}
 	for _, text := range f.currencies {
-		currency, err := parseCurrency(text)
+		currency, err := ceremony.ParseCurrency(text)
 		if err != nil {
 			return terms, fmt.Errorf("--currency %q: %w", text, err)
 		}
 		terms.Currencies = append(terms.Currencies, currency)
 	}
 	for _, text := range f.issuers {
-		if err := addIssuer(terms.Currencies, text); err != nil {
+		if err := ceremony.AddIssuer(terms.Currencies, text); err != nil {
 			return terms, fmt.Errorf("--issuer %q: %w", text, err)
 		}
 	}
-	return terms, setParameters(&terms, f.parameters)
-}
-
-func parseCurrency(text string) (protocol.Currency, error) {
-	codeText, exponentText, hasExponent := strings.Cut(text, ":")
-	if !hasExponent {
-		return ceremony.FindISOCurrency(text)
-	}
-	exponent, err := strconv.ParseUint(exponentText, 10, 8)
-	if err != nil {
-		return protocol.Currency{}, fmt.Errorf("exponent %q is not a number of decimal digits", exponentText)
-	}
-	code, err := protocol.ParseCurrencyCode(codeText)
-	return protocol.Currency{Code: code, Exponent: uint8(exponent)}, err
-}
-
-func addIssuer(currencies []protocol.Currency, text string) error {
-	fields := strings.Split(text, ":")
-	index := slices.IndexFunc(currencies, func(currency protocol.Currency) bool { return currency.Code.String() == fields[0] })
-	if len(fields) != 3 || index < 0 {
-		return errors.New("expected CODE:MEMBER:CAP with a CODE that --currency lists")
-	}
-	capMinorUnits, err := protocol.ParseAmount(fields[2], currencies[index].Exponent)
-	currencies[index].Issuers = append(currencies[index].Issuers, protocol.Issuer{Member: fields[1], CapMinorUnits: capMinorUnits})
-	return err
-}
-
-// setParameters finds each field by its name in the genesis file.
-func setParameters(terms *ceremony.Terms, assignments []string) error {
-	values := map[string]int64{}
-	for _, text := range assignments {
-		name, valueText, _ := strings.Cut(text, "=")
-		value, err := strconv.ParseInt(valueText, 10, 64)
-		if _, isRepeated := values[strings.ToLower(name)]; err != nil || isRepeated {
-			return fmt.Errorf("--parameter %q: expected NAME=INTEGER, and each NAME once", text)
-		}
-		values[strings.ToLower(name)] = value
-	}
-	document, err := json.Marshal(values)
-	if err == nil {
-		err = protocol.DecodeJSON(document, &struct {
-			*protocol.Timing
-			*protocol.Parameters
-		}{&terms.Timing, &terms.Parameters})
-	}
-	if err != nil {
-		return fmt.Errorf("--parameter: %w", err)
-	}
-	return nil
+	return terms, ceremony.SetParameters(&struct {
+		*protocol.Timing
+		*protocol.Parameters
+	}{&terms.Timing, &terms.Parameters}, f.parameters)
 }
 
 func printGenesis(output io.Writer, genesis *protocol.Genesis) error {

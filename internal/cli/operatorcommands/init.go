@@ -26,11 +26,12 @@ func newInitCommand() *cobra.Command {
 	}
 	file, flags := config.GetDefaultFile(), command.Flags()
 	directory := flags.String("directory", ".", "the member's `DIR`")
-	flags.StringVar(&file.Member, "member", "", "the member's `NAME` (default: the one in genesis with this identity key)")
+	flags.StringVar(&file.Member, "member", "", "the member's `NAME` (default: the one with this identity key)")
 	flags.StringVar(&file.GenesisFile, "genesis", file.GenesisFile, "the genesis `FILE`")
+	flags.StringVar(&file.EpochsFile, "epochs", "", "`FILE` from 'governance export-epochs', for a member admitted after genesis")
 	flags.StringVar(&file.BalancesFile, "balances", file.BalancesFile, "the opening balances `FILE` that genesis wrote")
 	flags.StringVar(&file.DataDirectory, "data-dir", file.DataDirectory, "the node's data `DIRECTORY`")
-	flags.StringVar(&file.Peer.ListenAddress, "peer-listen-address", "", "`HOST:PORT` for other members (default: the port in genesis)")
+	flags.StringVar(&file.Peer.ListenAddress, "peer-listen-address", "", "`HOST:PORT` for other members (default: the registered port)")
 	flags.StringVar(&file.API.ListenAddress, "api-listen-address", file.API.ListenAddress, "`HOST:PORT` of the API")
 	flags.StringVar(&file.API.TLSCertificateFile, "tls-certificate", "", "PEM certificate `FILE`, required unless the API is on loopback")
 	flags.StringVar(&file.API.TLSKeyFile, "tls-key", "", "PEM private key `FILE` of that certificate")
@@ -43,11 +44,23 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := completeFromGenesis(&file, *directory, genesis); err != nil {
+		configuration := &genesis.Configuration
+		if file.EpochsFile != "" {
+			if configuration, err = config.ReadEpochs(config.ResolvePath(*directory, file.EpochsFile), genesis); err != nil {
+				return err
+			}
+		}
+		if err := completeFromConfiguration(&file, *directory, configuration); err != nil {
 			return err
 		}
 		if err := initializeNode(&file, *directory, genesis); err != nil {
 			return err
+		}
+		if path := config.GetKeyPath(filepath.Join(*directory, config.KeyDirectoryName), config.PurposeAdministration); config.CheckAbsent(path) != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: move %s off this machine. The node does not use it.\n", path)
+		}
+		if file.EpochsFile != "" {
+			fmt.Fprintf(command.OutOrStdout(), "Epoch %d has the configuration hash %s. Confirm it with another member.\n", configuration.Number, configuration.ComputeHash())
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Initialized %s for genesis hash %s.\nThe API token is in %s. To start the node:\n\n  lindqvist node --config %s\n",
 			file.Member, genesis.ComputeHash(), config.ResolvePath(*directory, file.API.TokenFile), configPath)
@@ -56,28 +69,26 @@ func newInitCommand() *cobra.Command {
 	return command
 }
 
-// completeFromGenesis fills in the member and its peer address. A member that is admitted later is
-// not in genesis and must state both.
-func completeFromGenesis(file *config.File, directory string, genesis *protocol.Genesis) error {
+// completeFromConfiguration fills in the member and its peer address.
+func completeFromConfiguration(file *config.File, directory string, configuration *protocol.Configuration) error {
 	identityPath := config.ResolvePath(directory, file.Keys.IdentityFile)
 	seed, err := config.ReadSigningKey(identityPath)
 	if err != nil {
 		return err
 	}
-	identity, members := protocol.NewSigner(seed).GetPublicKey(), genesis.Configuration.Members
-	index := slices.IndexFunc(members, func(member protocol.Member) bool { return member.Keys.Identity == identity })
+	identity, members := protocol.NewSigner(seed).GetPublicKey(), configuration.Members
+	index := slices.IndexFunc(members, func(member protocol.Member) bool {
+		return member.Keys.Identity == identity && member.State != protocol.MemberRemoved
+	})
 	if index < 0 {
-		if file.Member == "" || file.Peer.ListenAddress == "" {
-			return fmt.Errorf("no member in genesis has the key %s; a member admitted later needs --member and --peer-listen-address", identityPath)
-		}
-		return nil
+		return fmt.Errorf("no member in epoch %d has the key %s; a member admitted later needs --epochs with a file exported after its admission", configuration.Number, identityPath)
 	}
 	if file.Member != "" && file.Member != members[index].Name {
 		return fmt.Errorf("--member is %q, but %s belongs to %q", file.Member, identityPath, members[index].Name)
 	}
 	file.Member = members[index].Name
 	if file.Peer.ListenAddress == "" {
-		host, port, _ := net.SplitHostPort(members[index].Address) // Genesis is valid.
+		host, port, _ := net.SplitHostPort(members[index].Address) // The configuration is valid.
 		if !config.IsLoopbackHost(host) {
 			host = "" // The published address may belong to a firewall in front of this machine.
 		}
