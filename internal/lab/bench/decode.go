@@ -90,6 +90,7 @@ func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
 	hashErr := decodeHash(&result.OperationHash, entry.OperationHash)
 	decoded, err := decodeTransfer(record.Workload, &entry.Operation)
 	switch err = errors.Join(err, hashErr); {
+	case hashErr == nil && isExpectedGovernance(record, &entry.Operation):
 	case err != nil:
 		record.AddViolation(history.RuleUnsentTransfer, "position %d: %v", result.Position, err)
 	case decoded.Outcome != result.Outcome:
@@ -98,6 +99,10 @@ func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
 		result.Number, result.Content = decoded.number, decoded.Content
 	}
 	return result
+}
+
+func isExpectedGovernance(record *history.Record, operation *client.Operation) bool {
+	return record.HasGovernance && operation.Type == "governance"
 }
 
 func decodeHash(hash *[32]byte, text string) error {

@@ -42,6 +42,9 @@ func (r *run) followEvents(ctx context.Context, n *node) {
 }
 
 func (r *run) recordEvent(member int, operation *client.Operation) {
+	if isExpectedGovernance(r.record, operation) {
+		return
+	}
 	load := r.record.Workload
 	decoded, err := decodeTransfer(load, operation)
 	if err != nil || decoded.Status == history.StatusAcknowledged {

@@ -11,6 +11,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const (
@@ -118,6 +119,13 @@ func (p *Plan) resolveCluster() (err error) {
 	if scenario.fault == faultPartitionRoles {
 		layout.ProducerCount = cmp.Or(spec.ProducerCount, layout.SignerCount/2)
 	}
+	if scenario.fault == faultCommitteeChange {
+		layout.SignerCount = cmp.Or(spec.SignerCount, min(layout.SignerCount, layout.NodeCount/2))
+		layout.ProducerCount = cmp.Or(spec.ProducerCount, layout.SignerCount)
+		if layout.SignerCount < protocol.MinSignerCount || 2*layout.SignerCount > layout.NodeCount {
+			return fmt.Errorf("scenario %s needs at least %d signers and twice as many nodes", scenario.Name, protocol.MinSignerCount)
+		}
+	}
 	if err := layout.ApplyDefaults(); err != nil {
 		return err
 	}
@@ -177,7 +185,7 @@ func (p *Plan) resolveFaults() (err error) {
 
 func (p *Plan) resolveTraffic() error {
 	scenario := p.scenario
-	p.traffic = workload.Traffic{Senders: p.senders, IsMaxSize: scenario.isMaxSize, Segments: []workload.Segment{
+	p.traffic = workload.Traffic{Senders: p.senders, ExcludedCreditors: listRemovedMembers(p.Spec.Faults), IsMaxSize: scenario.isMaxSize, Segments: []workload.Segment{
 		{Duration: scenario.leadIn, RatePerSecond: scenario.ratePerSecond * cmp.Or(scenario.leadInRateShare, 1)},
 		{Duration: scenario.duration + scenario.recovery, RatePerSecond: scenario.ratePerSecond},
 	}}

@@ -113,7 +113,7 @@ func (r *run) execute(ctx context.Context, entries []devnet.Node, tlsConfig *tls
 	if err != nil {
 		return nil, err
 	}
-	ending, err := r.applyLoad(ctx, d, runFaults)
+	ending, err := r.applyLoad(ctx, d, r.addGovernance(runFaults))
 	if err != nil {
 		return nil, err
 	}

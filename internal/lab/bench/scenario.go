@@ -22,6 +22,8 @@ const (
 	faultPartitionSplit
 	faultPartitionRoles
 	faultPowerLoss
+	faultCommitteeChange
+	faultRollingRestart
 )
 
 // Scenario is a named combination of traffic, network, faults and targets. Times in targets are
@@ -106,6 +108,9 @@ var Scenarios = []Scenario{
 	{Name: "power-loss", Summary: "all nodes stop at once", fault: faultPowerLoss,
 		leadIn: faultLeadIn, duration: 10 * time.Second, recovery: time.Minute, finalityResume: Target{30, 10},
 		note: "SIGKILL keeps unsynced writes: to drop them, cut the hosts' power from outside"},
+	{Name: "committee-change", Summary: "all signers and producers are replaced, once during a partition, and a member is removed",
+		fault: faultCommitteeChange, leadIn: faultLeadIn, p99: Target{Limit: 12}},
+	{Name: "rolling-restart", Summary: "every node is killed and restarted in turn", fault: faultRollingRestart, leadIn: faultLeadIn, p99: Target{Limit: 6}},
 	{Name: "large", Summary: "1,000 nodes", nodeCount: 1000, p99: Target{12, 3}},
 	{Name: "large-signers", Summary: "400 signers", nodeCount: 400, signerCount: 400, p99: Target{12, 3}},
 	{Name: "soak", Summary: "one hour", duration: time.Hour, hasTrendLimits: true},

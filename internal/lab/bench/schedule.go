@@ -55,6 +55,10 @@ func buildFaults(spec labnet.Spec, kind faultKind, behaviors []string, start, en
 		return buildPartition(func(member int) bool {
 			return member < (2*spec.SignerCount+4)/5 || member >= spec.SignerCount+3*(spec.NodeCount-spec.SignerCount)/5
 		})
+	case faultCommitteeChange:
+		return buildCommitteeChange(spec, start, end)
+	case faultRollingRestart:
+		return buildRollingRestart(spec, start, end)
 	case faultPowerLoss:
 		members, _ := selectMembers(func(int) bool { return true })
 		return []labnet.Fault{{AtSeconds: start.Seconds(), Action: labnet.ActionKill, Members: members}, {AtSeconds: end.Seconds(), Action: labnet.ActionRestart, Members: members}}
@@ -109,21 +113,25 @@ func isRepair(fault labnet.Fault) bool {
 func findOutages(spec labnet.Spec) [][]outage {
 	outages, isDown, isLying := make([][]outage, spec.NodeCount), make([]bool, spec.NodeCount), make([]bool, spec.NodeCount)
 	var sides [][]int
+	signers := listMemberRange(0, spec.SignerCount)
 	for _, fault := range spec.Faults {
 		if fault.Action == labnet.ActionPartition || fault.Action == labnet.ActionHeal {
 			sides = fault.Sides
 		}
 		for _, member := range fault.Members {
-			if fault.Action == labnet.ActionLie {
+			switch fault.Action {
+			case labnet.ActionLie:
 				isLying[member] = true
-			} else {
+			case labnet.ActionCommittee:
+				signers = fault.Members
+			default:
 				isDown[member] = !isRepair(fault)
 			}
 		}
 		for member := range spec.NodeCount {
 			last := len(outages[member]) - 1
 			isOpen := last >= 0 && outages[member][last].end == never
-			if isOut := isDown[member] || isLying[member] || !hasQuorum(spec, member, isDown, sides); isOut && !isOpen {
+			if isOut := isDown[member] || isLying[member] || !hasQuorum(signers, member, isDown, sides); isOut && !isOpen {
 				outages[member] = append(outages[member], outage{fault.GetOffset(), never})
 			} else if !isOut && isOpen {
 				outages[member][last].end = fault.GetOffset()
@@ -134,15 +142,15 @@ func findOutages(spec labnet.Spec) [][]outage {
 }
 
 // hasQuorum reports whether member reaches a quorum of running signers.
-func hasQuorum(spec labnet.Spec, member int, isDown []bool, sides [][]int) bool {
+func hasQuorum(signers []int, member int, isDown []bool, sides [][]int) bool {
 	findSide := func(member int) int {
 		return slices.IndexFunc(sides, func(side []int) bool { return slices.Contains(side, member) })
 	}
 	ownSide, reachableCount := findSide(member), 0
-	for signer := range spec.SignerCount {
+	for _, signer := range signers {
 		if side := findSide(signer); !isDown[signer] && (side == ownSide || side < 0 || ownSide < 0) {
 			reachableCount++
 		}
 	}
-	return reachableCount >= 2*spec.SignerCount/3+1
+	return reachableCount >= 2*len(signers)/3+1
 }

@@ -99,6 +99,8 @@ type Record struct {
 	Answers []Answer
 	// Events has each member's event stream from the start of the ledger.
 	Events [][]Event
+	// HasGovernance says that clients also send governance actions, whose entries the replay only hashes.
+	HasGovernance bool
 
 	mutex       sync.Mutex
 	checkpoints []CheckpointSample

@@ -80,7 +80,7 @@ func (c *Cluster) RunFaults(ctx context.Context, loadStart time.Time) error {
 func collapseFaults(faults []Fault, elapsed time.Duration) []Fault {
 	var collapsed []Fault
 	actions := map[int]string{} // By member: the latest past action on its process.
-	for _, fault := range sortFaults(faults) {
+	for _, fault := range slices.DeleteFunc(sortFaults(faults), Fault.IsGovernance) {
 		if fault.GetOffset() >= elapsed {
 			collapsed = append(collapsed, fault)
 			continue

@@ -39,8 +39,8 @@ type Segment struct {
 // Traffic describes the load to generate.
 type Traffic struct {
 	Segments []Segment
-	// Senders lists the members that submit transfers. Every member receives them.
-	Senders []int
+	// Senders lists the members that submit transfers. Every member but ExcludedCreditors receives them.
+	Senders, ExcludedCreditors []int
 	// IsMaxSize gives every transfer the largest memo.
 	IsMaxSize bool
 	// A file of PayrollSize transfers is added halfway through every PayrollInterval, unless either is 0.
@@ -68,9 +68,10 @@ func Generate(accounts Accounts, traffic Traffic) (*Workload, error) {
 	// A member has the same relative rank as debtor and as creditor, as large banks do.
 	ranking := random.Perm(accounts.MemberCount)
 	senders := slices.DeleteFunc(slices.Clone(ranking), func(member int) bool { return !slices.Contains(traffic.Senders, member) })
+	creditors := slices.DeleteFunc(ranking, func(member int) bool { return slices.Contains(traffic.ExcludedCreditors, member) })
 	g := generator{
 		Workload: &Workload{Accounts: accounts, Requests: make([]Request, 0, expectedCount)},
-		traffic:  traffic, random: random, debtors: newZipfMembers(senders), creditors: newZipfMembers(ranking),
+		traffic:  traffic, random: random, debtors: newZipfMembers(senders), creditors: newZipfMembers(creditors),
 	}
 	segmentStart, nextPayrollAt := time.Duration(0), traffic.PayrollInterval/2
 	for _, segment := range traffic.Segments {

@@ -1,0 +1,62 @@
+package bench
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// committeeStepCount is the number of epochs over which the committee is replaced.
+	committeeStepCount = 4
+	// restartDowntime is how long a node of a rolling restart stays down.
+	restartDowntime = time.Second
+)
+
+func listMemberRange(first, count int) (members []int) {
+	for offset := range count {
+		members = append(members, first+offset)
+	}
+	return members
+}
+
+// buildCommitteeChange shifts the committee to members that were not in it, with the second step
+// while a region is cut off. It then removes a member: a signer, if the committee can spare one.
+func buildCommitteeChange(spec labnet.Spec, start, end time.Duration) []labnet.Fault {
+	getSeconds := func(percent time.Duration) float64 { return (start + (end-start)*percent/100).Seconds() }
+	buildStep := func(percent time.Duration, step int) labnet.Fault {
+		return labnet.Fault{AtSeconds: getSeconds(percent), Action: labnet.ActionCommittee, Members: listMemberRange(step*spec.SignerCount/committeeStepCount, spec.SignerCount)}
+	}
+	partition := buildFaults(spec, faultPartitionRegion, nil, start, end)
+	partition[0].AtSeconds, partition[1].AtSeconds = getSeconds(15), getSeconds(40)
+	removedMember := 0
+	if spec.SignerCount > protocol.MinSignerCount {
+		removedMember = 2*spec.SignerCount - 1
+	}
+	return []labnet.Fault{
+		buildStep(0, 1), partition[0], buildStep(25, 2), partition[1], buildStep(55, 3), buildStep(70, 4),
+		{AtSeconds: getSeconds(85), Action: labnet.ActionRemove, Members: []int{removedMember}},
+	}
+}
+
+// buildRollingRestart kills and restarts one node after another, at even intervals.
+func buildRollingRestart(spec labnet.Spec, start, end time.Duration) (faults []labnet.Fault) {
+	interval := (end - start) / time.Duration(spec.NodeCount)
+	for member := range spec.NodeCount {
+		killAt := start + time.Duration(member)*interval
+		faults = append(faults, labnet.Fault{AtSeconds: killAt.Seconds(), Action: labnet.ActionKill, Members: []int{member}},
+			labnet.Fault{AtSeconds: (killAt + min(restartDowntime, interval/2)).Seconds(), Action: labnet.ActionRestart, Members: []int{member}})
+	}
+	return faults
+}
+
+// listRemovedMembers returns the members that the schedule removes from the ledger.
+func listRemovedMembers(faults []labnet.Fault) (members []int) {
+	for _, fault := range faults {
+		if fault.Action == labnet.ActionRemove {
+			members = append(members, fault.Members...)
+		}
+	}
+	return members
+}
