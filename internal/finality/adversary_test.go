@@ -118,7 +118,13 @@ func (a *adversary) releaseNotarization(view protocol.View) {
 	if len(votes) == 0 || recipient.machine == nil || recipient.machine.epoch.Number != view.Epoch {
 		return
 	}
-	certificate := &protocol.Certificate{Statement: votes[0].Statement}
+	supporterCounts := map[protocol.Statement]int{}
+	certificate := &protocol.Certificate{}
+	for _, vote := range votes {
+		if supporterCounts[vote.Statement]++; supporterCounts[vote.Statement] > supporterCounts[certificate.Statement] {
+			certificate.Statement = vote.Statement
+		}
+	}
 	for _, vote := range votes {
 		if vote.Statement == certificate.Statement {
 			certificate.Signatures = append(certificate.Signatures, vote.VoteSignature)

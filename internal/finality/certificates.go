@@ -51,18 +51,13 @@ const (
 	sourcePeer                           // Logged and forwarded. Includes those assembled from votes.
 )
 
-// addPeerCertificates adds certificates and returns those that were new.
-func (m *Machine) addPeerCertificates(certificates []*protocol.Certificate) (added []*protocol.Certificate) {
+func (m *Machine) addPeerCertificates(certificates []*protocol.Certificate) {
 	for _, certificate := range certificates {
-		if m.addCertificate(certificate, sourcePeer) {
-			added = append(added, certificate)
-		}
+		m.addCertificate(certificate, sourcePeer)
 	}
-	return added
 }
 
-// addCertificate reports whether certificate is new and relevant to the current epoch's open views.
-func (m *Machine) addCertificate(certificate *protocol.Certificate, source certificateSource) bool {
+func (m *Machine) addCertificate(certificate *protocol.Certificate, source certificateSource) {
 	if certificate.Kind.HasCheckpoint() && m.announced.add(certificate.Statement) {
 		m.output.Certificates = append(m.output.Certificates, certificate)
 	}
@@ -71,7 +66,7 @@ func (m *Machine) addCertificate(certificate *protocol.Certificate, source certi
 		m.checkOwnSignature(certificate)
 	}
 	if !isStored {
-		return false
+		return
 	}
 	// A signer logs every certificate, so each vote follows its justification in the log.
 	if m.isSigner && source != sourceLog {
@@ -80,7 +75,6 @@ func (m *Machine) addCertificate(certificate *protocol.Certificate, source certi
 	if m.isSigner && source == sourcePeer && certificate.View.Number+maxForwardedViewAge >= m.view {
 		m.forwardCertificate(certificate)
 	}
-	return true
 }
 
 func (m *Machine) storeCertificate(certificate *protocol.Certificate) bool {
@@ -106,7 +100,7 @@ func (m *Machine) storeCertificate(certificate *protocol.Certificate) bool {
 	}
 	if certificate.Kind == protocol.VoteSkip {
 		m.statistics.SkippedViewCount++
-		m.demoteCitedNominator(number, state.nominations.cited)
+		m.recordFailedView(number)
 	} else {
 		m.anchorView = max(m.anchorView, number)
 		m.voter.hasNewNotarization = true
@@ -132,6 +126,7 @@ func (m *Machine) updateViews(certifiedView uint64) {
 	for m.views[m.firstUnskippedView].getSkipCertificate() != nil {
 		m.firstUnskippedView++
 	}
+	m.reviewPastViews()
 	m.lowestView = max(m.finalView, m.anchorView-min(m.anchorView, maxRetainedViewCount))
 	for number, state := range m.views {
 		if number < m.lowestView {
@@ -185,13 +180,6 @@ func (m *Machine) findJustifiedAnchor(anchorView uint64) (justification, bool) {
 		result.epochEnd = &notarization.Checkpoint
 	}
 	return result, true
-}
-
-func (m *Machine) getTieBreakEndView() uint64 {
-	if m.tieBreak == nil {
-		return 0
-	}
-	return m.tieBreak.View.Number
 }
 
 // statementSet remembers the latest maxAnnouncedCount statements.

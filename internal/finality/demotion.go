@@ -20,9 +20,10 @@ func (l demotionList) containsMember(member protocol.MemberIndex) bool {
 	return slices.ContainsFunc(l, func(entry demotion) bool { return entry.member == member })
 }
 
-// trimDemotions ends the expired demotions, and the oldest beyond a third of the signers.
+// trimDemotions ends the expired demotions, and the oldest beyond half of the signers. That leaves
+// honest nominators at the top, and room for all liars beside honest signers whose message was late.
 func (m *Machine) trimDemotions() {
-	for len(m.demotions) > 0 && (m.demotions[0].endTime <= m.clock.elapsed || len(m.demotions) > len(m.epoch.Signers)/3) {
+	for len(m.demotions) > 0 && (m.demotions[0].endTime <= m.clock.elapsed || len(m.demotions) > len(m.epoch.Signers)/2) {
 		m.demotions = m.demotions[1:]
 	}
 }
@@ -41,7 +42,24 @@ func (m *Machine) selectNominators() []protocol.MemberIndex {
 	return append(preferred, demoted...)[:min(nominatorCount, len(m.epoch.Signers))]
 }
 
-// demoteCitedNominator demotes the best-ranked nominator that a vote in a skipped tie-break view
+// reviewPastViews demotes for each failed view once the view after it has ended too. By then every
+// signer has received the same honest votes; at the skip certificate, some are still in transit.
+func (m *Machine) reviewPastViews() {
+	for m.reviewedView = max(m.reviewedView, m.view-min(m.view, maxPastViewCount)); m.reviewedView+2 < m.view; {
+		m.reviewedView++
+		if state := m.views[m.reviewedView]; state != nil && state.hasFailed() {
+			m.demoteCitedNominator(m.reviewedView, state.nominations.cited)
+		}
+	}
+}
+
+// hasFailed includes a split view whose late notarization prevented a skip certificate.
+func (s *viewState) hasFailed() bool {
+	isSplit := len(s.tallies[protocol.VoteNotarize].groups) > 1 && s.tallies[protocol.VoteSkip].voteCount > 0
+	return s.getSkipCertificate() != nil || (isSplit && s.certificates[protocol.VoteFinalize] == nil)
+}
+
+// demoteCitedNominator demotes the best-ranked nominator that a vote in a failed tie-break view
 // followed. Had it reached every signer in time with a valid block, the view would have succeeded.
 //
 // The rank ignores demotions, so signers whose lists differ demote the same one and converge. By their

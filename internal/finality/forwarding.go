@@ -10,7 +10,7 @@ import (
 // other regions' forwarders, and to the members of the regions that it serves. A plain member thus
 // receives regionForwarderCount copies, whatever the size of the network.
 func (m *Machine) forwardCertificate(certificate *protocol.Certificate) {
-	forwarders := m.selectForwarders(certificate.View.Number)
+	forwarders := m.selectRegionalSigners(certificate.View.Number, regionForwarderCount)
 	ownRegionIndex := m.committee.regionIndexes[m.config.Self]
 	if !slices.Contains(forwarders[ownRegionIndex], m.config.Self) {
 		return
@@ -41,11 +41,11 @@ func (m *Machine) forwardCertificate(certificate *protocol.Certificate) {
 	m.send(recipients, NewCertificateMessage(certificate))
 }
 
-// selectForwarders returns, by region index, the live signers with the highest priority in view.
-func (m *Machine) selectForwarders(view uint64) [][]protocol.MemberIndex {
+// selectRegionalSigners returns, by region index, the count live signers with the highest priority in view.
+func (m *Machine) selectRegionalSigners(view uint64, count int) [][]protocol.MemberIndex {
 	forwarders := make([][]protocol.MemberIndex, len(m.committee.regions))
 	for _, signer := range m.committee.computePriorityOrder(view) {
-		if selected := &forwarders[m.committee.regionIndexes[signer]]; len(*selected) < regionForwarderCount && m.isLive(signer) {
+		if selected := &forwarders[m.committee.regionIndexes[signer]]; len(*selected) < count && m.isLive(signer) {
 			*selected = append(*selected, signer)
 		}
 	}

@@ -37,10 +37,13 @@ const (
 	// in view v needs a certificate for v-1, whose honest voters have logged one for v-2.
 	recoveryViewMargin = 3
 
-	tieBreakWindowViewCount = 256
-	nominatorCount          = 16
-	regionForwarderCount    = 3
-	demotionDuration        = 4 * time.Hour
+	tieBreakWindowViewCount = 1024
+	// repeatedFailureViewCount is the greatest distance of two failed views that ask for a long window.
+	repeatedFailureViewCount = 64
+	nominatorCount           = 16
+	regionRelayCount         = 6
+	regionForwarderCount     = 3
+	demotionDuration         = 4 * time.Hour
 
 	requestRetryInterval   = 500 * time.Millisecond
 	retransmissionInterval = time.Second

@@ -217,7 +217,7 @@ func TestSplittingNominatorsAreDemoted(t *testing.T) {
 		expectEqual(t, "a demoted signer lies", true, c.nodes[member].isLiar)
 	}
 	skippedCount := machine.GetStatistics().SkippedViewCount
-	c.waitUntil("the end of the window", 2*time.Minute, func() bool { return machine.view >= tieBreakWindowViewCount-2 })
+	c.waitUntil("the end of the window", tieBreakWindowViewCount*2*time.Minute/256, func() bool { return machine.view >= tieBreakWindowViewCount-2 })
 	expectEqual(t, "skipped views", skippedCount, machine.GetStatistics().SkippedViewCount)
 }
 

@@ -52,8 +52,10 @@ type epochState struct {
 	finalView, lowestView, anchorView, view uint64
 	// firstUnskippedView is the first view above anchorView without a skip certificate.
 	firstUnskippedView uint64
-	views              map[uint64]*viewState // From lowestView on.
-	tieBreakTallies    map[uint64]*tally
+	// reviewedView is the highest view that reviewPastViews has passed.
+	reviewedView    uint64
+	views           map[uint64]*viewState // From lowestView on.
+	tieBreakTallies map[uint64]*tally
 
 	voter voterState
 	pull  pullState

@@ -19,6 +19,7 @@ type driver struct {
 	// records is the vote log, and roundTripTimes the PeerView. A member without an entry has 100 ms.
 	records        [][]byte
 	roundTripTimes map[protocol.MemberIndex]time.Duration
+	unreachable    []protocol.MemberIndex
 }
 
 // newDriver returns a signer that has completed its restart query and whose chain offers no candidate.
@@ -32,7 +33,7 @@ func newDriver(t testing.TB, signerCount int) *driver {
 }
 
 func (d *driver) GetRoundTripTime(member protocol.MemberIndex) (time.Duration, bool) {
-	return max(d.roundTripTimes[member], 100*time.Millisecond), true
+	return max(d.roundTripTimes[member], 100*time.Millisecond), !slices.Contains(d.unreachable, member)
 }
 
 func (d *driver) restart(config Config) Output {
@@ -112,8 +113,8 @@ func expectVotes(t *testing.T, expected string, output Output) {
 
 func TestFinalizeCoversPastViewsUnlessSkipped(t *testing.T) {
 	d := newDriver(t, 4)
-	expectVotes(t, "skip 0.1", d.advance(d.getRegularTimeout()))
-	expectVotes(t, "", d.deliverCertificate(newStatement(protocol.VoteSkip, 3, 0)))
+	expectVotes(t, "skip 0.1, tie_break 0.16", d.advance(d.getRegularTimeout()))
+	expectVotes(t, "tie_break 0.1024", d.deliverCertificate(newStatement(protocol.VoteSkip, 3, 0)))
 	expectVotes(t, "", d.deliverCertificate(newStatement(protocol.VoteNotarize, 1, 1)))
 	expectVotes(t, "finalize 0.2", d.deliverCertificate(newStatement(protocol.VoteNotarize, 2, 1)))
 }
@@ -217,8 +218,9 @@ func TestNoCandidatePassesTheEpochEnd(t *testing.T) {
 func TestNominationsFollowPriorityAndAreRelayed(t *testing.T) {
 	d := newDriver(t, 100)
 	d.deliverCertificate(newStatement(protocol.VoteTieBreak, tieBreakWindowViewCount, 0))
+	d.unreachable = d.committee.getRegion(0).signers // Makes member 0 its region's relay.
 	d.deliverCertificate(newStatement(protocol.VoteSkip, 1, 0))
-	d.chain.isBlocked = false
+	d.unreachable, d.chain.isBlocked = nil, false
 	nominators := slices.DeleteFunc(d.selectNominators(), func(member protocol.MemberIndex) bool { return member == 0 })
 	expectEqual(t, "other nominators", nominatorCount, len(nominators))
 	nominate := func(from, nominator protocol.MemberIndex, branch byte) (Output, protocol.Checkpoint) {
@@ -266,7 +268,7 @@ func TestFloodsFromALiarAreBounded(t *testing.T) {
 	}
 	expectEqual(t, "answers", 2, sentCount)
 	expectEqual(t, "views", 2+maxFutureViewCount, len(d.views))
-	expectEqual(t, "tie-break tallies", 1, len(d.tieBreakTallies))
+	expectEqual(t, "tie-break tallies: two short windows and a long one", 3, len(d.tieBreakTallies))
 	expectEqual(t, "checkpoints in a view", 1, len(d.views[2].tallies[protocol.VoteNotarize].groups))
 	expectEqual(t, "nominations in a view", 1, len(d.views[2].nominations.received))
 	expectEqual(t, "evidence", 1, len(d.evidence))
@@ -300,7 +302,7 @@ func TestAThirdCannotInflateTheDelayBound(t *testing.T) {
 func TestClockStepBackwardDelaysNoTimeout(t *testing.T) {
 	d := newDriver(t, 4)
 	d.advance(-10 * time.Minute)
-	expectVotes(t, "skip 0.1", d.advance(d.getRegularTimeout()))
+	expectVotes(t, "skip 0.1, tie_break 0.16", d.advance(d.getRegularTimeout()))
 }
 
 func TestWrongKeyOrLogPreventsVoting(t *testing.T) {

@@ -2,6 +2,7 @@ package finality
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -10,6 +11,8 @@ import (
 type nominationRound struct {
 	// nominators is in priority order. It is nil unless this signer started the view as a tie-break view.
 	nominators []protocol.MemberIndex
+	// isRelay means that this signer relays the view's nominations to its region.
+	isRelay bool
 	// received has the first nomination of each signer.
 	received []*receivedNomination
 	// followed is the nomination that the own notarize vote follows.
@@ -23,8 +26,8 @@ type receivedNomination struct {
 	sender     protocol.MemberIndex
 	verdict    Verdict
 	checkpoint protocol.Checkpoint // Set with VerdictAccepted.
-	// relay is the message for this signer's region, until it is sent. Relayed nominations have none.
-	relay *NominationMessage
+	// isRelayDue means that the nominator itself sent it, and that this signer has not relayed it.
+	isRelayDue bool
 }
 
 func (r *nominationRound) findNomination(nominator protocol.MemberIndex) *receivedNomination {
@@ -44,7 +47,7 @@ func (r *nominationRound) recordCitation(view protocol.View, citations []Citatio
 }
 
 func (m *Machine) handleNomination(from protocol.MemberIndex, message *NominationMessage) {
-	newCertificates := m.addPeerCertificates(message.Certificates)
+	m.addPeerCertificates(message.Certificates)
 	nomination, number := message.Nomination, message.Nomination.View.Number
 	if !m.isSigner || nomination.View.Epoch != m.epoch.Number || number < m.view {
 		return
@@ -60,34 +63,35 @@ func (m *Machine) handleNomination(from protocol.MemberIndex, message *Nominatio
 	if round.findNomination(nomination.Nominator) != nil {
 		return
 	}
-	received := &receivedNomination{Nomination: nomination, sender: from, verdict: VerdictPending}
-	if from == nomination.Nominator {
-		// The region most likely holds the certificates that this signer already held.
-		received.relay = &NominationMessage{nomination, newCertificates}
-	}
-	round.received = append(round.received, received)
+	round.received = append(round.received, &receivedNomination{
+		Nomination: nomination, sender: from, verdict: VerdictPending, isRelayDue: from == nomination.Nominator,
+	})
 	m.needsAdvance = true
 }
 
 // selectNominatedCandidate returns the best accepted nomination: at once if every nominator above it
-// was rejected, and otherwise at the nomination deadline.
+// is rejected or unreachable, and otherwise 1.5Δ into the view, or 3Δ if one of them lacks only data.
 func (m *Machine) selectNominatedCandidate() (protocol.Checkpoint, bool) {
 	round := &m.views[m.view].nominations
 	if slices.Contains(round.nominators, m.config.Self) && round.findNomination(m.config.Self) == nil {
 		m.nominateBlock(round)
 	}
-	canBeOutranked := false
+	var waitDuration time.Duration
 	for _, nominator := range round.nominators {
 		nomination := round.findNomination(nominator)
 		if nomination != nil && nomination.verdict == VerdictPending {
 			m.evaluateNomination(nomination)
 		}
-		if nomination == nil || nomination.verdict == VerdictPending {
-			canBeOutranked = true
-		} else if nomination.verdict == VerdictAccepted {
-			if canBeOutranked && m.clock.elapsed < m.voter.nominationDeadline {
-				break
-			}
+		switch {
+		case nomination == nil && m.isLive(nominator):
+			waitDuration = max(waitDuration, 3*m.delay.getBound()/2)
+		case nomination == nil || nomination.verdict == VerdictRejected:
+		case nomination.verdict == VerdictPending: // The others may hold its block, and a fetch takes 2Δ.
+			waitDuration = 3 * m.delay.getBound()
+		case m.clock.elapsed < m.voter.tieBreakStartTime+waitDuration:
+			m.voter.voteDeadline = m.voter.tieBreakStartTime + waitDuration
+			return protocol.Checkpoint{}, false
+		default:
 			round.followed = nomination
 			return nomination.checkpoint, true
 		}
@@ -112,7 +116,11 @@ func (m *Machine) nominateBlock(round *nominationRound) {
 		certificates = append(certificates, notarization)
 	}
 	certificates = m.appendSkipCertificates(certificates, max(m.anchorView+1, m.view-min(m.view, maxAttachedSkipCount)))
-	m.send(slices.Clone(m.epoch.Signers), &NominationMessage{nomination, certificates})
+	// Nearly every signer holds the certificates. The forwarders pass on any that are new to them.
+	forwarders := slices.Concat(m.GetForwarders(m.view - 1)...)
+	others := slices.DeleteFunc(slices.Clone(m.epoch.Signers), func(signer protocol.MemberIndex) bool { return slices.Contains(forwarders, signer) })
+	m.send(forwarders, &NominationMessage{nomination, certificates})
+	m.send(others, &NominationMessage{Nomination: nomination})
 }
 
 // evaluateNomination updates the verdict, and relays a nomination that this signer might follow. It is
@@ -132,8 +140,8 @@ func (m *Machine) evaluateNomination(nomination *receivedNomination) {
 	if nomination.verdict == VerdictAccepted && !justified.permits(nomination.checkpoint) {
 		nomination.verdict = VerdictRejected
 	}
-	if nomination.relay != nil && nomination.verdict != VerdictRejected {
-		m.send(slices.Clone(m.committee.getRegion(m.config.Self).signers), nomination.relay)
-		nomination.relay = nil
+	if nomination.isRelayDue && m.views[m.view].nominations.isRelay && nomination.verdict != VerdictRejected {
+		m.send(slices.Clone(m.committee.getRegion(m.config.Self).signers), &NominationMessage{Nomination: nomination.Nomination})
+		nomination.isRelayDue = false
 	}
 }

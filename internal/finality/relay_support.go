@@ -18,7 +18,7 @@ func (m *Machine) GetDelayBound() time.Duration { return m.delay.getBound() }
 // GetForwarders returns, by region, the live signers that forward the certificates of a view of the
 // current epoch.
 func (m *Machine) GetForwarders(view uint64) [][]protocol.MemberIndex {
-	return m.selectForwarders(view)
+	return m.selectRegionalSigners(view, regionForwarderCount)
 }
 
 // BuildCertificateRequest returns a request for the certificates that the machine lacks.
@@ -39,9 +39,7 @@ func (m *Machine) IsCertificateNeeded(statement protocol.Statement) bool {
 
 // FindSplitView returns the current view if it is regular and no checkpoint can reach a quorum in it.
 func (m *Machine) FindSplitView() (protocol.View, bool) {
-	state := m.views[m.view]
-	isSplit := state != nil && m.view >= m.getTieBreakEndView() && !state.tallies[protocol.VoteNotarize].isQuorumReachable(m.epoch)
-	return m.qualifyView(m.view), isSplit
+	return m.qualifyView(m.view), m.view >= m.getTieBreakEndView() && m.isNotarizationUnreachable()
 }
 
 // ListSplitVotes returns the counted notarize votes of the view that FindSplitView found, by statement.

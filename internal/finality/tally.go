@@ -45,11 +45,6 @@ func (t *tally) add(epoch *protocol.Epoch, signerIndex int, vote protocol.Vote) 
 	return group
 }
 
-// isQuorumReachable reports whether some statement would have a quorum with all missing votes.
-func (t *tally) isQuorumReachable(epoch *protocol.Epoch) bool {
-	return t.largestGroupSize+len(epoch.Signers)-t.voteCount >= epoch.Quorum
-}
-
 func (m *Machine) handleVotes(from protocol.MemberIndex, message *VoteMessage) {
 	for _, vote := range message.Votes {
 		signerIndex := m.committee.findSignerIndex(vote.Signer)
@@ -70,7 +65,7 @@ func (m *Machine) handleVotes(from protocol.MemberIndex, message *VoteMessage) {
 		}
 		if vote.Kind == protocol.VoteNotarize && vote.Signer == from {
 			m.views[vote.View.Number].nominations.recordCitation(vote.View, message.Citations)
-			m.needsAdvance = m.needsAdvance || !votes.isQuorumReachable(m.epoch)
+			m.needsAdvance = m.needsAdvance || len(votes.groups) > 1
 		}
 		if len(group.Signatures) == m.epoch.Quorum {
 			m.addCertificate(assembleCertificate(group), sourcePeer)
@@ -104,25 +99,6 @@ func (m *Machine) selectTally(from protocol.MemberIndex, vote protocol.Vote) *ta
 	state := m.getOrCreateView(number)
 	m.detectDoubleVote(state, vote)
 	return &state.tallies[vote.Kind]
-}
-
-func (m *Machine) selectTieBreakTally(endView uint64) *tally {
-	if endView > computeTieBreakEndView(m.view+maxFutureViewCount) {
-		m.statistics.FutureMessageDropCount++
-		return nil
-	}
-	if endView%tieBreakWindowViewCount != 0 || endView <= max(m.view, m.getTieBreakEndView()) {
-		return nil
-	}
-	if m.tieBreakTallies[endView] == nil {
-		m.tieBreakTallies[endView] = &tally{}
-	}
-	return m.tieBreakTallies[endView]
-}
-
-// computeTieBreakEndView returns the end of the tie-break window that a timeout in view asks for.
-func computeTieBreakEndView(view uint64) uint64 {
-	return ((view+1)/tieBreakWindowViewCount + 1) * tieBreakWindowViewCount
 }
 
 func (p *peerState) recordLatestVote(vote protocol.Vote) {

@@ -32,7 +32,7 @@ func (n *simulatedNode) GetRoundTripTime(member protocol.MemberIndex) (time.Dura
 			return 0, false
 		}
 	}
-	return s.Config.GetRoundTripTime(n.member, member), true
+	return s.GetRoundTripTime(n.member, member), true
 }
 
 // send transmits an envelope of node from.

@@ -161,7 +161,7 @@ func (p *process) runAfter(delay time.Duration, step func(*process)) {
 // runNow runs a step of a running process, or at the end of its pause. The process may be nil.
 func (p *process) runNow(step func(*process)) {
 	switch {
-	case p == nil || p.simulatedNode.process != p:
+	case p == nil || p.process != p:
 	case p.pausedUntil > p.elapsed:
 		p.runAfter(p.pausedUntil-p.elapsed, step)
 	default:
