@@ -73,12 +73,6 @@ func (f *Fetcher) SetRetentionSlot(slot protocol.Slot) {
 	}
 }
 
-// HasSlotBlock reports whether a block of producer for slot is known.
-func (f *Fetcher) HasSlotBlock(slot protocol.Slot, producer protocol.MemberIndex) bool {
-	_, isTaken := f.slots.firstBlocks[slotKey{slot, producer}]
-	return isTaken
-}
-
 // IsEquivocator reports whether producer equivocated recently.
 func (f *Fetcher) IsEquivocator(now time.Time, producer protocol.MemberIndex) bool {
 	evidence, isFound := f.slots.evidence[producer]

@@ -9,12 +9,10 @@ import (
 // mayHaveSigned reports whether an earlier process may have signed a block for slot, which is after
 // the start by the local clock. That is possible only if the clock is behind.
 //
-// An intact disk holds every such block. A lost or restored one does not, so the node then waits
-// for a measurement of its clock, and skips the slots that began before the start by its peers' clocks.
+// An intact disk holds every such block, which raises lastSlot. A lost or restored one does not, so
+// the node then waits for a measurement of its clock, and skips the slots that began before the start
+// by its peers' clocks.
 func (c *Core) mayHaveSigned(slot protocol.Slot) bool {
-	if c.fetcher.HasSlotBlock(slot, c.config.Self) {
-		return true
-	}
 	if !c.production.hasLostBlocks || c.config.GetClockOffset == nil {
 		return false
 	}
