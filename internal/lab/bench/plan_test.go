@@ -24,6 +24,9 @@ func newTestPlan(t *testing.T, options Options) *Plan {
 func TestEveryScenarioHasContiguousPhases(t *testing.T) {
 	for _, scenario := range Scenarios {
 		for _, nodeCount := range []int{0, 4, 7, 400} {
+			if scenario.fault == faultCommitteeChange && nodeCount > 0 {
+				nodeCount = max(nodeCount, 8) // Two disjoint committees of 4.
+			}
 			plan := newTestPlan(t, Options{Scenario: scenario.Name, RatePerSecond: 1, Cluster: labnet.Spec{NodeCount: nodeCount}})
 			_, duration, err := plan.buildWorkload()
 			phases, end := plan.buildPhases(duration), time.Duration(0)
