@@ -35,6 +35,7 @@ const (
 	stallHistory
 	requestFlood
 	mixed
+	periodicLateBranch
 )
 
 // Behaviors lists the names that Config.Behaviors accepts.
@@ -42,7 +43,7 @@ var Behaviors = []string{
 	"equivocate", "equivocation-flood", "withhold-blocks", "withhold-shards", "partial-delivery", "late-branch", "balance",
 	"stale-parents", "backfill", "censor", "full-blocks", "invalid-blocks",
 	"silent", "double-vote", "invalid-vote", "split-nomination", "stale-nomination", "late-notarization", "late-vote",
-	"false-history", "stall-history", "request-flood", "mixed",
+	"false-history", "stall-history", "request-flood", "mixed", "periodic-late-branch",
 }
 
 const (

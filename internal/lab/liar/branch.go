@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// Liars that can block a quorum need no split. In each stallPeriod, late-branch then lies for
-	// stallDuration, which at 8,000 transfers/s leaves over 20,000 above the anchor, and is otherwise honest.
-	stallPeriod   = 30 * time.Second
-	stallDuration = 2600 * time.Millisecond
+	// StallPeriod and StallDuration time periodic-late-branch, which withholds its votes and a private
+	// branch at the start of each period. If one honest signer is paused meanwhile, the anchor cannot
+	// advance, and at 8,000 transfers/s the branch reorders over 20,000.
+	StallPeriod   = 30 * time.Second
+	StallDuration = 2800 * time.Millisecond
 )
 
 // branchState tracks the liars' rival to the chain that honest signers are about to notarize.
@@ -21,11 +22,6 @@ type branchState struct {
 	anchorAdoptedAt time.Time
 	// private holds the own blocks of a late branch that only liars have.
 	private []*protocol.Block
-}
-
-func (m *machine) canBlockQuorum() bool {
-	epoch := m.getEpoch()
-	return len(m.selectHonest(epoch.Signers)) < epoch.Quorum
 }
 
 // trackAnchor releases a private branch that a new notarization has made useless, or whose time is over.
@@ -77,7 +73,7 @@ func (m *machine) selectRivalParents(header *protocol.Header) {
 func (m *machine) deliverRivalBlock(block *protocol.Block) {
 	m.shareBlock(block)
 	m.branch.private = append(m.branch.private, block)
-	if !m.behaviors.hasAny(lateBranch) || (m.now.Sub(m.branch.anchorAdoptedAt) < 2*m.delayBound && !m.canBlockQuorum()) {
+	if !m.behaviors.hasAny(lateBranch) || (m.now.Sub(m.branch.anchorAdoptedAt) < 2*m.delayBound && !m.behaviors.hasAny(periodicLateBranch)) {
 		m.releaseBranch()
 	}
 }

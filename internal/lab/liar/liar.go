@@ -93,15 +93,17 @@ type timer struct {
 func (m *machine) selectBehaviors(now time.Time) behavior {
 	startTime, isScheduled := m.config.GetStartTime()
 	elapsed := now.Sub(startTime)
-	switch {
-	case !isScheduled || elapsed < 0 || (m.config.Duration > 0 && elapsed >= m.config.Duration):
+	if !isScheduled || elapsed < 0 || (m.config.Duration > 0 && elapsed >= m.config.Duration) {
 		return 0
-	case m.configured == lateBranch && elapsed%stallPeriod >= stallDuration && m.canBlockQuorum():
-		return 0
-	case m.configured.hasAny(mixed):
-		return m.configured | drawMixedBehaviors(m.config.Seed, slices.Index(m.config.Liars, m.config.Self), int(elapsed/mixedPeriod))
 	}
-	return m.configured
+	behaviors := m.configured &^ periodicLateBranch
+	if m.configured.hasAny(periodicLateBranch) && elapsed%StallPeriod < StallDuration {
+		behaviors |= periodicLateBranch | lateBranch
+	}
+	if m.configured.hasAny(mixed) {
+		behaviors |= drawMixedBehaviors(m.config.Seed, slices.Index(m.config.Liars, m.config.Self), int(elapsed/mixedPeriod))
+	}
+	return behaviors
 }
 
 // ApplyEvent implements consensus.Machine.

@@ -112,7 +112,7 @@ func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.
 		m.send(honest, m.signVotes(statement, protocol.Statement{Kind: protocol.VoteSkip, View: view}))
 	}
 	if statement.Kind == protocol.VoteSkip {
-		if !m.canBlockQuorum() {
+		if !m.behaviors.hasAny(periodicLateBranch) {
 			m.releaseBranch()
 		}
 		if m.behaviors.hasAny(lateNotarization) {

@@ -38,6 +38,10 @@ func newAttackConfig(seed uint64, network, fault string, producerCount, signerCo
 	case "crash":
 		config.Faults = []Fault{{Kind: FaultPowerLoss, At: faultStart, Duration: forever, Members: lie.Members}}
 		return config
+	case "periodic-late-branch":
+		for at := faultStart; at < config.Duration; at += liar.StallPeriod {
+			config.Faults = append(config.Faults, Fault{Kind: FaultPause, At: at, Duration: liar.StallDuration, Members: listMemberRange(signerCount-1, 1)})
+		}
 	case "worst":
 		config.SplitsRegularViews, lie.Behaviors = true, []string{"split-nomination", "late-notarization"}
 	}

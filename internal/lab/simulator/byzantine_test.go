@@ -79,20 +79,21 @@ type attackEffect struct {
 }
 
 var attackEffects = map[string]attackEffect{
-	"equivocate":         {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
-	"equivocation-flood": {"", "healthy", func(r attackRecord) int64 { return int64(min(r.EvidenceCount, r.DroppedBlockCount)) }},
-	"withhold-blocks":    {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestTimeoutCount) }},
-	"withhold-shards":    {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount / 100) }},
-	"partial-delivery":   {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount / 100) }},
-	"late-branch":        {"", "healthy", func(r attackRecord) int64 { return int64(r.LargestReorganization) }},
-	"balance":            {"", "silent", func(r attackRecord) int64 { return int64(r.AnchorOverrideCount + r.SkippedViewCount) }},
-	"stale-parents":      {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
-	"backfill":           {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
-	"censor":             {"", "healthy", func(r attackRecord) int64 { return int64(r.OmissionCount / 20) }},
-	"full-blocks":        {"", "healthy", func(r attackRecord) int64 { return int64(r.ExecutedOperationCount / 1e6) }},
-	"invalid-blocks":     {"", "healthy", func(r attackRecord) int64 { return int64(r.InvalidBlockCount) }},
-	"silent":             {"", "censor", func(r attackRecord) int64 { return -int64(r.FinalBlockCount / 100) }},
-	"double-vote":        {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
+	"equivocate":           {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
+	"equivocation-flood":   {"", "healthy", func(r attackRecord) int64 { return int64(min(r.EvidenceCount, r.DroppedBlockCount)) }},
+	"withhold-blocks":      {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestTimeoutCount) }},
+	"withhold-shards":      {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount / 100) }},
+	"partial-delivery":     {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount / 100) }},
+	"late-branch":          {"", "healthy", func(r attackRecord) int64 { return int64(r.LargestReorganization) }},
+	"periodic-late-branch": {"", "late-branch", func(r attackRecord) int64 { return int64(r.LargestReorganization) }},
+	"balance":              {"", "silent", func(r attackRecord) int64 { return int64(r.AnchorOverrideCount + r.SkippedViewCount) }},
+	"stale-parents":        {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
+	"backfill":             {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
+	"censor":               {"", "healthy", func(r attackRecord) int64 { return int64(r.OmissionCount / 20) }},
+	"full-blocks":          {"", "healthy", func(r attackRecord) int64 { return int64(r.ExecutedOperationCount / 1e6) }},
+	"invalid-blocks":       {"", "healthy", func(r attackRecord) int64 { return int64(r.InvalidBlockCount) }},
+	"silent":               {"", "censor", func(r attackRecord) int64 { return -int64(r.FinalBlockCount / 100) }},
+	"double-vote":          {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
 	// With the liars' votes in, one dissenting honest signer ends a view early instead of at its timeout.
 	"invalid-vote":      {"split views", "silent", func(r attackRecord) int64 { return int64(r.EarlySkipCount) }},
 	"split-nomination":  {"split views", "balance", func(r attackRecord) int64 { return int64(r.DemotionCount) }},
@@ -121,14 +122,11 @@ func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 	}
 }
 
-// A third of the signers can hold the anchor only by luck, so one more withholds its votes.
+// A third of the signers can hold the anchor only by luck, so one honest signer is paused too.
 func TestLateBranchReordersSecondsOfTransfers(t *testing.T) {
 	t.Parallel()
-	const honestCount, minReorderedTime = 10, 2500 * time.Millisecond // 20,000 transfers at 8,000/s.
-	config := newAttackConfig(1, "wan", "healthy", 16, 16, 70*time.Second)
-	if err := config.SetLie(Lie{Members: listMemberRange(honestCount, 6), Behaviors: []string{"late-branch"}, At: faultStart}); err != nil {
-		t.Fatal(err)
-	}
+	const minReorderedTime = 2500 * time.Millisecond // 20,000 transfers at 8,000/s.
+	config := newAttackConfig(1, "wan", "periodic-late-branch", 16, 16, 70*time.Second)
 	result := runOrFail(t, config)
 	if expected := uint64(time.Duration(len(result.Samples)) * minReorderedTime / config.Duration); result.LargestReorganization < expected {
 		t.Errorf("the largest reorganization has %d entries, expected at least %d", result.LargestReorganization, expected)
