@@ -18,6 +18,7 @@ const (
 	faultNone faultKind = iota
 	faultCrash
 	faultLie
+	faultLateBranch
 	faultPartitionRegion
 	faultPartitionSplit
 	faultPartitionRoles
@@ -87,7 +88,7 @@ var Scenarios = []Scenario{
 	{Name: "harsh-crash", Summary: "crash on the harsh network", network: "harsh", fault: faultCrash, leadIn: faultLeadIn, p99: Target{12, 5}},
 	{Name: "harsh-byzantine", Summary: "byzantine on the harsh network", network: "harsh", fault: faultLie, behavior: "mixed", leadIn: faultLeadIn, p99: Target{12, 8}},
 	{Name: "wide", Summary: "all producers at once, every second, on the harsh network", network: "harsh", nodeCount: 50, isWide: true, p99: Target{12, 5}, redBlockPercent: Target{Limit: 1}},
-	{Name: "late-branch", Summary: "a withheld heavier branch reorders tentative transfers", fault: faultLie, behavior: "late-branch", leadIn: faultLeadIn,
+	{Name: "late-branch", Summary: "a withheld heavier branch reorders tentative transfers", fault: faultLateBranch, behavior: "periodic-late-branch", leadIn: faultLeadIn,
 		minReorganizationSize: 20_000, p99: Target{Limit: 6}, hasTailLimits: true},
 	{Name: "payroll", Summary: "files of 20,000 transfers on top of steady", hasPayroll: true, p99: Target{Limit: 3}, payrollFile: Target{12, 4}, hasTailLimits: true},
 	{Name: "burst", Summary: "16,000 transfers/s", ratePerSecond: 16_000, p99: Target{Limit: 3}, hasTailLimits: true},

@@ -46,6 +46,8 @@ func buildFaults(spec labnet.Spec, kind faultKind, behaviors []string, start, en
 		return buildForFaultyThird(labnet.Fault{Action: labnet.ActionKill}, len(spec.Hosts) > 0)
 	case faultLie:
 		return buildForFaultyThird(labnet.Fault{Action: labnet.ActionLie, Behaviors: behaviors}, false)
+	case faultLateBranch:
+		return appendSignerPauses(buildFaults(spec, faultLie, behaviors, start, end), spec, start, end)
 	case faultPartitionRegion:
 		return buildPartition(func(member int) bool { return member%regionCount == min(regionCount, spec.NodeCount)-1 })
 	case faultPartitionSplit:
