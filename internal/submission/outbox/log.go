@@ -17,7 +17,7 @@ const (
 	// A group is split into log records of about this size.
 	targetRecordSizeBytes = 256 << 10
 	// minSyncInterval bounds the CPU time of fsyncs on a fast disk.
-	minSyncInterval = 2 * time.Millisecond
+	minSyncInterval = 10 * time.Millisecond
 )
 
 // logItem is either an operation that the node signs, or a client's batch with the indexes of the
