@@ -20,7 +20,7 @@ const (
 	writeTimeout = 30 * time.Second
 	// maxHTTP2StreamCount makes a client spread its waiting requests over connections, because
 	// net/http scans a connection's open streams for every frame that it writes (journal/api-cost.md).
-	maxHTTP2StreamCount = 1000
+	maxHTTP2StreamCount = 250
 	// http2WindowSizeBytes lets a bulk upload fill a link with a round trip of tens of milliseconds.
 	http2WindowSizeBytes = 2 << 20
 )

@@ -24,7 +24,7 @@ const (
 	pingTimeout  = 5 * time.Second
 	queryTimeout = 10 * time.Second
 	// maxConnectionCount bounds the dials that a burst of requests starts to one node.
-	maxConnectionCount = 64
+	maxConnectionCount = 256
 )
 
 // node is the benchmark's client of one member's node, with what it has observed there.
