@@ -93,6 +93,10 @@ func (c *Core) executeTentatively(now time.Time) {
 		state.dueAt = c.network.GetSlotTime(slot + 1)
 		return
 	}
+	if c.output.NeedsSync() { // Votes, blocks and commits leave first.
+		state.dueAt = now
+		return
+	}
 	c.dropReorganizedDiffs()
 	executed, target := chain.final, chain.getHighestWithin(chain.final, executionWindow)
 	if len(state.diffs) > 0 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ type record struct {
 
 	isResolved bool
 	resolution Result
-	resolved   chan struct{} // Made by the first waiter, and closed on resolution.
+	resolved   chan struct{} // Made by the first waiter, and closed after the resolution.
 }
 
 // addRecordLocked starts an attempt, or extends the pending one to the later of the two expiries.
@@ -45,7 +46,7 @@ func (s *Service) addRecordLocked(now time.Time, operation *protocol.Operation, 
 func (s *Service) resolveRecordLocked(resolved *record, state State) {
 	resolved.isResolved, resolved.resolution = true, s.matchState(resolved.operation, Result{State: state})
 	if resolved.resolved != nil {
-		close(resolved.resolved)
+		s.wakeups = append(s.wakeups, resolved.resolved)
 	}
 	delete(s.records, resolved.operation.GetKey())
 	s.memberCounts[resolved.operation.Member]--
@@ -63,6 +64,7 @@ func (s *Service) runResolver() error {
 			if err := s.applyCommit(diffs); err != nil {
 				return err
 			}
+			s.wakeWaiters()
 		}
 		if floor := s.getLogFloor(); floor.Segment > firstSegment {
 			if err := s.log.DeleteBefore(floor); err != nil {
@@ -71,6 +73,19 @@ func (s *Service) runResolver() error {
 			firstSegment = floor.Segment
 		}
 	}
+}
+
+// wakeWaiters yields between small groups. A commit resolves hundreds of requests on a busy node, and
+// if all became runnable at once, its votes and blocks would queue behind their answers.
+func (s *Service) wakeWaiters() {
+	const groupSize = 8
+	for group := range slices.Chunk(s.wakeups, groupSize) {
+		for _, resolved := range group {
+			close(resolved)
+		}
+		runtime.Gosched()
+	}
+	s.wakeups = nil
 }
 
 func (s *Service) applyCommit(diffs []*ledger.Diff) error {

@@ -78,6 +78,7 @@ type Service struct {
 	routerCommits chan []*ledger.Diff
 	routerWork    chan []logItem
 	commits       chan []*ledger.Diff
+	wakeups       []chan struct{} // Of resolved records. Owned by runResolver.
 	writeSignal   chan struct{}
 	stopped       chan struct{} // Closed when err is set.
 
