@@ -120,7 +120,7 @@ func (p *Process) Stop(t *testing.T, signal os.Signal) {
 }
 
 // ReadNodes returns the nodes in the devnet.json of directory.
-func ReadNodes(t *testing.T, directory string) []devnet.Node {
+func ReadNodes(t testing.TB, directory string) []devnet.Node {
 	t.Helper()
 	data, err := os.ReadFile(filepath.Join(directory, "devnet.json"))
 	RequireNoError(t, err)
@@ -136,7 +136,7 @@ func IsRunning(pid int) bool {
 }
 
 // NewClient returns a client of node that retries until its context ends. tlsConfig may be nil.
-func NewClient(t *testing.T, node devnet.Node, tlsConfig *tls.Config) *client.Client {
+func NewClient(t testing.TB, node devnet.Node, tlsConfig *tls.Config) *client.Client {
 	t.Helper()
 	apiClient, err := client.New(client.Config{
 		Node: client.Endpoint{URL: node.APIURL, Token: node.APIToken}, HTTPClient: client.NewHTTPClient(tlsConfig), MaxAttemptCount: 1000,
@@ -181,7 +181,7 @@ func WaitUntil(t *testing.T, description string, condition func() bool) {
 }
 
 // RequireNoError ends the test if err is not nil.
-func RequireNoError(t *testing.T, err error) {
+func RequireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
