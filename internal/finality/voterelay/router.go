@@ -15,13 +15,15 @@ import (
 )
 
 const (
-	// fallbackDelayBoundCount is the time from a vote to its fallback, in multiples of Δ. One Δ is the
-	// vote's own delay, and the others allow for signers that vote later.
-	fallbackDelayBoundCount = 3
+	// retryIntervalPercent is the time from a vote to its first certificate request, and between requests,
+	// in percent of Δ. One Δ is the vote's own delay, and the rest allows for signers that vote later.
+	retryIntervalPercent = 150
+	// fallbackRequestIndex is the request along with which the vote goes to all signers.
+	fallbackRequestIndex = 1
 	// maxPendingVoteCount bounds the votes that await a certificate. Further votes go to all signers.
 	maxPendingVoteCount = 64
 	// maxRequestCount bounds the certificate requests per vote. The machine's own requests continue.
-	maxRequestCount = 3
+	maxRequestCount = 4
 )
 
 // Statistics counts what a Router did.
@@ -92,7 +94,7 @@ func (r *Router) appendRoutedVotes(envelopes []protocol.Envelope, now time.Time,
 			recipients = append(recipients, r.self)
 		}
 		envelopes = append(envelopes, newVoteEnvelope(recipients, vote))
-		r.pendingVotes = append(r.pendingVotes, pendingVote{vote: vote, deadline: r.computeFallbackDeadline(now)})
+		r.pendingVotes = append(r.pendingVotes, pendingVote{vote: vote, deadline: r.computeRetryDeadline(now)})
 		r.statistics.RelayedVoteCount++
 	}
 	if len(directVotes) > 0 {
@@ -105,8 +107,8 @@ func newVoteEnvelope(recipients []protocol.MemberIndex, votes ...protocol.Vote) 
 	return protocol.Envelope{Recipients: recipients, Message: &finality.VoteMessage{Votes: votes}}
 }
 
-func (r *Router) computeFallbackDeadline(now time.Time) time.Time {
-	return now.Add(fallbackDelayBoundCount * r.machine.GetDelayBound())
+func (r *Router) computeRetryDeadline(now time.Time) time.Time {
+	return now.Add(r.machine.GetDelayBound() * retryIntervalPercent / 100)
 }
 
 // runFallbacks covers both failures of relays. If no relay has a quorum, all signers send their votes to
@@ -117,7 +119,7 @@ func (r *Router) runFallbacks(now time.Time, output *finality.Output) {
 		if pending.requestCount == maxRequestCount || now.Before(pending.deadline) {
 			continue
 		}
-		if pending.requestCount == 0 {
+		if pending.requestCount == fallbackRequestIndex {
 			// The vote's fsync may still be running, so the copy must follow it too.
 			output.SyncedMessages = append(output.SyncedMessages, newVoteEnvelope(slices.Clone(r.machine.GetEpoch().Signers), pending.vote))
 			r.statistics.FallbackCount++
@@ -130,7 +132,7 @@ func (r *Router) runFallbacks(now time.Time, output *finality.Output) {
 		}
 		output.Messages = append(output.Messages, protocol.Envelope{Recipients: recipients, Message: r.machine.BuildCertificateRequest()})
 		pending.requestCount++
-		pending.deadline = r.computeFallbackDeadline(now)
+		pending.deadline = r.computeRetryDeadline(now)
 	}
 }
 
