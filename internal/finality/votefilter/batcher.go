@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxHoldDuration bounds the delay of votes that cannot complete a quorum. They matter only for
-	// detecting a lag, a double vote or a split into three or more groups.
+	// detecting a lag, a double vote or a split.
 	maxHoldDuration = 250 * time.Millisecond
 	// maxViewDistance bounds the rounds. A vote further from the highest certified view is not held.
 	maxViewDistance = 8
@@ -46,6 +46,9 @@ type roundKey struct {
 type round struct {
 	hasVoted  map[protocol.MemberIndex]bool
 	heldVotes []protocol.Vote
+	// isSplit means that some vote has named another checkpoint than the first vote did.
+	firstCheckpoint protocol.Checkpoint
+	isSplit         bool
 }
 
 // NewBatcher returns an empty batcher.
@@ -89,15 +92,18 @@ func (b *Batcher) holdVote(from protocol.MemberIndex, vote protocol.Vote, mayHol
 	r := b.rounds[key]
 	if r == nil {
 		maps.DeleteFunc(b.rounds, func(other roundKey, _ *round) bool { return !isNearView(other.view, highestView) })
-		r = &round{hasVoted: make(map[protocol.MemberIndex]bool, len(epoch.Signers))}
+		r = &round{hasVoted: make(map[protocol.MemberIndex]bool, len(epoch.Signers)), firstCheckpoint: vote.Checkpoint}
 		b.rounds[key] = r
 	}
 	if isHeld = mayHold && !r.hasVoted[from] && !b.suspects[from]; isHeld {
 		r.heldVotes = append(r.heldVotes, vote)
 	}
 	r.hasVoted[from] = true
+	// With a third of the signers down, the first disagreement already decides a skip.
+	isNewSplit := !r.isSplit && vote.Checkpoint != r.firstCheckpoint
+	r.isSplit = r.isSplit || isNewSplit
 	// The receiver's own vote does not pass through here, and may be the last of the quorum.
-	if len(r.hasVoted) >= epoch.Quorum-1 {
+	if isNewSplit || len(r.hasVoted) >= epoch.Quorum-1 {
 		released, r.heldVotes = r.heldVotes, nil
 	} else if isHeld && len(r.heldVotes) == 1 {
 		b.config.RunAfter(maxHoldDuration, func() { b.releaseRound(r) })

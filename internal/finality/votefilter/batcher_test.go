@@ -102,12 +102,25 @@ func TestInvalidHeldVoteAffectsOnlyItsSender(t *testing.T) {
 	}
 }
 
-func TestCitationsAndDoubleVotesAreNotHeld(t *testing.T) {
+func TestCitationsAndRepeatedVotesAreNotHeld(t *testing.T) {
 	f := newBatcherFixture(7)
 	f.addValidVotes(t, 1, 1)
 	citing := &finality.VoteMessage{Votes: []protocol.Vote{signVote(f.filter, 2, protocol.VoteNotarize, 1, 1)}, Citations: []finality.Citation{{}}}
-	if err := errors.Join(f.addVote(1, signVote(f.filter, 1, protocol.VoteNotarize, 1, 2)), f.AddVotes(2, citing)); err != nil {
+	if err := f.AddVotes(2, citing); err != nil {
 		t.Fatal(err)
+	}
+	f.checkDelivered(t, 2)
+	f.addValidVotes(t, 1, 1)
+	f.checkDelivered(t, 2, 1)
+}
+
+func TestFirstDisagreementReleasesVotes(t *testing.T) {
+	f := newBatcherFixture(10)
+	f.addValidVotes(t, 1, 1)
+	for _, signer := range []protocol.MemberIndex{2, 3} {
+		if err := f.addVote(signer, signVote(f.filter, signer, protocol.VoteNotarize, 1, byte(signer))); err != nil {
+			t.Fatal(err)
+		}
 	}
 	f.checkDelivered(t, 1, 2)
 }

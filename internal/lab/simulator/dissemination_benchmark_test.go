@@ -47,7 +47,7 @@ func (r silentRelay) Advance(now time.Time) (consensus.Output, error) {
 }
 
 // BenchmarkDissemination reports latency, and the finality messages and signature checks per honest signer
-// and view, over one minute. Each iteration is another seed, and all are pooled.
+// and view, over a minute with 100 signers and 15 s with 400. Each iteration is another seed, and all are pooled.
 func BenchmarkDissemination(b *testing.B) {
 	for _, signerCount := range []int{100, 400} {
 		for _, network := range []string{"wan", "harsh"} {
@@ -63,7 +63,7 @@ func BenchmarkDissemination(b *testing.B) {
 				} {
 					b.Run(fmt.Sprintf("%d/%s/%s/%s", signerCount, network, fault, variant.name), func(b *testing.B) {
 						measureDissemination(b, func(seed uint64) Config {
-							config := newDisseminationConfig(seed, network, fault, 50, signerCount, time.Minute)
+							config := newDisseminationConfig(seed, network, fault, 50, signerCount, time.Minute*100/time.Duration(signerCount))
 							config.VoteDissemination, config.VoteFiltering = variant.mode, variant.filtering
 							return config
 						})

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -20,6 +21,7 @@ var parameterVariants = []parameterVariant{
 	{200, 2, 2, 2}, {200, 2, 4, 2}, {200, 2, 8, 2}, {200, 2, 128, 2},
 	{200, 2, 0, 1}, {200, 2, 0, 3},
 	{100, 1, 0, 1}, {100, 1, 0, 2}, {100, 1, 0, 3}, {100, 2, 0, 3}, {400, 4, 0, 2},
+	{200, 1, 0, 1}, {200, 1, 0, 3},
 }
 
 // BenchmarkParameters reports latency against skipped views, red blocks and anchor overrides, with 100
@@ -39,7 +41,7 @@ func measureParameters(b *testing.B, network, fault string, variant parameterVar
 	var worstP99 time.Duration
 	for seed := uint64(1); b.Loop(); seed++ {
 		config := newAttackConfig(seed, network, fault, 50, 100, time.Minute)
-		config.MinimumLead = variant.lead
+		config.MinimumLead, config.VoteDissemination = variant.lead, voterelay.ModeDirect
 		config.AdjustGenesis = func(genesis *protocol.Genesis) {
 			if err := slots.Apply(&genesis.Timing, &genesis.Configuration.Parameters); err != nil {
 				b.Fatal(err)
