@@ -18,7 +18,7 @@ func NewSimulateCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			output := command.OutOrStdout()
-			var runCount, failureCount, stepCount, transferCount, epochCount uint64
+			var runCount, failureCount, stepCount, transferCount, epochCount, lyingRunCount, lyingEpochCount uint64
 			simulator.RunSeeds(command.Context(), firstSeed, seedCount, func(seed uint64) simulator.Config {
 				config := simulator.NewRandomConfig(seed)
 				if seedCount == 1 {
@@ -30,12 +30,17 @@ func NewSimulateCommand() *cobra.Command {
 				stepCount += result.StepCount
 				transferCount += uint64(len(result.Samples))
 				epochCount += uint64(result.FinalEpoch)
+				if result.HasLiars {
+					lyingRunCount++
+					lyingEpochCount += uint64(result.FinalEpoch)
+				}
 				if err != nil {
 					failureCount++
 					fmt.Fprintln(output, err)
 				}
 			})
-			fmt.Fprintf(output, "%d seeds: %d steps, %d transfers, %d epoch changes, %d failures\n", runCount, stepCount, transferCount, epochCount, failureCount)
+			fmt.Fprintf(output, "%d seeds (%d with liars): %d steps, %d transfers, %d epoch changes (%d with liars), %d failures\n",
+				runCount, lyingRunCount, stepCount, transferCount, epochCount, lyingEpochCount, failureCount)
 			if failureCount > 0 {
 				return fmt.Errorf("%d of %d seeds failed", failureCount, runCount)
 			}

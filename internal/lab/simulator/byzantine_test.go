@@ -1,14 +1,17 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/liar"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 // attackRecord is the result of a run, with what the liars were seen to send.
@@ -133,6 +136,39 @@ func TestLateBranchReordersSecondsOfTransfers(t *testing.T) {
 	}
 	if latency := result.GetLatency(990, faultStart-onsetDuration, forever); latency > 6*time.Second {
 		t.Errorf("p99 is %s of simulated time, expected at most 6 s", latency)
+	}
+}
+
+// Views that fail by early skips last a round trip, so on a LAN many windows pass within one timeout.
+func TestTieBreakWindowsFollowFastSplitViews(t *testing.T) {
+	t.Parallel()
+	config := newAttackConfig(1, "lan", "healthy", 5, 5, 0)
+	config.GetRoundTripTime = func(_, _ protocol.MemberIndex) time.Duration { return 4 * time.Millisecond }
+	config.SplitsRegularViews, config.TransfersPerSecond, config.LateMessagesPerMille, config.Duration = true, 5, 0, 30*time.Second
+	if result := runOrFail(t, config); result.ViewCount < 5*2048 {
+		t.Errorf("five signers started %d views, expected each to pass two windows of 1,024", result.ViewCount)
+	}
+}
+
+// The liars are a third of both committees, and lie while each replaces the other.
+func TestEpochsChangeWhileAThirdLies(t *testing.T) {
+	for _, behavior := range []string{"mixed", "equivocate", "double-vote", "late-branch", "late-notarization", "split-nomination", "false-history"} {
+		t.Run(behavior, func(t *testing.T) {
+			t.Parallel()
+			config := newAttackConfig(1, "wan", behavior, 7, 7, 30*time.Second)
+			config.MemberCount, config.TransfersPerSecond = 12, 5
+			for step, firstHonest := range []int{7, 2, 7} {
+				change := &governance.Change{}
+				for _, member := range listMemberRange(2, 10) {
+					hasRoles := slices.Contains(listMemberRange(firstHonest, 5), member)
+					change.Roles = append(change.Roles, governance.Roles{Member: protocoltest.NewMember(member).Name, IsSigner: hasRoles, IsProducer: hasRoles})
+				}
+				config.Faults = append(config.Faults, Fault{Kind: FaultEpochChange, At: faultStart + time.Duration(1+9*step)*time.Second, Change: change})
+			}
+			if result := runOrFail(t, config); result.FinalEpoch != 3 {
+				t.Errorf("the last epoch is %d, expected 3", result.FinalEpoch)
+			}
+		})
 	}
 }
 

@@ -50,6 +50,18 @@ type disk struct {
 	commits  []consensus.Commit // Durable as soon as they are applied.
 }
 
+// losePower drops unsynced writes. The last vote log write that remains may be torn after any of its
+// records, unless it was synced or replaces the log, which is atomic.
+func (d *disk) losePower(random *rand.Rand) {
+	syncedCount := d.voteLog.syncedCount
+	d.blockLog.loseUnsynced(random)
+	if d.voteLog.loseUnsynced(random); d.voteLog.syncedCount > syncedCount {
+		if last := &d.voteLog.records[d.voteLog.syncedCount-1]; !last.isReplacement {
+			last.records = last.records[:random.IntN(len(last.records)+1)]
+		}
+	}
+}
+
 func (d *disk) getBackup() disk {
 	return disk{d.blockLog.getBackup(), d.voteLog.getBackup(), slices.Clip(d.commits)}
 }

@@ -124,6 +124,5 @@ func (n *simulatedNode) losePower() {
 		n.addStatistics(n.process)
 		n.process, n.stoppedAt = nil, n.elapsed
 	}
-	n.disk.blockLog.loseUnsynced(n.random)
-	n.disk.voteLog.loseUnsynced(n.random)
+	n.disk.losePower(n.random)
 }

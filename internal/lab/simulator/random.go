@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -43,6 +44,10 @@ func NewRandomConfig(seed uint64) Config {
 		g.config.Faults = append(g.config.Faults, g.drawFault())
 	}
 	g.drawLie()
+	g.config.VoteFiltering = []VoteFiltering{VoteFilteringNone, VoteFilteringBatched}[g.IntN(2)]
+	if g.IntN(4) == 0 {
+		g.config.VoteDissemination = voterelay.ModeRegional
+	}
 	return g.config
 }
 

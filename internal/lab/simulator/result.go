@@ -23,6 +23,7 @@ type Result struct {
 	// FinalCheckpoint is the highest checkpoint that any node committed.
 	FinalCheckpoint protocol.Checkpoint
 	FinalEpoch      uint32
+	HasLiars        bool
 
 	StepCount, MessageCount, InvalidMessageCount uint64
 	VoteCosts                                    VoteCosts
@@ -90,5 +91,6 @@ func (s *simulation) completeResult() {
 			s.addStatistics(node.process)
 		}
 	}
+	s.result.HasLiars = len(s.Liars) > 0
 	s.result.FinalCheckpoint, s.result.FinalEpoch = s.checker.lastFinal.Checkpoint, s.checker.lastFinal.View.Epoch
 }
