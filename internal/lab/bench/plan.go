@@ -258,6 +258,9 @@ func (p *Plan) buildPhases(loadDuration time.Duration) []phase {
 		appendPhase(main.name, scenario.leadIn)
 	}
 	for _, fault := range p.Spec.Faults {
+		if scenario.fault == faultLateBranch && (fault.Action == labnet.ActionPause || fault.Action == labnet.ActionResume) {
+			continue // The pauses are part of the attack, which is one phase.
+		}
 		start := fault.GetOffset()
 		if !isRepair(fault) {
 			start -= onsetDuration
