@@ -208,7 +208,7 @@ func readProblem(response *http.Response) *Problem {
 func isRetryable(err error) bool {
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
 		// Absence and pending finality are answers, which only a waiting caller asks for again.
-		return problem.IsRetryable && problem.Code != CodeNotFound && problem.Code != CodeNotFinal
+		return problem.IsRetryable && !IsAbsent(problem) && problem.Code != CodeNotFinal
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return !isUntrusted

@@ -111,6 +111,7 @@ type Equivocation struct {
 type StatusReport struct {
 	Member string `json:"member"`
 	NodeStatus
+	History    History    `json:"history"`
 	Checkpoint Checkpoint `json:"checkpoint"`
 	Time       time.Time  `json:"time" doc:"The node's clock."`
 }

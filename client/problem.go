@@ -13,6 +13,7 @@ const (
 	CodeUnauthenticated  = "unauthenticated"
 	CodeKeyNotAuthorized = "key_not_authorized"
 	CodeNotFound         = "not_found"
+	CodeHistoryPruned    = "history_pruned"
 	CodeMethodNotAllowed = "method_not_allowed"
 	CodeRequestTimeout   = "request_timeout"
 	CodeIDConflict       = "id_conflict"
@@ -28,16 +29,18 @@ const (
 
 // Problem is an RFC 9457 error. It says nothing about an earlier attempt with the same ID.
 type Problem struct {
-	Type              string      `json:"type"`
-	Title             string      `json:"title"`
-	Status            int         `json:"status" doc:"The HTTP status code."`
-	Detail            string      `json:"detail"`
-	Code              string      `json:"code" doc:"A stable identifier of the cause."`
-	IsRetryable       bool        `json:"retryable" doc:"Whether the same request can succeed later."`
-	RetryAfterSeconds int         `json:"retry_after_seconds,omitzero" doc:"The value of Retry-After."`
-	Field             string      `json:"field,omitzero" doc:"The invalid field or parameter."`
-	Reason            string      `json:"reason,omitzero" doc:"An ISO 20022 reason code."`
-	Checkpoint        *Checkpoint `json:"checkpoint,omitzero" doc:"The checkpoint up to which the node searched."`
+	Type              string        `json:"type"`
+	Title             string        `json:"title"`
+	Status            int           `json:"status" doc:"The HTTP status code."`
+	Detail            string        `json:"detail"`
+	Code              string        `json:"code" doc:"A stable identifier of the cause."`
+	IsRetryable       bool          `json:"retryable" doc:"Whether the same request can succeed later."`
+	RetryAfterSeconds int           `json:"retry_after_seconds,omitzero" doc:"The value of Retry-After."`
+	Field             string        `json:"field,omitzero" doc:"The invalid field or parameter."`
+	Reason            string        `json:"reason,omitzero" doc:"An ISO 20022 reason code."`
+	Checkpoint        *Checkpoint   `json:"checkpoint,omitzero" doc:"The checkpoint up to which the node searched."`
+	AvailableFrom     *HistoryStart `json:"available_from,omitzero" doc:"Where the node's history continues after the pruned range."`
+	Position          *uint64       `json:"position,omitzero" doc:"The final position of an operation whose entry is pruned."`
 }
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s (HTTP %d, %s)", p.Detail, p.Status, p.Code) }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"net/url"
@@ -24,7 +23,7 @@ func (c *Client) GetTransfer(ctx context.Context, debtor, id string, options Opt
 	request := c.newOperationRequest(formatTransferPath(debtor, id), true, options)
 	for {
 		latest, err := fetchJSON[Operation](ctx, c, request)
-		if problem, isProblem := errors.AsType[*Problem](err); isProblem && options.Wait && problem.Code == CodeNotFound && problem.IsRetryable {
+		if options.Wait && IsAbsent(err) {
 			continue
 		}
 		if err != nil {

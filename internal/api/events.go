@@ -60,6 +60,9 @@ func (s *server) newEventStream(request *http.Request) (*eventStream, error) {
 	if stream.member != s.Self && query.Get(cursorName) == client.CursorLatest {
 		stream.expirySequence = 0
 	}
+	if err == nil {
+		_, err = s.Store.FindCoveredEnd(stream.member, stream.position)
+	}
 	return stream, cmp.Or(query.err, err)
 }
 
@@ -197,6 +200,11 @@ func (e *eventStream) sendFinalChunk(ledgerSize uint64) error {
 	if e.position >= ledgerSize {
 		return nil
 	}
+	coveredEnd, err := e.Store.FindCoveredEnd(e.member, e.position)
+	if err != nil {
+		return err
+	}
+	ledgerSize = min(ledgerSize, coveredEnd)
 	readEntries := e.Store.ReadEntries
 	if e.member == e.Self {
 		readEntries = e.Store.ReadMemberEntries

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/api/operationbuilder"
-	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/submission/outbox"
@@ -55,6 +54,10 @@ func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 	}
 	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "this node knows no operation %s of %s up to ledger size %d; that does not mean that it failed",
 		key.ID, s.getMemberName(key.Member), head.Checkpoint.LedgerSize)
+	if pruned := s.Store.CheckIDCoverage(key.Member); pruned != nil {
+		problem = s.convertToProblem(pruned)
+		problem.Detail = fmt.Sprintf("operation %s of %s has not arrived or is pruned; %s", key.ID, s.getMemberName(key.Member), problem.Detail)
+	}
 	problem.IsRetryable, problem.Checkpoint = true, new(s.describeCheckpoint(head, isCurrent))
 	return state, problem
 }
@@ -102,11 +105,11 @@ func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) e
 		problem.IsRetryable = !state.Status.IsTerminal()
 		return problem
 	}
-	head := s.Store.GetHead()
-	evidence := receiptbuilder.Evidence{Entry: ledger.Entry{Position: state.Position, Operation: state.Operation, Outcome: state.Outcome}, Certificate: head.Certificate}
-	if evidence.InclusionPath, err = s.Store.ProveInclusion(state.Position, head.Checkpoint.LedgerSize); err != nil {
+	proof, err := s.Store.ProveEntry(state.Position)
+	if err != nil {
 		return err
 	}
+	evidence := receiptbuilder.Evidence{Entry: proof.Entry, InclusionPath: proof.InclusionPath, Certificate: proof.Certificate}
 	for _, transition := range s.Store.GetTransitions() {
 		evidence.Transitions = append(evidence.Transitions, transition.Certificate)
 	}

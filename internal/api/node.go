@@ -61,6 +61,7 @@ func (s *server) getStatus(writer http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(writer, http.StatusOK, &client.StatusReport{
 		Member:     s.getMemberName(s.Self),
 		NodeStatus: status,
+		History:    s.describeHistory(),
 		Checkpoint: s.describeCheckpoint(s.Store.GetHead(), status.State == client.NodeReady),
 		Time:       time.Now().UTC().Truncate(time.Millisecond),
 	})

@@ -51,6 +51,9 @@ func (s *server) convertToProblem(err error) *client.Problem {
 	if invalid, isInvalid := errors.AsType[*operationbuilder.FieldError](err); isInvalid {
 		return withReason(invalid.Reason, newFieldProblem(http.StatusUnprocessableEntity, invalid.Field, "%s", invalid.Detail))
 	}
+	if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned {
+		return s.describePruned(pruned)
+	}
 	switch {
 	case errors.Is(err, outbox.ErrBatchRefused):
 		return newProblem(http.StatusUnprocessableEntity, client.CodeBatchRefused, "%v", err)

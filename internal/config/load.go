@@ -66,6 +66,7 @@ func (f *File) Resolve(directory string, logOutput io.Writer) (node.Config, erro
 	r.recordError("member", protocol.ValidateName(f.Member))
 	r.recordError("peer.listen_address", ValidateAddress(f.Peer.ListenAddress))
 	r.resolveConsensus(f, &config)
+	config.History = r.resolveHistory(f, config.Genesis)
 	return config, errors.Join(r.errors...)
 }
 

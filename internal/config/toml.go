@@ -18,6 +18,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/snapshot"
 )
 
 // Defaults that commands share with the configuration.
@@ -59,6 +60,10 @@ type File struct {
 		BroadcastMode     string `toml:"broadcast_mode"`
 		VoteDissemination string `toml:"vote_dissemination"`
 	} `toml:"consensus"`
+	History struct {
+		Retention        string `toml:"retention"`
+		MaxReplayEntries uint64 `toml:"max_replay_entries"`
+	} `toml:"history"`
 	Log struct {
 		Level  string `toml:"level"`
 		Format string `toml:"format"`
@@ -74,6 +79,7 @@ func GetDefaultFile() File {
 	file.Consensus.MinimumLead = consensus.DefaultMinimumLead
 	file.Consensus.BroadcastMode = BroadcastModeNames[broadcast.ModeShards]
 	file.Consensus.VoteDissemination = voterelay.ModeAutomatic.String()
+	file.History.Retention, file.History.MaxReplayEntries = RetainAll, snapshot.DefaultMaxReplayEntryCount
 	file.Log.Level, file.Log.Format = "info", "text"
 	return file
 }

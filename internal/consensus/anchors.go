@@ -92,7 +92,7 @@ func (c *Core) adoptAnchor(anchor protocol.Anchor) {
 		return
 	}
 	block := c.dag.GetBlock(anchor.Block)
-	if block == nil {
+	if block == nil || (c.chain.isUncertified && !block.HasOnChain(c.chain.final)) {
 		return
 	}
 	if !block.HasOnChain(c.chain.final) {

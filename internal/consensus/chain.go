@@ -14,6 +14,9 @@ type selectedChain struct {
 	final       *dag.Block
 	anchor      protocol.Anchor
 	anchorBlock *dag.Block
+	// isUncertified is set while final comes from a snapshot. The view that finalized it is then unknown,
+	// so a notarization above anchor may be an abandoned one.
+	isUncertified bool
 	// descendants are the blocks with anchorBlock on their chain, itself included.
 	descendants []*dag.Block
 	// blocks is the chain from final, exclusive, to the best descendant.
@@ -85,7 +88,7 @@ func (s *selectedChain) setFinal(final *dag.Block) {
 			delete(s.acceptedAt, merged)
 		}
 	}
-	s.blocks, s.final = slices.Delete(s.blocks, 0, count), final
+	s.blocks, s.final, s.isUncertified = slices.Delete(s.blocks, 0, count), final, false
 	s.version++
 }
 

@@ -66,7 +66,7 @@ func (c *Core) produceIfDue(now time.Time) {
 func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) {
 	isThrottled := c.isStalled(now) && !c.config.IgnoresStalls
 	best := c.findBestParent(slot)
-	if best == nil || c.mayHaveSigned(slot) || c.progress.isFarBehind || (isThrottled && slot%stalledSlotStride != 0) {
+	if best == nil || c.chain.isUncertified || c.mayHaveSigned(slot) || c.progress.isFarBehind || (isThrottled && slot%stalledSlotStride != 0) {
 		return
 	}
 	var batches []*protocol.Batch

@@ -15,7 +15,7 @@ import (
 
 // StoredState is what a Core resumes from, besides its BlockStore.
 type StoredState struct {
-	// Head is the state after the last commit, and Certificate its finalization (nil at genesis).
+	// Head is the state after the last commit, and Certificate its finalization (nil at genesis and at a snapshot).
 	Head        *ledger.Summary
 	Certificate *protocol.Certificate
 	// EpochEnds holds the finalization that ended each finished epoch.
@@ -63,7 +63,12 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	isUncertified := stored.Certificate == nil && stored.Head.Height > 0
+	if isUncertified && len(stored.EpochEnds) > 0 {
+		stored.Certificate = stored.EpochEnds[len(stored.EpochEnds)-1] // Voting starts at view 0 of the head's epoch.
+	}
 	c.restoreAnchors(final, stored)
+	c.chain.isUncertified = isUncertified
 	c.fetcher.SetFinalSlot(now, final.Slot)
 
 	votingConfig := finality.Config{Network: network, Self: config.Self, Signer: config.Signer, Chain: votingChain{c}, Peers: config.Peers, Nonce: config.Nonce}

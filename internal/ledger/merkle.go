@@ -44,10 +44,11 @@ func extendLog(diff *Diff) {
 		frontier = append(frontier, node.Hash)
 		diff.Checkpoint.LedgerSize++
 	}
-	diff.Frontier, diff.Checkpoint.LogRoot = frontier, computeLogRoot(frontier)
+	diff.Frontier, diff.Checkpoint.LogRoot = frontier, ComputeLogRoot(frontier)
 }
 
-func computeLogRoot(frontier []protocol.Hash) protocol.Hash {
+// ComputeLogRoot returns the root of the log with the given frontier.
+func ComputeLogRoot(frontier []protocol.Hash) protocol.Hash {
 	if len(frontier) == 0 {
 		return sha256.Sum256(nil)
 	}

@@ -86,7 +86,7 @@ func readSummary(reader *codec.Reader, network *protocol.Network) *Summary {
 }
 
 func (s *Summary) validateFrontier() error {
-	if len(s.Frontier) != bits.OnesCount64(s.Checkpoint.LedgerSize) || computeLogRoot(s.Frontier) != s.Checkpoint.LogRoot {
+	if len(s.Frontier) != bits.OnesCount64(s.Checkpoint.LedgerSize) || ComputeLogRoot(s.Frontier) != s.Checkpoint.LogRoot {
 		return errors.New("the frontier does not match the checkpoint's ledger size and log root")
 	}
 	return nil

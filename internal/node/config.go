@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/snapshot"
 )
 
 // Config is everything that a node needs to run, with files already read and defaults applied.
@@ -40,6 +41,8 @@ type Config struct {
 	MinimumLead       int
 	BroadcastMode     broadcast.Mode
 	VoteDissemination voterelay.Mode
+
+	History snapshot.Settings
 
 	Logger *slog.Logger
 	Hooks  Hooks

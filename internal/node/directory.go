@@ -101,9 +101,9 @@ func addRecoveryStep(err error, dataDirectory string) error {
 	case errors.Is(err, syscall.EIO):
 		return fmt.Errorf("%w; repair or replace the disk of %s and reboot, then start the node again", err, dataDirectory)
 	case errors.Is(err, durablefile.ErrCorrupt):
-		return fmt.Errorf("%w; move %q and %q out of %s and start the node again, which fetches them from its peers; "+
+		return fmt.Errorf("%w; move %q, %q and %q out of %s and start the node again, which fetches them from its peers; "+
 			"if the damaged file is in %q, move that directory out instead and resubmit the transfers that have no terminal status",
-			err, blocksDirectoryName, stateDirectoryName, dataDirectory, outboxDirectoryName)
+			err, blocksDirectoryName, stateDirectoryName, snapshotDirectoryName, dataDirectory, outboxDirectoryName)
 	}
 	return err
 }

@@ -117,6 +117,8 @@ func (i *inbound) handleFrame(from protocol.MemberIndex, messageType protocol.Me
 			return err
 		}
 		return i.verifyAndDeliver(from, message, i.getAllowance(from).batches)
+	case protocol.FirstSnapshotMessageType:
+		return i.snapshots.HandleFrame(from, messageType, payload)
 	case protocol.FirstFetchMessageType:
 		return i.handleFetchFrame(from, messageType, payload)
 	}

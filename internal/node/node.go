@@ -25,6 +25,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/votelog"
@@ -61,6 +62,7 @@ type node struct {
 	transport    *transport.Transport
 	broadcaster  *broadcast.Broadcaster
 	submissions  *outbox.Service
+	snapshots    *snapshot.Service
 	inbound      *inbound
 	sendEnvelope func(protocol.Envelope)
 
@@ -78,11 +80,11 @@ type node struct {
 	tentativeChain atomic.Pointer[[]*ledger.Diff]
 }
 
-// Run runs a node until ctx ends, when it returns nil, or until an error that needs the operator.
-func Run(ctx context.Context, config Config) (err error) {
+// runUntilRestart opens and runs every component, and closes them before it returns.
+func runUntilRestart(ctx context.Context, config Config, network *protocol.Network) (err error) {
 	group, groupContext := errgroup.WithContext(ctx)
 	n := &node{
-		Config: config, network: protocol.NewNetwork(config.Genesis), registry: prometheus.NewRegistry(), done: groupContext.Done(),
+		Config: config, network: network, registry: prometheus.NewRegistry(), done: groupContext.Done(),
 		events: make(chan consensus.Event, eventQueueLength), syncJobs: make(chan consensus.Output, syncQueueLength),
 		commits: make(chan consensus.Commit, commitQueueLength), requests: make(chan peerRequest, requestQueueLength),
 		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()), fileSystem: backup.NewFileSystem(),
@@ -121,6 +123,9 @@ func (n *node) open() ([]func(context.Context) error, error) {
 	if err := n.openNetwork(consensusSigner); err != nil {
 		return nil, err
 	}
+	if err := n.openSnapshots(consensusSigner); err != nil {
+		return nil, err
+	}
 	if err := n.openCore(consensusSigner, stored); err != nil {
 		return nil, err
 	}
@@ -130,6 +135,7 @@ func (n *node) open() ([]func(context.Context) error, error) {
 	}
 	return []func(context.Context) error{
 		n.runCore, n.runSync, n.runCommits, n.runServer, n.runEpochChanges, n.transport.Run, n.broadcaster.Run, n.submissions.Run, serveAPI,
+		n.snapshots.Run, n.snapshots.RunServer,
 	}, nil
 }
 
@@ -154,10 +160,14 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 		return stored, err
 	}
 	n.closers = append(n.closers, n.blocks)
-	if n.state, err = statestore.Open(statestore.Config{
+	stateConfig := statestore.Config{
 		Directory: n.getPath(stateDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.self, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
-		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) },
-	}); err != nil {
+		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) }, CapturesSnapshots: true,
+	}
+	if err := n.getSnapshotDirectory().InstallPending(stateConfig, n.blocks); err != nil {
+		return stored, err
+	}
+	if n.state, err = statestore.Open(stateConfig); err != nil {
 		return stored, err
 	}
 	n.closers = append(n.closers, n.state)

@@ -6,6 +6,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
@@ -15,7 +16,7 @@ func (n *node) routeEnvelope(envelope protocol.Envelope) {
 		n.localEvents.add(consensus.MessageEvent{From: n.self, Message: protocol.AssumeVerified(envelope.Message)})
 		envelope.Recipients = slices.Delete(slices.Clone(envelope.Recipients), index, index+1)
 	}
-	if len(envelope.Recipients) > 0 {
+	if len(envelope.Recipients) > 0 && !n.isSuspendedRequest(envelope.Message) {
 		n.inbound.expectResponses(envelope)
 		n.transport.Send(selectLane(envelope.Message), envelope)
 	}
@@ -26,7 +27,7 @@ func selectLane(message protocol.Message) transport.Lane {
 	if response, isResponse := message.(*catchup.EncodedBlockResponse); isResponse {
 		message = response.Request
 	}
-	if request, isRequest := message.(*catchup.BlockRequest); isRequest && request.IsBulk {
+	if request, isRequest := message.(*catchup.BlockRequest); (isRequest && request.IsBulk) || snapshot.IsBulk(message) {
 		return transport.LaneHistory
 	}
 	if message.GetType().GetRange() == protocol.FirstFinalityMessageType {

@@ -23,7 +23,7 @@ type storedHistory struct {
 }
 
 func (h storedHistory) GetChainRange() (firstHeight, lastHeight uint64) {
-	return 1, h.state.GetHead().Height
+	return h.state.GetCoverage().BaseHeight + 1, h.state.GetHead().Height
 }
 
 func (h storedHistory) ReadChainLink(height uint64) (catchup.ChainLink, error) {
@@ -40,7 +40,7 @@ func (n *node) runServer(ctx context.Context) error {
 			return nil
 		case request := <-n.requests:
 			refusedCount := server.RefusedCount
-			responses, err := server.HandleRequest(time.Now(), request.from, request.message)
+			responses, err := n.answerRequest(server, request)
 			if err != nil {
 				return err
 			}
@@ -50,4 +50,14 @@ func (n *node) runServer(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// answerRequest sends no history if the first part of the requested range is pruned.
+func (n *node) answerRequest(server *catchup.Server, request peerRequest) ([]protocol.Message, error) {
+	if history, isHistory := request.message.(*catchup.HistoryRequest); !isHistory || history.AfterSlot >= n.state.GetCoverage().BaseSlot {
+		if responses, err := server.HandleRequest(time.Now(), request.from, request.message); !statestore.IsPruned(err) {
+			return responses, err
+		}
+	}
+	return []protocol.Message{&catchup.HistoryResponse{}}, nil
 }

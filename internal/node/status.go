@@ -93,6 +93,9 @@ func listEvidence(epoch *protocol.Epoch, status consensus.Status) []client.Equiv
 func (n *node) GetStatus() api.NodeStatus {
 	snapshot := n.status.Load()
 	report := snapshot.report
+	if activity := n.snapshots.GetActivity(); activity != "" && report.State != client.NodeReady {
+		report.State, report.Reason, report.IsRefusingSubmissions = client.NodeSyncing, activity, true
+	}
 	if age := time.Since(snapshot.takenAt); age > maxStatusAge {
 		report.State, report.IsRefusingSubmissions = client.NodeSyncing, true
 		report.Reason = fmt.Sprintf("consensus has not run for %s: the process or its disk was paused", age.Round(time.Second))

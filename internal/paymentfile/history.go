@@ -121,7 +121,7 @@ func (f *File) loadHistory(ctx context.Context, node *client.Client, allSeries [
 
 func (s *series) loadOperation(ctx context.Context, node *client.Client, member string, index int) error {
 	operation, err := node.GetTransfer(ctx, member, s.getID(index), client.Options{})
-	if client.HasCode(err, client.CodeNotFound) {
+	if client.IsAbsent(err) {
 		return nil
 	}
 	s.operations[index] = &operation

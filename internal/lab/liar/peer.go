@@ -8,6 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/snapshot"
 )
 
 const (
@@ -106,6 +107,15 @@ func rewriteResponse(behaviors behavior, message protocol.Message) protocol.Mess
 	case *catchup.EncodedBlockResponse, *catchup.Unavailable:
 		if behaviors.hasAny(blockWithholders | falseHistory) {
 			return nil
+		}
+	case *snapshot.ChunkResponse:
+		if behaviors.hasAny(stallHistory) {
+			return nil
+		}
+		if behaviors.hasAny(falseHistory) && len(response.Data) > 0 {
+			data := slices.Clone(response.Data)
+			data[0]++ // In a chunk of accounts, this is a balance.
+			return &snapshot.ChunkResponse{Hash: response.Hash, Data: data}
 		}
 	case *catchup.AnchorResponse:
 		if behaviors.hasAny(stallHistory) {

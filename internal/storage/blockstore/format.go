@@ -71,20 +71,27 @@ func getRecordPrefix(slot protocol.Slot) []byte {
 }
 
 func indexItem(batch *pebbledb.Batch, i item, location recordlog.Location) error {
-	var key []byte
 	value := location.AppendTo(nil)
 	if err := batch.Set(lastIndexedKey, value, nil); err != nil {
 		return err
 	}
+	if i.record != nil {
+		value = i.appendTo(nil)
+	} else if i.certificate == nil {
+		value = i.header.AppendTo(value)
+	}
+	return batch.Set(i.getKey(), value, nil)
+}
+
+// getKey returns the item's key in the index.
+func (i item) getKey() []byte {
 	switch {
 	case i.certificate != nil:
-		key = getCertificateKey(i.certificate.View)
+		return getCertificateKey(i.certificate.View)
 	case i.record != nil:
-		key, value = i.header.Hash.AppendTo(getRecordPrefix(i.header.Slot)), i.appendTo(nil)
-	default:
-		key, value = getBlockKey(i.header.Hash), i.header.AppendTo(value)
+		return i.header.Hash.AppendTo(getRecordPrefix(i.header.Slot))
 	}
-	return batch.Set(key, value, nil)
+	return getBlockKey(i.header.Hash)
 }
 
 // indexLogTail indexes the log records that follow the last indexed one.

@@ -69,13 +69,33 @@ func (s *Store) ReadCertificate(view protocol.View) (*protocol.Certificate, erro
 }
 
 // ScanRecords visits the flushed DAG records from fromSlot upward, in ascending slot order.
-func (s *Store) ScanRecords(fromSlot protocol.Slot, visit func(header *protocol.Header, record []byte) error) (err error) {
-	iterator, err := s.index.NewIter(&pebble.IterOptions{LowerBound: getRecordPrefix(fromSlot), UpperBound: []byte{kindRecord + 1}})
+func (s *Store) ScanRecords(fromSlot protocol.Slot, visit func(header *protocol.Header, record []byte) error) error {
+	return s.scanRecords(getRecordPrefix(fromSlot), []byte{kindRecord + 1}, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+}
+
+// ScanPast visits the DAG records of block, which is in slot, and of its past from fromSlot upward, in
+// descending order of slot and hash. That sequence is equal on all nodes.
+func (s *Store) ScanPast(block protocol.Hash, slot, fromSlot protocol.Slot, visit func(header *protocol.Header, record []byte) error) error {
+	isInPast := map[protocol.Hash]bool{block: true}
+	return s.scanRecords(getRecordPrefix(fromSlot), getRecordPrefix(slot+1), (*pebble.Iterator).Last, (*pebble.Iterator).Prev, func(header *protocol.Header, record []byte) error {
+		if !isInPast[header.Hash] {
+			return nil
+		}
+		delete(isInPast, header.Hash)
+		for _, parent := range header.Parents {
+			isInPast[parent] = true
+		}
+		return visit(header, record)
+	})
+}
+
+func (s *Store) scanRecords(lowerBound, upperBound []byte, start, advance func(*pebble.Iterator) bool, visit func(*protocol.Header, []byte) error) (err error) {
+	iterator, err := s.index.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.wrapCorruption(iterator.Close())) }()
-	for iterator.First(); iterator.Valid(); iterator.Next() {
+	for isValid := start(iterator); isValid; isValid = advance(iterator) {
 		stored, err := codec.Decode(slices.Clone(iterator.Value()), readItem)
 		if err != nil {
 			return s.wrapCorruption(err)
@@ -93,7 +113,11 @@ func (s *Store) readLogRecord(key []byte) ([]byte, error) {
 	if !isFound {
 		return nil, err
 	}
-	return s.log.Read(location)
+	payload, err := s.log.Read(location)
+	if errors.Is(err, recordlog.ErrDeleted) {
+		return nil, nil // Prune ran after the index was read.
+	}
+	return payload, err
 }
 
 // readIndex decodes the start of the index value of key. The result of read must not alias the value.

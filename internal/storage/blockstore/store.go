@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	segmentSizeBytes = 128 << 20
+	defaultSegmentSizeBytes = 128 << 20
 	// maxCachedBytes bounds the decoded blocks that wait for execution. Beyond it the oldest written
 	// ones are dropped, and read again when needed.
 	maxCachedBytes = 128 << 20
@@ -35,6 +35,8 @@ type Store struct {
 	log       *recordlog.Log
 	index     *pebbledb.DB
 	buffer    []byte // Reused by Flush.
+	// firstSegmentSlot is a slot that the first log segment is known to reach. Only Prune uses it.
+	firstSegmentSlot protocol.Slot
 
 	mutex sync.Mutex
 	// unwritten holds the additions since the last Flush, in order.
@@ -54,6 +56,10 @@ type cachedBlock struct {
 
 // Open opens the store in directory, and creates it if absent.
 func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Store, error) {
+	return openWithSegmentSize(fs, directory, logger, defaultSegmentSizeBytes)
+}
+
+func openWithSegmentSize(fs vfs.FS, directory string, logger *slog.Logger, segmentSizeBytes int) (*Store, error) {
 	log, err := recordlog.Open(fs, fs.PathJoin(directory, "log"), recordlog.Options{SegmentSizeBytes: segmentSizeBytes})
 	if err != nil {
 		return nil, err

@@ -34,6 +34,7 @@ func (s *Store) Commit(diffs []*ledger.Diff, certificate *protocol.Certificate) 
 	if err != nil {
 		return fmt.Errorf("invalid commit: %w", err)
 	}
+	s.markSnapshotPoints(record, diffs)
 	location, err := s.writeCommit(record, diffs, certificate)
 	if err == nil {
 		head := Head{Summary: diffs[len(diffs)-1].Summary, Certificate: certificate}
@@ -167,6 +168,7 @@ func (s *Store) applyCommit(record *commitRecord, location recordlog.Location, h
 	}
 	for index := range record.changes {
 		s.accounts.Apply(record.changes[index].accounts)
+		s.startCapture(record.changes[index].capturedSummary)
 		// Readers of earlier states never look beyond their own length, so the array is shared.
 		next.references = append(next.references, record.changes[index].Reference)
 	}

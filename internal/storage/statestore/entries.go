@@ -1,30 +1,51 @@
 package statestore
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// FindEntry returns the latest entry with key in all the history that the store holds.
+// FindEntry returns the latest entry with key in all the history that the store holds. A PrunedError
+// means that the key has, or may have, an entry that is not held.
 func (s *Store) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
 	consumption, isFound, err := s.ids.FindInHistory(key)
+	position := consumption.Position
+	if err == nil && !isFound && s.GetCoverage().FirstIndexedPosition > 0 {
+		position, isFound, err = s.archive.findPosition(key)
+	}
 	if err != nil || !isFound {
 		return ledger.Entry{}, false, err
 	}
-	entries, err := s.readEntries(s.waitForAppliedHead(), consumption.Position, 1)
-	if err != nil {
-		return ledger.Entry{}, false, err
+	if position == unknownPosition {
+		return ledger.Entry{}, false, s.GetCoverage().newError()
 	}
-	if len(entries) == 0 || entries[0].Operation.GetKey() != key {
-		return ledger.Entry{}, false, fmt.Errorf("%w: %s maps ID %s of member %d to position %d, which does not hold it",
-			ErrCorrupt, s.getPath(idIndexDirectory), key.ID, key.Member, consumption.Position)
+	entry, err := s.readEntry(s.waitForAppliedHead(), position)
+	if err == nil && entry.Operation.GetKey() != key {
+		err = fmt.Errorf("%w: %s maps ID %s of member %d to position %d, which does not hold it", ErrCorrupt, s.getPath(idIndexDirectory), key.ID, key.Member, position)
 	}
-	return entries[0], true, nil
+	return entry, err == nil, err
 }
 
-// ReadEntries returns the entries from position from on: limit of them, or all up to the head.
+// readEntry returns the entry at position, which is in the member history if the ledger is pruned there.
+func (s *Store) readEntry(head Head, position uint64) (ledger.Entry, error) {
+	entries, err := s.readEntries(head, position, 1)
+	if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned {
+		if entries, err = s.history.ReadEntries(position, position+1, 1); err == nil && len(entries) == 0 {
+			pruned.EntryPosition, err = &position, pruned
+		}
+	}
+	if err != nil || len(entries) == 0 {
+		return ledger.Entry{}, cmp.Or(err, fmt.Errorf("%w: position %d is not below ledger size %d", ErrOutOfRange, position, head.Checkpoint.LedgerSize))
+	}
+	return entries[0], nil
+}
+
+// ReadEntries returns the entries from position from on: limit of them, or all up to the head. It
+// returns a PrunedError if the first is not held.
 func (s *Store) ReadEntries(from uint64, limit int) ([]ledger.Entry, error) {
 	return s.readEntries(s.GetHead(), from, limit)
 }
@@ -34,8 +55,17 @@ func (s *Store) readEntries(head Head, from uint64, limit int) ([]ledger.Entry, 
 		return nil, nil
 	}
 	end := from + min(uint64(limit), head.Checkpoint.LedgerSize-from)
+	return readCovered(s, func(coverage *Coverage) ([]ledger.Entry, error) {
+		if from < coverage.FirstPosition {
+			return nil, coverage.newError()
+		}
+		return s.readEntryRange(coverage.BaseHeight, head, from, end)
+	})
+}
+
+func (s *Store) readEntryRange(baseHeight uint64, head Head, from, end uint64) ([]ledger.Entry, error) {
 	entries := make([]ledger.Entry, 0, end-from)
-	for height, position := uint64(0), from; position < end; position = from + uint64(len(entries)) {
+	for height, position := baseHeight, from; position < end; position = from + uint64(len(entries)) {
 		var err error
 		if height, err = s.searchHeights(height+1, head.Height, func(entry heightEntry) bool { return entry.ledgerSize > position }); err != nil {
 			return nil, err

@@ -67,14 +67,23 @@ func (s *Store) searchHeights(low, high uint64, isReached func(heightEntry) bool
 	}
 }
 
-// findFirstPosition returns the number of entries that executed before slot.
+// findFirstPosition returns a position that separates the member's entries before slot from its others.
 func (s *Store) findFirstPosition(head Head, slot protocol.Slot) (uint64, error) {
-	height, err := s.searchHeights(1, head.Height, func(entry heightEntry) bool { return entry.Slot >= slot })
-	if err != nil {
-		return 0, err
-	}
-	previous, err := s.readHeightEntry(height - 1)
-	return previous.ledgerSize, err
+	return readCovered(s, func(coverage *Coverage) (uint64, error) {
+		if coverage.BaseHeight > 0 && slot <= coverage.BaseSlot {
+			position, isFound, err := s.archive.findFirstPosition(slot)
+			if !isFound {
+				position = coverage.FirstPosition
+			}
+			return position, err
+		}
+		height, err := s.searchHeights(coverage.BaseHeight+1, head.Height, func(entry heightEntry) bool { return entry.Slot >= slot })
+		if err != nil || height == coverage.BaseHeight+1 {
+			return coverage.FirstPosition, err
+		}
+		previous, err := s.readHeightEntry(height - 1)
+		return previous.ledgerSize, err
+	})
 }
 
 // subtractDuration returns the earliest slot that is within durationMs of slot.
@@ -93,20 +102,27 @@ func compareReferenceSlot(reference protocol.Reference, slot protocol.Slot) int 
 	return cmp.Compare(reference.Slot, slot)
 }
 
-// readReferences returns the chain blocks within the maximum lifetime of the one at height.
-func (s *Store) readReferences(height uint64) ([]protocol.Reference, error) {
+// countReferences returns how many chain blocks up to height can be within its maximum lifetime.
+func (s *Store) countReferences(height uint64) uint64 {
 	// Slots strictly increase along the chain, so a lifetime has no more heights than slots.
 	timing := s.config.Network.Timing
-	count := min(height, uint64(timing.CountSlots(timing.MaxLifetimeMs))+1)
+	return min(height, uint64(timing.CountSlots(timing.MaxLifetimeMs))+1)
+}
+
+// readLatestReferences returns the last countReferences chain blocks up to height.
+func (s *Store) readLatestReferences(height uint64) (references []protocol.Reference, _ error) {
+	count := s.countReferences(height)
 	encoded, err := s.heights.Read(height-count, int(count))
-	if err != nil {
-		return nil, err
-	}
-	references := []protocol.Reference{{Block: s.config.Network.GenesisHash}}
 	for element := range slices.Chunk(encoded, heightEntrySizeBytes) {
 		references = append(references, decodeHeightEntry(element).Reference)
 	}
-	return s.dropOldReferences(references), nil
+	return references, err
+}
+
+// readReferences returns the chain blocks within the maximum lifetime of the one at height.
+func (s *Store) readReferences(height uint64) ([]protocol.Reference, error) {
+	references, err := s.readLatestReferences(height)
+	return s.dropOldReferences(slices.Insert(references, 0, protocol.Reference{Block: s.config.Network.GenesisHash})), err
 }
 
 // HasChainBlock implements ledger.FinalState.

@@ -22,7 +22,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/accounttable"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/arrayfile"
-	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/idindex"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
@@ -35,6 +34,8 @@ const (
 	merkleFileName         = "merkle.v1"
 	idIndexDirectory       = "ids"
 	memberHistoryDirectory = "history"
+	coverageFileName       = "coverage"
+	archiveDirectory       = "archive"
 )
 
 // limits are the sizes that tests reduce, to reach every code path with little data.
@@ -57,7 +58,9 @@ func Open(config Config) (*Store, error) { return openWithLimits(config, default
 func openWithLimits(config Config, limits limits) (*Store, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	store := &Store{config: config, limits: limits, blocks: newBlockCache(config.Blocks)}
+	store := &Store{config: config, limits: limits, blocks: newBlockCache(config.Blocks), captures: make(chan *Capture, 1)}
+	store.archive.store = store
+	store.coverage.Store(&Coverage{})
 	store.metrics = newMetrics(store)
 	store.ctx, store.cancel = context.WithCancelCause(context.Background())
 	startTime := time.Now()
@@ -106,15 +109,20 @@ func (s *Store) recoverState() error {
 	if needsSavepoint {
 		head, err = s.loadOpeningBalances()
 	}
+	if err == nil {
+		err = s.loadPrunedCoverage()
+	}
+	if err == nil {
+		s.ids, err = s.openIDIndex(s.GetCoverage(), head.Checkpoint.Slot)
+	}
+	if err == nil {
+		err = s.finishInstallation()
+	}
 	if err != nil {
 		return err
 	}
-	s.ids, err = idindex.Open(idindex.Config{
-		FS: s.config.FS, Directory: s.getPath(idIndexDirectory), MemtableEntryCount: s.limits.memtableEntryCount,
-		WindowStart: s.subtractDuration(head.Checkpoint.Slot, s.config.Network.Timing.DuplicateWindowMs),
-	})
-	if err != nil {
-		return err
+	if baseHeight := s.GetCoverage().BaseHeight; head.Height < baseHeight || (baseHeight > 0 && !s.areDerivedFilesComplete(head.Summary)) {
+		return fmt.Errorf("%w: a file is missing or short, and the chain log up to height %d is not held to rebuild it", ErrCorrupt, baseHeight)
 	}
 	if head.Height > 0 && !s.areDerivedFilesComplete(head.Summary) {
 		s.config.Logger.Warn("a derived file is missing or short; replaying the whole chain log")
@@ -130,7 +138,8 @@ func (s *Store) recoverState() error {
 
 func (s *Store) areDerivedFilesComplete(summary *ledger.Summary) bool {
 	ledgerSize := summary.Checkpoint.LedgerSize
-	return s.heights.GetInitialCount() >= summary.Height && s.merkleNodes.GetInitialCount() >= countStoredMerkleNodes(ledgerSize) &&
+	merkleNodeCount := max(s.merkleNodes.GetInitialCount(), countStoredMerkleNodes(s.GetCoverage().FirstPosition))
+	return s.heights.GetInitialCount() >= summary.Height && merkleNodeCount >= countStoredMerkleNodes(ledgerSize) &&
 		s.ids.GetLedgerSize() >= ledgerSize && s.history.GetLedgerSize() >= ledgerSize
 }
 

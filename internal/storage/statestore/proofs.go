@@ -1,6 +1,7 @@
 package statestore
 
 import (
+	"cmp"
 	"fmt"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -38,7 +39,31 @@ func (s *Store) ProveInclusion(position, ledgerSize uint64) ([]protocol.Hash, er
 	if headSize := s.GetHead().Checkpoint.LedgerSize; position >= ledgerSize || ledgerSize > headSize {
 		return nil, fmt.Errorf("%w: expected position %d < ledger size %d <= committed size %d", ErrOutOfRange, position, ledgerSize, headSize)
 	}
-	return convertProof(tlog.ProveRecord(int64(ledgerSize), int64(position), tlog.HashReaderFunc(s.readMerkleHashes)))
+	return convertProof(tlog.ProveRecord(int64(ledgerSize), int64(position), newHashReader(s.readMerkleHash)))
+}
+
+// EntryProof is an entry with its audit path to the checkpoint of a finalization.
+type EntryProof struct {
+	Entry         ledger.Entry
+	InclusionPath []protocol.Hash
+	Certificate   *protocol.Certificate
+}
+
+// ProveEntry proves the entry at position in the head, or a pruned own entry in an earlier checkpoint.
+func (s *Store) ProveEntry(position uint64) (EntryProof, error) {
+	return readCovered(s, func(coverage *Coverage) (proof EntryProof, err error) {
+		head := s.GetHead()
+		if proof.Entry, err = s.readEntry(head, position); err != nil {
+			return proof, err
+		}
+		if position < coverage.FirstPosition {
+			proof.InclusionPath, proof.Certificate, err = s.archive.proveInclusion(position)
+			return proof, err
+		}
+		proof.Certificate = head.Certificate
+		proof.InclusionPath, err = s.ProveInclusion(position, head.Checkpoint.LedgerSize)
+		return proof, err
+	})
 }
 
 // ProveConsistency returns the RFC 6962 proof that the ledger of newSize entries extends that of
@@ -50,7 +75,7 @@ func (s *Store) ProveConsistency(oldSize, newSize uint64) ([]protocol.Hash, erro
 	if oldSize == 0 {
 		return []protocol.Hash{}, nil
 	}
-	return convertProof(tlog.ProveTree(int64(newSize), int64(oldSize), tlog.HashReaderFunc(s.readMerkleHashes)))
+	return convertProof(tlog.ProveTree(int64(newSize), int64(oldSize), newHashReader(s.readMerkleHash)))
 }
 
 func convertProof(proof []tlog.Hash, err error) ([]protocol.Hash, error) {
@@ -64,31 +89,47 @@ func convertProof(proof []tlog.Hash, err error) ([]protocol.Hash, error) {
 	return hashes, nil
 }
 
-func (s *Store) readMerkleHashes(storedIndexes []int64) ([]tlog.Hash, error) {
-	hashes := make([]tlog.Hash, len(storedIndexes))
-	for resultIndex, storedIndex := range storedIndexes {
-		level, index := tlog.SplitStoredHashIndex(storedIndex)
-		var err error
-		if hashes[resultIndex], err = s.readMerkleHash(level, uint64(index)); err != nil {
-			return nil, err
+func newHashReader(readHash func(level int, index uint64) (tlog.Hash, error)) tlog.HashReaderFunc {
+	return func(storedIndexes []int64) (hashes []tlog.Hash, err error) {
+		hashes = make([]tlog.Hash, len(storedIndexes))
+		for resultIndex, storedIndex := range storedIndexes {
+			level, index := tlog.SplitStoredHashIndex(storedIndex)
+			if hashes[resultIndex], err = readHash(level, uint64(index)); err != nil {
+				return nil, err
+			}
 		}
+		return hashes, nil
 	}
-	return hashes, nil
 }
 
+// readMerkleHash returns a node that ends after the base or is on its frontier, or a PrunedError.
 func (s *Store) readMerkleHash(level int, index uint64) (tlog.Hash, error) {
-	if level >= ledger.StoredMerkleLevel {
-		encoded, err := s.merkleNodes.Read(getMerkleFileIndex(level, index), 1)
+	return readCovered(s, func(coverage *Coverage) (tlog.Hash, error) {
+		switch {
+		case (index+1)<<level <= coverage.FirstPosition:
+			for _, node := range coverage.listFrontierNodes() {
+				if int(node.Level) == level && node.Index == index {
+					return tlog.Hash(node.Hash), nil
+				}
+			}
+			return tlog.Hash{}, coverage.newError()
+		case level >= ledger.StoredMerkleLevel:
+			encoded, err := s.merkleNodes.Read(getMerkleFileIndex(level, index), 1)
+			if err != nil {
+				return tlog.Hash{}, err
+			}
+			return tlog.Hash(encoded), nil
+		case index<<level < coverage.FirstPosition:
+			left, leftErr := s.readMerkleHash(level-1, 2*index)
+			right, rightErr := s.readMerkleHash(level-1, 2*index+1)
+			return tlog.NodeHash(left, right), cmp.Or(leftErr, rightErr)
+		}
+		entries, err := s.ReadEntries(index<<level, 1<<level)
 		if err != nil {
 			return tlog.Hash{}, err
 		}
-		return tlog.Hash(encoded), nil
-	}
-	entries, err := s.ReadEntries(index<<level, 1<<level)
-	if err != nil {
-		return tlog.Hash{}, err
-	}
-	return hashPerfectSubtree(entries), nil
+		return hashPerfectSubtree(entries), nil
+	})
 }
 
 func hashPerfectSubtree(entries []ledger.Entry) tlog.Hash {

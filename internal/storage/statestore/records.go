@@ -97,6 +97,8 @@ type stateChange struct {
 	accounts     []ledger.AccountChange
 	keys         []protocol.OperationKey // One per entry.
 	merkleHashes []protocol.Hash         // In the order of the Merkle file.
+	// capturedSummary, which is not stored, is set if a snapshot is to be taken after the change.
+	capturedSummary *ledger.Summary
 }
 
 func (c *stateChange) getFirstPosition() uint64 { return c.ledgerSize - uint64(len(c.keys)) }
@@ -170,6 +172,16 @@ func readCommitRecord(reader *codec.Reader) *commitRecord {
 	return record
 }
 
+// AppendTo appends the encoding of t.
+func (t Transition) AppendTo(buffer []byte) []byte {
+	return appendConfiguration(t.Certificate.AppendTo(buffer), t.Configuration)
+}
+
+// ReadTransition decodes a transition.
+func ReadTransition(reader *codec.Reader) Transition {
+	return Transition{protocol.ReadCertificate(reader), readConfiguration(reader)}
+}
+
 func appendConfiguration(buffer []byte, configuration *protocol.Configuration) []byte {
 	encoded, err := json.Marshal(configuration)
 	if err != nil {
@@ -202,14 +214,19 @@ func (s *Store) describeInvalidRecord(location recordlog.Location, err error) er
 	return fmt.Errorf("%w: %s, segment %d, offset %d: %w", ErrCorrupt, s.getPath(chainLogDirectory), location.Segment, location.Offset, err)
 }
 
-// ReadChainRecord returns the record of a height from 1 to that of the head, or ErrOutOfRange.
+// ReadChainRecord returns the record of a height from 1 to that of the head, ErrOutOfRange or a PrunedError.
 func (s *Store) ReadChainRecord(height uint64) (ChainRecord, error) {
 	if headHeight := s.GetHead().Height; height == 0 || height > headHeight {
 		return ChainRecord{}, fmt.Errorf("%w: height is %d, expected 1 to %d", ErrOutOfRange, height, headHeight)
 	}
-	entry, err := s.readHeightEntry(height)
-	if err != nil {
-		return ChainRecord{}, err
-	}
-	return s.readChainRecordAt(entry.location)
+	return readCovered(s, func(coverage *Coverage) (ChainRecord, error) {
+		if height <= coverage.BaseHeight {
+			return ChainRecord{}, coverage.newError()
+		}
+		entry, err := s.readHeightEntry(height)
+		if err != nil {
+			return ChainRecord{}, err
+		}
+		return s.readChainRecordAt(entry.location)
+	})
 }

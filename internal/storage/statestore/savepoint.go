@@ -34,15 +34,14 @@ type savepointHead struct {
 	location    recordlog.Location
 	certificate *protocol.Certificate
 	transitions []Transition
+	coverage    Coverage
 	summary     []byte
 }
 
 func (h *savepointHead) appendTo(buffer []byte) []byte {
 	buffer = h.location.AppendTo(h.genesisHash.AppendTo(codec.AppendUint(buffer, savepointFormatVersion)))
-	buffer = codec.AppendList(appendOptionalCertificate(buffer, h.certificate), h.transitions, func(transition Transition, buffer []byte) []byte {
-		return appendConfiguration(transition.Certificate.AppendTo(buffer), transition.Configuration)
-	})
-	return append(buffer, h.summary...)
+	buffer = codec.AppendList(appendOptionalCertificate(buffer, h.certificate), h.transitions, Transition.AppendTo)
+	return append(h.coverage.appendTo(buffer), h.summary...)
 }
 
 func readSavepointHead(reader *codec.Reader) *savepointHead {
@@ -53,10 +52,9 @@ func readSavepointHead(reader *codec.Reader) *savepointHead {
 		genesisHash: protocol.ReadHash(reader),
 		location:    recordlog.ReadLocation(reader),
 		certificate: readOptionalCertificate(reader),
-		transitions: codec.ReadList(reader, "transition count", math.MaxInt, func(reader *codec.Reader) Transition {
-			return Transition{protocol.ReadCertificate(reader), readConfiguration(reader)}
-		}),
-		summary: reader.ReadRemainder(),
+		transitions: codec.ReadList(reader, "transition count", math.MaxInt, ReadTransition),
+		coverage:    *readCoverage(reader),
+		summary:     reader.ReadRemainder(),
 	}
 }
 
@@ -67,7 +65,8 @@ func (s *Store) getSavepointInterval() (sizeBytes int) {
 }
 
 func (s *Store) startSavepointIfDue() {
-	if s.bytesSinceLastSavepoint < s.getSavepointInterval() || !s.isWritingSavepoint.CompareAndSwap(false, true) {
+	isDue := s.bytesSinceLastSavepoint >= s.getSavepointInterval() || s.isSavepointRequested.Load()
+	if !isDue || !s.isWritingSavepoint.CompareAndSwap(false, true) {
 		return
 	}
 	s.bytesSinceLastSavepoint = 0
@@ -85,19 +84,28 @@ func (s *Store) writeSavepoint(head *headState) error {
 	if err := errors.Join(s.ids.Flush(), s.history.Sync(), s.heights.Sync(), s.merkleNodes.Sync()); err != nil {
 		return err
 	}
-	encodedHead := (&savepointHead{s.config.Network.GenesisHash, head.location, head.Certificate, head.transitions, head.AppendTo(nil)}).appendTo(nil)
-	err := durablefile.ReplaceInBackground(s.ctx, s.config.FS, s.getPath(savepointFileName), func(output io.Writer) error {
-		if err := durablefile.WriteFrame(output, encodedHead); err != nil {
-			return err
-		}
+	return s.replaceSavepoint(head, s.GetCoverage(), func(output io.Writer) error {
 		if err := s.accounts.WriteImage(output); err != nil {
 			return err
 		}
 		return durablefile.WriteFrame(output, codec.AppendUint(nil, s.waitForAppliedHead().Height))
 	})
+}
+
+// replaceSavepoint writes the first frame of a savepoint, and writeImage the others.
+func (s *Store) replaceSavepoint(head *headState, coverage *Coverage, writeImage func(io.Writer) error) error {
+	encodedHead := (&savepointHead{s.config.Network.GenesisHash, head.location, head.Certificate, head.transitions, *coverage, head.AppendTo(nil)}).appendTo(nil)
+	err := durablefile.ReplaceInBackground(s.ctx, s.config.FS, s.getPath(savepointFileName), func(output io.Writer) error {
+		if err := durablefile.WriteFrame(output, encodedHead); err != nil {
+			return err
+		}
+		return writeImage(output)
+	})
 	if err != nil {
 		return err
 	}
+	s.savepointHeight.Store(head.Height)
+	s.isSavepointRequested.Store(false)
 	s.metrics.savepointCount.Inc()
 	return nil
 }
@@ -147,5 +155,7 @@ func (s *Store) readSavepointHead(input io.Reader) (*headState, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.coverage.Store(&stored.coverage)
+	s.savepointHeight.Store(summary.Height)
 	return &headState{Head: Head{summary, stored.certificate}, location: stored.location, transitions: slices.Clip(stored.transitions)}, nil
 }

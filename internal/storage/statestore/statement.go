@@ -2,6 +2,7 @@ package statestore
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -38,16 +39,21 @@ type StatementPage struct {
 }
 
 // ReadMemberEntries returns up to limit entries, from position from on, in which Self is the member
-// or the creditor. It covers every commit that was visible when it was called.
+// or the creditor. It covers every commit that was visible when it was called, except for the gaps
+// that FindCoveredEnd reports.
 func (s *Store) ReadMemberEntries(from uint64, limit int) ([]ledger.Entry, error) {
 	return s.history.ReadEntries(from, s.GetHead().Checkpoint.LedgerSize, limit)
 }
 
-// ReadStatement returns one page of a statement, or ErrUnknownAccount.
+// ReadStatement returns one page of a statement, ErrUnknownAccount, or a PrunedError if the range has a gap.
 func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 	account, isFound, head := s.ReadAccount(s.config.Self, query.Account)
 	if !isFound {
 		return StatementPage{}, fmt.Errorf("%w %q", ErrUnknownAccount, query.Account)
+	}
+	nextGap, err := s.findGapAfter(query)
+	if err != nil {
+		return StatementPage{}, err
 	}
 	end := head.Checkpoint.LedgerSize
 	from, err := s.findFirstPosition(head, query.FromSlot)
@@ -68,6 +74,8 @@ func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 	switch {
 	case len(lines) > 0:
 		page.OpeningBalance, page.ClosingBalance = lines[0].GetBalanceBefore(), lines[len(lines)-1].Balance
+	case nextGap != nil && (next == nil || next.Entry.Position >= nextGap.EndPosition):
+		return StatementPage{}, nextGap.newError() // The balance may have changed in the gap.
 	case next != nil:
 		page.OpeningBalance, page.ClosingBalance = next.GetBalanceBefore(), next.GetBalanceBefore()
 	default: // Nothing changed the balance from the start of the page up to the head.
@@ -77,4 +85,17 @@ func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 		page.HasMore, page.NextCursor = true, next.Entry.Position
 	}
 	return page, nil
+}
+
+// findGapAfter returns the first gap after the range of query, or nil. If gaps overlap the range, it
+// returns the PrunedError of the last.
+func (s *Store) findGapAfter(query StatementQuery) (next *Gap, _ error) {
+	for _, gap := range slices.Backward(s.GetCoverage().Gaps) {
+		if query.ToSlot != 0 && query.ToSlot <= gap.FirstSlot {
+			next = &gap
+		} else if query.FromSlot < gap.EndSlot && query.Cursor < gap.EndPosition {
+			return nil, gap.newError()
+		}
+	}
+	return next, nil
 }

@@ -54,15 +54,17 @@ type Config struct {
 	// OpenBalances opens the opening balances file. It is called only if there is no savepoint.
 	OpenBalances func() (io.ReadCloser, error)
 	// Blocks must be usable during Open, which reads the blocks of the latest commits.
-	Blocks     BlockReader
-	Registerer prometheus.Registerer
-	Logger     *slog.Logger
+	Blocks BlockReader
+	// CapturesSnapshots requires a consumer of GetCaptures.
+	CapturesSnapshots bool
+	Registerer        prometheus.Registerer
+	Logger            *slog.Logger
 }
 
 // Head is the latest committed chain block.
 type Head struct {
 	*ledger.Summary
-	Certificate *protocol.Certificate // Nil at genesis.
+	Certificate *protocol.Certificate // Nil at genesis, and at a snapshot until the next commit.
 }
 
 // Transition is the end of an epoch: its last finalization and the configuration that follows.
@@ -95,6 +97,11 @@ type Store struct {
 	history       *memberhistory.History
 	blocks        *blockCache
 	metrics       *metrics
+	archive       archive
+
+	coverage    atomic.Pointer[Coverage]
+	captures    chan *Capture
+	isCapturing atomic.Bool
 
 	head atomic.Pointer[headState]
 	// applyMutex is held while accounts and IDs are ahead of head.
@@ -104,6 +111,8 @@ type Store struct {
 	recordBuffer            []byte
 	bytesSinceLastSavepoint int
 	isWritingSavepoint      atomic.Bool
+	isSavepointRequested    atomic.Bool
+	savepointHeight         atomic.Uint64
 
 	// ctx ends at Close or at the first failed write, which is then its cause.
 	ctx        context.Context
@@ -173,7 +182,7 @@ func (s *Store) Close() error {
 	}
 	s.cancel(ErrClosed)
 	s.background.Wait()
-	var errs []error
+	errs := []error{s.archive.closeDatabase()}
 	if s.history != nil {
 		errs = append(errs, s.history.Close())
 	}

@@ -56,6 +56,8 @@ func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {
 	return f
 }
 
+func (*fixture) ConfirmExpiry(*protocol.Operation) error { return nil }
+
 func (f *fixture) startService() {
 	sent := make(chan *protocol.Batch, 4096)
 	f.sent, f.config.Send = sent, func(envelope protocol.Envelope) {

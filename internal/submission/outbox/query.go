@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // GetState returns the state of any member's operation: from the final ledger, the outbox, the
@@ -133,6 +134,9 @@ func (s *Service) findAttemptLocked(key protocol.OperationKey) (Result, bool, er
 	entry, isFound, err := s.config.Store.FindEntry(key)
 	if err == nil && isFound {
 		return Result{State: NewFinalState(entry)}, true, nil
+	}
+	if statestore.IsPruned(err) {
+		return Result{}, false, err
 	}
 	var state State
 	if err == nil {

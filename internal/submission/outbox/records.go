@@ -10,6 +10,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // record is an accepted attempt. Service.mutex guards its fields.
@@ -44,7 +45,11 @@ func (s *Service) addRecordLocked(now time.Time, operation *protocol.Operation, 
 
 // resolveRecordLocked ends an attempt with the terminal state of its key.
 func (s *Service) resolveRecordLocked(resolved *record, state State) {
-	resolved.isResolved, resolved.resolution = true, s.matchState(resolved.operation, Result{State: state})
+	s.endRecordLocked(resolved, s.matchState(resolved.operation, Result{State: state}))
+}
+
+func (s *Service) endRecordLocked(resolved *record, resolution Result) {
+	resolved.isResolved, resolved.resolution = true, resolution
 	if resolved.resolved != nil {
 		s.wakeups = append(s.wakeups, resolved.resolved)
 	}
@@ -133,7 +138,13 @@ func (s *Service) sweepRecordsLocked(hasGap bool) error {
 		if !isPassed && !hasGap {
 			continue
 		}
-		switch entry, isFound, err := s.config.Store.FindEntry(key); {
+		entry, isFound, err := s.config.Store.FindEntry(key)
+		if err == nil && !isFound && isPassed {
+			err = s.config.Store.ConfirmExpiry(pending.operation)
+		}
+		switch {
+		case statestore.IsPruned(err):
+			s.endRecordLocked(pending, Result{Err: err})
 		case err != nil:
 			return fmt.Errorf("find operation %s of member %d: %w", key.ID, key.Member, err)
 		case isFound:

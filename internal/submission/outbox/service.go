@@ -36,6 +36,7 @@ var errStopped = errors.New("the outbox is stopped")
 type Store interface {
 	GetHead() statestore.Head
 	FindEntry(protocol.OperationKey) (ledger.Entry, bool, error)
+	ConfirmExpiry(*protocol.Operation) error
 	HasChainBlock(protocol.Reference) bool
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/submission"
 )
 
@@ -129,6 +130,8 @@ func (s *Service) admitOperationLocked(now time.Time, operation *protocol.Operat
 func (s *Service) answerRepeatLocked(operation *protocol.Operation, hasExplicitExpiry bool) (Result, bool) {
 	stored, isFound, err := s.findAttemptLocked(operation.GetKey())
 	switch {
+	case statestore.IsPruned(err):
+		return Result{Err: err}, true
 	case err != nil:
 		return Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, err)}, true
 	case !isFound, stored.Status == StatusExpired && hasExplicitExpiry && operation.ExpiresAtMs > stored.Operation.ExpiresAtMs:

@@ -61,6 +61,7 @@ type shard struct {
 	slots      []uint32
 	offsetMask uint32
 	count      int
+	capture    *shardCapture // Nil unless a capture has yet to read the shard.
 }
 
 func (s *shard) getHomeIndex(hash uint64) int { return int(hash >> 32 * uint64(len(s.slots)) >> 32) }

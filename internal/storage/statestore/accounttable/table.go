@@ -42,7 +42,7 @@ func (e *DuplicateError) Error() string {
 func Build(load func(addAccount func(ledger.AccountChange)) error) (*Table, error) {
 	table := &Table{seed: maphash.MakeSeed()}
 	err := load(func(change ledger.AccountChange) {
-		table.getShard(table.computeHash(change.Member, change.Name)).appendRecord(change.Member, change.Name, change.Account)
+		table.getShard(change.Member, change.Name).appendRecord(change.Member, change.Name, change.Account)
 	})
 	for index := 0; index < shardCount && err == nil; index++ {
 		shard := &table.shards[index]
@@ -59,18 +59,25 @@ func Build(load func(addAccount func(ledger.AccountChange)) error) (*Table, erro
 	return table, nil
 }
 
-// computeHash returns a hash whose low bits select the shard, whose next bits go into the slot, and
-// whose high half selects the slot.
+// computeHash returns a hash whose low half goes into the slot, and whose high half selects the slot.
 func (t *Table) computeHash(member protocol.MemberIndex, name []byte) uint64 {
 	return maphash.Bytes(t.seed, name) ^ maphash.Comparable(t.seed, uint32(member))
 }
 
-func (t *Table) getShard(hash uint64) *shard { return &t.shards[hash%shardCount] }
+// getShard uses no secret, so that every node has the same records in a shard. A member can thus aim
+// its names at one shard, which lengthens that shard's copies but not its look-ups.
+func (t *Table) getShard(member protocol.MemberIndex, name []byte) *shard {
+	hash := uint64(member)
+	for _, character := range name {
+		hash = hash*31 + uint64(character)
+	}
+	return &t.shards[hash*0x9e3779b97f4a7c15>>32*shardCount>>32]
+}
 
 // Get returns an account.
 func (t *Table) Get(member protocol.MemberIndex, name []byte) (account ledger.Account, isFound bool) {
 	hash := t.computeHash(member, name)
-	shard := t.getShard(hash)
+	shard := t.getShard(member, name)
 	shard.mutex.Lock()
 	found, _ := shard.findRecord(hash, member, name)
 	if found != nil {
@@ -89,11 +96,12 @@ func (t *Table) Apply(changes []ledger.AccountChange) {
 
 func (t *Table) setAccount(change *ledger.AccountChange) {
 	hash := t.computeHash(change.Member, change.Name)
-	shard := t.getShard(hash)
+	shard := t.getShard(change.Member, change.Name)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	found, index := shard.findRecord(hash, change.Member, change.Name)
 	if found != nil {
+		shard.saveBalance(found)
 		found.setAccount(change.Account)
 		return
 	}

@@ -34,6 +34,7 @@ type Config struct {
 	FS                 vfs.FS
 	Directory          string
 	MemtableEntryCount int
+	FirstPosition      uint64        // The index need not have the positions before it.
 	WindowStart        protocol.Slot // The initial value for SetWindowStart.
 }
 
@@ -58,7 +59,7 @@ type Index struct {
 	// mutex is never held during I/O.
 	mutex   sync.Mutex
 	changed *sync.Cond
-	// runs and then memtables cover the positions from 0, in order. The last memtable is the active
+	// runs and then memtables cover consecutive positions, in order. The last memtable is the active
 	// one, and a flush task runs while there are others.
 	runs       []*run
 	memtables  []*memtable
@@ -205,7 +206,7 @@ func (i *Index) Flush() error {
 	return i.err
 }
 
-// GetLedgerSize returns the number of positions that the index has.
+// GetLedgerSize returns the position after the last one that the index has.
 func (i *Index) GetLedgerSize() uint64 {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

@@ -13,8 +13,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
-// Open opens the index, and creates it if absent. It keeps the runs that cover the positions from 0
-// without a gap; the caller adds the rest again, from GetLedgerSize on.
+// Open opens the index, and creates it if absent. It keeps the runs that cover the positions from
+// FirstPosition without a gap; the caller adds the rest again, from GetLedgerSize on.
 func Open(config Config) (*Index, error) {
 	if config.MemtableEntryCount < 1 || config.MemtableEntryCount > MaxMemtableEntryCount {
 		return nil, fmt.Errorf("memtable entry count is %d, expected 1 to %d", config.MemtableEntryCount, MaxMemtableEntryCount)
@@ -38,8 +38,9 @@ func (i *Index) openRuns() (ledgerSize uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
+	ledgerSize = i.config.FirstPosition
 	for _, positions := range ranges {
-		if positions.First != ledgerSize {
+		if positions.First != ledgerSize && (len(i.runs) > 0 || positions.First > ledgerSize || positions.End <= ledgerSize) {
 			if err := fs.Remove(fs.PathJoin(directory, positions.getFileName())); err != nil {
 				return 0, err
 			}

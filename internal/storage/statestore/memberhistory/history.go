@@ -108,8 +108,7 @@ func (h *History) GetStallCount() uint64 {
 func (h *History) Add(entries iter.Seq[ledger.Entry], accounts []ledger.AccountChange, ledgerSize uint64) error {
 	var ownEntries []ledger.Entry
 	for entry := range entries {
-		// Without a credit account, a zero Creditor is an unused field and not member 0.
-		if operation := entry.Operation; operation.Member == h.member || (operation.Creditor == h.member && len(operation.CreditAccount) > 0) {
+		if IsParty(h.member, entry.Operation) {
 			ownEntries = append(ownEntries, entry)
 		}
 	}

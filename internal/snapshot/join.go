@@ -1,0 +1,126 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// minHeadAge is the age of the head from which the node looks for a snapshot.
+	minHeadAge = 5 * time.Second
+	// initialDecisionTimeout is how long an empty node defers the replay to hear from the signers.
+	initialDecisionTimeout = 10 * time.Second
+	// A node with a state takes a snapshot after prunedTimeout without progress if no signer claims the
+	// history that it needs, and after contestedPrunedTimeout if some do.
+	prunedTimeout          = 5 * time.Second
+	contestedPrunedTimeout = time.Minute
+	// probeCount is the number of signers asked until one has a useful snapshot. It keeps a stall of
+	// finality, in which every node's head is old, from causing all-to-all traffic.
+	probeCount = 2
+	// heightCostEntries is the cost of replaying an empty chain block, in entries.
+	heightCostEntries = 20
+)
+
+// joinState is what decides between a replay and a snapshot.
+type joinState struct {
+	// isJoining is set from a start with an empty state until the node has caught up once.
+	isJoining  bool
+	startedAt  time.Time
+	headHeight uint64
+	advancedAt time.Time // When headHeight last changed.
+}
+
+// GetActivity says why the node must not replay history now, or returns "".
+func (s *Service) GetActivity() string {
+	switch {
+	case s.isDownloading.Load():
+		return fmt.Sprintf("downloading a snapshot: %d of %d chunks", s.storedChunkCount.Load(), s.chunkCount.Load())
+	case s.isUndecided.Load():
+		return "asking the signers for a snapshot"
+	}
+	return ""
+}
+
+func (s *Service) isHeadOld() bool {
+	return time.Since(s.Network.GetSlotTime(s.State.GetHead().Checkpoint.Slot)) >= minHeadAge
+}
+
+// isReplayLong reports whether a joining node prefers snapshot to the history up to it.
+func (s *Service) isReplayLong(snapshot Descriptor) bool {
+	head := s.State.GetHead()
+	return s.join.isJoining && snapshot.Height > head.Height &&
+		snapshot.Checkpoint.LedgerSize-head.Checkpoint.LedgerSize+heightCostEntries*(snapshot.Height-head.Height) > s.MaxReplayEntryCount
+}
+
+func (s *Service) hasUsefulOffer(offers map[protocol.MemberIndex]*Offer) bool {
+	for _, offer := range offers {
+		if count := len(offer.Snapshots); count > 0 && (offer.BaseHeight > s.join.headHeight || s.isReplayLong(offer.Snapshots[count-1])) {
+			return true
+		}
+	}
+	return false
+}
+
+// joinIfBehind downloads a snapshot if the node needs one, and then returns ErrRestart.
+func (s *Service) joinIfBehind(ctx context.Context) error {
+	join := &s.join
+	if height := s.State.GetHead().Height; height != join.headHeight {
+		join.headHeight, join.advancedAt = height, time.Now()
+	}
+	if time.Since(join.startedAt) > initialDecisionTimeout {
+		s.isUndecided.Store(false)
+	}
+	if !s.isHeadOld() {
+		if !join.isJoining || join.headHeight == 0 {
+			return nil
+		}
+		s.isUndecided.Store(false)
+		join.isJoining = false
+		return s.Directory.removeFile(joiningFileName)
+	}
+	if !join.isJoining && time.Since(join.advancedAt) < prunedTimeout {
+		return nil
+	}
+	if !s.isUndecided.Load() {
+		if offers := s.collectOffers(ctx, probeCount); !s.hasUsefulOffer(offers) {
+			return nil
+		}
+	}
+	offers := s.collectOffers(ctx, math.MaxInt)
+	if s.followEpochs(ctx, offers) {
+		offers = s.collectOffers(ctx, math.MaxInt)
+	}
+	if s.epochs.network.GetCurrentEpoch().Number < s.Network.GetPeerEpoch().Number {
+		return nil // Earlier signers may since have lost their keys.
+	}
+	attested := s.epochs.countOffers(offers, join.headHeight)
+	if len(attested.attesters) > 0 && (s.isReplayLong(attested.snapshot) || s.isHistoryUnavailable(attested)) {
+		return s.joinFrom(ctx, attested)
+	}
+	if attested.validCount >= attested.threshold && !s.hasUsefulOffer(offers) {
+		s.isUndecided.Store(false)
+	}
+	return nil
+}
+
+func (s *Service) isHistoryUnavailable(attested tally) bool {
+	timeout := contestedPrunedTimeout
+	if attested.prunedCount == attested.validCount {
+		timeout = prunedTimeout
+	}
+	return attested.prunedCount >= attested.threshold && s.State.GetHead().Height == s.join.headHeight && time.Since(s.join.advancedAt) >= timeout
+}
+
+func (s *Service) joinFrom(ctx context.Context, attested tally) error {
+	s.Logger.Info("downloading a snapshot", "height", attested.snapshot.Height, "ledger_size", attested.snapshot.Checkpoint.LedgerSize, "attester_count", len(attested.attesters))
+	s.isDownloading.Store(true)
+	if err := s.downloadSnapshot(ctx, attested); err != nil {
+		s.isDownloading.Store(false)
+		return fmt.Errorf("download the snapshot at height %d: %w", attested.snapshot.Height, err)
+	}
+	return ErrRestart
+}
