@@ -234,8 +234,8 @@ func TestNominationsFollowPriorityAndAreRelayed(t *testing.T) {
 	expectEqual(t, "relays of an outranked nomination", 0, len(output.Messages))
 	output, expected := nominate(nominators[5], nominators[1], 1)
 	expectEqual(t, "relays of a relayed nomination", 0, len(output.Messages))
-	expectEqual(t, "deadline", 3*minDelayBound/2, d.GetDeadline().Sub(d.now))
-	message := d.advance(3 * minDelayBound / 2).SyncedMessages[0].Message.(*VoteMessage)
+	expectEqual(t, "deadline", 2*minDelayBound, d.GetDeadline().Sub(d.now))
+	message := d.advance(2 * minDelayBound).SyncedMessages[0].Message.(*VoteMessage)
 	expectEqual(t, "checkpoint", expected, message.Votes[0].Checkpoint)
 	expectEqual(t, "cited nominator", nominators[1], message.Citations[0].Nominator)
 }

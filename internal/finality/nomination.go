@@ -70,7 +70,7 @@ func (m *Machine) handleNomination(from protocol.MemberIndex, message *Nominatio
 }
 
 // selectNominatedCandidate returns the best accepted nomination: at once if every nominator above it
-// is rejected or unreachable, and otherwise 1.5Δ into the view, or 3Δ if one of them lacks only data.
+// is rejected or unreachable, and otherwise 2Δ into the view, or 3Δ if one of them lacks only data.
 func (m *Machine) selectNominatedCandidate() (protocol.Checkpoint, bool) {
 	round := &m.views[m.view].nominations
 	if slices.Contains(round.nominators, m.config.Self) && round.findNomination(m.config.Self) == nil {
@@ -84,7 +84,7 @@ func (m *Machine) selectNominatedCandidate() (protocol.Checkpoint, bool) {
 		}
 		switch {
 		case nomination == nil && m.isLive(nominator):
-			waitDuration = max(waitDuration, 3*m.delay.getBound()/2)
+			waitDuration = max(waitDuration, 2*m.delay.getBound()) // Its view may start Δ later.
 		case nomination == nil || nomination.verdict == VerdictRejected:
 		case nomination.verdict == VerdictPending: // The others may hold its block, and a fetch takes 2Δ.
 			waitDuration = 3 * m.delay.getBound()
@@ -116,8 +116,9 @@ func (m *Machine) nominateBlock(round *nominationRound) {
 		certificates = append(certificates, notarization)
 	}
 	certificates = m.appendSkipCertificates(certificates, max(m.anchorView+1, m.view-min(m.view, maxAttachedSkipCount)))
-	// Nearly every signer holds the certificates. The forwarders pass on any that are new to them.
-	forwarders := slices.Concat(m.GetForwarders(m.view - 1)...)
+	// Nearly every signer holds the certificates. The forwarders pass on a notarization that liars
+	// completed for this signer alone.
+	forwarders := slices.Concat(m.GetForwarders(m.anchorView)...)
 	others := slices.DeleteFunc(slices.Clone(m.epoch.Signers), func(signer protocol.MemberIndex) bool { return slices.Contains(forwarders, signer) })
 	m.send(forwarders, &NominationMessage{nomination, certificates})
 	m.send(others, &NominationMessage{Nomination: nomination})
