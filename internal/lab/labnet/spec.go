@@ -40,6 +40,8 @@ type Spec struct {
 	BroadcastMode       broadcast.Mode
 	DisableStallRefusal bool
 	MinimumLead         int
+	Retention           time.Duration
+	MaxReplayEntryCount uint64
 	VoteDissemination   voterelay.Mode
 
 	// BalancesFile and WriteBalances are those of devnet.Layout.
@@ -84,6 +86,10 @@ func (s *Spec) adjustConfig(directory string, file *config.File) error {
 	file.Consensus.VoteDissemination = s.VoteDissemination.String()
 	file.Consensus.IgnoresStalls = s.DisableStallRefusal
 	file.Consensus.MinimumLead = cmp.Or(s.MinimumLead, file.Consensus.MinimumLead)
+	file.History.MaxReplayEntries = cmp.Or(s.MaxReplayEntryCount, file.History.MaxReplayEntries)
+	if s.Retention != 0 {
+		file.History.Retention = s.Retention.String()
+	}
 	if len(s.Hosts) == 0 {
 		return nil
 	}
