@@ -41,6 +41,9 @@ with 31 signers, 10 of them splitting nominations, for 1,000 views and seeds 0 t
 The cost, not measured: citations are unsigned, so a liar can cite an already demoted signer that outranks the real
 cause, and delay that demotion by a view.
 
+The cap on the list was later raised from a third to half, and the tie-break trigger changed:
+[byzantine-latency.md](byzantine-latency.md).
+
 ## A signer counts its own vote after the fsync
 
 The obvious code tallies an own vote when it is cast. A certificate can then hold a vote that is not on disk, and reach
@@ -55,8 +58,9 @@ only a certificate for which the own vote is the last one.
   make everyone wait. The Spin model includes it.
 - **Δ comes from the nearest quorum**, which a third cannot inflate. That underestimates it for well-placed signers, so
   the floor is the 200 ms of an intercontinental network. A high floor costs nothing in views that succeed.
-- **Relays omit certificates that the relaying signer already held**, and only nominations that it might follow are
-  relayed. Relaying all 16 with one 4.4 KB certificate to 19 peers would be 1.3 MB per signer and view.
+- **Nominations carry certificates only to the 15 forwarders**, and six signers per region relay only those that they
+  might follow, without certificates. With 400 signers a certificate has 18 KB: 16 nominations to all would be 113 MB
+  per view instead of 4 MB, and a relay by every signer 32,000 messages per nomination instead of 2,400.
 - **The filter substitutes a verified certificate for a copy** instead of dropping the copy. A drop needs to know that
   the first one was valid and reached the machine; a substitution needs neither.
 

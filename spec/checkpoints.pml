@@ -3,7 +3,9 @@
    Four signers: three honest processes and a Byzantine one that has cast every possible vote, so two
    honest votes are a certificate. A certificate can reach any signer at any time, and a signer learns
    no more than its next vote needs, which is the worst case for recovery. Timers and the choice of a
-   candidate are nondeterministic, which covers regular and tie-break views alike.
+   candidate are nondeterministic, which covers timeouts and early skips, and regular and tie-break
+   views. Tie-break votes, nominations and relays only select among these steps, so they are omitted.
+   A vote is logged after its certificates, so a torn write is a power loss before the vote.
 
    The property: all finalized blocks are on one chain.
 
