@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"syscall"
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -76,7 +77,15 @@ func getHeapBytes() float64 {
 	return float64(statistics.HeapAlloc)
 }
 
-// BenchmarkInsert includes header generation. Run it with -cpu 1, so that garbage collection is included too.
+func getCPUSeconds(b *testing.B) float64 {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9
+}
+
+// BenchmarkInsert includes header generation and garbage collection.
 func BenchmarkInsert(b *testing.B) {
 	for _, test := range []struct {
 		k, inFlightCount, historyCount int
@@ -98,11 +107,12 @@ func BenchmarkInsert(b *testing.B) {
 				w.insertNext(b)
 			}
 			memberCount, inFlightCount := 0, 0
+			initialSeconds := getCPUSeconds(b)
 			for b.Loop() {
 				memberCount += len(w.insertNext(b).mergeset)
 				inFlightCount += len(w.inFlight)
 			}
-			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "blocks/s")
+			b.ReportMetric(float64(b.N)/(getCPUSeconds(b)-initialSeconds), "blocks/cpu-s")
 			b.ReportMetric(float64(memberCount)/float64(b.N), "mergeset")
 			b.ReportMetric(float64(inFlightCount)/float64(b.N), "in-flight")
 			b.ReportMetric((getHeapBytes()-initialBytes)/float64(w.GetBlockCount()), "B/retained")
