@@ -11,7 +11,7 @@ type Checkpoint struct {
 	Slot       uint64    `json:"slot"`
 	Height     uint64    `json:"height" doc:"The number of selected-chain blocks since genesis."`
 	Epoch      uint32    `json:"epoch" doc:"The epoch in force after this checkpoint."`
-	IsCurrent  bool      `json:"is_current" doc:"False while the node is syncing or stalled: other nodes may hold later checkpoints."`
+	IsCurrent  bool      `json:"is_current" doc:"False while the node is syncing or stalled, or if the checkpoint is over 12 s old: other nodes may hold later checkpoints."`
 }
 
 // Entry is a final operation with the inputs of its Merkle leaf.

@@ -33,6 +33,8 @@ type Config struct {
 	Gatherer               prometheus.Gatherer
 	Registerer             prometheus.Registerer
 	Logger                 *slog.Logger
+	// ReportError, unless nil, receives each unexpected error, such as a read of a corrupt file.
+	ReportError func(error)
 	// Console and CaptureImage are optional. They serve /v1/console and /v1/backup.
 	Console      *console.Monitor
 	CaptureImage func() (*backup.Image, error)

@@ -79,6 +79,9 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the request was interrupted; repeat it to learn its outcome")
 	}
 	s.Logger.Error("API request failed", "error", err)
+	if s.ReportError != nil {
+		s.ReportError(err)
+	}
 	return newRefusal(http.StatusInternalServerError, client.CodeInternalError, "the node failed to serve the request; its log has the cause")
 }
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/submission"
 )
+
+// ErrMissingFinalBlock reports a block store that is older than the final state.
+var ErrMissingFinalBlock = errors.New("the block store lacks the final block")
 
 // StoredState is what a Core resumes from, besides its BlockStore.
 type StoredState struct {
@@ -94,7 +98,7 @@ func (c *Core) restoreDAG(head protocol.Checkpoint) (*dag.Block, error) {
 	}
 	final := c.dag.GetBlock(head.Block)
 	if final == nil {
-		return nil, fmt.Errorf("the block store lacks the final block %s of slot %d", head.Block, head.Slot)
+		return nil, fmt.Errorf("%w %s of slot %d", ErrMissingFinalBlock, head.Block, head.Slot)
 	}
 	c.dag.SetFinal(final)
 	return final, nil

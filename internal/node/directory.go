@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -88,22 +87,8 @@ func checkIdentity(dataDirectory string, genesisHash protocol.Hash, member strin
 		})
 	}
 	if err == nil && string(actual) != expected {
-		return fmt.Errorf("%s has %q, but this node needs %q", path, actual, expected)
-	}
-	return err
-}
-
-// addRecoveryStep tells the operator what to do about a storage error, which already names its file.
-func addRecoveryStep(err error, dataDirectory string) error {
-	switch {
-	case errors.Is(err, syscall.ENOSPC):
-		return fmt.Errorf("%w; free space on the disk of %s, then start the node again", err, dataDirectory)
-	case errors.Is(err, syscall.EIO):
-		return fmt.Errorf("%w; repair or replace the disk of %s and reboot, then start the node again", err, dataDirectory)
-	case errors.Is(err, durablefile.ErrCorrupt):
-		return fmt.Errorf("%w; move %q, %q and %q out of %s and start the node again, which fetches them from its peers; "+
-			"if the damaged file is in %q, move that directory out instead and resubmit the transfers that have no terminal status",
-			err, blocksDirectoryName, stateDirectoryName, snapshotDirectoryName, dataDirectory, outboxDirectoryName)
+		return fmt.Errorf("%s has %q, but this node needs %q; check data_directory, genesis_file and member in the configuration; "+
+			"only if they are right and the file is damaged, move %q out of %s and start the node again", path, actual, expected, identityFileName, dataDirectory)
 	}
 	return err
 }

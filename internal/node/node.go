@@ -74,6 +74,7 @@ type node struct {
 	commits     chan consensus.Commit
 	localEvents localQueue
 	requests    chan peerRequest
+	readErrors  chan error
 	inspections chan func() // Functions that read the core, on its goroutine.
 
 	status         atomic.Pointer[statusSnapshot]
@@ -87,6 +88,7 @@ func runUntilRestart(ctx context.Context, config Config, network *protocol.Netwo
 		Config: config, network: network, registry: prometheus.NewRegistry(), done: groupContext.Done(),
 		events: make(chan consensus.Event, eventQueueLength), syncJobs: make(chan consensus.Output, syncQueueLength),
 		commits: make(chan consensus.Commit, commitQueueLength), requests: make(chan peerRequest, requestQueueLength),
+		readErrors:  make(chan error, 1),
 		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()), fileSystem: backup.NewFileSystem(),
 	}
 	n.monitor = console.NewMonitor(n.network, n.readGraph)
@@ -103,7 +105,7 @@ func runUntilRestart(ctx context.Context, config Config, network *protocol.Netwo
 		return err
 	}
 	n.Logger.Info("node started", "member", config.Member, "genesis_hash", n.network.GenesisHash, "ledger_size", n.state.GetHead().Checkpoint.LedgerSize)
-	for _, run := range runners {
+	for _, run := range append(runners, n.waitForReadError) {
 		group.Go(func() error { return run(groupContext) })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
@@ -211,7 +213,9 @@ func (n *node) openCore(consensusSigner protocol.Signer, stored consensus.Stored
 		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, MinimumLead: n.MinimumLead, GetClockOffset: n.transport.GetClockOffset, VoteDissemination: n.VoteDissemination,
 	}
 	rand.Read(config.Nonce[:])
-	if n.core, err = consensus.NewCore(config, time.Now(), stored); err != nil {
+	if n.core, err = consensus.NewCore(config, time.Now(), stored); errors.Is(err, consensus.ErrMissingFinalBlock) {
+		return fmt.Errorf("%w in %s: %w", statestore.ErrCorrupt, n.getPath(blocksDirectoryName), err)
+	} else if err != nil {
 		return err
 	}
 	if n.machine = n.core; n.Hooks.WrapMachine != nil {
@@ -242,7 +246,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	handler := api.NewHandler(api.Config{
 		Network: n.network, Self: n.self, Token: n.APIToken, Store: n.state, Submissions: n.submissions, Keyring: keyring,
 		PaymentSigner: paymentSigner, Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
-		Console: n.monitor, CaptureImage: n.captureImage,
+		Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
 	})
 	return func(ctx context.Context) error { return api.Serve(ctx, listener, handler, n.APITLS) }, nil
 }

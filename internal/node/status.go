@@ -20,12 +20,23 @@ type statusSnapshot struct {
 	takenAt time.Time
 	core    consensus.Status
 	report  api.NodeStatus
+	// resumeSlot is where the latest pause ended. Only a later checkpoint is sure to cover the pause.
+	resumeSlot protocol.Slot
 }
 
 func (n *node) publishStatus(now time.Time) {
 	status := n.core.GetStatus(now)
-	snapshot := &statusSnapshot{takenAt: now, core: status, report: n.buildReport(status)}
-	if previous := n.status.Swap(snapshot); previous != nil && previous.core.State != status.State {
+	snapshot, previous := &statusSnapshot{takenAt: now}, n.status.Load()
+	if previous != nil {
+		if snapshot.resumeSlot = previous.resumeSlot; now.Sub(previous.takenAt) > maxStatusAge {
+			snapshot.resumeSlot = n.network.GetSlotAt(now)
+		}
+	}
+	if status.State == consensus.StateReady && n.state.GetHead().Checkpoint.Slot <= snapshot.resumeSlot {
+		status.State, status.Reason = consensus.StateSyncing, "waiting for the first checkpoint since the process or its disk was paused"
+	}
+	snapshot.core, snapshot.report = status, n.buildReport(status)
+	if n.status.Store(snapshot); previous != nil && previous.core.State != status.State {
 		n.Logger.Info("state changed", "state", status.State, "reason", snapshot.report.Reason)
 	}
 }

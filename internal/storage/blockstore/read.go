@@ -95,7 +95,7 @@ func (s *Store) scanRecords(lowerBound, upperBound []byte, start, advance func(*
 		return err
 	}
 	defer func() { err = errors.Join(err, s.wrapCorruption(iterator.Close())) }()
-	for isValid := start(iterator); isValid; isValid = advance(iterator) {
+	for isValid := start(iterator.Iterator); isValid; isValid = advance(iterator.Iterator) {
 		stored, err := codec.Decode(slices.Clone(iterator.Value()), readItem)
 		if err != nil {
 			return s.wrapCorruption(err)

@@ -111,6 +111,9 @@ func (d *DB) describeError(err error) error {
 	if err == nil {
 		return nil
 	}
+	if information := pebble.ExtractDataCorruptionInfo(err); information != nil {
+		err = fmt.Errorf("read %s: %w", information.Path, information.Details)
+	}
 	if pebble.IsCorruptionError(err) && !errors.Is(err, durablefile.ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", durablefile.ErrCorrupt, err)
 	}
@@ -126,10 +129,20 @@ func (d *DB) Get(key []byte) ([]byte, io.Closer, error) {
 	return value, closer, d.describeError(err)
 }
 
-// NewIter is pebble.DB.NewIter.
-func (d *DB) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
-	return d.database.NewIter(options)
+// Iterator is a pebble.Iterator whose errors name the damaged file.
+type Iterator struct {
+	*pebble.Iterator
+	owner *DB
 }
+
+// NewIter is pebble.DB.NewIter.
+func (d *DB) NewIter(options *pebble.IterOptions) (*Iterator, error) {
+	iterator, err := d.database.NewIter(options)
+	return &Iterator{iterator, d}, d.describeError(err)
+}
+
+// Close returns the error that ended the iteration, if any.
+func (i *Iterator) Close() error { return i.owner.describeError(i.Iterator.Close()) }
 
 // Close closes the database. A halted one keeps its resources until the process exits.
 func (d *DB) Close() error { return d.runUntilHalted(d.database.Close) }

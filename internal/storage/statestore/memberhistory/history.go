@@ -17,7 +17,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
 )
 
@@ -71,9 +70,6 @@ func Open(fs vfs.FS, directory string, member protocol.MemberIndex, logger *slog
 func (h *History) describeError(err error) error {
 	if err == nil {
 		return nil
-	}
-	if pebble.IsCorruptionError(err) {
-		err = fmt.Errorf("%w: %w", durablefile.ErrCorrupt, err)
 	}
 	return fmt.Errorf("member history %s: %w", h.directory, err)
 }

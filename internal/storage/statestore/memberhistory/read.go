@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
 
@@ -13,11 +12,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
 )
 
 // readRange calls read with an iterator over [lowerBound, upperBound), once everything that was
 // added before the call is readable.
-func (h *History) readRange(lowerBound, upperBound []byte, read func(*pebble.Iterator) error) error {
+func (h *History) readRange(lowerBound, upperBound []byte, read func(*pebbledb.Iterator) error) error {
 	h.mutex.Lock()
 	ledgerSize := h.addedSize
 	if err := h.waitUntilLocked(func() bool { return h.writtenSize >= ledgerSize }); err != nil {
@@ -29,12 +29,13 @@ func (h *History) readRange(lowerBound, upperBound []byte, read func(*pebble.Ite
 	defer h.users.Done()
 	iterator, err := h.database.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound})
 	if err == nil {
-		err = errors.Join(read(iterator), iterator.Close())
+		readErr := read(iterator)
+		err = cmp.Or(iterator.Close(), readErr) // Only the error of Close names a damaged file.
 	}
 	return h.describeError(err)
 }
 
-func readEntry(iterator *pebble.Iterator) (ledger.Entry, error) {
+func readEntry(iterator *pebbledb.Iterator) (ledger.Entry, error) {
 	value, err := iterator.ValueAndErr()
 	if err != nil {
 		return ledger.Entry{}, err
@@ -44,7 +45,7 @@ func readEntry(iterator *pebble.Iterator) (ledger.Entry, error) {
 
 // ReadEntries returns up to limit of the member's entries with a position in [from, end).
 func (h *History) ReadEntries(from, end uint64, limit int) (entries []ledger.Entry, err error) {
-	err = h.readRange(appendEntryKey(nil, min(from, end)), appendEntryKey(nil, end), func(iterator *pebble.Iterator) error {
+	err = h.readRange(appendEntryKey(nil, min(from, end)), appendEntryKey(nil, end), func(iterator *pebbledb.Iterator) error {
 		for iterator.First(); iterator.Valid() && len(entries) < limit; iterator.Next() {
 			entry, err := readEntry(iterator)
 			if err != nil {
@@ -65,7 +66,7 @@ func (h *History) ReadEntries(from, end uint64, limit int) (entries []ledger.Ent
 func (h *History) ReadLines(account []byte, from, end uint64, limit int) (lines []Line, next *Line, err error) {
 	var postingIndexes []int
 	hasNext := false
-	err = h.readRange(appendPostingKey(nil, account, from, 0), appendPostingKey(nil, account, math.MaxUint64, 0), func(iterator *pebble.Iterator) error {
+	err = h.readRange(appendPostingKey(nil, account, from, 0), appendPostingKey(nil, account, math.MaxUint64, 0), func(iterator *pebbledb.Iterator) error {
 		entryCount := 0
 		for iterator.First(); iterator.Valid() && !hasNext; iterator.Next() {
 			line, postingIndex, err := readPosting(iterator)
@@ -94,7 +95,7 @@ func (h *History) ReadLines(account []byte, from, end uint64, limit int) (lines 
 }
 
 // readPosting returns a line that has only its position and balance.
-func readPosting(iterator *pebble.Iterator) (line Line, postingIndex int, err error) {
+func readPosting(iterator *pebbledb.Iterator) (line Line, postingIndex int, err error) {
 	value, err := iterator.ValueAndErr()
 	if err != nil {
 		return line, 0, err
@@ -105,7 +106,7 @@ func readPosting(iterator *pebble.Iterator) (line Line, postingIndex int, err er
 	return line, int(suffix[postingSuffixSizeBytes-1]), err
 }
 
-func completeLines(iterator *pebble.Iterator, lines []Line, postingIndexes []int) (err error) {
+func completeLines(iterator *pebbledb.Iterator, lines []Line, postingIndexes []int) (err error) {
 	for index := range lines {
 		line := &lines[index]
 		if key := appendEntryKey(nil, line.Entry.Position); !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
