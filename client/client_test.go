@@ -182,10 +182,12 @@ func TestLostConnectionReversesTentativeEvents(t *testing.T) {
 		}
 	})
 	var events []string
-	for event := range must(client.New(client.Config{Node: endpoint})).StreamEvents(t.Context(), client.EventQuery{IncludeTentative: true}) {
-		events = append(events, string(event.Event)+" "+event.ID)
+	for event, err := range must(client.New(client.Config{Node: endpoint})).StreamEvents(t.Context(), client.EventQuery{IncludeTentative: true}) {
+		if err == nil {
+			events = append(events, string(event.Event)+" "+event.ID)
+		}
 	}
-	assertEqual(t, "last events", "credit a,reversal c,reversal b, ", strings.Join(events[5:], ","))
+	assertEqual(t, "last events", "credit a,reversal c,reversal b", strings.Join(events[5:], ","))
 }
 
 func TestLocallySignedMoneyOperations(t *testing.T) {

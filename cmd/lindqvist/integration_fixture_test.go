@@ -43,9 +43,13 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, arguments ...string) *cluster {
-	c := &cluster{directory: t.TempDir()}
-	devnettest.Start(t, append([]string{"devnet", "--nodes", "4", "--data-dir", c.directory}, arguments...)...).WaitForOutput(t, "Press Ctrl-C")
-	c.nodes = devnettest.ReadNodes(t, c.directory)
+	directory := t.TempDir()
+	devnettest.Start(t, append([]string{"devnet", "--nodes", "4", "--data-dir", directory}, arguments...)...).WaitForOutput(t, "Press Ctrl-C")
+	return openCluster(t, directory)
+}
+
+func openCluster(t testing.TB, directory string) *cluster {
+	c := &cluster{directory: directory, nodes: devnettest.ReadNodes(t, directory)}
 	for _, node := range c.nodes {
 		c.clients = append(c.clients, devnettest.NewClient(t, node, nil))
 	}
