@@ -20,7 +20,8 @@ const batchOverheadBytes = 192
 
 // Signer signs one member's operations without contacting a node. It is safe for concurrent use if
 // its key is. Its batches cite the reference block of the Network that it was made from, so replace
-// it well within that network's maximum lifetime (an hour by default).
+// it well within that network's maximum lifetime (an hour by default). Until then its memory holds a
+// key that decrypts the memos it has encrypted.
 type Signer struct {
 	key         crypto.Signer
 	publicKey   protocol.PublicKey
@@ -28,6 +29,7 @@ type Signer struct {
 	genesisHash protocol.Hash
 	epoch       *protocol.Epoch
 	reference   protocol.Reference
+	sealer      *memo.Sealer
 
 	referenceTime, createdAt     time.Time
 	defaultLifetime, maxLifetime time.Duration
@@ -49,7 +51,7 @@ func NewSigner(network Network, member string, key crypto.Signer) (*Signer, erro
 	if err != nil {
 		return nil, fmt.Errorf("invalid network description: %w", err)
 	}
-	signer.epoch = protocol.NewEpoch(signer.genesisHash, configuration)
+	signer.epoch, signer.sealer = protocol.NewEpoch(signer.genesisHash, configuration), memo.NewSealer(signer.genesisHash)
 	var isMember bool
 	if signer.member, isMember = signer.epoch.FindMember(member); !isMember {
 		return nil, fmt.Errorf("%q is not a member of %s", member, network.Name)
@@ -197,7 +199,7 @@ func (s *Signer) buildOperation(kind protocol.OperationKind, transfer TransferRe
 			time.UnixMilli(operation.ExpiresAtMs).UTC().Format(time.RFC3339), limit.Format(time.RFC3339))
 	}
 	members := s.epoch.Members
-	operation.Memo, err = memo.SealForMembers(s.genesisHash, &operation, members[s.member].Keys.Memo, members[operation.Creditor].Keys.Memo, operation.Memo)
+	operation.Memo, err = s.sealer.Seal(&operation, members[s.member].Keys.Memo, members[operation.Creditor].Keys.Memo, operation.Memo)
 	return operation, err
 }
 

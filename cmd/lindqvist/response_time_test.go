@@ -113,8 +113,8 @@ func (m *measuredLedger) measureCommand(b *testing.B, name, line string) {
 }
 
 // fillAccount opens an account and credits it with one page of transfers, whose memos have the mean
-// size of the reference traffic. Each of batchCount batches is signed by the client; with 0 the node signs.
-func (m *measuredLedger) fillAccount(b *testing.B, batchCount int) (account string) {
+// size of the reference traffic. They are split over signerCount client signers; with 0 the node signs.
+func (m *measuredLedger) fillAccount(b *testing.B, signerCount int) (account string) {
 	account, node := "a"+uuid.NewString(), m.clients[0]
 	must(node.OpenAccount(b.Context(), client.OpenAccountRequest{ID: uuid.NewString(), Account: account, Currency: "USD"}, wait))
 	transfers := make([]client.TransferRequest, pageEntryCount)
@@ -122,15 +122,21 @@ func (m *measuredLedger) fillAccount(b *testing.B, batchCount int) (account stri
 		transfers[index] = m.newPayment()
 		transfers[index].Creditor, transfers[index].CreditAccount, transfers[index].Memo = "member-000", account, strings.Repeat("m", 450)
 	}
-	if batchCount > 0 {
-		signer := must(client.NewSigner(must(node.GetNetwork(b.Context())), "member-000", m.readPaymentKey(0)))
-		for chunk := range slices.Chunk(transfers, len(transfers)/batchCount) {
+	if network := must(node.GetNetwork(b.Context())); signerCount > 0 {
+		for chunk := range slices.Chunk(transfers, len(transfers)/signerCount) {
+			signer := must(client.NewSigner(network, "member-000", m.readPaymentKey(0)))
 			for _, batch := range must(signer.SignTransfers(chunk...)) {
-				must(node.SubmitBatch(b.Context(), batch, client.Options{}))
+				must(node.SubmitBatch(b.Context(), batch, client.Options{OmitMemos: true}))
 			}
 		}
 	}
-	must(node.SubmitTransfers(b.Context(), transfers, wait))
+	if signerCount == 0 {
+		must(node.SubmitTransfers(b.Context(), transfers, wait))
+	}
+	// Repeating a submission would decrypt the memos, and so fill the node's cache of secrets.
+	for _, transfer := range transfers {
+		must(node.GetTransfer(b.Context(), "member-000", transfer.ID, client.Options{Wait: true, OmitMemos: true}))
+	}
 	return account
 }
 
@@ -143,8 +149,8 @@ func BenchmarkResponseTimes(b *testing.B) {
 	b.Run("read", m.measureReads)
 	b.Run("write", m.measureWrites)
 	b.Run("memos", func(b *testing.B) {
-		for name, batchCount := range map[string]int{"node-signed": 0, "one-client-batch": 1, "client-batch-per-transfer": pageEntryCount} {
-			m.measureRequest(b, name, "/v1/accounts/member-000/"+m.fillAccount(b, batchCount)+"/statement")
+		for name, signerCount := range map[string]int{"node-signed": 0, "client-signed": 1, "new-signer-per-transfer": pageEntryCount} {
+			m.measureRequest(b, name, "/v1/accounts/member-000/"+m.fillAccount(b, signerCount)+"/statement")
 		}
 	})
 	b.Run("bulk", m.measureBulkCommands)

@@ -23,6 +23,9 @@ const EPHEMERAL_FORMAT = 2;
 const COMMITMENT_PURPOSE = 2;
 const WRAPPING_PURPOSE = 3;
 
+// Nodes decrypt faster if memos share this key. A long-running program replaces it with each reference block.
+const ephemeralKey = generateKeyPairSync("x25519").privateKey;
+
 /** @param {Buffer[]} parts */
 export const computeHash = (...parts) => createHash("sha256").update(Buffer.concat(parts)).digest();
 
@@ -86,22 +89,21 @@ export function encodeOperation(operation) {
  * @param {string[][]} memoKeys The memo_keys of the debtor and of the creditor.
  * @param {{memoKey: Buffer, ephemeralKey: KeyObject}} secrets Pass them only to reproduce a test vector.
  */
-export function encryptMemo(genesisHash, operation, text, memoKeys, secrets = { memoKey: randomBytes(32), ephemeralKey: generateKeyPairSync("x25519").privateKey }) {
+export function encryptMemo(genesisHash, operation, text, memoKeys, secrets = { memoKey: randomBytes(32), ephemeralKey }) {
   const plaintext = Buffer.from(text);
   if (plaintext.length > MAX_MEMO_SIZE_BYTES) throw new RangeError(`memo size ${plaintext.length} exceeds the maximum ${MAX_MEMO_SIZE_BYTES}`);
   const generations = Buffer.from(memoKeys.map((keys) => keys.length - 1));
   const indexes = Buffer.from([operation.member, operation.creditor].flatMap((index) => [index >> 8, index & 0xff]));
   /** @type {(purpose: number, key: Buffer, value: Buffer) => Buffer} */
   const deriveValue = (purpose, key, value) => computeHash(Buffer.of(16 * EPHEMERAL_FORMAT + purpose), key, genesisHash, indexes, encodeID(operation.id), generations, value);
-  const ephemeralPublicKey = getPublicKey(secrets.ephemeralKey);
+  const commitment = deriveValue(COMMITMENT_PURPOSE, secrets.memoKey, computeHash(plaintext));
   const wrappedKeys = memoKeys.map((keys) => {
     const publicKey = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "X25519", x: Buffer.from(keys[keys.length - 1], "hex").toString("base64url") } });
     const secret = Buffer.from(hkdfSync("sha256", diffieHellman({ privateKey: secrets.ephemeralKey, publicKey }), "", "lindqvist/memo", 32));
-    return deriveValue(WRAPPING_PURPOSE, secret, ephemeralPublicKey).map((byte, index) => byte ^ secrets.memoKey[index]);
+    return deriveValue(WRAPPING_PURPOSE, secret, commitment).map((byte, index) => byte ^ secrets.memoKey[index]);
   });
-  const commitment = deriveValue(COMMITMENT_PURPOSE, secrets.memoKey, computeHash(plaintext));
   const ciphertext = createCipheriv("aes-256-ctr", secrets.memoKey, Buffer.alloc(16)).update(plaintext);
-  return Buffer.concat([Buffer.of(EPHEMERAL_FORMAT), generations, commitment, ephemeralPublicKey, ...wrappedKeys, ciphertext]);
+  return Buffer.concat([Buffer.of(EPHEMERAL_FORMAT), generations, commitment, getPublicKey(secrets.ephemeralKey), ...wrappedKeys, ciphertext]);
 }
 
 /**

@@ -80,9 +80,7 @@ func (c *memoContext) deriveValue(use purpose, secret Key, value [32]byte) Key {
 	return sha256.Sum256(append(append(input, c.debtorGeneration, c.creditorGeneration), value[:]...))
 }
 
-// buildEnvelope encrypts plaintext, whose SHA-256 is digest.
-func (c *memoContext) buildEnvelope(key Key, keyMaterial, plaintext []byte, digest [32]byte) []byte {
-	commitment := c.deriveValue(purposeCommitment, key, digest)
+func (c *memoContext) buildEnvelope(key, commitment Key, keyMaterial, plaintext []byte) []byte {
 	encoded := make([]byte, 0, prefixSizeBytes+len(keyMaterial)+len(plaintext))
 	encoded = append(append(append(encoded, c.format, c.debtorGeneration, c.creditorGeneration), commitment[:]...), keyMaterial...)
 	applyKeyStream(key, encoded[len(encoded):cap(encoded)], plaintext)

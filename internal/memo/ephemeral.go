@@ -12,54 +12,66 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// SealForMembers encrypts plaintext for a client that holds no memo key. debtorKeys and creditorKeys
-// are the members' MemberKeys.Memo. The envelope is random, so a retry must resend the same batch.
-// An empty plaintext stays empty.
-func SealForMembers(genesisHash protocol.Hash, operation *protocol.Operation, debtorKeys, creditorKeys []protocol.PublicKey, plaintext []byte) ([]byte, error) {
+// Sealer encrypts memos for a client that holds no memo key. All its memos share one ephemeral key, so
+// that the sealer and each recipient agree on a secret once. It is safe for concurrent use.
+type Sealer struct {
+	genesisHash protocol.Hash
+	privateKey  *ecdh.PrivateKey
+	publicKey   protocol.PublicKey
+	secrets     secretCache
+}
+
+// NewSealer returns a sealer with a random key, which decrypts its memos for as long as it exists.
+func NewSealer(genesisHash protocol.Hash) *Sealer {
+	privateKey, err := ecdh.X25519().GenerateKey(rand.Reader)
+	if err != nil {
+		panic(err) // crypto/rand does not return errors.
+	}
+	return &Sealer{genesisHash: genesisHash, privateKey: privateKey, publicKey: getPublicKey(privateKey)}
+}
+
+// Seal encrypts plaintext. debtorKeys and creditorKeys are the members' MemberKeys.Memo. The envelope
+// is random, so a retry must resend the same batch. An empty plaintext stays empty.
+func (s *Sealer) Seal(operation *protocol.Operation, debtorKeys, creditorKeys []protocol.PublicKey, plaintext []byte) ([]byte, error) {
 	if err := checkPlaintextSize(plaintext); err != nil || len(plaintext) == 0 {
 		return nil, err
 	}
 	if min(len(debtorKeys), len(creditorKeys)) < 1 || max(len(debtorKeys), len(creditorKeys)) > math.MaxUint8 {
 		return nil, fmt.Errorf("the debtor has %d memo keys and the creditor %d, expected 1 to %d", len(debtorKeys), len(creditorKeys), math.MaxUint8)
 	}
-	binding := newContext(genesisHash, operation, formatEphemeral)
+	binding := newContext(s.genesisHash, operation, formatEphemeral)
 	binding.debtorGeneration, binding.creditorGeneration = byte(len(debtorKeys)-1), byte(len(creditorKeys)-1)
-	ephemeralKey, err := ecdh.X25519().GenerateKey(rand.Reader)
-	if err != nil {
-		return nil, fmt.Errorf("generate ephemeral memo key: %w", err)
-	}
 	var key Key
-	if _, err := rand.Read(key[:]); err != nil {
-		return nil, fmt.Errorf("generate memo key: %w", err)
-	}
-	ephemeralPublicKey := getPublicKey(ephemeralKey)
-	keyMaterial := append(make([]byte, 0, ephemeralMaterialSizeBytes), ephemeralPublicKey[:]...)
+	rand.Read(key[:])
+	commitment := binding.deriveValue(purposeCommitment, key, sha256.Sum256(plaintext))
+	keyMaterial := append(make([]byte, 0, ephemeralMaterialSizeBytes), s.publicKey[:]...)
 	for _, recipientKey := range []protocol.PublicKey{debtorKeys[binding.debtorGeneration], creditorKeys[binding.creditorGeneration]} {
-		secret, err := agreeOnSecret(ephemeralKey, recipientKey)
+		secret, err := s.secrets.getSecret(keyPair{s.privateKey, recipientKey})
 		if err != nil {
 			return nil, err
 		}
-		wrapped := binding.maskKey(secret, ephemeralPublicKey, key)
+		wrapped := binding.maskKey(secret, commitment, key)
 		keyMaterial = append(keyMaterial, wrapped[:]...)
 	}
-	return binding.buildEnvelope(key, keyMaterial, plaintext, sha256.Sum256(plaintext)), nil
+	return binding.buildEnvelope(key, commitment, keyMaterial, plaintext), nil
 }
 
-// maskKey wraps or unwraps key with a pad that is used once.
-func (c *memoContext) maskKey(secret Key, ephemeralKey protocol.PublicKey, key Key) Key {
-	pad := c.deriveValue(purposeWrapping, secret, ephemeralKey)
+// maskKey wraps or unwraps key. The commitment depends on key, so no pad wraps two keys, even for
+// two memos with one ID and one secret.
+func (c *memoContext) maskKey(secret, commitment, key Key) Key {
+	pad := c.deriveValue(purposeWrapping, secret, commitment)
 	subtle.XORBytes(key[:], key[:], pad[:])
 	return key
 }
 
 // unwrapKey returns the memo key of an ephemeral envelope for one of its two recipients.
-func (e *envelope) unwrapKey(privateKey *ecdh.PrivateKey, isDebtor bool) (Key, error) {
+func (e *envelope) unwrapKey(secrets *secretCache, privateKey *ecdh.PrivateKey, isDebtor bool) (Key, error) {
 	ephemeralKey, wrappedKeys := protocol.PublicKey(e.keyMaterial), e.keyMaterial[len(protocol.PublicKey{}):]
 	if !isDebtor {
 		wrappedKeys = wrappedKeys[len(Key{}):]
 	}
-	secret, err := agreeOnSecret(privateKey, ephemeralKey)
-	return e.maskKey(secret, ephemeralKey, Key(wrappedKeys)), err
+	secret, err := secrets.getSecret(keyPair{privateKey, ephemeralKey})
+	return e.maskKey(secret, Key(e.commitment), Key(wrappedKeys)), err
 }
 
 // agreeOnSecret returns the secret that the owners of the two keys share.

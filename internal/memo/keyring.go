@@ -6,27 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
-
-// maxCachedSecretCount bounds the cache of pairwise secrets, which is emptied when it is full.
-const maxCachedSecretCount = 4 * protocol.MaxMemberCount
 
 // Keyring seals and opens the memos of one member. It is safe for concurrent use.
 type Keyring struct {
 	network     *protocol.Network
 	self        protocol.MemberIndex
 	privateKeys map[protocol.PublicKey]*ecdh.PrivateKey
-
-	mutex   sync.RWMutex
-	secrets map[keyPair]Key
-}
-
-type keyPair struct {
-	own  *ecdh.PrivateKey
-	peer protocol.PublicKey
+	secrets     secretCache
 }
 
 // NewKeyring returns the keyring of self. privateKeys are X25519 keys in any order, and may include
@@ -35,7 +24,7 @@ func NewKeyring(network *protocol.Network, self protocol.MemberIndex, privateKey
 	if len(privateKeys) == 0 {
 		return nil, errors.New("a keyring needs at least one private memo key")
 	}
-	keyring := &Keyring{network: network, self: self, privateKeys: map[protocol.PublicKey]*ecdh.PrivateKey{}, secrets: map[keyPair]Key{}}
+	keyring := &Keyring{network: network, self: self, privateKeys: map[protocol.PublicKey]*ecdh.PrivateKey{}}
 	for index, encoded := range privateKeys {
 		privateKey, err := ecdh.X25519().NewPrivateKey(encoded[:])
 		if err != nil {
@@ -65,7 +54,7 @@ func (k *Keyring) Seal(operation *protocol.Operation, plaintext []byte) ([]byte,
 		return nil, fmt.Errorf("the keyring holds none of the memo keys that the ledger lists for member %d", k.self)
 	}
 	binding.debtorGeneration, binding.creditorGeneration = generation, byte(len(creditorKeys)-1)
-	secret, err := k.getSecret(keyPair{privateKey, creditorKeys[binding.creditorGeneration]})
+	secret, err := k.secrets.getSecret(keyPair{privateKey, creditorKeys[binding.creditorGeneration]})
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +62,8 @@ func (k *Keyring) Seal(operation *protocol.Operation, plaintext []byte) ([]byte,
 	digest := sha256.Sum256(plaintext)
 	derived := binding.deriveValue(purposeSalt, secret, digest)
 	salt := derived[:saltSizeBytes]
-	return binding.buildEnvelope(binding.deriveMemoKey(secret, salt), salt, plaintext, digest), nil
+	key := binding.deriveMemoKey(secret, salt)
+	return binding.buildEnvelope(key, binding.deriveValue(purposeCommitment, key, digest), salt, plaintext), nil
 }
 
 func (c *memoContext) deriveMemoKey(secret Key, salt []byte) Key {
@@ -132,9 +122,9 @@ func (k *Keyring) recoverKey(parsed *envelope) (Key, error) {
 	case privateKey == nil:
 		return Key{}, fmt.Errorf("the keyring lacks the private key of %s", ownKey)
 	case parsed.format == formatEphemeral:
-		return parsed.unwrapKey(privateKey, isDebtor)
+		return parsed.unwrapKey(&k.secrets, privateKey, isDebtor)
 	}
-	secret, err := k.getSecret(keyPair{privateKey, peerKey})
+	secret, err := k.secrets.getSecret(keyPair{privateKey, peerKey})
 	return parsed.deriveMemoKey(secret, parsed.keyMaterial), err
 }
 
@@ -155,24 +145,4 @@ func (k *Keyring) findNewestKey() (*ecdh.PrivateKey, byte) {
 		}
 	}
 	return nil, 0
-}
-
-func (k *Keyring) getSecret(pair keyPair) (Key, error) {
-	k.mutex.RLock()
-	secret, isCached := k.secrets[pair]
-	k.mutex.RUnlock()
-	if isCached {
-		return secret, nil
-	}
-	secret, err := agreeOnSecret(pair.own, pair.peer)
-	if err != nil {
-		return Key{}, err
-	}
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if len(k.secrets) == maxCachedSecretCount {
-		clear(k.secrets)
-	}
-	k.secrets[pair] = secret
-	return secret, nil
 }

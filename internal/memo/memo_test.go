@@ -2,6 +2,7 @@ package memo_test
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,7 +41,7 @@ func sealBothFormats(t testing.TB, network *protocol.Network, creditor protocol.
 	ephemeral := pairwise
 	var pairwiseErr, ephemeralErr error
 	pairwise.Memo, pairwiseErr = newKeyring(t, network, 1, 1).Seal(&pairwise, text)
-	ephemeral.Memo, ephemeralErr = memo.SealForMembers(network.GenesisHash, &ephemeral, members[1].Keys.Memo, members[creditor].Keys.Memo, text)
+	ephemeral.Memo, ephemeralErr = memo.NewSealer(network.GenesisHash).Seal(&ephemeral, members[1].Keys.Memo, members[creditor].Keys.Memo, text)
 	if err := errors.Join(pairwiseErr, ephemeralErr); err != nil {
 		t.Fatal(err)
 	}
@@ -98,10 +99,10 @@ func TestSealRefusesInvalidInput(t *testing.T) {
 		"unknown creditor": func() ([]byte, error) { return keyring.Seal(&protocol.Operation{Member: 1, Creditor: 9}, plaintext) },
 		"unlisted key":     func() ([]byte, error) { return newKeyring(t, network, 1, 9).Seal(&transfer, plaintext) },
 		"no creditor key": func() ([]byte, error) {
-			return memo.SealForMembers(network.GenesisHash, &transfer, keys, nil, plaintext)
+			return memo.NewSealer(network.GenesisHash).Seal(&transfer, keys, nil, plaintext)
 		},
 		"small-order key": func() ([]byte, error) {
-			return memo.SealForMembers(network.GenesisHash, &transfer, keys, []protocol.PublicKey{{}}, plaintext)
+			return memo.NewSealer(network.GenesisHash).Seal(&transfer, keys, []protocol.PublicKey{{}}, plaintext)
 		},
 	} {
 		if _, err := seal(); err == nil {
@@ -195,6 +196,25 @@ func TestKeyringIsConcurrent(t *testing.T) {
 	group.Wait()
 }
 
+// TestSealerNeverReusesAPad encrypts two texts under one ID. With equal pads, disclosing the key of one
+// would disclose the other.
+func TestSealerNeverReusesAPad(t *testing.T) {
+	const wrappedKeyOffset = 3 + 32 + 32
+	network := newNetwork()
+	sealer, keyring, members := memo.NewSealer(network.GenesisHash), newKeyring(t, network, 1, 1), network.GetCurrentEpoch().Members
+	var pads [2]memo.Key
+	for index, text := range [][]byte{plaintext, []byte("another text")} {
+		operation := protocoltest.NewTransfer(1, 1, 2, 5, 0)
+		operation.Memo, _ = sealer.Seal(&operation, members[1].Keys.Memo, members[2].Keys.Memo, text)
+		assertOpen(t, keyring, operation, text, nil)
+		key, _ := keyring.DiscloseKey(&operation)
+		subtle.XORBytes(pads[index][:], key[:], operation.Memo[wrappedKeyOffset:])
+	}
+	if pads[0] == pads[1] {
+		t.Errorf("both memo keys are wrapped with the pad %x", pads[0])
+	}
+}
+
 func FuzzOpen(f *testing.F) {
 	network := newNetwork()
 	keyring, operations := newKeyring(f, network, 2, 2), sealBothFormats(f, network, 2, plaintext)
@@ -211,7 +231,7 @@ func FuzzOpen(f *testing.F) {
 
 func BenchmarkMemo(b *testing.B) {
 	network := newNetwork()
-	keyring, keys := newKeyring(b, network, 1, 1), protocoltest.NewMember(1).Keys.Memo
+	keyring, keys, sealer := newKeyring(b, network, 1, 1), protocoltest.NewMember(1).Keys.Memo, memo.NewSealer(network.GenesisHash)
 	for _, sizeBytes := range []int{40, 450, protocol.MaxMemoPlaintextBytes} {
 		text := make([]byte, sizeBytes)
 		operations := sealBothFormats(b, network, 2, text)
@@ -227,7 +247,7 @@ func BenchmarkMemo(b *testing.B) {
 		runBenchmark("SealPairwise", func() ([]byte, error) { return keyring.Seal(&operations[0], text) })
 		runBenchmark("OpenPairwise", func() ([]byte, error) { return keyring.Open(&operations[0]) })
 		runBenchmark("SealEphemeral", func() ([]byte, error) {
-			return memo.SealForMembers(network.GenesisHash, &operations[1], keys, keys, text)
+			return sealer.Seal(&operations[1], keys, keys, text)
 		})
 		runBenchmark("OpenEphemeral", func() ([]byte, error) { return keyring.Open(&operations[1]) })
 	}

@@ -60,7 +60,7 @@ func TestMemosAreComparedAsPlaintext(t *testing.T) {
 	sealTransfer := func(debtor protocol.MemberIndex, plaintext string) protocol.Operation {
 		operation, members := protocoltest.NewTransfer(1, debtor, 1, 5, f.getExpiryMs(99)), f.head.Configuration.Members
 		var err error
-		operation.Memo, err = memo.SealForMembers(f.config.Network.GenesisHash, &operation, members[debtor].Keys.Memo, members[1].Keys.Memo, []byte(plaintext))
+		operation.Memo, err = memo.NewSealer(f.config.Network.GenesisHash).Seal(&operation, members[debtor].Keys.Memo, members[1].Keys.Memo, []byte(plaintext))
 		requireError(t, nil, err)
 		return operation
 	}
