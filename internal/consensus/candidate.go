@@ -12,9 +12,14 @@ import (
 // citationLag is how many views a candidate's own anchor may be below the signer's.
 const citationLag = 2
 
+const resumeDelay = 15 * time.Second
+
 var (
 	// stepLimit caps a candidate above the anchor, so that a backlog finalizes in bounded steps.
 	stepLimit = dag.Totals{Blocks: 512, Bytes: 32 << 20, Operations: 60_000}
+	// resumingStepLimit caps nominations after resumeDelay without a finalization. Signers that hold
+	// different branches must first agree on one, and a full step takes longer to fetch than a view lasts.
+	resumingStepLimit = dag.Totals{Blocks: 32, Bytes: 2 << 20, Operations: 4000}
 	// executionWindow bounds what is executed above the final block. Beyond it, signers notarize
 	// the anchor again until it is finalized.
 	executionWindow = dag.Totals{Blocks: 4096, Bytes: 96 << 20, Operations: 200_000}
@@ -88,17 +93,21 @@ func (c votingChain) SelectNomination(now time.Time, anchor protocol.Anchor, hel
 	if c.adoptAnchor(anchor); anchor != c.chain.anchor {
 		return protocol.Hash{}, false
 	}
-	nomination, _ := c.findNomination(heldSince)
+	nomination, _ := c.findNomination(now, heldSince)
 	checkpoint, isVotable := c.executeForVote(anchor, nomination)
 	return checkpoint.Block, isVotable && !c.isInFuture(now, checkpoint.Slot)
 }
 
 // findNomination returns the highest chain block held at heldSince, and whether a cap lowered it.
-func (c *Core) findNomination(heldSince time.Time) (*dag.Block, bool) {
+func (c *Core) findNomination(now, heldSince time.Time) (*dag.Block, bool) {
 	if c.isAnchorCapped() {
 		return c.chain.anchorBlock, true
 	}
-	held, highest := c.chain.getHighestHeld(heldSince), c.chain.getHighestWithin(c.chain.anchorBlock, stepLimit)
+	limit := stepLimit
+	if now.Sub(c.progress.finalizedAt) > resumeDelay {
+		limit = resumingStepLimit
+	}
+	held, highest := c.chain.getHighestHeld(heldSince), c.chain.getHighestWithin(c.chain.anchorBlock, limit)
 	if held.Height > highest.Height {
 		return highest, true
 	}
@@ -126,7 +135,7 @@ func (c votingChain) EvaluateNomination(now time.Time, anchor protocol.Anchor, h
 		return protocol.Checkpoint{}, finality.VerdictRejected
 	}
 	// A capped voter cannot demand its tip's score, but still demands progress where it could make some.
-	own, isCapped := c.findNomination(heldSince)
+	own, isCapped := c.findNomination(now, heldSince)
 	isFresh := heldSince.IsZero() || block.BlueScore >= own.BlueScore || checkpoint.EndsEpoch() || (isCapped && block != anchorBlock)
 	switch {
 	case !isFresh:
