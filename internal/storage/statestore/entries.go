@@ -23,11 +23,27 @@ func (s *Store) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error)
 	if position == unknownPosition {
 		return ledger.Entry{}, false, s.GetCoverage().newError()
 	}
-	entry, err := s.readEntry(s.waitForAppliedHead(), position)
+	readEntry := s.readEntry
+	if key.Member == s.config.Self {
+		readEntry = s.readOwnEntry
+	}
+	entry, err := readEntry(s.waitForAppliedHead(), position)
 	if err == nil && entry.Operation.GetKey() != key {
 		err = fmt.Errorf("%w: %s maps ID %s of member %d to position %d, which does not hold it", ErrCorrupt, s.getPath(idIndexDirectory), key.ID, key.Member, position)
 	}
 	return entry, err == nil, err
+}
+
+// readOwnEntry prefers the member history, which spares a retry the decoding of a whole block.
+func (s *Store) readOwnEntry(head Head, position uint64) (ledger.Entry, error) {
+	entries, err := s.history.ReadEntries(position, position+1, 1)
+	if err != nil {
+		return ledger.Entry{}, err
+	}
+	if len(entries) == 0 {
+		return s.readEntry(head, position)
+	}
+	return entries[0], nil
 }
 
 // readEntry returns the entry at position, which is in the member history if the ledger is pruned there.
