@@ -92,11 +92,8 @@ func (s *server) parseStatementQuery(request *http.Request) (statementQuery, err
 			query.fail("to", "at or after the parameter from")
 		}
 	}
-	format := query.Get("format")
-	if format != "" && format != "json" && format != "csv" {
-		query.fail("format", "json or csv")
-	}
-	return statementQuery{parsed, from, to, format == "csv"}, query.err
+	isCSV := query.parseFormat("csv")
+	return statementQuery{parsed, from, to, isCSV}, query.err
 }
 
 func (s *server) readStatement(writer http.ResponseWriter, request *http.Request) error {

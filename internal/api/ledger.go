@@ -1,10 +1,12 @@
 package api
 
 import (
+	"iter"
 	"math"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/audit"
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/submission/outbox"
@@ -14,11 +16,14 @@ import (
 // request keeps in memory.
 const readChunkSize = 1000
 
+var binaryContentType = []string{"application/octet-stream"}
+
 // readLedger answers in every state, because a final prefix is never wrong.
 func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	from, limit := query.parseUint("from", 0, math.MaxInt64), query.parsePageSize()
 	omitMemos, includeEncoding := query.parseBool("omit_memos"), query.parseBool("include_encoding")
+	isBinary := query.parseFormat("binary")
 	if query.err != nil {
 		return query.err
 	}
@@ -28,27 +33,49 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
+	if isBinary {
+		stream := newResponseStream(writer, binaryContentType)
+		defer stream.finish()
+		for entry := range s.iterateEntries(stream, entries, end) {
+			if stream.Write(audit.AppendEntry(stream.AvailableBuffer(), entry)); stream.Len() >= chunkSizeBytes {
+				stream.writeChunk()
+			}
+		}
+		return nil
+	}
 	stream := newResponseStream(writer, jsonContentType)
 	defer stream.finish()
 	stream.WriteString(`{"entries":[`)
 	var description client.Entry
-	for len(entries) > 0 && stream.err == nil {
-		for _, entry := range entries {
-			description.Operation = s.describeState(outbox.NewFinalState(entry), omitMemos)
-			description.Outcome, description.OperationHash = uint8(entry.Outcome), entry.Operation.Hash.String()
-			if includeEncoding {
-				description.Encoded = entry.Operation.AppendTo(description.Encoded[:0])
-			}
-			stream.writeArrayElement(int(entry.Position-from), &description)
+	for entry := range s.iterateEntries(stream, entries, end) {
+		description.Operation = s.describeState(outbox.NewFinalState(entry), omitMemos)
+		description.Outcome, description.OperationHash = uint8(entry.Outcome), entry.Operation.Hash.String()
+		if includeEncoding {
+			description.Encoded = entry.Operation.AppendTo(description.Encoded[:0])
 		}
-		if entries, err = s.readEntryChunk(entries[len(entries)-1].Position+1, end); err != nil {
-			stream.err = s.recordProblem(err)
-		}
+		stream.writeArrayElement(int(entry.Position-from), &description)
 	}
 	stream.WriteString(`],"checkpoint":`)
 	stream.writeJSON(new(s.describeCheckpoint(head, isCurrent)))
 	stream.WriteString("}\n")
 	return nil
+}
+
+// iterateEntries yields the first chunk and the entries that follow it before end, until stream fails.
+func (s *server) iterateEntries(stream *responseStream, chunk []ledger.Entry, end uint64) iter.Seq[ledger.Entry] {
+	return func(yield func(ledger.Entry) bool) {
+		for len(chunk) > 0 && stream.err == nil {
+			for _, entry := range chunk {
+				if !yield(entry) {
+					return
+				}
+			}
+			var err error
+			if chunk, err = s.readEntryChunk(chunk[len(chunk)-1].Position+1, end); err != nil {
+				stream.err = s.recordProblem(err)
+			}
+		}
+	}
 }
 
 // readEntryChunk returns the first entries of the positions from up to, and excluding, end.

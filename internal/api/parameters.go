@@ -79,6 +79,15 @@ func (p *queryParser) parseBool(name string) bool {
 	return value == "true"
 }
 
+// parseFormat reports whether the parameter format selects alternative instead of JSON.
+func (p *queryParser) parseFormat(alternative string) bool {
+	format := p.Get("format")
+	if format != "" && format != "json" && format != alternative {
+		p.fail("format", "json or "+alternative)
+	}
+	return format == alternative
+}
+
 // parseTime returns the zero time for an absent parameter.
 func (p *queryParser) parseTime(name string) time.Time {
 	// A query decodes the unescaped plus sign of a UTC offset as a space.

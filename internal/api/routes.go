@@ -69,6 +69,7 @@ func (s *server) listLedgerRoutes() []route {
 			handle: s.readLedger, response: client.LedgerPage{}, parameters: []queryParameter{
 				{"from", huma.TypeInteger, "The first position."}, limitParameter, omitMemosParameter,
 				{"include_encoding", huma.TypeBoolean, "Adds each operation's binary encoding."},
+				{"format", huma.TypeString, "`json`, or `binary` for the entries alone, encoded as in an audit export."},
 			}},
 		{id: "getConsistencyProof", method: http.MethodGet, path: "/v1/ledger/consistency", summary: "Prove that one final prefix extends another",
 			handle: s.getConsistencyProof, response: client.ConsistencyProof{}, parameters: []queryParameter{

@@ -96,7 +96,7 @@ func (h *history) checkError(err error) {
 func (h *history) encodeExport(entries []ledger.Entry, receipt []byte) []byte {
 	export := bytes.NewBuffer(encodeHeader(h.chain.Network.GenesisHash))
 	for position, entry := range entries {
-		h.checkError(durablefile.WriteFrame(export, appendEntry(startEntryFrame(uint64(position)), entry.Slot, uint8(entry.Outcome), entry.Operation.AppendTo(nil))))
+		h.checkError(durablefile.WriteFrame(export, AppendEntry(startEntryFrame(uint64(position)), entry)))
 	}
 	if receipt != nil {
 		h.checkError(durablefile.WriteFrame(export, append([]byte{frameReceipt}, receipt...)))
@@ -163,7 +163,7 @@ func TestInvalidExportsFail(t *testing.T) {
 
 func FuzzFrame(f *testing.F) {
 	h := newHistory(f)
-	f.Add(appendEntry(startEntryFrame(0), 1, 1, h.entries[0].Operation.AppendTo(nil)))
+	f.Add(AppendEntry(startEntryFrame(0), h.entries[0]))
 	receipt := append([]byte{frameReceipt}, h.certifyEntries(h.entries, 1, 4)...)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		export := bytes.NewBuffer(encodeHeader(h.chain.Network.GenesisHash))

@@ -3,16 +3,17 @@ package audit
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/receiptbuilder"
@@ -20,7 +21,7 @@ import (
 )
 
 const (
-	pageSize = 2000
+	pageSize = 10_000
 	// maxPendingPageCount bounds the concurrent requests, and so the load on the node.
 	maxPendingPageCount = 4
 	// syncIntervalBytes bounds what a power loss can damage. Resuming discards no more than that and
@@ -77,11 +78,11 @@ func (e *Exporter) fetchReceipt(ctx context.Context) error {
 	if status.Checkpoint.LedgerSize == 0 {
 		return errors.New("the node's ledger has no entries to export")
 	}
-	entries, err := e.fetchEntries(ctx, status.Checkpoint.LedgerSize-1, 1)
-	if err != nil {
-		return err
+	page, err := e.node.ReadLedger(ctx, client.LedgerQuery{From: status.Checkpoint.LedgerSize - 1, Limit: 1, OmitMemos: true})
+	if err != nil || len(page.Entries) == 0 {
+		return errors.Join(errors.New("the node did not return its last entry"), err)
 	}
-	if e.receipt, err = e.node.GetReceipt(ctx, entries[0].Debtor, entries[0].ID, client.Options{OmitMemos: true}); err != nil {
+	if e.receipt, err = e.node.GetReceipt(ctx, page.Entries[0].Debtor, page.Entries[0].ID, client.Options{OmitMemos: true}); err != nil {
 		return err
 	}
 	document, err := receiptbuilder.Verify(e.network.Genesis, e.receipt)
@@ -92,15 +93,18 @@ func (e *Exporter) fetchReceipt(ctx context.Context) error {
 	return nil
 }
 
-func (e *Exporter) fetchEntries(ctx context.Context, from uint64, count int) ([]client.Entry, error) {
-	page, err := e.node.ReadLedger(ctx, client.LedgerQuery{From: from, Limit: count, IncludeEncoding: true, OmitMemos: true})
-	if err == nil && len(page.Entries) != count {
-		err = fmt.Errorf("the node returned %d entries, expected %d", len(page.Entries), count)
+func (e *Exporter) fetchEntries(ctx context.Context, from uint64, count int) (entries []ledger.Entry, _ error) {
+	page, err := e.node.ReadBinaryLedger(ctx, from, count)
+	if err == nil && len(page) > 0 {
+		entries, err = codec.Decode(page, func(reader *codec.Reader) []ledger.Entry { return readEntries(reader, from) })
+	}
+	if err == nil && len(entries) != count {
+		err = fmt.Errorf("the node returned %d entries, expected %d", len(entries), count)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the ledger from position %d: %w", from, err)
 	}
-	return page.Entries, nil
+	return entries, nil
 }
 
 // resumeFile finds the end of the intact frames, and changes nothing unless the file is an export
@@ -148,7 +152,7 @@ func (e *Exporter) compareEntry(ctx context.Context, stored ledger.Entry) error 
 		return fmt.Errorf("the file has %d entries and the node only %d; let the node catch up, or use another", stored.Position+1, e.EndCount)
 	}
 	entries, err := e.fetchEntries(ctx, stored.Position, 1)
-	if err == nil && (sha256.Sum256(entries[0].Encoded) != stored.Operation.Hash || entries[0].Outcome != uint8(stored.Outcome)) {
+	if err == nil && (entries[0].Operation.Hash != stored.Operation.Hash || entries[0].Outcome != stored.Outcome) {
 		err = fmt.Errorf("the file and the node differ at position %d; export to a new file and audit both", stored.Position)
 	}
 	return err
@@ -193,13 +197,12 @@ type encodedPage struct {
 }
 
 func (e *Exporter) fetchPage(ctx context.Context, from uint64, count int) (page encodedPage) {
-	var entries []client.Entry
+	var entries []ledger.Entry
 	entries, page.err = e.fetchEntries(ctx, from, count)
 	for page.entryCount < len(entries) && page.err == nil {
-		payload := startEntryFrame(from + uint64(page.entryCount))
+		payload := slices.Grow(startEntryFrame(from+uint64(page.entryCount)), entryFrameSizeBytes+protocol.MaxMemoBytes)
 		for ; page.entryCount < len(entries) && len(payload) < entryFrameSizeBytes; page.entryCount++ {
-			entry := &entries[page.entryCount]
-			payload = appendEntry(payload, e.network.GetSlotAt(entry.Time), entry.Outcome, entry.Encoded)
+			payload = AppendEntry(payload, entries[page.entryCount])
 		}
 		page.err = durablefile.WriteFrame(&page.frames, payload)
 	}

@@ -50,8 +50,20 @@ func startEntryFrame(firstPosition uint64) []byte {
 	return codec.AppendUint([]byte{frameEntries}, firstPosition)
 }
 
-func appendEntry(payload []byte, slot protocol.Slot, outcome uint8, encodedOperation []byte) []byte {
-	return append(codec.AppendUint(codec.AppendUint(payload, slot), outcome), encodedOperation...)
+// AppendEntry appends the encoding of entry in an export and in the API's binary ledger pages.
+func AppendEntry(buffer []byte, entry ledger.Entry) []byte {
+	return entry.Operation.AppendTo(codec.AppendUint(codec.AppendUint(buffer, entry.Slot), entry.Outcome))
+}
+
+// readEntries decodes one or more entries, up to the end of the input.
+func readEntries(reader *codec.Reader, firstPosition uint64) (entries []ledger.Entry) {
+	for len(entries) == 0 || reader.HasMore() {
+		entries = append(entries, ledger.Entry{
+			Position: firstPosition + uint64(len(entries)), Slot: protocol.ReadSlot(reader),
+			Outcome: protocol.Outcome(reader.ReadBounded("outcome", math.MaxUint8)), Operation: new(protocol.ReadOperation(reader)),
+		})
+	}
+	return entries
 }
 
 // decodeFrame decodes the frame that follows entryCount entries. The result aliases payload.
@@ -59,20 +71,14 @@ func decodeFrame(payload []byte, entryCount uint64) (frame, error) {
 	if len(payload) > 1 && payload[0] == frameReceipt {
 		return frame{receipt: payload[1:]}, nil
 	}
-	return codec.Decode(payload, func(reader *codec.Reader) (decoded frame) {
+	return codec.Decode(payload, func(reader *codec.Reader) frame {
 		if kind := reader.ReadUint("frame type"); kind != frameEntries {
 			reader.Fail("frame type is %d, expected %d", kind, frameEntries)
 		}
 		if position := reader.ReadUint("position"); position != entryCount {
 			reader.Fail("the first position is %d, expected %d", position, entryCount)
 		}
-		for len(decoded.entries) == 0 || reader.HasMore() {
-			decoded.entries = append(decoded.entries, ledger.Entry{
-				Position: entryCount + uint64(len(decoded.entries)), Slot: protocol.ReadSlot(reader),
-				Outcome: protocol.Outcome(reader.ReadBounded("outcome", math.MaxUint8)), Operation: new(protocol.ReadOperation(reader)),
-			})
-		}
-		return decoded
+		return frame{entries: readEntries(reader, entryCount)}
 	})
 }
 
