@@ -23,6 +23,7 @@ type observations struct {
 	isSigner           bool
 	unreachableSigners []string
 	tipAge             time.Duration
+	isRemoved          bool
 }
 
 // addDiagnosis explains the likely causes in the reason of a node that is not ready, and in the
@@ -48,6 +49,8 @@ func diagnoseConnections(report *client.NodeStatus, observed observations) strin
 			finality.ReachableSignerCount, finality.SignerCount, consequence, listNames(observed.unreachableSigners))
 	}
 	switch {
+	case observed.isRemoved:
+		return "this member was removed from the ledger, so its peers refuse it"
 	case report.Peers.ConnectedCount == 0:
 		return "no peer is reachable: check this node's network, and the errors in 'lindqvist status peers'"
 	case observed.isSigner && finality.ReachableSignerCount < finality.Quorum:

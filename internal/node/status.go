@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -43,7 +44,7 @@ func (n *node) publishStatus(now time.Time) {
 
 func (n *node) buildReport(status consensus.Status) api.NodeStatus {
 	epoch, voting := n.network.GetCurrentEpoch(), &status.Voting
-	peers := n.network.GetPeerEpoch().Peers
+	peers := slices.DeleteFunc(slices.Clone(n.network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool { return peer == n.self })
 	clockOffset, _ := n.transport.GetClockOffset()
 	report := api.NodeStatus{
 		State: client.NodeState(status.State), Reason: status.Reason, IsRefusingSubmissions: status.RefusesSubmissions,
@@ -58,10 +59,11 @@ func (n *node) buildReport(status consensus.Status) api.NodeStatus {
 			SkippedViewCount: voting.Statistics.SkippedViewCount, SignerState: voting.Mode.String(), SignerReason: voting.Reason,
 			SignerCount: voting.SignerCount, ReachableSignerCount: n.countReachable(epoch.Signers), Quorum: voting.Quorum,
 		},
-		Peers:    client.PeerCounts{ConnectedCount: n.countReachable(peers) - 1, TotalCount: len(peers) - 1},
+		Peers:    client.PeerCounts{ConnectedCount: n.countReachable(peers), TotalCount: len(peers)},
 		Evidence: listEvidence(epoch, status),
 	}
 	observed := observations{isSigner: epoch.IsSigner(n.self), tipAge: time.Since(n.network.GetSlotTime(status.TipSlot))}
+	observed.isRemoved = int(n.self) < len(epoch.Members) && epoch.Members[n.self].State == protocol.MemberRemoved
 	for _, signer := range epoch.Signers {
 		if observed.isSigner && !n.isReachable(signer) {
 			observed.unreachableSigners = append(observed.unreachableSigners, epoch.Members[signer].Name)

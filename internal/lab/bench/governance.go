@@ -36,10 +36,10 @@ func RunOnNodes(ctx context.Context, plan *Plan, nodes []devnet.Node, progress i
 
 // addGovernance returns runFaults extended by the schedule's votes.
 func (r *run) addGovernance(runFaults func(context.Context, time.Time) error) func(context.Context, time.Time) error {
-	r.record.HasGovernance = r.record.HasGovernance || slices.ContainsFunc(r.Spec.Faults, labnet.Fault.IsGovernance)
 	if !slices.ContainsFunc(r.Spec.Faults, labnet.Fault.IsGovernance) {
 		return runFaults
 	}
+	r.record.HasGovernance = true
 	return func(ctx context.Context, loadStart time.Time) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return runFaults(ctx, loadStart) })
@@ -62,6 +62,9 @@ func (r *run) addGovernance(runFaults func(context.Context, time.Time) error) fu
 func (r *run) applyGovernance(ctx context.Context, fault labnet.Fault) error {
 	ctx, cancel := context.WithTimeout(ctx, r.drainTimeout)
 	defer cancel()
+	if fault.Action == labnet.ActionRotate {
+		return r.rotateKeys(ctx, fault.Members)
+	}
 	voters := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool {
 		return slices.ContainsFunc(r.outages[n.index], func(o outage) bool { return o.start <= fault.GetOffset() && fault.GetOffset() < o.end })
 	})
@@ -77,7 +80,7 @@ func (r *run) applyGovernance(ctx context.Context, fault labnet.Fault) error {
 		return err
 	}
 	change, startedAt, epochNumber := buildChange(state.Current, fault), time.Now(), state.Current.Number
-	if err := r.sendAction(ctx, voters[0], state, governance.ActionPropose, change); err != nil {
+	if err := r.sendAction(ctx, voters[0], state, governance.Action{Type: governance.ActionPropose, Change: change}); err != nil {
 		return fmt.Errorf("propose: %w", err)
 	}
 	var group sync.WaitGroup
@@ -114,9 +117,9 @@ func (r *run) supportChange(ctx context.Context, n *node, change *governance.Cha
 		switch proposal := state.FindProposal(hash); {
 		case proposal == nil:
 		case !slices.Contains(proposal.Voters, state.Node.Member):
-			actionErr = r.sendAction(ctx, n, state, governance.ActionVote, change)
+			actionErr = r.sendAction(ctx, n, state, governance.Action{Type: governance.ActionVote, Change: change})
 		case state.AwaitsReadiness(member, change):
-			actionErr = r.sendAction(ctx, n, state, governance.ActionReady, change)
+			actionErr = r.sendAction(ctx, n, state, governance.Action{Type: governance.ActionReady, Change: change})
 		}
 		return state.Current.Number > epochNumber
 	})
@@ -138,8 +141,7 @@ func (r *run) waitForState(ctx context.Context, n *node, isExpected func(*admini
 	}
 }
 
-func (r *run) sendAction(ctx context.Context, n *node, state *administration.State, actionType governance.ActionType, change *governance.Change) error {
-	action := governance.Action{Type: actionType, Change: change}
+func (r *run) sendAction(ctx context.Context, n *node, state *administration.State, action governance.Action) error {
 	if err := state.CheckNode(protocol.MemberIndex(n.index), action); err != nil {
 		return err
 	}

@@ -51,6 +51,17 @@ func buildRollingRestart(spec labnet.Spec, start, end time.Duration) (faults []l
 	return faults
 }
 
+// buildKeyRotation rotates the keys of one member, then up to a third, then of all others at once.
+func buildKeyRotation(spec labnet.Spec, start, end time.Duration) (faults []labnet.Fault) {
+	bounds := []int{0, 1, max(2, spec.NodeCount/3), spec.NodeCount}
+	for step := range 3 {
+		faults = append(faults, labnet.Fault{
+			AtSeconds: (start + (end-start)*time.Duration(step)/3).Seconds(), Action: labnet.ActionRotate, Members: listMemberRange(bounds[step], bounds[step+1]-bounds[step]),
+		})
+	}
+	return faults
+}
+
 // listRemovedMembers returns the members that the schedule removes from the ledger.
 func listRemovedMembers(faults []labnet.Fault) (members []int) {
 	for _, fault := range faults {

@@ -25,6 +25,7 @@ const (
 	faultPowerLoss
 	faultCommitteeChange
 	faultRollingRestart
+	faultKeyRotation
 )
 
 // Scenario is a named combination of traffic, network, faults and targets. Times in targets are
@@ -112,6 +113,7 @@ var Scenarios = []Scenario{
 	{Name: "committee-change", Summary: "all signers and producers are replaced, once during a partition, and a member is removed",
 		fault: faultCommitteeChange, leadIn: faultLeadIn, p99: Target{Limit: 12}},
 	{Name: "rolling-restart", Summary: "every node is killed and restarted in turn", fault: faultRollingRestart, leadIn: faultLeadIn, p99: Target{Limit: 6}},
+	{Name: "key-rotation", Summary: "every member replaces its node's keys, most of them at once", fault: faultKeyRotation, leadIn: faultLeadIn, p99: Target{Limit: 12}},
 	{Name: "large", Summary: "1,000 nodes", nodeCount: 1000, p99: Target{12, 3}},
 	{Name: "large-signers", Summary: "400 signers", nodeCount: 400, signerCount: 400, p99: Target{12, 3}},
 	{Name: "soak", Summary: "one hour", duration: time.Hour, hasTrendLimits: true},

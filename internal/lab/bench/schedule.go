@@ -59,6 +59,8 @@ func buildFaults(spec labnet.Spec, kind faultKind, behaviors []string, start, en
 		})
 	case faultCommitteeChange:
 		return buildCommitteeChange(spec, start, end)
+	case faultKeyRotation:
+		return buildKeyRotation(spec, start, end)
 	case faultRollingRestart:
 		return buildRollingRestart(spec, start, end)
 	case faultPowerLoss:
@@ -124,6 +126,7 @@ func findOutages(spec labnet.Spec) [][]outage {
 			switch fault.Action {
 			case labnet.ActionLie:
 				isLying[member] = true
+			case labnet.ActionRotate:
 			case labnet.ActionCommittee:
 				signers = fault.Members
 			default:

@@ -30,7 +30,7 @@ const (
 	ActionLie = "lie"
 )
 
-var actions = []string{ActionKill, ActionRestart, ActionPause, ActionResume, ActionWipe, ActionPartition, ActionHeal, ActionLie, ActionCommittee, ActionRemove}
+var actions = []string{ActionKill, ActionRestart, ActionPause, ActionResume, ActionWipe, ActionPartition, ActionHeal, ActionLie, ActionCommittee, ActionRemove, ActionRotate}
 
 // maxFaultSeconds keeps every offset far from the overflow of time.Duration.
 const maxFaultSeconds = 365 * 24 * 3600

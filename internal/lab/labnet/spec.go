@@ -90,8 +90,8 @@ func (s *Spec) adjustConfig(directory string, file *config.File) error {
 	if s.Retention != 0 {
 		file.History.Retention = s.Retention.String()
 	}
-	if len(s.Hosts) == 0 {
-		return nil
+	if err := s.writeRotatedKeys(directory, file); err != nil || len(s.Hosts) == 0 {
+		return err
 	}
 	file.API.TLSCertificateFile, file.API.TLSKeyFile = "api.crt", "api.key"
 	return writeCertificate(s, filepath.Join(directory, file.API.TLSCertificateFile), filepath.Join(directory, file.API.TLSKeyFile))
