@@ -5,7 +5,7 @@
 // without copies or locks.
 package protocol
 
-// Version is the protocol version that this build implements. It covers the wire format and the
+// Version is the protocol version that this build implements. It covers the messages and the
 // validity and execution rules.
 const Version = 1
 

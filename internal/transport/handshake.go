@@ -16,9 +16,13 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+// wireVersion covers the handshake and the frames. It is independent of protocol.Version, because a
+// build with a later protocol version must connect to earlier builds until that version is activated.
+const wireVersion = 1
+
 var errUnauthorized = errors.New("unauthorized peer")
 
-// isRejection reports whether either side refused the other's key, genesis or protocol version.
+// isRejection reports whether either side refused the other's key, genesis or wire version.
 func isRejection(err error) bool {
 	var operationError *net.OpError
 	return errors.Is(err, errUnauthorized) || (errors.As(err, &operationError) && operationError.Op == "remote error")
@@ -29,7 +33,7 @@ func isRejection(err error) bool {
 func newTLSConfig(genesisHash protocol.Hash) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{fmt.Sprintf("lindqvist/%d/%s", protocol.Version, genesisHash)},
+		NextProtos:                  []string{fmt.Sprintf("lindqvist/%d/%s", wireVersion, genesisHash)},
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection replaces the chain verification.

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -61,7 +62,7 @@ func (r *run) checkRemovals(ctx context.Context, voters []*node, payments map[in
 			return err == nil && !slices.ContainsFunc(peers, func(peer client.Peer) bool { return peer.IsConnected })
 		}
 		if r.waitUntil(ctx, isIsolated); !isIsolated() {
-			return fmt.Errorf("the removed %s has the peers %+v (error %v), expected no connection", name, peers, err)
+			return errors.Join(fmt.Errorf("the removed %s has the peers %+v, expected no connection", name, peers), err)
 		}
 		fmt.Fprintf(r.progress, "the removed %s has no connection, and %d nodes answered its payment\n", name, len(voters))
 	}
