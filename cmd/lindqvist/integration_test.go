@@ -17,6 +17,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/receipt"
@@ -28,6 +29,7 @@ func TestMemberFeatures(t *testing.T) {
 	c := startCluster(t)
 	t.Run("private memos", c.testPrivateMemos)
 	t.Run("unreadable memo", c.testUnreadableMemo)
+	t.Run("README", c.testREADME)
 	t.Run("money", c.testMoney)
 	t.Run("pacs.008", c.testPacs008)
 	t.Run("interrupted file", c.testInterruptedFile)
@@ -85,6 +87,23 @@ func (c *cluster) testUnreadableMemo(t *testing.T) {
 	must(c.clients[0].SubmitBatch(ctx, client.SignedBatch{Encoded: batch.Encoded}, wait))
 	devnettest.RequireText(t, c.runScript(t, 1, "lindqvist transfer show --wait member-000/"+operation.ID.String()), "final", "this node cannot decrypt the memo")
 	assertEqual(t, "a third member's node reports it", false, must(c.clients[2].GetTransfer(ctx, "member-000", operation.ID.String(), wait)).IsMemoUnreadable)
+}
+
+// testREADME runs the README's curl commands. Only the address and the token are replaced, because a
+// devnet of the developer may hold the default port.
+func (c *cluster) testREADME(t *testing.T) {
+	var script string
+	for _, block := range codeBlockPattern.FindAllStringSubmatch(string(must(os.ReadFile("../../README.md"))), -1) {
+		if strings.HasPrefix(block[2], "curl ") {
+			script += block[2]
+		}
+	}
+	defaultURL, defaultToken := "http://"+config.GetDefaultFile().API.ListenAddress, "Bearer lindqvist-devnet"
+	assertEqual(t, "the count of URLs with the default address", strings.Count(script, "://"), strings.Count(script, defaultURL))
+	if devnettest.RequireText(t, script, defaultURL, defaultToken); !t.Failed() {
+		script = strings.NewReplacer(defaultURL, c.nodes[0].APIURL, defaultToken, "Bearer "+c.nodes[0].APIToken).Replace(script)
+		devnettest.RequireText(t, runScript(t, script), `"status":"final"`)
+	}
 }
 
 func (c *cluster) testMoney(t *testing.T) {

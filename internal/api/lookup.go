@@ -9,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/api/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/submission/outbox"
 )
 
@@ -43,7 +44,9 @@ func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 		return outbox.NewFinalState(entry), nil
 	}
 	state, isFound, err := s.Submissions.GetState(key)
-	if err != nil { // The outbox has stopped, and the node reports why.
+	if statestore.IsPruned(err) {
+		return state, err
+	} else if err != nil { // The outbox has stopped, and the node reports why.
 		return state, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
 	}
 	if isFound {

@@ -32,6 +32,9 @@ type Options struct {
 	// payments of a pacs.008 file.
 	DebitAccount, CreditAccount string
 	ExpiresAt                   time.Time
+	// NotSentBefore is the user's statement that no earlier run precedes this time. A node whose history
+	// of the member starts later is refused.
+	NotSentBefore time.Time
 	// DecimalSeparator is '.' or ',' for a CSV file, or 0 to infer it for each amount.
 	DecimalSeparator byte
 }

@@ -3,8 +3,10 @@ package paymentfile
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
@@ -108,7 +110,7 @@ func (f *File) loadHistory(ctx context.Context, node *client.Client, allSeries [
 			firstIndex := len(current.operations)
 			current.operations = append(current.operations, make([]*client.Operation, current.countMissingLookups())...)
 			for index := firstIndex; index < len(current.operations); index++ {
-				group.Go(func() error { return current.loadOperation(ctx, node, f.network.Member, index) })
+				group.Go(func() error { return f.loadOperation(ctx, node, current, index) })
 			}
 		}
 		if err := group.Wait(); err != nil {
@@ -119,11 +121,16 @@ func (f *File) loadHistory(ctx context.Context, node *client.Client, allSeries [
 	return nil
 }
 
-func (s *series) loadOperation(ctx context.Context, node *client.Client, member string, index int) error {
-	operation, err := node.GetTransfer(ctx, member, s.getID(index), client.Options{})
-	if client.IsAbsent(err) {
-		return nil
+func (f *File) loadOperation(ctx context.Context, node *client.Client, current *series, index int) error {
+	operation, err := node.GetTransfer(ctx, f.network.Member, current.getID(index), client.Options{})
+	if !client.IsAbsent(err) {
+		current.operations[index] = &operation
+		return err
 	}
-	s.operations[index] = &operation
-	return err
+	// Beyond the duplicate window, only this lookup keeps a payment from being made twice.
+	if problem, _ := errors.AsType[*client.Problem](err); problem.AvailableFrom != nil && f.options.NotSentBefore.Before(problem.AvailableFrom.Time) {
+		return fmt.Errorf("the node knows the member's IDs only from %[1]s on. If none of these payments was sent before then, add --not-sent-before %[1]s",
+			problem.AvailableFrom.Time.Format(time.RFC3339Nano))
+	}
+	return nil
 }

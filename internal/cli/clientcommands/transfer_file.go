@@ -21,9 +21,9 @@ import (
 
 // fileFlags are the flags of transfer --file.
 type fileFlags struct {
-	path, reportPath, decimalSeparator    string
-	shouldResume, retryRejected, isDryRun bool
-	options                               paymentfile.Options
+	path, reportPath, decimalSeparator, notSentBefore string
+	shouldResume, retryRejected, isDryRun             bool
+	options                                           paymentfile.Options
 }
 
 func addFileFlags(command *cobra.Command) *fileFlags {
@@ -33,10 +33,11 @@ func addFileFlags(command *cobra.Command) *fileFlags {
 	flags.StringVar(&file.options.Reference, "reference", "", "with --file, a `LABEL` such as 2030-01 that makes these payments distinct from equal earlier ones")
 	flags.StringVar(&file.options.CreditAccount, "credit-account", "", "with a pacs.008 file, the creditor agents' `ACCOUNT` (default: the currency in lower case)")
 	flags.StringVar(&file.decimalSeparator, "decimal-separator", "", "with a CSV file, the `CHARACTER` before the decimals: . or , (default: inferred where unambiguous)")
+	flags.StringVar(&file.notSentBefore, "not-sent-before", "", "with --file, state that none of the payments was sent before `TIME`, for a node that lacks older history")
 	flags.BoolVar(&file.shouldResume, "resume", false, "with --file, treat payments that equal earlier ones as already sent")
 	flags.BoolVar(&file.retryRejected, "retry-rejected", false, "with --file, send again the payments without an ID that the ledger rejected")
 	flags.BoolVar(&file.isDryRun, "dry-run", false, "with --file, validate and show what would be sent")
-	for _, name := range []string{"file", "report", "reference", "credit-account", "decimal-separator", "resume", "retry-rejected", "dry-run"} {
+	for _, name := range []string{"file", "report", "reference", "credit-account", "decimal-separator", "not-sent-before", "resume", "retry-rejected", "dry-run"} {
 		command.MarkFlagsMutuallyExclusive("to", name)
 	}
 	for _, name := range []string{"id", "memo", "amount", "currency"} {
@@ -53,6 +54,9 @@ func (f *fileFlags) completeOptions(submission *submissionFlags) (err error) {
 			return fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, f.decimalSeparator)
 		}
 		f.options.DecimalSeparator = f.decimalSeparator[0]
+	}
+	if f.options.NotSentBefore, err = parseTimeFlag("not-sent-before", f.notSentBefore); err != nil {
+		return err
 	}
 	if f.options.ExpiresAt, err = parseTimeFlag("expires-at", submission.expiresAt); err != nil || f.reportPath == "" {
 		return err

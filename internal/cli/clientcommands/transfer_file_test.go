@@ -1,6 +1,9 @@
 package clientcommands_test
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -67,6 +70,26 @@ func TestRejectedRowIsSentAgainOnlyOnRequest(t *testing.T) {
 	expectError(t, send, "1 of 2 payments were not paid")
 	expectOutput(t, send+" --retry-rejected", "final member-001/usd 1000000.00 USD")
 	expectOutput(t, "account usd", "Balance: 0.00 USD")
+}
+
+func TestFileNeedsConfirmationOnANodeWithoutOldHistory(t *testing.T) {
+	isolateCache(t)
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizing()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodGet || !strings.HasPrefix(request.URL.Path, "/v1/transfers/") {
+			ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+			return
+		}
+		writer.WriteHeader(http.StatusGone)
+		fmt.Fprint(writer, `{"status": 410, "code": "history_pruned", "retryable": true, "available_from": {"position": 9, "time": "2030-01-02T00:00:00Z"}}`)
+	}))
+	defer server.Close()
+	send := "transfer --api-url " + server.URL + " --file " + writeFile(t, "payroll.csv", []byte(payrollHeader+payrollRows))
+	expectError(t, send, "add --not-sent-before 2030-01-02T00:00:00Z")
+	expectError(t, send+" --not-sent-before 2030-01-01", "nothing was sent")
+	expectOutput(t, send+" --not-sent-before 2030-01-02", "final member-002/usd")
+	expectOutput(t, "account usd", "Balance: 999974.75 USD")
 }
 
 func TestInspectListsTransactionsAndChecksTotals(t *testing.T) {
