@@ -25,6 +25,10 @@ const (
 	MaxPayloadSizeBytes     = 1 << 30
 )
 
+// cachedTailBytes is how much of the active segment stays in the page cache. A node writes megabytes
+// per second that it rarely reads again, and reusing those pages is cheaper than faulting in new ones.
+const cachedTailBytes = 4 << 20
+
 var (
 	// ErrCorrupt reports damage to data that was synced.
 	ErrCorrupt = durablefile.ErrCorrupt
@@ -178,6 +182,9 @@ func (l *Log) Sync() error {
 	sizeBytes := l.end.Load().Offset
 	l.mutex.Unlock()
 	err := l.file.SyncData()
+	if err == nil {
+		evictPages(l.file, int64(sizeBytes)-cachedTailBytes)
+	}
 	l.mutex.Lock()
 	if err != nil {
 		return l.recordFailureLocked(err)
