@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -138,11 +139,13 @@ func (c *cluster) testPacs008(t *testing.T) {
 		sed 's/KWD/EUR/; s/1\.005/1.05/; s|<ClrSysMmbId>.*</ClrSysMmbId>|<BICFI>LAACBRL0</BICFI>|' "$SOURCE/internal/iso20022/testdata/payroll.xml" > wrong.xml
 		lindqvist transfer --file wrong.xml --report status.xml || cat status.xml
 		sed 's/34.955/35.00/' wrong.xml > payments.xml
+		lindqvist transfer --file payments.xml --credit-account absent --report status.xml || cat status.xml
 		lindqvist transfer --file payments.xml
+		lindqvist transfer --file payments.xml --credit-account absent --report conflict.xml || test ! -e conflict.xml
 		lindqvist transfer --file payments.xml --report status.xml
 		cat status.xml
 		lindqvist transfer show --wait --devnet "$DEVNET" --member member-001 member-000/8a562c67-ca16-48ba-b074-65581be6f011`)
-	devnettest.RequireText(t, output, "<GrpSts>RJCT<", "AM10", "2 of 2 were already sent", "<GrpSts>ACSC<", "file_sha256", "Åkesson & Söner")
+	devnettest.RequireText(t, output, "<GrpSts>RJCT<", "<Cd>AM10<", "<Cd>AC03<", "2 of 2 were already sent", "<GrpSts>ACSC<", "file_sha256", "Åkesson & Söner")
 	assertEqual(t, "balance", "999998.95", must(c.clients[0].GetAccount(newContext(t), "member-000", "eur")).Balance)
 }
 
@@ -224,5 +227,22 @@ func TestClientSurvivesFaults(t *testing.T) {
 	resume()
 	devnettest.WaitUntil(t, "the return to the member's own node", func() bool { return must(own.GetTransfer(ctx, "member-003", transfer.ID, wait)).Memo == "memo" })
 	assertEqual(t, "cursor at the own node", event.Cursor, readEvent().Cursor)
-	assertEqual(t, "balance", "999999.00", must(own.GetAccount(ctx, "member-003", "usd")).Balance)
+
+	// Without a quorum, a transfer stays tentative.
+	resume, transfer = c.pauseNodes(t, 1, 2), newTransfer("member-001", "")
+	must(own.SubmitTransfer(ctx, transfer, client.Options{}))
+	readEvent = openEvents(t, own, client.EventQuery{Cursor: event.Cursor, IncludeTentative: true})
+	event = readEvent()
+	assertEqual(t, "event without a quorum", "tentative "+transfer.ID, string(event.Event)+" "+event.ID)
+	account := must(own.GetAccount(ctx, "member-003", "usd"))
+	assertEqual(t, "final and tentative balance", "999999.00 999998.00", account.Balance+" "+account.TentativeBalance)
+	resume()
+	sequence := "tentative"
+	for event.Event != client.EventDebit {
+		event = readEvent()
+		sequence += " " + string(event.Event)
+	}
+	if !regexp.MustCompile(`^tentative( reversal tentative)*( reversal)? debit$`).MatchString(sequence) {
+		t.Errorf("expected alternating tentative events and reversals before the debit, actual %s", sequence)
+	}
 }

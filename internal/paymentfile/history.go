@@ -46,6 +46,10 @@ func (s *series) getID(index int) string {
 	return uuid.NewHash(sha256.New(), uuid.Nil, codec.AppendUint(s.identityHash.AppendTo(nil), index), uetrVersion).String()
 }
 
+func (s *series) hasAttempt() bool {
+	return slices.ContainsFunc(s.operations, func(operation *client.Operation) bool { return operation != nil })
+}
+
 // groupPayments returns the series in order of their first payments.
 func (f *File) groupPayments() []*series {
 	var allSeries []*series

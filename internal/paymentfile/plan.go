@@ -53,6 +53,10 @@ func NewPlan(ctx context.Context, node *client.Client, file *File, retryRejected
 		return nil, err
 	}
 	if plan.invalid.DefectCount > 0 {
+		// A report would reject the whole message, which is wrong if an earlier run sent a part of it.
+		if !slices.ContainsFunc(allSeries, (*series).hasAttempt) {
+			plan.invalid.Message = file.Message
+		}
 		return nil, &plan.invalid
 	}
 	return plan, nil
