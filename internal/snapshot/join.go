@@ -12,8 +12,8 @@ import (
 const (
 	// minHeadAge is the age of the head from which the node looks for a snapshot.
 	minHeadAge = 5 * time.Second
-	// initialDecisionTimeout is how long an empty node defers the replay to hear from the signers.
-	initialDecisionTimeout = 10 * time.Second
+	// decisionTimeout is how long a node defers the replay to hear from the signers.
+	decisionTimeout = 10 * time.Second
 	// A node with a state takes a snapshot after prunedTimeout without progress if no signer claims the
 	// history that it needs, and after contestedPrunedTimeout if some do.
 	prunedTimeout          = 5 * time.Second
@@ -28,10 +28,10 @@ const (
 // joinState is what decides between a replay and a snapshot.
 type joinState struct {
 	// isJoining is set from a start with an empty state until the node has caught up once.
-	isJoining  bool
-	startedAt  time.Time
-	headHeight uint64
-	advancedAt time.Time // When headHeight last changed.
+	isJoining      bool
+	undecidedSince time.Time
+	headHeight     uint64
+	advancedAt     time.Time // When headHeight last changed.
 }
 
 // GetActivity says why the node must not replay history now, or returns "".
@@ -71,14 +71,13 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 	if height := s.State.GetHead().Height; height != join.headHeight {
 		join.headHeight, join.advancedAt = height, time.Now()
 	}
-	if time.Since(join.startedAt) > initialDecisionTimeout {
+	if time.Since(join.undecidedSince) > decisionTimeout {
 		s.isUndecided.Store(false)
 	}
 	if !s.isHeadOld() {
-		if !join.isJoining || join.headHeight == 0 {
+		if s.isUndecided.Store(false); !join.isJoining || join.headHeight == 0 {
 			return nil
 		}
-		s.isUndecided.Store(false)
 		join.isJoining = false
 		return s.Directory.removeFile(joiningFileName)
 	}
@@ -119,6 +118,9 @@ func (s *Service) joinFrom(ctx context.Context, attested tally) error {
 	s.Logger.Info("downloading a snapshot", "height", attested.snapshot.Height, "ledger_size", attested.snapshot.Checkpoint.LedgerSize, "attester_count", len(attested.attesters))
 	s.isDownloading.Store(true)
 	if err := s.downloadSnapshot(ctx, attested); err != nil {
+		// A replay before the next attempt could take a snapshot, which would remove the downloaded chunks.
+		s.join.undecidedSince = time.Now()
+		s.isUndecided.Store(true)
 		s.isDownloading.Store(false)
 		return fmt.Errorf("download the snapshot at height %d: %w", attested.snapshot.Height, err)
 	}

@@ -95,7 +95,7 @@ func Open(config Config) (*Service, error) {
 		}
 	}
 	_, err = directory.FS.Stat(directory.getPath(joiningFileName))
-	s.join = joinState{isJoining: err == nil, startedAt: time.Now(), headHeight: head.Height, advancedAt: time.Now()}
+	s.join = joinState{isJoining: err == nil, undecidedSince: time.Now(), headHeight: head.Height, advancedAt: time.Now()}
 	s.isUndecided.Store(s.join.isJoining && s.isHeadOld())
 	s.metrics = newMetrics(s)
 	return s, nil

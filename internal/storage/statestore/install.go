@@ -11,6 +11,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/idindex"
 )
 
@@ -76,7 +77,8 @@ func (s *Store) prepareInstallation(head *headState, snapshot Snapshot) (coverag
 	if err := s.heights.Write(summary.Height-newCount, heightEntries); err != nil {
 		return nil, err
 	}
-	return coverage, errors.Join(s.heights.Sync(), s.history.Sync(), s.buildIDIndex(coverage, snapshot))
+	createErr := s.archive.useDatabase(func(*pebbledb.DB) error { return nil })
+	return coverage, errors.Join(createErr, s.heights.Sync(), s.history.Sync(), s.buildIDIndex(coverage, snapshot))
 }
 
 // appendGap returns a copy of gaps with added, which it joins with an adjacent one.

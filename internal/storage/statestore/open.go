@@ -139,6 +139,9 @@ func (s *Store) recoverState() error {
 func (s *Store) areDerivedFilesComplete(summary *ledger.Summary) bool {
 	ledgerSize := summary.Checkpoint.LedgerSize
 	merkleNodeCount := max(s.merkleNodes.GetInitialCount(), countStoredMerkleNodes(s.GetCoverage().FirstPosition))
+	if _, err := s.config.FS.Stat(s.getPath(archiveDirectory)); err != nil && s.GetCoverage().BaseHeight > 0 {
+		return false
+	}
 	return s.heights.GetInitialCount() >= summary.Height && merkleNodeCount >= countStoredMerkleNodes(ledgerSize) &&
 		s.ids.GetLedgerSize() >= ledgerSize && s.history.GetLedgerSize() >= ledgerSize
 }

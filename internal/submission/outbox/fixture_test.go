@@ -30,6 +30,8 @@ type fixture struct {
 	sent        chan *protocol.Batch
 	stopService func() error
 
+	expiryErr error // Set before the service runs.
+
 	storeMutex sync.Mutex
 	head       *ledger.Summary
 	entries    map[protocol.OperationKey]ledger.Entry
@@ -56,7 +58,7 @@ func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {
 	return f
 }
 
-func (*fixture) ConfirmExpiry(*protocol.Operation) error { return nil }
+func (f *fixture) ConfirmExpiry(*protocol.Operation) error { return f.expiryErr }
 
 func (f *fixture) startService() {
 	sent := make(chan *protocol.Batch, 4096)
