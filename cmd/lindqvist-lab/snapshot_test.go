@@ -62,7 +62,7 @@ func requireExplicitGap(t *testing.T, node *client.Client, gap client.HistoryGap
 	t.Helper()
 	ctx, query := t.Context(), client.StatementQuery{Member: "member-003", Account: "usd"}
 	_, err := node.ReadLedger(ctx, client.LedgerQuery{})
-	requireGone(t, "the ledger from position 0", err)
+	_ = requireGone(t, "the ledger from position 0", err)
 	_, err = node.ReadStatement(ctx, query)
 	query.From = requireGone(t, "a statement across the gap", err).AvailableFrom.Time
 	statement, err := node.ReadStatement(ctx, query)
@@ -81,7 +81,7 @@ func requireExplicitGap(t *testing.T, node *client.Client, gap client.HistoryGap
 		t.Fatalf("%d events and then %+v, expected them to end at the gap %+v", eventCount, problem.AvailableFrom, gap)
 	}
 	for event, err := range node.StreamEvents(ctx, client.EventQuery{Cursor: strconv.FormatUint(gap.To.Position, 10)}) {
-		if err != nil || *event.Operation.Position != gap.To.Position {
+		if err != nil || *event.Position != gap.To.Position {
 			t.Fatalf("event %+v with the error %v, expected position %d", event, err, gap.To.Position)
 		}
 		break
@@ -132,7 +132,7 @@ func TestNodeStartsFromASnapshotUnderLoadWhileAPeerLies(t *testing.T) {
 	devnettest.RequireTransfer(t, joiner, early)
 	requireReceipt(t, joiner, early)
 	_, err = joiner.GetTransfer(t.Context(), missed.Debtor, missed.ID, client.Options{})
-	requireGone(t, "a transfer in the gap", err)
+	_ = requireGone(t, "a transfer in the gap", err)
 
 	// The node loses its disk, and must not pay a repeated request again.
 	devnettest.RequireNoError(t, errors.Join(cluster.KillNode(3), os.RemoveAll(cluster.Nodes[3].DataDirectory), cluster.StartNode(3)))

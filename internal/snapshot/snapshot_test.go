@@ -32,7 +32,7 @@ func TestSnapshotsAreEqualWhateverTheNodeHolds(t *testing.T) {
 	joiner := cluster.startNode(testJoiner, vfs.NewMem())
 	requireDownload(t, joiner)
 	joiner = cluster.restartNode(joiner)
-	requireEqual(t, "installed summary", cluster.diffs[19].Summary.AppendTo(nil), joiner.State.GetHead().AppendTo(nil))
+	requireEqual(t, "installed summary", cluster.diffs[19].AppendTo(nil), joiner.State.GetHead().AppendTo(nil))
 	signers[1] = cluster.restartNode(signers[1])
 	signers[2].stop()
 	requireNoError(t, signers[2].fs.RemoveAll("/snapshots"))
@@ -153,7 +153,7 @@ func TestInterruptedDownloadResumesAndDamagedOneIsDiscarded(t *testing.T) {
 
 	requireNoError(t, joiner.fs.Remove(joiner.Directory.getChunkPath(content.accounts[0])))
 	joiner = cluster.restartNode(joiner)
-	requireEqual(t, "summary after a damaged download", cluster.diffs[1].Summary.AppendTo(nil), joiner.State.GetHead().AppendTo(nil))
+	requireEqual(t, "summary after a damaged download", cluster.diffs[1].AppendTo(nil), joiner.State.GetHead().AppendTo(nil))
 	cluster.commitUpTo(joiner, 22)
 	requireEqual(t, "snapshots after the replay", signers[0].GetSnapshots(), joiner.GetSnapshots())
 }

@@ -43,7 +43,7 @@ func (r *run) sendTransfers(ctx context.Context, sender, count int, memo string)
 		if result.Error != nil && result.Error.IsRetryable {
 			refusalCount++
 		} else if err == nil && (result.Error != nil || result.Status != client.StatusFinal) {
-			err = fmt.Errorf("a transfer of member %d has the error %v and the state %+v, expected final", sender, result.Error, result.Operation)
+			err = fmt.Errorf("a transfer of member %d has the result %+v, expected final", sender, result)
 		}
 	}
 	return refusalCount, err
