@@ -120,6 +120,30 @@ func BenchmarkInsert(b *testing.B) {
 	}
 }
 
+// BenchmarkHistoryRatio alternates between a short and a long history, so that a machine's varying
+// speed affects both alike. They share one heap, so only BenchmarkInsert separates garbage collection.
+func BenchmarkHistoryRatio(b *testing.B) {
+	measureInserts := func(w *workload, blockCount int) float64 {
+		initialSeconds := getCPUSeconds(b)
+		for range blockCount {
+			w.insertNext(b)
+		}
+		return getCPUSeconds(b) - initialSeconds
+	}
+	const timedBlockCount = 1000
+	long := newWorkload(124, 50, 12_000)
+	measureInserts(long, 1_000_000)
+	var shortSeconds, longSeconds float64
+	for b.Loop() {
+		short := newWorkload(124, 50, 12_000)
+		measureInserts(short, 1000)
+		shortSeconds += measureInserts(short, timedBlockCount)
+		longSeconds += measureInserts(long, timedBlockCount)
+	}
+	b.ReportMetric(shortSeconds*1e6/float64(b.N*timedBlockCount), "short-µs/block")
+	b.ReportMetric(longSeconds*1e6/float64(b.N*timedBlockCount), "long-µs/block")
+}
+
 func BenchmarkSelectParents(b *testing.B) {
 	for _, test := range []struct {
 		name                      string

@@ -164,7 +164,7 @@ func TestCorruptFileStopsTheNodeAndItsRecoveryStepWorks(t *testing.T) {
 		maps.DeleteFunc(names, func(kind, _ string) bool {
 			return (strings.Contains(kind, "OPTIONS") || strings.Contains(kind, "checksum")) && !strings.HasPrefix(kind, "state/history")
 		})
-		allKinds := slices.Concat(slices.Collect(maps.Keys(names)), detectedKinds, []string{"missing blocks"})
+		allKinds := slices.Concat(slices.Collect(maps.Keys(names)), detectedKinds, []string{"missing blocks", "snapshots/install"})
 		kinds.CompareAndSwap(nil, new(slices.Compact(slices.Sorted(slices.Values(allKinds)))))
 		for kindIndex := nextKindIndex.Add(1) - 1; int(kindIndex) < len(*kinds.Load()); kindIndex = nextKindIndex.Add(1) - 1 {
 			kind := (*kinds.Load())[kindIndex]
@@ -173,6 +173,9 @@ func TestCorruptFileStopsTheNodeAndItsRecoveryStepWorks(t *testing.T) {
 			if kind == "missing blocks" {
 				expectedPath, mustStop = c.getPath(index, "blocks"), true
 				requireNoError(t, os.RemoveAll(expectedPath))
+			} else if kind == "snapshots/install" { // It exists only between a download and its installation.
+				expectedPath, mustStop = c.getPath(index, kind), true
+				requireNoError(t, os.WriteFile(expectedPath, []byte("a damaged frame"), 0o600))
 			} else if names[kind] != "" || mustStop {
 				damageFile(t, expectedPath)
 			}

@@ -42,6 +42,9 @@ func addRecoveryStep(err error, dataDirectory string) error {
 		return err
 	}
 	isInDirectory := func(name string) bool { return strings.Contains(err.Error(), filepath.Join(dataDirectory, name)) }
+	if isInDirectory(snapshotDirectoryName) {
+		return fmt.Errorf("%w; move %q out of %s and start the node again", err, snapshotDirectoryName, dataDirectory)
+	}
 	// An error of the outbox can wrap one of the ledger's stores, but not the reverse.
 	if isInDirectory(outboxDirectoryName) && !isInDirectory(blocksDirectoryName) && !isInDirectory(stateDirectoryName) {
 		if name := filepath.Join(outboxDirectoryName, "expiries"); isInDirectory(name) {
