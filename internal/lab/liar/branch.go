@@ -8,10 +8,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+// StallPeriod and StallDuration time periodic-late-branch, which withholds its votes and a private branch
+// at the start of each period. If one honest signer is paused meanwhile, the anchor cannot advance, and at
+// 8,000 transfers/s the branch reorders over 20,000.
 const (
-	// StallPeriod and StallDuration time periodic-late-branch, which withholds its votes and a private
-	// branch at the start of each period. If one honest signer is paused meanwhile, the anchor cannot
-	// advance, and at 8,000 transfers/s the branch reorders over 20,000.
 	StallPeriod   = 30 * time.Second
 	StallDuration = 2800 * time.Millisecond
 )
