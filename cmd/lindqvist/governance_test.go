@@ -196,6 +196,8 @@ func TestMembersFollowTheGovernanceManual(t *testing.T) {
 	checkRotationAfterTransfer(t, operators, account, spareAddress)
 	// After the removal one of four signers stops, so finality needs the votes of the admitted member.
 	removeFounder(t, operators, account)
+	auditOutput := operators[1].runScript(0, "lindqvist audit export --output ledger.export; lindqvist audit --genesis genesis.json ledger.export")
+	devnettest.RequireText(t, auditOutput, "passed for ledger", "Supply JPY")
 	operators[1].process.Stop(t, os.Interrupt)
 	activateUnknownVersion(t, operators[2:])
 	m.requireAllBlocksRun()
