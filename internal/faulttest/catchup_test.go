@@ -63,3 +63,18 @@ func TestNodeThatIsBehindGivesNoStaleAnswerAsCurrent(t *testing.T) {
 	c.requireNoStaleAnswer(t, pausedIndex, transfers[len(transfers)-1])
 	c.requireLedger(t, transfers...)
 }
+
+func TestIsolatedNodeStopsMarkingItsCheckpointCurrentAfter12Seconds(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, devnet.Layout{NodeCount: 4}), newContext(t)
+	c.killNodes(t, 1, 2, 3)
+	for isCurrent := true; isCurrent; {
+		requireNoError(t, devnet.Sleep(ctx, 200*time.Millisecond))
+		requestTime := time.Now()
+		account, err := c.retryingClients[0].GetAccount(ctx, c.Nodes[1].Member, "usd")
+		requireNoError(t, err)
+		if isCurrent = account.Checkpoint.IsCurrent; isCurrent && requestTime.Sub(account.Checkpoint.Time) > 12*time.Second {
+			t.Fatalf("checkpoint %+v is current at %s, expected an age of at most 12 s", account.Checkpoint, requestTime)
+		}
+	}
+}

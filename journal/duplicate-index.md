@@ -1,0 +1,63 @@
+# The duplicate index
+
+## Problem
+
+Every node asks, for every transfer, whether (member, ID) has a position. IDs are random, the answer is almost always
+no, and a window of 24 hours at 8,000/s holds 691 million. The budget for a whole transfer is 40 µs of CPU. Measurements
+of Pebble from before the design, with 30 million random keys, gave 8 to 12 µs per write, 6 to 28 µs per negative
+look-up, and commits of up to 4.6 s.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Sequence numbers per member | Not built. One lost transfer would block the later ones, and members already have UETRs. |
+| A hash table in memory | Not built. 32 bytes per ID are 22 GB per window. |
+| Tuned Pebble | Built as `BenchmarkPebble`, and measured below. |
+| Hash-ordered runs with Bloom filters in memory | Chosen. |
+
+The index gives up what a general store pays for. It has no log, because the chain log can add the IDs again. It has no
+key order, so an entry's hash determines its page and a run needs no page index. Entries never change, so runs merge
+only at a ratio of 3, which rewrites an ID once per quadrupling. A fresh ID costs one cache line per run. The hash is
+keyed with a secret, since members choose their IDs and could aim them at one page.
+
+## Measurements
+
+    go test ./internal/storage/statestore -run '^$' -benchtime 1x -cpu 2 -timeout 0 -accounts 10000000 \
+        -bench AverageMember -transfers 30000000
+    go test ./internal/storage/statestore -run '^$' -benchtime 1x -cpu 2 -timeout 0 -accounts 10000000 \
+        -bench Pebble -preloaded-ids 27000000 -transfers 3000000
+
+Each transfer looks up its ID and two uniformly random accounts, and 1% also look up an earlier ID, whose position is
+checked. A commit has 1,600 transfers and an fsync. The runs alternated, on a virtual disk and an AMD EPYC that other
+work kept at a load average of 20 to 160. The generator alone costs 0.09 µs per transfer.
+
+| Runs 1, 2, 3 | Index and account table | Pebble for both |
+|---|---|---|
+| CPU per transfer, µs | 5.3, 7.7, 6.8 | 83.9, 94.7, 78.1 |
+| One commit's look-ups, p99, ms | 11, 27, 21 | 386, 750, 246 |
+| One commit's look-ups, maximum, ms | 34, 124, 132 | 663, 1,911, 341 |
+| Commit, p99, ms | 14, 26, 23 | 37, 78, 28 |
+| Commit, maximum, ms | 68, 146, 115 | 109, 286, 50 |
+| Peak resident memory, MiB | 417, 414, 414 | 460, 493, 495 |
+| Bytes written per transfer | 317 | 637, 637, 647 |
+| Disk, MiB | 3,752 | 1,494 |
+| Cold restart, s | 5.8, 11.5, 10.7 | 2.4, 3.4, 1.8 |
+
+The two sides do not do the same work. Pebble starts from 27 million IDs that were loaded in key order and compacted,
+and all of its timed transfers run near the final size. Ours averages over the growth from 0 to 30 million, with every
+merge and savepoint. Ours also writes the chain log, the Merkle nodes and the member history, which explains its disk use.
+The benchmark does not separate the index from the [account table](account-store.md).
+
+## Wrong guesses
+
+- We expected Pebble to cost about 14 µs and to lose through write stalls. That figure was for IDs alone, looked up in
+  sorted batches. With the accounts, and with look-ups in execution order, it costs 11 to 16 times as much as ours, and
+  about nine tenths of the elapsed time is look-ups.
+- No commit of Pebble took seconds here: slow look-ups held it to about 14,000 transfers/s, at which compaction keeps up.
+  In the third run its worst commit was shorter than ours. Sorting each block's look-ups would help it, and was not tried.
+
+## What it costs
+
+The filters grow with the window: 12 bits per ID in large runs are 1.04 GB for a full day at the peak rate. That is
+within the limit of 2 GiB, but not the goal of 512 MiB. It is calculated; the largest run covers one hour of that rate.
