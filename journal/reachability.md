@@ -54,6 +54,21 @@ A profile attributed 26% of the time to `hasIndex`, which exceeds the compiler's
 coloring loop changed the median of seven alternating runs from 11,173 to 11,920 blocks/s, and the worst run from 9,455
 to 11,103. That gain is smaller than the noise.
 
+### Is the cost flat?
+
+The table above is too noisy to show a small slope, and so is CPU time alone: three more runs gave 14,093 to 19,331 blocks
+per CPU second at 1,000 blocks of history, and 6,486 to 23,981 at 1,000,000. `BenchmarkHistoryRatio` therefore alternates
+between the two histories every 1,000 blocks in one process, without pruning, at 50 in flight and k = 124.
+
+    go test ./internal/dag -run '^$' -bench HistoryRatio -cpu 1 -benchtime 100x -timeout 0
+
+| CPU µs per block, at a load average of about 130 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 1,000 blocks of history | 72.8 | 74.5 | 70.6 |
+| 1,000,000 blocks of history | 80.7 | 79.8 | 74.5 |
+
+A thousand times the history costs 6 to 11% more. Both share one heap, so this does not separate garbage collection.
+
 ## Wrong guess
 
 The first workload had 62 blocks in flight instead of 50, and gave 6,500 to 7,400 blocks/s. The benchmark now reports

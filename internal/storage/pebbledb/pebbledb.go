@@ -171,10 +171,12 @@ func (b *Batch) Commit(options *pebble.WriteOptions) error {
 
 // Close releases the batch, unless an abandoned commit may still be using it.
 func (b *Batch) Close() error {
-	if b.owner.halted.Err() != nil {
+	select {
+	case <-b.owner.halted.Done():
 		return nil
+	default:
+		return b.Batch.Close()
 	}
-	return b.Batch.Close()
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

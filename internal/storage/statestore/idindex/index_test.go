@@ -172,7 +172,8 @@ func FuzzDamagedRunIsNeverAbsent(f *testing.F) {
 		if err == nil {
 			defer index.Close()
 		}
-		for number, isFound := uint64(0), true; err == nil; number++ {
+		var isFound bool
+		for number := uint64(0); err == nil; number++ {
 			if _, isFound, err = index.FindInWindow(getKey(number)); err == nil && !isFound {
 				if number < keysPerSlot {
 					t.Fatalf("key %d is absent", number)
