@@ -27,7 +27,9 @@ var parameterVariants = []parameterVariant{
 // BenchmarkParameters reports latency against skipped views, red blocks and anchor overrides, with 100
 // signers and 50 producers, over one minute. Each iteration is another seed, and all are pooled.
 func BenchmarkParameters(b *testing.B) {
-	for _, scenario := range [][2]string{{"wan", "healthy"}, {"wan", "crash"}, {"wan", "mixed"}, {"harsh", "healthy"}, {"harsh", "crash"}, {"harsh", "mixed"}} {
+	for _, scenario := range [][2]string{
+		{"wan", "healthy"}, {"wan", "crash"}, {"wan", "mixed"}, {"wan", "equivocate"}, {"harsh", "healthy"}, {"harsh", "crash"}, {"harsh", "mixed"},
+	} {
 		for _, variant := range parameterVariants {
 			name := fmt.Sprintf("%s/%s/slot%d-producers%d-k%d-lead%d", scenario[0], scenario[1], variant.slotMs, variant.producersPerSlot, variant.k, variant.lead)
 			b.Run(name, func(b *testing.B) { measureParameters(b, scenario[0], scenario[1], variant) })
