@@ -42,10 +42,16 @@ type roundKey struct {
 	view protocol.View
 }
 
+// heldVote is a vote with the citations of its message.
+type heldVote struct {
+	protocol.Vote
+	citations []finality.Citation
+}
+
 // round holds at most one vote per signer.
 type round struct {
 	hasVoted  map[protocol.MemberIndex]bool
-	heldVotes []protocol.Vote
+	heldVotes []heldVote
 	// isSplit means that some vote has named another checkpoint than the first vote did.
 	firstCheckpoint protocol.Checkpoint
 	isSplit         bool
@@ -60,9 +66,9 @@ func NewBatcher(config BatcherConfig) *Batcher {
 // hold. An invalid vote among the held ones is dropped.
 func (b *Batcher) AddVotes(from protocol.MemberIndex, message *finality.VoteMessage) error {
 	unheld := &finality.VoteMessage{Citations: message.Citations}
-	var batch []protocol.Vote
+	var batch []heldVote
 	for _, vote := range b.config.Filter.dropObsoleteVotes(message).Votes {
-		isHeld, released := b.holdVote(from, vote, len(message.Citations) == 0)
+		isHeld, released := b.holdVote(from, heldVote{vote, message.Citations})
 		if batch = append(batch, released...); !isHeld {
 			unheld.Votes = append(unheld.Votes, vote)
 		}
@@ -80,7 +86,7 @@ func (b *Batcher) AddVotes(from protocol.MemberIndex, message *finality.VoteMess
 
 // holdVote counts vote in its round, and returns the votes that are due for verification. It counts only
 // the sender's own vote, so that no peer can fill a round.
-func (b *Batcher) holdVote(from protocol.MemberIndex, vote protocol.Vote, mayHold bool) (isHeld bool, released []protocol.Vote) {
+func (b *Batcher) holdVote(from protocol.MemberIndex, vote heldVote) (isHeld bool, released []heldVote) {
 	highestView := b.config.Filter.getHighestView()
 	epoch, err := b.config.Filter.network.GetEpoch(vote.View.Epoch)
 	if err != nil || vote.Signer != from || !epoch.IsSigner(from) || vote.Kind == protocol.VoteTieBreak || !isNearView(vote.View, highestView) {
@@ -95,7 +101,7 @@ func (b *Batcher) holdVote(from protocol.MemberIndex, vote protocol.Vote, mayHol
 		r = &round{hasVoted: make(map[protocol.MemberIndex]bool, len(epoch.Signers)), firstCheckpoint: vote.Checkpoint}
 		b.rounds[key] = r
 	}
-	if isHeld = mayHold && !r.hasVoted[from] && !b.suspects[from]; isHeld {
+	if isHeld = !r.hasVoted[from] && !b.suspects[from]; isHeld {
 		r.heldVotes = append(r.heldVotes, vote)
 	}
 	r.hasVoted[from] = true
@@ -123,18 +129,21 @@ func (b *Batcher) releaseRound(r *round) {
 	b.deliverBatch(votes)
 }
 
-func (b *Batcher) deliverBatch(votes []protocol.Vote) {
+func (b *Batcher) deliverBatch(votes []heldVote) {
 	if len(votes) == 0 {
 		return
 	}
-	votes = b.config.Filter.dropObsoleteVotes(&finality.VoteMessage{Votes: votes}).Votes
-	unverified := make([]protocol.Signed, len(votes))
-	for index := range votes {
-		unverified[index] = &votes[index]
+	messages := make([]protocol.Signed, 0, len(votes))
+	for _, vote := range votes {
+		message := b.config.Filter.dropObsoleteVotes(&finality.VoteMessage{Votes: []protocol.Vote{vote.Vote}, Citations: vote.citations})
+		if len(message.Votes) > 0 {
+			messages = append(messages, message)
+		}
 	}
-	for index, err := range b.config.Filter.verify(unverified) {
-		if signer := votes[index].Signer; err == nil {
-			b.config.Deliver(signer, &finality.VoteMessage{Votes: votes[index : index+1 : index+1]})
+	for index, err := range b.config.Filter.verify(messages) {
+		message := messages[index].(*finality.VoteMessage)
+		if signer := message.Votes[0].Signer; err == nil {
+			b.config.Deliver(signer, message)
 		} else {
 			b.mutex.Lock()
 			b.suspects[signer] = true

@@ -3,6 +3,7 @@ package votefilter
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -102,16 +103,24 @@ func TestInvalidHeldVoteAffectsOnlyItsSender(t *testing.T) {
 	}
 }
 
-func TestCitationsAndRepeatedVotesAreNotHeld(t *testing.T) {
+func TestRepeatedVoteIsNotHeld(t *testing.T) {
 	f := newBatcherFixture(7)
-	f.addValidVotes(t, 1, 1)
-	citing := &finality.VoteMessage{Votes: []protocol.Vote{signVote(f.filter, 2, protocol.VoteNotarize, 1, 1)}, Citations: []finality.Citation{{}}}
-	if err := f.AddVotes(2, citing); err != nil {
-		t.Fatal(err)
+	f.addValidVotes(t, 1, 1, 2, 1)
+	f.checkDelivered(t, 1)
+}
+
+func TestHeldVoteKeepsItsCitation(t *testing.T) {
+	f := newBatcherFixture(7)
+	var actual protocol.Message
+	f.config.Deliver = func(_ protocol.MemberIndex, message protocol.Message) { actual = message }
+	vote := signVote(f.filter, 2, protocol.VoteNotarize, 1, 1)
+	expected := &finality.VoteMessage{Votes: []protocol.Vote{vote}, Citations: []finality.Citation{{View: vote.View, Nominator: 5}}}
+	if err := f.AddVotes(2, expected); err != nil || actual != nil {
+		t.Fatalf("expected the vote to be held, actual %v, error %v", actual, err)
 	}
-	f.checkDelivered(t, 2)
-	f.addValidVotes(t, 1, 1)
-	f.checkDelivered(t, 2, 1)
+	if f.timers[0](); !reflect.DeepEqual(expected, actual) {
+		t.Errorf("expected %v, actual %v", expected, actual)
+	}
 }
 
 func TestFirstDisagreementReleasesVotes(t *testing.T) {

@@ -22,7 +22,7 @@ const (
 )
 
 // MinRegionalSignerCount is the smallest committee for which ModeAutomatic uses relays.
-const MinRegionalSignerCount = 200
+const MinRegionalSignerCount = 60
 
 var modeNames = []string{"auto", "direct", "regional"}
 
