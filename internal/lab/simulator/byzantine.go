@@ -105,7 +105,7 @@ type splitChain struct {
 
 func (c splitChain) SelectCandidate(now time.Time, anchor protocol.Anchor) (protocol.Checkpoint, bool) {
 	checkpoint, isFound := c.Chain.SelectCandidate(now, anchor)
-	if isFound {
+	if isFound && c.process.elapsed >= c.process.SplitsAt {
 		if anchorCheckpoint, isKnown := c.process.checker.notarized[anchor.View]; isKnown {
 			return anchorCheckpoint, true
 		}

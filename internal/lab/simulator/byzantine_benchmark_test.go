@@ -29,7 +29,7 @@ func newAttackConfig(seed uint64, network, fault string, producerCount, signerCo
 	config := Config{
 		Seed: seed, MemberCount: signerCount, ProducerCount: producerCount, SignerCount: signerCount,
 		GetRoundTripTime: GetNamedNetwork(network), LateMessagesPerMille: 10, MinimumLead: consensus.DefaultMinimumLead,
-		Duration: faultStart + duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: 100,
+		Duration: faultStart + duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: 100, SplitsAt: faultStart,
 	}
 	lie := Lie{Members: listFaultyThird(producerCount, signerCount), Behaviors: []string{fault}, At: faultStart}
 	switch fault {

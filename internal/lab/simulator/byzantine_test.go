@@ -144,7 +144,8 @@ func TestTieBreakWindowsFollowFastSplitViews(t *testing.T) {
 	t.Parallel()
 	config := newAttackConfig(1, "lan", "healthy", 5, 5, 0)
 	config.GetRoundTripTime = func(_, _ protocol.MemberIndex) time.Duration { return 4 * time.Millisecond }
-	config.SplitsRegularViews, config.TransfersPerSecond, config.LateMessagesPerMille, config.Duration = true, 5, 0, 30*time.Second
+	config.SplitsRegularViews, config.SplitsAt = true, 0
+	config.TransfersPerSecond, config.LateMessagesPerMille, config.Duration = 5, 0, 30*time.Second
 	if result := runOrFail(t, config); result.ViewCount < 5*2048 {
 		t.Errorf("five signers started %d views, expected each to pass two windows of 1,024", result.ViewCount)
 	}

@@ -40,8 +40,9 @@ type Config struct {
 	// Liars may send anything that they can sign. NewHooks makes them do so, at each of their starts.
 	Liars    []protocol.MemberIndex
 	NewHooks func(member protocol.MemberIndex, startTime time.Time) Hooks
-	// SplitsRegularViews grants the liars a split of the honest votes in every regular view.
+	// SplitsRegularViews grants the liars a split of the honest votes in every regular view from SplitsAt on.
 	SplitsRegularViews bool
+	SplitsAt           time.Duration
 	Bug                Bug
 	// Trace, if set, receives a line for each fault and commit.
 	Trace func(format string, arguments ...any)
