@@ -73,6 +73,7 @@ type pendingBlock struct {
 	waiters []*pendingBlock
 
 	request     request
+	poll        regionalPoll
 	visitedPass uint64
 	neededAt    time.Time // When a root last reached it.
 }
@@ -147,7 +148,11 @@ func (f *Fetcher) HandleMessage(now time.Time, from protocol.MemberIndex, messag
 		f.handleHeaders(now, from, message.Headers)
 	case *Unavailable:
 		for _, hash := range message.Hashes {
-			if entry := f.pending[hash]; entry != nil && entry.request.isInFlight && entry.request.peer == from {
+			entry := f.pending[hash]
+			if entry == nil {
+				continue
+			}
+			if entry.poll.handleUnavailable(now, from); entry.request.isInFlight && entry.request.peer == from {
 				f.failRequest(now, &entry.request, minPeerBackoff)
 			}
 		}
@@ -259,7 +264,7 @@ func (f *Fetcher) requireBlock(now time.Time, hash protocol.Hash, dependent *pen
 		entry = f.addEntry(now, hash)
 		entry.referenceSlot, entry.sponsor, entry.sources = dependent.referenceSlot, dependent.sponsor, dependent.sources
 		// Broadcast did not deliver a dependent that had to be requested, so it will not deliver its parents.
-		if entry.request.dueAt = now; !f.isOld(now, entry) && dependent.request.attemptCount == 0 {
+		if entry.request.dueAt = now; !f.isOld(now, entry) && dependent.request.attemptCount == 0 && dependent.poll.dueAt.IsZero() {
 			entry.request.dueAt = now.Add(broadcastGracePeriod)
 		}
 		if !dependent.isVouched && len(f.pending) > maxPendingCount {

@@ -23,11 +23,14 @@ const (
 type holder struct {
 	member  protocol.MemberIndex
 	isAsked bool
+	// dueAt is when it may be asked. Until then this node polls its region.
+	dueAt time.Time
 }
 
 // addRootHolders adds the members behind a root as holders of entry, which is in its past.
 func (f *Fetcher) addRootHolders(now time.Time, entry *pendingBlock, start root) {
-	if isCertified := len(start.sources) > 1; isCertified {
+	isCertified := len(start.sources) > 1
+	if isCertified {
 		if entry.hasCertifiedHolders || !f.mayBeRare(now, entry) {
 			return
 		}
@@ -35,7 +38,11 @@ func (f *Fetcher) addRootHolders(now time.Time, entry *pendingBlock, start root)
 	}
 	for _, member := range start.sources {
 		if !slices.ContainsFunc(entry.holders, func(other holder) bool { return other.member == member }) {
-			entry.holders = append(entry.holders, holder{member: member})
+			added := holder{member: member}
+			if !isCertified && !f.isOld(now, entry) {
+				added.dueAt = now.Add(f.getHolderDelay(entry))
+			}
+			entry.holders = append(entry.holders, added)
 		}
 	}
 }
@@ -45,11 +52,11 @@ func (f *Fetcher) mayBeRare(now time.Time, entry *pendingBlock) bool {
 }
 
 // findBestHolder returns the live holder that has not been asked and has missed the fewest responses,
-// then the nearest, or nil. It passes over those whose bulk window is full.
-func (f *Fetcher) findBestHolder(entry *pendingBlock) (best *holder) {
+// then the nearest, or nil. It passes over those that are not due or whose bulk window is full.
+func (f *Fetcher) findBestHolder(now time.Time, entry *pendingBlock) (best *holder) {
 	for index := range entry.holders {
 		other := &entry.holders[index]
-		if state := f.peers.getState(other.member); other.isAsked || state.inFlightBytes >= state.windowBytes || !f.peers.isLive(other.member) {
+		if state := f.peers.getState(other.member); other.isAsked || now.Before(other.dueAt) || state.inFlightBytes >= state.windowBytes || !f.peers.isLive(other.member) {
 			continue
 		}
 		if best == nil || cmp.Or(f.peers.compareMisses(other.member, best.member),

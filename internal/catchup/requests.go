@@ -144,7 +144,10 @@ func (f *Fetcher) isOld(now time.Time, entry *pendingBlock) bool {
 }
 
 func (f *Fetcher) requestIfDue(current *pass, entry *pendingBlock) {
-	isOld, next := f.isOld(current.now, entry), f.findBestHolder(entry)
+	isOld, next := f.isOld(current.now, entry), f.findBestHolder(current.now, entry)
+	if isPolling := !isOld && f.pollRegion(current, entry); isPolling && next == nil {
+		return
+	}
 	if next != nil {
 		f.preemptRequest(current.now, &entry.request, next)
 	}
@@ -166,8 +169,15 @@ func (f *Fetcher) requestIfDue(current *pass, entry *pendingBlock) {
 		peer = f.peers.chooseForAttempt(entry.sources, entry.request.attemptCount)
 	}
 	f.sendRequest(current, entry, requestKey{peer: peer, isHeader: isOld, isVouched: entry.isVouched && !isOld}, sizeBytes)
-	// The headers of its past arrive with it, so a missing branch takes two round trips at any depth.
-	if next != nil && entry.header == nil && !isOld {
+	if next != nil && !isOld {
+		f.requestPastHeaders(current, entry, peer)
+	}
+}
+
+// requestPastHeaders accompanies a request for an unknown block, so that a missing branch takes two
+// round trips at any depth.
+func (f *Fetcher) requestPastHeaders(current *pass, entry *pendingBlock, peer protocol.MemberIndex) {
+	if entry.header == nil {
 		f.addToRequest(current, entry, requestKey{peer: peer, isHeader: true, minSlot: f.Network.GetSlotAt(current.now.Add(-rareBlockAge / 2))})
 	}
 }
@@ -207,7 +217,7 @@ func (f *Fetcher) requestBulk(current *pass) {
 		isFromSource := entry.request.attemptCount%3 == 2 && len(entry.sources) > 0
 		var next *holder
 		if entry.request.attemptCount > 0 || f.mayBeRare(current.now, entry) {
-			next = f.findBestHolder(entry)
+			next = f.findBestHolder(current.now, entry)
 		}
 		if f.bulkInFlightBytes >= maxBulkInFlightBytes || (len(peers) == 0 && !isFromSource && next == nil) {
 			continue

@@ -1,0 +1,69 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A block that only one honest member holds is missing everywhere at once, and that member cannot
+// serve hundreds of copies. So in each region a few seeds ask the holder, while the others poll the
+// members ahead of them in an order that derives from the block's hash (journal/cluster-runs.md).
+const (
+	seedCount = 3
+	// pollFanOut is the factor by which each round of polls multiplies the members that have the block.
+	pollFanOut = 3
+	// A member that is not a seed asks a holder after baseHolderDelay + its rank * holderDelayPerRank.
+	baseHolderDelay    = 500 * time.Millisecond
+	holderDelayPerRank = 10 * time.Millisecond
+	pollRetryDelay     = 20 * time.Millisecond
+	pollTimeout        = 200 * time.Millisecond
+)
+
+// regionalPoll is the state of the polls for one pending block.
+type regionalPoll struct {
+	// predecessors are the members of the region that come before this node. Nil until computed.
+	predecessors []protocol.MemberIndex
+	peer         protocol.MemberIndex
+	dueAt        time.Time // Zero before the first poll.
+}
+
+// getHolderDelay returns how long this node leaves a new holder of entry to its region's seeds.
+func (f *Fetcher) getHolderDelay(entry *pendingBlock) time.Duration {
+	if entry.poll.predecessors == nil {
+		epoch := f.Network.GetPeerEpoch()
+		order := protocol.ShuffleMembers(epoch.GetRegionPeers(epoch.Members[f.Self].Region), entry.hash)
+		order = slices.DeleteFunc(order, func(member protocol.MemberIndex) bool { return member != f.Self && !f.peers.isLive(member) })
+		entry.poll.predecessors = order[:max(0, slices.Index(order, f.Self))]
+	}
+	if rank := len(entry.poll.predecessors); rank >= seedCount {
+		return baseHolderDelay + time.Duration(rank)*holderDelayPerRank
+	}
+	return 0
+}
+
+// pollRegion requests entry from a predecessor if that is due, and reports whether the seeds are
+// still expected to obtain it.
+func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) bool {
+	if !slices.ContainsFunc(entry.holders, func(other holder) bool { return current.now.Before(other.dueAt) }) {
+		return false
+	}
+	poll := &entry.poll
+	isInGracePeriod := entry.request.attemptCount == 0 && current.now.Before(entry.request.dueAt)
+	if isInGracePeriod || current.now.Before(poll.dueAt) {
+		return true
+	}
+	poll.peer = poll.predecessors[f.peers.random.IntN(max(seedCount, len(poll.predecessors)/pollFanOut))]
+	poll.dueAt = current.now.Add(pollTimeout)
+	f.addToRequest(current, entry, requestKey{peer: poll.peer, isVouched: entry.isVouched})
+	f.requestPastHeaders(current, entry, poll.peer)
+	return true
+}
+
+// handleUnavailable schedules the next poll if peer was the last one polled.
+func (p *regionalPoll) handleUnavailable(now time.Time, peer protocol.MemberIndex) {
+	if !p.dueAt.IsZero() && p.peer == peer {
+		p.dueAt = now.Add(pollRetryDelay)
+	}
+}
