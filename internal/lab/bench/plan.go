@@ -19,6 +19,7 @@ const (
 	wideK           = 124
 	payrollFileSize = 20_000
 	payrollInterval = 30 * time.Second
+	defaultLeadIn   = 15 * time.Second
 	// onsetDuration moves the transfers that are in flight when a fault begins into the fault's phase.
 	onsetDuration = 3 * time.Second
 	// Above maxSingleRatePerSecond, transfers are coalesced for defaultCoalesceInterval.
@@ -102,6 +103,9 @@ func NewPlan(options Options) (*Plan, error) {
 // resolveTimeline shortens the lead-in and the recovery along with a short main phase.
 func (p *Plan) resolveTimeline() {
 	scenario := &p.scenario
+	if scenario.leadIn == 0 && p.options.TraceFile == "" && p.options.FaultsFile == "" {
+		scenario.leadIn = min(defaultLeadIn, cmp.Or(p.options.Duration, defaultDuration)/2)
+	}
 	if duration := p.options.Duration; duration > 0 {
 		scenario.leadIn = min(scenario.leadIn, max(duration/2, 2*onsetDuration))
 		scenario.recovery = min(scenario.recovery, max(duration, 30*time.Second))
@@ -185,8 +189,13 @@ func (p *Plan) resolveFaults() (err error) {
 
 func (p *Plan) resolveTraffic() error {
 	scenario := p.scenario
+	// The rate rises in steps, because new processes first have to fault in their memory.
+	rampStep, leadInRate := scenario.leadIn/5, scenario.ratePerSecond*cmp.Or(scenario.leadInRateShare, 1)
 	p.traffic = workload.Traffic{Senders: p.senders, ExcludedCreditors: listRemovedMembers(p.Spec.Faults), IsMaxSize: scenario.isMaxSize, Segments: []workload.Segment{
-		{Duration: scenario.leadIn, RatePerSecond: scenario.ratePerSecond * cmp.Or(scenario.leadInRateShare, 1)},
+		{Duration: rampStep, RatePerSecond: leadInRate / 4},
+		{Duration: rampStep, RatePerSecond: leadInRate / 2},
+		{Duration: rampStep, RatePerSecond: leadInRate * 3 / 4},
+		{Duration: scenario.leadIn - 3*rampStep, RatePerSecond: leadInRate},
 		{Duration: scenario.duration + scenario.recovery, RatePerSecond: scenario.ratePerSecond},
 	}}
 	if scenario.hasPayroll {
