@@ -148,8 +148,11 @@ func (c *fakeCluster) appendEntry(operation client.Operation) client.Operation {
 	outcome := history.OutcomeApplied
 	if operation.Status = client.StatusFinal; c.getBalance(operation.Debtor, operation.DebitAccount) < amount {
 		operation.Status, operation.Reason, outcome = client.StatusRejected, "AM04", history.OutcomeInsufficientFunds
-	} else if c.changes[[2]string{operation.Creditor, operation.CreditAccount}] += amount; !c.createsMoney {
+	} else {
 		c.changes[[2]string{operation.Debtor, operation.DebitAccount}] -= amount
+		if c.changes[[2]string{operation.Creditor, operation.CreditAccount}] += amount; c.createsMoney {
+			c.changes[[2]string{operation.Creditor, operation.CreditAccount}]++
+		}
 	}
 	encoded := (&protocol.Operation{
 		Kind: protocol.KindTransfer, Member: protocol.MemberIndex(debtor), Creditor: protocol.MemberIndex(creditor), ID: uuid.MustParse(operation.ID),
