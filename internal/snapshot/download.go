@@ -21,7 +21,7 @@ const (
 	// chunkTimeout covers a full request queue at the server and a new connection.
 	chunkTimeout = 15 * time.Second
 	// minRequestCount is the number of requests in flight, unless more peers are needed to include an honest one.
-	minRequestCount = 8
+	minRequestCount = 12
 	// unmeasuredRoundTripTime ranks a peer without a connection last.
 	unmeasuredRoundTripTime = time.Hour
 )

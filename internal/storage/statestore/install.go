@@ -90,7 +90,9 @@ func appendGap(gaps []Gap, added Gap) []Gap {
 }
 
 func (s *Store) buildIDIndex(coverage *Coverage, snapshot Snapshot) error {
-	index, err := s.openIDIndex(coverage, coverage.BaseSlot)
+	config := s.getIDIndexConfig(coverage, coverage.BaseSlot)
+	config.IsBulkLoad, config.MemtableEntryCount = true, min(4*config.MemtableEntryCount, idindex.MaxMemtableEntryCount)
+	index, err := idindex.Open(config)
 	if err != nil {
 		return err
 	}
@@ -111,11 +113,11 @@ func (c *Coverage) getIDIndexName() string {
 	return fmt.Sprintf("%s.%d", idIndexDirectory, c.snapshotHeight)
 }
 
-func (s *Store) openIDIndex(coverage *Coverage, headSlot protocol.Slot) (*idindex.Index, error) {
-	return idindex.Open(idindex.Config{
+func (s *Store) getIDIndexConfig(coverage *Coverage, headSlot protocol.Slot) idindex.Config {
+	return idindex.Config{
 		FS: s.config.FS, Directory: s.getPath(coverage.getIDIndexName()), MemtableEntryCount: s.limits.memtableEntryCount,
 		FirstPosition: coverage.FirstIndexedPosition, WindowStart: s.subtractDuration(headSlot, s.config.Network.Timing.DuplicateWindowMs),
-	})
+	}
 }
 
 // finishInstallation removes the ID indexes that are not in use, and moves the member history past the last gap.

@@ -22,6 +22,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/accounttable"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/arrayfile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/idindex"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
@@ -113,7 +114,7 @@ func (s *Store) recoverState() error {
 		err = s.loadPrunedCoverage()
 	}
 	if err == nil {
-		s.ids, err = s.openIDIndex(s.GetCoverage(), head.Checkpoint.Slot)
+		s.ids, err = idindex.Open(s.getIDIndexConfig(s.GetCoverage(), head.Checkpoint.Slot))
 	}
 	if err == nil {
 		err = s.finishInstallation()

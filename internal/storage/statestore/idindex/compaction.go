@@ -9,6 +9,8 @@ const (
 	// A run merges with the newer runs after it once they have mergeRatio times its entries. An ID is
 	// thus rewritten once per quadrupling of the index.
 	mergeRatio = 3
+	// bulkMergeRatio spares a bulk load most of those rewrites, and still bounds the number of runs.
+	bulkMergeRatio = 31
 	// maxWindowRunEntryCount bounds a run in the duplicate window, because its whole filter stays in
 	// memory until its last ID leaves the window.
 	maxWindowRunEntryCount = 128 << 20
@@ -46,8 +48,12 @@ func (i *Index) flushMemtables(oldest *memtable) error {
 // startMergesLocked starts every merge that is due. Each has its own goroutine, so small runs do not
 // accumulate behind a large merge.
 func (i *Index) startMergesLocked() {
+	ratio := uint64(mergeRatio)
+	if i.config.IsBulkLoad {
+		ratio = bulkMergeRatio
+	}
 	for first := range i.runs {
-		if inputs := selectMergeInputs(i.runs[first:]); inputs != nil {
+		if inputs := selectMergeInputs(i.runs[first:], ratio); inputs != nil {
 			for _, input := range inputs {
 				input.isMerging = true
 			}
@@ -57,7 +63,7 @@ func (i *Index) startMergesLocked() {
 }
 
 // selectMergeInputs returns the prefix of runs to merge, or nil.
-func selectMergeInputs(runs []*run) []*run {
+func selectMergeInputs(runs []*run, ratio uint64) []*run {
 	isInWindow, count, totalEntryCount := runs[0].filter != nil, 0, uint64(0)
 	for _, next := range runs {
 		if next.isMerging || (next.filter != nil) != isInWindow || (isInWindow && totalEntryCount+next.Positions.getCount() > maxWindowRunEntryCount) {
@@ -65,7 +71,7 @@ func selectMergeInputs(runs []*run) []*run {
 		}
 		count, totalEntryCount = count+1, totalEntryCount+next.Positions.getCount()
 	}
-	if totalEntryCount < (1+mergeRatio)*runs[0].Positions.getCount() {
+	if totalEntryCount < (1+ratio)*runs[0].Positions.getCount() {
 		return nil
 	}
 	return slices.Clone(runs[:count])

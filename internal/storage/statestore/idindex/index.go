@@ -34,8 +34,10 @@ type Config struct {
 	FS                 vfs.FS
 	Directory          string
 	MemtableEntryCount int
-	FirstPosition      uint64        // The index need not have the positions before it.
-	WindowStart        protocol.Slot // The initial value for SetWindowStart.
+	FirstPosition      uint64 // The index need not have the positions before it.
+	// IsBulkLoad merges runs later, for an index that is filled and closed without look-ups.
+	IsBulkLoad  bool
+	WindowStart protocol.Slot // The initial value for SetWindowStart.
 }
 
 // Statistics are the sizes and counters of an Index.

@@ -60,9 +60,16 @@ func (m *memtable) iterateInRunOrder(key hashKey) iter.Seq2[uint64, *entry] {
 			order[index] = key.computeHash(&m.entries[index])&^entryIndexMask | uint64(index)
 		}
 		slices.Sort(order)
-		for _, value := range order {
-			if current := &m.entries[value&entryIndexMask]; !yield(key.computeHash(current), current) {
-				return
+		// Copying a group first lets its cache misses overlap.
+		var group [64]entry
+		for values := range slices.Chunk(order, len(group)) {
+			for index, value := range values {
+				group[index] = m.entries[value&entryIndexMask]
+			}
+			for index := range values {
+				if !yield(key.computeHash(&group[index]), &group[index]) {
+					return
+				}
 			}
 		}
 	}
