@@ -158,6 +158,26 @@ func TestInterruptedDownloadResumesAndDamagedOneIsDiscarded(t *testing.T) {
 	requireEqual(t, "snapshots after the replay", signers[0].GetSnapshots(), joiner.GetSnapshots())
 }
 
+func TestDownloadMovesToALaterSnapshotWhenThePeersDropItsOwn(t *testing.T) {
+	cluster := newTestCluster(t)
+	signers := cluster.startSigners(22)
+	joiner := cluster.startNode(testJoiner, vfs.NewMem())
+	offers := joiner.collectOffers(t.Context(), testSignerCount)
+	joiner.followEpochs(t.Context(), offers)
+	outdated := joiner.epochs.countOffers(offers, 0)
+	cluster.extendChain(12)
+	for _, signer := range signers {
+		cluster.commitUpTo(signer, 34)
+	}
+	if err := joiner.joinFrom(t.Context(), outdated); err == nil || errors.Is(err, ErrRestart) {
+		t.Fatalf("downloading a dropped snapshot gives %v, expected a failure", err)
+	}
+	requireEqual(t, "the replay stays suspended", true, joiner.GetActivity() != "")
+	sleepFor(t.Context(), offerLifetime)
+	requireDownload(t, joiner)
+	requireEqual(t, "installed height", 32, cluster.restartNode(joiner).State.GetHead().Height)
+}
+
 func FuzzDecodeMessage(f *testing.F) {
 	for _, message := range []protocol.Message{&Offer{Snapshots: []Descriptor{{Height: 1}}}, &ChunkResponse{Data: []byte{1}}, &TransitionRequest{Epoch: 2}} {
 		f.Add(byte(message.GetType()), message.AppendTo(nil))

@@ -207,7 +207,7 @@ func TestInterruptedInstallationLeavesTheOldOrTheNewState(t *testing.T) {
 		previousHeight := store.GetHead().Height
 		requireNoError(t, store.Close())
 		var points []*vfs.MemFS
-		requireNoError(t, chain.openStore(t, recordCrashPoints(fs, 30, &points)).Install(snapshot))
+		requireNoError(t, chain.openStore(t, recordCrashPoints(fs, 6, &points)).Install(snapshot))
 		requireEqual(t, "has crash points", true, len(points) > 2)
 		for index, point := range append(points, fs) {
 			recovered := chain.openStore(t, point)
