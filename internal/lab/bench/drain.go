@@ -74,7 +74,7 @@ func (r *run) resolveAcknowledged(ctx context.Context) (unresolvedCount int) {
 func (r *run) lookUpTransfer(ctx context.Context, index uint32) (isExcused bool) {
 	request, target := r.getRequest(index), r.getTarget(index)
 	operation, err := target.GetTransfer(ctx, workload.FormatMember(request.Debtor), r.record.Workload.GetID(request.Number).String(), client.Options{OmitMemos: true})
-	isMissing := client.HasCode(err, client.CodeNotFound)
+	isMissing := client.HasCode(err, client.CodeNotFound) || client.HasCode(err, client.CodeHistoryPruned)
 	if isMissing && !slices.Contains(r.wipedMembers, target.index) {
 		return false
 	}
@@ -136,8 +136,8 @@ func (r *run) waitForEvents(ctx context.Context) (silentStreamCount int) {
 		isSilent := make([]bool, len(r.nodes))
 		for index, answer := range r.record.Answers {
 			if request := r.getRequest(uint32(index)); answer.Outcome == history.OutcomeApplied {
-				isSilent[request.Debtor] = isSilent[request.Debtor] || r.debtorEventTimes[request.Number].Load() == 0
-				isSilent[request.Creditor] = isSilent[request.Creditor] || r.creditorEventTimes[request.Number].Load() == 0
+				isSilent[request.Debtor] = isSilent[request.Debtor] || (r.debtorEventTimes[request.Number].Load() == 0 && !r.record.IsInEventGap(request.Debtor, answer.Position))
+				isSilent[request.Creditor] = isSilent[request.Creditor] || (r.creditorEventTimes[request.Number].Load() == 0 && !r.record.IsInEventGap(request.Creditor, answer.Position))
 			}
 		}
 		silentStreamCount = len(slices.DeleteFunc(slices.Clone(r.senders), func(member int) bool { return !isSilent[member] }))

@@ -208,6 +208,8 @@ func (d *driver) recordProblem(index uint32, problem *client.Problem) {
 	switch answer := &d.record.Answers[index]; {
 	case problem.Code == client.CodeIDConflict:
 		answer.Status, d.answerTimes[index] = history.StatusConflict, d.getTimestamp()
+	case problem.Position != nil:
+		answer.Status = history.StatusAcknowledged // The ID is consumed, and the node lacks its entry.
 	case problem.Code == client.CodeInternalError || problem.Code == client.CodeUnavailable:
 		answer.Status = history.StatusUnknown // The node may have stopped after its disk write.
 	case answer.Status != history.StatusUnknown:

@@ -2,8 +2,10 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -33,6 +35,10 @@ func (r *run) followEvents(ctx context.Context, n *node) {
 			if err == nil {
 				cursor = event.Cursor
 				r.recordEvent(n.index, &event.Operation)
+			} else if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.AvailableFrom != nil && slices.Contains(r.wipedMembers, n.index) {
+				// The node started from a snapshot.
+				cursor = strconv.FormatUint(problem.AvailableFrom.Position, 10)
+				r.record.AddEventGap(n.index, problem.AvailableFrom.Position)
 			}
 		}
 		if !sleepFor(ctx, eventReconnectionWait) {

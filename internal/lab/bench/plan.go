@@ -43,6 +43,8 @@ type Options struct {
 	SubmitMode string
 	// Slots overrides the slot duration, the producers per slot and k.
 	Slots labnet.SlotParameters
+	// MergeDepth replaces that of genesis, which is also the longest time between two snapshots.
+	MergeDepth time.Duration
 	// LoadStart is the absolute start of the load on Cluster.Hosts.
 	LoadStart time.Time
 	// Cluster has the seed, the hosts, the directories and the nodes' settings, and may override the
@@ -145,6 +147,9 @@ func (p *Plan) resolveCluster() (err error) {
 	if scenario.isWide {
 		spec.Timing.SlotMs, spec.Parameters.ProducersPerSlot = 1000, spec.ProducerCount
 		spec.Parameters.K = max(wideK, 2*spec.ProducerCount)
+	}
+	if mergeDepthMs := p.options.MergeDepth.Milliseconds(); mergeDepthMs != 0 {
+		spec.Timing.MergeDepthMs, spec.Timing.EpochGraceMs = mergeDepthMs, min(mergeDepthMs, spec.Timing.EpochGraceMs)
 	}
 	if err := p.options.Slots.Apply(spec.Timing, spec.Parameters); err != nil {
 		return err

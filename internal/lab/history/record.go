@@ -106,6 +106,7 @@ type Record struct {
 	checkpoints []CheckpointSample
 	balances    []BalanceSample
 	entries     []EntrySample
+	eventGaps   []eventGap
 	violations  Violations
 }
 

@@ -136,6 +136,7 @@ func (r *replay) checkEvent(member uint16, expected Event) {
 		r.nextEvents[member] = nil
 	case events[0] == expected:
 		r.nextEvents[member] = events[1:]
+	case r.IsInEventGap(member, expected.Position):
 	default:
 		r.AddViolation(RuleWrongEvent, "member %d has event %+v, expected %+v", member, events[0], expected)
 		r.nextEvents[member] = nil

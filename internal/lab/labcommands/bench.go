@@ -63,6 +63,8 @@ func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
 	flags.DurationVar(&options.Slots.SlotDuration, "slot", 0, "slot length in genesis (default 200ms, or the scenario's)")
 	flags.IntVar(&options.Slots.ProducersPerSlot, "producers-per-slot", 0, "producers per slot in genesis (default 2, or the scenario's)")
 	flags.IntVar(&options.Slots.K, "k", 0, "GHOSTDAG's k in genesis (default 32, or the honest anticone size if that is higher)")
+	flags.DurationVar(&options.MergeDepth, "merge-depth", 0, "merge depth in genesis, and so the time between snapshots (default 20m)")
+	flags.Uint64Var(&spec.MaxReplayEntryCount, "max-replay-entries", 0, "set history.max_replay_entries")
 	flags.IntVar(&spec.MinimumLead, "minimum-lead", 0, "set consensus.minimum_lead")
 	broadcastMode := flags.String("broadcast-mode", config.GetDefaultFile().Consensus.BroadcastMode, "set consensus.broadcast_mode")
 	voteDissemination := flags.String("vote-dissemination", voterelay.ModeAutomatic.String(), "set consensus.vote_dissemination: auto, direct or regional")
