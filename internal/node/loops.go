@@ -48,6 +48,7 @@ func (q *localQueue) takeAll() []consensus.Event {
 func (n *node) runCore(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var clock slotClock
 	for {
 		select {
 		case <-ctx.Done():
@@ -57,17 +58,17 @@ func (n *node) runCore(ctx context.Context) error {
 			inspect()
 		case <-n.localEvents.isReady:
 			for _, event := range n.localEvents.takeAll() {
-				n.machine.ApplyEvent(time.Now(), event)
+				n.machine.ApplyEvent(clock.getTime(time.Now()), event)
 			}
 		case event := <-n.events:
-			now := time.Now()
+			now := clock.getTime(time.Now())
 			n.machine.ApplyEvent(now, event)
 			for range min(len(n.events), maxEventBatchCount) {
 				n.machine.ApplyEvent(now, <-n.events)
 			}
 		}
 		now := time.Now()
-		output, err := n.machine.Advance(now)
+		output, err := n.machine.Advance(clock.getTime(now))
 		if err != nil {
 			return err
 		}
@@ -76,8 +77,9 @@ func (n *node) runCore(ctx context.Context) error {
 		n.metrics.stepSeconds.Observe(time.Since(now).Seconds())
 		if now.Sub(n.status.Load().takenAt) >= statusInterval {
 			n.publishStatus(now)
+			clock.adjustCorrection(time.Duration(n.status.Load().report.ClockOffsetMs) * time.Millisecond)
 		}
-		timer.Reset(min(time.Until(n.machine.GetDeadline()), statusInterval))
+		timer.Reset(min(n.machine.GetDeadline().Sub(clock.getTime(time.Now())), statusInterval))
 		n.waitForDisk(ctx)
 	}
 }
