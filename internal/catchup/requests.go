@@ -24,6 +24,9 @@ const (
 	// network of backfillProducerCount producers. The total is the same for any producer count.
 	backfillBytesPerSecond = 2 << 20
 	backfillProducerCount  = 50
+	// oldBranchCostFactor slows the download of blocks older than rareBlockAge. At the full rate, the
+	// branch from the other side of a long partition leaves no CPU for votes.
+	oldBranchCostFactor = 4
 	// assumedBytesPerSecond and assumedBlockSizeBytes set request timeouts.
 	assumedBytesPerSecond = 1 << 20
 	assumedBlockSizeBytes = 256 << 10
@@ -223,7 +226,11 @@ func (f *Fetcher) requestBulk(current *pass) {
 			continue
 		}
 		costBytes := max(int(entry.header.BodySizeBytes), minBulkCostBytes)
-		if !entry.isVouched && !f.backfillBudget.trySpend(current.now, entry.header.Producer, costBytes*producerCount/backfillProducerCount) {
+		budgetBytes := costBytes * producerCount / backfillProducerCount
+		if !f.mayBeRare(current.now, entry) {
+			budgetBytes *= oldBranchCostFactor
+		}
+		if !entry.isVouched && !f.backfillBudget.trySpend(current.now, entry.header.Producer, budgetBytes) {
 			continue
 		}
 		var peer protocol.MemberIndex
