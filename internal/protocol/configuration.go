@@ -99,7 +99,7 @@ func GetDefaultParameters() Parameters {
 		MaxParents:            192,
 		MaxBlockBytes:         4 << 20,
 		MaxBlockOperations:    10_000,
-		MaxBlockSignatures:    2000,
+		MaxBlockSignatures:    2048,
 		MaxMergesetBlocks:     320,
 		MaxMergesetBytes:      64 << 20,
 		MaxMergesetOperations: 200_000,
