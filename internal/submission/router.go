@@ -204,7 +204,7 @@ func (r *Router) GetStatistics() RouterStatistics {
 	return statistics
 }
 
-// sendNewBatches sends full messages at once, and the remainder at the departure deadline of the
+// sendNewBatches sends more than one message at once, and less at the departure deadline of the
 // earliest reachable slot. Waiting until then costs no latency and saves signatures.
 func (r *Router) sendNewBatches(now time.Time) {
 	if !r.departureTime.IsZero() && !now.Before(r.departureTime) {
@@ -212,13 +212,15 @@ func (r *Router) sendNewBatches(now time.Time) {
 	}
 	r.departureTime = time.Time{}
 	limits := getDispatchLimits(r.config.Network.GetCurrentEpoch())
+	// The end of a large file leaves with the rest of it, or later transfers would share its distant slot.
+	isLarge := !r.newUsage.isWithin(limits)
 	for len(r.operations) > 0 || len(r.unsent) > 0 {
 		found, isFound := r.findRoute(now, r.newUsage.clamp(limits), r.closedSlot+1, nil)
 		if !isFound {
 			r.lowerDeadline(now.Add(r.config.Network.GetSlotDuration()))
 			return
 		}
-		if r.newUsage.isWithin(limits) {
+		if !isLarge {
 			if now.Before(found.departureTime) {
 				r.departureTime = found.departureTime
 				r.lowerDeadline(found.departureTime)
