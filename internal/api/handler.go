@@ -23,6 +23,10 @@ import (
 // finality. Further ones get 429.
 const maxConcurrentRequestCount = 50_000
 
+// maxWaitingRequestCount is the number of requests in progress above which a submission is answered
+// without its wait. Each holds about 20 KB, so a stall would otherwise fill the heap.
+const maxWaitingRequestCount = 20_000
+
 type server struct {
 	Config
 	tokenHash        [sha256.Size]byte

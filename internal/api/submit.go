@@ -29,7 +29,7 @@ func (s *server) buildOperation(kind protocol.OperationKind, fields operationbui
 }
 
 func (s *server) waitUntilTerminal(ctx context.Context, results []outbox.Result, options answerOptions) {
-	if options.waitTimeout > 0 {
+	if options.waitTimeout > 0 && s.requestCount.Load() <= maxWaitingRequestCount {
 		ctx, cancel := context.WithTimeout(ctx, options.waitTimeout)
 		defer cancel()
 		s.Submissions.WaitUntilTerminal(ctx, results)
