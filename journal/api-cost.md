@@ -59,8 +59,8 @@ nothing to write. Three runs, with the variants side by side and a client limite
 | 1,000 | 183, 206, 246 | 177, 178, 187 (16 s per run) |
 | 250 | 154, 160, 195 | 154, 161, 181 |
 
-The limit is 1,000. 250 is 10 to 20% cheaper, but a client with 64 connections could then hold only 16,000 requests, and
-one with a single connection only 250. The constant-time random scheduler of `golang.org/x/net/http2` was not measured:
+The limit was first 1,000, so that a client with few connections could hold many requests. It is now 250, which is 10 to
+20% cheaper, because the largest member's CPU proved to be the tightest resource (cluster-runs.md). The constant-time random scheduler of `golang.org/x/net/http2` was not measured:
 custom schedulers are deprecated there, and unsupported with Go 1.27.
 
 ## Memory of bulk requests
@@ -72,4 +72,4 @@ memory was not measured.
 
 ## Not tried
 
-A longer interval between the outbox's fsyncs, and an HTTP server other than `net/http`.
+An HTTP server other than `net/http`.
