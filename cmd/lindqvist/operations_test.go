@@ -1,0 +1,82 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
+)
+
+// startSmallDevnet starts four nodes, and returns their directory and the devnet's output.
+func startSmallDevnet(t *testing.T) (directory, output string, nodes []devnet.Node) {
+	t.Helper()
+	directory = t.TempDir()
+	output = devnettest.Start(t, "devnet", "--nodes", "4", "--data-dir", directory).WaitForOutput(t, runningText)
+	return directory, output, devnettest.ReadNodes(t, directory)
+}
+
+func signalAndWait(t *testing.T, node devnet.Node, signal syscall.Signal) {
+	t.Helper()
+	devnettest.RequireNoError(t, syscall.Kill(node.PID, signal))
+	devnettest.WaitUntil(t, "the exit of "+node.Member, func() bool { return syscall.Kill(node.PID, 0) != nil })
+}
+
+// fetchWithoutToken requires expectedStatus, and returns the body.
+func fetchWithoutToken(t *testing.T, url string, expectedStatus int) string {
+	t.Helper()
+	response, err := http.Get(url)
+	devnettest.RequireNoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != expectedStatus {
+		t.Fatalf("GET %s: status %d and error %v, expected status %d", url, response.StatusCode, err, expectedStatus)
+	}
+	return string(body)
+}
+
+func TestOperatorSeesWhatIsWrong(t *testing.T) {
+	t.Parallel()
+	directory, _, nodes := startSmallDevnet(t)
+	waitForStatus := func(t *testing.T, expected string, subcommand ...string) {
+		devnettest.WaitUntil(t, "the status "+expected, func() bool {
+			process := devnettest.Start(t, append([]string{"status", "--devnet", directory}, subcommand...)...)
+			process.WaitForExit(t)
+			return strings.Contains(process.ReadOutput(t), expected)
+		})
+	}
+
+	t.Run("every metric of the alert rules and the manual exists", func(t *testing.T) {
+		metrics := fetchWithoutToken(t, nodes[0].APIURL+"/metrics", http.StatusOK)
+		for _, path := range []string{"../../packaging/prometheus/alerts.yml", "../../docs/operations.md"} {
+			names := regexp.MustCompile(`lindqvist_[a-z]\w+`).FindAllString(string(readFile(t, path)), -1)
+			if len(names) == 0 {
+				t.Errorf("%s names no metric", path)
+			}
+			for _, name := range names {
+				if !regexp.MustCompile(`(?m)^` + name + `[ {]|^# TYPE ` + name + ` `).MatchString(metrics) {
+					t.Errorf("%s names %s, which the node does not export", path, name)
+				}
+			}
+		}
+	})
+	t.Run("a ready node warns when the quorum has no margin", func(t *testing.T) {
+		signalAndWait(t, nodes[3], syscall.SIGKILL)
+		waitForStatus(t, "finality stalls if one more fails (unreachable: member-003)")
+		waitForStatus(t, "connection refused", "peers")
+	})
+	t.Run("SIGTERM stops a node gracefully", func(t *testing.T) {
+		signalAndWait(t, nodes[2], syscall.SIGTERM)
+		devnettest.RequireText(t, string(readFile(t, nodes[2].LogFile)), `level=INFO msg="node stopped"`)
+	})
+	t.Run("a node without a quorum names the missing signers", func(t *testing.T) {
+		signalAndWait(t, nodes[0], syscall.SIGTERM)
+		devnettest.Start(t, nodes[0].Command[1:]...)
+		waitForStatus(t, "2 of 4 signers are reachable, and a checkpoint needs 3 (unreachable: member-002, member-003)")
+		fetchWithoutToken(t, nodes[0].APIURL+"/readyz", http.StatusServiceUnavailable)
+	})
+}

@@ -1,0 +1,93 @@
+# Alert rules for a Lindqvist node that is scraped with job_name "lindqvist". Each description names
+# the section of runbook.md that applies.
+groups:
+  - name: lindqvist
+    rules:
+      - alert: LindqvistNodeDown
+        expr: up{job="lindqvist"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node does not answer.
+          description: See "A node that stops or is behind".
+      - alert: LindqvistFinalityStalled
+        expr: lindqvist_checkpoint_age_seconds > 30
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The node's last checkpoint is more than 30 s old, so it refuses transfers.
+          description: Run "lindqvist status". See "A stalled committee".
+      - alert: LindqvistNodeNotReady
+        expr: lindqvist_ready == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The node has not been ready for 5 minutes.
+          description: See "A node that stops or is behind".
+      - alert: LindqvistKeyUsedElsewhere
+        expr: lindqvist_unlogged_own_votes_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A vote has this node's key but is not in its log.
+          description: A second process has the key, or the disk was rolled back. See "A compromised key".
+      - alert: LindqvistDiskFull
+        expr: lindqvist_disk_available_bytes < 5 * 2^30 or predict_linear(lindqvist_disk_available_bytes[1h], 6 * 3600) < 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: The data directory's disk has under 5 GiB free, or fills within 6 hours.
+          description: See "A node that stops or is behind".
+      - alert: LindqvistFinalitySlow
+        expr: histogram_quantile(0.99, rate(lindqvist_checkpoint_delay_seconds_bucket[5m])) > 8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: One checkpoint in 100 takes more than 8 s.
+          description: See "A stalled committee".
+      - alert: LindqvistQuorumAtRisk
+        expr: lindqvist_reachable_signers < 1.1 * lindqvist_quorum and lindqvist_is_signer == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The reachable signers exceed the quorum by less than a tenth.
+          description: Postpone maintenance. See "A stalled committee".
+      - alert: LindqvistSignerNotVoting
+        expr: lindqvist_is_voting == 0 and lindqvist_is_signer == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: This signer does not vote.
+          description: Run "lindqvist status". See "A lost disk".
+      - alert: LindqvistEquivocation
+        expr: lindqvist_equivocators > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A member signed conflicting blocks or votes.
+          description: Run "lindqvist status" for the evidence. See "A compromised key".
+      - alert: LindqvistClockOffset
+        expr: abs(lindqvist_clock_offset_seconds) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node's clock is more than 200 ms from its peers' clocks.
+          description: See "A node that stops or is behind".
+      - alert: LindqvistDiskSlow
+        expr: histogram_quantile(0.99, rate(lindqvist_sync_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: One fsync in 100 takes more than 250 ms.
+          description: See "A node that stops or is behind".
+      - alert: LindqvistOverloaded
+        expr: rate(lindqvist_outbox_refused_operations_total[5m]) > 0 or rate(lindqvist_producer_queue_overflow_batches_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The node refuses transfers, or its producer queue overflows.
+          description: See "A node that stops or is behind".
+      - alert: LindqvistTransfersExpire
+        expr: increase(lindqvist_outbox_expired_operations_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Accepted transfers expired.
+          description: They moved no money and can be sent again. See "A stalled committee".
