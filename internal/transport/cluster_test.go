@@ -100,7 +100,7 @@ func (c *testCluster) startNode(self protocol.MemberIndex, adjustments ...func(*
 	return node
 }
 
-func (c *testCluster) dialMember(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error) {
+func (c *testCluster) dialMember(ctx context.Context, _ protocol.MemberIndex, address string) (net.Conn, error) {
 	if c.isPartitioned.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
