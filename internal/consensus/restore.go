@@ -34,6 +34,7 @@ func NewDAGConfig(network *protocol.Network) dag.Config {
 		GenesisHash:     network.GenesisHash,
 		MergeDepthSlots: network.Timing.CountSlots(network.Timing.MergeDepthMs),
 		EpochGraceSlots: network.Timing.CountSlots(network.Timing.EpochGraceMs),
+		FreshSlots:      network.Timing.CountSlots(reportedBlockAge.Milliseconds()),
 		GetPriority:     network.GetBlockPriority,
 		GetParameters: func(number uint32) *protocol.Parameters {
 			if epoch, err := network.GetEpoch(number); err == nil {

@@ -27,6 +27,8 @@ type Config struct {
 	MergeDepthSlots protocol.Slot
 	// EpochGraceSlots is how long blocks of an epoch stay mergeable after a chain enters a later epoch.
 	EpochGraceSlots protocol.Slot
+	// FreshSlots is the age up to which SelectParents merges a tip whole. Zero means any age.
+	FreshSlots protocol.Slot
 	// GetParameters returns the parameters of an epoch, or nil if the epoch is unknown.
 	GetParameters func(epoch uint32) *protocol.Parameters
 	// GetPriority returns the tie-break value of a slot's producer. The higher value wins.

@@ -19,6 +19,13 @@ const (
 	maxAncestorCandidates = 1024
 )
 
+// A slice takes about as long to execute and to download as a block at peak load. Every node executes
+// each competing chain block with its slice, so larger ones delay votes by seconds (journal/cluster-runs.md).
+const (
+	maxSliceOperations = 6000
+	maxSliceBytes      = 4 << 20
+)
+
 var errParentLimit = errors.New("parent limit reached")
 
 type parentCandidate struct {
@@ -52,6 +59,8 @@ type parentSelector struct {
 	anchorBlock *Block // Nil if every parent may count as having the anchor on its chain.
 	maxParents  int
 	limit       Totals
+	// minFreshSlot is the lowest slot of a block that may be merged whole.
+	minFreshSlot protocol.Slot
 
 	otherParents []*Block // An antichain, without the selected parent.
 	sliceTotals  Totals   // The part of totals that comes from over-limit branches.
@@ -62,8 +71,8 @@ type parentSelector struct {
 // parent, provided that best has the anchor block and the final block on its chain, a slot below slot, and either
 // the same anchor or one of a lower view.
 //
-// Tips are added newest first. A tip that cannot be a parent is replaced by its ancestors. Branches over the
-// mergeset limits come last and are merged from below, in slices of at most half of each limit, or one block.
+// Tips are added newest first. A tip that cannot be a parent is replaced by its ancestors. Branches that are old
+// or over the mergeset limits come last and are merged from below, in slices within the slice limits, or one block.
 // A block for which isExcluded (optional) returns true is never an additional parent, but a descendant may merge it.
 func (dag *DAG) SelectParents(best *Block, anchor protocol.Anchor, slot protocol.Slot, isExcluded func(*Block) bool) []protocol.Hash {
 	parameters := dag.config.GetParameters(anchor.View.Epoch)
@@ -75,6 +84,9 @@ func (dag *DAG) SelectParents(best *Block, anchor protocol.Anchor, slot protocol
 	}
 	if !dag.isAnchorStale(anchor, slot-1) {
 		selector.anchorBlock = dag.GetBlock(anchor.Block)
+	}
+	if freshSlots := dag.config.FreshSlots; freshSlots > 0 {
+		selector.minFreshSlot = slot - min(slot, freshSlots)
 	}
 	for _, head := range selector.addFreshBlocks(dag.tips) {
 		if !selector.hasParentCapacity() || selector.sliceTotals.Blocks >= max(1, selector.limit.Blocks/2) {
@@ -100,6 +112,10 @@ func (selector *parentSelector) addFreshBlocks(tips []*Block) (heads []*Block) {
 	for len(candidates) > 0 && selector.hasParentCapacity() {
 		candidate := heap.Pop(&candidates).(parentCandidate)
 		if selector.isMerged(candidate.block) {
+			continue
+		}
+		if candidate.block.Slot < selector.minFreshSlot && !candidate.isBelowOverLimit {
+			heads = append(heads, candidate.block)
 			continue
 		}
 		isOverLimit := false
@@ -190,8 +206,8 @@ func (selector *parentSelector) addSliceParent(block *Block, limit Totals) error
 	}
 	err := selector.addParent(block, Totals{
 		Blocks:     min(limit.Blocks, freshTotals.Blocks+max(selector.limit.Blocks/2, ownTotals.Blocks)),
-		Bytes:      min(limit.Bytes, freshTotals.Bytes+max(selector.limit.Bytes/2, ownTotals.Bytes)),
-		Operations: min(limit.Operations, freshTotals.Operations+max(selector.limit.Operations/2, ownTotals.Operations)),
+		Bytes:      min(limit.Bytes, freshTotals.Bytes+max(min(selector.limit.Bytes/2, maxSliceBytes), ownTotals.Bytes)),
+		Operations: min(limit.Operations, freshTotals.Operations+max(min(selector.limit.Operations/2, maxSliceOperations), ownTotals.Operations)),
 	})
 	selector.sliceTotals = selector.totals.SubtractTotals(freshTotals)
 	return err

@@ -22,7 +22,7 @@ const (
 	bypassDelayMs = 2000
 
 	// The rates of deferred resends. A message costs at least minDeferredCostBytes.
-	deferredBytesPerSecond = 2 << 20
+	deferredBytesPerSecond = 128 << 10
 	stalledBytesPerSecond  = 64 << 10
 	minDeferredCostBytes   = 8 << 10
 )
