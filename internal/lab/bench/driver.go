@@ -26,7 +26,9 @@ const (
 	// they are not sent, and count as infinite latency.
 	maxWaitingRequestCount = 40_000
 	maxRequestCount        = 80_000
-	repeatDelay            = 500 * time.Millisecond
+	// The delay before a repetition doubles. Otherwise the repetitions alone can overload a node that is catching up.
+	repeatDelay    = 500 * time.Millisecond
+	maxRepeatDelay = 8 * time.Second
 )
 
 // The causes of failure that are not a node's problem code.
@@ -135,7 +137,7 @@ func (d *driver) startRequest(ctx context.Context, indexes []uint32) {
 // submitTransfers makes one attempt, and repeats it only for transfers whose fate is unknown.
 func (d *driver) submitTransfers(ctx context.Context, indexes []uint32, shouldWait bool) {
 	target := d.getTarget(indexes[0])
-	for {
+	for delay := repeatDelay; ; delay = min(2*delay, maxRepeatDelay) {
 		results, isSent, err := d.postTransfers(ctx, target, indexes, shouldWait)
 		problem, isProblem := errors.AsType[*client.Problem](err)
 		for itemIndex, index := range indexes {
@@ -154,7 +156,7 @@ func (d *driver) submitTransfers(ctx context.Context, indexes []uint32, shouldWa
 		}
 		indexes = slices.DeleteFunc(indexes, func(index uint32) bool { return d.record.Answers[index].Status != history.StatusUnknown })
 		for isReachable := false; !isReachable; isReachable = target.isReachable.Load() {
-			if len(indexes) == 0 || !sleepFor(ctx, repeatDelay+rand.N(repeatDelay)) {
+			if len(indexes) == 0 || !sleepFor(ctx, delay+rand.N(delay)) {
 				return
 			}
 		}
