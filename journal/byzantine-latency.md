@@ -44,9 +44,20 @@ others.
 
 A private branch that merges the honest blocks is heavier, but it reorders only what is above the anchor. 20,000
 transfers at 8,000/s need an anchor 2.5 s old. Five liars of 16 need two failed views in a row for that, and reached it in
-2 of 8 runs of 180 s. Six can block the quorum, so `late-branch` then withholds votes and blocks for 2.6 s in every 30 s.
-That reordered 3.0 to 3.6 s of transfers in 8 of 8 runs, at p99 4.3 to 4.5. With 16 real processes at 8,000/s for 65 s, it
-reordered 24,746 entries at p99 5.3 in the worst region.
+2 of 8 runs of 180 s. With the tie-break rules below it is rarer still: the first timeout starts a window, in which any honest
+nominator advances the anchor. The largest reorganization in 8 runs was 1.1 to 2.5 s of transfers. So the protocol bounds
+the attack, though only in probability, and a scenario that relies on a third alone would mostly test nothing.
+
+| Option | Reordered, 8 runs | p99 |
+|---|---|---|
+| Five liars of 16, continuously | 1.1 to 2.5 s | 2.2 to 2.8 |
+| Six liars, who withhold votes and blocks for 2.6 s in every 30 s (earlier rules); more than the promises assume | 3.0 to 3.6 s | 4.3 to 4.5 |
+| Five liars that do so while one honest signer is paused (chosen) | 2.8 to 3.7 s | 3.7 to 3.8 |
+
+The chosen form is `periodic-late-branch`, with the stall raised to 2.8 s for margin. The benchmark reports the attack
+and its pauses as one phase. With 16 real processes, five of them lying, at 8,000/s for 90 s on 12 cores, it reordered
+25,655 entries at p99 4.75 in the worst region. An earlier run on the same machine at four times its capacity reordered
+26,228, but had p99 8.1.
 
 ## Regular views under attack
 
@@ -59,3 +70,71 @@ With the catch-up changes alone, 180 s, seed 1:
 
 `balance` misses both limits. It fails every third view and lets the others finalize one block each, which never starts
 a tie-break window.
+
+The trigger also had a liveness bug, which two of 2,000 random seeds found. A `tie_break` vote was cast at a view's
+timeout, for a window counted from that view. On a fast network, split views end by early skips 50 times a second, so
+the window had passed when the timeout fired. Those runs skipped over 3,000 views and never finalized again.
+
+| Change | Problem that a trace showed |
+|---|---|
+| Two skipped views within 64 ask for 1,024 views, counted from the current view | The two above |
+| One timeout asks for 16 views | A second regular timeout at the onset. A long window would slow a healthy network for minutes after one slow fsync. |
+| After its own request, a signer waits Δ/2 for the certificate, and switches if it has not voted | The skip certificate overtook the tie-break certificate, and one regular vote failed the view. |
+| An early skip expects no vote from unreachable signers | With a third crashed, every split lasted until the timeout. |
+| Half of the signers may be demoted | At a third, one wrongly demoted honest signer evicted a liar, whose next failure evicted the next liar. |
+| Demote one view later, also for a split view without a skip certificate | Signers saw different citations, and their lists diverged. |
+| Wait 3Δ for a better nomination whose block is missing | One late block failed an honest nominator's view. |
+| Wait 2Δ instead of 1.5Δ for a better nomination | After a failed view, one region started the next one Δ before the nominator. |
+
+What each gains: p99 of three seeds with 31 signers, with one change removed from a prototype. `worst` grants the liars a
+split of every regular view, and adds split nominations and late notarizations.
+
+| Removed, on `harsh`, 180 s | `crash` | `worst` |
+|---|---|---|
+| Everything (the earlier rules) | 7.0, 11.7, 7.0 | 11.8, 13.2, 8.3 |
+| Nothing | 4.1, 4.0, 4.2 | 5.8, 6.0, 5.3 |
+| Failures count only if consecutive | 4.7, 4.0, 4.7 | 5.4, 7.3, 5.8 |
+| The early skip | 4.6, 4.5, 4.6 | 7.9, 7.8, 6.7 |
+| The higher demotion cap | 4.1, 4.0, 4.2 | 5.9, 7.8, 5.4 |
+| Demotion without a skip certificate | 4.1, 4.0, 4.2 | 6.2, 6.0, 5.3 |
+| The wait for a missing block | 4.3, 4.2, 4.3 | 8.4, 6.2, 7.4 |
+
+| Removed, on `wan`, 90 s, without the early skip | `balance` | `worst` |
+|---|---|---|
+| Nothing | 3.0, 4.0, 2.8 | 3.7, 2.7, 3.0 |
+| The short window | 3.1, 3.3, 3.6 | 4.6, 2.7, 4.1 |
+| The wait for the certificate | 3.9, 4.0, 3.6 | 4.0, 3.4, 3.4 |
+
+With 46 signers for 90 s on `harsh`, the 2Δ wait took `silent` from 10.8, 6.0, 5.9, 6.7 to 8.9, 5.1, 5.5, 5.8. It left
+`worst` within the noise (6.2, 8.4, 11.1, 7.2 before; 6.5, 7.9, 10.8, 8.6 after). Extending the timeout by that wait
+gained nothing.
+
+The prototype's early skip ignored signers that had sent no vote for 1 s + 2Δ, which also covers liars that withhold
+votes, and explains its gain in `worst`. I replaced it with the transport's liveness. An empty message would defeat it,
+and with regional relays most honest signers are silent toward any one signer, so a lying relay could have forced skips.
+
+## Result
+
+p50 / p99 with 100 signers, 180 s, seed 1, at commit d6ae13f (`worst` at 21ed9bd), with votes sent to all signers:
+
+| Fault | `wan` (limit 6) | `harsh` (limit 12) |
+|---|---|---|
+| None | 0.9 / 1.3 | 2.5 / 3.5 |
+| `crash` | 1.2 / 1.9 | 2.6 / 4.0 |
+| `silent` | 1.4 / 3.7 | 3.0 / 6.8 |
+| `balance` | 1.5 / 3.1 | 3.4 / 6.7 |
+| `partial-delivery` | 1.5 / 3.3 | 3.1 / 6.3 |
+| `split-nomination` | 1.4 / 4.1 | 3.1 / 6.5 |
+| `mixed` | 1.4 / 3.3 | 3.0 / 8.0 |
+| `periodic-late-branch`, 70 s | 1.1 / 3.8 | |
+| `worst` | 1.4 / 4.4 | 3.2 / **12.6** |
+
+With 31 signers, 17 other behaviors had a p99 of at most 3.1 on `wan` and 6.8 on `harsh`. `full-blocks` was not run.
+
+`worst` misses the limit on `harsh`. In the tables above this one, its split began at time 0, which hid the onset; measured
+that way, this row is 3.5 and 9.2.
+
+In the traces that I read, the tail is a run of lying nominators before they are demoted. Each costs 4Δ and a vote's delay, 1.7 s on
+`harsh`, and a run of n has a probability of 3^-n per view. A run of six misses the limit on `harsh`, and a shorter one
+does after the onset's regular timeout. Preferring nominators that have succeeded would only fit these liars, since
+others could succeed first. A fixed nominator would end the runs, but is a leader. I built neither.
