@@ -112,8 +112,8 @@ type request struct {
 	waitTimeout   time.Duration // How long the node may hold the answer.
 }
 
-// fetch sends a request with retries and returns the body of its successful answer.
-func (c *Client) fetch(ctx context.Context, request request) ([]byte, error) {
+// fetchBody sends a request with retries and returns the body of its successful answer.
+func (c *Client) fetchBody(ctx context.Context, request request) ([]byte, error) {
 	for failureCount := 1; ; failureCount++ {
 		endpointIndex := c.selectEndpoint(request.allowFailover)
 		hasUntriedNode, answerTimeout := request.allowFailover && failureCount < len(c.endpoints), c.requestTimeout
@@ -231,7 +231,7 @@ func sleepBeforeRetry(ctx context.Context, failureCount int, cause error) error 
 // fetchJSON is fetch with a decoded answer. It ignores unknown fields, which newer nodes may add.
 func fetchJSON[T any](ctx context.Context, client *Client, request request) (T, error) {
 	var value T
-	body, err := client.fetch(ctx, request)
+	body, err := client.fetchBody(ctx, request)
 	if err != nil {
 		return value, err
 	}

@@ -50,5 +50,5 @@ func (c *Client) GetGovernance(ctx context.Context) (Governance, error) {
 // GetEpochs returns the certificates that lead from genesis to the current configuration, as the
 // content of a node's epochs_file.
 func (c *Client) GetEpochs(ctx context.Context) ([]byte, error) {
-	return c.fetch(ctx, request{path: "/v1/governance/epochs"})
+	return c.fetchBody(ctx, request{path: "/v1/governance/epochs"})
 }

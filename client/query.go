@@ -43,7 +43,7 @@ func (c *Client) GetReceipt(ctx context.Context, debtor, id string, options Opti
 			return nil, err
 		}
 	}
-	return c.fetch(ctx, c.newOperationRequest(formatTransferPath(debtor, id)+"/receipt", true, Options{OmitMemos: options.OmitMemos}))
+	return c.fetchBody(ctx, c.newOperationRequest(formatTransferPath(debtor, id)+"/receipt", true, Options{OmitMemos: options.OmitMemos}))
 }
 
 // GetAccount returns any member's account.
@@ -69,7 +69,7 @@ func (c *Client) GetNetwork(ctx context.Context) (Network, error) {
 
 // GetGenesis returns the genesis file of the member's own node.
 func (c *Client) GetGenesis(ctx context.Context) ([]byte, error) {
-	return c.fetch(ctx, request{path: "/v1/genesis"})
+	return c.fetchBody(ctx, request{path: "/v1/genesis"})
 }
 
 // GetConsistencyProof proves that the log of newSize entries extends that of oldSize entries.
@@ -103,7 +103,7 @@ func (c *Client) ReadLedger(ctx context.Context, query LedgerQuery) (LedgerPage,
 // export (docs/audit.md). It costs the node a fraction of ReadLedger.
 func (c *Client) ReadBinaryLedger(ctx context.Context, from uint64, limit int) ([]byte, error) {
 	values := url.Values{"from": {strconv.FormatUint(from, 10)}, "limit": {strconv.Itoa(limit)}, "format": {"binary"}}
-	return c.fetch(ctx, request{path: "/v1/ledger", query: values, allowFailover: true})
+	return c.fetchBody(ctx, request{path: "/v1/ledger", query: values, allowFailover: true})
 }
 
 // StatementQuery selects entries of an account of the node's member.

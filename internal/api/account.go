@@ -89,7 +89,7 @@ func (s *server) parseStatementQuery(request *http.Request) (statementQuery, err
 	if query.Get("to") != "" {
 		// ToSlot 0 would mean no bound. Slot 0 is genesis and has no entries.
 		if parsed.ToSlot = max(1, s.getFirstSlotFrom(to)); to.Before(from) {
-			query.fail("to", "at or after the parameter from")
+			query.rejectParameter("to", "at or after the parameter from")
 		}
 	}
 	isCSV := query.parseFormat("csv")
@@ -113,7 +113,7 @@ func (s *server) readStatement(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	defer reservation.shrink(0)
+	defer reservation.shrinkToSize(0)
 	query.Account = []byte(account.name)
 	page, err := s.Store.ReadStatement(query.StatementQuery)
 	if errors.Is(err, statestore.ErrUnknownAccount) {

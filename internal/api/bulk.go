@@ -20,7 +20,7 @@ func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	defer reservation.shrink(0)
+	defer reservation.shrinkToSize(0)
 	var operations []protocol.Operation
 	var itemErrors []error // One per item; nil for those in operations.
 	bodySizeBytes, err := decodeBulk(writer, request, func(transfer client.TransferRequest, err error) {
@@ -35,7 +35,7 @@ func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	reservation.shrink(bodySizeBytes)
+	reservation.shrinkToSize(bodySizeBytes)
 	results := s.Submissions.Submit(request.Context(), operations, s.getRefusal())
 	s.waitUntilTerminal(request.Context(), results, options)
 	if len(results) < len(itemErrors) {
@@ -63,12 +63,12 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	defer reservation.shrink(0)
+	defer reservation.shrinkToSize(0)
 	var body client.SignedBatch
 	if err := decodeBody(writer, request, maxItemBodyBytes, &body); err != nil {
 		return err
 	}
-	reservation.shrink(int64(len(body.Encoded)))
+	reservation.shrinkToSize(int64(len(body.Encoded)))
 	batch, err := protocol.DecodeBatch(body.Encoded)
 	if err != nil {
 		return withReason("FF01", newFieldProblem(http.StatusBadRequest, "batch", "%v", err))
@@ -102,7 +102,7 @@ func (s *server) writeResults(writer http.ResponseWriter, results []outbox.Resul
 		setRetryAfter(writer, refusal)
 	}
 	stream := newResponseStream(writer, jsonContentType)
-	defer stream.finish()
+	defer stream.finishResponse()
 	stream.WriteString(`{"results":[`)
 	var operation client.Operation
 	for index := 0; index < len(results) && stream.err == nil; index++ {

@@ -31,7 +31,7 @@ func (p *queryParser) parseEventCursor(name string) (cursor eventCursor) {
 		cursor.expirySequence, err = strconv.ParseUint(sequence, 10, 64)
 	}
 	if err != nil {
-		p.fail(name, `an event ID, a ledger position or "latest"`)
+		p.rejectParameter(name, `an event ID, a ledger position or "latest"`)
 	}
 	return cursor
 }

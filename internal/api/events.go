@@ -77,14 +77,14 @@ func (s *server) streamEvents(writer http.ResponseWriter, request *http.Request)
 	}
 	writer.Header().Set("Cache-Control", "no-store")
 	stream.output = newResponseStream(writer, eventContentType)
-	defer stream.output.finish()
-	if err := stream.run(request.Context()); err != nil {
+	defer stream.output.finishResponse()
+	if err := stream.sendUntilDone(request.Context()); err != nil {
 		stream.output.err = s.recordProblem(err)
 	}
 	return nil
 }
 
-func (e *eventStream) run(ctx context.Context) error {
+func (e *eventStream) sendUntilDone(ctx context.Context) error {
 	var nextHeartbeat time.Time
 	for ctx.Err() == nil && e.output.err == nil {
 		if !time.Now().Before(nextHeartbeat) {
@@ -93,7 +93,7 @@ func (e *eventStream) run(ctx context.Context) error {
 		}
 		commitSignal, previousCursor := e.Submissions.GetCommitSignal(), e.eventCursor
 		err := e.sendChanges()
-		if e.output.flush(); err != nil {
+		if e.output.flushOutput(); err != nil {
 			return err
 		}
 		if e.eventCursor != previousCursor {

@@ -68,12 +68,12 @@ func NewHandler(config Config) http.Handler {
 		api.Adapter().Handle(operation, func(ctx huma.Context) {
 			counter.Inc()
 			request, writer := humago.Unwrap(ctx)
-			server.serve(writer, request, route.handle)
+			server.serveRequest(writer, request, route.handle)
 		})
 	}
 	describeRoutes := sync.OnceValues(func() ([]byte, error) { return buildOpenAPI(api.OpenAPI(), routes) })
 	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, request *http.Request) {
-		server.serve(writer, request, func(writer http.ResponseWriter, _ *http.Request) error {
+		server.serveRequest(writer, request, func(writer http.ResponseWriter, _ *http.Request) error {
 			document, err := describeRoutes()
 			if err == nil {
 				writeBody(writer, http.StatusOK, jsonContentType, document)
@@ -83,15 +83,15 @@ func NewHandler(config Config) http.Handler {
 	})
 	addConsolePage(mux)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		server.serve(writer, request, func(writer http.ResponseWriter, request *http.Request) error {
+		server.serveRequest(writer, request, func(writer http.ResponseWriter, request *http.Request) error {
 			return describeUnroutedRequest(mux, writer, request)
 		})
 	})
 	return mux
 }
 
-// serve authenticates and counts requests under /v1, and turns errors into problems.
-func (s *server) serve(writer http.ResponseWriter, request *http.Request, handle handlerFunc) {
+// serveRequest authenticates and counts requests under /v1, and turns errors into problems.
+func (s *server) serveRequest(writer http.ResponseWriter, request *http.Request, handle handlerFunc) {
 	var err error
 	if strings.HasPrefix(request.URL.Path, "/v1") {
 		defer s.requestCount.Add(-1)

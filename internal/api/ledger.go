@@ -35,7 +35,7 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 	}
 	if isBinary {
 		stream := newResponseStream(writer, binaryContentType)
-		defer stream.finish()
+		defer stream.finishResponse()
 		for entry := range s.iterateEntries(stream, entries, end) {
 			if stream.Write(audit.AppendEntry(stream.AvailableBuffer(), entry)); stream.Len() >= chunkSizeBytes {
 				stream.writeChunk()
@@ -44,7 +44,7 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 		return nil
 	}
 	stream := newResponseStream(writer, jsonContentType)
-	defer stream.finish()
+	defer stream.finishResponse()
 	stream.WriteString(`{"entries":[`)
 	var description client.Entry
 	for entry := range s.iterateEntries(stream, entries, end) {
@@ -94,7 +94,7 @@ func (s *server) getConsistencyProof(writer http.ResponseWriter, request *http.R
 	case query.Get("new_size") == "" && query.Get("old_size") != "":
 		proof.NewSize = max(proof.NewSize, proof.OldSize) // Another node may be ahead of this one.
 	case query.Get("old_size") == "" || proof.OldSize > proof.NewSize:
-		query.fail("old_size", "a ledger size up to new_size")
+		query.rejectParameter("old_size", "a ledger size up to new_size")
 	}
 	if query.err != nil {
 		return query.err

@@ -23,8 +23,8 @@ type memoryReservation struct {
 	sizeBytes int64
 }
 
-// shrink releases what exceeds sizeBytes.
-func (r *memoryReservation) shrink(sizeBytes int64) {
+// shrinkToSize releases what exceeds sizeBytes.
+func (r *memoryReservation) shrinkToSize(sizeBytes int64) {
 	if sizeBytes < r.sizeBytes {
 		r.budget.Release(r.sizeBytes - sizeBytes)
 		r.sizeBytes = sizeBytes

@@ -57,7 +57,7 @@ func (s *server) downloadBackup(writer http.ResponseWriter, _ *http.Request) err
 	if stream.err = image.WriteArchive(chunkWriter{stream}); stream.err != nil {
 		s.Logger.Warn("backup failed", "error", stream.err)
 	}
-	stream.finish()
+	stream.finishResponse()
 	return nil
 }
 

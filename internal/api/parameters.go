@@ -35,7 +35,7 @@ func newQueryParser(request *http.Request) queryParser {
 	return queryParser{values, err}
 }
 
-func (p *queryParser) fail(name, expected string) {
+func (p *queryParser) rejectParameter(name, expected string) {
 	if p.err == nil {
 		p.err = newFieldProblem(http.StatusBadRequest, name, "%.70q is not %s", p.Get(name), expected)
 	}
@@ -57,7 +57,7 @@ func (p *queryParser) parseUint(name string, defaultValue, maxValue uint64) uint
 	}
 	value, err := strconv.ParseUint(p.Get(name), 10, 64)
 	if err != nil || value > maxValue {
-		p.fail(name, "an integer from 0 to "+strconv.FormatUint(maxValue, 10))
+		p.rejectParameter(name, "an integer from 0 to "+strconv.FormatUint(maxValue, 10))
 	}
 	return value
 }
@@ -66,7 +66,7 @@ func (p *queryParser) parseUint(name string, defaultValue, maxValue uint64) uint
 func (p *queryParser) parsePageSize() int {
 	limit := p.parseUint("limit", defaultPageSize, math.MaxUint64)
 	if limit == 0 {
-		p.fail("limit", "a positive integer")
+		p.rejectParameter("limit", "a positive integer")
 	}
 	return int(min(limit, maxPageSize))
 }
@@ -74,7 +74,7 @@ func (p *queryParser) parsePageSize() int {
 func (p *queryParser) parseBool(name string) bool {
 	value := p.Get(name)
 	if value != "" && value != "true" && value != "false" {
-		p.fail(name, "true or false")
+		p.rejectParameter(name, "true or false")
 	}
 	return value == "true"
 }
@@ -83,7 +83,7 @@ func (p *queryParser) parseBool(name string) bool {
 func (p *queryParser) parseFormat(alternative string) bool {
 	format := p.Get("format")
 	if format != "" && format != "json" && format != alternative {
-		p.fail("format", "json or "+alternative)
+		p.rejectParameter("format", "json or "+alternative)
 	}
 	return format == alternative
 }
@@ -93,7 +93,7 @@ func (p *queryParser) parseTime(name string) time.Time {
 	// A query decodes the unescaped plus sign of a UTC offset as a space.
 	instant, err := time.Parse(time.RFC3339, strings.Replace(p.Get(name), " ", "+", 1))
 	if err != nil && p.Get(name) != "" {
-		p.fail(name, "an RFC 3339 time such as 2030-01-31T00:00:00Z")
+		p.rejectParameter(name, "an RFC 3339 time such as 2030-01-31T00:00:00Z")
 	}
 	return instant
 }
@@ -110,7 +110,7 @@ func parseAnswerOptions(request *http.Request) (answerOptions, error) {
 	if text := query.Get("timeout"); text != "" {
 		var err error
 		if options.waitTimeout, err = time.ParseDuration(text); err != nil || options.waitTimeout < 0 || options.waitTimeout > maxWaitTimeout {
-			query.fail("timeout", "a duration such as 30s, up to "+maxWaitTimeout.String())
+			query.rejectParameter("timeout", "a duration such as 30s, up to "+maxWaitTimeout.String())
 		}
 	}
 	switch query.Get("wait") {
@@ -118,7 +118,7 @@ func parseAnswerOptions(request *http.Request) (answerOptions, error) {
 	case "":
 		options.waitTimeout = 0
 	default:
-		query.fail("wait", `"final"`)
+		query.rejectParameter("wait", `"final"`)
 	}
 	return options, query.err
 }

@@ -95,16 +95,16 @@ func (s *responseStream) writeChunk() {
 	s.Reset()
 }
 
-// flush sends everything written so far to the client.
-func (s *responseStream) flush() {
+// flushOutput sends everything written so far to the client.
+func (s *responseStream) flushOutput() {
 	if s.writeChunk(); s.err == nil {
 		s.err = http.NewResponseController(s.writer).Flush()
 	}
 }
 
-// finish writes the remainder. After an error it aborts the connection or stream, so that the client
+// finishResponse writes the remainder. After an error it aborts the connection or stream, so that the client
 // cannot take a truncated answer for a complete one.
-func (s *responseStream) finish() {
+func (s *responseStream) finishResponse() {
 	s.writeChunk()
 	releaseBuffer(s.Buffer)
 	if s.err != nil {

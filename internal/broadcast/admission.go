@@ -137,8 +137,8 @@ func (s *producerState) releaseShardsLocked(record *blockRecord) {
 	s.assemblies = slices.DeleteFunc(s.assemblies, func(other *blockRecord) bool { return other == record })
 }
 
-// finish ends the reception of record, and reports whether this call did so.
-func (s *producerState) finish(record *blockRecord) bool {
+// finishReception ends the reception of record, and reports whether this call did so.
+func (s *producerState) finishReception(record *blockRecord) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if record.isFinished {
@@ -152,7 +152,7 @@ func (s *producerState) finish(record *blockRecord) bool {
 	return true
 }
 
-func (s *producerState) prune(now time.Time) {
+func (s *producerState) pruneRecords(now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for number, slot := range s.slots {
@@ -168,8 +168,8 @@ func (s *producerState) prune(now time.Time) {
 	}
 }
 
-// noteSourceLocked records that from has, or will soon have, the body. header may be nil.
-func (r *blockRecord) noteSourceLocked(from protocol.MemberIndex, header *protocol.Header) {
+// recordSourceLocked records that from has, or will soon have, the body. header may be nil.
+func (r *blockRecord) recordSourceLocked(from protocol.MemberIndex, header *protocol.Header) {
 	r.header = cmp.Or(r.header, header)
 	if from != r.id.producer && len(r.sources) < maxShardCount && !slices.Contains(r.sources, from) {
 		r.sources = append(r.sources, from)

@@ -15,7 +15,7 @@ func (b *Broadcaster) handleBlock(from protocol.MemberIndex, message *BlockMessa
 		return err
 	}
 	block, err := protocol.DecodeBody(message.Header, message.Body)
-	if err != nil || !state.finish(record) {
+	if err != nil || !state.finishReception(record) {
 		return err
 	}
 	if message.IsTreePush {
@@ -44,7 +44,7 @@ func (b *Broadcaster) handleAnnounce(from protocol.MemberIndex, message *Announc
 	}
 	// Only the first header starts the timer, so that repeated announcements cannot postpone the pull.
 	isFirst := record.header == nil
-	if record.noteSourceLocked(from, message.Header); isFirst {
+	if record.recordSourceLocked(from, message.Header); isFirst {
 		b.restartTimerLocked(state, record)
 	}
 	return nil

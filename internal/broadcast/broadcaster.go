@@ -93,9 +93,9 @@ func (b *Broadcaster) Run(ctx context.Context) error {
 				return err
 			}
 		case now := <-ticker.C:
-			b.published.prune(now)
+			b.published.pruneBlocks(now)
 			for _, state := range b.producers.Range {
-				state.(*producerState).prune(now)
+				state.(*producerState).pruneRecords(now)
 			}
 		}
 	}

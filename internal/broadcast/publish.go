@@ -131,7 +131,7 @@ func (p *publishedBlocks) grantRepair(relay protocol.MemberIndex, request *Repai
 	return nil
 }
 
-func (p *publishedBlocks) prune(now time.Time) {
+func (p *publishedBlocks) pruneBlocks(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.assignments = slices.DeleteFunc(p.assignments, func(a *assignment) bool { return now.Sub(a.createdAt) > repairLifetime })

@@ -85,7 +85,7 @@ func (b *Broadcaster) storeShard(state *producerState, record *blockRecord, from
 	}
 	shards[message.Index] = message.Data
 	if record.shardCount++; record.shardCount < message.DataShardCount {
-		record.noteSourceLocked(from, message.Header)
+		record.recordSourceLocked(from, message.Header)
 		b.restartTimerLocked(state, record)
 		return nil
 	}
@@ -108,7 +108,7 @@ func (b *Broadcaster) deliverReconstruction(state *producerState, record *blockR
 		b.config.Logger.Debug("the shards of a block are inconsistent", "producer", commitment.Producer, "slot", commitment.Slot, "error", err)
 		return
 	}
-	if state.finish(record) {
+	if state.finishReception(record) {
 		b.metrics.reconstructedBlocks.Inc()
 		b.config.Deliver(from, block)
 	}

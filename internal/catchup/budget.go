@@ -24,12 +24,12 @@ func (b *memberBudget) trySpend(now time.Time, member protocol.MemberIndex, unit
 	if b.refilledAt[member].Sub(now) >= b.burst {
 		return false
 	}
-	b.overdraw(now, member, units)
+	b.forceSpend(now, member, units)
 	return true
 }
 
-// overdraw charges units whatever the bucket holds.
-func (b *memberBudget) overdraw(now time.Time, member protocol.MemberIndex, units int) {
+// forceSpend charges units whatever the bucket holds.
+func (b *memberBudget) forceSpend(now time.Time, member protocol.MemberIndex, units int) {
 	refilledAt := b.refilledAt[member]
 	if refilledAt.Before(now) {
 		refilledAt = now
@@ -53,10 +53,10 @@ func (b *fairBudget) trySpend(now time.Time, member protocol.MemberIndex, units 
 	return b.shared.trySpend(now, allPeers, units) || (b.claims.trySpend(now, member, units) && b.reserve.trySpend(now, allPeers, units))
 }
 
-// charge adds the cost of a request that trySpend admitted before its cost was known.
-func (b *fairBudget) charge(now time.Time, member protocol.MemberIndex, units int) {
+// addCost adds the cost of a request that trySpend admitted before its cost was known.
+func (b *fairBudget) addCost(now time.Time, member protocol.MemberIndex, units int) {
 	if !b.shared.trySpend(now, allPeers, units) {
-		b.claims.overdraw(now, member, units)
-		b.reserve.overdraw(now, allPeers, units)
+		b.claims.forceSpend(now, member, units)
+		b.reserve.forceSpend(now, allPeers, units)
 	}
 }

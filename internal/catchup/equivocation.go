@@ -57,7 +57,7 @@ func (r *slotRegistry) checkEquivocation(now time.Time, header *protocol.Header)
 	return true
 }
 
-func (r *slotRegistry) register(header *protocol.Header) {
+func (r *slotRegistry) registerHeader(header *protocol.Header) {
 	key := slotKey{header.Slot, header.Producer}
 	if _, isTaken := r.firstBlocks[key]; !isTaken && header.Slot >= r.retentionSlot {
 		r.firstBlocks[key] = header.Hash

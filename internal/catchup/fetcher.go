@@ -53,7 +53,7 @@ type Statistics struct {
 	RejectedHistoryCount uint64
 }
 
-// pendingBlock is a block that is wanted or held, but not in the DAG.
+// pendingBlock is a block that is requested or held, but not in the DAG.
 type pendingBlock struct {
 	hash   protocol.Hash
 	header *protocol.Header // Nil while only the hash is known.
@@ -238,7 +238,7 @@ func (f *Fetcher) setHeader(now time.Time, entry *pendingBlock, header *protocol
 	entry.header, entry.referenceSlot = header, header.Slot
 	entry.isInvalid = entry.isInvalid || header.Slot < f.slots.retentionSlot
 	f.slots.checkEquivocation(now, header)
-	f.slots.register(header)
+	f.slots.registerHeader(header)
 }
 
 func (f *Fetcher) addMemberRoot(now time.Time, member protocol.MemberIndex, entry *pendingBlock) {
@@ -344,7 +344,7 @@ func (f *Fetcher) RetryBlocked(now time.Time) {
 
 // RegisterBlock records a block that entered the DAG without the fetcher: produced or restored.
 func (f *Fetcher) RegisterBlock(header *protocol.Header) {
-	f.slots.register(header)
+	f.slots.registerHeader(header)
 	f.highestSlot = max(f.highestSlot, header.Slot)
 }
 

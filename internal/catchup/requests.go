@@ -33,7 +33,7 @@ const (
 	maxRetryDelay         = 4 * time.Second
 )
 
-// request is the retry state of one wanted item.
+// request is the retry state of one missing item.
 type request struct {
 	dueAt        time.Time // When to send it, or when it times out if it is in flight.
 	overdueAt    time.Time // When another holder may be asked although it is in flight.
@@ -315,13 +315,13 @@ func (f *Fetcher) discardUnneeded(now time.Time) {
 		}
 		f.completeRequest(&entry.request)
 		if now.Sub(entry.neededAt) > unneededLifetime {
-			f.discard(entry)
+			f.discardPendingBlock(entry)
 		}
 	}
 }
 
-// discard removes entry and the blocks that wait for it, which no later entry for its hash would wake.
-func (f *Fetcher) discard(entry *pendingBlock) {
+// discardPendingBlock removes entry and the blocks that wait for it, which no later entry for its hash would wake.
+func (f *Fetcher) discardPendingBlock(entry *pendingBlock) {
 	for queue := []*pendingBlock{entry}; len(queue) > 0; queue = queue[1:] {
 		if entry = queue[0]; f.pending[entry.hash] == entry {
 			delete(f.pending, entry.hash)

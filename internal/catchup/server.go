@@ -84,8 +84,8 @@ func (s *Server) HandleRequest(now time.Time, from protocol.MemberIndex, request
 		if len(response.Headers) == 0 {
 			return []protocol.Message{&Unavailable{Hashes: request.Hashes}}, err
 		}
-		s.lookups.overdraw(now, from, len(response.Headers))
-		s.headers.charge(now, from, len(response.Headers))
+		s.lookups.forceSpend(now, from, len(response.Headers))
+		s.headers.addCost(now, from, len(response.Headers))
 		return []protocol.Message{response}, err
 	case *AnchorRequest:
 		certificate, err := s.source.ReadCertificate(request.View)
@@ -95,8 +95,8 @@ func (s *Server) HandleRequest(now time.Time, from protocol.MemberIndex, request
 		return []protocol.Message{&AnchorResponse{certificate}}, nil
 	case *HistoryRequest:
 		response, headerCount, err := s.serveHistory(request.AfterSlot)
-		s.lookups.overdraw(now, from, chainSearchCostLookups+2*headerCount)
-		s.headers.charge(now, from, headerCount)
+		s.lookups.forceSpend(now, from, chainSearchCostLookups+2*headerCount)
+		s.headers.addCost(now, from, headerCount)
 		return []protocol.Message{response}, err
 	}
 	return nil, nil
@@ -105,7 +105,7 @@ func (s *Server) HandleRequest(now time.Time, from protocol.MemberIndex, request
 func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *BlockRequest) ([]protocol.Message, error) {
 	var responses []protocol.Message
 	var unavailable []protocol.Hash
-	s.lookups.overdraw(now, from, len(request.Hashes))
+	s.lookups.forceSpend(now, from, len(request.Hashes))
 	for _, hash := range request.Hashes {
 		header, err := s.source.ReadHeader(hash)
 		if err != nil {

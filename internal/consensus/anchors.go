@@ -30,19 +30,19 @@ type anchorRegistry struct {
 	unheld []*protocol.Certificate
 }
 
-// add reports whether anchor is new.
-func (r *anchorRegistry) add(anchor protocol.Anchor, usedSlot protocol.Slot) bool {
+// addAnchor reports whether anchor is new.
+func (r *anchorRegistry) addAnchor(anchor protocol.Anchor, usedSlot protocol.Slot) bool {
 	entry, isKnown := r.entries[anchor.View]
 	r.entries[anchor.View] = anchorEntry{anchor, max(entry.lastUsedSlot, usedSlot)}
 	return !isKnown
 }
 
-func (r *anchorRegistry) has(anchor protocol.Anchor) bool {
+func (r *anchorRegistry) hasAnchor(anchor protocol.Anchor) bool {
 	entry, isKnown := r.entries[anchor.View]
 	return isKnown && entry.anchor == anchor
 }
 
-func (r *anchorRegistry) prune(retentionSlot protocol.Slot) {
+func (r *anchorRegistry) pruneAnchors(retentionSlot protocol.Slot) {
 	maps.DeleteFunc(r.entries, func(_ protocol.View, entry anchorEntry) bool { return entry.lastUsedSlot < retentionSlot })
 }
 
@@ -56,7 +56,7 @@ func getEpochAnchor(finalization *protocol.Certificate) protocol.Anchor {
 // handleCertificate takes a notarization, or a finalization, which implies one.
 func (c *Core) handleCertificate(now time.Time, certificate *protocol.Certificate) {
 	anchor := certificate.GetAnchor()
-	if c.anchors.add(anchor, max(anchor.Slot, c.network.GetSlotAt(now))) {
+	if c.anchors.addAnchor(anchor, max(anchor.Slot, c.network.GetSlotAt(now))) {
 		c.config.Blocks.AddCertificate(certificate)
 		c.fetcher.RetryBlocked(now)
 	}
@@ -96,7 +96,7 @@ func (c *Core) adoptAnchor(anchor protocol.Anchor) {
 		return
 	}
 	if !block.HasOnChain(c.chain.final) {
-		c.fail(newSafetyError("the notarization of view %s names block %s, which does not extend the final block %s", anchor.View, block.Hash, c.chain.final.Hash))
+		c.recordFatalError(newSafetyError("the notarization of view %s names block %s, which does not extend the final block %s", anchor.View, block.Hash, c.chain.final.Hash))
 		return
 	}
 	if !c.chain.getBest().HasOnChain(block) {

@@ -16,7 +16,7 @@ type fetcherHost struct{ *Core }
 
 func (h fetcherHost) HasBlock(hash protocol.Hash) bool { return h.dag.GetBlock(hash) != nil }
 
-func (h fetcherHost) HasAnchor(anchor protocol.Anchor) bool { return h.anchors.has(anchor) }
+func (h fetcherHost) HasAnchor(anchor protocol.Anchor) bool { return h.anchors.hasAnchor(anchor) }
 
 func (h fetcherHost) StoreBody(block *protocol.Block) { h.config.Blocks.AddBlock(block) }
 
@@ -44,7 +44,7 @@ func (c *Core) acceptBlock(now time.Time, header *protocol.Header) error {
 	if now.Sub(c.network.GetSlotTime(header.Slot)) < reportedBlockAge {
 		body, err := c.config.Blocks.ReadBlock(header.Hash)
 		if err != nil {
-			c.fail(err)
+			c.recordFatalError(err)
 			return err
 		}
 		c.queue.HandleBlock(body)
@@ -54,7 +54,7 @@ func (c *Core) acceptBlock(now time.Time, header *protocol.Header) error {
 }
 
 func (c *Core) registerHeader(header *protocol.Header) {
-	c.anchors.add(header.Anchor, header.Slot)
+	c.anchors.addAnchor(header.Anchor, header.Slot)
 	if header.Producer == c.config.Self {
 		c.production.lastSlot = max(c.production.lastSlot, header.Slot)
 	}

@@ -44,7 +44,7 @@ func (s *selectedChain) getBlocksAbove(block *dag.Block) []*dag.Block {
 	return s.blocks[block.Height-s.final.Height:]
 }
 
-func (s *selectedChain) contains(block *dag.Block) bool {
+func (s *selectedChain) containsBlock(block *dag.Block) bool {
 	index := block.Height - s.final.Height - 1
 	return block == s.final || (block.Height > s.final.Height && index < uint64(len(s.blocks)) && s.blocks[index] == block)
 }
@@ -72,7 +72,7 @@ func (s *selectedChain) setBest(best *dag.Block) {
 	s.version++
 	var branch []*dag.Block
 	fork := best
-	for ; !s.contains(fork); fork = fork.SelectedParent {
+	for ; !s.containsBlock(fork); fork = fork.SelectedParent {
 		branch = append(branch, fork)
 	}
 	slices.Reverse(branch)

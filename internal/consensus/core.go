@@ -227,8 +227,8 @@ func (c *Core) GetDeadline() time.Time {
 	return deadline
 }
 
-// fail records the error that stops the node.
-func (c *Core) fail(err error) {
+// recordFatalError records the error that stops the node.
+func (c *Core) recordFatalError(err error) {
 	if c.err == nil {
 		c.err = err
 	}

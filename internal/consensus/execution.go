@@ -57,7 +57,7 @@ func (c *Core) executeTo(block *dag.Block) *ledger.Summary {
 		}
 		diff, err := c.executeChainBlock(chainBlock)
 		if err != nil {
-			c.fail(fmt.Errorf("execute block %s of slot %d: %w", chainBlock.Hash, chainBlock.Slot, err))
+			c.recordFatalError(fmt.Errorf("execute block %s of slot %d: %w", chainBlock.Hash, chainBlock.Slot, err))
 			return nil
 		}
 		summary = diff.Summary
@@ -138,7 +138,7 @@ func (c *Core) dropReorganizedDiffs() {
 		state.cachedBytes = 0
 		c.executor.Retain(func(hash protocol.Hash) bool {
 			block := c.dag.GetBlock(hash)
-			return block != nil && chain.contains(block)
+			return block != nil && chain.containsBlock(block)
 		})
 	}
 }

@@ -57,7 +57,7 @@ func (c *Core) addFinalization(now time.Time, certificate *protocol.Certificate)
 	progress, slot := &c.progress, certificate.Checkpoint.Slot
 	if slot <= c.chain.final.Slot {
 		if slot == c.chain.final.Slot && certificate.Checkpoint != progress.finalSummary.Checkpoint {
-			c.fail(newSafetyError("view %s finalizes %+v, but this node has finalized %+v", certificate.View, certificate.Checkpoint, progress.finalSummary.Checkpoint))
+			c.recordFatalError(newSafetyError("view %s finalizes %+v, but this node has finalized %+v", certificate.View, certificate.Checkpoint, progress.finalSummary.Checkpoint))
 		}
 		return
 	}
@@ -107,11 +107,11 @@ func (c *Core) finalizeNext(now time.Time) {
 			return
 		}
 		if !block.HasOnChain(c.chain.final) {
-			c.fail(newSafetyError("view %s finalizes block %s, which does not extend the final block %s", certificate.View, block.Hash, c.chain.final.Hash))
+			c.recordFatalError(newSafetyError("view %s finalizes block %s, which does not extend the final block %s", certificate.View, block.Hash, c.chain.final.Hash))
 			return
 		}
 		if c.isExecutable(block) {
-			c.finalize(now, certificate, block)
+			c.finalizeBlock(now, certificate, block)
 			return
 		}
 		progress.waiting = slices.DeleteFunc(progress.waiting, func(other *protocol.Certificate) bool { return other == certificate })
@@ -135,18 +135,18 @@ func (c *Core) findHeldFinalization() (*protocol.Certificate, *dag.Block) {
 	return nil, nil
 }
 
-func (c *Core) finalize(now time.Time, certificate *protocol.Certificate, block *dag.Block) {
+func (c *Core) finalizeBlock(now time.Time, certificate *protocol.Certificate, block *dag.Block) {
 	summary := c.executeTo(block)
 	if summary == nil {
 		return
 	}
 	if summary.Checkpoint != certificate.Checkpoint {
-		c.fail(newSafetyError("view %s finalizes %+v, but this node's execution gives %+v", certificate.View, certificate.Checkpoint, summary.Checkpoint))
+		c.recordFatalError(newSafetyError("view %s finalizes %+v, but this node's execution gives %+v", certificate.View, certificate.Checkpoint, summary.Checkpoint))
 		return
 	}
 	c.voting.AddCertificate(now, certificate) // Voting has not seen one that came with history.
 	if c.adoptAnchor(certificate.GetAnchor()); !c.chain.anchorBlock.HasOnChain(block) {
-		c.fail(newSafetyError("the notarization of view %s does not extend block %s, finalized in view %s", c.chain.anchor.View, block.Hash, certificate.View))
+		c.recordFatalError(newSafetyError("the notarization of view %s does not extend block %s, finalized in view %s", c.chain.anchor.View, block.Hash, certificate.View))
 		return
 	}
 	c.countColors(block)
@@ -163,7 +163,7 @@ func (c *Core) finalize(now time.Time, certificate *protocol.Certificate, block 
 	progress.waiting = slices.DeleteFunc(progress.waiting, func(other *protocol.Certificate) bool { return other.Checkpoint.Slot <= block.Slot })
 	c.chain.setFinal(block)
 	c.dag.SetFinal(block)
-	c.prune(c.dag.GetRetentionSlot(block.Slot))
+	c.pruneBelowSlot(c.dag.GetRetentionSlot(block.Slot))
 	c.fetcher.SetFinalSlot(now, block.Slot)
 }
 
@@ -178,11 +178,11 @@ func (c *Core) countColors(final *dag.Block) {
 	}
 }
 
-func (c *Core) prune(retentionSlot protocol.Slot) {
+func (c *Core) pruneBelowSlot(retentionSlot protocol.Slot) {
 	c.fetcher.SetRetentionSlot(retentionSlot)
 	if retentionSlot >= c.progress.prunedSlot+pruningIntervalSlots {
 		c.progress.prunedSlot = retentionSlot
-		c.anchors.prune(retentionSlot)
+		c.anchors.pruneAnchors(retentionSlot)
 		maps.DeleteFunc(c.chain.acceptedAt, func(block *dag.Block, _ time.Time) bool { return block.Slot < retentionSlot })
 	}
 }
@@ -207,11 +207,11 @@ func (c *Core) handleCommit(now time.Time, commit Commit) {
 		return
 	}
 	if err := checkProtocolVersion(c.network.AddEpoch(head.Configuration)); err != nil {
-		c.fail(err)
+		c.recordFatalError(err)
 		return
 	}
 	anchor := getEpochAnchor(commit.Certificate)
-	c.anchors.add(anchor, permanentSlot)
+	c.anchors.addAnchor(anchor, permanentSlot)
 	c.adoptAnchor(anchor)
 	c.voting.StartEpoch(now, commit.Certificate)
 	c.fetcher.RetryBlocked(now)

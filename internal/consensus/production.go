@@ -85,7 +85,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	c.config.Blocks.AddBlock(block)
 	c.fetcher.RegisterBlock(block.Header)
 	if err := c.acceptBlock(now, block.Header); err != nil {
-		c.fail(fmt.Errorf("the block produced for slot %d is not valid: %w", slot, err))
+		c.recordFatalError(fmt.Errorf("the block produced for slot %d is not valid: %w", slot, err))
 		return
 	}
 	c.output.ProducedBlocks = append(c.output.ProducedBlocks, block)

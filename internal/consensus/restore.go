@@ -107,15 +107,15 @@ func (c *Core) restoreDAG(head protocol.Checkpoint) (*dag.Block, error) {
 
 func (c *Core) restoreAnchors(final *dag.Block, stored StoredState) {
 	anchor := protocol.Anchor{Block: c.network.GenesisHash}
-	c.anchors.add(anchor, permanentSlot)
+	c.anchors.addAnchor(anchor, permanentSlot)
 	for _, certificate := range stored.EpochEnds {
-		c.anchors.add(getEpochAnchor(certificate), permanentSlot)
+		c.anchors.addAnchor(getEpochAnchor(certificate), permanentSlot)
 	}
 	if stored.Certificate != nil {
 		if anchor = stored.Certificate.GetAnchor(); stored.Certificate.Checkpoint.EndsEpoch() {
 			anchor = getEpochAnchor(stored.Certificate)
 		}
-		c.anchors.add(anchor, anchor.Slot)
+		c.anchors.addAnchor(anchor, anchor.Slot)
 	}
 	c.chain = selectedChain{final: final, acceptedAt: map[*dag.Block]time.Time{}}
 	c.chain.setAnchor(anchor, final)

@@ -153,7 +153,7 @@ func findHeader(lines []string, columns []Column) (header, error) {
 			}
 		}
 		if len(closest.missingNames) == 0 {
-			return closest, closest.validate(lines[:index], columns, len(requiredNames))
+			return closest, closest.validateColumns(lines[:index], columns, len(requiredNames))
 		}
 	}
 	expected := strings.Join(requiredNames, ",")
@@ -174,8 +174,8 @@ func matchHeader(fields []string, columns []Column) header {
 	return candidate
 }
 
-// validate refuses a repeated column, and a title that could be data, which must not be skipped.
-func (h *header) validate(titleLines []string, columns []Column, requiredCount int) error {
+// validateColumns refuses a repeated column, and a title that could be data, which must not be skipped.
+func (h *header) validateColumns(titleLines []string, columns []Column, requiredCount int) error {
 	for index, column := range columns {
 		if fieldIndex := h.fieldIndexes[index]; fieldIndex >= 0 && slices.ContainsFunc(h.fields[fieldIndex+1:], column.matchesCell) {
 			return fmt.Errorf("row %d: the header needs exactly one column %q, but has several", h.rowNumber, column.Name)

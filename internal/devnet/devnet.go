@@ -166,7 +166,7 @@ func (d *Devnet) Stop() error {
 	var group sync.WaitGroup
 	for _, process := range d.processes {
 		if process != nil {
-			group.Go(process.terminate)
+			group.Go(process.terminateProcess)
 		}
 	}
 	group.Wait()

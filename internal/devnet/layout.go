@@ -81,7 +81,7 @@ func (l *Layout) createLayout(ports *portReservations) (*protocol.Genesis, error
 	if err := config.CheckAbsent(l.listPaths(l.NodeCount)...); err != nil {
 		return nil, fmt.Errorf("%s holds no complete devnet, but %w", l.Directory, err)
 	}
-	placements, err := l.placeMembers(ports)
+	placements, err := l.assignPlacements(ports)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +122,7 @@ func (l *Layout) removeIncompleteLayout() error {
 	return removeDurably(l.getPath(incompleteFileName))
 }
 
-func (l *Layout) placeMembers(ports *portReservations) ([]Placement, error) {
+func (l *Layout) assignPlacements(ports *portReservations) ([]Placement, error) {
 	placements := make([]Placement, l.NodeCount)
 	for member := range placements {
 		if l.GetPlacement != nil {

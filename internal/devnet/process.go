@@ -109,8 +109,8 @@ func (p *process) sendSignal(signal syscall.Signal) error {
 	return nil
 }
 
-// terminate ends the process, even a paused one. Signals to a child fail only once it has exited.
-func (p *process) terminate() {
+// terminateProcess ends the process, even a paused one. Signals to a child fail only once it has exited.
+func (p *process) terminateProcess() {
 	_, _ = p.sendSignal(syscall.SIGTERM), p.sendSignal(syscall.SIGCONT)
 	timer := time.AfterFunc(shutdownTimeout, func() { _ = p.sendSignal(syscall.SIGKILL) })
 	defer timer.Stop()

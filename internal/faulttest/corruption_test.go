@@ -31,8 +31,8 @@ var (
 	}
 )
 
-// damageFile flips bits throughout the second and third eighths of a file.
-func damageFile(t *testing.T, path string) {
+// corruptFile flips bits throughout the second and third eighths of a file.
+func corruptFile(t *testing.T, path string) {
 	data, err := os.ReadFile(path)
 	requireNoError(t, err)
 	for offset := len(data) / 8; offset <= len(data)*3/8; offset += 13 {
@@ -177,7 +177,7 @@ func TestCorruptFileStopsTheNodeAndItsRecoveryStepWorks(t *testing.T) {
 				expectedPath, mustStop = c.getPath(index, kind), true
 				requireNoError(t, os.WriteFile(expectedPath, []byte("a damaged frame"), 0o600))
 			} else if names[kind] != "" || mustStop {
-				damageFile(t, expectedPath)
+				corruptFile(t, expectedPath)
 			}
 			c.startNodes(t, index)
 			message := c.compareAnswers(t, index, transfers[offset], expected)

@@ -67,7 +67,7 @@ func TestSignerWithOldOrEmptyDiskRecoversUnderLoad(t *testing.T) {
 	l.waitForProgress(t, 3)
 	for _, replaceDisk := range []func(){
 		func() { copyDirectory(t, c.Nodes[3].DataDirectory, oldCopy) },
-		func() { damageFile(t, c.getPath(3, "votes/0000000001.log")) },
+		func() { corruptFile(t, c.getPath(3, "votes/0000000001.log")) },
 		func() { requireNoError(t, os.RemoveAll(c.Nodes[3].DataDirectory)) },
 	} {
 		c.killNodes(t, 3)

@@ -70,7 +70,7 @@ func (a *adversary) observeVote(vote protocol.Vote) {
 		a.sendVotes(protocol.Statement{Kind: protocol.VoteNotarize, View: next, Checkpoint: protocol.Checkpoint{Slot: 1}}, 100)
 		a.sendVotes(protocol.Statement{Kind: protocol.VoteSkip, View: next}, 100)
 	}
-	if !a.seenStatements.add(vote.Statement) {
+	if !a.seenStatements.addStatement(vote.Statement) {
 		return
 	}
 	if a.echoesVotes {

@@ -58,7 +58,7 @@ func (m *Machine) addPeerCertificates(certificates []*protocol.Certificate) {
 }
 
 func (m *Machine) addCertificate(certificate *protocol.Certificate, source certificateSource) {
-	if certificate.Kind.HasCheckpoint() && m.announced.add(certificate.Statement) {
+	if certificate.Kind.HasCheckpoint() && m.announced.addStatement(certificate.Statement) {
 		m.output.Certificates = append(m.output.Certificates, certificate)
 	}
 	isStored := certificate.View.Epoch == m.epoch.Number && m.storeCertificate(certificate)
@@ -148,7 +148,7 @@ type justification struct {
 	epochEnd *protocol.Checkpoint
 }
 
-func (j justification) permits(candidate protocol.Checkpoint) bool {
+func (j justification) permitsCandidate(candidate protocol.Checkpoint) bool {
 	return j.epochEnd == nil || *j.epochEnd == candidate
 }
 
@@ -189,8 +189,8 @@ type statementSet struct {
 	oldestIndex int
 }
 
-// add reports whether statement is new.
-func (s *statementSet) add(statement protocol.Statement) bool {
+// addStatement reports whether statement is new.
+func (s *statementSet) addStatement(statement protocol.Statement) bool {
 	if _, isMember := s.members[statement]; isMember {
 		return false
 	}

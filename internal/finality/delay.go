@@ -32,9 +32,9 @@ func (d *delayEstimator) getBound() time.Duration {
 	return min(d.measured+d.measured/2*time.Duration(d.raiseCount), maxDelayBound)
 }
 
-// refresh measures the round trip to the nearest quorum. Signers that delay their answers sort last,
+// updateEstimate measures the round trip to the nearest quorum. Signers that delay their answers sort last,
 // so they affect it only when no quorum exists without them.
-func (d *delayEstimator) refresh(elapsed time.Duration, config Config, epoch *protocol.Epoch) {
+func (d *delayEstimator) updateEstimate(elapsed time.Duration, config Config, epoch *protocol.Epoch) {
 	if elapsed < d.nextRefreshTime {
 		return
 	}

@@ -38,7 +38,7 @@ func (m *Machine) forwardCertificate(certificate *protocol.Certificate) {
 		}
 	}
 	m.statistics.ForwardedCertificateCount++
-	m.send(recipients, NewCertificateMessage(certificate))
+	m.sendMessage(recipients, NewCertificateMessage(certificate))
 }
 
 // selectRegionalSigners returns, by region index, the count live signers with the highest priority in view.

@@ -93,7 +93,7 @@ func NewMachine(config Config, now time.Time, final *protocol.Certificate, log [
 		if epochNumber = final.View.Epoch; final.Checkpoint.EndsEpoch() {
 			epochNumber, transition = epochNumber+1, final
 		}
-		m.announced.add(final.Statement)
+		m.announced.addStatement(final.Statement)
 	}
 	epoch, err := config.Network.GetEpoch(epochNumber)
 	if err != nil {
@@ -176,7 +176,7 @@ func (m *Machine) AddCertificate(now time.Time, certificate *protocol.Certificat
 // batch of events, including changes of the Chain. It allocates nothing when idle.
 func (m *Machine) Advance(now time.Time) {
 	m.clock.advanceTo(now)
-	m.delay.refresh(m.clock.elapsed, m.config, m.epoch)
+	m.delay.updateEstimate(m.clock.elapsed, m.config, m.epoch)
 	if !m.isEpochEnded() {
 		if m.isSigner && !m.isResumed {
 			m.advanceRestart()
@@ -224,8 +224,8 @@ func (m *Machine) qualifyView(number uint64) protocol.View {
 	return protocol.View{Epoch: m.epoch.Number, Number: number}
 }
 
-// send queues message for recipients other than Self. It takes ownership of recipients.
-func (m *Machine) send(recipients []protocol.MemberIndex, message protocol.Message) {
+// sendMessage queues message for recipients other than Self. It takes ownership of recipients.
+func (m *Machine) sendMessage(recipients []protocol.MemberIndex, message protocol.Message) {
 	recipients = slices.DeleteFunc(recipients, func(member protocol.MemberIndex) bool { return member == m.config.Self })
 	if len(recipients) > 0 {
 		m.output.Messages = append(m.output.Messages, protocol.Envelope{Recipients: recipients, Message: message})

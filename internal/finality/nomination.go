@@ -120,8 +120,8 @@ func (m *Machine) nominateBlock(round *nominationRound) {
 	// completed for this signer alone.
 	forwarders := slices.Concat(m.GetForwarders(m.anchorView)...)
 	others := slices.DeleteFunc(slices.Clone(m.epoch.Signers), func(signer protocol.MemberIndex) bool { return slices.Contains(forwarders, signer) })
-	m.send(forwarders, &NominationMessage{nomination, certificates})
-	m.send(others, &NominationMessage{Nomination: nomination})
+	m.sendMessage(forwarders, &NominationMessage{nomination, certificates})
+	m.sendMessage(others, &NominationMessage{Nomination: nomination})
 }
 
 // evaluateNomination updates the verdict, and relays a nomination that this signer might follow. It is
@@ -138,11 +138,11 @@ func (m *Machine) evaluateNomination(nomination *receivedNomination) {
 	}
 	nomination.checkpoint, nomination.verdict = m.config.Chain.EvaluateNomination(m.clock.now, justified.anchor,
 		nomination.Block, nomination.Nominator, m.clock.now.Add(-4*m.delay.getBound()))
-	if nomination.verdict == VerdictAccepted && !justified.permits(nomination.checkpoint) {
+	if nomination.verdict == VerdictAccepted && !justified.permitsCandidate(nomination.checkpoint) {
 		nomination.verdict = VerdictRejected
 	}
 	if nomination.isRelayDue && m.views[m.view].nominations.isRelay && nomination.verdict != VerdictRejected {
-		m.send(slices.Clone(m.committee.getRegion(m.config.Self).signers), &NominationMessage{Nomination: nomination.Nomination})
+		m.sendMessage(slices.Clone(m.committee.getRegion(m.config.Self).signers), &NominationMessage{Nomination: nomination.Nomination})
 		nomination.isRelayDue = false
 	}
 }

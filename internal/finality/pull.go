@@ -51,7 +51,7 @@ func (m *Machine) advancePull() {
 		} else if !slices.Contains(recipients, m.pull.informedPeer) {
 			recipients = append(recipients, m.pull.informedPeer)
 		}
-		m.send(recipients, &CertificateRequest{Progress: m.getProgress()})
+		m.sendMessage(recipients, &CertificateRequest{Progress: m.getProgress()})
 		m.statistics.CertificateRequestCount++
 		m.pull.lagDeadline, m.pull.hasInformedPeer = never, false
 		m.pull.nextRequestTime = m.clock.elapsed + requestRetryInterval
@@ -92,7 +92,7 @@ func (m *Machine) handleCertificateRequest(from protocol.MemberIndex, request *C
 		return
 	}
 	if certificates := m.collectMissingCertificates(from, request.Progress); len(certificates) > 0 {
-		m.send([]protocol.MemberIndex{from}, NewCertificateMessage(certificates...))
+		m.sendMessage([]protocol.MemberIndex{from}, NewCertificateMessage(certificates...))
 	}
 }
 

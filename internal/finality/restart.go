@@ -80,14 +80,14 @@ func (m *Machine) handleRestartQuery(from protocol.MemberIndex, query *RestartQu
 	certificates := m.collectMissingCertificates(from, query.Progress)
 	if query.Progress.View.Epoch != m.epoch.Number {
 		if len(certificates) > 0 {
-			m.send([]protocol.MemberIndex{from}, NewCertificateMessage(certificates...))
+			m.sendMessage([]protocol.MemberIndex{from}, NewCertificateMessage(certificates...))
 		}
 		return
 	}
 	// A recovering peer relies on this signer never having voted above its current view.
 	view := m.qualifyView(m.view)
 	isReliable := m.isSigner && m.log.trust == trustComplete && m.log.isViewOpen(view) && view.Compare(m.log.adoptionEndView) >= 0
-	m.send([]protocol.MemberIndex{from}, &RestartReply{
+	m.sendMessage([]protocol.MemberIndex{from}, &RestartReply{
 		Nonce: query.Nonce, Epoch: m.epoch.Number, IsRecovering: !isReliable,
 		Certificates: certificates, Votes: slices.Clone(m.peers[from].latestVotes),
 	})

@@ -24,8 +24,8 @@ func (t *tally) findGroup(signerIndex int) *protocol.Certificate {
 	return &t.groups[t.groupNumbers[signerIndex]-1]
 }
 
-// add counts vote unless its signer has voted. It returns the vote's group if it was counted.
-func (t *tally) add(epoch *protocol.Epoch, signerIndex int, vote protocol.Vote) *protocol.Certificate {
+// addVote counts vote unless its signer has voted. It returns the vote's group if it was counted.
+func (t *tally) addVote(epoch *protocol.Epoch, signerIndex int, vote protocol.Vote) *protocol.Certificate {
 	if t.findGroup(signerIndex) != nil {
 		return nil
 	}
@@ -59,7 +59,7 @@ func (m *Machine) handleVotes(from protocol.MemberIndex, message *VoteMessage) {
 		if votes == nil {
 			continue
 		}
-		group := votes.add(m.epoch, signerIndex, vote)
+		group := votes.addVote(m.epoch, signerIndex, vote)
 		if group == nil {
 			continue
 		}

@@ -182,7 +182,7 @@ func (m *Machine) selectRegularCandidate() (protocol.Checkpoint, bool) {
 		return protocol.Checkpoint{}, false
 	}
 	candidate, isSelected := m.config.Chain.SelectCandidate(m.clock.now, justified.anchor)
-	return candidate, isSelected && justified.permits(candidate)
+	return candidate, isSelected && justified.permitsCandidate(candidate)
 }
 
 func (m *Machine) handleTimeout(view uint64) {

@@ -49,7 +49,7 @@ type inbound struct {
 func newInbound(n *node) *inbound {
 	i := &inbound{node: n, voteFilter: votefilter.New(n.network, protocol.VerifyAll), deferred: newDeferredFrames(), allowances: map[protocol.MemberIndex]*peerAllowance{}}
 	i.voteBatcher = votefilter.NewBatcher(votefilter.BatcherConfig{
-		Filter: i.voteFilter, Deliver: i.deliver, RunAfter: func(delay time.Duration, run func()) { time.AfterFunc(delay, run) },
+		Filter: i.voteFilter, Deliver: i.deliverMessage, RunAfter: func(delay time.Duration, run func()) { time.AfterFunc(delay, run) },
 	})
 	return i
 }
@@ -173,7 +173,7 @@ func (i *inbound) verifyAndDeliver(from protocol.MemberIndex, message protocol.M
 	if err := i.voteFilter.VerifyAll(messages)[0]; err != nil {
 		return err
 	}
-	i.deliver(from, messages[0])
+	i.deliverMessage(from, messages[0])
 	return nil
 }
 
@@ -192,18 +192,18 @@ func (i *inbound) deliverBlock(from protocol.MemberIndex, block *protocol.Block)
 		i.countDrop("duplicate_block")
 	} else if err := i.network.Verify(block); err != nil {
 		i.Logger.Debug("invalid block", "producer", block.Producer, "slot", block.Slot, "error", err)
-		enqueue(i.node, i.events, consensus.Event(consensus.InvalidBlockEvent{Hash: block.Hash}))
+		enqueueValue(i.node, i.events, consensus.Event(consensus.InvalidBlockEvent{Hash: block.Hash}))
 		return
 	}
-	i.deliver(from, &catchup.BlockResponse{Block: block})
+	i.deliverMessage(from, &catchup.BlockResponse{Block: block})
 }
 
 func (i *inbound) announceBlock(from protocol.MemberIndex, header *protocol.Header) {
-	i.deliver(from, &catchup.HeaderResponse{Headers: []*protocol.Header{header}})
+	i.deliverMessage(from, &catchup.HeaderResponse{Headers: []*protocol.Header{header}})
 }
 
-func (i *inbound) deliver(from protocol.MemberIndex, verified protocol.Message) {
-	enqueue(i.node, i.events, consensus.Event(consensus.MessageEvent{From: from, Message: protocol.AssumeVerified(verified)}))
+func (i *inbound) deliverMessage(from protocol.MemberIndex, verified protocol.Message) {
+	enqueueValue(i.node, i.events, consensus.Event(consensus.MessageEvent{From: from, Message: protocol.AssumeVerified(verified)}))
 }
 
 func (i *inbound) countDrop(reason string) { i.metrics.droppedMessages.WithLabelValues(reason).Inc() }

@@ -26,7 +26,7 @@ type localQueue struct {
 	isReady chan struct{}
 }
 
-func (q *localQueue) add(event consensus.Event) {
+func (q *localQueue) addEvent(event consensus.Event) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.events = append(q.events, event)
@@ -86,7 +86,7 @@ func (n *node) runCore(ctx context.Context) error {
 
 func (n *node) dispatchOutput(output consensus.Output) {
 	if _, needsFlush := n.blocks.GetBacklog(); output.NeedsSync() || (needsFlush && len(n.syncJobs) == 0) {
-		enqueue(n, n.syncJobs, output)
+		enqueueValue(n, n.syncJobs, output)
 	}
 	for _, envelope := range output.Messages {
 		n.sendEnvelope(envelope)
@@ -134,7 +134,7 @@ func (n *node) runSync(ctx context.Context) error {
 				n.sendEnvelope(envelope)
 			}
 			for _, commit := range output.Commits {
-				enqueue(n, n.commits, commit)
+				enqueueValue(n, n.commits, commit)
 			}
 		}
 		for _, output := range outputs {
@@ -173,7 +173,7 @@ func (n *node) runCommits(ctx context.Context) error {
 				return err
 			}
 			n.submissions.HandleCommit(commit.Diffs)
-			n.localEvents.add(consensus.CommitEvent{Commit: commit})
+			n.localEvents.addEvent(consensus.CommitEvent{Commit: commit})
 			for _, diff := range commit.Diffs {
 				n.blocks.Release(diff.Blocks)
 			}

@@ -100,7 +100,7 @@ func runUntilRestart(ctx context.Context, config Config, network *protocol.Netwo
 		}
 		err = addRecoveryStep(err, config.DataDirectory)
 	}()
-	runners, err := n.open()
+	runners, err := n.openComponents()
 	if err != nil {
 		return err
 	}
@@ -114,8 +114,8 @@ func runUntilRestart(ctx context.Context, config Config, network *protocol.Netwo
 	return nil
 }
 
-// open opens every component, and returns the functions that run them.
-func (n *node) open() ([]func(context.Context) error, error) {
+// openComponents opens every component, and returns the functions that run them.
+func (n *node) openComponents() ([]func(context.Context) error, error) {
 	stored, err := n.openStorage()
 	if err != nil {
 		return nil, err
@@ -251,8 +251,8 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	return func(ctx context.Context) error { return api.Serve(ctx, listener, handler, n.APITLS) }, nil
 }
 
-// enqueue sends value on queue, unless the node stops first.
-func enqueue[T any](n *node, queue chan<- T, value T) {
+// enqueueValue sends value on queue, unless the node stops first.
+func enqueueValue[T any](n *node, queue chan<- T, value T) {
 	select {
 	case queue <- value:
 	case <-n.done:

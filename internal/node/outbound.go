@@ -13,7 +13,7 @@ import (
 // routeEnvelope hands a message to the transport, and to the core if this node is a recipient.
 func (n *node) routeEnvelope(envelope protocol.Envelope) {
 	if index := slices.Index(envelope.Recipients, n.self); index >= 0 {
-		n.localEvents.add(consensus.MessageEvent{From: n.self, Message: protocol.AssumeVerified(envelope.Message)})
+		n.localEvents.addEvent(consensus.MessageEvent{From: n.self, Message: protocol.AssumeVerified(envelope.Message)})
 		envelope.Recipients = slices.Delete(slices.Clone(envelope.Recipients), index, index+1)
 	}
 	if len(envelope.Recipients) > 0 && !n.isSuspendedRequest(envelope.Message) {

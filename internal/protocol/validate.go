@@ -57,7 +57,7 @@ func (c *Configuration) Validate(timing Timing) error {
 		checkRange("producer count", producerCount, 1, MaxMemberCount),
 		c.validateMembers(),
 		c.validateCurrencies(),
-		c.Parameters.validate(timing, producerCount),
+		c.Parameters.validateRanges(timing, producerCount),
 	)
 }
 
@@ -67,7 +67,7 @@ func (p *Parameters) ComputeHonestAnticoneSize(timing Timing) int {
 	return (2*int(timing.CountSlots(int64(p.BlockDelayBoundMs)))-1)*p.ProducersPerSlot - 1
 }
 
-func (p *Parameters) validate(timing Timing, producerCount int) error {
+func (p *Parameters) validateRanges(timing Timing, producerCount int) error {
 	honestAnticoneSize := p.ComputeHonestAnticoneSize(timing)
 	return errors.Join(
 		checkRange("producers_per_slot", p.ProducersPerSlot, 1, min(producerCount, MaxParentCount-1)),

@@ -33,21 +33,23 @@ func measureOperation(operation *protocol.Operation) usage {
 	return measured
 }
 
-func (l BlockLimits) add(other BlockLimits) BlockLimits {
+func (l BlockLimits) addLimits(other BlockLimits) BlockLimits {
 	return BlockLimits{l.SizeBytes + other.SizeBytes, l.OperationCount + other.OperationCount, l.SignatureCount + other.SignatureCount}
 }
 
-func (l BlockLimits) subtract(other BlockLimits) BlockLimits { return l.add(other.scale(-1, 1)) }
+func (l BlockLimits) subtractLimits(other BlockLimits) BlockLimits {
+	return l.addLimits(other.scaleLimits(-1, 1))
+}
 
-func (l BlockLimits) scale(numerator, denominator int) BlockLimits {
+func (l BlockLimits) scaleLimits(numerator, denominator int) BlockLimits {
 	return BlockLimits{l.SizeBytes * numerator / denominator, l.OperationCount * numerator / denominator, l.SignatureCount * numerator / denominator}
 }
 
-func (l BlockLimits) clamp(limits BlockLimits) BlockLimits {
+func (l BlockLimits) clampLimits(limits BlockLimits) BlockLimits {
 	return BlockLimits{min(l.SizeBytes, limits.SizeBytes), min(l.OperationCount, limits.OperationCount), min(l.SignatureCount, limits.SignatureCount)}
 }
 
-func (l BlockLimits) isWithin(limits BlockLimits) bool { return l.clamp(limits) == l }
+func (l BlockLimits) isWithin(limits BlockLimits) bool { return l.clampLimits(limits) == l }
 
 // getShare returns the largest fraction of limits that l takes, in millionths.
 func (l BlockLimits) getShare(limits BlockLimits) int {

@@ -89,8 +89,8 @@ func (h *producerHistory) recordBlock(now time.Time, header *protocol.Header, on
 	h.updateBlockTimeout()
 }
 
-// advance notes the slots that have become overdue, whether or not this node sent anything for them.
-func (h *producerHistory) advance(now time.Time) {
+// recordOverdueSlots records the slots that have become overdue, whether or not this node sent anything for them.
+func (h *producerHistory) recordOverdueSlots(now time.Time) {
 	const maxSlotCount = 1024 // Bounds the work after a pause.
 	epoch, endSlot := h.network.GetCurrentEpoch(), h.network.GetSlotAt(now.Add(-2*h.blockTimeout))
 	for h.nextSlot = max(h.nextSlot, endSlot-min(endSlot, maxSlotCount)); h.nextSlot < endSlot; h.nextSlot++ {

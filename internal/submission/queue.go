@@ -74,7 +74,7 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 	if message.Slot >= q.network.GetSlotAt(now.Add(-skewedArrivalDelay)) {
 		lastSlot = min(lastSlot, message.Slot)
 	}
-	limits := getBlockLimits(epoch).scale(maxQueueBlockCount, 1)
+	limits := getBlockLimits(epoch).scaleLimits(maxQueueBlockCount, 1)
 	for _, batch := range message.Batches {
 		switch entry := q.entries[batch.Digest]; {
 		case entry != nil:
@@ -102,13 +102,13 @@ func (q *Queue) addBatch(from protocol.MemberIndex, batch *protocol.Batch, lastS
 	}
 	sender := q.senders[index]
 	entry := &queuedBatch{batch: batch, usage: measureBatch(batch), sender: sender, lastSlot: lastSlot}
-	sender.entries, sender.usage = append(sender.entries, entry), sender.usage.add(entry.usage)
-	q.entries[batch.Digest], q.usage = entry, q.usage.add(entry.usage)
+	sender.entries, sender.usage = append(sender.entries, entry), sender.usage.addLimits(entry.usage)
+	q.entries[batch.Digest], q.usage = entry, q.usage.addLimits(entry.usage)
 }
 
 func (q *Queue) removeEntry(entry *queuedBatch) {
 	delete(q.entries, entry.batch.Digest)
-	entry.batch, entry.sender.usage, q.usage = nil, entry.sender.usage.subtract(entry.usage), q.usage.subtract(entry.usage)
+	entry.batch, entry.sender.usage, q.usage = nil, entry.sender.usage.subtractLimits(entry.usage), q.usage.subtractLimits(entry.usage)
 }
 
 func (q *Queue) evictBatch(limits BlockLimits) {
@@ -148,7 +148,7 @@ func (q *Queue) TakeBatches(slot protocol.Slot, limits BlockLimits) []*protocol.
 	for offset := range q.senders {
 		var senderUsage usage // The first sender rotates, so that ties favor nobody.
 		for _, entry := range q.senders[(offset+int(slot))%len(q.senders)].entries {
-			senderUsage = senderUsage.add(entry.usage)
+			senderUsage = senderUsage.addLimits(entry.usage)
 			candidates = append(candidates, candidate{entry, senderUsage.getShare(limits)})
 		}
 	}
@@ -156,7 +156,7 @@ func (q *Queue) TakeBatches(slot protocol.Slot, limits BlockLimits) []*protocol.
 	var batches []*protocol.Batch
 	for _, candidate := range candidates {
 		if entry := candidate.entry; entry.usage.isWithin(limits) {
-			batches, limits = append(batches, entry.batch), limits.subtract(entry.usage)
+			batches, limits = append(batches, entry.batch), limits.subtractLimits(entry.usage)
 			q.markIncluded(entry.batch.Digest)
 			q.removeEntry(entry)
 		}

@@ -65,11 +65,11 @@ type deferredQueue struct {
 }
 
 func (d *dispatch) hasRoom(addition, limits usage) bool {
-	return len(d.handles) == 0 || d.usage.add(addition).isWithin(limits)
+	return len(d.handles) == 0 || d.usage.addLimits(addition).isWithin(limits)
 }
 
 func (d *dispatch) addHandle(handle batchHandle) {
-	d.handles, d.usage = append(d.handles, handle), d.usage.add(handle.usage)
+	d.handles, d.usage = append(d.handles, handle), d.usage.addLimits(handle.usage)
 }
 
 // isSendable reports whether the batch of handle still needs a block. It releases an expired batch.
@@ -86,7 +86,7 @@ func (r *Router) pruneDispatch(pruned *dispatch) bool {
 		if r.isSendable(handle) {
 			return false
 		}
-		pruned.usage = pruned.usage.subtract(handle.usage)
+		pruned.usage = pruned.usage.subtractLimits(handle.usage)
 		return true
 	})
 	return len(pruned.handles) > 0
@@ -98,7 +98,7 @@ func (r *Router) sendAttempt(sent *dispatch, destination target) {
 		message.Batches[index] = handle.batch
 	}
 	r.envelopes = append(r.envelopes, protocol.NewEnvelope(destination.producer, message))
-	r.bookings[destination] = r.bookings[destination].add(sent.usage)
+	r.bookings[destination] = r.bookings[destination].addLimits(sent.usage)
 	delay, _ := r.getOneWayDelay(destination.producer)
 	sent.attempts = append(sent.attempts, attempt{destination, delay + 2*getTransferTime(sent.usage.SizeBytes, delay)})
 	if r.statistics.SentBytes += uint64(sent.usage.SizeBytes); sent.roundCount > 0 {
@@ -161,7 +161,7 @@ func (r *Router) finishAttempts(now time.Time, block *protocol.Block, holdsTrack
 func (r *Router) isCongested(block *protocol.Block, omitted usage, holdsTrackedBatch bool) bool {
 	epoch := r.config.Network.GetCurrentEpoch()
 	limits, blockUsage := getBlockLimits(epoch), usage{int(block.BodySizeBytes), int(block.OperationCount), len(block.Batches)}
-	return !blockUsage.add(omitted).isWithin(limits) && (holdsTrackedBatch || !omitted.scale(len(epoch.Peers), 1).isWithin(limits))
+	return !blockUsage.addLimits(omitted).isWithin(limits) && (holdsTrackedBatch || !omitted.scaleLimits(len(epoch.Peers), 1).isWithin(limits))
 }
 
 // expireAttempts ends the attempts whose block is overdue, and the rounds without attempts.

@@ -92,14 +92,14 @@ func NewRouter(config RouterConfig, now time.Time, final protocol.Checkpoint) *R
 // AddOperation queues an operation of the node's member. It must be encodable and have its expiry.
 // The router retains it until it is signed.
 func (r *Router) AddOperation(operation *protocol.Operation) {
-	r.operations, r.newUsage = append(r.operations, operation), r.newUsage.add(measureOperation(operation))
+	r.operations, r.newUsage = append(r.operations, operation), r.newUsage.addLimits(measureOperation(operation))
 }
 
 // AddBatch queues a client-signed batch, unless the router already has it.
 func (r *Router) AddBatch(batch *protocol.Batch) {
 	if r.tracked[batch.Digest] == nil {
 		handle := r.trackBatch(batch, false)
-		r.unsent, r.newUsage = append(r.unsent, handle), r.newUsage.add(handle.usage)
+		r.unsent, r.newUsage = append(r.unsent, handle), r.newUsage.addLimits(handle.usage)
 	}
 }
 
@@ -163,7 +163,7 @@ func (r *Router) Advance(now time.Time) []protocol.Envelope {
 		r.resetTiming(now)
 	}
 	r.lastAdvanceSlot = currentSlot
-	r.history.advance(now)
+	r.history.recordOverdueSlots(now)
 	maps.DeleteFunc(r.bookings, func(booked target, _ usage) bool { return booked.slot <= currentSlot })
 	r.expireAttempts(now)
 	r.sendResends(now)
@@ -215,7 +215,7 @@ func (r *Router) sendNewBatches(now time.Time) {
 	// The end of a large file leaves with the rest of it, or later transfers would share its distant slot.
 	isLarge := !r.newUsage.isWithin(limits)
 	for len(r.operations) > 0 || len(r.unsent) > 0 {
-		found, isFound := r.findRoute(now, r.newUsage.clamp(limits), r.closedSlot+1, nil)
+		found, isFound := r.findRoute(now, r.newUsage.clampLimits(limits), r.closedSlot+1, nil)
 		if !isFound {
 			r.lowerDeadline(now.Add(r.config.Network.GetSlotDuration()))
 			return
@@ -242,15 +242,15 @@ func (r *Router) takeDispatch(limits usage) *dispatch {
 	takeClientBatches := func(limits usage) {
 		for len(r.unsent) > 0 && taken.hasRoom(r.unsent[0].usage, limits) {
 			handle := r.unsent[0]
-			r.unsent[0], r.unsent, r.newUsage = batchHandle{}, r.unsent[1:], r.newUsage.subtract(handle.usage)
+			r.unsent[0], r.unsent, r.newUsage = batchHandle{}, r.unsent[1:], r.newUsage.subtractLimits(handle.usage)
 			if r.isSendable(handle) {
 				taken.addHandle(handle)
 			}
 		}
 	}
-	takeClientBatches(limits.scale(1, 2))
-	for len(r.operations) > 0 && taken.hasRoom(measureOperation(r.operations[0]).add(usage{batchOverheadBytes, 0, 1}), limits) {
-		if batch := r.signBatch(limits.subtract(taken.usage)); batch != nil && r.tracked[batch.Digest] == nil {
+	takeClientBatches(limits.scaleLimits(1, 2))
+	for len(r.operations) > 0 && taken.hasRoom(measureOperation(r.operations[0]).addLimits(usage{batchOverheadBytes, 0, 1}), limits) {
+		if batch := r.signBatch(limits.subtractLimits(taken.usage)); batch != nil && r.tracked[batch.Digest] == nil {
 			taken.addHandle(r.trackBatch(batch, true))
 		}
 	}
@@ -261,18 +261,18 @@ func (r *Router) takeDispatch(limits usage) *dispatch {
 // signBatch removes the oldest operations that fit limits, and at least one. It returns nil if all
 // of them have expired.
 func (r *Router) signBatch(limits usage) *protocol.Batch {
-	limits = limits.clamp(usage{protocol.MaxBatchSizeBytes, protocol.MaxBatchOperationCount, limits.SignatureCount})
+	limits = limits.clampLimits(usage{protocol.MaxBatchSizeBytes, protocol.MaxBatchOperationCount, limits.SignatureCount})
 	operations := make([]protocol.Operation, 0, min(len(r.operations), limits.OperationCount))
 	batchUsage, finalTimeMs := usage{batchOverheadBytes, 0, 1}, r.config.Network.GetSlotTimeMs(r.final.Slot)
 	for len(r.operations) > 0 {
 		operation := r.operations[0]
 		measured := measureOperation(operation)
-		if len(operations) > 0 && !batchUsage.add(measured).isWithin(limits) {
+		if len(operations) > 0 && !batchUsage.addLimits(measured).isWithin(limits) {
 			break
 		}
-		r.operations[0], r.operations, r.newUsage = nil, r.operations[1:], r.newUsage.subtract(measured)
+		r.operations[0], r.operations, r.newUsage = nil, r.operations[1:], r.newUsage.subtractLimits(measured)
 		if operation.ExpiresAtMs >= finalTimeMs {
-			operations, batchUsage = append(operations, *operation), batchUsage.add(measured)
+			operations, batchUsage = append(operations, *operation), batchUsage.addLimits(measured)
 		}
 	}
 	if len(operations) == 0 {

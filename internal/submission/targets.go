@@ -51,7 +51,7 @@ func getTransferTime(sizeBytes int, oneWayDelay time.Duration) time.Duration {
 // getDispatchLimits returns the most that one message carries. Half a block leaves the rest to the
 // other members, and one maximal batch always fits.
 func getDispatchLimits(epoch *protocol.Epoch) usage {
-	limits := getBlockLimits(epoch).scale(1, 2)
+	limits := getBlockLimits(epoch).scaleLimits(1, 2)
 	limits.SignatureCount = min(limits.SignatureCount, maxMessageBatchCount)
 	return limits
 }
@@ -62,7 +62,7 @@ func (r *Router) findRoute(now time.Time, load usage, minSlot protocol.Slot, exc
 	network := r.config.Network
 	epoch := network.GetCurrentEpoch()
 	// The extra eighth lets ordinary traffic pass a large file that has booked the next blocks.
-	budget := getDispatchLimits(epoch).scale(9, 8)
+	budget := getDispatchLimits(epoch).scaleLimits(9, 8)
 	margin := baseMargin + r.history.learnedMargin + r.timerDelay
 	var fallback route
 	firstSlot := max(minSlot, network.GetSlotAt(now)+1)
@@ -79,7 +79,7 @@ func (r *Router) findRoute(now time.Time, load usage, minSlot protocol.Slot, exc
 			booked, isBooked := r.bookings[candidate.target]
 			switch {
 			case !isConnected, now.Sub(candidate.departureTime) > departureTolerance+r.timerDelay, slices.Contains(excluded, producer),
-				isBooked && !booked.add(load).isWithin(budget):
+				isBooked && !booked.addLimits(load).isWithin(budget):
 			case r.history.isSuspect(now, producer):
 				if fallback.slot == 0 {
 					fallback = candidate

@@ -83,13 +83,13 @@ func (c *testCluster) startNode(self protocol.MemberIndex, adjustments ...func(*
 	}
 	node.timing = c.timing
 	registeredAddress := protocoltest.NewMember(self).Address
-	c.addresses.Store(registeredAddress, node.GetListenAddress().String())
+	c.addresses.Store(registeredAddress, node.listener.Addr().String())
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- node.Run(ctx) }()
 	node.stop = sync.OnceFunc(func() {
 		for address := range c.addresses.Range {
-			c.addresses.CompareAndDelete(address, node.GetListenAddress().String())
+			c.addresses.CompareAndDelete(address, node.listener.Addr().String())
 		}
 		cancel()
 		if err := <-result; err != nil {

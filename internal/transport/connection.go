@@ -123,7 +123,7 @@ func (c *connection) takeFrames(buffers *writeBuffers) bool {
 		c.isProbeDue, c.lastProbeAt = false, now
 	}
 	for sizeBytes := 0; !l.queue.isEmpty() && sizeBytes < maxWriteSizeBytes; {
-		frame := l.queue.pop()
+		frame := l.queue.popFrame()
 		buffers.frames, sizeBytes = append(buffers.frames, frame), sizeBytes+len(frame)
 	}
 	if hasMessages {

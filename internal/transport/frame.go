@@ -60,10 +60,10 @@ func (b *receiveBudget) readPayload(reader io.Reader, sizeBytes int, source io.C
 		return payload, err
 	}
 	own := &reservation{source: source}
-	defer b.resize(own, 0)
+	defer b.resizeReservation(own, 0)
 	for len(payload) < sizeBytes {
 		grownSizeBytes := min(sizeBytes, payloadGrowthFactor*len(payload))
-		for _, evicted := range b.resize(own, grownSizeBytes) {
+		for _, evicted := range b.resizeReservation(own, grownSizeBytes) {
 			evicted.Close()
 		}
 		grown := make([]byte, grownSizeBytes)
@@ -76,8 +76,8 @@ func (b *receiveBudget) readPayload(reader io.Reader, sizeBytes int, source io.C
 	return payload, nil
 }
 
-// resize sets the size of own, zero releasing it, and returns the sources that must be closed.
-func (b *receiveBudget) resize(own *reservation, sizeBytes int) (evicted []io.Closer) {
+// resizeReservation sets the size of own, zero releasing it, and returns the sources that must be closed.
+func (b *receiveBudget) resizeReservation(own *reservation, sizeBytes int) (evicted []io.Closer) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if own.sizeBytes == 0 {

@@ -127,7 +127,7 @@ func (t *Transport) establishConnection(conn net.Conn, dialed *peer, lane Lane) 
 	c.socket.metrics = &t.metrics.lanes[c.lane]
 	c.socket.lastReadAtNs.Store(int64(now))
 	c.lastMessageAtNs.Store(int64(now))
-	c.peer.attach(c, remote.Incarnation, (now-startedAt)/roundTripCount)
+	c.peer.attachConnection(c, remote.Incarnation, (now-startedAt)/roundTripCount)
 	return nil
 }
 

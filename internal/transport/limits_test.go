@@ -10,16 +10,16 @@ import (
 
 func TestSampleFilterIgnoresQueueingAndFollowsRouteChanges(t *testing.T) {
 	var filter sampleFilter
-	filter.add(sample{roundTrip: 5 * time.Millisecond}) // A handshake's estimate yields to any probe.
+	filter.addSample(sample{roundTrip: 5 * time.Millisecond}) // A handshake's estimate yields to any probe.
 	expected := sample{roundTrip: 20 * time.Millisecond, clockOffset: time.Second, hasClockOffset: true}
-	filter.add(expected)
+	filter.addSample(expected)
 	slower := sample{roundTrip: 300 * time.Millisecond, hasClockOffset: true}
 	for range len(filter.window) - 1 {
-		if filter.add(slower); filter.sample != expected {
+		if filter.addSample(slower); filter.sample != expected {
 			t.Fatalf("selected %+v, expected %+v", filter.sample, expected)
 		}
 	}
-	if filter.add(slower); filter.sample != slower {
+	if filter.addSample(slower); filter.sample != slower {
 		t.Fatalf("selected %+v, expected %+v", filter.sample, slower)
 	}
 }
@@ -30,14 +30,14 @@ func TestTotalQueueLimitSparesShortQueues(t *testing.T) {
 	for range 20 {
 		slow := sendQueue{limits: &limits[LaneHistory], totalBytes: &totalBytes}
 		for range 40 {
-			slow.push(frame, 0)
+			slow.pushFrame(frame, 0)
 		}
 	}
 	if actual, limit := totalBytes.Load(), int64(maxTotalQueuedBytes+20*len(frame)); actual > limit {
 		t.Fatalf("%d bytes are queued, expected at most %d", actual, limit)
 	}
 	fast := sendQueue{limits: &limits[LaneBlock], totalBytes: &totalBytes}
-	if !fast.push(frame, 0) {
+	if !fast.pushFrame(frame, 0) {
 		t.Fatal("an empty queue refused a frame")
 	}
 }

@@ -47,7 +47,7 @@ func (t *Transport) refreshMembership() *membership {
 	t.membership.Store(next)
 	for index, p := range previous.peers {
 		if p != nil && p != next.peers[index] {
-			p.close()
+			p.closePeer()
 		}
 	}
 	return next

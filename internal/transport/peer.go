@@ -68,7 +68,7 @@ func (p *peer) isMonitoredLocked(lane Lane) bool {
 	return true
 }
 
-func (p *peer) enqueue(lane Lane, frame []byte, now time.Duration) {
+func (p *peer) enqueueFrame(lane Lane, frame []byte, now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if lane == LaneControl && !p.links[LaneControl].isWarm && p.links[LaneBlock].isWarm {
@@ -79,7 +79,7 @@ func (p *peer) enqueue(lane Lane, frame []byte, now time.Duration) {
 	switch {
 	case p.isClosed:
 		p.transport.metrics.countDrops(lane, dropUnknownPeer, 1)
-	case !l.queue.push(frame, now):
+	case !l.queue.pushFrame(frame, now):
 		p.transport.metrics.countDrops(lane, dropQueueFull, 1)
 	case l.active != nil:
 		l.active.startWriterLocked()
@@ -110,9 +110,9 @@ func (p *peer) startDialLocked(lane Lane, now time.Duration) {
 	})
 }
 
-// attach adopts an authenticated connection. Of two connections on one lane, both members keep the
+// attachConnection adopts an authenticated connection. Of two connections on one lane, both members keep the
 // one with the higher sequence, whatever the order in which their handshakes complete.
-func (p *peer) attach(c *connection, incarnation uint64, roundTripBound time.Duration) {
+func (p *peer) attachConnection(c *connection, incarnation uint64, roundTripBound time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed {
@@ -140,7 +140,7 @@ func (p *peer) attach(c *connection, incarnation uint64, roundTripBound time.Dur
 		p.links[lane].nextDialAt = 0
 	}
 	p.lastError = nil
-	p.samples.add(sample{roundTrip: roundTripBound})
+	p.samples.addSample(sample{roundTrip: roundTripBound})
 	p.updateLivenessLocked(now)
 }
 
@@ -181,14 +181,14 @@ func (p *peer) closeConnectionsLocked(cause error) {
 	}
 }
 
-// close disconnects the peer permanently.
-func (p *peer) close() {
+// closePeer disconnects the peer permanently.
+func (p *peer) closePeer() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isClosed = true
 	p.closeConnectionsLocked(nil)
 	for lane := range laneCount {
-		p.links[lane].queue.clear()
+		p.links[lane].queue.clearFrames()
 	}
 }
 
@@ -202,8 +202,8 @@ func (p *peer) updateLivenessLocked(now time.Duration) {
 	p.liveRoundTripNs.Store(int64(roundTrip))
 }
 
-// maintain runs the timers of the peer. A dial that only warms a link takes one from dialBudget.
-func (p *peer) maintain(now, resumedAt time.Duration, dialBudget *int) {
+// runTimers runs the timers of the peer. A dial that only warms a link takes one from dialBudget.
+func (p *peer) runTimers(now, resumedAt time.Duration, dialBudget *int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed {

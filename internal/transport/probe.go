@@ -74,7 +74,7 @@ func (c *connection) readProbe(sizeBytes uint32) error {
 	if roundTrip := now - received.echoedSentAt - received.holdTime; received.echoedSentAt != 0 {
 		// Clock drift during the hold time can make a very short round trip negative.
 		roundTrip = max(roundTrip, 0)
-		p.samples.add(sample{roundTrip: roundTrip, clockOffset: time.Duration(received.unixTimeNs-unixTimeNs) + roundTrip/2, hasClockOffset: true})
+		p.samples.addSample(sample{roundTrip: roundTrip, clockOffset: time.Duration(received.unixTimeNs-unixTimeNs) + roundTrip/2, hasClockOffset: true})
 	}
 	p.updateLivenessLocked(now)
 	return nil
@@ -94,7 +94,7 @@ type sampleFilter struct {
 	nextIndex int
 }
 
-func (f *sampleFilter) add(latest sample) {
+func (f *sampleFilter) addSample(latest sample) {
 	latest.roundTrip = max(latest.roundTrip, time.Microsecond) // Zero marks an unused entry.
 	f.window[f.nextIndex], f.nextIndex = latest, (f.nextIndex+1)%len(f.window)
 	f.sample = latest

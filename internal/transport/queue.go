@@ -23,8 +23,8 @@ type sendQueue struct {
 
 func (q *sendQueue) isEmpty() bool { return len(q.entries) == 0 }
 
-// push reports whether the limits admit frame.
-func (q *sendQueue) push(frame []byte, now time.Duration) bool {
+// pushFrame reports whether the limits admit frame.
+func (q *sendQueue) pushFrame(frame []byte, now time.Duration) bool {
 	sizeBytes := len(frame) + queueEntryOverheadBytes
 	if q.sizeBytes+sizeBytes > q.limits.maxQueuedBytes ||
 		(q.sizeBytes >= reservedQueueBytes && q.totalBytes.Load()+int64(sizeBytes) > maxTotalQueuedBytes) {
@@ -35,8 +35,8 @@ func (q *sendQueue) push(frame []byte, now time.Duration) bool {
 	return true
 }
 
-// pop removes the oldest frame of a non-empty queue.
-func (q *sendQueue) pop() []byte {
+// popFrame removes the oldest frame of a non-empty queue.
+func (q *sendQueue) popFrame() []byte {
 	frame := q.entries[0].frame
 	q.entries[0] = queuedFrame{}
 	if len(q.entries) == 1 {
@@ -52,12 +52,12 @@ func (q *sendQueue) pop() []byte {
 func (q *sendQueue) dropStale(now time.Duration) int {
 	count := 0
 	for ; !q.isEmpty() && now-q.entries[0].queuedAt > q.limits.maxQueueAge; count++ {
-		q.pop()
+		q.popFrame()
 	}
 	return count
 }
 
-func (q *sendQueue) clear() {
+func (q *sendQueue) clearFrames() {
 	q.entries = nil
 	q.addSize(-q.sizeBytes)
 }

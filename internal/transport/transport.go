@@ -102,9 +102,6 @@ func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return (&net.Dialer{Control: enlargeReceiveWindow}).DialContext(ctx, "tcp", address)
 }
 
-// GetListenAddress returns the bound address.
-func (t *Transport) GetListenAddress() net.Addr { return t.listener.Addr() }
-
 // Run serves connections until ctx ends. It returns nil once every connection is closed and every
 // call of Config.Handle has returned.
 func (t *Transport) Run(ctx context.Context) error {
@@ -112,7 +109,7 @@ func (t *Transport) Run(ctx context.Context) error {
 		return errors.New("the transport has already been started")
 	}
 	t.goroutines.Go(t.acceptConnections)
-	defer t.stop()
+	defer t.stopTransport()
 	ticker := time.NewTicker(t.timing.tickInterval)
 	defer ticker.Stop()
 	var previousTickAt, resumedAt time.Duration
@@ -138,18 +135,18 @@ func (t *Transport) maintainPeers(now, resumedAt time.Duration) {
 	dialBudget, firstIndex := maxWarmDialsPerTick, rand.IntN(len(peers))
 	for offset := range peers {
 		if p := peers[(firstIndex+offset)%len(peers)]; p != nil {
-			p.maintain(now, resumedAt, &dialBudget)
+			p.runTimers(now, resumedAt, &dialBudget)
 		}
 	}
 }
 
-func (t *Transport) stop() {
+func (t *Transport) stopTransport() {
 	t.cancel()
 	t.listener.Close()
 	t.membershipMutex.Lock()
 	for _, p := range t.membership.Load().peers {
 		if p != nil {
-			p.close()
+			p.closePeer()
 		}
 	}
 	t.membershipMutex.Unlock()
@@ -174,7 +171,7 @@ func (t *Transport) Send(lane Lane, envelope protocol.Envelope) {
 	members, now := t.refreshMembership(), t.getUptime()
 	for _, recipient := range envelope.Recipients {
 		if p := members.findPeer(recipient); p != nil {
-			p.enqueue(lane, frame, now)
+			p.enqueueFrame(lane, frame, now)
 		} else if recipient != t.config.Self {
 			t.metrics.countDrops(lane, dropUnknownPeer, 1)
 		}

@@ -150,7 +150,7 @@ func TestRestartedPeerReplacesEveryConnection(t *testing.T) {
 	cluster.addresses.Delete(protocoltest.NewMember(0).Address)
 	restarted := cluster.startNode(1, func(config *Config) {
 		other := &testCluster{}
-		other.addresses.Store(protocoltest.NewMember(0).Address, survivor.GetListenAddress().String())
+		other.addresses.Store(protocoltest.NewMember(0).Address, survivor.listener.Addr().String())
 		config.Dial = other.dialMember
 	})
 	waitUntilConnected(t, survivor, restarted, 2)
@@ -207,7 +207,7 @@ func TestInvalidMessageClosesTheConnection(t *testing.T) {
 		t.Errorf("%v oversized messages were dropped, expected 1", actual)
 	}
 	header := appendFrameHeader(nil, testMessageType, uint32(limits[LaneControl].maxPayloadBytes+1))
-	sender.membership.Load().findPeer(7).enqueue(LaneControl, header, sender.getUptime())
+	sender.membership.Load().findPeer(7).enqueueFrame(LaneControl, header, sender.getUptime())
 	waitUntil(t, "the oversized frame is rejected", func() bool { return readCounter(t, receiver.metrics.invalidMessages) == 2 })
 }
 

@@ -39,7 +39,7 @@ type parser struct {
 	err   error
 }
 
-func (p *parser) fail(field, reason, format string, arguments ...any) {
+func (p *parser) rejectField(field, reason, format string, arguments ...any) {
 	if p.err == nil {
 		p.err = &FieldError{Field: field, Reason: reason, Detail: fmt.Sprintf(format, arguments...)}
 	}
@@ -47,7 +47,7 @@ func (p *parser) fail(field, reason, format string, arguments ...any) {
 
 func (p *parser) checkPresence(field, text string) bool {
 	if text == "" {
-		p.fail(field, "CH21", "the field is required")
+		p.rejectField(field, "CH21", "the field is required")
 	}
 	return text != ""
 }
@@ -93,10 +93,10 @@ func BuildCounterLeg(epoch *protocol.Epoch, fields CounterLegFields, isSigned bo
 	leg.Amount, leg.Currency = parser.parseMoney("counter_leg.amount", fields.Amount, "counter_leg.currency", fields.Currency)
 	if isSigned {
 		if err := leg.Key.UnmarshalText([]byte(fields.Key)); err != nil {
-			parser.fail("counter_leg.key", "DS0B", "%v", err)
+			parser.rejectField("counter_leg.key", "DS0B", "%v", err)
 		}
 		if err := leg.Signature.UnmarshalText([]byte(fields.Signature)); err != nil {
-			parser.fail("counter_leg.signature", "DS0B", "%v", err)
+			parser.rejectField("counter_leg.signature", "DS0B", "%v", err)
 		}
 	}
 	return leg, parser.err
@@ -134,7 +134,7 @@ func (p *parser) parseID(text string) protocol.OperationID {
 	const hyphenatedLength = 36 // uuid.Parse accepts other forms, one of them without checking it.
 	id, err := uuid.Parse(text)
 	if p.checkPresence("id", text) && (err != nil || len(text) != hyphenatedLength) {
-		p.fail("id", "FF08", "%.50q is not a UUID such as 8a562c67-ca16-48ba-b074-65581be6f011", text)
+		p.rejectField("id", "FF08", "%.50q is not a UUID such as 8a562c67-ca16-48ba-b074-65581be6f011", text)
 	}
 	return id
 }
@@ -143,7 +143,7 @@ func (p *parser) parseAccount(field, reason string, name []byte) []byte {
 	if len(name) == 0 {
 		p.checkPresence(field, "")
 	} else if err := protocol.ValidateName(name); err != nil {
-		p.fail(field, reason, "%v", err)
+		p.rejectField(field, reason, "%v", err)
 	}
 	return name
 }
@@ -151,7 +151,7 @@ func (p *parser) parseAccount(field, reason string, name []byte) []byte {
 func (p *parser) parseMember(field, name string) protocol.MemberIndex {
 	index, isMember := p.epoch.FindMember(name)
 	if p.checkPresence(field, name) && !isMember {
-		p.fail(field, "CNOR", "%.70q is not a member", name)
+		p.rejectField(field, "CNOR", "%.70q is not a member", name)
 	}
 	return index
 }
@@ -166,7 +166,7 @@ func (p *parser) parseCurrency(field, text string) (code protocol.CurrencyCode, 
 		for index, currency := range p.epoch.Currencies {
 			codes[index] = currency.Code.String()
 		}
-		p.fail(field, "AM03", "%.10q is not one of the ledger's currencies %v", text, codes)
+		p.rejectField(field, "AM03", "%.10q is not one of the ledger's currencies %v", text, codes)
 	}
 	return code, 0
 }
@@ -177,11 +177,11 @@ func (p *parser) parseMoney(amountField, amountText, currencyField, currencyText
 	amount, err := protocol.ParseAmount(amountText, exponent)
 	switch {
 	case errors.Is(err, protocol.ErrAmountPrecision):
-		p.fail(amountField, "CH20", "%v", err)
+		p.rejectField(amountField, "CH20", "%v", err)
 	case err != nil:
-		p.fail(amountField, "AM12", "%v", err)
+		p.rejectField(amountField, "AM12", "%v", err)
 	case amount == 0:
-		p.fail(amountField, "AM01", "the amount must be greater than zero")
+		p.rejectField(amountField, "AM01", "the amount must be greater than zero")
 	}
 	return amount, code
 }
@@ -191,9 +191,9 @@ func (p *parser) parseMemo(memo []byte) []byte {
 	case len(memo) == 0:
 		return nil
 	case len(memo) > protocol.MaxMemoPlaintextBytes:
-		p.fail("memo", "CH15", "size %d bytes exceeds the maximum %d", len(memo), protocol.MaxMemoPlaintextBytes)
+		p.rejectField("memo", "CH15", "size %d bytes exceeds the maximum %d", len(memo), protocol.MaxMemoPlaintextBytes)
 	case !utf8.Valid(memo):
-		p.fail("memo", "FF01", "the text is not valid UTF-8")
+		p.rejectField("memo", "FF01", "the text is not valid UTF-8")
 	}
 	return memo
 }
@@ -206,7 +206,7 @@ func (p *parser) parseExpiry(expiresAt time.Time, isRequired bool) int64 {
 		return 0
 	}
 	if expiresAt.UnixMilli() <= 0 || expiresAt.UTC().Year() > 9999 {
-		p.fail("expires_at", "DT01", "%s is outside the years 1970 to 9999", expiresAt.Format(time.RFC3339))
+		p.rejectField("expires_at", "DT01", "%s is outside the years 1970 to 9999", expiresAt.Format(time.RFC3339))
 	}
 	return expiresAt.UnixMilli()
 }

@@ -70,7 +70,7 @@ func verifyExport(command *cobra.Command, genesisPath, balancesPath, exportPath 
 		return nil, err
 	}
 	bar := newProgressBar(command, "Replaying", info.Size())
-	defer bar.remove()
+	defer bar.clearLine()
 	return audit.Verify(command.Context(), genesis, balances, io.NewSectionReader(export, 0, info.Size()), bar.addCount)
 }
 
@@ -106,7 +106,7 @@ func newExportCommand() *cobra.Command {
 		addedCount := exporter.EndCount - exporter.StartCount
 		bar := newProgressBar(command, "Exporting", int64(max(1, addedCount)))
 		err = errors.Join(exporter.Run(command.Context(), bar.addCount), exporter.Close())
-		if bar.remove(); err != nil {
+		if bar.clearLine(); err != nil {
 			return fmt.Errorf("%s is incomplete; repeat the command to resume it: %w", *outputPath, err)
 		}
 		result := struct {

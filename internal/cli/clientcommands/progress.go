@@ -36,7 +36,7 @@ func (p progressBar) addCount(count int) {
 	}
 }
 
-func (p progressBar) remove() {
+func (p progressBar) clearLine() {
 	if p.bar != nil {
 		_ = p.bar.Finish()
 	}

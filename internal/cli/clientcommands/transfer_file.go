@@ -107,7 +107,7 @@ func (e *environment) sendFile(command *cobra.Command, apiClient *client.Client,
 	defer cancel()
 	bar := newProgressBar(command, "Sending", int64(len(plan.Results)))
 	sendErr := plan.Send(ctx, !submission.skipWait, bar.addCount)
-	bar.remove()
+	bar.clearLine()
 	// The report comes first, since a closed pipe on standard output ends the process.
 	return errors.Join(flags.writeReport(plan.WriteReport), e.printFileResults(command, plan.Results), checkFileOutcome(plan.Results, submission.skipWait, sendErr))
 }
@@ -131,7 +131,7 @@ func (f *fileFlags) planFile(command *cobra.Command, apiClient *client.Client) (
 	}
 	bar := newProgressBar(command, "Checking for earlier payments", unknownTotal)
 	plan, err := paymentfile.NewPlan(command.Context(), apiClient, file, f.retryRejected)
-	if bar.remove(); err == nil {
+	if bar.clearLine(); err == nil {
 		err = f.confirmRepeats(command, file, plan)
 	}
 	if err != nil {

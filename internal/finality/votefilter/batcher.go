@@ -77,7 +77,7 @@ func (b *Batcher) AddVotes(from protocol.MemberIndex, message *finality.VoteMess
 	if len(unheld.Votes) == 0 {
 		return nil
 	}
-	if err := b.config.Filter.verify([]protocol.Signed{unheld})[0]; err != nil {
+	if err := b.config.Filter.verifySignatures([]protocol.Signed{unheld})[0]; err != nil {
 		return err
 	}
 	b.config.Deliver(from, unheld)
@@ -140,7 +140,7 @@ func (b *Batcher) deliverBatch(votes []heldVote) {
 			messages = append(messages, message)
 		}
 	}
-	for index, err := range b.config.Filter.verify(messages) {
+	for index, err := range b.config.Filter.verifySignatures(messages) {
 		message := messages[index].(*finality.VoteMessage)
 		if signer := message.Votes[0].Signer; err == nil {
 			b.config.Deliver(signer, message)

@@ -75,7 +75,9 @@ func (f *Filter) getHighestView() protocol.View {
 	return f.highestView
 }
 
-func (f *Filter) verify(values []protocol.Signed) []error { return f.verifier(f.network, values) }
+func (f *Filter) verifySignatures(values []protocol.Signed) []error {
+	return f.verifier(f.network, values)
+}
 
 // RemoveKnownCertificates returns the part of message whose signatures count toward its sender's limit.
 func (f *Filter) RemoveKnownCertificates(message protocol.Message) protocol.Signed {
@@ -100,7 +102,7 @@ func (f *Filter) VerifyAll(messages []protocol.Message) []error {
 	for index, message := range messages {
 		messages[index], unverified[index], certificateErrors[index] = f.reduceMessage(message)
 	}
-	errs := f.verify(unverified)
+	errs := f.verifySignatures(unverified)
 	for index, err := range certificateErrors {
 		if err != nil {
 			errs[index] = err
@@ -168,7 +170,7 @@ func (f *Filter) verifyCertificate(certificate *protocol.Certificate) (*protocol
 		return known, nil
 	}
 	f.verifiedCertificateCount.Add(1)
-	if err := f.verify([]protocol.Signed{certificate})[0]; err != nil {
+	if err := f.verifySignatures([]protocol.Signed{certificate})[0]; err != nil {
 		return nil, err
 	}
 	f.AddCertificates(certificate)

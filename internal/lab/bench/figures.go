@@ -77,7 +77,7 @@ func (d *driver) addFigures(report *Report, phases []phase, ending ending) {
 		report.addFigure("all nodes caught up, s", recovery.CatchUp, scenario.catchUp)
 		report.addFigure("latency normal, s", recovery.NormalLatency, scenario.normalLatency)
 	}
-	report.addFigureIfTargeted("red blocks, %", 100*divide(report.Consensus.RedBlocks, report.Consensus.Blocks), scenario.redBlockPercent)
+	report.addFigureIfTargeted("red blocks, %", 100*computeRatio(report.Consensus.RedBlocks, report.Consensus.Blocks), scenario.redBlockPercent)
 	if minimum := Number(scenario.minReorganizationSize * min(1, scenario.ratePerSecond/peakRatePerSecond)); minimum > 0 {
 		report.Figures = append(report.Figures, Figure{Name: "largest reorganization, entries (at least)", Value: report.LargestReorganization,
 			Limit: &minimum, IsMinimum: true, IsLimitMissed: report.LargestReorganization < minimum})
@@ -155,8 +155,8 @@ func (d *driver) addTrendFigures(report *Report) {
 	}
 	earlyMemory, earlyP99 := measureQuarter(1)
 	lateMemory, lateP99 := measureQuarter(3)
-	report.addFigure("memory, last quarter over second", divide(lateMemory, earlyMemory), Target{Limit: maxTrendRatio})
-	report.addFigure("p99, last quarter over second", divide(lateP99, earlyP99), Target{Limit: maxTrendRatio})
+	report.addFigure("memory, last quarter over second", computeRatio(lateMemory, earlyMemory), Target{Limit: maxTrendRatio})
+	report.addFigure("p99, last quarter over second", computeRatio(lateP99, earlyP99), Target{Limit: maxTrendRatio})
 }
 
 func computeMean(values []Number) (mean Number) {

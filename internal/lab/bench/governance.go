@@ -27,7 +27,7 @@ func RunOnNodes(ctx context.Context, plan *Plan, nodes []devnet.Node, progress i
 		return nil, err
 	}
 	r.record.HasGovernance = true
-	return r.execute(ctx, nodes, nil, func(ctx context.Context, loadStart time.Time) error {
+	return r.executePlan(ctx, nodes, nil, func(ctx context.Context, loadStart time.Time) error {
 		sleepFor(ctx, time.Until(loadStart))
 		govern()
 		return nil

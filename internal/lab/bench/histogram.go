@@ -60,7 +60,7 @@ func (h *histogram) recordLatency(latency time.Duration) {
 	}
 }
 
-func (h *histogram) summarize() Latency {
+func (h *histogram) summarizeLatency() Latency {
 	if h.finite == nil {
 		return Latency{}
 	}

@@ -189,7 +189,7 @@ func (r *run) measureRecovery(l *latencies) *Recovery {
 		}
 	}
 	normalP99 := Number(max(healthyP99Seconds, l.phases[0].p99.Limit))
-	for index := len(l.afterRepair) - 1; index >= 0 && l.afterRepair[index].summarize().P99 <= normalP99; index-- {
+	for index := len(l.afterRepair) - 1; index >= 0 && l.afterRepair[index].summarizeLatency().P99 <= normalP99; index-- {
 		recovery.NormalLatency = Number(index) * Number(seriesInterval.Seconds())
 	}
 	return recovery

@@ -101,8 +101,8 @@ func (d *driver) buildReport(ending ending, result history.Result, checkDuration
 		HostCount: len(spec.Hosts), AccountCount: d.accounts.MemberCount * d.accounts.AccountsPerMember, Seed: d.accounts.Seed,
 		IsBulk: d.coalesceInterval > 0, Note: d.scenario.note, DurationSeconds: seconds, RequestCount: len(d.answerTimes),
 		ThroughputPerSecond: Number(result.EntryCount) / seconds, NotAccepted: d.failureCounts,
-		MeanTransferBytes: divide(d.ledgerMemoBytes.Load(), int64(result.EntryCount)) + divide(d.sampledOverheadBytes.Load(), d.sampledEntryCount.Load()),
-		Latency:           l.overall.summarize(), CreditorLatency: l.creditor.summarize(), SchedulingLag: d.schedulingLag.summarize(),
+		MeanTransferBytes: computeRatio(d.ledgerMemoBytes.Load(), int64(result.EntryCount)) + computeRatio(d.sampledOverheadBytes.Load(), d.sampledEntryCount.Load()),
+		Latency:           l.overall.summarizeLatency(), CreditorLatency: l.creditor.summarizeLatency(), SchedulingLag: d.schedulingLag.summarizeLatency(),
 		Recovery: d.measureRecovery(l), History: result, CheckSeconds: Number(checkDuration.Seconds()),
 	}
 	report.addLatencies(l, d.regions)
@@ -111,8 +111,8 @@ func (d *driver) buildReport(ending ending, result history.Result, checkDuration
 	return report
 }
 
-// divide returns 0 for a zero divisor.
-func divide[T ~int64 | ~uint64 | ~float64](dividend, divisor T) Number {
+// computeRatio returns 0 for a zero divisor.
+func computeRatio[T ~int64 | ~uint64 | ~float64](dividend, divisor T) Number {
 	if divisor == 0 {
 		return 0
 	}
@@ -123,23 +123,23 @@ func (r *Report) addLatencies(l *latencies, regions []string) {
 	for index, phase := range l.phases {
 		measured := &l.byPhase[index]
 		report := PhaseReport{phase.name, Number(phase.start.Seconds()), Number(phase.end.Seconds()),
-			measured.all.summarize(), measured.creditor.summarize(), map[string]Latency{}, measured.excludedCount}
+			measured.all.summarizeLatency(), measured.creditor.summarizeLatency(), map[string]Latency{}, measured.excludedCount}
 		for region := range measured.byRegion {
-			if latency := measured.byRegion[region].summarize(); latency.Count > 0 {
+			if latency := measured.byRegion[region].summarizeLatency(); latency.Count > 0 {
 				report.Regions[regions[region]] = latency
 			}
 		}
 		r.Phases = append(r.Phases, report)
 	}
 	for member := range l.byMember {
-		if p99 := l.byMember[member].summarize().P99; p99 > r.WorstMemberP99 {
+		if p99 := l.byMember[member].summarizeLatency().P99; p99 > r.WorstMemberP99 {
 			r.WorstMember, r.WorstMemberP99 = workload.FormatMember(uint16(member)), p99
 		}
 	}
 	for index := range l.series {
 		start := time.Duration(index) * seriesInterval
 		seconds := min(Number(seriesInterval.Seconds()), r.DurationSeconds-Number(start.Seconds()))
-		r.Series = append(r.Series, Interval{Number(start.Seconds()), l.series[index].summarize(), Number(*getElement(&l.terminalCounts, start)) / seconds})
+		r.Series = append(r.Series, Interval{Number(start.Seconds()), l.series[index].summarizeLatency(), Number(*getElement(&l.terminalCounts, start)) / seconds})
 	}
 	for _, scheduledAt := range slices.Sorted(maps.Keys(l.payrollFiles)) {
 		r.PayrollFiles = append(r.PayrollFiles, getSecondsBetween(0, l.payrollFiles[scheduledAt]))
@@ -156,9 +156,9 @@ func (r *Report) addCosts(nodes []*node) {
 		}
 		r.Nodes = append(r.Nodes, NodeReport{
 			Member:                      workload.FormatMember(uint16(n.index)),
-			CPUMicrosecondsPerTransfer:  divide(1e6*increases[metricCPUSeconds], entryCount),
+			CPUMicrosecondsPerTransfer:  computeRatio(1e6*increases[metricCPUSeconds], entryCount),
 			PeakResidentMiB:             Number(n.usage.getPeakMemory(-never, never) / mebibyte),
-			ReceivedBytesPerPayloadByte: divide(increases[metricReceivedBytes], entryCount*float64(r.MeanTransferBytes)),
+			ReceivedBytesPerPayloadByte: computeRatio(increases[metricReceivedBytes], entryCount*float64(r.MeanTransferBytes)),
 			MeanUploadMiBPerSecond:      Number(increases[metricSentBytes]/mebibyte) / r.DurationSeconds,
 			PeakUploadMiBPerSecond:      Number(n.usage.peakSentBytesPerSecond / mebibyte),
 		})

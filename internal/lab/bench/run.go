@@ -69,7 +69,7 @@ func Run(ctx context.Context, plan *Plan, progress io.Writer) (_ *Report, err er
 		if err != nil {
 			return nil, err
 		}
-		return r.execute(ctx, description.Nodes, description.TLSConfig, func(context.Context, time.Time) error { return nil })
+		return r.executePlan(ctx, description.Nodes, description.TLSConfig, func(context.Context, time.Time) error { return nil })
 	}
 	spec := plan.Spec
 	spec.ReportExit = func(err error) {
@@ -82,7 +82,7 @@ func Run(ctx context.Context, plan *Plan, progress io.Writer) (_ *Report, err er
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
-	return r.execute(ctx, cluster.Nodes, nil, cluster.RunFaults)
+	return r.executePlan(ctx, cluster.Nodes, nil, cluster.RunFaults)
 }
 
 func newRun(plan *Plan, progress io.Writer) (*run, error) {
@@ -97,7 +97,7 @@ func newRun(plan *Plan, progress io.Writer) (*run, error) {
 	}, nil
 }
 
-func (r *run) execute(ctx context.Context, entries []devnet.Node, tlsConfig *tls.Config, runFaults func(context.Context, time.Time) error) (*Report, error) {
+func (r *run) executePlan(ctx context.Context, entries []devnet.Node, tlsConfig *tls.Config, runFaults func(context.Context, time.Time) error) (*Report, error) {
 	for index, entry := range entries {
 		n, err := newNode(index, client.Endpoint{URL: entry.APIURL, Token: entry.APIToken}, tlsConfig)
 		if err != nil {

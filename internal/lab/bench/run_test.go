@@ -24,7 +24,7 @@ func runOnFakeCluster(t *testing.T, options Options, defects defects) *Report {
 	if defects.losesAcknowledged {
 		r.drainTimeout = 3 * time.Second
 	}
-	report, err := r.execute(t.Context(), startFakeCluster(t, r.accounts, defects), nil, func(context.Context, time.Time) error { return nil })
+	report, err := r.executePlan(t.Context(), startFakeCluster(t, r.accounts, defects), nil, func(context.Context, time.Time) error { return nil })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -78,7 +78,7 @@ func TestQuantilesCountInfiniteLatencies(t *testing.T) {
 	for range 5 {
 		h.recordLatency(never)
 	}
-	if expected, actual := (Latency{1000, 5, 0.5, 0.99, infinity, infinity}), h.summarize(); actual != expected {
+	if expected, actual := (Latency{1000, 5, 0.5, 0.99, infinity, infinity}), h.summarizeLatency(); actual != expected {
 		t.Fatalf("expected %+v, actual %+v", expected, actual)
 	}
 }
@@ -114,7 +114,7 @@ func TestRecoveryIsMeasuredFromTheRepair(t *testing.T) {
 	if expected, actual := (Recovery{FinalityResume: 4, CatchUp: 7, NormalLatency: 20}), *r.measureRecovery(l); actual != expected {
 		t.Errorf("expected %+v, actual %+v", expected, actual)
 	}
-	leadIn, outage, recovery := l.byPhase[0].all.summarize(), l.byPhase[1].all.summarize(), l.byPhase[2].all.summarize()
+	leadIn, outage, recovery := l.byPhase[0].all.summarizeLatency(), l.byPhase[1].all.summarizeLatency(), l.byPhase[2].all.summarizeLatency()
 	if leadIn.InfiniteCount != 0 || outage.Count != 0 || recovery.P99 != infinity {
 		t.Errorf("expected only the failures after the catch-up to count, actual %+v, %+v and %+v", leadIn, outage, recovery)
 	}

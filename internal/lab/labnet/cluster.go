@@ -53,7 +53,7 @@ func startCluster(ctx context.Context, options devnet.Options, conditions Condit
 }
 
 func (c *Cluster) writeConditions() error {
-	return c.conditions.write(filepath.Join(c.Directory, conditionsFileName))
+	return c.conditions.writeFile(filepath.Join(c.Directory, conditionsFileName))
 }
 
 // RunFaults announces loadStart to the local nodes, which apply partitions and lies themselves, and

@@ -43,7 +43,7 @@ func (c Conditions) validateNetwork() error {
 	return nil
 }
 
-func (c Conditions) write(path string) error {
+func (c Conditions) writeFile(path string) error {
 	c.FormatVersion, c.Faults = conditionsFormatVersion, sortFaults(c.Faults)
 	return devnet.ReplaceFile(path, func(file io.Writer) error { return config.WriteJSON(file, c) })
 }

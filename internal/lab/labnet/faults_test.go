@@ -48,7 +48,7 @@ func TestPastFaultsLeaveOnlyTheirEffect(t *testing.T) {
 func TestNodeLearnsWhenItsLieStarts(t *testing.T) {
 	path := filepath.Join(t.TempDir(), conditionsFileName)
 	conditions := Conditions{Network: NetworkLAN, Faults: []Fault{{AtSeconds: 2, Action: ActionLie, Members: []int{3}, Behaviors: []string{"one"}}}}
-	requireNoError(t, conditions.write(path))
+	requireNoError(t, conditions.writeFile(path))
 	synctest.Test(t, func(t *testing.T) {
 		emulator, err := NewEmulator(t.Context(), path, 3)
 		requireNoError(t, err)
@@ -57,7 +57,7 @@ func TestNodeLearnsWhenItsLieStarts(t *testing.T) {
 			t.Error("the start time is known before the load is scheduled")
 		}
 		conditions.LoadStart = time.Now()
-		requireNoError(t, conditions.write(path))
+		requireNoError(t, conditions.writeFile(path))
 		time.Sleep(2 * loadStartPollInterval)
 		if actual, _ := lie.GetStartTime(); !actual.Equal(conditions.LoadStart.Add(2 * time.Second)) {
 			t.Errorf("start time %v, expected 2 s after %v", actual, conditions.LoadStart)

@@ -84,7 +84,7 @@ func (m *machine) releaseBranch() {
 	}
 	sides := m.splitHonest(m.getEpoch().Peers)
 	for _, block := range m.branch.private {
-		m.send(sides[0], &BlockMessage{block})
+		m.sendMessage(sides[0], &BlockMessage{block})
 		m.sendAfter(3*m.delayBound/2, sides[1], &BlockMessage{block})
 	}
 	m.branch.private = nil

@@ -159,14 +159,14 @@ func (m *machine) runAfter(delay time.Duration, run func()) {
 	m.timers = slices.Insert(m.timers, index, timer{dueAt, run})
 }
 
-func (m *machine) send(recipients []protocol.MemberIndex, message protocol.Message) {
+func (m *machine) sendMessage(recipients []protocol.MemberIndex, message protocol.Message) {
 	if len(recipients) > 0 {
 		m.outgoing = append(m.outgoing, protocol.Envelope{Recipients: recipients, Message: message})
 	}
 }
 
 func (m *machine) sendAfter(delay time.Duration, recipients []protocol.MemberIndex, message protocol.Message) {
-	m.runAfter(delay, func() { m.send(recipients, message) })
+	m.runAfter(delay, func() { m.sendMessage(recipients, message) })
 }
 
 func (m *machine) drawDuration(lowest, highest time.Duration) time.Duration {

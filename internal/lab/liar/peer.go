@@ -44,7 +44,7 @@ func (m *machine) floodRequests() {
 	}
 	honest := m.selectHonest(m.getEpoch().Peers)
 	firstIndex := int(m.now.UnixMilli()/floodTargetPeriod.Milliseconds()) * floodTargetCount % len(honest)
-	m.send(slices.Concat(honest[firstIndex:], honest)[:min(floodTargetCount, len(honest))], requests[m.random.IntN(len(requests))])
+	m.sendMessage(slices.Concat(honest[firstIndex:], honest)[:min(floodTargetCount, len(honest))], requests[m.random.IntN(len(requests))])
 }
 
 // WrapSend returns the function through which the node sends instead of send. It rewrites what does

@@ -133,24 +133,24 @@ func (m *machine) deliverBlock(block *protocol.Block) {
 	case m.behaviors.hasAny(equivocate):
 		variant, sides := m.signVariant(block), m.splitHonest(honest)
 		m.shareBlock(block)
-		m.send(sides[0], &BlockMessage{block})
-		m.send(sides[1], &BlockMessage{variant})
+		m.sendMessage(sides[0], &BlockMessage{block})
+		m.sendMessage(sides[1], &BlockMessage{variant})
 	case m.behaviors.hasAny(invalidBlocks):
-		m.send(honest, &BlockMessage{m.signInvalidBlock(block)})
+		m.sendMessage(honest, &BlockMessage{m.signInvalidBlock(block)})
 	case m.behaviors.hasAny(balance | lateBranch):
 		m.deliverRivalBlock(block)
 	case m.behaviors.hasAny(withholdBlocks):
 		m.shareBlock(block)
-		m.send(honest, &broadcast.AnnounceMessage{Header: block.Header})
+		m.sendMessage(honest, &broadcast.AnnounceMessage{Header: block.Header})
 		m.sendAfter(m.drawDuration(0, maxWithholding), honest, &BlockMessage{block})
 	case m.behaviors.hasAny(partialDelivery):
 		m.shareBlock(block)
-		m.send(m.selectPartialRecipients(block.Slot), &BlockMessage{block})
+		m.sendMessage(m.selectPartialRecipients(block.Slot), &BlockMessage{block})
 	case m.behaviors.hasAny(backfill) && m.producer.blockCount%2 == 0:
 		m.runAfter(m.drawDuration(maxWithholding, maxBackfillDelay), func() {
 			m.node.Blocks.AddBlock(block)
 			m.acceptOwnBlock(block)
-			m.send(append(honest, m.listColluders()...), &BlockMessage{block})
+			m.sendMessage(append(honest, m.listColluders()...), &BlockMessage{block})
 			m.producer.extraParents = append(m.producer.extraParents, block.Hash)
 		})
 	default:
@@ -166,7 +166,7 @@ func (m *machine) acceptOwnBlock(block *protocol.Block) {
 // shareBlock gives a block to all liars.
 func (m *machine) shareBlock(block *protocol.Block) {
 	m.acceptOwnBlock(block)
-	m.send(m.listColluders(), &BlockMessage{block})
+	m.sendMessage(m.listColluders(), &BlockMessage{block})
 }
 
 // signVariant returns another valid block for the slot of block, which this node can serve.
@@ -184,7 +184,7 @@ func (m *machine) floodEquivocations(block *protocol.Block, honest []protocol.Me
 	}
 	for _, group := range recipients {
 		variant := m.signVariant(block)
-		m.send(group, &BlockMessage{variant})
+		m.sendMessage(group, &BlockMessage{variant})
 		m.producer.extraParents = append(m.producer.extraParents, variant.Hash)
 	}
 }

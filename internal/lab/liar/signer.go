@@ -33,7 +33,7 @@ func (m *machine) observeVotes(from protocol.MemberIndex, message protocol.Messa
 		}
 	}
 	if m.behaviors.hasAny(doubleVote) && len(echoed) > 0 {
-		m.send([]protocol.MemberIndex{from}, m.signVotes(echoed...))
+		m.sendMessage([]protocol.MemberIndex{from}, m.signVotes(echoed...))
 	}
 }
 
@@ -106,10 +106,10 @@ func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.
 	// The invalid vote is two views ahead, so that it is there when its view starts.
 	if next := (protocol.View{Epoch: view.Epoch, Number: view.Number + 2}); m.behaviors.hasAny(invalidVote) && next.Compare(state.invalidView) > 0 {
 		state.invalidView = next
-		m.send(honest, m.signVotes(protocol.Statement{Kind: protocol.VoteNotarize, View: next, Checkpoint: protocol.Checkpoint{Block: m.drawHash()}}))
+		m.sendMessage(honest, m.signVotes(protocol.Statement{Kind: protocol.VoteNotarize, View: next, Checkpoint: protocol.Checkpoint{Block: m.drawHash()}}))
 	}
 	if m.behaviors.hasAny(doubleVote) && statement.Kind == protocol.VoteFinalize {
-		m.send(honest, m.signVotes(statement, protocol.Statement{Kind: protocol.VoteSkip, View: view}))
+		m.sendMessage(honest, m.signVotes(statement, protocol.Statement{Kind: protocol.VoteSkip, View: view}))
 	}
 	if statement.Kind == protocol.VoteSkip {
 		if !m.behaviors.hasAny(periodicLateBranch) {
@@ -133,7 +133,7 @@ func (m *machine) completeNotarization(view protocol.View, honest []protocol.Mem
 		}
 	}
 	if bestCount > 0 {
-		m.send([]protocol.MemberIndex{honest[view.Number%uint64(len(honest))]}, m.signVotes(best))
+		m.sendMessage([]protocol.MemberIndex{honest[view.Number%uint64(len(honest))]}, m.signVotes(best))
 	}
 }
 
@@ -149,7 +149,7 @@ func (m *machine) rewriteNomination(message *finality.NominationMessage) {
 		}
 		rewritten.Nomination.Block = block.Hash
 		rewritten.Nomination.Sign(m.node.Network.GenesisHash, m.node.Signer)
-		m.send(recipients, &rewritten)
+		m.sendMessage(recipients, &rewritten)
 	}
 	signers := m.getEpoch().Signers
 	switch {

@@ -55,7 +55,7 @@ func newChecker() checker {
 }
 
 func (s *simulation) failSafety(format string, arguments ...any) {
-	s.fail(fmt.Errorf("%w: %s", ErrSafety, fmt.Sprintf(format, arguments...)))
+	s.recordFailure(fmt.Errorf("%w: %s", ErrSafety, fmt.Sprintf(format, arguments...)))
 }
 
 func (s *simulation) checkHonestBlock(node *simulatedNode, block *protocol.Block) {
@@ -134,7 +134,7 @@ func (d *disk) hasSyncedVote(vote protocol.Vote) bool {
 func (s *simulation) checkCommit(node *simulatedNode, commit consensus.Commit) {
 	if commit.Certificate.View.Compare(s.checker.lastFinal.View) > 0 {
 		s.checker.lastFinal = commit.Certificate.Statement
-		s.trace("member %d commits view %s at slot %d", node.member, commit.Certificate.View, commit.Certificate.Checkpoint.Slot)
+		s.writeTrace("member %d commits view %s at slot %d", node.member, commit.Certificate.View, commit.Certificate.Checkpoint.Slot)
 		s.result.CommitTimes = append(s.result.CommitTimes, s.elapsed)
 	}
 	for _, diff := range commit.Diffs {

@@ -41,8 +41,8 @@ func (c *simulatedClient) listOutbox() []*submittedOperation {
 	return slices.SortedFunc(maps.Values(c.outbox), func(a, b *submittedOperation) int { return bytes.Compare(a.operation.ID[:], b.operation.ID[:]) })
 }
 
-// advance runs the router, and returns its deadline.
-func (c *simulatedClient) advance(now time.Time, accepted []*protocol.Block) time.Time {
+// advanceRouter runs the router, and returns its deadline.
+func (c *simulatedClient) advanceRouter(now time.Time, accepted []*protocol.Block) time.Time {
 	for _, block := range accepted {
 		c.router.HandleBlock(now, block)
 	}
@@ -63,19 +63,19 @@ func (c *simulatedClient) handleCommit(diffs []*ledger.Diff) {
 	for _, diff := range diffs {
 		for entry := range diff.GetEntries() {
 			if submitted := c.outbox[entry.Operation.GetKey()]; submitted != nil {
-				c.resolve(submitted, false)
+				c.resolveOperation(submitted, false)
 			}
 		}
 	}
 	finalTimeMs := c.network.GetSlotTimeMs(diffs[len(diffs)-1].Checkpoint.Slot)
 	for _, submitted := range c.listOutbox() {
 		if submitted.operation.ExpiresAtMs < finalTimeMs {
-			c.resolve(submitted, true)
+			c.resolveOperation(submitted, true)
 		}
 	}
 }
 
-func (c *simulatedClient) resolve(submitted *submittedOperation, isExpired bool) {
+func (c *simulatedClient) resolveOperation(submitted *submittedOperation, isExpired bool) {
 	key := submitted.operation.GetKey()
 	delete(c.outbox, key)
 	c.result.Samples = append(c.result.Samples, Sample{submitted.submittedAt, c.elapsed - submitted.submittedAt, isExpired})
@@ -111,7 +111,7 @@ func (c *simulatedClient) submitTransfer() {
 	c.outbox[operation.GetKey()] = submitted
 	c.router.AddOperation(&submitted.operation)
 	c.isRouterDue = true
-	c.process.advance()
+	c.process.advanceMachine()
 }
 
 func (c *simulatedClient) getDefaultExpiryMs() int64 {
@@ -131,12 +131,12 @@ func (s *simulation) voteForChange(change *governance.Change) {
 			head := p.state.GetHead().Checkpoint
 			batch, err := protocol.SignBatch(p.network.GenesisHash, hashSigner{p.getKeys().Administration}, protocol.Reference{Slot: head.Slot, Block: head.Block}, operations)
 			if err != nil {
-				s.fail(err)
+				s.recordFailure(err)
 				return
 			}
 			p.client.router.AddBatch(batch)
 			p.client.isRouterDue = true
-			p.advance()
+			p.advanceMachine()
 		})
 	}
 }

@@ -69,7 +69,7 @@ func (s *simulation) scheduleFault(fault *Fault) {
 		})
 	}
 	s.runAfter(fault.At, func() {
-		s.trace("start %+v", *fault)
+		s.writeTrace("start %+v", *fault)
 		s.activeFaults = append(s.activeFaults, fault)
 		if fault.Kind == FaultEpochChange {
 			s.voteForChange(fault.Change)
@@ -79,7 +79,7 @@ func (s *simulation) scheduleFault(fault *Fault) {
 		}
 	})
 	s.runAfter(fault.At+fault.Duration, func() {
-		s.trace("end %s of %v", fault.Kind, fault.Members)
+		s.writeTrace("end %s of %v", fault.Kind, fault.Members)
 		s.activeFaults = slices.DeleteFunc(s.activeFaults, func(other *Fault) bool { return other == fault })
 		for _, member := range fault.Members {
 			s.nodes[member].endFault(fault)
@@ -108,7 +108,7 @@ func (n *simulatedNode) endFault(fault *Fault) {
 	switch fault.Kind {
 	case FaultPowerLoss, FaultEmptyDisk, FaultRestore, FaultOldDisk:
 		n.outageCount--
-		n.start()
+		n.startProcess()
 	case FaultClockSkew:
 		n.stepClock(-fault.ClockOffset)
 	}
@@ -116,7 +116,7 @@ func (n *simulatedNode) endFault(fault *Fault) {
 
 func (n *simulatedNode) stepClock(offset time.Duration) {
 	n.clockOffset += offset
-	n.process.runNow((*process).advance)
+	n.process.runNow((*process).advanceMachine)
 }
 
 func (n *simulatedNode) losePower() {

@@ -35,8 +35,8 @@ func (n *simulatedNode) GetRoundTripTime(member protocol.MemberIndex) (time.Dura
 	return s.GetRoundTripTime(n.member, member), true
 }
 
-// send transmits an envelope of node from.
-func (s *simulation) send(from *simulatedNode, envelope protocol.Envelope) {
+// routeEnvelope transmits an envelope of node from.
+func (s *simulation) routeEnvelope(from *simulatedNode, envelope protocol.Envelope) {
 	message, transferTime := envelope.Message, time.Duration(0)
 	if response, isEncoded := message.(*catchup.EncodedBlockResponse); isEncoded {
 		block := s.blocks[protocol.Hash(response.Encoded)]
@@ -50,12 +50,12 @@ func (s *simulation) send(from *simulatedNode, envelope protocol.Envelope) {
 		message, transferTime = s.translateBroadcast(from, message)
 	}
 	for _, member := range envelope.Recipients {
-		s.transmit(from, s.nodes[member], message, transferTime)
+		s.transmitMessage(from, s.nodes[member], message, transferTime)
 	}
 }
 
-// publish stands in for broadcast: one hop to each region, and one within it.
-func (s *simulation) publish(from *simulatedNode, block *protocol.Block) {
+// publishBlock stands in for broadcast: one hop to each region, and one within it.
+func (s *simulation) publishBlock(from *simulatedNode, block *protocol.Block) {
 	if from.isLiar {
 		s.publishAsLiar(from, block)
 		return
@@ -64,7 +64,7 @@ func (s *simulation) publish(from *simulatedNode, block *protocol.Block) {
 	message := &catchup.BlockResponse{Block: block}
 	for _, to := range s.nodes {
 		if to != from {
-			s.transmit(from, to, message, relayDelay+s.drawDuration(relayDelay)+getTransferTime(block))
+			s.transmitMessage(from, to, message, relayDelay+s.drawDuration(relayDelay)+getTransferTime(block))
 		}
 	}
 }
@@ -73,9 +73,9 @@ func getTransferTime(block *protocol.Block) time.Duration {
 	return time.Duration(block.BodySizeBytes) * time.Second / linkBytesPerSecond
 }
 
-func (s *simulation) transmit(from, to *simulatedNode, message protocol.Message, delay time.Duration) {
+func (s *simulation) transmitMessage(from, to *simulatedNode, message protocol.Message, delay time.Duration) {
 	if from == to {
-		to.process.runAfter(0, func(p *process) { p.receive(from.member, message) })
+		to.process.runAfter(0, func(p *process) { p.receiveMessage(from.member, message) })
 		return
 	}
 	roundTripTime, copyCount := s.GetRoundTripTime(from.member, to.member), 1
@@ -101,7 +101,7 @@ func (s *simulation) transmit(from, to *simulatedNode, message protocol.Message,
 		s.runAfter(delay*time.Duration(copyIndex+1), func() {
 			to.process.runNow(func(p *process) {
 				if (!from.isLiar && epochNumber <= p.network.GetCurrentEpoch().Number) || p.passesStatelessChecks(message) {
-					p.receive(from.member, message)
+					p.receiveMessage(from.member, message)
 				}
 			})
 		})

@@ -76,7 +76,7 @@ func (n *simulatedNode) getKeys() *protocol.MemberKeys {
 
 func (n *simulatedNode) getLocalTime() time.Time { return n.getTime().Add(n.clockOffset) }
 
-func (n *simulatedNode) start() {
+func (n *simulatedNode) startProcess() {
 	if n.outageCount > 0 || n.process != nil {
 		return
 	}
@@ -87,12 +87,12 @@ func (n *simulatedNode) start() {
 	})
 	p.server = catchup.NewServer(p.store)
 	if err := p.openCore(); err != nil {
-		n.fail(fmt.Errorf("start member %d: %w", n.member, err))
+		n.recordFailure(fmt.Errorf("start member %d: %w", n.member, err))
 		return
 	}
 	n.process = p
 	p.client = newClient(p)
-	p.advance()
+	p.advanceMachine()
 }
 
 func (p *process) openCore() (err error) {
@@ -126,7 +126,7 @@ func (p *process) openCore() (err error) {
 	if p.core, err = consensus.NewCore(config, p.getLocalTime(), stored); err != nil {
 		return err
 	}
-	p.machine, p.sendEnvelope = p.core, func(envelope protocol.Envelope) { p.send(p.simulatedNode, envelope) }
+	p.machine, p.sendEnvelope = p.core, func(envelope protocol.Envelope) { p.routeEnvelope(p.simulatedNode, envelope) }
 	if p.isLiar {
 		hooks := p.NewHooks(p.member, p.fixture.Genesis.StartTime)
 		if hooks.WrapMachine != nil {
@@ -169,7 +169,7 @@ func (p *process) runNow(step func(*process)) {
 	}
 }
 
-func (p *process) receive(from protocol.MemberIndex, message protocol.Message) {
+func (p *process) receiveMessage(from protocol.MemberIndex, message protocol.Message) {
 	if p.filterMessage(from, message) {
 		return
 	}
@@ -185,14 +185,14 @@ func (p *process) receive(from protocol.MemberIndex, message protocol.Message) {
 
 func (p *process) applyEvent(event consensus.Event) {
 	p.machine.ApplyEvent(p.getLocalTime(), event)
-	p.advance()
+	p.advanceMachine()
 }
 
-func (p *process) advance() {
+func (p *process) advanceMachine() {
 	now := p.getLocalTime()
 	output, err := p.machine.Advance(now)
 	if err != nil {
-		p.fail(fmt.Errorf("%w: member %d stopped: %w", ErrSafety, p.member, err))
+		p.recordFailure(fmt.Errorf("%w: member %d stopped: %w", ErrSafety, p.member, err))
 		return
 	}
 	if p.Bug == BugNoSyncBeforeVote {
@@ -207,14 +207,14 @@ func (p *process) advance() {
 		p.startSync()
 	}
 	deadline := p.machine.GetDeadline()
-	if other := p.client.advance(now, output.AcceptedBlocks); !other.IsZero() && other.Before(deadline) {
+	if other := p.client.advanceRouter(now, output.AcceptedBlocks); !other.IsZero() && other.Before(deadline) {
 		deadline = other
 	}
 	if timerAt := p.elapsed + max(deadline.Sub(now), time.Millisecond); p.timerAt <= p.elapsed || timerAt < p.timerAt {
 		p.timerAt = timerAt
 		p.runAfter(timerAt-p.elapsed, func(p *process) {
 			if p.timerAt == timerAt {
-				p.advance()
+				p.advanceMachine()
 			}
 		})
 	}
@@ -257,7 +257,7 @@ func (p *process) releaseOutput(output consensus.Output) {
 		p.sendEnvelope(envelope)
 	}
 	for _, block := range output.ProducedBlocks {
-		p.publish(p.simulatedNode, block)
+		p.publishBlock(p.simulatedNode, block)
 	}
 	for _, commit := range output.Commits {
 		p.lastCommitAt = max(p.lastCommitAt, p.elapsed) + p.drawSyncTime()

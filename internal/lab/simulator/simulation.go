@@ -123,7 +123,7 @@ func Run(config Config) (Result, error) {
 		s.nodes = append(s.nodes, newNode(s, protocol.MemberIndex(member)))
 	}
 	for _, node := range s.nodes {
-		s.runAfter(s.drawDuration(100*time.Millisecond), node.start)
+		s.runAfter(s.drawDuration(100*time.Millisecond), node.startProcess)
 	}
 	for index := range config.Faults {
 		s.scheduleFault(&config.Faults[index])
@@ -136,7 +136,7 @@ func Run(config Config) (Result, error) {
 			break
 		}
 		if s.elapsed >= deadline {
-			s.fail(fmt.Errorf("%w: %w", ErrLiveness, err))
+			s.recordFailure(fmt.Errorf("%w: %w", ErrLiveness, err))
 		}
 	}
 	s.completeResult()
@@ -172,13 +172,13 @@ func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 
 func (s *simulation) getTime() time.Time { return s.fixture.Genesis.StartTime.Add(s.elapsed) }
 
-func (s *simulation) fail(err error) {
+func (s *simulation) recordFailure(err error) {
 	if s.err == nil {
 		s.err = fmt.Errorf("seed %d at %s: %w", s.Seed, s.elapsed, err)
 	}
 }
 
-func (s *simulation) trace(format string, arguments ...any) {
+func (s *simulation) writeTrace(format string, arguments ...any) {
 	if s.Trace != nil {
 		s.Trace("%9.3fs "+format, append([]any{s.elapsed.Seconds()}, arguments...)...)
 	}

@@ -61,7 +61,7 @@ type segmentHeader struct {
 	previousSizeBytes uint32
 }
 
-func (h segmentHeader) encode() []byte {
+func (h segmentHeader) encodeHeader() []byte {
 	var encoded []byte
 	for _, field := range []uint32{segmentMagic, h.number, h.salt, h.previousSizeBytes} {
 		encoded = byteOrder.AppendUint32(encoded, field)
@@ -71,7 +71,7 @@ func (h segmentHeader) encode() []byte {
 
 func decodeSegmentHeader(data []byte, number uint32) (segmentHeader, error) {
 	header := segmentHeader{number: number, salt: byteOrder.Uint32(data[8:]), previousSizeBytes: byteOrder.Uint32(data[12:])}
-	if string(header.encode()) != string(data) {
+	if string(header.encodeHeader()) != string(data) {
 		return header, fmt.Errorf("%w: not the header of segment %d in format version %d", ErrCorrupt, number, formatVersion)
 	}
 	return header, nil

@@ -147,7 +147,7 @@ func (l *Log) rotateSegment() {
 func (l *Log) startSegment(number, previousSizeBytes uint32) error {
 	header := segmentHeader{number: number, salt: rand.Uint32(), previousSizeBytes: previousSizeBytes}
 	if err := durablefile.Replace(l.fs, l.getSegmentPath(number), func(file vfs.File) error {
-		_, err := file.Write(header.encode())
+		_, err := file.Write(header.encodeHeader())
 		return err
 	}); err != nil {
 		return err

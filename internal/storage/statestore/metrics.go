@@ -38,7 +38,7 @@ func newCounter(name, help string, getValue func() uint64) prometheus.Collector 
 	return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
 }
 
-func (m *metrics) register(registerer prometheus.Registerer) error {
+func (m *metrics) registerCollectors(registerer prometheus.Registerer) error {
 	if registerer == nil {
 		return nil
 	}

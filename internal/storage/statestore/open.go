@@ -70,7 +70,7 @@ func openWithLimits(config Config, limits limits) (*Store, error) {
 		err = store.recoverState()
 	}
 	if err == nil {
-		err = store.metrics.register(config.Registerer)
+		err = store.metrics.registerCollectors(config.Registerer)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open state store %s: %w", config.Directory, err), store.Close())

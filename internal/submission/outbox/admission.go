@@ -52,7 +52,7 @@ type backlog struct {
 	bucketStartTime time.Time
 }
 
-func (b *backlog) add(now time.Time, sizeBytes int, logFloor recordlog.Location) *cohort {
+func (b *backlog) addOperation(now time.Time, sizeBytes int, logFloor recordlog.Location) *cohort {
 	if len(b.cohorts) == 0 || now.Sub(b.cohorts[len(b.cohorts)-1].startTime) >= cohortDuration {
 		b.cohorts = append(b.cohorts, &cohort{startTime: now, logFloor: logFloor})
 	}
@@ -62,7 +62,7 @@ func (b *backlog) add(now time.Time, sizeBytes int, logFloor recordlog.Location)
 	return newest
 }
 
-func (b *backlog) remove(from *cohort, sizeBytes int) {
+func (b *backlog) removeOperation(from *cohort, sizeBytes int) {
 	from.count--
 	b.count, b.sizeBytes = b.count-1, b.sizeBytes-sizeBytes
 }

@@ -29,7 +29,7 @@ func (m queueModel) runModel(duration time.Duration) (latencies []time.Duration,
 	var queue []waiting
 	measured, startTime := &backlog{maxCount: maxBacklogCount, maxSizeBytes: maxBacklogSizeBytes}, time.Unix(1000, 0)
 	for range m.stuckCount {
-		measured.add(startTime, 0, recordlog.Location{})
+		measured.addOperation(startTime, 0, recordlog.Location{})
 	}
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
 		now, arrivalCount := startTime.Add(elapsed), m.rate/10
@@ -41,7 +41,7 @@ func (m queueModel) runModel(duration time.Duration) (latencies []time.Duration,
 			if refusal != nil || measured.checkCapacity(1, 500) != nil {
 				refusedCount++
 			} else {
-				queue = append(queue, waiting{elapsed, measured.add(now, 500, recordlog.Location{})})
+				queue = append(queue, waiting{elapsed, measured.addOperation(now, 500, recordlog.Location{})})
 			}
 		}
 		stepCount := max(1, m.stepsPerCommit)
@@ -50,7 +50,7 @@ func (m queueModel) runModel(duration time.Duration) (latencies []time.Duration,
 		}
 		count := 0
 		for ; count < stepCount*m.capacity/10 && len(queue) > 0 && elapsed-queue[0].acceptTime >= m.latency; count, queue = count+1, queue[1:] {
-			measured.remove(queue[0].cohort, 500)
+			measured.removeOperation(queue[0].cohort, 500)
 			latencies = append(latencies, elapsed-queue[0].acceptTime)
 		}
 		measured.recordCommit(now, count, m.roundTripTime)

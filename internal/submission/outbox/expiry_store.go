@@ -46,12 +46,12 @@ func openExpiryStore(config Config) (*expiryStore, error) {
 		err = iterator.Close()
 	}
 	if err != nil {
-		return nil, errors.Join(store.describeError(err), store.close())
+		return nil, errors.Join(store.describeError(err), store.closeDatabase())
 	}
 	return store, nil
 }
 
-func (e *expiryStore) close() error { return e.describeError(e.database.Close()) }
+func (e *expiryStore) closeDatabase() error { return e.describeError(e.database.Close()) }
 
 func (e *expiryStore) describeError(err error) error {
 	if err == nil {
@@ -79,8 +79,8 @@ func decodeExpiry(value []byte) (Expiry, error) {
 	})
 }
 
-// add durably and atomically stores that checkpoint proved operations expired.
-func (e *expiryStore) add(operations []*protocol.Operation, checkpoint protocol.Checkpoint) error {
+// storeExpiries durably and atomically stores that checkpoint proved operations expired.
+func (e *expiryStore) storeExpiries(operations []*protocol.Operation, checkpoint protocol.Checkpoint) error {
 	if len(operations) == 0 {
 		return nil
 	}
@@ -103,7 +103,7 @@ func (e *expiryStore) add(operations []*protocol.Operation, checkpoint protocol.
 	return e.describeError(batch.Commit(pebble.Sync))
 }
 
-func (e *expiryStore) find(key protocol.OperationKey) (State, bool, error) {
+func (e *expiryStore) findExpiry(key protocol.OperationKey) (State, bool, error) {
 	if e.isEmpty {
 		return State{}, false, nil
 	}

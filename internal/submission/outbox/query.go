@@ -143,7 +143,7 @@ func (s *Service) findAttemptLocked(key protocol.OperationKey) (Result, bool, er
 		if record := s.records[key]; record != nil {
 			return Result{State: State{Operation: record.operation}, record: record}, true, nil
 		}
-		state, isFound, err = s.expiries.find(key)
+		state, isFound, err = s.expiries.findExpiry(key)
 	}
 	if err != nil {
 		s.stopLocked(err)

@@ -36,7 +36,7 @@ func (s *Service) addRecordLocked(now time.Time, operation *protocol.Operation, 
 		}
 		return existing
 	}
-	added := &record{operation: operation, sizeBytes: sizeBytes, group: group, cohort: s.backlog.add(now, sizeBytes, s.lastLocation)}
+	added := &record{operation: operation, sizeBytes: sizeBytes, group: group, cohort: s.backlog.addOperation(now, sizeBytes, s.lastLocation)}
 	s.records[key] = added
 	s.memberCounts[key.Member]++
 	s.minExpiryMs = min(s.minExpiryMs, operation.ExpiresAtMs)
@@ -55,7 +55,7 @@ func (s *Service) endRecordLocked(resolved *record, resolution Result) {
 	}
 	delete(s.records, resolved.operation.GetKey())
 	s.memberCounts[resolved.operation.Member]--
-	s.backlog.remove(resolved.cohort, resolved.sizeBytes)
+	s.backlog.removeOperation(resolved.cohort, resolved.sizeBytes)
 }
 
 // runResolver applies commits to the records, and deletes the log segments that they make obsolete.
@@ -154,7 +154,7 @@ func (s *Service) sweepRecordsLocked(hasGap bool) error {
 		}
 	}
 	slices.SortFunc(expired, func(a, b *protocol.Operation) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-	if err := s.expiries.add(expired, s.final.Checkpoint); err != nil {
+	if err := s.expiries.storeExpiries(expired, s.final.Checkpoint); err != nil {
 		return err
 	}
 	for _, operation := range expired {

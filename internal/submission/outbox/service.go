@@ -130,7 +130,7 @@ func Open(config Config) (*Service, error) {
 	}
 	logDirectory := config.FS.PathJoin(config.Directory, "log")
 	if s.log, err = recordlog.Open(config.FS, logDirectory, recordlog.Options{SegmentSizeBytes: segmentSizeBytes}); err != nil {
-		return nil, errors.Join(fmt.Errorf("open the outbox: %w", err), s.expiries.close())
+		return nil, errors.Join(fmt.Errorf("open the outbox: %w", err), s.expiries.closeDatabase())
 	}
 	if err := s.restoreRecords(); err != nil {
 		return nil, errors.Join(fmt.Errorf("restore the outbox from %s: %w", logDirectory, err), s.closeFiles())
@@ -147,14 +147,14 @@ func (s *Service) Run(ctx context.Context) error {
 	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver} {
 		group.Go(func() error {
 			if err := run(); err != nil {
-				s.stop(err)
+				s.stopService(err)
 			}
 			return nil
 		})
 	}
 	select {
 	case <-ctx.Done():
-		s.stop(errStopped)
+		s.stopService(errStopped)
 	case <-s.stopped:
 	}
 	_ = group.Wait() // The first failure is in s.err.
@@ -164,9 +164,9 @@ func (s *Service) Run(ctx context.Context) error {
 	return errors.Join(s.err, s.closeFiles())
 }
 
-func (s *Service) closeFiles() error { return errors.Join(s.log.Close(), s.expiries.close()) }
+func (s *Service) closeFiles() error { return errors.Join(s.log.Close(), s.expiries.closeDatabase()) }
 
-func (s *Service) stop(err error) {
+func (s *Service) stopService(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stopLocked(err)

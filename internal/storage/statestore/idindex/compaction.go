@@ -40,7 +40,7 @@ func (i *Index) flushMemtables(oldest *memtable) error {
 		i.startMergesLocked()
 		i.changed.Broadcast()
 		i.mutex.Unlock()
-		flushed.release()
+		flushed.releaseMemory()
 	}
 	return nil
 }
@@ -91,7 +91,7 @@ func (i *Index) mergeRuns(inputs []*run) error {
 	i.mutex.Unlock()
 	// A crash may leave some inputs. Open removes them, because merged covers their positions.
 	for _, input := range inputs {
-		err = errors.Join(err, input.release(), i.config.FS.Remove(input.path))
+		err = errors.Join(err, input.releaseResources(), i.config.FS.Remove(input.path))
 	}
 	return err
 }

@@ -33,7 +33,7 @@ func (i *Index) DeleteBefore(position uint64) (err error) {
 	i.runs = slices.Delete(i.runs, 0, count)
 	i.mutex.Unlock()
 	for _, current := range deleted {
-		err = errors.Join(err, current.release(), i.config.FS.Remove(current.path))
+		err = errors.Join(err, current.releaseResources(), i.config.FS.Remove(current.path))
 	}
 	return err
 }

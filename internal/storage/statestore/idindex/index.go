@@ -255,10 +255,10 @@ func (i *Index) Close() (err error) {
 	i.runs, i.memtables = nil, []*memtable{{}}
 	i.mutex.Unlock()
 	for _, table := range memtables {
-		table.release()
+		table.releaseMemory()
 	}
 	for _, current := range runs {
-		err = errors.Join(err, current.release())
+		err = errors.Join(err, current.releaseResources())
 	}
 	return err
 }

@@ -75,7 +75,7 @@ func (m *memtable) iterateInRunOrder(key hashKey) iter.Seq2[uint64, *entry] {
 	}
 }
 
-func (m *memtable) release() {
+func (m *memtable) releaseMemory() {
 	offheap.Free(m.entries)
 	offheap.Free(m.slots)
 }

@@ -65,7 +65,7 @@ type runFooter struct {
 
 var footerSizeBytes = binary.Size(runFooter{}) + 4
 
-func (f *runFooter) encode() []byte {
+func (f *runFooter) encodeFooter() []byte {
 	encoded, err := binary.Append(nil, binary.LittleEndian, f)
 	if err != nil {
 		panic(err) // Every field has a fixed size.
@@ -115,7 +115,7 @@ func (r *run) readFooter(positions positionRange) error {
 	if _, err := binary.Decode(encoded, binary.LittleEndian, &r.runFooter); err != nil {
 		return err
 	}
-	if string(r.encode()) != string(encoded) || r.Version != formatVersion || r.Positions != positions ||
+	if string(r.encodeFooter()) != string(encoded) || r.Version != formatVersion || r.Positions != positions ||
 		r.PageCount*pageSizeBytes+r.FilterSizeBytes != uint64(offset) {
 		return fmt.Errorf("%w: the footer is not that of this run in format version %d", durablefile.ErrCorrupt, formatVersion)
 	}
@@ -166,8 +166,8 @@ func (r *run) findConsumption(hash uint64, target *entry) (latest ledger.Consump
 	}
 }
 
-// release frees a run that look-ups can no longer reach.
-func (r *run) release() error {
+// releaseResources frees a run that look-ups can no longer reach.
+func (r *run) releaseResources() error {
 	offheap.Free(r.filter)
 	r.readers.Wait()
 	return r.file.Close()

@@ -96,6 +96,6 @@ func (w *runWriter) finishRun() error {
 	w.writeBytes(w.buffer[:len(w.buffer)-pageSizeBytes])
 	w.FilterSizeBytes, w.FilterChecksum = uint64(len(w.filter)), durablefile.ComputeChecksum(0, w.filter)
 	w.writeBytes(w.filter)
-	w.writeBytes(w.encode())
+	w.writeBytes(w.encodeFooter())
 	return w.err
 }
