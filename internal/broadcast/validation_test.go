@@ -103,6 +103,8 @@ func TestEquivocationAndForwardingAreBoundedPerSlot(t *testing.T) {
 func TestUntimelyFloodIsBoundedAndSparesTimelyBlocks(t *testing.T) {
 	runIsolated(t, func(t *testing.T, network *testNetwork, receiver *testNode) {
 		slots := network.listSlotsOfOneProducer(100)
+		// The schedule depends on the genesis hash, so the first slot can be later than clockTolerance.
+		network.advanceTime(time.Until(network.network.GetSlotTime(slots[0])))
 		block := network.buildBlock(slots[0], 60_000)
 		shards := network.buildShards(block, nil)
 		receiver.expectAccepted(5, shards[:9]...)
