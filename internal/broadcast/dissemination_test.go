@@ -150,7 +150,7 @@ func TestWrongClockDoesNotStopDissemination(t *testing.T) {
 	})
 }
 
-// TestMeasureDissemination prints the table of docs/network.md. Delays are virtual time.
+// TestMeasureDissemination prints the table of journal/broadcast.md. Delays are virtual time.
 func TestMeasureDissemination(t *testing.T) {
 	if *measuredBlockCount == 0 {
 		t.Skip("run with -measure BLOCK_COUNT")
