@@ -6,17 +6,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/node"
 )
-
-// heapLimitBytes makes the collector work harder before the heap and the state store's off-heap
-// tables reach 2 GiB. Only a long backlog comes near it.
-const heapLimitBytes = 1200 << 20
 
 func newNodeCommand() *cobra.Command {
 	return NewNodeCommand(func(*cobra.Command, string, *node.Config) error { return nil })
@@ -33,7 +28,7 @@ func NewNodeCommand(prepare func(command *cobra.Command, configPath string, conf
 		}
 		slog.SetDefault(nodeConfig.Logger) // Libraries log through the default logger.
 		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(heapLimitBytes)
+			go runHeapLimitUpdates(command.Context())
 		}
 		if err := prepare(command, *configPath, &nodeConfig); err != nil {
 			return err

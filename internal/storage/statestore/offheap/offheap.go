@@ -4,6 +4,7 @@ package offheap
 
 import (
 	"fmt"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +12,11 @@ import (
 
 // minMappedSizeBytes is the size from which an array gets its own mapping.
 const minMappedSizeBytes = 16 << 10
+
+var mappedBytes atomic.Int64
+
+// GetMappedBytes returns the size of the process's arrays that are outside the Go heap.
+func GetMappedBytes() int64 { return mappedBytes.Load() }
 
 // Allocate returns count zero elements. T must not contain pointers. A page of the array becomes
 // resident when it is first written. Like make, Allocate panics if no memory is left.
@@ -23,6 +29,7 @@ func Allocate[T any](count int) []T {
 	if err != nil {
 		panic(fmt.Errorf("map %d bytes of memory: %w", sizeBytes, err))
 	}
+	mappedBytes.Add(int64(sizeBytes))
 	return unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), count)
 }
 
@@ -35,4 +42,5 @@ func Free[T any](array []T) {
 	if err := unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(array))), sizeBytes)); err != nil {
 		panic(fmt.Errorf("unmap %d bytes of memory: %w", sizeBytes, err))
 	}
+	mappedBytes.Add(-int64(sizeBytes))
 }
