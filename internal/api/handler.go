@@ -21,11 +21,11 @@ import (
 
 // maxConcurrentRequestCount bounds the /v1 requests in progress, nearly all of which wait for
 // finality. Further ones get 429.
-const maxConcurrentRequestCount = 50_000
+const maxConcurrentRequestCount = 20_000
 
 // maxWaitingRequestCount is the number of requests in progress above which a submission is answered
 // without its wait. Each holds about 20 KB, so a stall would otherwise fill the heap.
-const maxWaitingRequestCount = 20_000
+const maxWaitingRequestCount = 16_000
 
 type server struct {
 	Config

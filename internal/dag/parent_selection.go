@@ -19,11 +19,11 @@ const (
 	maxAncestorCandidates = 1024
 )
 
-// A slice takes about as long to execute and to download as a block at peak load. Every node executes
+// A slice takes about as long to execute as two slots at peak load. Every node executes
 // each competing chain block with its slice, so larger ones delay votes by seconds (journal/cluster-runs.md).
 const (
-	maxSliceOperations = 6000
-	maxSliceBytes      = 4 << 20
+	maxSliceOperations = 3000
+	maxSliceBytes      = 2 << 20
 )
 
 var errParentLimit = errors.New("parent limit reached")

@@ -173,6 +173,7 @@ func (n *node) runCommits(ctx context.Context) error {
 				return err
 			}
 			n.submissions.HandleCommit(commit.Diffs)
+			n.submissions.WaitForResolver(ctx)
 			n.localEvents.addEvent(consensus.CommitEvent{Commit: commit})
 			for _, diff := range commit.Diffs {
 				n.blocks.Release(diff.Blocks)

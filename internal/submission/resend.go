@@ -21,8 +21,9 @@ const (
 	// of its block.
 	bypassDelayMs = 2000
 
-	// The rates of deferred resends. A message costs at least minDeferredCostBytes.
-	deferredBytesPerSecond = 128 << 10
+	// The rates of deferred resends. The lower one also applies to the batches of an old branch, which
+	// every member has after a partition and which is usually being merged anyway. A message costs at least minDeferredCostBytes.
+	deferredBytesPerSecond = 2 << 20
 	stalledBytesPerSecond  = 64 << 10
 	minDeferredCostBytes   = 8 << 10
 )
@@ -229,8 +230,7 @@ func (r *Router) sendResends(now time.Time) {
 
 // sendDeferred resends to one producer at a time and at a bounded rate, so that neither a stall nor
 // a branch that merges slowly multiplies traffic.
-func (r *Router) sendDeferred(now time.Time) {
-	queue, bytesPerSecond := &r.deferred, time.Duration(deferredBytesPerSecond)
+func (r *Router) sendDeferred(now time.Time, queue *deferredQueue, bytesPerSecond time.Duration) {
 	if r.isStalled(now) {
 		bytesPerSecond = stalledBytesPerSecond
 	}
@@ -272,7 +272,7 @@ func (r *Router) collectBypassedBatches(now time.Time) {
 			if collected = (&dispatch{roundCount: 1, failureCount: 2}); isRecent && !r.isStalled(now) {
 				r.resends = append(r.resends, collected)
 			} else {
-				r.deferred.dispatches = append(r.deferred.dispatches, collected)
+				r.bypassed.dispatches = append(r.bypassed.dispatches, collected)
 			}
 		}
 		included.isIncluded = false

@@ -71,7 +71,8 @@ type Router struct {
 	dispatches []*dispatch // Those that await a block, oldest first.
 	resends    []*dispatch // Those that failed and leave at once.
 	deferred   deferredQueue
-	inclusions []inclusion // Oldest first.
+	bypassed   deferredQueue // Batches that are in an old, unmerged branch.
+	inclusions []inclusion   // Oldest first.
 
 	envelopes  []protocol.Envelope
 	deadline   time.Time
@@ -168,7 +169,8 @@ func (r *Router) Advance(now time.Time) []protocol.Envelope {
 	r.expireAttempts(now)
 	r.sendResends(now)
 	r.sendNewBatches(now)
-	r.sendDeferred(now)
+	r.sendDeferred(now, &r.deferred, deferredBytesPerSecond)
+	r.sendDeferred(now, &r.bypassed, stalledBytesPerSecond)
 	for _, awaited := range r.dispatches {
 		for _, pending := range awaited.attempts {
 			r.lowerDeadline(r.getOverdueTime(pending))
@@ -180,7 +182,8 @@ func (r *Router) Advance(now time.Time) []protocol.Envelope {
 // resetTiming drops everything that refers to a future which the clock has stepped back from. The
 // router would otherwise wait for the length of the step.
 func (r *Router) resetTiming(now time.Time) {
-	r.history, r.closedSlot, r.lastCommitTime, r.deferred.lastSendTime = newProducerHistory(r.config.Network, now), 0, now, time.Time{}
+	r.history, r.closedSlot, r.lastCommitTime = newProducerHistory(r.config.Network, now), 0, now
+	r.deferred.lastSendTime, r.bypassed.lastSendTime = time.Time{}, time.Time{}
 	clear(r.bookings)
 	for _, awaited := range r.dispatches {
 		awaited.attempts = nil

@@ -199,6 +199,15 @@ func (s *Service) HandleCommit(diffs []*ledger.Diff) {
 	}
 }
 
+// WaitForResolver returns once few commits are queued. Each holds its blocks in memory, so the caller
+// of HandleCommit must not run far ahead during a long catch-up.
+func (s *Service) WaitForResolver(ctx context.Context) {
+	const maxCommitCount = 2
+	for ctx.Err() == nil && max(len(s.commits), len(s.routerCommits)) >= maxCommitCount {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func offerEvent[T any](s *Service, queue chan<- T, event T) {
 	select {
 	case queue <- event:
