@@ -9,8 +9,12 @@ block. With one shard per member of a region, each node would handle 800 message
 ## Trees against shards
 
 Both are built, behind `Mode`. `go test ./internal/broadcast -v -run Measure -measure 30` runs the real code in virtual
-time, so the shared machine does not affect it; docs/network.md describes the model. It has no TCP slow start, which
+time, so the shared machine does not affect it. It has no TCP slow start, which
 flatters the tree: that sends a whole block over each connection. Delays exclude pulled and unreached members.
+
+The model has round trips of 20 ms within and 200 ms between regions, 65 µs per message and 7 µs per KB to send, and no TCP effects or coding
+time. A random third of the members is faulty: dead ones are known to be, and silent ones appear live. Bytes and messages
+are received per member and block, and peak upload is that of the busiest member for one block.
 
 | Members | Block KB | Fault | Mode | Bytes / payload | Messages | Peak upload / payload | p50 ms | p99 ms | Pulled % | Unreached % |
 |---|---|---|---|---|---|---|---|---|---|---|

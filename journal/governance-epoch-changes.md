@@ -62,3 +62,17 @@ It now names a separate wire version. No second version exists, so an upgrade be
 - **The node tries an action before sending it,** because an entry records only `FF01` and no reason.
 - **Admission grants no role.** The new node cannot connect before it, so it would begin as an absent signer.
 - **Found by the test:** a removed member's status reported -1 connected peers, because it subtracted itself.
+
+## Latency during changes
+
+`lindqvist-lab bench --scenario NAME --rate 2000 --accounts 1000000`: 16 nodes on `wan` for 200 s, on one shared and
+overloaded machine, with seeds 1 and 2. The history checker found no violation. Transfers at a node that is down or cut off
+are [left out](../docs/benchmarking.md#how-figures-are-measured). A committee change takes 4 to 5 s if all members vote at once.
+
+| Scenario | Overall p99 | p99 of the worst phase and region | Limit |
+|---|---|---|---|
+| `committee-change` | 1.7 s, 1.4 s | 2.0 s, 1.8 s | 12 s |
+| `rolling-restart` | 2.4 s, 1.2 s | 3.0 s, 1.7 s | 6 s |
+| `key-rotation`, seed 1 | 2.7 s | 3.8 s | 12 s |
+
+The first `rolling-restart` run missed the 3 s limit of its lead-in, with 3.03 s before any restart.

@@ -98,3 +98,24 @@ Still open: an empty node loads the opening balances only to discard them, and f
 
 The first process test of the fallback never saw a snapshot. The node was 9 s behind, below the 15 s from which it asks for
 history, so it fetched blocks by hash, and the peers' last log segment still had them. The test now stays down for longer.
+
+## Runs of the join benchmark
+
+Four signers run on one AMD EPYC machine with emulated `wan` delays, on 20 shared cores. Other work oversubscribed
+them at least fourfold in the second and third runs. One signer falsifies every chunk and history response. The load is 8,000 transfers/s with 400-byte memos.
+
+```sh
+lindqvist-lab join --data-dir /dev/shm/join   # 23 GB, 10 to 15 minutes
+lindqvist-lab join --accounts 1000000 --entries 0 --duration 9m --time-scale 20 --retention 3m
+GOMAXPROCS=1 lindqvist-lab join --entries 4000000 --duration 4m30s
+```
+
+| Run | Figure | Result |
+|---|---|---|
+| First | Start to `ready`, at 10 million accounts and 30 million entries (limits: 180 s, 2 GiB) | 61 s, 1,069 MiB; the serving nodes' p99 stayed at 1.07 to 1.14 s |
+| Second | Disk without own entries, from minute 5 to 9 | 1,229 to 1,458 MiB with no trend; it grew by 270 MiB a minute before |
+| Third | One snapshot of 10 million accounts on one core | 7 s; p99 1.19 to 1.25 s, as before it; no rise in memory |
+| Third | Replay of 6.7 million entries on one core | 73 s, 1,059 MiB |
+
+`lindqvist-lab bench` checks the whole history of such a join, given `--merge-depth 20s --max-replay-entries 1000` and a
+[fault schedule](../docs/benchmarking.md#fault-format) with `wipe` and `restart`.
