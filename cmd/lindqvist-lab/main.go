@@ -15,7 +15,7 @@ func main() {
 	root := &cobra.Command{Use: "lindqvist-lab", Short: "Benchmarks, emulated networks and fault injection for Lindqvist"}
 	root.AddCommand(
 		labcommands.NewBenchCommand(), labcommands.NewHostCommand(), labcommands.NewDevnetCommand(), labcommands.NewNodeCommand(),
-		labcommands.NewSimulateCommand(), labcommands.NewJoinCommand(), operatorcommands.NewVersionCommand(),
+		labcommands.NewSimulateCommand(), labcommands.NewJoinCommand(), labcommands.NewCheckPromisesCommand(), operatorcommands.NewVersionCommand(),
 	)
 	os.Exit(operatorcommands.Execute(root))
 }

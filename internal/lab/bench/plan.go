@@ -176,7 +176,7 @@ func (p *Plan) resolveFaults() (err error) {
 		switch fault.Action {
 		case labnet.ActionLie:
 			p.lyingMembers = append(p.lyingMembers, fault.Members...)
-		case labnet.ActionWipe:
+		case labnet.ActionWipe, labnet.ActionRestoreDisk:
 			p.wipedMembers = append(p.wipedMembers, fault.Members...)
 		}
 	}

@@ -15,6 +15,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/devnet"
 )
 
+const diskCopySuffix = ".copy"
+
 // Cluster is the lab nodes that run on this machine. Nodes, Stop and CheckNodes come from Devnet.
 type Cluster struct {
 	*devnet.Devnet
@@ -87,7 +89,7 @@ func collapseFaults(faults []Fault, elapsed time.Duration) []Fault {
 		}
 		for _, member := range fault.Members {
 			switch {
-			case fault.Action == ActionKill || fault.Action == ActionWipe:
+			case fault.Action == ActionKill || fault.Action == ActionCopyDisk || fault.LosesData():
 				actions[member] = ActionKill
 			case fault.Action == ActionRestart || (fault.Action != ActionLie && actions[member] != ActionKill):
 				actions[member] = fault.Action
@@ -128,11 +130,29 @@ func (c *Cluster) applyAction(action string, index int) error {
 	if err := c.KillNode(index); err != nil {
 		return err
 	}
+	dataDirectory := c.Nodes[index].DataDirectory
 	switch action {
 	case ActionWipe:
-		return os.RemoveAll(c.Nodes[index].DataDirectory)
+		return os.RemoveAll(dataDirectory)
+	case ActionCopyDisk:
+		return replaceDirectory(dataDirectory+diskCopySuffix, dataDirectory)
+	case ActionRestoreDisk:
+		return replaceDirectory(dataDirectory, dataDirectory+diskCopySuffix)
 	case ActionRestart:
 		return c.StartNode(index)
 	}
 	return nil
+}
+
+func replaceDirectory(destination, source string) error {
+	if _, err := os.Stat(source); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(destination); err != nil {
+		return err
+	}
+	if err := os.Mkdir(destination, 0o700); err != nil {
+		return err
+	}
+	return os.CopyFS(destination, os.DirFS(source))
 }

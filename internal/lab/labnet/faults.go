@@ -22,6 +22,10 @@ const (
 	ActionResume  = "resume"
 	// ActionWipe kills the nodes and deletes their data directories. They stay down until a restart.
 	ActionWipe = "wipe"
+	// ActionCopyDisk kills the nodes and copies their data directories, and ActionRestoreDisk kills
+	// them and replaces the directories with those copies. They stay down until a restart.
+	ActionCopyDisk    = "copy-disk"
+	ActionRestoreDisk = "restore-disk"
 	// ActionPartition separates Sides from each other, and replaces any earlier partition. A member
 	// on no side reaches all.
 	ActionPartition = "partition"
@@ -30,7 +34,7 @@ const (
 	ActionLie = "lie"
 )
 
-var actions = []string{ActionKill, ActionRestart, ActionPause, ActionResume, ActionWipe, ActionPartition, ActionHeal, ActionLie, ActionCommittee, ActionRemove, ActionRotate}
+var actions = []string{ActionKill, ActionRestart, ActionPause, ActionResume, ActionWipe, ActionCopyDisk, ActionRestoreDisk, ActionPartition, ActionHeal, ActionLie, ActionCommittee, ActionRemove, ActionRotate}
 
 // maxFaultSeconds keeps every offset far from the overflow of time.Duration.
 const maxFaultSeconds = 365 * 24 * 3600
@@ -47,6 +51,9 @@ type Fault struct {
 
 // GetOffset returns AtSeconds as a duration.
 func (f Fault) GetOffset() time.Duration { return time.Duration(f.AtSeconds * float64(time.Second)) }
+
+// LosesData reports whether the fault discards what its members' nodes have stored.
+func (f Fault) LosesData() bool { return f.Action == ActionWipe || f.Action == ActionRestoreDisk }
 
 // ReadFaults reads a JSON array of faults, and returns them in order of time.
 func ReadFaults(path string) ([]Fault, error) {

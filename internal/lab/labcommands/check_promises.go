@@ -1,0 +1,53 @@
+package labcommands
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/internal/lab/promisecheck"
+)
+
+// NewCheckPromisesCommand returns the command that records clients under faults and checks each promise.
+func NewCheckPromisesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "check-promises", Short: "Record clients while nodes fail, and check the record against each promise", Args: cobra.NoArgs,
+		Long: "Record clients while nodes fail, and check the record against each promise.\n\n" +
+			"The cluster and the faults are those of `bench` with the same flags. The traffic is its own: --rate defaults to 3,000,\n" +
+			"and the load lasts until 20 s after the last fault, or for --duration if that ends after the last fault.\n" +
+			"The exit code is 3 on a violation and 1 on an error.",
+	}
+	buildPlan := AddScenarioFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		plan, err := buildPlan()
+		rate, rateErr := command.Flags().GetFloat64("rate")
+		duration, durationErr := command.Flags().GetDuration("duration")
+		if err = errors.Join(err, rateErr, durationErr); err != nil {
+			return err
+		}
+		verdicts, err := promisecheck.Run(command.Context(), promisecheck.Options{
+			Spec: plan.Spec, LoadStart: plan.GetLoadStart(), RatePerSecond: rate, Duration: duration, Progress: command.ErrOrStderr(),
+		})
+		return errors.Join(writeVerdicts(command.OutOrStdout(), verdicts), err)
+	}
+	return command
+}
+
+// writeVerdicts returns errViolation if a promise was violated.
+func writeVerdicts(output io.Writer, verdicts []promisecheck.Verdict) (err error) {
+	for _, verdict := range verdicts {
+		result := "held"
+		if verdict.ViolationCount > 0 {
+			result, err = fmt.Sprintf("%d VIOLATED", verdict.ViolationCount), errViolation
+		} else if verdict.CheckCount == 0 {
+			result = "not exercised"
+		}
+		fmt.Fprintf(output, "%-15s %-14s %8d checks  %s\n", verdict.Name, result, verdict.CheckCount, verdict.Promise)
+		for _, example := range verdict.Examples {
+			fmt.Fprintln(output, "    "+example)
+		}
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package promisecheck
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+)
+
+func (a *answer) hasCode(codes ...string) bool {
+	return a.problem != nil && slices.Contains(codes, a.problem.Code)
+}
+
+// isRefused excludes a lost response and a node that is shutting down, which may have stored the transfer.
+func (a *answer) isRefused() bool {
+	return a.problem != nil && !a.hasCode(client.CodeUnavailable, client.CodeInternalError, client.CodeHistoryPruned)
+}
+
+func (a *answer) isAcknowledged() bool { return !a.isLookup && a.state.status != "" }
+
+// isRememberedBy reports whether the node of later gave the answer a before, and has kept its disk.
+func (c *checker) isRememberedBy(a, later *origin) bool {
+	return a.node == later.node && a.receivedAt.Before(later.sentAt) && !c.schedules[a.node].losesDisk(a.sentAt, later.receivedAt)
+}
+
+// findUnresolvedAnswers returns an acknowledgement of each transfer that has neither an entry nor an
+// expiry, unless the node has lost its disk since or stays down.
+func (c *checker) findUnresolvedAnswers() (unresolved []answer) {
+	for id, answers := range c.answersByID {
+		if c.entriesByID[id] != nil {
+			continue
+		}
+		index := slices.IndexFunc(answers, func(item *answer) bool {
+			schedule := &c.schedules[item.node]
+			return item.isAcknowledged() && !schedule.isDown && !schedule.losesDisk(item.sentAt, c.loadStart.Add(maxDuration)) &&
+				!slices.ContainsFunc(answers, func(other *answer) bool {
+					return other.state.status == client.StatusExpired && other.state.expiresAtMs >= item.state.expiresAtMs
+				})
+		})
+		if index >= 0 {
+			unresolved = append(unresolved, *answers[index])
+		}
+	}
+	return unresolved
+}
+
+func (c *checker) checkAcknowledgements() {
+	for _, item := range c.findUnresolvedAnswers() {
+		c.assertTrue(false, item.origin, "%v never became terminal", item.state)
+	}
+	for _, answers := range c.answersByID {
+		for _, item := range answers {
+			if item.isAcknowledged() {
+				c.assertTrue(!slices.ContainsFunc(answers, func(later *answer) bool {
+					return later.hasCode(client.CodeNotFound) && c.isRememberedBy(item.origin, later.origin)
+				}), item.origin, "acknowledged %v, and later answered 404", &item.state)
+			}
+		}
+	}
+}
+
+func (c *checker) checkIDs() {
+	for index := range c.ledger {
+		if item := &c.ledger[index]; c.isHonestDebtor(item.content) {
+			c.assertTrue(c.entriesByID[item.id] == item, nil, "%v repeats the ID of %v", item, c.entriesByID[item.id])
+			c.assertTrue(slices.ContainsFunc(c.answersByID[item.id], func(sent *answer) bool {
+				return !sent.isLookup && sent.request == item.content && !sent.isRefused()
+			}), nil, "%v was never sent, or always refused", item)
+		}
+	}
+	for _, answers := range c.answersByID {
+		for _, item := range answers {
+			switch {
+			case item.isAcknowledged():
+				c.assertTrue(item.state.content == item.request, item.origin, "a submission of amount %d was answered with %v", item.request.amount, &item.state)
+			case item.state.status != "":
+				c.assertTrue(item.state.id == item.request.id, item.origin, "a lookup of %s was answered with %v", item.request.id, &item.state)
+			case item.hasCode(client.CodeIDConflict):
+				c.assertTrue(slices.ContainsFunc(answers, func(other *answer) bool { return other.request != item.request }),
+					item.origin, "ID %s has a conflict, but was sent with one content only: %s", item.request.id, item.problem.Detail)
+			case !item.isLookup && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded):
+				c.assertTrue(!slices.ContainsFunc(answers, func(earlier *answer) bool {
+					return earlier.state.hasFinalPosition() && earlier.state.content == item.request && c.isRememberedBy(earlier.origin, item.origin)
+				}), item.origin, "a repeat of the final transfer %s was refused: %s", item.request.id, item.problem.Detail)
+			}
+		}
+	}
+}
+
+func (c *checker) checkExpiries() {
+	for _, item := range c.entriesByID {
+		c.assertTrue(item.executedAtMs <= item.expiresAtMs, nil, "%v executed %d ms after its expiry", item, item.executedAtMs-item.expiresAtMs)
+	}
+	c.visitStates(func(source *origin, expired *state) {
+		if expired.status != client.StatusExpired {
+			return
+		}
+		c.assertTrue(source.receivedAt.IsZero() || source.receivedAt.Add(clockError).After(time.UnixMilli(expired.expiresAtMs)), source, "%v precedes its expiry", expired)
+		item := c.entriesByID[expired.id]
+		c.assertTrue(item == nil || item.content != expired.content || (item.expiresAtMs > expired.expiresAtMs &&
+			slices.ContainsFunc(c.answersByID[item.id], func(sent *answer) bool { return sent.requestedExpiryMs == item.expiresAtMs })),
+			source, "reported %v, but the ledger has %v without a later explicit expiry", expired, item)
+	})
+}
+
+func (c *checker) checkMemos() {
+	c.visitStates(func(source *origin, actual *state) {
+		if !c.isHonestDebtor(actual.content) {
+			return
+		}
+		var expected uint32
+		if actual.involvesMember(devnet.GetMemberName(source.node)) {
+			expected = computeChecksum(actual.getMemo())
+		}
+		c.assertTrue(actual.memoChecksum == expected, source, "%v has memo checksum %d, expected %d", actual, actual.memoChecksum, expected)
+	})
+}
+
+func (c *checker) checkErrors() {
+	for _, err := range c.nodeExits {
+		c.assertTrue(false, nil, "%v", err)
+	}
+	for _, item := range c.problems {
+		isRefusal := item.Status == http.StatusTooManyRequests || item.Status == http.StatusServiceUnavailable
+		c.assertTrue(item.Code != "" && item.Code != client.CodeInternalError && (!isRefusal || (item.IsRetryable && item.hasRetryAfter)),
+			item.origin, "HTTP %d with code %q, retryable %t, Retry-After %t: %s", item.Status, item.Code, item.IsRetryable, item.hasRetryAfter, item.Detail)
+	}
+	for index := range c.answers {
+		item := &c.answers[index]
+		switch isPermanent := item.problem != nil && !item.problem.IsRetryable; {
+		case item.isMalformed:
+			c.assertTrue(item.state.status == "" && (!isPermanent || item.hasCode(client.CodeInvalidField) && item.problem.Field != ""),
+				item.origin, "an amount with three decimal digits got status %q and problem %v", item.state.status, item.problem)
+		case isPermanent:
+			isPastExpiry := item.problem.Reason == "DT01" && item.requestedExpiryMs != 0 && item.receivedAt.Add(clockError).After(time.UnixMilli(item.requestedExpiryMs))
+			c.assertTrue(isPastExpiry || item.hasCode(client.CodeIDConflict, client.CodeBatchRefused, client.CodeHistoryPruned),
+				item.origin, "the valid request for %s got a permanent error: %v", item.request.id, item.problem)
+		}
+	}
+}

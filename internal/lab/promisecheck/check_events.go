@@ -1,0 +1,100 @@
+package promisecheck
+
+import (
+	"slices"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+)
+
+func classifyEntry(item *entry, member string) client.EventType {
+	switch {
+	case item.status == client.StatusRejected:
+		return client.EventRejection
+	case item.getDebtor() != member:
+		return client.EventCredit
+	case item.getCreditor() != member:
+		return client.EventDebit
+	}
+	return client.EventDebitAndCredit
+}
+
+func (c *checker) checkEvents() {
+	for node, received := range c.streams {
+		member := devnet.GetMemberName(node)
+		var expected []*entry
+		for index := range min(received.position, int64(len(c.ledger))) {
+			if item := &c.ledger[index]; item.involvesMember(member) && c.isHonestDebtor(item.content) {
+				expected = append(expected, item)
+			}
+		}
+		for index := range received.events {
+			actual := &received.events[index]
+			if actual.kind == client.EventTentative || actual.kind == client.EventReversal || actual.kind == client.EventExpiry || !c.isHonestDebtor(actual.content) {
+				continue
+			}
+			isNext := len(expected) > 0 && actual.position == expected[0].position && actual.kind == classifyEntry(expected[0], member)
+			c.assertTrue(isNext, actual.origin, "%s received %s for %v, which is not its next entry", member, actual.kind, actual)
+			for len(expected) > 0 && expected[0].position <= actual.position {
+				expected = expected[1:]
+			}
+		}
+		c.assertTrue(len(expected) == 0, nil, "%s lacks %d events before its cursor %d", member, len(expected), received.position)
+	}
+}
+
+func (c *checker) checkTentativeStates() {
+	for index := range c.answers {
+		if item := &c.answers[index]; item.state.status != "" {
+			c.assertTrue((item.state.position >= 0) == (item.state.status == client.StatusTentative || item.state.hasFinalPosition()),
+				item.origin, "the position of %v does not fit its status", &item.state)
+		}
+	}
+	for _, received := range c.streams {
+		var connection *origin
+		var announced []*event // In order of position.
+		for index := range received.events {
+			actual := &received.events[index]
+			if actual.origin != connection {
+				connection, announced = actual.origin, nil
+			}
+			match := slices.IndexFunc(announced, func(other *event) bool { return other.id == actual.id && other.getDebtor() == actual.getDebtor() })
+			switch {
+			case actual.kind == client.EventTentative:
+				c.assertTrue(match < 0 && actual.status == client.StatusTentative && (len(announced) == 0 || announced[len(announced)-1].position < actual.position),
+					connection, "the tentative event %v contradicts one that was not reversed", actual)
+				announced = append(announced, actual)
+			case actual.kind == client.EventReversal:
+				if c.assertTrue(match >= 0, connection, "%v was reversed without a tentative event", actual); match >= 0 {
+					announced = slices.Delete(announced, match, match+1)
+				}
+			case actual.hasFinalPosition() && len(announced) > 0:
+				c.assertTrue(match == 0 && announced[0].position == actual.position && announced[0].reason == actual.reason,
+					connection, "%v is final, but %v was not reversed", actual, announced[0])
+				announced = announced[1:]
+			}
+		}
+	}
+}
+
+// checkExpiryEvents requires an event for each expiry that a member's own node reported, unless its
+// disk was lost afterwards.
+func (c *checker) checkExpiryEvents() {
+	hasEvent := map[uuid.UUID]bool{}
+	for _, received := range c.streams {
+		for index := range received.events {
+			if item := &received.events[index]; item.kind == client.EventExpiry {
+				hasEvent[item.id] = true
+			}
+		}
+	}
+	for index := range c.answers {
+		item := &c.answers[index]
+		if schedule := &c.schedules[item.node]; item.state.status == client.StatusExpired && item.request.getDebtor() == devnet.GetMemberName(item.node) &&
+			!schedule.isDown && !schedule.losesDisk(item.sentAt, c.loadStart.Add(maxDuration)) {
+			c.assertTrue(hasEvent[item.request.id], item.origin, "%v has no expiry event", &item.state)
+		}
+	}
+}

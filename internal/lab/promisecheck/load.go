@@ -1,0 +1,198 @@
+package promisecheck
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+)
+
+const (
+	// Every tick starts one bulk request and two of the other client behaviors.
+	tickInterval    = 20 * time.Millisecond
+	maxAttemptCount = 4
+	// firstSmallAccount is the index from which a member's accounts hold little enough to run empty.
+	firstSmallAccount = 8
+)
+
+// session is one simulated client of a member.
+type session struct {
+	*recorder
+	random *rand.Rand
+	member int
+}
+
+var behaviors = []func(session, context.Context){
+	session.sendAndVerify, session.sendSignedBatch, session.spendTwice, session.reuseID,
+	session.sendWithShortExpiry, session.sendMalformedAmount, session.readAccount, session.readPages,
+}
+
+// applyLoad is open loop. It returns when all sessions that started within duration have ended.
+func (r *recorder) applyLoad(ctx context.Context, seed uint64, ratePerSecond float64, duration time.Duration) {
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	bulkSize := max(1, int(ratePerSecond*tickInterval.Seconds()))
+	sendBulk := func(s session, ctx context.Context) { s.sendBulk(ctx, bulkSize) }
+	for tick := range int(duration / tickInterval) {
+		if devnet.Sleep(ctx, time.Until(r.loadStart.Add(time.Duration(tick)*tickInterval))) != nil {
+			return
+		}
+		for index, behavior := range []func(session, context.Context){sendBulk, behaviors[2*tick%len(behaviors)], behaviors[(2*tick+1)%len(behaviors)]} {
+			random := rand.New(rand.NewPCG(seed, uint64(3*tick+index)))
+			sessions.Go(func() { behavior(session{r, random, r.pickNode(random)}, ctx) })
+		}
+	}
+}
+
+func (r *recorder) pickNode(random *rand.Rand) int {
+	return r.honestNodes[random.IntN(len(r.honestNodes))]
+}
+
+func (s session) pickAnyNode() int { return s.pickNode(s.random) }
+func (s session) getOwnNode() int  { return s.member }
+
+// buildTransfer makes a tenth of the transfers between small accounts large enough to depend on the order.
+func (s session) buildTransfer(debitIndex int) content {
+	transfer := content{debit: s.accounts[s.member][debitIndex], amount: 1 + s.random.Int64N(100_00)}
+	binary.BigEndian.PutUint64(transfer.id[:], s.random.Uint64())
+	binary.BigEndian.PutUint64(transfer.id[8:], s.random.Uint64())
+	transfer.id[6], transfer.id[8] = transfer.id[6]&0x0f|0x40, transfer.id[8]&0x3f|0x80
+	creditIndex := debitIndex ^ (2 + 2*s.random.IntN(3)) // Another account of the same size and currency.
+	transfer.credit = s.accounts[s.pickAnyNode()][creditIndex]
+	if debitIndex >= firstSmallAccount && s.random.IntN(10) == 0 {
+		transfer.amount = 1 + s.random.Int64N(1_500_000_00)
+	}
+	return transfer
+}
+
+func (s session) buildSubmission(count int) (built submission) {
+	for range count {
+		built.transfers = append(built.transfers, s.buildTransfer(s.random.IntN(accountsPerMember)))
+	}
+	return built
+}
+
+func (s session) signSubmission(unsigned submission) submission {
+	batches, err := s.signers[s.member].SignTransfers(unsigned.buildRequests()...)
+	if err != nil {
+		panic(err) // The requests are valid by construction.
+	}
+	unsigned.batch = &batches[0]
+	return unsigned
+}
+
+func (s session) submitUntilResolved(ctx context.Context, sent submission, selectNode func() int) {
+	for range maxAttemptCount {
+		if s.submitTransfers(ctx, selectNode(), sent, waitQuery) || devnet.Sleep(ctx, time.Second) != nil {
+			return
+		}
+	}
+}
+
+// sendBulk sends half of the requests once and without a wait: the node alone must complete those.
+func (s session) sendBulk(ctx context.Context, count int) {
+	if sent := s.buildSubmission(count); s.random.IntN(2) == 0 {
+		s.submitTransfers(ctx, s.member, sent, "")
+	} else {
+		s.submitUntilResolved(ctx, sent, s.getOwnNode)
+	}
+}
+
+// sendAndVerify asks about one transfer before it is final, and again up to 8 s afterwards.
+func (s session) sendAndVerify(ctx context.Context) {
+	sent := s.buildSubmission(1)
+	transfer := sent.transfers[0]
+	s.submitTransfers(ctx, s.member, sent, "")
+	s.sleepUpTo(ctx, time.Second)
+	s.lookUpTransfer(ctx, s.member, transfer, "")
+	s.lookUpTransfer(ctx, s.pickAnyNode(), transfer, waitQuery)
+	s.submitUntilResolved(ctx, sent, s.getOwnNode)
+	s.lookUpTransfer(ctx, s.pickAnyNode(), transfer, "")
+	s.sleepUpTo(ctx, 8*time.Second)
+	s.lookUpTransfer(ctx, s.member, transfer, "")
+	s.submitTransfers(ctx, s.member, sent, "")
+	s.verifyReceipt(ctx, s.pickAnyNode(), transfer)
+}
+
+func (s session) sleepUpTo(ctx context.Context, limit time.Duration) {
+	_ = devnet.Sleep(ctx, time.Duration(s.random.Int64N(int64(limit)))) // The next request fails if ctx has ended.
+}
+
+// submitConcurrently sends the first submission to the own node, and the others to random ones.
+func (s session) submitConcurrently(ctx context.Context, submissions ...submission) {
+	var requests sync.WaitGroup
+	node := s.member
+	for _, sent := range submissions {
+		target := node
+		requests.Go(func() { s.submitUntilResolved(ctx, sent, func() int { return target }) })
+		node = s.pickAnyNode()
+	}
+	requests.Wait()
+}
+
+// sendSignedBatch fails over between nodes, and then has the own node sign the same transfers.
+func (s session) sendSignedBatch(ctx context.Context) {
+	unsigned := s.buildSubmission(1 + s.random.IntN(10))
+	signed := s.signSubmission(unsigned)
+	s.submitTransfers(ctx, s.pickAnyNode(), signed, "")
+	s.submitUntilResolved(ctx, signed, s.pickAnyNode)
+	s.submitUntilResolved(ctx, unsigned, s.getOwnNode)
+}
+
+// spendTwice spends 60% of one balance at each of three nodes.
+func (s session) spendTwice(ctx context.Context) {
+	debitIndex := firstSmallAccount + s.random.IntN(accountsPerMember-firstSmallAccount)
+	amount := 1 + max(0, s.readBalance(ctx, s.pickAnyNode(), s.accounts[s.member][debitIndex]))*3/5
+	buildSpend := func() submission {
+		transfer := s.buildTransfer(debitIndex)
+		transfer.amount = amount
+		return submission{transfers: []content{transfer}}
+	}
+	s.submitConcurrently(ctx, buildSpend(), s.signSubmission(buildSpend()), s.signSubmission(buildSpend()))
+}
+
+// reuseID sends one ID with two amounts to different nodes at once, and then with a third amount.
+func (s session) reuseID(ctx context.Context) {
+	original := s.buildSubmission(1)
+	changeAmount := func(difference int64) submission {
+		transfer := original.transfers[0]
+		transfer.amount += difference
+		return submission{transfers: []content{transfer}}
+	}
+	s.submitConcurrently(ctx, original, s.signSubmission(changeAmount(1)))
+	s.submitUntilResolved(ctx, changeAmount(2), s.getOwnNode)
+}
+
+// sendWithShortExpiry races an expiry with execution, and sometimes makes a second attempt.
+func (s session) sendWithShortExpiry(ctx context.Context) {
+	sent := s.buildSubmission(1 + s.random.IntN(3))
+	sent.expiresAt = time.UnixMilli(time.Now().UnixMilli() + s.random.Int64N(1500))
+	if s.random.IntN(2) == 0 {
+		s.submitUntilResolved(ctx, sent, s.getOwnNode)
+	} else {
+		signed := s.signSubmission(sent)
+		s.submitConcurrently(ctx, signed, signed)
+	}
+	s.submitTransfers(ctx, s.member, sent, "")
+	if s.random.IntN(3) == 0 {
+		sent.expiresAt = time.UnixMilli(time.Now().UnixMilli() + 60_000)
+		s.submitUntilResolved(ctx, sent, s.getOwnNode)
+	}
+}
+
+func (s session) sendMalformedAmount(ctx context.Context) {
+	sent := s.buildSubmission(1 + s.random.IntN(2))
+	sent.isMalformed = true
+	s.submitTransfers(ctx, s.member, sent, "")
+}
+
+func (s session) readAccount(ctx context.Context) {
+	target := s.accounts[s.member][s.random.IntN(accountsPerMember)]
+	s.readBalance(ctx, s.pickAnyNode(), target)
+	s.readStatement(ctx, s.member, target, s.random)
+}
+
+func (s session) readPages(ctx context.Context) { s.samplePages(ctx, s.member, s.random) }

@@ -1,0 +1,205 @@
+// Package promisecheck records what clients send and receive through the public HTTP API while
+// nodes fail, and checks that record against each promise of the documentation. It shares no logic
+// with the node or with the benchmark's history checker.
+package promisecheck
+
+import (
+	"fmt"
+	"hash/crc32"
+	"strconv"
+	"strings"
+	"time"
+	"unique"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+)
+
+type accountName struct{ member, name, currency string }
+
+// account is interned, because a record holds millions of them.
+type account = unique.Handle[accountName]
+
+// content is what a transfer moves, in minor units. The ID determines the memo.
+type content struct {
+	id            uuid.UUID
+	debit, credit account
+	amount        int64
+}
+
+func (c content) getDebtor() string   { return c.debit.Value().member }
+func (c content) getCreditor() string { return c.credit.Value().member }
+func (c content) getMemo() string     { return "Invoice \"å\" " + c.id.String() }
+
+func (c content) involvesMember(member string) bool {
+	return c.getDebtor() == member || c.getCreditor() == member
+}
+
+// state is a transfer as a node described it. position is -1 if there was none, and memoChecksum
+// is 0 without a memo.
+type state struct {
+	content
+	status                    client.Status
+	reason                    string
+	position                  int64
+	expiresAtMs, executedAtMs int64
+	memoChecksum              uint32
+}
+
+func (s state) String() string {
+	return fmt.Sprintf("%s/%s (amount %d, status %s, reason %q, position %d)", s.getDebtor(), s.id, s.amount, s.status, s.reason, s.position)
+}
+
+func (s state) hasFinalPosition() bool {
+	return s.status == client.StatusFinal || s.status == client.StatusRejected
+}
+
+// origin is the node that a request went to, and the times at which it started and ended.
+type origin struct {
+	node               int
+	sentAt, receivedAt time.Time
+}
+
+// answer is the result for one transfer of a submission or a lookup. If the request failed without
+// a response, state.status is empty and problem is nil.
+type answer struct {
+	*origin
+	request content
+	// requestedExpiryMs is 0 unless a submission stated an expiry.
+	requestedExpiryMs     int64
+	isLookup, isMalformed bool
+	state                 state
+	problem               *client.Problem
+}
+
+type entry struct {
+	state
+	leafHash [32]byte
+}
+
+// report is an entry in a ledger page or a verified receipt.
+type report struct {
+	*origin
+	entry
+}
+
+type checkpointReport struct {
+	*origin
+	client.Checkpoint
+}
+
+type balanceReport struct {
+	*origin
+	account             account
+	balance, ledgerSize int64
+}
+
+// posting is one line of a statement. change is negative for a debit.
+type posting struct{ position, change, balance int64 }
+
+// statementReport is one page of a statement from fromPosition on.
+type statementReport struct {
+	*origin
+	account                        account
+	fromPosition, ledgerSize       int64
+	openingBalance, closingBalance int64
+	postings                       []posting
+	isLastPage                     bool
+}
+
+// proofReport is the result of verifying a receipt or a consistency proof.
+type proofReport struct {
+	*origin
+	err error
+}
+
+type problemReport struct {
+	*origin
+	client.Problem
+	hasRetryAfter bool
+}
+
+// event belongs to the connection that origin identifies.
+type event struct {
+	*origin
+	kind client.EventType
+	state
+}
+
+// stream is one member's events over all connections, and the position of its last cursor.
+type stream struct {
+	events   []event
+	position int64
+}
+
+// record is everything that the checks read. Nodes that lie are never asked.
+type record struct {
+	loadStart, loadEnd     time.Time
+	refusesInStall         bool
+	faults                 []labnet.Fault
+	nodeCount, signerCount int
+	honestNodes            []int
+	openingBalances        map[account]int64
+
+	answers     []answer
+	reports     []report
+	checkpoints []checkpointReport
+	balances    []balanceReport
+	statements  []statementReport
+	proofs      []proofReport
+	problems    []problemReport
+	streams     map[int]*stream
+	// nodeExits are the local processes that ended without a signal from the schedule.
+	nodeExits []error
+
+	// ledger is read after the load. Every running node and every stream must reach settledSize.
+	ledger      []entry
+	settledSize int64
+}
+
+// getReportedSize returns the size of the shortest ledger that contains all that nodes reported as final.
+func (r *record) getReportedSize() (size int64) {
+	for _, checkpoint := range r.checkpoints {
+		size = max(size, int64(checkpoint.LedgerSize))
+	}
+	for _, item := range r.answers {
+		if item.state.hasFinalPosition() {
+			size = max(size, item.state.position+1)
+		}
+	}
+	for _, item := range r.streams {
+		size = max(size, item.position)
+	}
+	return size
+}
+
+func convertOperation(operation *client.Operation) state {
+	id, _ := uuid.Parse(operation.ID) // An invalid ID is zero, which matches no request.
+	converted := state{
+		content: content{
+			id: id, amount: parseAmount(operation.Amount),
+			debit:  unique.Make(accountName{operation.Debtor, operation.DebitAccount, operation.Currency}),
+			credit: unique.Make(accountName{operation.Creditor, operation.CreditAccount, operation.Currency}),
+		},
+		status: operation.Status, reason: operation.Reason, position: -1, expiresAtMs: operation.ExpiresAt.UnixMilli(),
+		executedAtMs: operation.Time.UnixMilli(), memoChecksum: computeChecksum(operation.Memo),
+	}
+	if operation.Position != nil {
+		converted.position = int64(*operation.Position)
+	}
+	return converted
+}
+
+func computeChecksum(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
+
+// parseAmount returns minor units, or -1 unless text has exactly two decimal digits.
+func parseAmount(text string) int64 {
+	whole, fraction, _ := strings.Cut(text, ".")
+	amount, err := strconv.ParseInt(whole+fraction, 10, 64)
+	if err != nil || len(fraction) != 2 {
+		return -1
+	}
+	return amount
+}

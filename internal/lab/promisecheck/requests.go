@@ -1,0 +1,171 @@
+package promisecheck
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+)
+
+const (
+	requestTimeout = 15 * time.Second
+	waitQuery      = "?wait=final&timeout=8s"
+)
+
+// recorder sends each request exactly once, so that no answer is hidden by a retry.
+type recorder struct {
+	nodes      []devnet.Node
+	httpClient *http.Client
+	genesis    []byte
+	signers    map[int]*client.Signer
+	accounts   map[int][]account // By honest member. Even indexes hold one currency, odd ones the other.
+
+	mutex sync.Mutex
+	record
+}
+
+// appendRecord appends to a list of r.record.
+func appendRecord[T any](r *recorder, list *[]T, items ...T) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	*list = append(*list, items...)
+}
+
+func (r *recorder) openRequest(ctx context.Context, node int, path string, body any, lastEventID string) (*http.Response, error) {
+	method, encoded := http.MethodGet, []byte(nil)
+	if body != nil {
+		var err error
+		if encoded, err = json.Marshal(body); err != nil {
+			return nil, err
+		}
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, r.nodes[node].APIURL+path, bytes.NewReader(encoded))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+r.nodes[node].APIToken)
+	request.Header.Set("Content-Type", "application/json")
+	if lastEventID != "" {
+		request.Header.Set("Last-Event-ID", lastEventID)
+	}
+	return r.httpClient.Do(request)
+}
+
+// sendRequest decodes the response into result. A problem is recorded, and returned as the error.
+func (r *recorder) sendRequest(ctx context.Context, node int, path string, body, result any) (*origin, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	source := &origin{node: node, sentAt: time.Now()}
+	var document []byte
+	response, err := r.openRequest(ctx, node, path, body, "")
+	if err == nil {
+		document, err = io.ReadAll(response.Body)
+		err = errors.Join(err, response.Body.Close())
+	}
+	if source.receivedAt = time.Now(); err != nil {
+		return source, err
+	}
+	problem := client.Problem{Status: response.StatusCode}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		result = &problem
+	}
+	if raw, isRaw := result.(*[]byte); isRaw {
+		*raw = document
+	} else if err = json.Unmarshal(document, result); err != nil {
+		problem.Code, problem.Detail = "", fmt.Sprintf("the body of %s is not JSON: %v", path, err)
+	}
+	if err == nil && response.StatusCode < http.StatusMultipleChoices {
+		return source, nil
+	}
+	appendRecord(r, &r.problems, problemReport{source, problem, response.Header.Get("Retry-After") != ""})
+	if problem.Checkpoint != nil {
+		r.recordCheckpoint(source, *problem.Checkpoint)
+	}
+	return source, &problem
+}
+
+func (r *recorder) recordCheckpoint(source *origin, checkpoint client.Checkpoint) {
+	appendRecord(r, &r.checkpoints, checkpointReport{source, checkpoint})
+}
+
+// submission is one request that can be sent repeatedly. Without a batch the node signs.
+type submission struct {
+	transfers []content
+	expiresAt time.Time
+	batch     *client.SignedBatch
+	// isMalformed gives each amount a third decimal digit.
+	isMalformed bool
+}
+
+func (s submission) buildRequests() []client.TransferRequest {
+	requests := make([]client.TransferRequest, len(s.transfers))
+	for index, transfer := range s.transfers {
+		debit, credit := transfer.debit.Value(), transfer.credit.Value()
+		requests[index] = client.TransferRequest{
+			ID: transfer.id.String(), DebitAccount: debit.name, Creditor: credit.member, CreditAccount: credit.name, Currency: debit.currency,
+			Amount: fmt.Sprintf("%d.%02d", transfer.amount/100, transfer.amount%100), Memo: transfer.getMemo(), ExpiresAt: s.expiresAt,
+		}
+		if s.isMalformed {
+			requests[index].Amount += "1"
+		}
+	}
+	return requests
+}
+
+// submitTransfers reports whether every transfer has a terminal status or a permanent error.
+func (r *recorder) submitTransfers(ctx context.Context, node int, sent submission, query string) (isResolved bool) {
+	var results client.Results
+	var source *origin
+	var err error
+	switch {
+	case sent.batch != nil:
+		source, err = r.sendRequest(ctx, node, "/v1/batches"+query, sent.batch, &results)
+	case len(sent.transfers) > 1:
+		source, err = r.sendRequest(ctx, node, "/v1/transfers/bulk"+query, client.BulkRequest{Transfers: sent.buildRequests()}, &results)
+	default:
+		results.Results = []client.Result{{Operation: &client.Operation{}}}
+		source, err = r.sendRequest(ctx, node, "/v1/transfers"+query, sent.buildRequests()[0], results.Results[0].Operation)
+	}
+	if err == nil && len(results.Results) != len(sent.transfers) {
+		err = fmt.Errorf("%d results for %d transfers", len(results.Results), len(sent.transfers))
+		appendRecord(r, &r.problems, problemReport{origin: source, Problem: client.Problem{Detail: err.Error()}})
+	}
+	answers, isResolved := make([]answer, len(sent.transfers)), true
+	for index, transfer := range sent.transfers {
+		item := answer{origin: source, request: transfer, requestedExpiryMs: max(0, sent.expiresAt.UnixMilli()), isMalformed: sent.isMalformed}
+		if err != nil {
+			item.problem, _ = errors.AsType[*client.Problem](err)
+		} else if result := results.Results[index]; result.Operation != nil {
+			item.state = convertOperation(result.Operation)
+		} else {
+			item.problem = result.Error
+		}
+		answers[index] = item
+		isResolved = isResolved && (item.state.status.IsTerminal() || (item.problem != nil && !item.problem.IsRetryable))
+	}
+	appendRecord(r, &r.answers, answers...)
+	return isResolved
+}
+
+func getTransferPath(transfer content) string {
+	return "/v1/transfers/" + transfer.getDebtor() + "/" + transfer.id.String()
+}
+
+func (r *recorder) lookUpTransfer(ctx context.Context, node int, transfer content, query string) {
+	var operation client.Operation
+	source, err := r.sendRequest(ctx, node, getTransferPath(transfer)+query, nil, &operation)
+	item := answer{origin: source, request: transfer, isLookup: true}
+	if item.problem, _ = errors.AsType[*client.Problem](err); err == nil {
+		item.state = convertOperation(&operation)
+	}
+	appendRecord(r, &r.answers, item)
+}

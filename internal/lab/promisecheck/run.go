@@ -1,0 +1,226 @@
+package promisecheck
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+	"unique"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+)
+
+const (
+	// accountsPerMember is how many of each member's first accounts the load uses.
+	accountsPerMember    = 16
+	defaultRatePerSecond = 3000
+	// minRecovery is the default length of the load after the last fault.
+	minRecovery    = 20 * time.Second
+	maxDuration    = 30 * time.Minute // Within the lifetime of one client.Signer.
+	statusInterval = 250 * time.Millisecond
+	// settleTimeout limits the wait for transfers, nodes and event streams after the load.
+	settleTimeout = 3 * time.Minute
+)
+
+// Options describes one run.
+type Options struct {
+	// Spec has the counts, the opening balances and the faults. With hosts, LoadStart is required.
+	Spec      labnet.Spec
+	LoadStart time.Time
+	// RatePerSecond counts the transfers in bulk requests. The other behaviors add about 200.
+	RatePerSecond float64
+	// Duration is that of the load, which by default ends 20 s after the last fault.
+	Duration time.Duration
+	Progress io.Writer
+}
+
+// Run applies the load and returns one verdict per promise. Without hosts it starts and stops a
+// local cluster. An error means that there is no verdict.
+func Run(ctx context.Context, options Options) (_ []Verdict, err error) {
+	spec := options.Spec
+	var lastFault time.Duration
+	for _, fault := range spec.Faults {
+		if lastFault = max(lastFault, fault.GetOffset()); fault.IsGovernance() {
+			return nil, fmt.Errorf("action %q is not supported: the check assumes one committee", fault.Action)
+		}
+	}
+	if options.Duration <= lastFault {
+		options.Duration = lastFault + minRecovery
+	}
+	if options.Duration > maxDuration {
+		return nil, fmt.Errorf("the load lasts %v, above the maximum %v", options.Duration, maxDuration)
+	}
+	r := &recorder{record: record{loadStart: options.LoadStart, faults: spec.Faults, nodeCount: spec.NodeCount, signerCount: spec.SignerCount, refusesInStall: !spec.DisableStallRefusal}}
+	if err := r.selectAccounts(spec); err != nil {
+		return nil, err
+	}
+	if len(spec.Hosts) > 0 {
+		description, err := labnet.Describe(spec)
+		if err != nil {
+			return nil, err
+		}
+		return r.recordAndCheck(ctx, options, description.Nodes, description.TLSConfig, func(context.Context, time.Time) error { return nil })
+	}
+	spec.ReportExit = func(err error) { appendRecord(r, &r.nodeExits, err) }
+	cluster, err := labnet.Start(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	return r.recordAndCheck(ctx, options, cluster.Nodes, nil, cluster.RunFaults)
+}
+
+// selectAccounts finds the honest members, and reads their first accounts from the balances file.
+func (r *recorder) selectAccounts(spec labnet.Spec) error {
+	r.accounts, r.openingBalances, r.streams = map[int][]account{}, map[account]int64{}, map[int]*stream{}
+	members := map[string]int{}
+	for member := range spec.NodeCount {
+		if !slices.ContainsFunc(spec.Faults, func(f labnet.Fault) bool { return f.Action == labnet.ActionLie && slices.Contains(f.Members, member) }) {
+			r.honestNodes, r.streams[member], members[devnet.GetMemberName(member)] = append(r.honestNodes, member), &stream{}, member
+		}
+	}
+	if len(r.honestNodes) == 0 {
+		return errors.New("every node lies under the fault schedule")
+	}
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() { writer.CloseWithError(spec.WriteBalances(writer)) }()
+	for rows := csv.NewReader(reader); ; {
+		row, err := rows.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read the opening balances: %w", err)
+		}
+		if member, isHonest := members[row[0]]; isHonest && len(r.accounts[member]) < accountsPerMember {
+			selected := unique.Make(accountName{row[0], row[1], row[2]})
+			r.accounts[member], r.openingBalances[selected] = append(r.accounts[member], selected), parseAmount(row[3])
+		}
+	}
+}
+
+func (r *recorder) recordAndCheck(ctx context.Context, options Options, nodes []devnet.Node, tlsConfig *tls.Config, runFaults func(context.Context, time.Time) error) ([]Verdict, error) {
+	// HTTP/1.1 closes a connection after a timeout, so none outlives a host's power loss.
+	r.nodes, r.httpClient = nodes, &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 64, IdleConnTimeout: 5 * time.Second}}
+	defer r.httpClient.CloseIdleConnections()
+	if err := r.prepareClients(ctx, options.Spec.Seed); err != nil {
+		return nil, err
+	}
+	if r.loadStart.IsZero() {
+		r.loadStart = time.Now().Add(time.Second)
+	} else if time.Now().After(r.loadStart) {
+		return nil, fmt.Errorf("the nodes were ready only after the start of the load at %v", r.loadStart)
+	}
+	r.loadEnd = r.loadStart.Add(options.Duration)
+	fmt.Fprintf(options.Progress, "the load starts at %s and lasts %v\n", r.loadStart.UTC().Format(time.RFC3339), options.Duration)
+	observerContext, stopObservers := context.WithCancel(ctx)
+	var observers sync.WaitGroup
+	for _, node := range r.honestNodes {
+		observers.Go(func() { r.followEvents(observerContext, node, rand.New(rand.NewPCG(^options.Spec.Seed, uint64(node)))) })
+		observers.Go(func() {
+			for devnet.Sleep(observerContext, statusInterval) == nil {
+				r.readStatus(observerContext, node)
+			}
+		})
+	}
+	faults, loadContext := errgroup.WithContext(ctx)
+	faults.Go(func() error { return runFaults(loadContext, r.loadStart) })
+	r.applyLoad(loadContext, options.Spec.Seed, cmp.Or(options.RatePerSecond, defaultRatePerSecond), options.Duration)
+	err := faults.Wait()
+	if err == nil {
+		r.waitUntilSettled(ctx, options.Progress)
+	}
+	stopObservers()
+	if observers.Wait(); err == nil {
+		err = cmp.Or(r.extendLedger(ctx), ctx.Err())
+	}
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(options.Progress, "checking %d answers against %d entries\n", len(r.answers), len(r.ledger))
+	return checkRecord(&r.record), nil
+}
+
+// prepareClients waits until every honest node is ready, and then fetches what signing and verifying need.
+func (r *recorder) prepareClients(ctx context.Context, seed uint64) error {
+	deadline := cmp.Or(r.loadStart, time.Now().Add(time.Minute))
+	for _, node := range r.honestNodes {
+		for r.readStatus(ctx, node).State != client.NodeReady {
+			if devnet.Sleep(ctx, statusInterval) != nil || time.Now().After(deadline) {
+				return fmt.Errorf("node %d at %s is not ready by %v", node, r.nodes[node].APIURL, deadline)
+			}
+		}
+	}
+	var network client.Network
+	_, networkErr := r.sendRequest(ctx, r.honestNodes[0], "/v1/network", nil, &network)
+	_, err := r.sendRequest(ctx, r.honestNodes[0], "/v1/genesis", nil, &r.genesis)
+	err, r.signers = cmp.Or(networkErr, err), map[int]*client.Signer{}
+	for _, member := range r.honestNodes {
+		if key := labnet.GetPaymentSeed(seed, member); err == nil {
+			r.signers[member], err = client.NewSigner(network, devnet.GetMemberName(member), ed25519.NewKeyFromSeed(key[:]))
+		}
+	}
+	return err
+}
+
+// extendLedger reads up to the largest size that any node has reported, each page from the next node.
+func (r *recorder) extendLedger(ctx context.Context) error {
+	r.mutex.Lock()
+	size := r.getReportedSize()
+	r.mutex.Unlock()
+	// The checkpoints of these pages are not recorded: they could exceed size.
+	for index, failureCount := 0, 0; int64(len(r.ledger)) < size; index++ {
+		var page client.LedgerPage
+		_, err := r.sendRequest(ctx, r.honestNodes[index%len(r.honestNodes)], fmt.Sprintf("/v1/ledger?from=%d&limit=5000", len(r.ledger)), nil, &page)
+		if failureCount++; err == nil && len(page.Entries) > 0 {
+			for index := range page.Entries {
+				r.ledger = append(r.ledger, convertEntry(&page.Entries[index]))
+			}
+			failureCount = 0
+		} else if failureCount > 3*len(r.honestNodes) {
+			return nil // The checks report the entries that no node holds.
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// waitUntilSettled only reads: an acknowledged transfer must complete with no further submission.
+func (r *recorder) waitUntilSettled(ctx context.Context, progress io.Writer) {
+	for deadline := time.Now().Add(settleTimeout); time.Now().Before(deadline) && devnet.Sleep(ctx, time.Second) == nil && r.extendLedger(ctx) == nil; {
+		r.mutex.Lock()
+		if r.settledSize == 0 {
+			r.settledSize = int64(len(r.ledger))
+		}
+		c := newChecker(&r.record)
+		unresolved, completion := c.findUnresolvedAnswers(), c.runCheck(promise{check: (*checker).checkCompletion})
+		r.mutex.Unlock()
+		if len(unresolved) == 0 && completion.ViolationCount == 0 {
+			return
+		}
+		fmt.Fprintf(progress, "waiting for %d acknowledged transfers, and %d nodes, streams or expiry events\n", len(unresolved), completion.ViolationCount)
+		var lookups errgroup.Group
+		lookups.SetLimit(32)
+		lookupContext, cancel := context.WithDeadline(ctx, deadline)
+		for _, item := range unresolved {
+			lookups.Go(func() error { r.lookUpTransfer(lookupContext, item.node, item.request, ""); return nil })
+		}
+		_ = lookups.Wait() // Failed lookups are part of the record.
+		cancel()
+	}
+}
