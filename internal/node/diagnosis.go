@@ -2,10 +2,12 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	maxTolerableTipAge = 10 * time.Second
 	// maxListedSignerCount keeps a reason to a few lines.
 	maxListedSignerCount = 5
+
+	noPeerFinding = "no peer is reachable: check this node's network, and the errors in 'lindqvist status peers'"
 )
 
 // observations holds what a diagnosis needs beyond the status report.
@@ -52,7 +56,7 @@ func diagnoseConnections(report *client.NodeStatus, observed observations) strin
 	case observed.isRemoved:
 		return "this member was removed from the ledger, so its peers refuse it"
 	case report.Peers.ConnectedCount == 0:
-		return "no peer is reachable: check this node's network, and the errors in 'lindqvist status peers'"
+		return noPeerFinding
 	case observed.isSigner && finality.ReachableSignerCount < finality.Quorum:
 		return describeSigners(fmt.Sprintf("and a checkpoint needs %d", finality.Quorum))
 	case report.State == client.NodeReady && observed.isSigner && finality.ReachableSignerCount == finality.Quorum:
@@ -83,6 +87,23 @@ func diagnoseClock(report *client.NodeStatus) string {
 		direction = "ahead of"
 	}
 	return fmt.Sprintf("this node's clock is %s %s its peers' clocks: synchronize it", offset.Abs(), direction)
+}
+
+// listMembershipProblems returns why a node with keys cannot pay or read new memos as member.
+func listMembershipProblems(member *protocol.Member, keys *Keys) (problems []string) {
+	if member.State == protocol.MemberSuspended {
+		problems = append(problems, "this member is suspended, so it cannot pay, be paid or vote")
+	}
+	loadedKeys, memoKey := keys.listPublicKeys(), member.Keys.Memo[len(member.Keys.Memo)-1]
+	if member.Keys.Payment == (protocol.PublicKey{}) {
+		problems = append(problems, "the payment key is revoked, so this member cannot pay until 'lindqvist governance update' sets a new one")
+	} else if keys.Payment != nil && !slices.Contains(loadedKeys, member.Keys.Payment.String()) {
+		problems = append(problems, fmt.Sprintf("the node lacks the registered payment key %s, so it cannot sign transfers", member.Keys.Payment))
+	}
+	if !slices.Contains(loadedKeys, memoKey.String()) {
+		problems = append(problems, fmt.Sprintf("the node lacks the registered memo key %s, so it cannot decrypt new memos", memoKey))
+	}
+	return problems
 }
 
 func listNames(names []string) string {

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"crypto/ecdh"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 func TestDiagnosisNamesTheCause(t *testing.T) {
@@ -44,6 +46,32 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		}
 		if !strings.Contains(actual, testCase.expected) || (testCase.expected == "" && actual != "") || unused != "" {
 			t.Errorf("%+v: reason %q and warnings %q", testCase, report.Reason, report.Warnings)
+		}
+	}
+}
+
+func TestMembershipProblemsNameMissingKeys(t *testing.T) {
+	loadedKey, missingKey := protocol.NewSigner([32]byte{1}).GetPublicKey(), protocol.NewSigner([32]byte{2}).GetPublicKey()
+	memoSeed := [32]byte{3}
+	privateKey, err := ecdh.X25519().NewPrivateKey(memoSeed[:])
+	if err != nil {
+		t.Fatal(err)
+	}
+	memoKey := protocol.PublicKey(privateKey.PublicKey().Bytes())
+	for _, testCase := range []struct {
+		paymentSeed         *[32]byte
+		paymentKey, memoKey protocol.PublicKey
+		expected            string
+	}{
+		{&[32]byte{1}, loadedKey, memoKey, ""},
+		{nil, missingKey, memoKey, ""},
+		{&[32]byte{1}, missingKey, memoKey, "lacks the registered payment key"},
+		{&[32]byte{1}, loadedKey, missingKey, "lacks the registered memo key"},
+	} {
+		member := protocol.Member{Keys: protocol.MemberKeys{Payment: testCase.paymentKey, Memo: []protocol.PublicKey{missingKey, testCase.memoKey}}}
+		actual := strings.Join(listMembershipProblems(&member, &Keys{Payment: testCase.paymentSeed, Memo: [][32]byte{memoSeed}}), "\n")
+		if !strings.Contains(actual, testCase.expected) || (testCase.expected == "" && actual != "") {
+			t.Errorf("%+v: problems %q", testCase, actual)
 		}
 	}
 }

@@ -23,11 +23,19 @@ type statusSnapshot struct {
 	report  api.NodeStatus
 	// resumeSlot is where the latest pause ended. Only a later checkpoint is sure to cover the pause.
 	resumeSlot protocol.Slot
+	// membershipProblems is computed once for each epoch.
+	epoch              *protocol.Epoch
+	membershipProblems []string
 }
 
 func (n *node) publishStatus(now time.Time) {
 	status := n.core.GetStatus(now)
-	snapshot, previous := &statusSnapshot{takenAt: now}, n.status.Load()
+	snapshot, previous := &statusSnapshot{takenAt: now, epoch: n.network.GetCurrentEpoch()}, n.status.Load()
+	if previous != nil && previous.epoch == snapshot.epoch {
+		snapshot.membershipProblems = previous.membershipProblems
+	} else if int(n.self) < len(snapshot.epoch.Members) {
+		snapshot.membershipProblems = listMembershipProblems(&snapshot.epoch.Members[n.self], &n.Keys)
+	}
 	if previous != nil {
 		if snapshot.resumeSlot = previous.resumeSlot; now.Sub(previous.takenAt) > maxStatusAge {
 			snapshot.resumeSlot = n.network.GetSlotAt(now)
@@ -37,6 +45,9 @@ func (n *node) publishStatus(now time.Time) {
 		status.State, status.Reason = consensus.StateSyncing, "waiting for the first checkpoint since the process or its disk was paused"
 	}
 	snapshot.core, snapshot.report = status, n.buildReport(status)
+	if status.State == consensus.StateReady { // A node that is behind may be in an epoch with replaced keys.
+		snapshot.report.Warnings = append(snapshot.report.Warnings, snapshot.membershipProblems...)
+	}
 	if n.status.Store(snapshot); previous != nil && previous.core.State != status.State {
 		n.Logger.Info("state changed", "state", status.State, "reason", snapshot.report.Reason)
 	}
@@ -108,6 +119,9 @@ func (n *node) GetStatus() api.NodeStatus {
 	report := snapshot.report
 	if activity := n.snapshots.GetActivity(); activity != "" && report.State != client.NodeReady {
 		report.State, report.Reason, report.IsRefusingSubmissions = client.NodeSyncing, activity, true
+		if report.Peers.ConnectedCount == 0 {
+			report.Reason += "; " + noPeerFinding
+		}
 	}
 	if age := time.Since(snapshot.takenAt); age > maxStatusAge {
 		report.State, report.IsRefusingSubmissions = client.NodeSyncing, true
