@@ -19,7 +19,7 @@ Only the last was built; the others were rejected by reasoning, not measurement.
 
 The stores write through one `vfs.FS`. An image blocks writes while it opens every file and notes its size, and then
 copies a 4 KiB page before the page is overwritten. The pause grows with the number of files; the node logs it as
-`write_pause`. It has not been measured on a large ledger.
+`write_pause`. It was 1.55 to 1.62 ms for 117 to 126 files, or 13 µs a file. A ledger of terabytes has not been measured.
 
 ## Findings
 
@@ -29,4 +29,6 @@ copies a 4 KiB page before the page is overwritten. The pause grows with the num
   blocks. With a clock 6 s behind, a test repeated 15 slots. A node without a vote log now skips the slots that began
   before its start by its peers' clocks. This assumes that the previous machine's clock was not ahead.
 - The first version of that fix also covered intact disks. Removing the check showed that stored headers already did.
+- A node that had joined from a snapshot and one with retention restored without any code for their layouts. A backup that
+  was older than all peers' history fell back to a snapshot, and kept the member's entries and receipts.
 - Expiries after the backup exist only in the lost outbox, so no restore can recover them.

@@ -89,7 +89,7 @@ func (e *environment) declareReadiness(command *cobra.Command, state *administra
 	member protocol.MemberIndex, change *governance.Change, voteResult actionResult) (actionResult, error) {
 	action := governance.Action{Type: governance.ActionReady, Change: change}
 	if err := state.CheckNode(member, action); err != nil {
-		fmt.Fprintf(command.ErrOrStderr(), "Readiness was not declared: %v. Run 'lindqvist governance ready' later.\n", err)
+		fmt.Fprintf(command.ErrOrStderr(), "Readiness was not declared: %v. If the node becomes able to sign, run 'lindqvist governance ready'.\n", err)
 		return voteResult, nil
 	}
 	batch, err := state.SignAction(key, action)
