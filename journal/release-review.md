@@ -1,0 +1,53 @@
+# Release review
+
+## Problem
+
+Defaults and caveats were written beside the code that they excuse, and `internal/node`, `internal/consensus` and
+`internal/catchup` had had the least review. This is one reading of those packages, of the operating documents and of the
+configuration template. It did not cover the API, governance, payment file and network documents, or most of the journal.
+
+## The heap limit ignored the duplicate window
+
+The collector's limit was a constant 1,200 MiB, but the runtime does not count the off-heap arrays. A day at 8,000
+transfers/s needs 1.04 GB of filters, so the two could pass 2 GiB with no live data to justify it.
+
+| Option | Result |
+|---|---|
+| A lower constant | Not built. Every backlog would pay for a window that most ledgers never fill. |
+| 1,900 MiB minus the off-heap arrays | Not enough alone. A limit near the live heap makes the collector run continuously. |
+| The same, but at least 1.5 times the live heap and at most 1,200 MiB | Chosen. Up to 700 MiB of arrays, the limit is as before. |
+
+This does not prove 2 GiB. A run's filter stays until its last ID leaves the window, and a merge holds its inputs' filters
+and its own. With runs of up to 128 Mi IDs, that is up to 1.4 GB by calculation, before 10 million accounts. A full window
+with a large backlog exceeds the limit. No run has filled the window.
+
+## Faults that remain
+
+| Fault | Why it remains |
+|---|---|
+| After a lost disk, a repeat of an expired transfer without `expires_at` can pay. | The ledger has no trace of an expiry. A fix needs a mandatory expiry or a ledger entry for it. |
+| With relays, a vote log that lacks only its last vote is exposed only by one of 15 relays or by a certificate. | Recovery at every start would stall after a power loss of all nodes ([signer restart](signer-restart.md)). |
+| A damaged chunk of IDs under an intact manifest passes into later snapshots until it leaves the window. | Checking 12 GB for each snapshot costs too much. The chunk is never served, and a joining node uses another peer. |
+| A pruned node that loses its snapshots takes none until its chain log covers the duplicate window again. | It needs the ID chunks from its peers. |
+| After `blocks/` and `state/` are moved out, a producer whose clock is behind can sign a slot twice. | The guard depends on the vote log, which that recovery step keeps. |
+| The 5 s pause check uses the monotonic clock, which stops while a Linux host is suspended. | The 12 s bound on a current checkpoint still applies. |
+
+## Suspicions that the reading did not confirm
+
+| Subject | Finding |
+|---|---|
+| Clock correction and slot reuse | The last produced slot only rises, and is restored from the block store. The offset is measured against the uncorrected clock, so there is no feedback. |
+| Clock correction and future blocks | Deferral uses the corrected clock, so a block is accepted at most 250 ms early by the local one. |
+| The index in `pollRegion` | It needs three predecessors. With fewer, no holder is due in the future, because passes never go back in time. |
+| Memo format 2 | Each memo has a random key, so the zero counter is safe. Each pad depends on the commitment, so a disclosed key reveals no other. A third member learns the length and which memos share a signer. |
+| The temporary devnet's token | It applies to one member of a ledger on loopback that is deleted on exit. |
+| Secrets in logs | A search of the log calls for tokens, keys, seeds and memos found one public key. |
+
+## Libraries, checked against their source
+
+| Library | Assumption that holds |
+|---|---|
+| curve25519-voi | The ZIP-215 options are cofactored for single and batch checks, and a failed batch is rechecked entry by entry. They accept keys of small order, which member validation refuses. The key cache has a lock. An empty batch is reported as invalid, and the caller never passes one. |
+| crypto/tls | `VerifyConnection` runs despite `InsecureSkipVerify`, and only with a certificate. It runs before the proof of the private key, so the transport attaches a peer only after the handshake. |
+| net/http | `ReadTimeout` does not cancel a waiting request: HTTP/1 clears the deadline after the body, and HTTP/2 closes only the body. An HTTP/2 write deadline also resets an idle stream, and the 5 s heartbeat renews the 30 s one. |
+| huma | It only routes. Its limits and timeouts are bypassed, so the decoders apply `http.MaxBytesReader`. |
