@@ -111,7 +111,7 @@ func (c *simulatedClient) submitTransfer() {
 	c.outbox[operation.GetKey()] = submitted
 	c.router.AddOperation(&submitted.operation)
 	c.isRouterDue = true
-	c.process.advanceMachine()
+	c.advanceMachine()
 }
 
 func (c *simulatedClient) getDefaultExpiryMs() int64 {
