@@ -59,7 +59,8 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 		queue:    submission.NewQueue(network, config.Self),
 		anchors:  anchorRegistry{entries: map[protocol.View]anchorEntry{}},
 		progress: finalityProgress{
-			finalSummary: stored.Head, committed: stored.Head, startSlot: network.GetSlotAt(now), finalizedAt: now, nextPollAt: now,
+			finalSummary: stored.Head, committed: stored.Head, finalizedAt: now, nextPollAt: now,
+			startSlot: max(network.GetSlotAt(now), stored.Head.Checkpoint.Slot), // The clock may be behind.
 		},
 		production: newProductionState(network, now, stored),
 	}

@@ -21,8 +21,8 @@ type statusSnapshot struct {
 	takenAt time.Time
 	core    consensus.Status
 	report  api.NodeStatus
-	// resumeSlot is where the latest pause ended. Only a later checkpoint is sure to cover the pause.
-	resumeSlot protocol.Slot
+	// resumedAt is the start, or the end of the latest pause. Only a later checkpoint is sure to be current.
+	resumedAt time.Time
 	// membershipProblems is computed once for each epoch.
 	epoch              *protocol.Epoch
 	membershipProblems []string
@@ -36,15 +36,15 @@ func (n *node) publishStatus(now time.Time) {
 	} else if int(n.self) < len(snapshot.epoch.Members) {
 		snapshot.membershipProblems = listMembershipProblems(&snapshot.epoch.Members[n.self], &n.Keys)
 	}
-	if previous != nil {
-		if snapshot.resumeSlot = previous.resumeSlot; now.Sub(previous.takenAt) > maxStatusAge {
-			snapshot.resumeSlot = n.network.GetSlotAt(now)
-		}
+	if snapshot.resumedAt = now; previous != nil && now.Sub(previous.takenAt) <= maxStatusAge {
+		snapshot.resumedAt = previous.resumedAt
 	}
-	if status.State == consensus.StateReady && n.state.GetHead().Checkpoint.Slot <= snapshot.resumeSlot {
-		status.State, status.Reason = consensus.StateSyncing, "waiting for the first checkpoint since the process or its disk was paused"
+	// By a local clock that is behind, an old checkpoint would look recent.
+	clockOffset, _ := n.transport.GetClockOffset()
+	if status.State == consensus.StateReady && n.state.GetHead().Checkpoint.Slot <= n.network.GetSlotAt(snapshot.resumedAt.Add(max(0, clockOffset))) {
+		status.State, status.Reason = consensus.StateSyncing, "waiting for the first checkpoint since the process started or was paused"
 	}
-	snapshot.core, snapshot.report = status, n.buildReport(status)
+	snapshot.core, snapshot.report = status, n.buildReport(status, clockOffset)
 	if status.State == consensus.StateReady { // A node that is behind may be in an epoch with replaced keys.
 		snapshot.report.Warnings = append(snapshot.report.Warnings, snapshot.membershipProblems...)
 	}
@@ -53,10 +53,9 @@ func (n *node) publishStatus(now time.Time) {
 	}
 }
 
-func (n *node) buildReport(status consensus.Status) api.NodeStatus {
+func (n *node) buildReport(status consensus.Status, clockOffset time.Duration) api.NodeStatus {
 	epoch, voting := n.network.GetCurrentEpoch(), &status.Voting
 	peers := slices.DeleteFunc(slices.Clone(n.network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool { return peer == n.self })
-	clockOffset, _ := n.transport.GetClockOffset()
 	report := api.NodeStatus{
 		State: client.NodeState(status.State), Reason: status.Reason, IsRefusingSubmissions: status.RefusesSubmissions,
 		ClockOffsetMs: clockOffset.Milliseconds(),
