@@ -148,7 +148,7 @@ func (f *Fetcher) isOld(now time.Time, entry *pendingBlock) bool {
 
 func (f *Fetcher) requestIfDue(current *pass, entry *pendingBlock) {
 	isOld, next := f.isOld(current.now, entry), f.findBestHolder(current.now, entry)
-	if isPolling := !isOld && f.pollRegion(current, entry); isPolling && next == nil {
+	if f.pollRegion(current, entry) && next == nil {
 		return
 	}
 	if next != nil {
