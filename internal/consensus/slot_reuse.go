@@ -22,5 +22,6 @@ func (c *Core) mayHaveSigned(slot protocol.Slot) bool {
 
 func newProductionState(network *protocol.Network, now time.Time, stored StoredState) productionState {
 	// A block for the current slot may have been signed before the restart.
-	return productionState{lastSlot: network.GetSlotAt(now), startedAt: now, hasLostBlocks: !stored.IsVoteLogIntact}
+	// The recovery step for a corrupt store keeps the vote log, and leaves genesis or a snapshot, which have no certificate.
+	return productionState{lastSlot: network.GetSlotAt(now), startedAt: now, hasLostBlocks: !stored.IsVoteLogIntact || stored.Certificate == nil}
 }

@@ -56,15 +56,15 @@ func listProducedSlots(t *testing.T, disk vfs.FS, hasVoteLog bool, start, end ti
 
 func TestRestartWithClockBehindSignsNoSlotTwice(t *testing.T) {
 	const stopTime, clockOffset = 10 * time.Second, 6 * time.Second
-	for name, keepsDisk := range map[string]bool{"intact disk": true, "lost disk": false} {
+	for name, test := range map[string]struct{ keepsBlocks, keepsVoteLog bool }{"intact disk": {true, true}, "lost disk": {}, "removed block store": {keepsVoteLog: true}} {
 		t.Run(name, func(t *testing.T) {
 			disk := vfs.NewMem()
 			earlier := listProducedSlots(t, disk, true, 0, stopTime, nil)
-			if !keepsDisk {
+			if !test.keepsBlocks {
 				disk = vfs.NewMem()
 			}
 			callCount := 0 // The offset is unknown at the first slots.
-			later := listProducedSlots(t, disk, keepsDisk, stopTime-clockOffset, 2*stopTime, func() (time.Duration, bool) {
+			later := listProducedSlots(t, disk, test.keepsVoteLog, stopTime-clockOffset, 2*stopTime, func() (time.Duration, bool) {
 				if callCount++; callCount <= 2 {
 					return 0, false
 				}
