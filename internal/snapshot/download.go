@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,8 +36,35 @@ type download struct {
 }
 
 // downloadSnapshot stores the snapshot of attested, and then the file that makes the next start install it.
-// Chunks that an earlier attempt stored are not fetched again.
 func (s *Service) downloadSnapshot(ctx context.Context, attested tally) error {
+	if err := s.downloadChunks(ctx, attested); err != nil {
+		return err
+	}
+	descriptor := attested.snapshot
+	return s.Directory.writeRecord(installFileName, codec.AppendList(descriptor.appendTo(nil), s.epochs.transitions[:descriptor.Epoch], statestore.Transition.AppendTo))
+}
+
+// replaceLostSnapshots downloads a snapshot of a height that this node has passed. A pruned node
+// needs one to take the next, since it cannot read the duplicate window's IDs from its chain log.
+func (s *Service) replaceLostSnapshots(ctx context.Context) error {
+	offers := s.collectOffers(ctx, math.MaxInt)
+	if s.followEpochs(ctx, offers) {
+		offers = s.collectOffers(ctx, math.MaxInt)
+	}
+	attested := s.epochs.countOffers(offers, s.State.GetCoverage().BaseHeight)
+	if len(attested.attesters) == 0 || attested.snapshot.Height > s.State.GetHead().Height || s.epochs.network.GetCurrentEpoch().Number < s.Network.GetPeerEpoch().Number {
+		return errors.New("the stored snapshots are lost, and the current signers attest none at or below this node's height")
+	}
+	if err := s.downloadChunks(ctx, attested); err != nil {
+		return err
+	}
+	s.snapshots.Store(&[]Descriptor{attested.snapshot})
+	s.Logger.Info("replaced the lost snapshots", "height", attested.snapshot.Height)
+	return s.Directory.keepSnapshots(s.GetSnapshots())
+}
+
+// downloadChunks stores the manifest and the chunks of attested that are not stored yet.
+func (s *Service) downloadChunks(ctx context.Context, attested tally) error {
 	getRoundTripTime := func(peer protocol.MemberIndex) time.Duration {
 		roundTripTime, _ := s.Peers.GetRoundTripTime(peer)
 		return cmp.Or(roundTripTime, unmeasuredRoundTripTime)
@@ -49,13 +77,10 @@ func (s *Service) downloadSnapshot(ctx context.Context, attested tally) error {
 		return err
 	}
 	content, err := s.Directory.readManifest(descriptor)
-	if err == nil {
-		err = d.fetchChunks(ctx, content.listChunks())
-	}
 	if err != nil {
 		return err
 	}
-	return s.Directory.writeRecord(installFileName, codec.AppendList(descriptor.appendTo(nil), s.epochs.transitions[:descriptor.Epoch], statestore.Transition.AppendTo))
+	return d.fetchChunks(ctx, content.listChunks())
 }
 
 func (d *download) fetchChunks(ctx context.Context, hashes []protocol.Hash) error {

@@ -112,7 +112,9 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case capture := <-s.State.GetCaptures():
-			err = s.takeSnapshot(ctx, capture)
+			if err = s.takeSnapshot(ctx, capture); statestore.IsPruned(err) {
+				err = s.replaceLostSnapshots(ctx)
+			}
 		case <-time.After(timeout):
 		}
 		if err = errors.Join(err, s.joinIfBehind(ctx)); errors.Is(err, ErrRestart) {

@@ -43,6 +43,9 @@ func (w *chunkWriter) flushBuffer(hashes []protocol.Hash, minSizeBytes int) []pr
 func (s *Service) takeSnapshot(ctx context.Context, capture *statestore.Capture) error {
 	defer capture.Release()
 	startTime, descriptors := time.Now(), s.GetSnapshots()
+	if len(descriptors) > 0 && capture.Height <= descriptors[len(descriptors)-1].Height {
+		return nil // The capture waited while replaceLostSnapshots downloaded this height or a later one.
+	}
 	writer := &chunkWriter{ctx: ctx, directory: s.Directory, yield: newPacer(ctx)}
 	content, err := s.writeContent(writer, capture)
 	if err == nil {
