@@ -21,6 +21,19 @@ This does not prove 2 GiB. A run's filter stays until its last ID leaves the win
 and its own. With runs of up to 128 Mi IDs, that is up to 1.4 GB by calculation, before 10 million accounts. A full window
 with a large backlog exceeds the limit. No run has filled the window.
 
+## Two recovery steps had side effects
+
+- Moving `blocks/` and `state/` out keeps the vote log, and the guard against slot reuse depended on that log alone. With
+  a clock 6 s behind, the producer signed 14 slots again. The guard now also applies to a state without a certificate.
+- A pruned node builds each snapshot's ID chunks on the previous one's. After damage to its manifests, every snapshot failed,
+  and would have for a duplicate window. It now downloads an attested snapshot without installing it. The first version
+  of the test passed without that, because it took the chunks of a failing attempt for a snapshot.
+
+## Pruning rate
+
+`go test ./internal/snapshot -run '^$' -bench Pruning -benchtime 1x -count 3 -cpu 2` pruned 752,000 transfers at 67,000 to
+69,400 per second, pacing included, on a heavily shared machine. The peak load is 8,000.
+
 ## Faults that remain
 
 | Fault | Why it remains |
@@ -28,8 +41,6 @@ with a large backlog exceeds the limit. No run has filled the window.
 | After a lost disk, a repeat of an expired transfer without `expires_at` can pay. | The ledger has no trace of an expiry. A fix needs a mandatory expiry or a ledger entry for it. |
 | With relays, a vote log that lacks only its last vote is exposed only by one of 15 relays or by a certificate. | Recovery at every start would stall after a power loss of all nodes ([signer restart](signer-restart.md)). |
 | A damaged chunk of IDs under an intact manifest passes into later snapshots until it leaves the window. | Checking 12 GB for each snapshot costs too much. The chunk is never served, and a joining node uses another peer. |
-| A pruned node that loses its snapshots takes none until its chain log covers the duplicate window again. | It needs the ID chunks from its peers. |
-| After `blocks/` and `state/` are moved out, a producer whose clock is behind can sign a slot twice. | The guard depends on the vote log, which that recovery step keeps. |
 | The 5 s pause check uses the monotonic clock, which stops while a Linux host is suspended. | The 12 s bound on a current checkpoint still applies. |
 
 ## Suspicions that the reading did not confirm
