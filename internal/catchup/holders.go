@@ -39,8 +39,8 @@ func (f *Fetcher) addRootHolders(now time.Time, entry *pendingBlock, start root)
 	for _, member := range start.sources {
 		if !slices.ContainsFunc(entry.holders, func(other holder) bool { return other.member == member }) {
 			added := holder{member: member}
-			if !isCertified && f.isPollable(now, entry) {
-				added.dueAt = now.Add(f.getHolderDelay(entry, member))
+			if !isCertified {
+				added.dueAt = now.Add(f.getHolderDelay(now, entry, member))
 			}
 			entry.holders = append(entry.holders, added)
 		}

@@ -14,14 +14,14 @@ const (
 	seedCount = 3
 	// pollFanOut is the factor by which each round of polls multiplies the members that have the block.
 	pollFanOut = 3
-	// maxPolledAge is the age up to which a block is spread this way. It is below recentBlockAge.
-	maxPolledAge = 8 * time.Second
-	// A member that is not a seed asks a holder after baseHolderDelay, two round trips to the holder,
-	// and holderDelayPerRank for each member before it.
-	baseHolderDelay    = 300 * time.Millisecond
+	// A member that is not a seed asks a holder after baseHolderDelay + its rank * holderDelayPerRank.
+	baseHolderDelay    = 500 * time.Millisecond
 	holderDelayPerRank = 10 * time.Millisecond
-	pollRetryDelay     = 20 * time.Millisecond
-	pollTimeout        = 200 * time.Millisecond
+	// Beyond assumedRoundTripTime to the holder, that delay and the age up to which it applies grow in proportion.
+	assumedRoundTripTime   = 300 * time.Millisecond
+	maxScaledRoundTripTime = 600 * time.Millisecond
+	pollRetryDelay         = 20 * time.Millisecond
+	pollTimeout            = 200 * time.Millisecond
 )
 
 // regionalPoll is the state of the polls for one pending block.
@@ -32,12 +32,13 @@ type regionalPoll struct {
 	dueAt        time.Time // Zero before the first poll.
 }
 
-func (f *Fetcher) isPollable(now time.Time, entry *pendingBlock) bool {
-	return entry.referenceSlot >= f.Network.GetSlotAt(now.Add(-maxPolledAge))
-}
-
 // getHolderDelay returns how long this node leaves a new holder of entry to its region's seeds.
-func (f *Fetcher) getHolderDelay(entry *pendingBlock, member protocol.MemberIndex) time.Duration {
+func (f *Fetcher) getHolderDelay(now time.Time, entry *pendingBlock, member protocol.MemberIndex) time.Duration {
+	roundTripTime := min(max(f.peers.getRoundTripTime(member), assumedRoundTripTime), maxScaledRoundTripTime)
+	scaleDuration := func(duration time.Duration) time.Duration { return duration * roundTripTime / assumedRoundTripTime }
+	if entry.referenceSlot+f.countSlots(scaleDuration(bulkBlockAge)) < f.Network.GetSlotAt(now) {
+		return 0
+	}
 	if entry.poll.predecessors == nil {
 		epoch := f.Network.GetPeerEpoch()
 		order := protocol.ShuffleMembers(epoch.GetRegionPeers(epoch.Members[f.Self].Region), entry.hash)
@@ -45,7 +46,7 @@ func (f *Fetcher) getHolderDelay(entry *pendingBlock, member protocol.MemberInde
 		entry.poll.predecessors = order[:max(0, slices.Index(order, f.Self))]
 	}
 	if rank := len(entry.poll.predecessors); rank >= seedCount {
-		return baseHolderDelay + 2*min(f.peers.getRoundTripTime(member), time.Second) + time.Duration(rank)*holderDelayPerRank
+		return scaleDuration(baseHolderDelay + time.Duration(rank)*holderDelayPerRank)
 	}
 	return 0
 }
@@ -53,7 +54,7 @@ func (f *Fetcher) getHolderDelay(entry *pendingBlock, member protocol.MemberInde
 // pollRegion requests entry from a predecessor if that is due, and reports whether the seeds are
 // still expected to obtain it.
 func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) bool {
-	if !f.isPollable(current.now, entry) || !slices.ContainsFunc(entry.holders, func(other holder) bool { return current.now.Before(other.dueAt) }) {
+	if !slices.ContainsFunc(entry.holders, func(other holder) bool { return current.now.Before(other.dueAt) }) {
 		return false
 	}
 	poll := &entry.poll
