@@ -109,6 +109,17 @@ func TestRepeatedVoteIsNotHeld(t *testing.T) {
 	f.checkDelivered(t, 1)
 }
 
+func TestDoubleVoteIsNotHeld(t *testing.T) {
+	f := newBatcherFixture(7)
+	f.addValidVotes(t, 1, 1)
+	if err := f.addVote(1, signVote(f.filter, 1, protocol.VoteNotarize, 1, 2)); err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Contains(f.deliveredSigners, 1) {
+		t.Errorf("expected the double vote of signer 1, actual votes of %v", f.deliveredSigners)
+	}
+}
+
 func TestHeldVoteKeepsItsCitation(t *testing.T) {
 	f := newBatcherFixture(7)
 	var actual protocol.Message

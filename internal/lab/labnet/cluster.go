@@ -144,6 +144,7 @@ func (c *Cluster) applyAction(action string, index int) error {
 	return nil
 }
 
+// replaceDirectory syncs the copy, so that a later power loss leaves it old but not torn.
 func replaceDirectory(destination, source string) error {
 	if _, err := os.Stat(source); err != nil {
 		return err
@@ -154,5 +155,17 @@ func replaceDirectory(destination, source string) error {
 	if err := os.Mkdir(destination, 0o700); err != nil {
 		return err
 	}
-	return os.CopyFS(destination, os.DirFS(source))
+	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
+		return err
+	}
+	return filepath.Walk(destination, func(path string, _ os.FileInfo, err error) error {
+		if err != nil {
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	})
 }
