@@ -28,6 +28,7 @@ const (
 type regionalPoll struct {
 	// predecessors are the members of the region that come before this node. Nil until computed.
 	predecessors []protocol.MemberIndex
+	lastSlot     protocol.Slot // After it, the block is too old to poll for.
 	peer         protocol.MemberIndex
 	dueAt        time.Time // Zero before the first poll.
 }
@@ -36,7 +37,8 @@ type regionalPoll struct {
 func (f *Fetcher) getHolderDelay(now time.Time, entry *pendingBlock, member protocol.MemberIndex) time.Duration {
 	roundTripTime := min(max(f.peers.getRoundTripTime(member), assumedRoundTripTime), maxScaledRoundTripTime)
 	scaleDuration := func(duration time.Duration) time.Duration { return duration * roundTripTime / assumedRoundTripTime }
-	if entry.referenceSlot+f.countSlots(scaleDuration(bulkBlockAge)) < f.Network.GetSlotAt(now) {
+	lastSlot := entry.referenceSlot + f.countSlots(scaleDuration(bulkBlockAge))
+	if entry.poll.lastSlot = max(entry.poll.lastSlot, lastSlot); lastSlot < f.Network.GetSlotAt(now) {
 		return 0
 	}
 	if entry.poll.predecessors == nil {
@@ -54,7 +56,7 @@ func (f *Fetcher) getHolderDelay(now time.Time, entry *pendingBlock, member prot
 // pollRegion requests entry from a predecessor if that is due, and reports whether the seeds are
 // still expected to obtain it.
 func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) bool {
-	if !slices.ContainsFunc(entry.holders, func(other holder) bool { return current.now.Before(other.dueAt) }) {
+	if entry.poll.lastSlot < f.Network.GetSlotAt(current.now) || !slices.ContainsFunc(entry.holders, func(other holder) bool { return current.now.Before(other.dueAt) }) {
 		return false
 	}
 	poll := &entry.poll
