@@ -28,3 +28,19 @@ action, so no member may make that expensive or start epochs at will.
 "The change has no effect" first compared configurations with `reflect.DeepEqual`. Two genesis files with one hash can
 decode to a nil and an empty issuer list, so two nodes could have disagreed on an outcome. Review found it, not a test.
 The comparison now uses the configuration hash.
+
+## Votes of a replaced administration key
+
+A proposal stores its voters by member index, and the tally only asked whether each was active. So a vote cast with a
+stolen key outlived the key's replacement by up to 14 days, and a suspended member's vote returned with its reinstatement.
+`TestRevokedAuthorityRemovesVotesAndReadiness` failed in all five cases before the fix.
+
+| Option | Verdict |
+|---|---|
+| Store the key with each vote, and compare when counting | Not built: 32 more bytes per vote in every commit, a new state format, and reinstatement would still restore the vote. |
+| Also close the member's proposals | Not built: a routine rotation would discard the other members' votes. The new key can withdraw them. |
+| Remove the member's votes and declarations when the configuration changes | Chosen. The state format is unchanged. After a routine rotation the member must vote again. |
+
+Removal alone was not enough. The ledger checks all signatures of a chain block against the configuration before it, so
+the old key could vote again later in the block that replaced it, and could even replace the new key. Those actions are
+now rejected (`TestReplacedAdministrationKeyCannotActInTheSameBlock`).

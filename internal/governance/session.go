@@ -54,6 +54,10 @@ func (s *Session) ApplyAction(member protocol.MemberIndex, position uint64, payl
 	if !s.current.IsActive(member) {
 		return fmt.Errorf("member %d is not active", member)
 	}
+	// The caller checks signatures against the initial configuration, which still lists the old key.
+	if int(member) < len(s.initial.Members) && !keepsAuthority(s.initial, s.current, member) {
+		return fmt.Errorf("the administration key of member %d was replaced earlier in this chain block", member)
+	}
 	action, err := DecodeAction(payload)
 	if err != nil {
 		return err
@@ -101,7 +105,8 @@ func (s *Session) updateMember(member protocol.MemberIndex, update *Update) erro
 	if err != nil {
 		return err
 	}
-	s.current, s.state.updateUsage = next, updateLimit.takeToken(s.state.updateUsage, member, s.timeMs)
+	s.state.updateUsage = updateLimit.takeToken(s.state.updateUsage, member, s.timeMs)
+	s.setConfiguration(next)
 	return nil
 }
 
@@ -150,8 +155,41 @@ func (s *Session) recordSupport(member protocol.MemberIndex, index int, action A
 	if err != nil {
 		return err
 	}
-	s.current, s.state.Proposals = next, slices.Delete(s.state.Proposals, index, index+1)
+	s.state.Proposals = slices.Delete(s.state.Proposals, index, index+1)
+	s.setConfiguration(next)
 	return nil
+}
+
+// setConfiguration makes next current. It removes the votes and declarations of readiness of each
+// member that next deactivates or gives another administration key, since the key may have been stolen.
+func (s *Session) setConfiguration(next *protocol.Configuration) {
+	var revokedMembers []protocol.MemberIndex
+	for index := range s.current.Members {
+		if member := protocol.MemberIndex(index); s.current.IsActive(member) && !keepsAuthority(s.current, next, member) {
+			revokedMembers = append(revokedMembers, member)
+		}
+	}
+	if s.current = next; len(revokedMembers) == 0 {
+		return
+	}
+	for index := range s.state.Proposals {
+		proposal := &s.state.Proposals[index]
+		proposal.Voters, proposal.ReadyMembers = removeMembers(proposal.Voters, revokedMembers), removeMembers(proposal.ReadyMembers, revokedMembers)
+	}
+}
+
+// keepsAuthority reports whether member's administration key in previous can still act in next.
+func keepsAuthority(previous, next *protocol.Configuration, member protocol.MemberIndex) bool {
+	return next.IsActive(member) && next.Members[member].Keys.Administration == previous.Members[member].Keys.Administration
+}
+
+// removeMembers returns members without the sorted set removed. It does not modify members, which
+// earlier states share.
+func removeMembers(members, removed []protocol.MemberIndex) []protocol.MemberIndex {
+	return slices.DeleteFunc(slices.Clone(members), func(member protocol.MemberIndex) bool {
+		_, isRemoved := slices.BinarySearch(removed, member)
+		return isRemoved
+	})
 }
 
 func (s *Session) isDecided(proposal *Proposal, change *Change) (bool, error) {

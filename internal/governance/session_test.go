@@ -110,7 +110,9 @@ func TestProposalNeedsMoreThanTwoThirdsOfActiveMembers(t *testing.T) {
 	h.assertEpoch(1)
 	h.applyActions(governance.ActionPropose, &governance.Change{Reinstate: []string{"member-006"}}, 0, 1, 2, 3, 4)
 	h.assertEpoch(2)
-	h.applyActions(governance.ActionVote, version, 3)
+	h.applyActions(governance.ActionVote, version, 3) // Reinstatement does not restore the vote.
+	h.assertEpoch(2)
+	h.applyActions(governance.ActionVote, version, 6)
 	if h.assertEpoch(3); h.configuration.ProtocolVersion != 2 || len(h.state.Proposals) != 0 {
 		t.Fatalf("version is %d with proposals %v", h.configuration.ProtocolVersion, h.state.Proposals)
 	}
