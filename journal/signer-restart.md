@@ -46,6 +46,33 @@ An override that only set a first voting view would not work: the stalled view u
 votes, and the first reply would start recovery again. So an overridden signer still queries, and adopts those votes
 into its log. The operator names no view and cannot name a wrong one.
 
+## Members that are no signers
+
+Recovery ran only for signers. A member that lost its log while it was none could therefore never declare `ready`, and a
+committee with too many such members could not be enacted. The refusal was right: they could not have recovered in the new
+epoch either, because that needs a quorum of its other signers.
+
+| Option | Verdict |
+|---|---|
+| Trust the log in an epoch that the process entered as a non-signer, since it "started after the process" | Unsafe. A node cannot tell a new epoch from one that it replays. A signer of epoch 1 that is wiped again starts in epoch 0, as a non-signer. With this rule, its first voting view was 1.0 after it had reached 1.38. |
+| Compare the epoch's first slot with the start time | Not built. Safety would depend on a clock. |
+| Run the signers' recovery against the current committee | Chosen. No new rule, record or message. |
+
+The existing argument never uses that the asking member is a signer. Replies carry the process's nonce, so they follow
+its start. If the epoch's end was finalized before that, a quorum of reliable replies includes an honest signer that cast
+that `finalize`, and its anchor ends the epoch. Recovery then waits for the next committee. Otherwise no later epoch existed
+at the start, so no lost vote is in one, and the first voting view closes the current and all earlier epochs. A second wipe
+removes the record, and the argument starts again.
+
+- The member does not count as resumed. It still queries when it becomes a signer, which can expose an old copy of the log.
+- A restart reply now gives a non-signer the skip certificates too, so that the rule is exactly the one that `spec/check`
+  searches. The model itself has no changing committee.
+- A listed signer without its consensus key does not recover, because that key may be voting elsewhere.
+
+`TestSecondWipeDoesNotRecoverInAnEndedEpoch` holds a quorum of the old signers in the ended epoch, and lets only them answer.
+It fails with the first option, and without the check for the epoch's end. `TestRandomWipesOfAChangingSigner` passed 500
+seeds, but at its default of 60 it detects neither fault.
+
 ## Evidence
 
 `go test ./internal/finality -run RandomFaults -seeds 3000` passed: 9 nodes, 3 epochs, up to 2 liars among 7 signers,

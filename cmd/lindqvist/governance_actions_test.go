@@ -68,10 +68,14 @@ func (c cooperative) checkCurrencyIssuerAndParameter(t *testing.T) {
 
 func (c cooperative) checkAdministrationKeyRotation(t *testing.T) {
 	o := c[4]
+	hash := findProposalHash(t, o.runGovernance(0, "propose --currency CHF"))
+	devnettest.RequireText(t, o.runBlock("governance list\n"), "Votes: 1 of 4")
 	o.runScript(0, "lindqvist keygen rotate --administration-key second.key --output administration.json")
 	c.updateMember(o, "update --keys administration.json")
+	devnettest.RequireText(t, c[0].runBlock("governance list\n"), hash, "Votes: 0 of 4")
 	devnettest.RequireText(t, o.runGovernance(1, "revoke-payment-key"), "is not the administration key")
 	o.keyPath = "second.key"
+	devnettest.RequireText(t, o.runGovernance(0, "withdraw "+hash), "is closed")
 }
 
 func (c cooperative) checkAddressChange(t *testing.T) {
@@ -129,8 +133,9 @@ func (c cooperative) checkReinstatement(t *testing.T) {
 	o.runScript(0, transferCommand+"member-000/usd")
 	epoch := o.getEpoch()
 	hash := findProposalHash(t, o.runGovernance(0, "propose --add-signer member-004 --add-producer member-004"))
-	devnettest.RequireText(t, o.runGovernance(1, "ready "+hash), "recovers only once it is a signer")
-	castVotes(c[:4], hash)
+	o.waitUntilAbleToSign() // Its vote log was lost with its keys.
+	devnettest.RequireText(t, o.runGovernance(0, "ready "+hash), "Ready signers: 1 of 4 required (member-004)")
+	devnettest.RequireText(t, castVotes(c[:3], hash), "is closed")
 	o.waitForStatus("votes in the next epoch", func(status client.StatusReport) bool {
 		return status.Finality.Epoch > epoch && status.Finality.SignerState == "voting"
 	})
@@ -138,11 +143,10 @@ func (c cooperative) checkReinstatement(t *testing.T) {
 	o.runScript(0, transferCommand+"member-000/usd")
 }
 
-// TestEachGovernanceActionTakesEffect shares one devnet, so each check starts from the ledger of the previous one.
-func TestEachGovernanceActionTakesEffect(t *testing.T) {
-	t.Parallel()
+// startCooperative starts a devnet with flags.
+func startCooperative(t *testing.T, flags ...string) cooperative {
 	m, directory := readManual(t, "governance.md"), t.TempDir()
-	devnettest.Start(t, "devnet", "--nodes", "5", "--data-dir", directory).WaitForOutput(t, runningText)
+	devnettest.Start(t, append([]string{"devnet", "--data-dir", directory}, flags...)...).WaitForOutput(t, runningText)
 	var c cooperative
 	genesis, err := config.ReadGenesis(filepath.Join(directory, "genesis.json"))
 	devnettest.RequireNoError(t, err)
@@ -152,6 +156,13 @@ func TestEachGovernanceActionTakesEffect(t *testing.T) {
 			keyPath: "keys/administration.key", client: devnettest.NewClient(t, node, nil),
 		})
 	}
+	return c
+}
+
+// TestEachGovernanceActionTakesEffect shares one devnet, so each check starts from the ledger of the previous one.
+func TestEachGovernanceActionTakesEffect(t *testing.T) {
+	t.Parallel()
+	c := startCooperative(t, "--nodes", "5")
 	c.checkWithdrawal(t)
 	c.checkCurrencyIssuerAndParameter(t)
 	c.checkAdministrationKeyRotation(t)

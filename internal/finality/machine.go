@@ -10,7 +10,7 @@ import (
 )
 
 // Machine is the checkpoint protocol of one node. A node that is no signer of the current epoch only
-// accepts, serves and pulls certificates. It is not safe for concurrent use.
+// accepts, serves and pulls certificates, and recovers from a lost log. It is not safe for concurrent use.
 type Machine struct {
 	config     Config
 	clock      monotonicClock
@@ -178,7 +178,7 @@ func (m *Machine) Advance(now time.Time) {
 	m.clock.advanceTo(now)
 	m.delay.updateEstimate(m.clock.elapsed, m.config, m.epoch)
 	if !m.isEpochEnded() {
-		if m.isSigner && !m.isResumed {
+		if m.isQuerying() {
 			m.advanceRestart()
 		}
 		if m.isSigner && m.isResumed {
@@ -196,10 +196,10 @@ func (m *Machine) GetDeadline() time.Time {
 		return time.Time{}
 	case m.needsAdvance:
 		return m.clock.now
+	case m.isQuerying():
+		return m.clock.convertToTime(min(m.pull.getDeadline(), m.query.retryDeadline))
 	case !m.isSigner:
 		return m.clock.convertToTime(m.pull.getDeadline())
-	case !m.isResumed:
-		return m.clock.convertToTime(min(m.pull.getDeadline(), m.query.retryDeadline))
 	}
 	return m.clock.convertToTime(min(m.pull.getDeadline(), m.voter.getDeadline(m.clock.elapsed)))
 }

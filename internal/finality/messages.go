@@ -195,7 +195,8 @@ func (*CertificateRequest) GetType() protocol.MessageType { return TypeCertifica
 // AppendTo implements protocol.Message.
 func (m *CertificateRequest) AppendTo(buffer []byte) []byte { return m.Progress.appendTo(buffer) }
 
-// RestartQuery is what a signer asks the others before its first vote after a start.
+// RestartQuery is what a signer asks the others before its first vote after a start. A member that is
+// no signer sends it only to recover from a lost log.
 type RestartQuery struct {
 	protocol.Unsigned
 	Nonce    Nonce

@@ -91,13 +91,14 @@ func (m *Machine) handleCertificateRequest(from protocol.MemberIndex, request *C
 	if !m.admitRequest(&m.peers[from].nextRequestTime) {
 		return
 	}
-	if certificates := m.collectMissingCertificates(from, request.Progress); len(certificates) > 0 {
+	if certificates := m.collectMissingCertificates(request.Progress, m.epoch.IsSigner(from)); len(certificates) > 0 {
 		m.sendMessage([]protocol.MemberIndex{from}, NewCertificateMessage(certificates...))
 	}
 }
 
 // collectMissingCertificates returns the held certificates that advance a peer with progress.
-func (m *Machine) collectMissingCertificates(peer protocol.MemberIndex, progress Progress) (certificates []*protocol.Certificate) {
+// includesSkips adds the skip and tie-break certificates.
+func (m *Machine) collectMissingCertificates(progress Progress, includesSkips bool) (certificates []*protocol.Certificate) {
 	if progress.View.Epoch > m.epoch.Number {
 		return nil
 	}
@@ -114,7 +115,7 @@ func (m *Machine) collectMissingCertificates(peer protocol.MemberIndex, progress
 	if m.anchorView > max(progress.AnchorView, m.finalView) {
 		certificates = append(certificates, m.views[m.anchorView].getNotarization())
 	}
-	if !m.epoch.IsSigner(peer) {
+	if !includesSkips {
 		return certificates
 	}
 	if m.getTieBreakEndView() > max(progress.TieBreakEndView, m.view) {

@@ -17,6 +17,12 @@ type queryState struct {
 	firstSafeView protocol.View
 }
 
+// isQuerying reports whether the restart query is running. A member that is no signer queries only to
+// recover, so that it can vote from the first view of an epoch that lists it.
+func (m *Machine) isQuerying() bool {
+	return !m.isResumed && (m.isSigner || (m.log.trust == trustRecovering && !m.epoch.IsSigner(m.config.Self)))
+}
+
 // getReplyProgress returns the signers whose replies count toward resuming, and how many are required.
 func (m *Machine) getReplyProgress() (counted []protocol.MemberIndex, requiredCount int) {
 	if m.log.trust == trustRecovering {
@@ -61,7 +67,8 @@ func (m *Machine) tryResume() bool {
 		m.log.firstVotingView = m.qualifyView(m.view)
 		m.logTrust(trustComplete)
 	}
-	m.isResumed, m.query.firstSafeView = true, firstSafeView
+	// A member that is no signer queries again once it is one, like any member with an intact log.
+	m.isResumed, m.query.firstSafeView = m.isSigner, firstSafeView
 	m.voter = voterState{retransmissionDeadline: m.clock.elapsed, hasNewNotarization: true}
 	return true
 }
@@ -77,7 +84,8 @@ func (m *Machine) handleRestartQuery(from protocol.MemberIndex, query *RestartQu
 	if !m.admitRequest(&m.peers[from].nextQueryTime) {
 		return
 	}
-	certificates := m.collectMissingCertificates(from, query.Progress)
+	// Recovery needs the skip certificates even if the peer is no signer.
+	certificates := m.collectMissingCertificates(query.Progress, true)
 	if query.Progress.View.Epoch != m.epoch.Number {
 		if len(certificates) > 0 {
 			m.sendMessage([]protocol.MemberIndex{from}, NewCertificateMessage(certificates...))

@@ -35,8 +35,6 @@ func (n *node) findSigningProblem() string {
 		return fmt.Sprintf("the node is %s: %s", status.State, status.Reason)
 	case protocol.SelectSigner(n.Keys.newConsensusSigner(), key).GetPublicKey() != key:
 		return fmt.Sprintf("the node lacks the registered consensus key %s", key)
-	case needsRecovery && !n.network.GetCurrentEpoch().IsSigner(n.self):
-		return "the vote log was lost, and the node recovers only once it is a signer, so the other new signers must reach the quorum of declarations without it"
 	case needsRecovery:
 		return "the vote log was lost, so the node votes only after a quorum of other signers has answered it"
 	}
