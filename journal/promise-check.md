@@ -1,0 +1,90 @@
+# An independent check of the promises
+
+## Problem
+
+The benchmark's history checker and its traffic were written together with the node, so they can share its
+misunderstandings. Its clients also never resume events on another node or verify a receipt during a fault. And no fault
+schedule could bring a node back with an old disk.
+
+## The promises
+
+`internal/lab/promisecheck` was written from the requirements and the manual, without reading the first checker.
+
+| Verdict | Promise | Source |
+|---|---|---|
+| `finality` | A final or rejected answer, event, page entry or receipt equals the ledger at that position. | Promise 1 |
+| `prefix` | Every checkpoint in any response has the recomputed root of one ledger. | Promise 2 |
+| `no-rollback` | A node that keeps its disk never shrinks its ledger or withdraws a terminal status. | Promise 1 |
+| `no-double-spend` | Each outcome equals that of a replay from the opening balances. | Promise 3 |
+| `tentative` | A tentative event is followed by the same final one, or by a reversal. | Promise 4 |
+| `stall` | Without a quorum no new checkpoint appears, and after 30 s new transfers are refused. | Promise 5 |
+| `recovery` | Finality resumes, nodes and streams catch up, and each expiry has its event. | Promise 5, API |
+| `acknowledged` | An acknowledged transfer is never unknown, and completes with no further submission. | Guarantees |
+| `exactly-once` | One entry per ID; a refusal consumes no ID; a conflict has a cause; a repeat is not refused. | Submission |
+| `expiry` | An expired attempt never executes, and only a later explicit expiry starts another. | Submission |
+| `freshness` | A current checkpoint is at most 12 s old and follows a restart or pause; a 404 is true of its checkpoint. | Guarantees |
+| `balances` | Balances and statement pages equal the replay at their checkpoint. | API |
+| `events` | Final events come in order, once and without gaps, with a cursor that moves between nodes. | API |
+| `receipts` | Receipts and consistency proofs verify offline. | Ledger |
+| `memos` | Only the two members' nodes show a memo, and unchanged. | Privacy |
+| `errors` | Refusals are retryable, an inexact amount is refused, valid requests are not, and no node exits. | API |
+
+Promised but not covered: latency, exchanges, issuance, governance, payment files, retention, disk errors, and repeats
+beyond the duplicate window.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| Plain HTTP requests, not `client.Client` | Its retries would hide refusals, which are evidence. Only its types and signer are used. |
+| Record first, check afterwards | A check is a pure function of the record, so a test can plant a fault in it. |
+| Half of the bulk requests are sent once, without a wait | A client that repeats would repair a transfer that the node had lost. |
+| 16 accounts per member, half of them small | Accounts run empty, so outcomes depend on the order. |
+| Stalls and lost disks come from the schedule | A node's own status cannot be the evidence against it. Outside faults only add outages. |
+
+## Can it fail?
+
+The unit test plants 48 faults in a correct record, at least one per verdict. A temporary build with three defects in
+the node was also caught within 15 s of load on 7 nodes:
+
+| Defect | Violations |
+|---|---|
+| No reversal events | `tentative`: 9,753 |
+| The tentative balance given as final | `balances`: 235 |
+| No duplicate check, which also crashed three nodes | `exactly-once`: 36; `errors`: 3; `acknowledged`: 3,171; `recovery`: 7 |
+
+## Runs
+
+Each had 125 to 151 s of load, on 16 shared cores of one machine with a load average of 60 to 140. A kill was SIGKILL, so
+no unsynced write was lost. The fixed schedule has liars, a pause, the kill of a third and of all, a wipe, an old disk, an
+isolated region and a split of 38 s. A random one draws kills, pauses, partitions and, unless a full third lies, wipes
+and old disks. Each lasts 0.5 to 14 s, with 0.5 to 6 s between them.
+
+| Nodes | Seed | Schedule | Liars | Bulk rate | Other conditions | Entries |
+|---|---|---|---|---|---|---|
+| 7 | 1 | Fixed | 1 | 3,000/s | | 322,494 |
+| 16 | 1 | Fixed | 2 | 2,000/s | | 226,038 |
+| 50 | 1 | Fixed | 8 | 500/s | Five `host` processes on loopback, with TLS and no delay | 67,659 |
+| 7 | 2 | Random | 0 | 2,000/s | | 213,314 |
+| 7 | 3 | Random | 2 | 2,000/s | | 169,915 |
+| 7 | 4 | Random | 0 | 2,000/s | Merge depth 20 s | 235,133 |
+| 16 | 5 | Random | 5 | 2,000/s | | 218,152 |
+| 16 | 6 | Random | 2 | 2,000/s | `harsh`; merge depth 20 s; two starts from a snapshot | 208,001 |
+| 7 | 7 | Random | 1 | 2,000/s | Merge depth 20 s; one start from a snapshot | 248,330 |
+
+None of the 4.5 million answers violated a promise. One wrong guess: that a cursor would skip expiry events after a wipe,
+because their numbers would restart. They derive from the slot, so they keep increasing.
+
+## Review of changed fault tests
+
+| Change | As strict as before? |
+|---|---|
+| d181906: the lead-in's rate rises in steps | **No.** A step from no load to the full rate on new processes missed the limit ([cluster runs](cluster-runs.md)), and the workload was changed instead of the node. No scenario has that step now. Fault phases are unchanged at the default lead-in: the full rate starts at 12 s and the phase at 17 s. |
+| 6af2138: the planted defect creates one minor unit | Yes. The defect is smaller, and the expected rule is the same. |
+| ec9723a, 49ac28a: tests of the vote batcher | No: the case of one signer's conflicting votes was dropped. `TestDoubleVoteIsNotHeld` restores it, and passes. Citations are now held by design, and tested as such. |
+| 8ace8e4: the wait for a window's end grows from 2 to 8 minutes | Yes. The window grew from 256 to 1,024 views, so the time per view is equal. The other expectations follow the protocol and stay exact; the adversary is stronger. |
+| d6ae13f: a deadline of 2Δ instead of 1.5Δ | Yes. It is still an equality with the protocol's value. |
+| 9f92cae, aa02f4c: the late branch has five liars and a paused signer | Yes, with the same seed and thresholds. The earlier six liars of 16 exceeded the trust assumption. |
+| 21ed9bd: views split from the start of the attack | Yes. The onset is now measured. |
+| ec9723a: `BenchmarkDissemination` runs 15 s, not 60 s, with 400 signers | A smaller sample for its p99. It is a measurement, not a fault test. |
+| The other changes | Additions, renames, formatting and benchmark variants. |
