@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/lindqvist-cooperative/ledger/internal/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -22,6 +23,9 @@ type execution struct {
 func executeLayer(network *protocol.Network, branch *branch, target *layer) error {
 	e := execution{network: network, branch: branch, layer: target, timeMs: network.GetSlotTimeMs(target.Checkpoint.Slot)}
 	for _, block := range target.Blocks {
+		if prefetcher, canPrefetch := branch.state.(accountPrefetcher); canPrefetch {
+			prefetcher.PrefetchAccounts(iterateAccountNames(block))
+		}
 		for _, batch := range block.Batches {
 			if err := e.executeBatch(batch); err != nil {
 				return err
@@ -38,6 +42,20 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 		}
 	}
 	return nil
+}
+
+// iterateAccountNames yields the accounts that block's transfers use. Other operations are rare.
+func iterateAccountNames(block *protocol.Block) iter.Seq2[protocol.MemberIndex, []byte] {
+	return func(yield func(protocol.MemberIndex, []byte) bool) {
+		for _, batch := range block.Batches {
+			for index := range batch.Operations {
+				operation := &batch.Operations[index]
+				if !yield(operation.Member, operation.DebitAccount) || !yield(operation.Creditor, operation.CreditAccount) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // HasAuthority reports whether key may sign operations of the given kind for member: the

@@ -4,7 +4,11 @@
 // was committed, cached or reorganized before.
 package ledger
 
-import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+import (
+	"iter"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
 
 // Account is the currency and balance, in minor units, of one account.
 type Account struct {
@@ -28,4 +32,9 @@ type FinalState interface {
 	// HasChainBlock reports whether reference has the hash and slot of genesis or of a committed chain
 	// block. It may omit one that is more than the maximum lifetime older than the committed head.
 	HasChainBlock(reference protocol.Reference) bool
+}
+
+// accountPrefetcher is a FinalState whose look-ups are faster if it learns of them in advance.
+type accountPrefetcher interface {
+	PrefetchAccounts(accounts iter.Seq2[protocol.MemberIndex, []byte])
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -133,6 +134,12 @@ func (s *Store) GetAccount(member protocol.MemberIndex, name []byte) (ledger.Acc
 	account, isFound := s.accounts.Get(member, name)
 	runtime.KeepAlive(s)
 	return account, isFound
+}
+
+// PrefetchAccounts makes the next GetAccount of each account faster.
+func (s *Store) PrefetchAccounts(accounts iter.Seq2[protocol.MemberIndex, []byte]) {
+	s.accounts.Prefetch(accounts)
+	runtime.KeepAlive(s)
 }
 
 // ReadAccount returns an account as of the returned head.

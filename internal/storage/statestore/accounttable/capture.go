@@ -35,11 +35,10 @@ func (t *Table) StartCapture() {
 func (t *Table) StopCapture() { t.updateShards(func(s *shard) { s.capture = nil }) }
 
 func (t *Table) updateShards(update func(*shard)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	for index := range t.shards {
-		shard := &t.shards[index]
-		shard.mutex.Lock()
-		update(shard)
-		shard.mutex.Unlock()
+		update(&t.shards[index])
 	}
 }
 
@@ -50,7 +49,7 @@ func (t *Table) IterateCapture(maxSizeBytes int) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var records []byte
 		for index := range t.shards {
-			records = t.shards[index].appendCapture(records)
+			records = t.appendCapture(records, &t.shards[index])
 			for len(records) > maxSizeBytes {
 				sizeBytes := 0
 				for offset := range iterateRecords(records) {
@@ -72,11 +71,11 @@ func (t *Table) IterateCapture(maxSizeBytes int) iter.Seq[[]byte] {
 }
 
 // appendCapture appends the captured records and ends the shard's capture.
-func (s *shard) appendCapture(buffer []byte) []byte {
-	s.mutex.Lock()
+func (t *Table) appendCapture(buffer []byte, s *shard) []byte {
+	t.mutex.Lock()
 	capture, startOffset := s.capture, len(buffer)
 	buffer, s.capture = append(buffer, s.records[:capture.sizeBytes]...), nil
-	s.mutex.Unlock()
+	t.mutex.Unlock()
 	for _, previous := range slices.Backward(capture.overwritten) {
 		binary.LittleEndian.PutUint64(buffer[startOffset+previous.offset:], previous.balance)
 	}

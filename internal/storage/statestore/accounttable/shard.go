@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
-	"sync"
 
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -54,7 +53,6 @@ func iterateRecords(data []byte) iter.Seq2[int, record] {
 
 // shard is an append-only array of records with a linear-probing index.
 type shard struct {
-	mutex   sync.Mutex
 	records []byte
 	// A slot is zero if empty. Otherwise its bits in offsetMask are a record's offset plus one, and
 	// the others are bits of its hash, which spare most comparisons with other records.
@@ -66,12 +64,13 @@ type shard struct {
 
 func (s *shard) getHomeIndex(hash uint64) int { return int(hash >> 32 * uint64(len(s.slots)) >> 32) }
 
-// findRecord returns the record of an account, or nil and the index of the slot that it would take.
-func (s *shard) findRecord(hash uint64, member protocol.MemberIndex, name []byte) (record, int) {
+// findCandidate returns the first record from the slot at index on that has the bits of hash, or nil
+// at an empty slot, together with that slot's index. It does not read the record.
+func (s *shard) findCandidate(hash uint64, index int) (record, int) {
 	if len(s.slots) == 0 {
 		return nil, 0
 	}
-	for index := s.getHomeIndex(hash); ; index++ {
+	for ; ; index++ {
 		if index == len(s.slots) {
 			index = 0
 		}
@@ -80,11 +79,18 @@ func (s *shard) findRecord(hash uint64, member protocol.MemberIndex, name []byte
 			return nil, index
 		}
 		if (slot^uint32(hash))&^s.offsetMask == 0 {
-			if candidate := record(s.records[slot&s.offsetMask-1:]); candidate.getMember() == member && string(candidate.getName()) == string(name) {
-				return candidate, index
-			}
+			return s.records[slot&s.offsetMask-1:], index
 		}
 	}
+}
+
+// findRecord returns the record of an account, or nil and the index of the slot that it would take.
+func (s *shard) findRecord(hash uint64, member protocol.MemberIndex, name []byte) (record, int) {
+	candidate, index := s.findCandidate(hash, s.getHomeIndex(hash))
+	for candidate != nil && (candidate.getMember() != member || string(candidate.getName()) != string(name)) {
+		candidate, index = s.findCandidate(hash, index+1)
+	}
+	return candidate, index
 }
 
 func (s *shard) setSlot(index int, hash uint64, offset int) {

@@ -1,12 +1,14 @@
 // Package accounttable holds every account in memory, outside the Go heap, in 19 bytes plus its name.
 //
-// The table is split into shards, so that growing or copying it locks only a 256th at a time.
+// The table is split into shards, so that growing or copying it holds the lock for only a 256th at a time.
 package accounttable
 
 import (
 	"fmt"
 	"hash/maphash"
 	"iter"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lindqvist-cooperative/ledger/internal/ledger"
@@ -23,8 +25,12 @@ const (
 // Table maps (member, name) to an account. It is safe for concurrent use. Currencies must be valid codes.
 type Table struct {
 	seed               maphash.Seed // Random per process, because members choose the names.
-	shards             [shardCount]shard
 	count, recordBytes atomic.Int64
+
+	mutex  sync.Mutex
+	shards [shardCount]shard
+	// prefetchSum keeps the compiler from removing the loads of prefetchGroup.
+	prefetchSum uint32
 }
 
 // DuplicateError reports an account that was given to Build twice.
@@ -78,27 +84,32 @@ func (t *Table) getShard(member protocol.MemberIndex, name []byte) *shard {
 func (t *Table) Get(member protocol.MemberIndex, name []byte) (account ledger.Account, isFound bool) {
 	hash := t.computeHash(member, name)
 	shard := t.getShard(member, name)
-	shard.mutex.Lock()
+	t.mutex.Lock()
 	found, _ := shard.findRecord(hash, member, name)
 	if found != nil {
 		account = found.getAccount()
 	}
-	shard.mutex.Unlock()
+	t.mutex.Unlock()
 	return account, found != nil
 }
 
 // Apply updates or adds accounts. It does not retain the names.
 func (t *Table) Apply(changes []ledger.AccountChange) {
-	for index := range changes {
-		t.setAccount(&changes[index])
+	for group := range slices.Chunk(changes, prefetchGroupSize) {
+		var probes [prefetchGroupSize]probe
+		for index := range group {
+			probes[index] = t.newProbe(group[index].Member, group[index].Name)
+		}
+		t.mutex.Lock()
+		t.prefetchGroup(probes[:len(group)])
+		for index := range group {
+			t.setAccount(probes[index].shard, probes[index].hash, &group[index])
+		}
+		t.mutex.Unlock()
 	}
 }
 
-func (t *Table) setAccount(change *ledger.AccountChange) {
-	hash := t.computeHash(change.Member, change.Name)
-	shard := t.getShard(change.Member, change.Name)
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
+func (t *Table) setAccount(shard *shard, hash uint64, change *ledger.AccountChange) {
 	found, index := shard.findRecord(hash, change.Member, change.Name)
 	if found != nil {
 		shard.saveBalance(found)
@@ -119,10 +130,9 @@ func (t *Table) iterateShards() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var buffer []byte
 		for index := range t.shards {
-			shard := &t.shards[index]
-			shard.mutex.Lock()
-			buffer = append(buffer[:0], shard.records...)
-			shard.mutex.Unlock()
+			t.mutex.Lock()
+			buffer = append(buffer[:0], t.shards[index].records...)
+			t.mutex.Unlock()
 			if !yield(buffer) {
 				return
 			}
@@ -154,14 +164,11 @@ func (t *Table) GetMemoryBytes() int {
 
 // Release frees the memory and leaves the table empty.
 func (t *Table) Release() {
-	for index := range t.shards {
-		shard := &t.shards[index]
-		shard.mutex.Lock()
+	t.updateShards(func(shard *shard) {
 		offheap.Free(shard.records)
 		offheap.Free(shard.slots)
 		shard.records, shard.slots, shard.count = nil, nil, 0
-		shard.mutex.Unlock()
-	}
+	})
 	t.count.Store(0)
 	t.recordBytes.Store(0)
 }

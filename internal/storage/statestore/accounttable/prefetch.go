@@ -1,0 +1,59 @@
+package accounttable
+
+import (
+	"iter"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// prefetchGroupSize is the number of look-ups whose cache misses overlap.
+const prefetchGroupSize = 32
+
+// probe is the part of a look-up that needs no lock.
+type probe struct {
+	shard *shard
+	hash  uint64
+}
+
+func (t *Table) newProbe(member protocol.MemberIndex, name []byte) probe {
+	return probe{t.getShard(member, name), t.computeHash(member, name)}
+}
+
+// Prefetch brings accounts into the processor's cache. A look-up alone waits for two cache misses
+// in turn, one for its slot and one for its record (journal/cpu-per-transfer.md).
+func (t *Table) Prefetch(accounts iter.Seq2[protocol.MemberIndex, []byte]) {
+	probes := make([]probe, 0, prefetchGroupSize)
+	flushProbes := func() {
+		t.mutex.Lock()
+		t.prefetchGroup(probes)
+		t.mutex.Unlock()
+		probes = probes[:0]
+	}
+	for member, name := range accounts {
+		if probes = append(probes, t.newProbe(member, name)); len(probes) == prefetchGroupSize {
+			flushProbes()
+		}
+	}
+	flushProbes()
+}
+
+// prefetchGroup loads all slots and then all records. No branch of these two passes depends on a
+// loaded value, so the processor issues their loads together. The caller holds the mutex.
+func (t *Table) prefetchGroup(probes []probe) {
+	var sum uint32
+	for _, current := range probes {
+		if slots := current.shard.slots; len(slots) > 0 {
+			sum += slots[current.shard.getHomeIndex(current.hash)]
+		}
+	}
+	var candidates [prefetchGroupSize]record
+	for index, current := range probes {
+		candidates[index], _ = current.shard.findCandidate(current.hash, current.shard.getHomeIndex(current.hash))
+	}
+	for _, candidate := range candidates[:len(probes)] {
+		if candidate != nil {
+			sum += uint32(candidate[0]) + uint32(candidate[nameSizeOffset])
+		}
+	}
+	t.prefetchSum = sum
+}
