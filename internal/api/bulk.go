@@ -36,8 +36,7 @@ func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	reservation.shrinkToSize(bodySizeBytes)
-	results := s.Submissions.Submit(request.Context(), operations, s.getRefusal())
-	s.waitUntilTerminal(request.Context(), results, options)
+	results := s.Submissions.Submit(request.Context(), operations, s.getSubmitOptions(options, s.getRefusal()))
 	if len(results) < len(itemErrors) {
 		results = mergeItemErrors(results, itemErrors)
 	}
@@ -76,8 +75,7 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	if err := s.Network.Verify(batch); err != nil {
 		return newSignatureProblem("batch", err)
 	}
-	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getBatchRefusal(batch))
-	s.waitUntilTerminal(request.Context(), results, options)
+	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getSubmitOptions(options, s.getBatchRefusal(batch)))
 	return s.writeResults(writer, results, options)
 }
 

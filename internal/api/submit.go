@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"encoding/hex"
 	"net/http"
 
@@ -28,12 +27,11 @@ func (s *server) buildOperation(kind protocol.OperationKind, fields operationbui
 	return operation, err
 }
 
-func (s *server) waitUntilTerminal(ctx context.Context, results []outbox.Result, options answerOptions) {
-	if options.waitTimeout > 0 && s.requestCount.Load() <= maxWaitingRequestCount {
-		ctx, cancel := context.WithTimeout(ctx, options.waitTimeout)
-		defer cancel()
-		s.Submissions.WaitUntilTerminal(ctx, results)
+func (s *server) getSubmitOptions(options answerOptions, refusal error) outbox.SubmitOptions {
+	if s.requestCount.Load() > maxWaitingRequestCount {
+		return outbox.SubmitOptions{Refusal: refusal}
 	}
+	return outbox.SubmitOptions{Refusal: refusal, WaitTimeout: options.waitTimeout}
 }
 
 // submitOperation serves a request whose body of type T describes one operation.
@@ -50,8 +48,8 @@ func submitOperation[T any](s *server, writer http.ResponseWriter, request *http
 	if err != nil {
 		return err
 	}
-	results := s.Submissions.Submit(request.Context(), []protocol.Operation{operation}, s.getRefusal())
-	if s.waitUntilTerminal(request.Context(), results, options); results[0].Err != nil {
+	results := s.Submissions.Submit(request.Context(), []protocol.Operation{operation}, s.getSubmitOptions(options, s.getRefusal()))
+	if results[0].Err != nil {
 		return results[0].Err
 	}
 	status := http.StatusAccepted

@@ -194,6 +194,10 @@ func (r *Router) resetTiming(now time.Time) {
 // after Advance.
 func (r *Router) GetDeadline() time.Time { return r.deadline }
 
+// GetDepartureTime returns until when the router holds new operations, or zero if it holds none. It
+// is valid after Advance.
+func (r *Router) GetDepartureTime() time.Time { return r.departureTime }
+
 func (r *Router) lowerDeadline(deadline time.Time) {
 	if r.deadline.IsZero() || deadline.Before(r.deadline) {
 		r.deadline = deadline

@@ -157,11 +157,11 @@ func (f *fixture) signBatch(operations ...protocol.Operation) *protocol.Batch {
 }
 
 func (f *fixture) submitOperations(operations ...protocol.Operation) []Result {
-	return f.Submit(f.t.Context(), operations, nil)
+	return f.Submit(f.t.Context(), operations, SubmitOptions{})
 }
 
 func (f *fixture) submitSigned(operations ...protocol.Operation) []Result {
-	return f.SubmitBatch(f.t.Context(), f.signBatch(operations...), nil)
+	return f.SubmitBatch(f.t.Context(), f.signBatch(operations...), SubmitOptions{})
 }
 
 func (f *fixture) waitForResults(results []Result) []Result {

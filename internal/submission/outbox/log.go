@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/codec"
@@ -16,8 +17,6 @@ const (
 	segmentSizeBytes = 8 << 20
 	// A group is split into log records of about this size.
 	targetRecordSizeBytes = 256 << 10
-	// minSyncInterval bounds the CPU time of fsyncs on a fast disk.
-	minSyncInterval = 10 * time.Millisecond
 )
 
 // logItem is either an operation that the node signs, or a client's batch with the indexes of the
@@ -61,9 +60,13 @@ func decodeLogRecord(payload []byte) ([]logItem, error) {
 type writeGroup struct {
 	number uint64
 	synced chan struct{}
+	// isRequested is set once a caller waits for nothing but the fsync.
+	isRequested atomic.Bool
 }
 
-func newWriteGroup(number uint64) *writeGroup { return &writeGroup{number, make(chan struct{})} }
+func newWriteGroup(number uint64) *writeGroup {
+	return &writeGroup{number: number, synced: make(chan struct{})}
+}
 
 func getLaterGroup(group *writeGroup, candidate *record) *writeGroup {
 	if candidate != nil && candidate.group != nil && (group == nil || candidate.group.number > group.number) {
@@ -76,9 +79,16 @@ func (s *Service) appendItemLocked(item logItem) {
 	if s.openItems = append(s.openItems, item); len(s.openItems) == 1 {
 		s.writeSignal <- struct{}{} // Never blocks: the writer takes the signal before it takes the items.
 	}
+	if len(s.openItems) == maxDeferredItemCount {
+		s.syncSchedule.requestSync(s.openGroup)
+	}
 }
 
-func (s *Service) waitForSync(ctx context.Context, group *writeGroup) error {
+// waitForSync returns once group is durable. If canDefer, that may take until the router's departure.
+func (s *Service) waitForSync(ctx context.Context, group *writeGroup, canDefer bool) error {
+	if !canDefer {
+		s.syncSchedule.requestSync(group)
+	}
 	var err error
 	select {
 	case <-group.synced:
@@ -105,9 +115,11 @@ func (s *Service) runWriter() error {
 			return nil
 		case <-s.writeSignal:
 		}
+		group := s.openGroup // Only this goroutine replaces it.
+		s.syncSchedule.waitUntilDue(group, s.stopped)
 		startTime := time.Now()
 		s.mutex.Lock()
-		group, items := s.openGroup, s.openItems
+		items := s.openItems
 		s.openGroup, s.openItems = newWriteGroup(group.number+1), nil
 		s.mutex.Unlock()
 		location, err := s.writeItems(&buffer, items)
@@ -120,6 +132,7 @@ func (s *Service) runWriter() error {
 		s.mutex.Unlock()
 		close(group.synced)
 		s.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
+		s.syncSchedule.recordSync(time.Since(startTime))
 		select {
 		case <-s.stopped:
 		case s.routerWork <- items:

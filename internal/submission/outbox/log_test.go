@@ -89,7 +89,7 @@ func TestNothingIsSentOrAcknowledgedBeforeSync(t *testing.T) {
 	receiveValue(t, syncStarted)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*f.config.Network.GetSlotDuration())
 	defer cancel()
-	repeat := f.Submit(ctx, []protocol.Operation{newTransfer(1, 5, 0)}, nil)
+	repeat := f.Submit(ctx, []protocol.Operation{newTransfer(1, 5, 0)}, SubmitOptions{})
 	close(syncReleased)
 	requireResults(t, slices.Concat(repeat, receiveValue(t, results), f.submitOperations(newTransfer(2, 5, 0))), ErrInterrupted, ErrInterrupted, ErrInterrupted)
 	if err := f.stopService(); !errors.Is(err, errorfs.ErrInjected) || len(f.sent) > 0 {

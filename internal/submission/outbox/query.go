@@ -19,7 +19,7 @@ func (s *Service) GetState(key protocol.OperationKey) (State, bool, error) {
 	}
 	s.mutex.Unlock()
 	if group != nil {
-		err = s.waitForSync(context.Background(), group)
+		err = s.waitForSync(context.Background(), group, false)
 	}
 	return result.State, isFound, err
 }

@@ -81,6 +81,7 @@ type Service struct {
 	commits       chan []*ledger.Diff
 	wakeups       []chan struct{} // Of resolved records. Owned by runResolver.
 	writeSignal   chan struct{}
+	syncSchedule  *syncSchedule
 	stopped       chan struct{} // Closed when err is set.
 
 	newestSlot     atomic.Uint64 // The highest slot of an accepted block.
@@ -114,6 +115,7 @@ func Open(config Config) (*Service, error) {
 		routerWork:    make(chan []logItem, 1),
 		commits:       make(chan []*ledger.Diff, maxQueuedCommitCount),
 		writeSignal:   make(chan struct{}, 1),
+		syncSchedule:  newSyncSchedule(),
 		stopped:       make(chan struct{}),
 		final:         config.Store.GetHead().Summary,
 		records:       map[protocol.OperationKey]*record{},

@@ -16,7 +16,7 @@ func TestRepeatsAndConflicts(t *testing.T) {
 	f, refusal := newFixture(t), errors.New("refused")
 	results := f.submitOperations(newTransfer(1, 5, 0), newTransfer(1, 5, f.getExpiryMs(99)), newTransfer(1, 6, 0), newTransfer(2, 0, 0))
 	requireResults(t, results, StatusPending, StatusPending, ErrConflict, StatusPending)
-	requireResults(t, f.Submit(t.Context(), []protocol.Operation{newTransfer(1, 5, 0), newTransfer(3, 5, 0)}, refusal), StatusPending, refusal)
+	requireResults(t, f.Submit(t.Context(), []protocol.Operation{newTransfer(1, 5, 0), newTransfer(3, 5, 0)}, SubmitOptions{Refusal: refusal}), StatusPending, refusal)
 	batch := receiveValue(t, f.sent)
 	if expected := f.getExpiryMs(0) + f.head.Configuration.Parameters.DefaultLifetimeMs; len(batch.Operations) != 2 || batch.Operations[0].ExpiresAtMs != expected {
 		t.Fatalf("expected 2 operations that expire at %d, actual %+v", expected, batch.Operations)
@@ -153,7 +153,7 @@ func TestSubmitBatchChecks(t *testing.T) {
 	} {
 		batch := f.signBatch(newForeign(1, 5, 10))
 		adjust(batch)
-		requireResults(t, f.SubmitBatch(t.Context(), batch, nil), expected)
+		requireResults(t, f.SubmitBatch(t.Context(), batch, SubmitOptions{}), expected)
 	}
 	first := f.submitSigned(newForeign(1, 5, 10), newForeign(2, 5, 4), newForeign(3, 5, 1_000_000), newForeign(1, 5, 10))
 	requireResults(t, first, StatusPending, ErrInvalidExpiry, ErrInvalidExpiry, StatusPending)
@@ -162,10 +162,10 @@ func TestSubmitBatchChecks(t *testing.T) {
 	requireResults(t, f.submitSigned(newForeign(4, 6, 10), newForeign(4, 5, 10)), ErrBatchRefused, ErrConflict)
 
 	extension := f.signBatch(newForeign(1, 5, 30))
-	requireResults(t, f.SubmitBatch(t.Context(), extension, nil), StatusPending)
+	requireResults(t, f.SubmitBatch(t.Context(), extension, SubmitOptions{}), StatusPending)
 	f.restartAfterPowerLoss()
 	f.commitBatches(10)
-	second := f.SubmitBatch(t.Context(), extension, nil)
+	second := f.SubmitBatch(t.Context(), extension, SubmitOptions{})
 	requireResults(t, second, StatusPending)
 	if _, isFound, _ := f.GetState(new(newForeign(3, 5, 0)).GetKey()); isFound {
 		t.Fatal("a refused operation was restored")

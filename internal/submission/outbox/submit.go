@@ -22,10 +22,18 @@ type ledgerTimes struct {
 	maxExpiryMs     int64
 }
 
+// SubmitOptions are the conditions of one submission.
+type SubmitOptions struct {
+	// Refusal, if not nil, is the Err of every operation that would be a new attempt. A repeat still gets its state.
+	Refusal error
+	// WaitTimeout is how long to wait for terminal states. With zero, the answer follows the fsync.
+	WaitTimeout time.Duration
+}
+
 // Submit stores operations of the node's member, whose memos are sealed, and returns after the
-// fsync with one result for each. An ExpiresAtMs of 0 selects the default. If refusal is not nil,
-// it is the Err of every operation that would be a new attempt; a repeat still gets its state.
-func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, refusal error) []Result {
+// fsync with one result for each. An ExpiresAtMs of 0 selects the default.
+func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, options SubmitOptions) []Result {
+	refusal := options.Refusal
 	s.mutex.Lock()
 	times := s.getLedgerTimesLocked()
 	if refusal == nil {
@@ -52,7 +60,7 @@ func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, r
 		}
 		s.mutex.Unlock()
 	}
-	return s.finishSubmission(ctx, results, lastGroup)
+	return s.finishSubmission(ctx, results, lastGroup, options.WaitTimeout)
 }
 
 func (s *Service) getLedgerTimesLocked() ledgerTimes {
@@ -153,10 +161,12 @@ func checkExpiry(expiresAtMs, minExpiryMs, maxExpiryMs int64) error {
 	return nil
 }
 
-// finishSubmission waits until lastGroup, and so every record in results, is durable.
-func (s *Service) finishSubmission(ctx context.Context, results []Result, lastGroup *writeGroup) []Result {
+// finishSubmission waits until lastGroup, and so every record in results, is durable, and then
+// until the results are terminal or waitTimeout has passed.
+func (s *Service) finishSubmission(ctx context.Context, results []Result, lastGroup *writeGroup, waitTimeout time.Duration) []Result {
+	deadline := time.Now().Add(waitTimeout)
 	if lastGroup != nil {
-		if err := s.waitForSync(ctx, lastGroup); err != nil {
+		if err := s.waitForSync(ctx, lastGroup, waitTimeout > maxSyncDeferral); err != nil {
 			for index := range results {
 				if results[index].record != nil {
 					results[index] = Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, err)}
@@ -165,5 +175,10 @@ func (s *Service) finishSubmission(ctx context.Context, results []Result, lastGr
 		}
 	}
 	s.metrics.countRefusals(results)
+	if waitTimeout > 0 {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		s.WaitUntilTerminal(ctx, results)
+	}
 	return results
 }

@@ -12,11 +12,11 @@ import (
 
 // SubmitBatch is Submit for a client-signed batch of any member, whose signatures are verified. The
 // batch is sent unchanged or not at all, and the service retains it.
-func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, refusal error) []Result {
+func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, options SubmitOptions) []Result {
 	s.mutex.Lock()
 	results, newIndexes, obstacle := s.classifyBatchLocked(batch)
 	if len(newIndexes) > 0 {
-		err := cmp.Or(s.checkBatchLocked(batch, refusal), obstacle)
+		err := cmp.Or(s.checkBatchLocked(batch, options.Refusal), obstacle)
 		if err == nil {
 			s.appendItemLocked(logItem{batch: batch, indexes: newIndexes})
 		}
@@ -35,7 +35,7 @@ func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, refusa
 		lastGroup = getLaterGroup(lastGroup, results[index].record)
 	}
 	s.mutex.Unlock()
-	return s.finishSubmission(ctx, results, lastGroup)
+	return s.finishSubmission(ctx, results, lastGroup, options.WaitTimeout)
 }
 
 // classifyBatchLocked answers the repeats and the invalid operations of batch, and returns the

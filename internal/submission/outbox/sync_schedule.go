@@ -1,0 +1,59 @@
+package outbox
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minSyncInterval bounds the CPU time of fsyncs on a fast disk.
+	minSyncInterval = 10 * time.Millisecond
+	// maxDeferredItemCount keeps a deferred write short, and well below one message of the router.
+	maxDeferredItemCount = 256
+	// maxSyncDeferral bounds the deferral if the departure is distant or the clock steps.
+	maxSyncDeferral = 200 * time.Millisecond
+)
+
+// syncSchedule defers an fsync that only the router needs until shortly before its next departure.
+// That delays no transfer, and saves most fsyncs (journal/cpu-per-transfer.md).
+type syncSchedule struct {
+	departureUnixMs atomic.Int64
+	requestSignal   chan struct{}
+	syncDuration    time.Duration // A decaying maximum. Owned by the writer.
+}
+
+func newSyncSchedule() *syncSchedule { return &syncSchedule{requestSignal: make(chan struct{}, 1)} }
+
+func (s *syncSchedule) setDepartureTime(departureTime time.Time) {
+	s.departureUnixMs.Store(departureTime.UnixMilli())
+}
+
+// requestSync ends the deferral of group.
+func (s *syncSchedule) requestSync(group *writeGroup) {
+	if !group.isRequested.Swap(true) {
+		select {
+		case s.requestSignal <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *syncSchedule) recordSync(duration time.Duration) {
+	s.syncDuration = max(duration, s.syncDuration*15/16)
+}
+
+// waitUntilDue returns when group must be written, or when stopped closes.
+func (s *syncSchedule) waitUntilDue(group *writeGroup, stopped <-chan struct{}) {
+	dueTime := time.UnixMilli(s.departureUnixMs.Load()).Add(-2 * (minSyncInterval + s.syncDuration))
+	timer := time.NewTimer(min(time.Until(dueTime), maxSyncDeferral))
+	defer timer.Stop()
+	for !group.isRequested.Load() {
+		select {
+		case <-s.requestSignal:
+		case <-timer.C:
+			return
+		case <-stopped:
+			return
+		}
+	}
+}
