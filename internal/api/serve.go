@@ -53,7 +53,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 		if tlsConfig != nil {
 			serveErrors <- server.ServeTLS(listener, "", "")
 		} else {
-			serveErrors <- server.Serve(listener)
+			serveErrors <- server.Serve(bufferedListener{listener})
 		}
 	}()
 	select {
