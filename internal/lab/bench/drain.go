@@ -74,6 +74,9 @@ func (r *run) resolveAcknowledged(ctx context.Context) (unresolvedCount int) {
 func (r *run) lookUpTransfer(ctx context.Context, index uint32) (isExcused bool) {
 	request, target := r.getRequest(index), r.getTarget(index)
 	operation, err := target.GetTransfer(ctx, workload.FormatMember(request.Debtor), r.record.Workload.GetID(request.Number).String(), client.Options{OmitMemos: true})
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Code == client.CodeHistoryPruned {
+		r.recordPrunedTransfer(index, problem)
+	}
 	isMissing := client.HasCode(err, client.CodeNotFound) || client.HasCode(err, client.CodeHistoryPruned)
 	if isMissing && !slices.Contains(r.wipedMembers, target.index) {
 		return false

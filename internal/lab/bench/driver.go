@@ -212,6 +212,7 @@ func (d *driver) recordProblem(index uint32, problem *client.Problem) {
 		answer.Status, d.answerTimes[index] = history.StatusConflict, d.getTimestamp()
 	case problem.Position != nil:
 		answer.Status = history.StatusAcknowledged // The ID is consumed, and the node lacks its entry.
+		d.recordPrunedTransfer(index, problem)
 	case problem.Code == client.CodeInternalError || problem.Code == client.CodeUnavailable:
 		answer.Status = history.StatusUnknown // The node may have stopped after its disk write.
 	case answer.Status != history.StatusUnknown:

@@ -23,7 +23,7 @@ import (
 
 // defects are the ways in which a fakeCluster departs from a healthy one.
 type defects struct {
-	losesAcknowledged, resetsConnections, refusesSome, createsMoney, reportsWrongRoot bool
+	losesAcknowledged, resetsConnections, refusesSome, createsMoney, reportsWrongRoot, prunesRepeats, prunesEvents bool
 }
 
 // fakeCluster serves the API of every member from one ledger that is final at once.
@@ -124,6 +124,8 @@ func (c *fakeCluster) submitTransfer(member string, transfer client.TransferRequ
 	switch {
 	case isRepeat && entry.Amount != transfer.Amount:
 		return newFailure(http.StatusConflict, client.CodeIDConflict)
+	case isRepeat && c.prunesRepeats:
+		return client.Result{Error: &client.Problem{Status: http.StatusGone, Code: client.CodeHistoryPruned, Position: entry.Position}}
 	case isRepeat:
 		return client.Result{Operation: &entry.Operation}
 	case c.refusesSome && c.requestCount%10 == 0:
@@ -170,8 +172,13 @@ func (c *fakeCluster) appendEntry(operation client.Operation) client.Operation {
 func (c *fakeCluster) streamEvents(writer http.ResponseWriter, request *http.Request, member string) {
 	position, _ := strconv.Atoi(request.FormValue("cursor"))
 	c.mutex.Lock()
-	entries := c.entries[position:]
+	entries := c.entries[min(position, len(c.entries)):]
 	c.mutex.Unlock()
+	if c.prunesEvents && member == "member-002" && position == 0 {
+		writer.WriteHeader(http.StatusGone)
+		_ = json.MarshalWrite(writer, client.Problem{Status: http.StatusGone, Code: client.CodeHistoryPruned, AvailableFrom: &client.HistoryStart{Position: 1 << 20}})
+		return
+	}
 	for _, entry := range entries {
 		if position++; entry.Debtor == member || entry.Creditor == member {
 			data, _ := json.Marshal(client.Event{Cursor: strconv.Itoa(position), Operation: entry.Operation})

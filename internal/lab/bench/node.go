@@ -37,6 +37,8 @@ type node struct {
 	// These describe the latest status request.
 	isReachable, isReady atomic.Bool
 	ledgerSize           atomic.Uint64
+	// prunedRanges belongs to the reader of the node's events until it stops.
+	prunedRanges []prunedRange
 	// The node's sampler owns the other fields until it stops.
 	statuses []statusSample
 	usage    usage

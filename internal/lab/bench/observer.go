@@ -35,8 +35,12 @@ func (r *run) followEvents(ctx context.Context, n *node) {
 			if err == nil {
 				cursor = event.Cursor
 				r.recordEvent(n.index, &event.Operation)
-			} else if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.AvailableFrom != nil && slices.Contains(r.wipedMembers, n.index) {
-				// The node started from a snapshot.
+			} else if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.AvailableFrom != nil {
+				diskLossAt, isExplained := r.checkPrunedAnswer(n, problem)
+				if !isExplained {
+					return
+				}
+				n.prunedRanges = append(n.prunedRanges, prunedRange{diskLossAt, problem.AvailableFrom.Position})
 				cursor = strconv.FormatUint(problem.AvailableFrom.Position, 10)
 				r.record.AddEventGap(n.index, problem.AvailableFrom.Position)
 			}

@@ -81,14 +81,15 @@ func TestPartitionsLeaveTheExpectedMembersWithoutAQuorum(t *testing.T) {
 
 func TestInvalidOptionsAreNamed(t *testing.T) {
 	for expected, options := range map[string]Options{
-		"--scenario":   {Scenario: "unknown"},
-		"--rate":       {RatePerSecond: -1},
-		"--network":    {Cluster: labnet.Spec{Network: "fast"}},
-		"--load-start": {Cluster: labnet.Spec{Hosts: []string{"host"}}},
-		"--behaviors":  {Behaviors: []string{"silent"}},
-		"--submit":     {Scenario: "steady-client-signed", SubmitMode: "bulk"},
-		"nodes":        {Cluster: labnet.Spec{NodeCount: 3}},
-		"account":      {Cluster: labnet.Spec{NodeCount: 400}},
+		"--scenario":    {Scenario: "unknown"},
+		"--rate":        {RatePerSecond: -1},
+		"--network":     {Cluster: labnet.Spec{Network: "fast"}},
+		"--load-start":  {Cluster: labnet.Spec{Hosts: []string{"host"}}},
+		"--behaviors":   {Behaviors: []string{"silent"}},
+		"--submit":      {Scenario: "steady-client-signed", SubmitMode: "bulk"},
+		"nodes":         {Cluster: labnet.Spec{NodeCount: 3}},
+		"twice as many": {Scenario: "committee-change", Cluster: labnet.Spec{NodeCount: 7}},
+		"account":       {Cluster: labnet.Spec{NodeCount: 400}},
 	} {
 		options.Scenario, options.AccountCount = cmp.Or(options.Scenario, "steady"), 1000
 		if _, err := NewPlan(options); err == nil || !strings.Contains(err.Error(), expected) {

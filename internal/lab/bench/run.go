@@ -118,6 +118,7 @@ func (r *run) executePlan(ctx context.Context, entries []devnet.Node, tlsConfig 
 		return nil, err
 	}
 	ledgerSize := r.readLedgerSize(ctx)
+	r.checkPrunedRanges()
 	fmt.Fprintf(r.progress, "checking %d entries\n", ledgerSize)
 	checkStart := time.Now()
 	result, err := history.Check(ctx, r.record, ledgerSize, r.readPage)

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -46,6 +47,7 @@ func TestRunReachesTheRightVerdict(t *testing.T) {
 		"refusals in overload": {options: Options{Scenario: "overload"}, defects: defects{refusesSome: true}},
 		"lost acknowledgments": {defects: defects{losesAcknowledged: true}, expectedRule: history.RuleLostTransfer, expectedInfinite: true},
 		"created money":        {defects: defects{createsMoney: true}, expectedRule: history.RuleWrongBalance},
+		"410 without a wipe":   {defects: defects{prunesRepeats: true}, expectedRule: history.RuleLostHistory},
 		"diverging node":       {defects: defects{reportsWrongRoot: true}, expectedRule: history.RuleDivergence},
 	} {
 		runs.Go(func() {
@@ -68,6 +70,22 @@ func TestRunReachesTheRightVerdict(t *testing.T) {
 		})
 	}
 	runs.Wait()
+}
+
+func TestWipeDoesNotExcuseEventsAfterTheRecovery(t *testing.T) {
+	r, err := newRun(newTestPlan(t, Options{RatePerSecond: 400, Duration: time.Second, Cluster: labnet.Spec{NodeCount: 4}}), io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.drainTimeout = 3 * time.Second
+	r.wipedMembers, r.Spec.Faults = []int{2}, []labnet.Fault{{AtSeconds: -10, Action: labnet.ActionWipe, Members: []int{2}}}
+	report, err := r.executePlan(t.Context(), startFakeCluster(t, r.accounts, defects{prunesEvents: true}), nil, func(context.Context, time.Time) error { return nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual := report.History.Violations; len(actual) != 1 || !strings.Contains(fmt.Sprint(actual[history.RuleLostHistory]), "continue at position 1048576") {
+		t.Errorf("expected only the skipped events as a violation, actual %v", actual)
+	}
 }
 
 func TestQuantilesCountInfiniteLatencies(t *testing.T) {

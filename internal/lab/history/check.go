@@ -43,6 +43,7 @@ func Check(ctx context.Context, record *Record, ledgerSize uint64, readPage Page
 	}
 	result := Result{EntryCount: ledgerSize, CheckpointCount: len(record.checkpoints), BalanceCount: len(record.balances), SampleCount: len(record.entries)}
 	r.checkUnreachedSamples()
+	r.checkPositions()
 	expiredNumbers := r.checkExpiryEvents()
 	for index := range uint32(len(record.Answers)) {
 		if record.Answers[index].Status > StatusUnknown {
@@ -106,6 +107,14 @@ func (r *replay) checkUnreachedSamples() {
 	for member, events := range r.nextEvents {
 		if events = skipExpiries(events); len(events) > 0 {
 			r.AddViolation(RuleWrongEvent, "member %d has event %+v, which matches no entry", member, events[0])
+		}
+	}
+}
+
+func (r *replay) checkPositions() {
+	for _, sample := range r.positions {
+		if entry := r.consumptions[sample.Number]; entry.Status != StatusCommitted || uint64(entry.Position) != sample.Position {
+			r.AddViolation(RuleWrongAnswer, "%s was reported as pruned at position %d, which holds no such entry", r.Workload.GetID(sample.Number), sample.Position)
 		}
 	}
 }

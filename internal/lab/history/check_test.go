@@ -150,6 +150,14 @@ var plantedDefects = []struct {
 	{"checkpoint beyond the order", func(r *run) { r.AddCheckpoint(CheckpointSample{LedgerSize: 1 << 30}) }, []Rule{RuleDivergence}},
 	{"created money", func(r *run) { r.balances[3].Balance++ }, []Rule{RuleWrongBalance}},
 	{"skipped event", func(r *run) { r.Events[2] = slices.Delete(r.Events[2], 5, 6) }, []Rule{RuleWrongEvent}},
+	{"pruned entry", func(r *run) { r.AddPosition(PositionSample{r.order[7].Number, 7}) }, nil},
+	{"pruned entry at another position", func(r *run) { r.AddPosition(PositionSample{r.order[7].Number, 8}) }, []Rule{RuleWrongAnswer}},
+	{"skipped event after a gap", func(r *run) {
+		events := r.Events[2]
+		r.Events[2] = nil
+		r.AddEventGap(2, uint64(events[5].Position))
+		r.Events[2] = events[6:]
+	}, []Rule{RuleWrongEvent}},
 	{"repeated last event", func(r *run) { r.Events[2] = append(r.Events[2], r.Events[2][len(r.Events[2])-1]) }, []Rule{RuleWrongEvent}},
 }
 

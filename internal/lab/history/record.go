@@ -91,6 +91,12 @@ type EntrySample struct {
 	Entry
 }
 
+// PositionSample is the position that a node reported for an ID whose entry it lacks.
+type PositionSample struct {
+	Number   uint32
+	Position uint64
+}
+
 // Record is everything that clients saw. Its methods are safe for concurrent use. Each element of
 // Answers and Events has one writer at a time, and all writers stop before Check.
 type Record struct {
@@ -106,6 +112,7 @@ type Record struct {
 	checkpoints []CheckpointSample
 	balances    []BalanceSample
 	entries     []EntrySample
+	positions   []PositionSample
 	eventGaps   []eventGap
 	violations  Violations
 }
@@ -134,6 +141,13 @@ func (r *Record) AddEntry(sample EntrySample) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.entries = append(r.entries, sample)
+}
+
+// AddPosition records a sample.
+func (r *Record) AddPosition(sample PositionSample) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.positions = append(r.positions, sample)
 }
 
 // AddViolation records a violation. Clients call it for those that need no replay.

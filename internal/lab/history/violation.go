@@ -27,6 +27,8 @@ const (
 	RuleWrongBalance Rule = "wrong-balance"
 	// RuleWrongEvent is an event stream that omits, repeats, reorders or changes an entry.
 	RuleWrongEvent Rule = "wrong-event"
+	// RuleLostHistory is a 410 answer that no start from a snapshot explains.
+	RuleLostHistory Rule = "lost-history"
 )
 
 // maxExampleCount bounds the descriptions kept per rule. Further violations are only counted.
