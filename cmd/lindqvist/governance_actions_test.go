@@ -134,6 +134,8 @@ func (c cooperative) checkReinstatement(t *testing.T) {
 	epoch := o.getEpoch()
 	hash := findProposalHash(t, o.runGovernance(0, "propose --add-signer member-004 --add-producer member-004"))
 	o.waitUntilAbleToSign() // Its vote log was lost with its keys.
+	o.runScript(0, `lindqvist governance list --json | sed 's/"has_payment_key"/"signing_problem": "the vote log was lost", &/' > recovering.json`)
+	devnettest.RequireText(t, o.runGovernance(1, "ready --state recovering.json "+hash), "nothing was signed", "the vote log was lost")
 	devnettest.RequireText(t, o.runGovernance(0, "ready "+hash), "Ready signers: 1 of 4 required (member-004)")
 	devnettest.RequireText(t, castVotes(c[:3], hash), "is closed")
 	o.waitForStatus("votes in the next epoch", func(status client.StatusReport) bool {

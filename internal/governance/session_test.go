@@ -118,6 +118,17 @@ func TestProposalNeedsMoreThanTwoThirdsOfActiveMembers(t *testing.T) {
 	}
 }
 
+func TestRepeatedVoteCountsAgainAfterTheMembershipChanged(t *testing.T) {
+	h, version := newHarness(t), newVersionChange(2)
+	h.applyActions(governance.ActionPropose, version, 0, 1, 2, 3)
+	h.enactChange(&governance.Change{Suspend: []string{"member-005", "member-006"}})
+	h.assertEpoch(1)
+	h.applyActions(governance.ActionVote, version, 3) // Four of five now decide.
+	if h.assertEpoch(2); h.configuration.ProtocolVersion != 2 {
+		t.Fatalf("version is %d, expected 2", h.configuration.ProtocolVersion)
+	}
+}
+
 func TestSignerChangeWaitsForQuorumOfNewSigners(t *testing.T) {
 	h := newHarness(t)
 	change := &governance.Change{Remove: []string{"member-000"}, Roles: []governance.Roles{{Member: "member-004", IsSigner: true}}}
