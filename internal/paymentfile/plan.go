@@ -68,17 +68,11 @@ func rankAttempt(operation *client.Operation) int {
 }
 
 // assignIDs lets each payment claim an earlier attempt with its content, and gives the others the
-// unused IDs in file order. Two concurrent runs of one file therefore assign the same IDs.
+// free IDs in file order. Two concurrent runs of one file therefore assign the same IDs.
 func (p *Plan) assignIDs(current *series, retryRejected bool) {
-	var unusedIndexes []int
-	var attempts []*client.Operation
-	for index, operation := range current.operations {
-		if operation == nil {
-			unusedIndexes = append(unusedIndexes, index)
-		} else if !retryRejected || operation.Status != client.StatusRejected {
-			attempts = append(attempts, operation)
-		}
-	}
+	attempts := slices.DeleteFunc(slices.Clone(current.operations), func(operation *client.Operation) bool {
+		return operation == nil || (retryRejected && operation.Status == client.StatusRejected)
+	})
 	slices.SortStableFunc(attempts, func(left, right *client.Operation) int { return cmp.Compare(rankAttempt(left), rankAttempt(right)) })
 	unclaimed := map[content][]*client.Operation{}
 	for _, attempt := range attempts {
@@ -100,12 +94,28 @@ func (p *Plan) assignIDs(current *series, retryRejected bool) {
 	attempts = slices.DeleteFunc(attempts, func(attempt *client.Operation) bool {
 		return isClaimed[attempt] || (current.statedID == "" && rankAttempt(attempt) > 0)
 	})
-	for newNumber, index := range newIndexes {
-		if len(attempts) > 0 {
-			p.addDefect(index, describeConflict(current, attempts[0]))
-		} else {
-			p.prepareRequest(index, current.getID(unusedIndexes[newNumber]))
+	if len(attempts) == 0 {
+		p.assignFreeIDs(current, newIndexes, isClaimed)
+		return
+	}
+	for _, index := range newIndexes {
+		p.addDefect(index, describeConflict(current, attempts[0]))
+	}
+}
+
+// assignFreeIDs also reuses the ID of an expired attempt that no payment claims. Under another ID, a
+// corrected payment would be paid again by its old file, or once the node has lost the expiry.
+func (p *Plan) assignFreeIDs(current *series, paymentIndexes []int, isClaimed map[*client.Operation]bool) {
+	for idIndex := 0; len(paymentIndexes) > 0; idIndex++ {
+		switch operation := current.operations[idIndex]; {
+		case operation == nil:
+			p.prepareRequest(paymentIndexes[0], current.getID(idIndex))
+		case operation.Status == client.StatusExpired && !isClaimed[operation]:
+			p.prepareNewAttempt(paymentIndexes[0], operation.ID)
+		default:
+			continue
 		}
+		paymentIndexes = paymentIndexes[1:]
 	}
 }
 
@@ -122,19 +132,24 @@ func (p *Plan) addDefect(index int, err error) {
 }
 
 // claimAttempt repeats attempt exactly, with the memo that names the file which first carried it.
-// An expired attempt can never be applied, so the payment is sent again with a later expiry.
+// An expired attempt can never be applied, so the payment is sent again.
 func (p *Plan) claimAttempt(index int, attempt *client.Operation) {
-	request := &p.requests[index]
 	if attempt.Status == client.StatusExpired {
-		if network := p.file.network; request.ExpiresAt.IsZero() {
-			request.ExpiresAt = network.Reference.Time.Add(time.Duration(network.DefaultLifetimeMs) * time.Millisecond)
-		}
-		p.prepareRequest(index, attempt.ID)
+		p.prepareNewAttempt(index, attempt.ID)
 		return
 	}
+	request := &p.requests[index]
 	request.ID, request.Memo, request.ExpiresAt = attempt.ID, attempt.Memo, time.Time{}
 	p.Results[index].IsRepeat = true
 	p.Results[index].setOperation(attempt)
+}
+
+// prepareNewAttempt is prepareRequest for an expired ID, which needs a later, explicit expiry.
+func (p *Plan) prepareNewAttempt(index int, id string) {
+	if request, network := &p.requests[index], p.file.network; request.ExpiresAt.IsZero() {
+		request.ExpiresAt = network.Reference.Time.Add(time.Duration(network.DefaultLifetimeMs) * time.Millisecond)
+	}
+	p.prepareRequest(index, id)
 }
 
 func (p *Plan) prepareRequest(index int, id string) {

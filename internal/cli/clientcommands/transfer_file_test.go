@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
 )
 
 const (
@@ -70,6 +73,22 @@ func TestRejectedRowIsSentAgainOnlyOnRequest(t *testing.T) {
 	expectError(t, send, "1 of 2 payments were not paid")
 	expectOutput(t, send+" --retry-rejected", "final member-001/usd 1000000.00 USD")
 	expectOutput(t, "account usd", "Balance: 0.00 USD")
+}
+
+func TestCorrectedPaymentTakesTheIDOfItsExpiredAttempt(t *testing.T) {
+	isolateCache(t)
+	ledger := startLedger(t, 1)
+	original := "transfer --file " + writeFile(t, "original.csv", []byte(payrollHeader+"usd,member-001,usd,10,USD,Adda\n"))
+	corrected := "transfer --file " + writeFile(t, "corrected.csv", []byte(payrollHeader+"usd,member-001,usd,10,USD,Ada\n"))
+	id := strings.Fields(strings.Split(expectOutput(t, original+" --no-wait", "pending"), "\n")[1])[1]
+	ledger.AdvanceTime(10 * time.Minute)
+	ledger.ExecuteBlock(1)
+	ledger.Commit()
+	ledger.WaitUntilStatus(ledger.Nodes[0], id, client.StatusExpired)
+	ledger.StartFinalizing()
+	expectOutput(t, corrected, id+" final")
+	expectError(t, original, "already pays 10.00 USD")
+	expectOutput(t, "account usd", "Balance: 999990.00 USD")
 }
 
 func TestFileNeedsConfirmationOnANodeWithoutOldHistory(t *testing.T) {
