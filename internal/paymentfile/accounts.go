@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/iso20022"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // accountUse is one account in one currency, with the first payment that uses it so.
@@ -16,6 +17,22 @@ type accountUse struct {
 	absenceReason             string
 	paymentIndex              int
 	actualCurrency            string // Empty if the account does not exist.
+}
+
+// checkCreditors refuses the payments to send whose creditor cannot be paid, because the ledger's
+// rejection would consume their IDs.
+func (p *Plan) checkCreditors() {
+	inactiveStates := map[string]string{}
+	for _, member := range p.file.network.Members {
+		if state := protocol.MemberState(member.State); state == protocol.MemberSuspended || state == protocol.MemberRemoved {
+			inactiveStates[member.Name] = member.State
+		}
+	}
+	for index := range p.Results {
+		if result := &p.Results[index]; result.Status == StatusUnsent && inactiveStates[result.Creditor] != "" {
+			p.addDefect(index, iso20022.NewError("CNOR", "creditor %s is %s", result.Creditor, inactiveStates[result.Creditor]))
+		}
+	}
 }
 
 // checkAccounts looks up the accounts of the payments to send, because the ledger's rejection of a

@@ -32,7 +32,21 @@ func newDirectory(network *client.Network) *directory {
 			d.byClearingID[member.ClearingID] = append(d.byClearingID[member.ClearingID], member)
 		}
 	}
+	for _, index := range []map[string][]*client.Member{d.byBIC, d.byClearingID} {
+		for identifier, members := range index {
+			index[identifier] = omitPredecessors(members)
+		}
+	}
 	return d
+}
+
+// omitPredecessors drops the removed members if another member has taken over their identifier.
+func omitPredecessors(members []*client.Member) []*client.Member {
+	isRemoved := func(member *client.Member) bool { return member.State == string(protocol.MemberRemoved) }
+	if successors := slices.DeleteFunc(slices.Clone(members), isRemoved); len(successors) > 0 {
+		return successors
+	}
+	return members
 }
 
 // normalizeBIC drops the branch code XXX, which names the same office as no branch code.

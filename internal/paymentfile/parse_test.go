@@ -85,6 +85,20 @@ func TestMessageBecomesTransfers(t *testing.T) {
 	}
 }
 
+func TestSuccessorTakesTheIdentifiersOfARemovedMember(t *testing.T) {
+	network := *testNetwork
+	network.Members = append([]client.Member{{Name: "predecessor", BIC: "LAABUSL0", ClearingID: "77", State: "removed"}}, network.Members...)
+	file, err := Parse([]byte(csvHeader+"usd,LAABUSL0,a,1,USD,\nusd,77,a,1,USD,\n"), &network, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, payment := range file.Payments {
+		if actual := payment.Transfer.Creditor; actual != "member-001" {
+			t.Errorf("row %d: expected member-001, actual %s", payment.Number, actual)
+		}
+	}
+}
+
 func TestInvalidFilesNameEveryDefect(t *testing.T) {
 	const id = "8a562c67-ca16-48ba-b074-65581be6f011"
 	const clearingID = "<ClrSysMmbId><MmbId>77</MmbId></ClrSysMmbId>"

@@ -49,6 +49,7 @@ func NewPlan(ctx context.Context, node *client.Client, file *File, retryRejected
 	for _, current := range allSeries {
 		plan.assignIDs(current, retryRejected && current.statedID == "")
 	}
+	plan.checkCreditors()
 	if err := plan.checkAccounts(ctx); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package clientcommands_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -61,6 +62,24 @@ func TestInvalidFileSendsNothing(t *testing.T) {
 	}
 	expectError(t, "transfer --file payroll.csv --amount 5", "[amount file] were all set")
 	expectError(t, "transfer --to member-001/usd", `"amount", "currency", "from" not set`)
+	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
+}
+
+func TestFileWithASuspendedCreditorSendsNothing(t *testing.T) {
+	isolateCache(t)
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizing()
+	network, err := ledger.Nodes[0].Client.GetNetwork(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	network.Members[2].State = "suspended"
+	mux := http.NewServeMux()
+	mux.Handle("/", ledger.Nodes[0].Handler)
+	mux.HandleFunc("/v1/network", func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(network) })
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	expectError(t, "transfer --api-url "+server.URL+" --file "+writeFile(t, "payroll.csv", []byte(payrollHeader+payrollRows)), "row 4: creditor member-002 is suspended")
 	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
 }
 
