@@ -228,7 +228,7 @@ func sleepBeforeRetry(ctx context.Context, failureCount int, cause error) error 
 	}
 }
 
-// fetchJSON is fetch with a decoded answer. It ignores unknown fields, which newer nodes may add.
+// fetchJSON is fetchBody with a decoded answer. It ignores unknown fields, which newer nodes may add.
 func fetchJSON[T any](ctx context.Context, client *Client, request request) (T, error) {
 	var value T
 	body, err := client.fetchBody(ctx, request)

@@ -133,6 +133,36 @@ func TestRefusedItemsAreRetriedAfterRetryAfter(t *testing.T) {
 	assertEqual(t, "Retry-After was honored", true, time.Since(start) >= time.Second)
 }
 
+// An overloaded node answers without waiting.
+func TestWaitIsPacedIfTheNodeDoesNotWait(t *testing.T) {
+	const pending = `{"id": "a", "status": "pending"}`
+	for name, test := range map[string]struct {
+		answer string
+		call   func(context.Context, *client.Client) (any, error)
+	}{
+		"transfer": {pending, func(ctx context.Context, node *client.Client) (any, error) {
+			return node.SubmitTransfer(ctx, newTransfer(""), wait)
+		}},
+		"bulk": {`{"results": [` + pending + `]}`, func(ctx context.Context, node *client.Client) (any, error) {
+			return node.SubmitTransfers(ctx, []client.TransferRequest{newTransfer("")}, wait)
+		}},
+		"look-up": {pending, func(ctx context.Context, node *client.Client) (any, error) {
+			return node.GetTransfer(ctx, "member-000", "a", wait)
+		}},
+	} {
+		var requestCount atomic.Int32
+		endpoint := startServer(t, &apitest.Node{}, func(writer http.ResponseWriter, _ *http.Request) {
+			requestCount.Add(1)
+			_, _ = io.WriteString(writer, test.answer)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		_, err := test.call(ctx, must(client.New(client.Config{Node: endpoint})))
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) || requestCount.Load() > 1 {
+			t.Errorf("%s: expected 1 request and the deadline, actual %d and %v", name, requestCount.Load(), err)
+		}
+	}
+}
+
 func TestWaitEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()

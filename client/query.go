@@ -19,20 +19,8 @@ func formatAccountPath(member, account string) string {
 
 // GetTransfer looks up the operation with the given debtor and ID. CodeNotFound does not mean that
 // it failed. With options.Wait, it also waits for an operation that the node has not seen yet.
-func (c *Client) GetTransfer(ctx context.Context, debtor, id string, options Options) (operation Operation, _ error) {
-	request := c.newOperationRequest(formatTransferPath(debtor, id), true, options)
-	for {
-		latest, err := fetchJSON[Operation](ctx, c, request)
-		if options.Wait && IsAbsent(err) {
-			continue
-		}
-		if err != nil {
-			return operation, err
-		}
-		if operation = latest; !options.Wait || operation.Status.IsTerminal() {
-			return operation, nil
-		}
-	}
+func (c *Client) GetTransfer(ctx context.Context, debtor, id string, options Options) (Operation, error) {
+	return c.fetchOperation(ctx, c.newOperationRequest(formatTransferPath(debtor, id), true, options), options.Wait)
 }
 
 // GetReceipt returns the JSON receipt of a final or rejected operation, for receipt.Verify. The

@@ -16,6 +16,8 @@ const (
 	// failoverWaitTimeout is shorter, so that a node which accepts a batch and withholds it delays
 	// the batch by less than members expect a payment to take.
 	failoverWaitTimeout = 6 * time.Second
+	// minWaitInterval separates the requests of one wait, since an overloaded node answers at once.
+	minWaitInterval = time.Second
 )
 
 // Options modifies a submission or look-up.
@@ -41,6 +43,34 @@ func (c *Client) newOperationRequest(path string, allowFailover bool, options Op
 		request.query.Set("omit_memos", "true")
 	}
 	return request
+}
+
+// sleepBeforeRepeat returns once minWaitInterval has passed since sentAt.
+func sleepBeforeRepeat(ctx context.Context, sentAt time.Time) error {
+	select {
+	case <-time.After(minWaitInterval - time.Since(sentAt)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// fetchOperation repeats request while shouldWait and the operation is absent or not terminal. With an
+// error it returns the last known state.
+func (c *Client) fetchOperation(ctx context.Context, request request, shouldWait bool) (operation Operation, _ error) {
+	for {
+		sentAt := time.Now()
+		latest, err := fetchJSON[Operation](ctx, c, request)
+		if err == nil {
+			operation = latest
+		}
+		if !shouldWait || operation.Status.IsTerminal() || (err != nil && !IsAbsent(err)) {
+			return operation, err
+		}
+		if err := sleepBeforeRepeat(ctx, sentAt); err != nil {
+			return operation, err
+		}
+	}
 }
 
 // SubmitTransfer has the member's node sign and send one transfer.
@@ -86,20 +116,12 @@ func encodeBody(value any) ([]byte, error) {
 	return body, nil
 }
 
-func (c *Client) submitOperation(ctx context.Context, path string, body any, options Options) (operation Operation, err error) {
+func (c *Client) submitOperation(ctx context.Context, path string, body any, options Options) (_ Operation, err error) {
 	request := c.newOperationRequest(path, false, options)
 	if request.body, err = encodeBody(body); err != nil {
-		return operation, err
+		return Operation{}, err
 	}
-	for {
-		latest, err := fetchJSON[Operation](ctx, c, request)
-		if err != nil {
-			return operation, err
-		}
-		if operation = latest; !options.Wait || operation.Status.IsTerminal() {
-			return operation, nil
-		}
-	}
+	return c.fetchOperation(ctx, request, options.Wait)
 }
 
 // SubmitTransfers has the member's node sign and send any number of transfers, in requests of up to
@@ -171,6 +193,7 @@ func (c *Client) repeatUntilResolved(ctx context.Context, results []Result, opti
 		indexes[index] = index
 	}
 	for failureCount := 0; ; {
+		sentAt := time.Now()
 		answers, err := send(indexes)
 		if err != nil {
 			return err
@@ -196,9 +219,12 @@ func (c *Client) repeatUntilResolved(ctx context.Context, results []Result, opti
 			return nil
 		}
 		if refusal != nil {
-			if err := sleepBeforeRetry(ctx, failureCount, refusal); err != nil {
-				return err
-			}
+			err = sleepBeforeRetry(ctx, failureCount, refusal)
+		} else {
+			err = sleepBeforeRepeat(ctx, sentAt)
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
