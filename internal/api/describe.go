@@ -3,7 +3,6 @@ package api
 import (
 	"encoding/hex"
 	"errors"
-	"strconv"
 	"strings"
 	"time"
 
@@ -14,13 +13,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/submission/outbox"
 )
 
-// getMemberName also names an index that no member has, which a rejected operation can hold. No
-// real name starts with '#'.
 func (s *server) getMemberName(member protocol.MemberIndex) string {
-	if members := s.Network.GetCurrentEpoch().Members; int(member) < len(members) {
-		return members[member].Name
-	}
-	return "#" + strconv.Itoa(int(member))
+	return s.Network.GetCurrentEpoch().GetMemberName(member)
 }
 
 // formatMoney shows minor units if the currency is not on the ledger.

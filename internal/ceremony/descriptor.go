@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"regexp"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -20,8 +19,6 @@ const (
 	// domainDescriptor is signed with a zero genesis hash, since no genesis exists yet.
 	domainDescriptor protocol.Domain = "lindqvist/descriptor"
 )
-
-var bicPattern = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
 
 // Descriptor is a member's public statement of its identity, address, roles and keys.
 type Descriptor struct {
@@ -112,7 +109,7 @@ func validateMember(member *protocol.Member) error {
 	if err := ValidatePeerAddress(member.Address); err != nil {
 		return err
 	}
-	if member.BIC != "" && !bicPattern.MatchString(member.BIC) {
+	if member.BIC != "" && !protocol.IsBIC(member.BIC) {
 		return fmt.Errorf("bic %q is not 8 or 11 upper-case letters and digits with a country code, such as LINDSESS", member.BIC)
 	}
 	if member.State != protocol.MemberActive {

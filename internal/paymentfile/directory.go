@@ -1,7 +1,6 @@
 package paymentfile
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -11,8 +10,6 @@ import (
 )
 
 const institutionBICLength = 8
-
-var bicPattern = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
 
 // directory finds members by their identifiers.
 type directory struct {
@@ -88,7 +85,7 @@ func (d *directory) findMember(field, identifier string) (*client.Member, error)
 // findAgent returns nil if no member matches. A clearing ID is unique only within its clearing
 // system, so it does not stand in for a BIC that belongs to no member, unless its member has no BIC.
 func (d *directory) findAgent(field string, agent iso20022.Agent) (*client.Member, error) {
-	if agent.BIC != "" && !bicPattern.MatchString(strings.ToUpper(agent.BIC)) {
+	if agent.BIC != "" && !protocol.IsBIC(strings.ToUpper(agent.BIC)) {
 		return nil, iso20022.NewError("RC01", "%s: %.20q is not a BIC of 8 or 11 characters", field, agent.BIC)
 	}
 	bicMatches := d.matchBIC(agent.BIC)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync/atomic"
 )
 
@@ -79,6 +80,15 @@ func (c *Configuration) IsProducer(member MemberIndex) bool {
 // IsActive reports whether member exists and is neither suspended nor removed.
 func (c *Configuration) IsActive(member MemberIndex) bool {
 	return int(member) < len(c.Members) && c.Members[member].State == MemberActive
+}
+
+// GetMemberName returns "#" and the index, which is no valid name, for an index that no member has.
+// A rejected operation can hold one.
+func (c *Configuration) GetMemberName(member MemberIndex) string {
+	if int(member) < len(c.Members) {
+		return c.Members[member].Name
+	}
+	return "#" + strconv.Itoa(int(member))
 }
 
 // FindCurrency returns the currency with the given code, or nil.

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"regexp"
 
 	"github.com/google/uuid"
 
@@ -130,6 +131,11 @@ func (c *CurrencyCode) UnmarshalText(text []byte) (err error) {
 	*c, err = ParseCurrencyCode(string(text))
 	return err
 }
+
+var bicPattern = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
+
+// IsBIC reports whether text has the form of an ISO 9362 code, in upper case.
+func IsBIC(text string) bool { return bicPattern.MatchString(text) }
 
 // ValidateName checks the name of an account, member or region: 1 to 64 ASCII letters, digits,
 // '.', '_' or '-', starting with a letter or digit. Such a name is safe in a URL path, a file name

@@ -162,7 +162,7 @@ func describeEntry(configuration *protocol.Configuration, entry ledger.Entry) En
 	operation := entry.Operation
 	described := Entry{
 		Type: operation.Kind.String(), ID: operation.ID.String(), Status: "final", Position: entry.Position,
-		Debtor: getMemberName(configuration, operation.Member), Currency: operation.Currency.String(),
+		Debtor: configuration.GetMemberName(operation.Member), Currency: operation.Currency.String(),
 		DebitAccount: string(operation.DebitAccount), CreditAccount: string(operation.CreditAccount),
 		ExpiresAt: time.UnixMilli(operation.ExpiresAtMs).UTC(), HasMemo: len(operation.Memo) > 0,
 	}
@@ -171,7 +171,7 @@ func describeEntry(configuration *protocol.Configuration, entry ledger.Entry) En
 		described.Reason, described.ReasonDetail = entry.Outcome.GetReason()
 	}
 	if len(operation.CreditAccount) > 0 {
-		described.Creditor = getMemberName(configuration, operation.Creditor)
+		described.Creditor = configuration.GetMemberName(operation.Creditor)
 	}
 	if operation.Kind != protocol.KindOpenAccount {
 		described.Amount = formatAmount(configuration, operation.Amount, operation.Currency)
@@ -188,15 +188,6 @@ func describeEntry(configuration *protocol.Configuration, entry ledger.Entry) En
 		}
 	}
 	return described
-}
-
-// getMemberName returns "#" and the index, which is no valid name, for the unknown creditor of a
-// rejected operation.
-func getMemberName(configuration *protocol.Configuration, member protocol.MemberIndex) string {
-	if int(member) < len(configuration.Members) {
-		return configuration.Members[member].Name
-	}
-	return fmt.Sprintf("#%d", member)
 }
 
 // formatAmount returns the empty string for a currency that is not on the ledger and so has no exponent.

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 )
 
 func newAccountCommand() *cobra.Command {
@@ -15,12 +16,12 @@ func newAccountCommand() *cobra.Command {
 		Short: "Show or open an account; issue or redeem money",
 		Example: "  lindqvist account --devnet devnet usd\n" +
 			"  lindqvist account open --devnet devnet payroll --currency USD",
-		Args: requireArguments(1),
+		Args: usage.RequireArguments(1),
 	}
 	environment := newEnvironment(command)
 	command.RunE = environment.withClient(environment.showAccount)
 	command.AddCommand(
-		&cobra.Command{Use: "show [MEMBER/]ACCOUNT", Short: "Show an account's balances", Args: requireArguments(1), RunE: command.RunE},
+		&cobra.Command{Use: "show [MEMBER/]ACCOUNT", Short: "Show an account's balances", Args: usage.RequireArguments(1), RunE: command.RunE},
 		newOpenCommand(environment), newIssueCommand(environment), newRedeemCommand(environment))
 	return command
 }
@@ -43,10 +44,10 @@ func (e *environment) showAccount(command *cobra.Command, apiClient *client.Clie
 }
 
 func newOpenCommand(environment *environment) *cobra.Command {
-	command := &cobra.Command{Use: "open ACCOUNT --currency CODE", Short: "Open an empty account of the node's member", Args: requireArguments(1)}
+	command := &cobra.Command{Use: "open ACCOUNT --currency CODE", Short: "Open an empty account of the node's member", Args: usage.RequireArguments(1)}
 	flags := addSubmissionFlags(command)
 	currency := command.Flags().String("currency", "", "ISO 4217 `CODE`, such as USD")
-	requireFlags(command, "currency")
+	usage.RequireFlags(command, "currency")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 		return environment.submitOperation(command, flags, func(ctx context.Context, id string, expiresAt time.Time, options client.Options) (client.Operation, error) {
 			return apiClient.OpenAccount(ctx, client.OpenAccountRequest{ID: id, Account: arguments[0], Currency: *currency, ExpiresAt: expiresAt}, options)
@@ -56,11 +57,11 @@ func newOpenCommand(environment *environment) *cobra.Command {
 }
 
 func newIssueCommand(environment *environment) *cobra.Command {
-	command := &cobra.Command{Use: "issue [MEMBER/]ACCOUNT --amount AMOUNT --currency CODE", Short: "Create money in an account, as an issuer", Args: requireArguments(1)}
+	command := &cobra.Command{Use: "issue [MEMBER/]ACCOUNT --amount AMOUNT --currency CODE", Short: "Create money in an account, as an issuer", Args: usage.RequireArguments(1)}
 	flags := addSubmissionFlags(command)
 	var issue client.IssueRequest
 	addMoneyFlags(command, &issue.Amount, &issue.Currency, &issue.Memo)
-	requireFlags(command, "amount", "currency")
+	usage.RequireFlags(command, "amount", "currency")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) (err error) {
 		if issue.Creditor, issue.CreditAccount, err = resolveName(command.Context(), apiClient, arguments[0]); err != nil {
 			return err
@@ -74,12 +75,12 @@ func newIssueCommand(environment *environment) *cobra.Command {
 }
 
 func newRedeemCommand(environment *environment) *cobra.Command {
-	command := &cobra.Command{Use: "redeem ACCOUNT --amount AMOUNT --currency CODE", Short: "Destroy money in an account of the node's member, as an issuer", Args: requireArguments(1)}
+	command := &cobra.Command{Use: "redeem ACCOUNT --amount AMOUNT --currency CODE", Short: "Destroy money in an account of the node's member, as an issuer", Args: usage.RequireArguments(1)}
 	flags := addSubmissionFlags(command)
 	var redemption client.RedeemRequest
 	command.Flags().StringVar(&redemption.RemovedMember, "removed-member", "", "redeem from the account of the removed member `NAME` instead")
 	addMoneyFlags(command, &redemption.Amount, &redemption.Currency, &redemption.Memo)
-	requireFlags(command, "amount", "currency")
+	usage.RequireFlags(command, "amount", "currency")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 		return environment.submitOperation(command, flags, func(ctx context.Context, id string, expiresAt time.Time, options client.Options) (client.Operation, error) {
 			redemption.ID, redemption.ExpiresAt, redemption.DebitAccount = id, expiresAt, arguments[0]

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/audit"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -26,7 +27,7 @@ func newAuditCommand() *cobra.Command {
 			"and reconcile the supply of each currency. The exit status is 0 only if every check passes.",
 		Example: "  lindqvist audit export --devnet devnet --output ledger.export\n" +
 			"  lindqvist audit --genesis devnet/genesis.json ledger.export",
-		Args: requireArguments(1),
+		Args: usage.RequireArguments(1),
 	}
 	genesisPath := addGenesisFlag(command)
 	balancesPath := command.Flags().String("balances", "", "the opening balances `FILE` that was written with the genesis file (default: "+balancesFileName+" beside it)")
@@ -97,7 +98,7 @@ func newExportCommand() *cobra.Command {
 	}
 	environment := newEnvironment(command)
 	outputPath := command.Flags().StringP("output", "o", "", "the export `FILE` to create or extend")
-	requireFlags(command, "output")
+	usage.RequireFlags(command, "output")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
 		exporter, err := audit.OpenExporter(command.Context(), apiClient, *outputPath)
 		if err != nil {

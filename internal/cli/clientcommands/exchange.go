@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 )
 
 func newExchangeCommand() *cobra.Command {
@@ -46,7 +47,7 @@ func newOfferCommand(environment *environment) *cobra.Command {
 	flags.StringVar(&leg.Currency, "counter-currency", "", "ISO 4217 `CODE` of --counter-amount")
 	flags.StringVar(&offer.ID, "id", "", "`UUID` of the exchange (default: random)")
 	expiresAt := flags.String("expires-at", "", "RFC 3339 `TIME` until which the accepted exchange can execute (default: the ledger's default lifetime)")
-	requireFlags(command, "from", "to", "amount", "currency", "counter-from", "counter-to", "counter-amount", "counter-currency")
+	usage.RequireFlags(command, "from", "to", "amount", "currency", "counter-from", "counter-to", "counter-amount", "counter-currency")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
 		var destinationErr, expiryErr error
 		offer.Creditor, offer.CreditAccount, destinationErr = parseDestination(*destination)
@@ -67,7 +68,7 @@ func newAcceptCommand(environment *environment) *cobra.Command {
 		Use:   "accept OFFER",
 		Short: "Sign the counter leg of an offer, and print it as JSON",
 		Long:  "Sign the counter leg of an offer, and print it as JSON. Read the offer first: with the output, the offering member can execute it until it expires.",
-		Args:  requireArguments(1),
+		Args:  usage.RequireArguments(1),
 		RunE: environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 			offer, err := readJSONFile[client.ExchangeOffer](arguments[0])
 			if err != nil {
@@ -88,7 +89,7 @@ func newSubmitExchangeCommand(environment *environment) *cobra.Command {
 		Use:   "submit OFFER ACCEPTANCE",
 		Short: "Execute an accepted offer and wait until it is final",
 		Long:  "Execute an accepted offer and wait until it is final. Pass your own copy of the offer: all terms come from it, and only the signature from the acceptance.",
-		Args:  requireArguments(2),
+		Args:  usage.RequireArguments(2),
 	}
 	flags := addWaitFlags(command)
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {

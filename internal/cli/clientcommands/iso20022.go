@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/internal/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 )
@@ -25,7 +26,7 @@ func newISO20022Command() *cobra.Command {
 		Use:   "inspect FILE",
 		Short: "List the transactions of a pacs.008 file, offline",
 		Long:  "List the transactions of a pacs.008 file, offline. A wrong count or control sum, for which transfer --file would refuse the file, is a warning on standard error.",
-		Args:  requireArguments(1),
+		Args:  usage.RequireArguments(1),
 	}
 	isJSON := inspect.Flags().Bool("json", false, "print JSON")
 	isStrict := inspect.Flags().Bool("strict", false, "exit with a non-zero status after a warning")

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/receipt"
 )
 
@@ -17,7 +18,7 @@ func newReceiptCommand() *cobra.Command {
 		Short: "Fetch the receipt of a final or rejected transfer, or verify one",
 		Example: "  lindqvist receipt --devnet devnet 8a562c67-ca16-48ba-b074-65581be6f011 --output receipt.json\n" +
 			"  lindqvist receipt verify --genesis genesis.json receipt.json",
-		Args: requireArguments(1),
+		Args: usage.RequireArguments(1),
 	}
 	environment := newEnvironment(command)
 	outputPath := command.Flags().StringP("output", "o", "", "write the receipt to the new `FILE` instead of standard output")
@@ -56,7 +57,7 @@ func newVerifyCommand(environment *environment) *cobra.Command {
 		Use:   "verify --genesis FILE RECEIPT",
 		Short: "Verify a receipt offline",
 		Long:  "Verify a receipt offline. The exit status is 0 only for a valid receipt. A valid receipt can prove a rejection, so read its status.",
-		Args:  requireArguments(1),
+		Args:  usage.RequireArguments(1),
 	}
 	genesisPath := addGenesisFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -72,7 +73,7 @@ func newVerifyCommand(environment *environment) *cobra.Command {
 
 func addGenesisFlag(command *cobra.Command) (path *string) {
 	path = command.Flags().String("genesis", "", "the ledger's genesis `FILE`, from a source that you trust")
-	requireFlags(command, "genesis")
+	usage.RequireFlags(command, "genesis")
 	return path
 }
 
@@ -94,7 +95,7 @@ func newConsistencyCommand(environment *environment) *cobra.Command {
 		Use:   "consistency --genesis FILE RECEIPT RECEIPT",
 		Short: "Verify that the checkpoint of one receipt extends that of another",
 		Long:  "Verify two receipts, and that the later checkpoint starts with every entry of the earlier one. The node supplies the proof, and need not be trusted.",
-		Args:  requireArguments(2),
+		Args:  usage.RequireArguments(2),
 	}
 	genesisPath := addGenesisFlag(command)
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {

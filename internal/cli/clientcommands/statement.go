@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 )
 
 const statementPageSize = 10_000
@@ -16,7 +17,7 @@ func newStatementCommand() *cobra.Command {
 		Use:     "statement ACCOUNT",
 		Short:   "Print the final debits and credits of an account of the node's member",
 		Example: "  lindqvist statement --devnet devnet usd --from 2030-01-01 --to 2030-02-01 --csv > january.csv",
-		Args:    requireArguments(1),
+		Args:    usage.RequireArguments(1),
 	}
 	environment := newEnvironment(command)
 	from := command.Flags().String("from", "", "first ledger `TIME`: a UTC date or RFC 3339 (default: genesis)")

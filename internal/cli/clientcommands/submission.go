@@ -127,22 +127,3 @@ func formatAccount(member, account string) string {
 	}
 	return member + "/" + account
 }
-
-// requireArguments is cobra.ExactArgs with an error that shows the usage.
-func requireArguments(expectedCount int) cobra.PositionalArgs {
-	return func(command *cobra.Command, arguments []string) error {
-		if len(arguments) != expectedCount {
-			return fmt.Errorf("the argument count is %d, expected %d; usage: %s", len(arguments), expectedCount, command.UseLine())
-		}
-		return nil
-	}
-}
-
-// requireFlags marks flags that the caller has just defined.
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		if err := command.MarkFlagRequired(name); err != nil {
-			panic(err)
-		}
-	}
-}

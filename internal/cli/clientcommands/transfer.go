@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 )
 
 func newTransferCommand() *cobra.Command {
@@ -27,7 +28,7 @@ func newTransferCommand() *cobra.Command {
 	file := addFileFlags(command)
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		if !command.Flags().Changed("file") {
-			requireFlags(command, "from", "to", "amount", "currency")
+			usage.RequireFlags(command, "from", "to", "amount", "currency")
 		}
 		return nil
 	}
@@ -65,7 +66,7 @@ func newTransferShowCommand(environment *environment) *cobra.Command {
 		Use:   "show [DEBTOR/]ID",
 		Short: "Look up a transfer or another operation",
 		Long:  "Look up a transfer or another operation. The exit status is non-zero if it is unknown, rejected or expired.",
-		Args:  requireArguments(1),
+		Args:  usage.RequireArguments(1),
 	}
 	shouldWait := command.Flags().Bool("wait", false, "wait until the status is terminal")
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait")

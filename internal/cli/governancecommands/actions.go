@@ -8,7 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/ceremony"
-	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/governance/administration"
@@ -33,7 +33,7 @@ func (e *environment) addSigning(command *cobra.Command, build actionBuilder) *c
 	flags.StringVar(&e.stateFile, "state", "", "take the state from `FILE`, the output of 'list --json', instead of the node")
 	flags.StringVar(&e.outputFile, "output", "", "write the signed action to `FILE` for 'submit', instead of sending it")
 	flags.BoolVar(&e.isForced, "force", false, "sign even if the member's node is not known to be able to follow the action")
-	operatorcommands.RequireFlags(command, "key")
+	usage.RequireFlags(command, "key")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		seed, err := config.ReadSigningKey(e.keyFile)
 		if err != nil {
@@ -150,7 +150,7 @@ func (e *environment) newProposalCommands() (commands []*cobra.Command) {
 		governance.ActionReady:    "Declare, without voting, that the member's node can sign after a proposal",
 		governance.ActionWithdraw: "Close the member's own proposal",
 	} {
-		command := &cobra.Command{Use: string(actionType) + " --key FILE HASH", Short: summary, Args: cobra.ExactArgs(1)}
+		command := &cobra.Command{Use: string(actionType) + " --key FILE HASH", Short: summary, Args: usage.RequireArguments(1)}
 		commands = append(commands, e.addSigning(command, func(state *administration.State, hashes []string) (governance.Action, error) {
 			change, err := state.FindChange(hashes[0])
 			return governance.Action{Type: actionType, Change: change}, err

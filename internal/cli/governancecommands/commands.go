@@ -9,6 +9,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/cli/clientcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/governance/administration"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -85,7 +86,7 @@ func (e *environment) newListCommand() *cobra.Command {
 
 func (e *environment) newSubmitCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "submit FILE", Short: "Submit an action that any member signed with --output", Args: cobra.ExactArgs(1),
+		Use: "submit FILE", Short: "Submit an action that any member signed with --output", Args: usage.RequireArguments(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			var batch client.SignedBatch
 			if err := readJSONFile(paths[0], &batch); err != nil {
@@ -102,7 +103,7 @@ func (e *environment) newSubmitCommand() *cobra.Command {
 
 func (e *environment) newExportCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "export-epochs FILE", Short: "Write the proof of the current members and keys, which a new member's node needs", Args: cobra.ExactArgs(1),
+		Use: "export-epochs FILE", Short: "Write the proof of the current members and keys, which a new member's node needs", Args: usage.RequireArguments(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			node, err := e.NewClient()
 			if err != nil {

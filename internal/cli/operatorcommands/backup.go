@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/cli/clientcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/node"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
@@ -33,7 +34,7 @@ func newBackupCommand() *cobra.Command {
 	}
 	connection := clientcommands.AddConnectionFlags(command)
 	outputPath := command.Flags().StringP("output", "o", "", "the backup `FILE` to create")
-	RequireFlags(command, "output")
+	usage.RequireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		apiClient, err := connection.NewClient()
 		if err != nil {
@@ -46,7 +47,7 @@ func newBackupCommand() *cobra.Command {
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %s.\n", *outputPath, describeBackup(summary))
 		return err
 	}
-	command.AddCommand(&cobra.Command{Use: "verify FILE", Short: "Check a backup's checksums offline", Args: cobra.ExactArgs(1),
+	command.AddCommand(&cobra.Command{Use: "verify FILE", Short: "Check a backup's checksums offline", Args: usage.RequireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			summary, err := readBackupFile(command.Context(), arguments[0], func(archive io.Reader) (backup.Summary, error) { return backup.ReadArchive(archive, nil) })
 			if err == nil {
@@ -94,7 +95,7 @@ func (r timerResetter) Write(data []byte) (int, error) {
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "restore --config FILE BACKUP", Short: "Fill a stopped node's empty data directory from a backup", Args: cobra.ExactArgs(1),
+		Use: "restore --config FILE BACKUP", Short: "Fill a stopped node's empty data directory from a backup", Args: usage.RequireArguments(1),
 		Long: "Fill a stopped node's empty data directory from a backup. Run it as the user that runs the node.\n" +
 			"The node then has no vote log, so as a signer it recovers from its peers before it votes.\n" +
 			"Make sure that the node that was backed up no longer runs: two nodes must never share keys.",

@@ -49,12 +49,3 @@ func Execute(root *cobra.Command) int {
 	}
 	return 0
 }
-
-// RequireFlags marks flags of command as required.
-func RequireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		if err := command.MarkFlagRequired(name); err != nil {
-			panic(err) // The command does not define the flag.
-		}
-	}
-}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/internal/ceremony"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -36,14 +37,14 @@ func newGenesisCommand() *cobra.Command {
 	flags.StringArrayVar(&f.parameters, "parameter", nil, "`NAME=VALUE` replaces a default in the file's timing or parameters (repeatable)")
 	flags.StringVar(&f.balancesFile, "balances", "", "CSV `FILE` with the columns member,account,currency,balance (default: no accounts)")
 	flags.StringVar(&f.directory, "directory", ".", "write the two files to `DIR`")
-	RequireFlags(command, "name", "start-time", "currency")
+	usage.RequireFlags(command, "name", "start-time", "currency")
 	command.AddCommand(newGenesisShowCommand())
 	return command
 }
 
 func newGenesisShowCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "show FILE", Short: "Validate a genesis file and print its members and hash", Args: cobra.ExactArgs(1),
+		Use: "show FILE", Short: "Validate a genesis file and print its members and hash", Args: usage.RequireArguments(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			genesis, err := config.ReadGenesis(paths[0])
 			if err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/internal/ceremony"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -30,7 +31,7 @@ func newKeygenCommand() *cobra.Command {
 	flags.BoolVar(&member.IsProducer, "producer", true, "offer to produce blocks; decline with --producer=false")
 	flags.BoolVar(&member.IsSigner, "signer", true, "offer to sign checkpoints; decline with --signer=false")
 	directory := flags.String("directory", ".", "the member's `DIR`")
-	RequireFlags(command, "member", "region", "address")
+	usage.RequireFlags(command, "member", "region", "address")
 	command.AddCommand(newKeygenRotateCommand())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		keys := config.GenerateKeys()

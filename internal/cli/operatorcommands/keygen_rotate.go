@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -23,7 +24,7 @@ func newKeygenRotateCommand() *cobra.Command {
 	configPath := flags.String("config", config.FileName, "the node's configuration `FILE`, whose keys.rotated_directory receives the keys")
 	administrationPath := flags.String("administration-key", "", "also generate an administration key, in `FILE`; do so off the node's machine")
 	outputPath := flags.String("output", "", "the `FILE` for the public keys")
-	RequireFlags(command, "output")
+	usage.RequireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, purposes []string) error {
 		keys := config.GenerateKeys()
 		paths, err := selectRotatedKeyPaths(keys, purposes, *configPath, *administrationPath)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/node"
 )
@@ -45,7 +46,7 @@ func NewNodeCommand(prepare func(command *cobra.Command, configPath string, conf
 
 func addConfigFlag(command *cobra.Command) *string {
 	configPath := command.Flags().String("config", "", "the node's TOML configuration `FILE`")
-	RequireFlags(command, "config")
+	usage.RequireFlags(command, "config")
 	return configPath
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/internal/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/liar"
@@ -54,7 +55,7 @@ func NewNodeCommand() *cobra.Command {
 	command.Short = "Run one node under emulated conditions; devnet and bench start it"
 	command.Flags().StringVar(&conditionsPath, "conditions", "", "the cluster's conditions.json `FILE`")
 	command.Flags().BoolVar(&servesProfiles, "pprof", false, "serve pprof on a loopback port, and write its URL to "+profileURLFileName+" beside the configuration")
-	operatorcommands.RequireFlags(command, "conditions")
+	usage.RequireFlags(command, "conditions")
 	return command
 }
 
