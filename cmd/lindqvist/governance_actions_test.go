@@ -52,6 +52,7 @@ func (o *operator) waitForWarning(text string) {
 }
 
 func (c cooperative) checkWithdrawal(t *testing.T) {
+	devnettest.RequireText(t, c[0].runGovernance(1, `propose --currency JPY --output ""`), "--output is empty")
 	hash := findProposalHash(t, c[0].runGovernance(0, "propose --currency JPY"))
 	c[1].waitForProposal(hash)
 	devnettest.RequireText(t, c[1].runGovernance(1, "withdraw "+hash), "belongs to member 0")

@@ -97,6 +97,17 @@ func TestTransferToReceiptAndStatement(t *testing.T) {
 	expectError(t, verify+writeFile(t, "altered.json", []byte(altered)), "not a valid receipt")
 }
 
+func TestEmptyValuesAreRefused(t *testing.T) {
+	isolateCache(t)
+	startLedger(t, 1).StartFinalizing()
+	const transfer = "transfer --from usd --to member-001/usd --amount 1 --currency USD"
+	expectError(t, transfer+" --id=", "--id is empty")
+	expectError(t, "transfer --reference= --file "+writeFile(t, "payroll.csv", []byte(payrollHeader+payrollRows)), "--reference is empty")
+	expectError(t, "account redeem usd --amount 1 --currency USD --removed-member=", "--removed-member is empty")
+	expectError(t, "account /usd", "has an empty part")
+	expectOutput(t, transfer+" --memo=", "Position: 0")
+}
+
 func TestAccountCommands(t *testing.T) {
 	startLedger(t, 1).StartFinalizing()
 	expectOutput(t, "account open reserve --currency USD", "Status: final")

@@ -112,7 +112,11 @@ func readDevnetEndpoint(directory, member string) (client.Endpoint, error) {
 
 // resolveName splits MEMBER/NAME. A plain NAME belongs to the node's own member.
 func resolveName(ctx context.Context, apiClient *client.Client, qualifiedName string) (member, name string, _ error) {
-	if member, name, isQualified := strings.Cut(qualifiedName, "/"); isQualified {
+	member, name, isQualified := strings.Cut(qualifiedName, "/")
+	if member == "" || (isQualified && name == "") {
+		return "", "", fmt.Errorf("argument %q has an empty part, expected NAME or MEMBER/NAME", qualifiedName)
+	}
+	if isQualified {
 		return member, name, nil
 	}
 	status, err := apiClient.GetStatus(ctx)

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 )
 
 // environment is what a command and its subcommands share: the node and the output format.
@@ -33,6 +34,9 @@ func newEnvironment(command *cobra.Command) *environment {
 func (e *environment) withClient(run func(*cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		command.SilenceUsage = true
+		if err := usage.RejectEmptyFlags(command, "memo", "cursor"); err != nil {
+			return err
+		}
 		apiClient, err := e.NewClient()
 		if err != nil {
 			return err

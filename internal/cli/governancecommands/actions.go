@@ -35,6 +35,9 @@ func (e *environment) addSigning(command *cobra.Command, build actionBuilder) *c
 	flags.BoolVar(&e.isForced, "force", false, "sign even if the member's node is not known to be able to follow the action")
 	usage.RequireFlags(command, "key")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := usage.RejectEmptyFlags(command); err != nil {
+			return err
+		}
 		seed, err := config.ReadSigningKey(e.keyFile)
 		if err != nil {
 			return fmt.Errorf("--key: %w", err)

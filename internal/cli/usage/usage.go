@@ -3,8 +3,10 @@ package usage
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // RequireArguments is cobra.ExactArgs with an error that shows the usage.
@@ -24,4 +26,15 @@ func RequireFlags(command *cobra.Command, names ...string) {
 			panic(err) // The command does not define the flag.
 		}
 	}
+}
+
+// RejectEmptyFlags fails if a flag other than exceptions was passed an empty value, as an unset shell
+// variable gives. The default would be another request: an empty --id would pay again under a random one.
+func RejectEmptyFlags(command *cobra.Command, exceptions ...string) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.String() == "" && !slices.Contains(exceptions, flag.Name) {
+			err = fmt.Errorf("--%s is empty; pass a value or omit the flag", flag.Name)
+		}
+	})
+	return err
 }
