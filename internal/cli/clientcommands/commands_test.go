@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -22,11 +23,15 @@ const transferID = "8a562c67-ca16-48ba-b074-65581be6f011"
 
 // runCommand splits line at spaces and returns the standard output.
 func runCommand(t *testing.T, line string) (string, error) {
+	return runCommandWithStderr(t, line, t.Output())
+}
+
+func runCommandWithStderr(t *testing.T, line string, stderr io.Writer) (string, error) {
 	root := &cobra.Command{Use: "lindqvist"}
 	root.AddCommand(clientcommands.NewCommands()...)
 	var output bytes.Buffer
 	root.SetOut(&output)
-	root.SetErr(t.Output())
+	root.SetErr(stderr)
 	root.SetArgs(strings.Split(line, " "))
 	err := root.ExecuteContext(t.Context())
 	return output.String(), err
@@ -93,6 +98,7 @@ func TestTransferToReceiptAndStatement(t *testing.T) {
 	expectOutput(t, "receipt "+transferID+" --output "+receiptPath, "")
 	expectError(t, "receipt "+transferID+" --output "+receiptPath, "file exists")
 	expectOutput(t, verify+receiptPath, "Receipt: valid", "Amount: 12.50 USD")
+	expectError(t, "receipt verify --genesis "+receiptPath+" "+receiptPath, "--genesis: decode genesis")
 	altered := strings.Replace(expectOutput(t, "receipt "+transferID), "12.50", "92.50", 1)
 	expectError(t, verify+writeFile(t, "altered.json", []byte(altered)), "not a valid receipt")
 }
@@ -106,6 +112,14 @@ func TestEmptyValuesAreRefused(t *testing.T) {
 	expectError(t, "account redeem usd --amount 1 --currency USD --removed-member=", "--removed-member is empty")
 	expectError(t, "account /usd", "has an empty part")
 	expectOutput(t, transfer+" --memo=", "Position: 0")
+}
+
+func TestCSVStatementOfAStalledNodeWarns(t *testing.T) {
+	startLedger(t, 1).Nodes[0].SetState(client.NodeStalled)
+	var stderr strings.Builder
+	if _, err := runCommandWithStderr(t, "statement usd --csv", &stderr); err != nil || !strings.Contains(stderr.String(), "not current") {
+		t.Errorf("expected a warning, actual %q and error %v", stderr.String(), err)
+	}
 }
 
 func TestAccountCommands(t *testing.T) {
@@ -131,7 +145,7 @@ func TestConnectionFlagsAndStatus(t *testing.T) {
 
 	server := httptest.NewTLSServer(node.Handler)
 	defer server.Close()
-	secure := "status --api-url " + server.URL + " --token-file " + writeFile(t, "token", []byte(node.Token+"\n"))
+	secure := "status --api-url " + server.URL + " --token-file " + writeFile(t, "token", []byte("\uFEFF"+node.Token+"\r\n"))
 	expectError(t, secure, "certificate")
 	expectOutput(t, secure+" --ca-file "+writeFile(t, "ca.pem", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})), "State: ready")
 	node.SetState(client.NodeStalled)

@@ -78,7 +78,7 @@ func (c *Connection) resolveEndpoint() (client.Endpoint, error) {
 		if err != nil {
 			return endpoint, fmt.Errorf("--token-file: %w", err)
 		}
-		endpoint.Token = string(token)
+		endpoint.Token = strings.TrimPrefix(string(token), "\uFEFF")
 	}
 	if endpoint.Token = strings.TrimSpace(endpoint.Token); endpoint.Token == "" {
 		return endpoint, fmt.Errorf("no API token: pass a --token-file that is not empty, or set %s", tokenVariable)

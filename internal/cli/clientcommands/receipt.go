@@ -9,6 +9,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/receipt"
 )
 
@@ -82,6 +83,9 @@ func verifyReceiptFile(genesisPath, path string) (*receipt.Receipt, error) {
 	document, documentErr := os.ReadFile(path)
 	if err := errors.Join(genesisErr, documentErr); err != nil {
 		return nil, err
+	}
+	if _, err := protocol.ParseGenesis(genesis); err != nil {
+		return nil, fmt.Errorf("--genesis: %w", err)
 	}
 	verified, err := receipt.Verify(genesis, document)
 	if err != nil {

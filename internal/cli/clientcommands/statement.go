@@ -79,9 +79,14 @@ func readWholeStatement(command *cobra.Command, apiClient *client.Client, query 
 	return statement, nil
 }
 
-// warnOfOpenPeriod warns if the last page of a statement can still gain entries before --to.
+// warnOfOpenPeriod warns if the last page of a statement can still gain entries before --to, or
+// without --to if other nodes may already have later entries.
 func warnOfOpenPeriod(command *cobra.Command, page *client.Statement) {
-	if page.NextCursor == "" && !page.To.IsZero() && !page.IsPeriodClosed {
+	switch {
+	case page.NextCursor != "" || page.IsPeriodClosed:
+	case page.To.IsZero() && !page.Checkpoint.IsCurrent:
+		command.PrintErrf("The node is not current: the statement ends at its checkpoint of %s, and other nodes may be ahead\n", formatTime(page.Checkpoint.Time))
+	case !page.To.IsZero():
 		command.PrintErrf("The period is not closed: the statement ends at the node's checkpoint of %s, before --to %s\n", formatTime(page.Checkpoint.Time), formatTime(page.To))
 	}
 }
