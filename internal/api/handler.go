@@ -122,7 +122,7 @@ func describeUnroutedRequest(mux *http.ServeMux, writer http.ResponseWriter, req
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
 		if _, pattern := mux.Handler(&http.Request{Method: method, URL: request.URL}); strings.HasPrefix(pattern, method) {
 			writer.Header().Set("Allow", method)
-			return newProblem(http.StatusMethodNotAllowed, client.CodeMethodNotAllowed, "%.200s takes %s, not %.20s", request.URL.Path, method, request.Method)
+			return newProblem(http.StatusMethodNotAllowed, client.CodeMethodNotAllowed, "%.200q takes %s, not %.20s", request.URL.Path, method, request.Method)
 		}
 	}
 	return newProblem(http.StatusNotFound, client.CodeNotFound, "there is no path %.200q; see /openapi.json", request.URL.Path)

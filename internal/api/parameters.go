@@ -46,7 +46,7 @@ func (p *queryParser) rejectParameter(name, expected string) {
 func (p *queryParser) checkNames(names ...string) {
 	for _, name := range slices.Sorted(maps.Keys(p.Values)) {
 		if p.err == nil && !slices.Contains(names, name) {
-			p.err = newFieldProblem(http.StatusBadRequest, fmt.Sprintf("%.70s", name), "unknown parameter, expected one of %v", names)
+			p.err = newFieldProblem(http.StatusBadRequest, strings.ToValidUTF8(fmt.Sprintf("%.70s", name), "?"), "unknown parameter, expected one of %v", names)
 		}
 	}
 }
@@ -94,6 +94,8 @@ func (p *queryParser) parseTime(name string) time.Time {
 	instant, err := time.Parse(time.RFC3339, strings.Replace(p.Get(name), " ", "+", 1))
 	if err != nil && p.Get(name) != "" {
 		p.rejectParameter(name, "an RFC 3339 time such as 2030-01-31T00:00:00Z")
+	} else if year := instant.UTC().Year(); year < 0 || year > 9999 { // The answer repeats the time in UTC.
+		p.rejectParameter(name, "within the years 0 to 9999 in UTC")
 	}
 	return instant
 }

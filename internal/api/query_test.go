@@ -107,6 +107,14 @@ func TestStatementSaysWhetherItsPeriodIsClosed(t *testing.T) {
 	}
 }
 
+func TestInputThatJSONCannotEncodeGetsAProblem(t *testing.T) {
+	node := apitest.NewLedger(t, 1).Nodes[0]
+	for _, query := range []string{"to=9999-12-31T23:59:59-05:00", "from=0000-01-01T00:00:00%2B01:00", "%ff=1"} {
+		assertEqual(t, query, client.CodeInvalidField, decodeAnswer[client.Problem](sendRequest(node, "GET", "/v1/accounts/member-000/usd/statement?"+query, "")).Code)
+	}
+	assertEqual(t, "path", client.CodeMethodNotAllowed, decodeAnswer[client.Problem](sendRequest(node, "PUT", "/v1/accounts/%ff/usd", "")).Code)
+}
+
 func TestMisspelledParametersAreRefused(t *testing.T) {
 	node := apitest.NewLedger(t, 1).Nodes[0]
 	for name, path := range map[string]string{
