@@ -116,6 +116,16 @@ func getTerms() Terms {
 	}
 }
 
+func TestISOCurrencyKeepsItsExponent(t *testing.T) {
+	_, err := ParseCurrency("JPY:2")
+	requireError(t, err, "differs from the ISO 4217 exponent 0")
+	for _, text := range []string{"JPY:0", "XAU:4"} {
+		if _, err := ParseCurrency(text); err != nil {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
 func TestAssemblyIgnoresOrder(t *testing.T) {
 	descriptors, terms := createDescriptors(t, "a", "b", "c", "d"), getTerms()
 	expected, _, err := Assemble(terms, descriptors)

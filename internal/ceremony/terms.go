@@ -21,6 +21,10 @@ func ParseCurrency(text string) (protocol.Currency, error) {
 	if err != nil {
 		return protocol.Currency{}, fmt.Errorf("exponent %q is not a number of decimal digits", exponentText)
 	}
+	// An exponent can never be changed, so a wrong one must not reach the ledger.
+	if standard, err := FindISOCurrency(codeText); err == nil && standard.Exponent != uint8(exponent) {
+		return protocol.Currency{}, fmt.Errorf("exponent %d differs from the ISO 4217 exponent %d of %s", exponent, standard.Exponent, codeText)
+	}
 	code, err := protocol.ParseCurrencyCode(codeText)
 	return protocol.Currency{Code: code, Exponent: uint8(exponent)}, err
 }
