@@ -79,6 +79,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 	for text, expected := range map[string]string{
 		"": "peer.listen_address",
 		"genesis_file = 'absent'\n" + minimalText:                 "genesis_file: open",
+		"data_directory = '.'\n" + minimalText:                    "contains keys/identity.key",
 		"data_directory = ''\n" + minimalText:                     "data_directory: a path is required",
 		minimalText + "[api]\nlisten = 1":                         "line 5: unknown key api.listen",
 		minimalText + "[api]\nlisten_address = ':8480'":           "api.tls_certificate_file and api.tls_key_file are required",

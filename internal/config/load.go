@@ -62,6 +62,7 @@ func (f *File) Resolve(directory string, logOutput io.Writer) (node.Config, erro
 		APITLS:            r.readTLS(f),
 		Logger:            r.buildLogger(f, logOutput),
 	}
+	r.checkSecretsOutsideData(f)
 	config.PeerConfiguration = r.readPeerConfiguration(f, config.Genesis)
 	r.recordError("member", protocol.ValidateName(f.Member))
 	r.recordError("peer.listen_address", ValidateAddress(f.Peer.ListenAddress))
@@ -128,6 +129,23 @@ func (r *resolver) readKeys(f *File) node.Keys {
 	}
 	r.addRotatedKeys(f, &keys)
 	return keys
+}
+
+// checkSecretsOutsideData keeps keys out of backups, which anyone with the API token can download.
+func (r *resolver) checkSecretsOutsideData(f *File) {
+	getAbsolutePath := func(path string) string {
+		absolute, err := filepath.Abs(ResolvePath(r.directory, path))
+		r.recordError("data_directory", err)
+		return absolute
+	}
+	paths := append([]string{f.Keys.IdentityFile, f.Keys.ConsensusFile, f.Keys.PaymentFile, f.Keys.RotatedDirectory, f.API.TokenFile, f.API.TLSKeyFile}, f.Keys.MemoFiles...)
+	for _, path := range paths {
+		relative, err := filepath.Rel(getAbsolutePath(f.DataDirectory), getAbsolutePath(path))
+		if path != "" && f.DataDirectory != "" && err == nil && filepath.IsLocal(relative) {
+			r.recordError("data_directory", fmt.Errorf("%q contains %s, which a backup would disclose; keep keys and tokens outside it", f.DataDirectory, path))
+			return
+		}
+	}
 }
 
 func (r *resolver) readTLS(f *File) *tls.Config {
