@@ -139,10 +139,14 @@ func (e *Exporter) resumeFile(ctx context.Context) error {
 	if !isTornTail && !errors.Is(err, io.EOF) {
 		return err
 	}
+	// Either request shows that the node can replace what the truncation discards.
 	if e.StartCount = reader.entryCount; e.StartCount > 0 {
-		if err := e.compareEntry(ctx, lastEntry); err != nil {
-			return err
-		}
+		err = e.compareEntry(ctx, lastEntry)
+	} else {
+		_, err = e.fetchEntries(ctx, 0, 1)
+	}
+	if err != nil {
+		return err
 	}
 	return e.file.Truncate(reader.offset)
 }
