@@ -28,6 +28,9 @@ guesses of it. Without the memo, rows with one creditor, account and amount shar
 an earlier attempt by content, so reordering or deleting rows is safe. A rejected row retries under the next ID of the
 sequence. The cost is that a later file with an equal amount for the same account needs `--reference`.
 
+A corrected row first took the next ID after an expired attempt too. That [paid twice](payment-code-review.md), so it now
+takes the expired ID.
+
 The memo of a pacs.008 payment holds the file's hash, which changes with the line endings and would make the node report
 a conflict. A rerun therefore repeats the stored memo and compares only the payment's details.
 
