@@ -108,7 +108,7 @@ func (s Status) IsTerminal() bool {
 
 // Operation is a transfer or another ledger command, with its state.
 type Operation struct {
-	Type             string      `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance"`
+	Type             string      `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance,expiry_marker"`
 	ID               string      `json:"id" format:"uuid"`
 	Debtor           string      `json:"debtor" doc:"The member that signed the operation."`
 	DebitAccount     string      `json:"debit_account,omitzero"`

@@ -31,4 +31,4 @@ copies a 4 KiB page before the page is overwritten. The pause grows with the num
 - The first version of that fix also covered intact disks. Removing the check showed that stored headers already did.
 - A node that had joined from a snapshot and one with retention restored without any code for their layouts. A backup that
   was older than all peers' history fell back to a snapshot, and kept the member's entries and receipts.
-- Expiries after the backup exist only in the lost outbox, so no restore can recover them.
+- Expiries after the backup exist only in the lost outbox, so no restore can recover them. [Markers](expiry-markers.md) keep their repeats from paying.

@@ -38,7 +38,6 @@ with a large backlog exceeds the limit. No run has filled the window.
 
 | Fault | Why it remains |
 |---|---|
-| After a lost disk, a repeat of an expired transfer without `expires_at` can pay. | The ledger has no trace of an expiry. A fix needs a mandatory expiry or a ledger entry for it. |
 | With relays, a vote log that lacks only its last vote is exposed only by one of 15 relays or by a certificate. | Recovery at every start would stall after a power loss of all nodes ([signer restart](signer-restart.md)). |
 | A damaged chunk of IDs under an intact manifest passes into later snapshots until it leaves the window. | Checking 12 GB for each snapshot costs too much. The chunk is never served, and a joining node uses another peer. |
 | The 5 s pause check uses the monotonic clock, which stops while a Linux host is suspended. | The 12 s bound on a current checkpoint still applies. |

@@ -30,7 +30,7 @@ type Receipt struct {
 
 // Entry is an operation with its position and outcome. Fields that its type does not use are empty.
 type Entry struct {
-	// Type is transfer, open_account, issue, redeem, exchange or governance.
+	// Type is transfer, open_account, issue, redeem, exchange, governance or expiry_marker.
 	Type string `json:"type"`
 	ID   string `json:"id"`
 	// Status is StatusFinal if the operation was applied, and StatusRejected if no money moved.

@@ -68,7 +68,7 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 	if len(operation.CreditAccount) > 0 || operation.Kind == protocol.KindTransfer {
 		description.Creditor = s.getMemberName(operation.Creditor)
 	}
-	if operation.Kind != protocol.KindOpenAccount && operation.Kind != protocol.KindGovernance {
+	if operation.Kind != protocol.KindOpenAccount && operation.Kind != protocol.KindGovernance && operation.Kind != protocol.KindExpiryMarker {
 		description.Amount = s.formatMoney(operation.Amount, operation.Currency)
 	}
 	if operation.Kind == protocol.KindExchange {

@@ -228,7 +228,11 @@ func (e *eventStream) sendFinalChunk(ledgerSize uint64) error {
 	return nil
 }
 
+// involvesMember excludes expiry markers, which the expiry event stands for.
 func (e *eventStream) involvesMember(operation *protocol.Operation) bool {
+	if operation.Kind == protocol.KindExpiryMarker {
+		return false
+	}
 	return operation.Member == e.member || (operation.Creditor == e.member && len(operation.CreditAccount) > 0)
 }
 

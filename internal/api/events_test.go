@@ -85,11 +85,11 @@ func TestExpiryIsStreamedAndReplayed(t *testing.T) {
 	ledger.AdvanceTime(2 * time.Minute)
 	ledger.ExecuteBlock(1)
 	ledger.Commit()
+	ledger.StartFinalizing() // The expiry marker.
 	event := readEvent()
 	assertEqual(t, "event", "expiry expired AB03 "+transfer.ID, fmt.Sprint(event.Event, " ", event.Status, " ", event.Reason, " ", event.ID))
 
 	transfer.ExpiresAt = transfer.ExpiresAt.Add(10 * time.Minute)
-	ledger.StartFinalizing()
 	assertEqual(t, "new attempt", client.StatusFinal, must(node.Client.SubmitTransfer(t.Context(), transfer, wait)).Status)
 	assertEqual(t, "next event", client.EventDebit, readEvent().Event)
 	readEvent = openEvents(t, node, client.EventQuery{})

@@ -1,11 +1,15 @@
 package faulttest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 func TestExpiryNeedsACheckpointAndSurvivesRestarts(t *testing.T) {
@@ -45,5 +49,18 @@ func TestExpiryNeedsACheckpointAndSurvivesRestarts(t *testing.T) {
 	if repeat, err := debtor.SubmitTransfer(ctx, transfer, client.Options{Wait: true}); err != nil || repeat.Status != client.StatusExpired {
 		t.Fatalf("repeat %+v with error %v, expected status expired", repeat, err)
 	}
-	c.requireLedger(t, c.sendTransfer(t, debtorIndex, creditorIndex))
+	c.requireLedger(t, append(c.requireExpiryMarkers(t, debtorIndex, transfer.ID, exchange.ID), c.sendTransfer(t, debtorIndex, creditorIndex))...)
+}
+
+// requireExpiryMarkers requires that the ledger starts with the markers of expiredIDs, and returns them.
+func (c *cluster) requireExpiryMarkers(t *testing.T, debtorIndex int, expiredIDs ...string) (markers []client.Operation) {
+	t.Helper()
+	for _, entry := range c.readLedger(t, debtorIndex, uint64(len(expiredIDs))) {
+		expiredID := protocol.OperationKey{ID: uuid.MustParse(entry.ID)}.ToggleExpiryMarker().ID.String()
+		if entry.Type != "expiry_marker" || entry.Status != client.StatusFinal || entry.Debtor != devnet.GetMemberName(debtorIndex) || !slices.Contains(expiredIDs, expiredID) {
+			t.Fatalf("entry %+v, expected the expiry marker of one of %q", entry, expiredIDs)
+		}
+		markers = append(markers, entry.Operation)
+	}
+	return markers
 }

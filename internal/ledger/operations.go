@@ -17,6 +17,8 @@ func (e *execution) applyOperation(operation *protocol.Operation) protocol.Outco
 		return protocol.OutcomeInvalidOperation
 	case operation.Kind == protocol.KindGovernance:
 		return e.applyGovernance(operation)
+	case operation.Kind == protocol.KindExpiryMarker:
+		return protocol.OutcomeApplied
 	case operation.Kind == protocol.KindOpenAccount:
 		return e.openAccount(operation)
 	case operation.Amount == 0:

@@ -48,7 +48,7 @@ func addRecoveryStep(err error, dataDirectory string) error {
 	// An error of the outbox can wrap one of the ledger's stores, but not the reverse.
 	if isInDirectory(outboxDirectoryName) && !isInDirectory(blocksDirectoryName) && !isInDirectory(stateDirectoryName) {
 		if name := filepath.Join(outboxDirectoryName, "expiries"); isInDirectory(name) {
-			return fmt.Errorf("%w; move %q out of %s and start the node again; it then takes a repeat of an expired transfer for a new attempt",
+			return fmt.Errorf("%w; move %q out of %s and start the node again; it then answers a repeat of an expired transfer with an error",
 				err, name, dataDirectory)
 		}
 		return fmt.Errorf("%w; move %q out of %s, start the node again, and resubmit each transfer that has no terminal status with its ID",

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"crypto/subtle"
 	"math"
 
 	"github.com/lindqvist-cooperative/ledger/internal/codec"
@@ -25,9 +26,11 @@ const (
 	KindExchange
 	// KindGovernance carries an administrative action in Payload, under the administration key.
 	KindGovernance
+	// KindExpiryMarker only consumes its ID, which derives from that of an expired attempt of Member.
+	KindExpiryMarker
 )
 
-var operationKindNames = [...]string{"", "transfer", "open_account", "issue", "redeem", "exchange", "governance"}
+var operationKindNames = [...]string{"", "transfer", "open_account", "issue", "redeem", "exchange", "governance", "expiry_marker"}
 
 func (k OperationKind) String() string { return operationKindNames[k] }
 
@@ -54,9 +57,19 @@ type Operation struct {
 // GetKey returns the key that the operation consumes.
 func (o *Operation) GetKey() OperationKey { return OperationKey{o.Member, o.ID} }
 
+// expiryMarkerMask is arbitrary, so no scheme of IDs yields two that differ by it. It keeps a UUID's
+// variant and turns version 4 into version 8.
+var expiryMarkerMask = OperationID{0x6b, 0x1d, 0xe7, 0x52, 0x93, 0xac, 0xc8, 0x3f, 0x25, 0xd1, 0x7a, 0x0e, 0xb6, 0x49, 0xf3, 0x84}
+
+// ToggleExpiryMarker returns the key of the expiry marker for k, or the key that the marker k stands for.
+func (k OperationKey) ToggleExpiryMarker() OperationKey {
+	subtle.XORBytes(k.ID[:], k.ID[:], expiryMarkerMask[:])
+	return k
+}
+
 // GetCounterparty returns Creditor, or Member if the operation does not use Creditor.
 func (o *Operation) GetCounterparty() MemberIndex {
-	if o.Kind == KindGovernance || (o.Kind == KindRedeem && len(o.DebitAccount) > 0) {
+	if o.Kind == KindGovernance || o.Kind == KindExpiryMarker || (o.Kind == KindRedeem && len(o.DebitAccount) > 0) {
 		return o.Member
 	}
 	return o.Creditor
@@ -78,7 +91,7 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 // ReadOperation decodes an operation and sets its Hash.
 func ReadOperation(reader *codec.Reader) (o Operation) {
 	startOffset := reader.GetOffset()
-	if o.Kind = OperationKind(reader.ReadBounded("operation kind", uint64(KindGovernance))); o.Kind == 0 {
+	if o.Kind = OperationKind(reader.ReadBounded("operation kind", uint64(KindExpiryMarker))); o.Kind == 0 {
 		reader.Fail("operation kind 0 is undefined")
 	}
 	o.Member = ReadMemberIndex(reader)

@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/history"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // transfer is a node's description of a transfer, in the workload's terms.
@@ -90,7 +91,7 @@ func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
 	hashErr := decodeHash(&result.OperationHash, entry.OperationHash)
 	decoded, err := decodeTransfer(record.Workload, &entry.Operation)
 	switch err = errors.Join(err, hashErr); {
-	case hashErr == nil && isExpectedGovernance(record, &entry.Operation):
+	case hashErr == nil && (isExpectedGovernance(record, &entry.Operation) || isExpectedMarker(record.Workload, &entry.Operation)):
 	case err != nil:
 		record.AddViolation(history.RuleUnsentTransfer, "position %d: %v", result.Position, err)
 	case decoded.Outcome != result.Outcome:
@@ -103,6 +104,13 @@ func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
 
 func isExpectedGovernance(record *history.Record, operation *client.Operation) bool {
 	return record.HasGovernance && operation.Type == "governance"
+}
+
+// isExpectedMarker reports whether operation is the expiry marker of one of the workload's IDs.
+func isExpectedMarker(load *workload.Workload, operation *client.Operation) bool {
+	id, err := uuid.Parse(operation.ID)
+	_, isKnown := load.FindNumber(protocol.OperationKey{ID: id}.ToggleExpiryMarker().ID)
+	return err == nil && isKnown && operation.Type == protocol.KindExpiryMarker.String()
 }
 
 func decodeHash(hash *[32]byte, text string) error {

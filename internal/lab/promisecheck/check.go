@@ -47,19 +47,22 @@ type checker struct {
 	*record
 	schedules     []nodeSchedule
 	entriesByID   map[uuid.UUID]*entry
+	hasMarker     map[uuid.UUID]bool // By the ID of the expired transfer.
 	answersByID   map[uuid.UUID][]*answer
 	honestMembers map[string]bool
 	verdict       Verdict
 }
 
 func newChecker(r *record) *checker {
-	c := &checker{record: r, schedules: buildSchedules(r), entriesByID: map[uuid.UUID]*entry{}, answersByID: map[uuid.UUID][]*answer{}}
+	c := &checker{record: r, schedules: buildSchedules(r), entriesByID: map[uuid.UUID]*entry{}, hasMarker: map[uuid.UUID]bool{}, answersByID: map[uuid.UUID][]*answer{}}
 	c.honestMembers = map[string]bool{}
 	for _, node := range r.honestNodes {
 		c.honestMembers[devnet.GetMemberName(node)] = true
 	}
 	for index := range r.ledger {
-		if item := &r.ledger[index]; c.isHonestDebtor(item.content) && c.entriesByID[item.id] == nil {
+		if item := &r.ledger[index]; item.isExpiryMarker {
+			c.hasMarker[item.getMarkedID()] = true
+		} else if c.isHonestDebtor(item.content) && c.entriesByID[item.id] == nil {
 			c.entriesByID[item.id] = item
 		}
 	}

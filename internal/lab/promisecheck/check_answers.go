@@ -63,7 +63,11 @@ func (c *checker) checkAcknowledgements() {
 
 func (c *checker) checkIDs() {
 	for index := range c.ledger {
-		if item := &c.ledger[index]; c.isHonestDebtor(item.content) {
+		if item := &c.ledger[index]; item.isExpiryMarker {
+			c.assertTrue(slices.ContainsFunc(c.answersByID[item.getMarkedID()], func(sent *answer) bool {
+				return !sent.isLookup && sent.request.getDebtor() == item.getDebtor() && !sent.isRefused()
+			}), nil, "the expiry marker %v belongs to no accepted transfer", item)
+		} else if c.isHonestDebtor(item.content) {
 			c.assertTrue(c.entriesByID[item.id] == item, nil, "%v repeats the ID of %v", item, c.entriesByID[item.id])
 			c.assertTrue(slices.ContainsFunc(c.answersByID[item.id], func(sent *answer) bool {
 				return !sent.isLookup && sent.request == item.content && !sent.isRefused()
@@ -135,7 +139,9 @@ func (c *checker) checkErrors() {
 				item.origin, "an amount with three decimal digits got status %q and problem %v", item.state.status, item.problem)
 		case isPermanent:
 			isPastExpiry := item.problem.Reason == "DT01" && item.requestedExpiryMs != 0 && item.receivedAt.Add(clockError).After(time.UnixMilli(item.requestedExpiryMs))
-			c.assertTrue(isPastExpiry || item.hasCode(client.CodeIDConflict, client.CodeBatchRefused, client.CodeHistoryPruned),
+			needsExplicitExpiry := item.problem.Reason == "DT01" && item.requestedExpiryMs == 0 && c.hasMarker[item.request.id] &&
+				c.schedules[item.node].losesDisk(c.loadStart, item.receivedAt)
+			c.assertTrue(isPastExpiry || needsExplicitExpiry || item.hasCode(client.CodeIDConflict, client.CodeBatchRefused, client.CodeHistoryPruned),
 				item.origin, "the valid request for %s got a permanent error: %v", item.request.id, item.problem)
 		}
 	}

@@ -26,7 +26,7 @@ func (c *checker) checkEvents() {
 		member := devnet.GetMemberName(node)
 		var expected []*entry
 		for index := range min(received.position, int64(len(c.ledger))) {
-			if item := &c.ledger[index]; item.involvesMember(member) && c.isHonestDebtor(item.content) {
+			if item := &c.ledger[index]; item.involvesMember(member) && c.isHonestDebtor(item.content) && !item.isExpiryMarker {
 				expected = append(expected, item)
 			}
 		}

@@ -45,7 +45,7 @@ func newCorrectRecord() *record {
 		loadStart: testStart, loadEnd: getTime(90), refusesInStall: true, nodeCount: 4, signerCount: 4, honestNodes: []int{0, 1, 2, 3},
 		faults:          []labnet.Fault{{AtSeconds: 20, Action: labnet.ActionKill, Members: []int{2, 3}}, {AtSeconds: 80, Action: labnet.ActionRestart, Members: []int{2, 3}}},
 		openingBalances: map[account]int64{debit: 100, credit: 0},
-		ledger:          []entry{{paid, [32]byte{1}}, {rejected, [32]byte{2}}}, settledSize: 2,
+		ledger:          []entry{{paid, [32]byte{1}, false}, {rejected, [32]byte{2}, false}}, settledSize: 2,
 		answers: []answer{
 			paidAnswer:     {origin: newOrigin(0, 2), request: paid.content, state: paid},
 			rejectedAnswer: {origin: newOrigin(0, 2), request: rejected.content, state: rejected},
@@ -133,11 +133,12 @@ var plantedFaults = map[string]map[string]func(*record){
 		"forgotten":      func(r *record) { replaceWithProblem(appendRepeat(r, paidAnswer), client.CodeNotFound) },
 	},
 	"exactly-once": {
-		"paid twice":             func(r *record) { r.ledger = append(r.ledger, r.ledger[0]) },
-		"refused but executed":   func(r *record) { replaceWithProblem(&r.answers[paidAnswer], client.CodeStalled) },
-		"other content accepted": func(r *record) { appendRepeat(r, paidAnswer).request.amount++ },
-		"conflict without cause": func(r *record) { replaceWithProblem(appendRepeat(r, paidAnswer), client.CodeIDConflict) },
-		"repeat refused":         func(r *record) { replaceWithProblem(appendRepeat(r, paidAnswer), client.CodeStalled) },
+		"paid twice":              func(r *record) { r.ledger = append(r.ledger, r.ledger[0]) },
+		"refused but executed":    func(r *record) { replaceWithProblem(&r.answers[paidAnswer], client.CodeStalled) },
+		"other content accepted":  func(r *record) { appendRepeat(r, paidAnswer).request.amount++ },
+		"conflict without cause":  func(r *record) { replaceWithProblem(appendRepeat(r, paidAnswer), client.CodeIDConflict) },
+		"marker without transfer": func(r *record) { r.ledger[1].isExpiryMarker = true },
+		"repeat refused":          func(r *record) { replaceWithProblem(appendRepeat(r, paidAnswer), client.CodeStalled) },
 	},
 	"expiry": {
 		"expired but executed": func(r *record) { appendRepeat(r, paidAnswer).state.status = client.StatusExpired },

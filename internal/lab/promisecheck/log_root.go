@@ -12,7 +12,7 @@ import (
 // convertEntry computes the leaf hash as docs/api.md specifies it. The outcome byte must agree with
 // the status, so that the root also certifies the status.
 func convertEntry(source *client.Entry) entry {
-	converted := entry{state: convertOperation(&source.Operation)}
+	converted := entry{state: convertOperation(&source.Operation), isExpiryMarker: source.Type == "expiry_marker"}
 	operationHash, err := hex.DecodeString(source.OperationHash)
 	if err == nil && (source.Outcome == 1) == (source.Status == client.StatusFinal) {
 		leaf := binary.BigEndian.AppendUint64([]byte{0}, uint64(converted.position))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 type accountName struct{ member, name, currency string }
@@ -77,6 +78,12 @@ type answer struct {
 type entry struct {
 	state
 	leafHash [32]byte
+	// isExpiryMarker is set if the entry is no transfer, and stands for the expiry of getMarkedID.
+	isExpiryMarker bool
+}
+
+func (e *entry) getMarkedID() uuid.UUID {
+	return protocol.OperationKey{ID: e.id}.ToggleExpiryMarker().ID
 }
 
 // report is an entry in a ledger page or a verified receipt.

@@ -22,8 +22,8 @@ const (
 	sequenceSlotShift = 18
 )
 
-// expiryStore keeps expired attempts forever. The ledger has no trace of them, and a node that forgot
-// one would take a repeat for a new attempt, and pay after it had answered expired.
+// expiryStore keeps expired attempts forever. The ledger holds at most their markers, which lack
+// the content that a repeat or an event needs.
 type expiryStore struct {
 	database     *pebbledb.DB
 	directory    string

@@ -176,6 +176,9 @@ func (s *Service) restoreRecords() error {
 		s.lastLocation = location
 		for _, item := range items {
 			isPending := item.batch == nil && s.restoreRecord(now, item.operation, submission.GetMaxSizeBytes(item.operation))
+			if isPending {
+				s.records[item.operation.GetKey()].isNodeSigned = true
+			}
 			for _, index := range item.indexes {
 				isPending = s.restoreRecord(now, &item.batch.Operations[index], len(item.batch.Encoded)/len(item.indexes)) || isPending
 			}

@@ -20,10 +20,17 @@ type record struct {
 	group     *writeGroup // Nil if the record was restored from the log.
 	cohort    *cohort
 
+	isNodeSigned bool
+	// markerExpiryMs is the expiry of the marker that the passed attempt waits for, or 0.
+	markerExpiryMs int64
+
 	isResolved bool
 	resolution Result
 	resolved   chan struct{} // Made by the first waiter, and closed after the resolution.
 }
+
+// getCheckTimeMs returns the ledger time after which a sweep must check the record.
+func (r *record) getCheckTimeMs() int64 { return max(r.operation.ExpiresAtMs, r.markerExpiryMs) }
 
 // addRecordLocked starts an attempt, or extends the pending one to the later of the two expiries.
 func (s *Service) addRecordLocked(now time.Time, operation *protocol.Operation, sizeBytes int, group *writeGroup) *record {
@@ -69,6 +76,7 @@ func (s *Service) runResolver() error {
 			if err := s.applyCommit(diffs); err != nil {
 				return err
 			}
+			s.sendMarkers()
 			s.wakeWaiters()
 		}
 		if floor := s.getLogFloor(); floor.Segment > firstSegment {
@@ -106,6 +114,9 @@ func (s *Service) applyCommit(diffs []*ledger.Diff) error {
 			if pending := s.records[entry.Operation.GetKey()]; pending != nil {
 				s.resolveRecordLocked(pending, NewFinalState(entry))
 			}
+			if entry.Operation.Kind == protocol.KindExpiryMarker {
+				s.handleMarkerLocked(entry.Operation)
+			}
 		})
 	}
 	hasGap := diffs[0].Height > s.final.Height+1
@@ -122,35 +133,32 @@ func (s *Service) applyCommit(diffs []*ledger.Diff) error {
 }
 
 // sweepRecordsLocked expires the records that the final checkpoint has passed. The store confirms
-// that each has no position. If hasGap, commits were missed, and it checks every record there.
+// that each has no position, and has its marker. If hasGap, commits were missed, and it checks every record there.
 func (s *Service) sweepRecordsLocked(hasGap bool) error {
 	finalTimeMs := s.config.Network.GetSlotTimeMs(s.final.Checkpoint.Slot)
-	if !hasGap && s.minExpiryMs >= finalTimeMs {
+	isDue := hasGap || s.minExpiryMs < finalTimeMs
+	canSendMarkers := (isDue || s.hasDeferredMarkers) && s.config.PaymentSigner != nil && s.canSendMarkersLocked()
+	if !isDue && !canSendMarkers {
 		return nil
 	}
+	s.hasDeferredMarkers = s.hasDeferredMarkers && !canSendMarkers
 	var expired []*protocol.Operation
 	s.minExpiryMs = math.MaxInt64
 	for key, pending := range s.records {
-		isPassed := pending.operation.ExpiresAtMs < finalTimeMs
-		if !isPassed {
-			s.minExpiryMs = min(s.minExpiryMs, pending.operation.ExpiresAtMs)
+		if canSendMarkers && pending.markerExpiryMs == deferredMarkerExpiryMs {
+			pending.markerExpiryMs = 0
 		}
-		if !isPassed && !hasGap {
-			continue
+		var isExpired bool
+		if hasGap || pending.getCheckTimeMs() < finalTimeMs {
+			var err error
+			if isExpired, err = s.checkRecordLocked(pending, pending.operation.ExpiresAtMs < finalTimeMs, canSendMarkers); err != nil {
+				return fmt.Errorf("find operation %s of member %d: %w", key.ID, key.Member, err)
+			}
 		}
-		entry, isFound, err := s.config.Store.FindEntry(key)
-		if err == nil && !isFound && isPassed {
-			err = s.config.Store.ConfirmExpiry(pending.operation)
-		}
-		switch {
-		case statestore.IsPruned(err):
-			s.endRecordLocked(pending, Result{Err: err})
-		case err != nil:
-			return fmt.Errorf("find operation %s of member %d: %w", key.ID, key.Member, err)
-		case isFound:
-			s.resolveRecordLocked(pending, NewFinalState(entry))
-		case isPassed:
+		if isExpired {
 			expired = append(expired, pending.operation)
+		} else if !pending.isResolved {
+			s.minExpiryMs = min(s.minExpiryMs, pending.getCheckTimeMs())
 		}
 	}
 	slices.SortFunc(expired, func(a, b *protocol.Operation) int { return bytes.Compare(a.ID[:], b.ID[:]) })
@@ -162,4 +170,23 @@ func (s *Service) sweepRecordsLocked(hasGap bool) error {
 	}
 	s.metrics.expiredOperations.Add(float64(len(expired)))
 	return nil
+}
+
+// checkRecordLocked resolves pending if the store has its ID, and otherwise reports whether it is expired.
+func (s *Service) checkRecordLocked(pending *record, isPassed, canSendMarkers bool) (isExpired bool, _ error) {
+	entry, isFound, err := s.config.Store.FindEntry(pending.operation.GetKey())
+	if err == nil && !isFound && isPassed {
+		err = s.config.Store.ConfirmExpiry(pending.operation)
+	}
+	switch {
+	case statestore.IsPruned(err):
+		s.endRecordLocked(pending, Result{Err: err})
+	case err != nil:
+		return false, err
+	case isFound:
+		s.resolveRecordLocked(pending, NewFinalState(entry))
+	case isPassed:
+		return s.requireMarkerLocked(pending, canSendMarkers)
+	}
+	return false, nil
 }

@@ -80,6 +80,7 @@ type Service struct {
 	routerWork    chan []logItem
 	commits       chan []*ledger.Diff
 	wakeups       []chan struct{} // Of resolved records. Owned by runResolver.
+	unsentMarkers []logItem       // Owned by runResolver.
 	writeSignal   chan struct{}
 	syncSchedule  *syncSchedule
 	stopped       chan struct{} // Closed when err is set.
@@ -94,7 +95,7 @@ type Service struct {
 	final        *ledger.Summary // The last commit applied to records. The store may be ahead.
 	records      map[protocol.OperationKey]*record
 	memberCounts [protocol.MaxMemberCount]int32 // The number of records of each member.
-	minExpiryMs  int64                          // No record expires earlier.
+	minExpiryMs  int64                          // No record has an earlier check time.
 	expiries     *expiryStore
 	openItems    []logItem // The content of openGroup.
 	backlog      backlog
@@ -102,6 +103,8 @@ type Service struct {
 	openGroup    *writeGroup
 	lastLocation recordlog.Location
 	commitSignal chan struct{} // Closed and replaced after each commit.
+
+	hasDeferredMarkers bool
 }
 
 // Open restores the outbox in config.Directory, and creates it if absent. Run must follow, because

@@ -114,6 +114,7 @@ func TestExpiryIsProvenByCheckpointAndDurable(t *testing.T) {
 	f.commitBatches(10)
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), StatusPending)
 	f.commitBatches(1)
+	f.commitBatches(1, f.receiveMarker())
 	requireResults(t, f.waitForResults(results), StatusExpired)
 	f.restartAfterPowerLoss()
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0), newTransfer(1, 5, f.getExpiryMs(10)), newTransfer(1, 6, 0), newTransfer(1, 5, f.getExpiryMs(20))),
@@ -123,10 +124,10 @@ func TestExpiryIsProvenByCheckpointAndDurable(t *testing.T) {
 	f.storeDiff(f.buildDiff(10)) // The second attempt expires while the node is down.
 	f.restartAfterPowerLoss()
 	expiries, err := f.ReadExpiries(0, 10)
-	if err != nil || len(expiries) != 2 || expiries[0].Slot != 11 || expiries[1].Operation.ExpiresAtMs != f.getExpiryMs(20) {
+	if err != nil || len(expiries) != 2 || expiries[0].Slot != 12 || expiries[1].Operation.ExpiresAtMs != f.getExpiryMs(20) {
 		t.Fatalf("expected one expiry for each attempt, actual %+v and error %v", expiries, err)
 	}
-	if actual, err := f.ReadExpiries(expiries[0].Sequence, 10); err != nil || len(actual) != 1 || actual[0].Slot != 21 {
+	if actual, err := f.ReadExpiries(expiries[0].Sequence, 10); err != nil || len(actual) != 1 || actual[0].Slot != 22 {
 		t.Fatalf("expected the second expiry, actual %+v and error %v", actual, err)
 	}
 }

@@ -18,7 +18,8 @@ var (
 	ErrUnreadableMemo = fmt.Errorf("%w, or with another encryption of the same memo, which this node cannot read", ErrConflict)
 	// ErrOverloaded is a retryable refusal.
 	ErrOverloaded = errors.New("the node is overloaded")
-	// ErrInvalidExpiry reports an expiry that is past, or beyond the maximum lifetime.
+	// ErrInvalidExpiry reports an expiry that is past, beyond the maximum lifetime, or absent for an
+	// ID whose expiry only the ledger remembers.
 	ErrInvalidExpiry = errors.New("invalid expiry")
 	// ErrUnauthorized reports a key that has no authority for the operation.
 	ErrUnauthorized = errors.New("the key has no authority")

@@ -125,12 +125,17 @@ func (s *Service) admitOperationLocked(now time.Time, operation *protocol.Operat
 		if err = checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs); err == nil {
 			err = s.backlog.checkCapacity(1, sizeBytes)
 		}
+		if err == nil && !hasExplicitExpiry {
+			err = s.checkNeverExpiredLocked(operation.GetKey())
+		}
 	}
 	if err != nil {
 		return Result{Err: err}
 	}
 	s.appendItemLocked(logItem{operation: operation})
-	return Result{State: State{Operation: operation}, record: s.addRecordLocked(now, operation, sizeBytes, s.openGroup)}
+	added := s.addRecordLocked(now, operation, sizeBytes, s.openGroup)
+	added.isNodeSigned = true
+	return Result{State: State{Operation: operation}, record: added}
 }
 
 // answerRepeatLocked returns the answer to operation, unless it is a new attempt: an unknown ID, or
