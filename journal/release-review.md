@@ -29,6 +29,13 @@ with a large backlog exceeds the limit. No run has filled the window.
   and would have for a duplicate window. It now downloads an attested snapshot without installing it. The first version
   of the test passed without that, because it took the chunks of a failing attempt for a snapshot.
 
+## The pause check missed a suspend
+
+It used the monotonic clock, which stops while a Linux host is suspended. It now takes the larger age by that clock and the
+wall clock. `CLOCK_BOOTTIME` was not chosen: it costs a system call per request, and misses a paused virtual machine whose
+clock is stepped afterwards. A forward step of over 5 s now makes a node `syncing` until a checkpoint follows it. The test
+forges the two readings; no host was suspended.
+
 ## Pruning rate
 
 `go test ./internal/snapshot -run '^$' -bench Pruning -benchtime 1x -count 3 -cpu 2` pruned 752,000 transfers at 67,000 to
@@ -40,7 +47,6 @@ with a large backlog exceeds the limit. No run has filled the window.
 |---|---|
 | With relays, a vote log that lacks only its last vote is exposed only by one of 15 relays or by a certificate. | Recovery at every start would stall after a power loss of all nodes ([signer restart](signer-restart.md)). |
 | A damaged chunk of IDs under an intact manifest passes into later snapshots until it leaves the window. | Checking 12 GB for each snapshot costs too much. The chunk is never served, and a joining node uses another peer. |
-| The 5 s pause check uses the monotonic clock, which stops while a Linux host is suspended. | The 12 s bound on a current checkpoint still applies. |
 
 ## Suspicions that the reading did not confirm
 

@@ -19,8 +19,10 @@ const maxStatusAge = 5 * time.Second
 // statusSnapshot is the core's status as other goroutines see it.
 type statusSnapshot struct {
 	takenAt time.Time
-	core    consensus.Status
-	report  api.NodeStatus
+	// takenAtUnixMs is the wall clock's reading, which also advances while the host is suspended.
+	takenAtUnixMs int64
+	core          consensus.Status
+	report        api.NodeStatus
 	// resumedAt is the start, or the end of the latest pause. Only a later checkpoint is sure to be current.
 	resumedAt time.Time
 	// membershipProblems is computed once for each epoch.
@@ -28,16 +30,22 @@ type statusSnapshot struct {
 	membershipProblems []string
 }
 
+// getAge needs both clocks: the monotonic one stops during a suspend, and the wall clock can step back.
+func (s *statusSnapshot) getAge(now time.Time) time.Duration {
+	return max(now.Sub(s.takenAt), now.Sub(time.UnixMilli(s.takenAtUnixMs)))
+}
+
 func (n *node) publishStatus(now time.Time) {
 	status := n.core.GetStatus(now)
-	snapshot, previous := &statusSnapshot{takenAt: now, epoch: n.network.GetCurrentEpoch()}, n.status.Load()
+	snapshot, previous := &statusSnapshot{takenAt: now, takenAtUnixMs: now.UnixMilli(), epoch: n.network.GetCurrentEpoch()}, n.status.Load()
 	if previous != nil && previous.epoch == snapshot.epoch {
 		snapshot.membershipProblems = previous.membershipProblems
 	} else if int(n.self) < len(snapshot.epoch.Members) {
 		snapshot.membershipProblems = listMembershipProblems(&snapshot.epoch.Members[n.self], &n.Keys)
 	}
-	if snapshot.resumedAt = now; previous != nil && now.Sub(previous.takenAt) <= maxStatusAge {
-		snapshot.resumedAt = previous.resumedAt
+	if snapshot.resumedAt = now; previous != nil && previous.getAge(now) <= maxStatusAge {
+		// The same instant by the current wall clock, so that correcting a clock that was ahead ends the wait.
+		snapshot.resumedAt = now.Add(-now.Sub(previous.resumedAt))
 	}
 	// By a local clock that is behind, an old checkpoint would look recent.
 	clockOffset, _ := n.transport.GetClockOffset()
@@ -122,7 +130,7 @@ func (n *node) GetStatus() api.NodeStatus {
 			report.Reason += "; " + noPeerFinding
 		}
 	}
-	if age := time.Since(snapshot.takenAt); age > maxStatusAge {
+	if age := snapshot.getAge(time.Now()); age > maxStatusAge {
 		report.State, report.IsRefusingSubmissions = client.NodeSyncing, true
 		report.Reason = fmt.Sprintf("consensus has not run for %s: the process or its disk was paused", age.Round(time.Second))
 	}
