@@ -36,6 +36,18 @@ wall clock. `CLOCK_BOOTTIME` was not chosen: it costs a system call per request,
 clock is stepped afterwards. A forward step of over 5 s now makes a node `syncing` until a checkpoint follows it. The test
 forges the two readings; no host was suspended.
 
+## Damaged ID chunks were inherited
+
+A snapshot takes over the previous one's ID chunks unread, so a damaged one stayed for up to a day, and every joining node
+dropped that peer.
+
+| Option | Verdict |
+|---|---|
+| Verify all chunks for each snapshot | 12 GB every 4.4 minutes at the peak load. |
+| Repair when a peer asks for the chunk | That peer has already dropped this node. |
+| Rebuild the chunk from the chain log | A pruned node lacks the log. |
+| Verify two chunks per second, and fetch a damaged one by its hash | Chosen. By calculation it reads 2.3 MB/s, and a pass over a full window takes 90 minutes. |
+
 ## Pruning rate
 
 `go test ./internal/snapshot -run '^$' -bench Pruning -benchtime 1x -count 3 -cpu 2` pruned 752,000 transfers at 67,000 to
@@ -46,7 +58,6 @@ forges the two readings; no host was suspended.
 | Fault | Why it remains |
 |---|---|
 | With relays, a vote log that lacks only its last vote is exposed only by one of 15 relays or by a certificate. | Recovery at every start would stall after a power loss of all nodes ([signer restart](signer-restart.md)). |
-| A damaged chunk of IDs under an intact manifest passes into later snapshots until it leaves the window. | Checking 12 GB for each snapshot costs too much. The chunk is never served, and a joining node uses another peer. |
 
 ## Suspicions that the reading did not confirm
 

@@ -129,17 +129,17 @@ func (d *download) runWorker(ctx context.Context, peer protocol.MemberIndex, que
 	return nil
 }
 
-func (d *download) fetchChunk(ctx context.Context, peer protocol.MemberIndex, hash protocol.Hash) (isStored bool, _ error) {
-	if d.Directory.hasChunk(hash) {
+func (s *Service) fetchChunk(ctx context.Context, peer protocol.MemberIndex, hash protocol.Hash) (isStored bool, _ error) {
+	if s.Directory.hasChunk(hash) {
 		return true, nil
 	}
-	response, _ := d.fetchResponse(ctx, responseKey{peer, hash}, &ChunkRequest{Hash: hash}, chunkTimeout).(*ChunkResponse)
+	response, _ := s.fetchResponse(ctx, responseKey{peer, hash}, &ChunkRequest{Hash: hash}, chunkTimeout).(*ChunkResponse)
 	if response == nil || len(response.Data) == 0 {
 		return false, nil
 	}
 	if sha256.Sum256(response.Data) != hash {
-		d.reportFalseResponse(peer, errors.New("the content of chunk "+hash.String()+" has another hash"))
+		s.reportFalseResponse(peer, errors.New("the content of chunk "+hash.String()+" has another hash"))
 		return false, nil
 	}
-	return true, d.Directory.writeChunk(ctx, hash, response.Data)
+	return true, s.Directory.writeChunk(ctx, hash, response.Data)
 }

@@ -69,6 +69,7 @@ type Service struct {
 
 	epochs                       epochChain
 	join                         joinState
+	scrub                        scrubState
 	isUndecided, isDownloading   atomic.Bool
 	chunkCount, storedChunkCount atomic.Int64 // Of the download.
 }
@@ -120,7 +121,7 @@ func (s *Service) Run(ctx context.Context) error {
 		if err = errors.Join(err, s.joinIfBehind(ctx)); errors.Is(err, ErrRestart) {
 			return ErrRestart
 		}
-		if timeout, err = maintenanceInterval, errors.Join(err, s.pruneHistory(ctx)); err != nil && ctx.Err() == nil {
+		if timeout, err = maintenanceInterval, errors.Join(err, s.scrubKeyChunks(ctx), s.pruneHistory(ctx)); err != nil && ctx.Err() == nil {
 			s.Logger.Error("snapshot or pruning work failed, and is repeated later", "error", err)
 			s.metrics.failures.Inc()
 			timeout = failureBackoff
