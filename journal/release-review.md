@@ -57,7 +57,7 @@ dropped that peer.
 
 | Fault | Why it remains |
 |---|---|
-| With relays, a vote log that lacks only its last vote is exposed only by one of 15 relays or by a certificate. | Recovery at every start would stall after a power loss of all nodes ([signer restart](signer-restart.md)). |
+| An old vote log goes unnoticed if every honest holder of its lost votes is unreachable or silent. | The signer cannot tell that from a power loss in which it must vote ([signer restart](signer-restart.md#relayed-votes)). |
 
 ## Suspicions that the reading did not confirm
 

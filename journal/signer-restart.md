@@ -73,6 +73,23 @@ removes the record, and the argument starts again.
 It fails with the first option, and without the check for the epoch's end. `TestRandomWipesOfAChangingSigner` passed 500
 seeds, but at its default of 60 it detects neither fault.
 
+## Relayed votes
+
+With relays, only 15 of 100 signers hold a vote until its certificate or its fallback. The query ended with the first 66
+replies, so 33 fast liars and 33 honest signers that were no relays could hide it. In
+`TestVoteThatOnlyASlowRelayHoldsIsNotContradicted`, the signer then cast a second `notarize` in one view.
+
+| Option | Verdict |
+|---|---|
+| Require the relays' replies | They may all be down or lying, which would stall an exact quorum. |
+| Skip 3 views if a quorum of other signers says that it votes | Liars can say so and then stay silent. |
+| Cast only `skip` in the first 3 views | Prevents a second `notarize`, but can contradict a lost `finalize`. Every power loss would also start a long tie-break window. |
+| Let relays resend the votes of a stuck view to all | Costs messages in every stuck view, and a restart can be faster. |
+| Wait for every connected signer, for 500 ms + 2Δ after the quorum | Chosen. Unreachable signers cost nothing, and silent ones about a second. |
+
+This narrows the assumption and does not remove it. If no holder replies, the signer sees exactly what it sees after a
+power loss that those holders did not survive, and in that case a quorum may need its vote.
+
 ## Evidence
 
 `go test ./internal/finality -run RandomFaults -seeds 3000` passed: 9 nodes, 3 epochs, up to 2 liars among 7 signers,

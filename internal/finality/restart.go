@@ -13,6 +13,8 @@ type queryState struct {
 	// replied lists the other signers that have answered, and reliable those of them not recovering.
 	replied, reliable []protocol.MemberIndex
 	retryDeadline     time.Duration
+	// lateReplyDeadline ends the wait for the signers beyond a quorum. It is 0 until a quorum has replied.
+	lateReplyDeadline time.Duration
 	// firstSafeView is above the votes that precede the restart. It is set when the query completes.
 	firstSafeView protocol.View
 }
@@ -33,7 +35,7 @@ func (m *Machine) getReplyProgress() (counted []protocol.MemberIndex, requiredCo
 
 func (m *Machine) advanceRestart() {
 	counted, requiredCount := m.getReplyProgress()
-	if len(counted) >= requiredCount && m.tryResume() {
+	if len(counted) >= requiredCount && !m.awaitsLateReplies() && m.tryResume() {
 		return
 	}
 	if m.clock.elapsed < m.query.retryDeadline {
@@ -48,6 +50,19 @@ func (m *Machine) advanceRestart() {
 		query := &RestartQuery{Nonce: m.config.Nonce, Progress: m.getProgress()}
 		m.output.SyncedMessages = append(m.output.SyncedMessages, protocol.Envelope{Recipients: recipients, Message: query})
 	}
+}
+
+// awaitsLateReplies reports whether a live signer may still reveal a lost vote. A relayed vote is held
+// by so few signers that the first quorum of replies can miss it. The wait covers one repeated query,
+// and ends at the next Advance after that. Recovery needs none, because it closes the views.
+func (m *Machine) awaitsLateReplies() bool {
+	if m.query.lateReplyDeadline == 0 {
+		m.query.lateReplyDeadline = m.clock.elapsed + requestRetryInterval + 2*m.delay.getBound()
+	}
+	return m.log.trust != trustRecovering && m.clock.elapsed < m.query.lateReplyDeadline &&
+		slices.ContainsFunc(m.epoch.Signers, func(signer protocol.MemberIndex) bool {
+			return signer != m.config.Self && !slices.Contains(m.query.replied, signer) && m.isLive(signer)
+		})
 }
 
 // tryResume completes the restart once enough replies have arrived.

@@ -103,6 +103,8 @@ func (m *Machine) describeMode() (Mode, string) {
 			"that are not recovering, and has %d; if too few remain, only an operator override resumes voting", requiredCount, len(counted))
 	case m.log.trust == trustRecovering:
 		return ModeRecovering, "the vote log is missing, corrupt or outdated: recovery waits for missing certificates or the next epoch"
+	case !m.isResumed && len(counted) >= requiredCount:
+		return ModeQuerying, "the restart query has a quorum, and waits briefly for the other connected signers"
 	case !m.isResumed:
 		return ModeQuerying, fmt.Sprintf("the restart query needs replies from %d other signers, and has %d", requiredCount, len(counted))
 	case !m.log.isViewOpen(m.qualifyView(m.view)):
