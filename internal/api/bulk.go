@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -21,6 +22,7 @@ func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	defer reservation.shrinkToSize(0)
+	readiness := s.getReadiness()
 	var operations []protocol.Operation
 	var itemErrors []error // One per item; nil for those in operations.
 	bodySizeBytes, err := decodeBulk(writer, request, func(transfer client.TransferRequest, err error) {
@@ -36,11 +38,12 @@ func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	reservation.shrinkToSize(bodySizeBytes)
-	results := s.Submissions.Submit(request.Context(), operations, s.getSubmitOptions(options, s.getRefusal()))
+	readiness = readiness.mergeWith(s.getReadiness()) // Reading the body can take a minute.
+	results := s.Submissions.Submit(request.Context(), operations, s.getSubmitOptions(options, readiness.refusal))
 	if len(results) < len(itemErrors) {
 		results = mergeItemErrors(results, itemErrors)
 	}
-	return s.writeResults(writer, results, options)
+	return s.writeResults(writer, results, options, readiness)
 }
 
 func mergeItemErrors(submitted []outbox.Result, itemErrors []error) []outbox.Result {
@@ -75,20 +78,21 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	if err := s.Network.Verify(batch); err != nil {
 		return newSignatureProblem("batch", err)
 	}
-	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getSubmitOptions(options, s.getBatchRefusal(batch)))
-	return s.writeResults(writer, results, options)
+	readiness := s.getReadiness()
+	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getSubmitOptions(options, cmp.Or(readiness.refusal, s.tryGovernanceAction(batch))))
+	return s.writeResults(writer, results, options, readiness)
 }
 
 // writeResults answers with one problem if every item was refused retryably, so that generic HTTP
 // clients back off.
-func (s *server) writeResults(writer http.ResponseWriter, results []outbox.Result, options answerOptions) error {
+func (s *server) writeResults(writer http.ResponseWriter, results []outbox.Result, options answerOptions, readiness readiness) error {
 	var refusal *client.Problem
 	refusedCount := 0
 	for index := range results {
 		if results[index].Err == nil {
 			continue
 		}
-		problem := s.convertToProblem(results[index].Err)
+		problem := s.convertToProblem(readiness.replaceStaleError(results[index].Err))
 		if results[index].Err = problem; problem.IsRetryable {
 			refusal, refusedCount = problem, refusedCount+1
 		}

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -95,12 +96,12 @@ func (s *server) getEpochs(writer http.ResponseWriter, _ *http.Request) error {
 	return err
 }
 
-// getBatchRefusal is getRefusal for batch. It also tries a single governance action on the final
-// state, because an entry records only that an action is invalid, and not why.
-func (s *server) getBatchRefusal(batch *protocol.Batch) error {
+// tryGovernanceAction tries a batch of a single governance action on the final state, because an
+// entry records only that an action is invalid, and not why.
+func (s *server) tryGovernanceAction(batch *protocol.Batch) error {
 	head := s.Store.GetHead()
-	if err := s.getRefusal(); err != nil || len(batch.Operations) != 1 || batch.Reference.Slot > head.Checkpoint.Slot {
-		return err
+	if len(batch.Operations) != 1 || batch.Reference.Slot > head.Checkpoint.Slot {
+		return nil
 	}
 	operation := &batch.Operations[0]
 	if operation.Kind != protocol.KindGovernance || !ledger.HasAuthority(head.Configuration, operation.Member, batch.Key, operation.Kind) {
@@ -108,7 +109,7 @@ func (s *server) getBatchRefusal(batch *protocol.Batch) error {
 	}
 	session := governance.NewSession(head.Governance, head.Configuration, s.Network.Timing, s.Network.GetSlotTimeMs(head.Checkpoint.Slot))
 	if err := session.ApplyAction(operation.Member, head.Checkpoint.LedgerSize, operation.Payload); err != nil {
-		return withReason("FF01", newProblem(http.StatusUnprocessableEntity, client.CodeBatchRefused, "the ledger would reject this action: %v", err))
+		return fmt.Errorf("%w: %w", errRejectedAction, err)
 	}
 	return nil
 }

@@ -55,6 +55,8 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		return s.describePruned(pruned)
 	}
 	switch {
+	case errors.Is(err, errRejectedAction):
+		return withReason("FF01", newProblem(http.StatusUnprocessableEntity, client.CodeBatchRefused, "%v", err))
 	case errors.Is(err, outbox.ErrBatchRefused):
 		return newProblem(http.StatusUnprocessableEntity, client.CodeBatchRefused, "%v", err)
 	case errors.Is(err, outbox.ErrReferenceAhead):

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/hex"
+	"fmt"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -10,19 +11,13 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/submission/outbox"
 )
 
-// getRefusal returns the error of every new operation, or nil while the node accepts them.
-func (s *server) getRefusal() error {
-	if status := s.Node.GetStatus(); status.IsRefusingSubmissions || status.State == client.NodeSyncing {
-		return describeUnreadiness(&status)
-	}
-	return nil
-}
-
 // buildOperation returns an operation of this node's member, with its memo encrypted.
 func (s *server) buildOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (protocol.Operation, error) {
 	operation, err := operationbuilder.BuildOperation(s.Network.GetCurrentEpoch(), kind, s.Self, fields)
 	if err == nil {
-		operation.Memo, err = s.Keyring.Seal(&operation, operation.Memo)
+		if operation.Memo, err = s.Keyring.Seal(&operation, operation.Memo); err != nil {
+			err = fmt.Errorf("%w: %w", errMemoEncryption, err)
+		}
 	}
 	return operation, err
 }
@@ -44,13 +39,14 @@ func submitOperation[T any](s *server, writer http.ResponseWriter, request *http
 	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
 		return err
 	}
+	readiness := s.getReadiness()
 	operation, err := build(&body)
 	if err != nil {
-		return err
+		return readiness.replaceStaleError(err)
 	}
-	results := s.Submissions.Submit(request.Context(), []protocol.Operation{operation}, s.getSubmitOptions(options, s.getRefusal()))
+	results := s.Submissions.Submit(request.Context(), []protocol.Operation{operation}, s.getSubmitOptions(options, readiness.refusal))
 	if results[0].Err != nil {
-		return results[0].Err
+		return readiness.replaceStaleError(results[0].Err)
 	}
 	status := http.StatusAccepted
 	if results[0].Status.IsTerminal() {
@@ -109,11 +105,14 @@ func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Reques
 	if s.PaymentSigner == nil {
 		return withReason("DS0H", newProblem(http.StatusForbidden, client.CodeKeyNotAuthorized, "this node holds no payment key; sign the counter leg in the client"))
 	}
-	leg := offer.CounterLeg
+	readiness, leg := s.getReadiness(), offer.CounterLeg
 	message, err := operationbuilder.BuildCounterLegMessage(s.Network.GenesisHash, s.Network.GetCurrentEpoch(), s.Self, offer.Debtor,
 		operationbuilder.Fields(offer.TransferRequest), operationbuilder.CounterLegFields(leg))
 	if err != nil {
-		return err
+		return readiness.replaceStaleError(err)
+	}
+	if readiness.refusal != nil { // The epoch that selects the key may be outdated.
+		return readiness.refusal
 	}
 	signer := protocol.SelectSigner(s.PaymentSigner, s.Network.GetCurrentEpoch().GetMemberKeys(s.Self).Payment)
 	signature := signer.Sign(message)

@@ -46,9 +46,12 @@ type Ledger struct {
 }
 
 // NewLedger starts the nodes of the first nodeCount members. Nothing executes until the test says so.
-func NewLedger(t testing.TB, nodeCount int) *Ledger {
+func NewLedger(t testing.TB, nodeCount int) *Ledger { return NewLedgerAt(t, nodeCount, time.Now()) }
+
+// NewLedgerAt is NewLedger with a genesis at startTime.
+func NewLedgerAt(t testing.TB, nodeCount int, startTime time.Time) *Ledger {
 	fixture := protocoltest.NewFixture(memberCount, memberCount, memberCount)
-	fixture.Genesis.StartTime = time.Now().UTC().Truncate(time.Second)
+	fixture.Genesis.StartTime = startTime.UTC().Truncate(time.Second)
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Ledger{t: t, ctx: ctx, fixture: fixture, network: protocol.NewNetwork(fixture.Genesis), received: map[protocol.Hash]bool{}}
 	for member := range protocol.MemberIndex(nodeCount) {

@@ -31,7 +31,7 @@ type Node struct {
 
 	store       *statestore.Store
 	submissions *outbox.Service
-	state       atomic.Pointer[client.NodeState]
+	status      atomic.Pointer[api.NodeStatus]
 	chain       atomic.Pointer[[]*ledger.Diff]
 }
 
@@ -69,13 +69,15 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 }
 
 // SetState sets the reported state. Any but client.NodeReady refuses submissions.
-func (n *Node) SetState(state client.NodeState) { n.state.Store(&state) }
+func (n *Node) SetState(state client.NodeState) {
+	n.SetStatus(api.NodeStatus{State: state, IsRefusingSubmissions: state != client.NodeReady})
+}
+
+// SetStatus sets the reported status.
+func (n *Node) SetStatus(status api.NodeStatus) { n.status.Store(&status) }
 
 // GetStatus implements api.NodeView.
-func (n *Node) GetStatus() api.NodeStatus {
-	state := *n.state.Load()
-	return api.NodeStatus{State: state, IsRefusingSubmissions: state != client.NodeReady}
-}
+func (n *Node) GetStatus() api.NodeStatus { return *n.status.Load() }
 
 // GetPeers implements api.NodeView.
 func (n *Node) GetPeers() []api.PeerStatus {

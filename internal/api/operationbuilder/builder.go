@@ -33,6 +33,11 @@ type FieldError struct {
 
 func (e *FieldError) Error() string { return e.Field + ": " + e.Detail }
 
+// DependsOnEpoch reports whether the field names a member or a currency that a later epoch can add.
+func (e *FieldError) DependsOnEpoch() bool {
+	return e.Reason == "CNOR" || e.Reason == "DNOR" || e.Reason == "AM03"
+}
+
 // parser keeps the first error, so that a caller checks once.
 type parser struct {
 	epoch *protocol.Epoch
