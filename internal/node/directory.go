@@ -32,8 +32,14 @@ const (
 // Initialize creates the vote log of a member that has never voted. Nothing else creates one: a node
 // that starts without it assumes that it has forgotten votes, and recovers first.
 func Initialize(dataDirectory string) error {
-	if entries, _ := os.ReadDir(dataDirectory); len(entries) > 0 {
-		return fmt.Errorf("data directory %s is not empty", dataDirectory)
+	entries, err := os.ReadDir(dataDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.Name() != lostAndFoundName {
+			return fmt.Errorf("data directory %s is not empty: it holds %q", dataDirectory, entry.Name())
+		}
 	}
 	return writeVoteLog(dataDirectory, finality.GetInitialLog())
 }
