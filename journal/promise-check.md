@@ -89,7 +89,7 @@ because their numbers would restart. They derive from the slot, so they keep inc
 | ec9723a: `BenchmarkDissemination` runs 15 s, not 60 s, with 400 signers | A smaller sample for its p99. It is a measurement, not a fault test. |
 | e8de19b: a wiped node's events may skip a range that answers 410 | **No.** The range was whatever the node claimed, at any time, so its stream could stay empty. Any node could also answer a repeat with 410 and an unchecked position. Now a 410 needs an earlier disk loss, a range must end within the ledger with which the node recovered, and each position is compared with the replay. Each rule has a planted defect, and two real joins from a snapshot pass. The start of a range is still the last event received. |
 | d05a70d: a reinstated member must vote again | **No**, although the new expectation is right. The old step was the only test that a repeated vote enacts a proposal: with that rule removed, the governance and ledger tests passed. `TestRepeatedVoteCountsAgainAfterTheMembershipChanged` restores it. |
-| a48aa99: a member with a lost vote log recovers, and then declares readiness | **No.** The recovery is tested more strictly, but the only test that `ready` is refused went with the old message. The command's refusal is tested again, with a stated signing problem. No test covers that a ready node reports its pending recovery as that problem. |
+| a48aa99: a member with a lost vote log recovers, and then declares readiness | **No.** The recovery is tested more strictly, but the only test that `ready` is refused went with the old message. The command's refusal is tested again, with a stated signing problem. `TestSigningProblemNamesItsCause` covers that a ready node reports its pending recovery as that problem. |
 | 103b04d: the committee change is planned with at least 8 nodes | Yes. The scenario needs two committees of 4, and its refusal of fewer nodes is now tested. |
 | 1f008b6, 86f2a9b | Yes. They only add cases. |
 | The other changes | Additions, renames, formatting and benchmark variants. |
