@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
 const oldTransferID = "8a562c67-ca16-48ba-b074-65581be6f011"
@@ -59,7 +60,7 @@ func newOperators(t *testing.T, m *manual) (operators []*operator, spareAddress 
 }
 
 func foundLedger(t *testing.T, founders []*operator, writeBalances func(io.Writer) error) (nodes []devnet.Node) {
-	devnettest.RequireNoError(t, config.CreateFileWith(filepath.Join(founders[0].directory, "agreed.csv"), config.PublicMode, writeBalances))
+	devnettest.RequireNoError(t, durablefile.Create(filepath.Join(founders[0].directory, "agreed.csv"), config.PublicMode, writeBalances))
 	founders[0].sendFiles(founders, "agreed.csv")
 	for _, o := range founders {
 		o.sendFiles(founders, o.Member+".descriptor.json")

@@ -7,8 +7,6 @@
 package catchup
 
 import (
-	"fmt"
-
 	"github.com/lindqvist-cooperative/ledger/internal/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -198,11 +196,7 @@ func (m *HistoryResponse) CollectSignatures(checks *protocol.SignatureChecks) er
 
 // DecodeMessage decodes a message of this package's range.
 func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.Message, error) {
-	message, err := codec.Decode(payload, func(reader *codec.Reader) protocol.Message { return readMessage(messageType, reader) })
-	if err != nil {
-		return nil, fmt.Errorf("message type %d: %w", messageType, err)
-	}
-	return message, nil
+	return protocol.DecodeMessage(messageType, payload, readMessage)
 }
 
 func readMessage(messageType protocol.MessageType, reader *codec.Reader) protocol.Message {

@@ -3,15 +3,11 @@ package config
 import (
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
@@ -29,28 +25,10 @@ const (
 
 // CreateFile durably creates path and its directory. It never overwrites a file.
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
-	return CreateFileWith(path, mode, func(file io.Writer) error {
+	return durablefile.Create(path, mode, func(file io.Writer) error {
 		_, err := file.Write(data)
 		return err
 	})
-}
-
-// CreateFileWith is CreateFile for the content that write produces. After an error path is absent.
-func CreateFileWith(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	if err := durablefile.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if err != nil {
-		return err
-	}
-	if err = write(file); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return durablefile.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
 // CheckAbsent returns an error if one of paths exists. A command that creates several files calls it
@@ -102,7 +80,7 @@ func ReadToken(path string) (string, error) {
 
 // CreateJSONFile is CreateFile for a public, indented JSON document.
 func CreateJSONFile(path string, document any) error {
-	return CreateFileWith(path, PublicMode, func(file io.Writer) error { return WriteJSON(file, document) })
+	return durablefile.Create(path, PublicMode, func(file io.Writer) error { return WriteJSON(file, document) })
 }
 
 // WriteJSON writes an indented JSON document.

@@ -17,6 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/node"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
 // The files in a devnet's directory, beside one directory per member.
@@ -156,7 +157,7 @@ func (l *Layout) writeFiles(placements []Placement) (*protocol.Genesis, error) {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
 	hasher := sha256.New()
-	if err := config.CreateFileWith(l.getPath(balancesFileName), config.PublicMode, func(file io.Writer) error {
+	if err := durablefile.Create(l.getPath(balancesFileName), config.PublicMode, func(file io.Writer) error {
 		return writeBalances(io.MultiWriter(file, hasher))
 	}); err != nil {
 		return nil, err

@@ -117,13 +117,8 @@ func extractArchive(config Config, archive io.Reader) (backup.Summary, error) {
 
 // writeNewFile durably creates path and its directories.
 func writeNewFile(path string, content io.Reader) error {
-	if err := durablefile.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
+	return durablefile.Create(path, 0o600, func(file io.Writer) error {
+		_, err := io.Copy(file, content)
 		return err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, file.Sync(), file.Close(), durablefile.SyncDirectory(vfs.Default, filepath.Dir(path)))
+	})
 }

@@ -1,5 +1,11 @@
 package protocol
 
+import (
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/codec"
+)
+
 // MessageType is the first byte of a frame between peers.
 type MessageType uint8
 
@@ -21,6 +27,15 @@ type Message interface {
 	GetType() MessageType
 	// AppendTo appends the payload, without the type.
 	AppendTo(buffer []byte) []byte
+}
+
+// DecodeMessage decodes all of payload with read, and names messageType in an error.
+func DecodeMessage(messageType MessageType, payload []byte, read func(MessageType, *codec.Reader) Message) (Message, error) {
+	message, err := codec.Decode(payload, func(reader *codec.Reader) Message { return read(messageType, reader) })
+	if err != nil {
+		return nil, fmt.Errorf("message type %d: %w", messageType, err)
+	}
+	return message, nil
 }
 
 // Unsigned is embedded in a message that is authenticated by its connection only.

@@ -1,8 +1,6 @@
 package snapshot
 
 import (
-	"fmt"
-
 	"github.com/lindqvist-cooperative/ledger/internal/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
@@ -116,11 +114,7 @@ func IsBulk(message protocol.Message) bool {
 
 // DecodeMessage decodes a message of this package's range.
 func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.Message, error) {
-	message, err := codec.Decode(payload, func(reader *codec.Reader) protocol.Message { return readMessage(messageType, reader) })
-	if err != nil {
-		return nil, fmt.Errorf("message type %d: %w", messageType, err)
-	}
-	return message, nil
+	return protocol.DecodeMessage(messageType, payload, readMessage)
 }
 
 func readMessage(messageType protocol.MessageType, reader *codec.Reader) protocol.Message {

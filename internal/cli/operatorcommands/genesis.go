@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
 type genesisFlags struct {
@@ -75,7 +76,7 @@ func (f *genesisFlags) assembleGenesis(command *cobra.Command, descriptorPaths [
 	if err := config.CheckAbsent(genesisPath, balancesPath); err != nil {
 		return err
 	}
-	if err := config.CreateFileWith(balancesPath, config.PublicMode, balances.WriteCanonical); err != nil {
+	if err := durablefile.Create(balancesPath, config.PublicMode, balances.WriteCanonical); err != nil {
 		return err
 	}
 	if err := config.CreateJSONFile(genesisPath, genesis); err != nil {

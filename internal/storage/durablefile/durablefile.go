@@ -4,7 +4,9 @@ package durablefile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -54,14 +56,40 @@ func replaceFile(fs vfs.FS, path string, write func(vfs.File) error) error {
 	if err != nil {
 		return err
 	}
-	if err = write(file); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err := syncAndClose(file, write(file)); err != nil {
 		return errors.Join(err, fs.Remove(temporaryPath))
 	}
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err
 	}
 	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// Create durably creates path and its directories, with the content that write produces. It never
+// overwrites a file. After an error of write, path is absent.
+func Create(path string, mode os.FileMode, write func(io.Writer) error) error {
+	if err := CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	if err := syncAndClose(file, write(file)); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+type syncCloser interface {
+	io.Closer
+	Sync() error
+}
+
+// syncAndClose closes file, and syncs it first unless writeErr is set.
+func syncAndClose(file syncCloser, writeErr error) error {
+	if writeErr != nil {
+		return errors.Join(writeErr, file.Close())
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
