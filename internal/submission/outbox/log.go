@@ -61,7 +61,8 @@ type writeGroup struct {
 	number uint64
 	synced chan struct{}
 	// isRequested is set once a caller waits for nothing but the fsync.
-	isRequested atomic.Bool
+	isRequested    atomic.Bool
+	operationCount int // Guarded by Service.mutex.
 }
 
 func newWriteGroup(number uint64) *writeGroup {
@@ -79,7 +80,12 @@ func (s *Service) appendItemLocked(item logItem) {
 	if s.openItems = append(s.openItems, item); len(s.openItems) == 1 {
 		s.writeSignal <- struct{}{} // Never blocks: the writer takes the signal before it takes the items.
 	}
-	if len(s.openItems) == maxDeferredItemCount {
+	if item.batch != nil {
+		s.openGroup.operationCount += len(item.batch.Operations)
+	} else {
+		s.openGroup.operationCount++
+	}
+	if s.openGroup.operationCount >= maxDeferredOperationCount {
 		s.syncSchedule.requestSync(s.openGroup)
 	}
 }

@@ -8,14 +8,14 @@ import (
 const (
 	// minSyncInterval bounds the CPU time of fsyncs on a fast disk.
 	minSyncInterval = 10 * time.Millisecond
-	// maxDeferredItemCount keeps a deferred write short, and well below one message of the router.
-	maxDeferredItemCount = 256
+	// maxDeferredOperationCount keeps a deferred write short, and well below one message of the router.
+	maxDeferredOperationCount = 256
 	// maxSyncDeferral bounds the deferral if the departure is distant or the clock steps.
 	maxSyncDeferral = 200 * time.Millisecond
 )
 
 // syncSchedule defers an fsync that only the router needs until shortly before its next departure.
-// That delays no transfer, and saves most fsyncs (journal/cpu-per-transfer.md).
+// The requests that arrive until then share one fsync, and leave with the same departure.
 type syncSchedule struct {
 	departureUnixMs atomic.Int64
 	requestSignal   chan struct{}

@@ -20,7 +20,7 @@ func (t *Table) newProbe(member protocol.MemberIndex, name []byte) probe {
 }
 
 // Prefetch brings accounts into the processor's cache. A look-up alone waits for two cache misses
-// in turn, one for its slot and one for its record (journal/cpu-per-transfer.md).
+// in turn, one for its slot and one for its record.
 func (t *Table) Prefetch(accounts iter.Seq2[protocol.MemberIndex, []byte]) {
 	probes := make([]probe, 0, prefetchGroupSize)
 	flushProbes := func() {
