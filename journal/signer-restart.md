@@ -85,7 +85,13 @@ replies, so 33 fast liars and 33 honest signers that were no relays could hide i
 | Skip 3 views if a quorum of other signers says that it votes | Liars can say so and then stay silent. |
 | Cast only `skip` in the first 3 views | Prevents a second `notarize`, but can contradict a lost `finalize`. Every power loss would also start a long tie-break window. |
 | Let relays resend the votes of a stuck view to all | Costs messages in every stuck view, and a restart can be faster. |
-| Wait for every connected signer, for 500 ms + 2Δ after the quorum | Chosen. Unreachable signers cost nothing, and silent ones about a second. |
+| Wait for every connected signer, for 500 ms + 2Δ after the quorum | Chosen. Silent signers cost about a second. |
+
+The first version skipped every signer that was not live yet. After a real start the nearest quorum replies before the
+farthest handshakes end, so the wait did not cover the case for which it was built; its test had all signers connected from
+the beginning. For 2 s after the start, the dial timeout, every signer now counts as connected
+(`TestVoteOfARelayThatIsStillConnectingIsNotContradicted`). A restart beside a signer that is down thus also waits about a
+second. The test that unreachable signers cost nothing now delivers its replies after those 2 s.
 
 This narrows the assumption and does not remove it. If no holder replies, the signer sees exactly what it sees after a
 power loss that those holders did not survive, and in that case a quorum may need its vote.

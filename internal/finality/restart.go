@@ -8,6 +8,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+// connectionDelay is the time after the start during which a signer that is not live may be completing its
+// handshake. The nearest quorum can reply before that.
+const connectionDelay = 2 * time.Second
+
 // queryState tracks the restart query to the current epoch's signers. A new epoch starts it again.
 type queryState struct {
 	// replied lists the other signers that have answered, and reliable those of them not recovering.
@@ -61,7 +65,7 @@ func (m *Machine) awaitsLateReplies() bool {
 	}
 	return m.log.trust != trustRecovering && m.clock.elapsed < m.query.lateReplyDeadline &&
 		slices.ContainsFunc(m.epoch.Signers, func(signer protocol.MemberIndex) bool {
-			return signer != m.config.Self && !slices.Contains(m.query.replied, signer) && m.isLive(signer)
+			return signer != m.config.Self && !slices.Contains(m.query.replied, signer) && (m.clock.elapsed < connectionDelay || m.isLive(signer))
 		})
 }
 

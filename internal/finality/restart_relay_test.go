@@ -9,10 +9,11 @@ import (
 )
 
 // restartWithQuorumOfReplies restarts a signer of 100 that has a candidate, and answers from 66 others.
-func restartWithQuorumOfReplies(t *testing.T, unreachable ...protocol.MemberIndex) *driver {
+func restartWithQuorumOfReplies(t *testing.T, replyDelay time.Duration, unreachable ...protocol.MemberIndex) *driver {
 	d := newDriver(t, 100)
 	d.chain.isBlocked, d.unreachable = false, unreachable
 	d.restart(d.config)
+	d.advance(replyDelay)
 	for signer := range protocol.MemberIndex(d.epoch.Quorum - 1) {
 		d.deliver(signer+1, &RestartReply{Nonce: d.config.Nonce})
 	}
@@ -20,7 +21,18 @@ func restartWithQuorumOfReplies(t *testing.T, unreachable ...protocol.MemberInde
 }
 
 func TestVoteThatOnlyASlowRelayHoldsIsNotContradicted(t *testing.T) {
-	d := restartWithQuorumOfReplies(t)
+	requireRecoveryAfterLateReply(t, restartWithQuorumOfReplies(t, 0))
+}
+
+func TestVoteOfARelayThatIsStillConnectingIsNotContradicted(t *testing.T) {
+	var connecting []protocol.MemberIndex
+	for signer := protocol.MemberIndex(67); signer < 100; signer++ {
+		connecting = append(connecting, signer)
+	}
+	requireRecoveryAfterLateReply(t, restartWithQuorumOfReplies(t, 300*time.Millisecond, connecting...))
+}
+
+func requireRecoveryAfterLateReply(t *testing.T, d *driver) {
 	d.advance(requestRetryInterval + 100*time.Millisecond)
 	forgotten := protocol.SignVote(d.config.Network.GenesisHash, 0, protocoltest.GetSigner(0, "consensus"), protocol.Statement{
 		Kind: protocol.VoteNotarize, View: protocol.View{Number: 1}, Checkpoint: protocol.Checkpoint{Block: protocol.Hash{1}, Slot: 1},
@@ -31,7 +43,7 @@ func TestVoteThatOnlyASlowRelayHoldsIsNotContradicted(t *testing.T) {
 }
 
 func TestRestartWaitsBrieflyForSilentSignersAndNotForUnreachableOnes(t *testing.T) {
-	d := restartWithQuorumOfReplies(t)
+	d := restartWithQuorumOfReplies(t, 0)
 	for range 2 {
 		expectEqual(t, "mode before the timeout", ModeQuerying, d.GetStatus().Mode)
 		d.advance(requestRetryInterval)
@@ -42,5 +54,5 @@ func TestRestartWaitsBrieflyForSilentSignersAndNotForUnreachableOnes(t *testing.
 	for signer := protocol.MemberIndex(67); signer < 100; signer++ {
 		unreachable = append(unreachable, signer)
 	}
-	expectEqual(t, "mode with an exact quorum", ModeVoting, restartWithQuorumOfReplies(t, unreachable...).GetStatus().Mode)
+	expectEqual(t, "mode with an exact quorum", ModeVoting, restartWithQuorumOfReplies(t, connectionDelay, unreachable...).GetStatus().Mode)
 }
