@@ -44,3 +44,15 @@ stolen key outlived the key's replacement by up to 14 days, and a suspended memb
 Removal alone was not enough. The ledger checks all signatures of a chain block against the configuration before it, so
 the old key could vote again later in the block that replaced it, and could even replace the new key. Those actions are
 now rejected (`TestReplacedAdministrationKeyCannotActInTheSameBlock`).
+
+## A proposal could revert another
+
+A change replaces all parameters, all issuers of a currency, or both roles of a member. Of two proposals that were open
+together, the second therefore undid the first, for example by restoring a removed issuer, and only the manual warned of it.
+
+| Option | Verdict |
+|---|---|
+| Close the overlapping proposals at an enactment | Not built: the state lacks their bodies, and a proposal that is signed offline can arrive afterwards. |
+| A check in `vote` | Not built: it needs the old configuration, and misses a deciding vote that is in transit. |
+| Changes that name single values | Not built: a new form for three fields, and two changes that are safe alone can be unsafe together. |
+| The change carries the hash of what it replaces | Chosen. The field is optional, so earlier entries replay unchanged. |

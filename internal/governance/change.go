@@ -25,6 +25,9 @@ type Change struct {
 	// Parameters replaces all parameters.
 	Parameters      *protocol.Parameters `json:"parameters,omitempty"`
 	ProtocolVersion uint32               `json:"protocol_version,omitempty"`
+	// ReplacedHash, unless zero, is the ComputeReplacedHash of the configuration from which the change was
+	// derived. It keeps the change from reverting a later one.
+	ReplacedHash protocol.Hash `json:"replaced_hash,omitzero"`
 }
 
 // Roles sets both roles of a member.
@@ -56,6 +59,36 @@ func (c *Change) Encode() []byte { return encodeJSON(c) }
 
 // ComputeHash returns the SHA-256 of the compact JSON encoding, which identifies the proposal.
 func (c *Change) ComputeHash() protocol.Hash { return sha256.Sum256(c.Encode()) }
+
+// ComputeReplacedHash returns the hash of the roles, currencies and parameters in current that c replaces
+// as a whole, or zero if there are none.
+func (c *Change) ComputeReplacedHash(current *protocol.Configuration) protocol.Hash {
+	if len(c.Roles) == 0 && len(c.Currencies) == 0 && c.Parameters == nil {
+		return protocol.Hash{}
+	}
+	var replaced Change
+	names, codes := map[string]bool{}, map[protocol.CurrencyCode]bool{}
+	for _, roles := range c.Roles {
+		names[roles.Member] = true
+	}
+	for _, currency := range c.Currencies {
+		codes[currency.Code] = true
+	}
+	for index := range current.Members {
+		if member := &current.Members[index]; names[member.Name] {
+			replaced.Roles = append(replaced.Roles, Roles{member.Name, member.IsProducer, member.IsSigner})
+		}
+	}
+	for _, currency := range current.Currencies {
+		if codes[currency.Code] {
+			replaced.Currencies = append(replaced.Currencies, currency)
+		}
+	}
+	if c.Parameters != nil {
+		replaced.Parameters = &current.Parameters
+	}
+	return replaced.ComputeHash()
+}
 
 // Apply returns the valid configuration that results from c, with the epoch number of current. It
 // does not modify current. A client calls it to learn why a proposal would be rejected.
@@ -92,6 +125,9 @@ func validateNewMemoKeys(current, next *protocol.Configuration) error {
 
 // ApplyUnchecked is Apply without the validation of the result, which dominates its cost.
 func (c *Change) ApplyUnchecked(current *protocol.Configuration) (*protocol.Configuration, error) {
+	if c.ReplacedHash != (protocol.Hash{}) && c.ReplacedHash != c.ComputeReplacedHash(current) {
+		return nil, errors.New("replaced_hash is outdated: the roles, issuers or parameters that the change replaces have changed since, so propose it again")
+	}
 	next := *current
 	next.Members, next.Currencies = slices.Concat(current.Members, c.Admit), slices.Clone(current.Currencies)
 	if index := slices.IndexFunc(c.Admit, func(member protocol.Member) bool { return member.State != protocol.MemberActive }); index >= 0 {

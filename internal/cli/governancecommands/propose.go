@@ -61,6 +61,7 @@ func (f *changeFlags) buildChange(current *protocol.Configuration) (*governance.
 	if change.ComputeHash() == new(governance.Change).ComputeHash() {
 		return nil, errors.New("the flags describe no change; see 'lindqvist governance propose --help'")
 	}
+	change.ReplacedHash = change.ComputeReplacedHash(current)
 	return change, nil
 }
 
