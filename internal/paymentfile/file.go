@@ -37,6 +37,8 @@ type Options struct {
 	NotSentBefore time.Time
 	// DecimalSeparator is '.' or ',' for a CSV file, or 0 to infer it for each amount.
 	DecimalSeparator byte
+	// IgnoresSettlementDate permits a pacs.008 transaction whose IntrBkSttlmDt is in the future.
+	IgnoresSettlementDate bool
 }
 
 // File is a validated payment file.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/iso20022"
@@ -54,6 +55,9 @@ func (p *parser) convertTransaction(transaction *iso20022.Transaction, fileHash 
 		return transfer, iso20022.NewError("CNOR", "CdtrAgt %.40q is not the BIC or clearing ID of a member", transaction.CreditorAgent.GetIdentifier())
 	}
 	transfer.Creditor = creditor.Name
+	if err := p.checkSettlementDate(cmp.Or(transaction.SettlementDate, p.Message.SettlementDate)); err != nil {
+		return transfer, err
+	}
 	if transfer.Memo, err = buildMemo(p.Message, transaction, fileHash); err != nil {
 		return transfer, err
 	}
@@ -61,4 +65,20 @@ func (p *parser) convertTransaction(transaction *iso20022.Transaction, fileHash 
 		return protocol.ParseAmount(strings.TrimPrefix(transaction.Amount, "+"), currency.Exponent)
 	})
 	return transfer, err
+}
+
+// checkSettlementDate refuses a date after today in the local time zone, because the ledger settles at once.
+func (p *parser) checkSettlementDate(text string) error {
+	if text == "" || p.options.IgnoresSettlementDate {
+		return nil
+	}
+	// An XML date may end with a time zone.
+	date, err := time.ParseInLocation(time.DateOnly, text[:min(len(text), len(time.DateOnly))], time.Local)
+	if err != nil {
+		return iso20022.NewError("DT01", "IntrBkSttlmDt %.40q is not a date such as 2030-01-31", text)
+	}
+	if date.After(time.Now()) {
+		return iso20022.NewError("DT01", "IntrBkSttlmDt %.40s is in the future, and the ledger settles at once; send the file on that date, or pass --ignore-settlement-date", text)
+	}
+	return nil
 }

@@ -137,3 +137,25 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestFutureSettlementDateIsRefused(t *testing.T) {
+	today, future := time.Now().Format(time.DateOnly), time.Now().AddDate(0, 0, 2).Format(time.DateOnly)
+	for _, test := range []struct {
+		date, followingTag string
+		isIgnored          bool
+		expectedError      string
+	}{
+		{today, "<IntrBkSttlmAmt", false, ""},
+		{"2020-01-31+01:00", "<IntrBkSttlmAmt", false, ""},
+		{future, "<IntrBkSttlmAmt", false, "is in the future"},
+		{future, "</GrpHdr>", false, "is in the future"},
+		{future, "<IntrBkSttlmAmt", true, ""},
+		{"31.01.2030", "<IntrBkSttlmAmt", false, "is not a date"},
+	} {
+		text := readMessage(t, test.followingTag, "<IntrBkSttlmDt>"+test.date+"</IntrBkSttlmDt>"+test.followingTag)
+		_, err := Parse([]byte(text), testNetwork, Options{IgnoresSettlementDate: test.isIgnored})
+		if (err == nil) != (test.expectedError == "") || (err != nil && !strings.Contains(err.Error(), test.expectedError)) {
+			t.Errorf("%+v: error %v", test, err)
+		}
+	}
+}

@@ -36,8 +36,11 @@ func addFileFlags(command *cobra.Command) *fileFlags {
 	flags.StringVar(&file.notSentBefore, "not-sent-before", "", "with --file, state that none of the payments was sent before `TIME`, for a node that lacks older history")
 	flags.BoolVar(&file.shouldResume, "resume", false, "with --file, treat payments that equal earlier ones as already sent")
 	flags.BoolVar(&file.retryRejected, "retry-rejected", false, "with --file, send again the payments without an ID that the ledger rejected")
+	flags.BoolVar(&file.options.IgnoresSettlementDate, "ignore-settlement-date", false, "with a pacs.008 file, also pay now the transactions whose IntrBkSttlmDt is in the future")
 	flags.BoolVar(&file.isDryRun, "dry-run", false, "with --file, validate and show what would be sent")
-	for _, name := range []string{"file", "report", "reference", "credit-account", "decimal-separator", "not-sent-before", "resume", "retry-rejected", "dry-run"} {
+	for _, name := range []string{
+		"file", "report", "reference", "credit-account", "decimal-separator", "not-sent-before", "resume", "retry-rejected", "ignore-settlement-date", "dry-run",
+	} {
 		command.MarkFlagsMutuallyExclusive("to", name)
 	}
 	for _, name := range []string{"id", "memo", "amount", "currency"} {
