@@ -32,7 +32,7 @@ const (
 
 // Endpoint is one node's API.
 type Endpoint struct {
-	URL   string // For example http://127.0.0.1:8480.
+	URL   string // For example http://127.0.0.1:8480. A host other than loopback needs https.
 	Token string
 }
 
@@ -77,6 +77,9 @@ func New(config Config) (*Client, error) {
 		parsed, err := url.Parse(endpoint.URL)
 		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 			return nil, fmt.Errorf("API URL %q is not of the form http://HOST:PORT or https://HOST:PORT", endpoint.URL)
+		}
+		if host := parsed.Hostname(); parsed.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			return nil, fmt.Errorf("API URL %q would send the token and memos in cleartext; a host other than loopback needs https", endpoint.URL)
 		}
 		client.endpoints[index].URL = strings.TrimRight(endpoint.URL, "/")
 	}

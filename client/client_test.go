@@ -235,3 +235,14 @@ func TestLocallySignedMoneyOperations(t *testing.T) {
 	statement := must(node.ReadStatement(t.Context(), client.StatementQuery{Member: "member-000", Account: "reserve"}))
 	assertEqual(t, "statement", "7.00 deposit withdrawal", statement.ClosingBalance+" "+statement.Entries[0].Memo+" "+statement.Entries[1].Memo)
 }
+
+func TestCleartextIsRefusedBeyondLoopback(t *testing.T) {
+	for url, isAccepted := range map[string]bool{
+		"http://127.0.0.1:8480": true, "http://[::1]:8480": true, "http://localhost:8480": true, "https://node.example:8480": true,
+		"http://node.example:8480": false, "http://192.0.2.1:8480": false,
+	} {
+		if _, err := client.New(client.Config{Node: client.Endpoint{URL: url}}); (err == nil) != isAccepted { // New does not connect.
+			t.Errorf("%s: error %v, expected acceptance: %t", url, err, isAccepted)
+		}
+	}
+}
