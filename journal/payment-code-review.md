@@ -21,6 +21,16 @@ with wrong input on a devnet. It did not cover consensus, storage, the outbox, o
 | A CSV statement did not say that its node was stale | It looked complete. | A warning. |
 | A statement `to` beyond the year 9999 in UTC; invalid UTF-8 in a URL; a token file with a byte order mark | A retryable 500; an empty body; a 401 | A problem; the mark is skipped. |
 
+A second reading of the defaults and caveats in the API, governance, payment file, network and privacy documents found these.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A request was checked against the epoch before the node's status | A syncing node gave a permanent 422 or 403 for a new member, currency or key. | 503 while the checkpoint is not current. |
+| `IntrBkSttlmDt` was ignored | A future-dated payment was made at once, irreversibly. | An error, unless a flag permits it. |
+| The client accepted `http` to any host | A mistyped scheme sent the token and the memos in cleartext. | Only loopback is accepted. |
+| Ledger pages and look-ups ignored unknown parameters | `form=100` read from position 0, and `omit_memo=true` returned the memos. | 400. |
+| Two open proposals replaced the same values | The second reverted the first. | [A hash of what is replaced](governance-state.md#a-proposal-could-revert-another). |
+
 Of 153 resaved forms of a payment CSV, a pacs.008 file and a balances file, none was misread.
 
 ## Faults that remain
@@ -29,6 +39,9 @@ Of 153 resaved forms of a payment CSV, a pacs.008 file and a balances file, none
 |---|---|
 | The search for earlier payments ends at the first unused IDs of a series. After a lost disk, an unused ID can precede a paid one, and a file from which that row was deleted pays again. | No bounded search closes it, and one more ID per row would double the look-ups of a new file. It is documented, and stated IDs avoid it. |
 | A rerun of a file without stated IDs pays the successor of a creditor that was removed in between. | It needs both governance changes between two runs. Any other row that was sent makes the command ask. |
+| The Go client returns a failover node's answer unverified. | Failover nodes are off by default. `expired` and errors have no proof, and a receipt per transfer would cost milliseconds each. The manual says what to confirm. |
+| A second `init` after a lost disk creates a vote log that looks intact. | Nothing local tells it from the first, and founders that all started in recovery could never vote. The restart query finds the lost votes as it does for an old disk. |
+| A client-signed attempt gets no expiry marker, so after a lost disk its ID can pay through `/v1/transfers` without `expires_at`. | The accepting node may belong to another member, and cannot sign one. A repeat of the signed batch never pays. |
 | `receipt.Entry` repeats the fields of `receiptbuilder.Entry`. | The public type needs its own documentation, and the conversion fails to compile if they differ. |
 
 ## Suspicions that the reading did not confirm

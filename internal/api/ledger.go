@@ -21,6 +21,7 @@ var binaryContentType = []string{"application/octet-stream"}
 // readLedger answers in every state, because a final prefix is never wrong.
 func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
+	query.checkNames("from", "limit", "omit_memos", "include_encoding", "format")
 	from, limit := query.parseUint("from", 0, math.MaxInt64), query.parsePageSize()
 	omitMemos, includeEncoding := query.parseBool("omit_memos"), query.parseBool("include_encoding")
 	isBinary := query.parseFormat("binary")
@@ -89,6 +90,7 @@ func (s *server) readEntryChunk(from, end uint64) ([]ledger.Entry, error) {
 func (s *server) getConsistencyProof(writer http.ResponseWriter, request *http.Request) error {
 	isCurrent, head := s.isCurrent(), s.Store.GetHead()
 	query := newQueryParser(request)
+	query.checkNames("old_size", "new_size")
 	proof := client.ConsistencyProof{NewSize: query.parseUint("new_size", head.Checkpoint.LedgerSize, math.MaxInt64), Checkpoint: s.describeCheckpoint(head, isCurrent)}
 	switch proof.OldSize = query.parseUint("old_size", 0, math.MaxInt64); {
 	case query.Get("new_size") == "" && query.Get("old_size") != "":

@@ -67,6 +67,10 @@ func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 
 // lookUpOperation returns the state of the operation in the request's path, after the requested wait.
 func (s *server) lookUpOperation(request *http.Request) (state outbox.State, options answerOptions, err error) {
+	query := newQueryParser(request)
+	if query.checkNames("wait", "timeout", "omit_memos"); query.err != nil {
+		return state, options, query.err
+	}
 	if options, err = parseAnswerOptions(request); err != nil {
 		return state, options, err
 	}
@@ -95,10 +99,6 @@ func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {
-	query := newQueryParser(request)
-	if query.checkNames("wait", "timeout", "omit_memos"); query.err != nil {
-		return query.err
-	}
 	state, options, err := s.lookUpOperation(request)
 	if err != nil {
 		return err
