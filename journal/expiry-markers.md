@@ -53,3 +53,13 @@ four cores. The runs alternated, and times are from the signers' restart.
 
 `TestExpiryNeedsACheckpointAndSurvivesRestarts` required a ledger of one transfer. It now requires exactly the two markers
 and that transfer. Both history checkers accept a marker only for an ID that the load sent.
+
+The promise check still expected a transfer's memo on a marker, and failed whenever the debtor's node served a ledger page
+with one. It now requires that a marker has none (`TestExpiryMarkerMustHaveNoMemo`).
+
+## Formats
+
+Operation kind 7 is a new value in batches, blocks, the member history and exports. No layout changed, and the protocol and disk
+versions stay 1 because nothing is released. A build from before the markers cannot decode a block that holds one. The
+fixture in `internal/compatibility` is still what this version writes for its operations, but it holds no marker, so
+`TestVersion1ExpiryMarkerIsUnchanged` fixes a marker's ID and bytes.

@@ -115,7 +115,7 @@ func (c *checker) checkMemos() {
 			return
 		}
 		var expected uint32
-		if actual.involvesMember(devnet.GetMemberName(source.node)) {
+		if isMarker := c.hasMarker[actual.getMarkedID()]; !isMarker && actual.involvesMember(devnet.GetMemberName(source.node)) {
 			expected = computeChecksum(actual.getMemo())
 		}
 		c.assertTrue(actual.memoChecksum == expected, source, "%v has memo checksum %d, expected %d", actual, actual.memoChecksum, expected)

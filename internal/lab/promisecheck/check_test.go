@@ -193,3 +193,19 @@ func TestEveryCheckCatchesItsPlantedFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiryMarkerMustHaveNoMemo(t *testing.T) {
+	memos := promises[slices.IndexFunc(promises, func(item promise) bool { return item.name == "memos" })]
+	for _, hasMemo := range []bool{false, true} {
+		r := newCorrectRecord()
+		marker := entry{state: r.answers[expiredAnswer].state, isExpiryMarker: true}
+		marker.id, marker.status, marker.position, marker.memoChecksum = marker.getMarkedID(), client.StatusFinal, 2, 0
+		if hasMemo {
+			marker.memoChecksum = computeChecksum(marker.getMemo())
+		}
+		r.ledger, r.reports = append(r.ledger, marker), append(r.reports, report{newOrigin(0, 7), marker})
+		if actual := newChecker(r).runCheck(memos); (actual.ViolationCount > 0) != hasMemo {
+			t.Errorf("marker with a memo: %t, actual %+v", hasMemo, actual)
+		}
+	}
+}

@@ -82,8 +82,9 @@ type entry struct {
 	isExpiryMarker bool
 }
 
-func (e *entry) getMarkedID() uuid.UUID {
-	return protocol.OperationKey{ID: e.id}.ToggleExpiryMarker().ID
+// getMarkedID returns the ID of the expired transfer, if c is its marker.
+func (c content) getMarkedID() uuid.UUID {
+	return protocol.OperationKey{ID: c.id}.ToggleExpiryMarker().ID
 }
 
 // report is an entry in a ledger page or a verified receipt.
