@@ -31,6 +31,43 @@ The first version took the completion rate from fixed 4 s windows. It refused 20
 2,500/s, because no window was full yet. The peak of a sliding 2.5 s window refuses none. Its cost is an overestimate when
 commits are rare: the 9.4 s above is with one commit every 2 s.
 
+## Real nodes lose capacity to a queue
+
+The model was wrong in the way that its description feared. With 50 nodes on separate machines at 32,000/s, the worst
+region's p99 was 41.5 s. On one machine, a line per router every 2 s showed a cycle. CPU, not block space, is the limit, so
+the queue is in the nodes' event loops. Views time out, and commits come 10 s apart. One such commit makes the peak rate four
+times too high and leaves nothing overdue, so the node admits another 4 s of double load, which is 8 s of work. Meanwhile late
+blocks cause resends, and a finality lag over 10 s puts those at 64 KiB/s.
+
+The fix keeps the rule for the first refusal, so a run that had no refusal still has none. After it, and while blocks are
+late, the limit is a window: 3 s at the mean rate. That window alone would be dangerous, since liars can hold latency above 3 s and
+so shrink it to nothing. They cannot move the median delay of blocks.
+
+    lindqvist-lab bench --scenario overload --rate 44000 --duration 45s --accounts 1000000 --seed N
+
+Sixteen nodes and the driver shared 7 cores, which sustain 22,000/s at a p99 of 4.7 s. Other work shared the machine and its
+disk. The p99 is that of the worst region in the worse of the two phases, for seeds 1 to 3.
+
+| Variant | p99, s | Final/s | Resent bytes |
+|---|---|---|---|
+| Before | 42.8, 53.4, 48.6 | 20,300, 25,900, 28,000 | 53% (seed 1) |
+| Only a larger routing margin while blocks are late | 42.1 | 21,700 | 44% |
+| **The window** | 11.1, 10.4, 11.4 | 21,500, 23,100, 23,700 | 30 to 32% |
+| The window and the margin | 16.4, 12.7, 12.8 | 22,200, 22,700, 22,500 | 26% |
+| Both, and no extra copies in the first two resends | 13.7, 17.5, 18.3 | 22,900, 24,800, 21,300 | 20 to 25% |
+
+I expected the resends to be the cause, because half of all bytes were resent. Both router changes did cut them, and both made
+the tail worse: the tail belongs to the largest member, whose own lag then adds a second to each of its attempts. Neither is
+kept. An earlier attempt held bulk requests for up to 2 s while the node's newest block was late; at 64,000/s on 14 cores it
+took p99 from 39 to 27 s, and was dropped too.
+
+## A stall is not an overload
+
+`harsh-byzantine` on 16 nodes had a p99 of 9.85 s, but 2,002 refusals: to the delay check, a finality stall of 6 s looks like
+a queue. Refusing does not shorten it. While blocks are timely, the finality lag now extends both limits. The extension ends
+at 5 s, since transfers accepted later would miss 12 s anyway, and since a bottleneck behind the blocks, such as a disk, must
+still cause refusals.
+
 ## The outbox
 
 - **No log record for a resolution.** After a restart the final ledger says what is done, so a transfer costs one append.

@@ -26,6 +26,9 @@ const (
 	baseBlockTimeout = 150 * time.Millisecond
 	maxBlockTimeout  = 5 * time.Second
 	delaySampleCount = 31
+
+	// A median extra delay beyond this is queueing in the nodes or links.
+	maxIdleExtraDelay = 200 * time.Millisecond
 )
 
 type producerState struct {
@@ -44,6 +47,8 @@ type producerHistory struct {
 	extraDelays    [delaySampleCount]time.Duration
 	nextDelayIndex int
 	blockTimeout   time.Duration
+	// queueingDelay is the part of the median extra delay beyond maxIdleExtraDelay.
+	queueingDelay time.Duration
 	// nextSlot is the first slot whose blocks are not overdue yet.
 	nextSlot       protocol.Slot
 	omissionStreak int
@@ -57,6 +62,7 @@ func newProducerHistory(network *protocol.Network, now time.Time) *producerHisto
 		history.extraDelays[index] = 2 * baseBlockTimeout
 	}
 	history.updateBlockTimeout()
+	history.queueingDelay = 0
 	return history
 }
 
@@ -74,7 +80,8 @@ func (h *producerHistory) getState(producer protocol.MemberIndex) *producerState
 func (h *producerHistory) updateBlockTimeout() {
 	sorted := h.extraDelays
 	slices.Sort(sorted[:])
-	h.blockTimeout = min(maxBlockTimeout, baseBlockTimeout+2*max(0, sorted[delaySampleCount/2]))
+	medianDelay := max(0, sorted[delaySampleCount/2])
+	h.blockTimeout, h.queueingDelay = min(maxBlockTimeout, baseBlockTimeout+2*medianDelay), max(0, medianDelay-maxIdleExtraDelay)
 }
 
 func (h *producerHistory) recordBlock(now time.Time, header *protocol.Header, oneWayDelay time.Duration) {

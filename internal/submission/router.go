@@ -198,6 +198,10 @@ func (r *Router) GetDeadline() time.Time { return r.deadline }
 // is valid after Advance.
 func (r *Router) GetDepartureTime() time.Time { return r.departureTime }
 
+// GetQueueingDelay returns how much later than on idle nodes most recent blocks were accepted. A third
+// of late producers cannot raise it.
+func (r *Router) GetQueueingDelay() time.Duration { return r.history.queueingDelay }
+
 func (r *Router) lowerDeadline(deadline time.Time) {
 	if r.deadline.IsZero() || deadline.Before(r.deadline) {
 		r.deadline = deadline

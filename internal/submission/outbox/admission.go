@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 )
 
@@ -24,6 +25,19 @@ const (
 	overdueShareDivisor = 32
 	// A smaller backlog adds no noticeable load, and is too small to measure a rate.
 	minRefusalCount = 64
+
+	// The nodes count as saturated from a queueing delay of blocks of minSaturationDelay until
+	// saturationHoldTime after the last one.
+	minSaturationDelay = 100 * time.Millisecond
+	saturationHoldTime = 10 * time.Second
+	// Once saturation has caused a refusal, the backlog may take saturatedDrainTime + 2 round trips at
+	// the mean completion rate of meanBucketCount buckets.
+	saturatedDrainTime = 3 * time.Second
+	meanBucketCount    = 24
+	// Without saturation, a finality lag beyond normalFinalityLag is a stall, which refusals do not
+	// shorten. It extends the limits by at most maxStallAllowance.
+	normalFinalityLag = 2 * time.Second
+	maxStallAllowance = 5 * time.Second
 
 	cohortDuration = 250 * time.Millisecond
 	// The completion rate is the highest over any windowBucketCount consecutive buckets, so that a
@@ -50,6 +64,16 @@ type backlog struct {
 	// completions counts resolved records per bucket; the last one began at bucketStartTime.
 	completions     [bucketCount]int
 	bucketStartTime time.Time
+
+	saturatedUntil time.Time
+	// isThrottled is set from a refusal during saturation until the saturation ends.
+	isThrottled bool
+}
+
+// networkDelays is what a node observes of the other nodes' load.
+type networkDelays struct {
+	queueing    time.Duration // Of recent blocks.
+	finalityLag time.Duration // From the final block to the newest one.
 }
 
 func (b *backlog) addOperation(now time.Time, sizeBytes int, logFloor recordlog.Location) *cohort {
@@ -102,22 +126,40 @@ func (b *backlog) checkCapacity(count, sizeBytes int) error {
 	return nil
 }
 
-// checkDelay refuses if operations are already overdue, and a new one would wait too long at the
-// recent completion rate. Either condition alone also holds on a healthy network: the first while
-// finality recovers from a crash, the second when a large file arrives at a quiet node.
-func (b *backlog) checkDelay(now time.Time) error {
-	if b.count < minRefusalCount {
+// checkDelay refuses if a new operation would wait too long. The first refusal needs a long queue.
+// Saturated nodes lose capacity to such a queue, so the limit is then lower until they recover.
+func (b *backlog) checkDelay(now time.Time, delays networkDelays) error {
+	if delays.queueing >= minSaturationDelay {
+		b.saturatedUntil = now.Add(saturationHoldTime)
+	}
+	isSaturated := now.Before(b.saturatedUntil)
+	if b.isThrottled = b.isThrottled && isSaturated; b.count < minRefusalCount {
 		return nil
 	}
-	overdueAge, overdueCount := baseOverdueAge+2*b.roundTripTime, 0
+	b.advanceBuckets(now)
+	switch {
+	case b.isThrottled:
+		return b.checkMeanRate()
+	case !isSaturated:
+		return b.checkOverdue(now, min(max(0, delays.finalityLag-normalFinalityLag), maxStallAllowance))
+	}
+	err := b.checkOverdue(now, 0)
+	b.isThrottled = err != nil
+	return err
+}
+
+// checkOverdue refuses if operations are already overdue, and a new one would wait too long at the
+// best recent completion rate. Either condition alone also holds on a healthy network: the first while
+// finality recovers from a crash, the second when a large file arrives at a quiet node.
+func (b *backlog) checkOverdue(now time.Time, allowance time.Duration) error {
+	overdueAge, overdueCount := baseOverdueAge+2*b.roundTripTime+allowance, 0
 	for _, candidate := range b.cohorts {
 		if now.Sub(candidate.startTime) < overdueAge {
 			break
 		}
 		overdueCount += candidate.count
 	}
-	b.advanceBuckets(now)
-	maxDrainTime := baseMaxDrainTime + 4*b.roundTripTime
+	maxDrainTime := baseMaxDrainTime + 4*b.roundTripTime + allowance
 	drainableCount := int(time.Duration(b.getPeakCompletionCount()) * maxDrainTime / (windowBucketCount * bucketDuration))
 	if overdueCount*overdueShareDivisor < b.count || b.count <= drainableCount {
 		return nil
@@ -125,11 +167,28 @@ func (b *backlog) checkDelay(now time.Time) error {
 	return fmt.Errorf("%w: %d operations are waiting, %d of them for more than %s", ErrOverloaded, b.count, overdueCount, overdueAge.Round(time.Second))
 }
 
+// checkMeanRate admits operations at the rate at which they complete.
+func (b *backlog) checkMeanRate() error {
+	completedCount := 0
+	for _, count := range b.completions[bucketCount-meanBucketCount:] {
+		completedCount += count
+	}
+	maxDrainTime := saturatedDrainTime + 2*b.roundTripTime
+	if b.count <= minRefusalCount+int(time.Duration(completedCount)*maxDrainTime/(meanBucketCount*bucketDuration)) {
+		return nil
+	}
+	return fmt.Errorf("%w: the nodes are saturated, and %d waiting operations take more than %s", ErrOverloaded, b.count, maxDrainTime.Round(time.Second))
+}
+
 func (s *Service) checkDelayLocked() error {
 	if s.config.IgnoresStalls {
 		return nil
 	}
-	return s.backlog.checkDelay(time.Now())
+	network := s.config.Network
+	return s.backlog.checkDelay(time.Now(), networkDelays{
+		queueing:    time.Duration(s.queueingDelay.Load()),
+		finalityLag: network.GetSlotTime(protocol.Slot(s.newestSlot.Load())).Sub(network.GetSlotTime(s.final.Checkpoint.Slot)),
+	})
 }
 
 // getTypicalRoundTripTime returns the median over the connected producers, which a lying third

@@ -16,6 +16,8 @@ type queueModel struct {
 	roundTripTime         time.Duration
 	fileCount, stuckCount int
 	stepsPerCommit        int // A step is 100 ms. Zero means 1.
+	// With isCPUBound, a queue delays blocks. Otherwise the capacity is that of the blocks.
+	isCPUBound bool
 }
 
 // runModel returns the latencies of the completed operations and the number refused. The pause of
@@ -36,7 +38,13 @@ func (m queueModel) runModel(duration time.Duration) (latencies []time.Duration,
 		if elapsed == eventTime {
 			arrivalCount += m.fileCount
 		}
-		refusal := measured.checkDelay(now)
+		delays := networkDelays{finalityLag: m.latency}
+		if isPaused := elapsed >= eventTime && elapsed <= eventTime+m.pause; isPaused {
+			delays.finalityLag += elapsed - eventTime
+		} else if m.isCPUBound && len(queue) > 0 {
+			delays.queueing = elapsed - queue[0].acceptTime - m.latency
+		}
+		refusal := measured.checkDelay(now, delays)
 		for range arrivalCount {
 			if refusal != nil || measured.checkCapacity(1, 500) != nil {
 				refusedCount++
@@ -68,6 +76,8 @@ func TestHealthyLoadIsNeverRefused(t *testing.T) {
 		{name: "payroll behind stuck operations", rate: 10, capacity: 5000, latency: time.Second, roundTripTime: wan, fileCount: 20_000, stuckCount: 20},
 		{name: "crash", rate: 1600, capacity: 5000, latency: 1500 * time.Millisecond, pause: 3 * time.Second, roundTripTime: wan},
 		{name: "harsh and byzantine", rate: 1600, capacity: 5000, latency: 5 * time.Second, pause: 2 * time.Second, roundTripTime: harsh},
+		{name: "stall of 8 s", rate: 1600, capacity: 100_000, latency: 1500 * time.Millisecond, pause: 8 * time.Second, roundTripTime: wan},
+		{name: "stall of 8 s on harsh", rate: 1600, capacity: 100_000, latency: 3500 * time.Millisecond, pause: 8 * time.Second, roundTripTime: harsh},
 	} {
 		latencies, refusedCount := model.runModel(time.Minute)
 		if t.Logf("%s: %d refused, max latency %v", model.name, refusedCount, slices.Max(latencies)); refusedCount > 0 {
@@ -87,5 +97,53 @@ func TestOverloadKeepsLatencyAndThroughput(t *testing.T) {
 		if p99 > 12*time.Second || throughputPercent < 90 {
 			t.Errorf("capacity %d/s: expected p99 within 12s at 90%% throughput, actual %v at %d%%", capacity, p99, throughputPercent)
 		}
+	}
+}
+
+func TestSaturationShortensTheQueue(t *testing.T) {
+	const durationSeconds, capacity = 180, 2000
+	for _, stepsPerCommit := range []int{1, 10, 20} {
+		model := queueModel{
+			rate: 2 * capacity, capacity: capacity, latency: time.Second, roundTripTime: 150 * time.Millisecond,
+			stepsPerCommit: stepsPerCommit, isCPUBound: true,
+		}
+		latencies, _ := model.runModel(durationSeconds * time.Second)
+		p50, throughputPercent := latencies[len(latencies)/2], 100*len(latencies)/(capacity*durationSeconds)
+		if p50 > 4*time.Second || throughputPercent < 90 {
+			t.Errorf("%d steps per commit: expected p50 within 4s at 90%% throughput, actual %v at %d%%", stepsPerCommit, p50, throughputPercent)
+		}
+	}
+}
+
+func TestThrottlingEndsWithTheSaturation(t *testing.T) {
+	measured, now := &backlog{}, time.Unix(1000, 0)
+	addOperations := func() *cohort {
+		for range minRefusalCount {
+			measured.addOperation(now, 0, recordlog.Location{})
+		}
+		return measured.addOperation(now, 0, recordlog.Location{})
+	}
+	overdue := addOperations()
+	now = now.Add(baseOverdueAge)
+	if measured.checkDelay(now, networkDelays{queueing: minSaturationDelay}) == nil {
+		t.Fatal("expected a refusal of overdue operations")
+	}
+	for overdue.count > 0 {
+		measured.removeOperation(overdue, 0)
+	}
+	now = now.Add(saturationHoldTime - time.Second)
+	addOperations()
+	if measured.checkDelay(now, networkDelays{}) == nil {
+		t.Error("expected a refusal before the hold time ends, although nothing is overdue")
+	}
+	if err := measured.checkDelay(now.Add(time.Second), networkDelays{}); err != nil {
+		t.Errorf("expected no refusal after the hold time, actual %v", err)
+	}
+}
+
+func TestLongStallIsRefused(t *testing.T) {
+	model := queueModel{rate: 1600, capacity: 100_000, latency: 1500 * time.Millisecond, pause: 12 * time.Second, roundTripTime: 150 * time.Millisecond}
+	if _, refusedCount := model.runModel(time.Minute); refusedCount == 0 {
+		t.Error("expected refusals in a stall beyond maxStallAllowance")
 	}
 }

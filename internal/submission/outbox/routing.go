@@ -50,6 +50,7 @@ func (s *Service) runRouter() error {
 		for _, envelope := range envelopes {
 			s.config.Send(envelope)
 		}
+		s.queueingDelay.Store(int64(s.router.GetQueueingDelay()))
 		s.syncSchedule.setDepartureTime(s.router.GetDepartureTime().Add(-clockOffset))
 		if len(envelopes) > 0 {
 			s.metrics.routerStatistics.Store(new(s.router.GetStatistics()))

@@ -86,6 +86,7 @@ type Service struct {
 	stopped       chan struct{} // Closed when err is set.
 
 	newestSlot     atomic.Uint64 // The highest slot of an accepted block.
+	queueingDelay  atomic.Int64  // The router's measurement, as a time.Duration.
 	tentativeChain atomic.Pointer[[]*ledger.Diff]
 
 	// mutex covers a store look-up together with the insertion of a record. A commit is therefore
