@@ -59,5 +59,28 @@ The benchmark does not separate the index from the [account table](account-store
 
 ## What it costs
 
-The filters grow with the window: 12 bits per ID in large runs are 1.04 GB for a full day at the peak rate. That is
-within the limit of 2 GiB, but not the goal of 512 MiB. It is calculated; the largest run covers one hour of that rate.
+The filters grow with the window: 12 bits per ID are 989 MiB for a full day at the peak rate. That was only calculated, so
+the index was then run at full size, with the commands in [storage](../docs/storage.md#memory-with-a-full-duplicate-window).
+Over 36 hours of IDs, its filters stayed between 1,014 and 1,116 MiB from hour 24 on, and the process peaked at 1,198 MiB.
+A fresh ID then took 1.7 to 4.9 µs, with the files in memory, against 0.7 to 1.7 µs in the first four hours.
+
+A start from a snapshot was worse, which the calculation had missed. The import merges 32 memtables of 2^20 - 1 entries.
+That is 32 entries short of the size from which a filter had 12 bits instead of 16, and four such runs just fitted the
+largest run of 128 Mi entries. After the import, all of those merges started at once, each holding its inputs' filters and its own.
+
+| Import, one run each | Filters afterwards | Peak resident | Page reads per fresh ID |
+|---|---|---|---|
+| 12 hours; runs up to 128 Mi, 12 bits from 32 Mi | 510 MiB | 1,051 MiB | 0.014 |
+| 12 hours; runs up to 96 Mi, 12 bits from 24 Mi | 494 MiB | 811 MiB | 0.042 |
+| 24 hours; the same | 988 MiB | 1,298 MiB | 0.084 |
+
+The first row doubles to over 2 GiB for a day; that was not run. The second setting was chosen, and its two constants were
+not measured apart. It costs about 670 page reads per second at the peak rate, until the imported runs leave the window.
+
+A full window together with a large backlog still exceeds 2 GiB. None of these was built:
+
+| Option | Verdict |
+|---|---|
+| A ribbon filter | Saves about 30% by calculation. The backlog needs 70%. |
+| Half the bits | About one page read per transfer, by calculation. |
+| Drop filters under memory pressure, and read their blocks from the run | Needs a checksum per block, since a flipped bit could hide a duplicate. It also slows a node most when it is behind. |

@@ -19,7 +19,7 @@ transfers/s needs 1.04 GB of filters, so the two could pass 2 GiB with no live d
 
 This does not prove 2 GiB. A run's filter stays until its last ID leaves the window, and a merge holds its inputs' filters
 and its own. With runs of up to 128 Mi IDs, that is up to 1.4 GB by calculation, before 10 million accounts. A full window
-with a large backlog exceeds the limit. No run has filled the window.
+with a large backlog exceeds the limit. The index has since been [run at full size](duplicate-index.md#what-it-costs).
 
 ## Two recovery steps had side effects
 

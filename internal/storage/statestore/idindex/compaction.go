@@ -12,8 +12,9 @@ const (
 	// bulkMergeRatio spares a bulk load most of those rewrites, and still bounds the number of runs.
 	bulkMergeRatio = 31
 	// maxWindowRunEntryCount bounds a run in the duplicate window, because its whole filter stays in
-	// memory until its last ID leaves the window.
-	maxWindowRunEntryCount = 128 << 20
+	// memory until its last ID leaves the window. The merged runs of a bulk load must be too large to merge
+	// again: they would all merge at once, and double the memory of the filters.
+	maxWindowRunEntryCount = 96 << 20
 )
 
 // flushMemtables turns the frozen memtables into runs, oldest first, until none is left.

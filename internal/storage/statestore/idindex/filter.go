@@ -8,8 +8,9 @@ import (
 const (
 	filterBlockSizeBytes = 64 // One cache line.
 	filterWordCount      = filterBlockSizeBytes / 8
-	// Runs from largeRunEntryCount on hold nearly all IDs of a full window, and so decide the memory.
-	largeRunEntryCount = 32 << 20
+	// Runs from largeRunEntryCount on are too large to start a merge in the window. They hold nearly all
+	// IDs of a full one, and so decide the memory.
+	largeRunEntryCount = maxWindowRunEntryCount / (1 + mergeRatio)
 	// These give false positive rates of about 0.09% and 0.42%.
 	smallRunBitsPerEntry = 16
 	largeRunBitsPerEntry = 12
