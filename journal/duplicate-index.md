@@ -76,6 +76,7 @@ largest run of 128 Mi entries. After the import, all of those merges started at 
 
 The first row doubles to over 2 GiB for a day; that was not run. The second setting was chosen, and its two constants were
 not measured apart. It costs about 670 page reads per second at the peak rate, until the imported runs leave the window.
+A node that does not import has the same filters under both settings, in a second run of 30 hours.
 
 A full window together with a large backlog still exceeds 2 GiB. None of these was built:
 
