@@ -92,11 +92,17 @@ With the stall refusal off, nodes fetched the other side's branch at 48 MB/s eac
 |---|---|---|---|
 | None | 110 s | 12 s | 2,098 MiB |
 | First nomination after a stall capped at 4,000 operations; heap limit of 1,200 MiB | 600 s | 21 s | not recorded |
-| Old branches at a quarter of the rate; at most 20,000 waiting requests | 600 s | see docs/performance.md | |
+| Old branches at a quarter of the rate; at most 20,000 waiting requests | 600 s | then stalled for about 60 s | not recorded |
 
 The heap limit made things worse by itself. The largest member's node held up to 50,000 waiting requests of about 20 KB each,
 reached the limit, and spent its time collecting: its goroutines were scheduled up to 7 s late for two minutes after everyone
 else had recovered.
+
+The stall of 60 s came from merges of 200,000 operations in one chain block, while every router resent the old branch. All three
+runs on separate machines therefore missed a limit. The remaining changes were tested only with 16 nodes on one machine, and
+together: merge slices of 3,000 operations instead of 6,000, old-branch resends at 64 KiB/s, lower caps on waiting requests, and
+a commit loop that waits for the outbox, whose queued commits had taken one node to 2.8 GiB. Two runs then resumed finality in
+7.5 and 6.6 s, had normal latency after 240 and 200 s, and peaked at 1,475 and 1,704 MiB.
 
 ## The largest member
 
@@ -122,6 +128,44 @@ parameters.md recommends one producer per slot with a lead of 1. With full block
 
 It is 0.3 s faster when nothing is wrong and slower under faults, which is when the limits are close. It would also need
 blocks of 8 MiB. The default stays at two; a network can choose one in genesis, with `consensus.minimum_lead = 1`.
+
+## Alternatives with full blocks
+
+Worst region's p99, one run each:
+
+| Case | Shards | Tree |
+|---|---|---|
+| 50 nodes, `steady` | about 1.5, with 1.57 bytes received per payload byte | 2.07, with 1.08 |
+| A third withhold | 5.67 | 6.17 |
+| 2 KB transfers | at most 3.95, but one region had refusals; peak upload 36 MiB/s | 6.92; 47 MiB/s |
+
+On one machine, with 35 nodes at 3,000/s for 60 s and 1% emulated loss, shards gave 1.98 s and the tree 2.33, at equal CPU,
+with 1.75 and 1.31 bytes per payload byte and peak uploads of 3.2 and 3.8 MiB/s.
+
+With 100 signers, regional votes gave 1.73 s at 38 µs per transfer, and direct votes gave refusals at 44 µs. Direct votes among
+400 signers ran only [in the simulator](vote-dissemination.md).
+
+## Liars on `harsh`
+
+The first run at 400 nodes had 57,154 refusals. The wait for a regional copy of a pulled block was shorter than a round trip
+there, so it now scales with round trips beyond 300 ms. Scaling it on every network took `withhold-shards` on `wan` from 3.4 to
+5.4 s in the simulator. The second run still had 21,643 refusals, from one stall of 15 to 20 s. The later work is in
+[byzantine-latency.md](byzantine-latency.md) and [admission-control.md](admission-control.md).
+
+## Every run at 400 nodes
+
+Worst region's p99. None had a violation.
+
+| Scenario | Seed 1, 97f7566 | c1507b0 to d808c68 | Seed 3, d407d2d |
+|---|---|---|---|
+| `steady` | 1.39 | 1.37 | 1.34 |
+| `crash` | 2.79 | 2.12 | 2.44 |
+| `byzantine` | 5.04 | 4.98 | 4.53 |
+
+`max-size`, `large-signers`, `partition-region`, `power-loss` and `harsh-byzantine` ran between the same commits. The reports of
+`power-loss` and of the second `harsh-byzantine` were read on the console and not kept. **A run with 1,000 nodes was started, but its
+report was lost unread**, and the machine time allotted to these measurements was then used up. Copy each report off the
+machines before starting anything else.
 
 ## A false alarm
 

@@ -22,7 +22,16 @@ func TestHeapLimitLeavesRoomForOffHeapArrays(t *testing.T) {
 	}
 }
 
+func TestOnlyASmallHeapGrowsByMoreThanItsSize(t *testing.T) {
+	for liveHeapMiB, expectedPercent := range map[int64]int{0: 600, 32: 300, 96: 100, 900: 100} {
+		if actualPercent := computeGCPercent(liveHeapMiB << 20); actualPercent != expectedPercent {
+			t.Errorf("%d MiB: expected %d%%, actual %d%%", liveHeapMiB, expectedPercent, actualPercent)
+		}
+	}
+}
+
 func TestHeapLimitFollowsAllocateAndFree(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

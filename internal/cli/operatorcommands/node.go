@@ -28,7 +28,7 @@ func NewNodeCommand(prepare func(command *cobra.Command, configPath string, conf
 			return err
 		}
 		slog.SetDefault(nodeConfig.Logger) // Libraries log through the default logger.
-		if os.Getenv("GOMEMLIMIT") == "" {
+		if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" {
 			go runHeapLimitUpdates(command.Context())
 		}
 		if err := prepare(command, *configPath, &nodeConfig); err != nil {
