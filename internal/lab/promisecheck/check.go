@@ -32,7 +32,7 @@ var promises = []promise{
 	{"stall", "Without a quorum nothing is finalized, and new transfers are refused", (*checker).checkStalls},
 	{"acknowledged", "An acknowledged transfer becomes terminal with no further submission", (*checker).checkAcknowledgements},
 	{"exactly-once", "A repeat never pays twice, and a refusal consumes no ID", (*checker).checkIDs},
-	{"expiry", "An expired attempt never executes", (*checker).checkExpiries},
+	{"expiry", "An expired attempt never executes, and has a marker if the node signed it", (*checker).checkExpiries},
 	{"freshness", "No stale checkpoint is marked current, and a 404 is true of its checkpoint", (*checker).checkFreshness},
 	{"balances", "Balances and statements are those of their checkpoint", (*checker).checkBalances},
 	{"events", "Final events arrive in order, once and without gaps, across nodes", (*checker).checkEvents},
@@ -47,21 +47,21 @@ type checker struct {
 	*record
 	schedules     []nodeSchedule
 	entriesByID   map[uuid.UUID]*entry
-	hasMarker     map[uuid.UUID]bool // By the ID of the expired transfer.
+	markersByID   map[uuid.UUID]*entry // By the ID of the expired transfer.
 	answersByID   map[uuid.UUID][]*answer
 	honestMembers map[string]bool
 	verdict       Verdict
 }
 
 func newChecker(r *record) *checker {
-	c := &checker{record: r, schedules: buildSchedules(r), entriesByID: map[uuid.UUID]*entry{}, hasMarker: map[uuid.UUID]bool{}, answersByID: map[uuid.UUID][]*answer{}}
+	c := &checker{record: r, schedules: buildSchedules(r), entriesByID: map[uuid.UUID]*entry{}, markersByID: map[uuid.UUID]*entry{}, answersByID: map[uuid.UUID][]*answer{}}
 	c.honestMembers = map[string]bool{}
 	for _, node := range r.honestNodes {
 		c.honestMembers[devnet.GetMemberName(node)] = true
 	}
 	for index := range r.ledger {
 		if item := &r.ledger[index]; item.isExpiryMarker {
-			c.hasMarker[item.getMarkedID()] = true
+			c.markersByID[item.getMarkedID()] = item
 		} else if c.isHonestDebtor(item.content) && c.entriesByID[item.id] == nil {
 			c.entriesByID[item.id] = item
 		}

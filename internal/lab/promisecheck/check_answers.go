@@ -1,6 +1,7 @@
 package promisecheck
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -64,6 +65,7 @@ func (c *checker) checkAcknowledgements() {
 func (c *checker) checkIDs() {
 	for index := range c.ledger {
 		if item := &c.ledger[index]; item.isExpiryMarker {
+			c.assertTrue(c.markersByID[item.getMarkedID()] == item, nil, "the expiry marker %v is repeated", item)
 			c.assertTrue(slices.ContainsFunc(c.answersByID[item.getMarkedID()], func(sent *answer) bool {
 				return !sent.isLookup && sent.request.getDebtor() == item.getDebtor() && !sent.isRefused()
 			}), nil, "the expiry marker %v belongs to no accepted transfer", item)
@@ -106,7 +108,22 @@ func (c *checker) checkExpiries() {
 		c.assertTrue(item == nil || item.content != expired.content || (item.expiresAtMs > expired.expiresAtMs &&
 			slices.ContainsFunc(c.answersByID[item.id], func(sent *answer) bool { return sent.requestedExpiryMs == item.expiresAtMs })),
 			source, "reported %v, but the ledger has %v without a later explicit expiry", expired, item)
+		c.assertTrue(c.markersByID[expired.id] != nil || slices.ContainsFunc(c.answersByID[expired.id], func(sent *answer) bool { return sent.isClientSigned }),
+			source, "reported %v, which the node signed, but the ledger has no expiry marker", expired)
 	})
+	for id, marker := range c.markersByID {
+		c.checkMarker(marker, c.entriesByID[id], c.answersByID[id])
+	}
+}
+
+// checkMarker requires that marker follows the expiry of an attempt other than executed, which may be nil.
+func (c *checker) checkMarker(marker, executed *entry, answers []*answer) {
+	c.assertTrue(marker.status == client.StatusFinal, nil, "the expiry marker %v is not final", marker)
+	c.assertTrue(slices.ContainsFunc(answers, func(sent *answer) bool {
+		// The default expiry of a submission without a response is unknown, and counts as 0.
+		expiresAtMs := cmp.Or(sent.requestedExpiryMs, sent.state.expiresAtMs)
+		return !sent.isLookup && !sent.isRefused() && expiresAtMs < marker.executedAtMs && (executed == nil || expiresAtMs < executed.expiresAtMs)
+	}), nil, "the expiry marker %v follows no expired attempt; the ID's entry is %v", marker, executed)
 }
 
 func (c *checker) checkMemos() {
@@ -115,7 +132,7 @@ func (c *checker) checkMemos() {
 			return
 		}
 		var expected uint32
-		if isMarker := c.hasMarker[actual.getMarkedID()]; !isMarker && actual.involvesMember(devnet.GetMemberName(source.node)) {
+		if isMarker := c.markersByID[actual.getMarkedID()] != nil; !isMarker && actual.involvesMember(devnet.GetMemberName(source.node)) {
 			expected = computeChecksum(actual.getMemo())
 		}
 		c.assertTrue(actual.memoChecksum == expected, source, "%v has memo checksum %d, expected %d", actual, actual.memoChecksum, expected)
@@ -139,7 +156,7 @@ func (c *checker) checkErrors() {
 				item.origin, "an amount with three decimal digits got status %q and problem %v", item.state.status, item.problem)
 		case isPermanent:
 			isPastExpiry := item.problem.Reason == "DT01" && item.requestedExpiryMs != 0 && item.receivedAt.Add(clockError).After(time.UnixMilli(item.requestedExpiryMs))
-			needsExplicitExpiry := item.problem.Reason == "DT01" && item.requestedExpiryMs == 0 && c.hasMarker[item.request.id] &&
+			needsExplicitExpiry := item.problem.Reason == "DT01" && item.requestedExpiryMs == 0 && c.markersByID[item.request.id] != nil &&
 				c.schedules[item.node].losesDisk(c.loadStart, item.receivedAt)
 			c.assertTrue(isPastExpiry || needsExplicitExpiry || item.hasCode(client.CodeIDConflict, client.CodeBatchRefused, client.CodeHistoryPruned),
 				item.origin, "the valid request for %s got a permanent error: %v", item.request.id, item.problem)

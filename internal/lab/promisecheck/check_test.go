@@ -49,7 +49,7 @@ func newCorrectRecord() *record {
 		answers: []answer{
 			paidAnswer:     {origin: newOrigin(0, 2), request: paid.content, state: paid},
 			rejectedAnswer: {origin: newOrigin(0, 2), request: rejected.content, state: rejected},
-			expiredAnswer:  {origin: newOrigin(0, 6), request: expired.content, state: expired},
+			expiredAnswer:  {origin: newOrigin(0, 6), request: expired.content, state: expired, isClientSigned: true},
 			refusedAnswer:  {origin: newOrigin(0, 60), request: newState(4, "", "", -1).content, problem: &refusal},
 			absentAnswer:   {origin: newOrigin(1, 1), request: rejected.content, isLookup: true, problem: &client.Problem{Code: client.CodeNotFound, IsRetryable: true, Checkpoint: &client.Checkpoint{LedgerSize: 1}}},
 		},
@@ -92,6 +92,28 @@ func appendRepeat(r *record, index int) *answer {
 
 func replaceWithProblem(item *answer, code string) {
 	item.state, item.problem = state{}, &client.Problem{Code: code, Checkpoint: &client.Checkpoint{}}
+}
+
+// appendMarker makes the expired transfer node-signed, and appends its expiry marker to the ledger.
+func appendMarker(r *record) *entry {
+	r.answers[expiredAnswer].isClientSigned = false
+	marker := entry{state: r.answers[expiredAnswer].state, isExpiryMarker: true}
+	marker.id, marker.status, marker.position = marker.getMarkedID(), client.StatusFinal, int64(len(r.ledger))
+	marker.debit = unique.Make(accountName{member: marker.getDebtor()})
+	marker.credit = unique.Make(accountName{})
+	marker.executedAtMs, marker.memoChecksum = getTime(6).UnixMilli(), 0
+	r.ledger = append(r.ledger, marker)
+	return &r.ledger[marker.position]
+}
+
+// appendExpiryRefusal appends the answer to a repeat of the expired transfer that requires an explicit expiry.
+func appendExpiryRefusal(r *record) {
+	repeat := appendRepeat(r, expiredAnswer)
+	repeat.state, repeat.problem = state{}, &client.Problem{Code: client.CodeInvalidField, Reason: "DT01"}
+}
+
+func wipeDebtor(r *record) {
+	r.faults = append([]labnet.Fault{{AtSeconds: 7, Action: labnet.ActionWipe, Members: []int{0}}, {AtSeconds: 8, Action: labnet.ActionRestart, Members: []int{0}}}, r.faults...)
 }
 
 func deleteEvent(r *record, member, index int) {
@@ -138,12 +160,20 @@ var plantedFaults = map[string]map[string]func(*record){
 		"other content accepted":  func(r *record) { appendRepeat(r, paidAnswer).request.amount++ },
 		"conflict without cause":  func(r *record) { replaceWithProblem(appendRepeat(r, paidAnswer), client.CodeIDConflict) },
 		"marker without transfer": func(r *record) { r.ledger[1].isExpiryMarker = true },
+		"two markers":             func(r *record) { appendMarker(r); appendMarker(r) },
 		"repeat refused":          func(r *record) { replaceWithProblem(appendRepeat(r, paidAnswer), client.CodeStalled) },
 	},
 	"expiry": {
 		"expired but executed": func(r *record) { appendRepeat(r, paidAnswer).state.status = client.StatusExpired },
-		"executed late":        func(r *record) { r.ledger[0].executedAtMs = getTime(6).UnixMilli() },
-		"expired early":        func(r *record) { r.answers[expiredAnswer].origin = newOrigin(0, 2) },
+		"no marker":            func(r *record) { r.answers[expiredAnswer].isClientSigned = false },
+		"early marker":         func(r *record) { appendMarker(r).executedAtMs = getTime(4).UnixMilli() },
+		"rejected marker":      func(r *record) { appendMarker(r).status = client.StatusRejected },
+		"marker of an executed attempt": func(r *record) {
+			appendMarker(r).id = r.ledger[0].getMarkedID()
+			r.answers[expiredAnswer].isClientSigned = true
+		},
+		"executed late": func(r *record) { r.ledger[0].executedAtMs = getTime(6).UnixMilli() },
+		"expired early": func(r *record) { r.answers[expiredAnswer].origin = newOrigin(0, 2) },
 	},
 	"freshness": {
 		"old checkpoint":       func(r *record) { r.checkpoints[0].IsCurrent = true },
@@ -163,15 +193,22 @@ var plantedFaults = map[string]map[string]func(*record){
 	},
 	"receipts": {"invalid": func(r *record) { r.proofs[0].err = errors.New("the certificate is invalid") }},
 	"memos": {
+		"on a marker": func(r *record) {
+			marker := appendMarker(r)
+			marker.memoChecksum = computeChecksum(marker.getMemo())
+			r.reports = append(r.reports, report{newOrigin(0, 7), *marker})
+		},
 		"disclosed": func(r *record) { r.answers[paidAnswer].node = 2 },
 		"changed":   func(r *record) { r.streams[1].events[0].memoChecksum++ },
 	},
 	"errors": {
-		"no Retry-After":        func(r *record) { r.problems[0].hasRetryAfter = false },
-		"internal error":        func(r *record) { r.problems[0].Code = client.CodeInternalError },
-		"rounded amount":        func(r *record) { r.answers[paidAnswer].isMalformed = true },
-		"valid request refused": func(r *record) { r.answers[refusedAnswer].problem.IsRetryable = false },
-		"node exit":             func(r *record) { r.nodeExits = []error{errors.New("exit status 2")} },
+		"no Retry-After":           func(r *record) { r.problems[0].hasRetryAfter = false },
+		"internal error":           func(r *record) { r.problems[0].Code = client.CodeInternalError },
+		"rounded amount":           func(r *record) { r.answers[paidAnswer].isMalformed = true },
+		"valid request refused":    func(r *record) { r.answers[refusedAnswer].problem.IsRetryable = false },
+		"DT01 with an intact disk": func(r *record) { appendMarker(r); appendExpiryRefusal(r) },
+		"DT01 without a marker":    func(r *record) { wipeDebtor(r); appendExpiryRefusal(r) },
+		"node exit":                func(r *record) { r.nodeExits = []error{errors.New("exit status 2")} },
 	},
 	"recovery": {
 		"node behind":     func(r *record) { r.checkpoints[4].Time = getTime(19) },
@@ -194,18 +231,14 @@ func TestEveryCheckCatchesItsPlantedFaults(t *testing.T) {
 	}
 }
 
-func TestExpiryMarkerMustHaveNoMemo(t *testing.T) {
-	memos := promises[slices.IndexFunc(promises, func(item promise) bool { return item.name == "memos" })]
-	for _, hasMemo := range []bool{false, true} {
-		r := newCorrectRecord()
-		marker := entry{state: r.answers[expiredAnswer].state, isExpiryMarker: true}
-		marker.id, marker.status, marker.position, marker.memoChecksum = marker.getMarkedID(), client.StatusFinal, 2, 0
-		if hasMemo {
-			marker.memoChecksum = computeChecksum(marker.getMemo())
-		}
-		r.ledger, r.reports = append(r.ledger, marker), append(r.reports, report{newOrigin(0, 7), marker})
-		if actual := newChecker(r).runCheck(memos); (actual.ViolationCount > 0) != hasMemo {
-			t.Errorf("marker with a memo: %t, actual %+v", hasMemo, actual)
+func TestMarkerAndRefusedRepeatAfterLostDiskKeepEveryPromise(t *testing.T) {
+	r := newCorrectRecord()
+	r.reports = append(r.reports, report{newOrigin(0, 7), *appendMarker(r)})
+	wipeDebtor(r)
+	appendExpiryRefusal(r)
+	for _, verdict := range checkRecord(r) {
+		if verdict.ViolationCount > 0 {
+			t.Errorf("expected no violation, actual %+v", verdict)
 		}
 	}
 }

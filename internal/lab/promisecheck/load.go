@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Every tick starts one bulk request and two of the other client behaviors.
+	// Every tick starts one bulk request, one repeatLater and two of the other client behaviors.
 	tickInterval    = 20 * time.Millisecond
 	maxAttemptCount = 4
 	// firstSmallAccount is the index from which a member's accounts hold little enough to run empty.
@@ -40,8 +40,9 @@ func (r *recorder) applyLoad(ctx context.Context, seed uint64, ratePerSecond flo
 		if devnet.Sleep(ctx, time.Until(r.loadStart.Add(time.Duration(tick)*tickInterval))) != nil {
 			return
 		}
-		for index, behavior := range []func(session, context.Context){sendBulk, behaviors[2*tick%len(behaviors)], behaviors[(2*tick+1)%len(behaviors)]} {
-			random := rand.New(rand.NewPCG(seed, uint64(3*tick+index)))
+		selected := []func(session, context.Context){sendBulk, session.repeatLater, behaviors[2*tick%len(behaviors)], behaviors[(2*tick+1)%len(behaviors)]}
+		for index, behavior := range selected {
+			random := rand.New(rand.NewPCG(seed, uint64(len(selected)*tick+index)))
 			sessions.Go(func() { behavior(session{r, random, r.pickNode(random)}, ctx) })
 		}
 	}
@@ -181,6 +182,21 @@ func (s session) sendWithShortExpiry(ctx context.Context) {
 		sent.expiresAt = time.UnixMilli(time.Now().UnixMilli() + 60_000)
 		s.submitUntilResolved(ctx, sent, s.getOwnNode)
 	}
+}
+
+// repeatLater repeats a node-signed transfer with a terminal status, without its expiry: at once, and
+// at a random time before the end of the load, so that restarts and lost disks lie in between.
+func (s session) repeatLater(ctx context.Context) {
+	sent := s.buildSubmission(1)
+	sent.expiresAt = time.UnixMilli(time.Now().UnixMilli() + s.random.Int64N(1500))
+	s.submitUntilResolved(ctx, sent, s.getOwnNode)
+	if !s.lookUpTransfer(ctx, s.member, sent.transfers[0], "").IsTerminal() {
+		return
+	}
+	sent.expiresAt = time.Time{}
+	s.submitTransfers(ctx, s.member, sent, "")
+	s.sleepUpTo(ctx, max(time.Millisecond, time.Until(s.loadEnd)))
+	s.submitUntilResolved(ctx, sent, s.getOwnNode)
 }
 
 func (s session) sendMalformedAmount(ctx context.Context) {

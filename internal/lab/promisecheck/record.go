@@ -4,6 +4,8 @@
 package promisecheck
 
 import (
+	"cmp"
+	"crypto/subtle"
 	"fmt"
 	"hash/crc32"
 	"strconv"
@@ -15,7 +17,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 type accountName struct{ member, name, currency string }
@@ -69,10 +70,10 @@ type answer struct {
 	*origin
 	request content
 	// requestedExpiryMs is 0 unless a submission stated an expiry.
-	requestedExpiryMs     int64
-	isLookup, isMalformed bool
-	state                 state
-	problem               *client.Problem
+	requestedExpiryMs                     int64
+	isLookup, isMalformed, isClientSigned bool
+	state                                 state
+	problem                               *client.Problem
 }
 
 type entry struct {
@@ -82,9 +83,13 @@ type entry struct {
 	isExpiryMarker bool
 }
 
+// expiryMarkerMask is the value of docs/ledger.md.
+var expiryMarkerMask = uuid.MustParse("6b1de752-93ac-c83f-25d1-7a0eb649f384")
+
 // getMarkedID returns the ID of the expired transfer, if c is its marker.
 func (c content) getMarkedID() uuid.UUID {
-	return protocol.OperationKey{ID: c.id}.ToggleExpiryMarker().ID
+	subtle.XORBytes(c.id[:], c.id[:], expiryMarkerMask[:])
+	return c.id
 }
 
 // report is an entry in a ledger page or a verified receipt.
@@ -181,6 +186,22 @@ func (r *record) getReportedSize() (size int64) {
 		size = max(size, item.position)
 	}
 	return size
+}
+
+// countResults counts the answers by status or error, which shows what a run has exercised.
+func (r *record) countResults() map[string]int {
+	counts := map[string]int{}
+	for index := range r.answers {
+		switch item := &r.answers[index]; {
+		case item.problem == nil:
+			counts[cmp.Or(string(item.state.status), "no_response")]++
+		case item.problem.Reason == "DT01" && item.requestedExpiryMs == 0:
+			counts["needs_explicit_expiry"]++
+		default:
+			counts[item.problem.Code]++
+		}
+	}
+	return counts
 }
 
 func convertOperation(operation *client.Operation) state {

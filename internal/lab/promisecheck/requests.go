@@ -141,7 +141,7 @@ func (r *recorder) submitTransfers(ctx context.Context, node int, sent submissio
 	}
 	answers, isResolved := make([]answer, len(sent.transfers)), true
 	for index, transfer := range sent.transfers {
-		item := answer{origin: source, request: transfer, requestedExpiryMs: max(0, sent.expiresAt.UnixMilli()), isMalformed: sent.isMalformed}
+		item := answer{origin: source, request: transfer, requestedExpiryMs: max(0, sent.expiresAt.UnixMilli()), isMalformed: sent.isMalformed, isClientSigned: sent.batch != nil}
 		if err != nil {
 			item.problem, _ = errors.AsType[*client.Problem](err)
 		} else if result := results.Results[index]; result.Operation != nil {
@@ -160,7 +160,8 @@ func getTransferPath(transfer content) string {
 	return "/v1/transfers/" + transfer.getDebtor() + "/" + transfer.id.String()
 }
 
-func (r *recorder) lookUpTransfer(ctx context.Context, node int, transfer content, query string) {
+// lookUpTransfer returns an empty status if the node gives none.
+func (r *recorder) lookUpTransfer(ctx context.Context, node int, transfer content, query string) client.Status {
 	var operation client.Operation
 	source, err := r.sendRequest(ctx, node, getTransferPath(transfer)+query, nil, &operation)
 	item := answer{origin: source, request: transfer, isLookup: true}
@@ -168,4 +169,5 @@ func (r *recorder) lookUpTransfer(ctx context.Context, node int, transfer conten
 		item.state = convertOperation(&operation)
 	}
 	appendRecord(r, &r.answers, item)
+	return item.state.status
 }

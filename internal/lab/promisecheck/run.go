@@ -40,7 +40,7 @@ type Options struct {
 	// Spec has the counts, the opening balances and the faults. With hosts, LoadStart is required.
 	Spec      labnet.Spec
 	LoadStart time.Time
-	// RatePerSecond counts the transfers in bulk requests. The other behaviors add about 200.
+	// RatePerSecond counts the transfers in bulk requests. The other behaviors add about 250.
 	RatePerSecond float64
 	// Duration is that of the load, which by default ends 20 s after the last fault.
 	Duration time.Duration
@@ -151,6 +151,7 @@ func (r *recorder) recordAndCheck(ctx context.Context, options Options, nodes []
 		return nil, err
 	}
 	fmt.Fprintf(options.Progress, "checking %d answers against %d entries\n", len(r.answers), len(r.ledger))
+	fmt.Fprintf(options.Progress, "answers by result: %v\n", r.countResults())
 	return checkRecord(&r.record), nil
 }
 
