@@ -20,8 +20,8 @@ schedule could bring a node back with an old disk.
 | `stall` | Without a quorum no new checkpoint appears, and after 30 s new transfers are refused. | Promise 5 |
 | `recovery` | Finality resumes, nodes and streams catch up, and each expiry has its event. | Promise 5, API |
 | `acknowledged` | An acknowledged transfer is never unknown, and completes with no further submission. | Guarantees |
-| `exactly-once` | One entry per ID; a refusal consumes no ID; a conflict has a cause; a repeat is not refused. | Submission |
-| `expiry` | An expired attempt never executes, and only a later explicit expiry starts another. | Submission |
+| `exactly-once` | One entry and at most one marker per ID; a refusal consumes no ID; a conflict has a cause; a repeat is not refused. | Submission |
+| `expiry` | An expired attempt never executes, and only a later explicit expiry starts another, also after a lost disk. If the node signed it, it has a final marker that follows its expiry. | Submission |
 | `freshness` | A current checkpoint is at most 12 s old and follows a restart or pause; a 404 is true of its checkpoint. | Guarantees |
 | `balances` | Balances and statement pages equal the replay at their checkpoint. | API |
 | `events` | Final events come in order, once and without gaps, with a cursor that moves between nodes. | API |
@@ -29,8 +29,8 @@ schedule could bring a node back with an old disk.
 | `memos` | Only the two members' nodes show a memo, and unchanged. | Privacy |
 | `errors` | Refusals are retryable, an inexact amount is refused, valid requests are not, and no node exits. | API |
 
-Promised but not covered: latency, exchanges, issuance, governance, payment files, retention, disk errors, and repeats
-beyond the duplicate window.
+Promised but not covered: latency, exchanges, issuance, governance, payment files, retention, disk errors, a host
+suspend, an old vote log that only a relay exposes, and repeats beyond the duplicate window. Those have their own tests.
 
 ## Design
 
@@ -44,7 +44,7 @@ beyond the duplicate window.
 
 ## Can it fail?
 
-The unit test plants 48 faults in a correct record, at least one per verdict. A temporary build with three defects in
+The unit test plants 57 faults in a correct record, at least one per verdict. A temporary build with three defects in
 the node was also caught within 15 s of load on 7 nodes:
 
 | Defect | Violations |
@@ -52,6 +52,12 @@ the node was also caught within 15 s of load on 7 nodes:
 | No reversal events | `tentative`: 9,753 |
 | The tentative balance given as final | `balances`: 235 |
 | No duplicate check, which also crashed three nodes | `exactly-once`: 36; `errors`: 3; `acknowledged`: 3,171; `recovery`: 7 |
+
+When expiry markers were added, the check was only made to tolerate them. It could not have found the defect that they fix:
+every repeat of an expired transfer kept its explicit expiry, and none came more than seconds after the first answer. A new
+client repeats 50 terminal transfers per second without `expires_at`, at once and at a random time before the end of the load.
+It also shifts the other clients' random streams, so a seed gives other traffic than in the first runs below. With the
+node's marker look-up removed, 36 s of load with one wipe gave 30 violations of `expiry`.
 
 ## Runs
 
@@ -92,4 +98,10 @@ because their numbers would restart. They derive from the slot, so they keep inc
 | a48aa99: a member with a lost vote log recovers, and then declares readiness | **No.** The recovery is tested more strictly, but the only test that `ready` is refused went with the old message. The command's refusal is tested again, with a stated signing problem. `TestSigningProblemNamesItsCause` covers that a ready node reports its pending recovery as that problem. |
 | 103b04d: the committee change is planned with at least 8 nodes | Yes. The scenario needs two committees of 4, and its refusal of fewer nodes is now tested. |
 | 1f008b6, 86f2a9b | Yes. They only add cases. |
+| bede580: the promise check accepts expiry markers | **No.** Markers were exempt from "one entry per ID", and no check required one or limited its time or outcome. The new exemption for `DT01` had no planted fault and no request that reached it. The marker's ID came from the node's code. All of that is now checked, with the mask from the manual and 7 more planted faults. |
+| bede580: `TestExpiryNeedsACheckpointAndSurvivesRestarts`, and the API, command and outbox tests of expiries | Yes. The ledger is still compared exactly, now with one marker per expired ID. The others finalize the marker first, which moves the expected slots by one. |
+| c3f9ee4: a marker has no memo | Yes. Only an ID that the ledger holds as a marker is affected, and a memo on it is a violation. |
+| b108ea5: an exact quorum replies after 2 s, not at once | **No**, although the new expectation is right: the node now waits for signers that may be connecting. No test limited that wait when they never connect. One does now, and passes. |
+| c8de8c5: the admission model passes finality lag and queueing delay | Yes. The earlier models, limits and durations are unchanged. It adds stalls of 8 s that must not be refused, one of 12 s that must, and saturation. The model supplies the saturation signal itself, so only `overload` tests its measurement. |
+| 5967050, aa428a1, 8da7b81, 80a0034, b4a7de5, b874d94 | Yes. They only add cases. |
 | The other changes | Additions, renames, formatting and benchmark variants. |

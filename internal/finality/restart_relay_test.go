@@ -55,4 +55,10 @@ func TestRestartWaitsBrieflyForSilentSignersAndNotForUnreachableOnes(t *testing.
 		unreachable = append(unreachable, signer)
 	}
 	expectEqual(t, "mode with an exact quorum", ModeVoting, restartWithQuorumOfReplies(t, connectionDelay, unreachable...).GetStatus().Mode)
+
+	d = restartWithQuorumOfReplies(t, 0, unreachable...)
+	for range 2 {
+		d.advance(requestRetryInterval)
+	}
+	expectEqual(t, "mode after the timeout, with an exact quorum before connectionDelay", ModeVoting, d.GetStatus().Mode)
 }
