@@ -24,9 +24,9 @@ type attackRecord struct {
 
 // runAttack runs ten nodes of which three have fault. For the behaviors that need it, every regular
 // view is split, or five plain members are cut off and then fetch history.
-func runAttack(t *testing.T, fault, setting string) attackRecord {
+func runAttack(t *testing.T, seed uint64, fault, setting string) attackRecord {
 	var record attackRecord
-	config := newAttackConfig(1, "wan", fault, 10, 10, 30*time.Second)
+	config := newAttackConfig(seed, "wan", fault, 10, 10, 30*time.Second)
 	config.TransfersPerSecond = 20
 	switch setting {
 	case "split views":
@@ -113,13 +113,20 @@ func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 	for _, behavior := range liar.Behaviors {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
-			effect := attackEffects[behavior]
-			attacked, control := runAttack(t, behavior, effect.setting), runAttack(t, effect.control, effect.setting)
-			if actual, baseline := effect.count(attacked), effect.count(control); actual <= baseline {
-				t.Errorf("the attack's count is %d, expected more than the %d of %s", actual, baseline, effect.control)
+			effect, seedCount := attackEffects[behavior], uint64(1)
+			if behavior == "late-branch" {
+				seedCount = 4 // In about one run of ten, the liars fail no view for long enough to reorder more.
 			}
-			if latency := attacked.GetLatency(1000, 0, forever); effect.setting != "catch-up" && latency > 12*time.Second {
-				t.Errorf("a transfer took %s of simulated time, expected at most 12 s", latency)
+			var actual, baseline int64
+			for seed := uint64(1); seed <= seedCount; seed++ {
+				attacked, control := runAttack(t, seed, behavior, effect.setting), runAttack(t, seed, effect.control, effect.setting)
+				actual, baseline = actual+effect.count(attacked), baseline+effect.count(control)
+				if latency := attacked.GetLatency(1000, 0, forever); effect.setting != "catch-up" && latency > 12*time.Second {
+					t.Errorf("a transfer took %s of simulated time with seed %d, expected at most 12 s", latency, seed)
+				}
+			}
+			if actual <= baseline {
+				t.Errorf("the attack's count is %d, expected more than the %d of %s", actual, baseline, effect.control)
 			}
 		})
 	}
