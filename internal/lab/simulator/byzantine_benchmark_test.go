@@ -51,6 +51,16 @@ func newAttackConfig(seed uint64, network, fault string, producerCount, signerCo
 	return config
 }
 
+// scaleToFullRate gives the blocks of a "mixed" attack the sizes that they have at 8,000 transfers/s.
+func scaleToFullRate(config *Config) {
+	const bytesPerSecond, fullBlockBytes = 8000 * 500, 1_000_000
+	config.OperationSizeBytes = bytesPerSecond / config.TransfersPerSecond
+	lie := Lie{Members: config.Liars, Behaviors: []string{"mixed"}, At: faultStart, MaxFillerCount: fullBlockBytes / config.OperationSizeBytes}
+	if err := config.SetLie(lie); err != nil {
+		panic(err)
+	}
+}
+
 // BenchmarkLatency reports simulated submit-to-final times with 100 signers and 50 producers, over a fault
 // phase of three minutes and its onset. Each iteration is another seed, and the worst one is reported.
 func BenchmarkLatency(b *testing.B) {
@@ -59,7 +69,11 @@ func BenchmarkLatency(b *testing.B) {
 			b.Run(network+"/"+fault, func(b *testing.B) {
 				worst := map[string]float64{}
 				for seed := uint64(1); b.Loop(); seed++ {
-					result, err := Run(newAttackConfig(seed, network, fault, 50, 100, 3*time.Minute))
+					config := newAttackConfig(seed, network, fault, 50, 100, 3*time.Minute)
+					if fault == "mixed" {
+						scaleToFullRate(&config)
+					}
+					result, err := Run(config)
 					if err != nil {
 						b.Fatal(err)
 					}

@@ -80,6 +80,9 @@ func (d *disk) readVoteLog() (records [][]byte, isIntact bool) {
 
 // store indexes a disk for one run of a node. It is a consensus.BlockStore and a catchup.Source.
 type store struct {
+	// operationSizeBytes is Config.OperationSizeBytes.
+	operationSizeBytes int
+
 	disk         *disk
 	blocks       map[protocol.Hash]*protocol.Block
 	certificates map[protocol.View]*protocol.Certificate
@@ -126,7 +129,16 @@ func (s *store) appendItem(item blockItem) {
 	s.indexItem(item)
 }
 
-func (s *store) AddBlock(block *protocol.Block) { s.appendItem(blockItem{block: block}) }
+func (s *store) AddBlock(block *protocol.Block) {
+	// The producer adds a block first, after hashing it. A liar's variants have one operation, and stay small.
+	if s.operationSizeBytes > 0 && block.OperationCount > 1 {
+		block.BodySizeBytes = uint32(min(int(block.OperationCount)*s.operationSizeBytes, maxScaledBlockBytes))
+	}
+	s.appendItem(blockItem{block: block})
+}
+
+// maxScaledBlockBytes is the default of max_block_bytes.
+const maxScaledBlockBytes = 4 << 20
 
 func (s *store) AddRecord(header *protocol.Header, record []byte) {
 	s.appendItem(blockItem{header: header, record: record})

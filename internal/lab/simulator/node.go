@@ -85,6 +85,7 @@ func (n *simulatedNode) startProcess() {
 		n.blocks[block.Hash] = block
 		return block.Hash[:]
 	})
+	p.store.operationSizeBytes = n.OperationSizeBytes
 	p.server = catchup.NewServer(p.store)
 	if err := p.openCore(); err != nil {
 		n.recordFailure(fmt.Errorf("start member %d: %w", n.member, err))

@@ -36,6 +36,9 @@ type Config struct {
 	Duration, RecoveryTimeout time.Duration
 	TransfersPerSecond        int
 	Faults                    []Fault
+	// OperationSizeBytes, if positive, is what each operation adds to its block's size. A low rate then
+	// meets the limits on serving and fetching that the full rate does.
+	OperationSizeBytes int
 
 	// Liars may send anything that they can sign. NewHooks makes them do so, at each of their starts.
 	Liars    []protocol.MemberIndex
