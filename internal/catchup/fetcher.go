@@ -63,6 +63,8 @@ type pendingBlock struct {
 	isInvalid     bool
 	// isVouched is set if a certified block has it in its past: honest signers have validated it.
 	isVouched bool
+	// isBudgeted is set once its producer's backfill budget has paid for it. Retries are then free.
+	isBudgeted bool
 	// sponsor pays if the block turns out to be an equivocation.
 	sponsor protocol.MemberIndex
 	sources []protocol.MemberIndex
@@ -290,6 +292,7 @@ func (f *Fetcher) addBody(now time.Time, from protocol.MemberIndex, entry *pendi
 	if entry.request.attemptCount > 0 && entry.request.peer == from && from != entry.header.Producer {
 		f.peers.getState(from).missCount /= 2 // The producer's copy may be its late broadcast.
 	}
+	f.peers.getState(from).deliveredAt = now
 	f.completeRequest(&entry.request)
 	entry.hasBody = true
 	f.Host.StoreBody(block)

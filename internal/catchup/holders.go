@@ -67,14 +67,19 @@ func (f *Fetcher) findBestHolder(now time.Time, entry *pendingBlock) (best *hold
 	return best
 }
 
+// isOverdue reports whether a request in flight should have been answered. A bulk response may be
+// queued behind others, so it is overdue only if its peer has delivered nothing since the request.
+func (f *Fetcher) isOverdue(now time.Time, state *request) bool {
+	return state.isInFlight && !now.Before(state.overdueAt) && (state.bulkBytes == 0 || !f.peers.getState(state.peer).deliveredAt.After(state.sentAt))
+}
+
 // preemptRequest makes a retry due at once if asking next is better than waiting.
 func (f *Fetcher) preemptRequest(now time.Time, state *request, next *holder) {
 	if state.attemptCount == 0 {
 		return
 	}
-	// A bulk response that is overdue may only be queued behind the others.
 	asked := f.peers.getState(state.peer)
-	if state.isInFlight && state.bulkBytes == 0 && !now.Before(state.overdueAt) {
+	if f.isOverdue(now, state) {
 		asked.recordMiss()
 	} else if state.isInFlight && asked.missCount <= f.peers.getState(next.member).missCount+1 {
 		return

@@ -30,6 +30,8 @@ type peerState struct {
 	backoffUntil time.Time
 	// missCount rises with each recent block that the peer did not send in time, and halves with a delivery.
 	missCount int
+	// deliveredAt is when it last sent the body of a pending block.
+	deliveredAt time.Time
 }
 
 // peerSelector chooses whom to ask.
@@ -76,6 +78,14 @@ func (p *peerSelector) chooseLive(candidates []protocol.MemberIndex) protocol.Me
 			return member
 		}
 	}
+}
+
+// chooseRegionPeer returns a random live member of this node's region, or false if it found none.
+func (p *peerSelector) chooseRegionPeer() (protocol.MemberIndex, bool) {
+	epoch := p.network.GetPeerEpoch()
+	region := epoch.Members[p.self].Region
+	member := p.chooseLive(epoch.GetRegionPeers(region))
+	return member, epoch.Members[member].Region == region && p.isLive(member)
 }
 
 // chooseForAttempt starts with the first source, which is known to have the item. Later attempts

@@ -21,16 +21,20 @@ const (
 	assumedRoundTripTime   = 300 * time.Millisecond
 	maxScaledRoundTripTime = 600 * time.Millisecond
 	pollRetryDelay         = 20 * time.Millisecond
-	pollTimeout            = 200 * time.Millisecond
+	// latePollRetryDelay applies once this node asks holders itself.
+	latePollRetryDelay = 100 * time.Millisecond
+	pollTimeout        = 200 * time.Millisecond
 )
 
 // regionalPoll is the state of the polls for one pending block.
 type regionalPoll struct {
 	// predecessors are the members of the region that come before this node. Nil until computed.
 	predecessors []protocol.MemberIndex
-	lastSlot     protocol.Slot // After it, the block is too old to poll for.
+	lastSlot     protocol.Slot // After it, the block is too old to wait for the seeds.
 	peer         protocol.MemberIndex
 	dueAt        time.Time // Zero before the first poll.
+	sentCount    int
+	retryDelay   time.Duration // From an Unavailable of peer to the next poll.
 }
 
 // getHolderDelay returns how long this node leaves a new holder of entry to its region's seeds.
@@ -53,27 +57,37 @@ func (f *Fetcher) getHolderDelay(now time.Time, entry *pendingBlock, member prot
 	return 0
 }
 
-// pollRegion requests entry from a predecessor if that is due, and reports whether the seeds are
-// still expected to obtain it.
-func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) bool {
-	if entry.poll.lastSlot < f.Network.GetSlotAt(current.now) || !slices.ContainsFunc(entry.holders, func(other holder) bool { return current.now.Before(other.dueAt) }) {
-		return false
+// pollRegion requests entry from a member of the region if that is due, and reports whether the seeds
+// are still expected to obtain it. Polls continue beside the requests to holders, which may all lie.
+func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) (awaitsSeeds bool) {
+	poll, now := &entry.poll, current.now
+	awaitsSeeds = poll.lastSlot >= f.Network.GetSlotAt(now) && slices.ContainsFunc(entry.holders, func(other holder) bool { return now.Before(other.dueAt) })
+	isLate := f.mayBeRare(now, entry) && (poll.sentCount > 0 || entry.request.attemptCount > 1 || f.isOverdue(now, &entry.request))
+	isInGracePeriod := entry.request.attemptCount == 0 && now.Before(entry.request.dueAt)
+	if (!awaitsSeeds && !isLate) || isInGracePeriod || now.Before(poll.dueAt) {
+		return awaitsSeeds
 	}
-	poll := &entry.poll
-	isInGracePeriod := entry.request.attemptCount == 0 && current.now.Before(entry.request.dueAt)
-	if isInGracePeriod || current.now.Before(poll.dueAt) {
-		return true
+	poll.dueAt, poll.retryDelay = now.Add(pollTimeout), latePollRetryDelay
+	if awaitsSeeds {
+		poll.retryDelay = pollRetryDelay
 	}
-	poll.peer = poll.predecessors[f.peers.random.IntN(max(seedCount, len(poll.predecessors)/pollFanOut))]
-	poll.dueAt = current.now.Add(pollTimeout)
+	// Every second poll ignores the order, because the seeds may lie or be the last to obtain the block.
+	if awaitsSeeds && poll.sentCount%2 == 0 {
+		poll.peer = poll.predecessors[f.peers.random.IntN(max(seedCount, len(poll.predecessors)/pollFanOut))]
+	} else if peer, isFound := f.peers.chooseRegionPeer(); isFound {
+		poll.peer = peer
+	} else {
+		return awaitsSeeds
+	}
+	poll.sentCount++
 	f.addToRequest(current, entry, requestKey{peer: poll.peer, isVouched: entry.isVouched})
 	f.requestPastHeaders(current, entry, poll.peer)
-	return true
+	return awaitsSeeds
 }
 
 // handleUnavailable schedules the next poll if peer was the last one polled.
 func (p *regionalPoll) handleUnavailable(now time.Time, peer protocol.MemberIndex) {
 	if !p.dueAt.IsZero() && p.peer == peer {
-		p.dueAt = now.Add(pollRetryDelay)
+		p.dueAt = now.Add(p.retryDelay)
 	}
 }

@@ -37,6 +37,7 @@ const (
 type request struct {
 	dueAt        time.Time // When to send it, or when it times out if it is in flight.
 	overdueAt    time.Time // When another holder may be asked although it is in flight.
+	sentAt       time.Time
 	isInFlight   bool
 	isForHeader  bool
 	peer         protocol.MemberIndex
@@ -210,7 +211,6 @@ func (f *Fetcher) requestBulk(current *pass) {
 		return compareSlots(a, b)
 	})
 	peers := f.peers.listBulkPeers(current.now)
-	producerCount := len(f.Network.GetCurrentEpoch().Producers)
 	for _, entry := range current.bulk {
 		peers = slices.DeleteFunc(peers, func(peer protocol.MemberIndex) bool {
 			state := f.peers.getState(peer)
@@ -226,11 +226,7 @@ func (f *Fetcher) requestBulk(current *pass) {
 			continue
 		}
 		costBytes := max(int(entry.header.BodySizeBytes), minBulkCostBytes)
-		budgetBytes := costBytes * producerCount / backfillProducerCount
-		if !f.mayBeRare(current.now, entry) {
-			budgetBytes *= oldBranchCostFactor
-		}
-		if !entry.isVouched && !f.backfillBudget.trySpend(current.now, entry.header.Producer, budgetBytes) {
+		if !f.trySpendBackfill(current.now, entry) {
 			continue
 		}
 		var peer protocol.MemberIndex
@@ -248,6 +244,21 @@ func (f *Fetcher) requestBulk(current *pass) {
 		entry.request.bulkBytes = costBytes
 		f.sendRequest(current, entry, requestKey{peer: peer, isVouched: entry.isVouched, isBulk: true}, assumedBytesPerSecond/2+state.inFlightBytes)
 	}
+}
+
+// trySpendBackfill reports whether entry may be downloaded. It charges the producer once per block, or
+// peers that never answer would use up the budget for a branch that honest blocks wait for.
+func (f *Fetcher) trySpendBackfill(now time.Time, entry *pendingBlock) bool {
+	if entry.isVouched || entry.isBudgeted {
+		return true
+	}
+	sizeBytes := int(entry.header.BodySizeBytes)
+	if !f.mayBeRare(now, entry) {
+		sizeBytes *= oldBranchCostFactor
+	}
+	budgetBytes := max(sizeBytes, minBulkCostBytes) * len(f.Network.GetCurrentEpoch().Producers) / backfillProducerCount
+	entry.isBudgeted = f.backfillBudget.trySpend(now, entry.header.Producer, budgetBytes)
+	return entry.isBudgeted
 }
 
 // sendRequest adds entry to this pass's request to key.peer, with a timeout for sizeBytes.
@@ -283,7 +294,7 @@ func (f *Fetcher) addToRequest(current *pass, entry *pendingBlock, key requestKe
 func (f *Fetcher) startRequest(now time.Time, state *request, peer protocol.MemberIndex, sizeBytes int) {
 	// Three round trips cover a new connection's handshake.
 	timeout := 100*time.Millisecond + 3*f.peers.getRoundTripTime(peer) + time.Duration(sizeBytes)*time.Second/assumedBytesPerSecond
-	state.isInFlight, state.peer, state.dueAt = true, peer, now.Add(timeout)
+	state.isInFlight, state.peer, state.sentAt, state.dueAt = true, peer, now, now.Add(timeout)
 	state.overdueAt = now.Add(overdueMargin + f.peers.getRoundTripTime(peer) + time.Duration(sizeBytes)*time.Second/overdueBytesPerSecond)
 	state.attemptCount++
 }
