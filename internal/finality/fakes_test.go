@@ -65,6 +65,8 @@ type fakeChain struct {
 	branch byte
 	// isBlocked simulates a missing anchor block.
 	isBlocked bool
+	// nominationHeldSince and evaluationHeldSince are the latest heldSince arguments.
+	nominationHeldSince, evaluationHeldSince time.Time
 }
 
 func (c *fakeChain) SelectCandidate(_ time.Time, anchor protocol.Anchor) (protocol.Checkpoint, bool) {
@@ -74,13 +76,15 @@ func (c *fakeChain) SelectCandidate(_ time.Time, anchor protocol.Anchor) (protoc
 	return c.tree.getCandidate(anchor, c.branch), true
 }
 
-func (c *fakeChain) SelectNomination(now time.Time, anchor protocol.Anchor, _ time.Time) (protocol.Hash, bool) {
+func (c *fakeChain) SelectNomination(now time.Time, anchor protocol.Anchor, heldSince time.Time) (protocol.Hash, bool) {
+	c.nominationHeldSince = heldSince
 	candidate, isSelected := c.SelectCandidate(now, anchor)
 	return candidate.Block, isSelected
 }
 
 func (c *fakeChain) EvaluateNomination(_ time.Time, anchor protocol.Anchor, block protocol.Hash, _ protocol.MemberIndex,
-	_ time.Time) (protocol.Checkpoint, Verdict) {
+	heldSince time.Time) (protocol.Checkpoint, Verdict) {
+	c.evaluationHeldSince = heldSince
 	checkpoint, isKnown := c.tree.checkpoints[block]
 	switch {
 	case c.isBlocked || !isKnown:

@@ -40,10 +40,14 @@ const (
 	tieBreakWindowViewCount = 1024
 	// repeatedFailureViewCount is the greatest distance of two failed views that ask for a long window.
 	repeatedFailureViewCount = 64
-	nominatorCount           = 16
-	regionRelayCount         = 6
-	regionForwarderCount     = 3
-	demotionDuration         = 4 * time.Hour
+	// From a measured Δ of slowNetworkDelayBound on, a signer asks for a long window without any failure,
+	// windowRenewalViewCount views before the current one ends.
+	slowNetworkDelayBound  = 300 * time.Millisecond
+	windowRenewalViewCount = 16
+	nominatorCount         = 16
+	regionRelayCount       = 6
+	regionForwarderCount   = 3
+	demotionDuration       = 4 * time.Hour
 
 	requestRetryInterval   = 500 * time.Millisecond
 	retransmissionInterval = time.Second

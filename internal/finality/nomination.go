@@ -99,12 +99,24 @@ func (m *Machine) selectNominatedCandidate() (protocol.Checkpoint, bool) {
 	return protocol.Checkpoint{}, false
 }
 
+// computeExtraHoldTime returns 3Δ for each of up to two skipped views after anchorView. A block that
+// liars showed to few signers takes about 6Δ to reach all, so after a failure nominators choose an older
+// one. Voters allow twice that on any network, for a nominator that is itself still fetching.
+func (m *Machine) computeExtraHoldTime(anchorView uint64) time.Duration {
+	const maxSkippedCount = 2
+	return 3 * m.delay.getBound() * time.Duration(min(m.view-anchorView-1, maxSkippedCount))
+}
+
 func (m *Machine) nominateBlock(round *nominationRound) {
 	justified, isJustified := m.findJustifiedAnchor(m.anchorView)
 	if !isJustified {
 		return
 	}
-	block, isSelected := m.config.Chain.SelectNomination(m.clock.now, justified.anchor, m.clock.now.Add(-m.delay.getBound()))
+	heldSince := m.clock.now.Add(-m.delay.getBound())
+	if m.delay.isNetworkSlow() { // On a fast one, the older block costs as much as it saves (journal/byzantine-latency.md).
+		heldSince = heldSince.Add(-m.computeExtraHoldTime(m.anchorView))
+	}
+	block, isSelected := m.config.Chain.SelectNomination(m.clock.now, justified.anchor, heldSince)
 	if !isSelected {
 		return
 	}
@@ -136,8 +148,8 @@ func (m *Machine) evaluateNomination(nomination *receivedNomination) {
 		}
 		return
 	}
-	nomination.checkpoint, nomination.verdict = m.config.Chain.EvaluateNomination(m.clock.now, justified.anchor,
-		nomination.Block, nomination.Nominator, m.clock.now.Add(-4*m.delay.getBound()))
+	heldSince := m.clock.now.Add(-4*m.delay.getBound() - 2*m.computeExtraHoldTime(nomination.AnchorView))
+	nomination.checkpoint, nomination.verdict = m.config.Chain.EvaluateNomination(m.clock.now, justified.anchor, nomination.Block, nomination.Nominator, heldSince)
 	if nomination.verdict == VerdictAccepted && !justified.permitsCandidate(nomination.checkpoint) {
 		nomination.verdict = VerdictRejected
 	}

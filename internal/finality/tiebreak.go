@@ -36,6 +36,14 @@ func (m *Machine) requestTieBreak(window tieBreakWindow) {
 	}
 }
 
+// renewWindowIfSlow keeps a long window open on a network whose regular views split even without faults.
+// It neither resends the vote nor waits for the certificate, because the other signers may measure less.
+func (m *Machine) renewWindowIfSlow() {
+	if m.delay.isNetworkSlow() && m.view+windowRenewalViewCount > m.getTieBreakEndView() {
+		m.castVote(protocol.Statement{Kind: protocol.VoteTieBreak, View: m.qualifyView(longWindow.computeEndView(m.view))})
+	}
+}
+
 // recordFailedView notes an own skip vote or a skip certificate for view.
 func (m *Machine) recordFailedView(view uint64) {
 	if previous := m.voter.failedView; view > previous {

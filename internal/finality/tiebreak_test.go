@@ -50,6 +50,37 @@ func TestSignerWaitsForTheTieBreakCertificateThatItRequested(t *testing.T) {
 	expectEqual(t, "view 2 is a tie-break view", true, d.GetStatus().IsTieBreakView)
 }
 
+func TestSlowNetworkRenewsTheLongWindowWithoutAFailure(t *testing.T) {
+	d := newDriver(t, 4)
+	expectVotes(t, "", d.deliverCertificate(newStatement(protocol.VoteFinalize, 1, 1)))
+	d.roundTripTimes = map[protocol.MemberIndex]time.Duration{1: 600 * time.Millisecond, 2: 600 * time.Millisecond, 3: 600 * time.Millisecond}
+	d.advance(delayRefreshInterval)
+	expectVotes(t, "tie_break 0.1024", d.deliverCertificate(newStatement(protocol.VoteFinalize, 2, 1)))
+	// Without the certificate, the next regular vote is not delayed and the request is not repeated.
+	d.chain.isBlocked = false
+	expectVotes(t, "notarize 0.4", d.deliverCertificate(newStatement(protocol.VoteFinalize, 3, 1)))
+	d.chain.isBlocked = true
+	d.deliverCertificate(newStatement(protocol.VoteTieBreak, 1024, 0))
+	expectVotes(t, "", d.deliverCertificate(newStatement(protocol.VoteFinalize, 1007, 1)))
+	expectVotes(t, "tie_break 0.1792", d.deliverCertificate(newStatement(protocol.VoteFinalize, 1008, 1)))
+}
+
+func TestSkippedViewsExtendTheHoldTimeOfNominations(t *testing.T) {
+	// The hold times are in Δ, by the number of skipped views.
+	voterHoldTimes := []time.Duration{4, 10, 16, 16}
+	for delayBound, nominatorHoldTimes := range map[time.Duration][]time.Duration{minDelayBound: {1, 1, 1, 1}, slowNetworkDelayBound: {1, 4, 7, 7}} {
+		d := newDriver(t, 4)
+		d.chain.isBlocked, d.unreachable = false, []protocol.MemberIndex{1, 2, 3} // No nominator outranks member 0.
+		d.delay.measured = delayBound
+		d.deliverCertificate(newStatement(protocol.VoteTieBreak, 1024, 0))
+		for skippedCount, expected := range nominatorHoldTimes {
+			expectEqual(t, "the nominator's hold time", expected*delayBound, d.now.Sub(d.chain.nominationHeldSince))
+			expectEqual(t, "the voter's hold time", voterHoldTimes[skippedCount]*delayBound, d.now.Sub(d.chain.evaluationHeldSince))
+			d.deliverCertificate(newStatement(protocol.VoteSkip, uint64(skippedCount+1), 0))
+		}
+	}
+}
+
 // With 400 signers a certificate has 18 KB, so it must not accompany every copy of 16 nominations.
 func TestTieBreakViewSendsFewCertificatesAndRelays(t *testing.T) {
 	c := newCluster(t, 1, 100, 100)

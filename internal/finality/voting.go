@@ -143,6 +143,7 @@ func (m *Machine) startView() {
 		m.voter.voteDeadline = m.clock.elapsed + m.delay.getBound()/2
 	}
 	m.voter.requestedEndView = 0
+	m.renewWindowIfSlow()
 }
 
 // startTieBreak makes the started view a tie-break view, and restarts its timeout.
