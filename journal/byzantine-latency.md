@@ -138,3 +138,73 @@ In the traces that I read, the tail is a run of lying nominators before they are
 `harsh`, and a run of n has a probability of 3^-n per view. A run of six misses the limit on `harsh`, and a shorter one
 does after the onset's regular timeout. Preferring nominators that have succeeded would only fit these liars, since
 others could succeed first. A fixed nominator would end the runs, but is a leader. I built neither.
+
+## Long stalls under mixed lies on `harsh`
+
+`harsh-byzantine` missed its limit at 400 nodes, twice, from one stall of 15 to 20 s. The simulator's 8.0 s above came from
+one seed with tiny blocks. `OperationSizeBytes` now gives blocks the sizes of 8,000 transfers/s, and `BenchmarkLatency` uses it
+for `mixed`. With it, the first four seeds had finality gaps of 11.0, 4.7, 14.5 and 6.2 s. I did not separate how much of that
+is the sizes and how much the further seeds. Bandwidth and CPU are still unlimited.
+
+While liars withhold their votes, a view needs every honest signer, so the slowest pull decides. The traces showed:
+
+| Cause | Change |
+|---|---|
+| A signer lacked a block for 6 s after the median signer had it. It polled only its seeds, which lied or lacked it too, and stopped when the block was 6 s old. | Every second poll goes to any member of the region. Polls continue, at a lower rate, until the block is 12 s old. |
+| A block over 3 s old is a bulk request. Each silent holder cost its whole timeout, up to 2.6 s, and there are 16 lying producers. | The next holder is asked when the response is overdue, unless the peer has delivered something meanwhile. |
+| An honest producer cited a branch with over 100 old equivocations. Each cost the backfill budget four times the minimum, and again at each retry, so some signers took 20 s. The scaled sizes then exaggerated this 2.4 times; variants now stay small. | One charge per block, and the factor applies to the size, not to the minimum. |
+| The onset cost one or two regular timeouts of 2.5 s before a window opened. | From a Δ of 300 ms on, signers keep a long window open. |
+| Honest nominators failed view after view, by naming a block that others were still pulling, or an old one while they pulled. | After skipped views, nominators hold a block longer, and voters accept older ones. |
+
+100 signers, 50 producers, `mixed`, 60 s, 21 seeds, on a prototype with switches. "Spread" is the 98th percentile of the time
+until the last honest signer accepts an honest block. The figures are means over the seeds, and differences in p99 below
+about 0.5 s are noise.
+
+| Variant | p50 | p99 | Worst p99 | Longest gap | Spread |
+|---|---|---|---|---|---|
+| Before | 3.35 | 8.60 | 16.1 | 6.4 | 3.75 |
+| The prototype | 3.29 | 6.77 | 10.1 | 4.1 | 2.14 |
+| Without continued polls | 3.26 | 7.03 | 9.2 | 4.3 | 2.27 |
+| Without polls of any member while waiting for seeds | 3.24 | 6.95 | 9.3 | 4.3 | 2.32 |
+| Continued polls at the full rate | 3.31 | 7.33 | 9.9 | 4.3 | 2.19 |
+| Without overdue bulk requests | 3.28 | 7.25 | 10.2 | 4.6 | 2.33 |
+| Without the open window | 3.40 | 7.26 | 9.2 | 4.5 | 2.19 |
+| Without the longer hold time | 3.17 | 7.13 | 9.0 | 5.0 | 2.21 |
+| Without ranking producers by their pulled blocks (dropped) | 3.29 | 7.08 | 9.6 | 4.5 | 2.15 |
+| Without a 2 MiB bulk window for holders (dropped) | 3.26 | 6.89 | 10.1 | 4.2 | 2.17 |
+| Chosen: without both dropped changes | 3.26 | 6.86 | 9.9 | 4.0 | 2.18 |
+
+The three changes to pulls overlap, so each alone shows little. The budget matters in few seeds: in the one that showed it,
+the spread was 4.5 s without both parts, 3.0 and 2.9 with one, and 2.2 with both. The open window alone took p99 on `harsh`
+from 4.4 to 3.5 s when healthy (3 seeds, 60 s), and from 5.5 to 4.0 s with `crash` (6 seeds, 40 s).
+
+| Mean p99 on `wan`, 40 s (healthy: 60 s) | Seeds | Before | After |
+|---|---|---|---|
+| Healthy | 4 | 1.49 | 1.52 |
+| `crash` | 7 | 2.23 | 2.21 |
+| `mixed` | 28 | 4.63 (worst 8.3) | 3.97 (worst 5.6) |
+| `partial-delivery` | 28 | 4.17 (worst 6.6) | 3.85 (worst 5.1) |
+| `split-nomination` | 21 | 4.89 (worst 7.6) | 4.86 (worst 7.6) |
+| `stale-nomination` | 7 | 3.92 | 3.75 |
+
+With 16 real processes at 8,000/s on 14 cores of a busy machine, one run each, the lying phase had p99 12.0 s and 12,524
+refusals before, and 6.5 s (6.6 in the worst region) and none after. The driver's lag was higher in the run before (p99
+0.51 against 0.18 s). An earlier run of the old code on 8 cores lacked CPU, and refused 87,711. With 300 plain members added,
+a prototype had p99 5.7 to 8.5 s in 8 simulated seeds of 100 s. The old code had 8.6 and 7.0 s in two, so that size shows no gain
+in p99; its slowest transfer took 17.3 s, against 10.2.
+
+| Also tried | Result |
+|---|---|
+| Parents inherit the seeds of their child, in two forms | No gain in spread. My guess that depth was the cause was wrong again. |
+| Wait 2Δ instead of Δ/2 for a requested tie-break certificate | p99 6.83 against 6.64 (45 signers, 42 seeds) |
+| Join a tie-break request that over a third have made | 6.43 against 6.64, and 3.89 against 4.01 on `wan`: noise |
+| Time out Δ after a quorum of split votes | 6.23 against 6.64 alone, 6.34 against 6.41 with the rest. Liars could shorten every view. |
+| Accept any stale nomination on the voter's own chain | 7.1 against 6.9 (14 seeds, 180 s) |
+| The nominator's longer hold time on `wan` too | `split-nomination` went from p50 1.75 and p99 4.89 to 1.94 and 5.08. |
+
+The new timing failed the check that `late-branch` reorders more than a healthy run: 11 entries against 11. Over 16 seeds
+that comparison failed once with the old code and three times with a late prototype, so it now sums seeds 1 to 4.
+
+What remains: runs of lying nominators, at 1.7 s each, and pulls of about 2 s, which is close to their two round trips. Liars
+could also feed one honest producer a large old branch slowly, which the others then fetch at the budget's rate. No lab
+behavior does that.
