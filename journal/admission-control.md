@@ -61,6 +61,24 @@ the tail worse: the tail belongs to the largest member, whose own lag then adds 
 kept. An earlier attempt held bulk requests for up to 2 s while the node's newest block was late; at 64,000/s on 14 cores it
 took p99 from 39 to 27 s, and was dropped too.
 
+The first window ended after 10 s of timely blocks. Longer runs, with 10 million accounts, then had spikes, and shortening
+the window made them more frequent. The logs showed why: a window that works makes blocks timely, so it switched itself off, and the
+whole overload came in again. These runs took 60 s, two at a time, on a machine whose capacity varied with other work, down
+to 12,000/s. So the offered rate was two to four times the capacity.
+
+| Window | p99 at the onset, s | p99 afterwards, s | Final/s |
+|---|---|---|---|
+| 3 s, ending after 10 s | 17.4, 9.9, 10.2 | 18.2, 13.3, 7.8 | 19,400 to 21,100 |
+| 2 s, ending after 10 s | 10.0, 10.1, 10.5 | 15.3, 9.7, 10.7 | 18,900 to 20,700 |
+| 1.5 s, ending after 10 s | 10.5, 9.1, 13.4 | 10.4, 15.9, 14.5 | 19,600 to 21,100 |
+| 3 s, ending after 60 s | 19.0, 30.5 | 12.9, 7.7 | 18,100 to 19,000 |
+| 2 s, ending after 60 s | 10.8, 12.0 | 6.3, 5.6 | 17,600 to 18,900 |
+| **2 s, rising to 5 s over 30 s** | 26.7, 11.8, 10.1, 10.9, 10.8, 13.6 | 23.0, 8.1, 7.2, 9.6, 12.5, 10.3 | 12,400 to 18,200 |
+
+The last row ran when the machine was slowest, so the table does not rank it; docs/performance.md has it on an idle machine. I
+chose it over a fixed minute, which only postpones the second onset, and during which a latency above 2 s from another cause
+would keep causing refusals.
+
 ## A stall is not an overload
 
 `harsh-byzantine` on 16 nodes had a p99 of 9.85 s, but 2,002 refusals: to the delay check, a finality stall of 6 s looks like

@@ -31,8 +31,10 @@ const (
 	minSaturationDelay = 100 * time.Millisecond
 	saturationHoldTime = 10 * time.Second
 	// Once saturation has caused a refusal, the backlog may take saturatedDrainTime + 2 round trips at
-	// the mean completion rate of meanBucketCount buckets.
-	saturatedDrainTime = 3 * time.Second
+	// the mean completion rate of meanBucketCount buckets. While blocks are timely, that time rises to
+	// baseMaxDrainTime within relaxationTime. A sudden end would let the whole overload in again.
+	saturatedDrainTime = 2 * time.Second
+	relaxationTime     = 30 * time.Second
 	meanBucketCount    = 24
 	// Without saturation, a finality lag beyond normalFinalityLag is a stall, which refusals do not
 	// shorten. It extends the limits by at most maxStallAllowance.
@@ -65,8 +67,8 @@ type backlog struct {
 	completions     [bucketCount]int
 	bucketStartTime time.Time
 
-	saturatedUntil time.Time
-	// isThrottled is set from a refusal during saturation until the saturation ends.
+	lastQueueingTime time.Time // When the queueing delay was last at minSaturationDelay.
+	// isThrottled is set from a refusal during saturation until relaxationTime after lastQueueingTime.
 	isThrottled bool
 }
 
@@ -130,17 +132,18 @@ func (b *backlog) checkCapacity(count, sizeBytes int) error {
 // Saturated nodes lose capacity to such a queue, so the limit is then lower until they recover.
 func (b *backlog) checkDelay(now time.Time, delays networkDelays) error {
 	if delays.queueing >= minSaturationDelay {
-		b.saturatedUntil = now.Add(saturationHoldTime)
+		b.lastQueueingTime = now
 	}
-	isSaturated := now.Before(b.saturatedUntil)
-	if b.isThrottled = b.isThrottled && isSaturated; b.count < minRefusalCount {
+	timelyDuration := now.Sub(b.lastQueueingTime)
+	if b.isThrottled = b.isThrottled && timelyDuration < relaxationTime; b.count < minRefusalCount {
 		return nil
 	}
 	b.advanceBuckets(now)
 	switch {
 	case b.isThrottled:
-		return b.checkMeanRate()
-	case !isSaturated:
+		relaxation := timelyDuration / (relaxationTime / (baseMaxDrainTime - saturatedDrainTime))
+		return b.checkMeanRate(saturatedDrainTime + 2*b.roundTripTime + relaxation)
+	case timelyDuration >= saturationHoldTime:
 		return b.checkOverdue(now, min(max(0, delays.finalityLag-normalFinalityLag), maxStallAllowance))
 	}
 	err := b.checkOverdue(now, 0)
@@ -168,12 +171,11 @@ func (b *backlog) checkOverdue(now time.Time, allowance time.Duration) error {
 }
 
 // checkMeanRate admits operations at the rate at which they complete.
-func (b *backlog) checkMeanRate() error {
+func (b *backlog) checkMeanRate(maxDrainTime time.Duration) error {
 	completedCount := 0
 	for _, count := range b.completions[bucketCount-meanBucketCount:] {
 		completedCount += count
 	}
-	maxDrainTime := saturatedDrainTime + 2*b.roundTripTime
 	if b.count <= minRefusalCount+int(time.Duration(completedCount)*maxDrainTime/(meanBucketCount*bucketDuration)) {
 		return nil
 	}

@@ -131,13 +131,13 @@ func TestThrottlingEndsWithTheSaturation(t *testing.T) {
 	for overdue.count > 0 {
 		measured.removeOperation(overdue, 0)
 	}
-	now = now.Add(saturationHoldTime - time.Second)
+	now = now.Add(relaxationTime - time.Second)
 	addOperations()
 	if measured.checkDelay(now, networkDelays{}) == nil {
-		t.Error("expected a refusal before the hold time ends, although nothing is overdue")
+		t.Error("expected a refusal before relaxationTime ends, although nothing is overdue")
 	}
 	if err := measured.checkDelay(now.Add(time.Second), networkDelays{}); err != nil {
-		t.Errorf("expected no refusal after the hold time, actual %v", err)
+		t.Errorf("expected no refusal after relaxationTime, actual %v", err)
 	}
 }
 
