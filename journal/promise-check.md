@@ -81,6 +81,48 @@ and old disks. Each lasts 0.5 to 14 s, with 0.5 to 6 s between them.
 None of the 4.5 million answers violated a promise. One wrong guess: that a cursor would skip expiry events after a wipe,
 because their numbers would restart. They derive from the slot, so they keep increasing.
 
+### With expiry markers
+
+These ran on 4 shared cores at 1,000/s in bulk, on bd7afb2 with the extended check. No promise was violated.
+
+| Nodes | Seed | Load | Faults | Answers | Entries |
+|---|---|---|---|---|---|
+| 10, as five `host` processes | 3 | 155 s | A liar, a wipe, an old disk, a split of 43 s that ends with the kill of all; merge depth 30 s | 381,949 | 135,849 |
+| 7 | 8 | 410 s | A liar, a split of 340 s, which exceeds the default lifetime, with restarts during and after it, then a wipe | 1,498,995 | 92,825 |
+| 7 | 9 | 187 s | Random, with six wipes and an old disk; merge depth 20 s | 398,016 | 187,004 |
+| 7 | 10 | 185 s | Random, with four wipes and four old disks; merge depth 20 s | 388,292 | 190,787 |
+
+### The release, on separate machines
+
+Commit 53a4b1c, 50 nodes that all sign and produce, on 15 virtual machines of 4 cores, and a driver on another. The network had
+the round trips of `wan`, and 1% loss between five of the ten pairs of regions. Each run had 100,000 accounts and 250 s of load
+at 4,000/s in bulk, and was made once. Power losses dropped unsynced writes. They and the partitions were applied from outside; the
+power losses and the long splits were also in the schedule, up to 5 s later, so that `stall` and `freshness` knew of them.
+
+| | Seed 11 | Seed 12 |
+|---|---|---|
+| Liars (`mixed`) | 12 from 45 s | 10 from 3 s |
+| Power loss of 16 nodes | 19 to 37 s | 67 to 86 s, including one just after its start from a snapshot |
+| Pause | 3 nodes for 10 s | 5 nodes for 12 s |
+| Wiped disks | 2, which replayed | 3, which started from a snapshot (merge depth 30 s); three liars sent false chunks |
+| Old disks | 2, aged 200 s | 1 aged 33 s, 2 aged 188 s |
+| Short network faults | One region cut off for 15 s | One region's outgoing packets lost for 12 s; 5% loss between two regions for 70 s |
+| Split without a quorum | 20/30 for 47 s | 20/20/10 for 54 s |
+| Power loss of all | 12 s, starting 19 s after the split ended | 13 s, starting during the split |
+| Kills | 3 nodes for 7 s | 4 nodes for 8 s |
+| Answers; entries | 1,790,325; 721,432 | 1,841,435; 727,456 |
+| `expired` answers; repeats refused with `DT01` after a lost disk | 10,925; 50 | 10,716; 51 |
+| Refused as `overloaded`; `stalled`; `syncing` | 389,911; 223,415; 84,386 | 382,495; 177,170; 101,759 |
+| All nodes `ready` after power returned | 9 s | 6 s |
+| Verdicts | All 16 exercised and held | All 16 exercised and held |
+
+The refusals include the clients' repeats. The driver cannot see a remote node's exit, so the hosts' output was read: it reports
+none, and no node logged an error.
+
+**Open: catching up after a pause is sometimes slow.** Five of the eight paused nodes were `ready` within 2 s of resuming. The
+others took 8, 19 and 27 s, the last with a split starting after 15 s, while a wiped node replayed everything in 5 s. They reported
+`syncing` meanwhile, so it cost time and no answer. The logs do not show the cause. Requests to liars that stall them are a guess.
+
 ## Review of changed fault tests
 
 | Change | As strict as before? |
@@ -104,4 +146,7 @@ because their numbers would restart. They derive from the slot, so they keep inc
 | b108ea5: an exact quorum replies after 2 s, not at once | **No**, although the new expectation is right: the node now waits for signers that may be connecting. No test limited that wait when they never connect. One does now, and passes. |
 | c8de8c5: the admission model passes finality lag and queueing delay | Yes. The earlier models, limits and durations are unchanged. It adds stalls of 8 s that must not be refused, one of 12 s that must, and saturation. The model supplies the saturation signal itself, so only `overload` tests its measurement. |
 | 5967050, aa428a1, 8da7b81, 80a0034, b4a7de5, b874d94 | Yes. They only add cases. |
+| 2496863: the effect of `late-branch` is summed over seeds 1 to 4 | Yes. The 12 s limit and the safety checks now apply to each of four seeds, seed 1 included, and an attack without an effect still fails. The old comparison was unsound: before the node changed, it failed for one of seeds 1 to 12 (a largest reorganization of 8 against 12). It would also fail on 53a4b1c, where seed 1 has 11 against 11 instead of 30 against 11, with the same latency. The sums there are 65 against 45. |
+| 53a4b1c: throttling ends after `relaxationTime`, not `saturationHoldTime` | Yes. Both sides of the new boundary are tested, and the models' limits are unchanged. |
+| 347cc9c, 443e47b, ccd011f | Yes. They add cases, and a benchmark's blocks become larger. |
 | The other changes | Additions, renames, formatting and benchmark variants. |
