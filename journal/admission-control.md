@@ -75,9 +75,13 @@ to 12,000/s. So the offered rate was two to four times the capacity.
 | 2 s, ending after 60 s | 10.8, 12.0 | 6.3, 5.6 | 17,600 to 18,900 |
 | **2 s, rising to 5 s over 30 s** | 26.7, 11.8, 10.1, 10.9, 10.8, 13.6 | 23.0, 8.1, 7.2, 9.6, 12.5, 10.3 | 12,400 to 18,200 |
 
-The last row ran when the machine was slowest, so the table does not rank it; docs/performance.md has it on an idle machine. I
-chose it over a fixed minute, which only postpones the second onset, and during which a latency above 2 s from another cause
-would keep causing refusals.
+The last row ran when the machine was slowest, so the table does not rank it. I chose it over a fixed minute, which only
+postpones the second onset, and during which a latency above 2 s from another cause would keep causing refusals.
+
+Alone on the machine, it had 14.6, 13.0 and 10.8 s at the onset and 12.5, 7.5 and 11.8 s afterwards. But with 10 million accounts
+those cores refused transfers at 22,000/s and sustained 20,000/s, at a p99 of 3.2 s. So the scenario's rate is 40,000/s, which
+docs/performance.md reports. The onset remains at the limit. An earlier first refusal would shorten it, but would also refuse
+during a burst that the nodes can still absorb.
 
 ## A stall is not an overload
 

@@ -156,13 +156,15 @@ there, so it now scales with round trips beyond 300 ms. Scaling it on every netw
 
 Worst region's p99. None had a violation.
 
-| Scenario | Seed 1, 97f7566 | c1507b0 to d808c68 | Seed 3, d407d2d |
-|---|---|---|---|
-| `steady` | 1.39 | 1.37 | 1.34 |
-| `crash` | 2.79 | 2.12 | 2.44 |
-| `byzantine` | 5.04 | 4.98 | 4.53 |
+| Scenario | Seed 1, 97f7566 | c1507b0 to d808c68 | Seed 3, d407d2d | Seed 1, 53a4b1c |
+|---|---|---|---|---|
+| `steady` | 1.39 | 1.37 | 1.34 | 1.41 |
+| `crash` | 2.79 | 2.12 | 2.44 | 2.94 |
+| `byzantine` | 5.04 | 4.98 | 4.53 | 3.71 |
 
-`max-size`, `large-signers`, `partition-region`, `power-loss` and `harsh-byzantine` ran between the same commits. The reports of
+In the last `crash`, the first 30 s set the figure: its later 10 s intervals were at most 2.23.
+
+`max-size`, `large-signers`, `partition-region`, `power-loss` and `harsh-byzantine` ran between 97f7566 and d407d2d. The reports of
 `power-loss` and of the second `harsh-byzantine` were read on the console and not kept. **A run with 1,000 nodes was started, but its
 report was lost unread**, and the machine time allotted to these measurements was then used up. Copy each report off the
 machines before starting anything else.

@@ -38,4 +38,15 @@ The first three were separated only by profiles on a busy machine, in CPU second
 | Profile-guided optimization | Not tried. It recompiles every dependency for each command, which would slow the first `go run` and the tests. |
 | Another HTTP/2 server | Not tried. It is the only large item left, but would replace a well-kept library on the port that takes payments. |
 
-**The limit is still missed, by 7 to 12%.**
+## Against the baseline commit
+
+The same method, with `--broadcast-mode tree` for the baseline, whose driver has no lead-in.
+
+| Figure | 8055a27 | 53a4b1c |
+|---|---|---|
+| CPU on `lan`, µs | 58.7, 57.2, 59.0 | 42.6, 40.6, 43.3 |
+| CPU on `wan`, µs | 70.3, 62.8, 61.4 | 50.2, 49.1, 48.0 |
+| p99 on `wan`, s | 1.26, 1.18, 1.21 | 1.17, 1.18, 1.19 |
+| Resident memory on `lan`, MiB | 365 to 367 | 420 to 422 |
+
+**The limit is still missed, by 2 to 8%.**
