@@ -169,6 +169,22 @@ In the last `crash`, the first 30 s set the figure: its later 10 s intervals wer
 report was lost unread**, and the machine time allotted to these measurements was then used up. Copy each report off the
 machines before starting anything else.
 
+## The release on one machine
+
+Several scenarios last ran on separate machines before the final changes to admission control, block pulls and tie-break windows.
+They were repeated once on 53a4b1c, with 16 nodes on one machine and no violation. Times are in seconds.
+
+| Scenario | Result |
+|---|---|
+| `partition-region --recovery 190s`, files in memory | Caught up in 20.7; others' p99 1.43 |
+| `partition-split --recovery 130s` | Finality in 2.3; latency normal in 10 |
+| `partition-split-roles --recovery 130s` | Finality in 0.9; latency normal in 10 |
+| `late-branch` | p99 4.66; 30,156 entries reordered |
+| `wide`, 50 nodes at 2,000/s for 90 s | p99 4.23; no red block |
+
+Before that, two short `partition-split` runs and one `power-loss` run shared the machine with overload experiments. The driver fell
+4 to 9 s behind its schedule, and both splits missed a limit. Do not run two benchmarks at once when either saturates its cores.
+
 ## A false alarm
 
 One run reported thousands of divergences. Its drain had outlasted its time slot, and the checker had read the ledger of the
