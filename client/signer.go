@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/api/operationbuilder"
-	"github.com/lindqvist-cooperative/ledger/internal/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 )
 
 // batchOverheadBytes bounds a batch's key, reference, operation count and signature.

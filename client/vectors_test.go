@@ -7,8 +7,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/lindqvist-cooperative/ledger/internal/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 

@@ -10,8 +10,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/receiptbuilder"
 )
 
 // The values of Entry.Status.

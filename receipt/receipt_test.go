@@ -13,13 +13,13 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 	"github.com/transparency-dev/merkle/testonly"
 
-	"github.com/lindqvist-cooperative/ledger/internal/governance"
-	"github.com/lindqvist-cooperative/ledger/internal/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/ledger/chaintest"
-	"github.com/lindqvist-cooperative/ledger/internal/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/receipt"
 )
 

@@ -1,4 +1,4 @@
-/* The vote, restart and epoch rules of internal/finality. Run it with spec/check.
+/* The vote, restart and epoch rules of internal/core/finality. Run it with spec/check.
 
    Four signers: three honest processes and a Byzantine one that has cast every possible vote, so two
    honest votes are a certificate. A certificate can reach any signer at any time, and a signer learns

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 func TestMain(m *testing.M) { devnettest.RunMain(m, main) }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/operatorcommands"
 )
 
 func main() {

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/promisecheck"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 func TestPromisesHoldWithAnOldDisk(t *testing.T) {

@@ -14,11 +14,11 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/receipt"
 )
 

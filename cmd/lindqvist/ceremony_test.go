@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/config"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 func readFile(t *testing.T, elements ...string) []byte {

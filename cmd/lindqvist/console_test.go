@@ -14,7 +14,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 // browser is one tab of a headless Chromium.

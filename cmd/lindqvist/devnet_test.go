@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 const runningText = "Press Ctrl-C"

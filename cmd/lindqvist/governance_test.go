@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/config"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
-	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 const oldTransferID = "8a562c67-ca16-48ba-b074-65581be6f011"

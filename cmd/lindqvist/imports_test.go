@@ -2,7 +2,6 @@ package main
 
 import (
 	"os/exec"
-	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -13,32 +12,28 @@ const (
 	internalPrefix = modulePrefix + "internal/"
 )
 
-// layers lists the packages from the lowest layer to the highest. A package is in the layer of its
-// longest listed prefix, and may import only its own layer and lower ones.
-var layers = [][]string{
-	{"codec", "protocol", "csvtable", "iso20022", "memo", "api/operationbuilder"}, // Formats.
-	{"dag", "finality", "governance", "ledger", "catchup", "submission"},          // State machines.
-	{"consensus", "receiptbuilder"},                                               // Their composition.
-	{"storage", "transport", "broadcast", "backup"},                               // Disk and network.
-	{"snapshot", "submission/outbox"},                                             // Services.
-	{"client", "receipt", "audit", "paymentfile", "governance/administration"},    // Client side.
-	{"api", "console"},               // HTTP.
-	{"node"},                         // The running node.
-	{"config", "ceremony", "devnet"}, // Its files.
-	{"cli"},                          // Commands.
-	{"lab", "cmd", "faulttest", "compatibility"}, // Programs and system tests.
-}
+// layers lists the first directories of the packages, from the lowest layer to the highest. A package
+// may import only its own layer and lower ones.
+var layers = []string{"protocol", "core", "replica", "platform", "receipt", "client", "server", "tools", "lab", "cmd"}
 
 func getLayer(t *testing.T, importPath string) int {
 	t.Helper()
-	name := strings.TrimPrefix(strings.TrimPrefix(importPath, internalPrefix), modulePrefix)
-	for ; name != "."; name = path.Dir(name) {
-		if layer := slices.IndexFunc(layers, func(names []string) bool { return slices.Contains(names, name) }); layer >= 0 {
-			return layer
+	directory, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(importPath, internalPrefix), modulePrefix), "/")
+	layer := slices.Index(layers, directory)
+	if layer < 0 {
+		t.Fatalf("%s is in no layer", importPath)
+	}
+	return layer
+}
+
+func TestPublicPackagesDependOnlyOnProtocolAndCore(t *testing.T) {
+	for _, name := range []string{"client", "receipt"} {
+		for _, dependency := range listFields(t, `{{join .Deps " "}}`, modulePrefix+name) {
+			if strings.HasPrefix(dependency, internalPrefix) && getLayer(t, dependency) > slices.Index(layers, "core") {
+				t.Errorf("%s depends on %s", name, dependency)
+			}
 		}
 	}
-	t.Fatalf("%s is in no layer", importPath)
-	return 0
 }
 
 func TestImportsPointToLowerLayers(t *testing.T) {
@@ -72,7 +67,7 @@ func TestLabIsNotLinked(t *testing.T) {
 
 func TestDeterministicPackagesImportNoSystemAccess(t *testing.T) {
 	for _, name := range []string{"dag", "finality", "ledger", "consensus", "catchup", "governance", "submission"} {
-		for _, imported := range listFields(t, `{{join .Imports " "}}`, internalPrefix+name) {
+		for _, imported := range listFields(t, `{{join .Imports " "}}`, internalPrefix+"core/"+name) {
 			root, _, _ := strings.Cut(imported, "/")
 			if slices.Contains([]string{"net", "os", "sync", "syscall"}, root) || imported == "crypto/rand" {
 				t.Errorf("%s imports %s", name, imported)

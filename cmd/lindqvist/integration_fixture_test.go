@@ -13,9 +13,9 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/config"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 var wait = client.Options{Wait: true}

@@ -18,9 +18,9 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/config"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/receipt"
 )
 
@@ -136,7 +136,7 @@ func (c *cluster) testMoney(t *testing.T) {
 
 func (c *cluster) testPacs008(t *testing.T) {
 	output := c.runScript(t, 0, `
-		sed 's/KWD/EUR/; s/1\.005/1.05/; s|<ClrSysMmbId>.*</ClrSysMmbId>|<BICFI>LAACBRL0</BICFI>|' "$SOURCE/internal/iso20022/testdata/payroll.xml" > wrong.xml
+		sed 's/KWD/EUR/; s/1\.005/1.05/; s|<ClrSysMmbId>.*</ClrSysMmbId>|<BICFI>LAACBRL0</BICFI>|' "$SOURCE/internal/protocol/iso20022/testdata/payroll.xml" > wrong.xml
 		lindqvist transfer --file wrong.xml --report status.xml || cat status.xml
 		sed 's/34.955/35.00/' wrong.xml > payments.xml
 		lindqvist transfer --file payments.xml --credit-account absent --report status.xml || cat status.xml

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lindqvist-cooperative/ledger/internal/cli/clientcommands"
-	"github.com/lindqvist-cooperative/ledger/internal/cli/governancecommands"
-	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/clientcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/governancecommands"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/operatorcommands"
 )
 
 func main() {

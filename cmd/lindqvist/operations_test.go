@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 // startSmallDevnet starts four nodes, and returns their directory and the devnet's output.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet/devnettest"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 func TestAdmittedMemberStartsFromASnapshotOfALaterEpoch(t *testing.T) {

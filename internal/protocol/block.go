@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
-	"github.com/lindqvist-cooperative/ledger/internal/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 // Block is a header with the body that it commits to. The body is the concatenation of the batches.

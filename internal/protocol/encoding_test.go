@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lindqvist-cooperative/ledger/internal/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 

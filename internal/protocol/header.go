@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lindqvist-cooperative/ledger/internal/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 // Anchor names a notarized block and the view that notarized it.

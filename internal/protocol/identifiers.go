@@ -10,7 +10,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/lindqvist-cooperative/ledger/internal/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 // Hash is a SHA-256 digest. Its text form is hexadecimal.

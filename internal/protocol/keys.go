@@ -6,7 +6,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"github.com/lindqvist-cooperative/ledger/internal/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 // PublicKey is an Ed25519 public key, or an X25519 public key in MemberKeys.Memo.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"github.com/lindqvist-cooperative/ledger/internal/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 // MessageType is the first byte of a frame between peers.

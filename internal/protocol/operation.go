@@ -5,7 +5,7 @@ import (
 	"crypto/subtle"
 	"math"
 
-	"github.com/lindqvist-cooperative/ledger/internal/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 // OperationKind selects which fields of an Operation apply. The others are zero.

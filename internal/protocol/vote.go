@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"github.com/lindqvist-cooperative/ledger/internal/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 // Checkpoint names a block and the result of executing the order up to and including it.

@@ -15,10 +15,10 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/history"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 // defects are the ways in which a fakeCluster departs from a healthy one.

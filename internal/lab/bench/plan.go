@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 const (

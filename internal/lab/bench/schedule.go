@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 // The four members are all signers. The first three send and serve, and the last joins.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
-	"github.com/lindqvist-cooperative/ledger/internal/config"
-	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/operatorcommands"
 )
 
 // verdictError ends a benchmark that ran to completion with an exit code other than that of an error.

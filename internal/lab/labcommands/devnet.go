@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
-	"github.com/lindqvist-cooperative/ledger/internal/config"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/operatorcommands"
 )
 
 // NewDevnetCommand returns the command that runs a devnet with emulated delay, loss and faults.

@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lindqvist-cooperative/ledger/internal/cli/operatorcommands"
-	"github.com/lindqvist-cooperative/ledger/internal/cli/usage"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
-	"github.com/lindqvist-cooperative/ledger/internal/lab/liar"
-	"github.com/lindqvist-cooperative/ledger/internal/node"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/node"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/operatorcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 const (
@@ -44,8 +44,8 @@ func NewNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if lie, isLiar := emulator.FindLie(); isLiar {
-			if config.Hooks, err = buildLiarHooks(config, self, lie); err != nil {
+		if lie, isByzantine := emulator.FindLie(); isByzantine {
+			if config.Hooks, err = buildByzantineHooks(config, self, lie); err != nil {
 				return err
 			}
 		}
@@ -59,17 +59,17 @@ func NewNodeCommand() *cobra.Command {
 	return command
 }
 
-// buildLiarHooks is the one place where a node becomes a liar: it turns lie.Behaviors and
+// buildByzantineHooks is the one place where a node becomes a liar: it turns lie.Behaviors and
 // lie.GetStartTime into the WrapMachine and WrapSend hooks.
-func buildLiarHooks(config *node.Config, self protocol.MemberIndex, lie labnet.Lie) (node.Hooks, error) {
+func buildByzantineHooks(config *node.Config, self protocol.MemberIndex, lie labnet.Lie) (node.Hooks, error) {
 	if config.Keys.Payment == nil {
 		return node.Hooks{}, fmt.Errorf("%s cannot lie without its payment key", config.Member)
 	}
-	liarConfig := liar.Config{Self: self, Behaviors: lie.Behaviors, GetStartTime: lie.GetStartTime, Seed: mixedLieSeed, PaymentSigner: protocol.NewSigner(*config.Keys.Payment)}
+	byzantineConfig := byzantine.Config{Self: self, Behaviors: lie.Behaviors, GetStartTime: lie.GetStartTime, Seed: mixedLieSeed, PaymentSigner: protocol.NewSigner(*config.Keys.Payment)}
 	for _, member := range lie.Members {
-		liarConfig.Liars = append(liarConfig.Liars, protocol.MemberIndex(member))
+		byzantineConfig.Liars = append(byzantineConfig.Liars, protocol.MemberIndex(member))
 	}
-	lyingNode, err := liar.New(liarConfig)
+	lyingNode, err := byzantine.New(byzantineConfig)
 	return node.Hooks{WrapMachine: lyingNode.WrapMachine, WrapSend: lyingNode.WrapSend}, err
 }
 

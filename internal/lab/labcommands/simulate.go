@@ -30,7 +30,7 @@ func NewSimulateCommand() *cobra.Command {
 				stepCount += result.StepCount
 				transferCount += uint64(len(result.Samples))
 				epochCount += uint64(result.FinalEpoch)
-				if result.HasLiars {
+				if result.HasByzantineMembers {
 					lyingRunCount++
 					lyingEpochCount += uint64(result.FinalEpoch)
 				}

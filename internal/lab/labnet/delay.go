@@ -3,7 +3,7 @@ package labnet
 import (
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 // The emulated networks.

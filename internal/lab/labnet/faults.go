@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/lab/liar"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -105,7 +105,7 @@ func (f Fault) validateFields() error {
 	case (len(f.Behaviors) > 0) != (f.Action == ActionLie):
 		return errors.New("behaviors is only for lie, which requires one or more")
 	}
-	return liar.ValidateBehaviors(f.Behaviors)
+	return byzantine.ValidateBehaviors(f.Behaviors)
 }
 
 func checkMembers(members []int, nodeCount int) error {

@@ -3,8 +3,8 @@ package labnet
 import (
 	"slices"
 
-	"github.com/lindqvist-cooperative/ledger/internal/config"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 // The values of Fault.Action that are governance actions. The benchmark's driver sends them;

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 // Member i accepts peers on firstHostPort + 2i, and serves its API on the next port. These ports

@@ -13,7 +13,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/config"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 )
 
 const (

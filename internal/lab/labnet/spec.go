@@ -10,11 +10,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/broadcast"
-	"github.com/lindqvist-cooperative/ledger/internal/config"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
-	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 // Spec describes a cluster. Zero fields have the defaults of devnet.Layout and of the configuration.

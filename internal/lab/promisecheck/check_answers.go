@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 func (a *answer) hasCode(codes ...string) bool {

@@ -6,7 +6,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 func classifyEntry(item *entry, member string) client.EventType {

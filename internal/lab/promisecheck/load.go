@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 const (

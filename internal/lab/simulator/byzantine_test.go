@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/catchup"
-	"github.com/lindqvist-cooperative/ledger/internal/consensus"
-	"github.com/lindqvist-cooperative/ledger/internal/finality"
-	"github.com/lindqvist-cooperative/ledger/internal/governance"
-	"github.com/lindqvist-cooperative/ledger/internal/lab/liar"
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
@@ -110,7 +110,7 @@ var attackEffects = map[string]attackEffect{
 }
 
 func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
-	for _, behavior := range liar.Behaviors {
+	for _, behavior := range byzantine.Behaviors {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
 			effect, seedCount := attackEffects[behavior], uint64(1)

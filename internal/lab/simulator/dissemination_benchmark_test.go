@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/consensus"
-	"github.com/lindqvist-cooperative/ledger/internal/finality"
-	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 )
 
 func enableRelays(config Config) Config {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )

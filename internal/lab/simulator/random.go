@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/finality/voterelay"
-	"github.com/lindqvist-cooperative/ledger/internal/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )

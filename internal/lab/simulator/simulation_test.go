@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/consensus"
-	"github.com/lindqvist-cooperative/ledger/internal/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 

@@ -3,9 +3,9 @@ package simulator
 import (
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/finality"
-	"github.com/lindqvist-cooperative/ledger/internal/finality/votefilter"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/votefilter"
 )
 
 // VoteFiltering selects how much of the node's inbound path finality messages pass.
@@ -59,7 +59,7 @@ func (p *process) countSignatures(network *protocol.Network, values []protocol.S
 	return errs
 }
 
-func (p *process) filtersVotes() bool { return p.VoteFiltering != VoteFilteringNone && !p.isLiar }
+func (p *process) filtersVotes() bool { return p.VoteFiltering != VoteFilteringNone && !p.isByzantine }
 
 // filterMessage reports whether it took over the delivery of message.
 func (p *process) filterMessage(from protocol.MemberIndex, message protocol.Message) bool {

@@ -1,0 +1,119 @@
+package consensus
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// selectedChain is the node's fork choice: the GHOSTDAG chain to the best block above its anchor.
+type selectedChain struct {
+	final       *dag.Block
+	anchor      protocol.Anchor
+	anchorBlock *dag.Block
+	// isUncertified is set while final comes from a snapshot. The view that finalized it is then unknown,
+	// so a notarization above anchor may be an abandoned one.
+	isUncertified bool
+	// descendants are the blocks with anchorBlock on their chain, itself included.
+	descendants []*dag.Block
+	// blocks is the chain from final, exclusive, to the best descendant.
+	blocks []*dag.Block
+	// acceptedAt has the arrival time of unfinalized blocks. An absent block arrived long ago.
+	acceptedAt map[*dag.Block]time.Time
+
+	// version changes with any of the above, and invalidates what was derived from them.
+	version          uint64
+	candidateVersion uint64
+	candidate        *dag.Block // Nil if there is none with its lead.
+	// retryAt is when a candidate's slot stops being in the future, or zero.
+	retryAt time.Time
+}
+
+func (s *selectedChain) getBest() *dag.Block {
+	if len(s.blocks) == 0 {
+		return s.final
+	}
+	return s.blocks[len(s.blocks)-1]
+}
+
+// getBlocksAbove returns the part of the chain above block, which must be on it.
+func (s *selectedChain) getBlocksAbove(block *dag.Block) []*dag.Block {
+	return s.blocks[block.Height-s.final.Height:]
+}
+
+func (s *selectedChain) containsBlock(block *dag.Block) bool {
+	index := block.Height - s.final.Height - 1
+	return block == s.final || (block.Height > s.final.Height && index < uint64(len(s.blocks)) && s.blocks[index] == block)
+}
+
+func (s *selectedChain) setAnchor(anchor protocol.Anchor, block *dag.Block) {
+	s.anchor, s.anchorBlock = anchor, block
+	s.descendants = append(s.descendants[:0], block)
+	for index := 0; index < len(s.descendants); index++ {
+		s.descendants = append(s.descendants, s.descendants[index].ChainChildren...)
+	}
+	s.setBest(slices.MaxFunc(s.descendants, dag.CompareScore))
+}
+
+func (s *selectedChain) addBlock(now time.Time, block *dag.Block) {
+	s.acceptedAt[block] = now
+	if block.HasOnChain(s.anchorBlock) {
+		s.descendants = append(s.descendants, block)
+		if s.version++; dag.CompareScore(block, s.getBest()) > 0 {
+			s.setBest(block)
+		}
+	}
+}
+
+func (s *selectedChain) setBest(best *dag.Block) {
+	s.version++
+	var branch []*dag.Block
+	fork := best
+	for ; !s.containsBlock(fork); fork = fork.SelectedParent {
+		branch = append(branch, fork)
+	}
+	slices.Reverse(branch)
+	s.blocks = append(s.blocks[:fork.Height-s.final.Height], branch...)
+}
+
+// setFinal moves the base of the chain up to final, which is on the anchor's chain.
+func (s *selectedChain) setFinal(final *dag.Block) {
+	count := int(final.Height - s.final.Height)
+	for _, block := range s.blocks[:count] {
+		delete(s.acceptedAt, block)
+		for _, merged := range block.GetMergeset() {
+			delete(s.acceptedAt, merged)
+		}
+	}
+	s.blocks, s.final, s.isUncertified = slices.Delete(s.blocks, 0, count), final, false
+	s.version++
+}
+
+// getHighestHeld returns the highest block, from the anchor's upward, that was held at heldSince.
+func (s *selectedChain) getHighestHeld(heldSince time.Time) *dag.Block {
+	for _, block := range slices.Backward(s.getBlocksAbove(s.anchorBlock)) {
+		if !s.acceptedAt[block].After(heldSince) {
+			return block
+		}
+	}
+	return s.anchorBlock
+}
+
+// isWithin reports whether the work from base up to its chain descendant block is within limit.
+func isWithin(base, block *dag.Block, limit dag.Totals) bool {
+	work := block.ChainTotals.SubtractTotals(base.ChainTotals)
+	return work.Blocks <= limit.Blocks && work.Bytes <= limit.Bytes && work.Operations <= limit.Operations
+}
+
+// getHighestWithin returns the highest chain block whose work above base is within limit, but at
+// least the first above base if there is one.
+func (s *selectedChain) getHighestWithin(base *dag.Block, limit dag.Totals) *dag.Block {
+	above := s.getBlocksAbove(base)
+	if len(above) == 0 {
+		return base
+	}
+	return above[sort.Search(len(above)-1, func(index int) bool { return !isWithin(base, above[index+1], limit) })]
+}

@@ -1,0 +1,235 @@
+// Package consensus joins the DAG, checkpoint voting, execution, catch-up and block production into
+// one deterministic state machine: events in, an Output out. The node and the simulator run it alike.
+package consensus
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Machine is the interface through which a node or the simulator drives a Core. The lab wraps it to
+// make a node lie.
+type Machine interface {
+	// ApplyEvent processes one event. Its effects appear in the next Output.
+	ApplyEvent(now time.Time, event Event)
+	// Advance runs what is due and returns all effects since the last call. After an error the
+	// node must stop.
+	Advance(now time.Time) (Output, error)
+	// GetDeadline returns when Advance is next needed without any event.
+	GetDeadline() time.Time
+}
+
+// Event is MessageEvent, InvalidBlockEvent or CommitEvent.
+type Event interface{ isEvent() }
+
+// MessageEvent is a peer message other than a catch-up request. Broadcast delivers a block as
+// catchup.BlockResponse, and announces one as catchup.HeaderResponse.
+type MessageEvent struct {
+	From    protocol.MemberIndex
+	Message protocol.VerifiedMessage
+}
+
+// InvalidBlockEvent reports a block whose body matches its header but fails the stateless checks.
+type InvalidBlockEvent struct{ Hash protocol.Hash }
+
+// CommitEvent reports that a Commit of an earlier Output is in the final state. They arrive in order.
+type CommitEvent struct{ Commit }
+
+func (MessageEvent) isEvent()      {}
+func (InvalidBlockEvent) isEvent() {}
+func (CommitEvent) isEvent()       {}
+
+// Commit is a run of chain blocks with the finalization of the last.
+type Commit struct {
+	Diffs       []*ledger.Diff
+	Certificate *protocol.Certificate
+}
+
+// Output is the work that the driver does for a Core.
+type Output struct {
+	// Messages are sent at once.
+	Messages []protocol.Envelope
+	// AcceptedBlocks are the recent blocks that entered the DAG.
+	AcceptedBlocks []*protocol.Block
+	// Certificates are the notarizations and finalizations that became known.
+	Certificates []*protocol.Certificate
+	// TentativeChain, if HasTentativeChain, is the executed chain above the last commit.
+	TentativeChain    []*ledger.Diff
+	HasTentativeChain bool
+
+	// VoteLogRecords are appended to the vote log, or replace it if ReplacesVoteLog.
+	VoteLogRecords  [][]byte
+	ReplacesVoteLog bool
+
+	// The rest takes effect, in order of Output, only after the vote log and every block and
+	// record added to the BlockStore so far are fsynced. A synced message that is addressed to the
+	// node itself comes back as a MessageEvent.
+	SyncedMessages []protocol.Envelope
+	ProducedBlocks []*protocol.Block
+	Commits        []Commit
+}
+
+// NeedsSync reports whether the output has work that follows an fsync.
+func (o *Output) NeedsSync() bool {
+	return len(o.VoteLogRecords)+len(o.SyncedMessages)+len(o.ProducedBlocks)+len(o.Commits) > 0 || o.ReplacesVoteLog
+}
+
+// BlockStore holds what a Core accepts. An addition is readable at once, and reaches the disk in
+// order, by the next fsync.
+type BlockStore interface {
+	AddBlock(*protocol.Block)
+	// AddRecord stores the DAG's derived data for an added block that proved valid.
+	AddRecord(header *protocol.Header, record []byte)
+	AddCertificate(*protocol.Certificate)
+	ReadBlock(protocol.Hash) (*protocol.Block, error)
+	// ScanRecords visits the stored records from fromSlot upward, in ascending slot order.
+	ScanRecords(fromSlot protocol.Slot, visit func(header *protocol.Header, record []byte) error) error
+}
+
+// Config holds the dependencies and local settings of a Core.
+type Config struct {
+	Network *protocol.Network
+	Self    protocol.MemberIndex
+	Signer  protocol.Signer // The consensus key.
+	Peers   protocol.PeerView
+	Blocks  BlockStore
+	State   ledger.FinalState
+	// GetClockOffset, if set, returns how far the peers' clocks are ahead, and false until that is measured.
+	GetClockOffset func() (time.Duration, bool)
+	// Nonce is random, and new at every start.
+	Nonce [16]byte
+	// StallTimeout is the time without a finalization after which the node is stalled.
+	StallTimeout time.Duration
+	// IgnoresStalls keeps submissions and full blocks flowing during a stall. It lets tentative
+	// transfers continue through a partition, and is off by default because the backlog then delays
+	// finality for minutes afterwards. Turn it on to test long merges (journal/catch-up.md).
+	IgnoresStalls bool
+	// MinimumLead is how far the blocks that extend a candidate must outnumber those that bypass it.
+	MinimumLead int
+	// VoteDissemination selects the recipients of votes.
+	VoteDissemination voterelay.Mode
+	// AdjustVoting, if set, changes the voting configuration. The simulator plants bugs with it.
+	AdjustVoting func(*finality.Config)
+}
+
+// Defaults of Config.
+const (
+	DefaultStallTimeout = 30 * time.Second
+	DefaultMinimumLead  = 2
+)
+
+// Core is one node's protocol state. It is not safe for concurrent use.
+type Core struct {
+	config     Config
+	network    *protocol.Network
+	dag        *dag.DAG
+	voting     *finality.Machine
+	voteRouter *voterelay.Router
+	executor   *ledger.Executor
+	fetcher    *catchup.Fetcher
+	queue      *submission.Queue
+
+	chain      selectedChain
+	anchors    anchorRegistry
+	progress   finalityProgress
+	tentative  tentativeState
+	production productionState
+
+	statistics Statistics
+	output     Output
+	err        error
+}
+
+// ApplyEvent implements Machine.
+func (c *Core) ApplyEvent(now time.Time, event Event) {
+	if c.err != nil {
+		return
+	}
+	switch event := event.(type) {
+	case MessageEvent:
+		c.handleMessage(now, event.From, event.Message)
+	case InvalidBlockEvent:
+		c.statistics.InvalidBlockCount++
+		c.fetcher.RejectBlock(now, event.Hash)
+	case CommitEvent:
+		c.handleCommit(now, event.Commit)
+	}
+}
+
+func (c *Core) handleMessage(now time.Time, from protocol.MemberIndex, verified protocol.VerifiedMessage) {
+	switch message := verified.GetMessage(); message.GetType().GetRange() {
+	case protocol.FirstFinalityMessageType:
+		c.voting.HandleMessage(now, from, voterelay.UnwrapMessage(verified))
+	case protocol.FirstSubmissionMessageType:
+		c.queue.HandleMessage(now, from, verified)
+	case protocol.FirstFetchMessageType:
+		if response, isAnchor := message.(*catchup.AnchorResponse); !isAnchor {
+			c.fetcher.HandleMessage(now, from, verified)
+		} else if response.Kind.HasCheckpoint() {
+			c.voting.AddCertificate(now, response.Certificate)
+			c.handleCertificate(now, response.Certificate)
+		}
+	}
+}
+
+// Advance implements Machine.
+func (c *Core) Advance(now time.Time) (Output, error) {
+	if c.err == nil {
+		// A certificate can unblock blocks, and a block can complete a vote, so voting runs around them.
+		c.collectVotingOutput(now)
+		c.fetcher.Advance(now)
+		c.adoptHighestAnchor()
+		c.produceIfDue(now)
+		c.voting.Advance(now)
+		c.collectVotingOutput(now)
+		c.finalizeNext(now)
+		c.pollHistory(now)
+		c.executeTentatively(now)
+		c.output.Messages = append(c.output.Messages, c.fetcher.TakeMessages()...)
+	}
+	if c.err != nil {
+		return Output{}, c.err
+	}
+	output := c.output
+	c.output = Output{}
+	return output, nil
+}
+
+func (c *Core) collectVotingOutput(now time.Time) {
+	output := c.voteRouter.TakeOutput(now)
+	c.output.Messages = append(c.output.Messages, output.Messages...)
+	c.output.SyncedMessages = append(c.output.SyncedMessages, output.SyncedMessages...)
+	if output.ReplacesLog {
+		c.output.VoteLogRecords, c.output.ReplacesVoteLog = nil, true
+	}
+	c.output.VoteLogRecords = append(c.output.VoteLogRecords, output.LogRecords...)
+	c.output.Certificates = append(c.output.Certificates, output.Certificates...)
+	for _, certificate := range output.Certificates {
+		c.handleCertificate(now, certificate)
+	}
+}
+
+// GetDeadline implements Machine.
+func (c *Core) GetDeadline() time.Time {
+	deadline := c.progress.nextPollAt
+	for _, other := range [...]time.Time{c.voting.GetDeadline(), c.voteRouter.GetDeadline(), c.fetcher.GetDeadline(), c.production.dueAt, c.tentative.dueAt, c.chain.retryAt} {
+		if !other.IsZero() && other.Before(deadline) {
+			deadline = other
+		}
+	}
+	return deadline
+}
+
+// recordFatalError records the error that stops the node.
+func (c *Core) recordFatalError(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+}

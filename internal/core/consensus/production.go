@@ -1,0 +1,113 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// maxProductionDelay is how late a producer still makes the block of its slot.
+	maxProductionDelay = 500 * time.Millisecond
+	// stalledSlotStride is the spacing of the slots that are used during a stall.
+	stalledSlotStride = 4
+)
+
+// maxBacklog is the unfinalized work beyond which blocks are empty.
+var maxBacklog = dag.Totals{Blocks: 1 << 62, Bytes: 768 << 20, Operations: 1_000_000}
+
+type productionState struct {
+	// lastSlot is the highest slot that this producer may have signed or has passed over.
+	lastSlot protocol.Slot
+	// nextSlot is its first slot after lastSlot in epoch, or 0 if that is not computed or none exists.
+	nextSlot protocol.Slot
+	epoch    *protocol.Epoch
+	dueAt    time.Time
+	delegate func(protocol.Header, []*protocol.Batch) bool
+	// hasLostBlocks is true if the disk may lack blocks that were produced before startedAt.
+	hasLostBlocks bool
+	startedAt     time.Time
+}
+
+// DelegateProduction offers each block to delegate before it is signed. If delegate returns true, the
+// Core makes no block for that slot. Only the lab's lying nodes call it.
+func (c *Core) DelegateProduction(delegate func(header protocol.Header, batches []*protocol.Batch) bool) {
+	c.production.delegate = delegate
+}
+
+// produceIfDue makes the block of an owned slot that has started. No vote is awaited.
+func (c *Core) produceIfDue(now time.Time) {
+	state := &c.production
+	epoch, err := c.network.GetEpoch(c.chain.anchor.View.Epoch)
+	if state.dueAt = (time.Time{}); err != nil || !epoch.IsProducer(c.config.Self) || c.selectSigner(epoch) == nil {
+		return
+	}
+	state.lastSlot = max(state.lastSlot, c.network.GetSlotAt(now.Add(-maxProductionDelay-c.network.GetSlotDuration())))
+	for {
+		if state.epoch != epoch || state.nextSlot <= state.lastSlot {
+			state.epoch, state.nextSlot = epoch, state.lastSlot+1
+			for !slices.Contains(epoch.GetSlotProducers(state.nextSlot), c.config.Self) {
+				state.nextSlot++
+			}
+		}
+		if state.nextSlot > c.network.GetSlotAt(now) {
+			state.dueAt = c.network.GetSlotTime(state.nextSlot)
+			return
+		}
+		state.lastSlot = state.nextSlot
+		c.produceBlock(now, epoch, state.nextSlot)
+	}
+}
+
+func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) {
+	isThrottled := c.isStalled(now) && !c.config.IgnoresStalls
+	best := c.findBestParent(slot)
+	if best == nil || c.chain.isUncertified || c.mayHaveSigned(slot) || c.progress.isFarBehind || (isThrottled && slot%stalledSlotStride != 0) {
+		return
+	}
+	var batches []*protocol.Batch
+	if c.config.IgnoresStalls || (!isThrottled && isWithin(c.chain.final, best, maxBacklog)) {
+		parameters := &epoch.Parameters
+		batches = c.queue.TakeBatches(slot, submission.BlockLimits{
+			SizeBytes: parameters.MaxBlockBytes, OperationCount: parameters.MaxBlockOperations, SignatureCount: parameters.MaxBlockSignatures,
+		})
+	}
+	parents := c.dag.SelectParents(best, c.chain.anchor, slot, func(tip *dag.Block) bool { return c.fetcher.IsEquivocator(now, tip.Producer) })
+	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
+	if delegate := c.production.delegate; delegate != nil && delegate(header, batches) {
+		return
+	}
+	block := protocol.SignBlock(c.network.GenesisHash, c.selectSigner(epoch), header, batches)
+	c.config.Blocks.AddBlock(block)
+	c.fetcher.RegisterBlock(block.Header)
+	if err := c.acceptBlock(now, block.Header); err != nil {
+		c.recordFatalError(fmt.Errorf("the block produced for slot %d is not valid: %w", slot, err))
+		return
+	}
+	c.output.ProducedBlocks = append(c.output.ProducedBlocks, block)
+	c.statistics.ProducedBlockCount++
+}
+
+// selectSigner returns the consensus key that epoch lists, or nil if this node lacks it.
+func (c *Core) selectSigner(epoch *protocol.Epoch) protocol.Signer {
+	key := epoch.GetMemberKeys(c.config.Self).Consensus
+	if signer := protocol.SelectSigner(c.config.Signer, key); signer.GetPublicKey() == key {
+		return signer
+	}
+	return nil
+}
+
+// findBestParent returns the best descendant of the anchor that a block of slot may cite, or nil.
+func (c *Core) findBestParent(slot protocol.Slot) (best *dag.Block) {
+	for _, block := range c.chain.descendants {
+		isUsable := block.Slot < slot && block.Anchor.View.Compare(c.chain.anchor.View) <= 0
+		if isUsable && (best == nil || dag.CompareScore(block, best) > 0) {
+			best = block
+		}
+	}
+	return best
+}

@@ -1,0 +1,78 @@
+package consensus_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/ledgertest"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+type unreachablePeers struct{}
+
+func (unreachablePeers) GetRoundTripTime(protocol.MemberIndex) (time.Duration, bool) { return 0, false }
+
+// listProducedSlots runs member 0 alone on disk, from start to end of its clock's time since genesis.
+func listProducedSlots(t *testing.T, disk vfs.FS, hasVoteLog bool, start, end time.Duration, getClockOffset func() (time.Duration, bool)) (slots []protocol.Slot) {
+	t.Helper()
+	requireNoError := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	fixture := protocoltest.NewFixture(4, 4, 4)
+	network, genesisTime := protocol.NewNetwork(fixture.Genesis), fixture.Genesis.StartTime
+	state, err := ledgertest.NewState(network, fixture.Balances)
+	requireNoError(err)
+	blocks, err := blockstore.Open(disk, "blocks", slog.New(slog.DiscardHandler))
+	requireNoError(err)
+	defer blocks.Close()
+	stored := consensus.StoredState{Head: state.GetHead(), IsVoteLogIntact: hasVoteLog}
+	if hasVoteLog {
+		stored.VoteLog = finality.GetInitialLog()
+	}
+	core, err := consensus.NewCore(consensus.Config{
+		Network: network, Signer: protocoltest.GetSigner(0, "consensus"), Peers: unreachablePeers{}, Blocks: blocks, State: state,
+		StallTimeout: time.Hour, MinimumLead: consensus.DefaultMinimumLead, GetClockOffset: getClockOffset,
+	}, genesisTime.Add(start), stored)
+	requireNoError(err)
+	for elapsed := start; elapsed < end; elapsed += 50 * time.Millisecond {
+		output, err := core.Advance(genesisTime.Add(elapsed))
+		requireNoError(err)
+		for _, block := range output.ProducedBlocks {
+			slots = append(slots, block.Slot)
+		}
+	}
+	requireNoError(blocks.Flush())
+	return slots
+}
+
+func TestRestartWithClockBehindSignsNoSlotTwice(t *testing.T) {
+	const stopTime, clockOffset = 10 * time.Second, 6 * time.Second
+	for name, test := range map[string]struct{ keepsBlocks, keepsVoteLog bool }{"intact disk": {true, true}, "lost disk": {}, "removed block store": {keepsVoteLog: true}} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			earlier := listProducedSlots(t, disk, true, 0, stopTime, nil)
+			if !test.keepsBlocks {
+				disk = vfs.NewMem()
+			}
+			callCount := 0 // The offset is unknown at the first slots.
+			later := listProducedSlots(t, disk, test.keepsVoteLog, stopTime-clockOffset, 2*stopTime, func() (time.Duration, bool) {
+				if callCount++; callCount <= 2 {
+					return 0, false
+				}
+				return clockOffset, true
+			})
+			if len(earlier) == 0 || len(later) == 0 || later[0] <= earlier[len(earlier)-1] {
+				t.Fatalf("produced slots %v and then %v, expected two non-empty ascending ranges", earlier, later)
+			}
+		})
+	}
+}

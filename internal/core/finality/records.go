@@ -1,0 +1,87 @@
+package finality
+
+import (
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// logFormatVersion is the first byte of every vote log record. The second is its recordType.
+const logFormatVersion = 1
+
+type recordType uint8
+
+const (
+	recordState recordType = iota
+	recordVote
+	recordCertificate
+	recordOverride
+)
+
+// logTrust says whether the log holds every vote that matters.
+type logTrust uint8
+
+const (
+	trustComplete logTrust = iota
+	// trustRecovering means that votes are lost and the first voting view is not yet known.
+	trustRecovering
+	// trustOverridden means that the operator has accepted the risk of lost votes.
+	trustOverridden
+)
+
+// logState is the content of a state record. The last one in the log applies.
+type logState struct {
+	trust logTrust
+	// No vote is cast below firstVotingView or truncationView. Compaction drops the votes below the latter.
+	firstVotingView, truncationView protocol.View
+	// After an override, an own vote below adoptionEndView that a peer reveals is added to the log
+	// instead of starting another recovery.
+	adoptionEndView protocol.View
+}
+
+// logRecord is a decoded record. Its type selects the field that is set.
+type logRecord struct {
+	recordType  recordType
+	state       logState
+	vote        protocol.Vote
+	certificate *protocol.Certificate
+}
+
+// GetInitialLog returns the vote log of a key that has never voted.
+func GetInitialLog() [][]byte { return [][]byte{encodeStateRecord(logState{})} }
+
+// GetOverrideRecords returns the records of an operator's override. Append them to an intact vote log,
+// or make them the whole of a missing or corrupt one. At its next start the signer waits for the
+// replies that an intact log needs, adopts the own votes that they reveal, and votes in the current
+// view. It may contradict a lost vote, so it counts toward the Byzantine third for those views.
+func GetOverrideRecords() [][]byte { return [][]byte{startRecord(recordOverride)} }
+
+func startRecord(recordType recordType) []byte { return []byte{logFormatVersion, byte(recordType)} }
+
+func encodeStateRecord(state logState) []byte {
+	buffer := state.firstVotingView.AppendTo(codec.AppendUint(startRecord(recordState), state.trust))
+	return state.adoptionEndView.AppendTo(state.truncationView.AppendTo(buffer))
+}
+
+func encodeVoteRecord(vote protocol.Vote) []byte { return vote.AppendTo(startRecord(recordVote)) }
+
+func encodeCertificateRecord(certificate *protocol.Certificate) []byte {
+	const maxStatementSizeBytes, maxSignatureSizeBytes = 160, 66
+	buffer := make([]byte, 0, maxStatementSizeBytes+maxSignatureSizeBytes*len(certificate.Signatures))
+	return certificate.AppendTo(append(buffer, startRecord(recordCertificate)...))
+}
+
+func readRecord(reader *codec.Reader) (record logRecord) {
+	if version := reader.ReadUint("format version"); version != logFormatVersion {
+		reader.Fail("format version %d is not the supported version %d", version, logFormatVersion)
+	}
+	switch record.recordType = recordType(reader.ReadBounded("record type", uint64(recordOverride))); record.recordType {
+	case recordState:
+		record.state = logState{logTrust(reader.ReadBounded("trust", uint64(trustOverridden))),
+			protocol.ReadView(reader), protocol.ReadView(reader), protocol.ReadView(reader)}
+	case recordVote:
+		record.vote = protocol.ReadVote(reader)
+	case recordCertificate:
+		record.certificate = protocol.ReadCertificate(reader)
+	}
+	return record
+}

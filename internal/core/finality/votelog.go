@@ -1,0 +1,149 @@
+package finality
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// voteLog is the in-memory image of the vote log. It is independent of the current epoch, because
+// the log can be ahead of the committed ledger.
+type voteLog struct {
+	logState
+	// votes has every logged vote from truncationView on.
+	votes map[voteKey]protocol.Vote
+	// pendingCertificates were read from the log and wait for their epoch.
+	pendingCertificates []*protocol.Certificate
+
+	// recordCount is the size of the log, and compactedRecordCount its size after the last compaction.
+	recordCount, compactedRecordCount int
+	needsCompaction                   bool
+}
+
+type voteKey struct {
+	kind protocol.VoteKind
+	view protocol.View
+}
+
+// isViewOpen reports whether the log holds every own vote of view.
+func (l *voteLog) isViewOpen(view protocol.View) bool {
+	return view.Compare(l.firstVotingView) >= 0 && view.Compare(l.truncationView) >= 0
+}
+
+// hasConflict reports whether the view of statement has a vote of its kind, or of the kind it excludes.
+func (l *voteLog) hasConflict(statement protocol.Statement) bool {
+	if _, hasVoted := l.votes[voteKey{statement.Kind, statement.View}]; hasVoted {
+		return true
+	}
+	excludedKind, isExclusive := findExcludedKind(statement.Kind)
+	_, hasExcludedVote := l.votes[voteKey{excludedKind, statement.View}]
+	return isExclusive && hasExcludedVote
+}
+
+func (l *voteLog) permitsVote(statement protocol.Statement) bool {
+	return l.trust == trustComplete && l.isViewOpen(statement.View) && !l.hasConflict(statement)
+}
+
+func (l *voteLog) hasVote(statement protocol.Statement) bool {
+	vote, isLogged := l.votes[voteKey{statement.Kind, statement.View}]
+	return isLogged && vote.Statement == statement
+}
+
+// isMissingVote reports whether an own vote for statement proves a rollback. Anyone can replay a vote
+// from a closed view, and a tie-break vote names a view far above the one in which it was cast.
+func (l *voteLog) isMissingVote(statement protocol.Statement) bool {
+	return statement.Kind != protocol.VoteTieBreak && l.isViewOpen(statement.View) && !l.hasVote(statement)
+}
+
+func (m *Machine) restoreLog(records [][]byte, isIntact bool) error {
+	m.log = voteLog{logState: logState{trust: trustRecovering}, votes: map[voteKey]protocol.Vote{}}
+	if !isIntact || len(records) == 0 {
+		m.log.needsCompaction = true
+		return nil
+	}
+	m.log.recordCount = len(records)
+	for index, data := range records {
+		record, err := codec.Decode(data, readRecord)
+		if err != nil {
+			return fmt.Errorf("vote log record %d: %w", index, err)
+		}
+		switch record.recordType {
+		case recordState:
+			m.log.logState = record.state
+		case recordOverride:
+			m.log.trust = trustOverridden
+		case recordCertificate:
+			m.log.pendingCertificates = append(m.log.pendingCertificates, record.certificate)
+		case recordVote:
+			if record.vote.Signer != m.config.Self {
+				return fmt.Errorf("vote log record %d is a vote of member %d, but this node is member %d", index, record.vote.Signer, m.config.Self)
+			}
+			m.log.votes[voteKey{record.vote.Kind, record.vote.View}] = record.vote
+		}
+	}
+	return nil
+}
+
+// replayLoggedCertificates adds the logged certificates up to the current epoch.
+func (m *Machine) replayLoggedCertificates() {
+	m.log.pendingCertificates = slices.DeleteFunc(m.log.pendingCertificates, func(certificate *protocol.Certificate) bool {
+		isDue := certificate.View.Epoch <= m.epoch.Number
+		if isDue {
+			m.addCertificate(certificate, sourceLog)
+		}
+		return isDue
+	})
+}
+
+func (m *Machine) appendRecord(record []byte) {
+	m.output.LogRecords = append(m.output.LogRecords, record)
+	m.log.recordCount++
+	// The factor keeps the cost of compaction linear if it cannot shrink the log.
+	if m.log.recordCount >= 2*m.log.compactedRecordCount+m.config.CompactionRecordCount {
+		m.log.needsCompaction = true
+	}
+}
+
+func (m *Machine) logVote(vote protocol.Vote) {
+	m.log.votes[voteKey{vote.Kind, vote.View}] = vote
+	m.appendRecord(encodeVoteRecord(vote))
+}
+
+func (m *Machine) logTrust(trust logTrust) {
+	m.log.trust = trust
+	m.appendRecord(encodeStateRecord(m.log.logState))
+}
+
+// compactLog replaces the pending records with a complete log of the open views.
+func (m *Machine) compactLog() {
+	// During a restart the truncation point stays, so that catching up hides no proof of a rollback.
+	if m.isResumed {
+		m.log.truncationView = selectLaterView(m.log.truncationView, m.qualifyView(m.lowestView))
+		maps.DeleteFunc(m.log.votes, func(key voteKey, _ protocol.Vote) bool { return key.view.Compare(m.log.truncationView) < 0 })
+	}
+	records := [][]byte{encodeStateRecord(m.log.logState)}
+	for _, vote := range slices.SortedFunc(maps.Values(m.log.votes), func(a, b protocol.Vote) int {
+		return cmp.Or(a.View.Compare(b.View), cmp.Compare(a.Kind, b.Kind))
+	}) {
+		records = append(records, encodeVoteRecord(vote))
+	}
+	certificates := []*protocol.Certificate{m.transition, m.tieBreak}
+	if m.finalView < m.lowestView {
+		certificates = append(certificates, m.final)
+	}
+	for _, number := range slices.Sorted(maps.Keys(m.views)) {
+		certificates = append(certificates, m.views[number].certificates[:]...)
+	}
+	for _, certificate := range append(certificates, m.log.pendingCertificates...) {
+		if certificate != nil {
+			records = append(records, encodeCertificateRecord(certificate))
+		}
+	}
+	m.output.LogRecords, m.output.ReplacesLog = records, true
+	m.log.recordCount, m.log.compactedRecordCount, m.log.needsCompaction = len(records), len(records), false
+	m.statistics.CompactionCount++
+}

@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// AccountChange is the value of an account after a chain block.
+type AccountChange struct {
+	Member protocol.MemberIndex
+	Name   []byte // Aliases the block that named the account.
+	Account
+}
+
+// Diff is the result of one chain block. It is immutable, so any goroutine may read it.
+type Diff struct {
+	Parent protocol.Hash
+	// Summary is the state after the chain block. If its checkpoint ends an epoch, its configuration
+	// is the next epoch's.
+	*Summary
+	// Blocks is the mergeset in execution order, then the chain block.
+	Blocks []*protocol.Block
+	// Outcomes has one element per operation of Blocks, in order.
+	Outcomes []protocol.Outcome
+	// FirstPosition is the ledger size before the chain block.
+	FirstPosition uint64
+	// Accounts has one element per account that was opened, debited or credited.
+	Accounts []AccountChange
+	// MerkleNodes are the perfect subtree roots of at least StoredMerkleLevel that the diff completes.
+	MerkleNodes []MerkleNode
+}
+
+// Entry is an operation that has a position in the ledger.
+type Entry struct {
+	Position  uint64
+	Slot      protocol.Slot // The slot of the executing chain block.
+	Operation *protocol.Operation
+	Outcome   protocol.Outcome
+}
+
+// AppendEntry appends the encoding of entry in an export and in the API's binary ledger pages.
+func AppendEntry(buffer []byte, entry Entry) []byte {
+	return entry.Operation.AppendTo(codec.AppendUint(codec.AppendUint(buffer, entry.Slot), entry.Outcome))
+}
+
+// GetEntries returns the entries that the diff appends, in order.
+func (d *Diff) GetEntries() iter.Seq[Entry] {
+	return IterateEntries(d.Blocks, d.Outcomes, d.FirstPosition, d.Checkpoint.Slot)
+}
+
+// IterateEntries returns the operations of blocks that have a position. outcomes has one element
+// per operation.
+func IterateEntries(blocks []*protocol.Block, outcomes []protocol.Outcome, firstPosition uint64, slot protocol.Slot) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		position, outcomeIndex := firstPosition, 0
+		for _, block := range blocks {
+			for _, batch := range block.Batches {
+				for index := range batch.Operations {
+					if outcome := outcomes[outcomeIndex]; outcome.HasPosition() {
+						if !yield(Entry{position, slot, &batch.Operations[index], outcome}) {
+							return
+						}
+						position++
+					}
+					outcomeIndex++
+				}
+			}
+		}
+	}
+}
+
+// FindAccount returns an account if the diff changes it. It scans Accounts, because an index would
+// cost every transfer more than it saves the occasional query.
+func (d *Diff) FindAccount(member protocol.MemberIndex, name []byte) (Account, bool) {
+	for index := range d.Accounts {
+		if change := &d.Accounts[index]; change.Member == member && bytes.Equal(change.Name, name) {
+			return change.Account, true
+		}
+	}
+	return Account{}, false
+}

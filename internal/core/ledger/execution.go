@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// execution runs the operations of one chain block, whose layer is the tip of branch.
+type execution struct {
+	network *protocol.Network
+	branch  *branch
+	layer   *layer // Its configuration stays the parent's until every operation has run.
+	timeMs  int64
+	// session is nil until the first governance operation.
+	session *governance.Session
+	// ownsAmounts reports whether the layer's supply maps are copies of the parent's.
+	ownsAmounts bool
+}
+
+func executeLayer(network *protocol.Network, branch *branch, target *layer) error {
+	e := execution{network: network, branch: branch, layer: target, timeMs: network.GetSlotTimeMs(target.Checkpoint.Slot)}
+	for _, block := range target.Blocks {
+		if prefetcher, canPrefetch := branch.state.(accountPrefetcher); canPrefetch {
+			prefetcher.PrefetchAccounts(iterateAccountNames(block))
+		}
+		for _, batch := range block.Batches {
+			if err := e.executeBatch(batch); err != nil {
+				return err
+			}
+		}
+	}
+	if len(target.consumptions) > 0 {
+		extendLog(target.Diff)
+	}
+	if e.session != nil {
+		var next *protocol.Configuration
+		if target.Governance, next = e.session.Finish(); next != nil {
+			target.Configuration, target.Checkpoint.NextConfiguration = next, next.ComputeHash()
+		}
+	}
+	return nil
+}
+
+// iterateAccountNames yields the accounts that block's transfers use. Other operations are rare.
+func iterateAccountNames(block *protocol.Block) iter.Seq2[protocol.MemberIndex, []byte] {
+	return func(yield func(protocol.MemberIndex, []byte) bool) {
+		for _, batch := range block.Batches {
+			for index := range batch.Operations {
+				operation := &batch.Operations[index]
+				if !yield(operation.Member, operation.DebitAccount) || !yield(operation.Creditor, operation.CreditAccount) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// HasAuthority reports whether key may sign operations of the given kind for member: the
+// administration key for governance, the payment key otherwise, and only for an active member.
+func HasAuthority(configuration *protocol.Configuration, member protocol.MemberIndex, key protocol.PublicKey, kind protocol.OperationKind) bool {
+	if !configuration.IsActive(member) {
+		return false
+	}
+	keys := &configuration.Members[member].Keys
+	if kind == protocol.KindGovernance {
+		return key == keys.Administration
+	}
+	// A revoked payment key is the zero key, which has small order: anyone can sign for it.
+	return key == keys.Payment && key != protocol.PublicKey{}
+}
+
+func (e *execution) executeBatch(batch *protocol.Batch) error {
+	maxExpiryMs := e.network.GetSlotTimeMs(batch.Reference.Slot) + e.network.Timing.MaxLifetimeMs
+	isReferenceKnown := batch.Reference.Slot < e.layer.Checkpoint.Slot && e.branch.hasChainBlock(batch.Reference)
+	for index := range batch.Operations {
+		var outcome protocol.Outcome
+		// The final state may forget a reference that is older than the maximum lifetime. The first two
+		// cases cover every operation that cites one, so the outcome does not depend on it.
+		switch operation := &batch.Operations[index]; {
+		case operation.ExpiresAtMs < e.timeMs:
+			outcome = protocol.OutcomeExpired
+		case operation.ExpiresAtMs > maxExpiryMs:
+			outcome = protocol.OutcomeLifetimeExceeded
+		case !isReferenceKnown:
+			outcome = protocol.OutcomeUnknownReference
+		case !HasAuthority(e.layer.Configuration, operation.Member, batch.Key, operation.Kind):
+			outcome = protocol.OutcomeUnauthorized
+		default:
+			var err error
+			if outcome, err = e.executeUnlessDuplicate(operation); err != nil {
+				return err
+			}
+		}
+		e.layer.Outcomes = append(e.layer.Outcomes, outcome)
+	}
+	return nil
+}
+
+func (e *execution) executeUnlessDuplicate(operation *protocol.Operation) (protocol.Outcome, error) {
+	consumption, err := e.branch.loadConsumption(operation.GetKey())
+	if err != nil {
+		return 0, fmt.Errorf("find operation %s of member %d: %w", operation.ID, operation.Member, err)
+	}
+	// The bound is inclusive, like the expiry, so a window equal to the maximum lifetime is safe.
+	if consumption.isConsumed && e.timeMs-e.network.GetSlotTimeMs(consumption.slot) <= e.network.Timing.DuplicateWindowMs {
+		return protocol.OutcomeDuplicate, nil
+	}
+	outcome := e.applyOperation(operation)
+	e.branch.storeConsumption(&consumption)
+	return outcome, nil
+}

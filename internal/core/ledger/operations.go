@@ -1,0 +1,203 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// applyOperation runs an authorized first occurrence. A rejection changes no account.
+func (e *execution) applyOperation(operation *protocol.Operation) protocol.Outcome {
+	switch {
+	case !IsWellFormed(operation):
+		return protocol.OutcomeInvalidOperation
+	case operation.Kind == protocol.KindGovernance:
+		return e.applyGovernance(operation)
+	case operation.Kind == protocol.KindExpiryMarker:
+		return protocol.OutcomeApplied
+	case operation.Kind == protocol.KindOpenAccount:
+		return e.openAccount(operation)
+	case operation.Amount == 0:
+		return protocol.OutcomeZeroAmount
+	case operation.Kind == protocol.KindRedeem:
+		return e.applyRedemption(operation)
+	case !e.layer.Configuration.IsActive(operation.Creditor):
+		return protocol.OutcomeInactiveCreditor
+	case operation.Kind == protocol.KindIssue:
+		return e.applyIssuance(operation)
+	case operation.Kind == protocol.KindExchange:
+		return e.applyExchange(operation)
+	default:
+		return e.applyPostings(operation)
+	}
+}
+
+// IsWellFormed reports whether operation sets the fields that its kind requires, and none that its
+// kind does not use. An unused Creditor may be zero or Member. It does not decode the payload.
+func IsWellFormed(operation *protocol.Operation) bool {
+	hasDebit, hasCredit := len(operation.DebitAccount) > 0, len(operation.CreditAccount) > 0
+	hasCurrency, hasAmountOrMemo := operation.Currency != protocol.CurrencyCode{}, operation.Amount > 0 || len(operation.Memo) > 0
+	hasCreditor := operation.Creditor != 0 && operation.Creditor != operation.Member
+	switch operation.Kind {
+	case protocol.KindTransfer:
+		return hasCurrency && hasDebit && hasCredit
+	case protocol.KindOpenAccount:
+		return hasCurrency && !hasDebit && hasCredit && !hasAmountOrMemo && operation.Creditor == operation.Member
+	case protocol.KindIssue:
+		return hasCurrency && !hasDebit && hasCredit
+	case protocol.KindRedeem:
+		return hasCurrency && hasDebit != hasCredit && (hasCredit || !hasCreditor)
+	case protocol.KindExchange:
+		return hasCurrency && hasDebit && hasCredit && operation.Creditor != operation.Member
+	default:
+		return !hasCurrency && !hasDebit && !hasCredit && !hasAmountOrMemo && !hasCreditor
+	}
+}
+
+// applyPostings applies all postings of operation, or none. They name distinct accounts, except in
+// a transfer from an account to itself.
+func (e *execution) applyPostings(operation *protocol.Operation) protocol.Outcome {
+	var buffer [maxPostingCount]Posting
+	var accounts [maxPostingCount]loadedAccount
+	postings := AppendPostings(buffer[:0], operation)
+	for index := range postings {
+		posting, account := &postings[index], &accounts[index]
+		switch exists := e.branch.loadAccount(account, posting.Member, posting.Account); {
+		case !exists && posting.IsDebit:
+			return protocol.OutcomeUnknownDebitAccount
+		case !exists:
+			return protocol.OutcomeUnknownCreditAccount
+		case account.Currency != posting.Currency:
+			return protocol.OutcomeCurrencyMismatch
+		}
+	}
+	isSameAccount := operation.Member == operation.Creditor && bytes.Equal(operation.DebitAccount, operation.CreditAccount)
+	for index := range postings {
+		switch posting, account := &postings[index], &accounts[index]; {
+		case posting.IsDebit && account.Balance < posting.Amount:
+			return protocol.OutcomeInsufficientFunds
+		case isSameAccount:
+			return protocol.OutcomeApplied
+		case posting.IsDebit:
+			account.Balance -= posting.Amount
+		case account.Balance > math.MaxUint64-posting.Amount:
+			return protocol.OutcomeAmountOverflow
+		default:
+			account.Balance += posting.Amount
+		}
+	}
+	for index := range postings {
+		e.branch.storeAccount(&accounts[index])
+	}
+	return protocol.OutcomeApplied
+}
+
+func (e *execution) openAccount(operation *protocol.Operation) protocol.Outcome {
+	if e.layer.Configuration.FindCurrency(operation.Currency) == nil {
+		return protocol.OutcomeCurrencyMismatch
+	}
+	var account loadedAccount
+	if e.branch.loadAccount(&account, operation.Member, operation.CreditAccount) {
+		return protocol.OutcomeAccountExists
+	}
+	account.Account = Account{Currency: operation.Currency}
+	e.branch.storeAccount(&account)
+	return protocol.OutcomeApplied
+}
+
+// applyExchange relies on block validity for the counter leg's signature. The legs differ in
+// currency and the members differ, so an exchange that passes the currency checks has four
+// distinct accounts.
+func (e *execution) applyExchange(operation *protocol.Operation) protocol.Outcome {
+	switch leg, err := protocol.DecodeCounterLeg(operation.Payload); {
+	case err != nil || leg.Currency == operation.Currency:
+		return protocol.OutcomeInvalidOperation
+	case leg.Amount == 0:
+		return protocol.OutcomeZeroAmount
+	case !HasAuthority(e.layer.Configuration, operation.Creditor, leg.Key, operation.Kind):
+		return protocol.OutcomeCounterpartyUnauthorized
+	}
+	return e.applyPostings(operation)
+}
+
+// findIssuer returns the issuer that signed operation, or the outcome that rejects it.
+func (e *execution) findIssuer(operation *protocol.Operation) (*protocol.Issuer, protocol.Outcome) {
+	currency := e.layer.Configuration.FindCurrency(operation.Currency)
+	if currency == nil {
+		return nil, protocol.OutcomeCurrencyMismatch
+	}
+	name := e.layer.Configuration.Members[operation.Member].Name
+	index := slices.IndexFunc(currency.Issuers, func(issuer protocol.Issuer) bool { return issuer.Member == name })
+	if index < 0 {
+		return nil, protocol.OutcomeNotIssuer
+	}
+	return &currency.Issuers[index], protocol.OutcomeApplied
+}
+
+func (e *execution) applyIssuance(operation *protocol.Operation) protocol.Outcome {
+	issuer, outcome := e.findIssuer(operation)
+	key, amount := IssuerKey{operation.Currency, operation.Member}, operation.Amount
+	supply, outstanding := e.layer.Supply[key.Currency], e.layer.Outstanding[key]
+	switch {
+	case issuer == nil:
+		return outcome
+	case amount > issuer.CapMinorUnits || outstanding > issuer.CapMinorUnits-amount:
+		return protocol.OutcomeIssueLimitExceeded
+	case supply > math.MaxUint64-amount:
+		return protocol.OutcomeAmountOverflow
+	}
+	if outcome = e.applyPostings(operation); outcome == protocol.OutcomeApplied {
+		e.setAmounts(key, supply+amount, outstanding+amount)
+	}
+	return outcome
+}
+
+func (e *execution) applyRedemption(operation *protocol.Operation) protocol.Outcome {
+	issuer, outcome := e.findIssuer(operation)
+	key, amount := IssuerKey{operation.Currency, operation.Member}, operation.Amount
+	supply, outstanding := e.layer.Supply[key.Currency], e.layer.Outstanding[key]
+	members, isOwnAccount := e.layer.Configuration.Members, len(operation.DebitAccount) > 0
+	// A removed member cannot move its balance, which may stem from genesis or from another issuer.
+	// Its redemption is therefore not limited by this issuer's outstanding amount.
+	switch {
+	case issuer == nil:
+		return outcome
+	case isOwnAccount && amount > outstanding:
+		return protocol.OutcomeIssueLimitExceeded
+	case !isOwnAccount && (int(operation.Creditor) >= len(members) || members[operation.Creditor].State != protocol.MemberRemoved):
+		return protocol.OutcomeInvalidOperation
+	}
+	if outcome = e.applyPostings(operation); outcome == protocol.OutcomeApplied {
+		e.setAmounts(key, supply-amount, outstanding-min(amount, outstanding))
+	}
+	return outcome
+}
+
+func (e *execution) setAmounts(key IssuerKey, supply, outstanding uint64) {
+	if !e.ownsAmounts {
+		e.layer.Supply, e.layer.Outstanding, e.ownsAmounts = copyAmounts(e.layer.Supply), copyAmounts(e.layer.Outstanding), true
+	}
+	e.layer.Supply[key.Currency], e.layer.Outstanding[key] = supply, outstanding
+}
+
+// copyAmounts differs from maps.Clone in that the copy of a nil map is writable.
+func copyAmounts[K comparable](amounts map[K]uint64) map[K]uint64 {
+	copied := make(map[K]uint64, len(amounts))
+	maps.Copy(copied, amounts)
+	return copied
+}
+
+func (e *execution) applyGovernance(operation *protocol.Operation) protocol.Outcome {
+	if e.session == nil {
+		e.session = governance.NewSession(e.layer.Governance, e.layer.Configuration, e.network.Timing, e.timeMs)
+	}
+	position := e.layer.FirstPosition + uint64(len(e.layer.consumptions))
+	if e.session.ApplyAction(operation.Member, position, operation.Payload) != nil {
+		return protocol.OutcomeInvalidOperation
+	}
+	return protocol.OutcomeApplied
+}

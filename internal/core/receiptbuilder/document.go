@@ -1,0 +1,199 @@
+// Package receiptbuilder defines the receipt file, builds it and checks it.
+//
+// The readable fields of a receipt are a function of its proof. Verification checks the proof, builds
+// the receipt again and requires the same JSON, so no field can escape the check.
+package receiptbuilder
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+)
+
+const formatVersion = 1
+
+// Document is the receipt file.
+type Document struct {
+	FormatVersion int           `json:"format_version"`
+	Ledger        string        `json:"ledger"`
+	GenesisHash   protocol.Hash `json:"genesis_hash"`
+	Entry
+	Checkpoint Checkpoint `json:"checkpoint"`
+	Proof      proof      `json:"proof"`
+}
+
+// Entry has the layout of receipt.Entry, to which it converts.
+type Entry struct {
+	Type                 string          `json:"type"`
+	ID                   string          `json:"id"`
+	Status               string          `json:"status"`
+	Reason               string          `json:"reason,omitempty"`
+	ReasonDetail         string          `json:"reason_detail,omitempty"`
+	Position             uint64          `json:"position"`
+	Debtor               string          `json:"debtor"`
+	DebitAccount         string          `json:"debit_account,omitempty"`
+	Creditor             string          `json:"creditor,omitempty"`
+	CreditAccount        string          `json:"credit_account,omitempty"`
+	Amount               string          `json:"amount,omitempty"`
+	Currency             string          `json:"currency,omitempty"`
+	CounterDebitAccount  string          `json:"counter_debit_account,omitempty"`
+	CounterCreditAccount string          `json:"counter_credit_account,omitempty"`
+	CounterAmount        string          `json:"counter_amount,omitempty"`
+	CounterCurrency      string          `json:"counter_currency,omitempty"`
+	Action               json.RawMessage `json:"action,omitempty"`
+	ExpiresAt            time.Time       `json:"expires_at"`
+	HasMemo              bool            `json:"has_memo"`
+	Memo                 string          `json:"memo,omitempty"`
+	BinaryMemo           []byte          `json:"binary_memo,omitempty"`
+}
+
+// Checkpoint has the layout of receipt.Checkpoint, to which it converts.
+type Checkpoint struct {
+	LedgerSize uint64    `json:"ledger_size"`
+	LogRoot    string    `json:"log_root"`
+	Time       time.Time `json:"time"`
+	Block      string    `json:"block"`
+	Epoch      uint32    `json:"epoch"`
+}
+
+// proof holds the inputs of verification. Byte strings are wire encodings, in base64.
+type proof struct {
+	Operation     []byte           `json:"operation"`
+	Outcome       protocol.Outcome `json:"outcome"`
+	MemoKey       []byte           `json:"memo_key,omitempty"`
+	InclusionPath []protocol.Hash  `json:"inclusion_path,omitempty"`
+	Certificate   []byte           `json:"certificate"`
+	Transitions   []transition     `json:"transitions,omitempty"`
+}
+
+// Evidence is what a node holds about one final entry.
+type Evidence struct {
+	Entry ledger.Entry
+	// InclusionPath proves Entry in the checkpoint of Certificate, which is a finalization.
+	InclusionPath []protocol.Hash
+	Certificate   *protocol.Certificate
+	// Transitions are the finalizations that ended the epochs, from epoch 0 on. Those from the epoch of
+	// Certificate on are ignored. The configurations come from the network.
+	Transitions []*protocol.Certificate
+	// Keyring, if not nil, discloses the memo. A memo that it cannot open stays undisclosed.
+	Keyring *memo.Keyring
+}
+
+// Build returns the receipt file for evidence.
+func Build(network *protocol.Network, evidence Evidence) ([]byte, error) {
+	var memoKey []byte
+	if evidence.Keyring != nil {
+		if key, err := evidence.Keyring.DiscloseKey(evidence.Entry.Operation); err == nil {
+			memoKey = key[:]
+		}
+	}
+	document, err := buildDocument(network, evidence, memoKey)
+	if err != nil {
+		return nil, fmt.Errorf("build receipt for position %d: %w", evidence.Entry.Position, err)
+	}
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false) // People read the memo in the file.
+	err = encoder.Encode(document)
+	return encoded.Bytes(), err
+}
+
+func buildDocument(network *protocol.Network, evidence Evidence, memoKey []byte) (*Document, error) {
+	entry, checkpoint := evidence.Entry, evidence.Certificate.Checkpoint
+	epoch, err := network.GetEpoch(evidence.Certificate.View.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	document := &Document{
+		FormatVersion: formatVersion, Ledger: network.Name, GenesisHash: network.GenesisHash,
+		Entry:      describeEntry(epoch.Configuration, entry),
+		Checkpoint: Checkpoint{checkpoint.LedgerSize, checkpoint.LogRoot.String(), network.GetSlotTime(checkpoint.Slot), checkpoint.Block.String(), epoch.Number},
+		Proof: proof{
+			Operation: entry.Operation.AppendTo(nil), Outcome: entry.Outcome, MemoKey: memoKey,
+			InclusionPath: evidence.InclusionPath, Certificate: encodeQuorum(epoch, evidence.Certificate),
+		},
+	}
+	if err := verifyInclusion(entry.Position, &document.Proof, checkpoint); err != nil {
+		return nil, err
+	}
+	if document.Proof.Transitions, err = buildTransitions(network, evidence.Transitions, epoch.Number); err != nil {
+		return nil, err
+	}
+	if len(memoKey) > 0 {
+		if err := document.discloseMemo(entry.Operation, memoKey); err != nil {
+			return nil, err
+		}
+	}
+	return document, nil
+}
+
+// encodeQuorum drops surplus signatures, so that none can be removed from a valid receipt.
+func encodeQuorum(epoch *protocol.Epoch, certificate *protocol.Certificate) []byte {
+	signatures := certificate.Signatures[:min(epoch.Quorum, len(certificate.Signatures))]
+	return (&protocol.Certificate{Statement: certificate.Statement, Signatures: signatures}).AppendTo(nil)
+}
+
+func (d *Document) discloseMemo(operation *protocol.Operation, memoKey []byte) error {
+	if len(memoKey) != len(memo.Key{}) {
+		return fmt.Errorf("memo_key has %d bytes, expected %d", len(memoKey), len(memo.Key{}))
+	}
+	plaintext, err := memo.OpenWithKey(d.GenesisHash, operation, memo.Key(memoKey))
+	switch {
+	case err != nil:
+		return fmt.Errorf("memo_key: %w", err)
+	case utf8.Valid(plaintext):
+		d.Memo = string(plaintext)
+	default:
+		d.BinaryMemo = plaintext
+	}
+	return nil
+}
+
+// describeEntry may use any configuration from the entry's own on: names and exponents never change.
+func describeEntry(configuration *protocol.Configuration, entry ledger.Entry) Entry {
+	operation := entry.Operation
+	described := Entry{
+		Type: operation.Kind.String(), ID: operation.ID.String(), Status: "final", Position: entry.Position,
+		Debtor: configuration.GetMemberName(operation.Member), Currency: operation.Currency.String(),
+		DebitAccount: string(operation.DebitAccount), CreditAccount: string(operation.CreditAccount),
+		ExpiresAt: time.UnixMilli(operation.ExpiresAtMs).UTC(), HasMemo: len(operation.Memo) > 0,
+	}
+	if entry.Outcome != protocol.OutcomeApplied {
+		described.Status = "rejected"
+		described.Reason, described.ReasonDetail = entry.Outcome.GetReason()
+	}
+	if len(operation.CreditAccount) > 0 {
+		described.Creditor = configuration.GetMemberName(operation.Creditor)
+	}
+	if operation.Kind != protocol.KindOpenAccount {
+		described.Amount = formatAmount(configuration, operation.Amount, operation.Currency)
+	}
+	switch operation.Kind {
+	case protocol.KindExchange:
+		if leg, err := protocol.DecodeCounterLeg(operation.Payload); err == nil {
+			described.CounterDebitAccount, described.CounterCreditAccount = string(leg.DebitAccount), string(leg.CreditAccount)
+			described.CounterAmount, described.CounterCurrency = formatAmount(configuration, leg.Amount, leg.Currency), leg.Currency.String()
+		}
+	case protocol.KindGovernance:
+		if _, err := governance.DecodeAction(operation.Payload); err == nil {
+			described.Action = operation.Payload
+		}
+	}
+	return described
+}
+
+// formatAmount returns the empty string for a currency that is not on the ledger and so has no exponent.
+func formatAmount(configuration *protocol.Configuration, minorUnits uint64, code protocol.CurrencyCode) string {
+	if currency := configuration.FindCurrency(code); currency != nil {
+		return protocol.FormatAmount(minorUnits, currency.Exponent)
+	}
+	return ""
+}

@@ -1,0 +1,70 @@
+package submission
+
+import (
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// BlockLimits is an amount of each resource that bounds a block.
+type BlockLimits struct{ SizeBytes, OperationCount, SignatureCount int }
+
+// usage is the block capacity that some batches take.
+type usage = BlockLimits
+
+func getBlockLimits(epoch *protocol.Epoch) BlockLimits {
+	return BlockLimits{epoch.Parameters.MaxBlockBytes, epoch.Parameters.MaxBlockOperations, epoch.Parameters.MaxBlockSignatures}
+}
+
+func measureBatch(batch *protocol.Batch) usage {
+	return usage{len(batch.Encoded), len(batch.Operations), batch.CountSignatures()}
+}
+
+// GetMaxSizeBytes returns an upper bound of the encoded size of operation.
+func GetMaxSizeBytes(operation *protocol.Operation) int {
+	const maxFixedSizeBytes = 52
+	return maxFixedSizeBytes + len(operation.DebitAccount) + len(operation.CreditAccount) + len(operation.Memo) + len(operation.Payload)
+}
+
+func measureOperation(operation *protocol.Operation) usage {
+	measured := usage{SizeBytes: GetMaxSizeBytes(operation), OperationCount: 1}
+	if operation.Kind == protocol.KindExchange {
+		measured.SignatureCount = 1
+	}
+	return measured
+}
+
+func (l BlockLimits) addLimits(other BlockLimits) BlockLimits {
+	return BlockLimits{l.SizeBytes + other.SizeBytes, l.OperationCount + other.OperationCount, l.SignatureCount + other.SignatureCount}
+}
+
+func (l BlockLimits) subtractLimits(other BlockLimits) BlockLimits {
+	return l.addLimits(other.scaleLimits(-1, 1))
+}
+
+func (l BlockLimits) scaleLimits(numerator, denominator int) BlockLimits {
+	return BlockLimits{l.SizeBytes * numerator / denominator, l.OperationCount * numerator / denominator, l.SignatureCount * numerator / denominator}
+}
+
+func (l BlockLimits) clampLimits(limits BlockLimits) BlockLimits {
+	return BlockLimits{min(l.SizeBytes, limits.SizeBytes), min(l.OperationCount, limits.OperationCount), min(l.SignatureCount, limits.SignatureCount)}
+}
+
+func (l BlockLimits) isWithin(limits BlockLimits) bool { return l.clampLimits(limits) == l }
+
+// getShare returns the largest fraction of limits that l takes, in millionths.
+func (l BlockLimits) getShare(limits BlockLimits) int {
+	const scale = 1_000_000
+	return max(l.SizeBytes*scale/max(1, limits.SizeBytes), l.OperationCount*scale/max(1, limits.OperationCount),
+		l.SignatureCount*scale/max(1, limits.SignatureCount))
+}
+
+// HasAuthority reports whether the key of batch may sign every one of its operations.
+func HasAuthority(configuration *protocol.Configuration, batch *protocol.Batch) bool {
+	for index := range batch.Operations {
+		kind := batch.Operations[index].Kind
+		if (index == 0 || kind != batch.Operations[index-1].Kind) && !ledger.HasAuthority(configuration, batch.Member, batch.Key, kind) {
+			return false
+		}
+	}
+	return true
+}

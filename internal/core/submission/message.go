@@ -1,0 +1,52 @@
+// Package submission carries batches from a member's node into blocks. The Router decides when and
+// to which producers a node sends, and the Queue holds what a producer has received.
+//
+// The package is deterministic. Package outbox adds durability, statuses and concurrency.
+package submission
+
+import (
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// BatchMessageType is the type of a BatchMessage.
+const BatchMessageType = protocol.FirstSubmissionMessageType
+
+// maxMessageBatchCount bounds the signature checks that one message can demand.
+const maxMessageBatchCount = 1024
+
+// BatchMessage asks a producer to include Batches in its block for Slot.
+type BatchMessage struct {
+	Slot    protocol.Slot
+	Batches []*protocol.Batch
+}
+
+// GetType implements protocol.Message.
+func (*BatchMessage) GetType() protocol.MessageType { return BatchMessageType }
+
+// AppendTo implements protocol.Message.
+func (m *BatchMessage) AppendTo(buffer []byte) []byte {
+	return codec.AppendList(codec.AppendUint(buffer, m.Slot), m.Batches, (*protocol.Batch).AppendTo)
+}
+
+// CollectSignatures implements protocol.Signed.
+func (m *BatchMessage) CollectSignatures(checks *protocol.SignatureChecks) error {
+	for _, batch := range m.Batches {
+		if err := batch.CollectSignatures(checks); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DecodeMessage decodes a message of this package. The result aliases payload.
+func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.Message, error) {
+	if messageType != BatchMessageType {
+		return nil, fmt.Errorf("unknown submission message type %d", messageType)
+	}
+	return codec.Decode(payload, func(reader *codec.Reader) protocol.Message {
+		return &BatchMessage{protocol.ReadSlot(reader), codec.ReadList(reader, "batch count", maxMessageBatchCount, protocol.ReadBatch)}
+	})
+}

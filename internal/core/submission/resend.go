@@ -1,0 +1,282 @@
+package submission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// A resend goes to 2, 4, then at most maxFanOut producers, while the extra copies stay within
+	// maxExtraCopyBytes for each failure. Large messages thus duplicate little.
+	maxFanOut         = 8
+	maxExtraCopyBytes = 256 << 10
+	// maxFailureCount is the number of failed rounds after which a dispatch is rate-limited.
+	maxFailureCount = 8
+
+	// stallThreshold is the finality lag beyond which producers may send empty blocks on purpose.
+	stallThreshold = 10 * time.Second
+	// An included batch is resent once the final time is this far, plus two slots, beyond the arrival
+	// of its block.
+	bypassDelayMs = 2000
+
+	// The rates of deferred resends. The lower one also applies to the batches of an old branch, which
+	// every member has after a partition and which is usually being merged anyway. A message costs at least minDeferredCostBytes.
+	deferredBytesPerSecond = 2 << 20
+	stalledBytesPerSecond  = 64 << 10
+	minDeferredCostBytes   = 8 << 10
+)
+
+// batchHandle refers to a batch from a queue or dispatch. It is invalid once the batch is included.
+type batchHandle struct {
+	*trackedBatch
+	issuedRound int
+}
+
+// dispatch is the batches of one message. They are resent together.
+type dispatch struct {
+	handles      []batchHandle
+	usage        usage
+	attempts     []attempt // Those whose block has not arrived.
+	roundCount   int
+	failureCount int
+	// hasFailed is set if a producer of the latest round failed for a reason other than a full block.
+	hasFailed bool
+}
+
+type attempt struct {
+	target
+	// delay is the expected time from the slot until the block arrives, without the block timeout.
+	delay time.Duration
+}
+
+// inclusion is a tracked batch in an accepted block that is not final.
+type inclusion struct {
+	*trackedBatch
+	producer    protocol.MemberIndex
+	arrivalSlot protocol.Slot
+}
+
+// deferredQueue holds the resends that are rate-limited, oldest first.
+type deferredQueue struct {
+	dispatches    []*dispatch
+	lastSendTime  time.Time
+	lastCostBytes int
+}
+
+func (d *dispatch) hasRoom(addition, limits usage) bool {
+	return len(d.handles) == 0 || d.usage.addLimits(addition).isWithin(limits)
+}
+
+func (d *dispatch) addHandle(handle batchHandle) {
+	d.handles, d.usage = append(d.handles, handle), d.usage.addLimits(handle.usage)
+}
+
+// isSendable reports whether the batch of handle still needs a block. It releases an expired batch.
+func (r *Router) isSendable(handle batchHandle) bool {
+	if handle.batch != nil && handle.maxExpiryMs < r.config.Network.GetSlotTimeMs(r.final.Slot) {
+		r.releaseBatch(handle.trackedBatch)
+	}
+	return handle.batch != nil && handle.issuedRound == handle.round
+}
+
+// pruneDispatch drops the batches that need no block, and reports whether any remain.
+func (r *Router) pruneDispatch(pruned *dispatch) bool {
+	pruned.handles = slices.DeleteFunc(pruned.handles, func(handle batchHandle) bool {
+		if r.isSendable(handle) {
+			return false
+		}
+		pruned.usage = pruned.usage.subtractLimits(handle.usage)
+		return true
+	})
+	return len(pruned.handles) > 0
+}
+
+func (r *Router) sendAttempt(sent *dispatch, destination target) {
+	message := &BatchMessage{Slot: destination.slot, Batches: make([]*protocol.Batch, len(sent.handles))}
+	for index, handle := range sent.handles {
+		message.Batches[index] = handle.batch
+	}
+	r.envelopes = append(r.envelopes, protocol.NewEnvelope(destination.producer, message))
+	r.reservations[destination] = r.reservations[destination].addLimits(sent.usage)
+	delay, _ := r.getOneWayDelay(destination.producer)
+	sent.attempts = append(sent.attempts, attempt{destination, delay + 2*getTransferTime(sent.usage.SizeBytes, delay)})
+	if r.statistics.SentBytes += uint64(sent.usage.SizeBytes); sent.roundCount > 0 {
+		r.statistics.ResentBytes += uint64(sent.usage.SizeBytes)
+	}
+}
+
+func (r *Router) getOverdueTime(pending attempt) time.Time {
+	return r.config.Network.GetSlotTime(pending.slot).Add(pending.delay + r.history.blockTimeout)
+}
+
+func (r *Router) isStalled(now time.Time) bool {
+	network := r.config.Network
+	return now.Sub(r.lastCommitTime) > stallThreshold || network.GetSlotTime(r.newestSlot).Sub(network.GetSlotTime(r.final.Slot)) > stallThreshold
+}
+
+// HandleBlock reports a block that the DAG accepted at now.
+func (r *Router) HandleBlock(now time.Time, block *protocol.Block) {
+	delay, _ := r.getOneWayDelay(block.Producer)
+	r.history.recordBlock(now, block.Header, delay)
+	if r.newestSlot = max(r.newestSlot, block.Slot); len(r.tracked) == 0 {
+		return
+	}
+	holdsTrackedBatch := false
+	for _, batch := range block.Batches {
+		if tracked := r.tracked[batch.Digest]; tracked != nil {
+			if holdsTrackedBatch = true; !tracked.isIncluded {
+				tracked.isIncluded, tracked.round = true, tracked.round+1
+				r.inclusions = append(r.inclusions, inclusion{tracked, block.Producer, r.newestSlot})
+			}
+		}
+	}
+	r.finishAttempts(now, block, holdsTrackedBatch)
+}
+
+// finishAttempts ends the attempts that await block, and learns from their results.
+func (r *Router) finishAttempts(now time.Time, block *protocol.Block, holdsTrackedBatch bool) {
+	isAtFault, isFirstAttempt := false, false
+	for _, awaited := range r.dispatches {
+		index := slices.IndexFunc(awaited.attempts, func(pending attempt) bool { return pending.target == target{block.Slot, block.Producer} })
+		if index < 0 {
+			continue
+		}
+		if awaited.attempts = slices.Delete(awaited.attempts, index, index+1); r.pruneDispatch(awaited) {
+			r.statistics.OmissionCount++
+			if !r.isCongested(block, awaited.usage, holdsTrackedBatch) {
+				awaited.hasFailed, isAtFault, isFirstAttempt = true, true, isFirstAttempt || awaited.roundCount == 0
+			}
+		} else if awaited.roundCount == 0 {
+			r.history.omissionStreak = 0
+		}
+	}
+	if isAtFault && !r.isStalled(now) {
+		r.history.recordOmission(now, block.Producer, isFirstAttempt)
+	}
+}
+
+// isCongested reports whether an honest producer may have had no room for omitted: the block is
+// full, and this node either got a share of it or asked for more than an equal one.
+func (r *Router) isCongested(block *protocol.Block, omitted usage, holdsTrackedBatch bool) bool {
+	epoch := r.config.Network.GetCurrentEpoch()
+	limits, blockUsage := getBlockLimits(epoch), usage{int(block.BodySizeBytes), int(block.OperationCount), len(block.Batches)}
+	return !blockUsage.addLimits(omitted).isWithin(limits) && (holdsTrackedBatch || !omitted.scaleLimits(len(epoch.Peers), 1).isWithin(limits))
+}
+
+// expireAttempts ends the attempts whose block is overdue, and the rounds without attempts.
+func (r *Router) expireAttempts(now time.Time) {
+	r.dispatches = slices.DeleteFunc(r.dispatches, func(awaited *dispatch) bool {
+		awaited.attempts = slices.DeleteFunc(awaited.attempts, func(pending attempt) bool {
+			if now.Before(r.getOverdueTime(pending)) {
+				return false
+			}
+			r.history.recordOverdue(pending.producer, pending.slot)
+			r.statistics.OverdueCount++
+			awaited.hasFailed = true
+			return true
+		})
+		if len(awaited.attempts) > 0 {
+			return false
+		}
+		if r.pruneDispatch(awaited) {
+			r.scheduleResend(now, awaited)
+		}
+		return true
+	})
+}
+
+func (r *Router) scheduleResend(now time.Time, failed *dispatch) {
+	if failed.roundCount++; failed.hasFailed {
+		failed.failureCount, failed.hasFailed = failed.failureCount+1, false
+	}
+	if r.isStalled(now) || failed.failureCount > maxFailureCount {
+		r.deferred.dispatches = append(r.deferred.dispatches, failed)
+	} else {
+		r.resends = append(r.resends, failed)
+	}
+}
+
+// resendDispatch sends failed to up to fanOut producers, and reports whether it reached any.
+func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) bool {
+	var recipients []protocol.MemberIndex
+	for range fanOut {
+		found, isFound := r.findRoute(now, failed.usage, 0, recipients)
+		if !isFound {
+			break
+		}
+		r.sendAttempt(failed, found.target)
+		recipients = append(recipients, found.producer)
+	}
+	if len(failed.attempts) == 0 {
+		r.lowerDeadline(now.Add(r.config.Network.GetSlotDuration()))
+		return false
+	}
+	r.dispatches = append(r.dispatches, failed)
+	return true
+}
+
+func (r *Router) sendResends(now time.Time) {
+	for ; len(r.resends) > 0; r.resends[0], r.resends = nil, r.resends[1:] {
+		if failed := r.resends[0]; r.pruneDispatch(failed) {
+			fanOut := min(1<<failed.failureCount, maxFanOut, 1+failed.failureCount*maxExtraCopyBytes/failed.usage.SizeBytes)
+			if !r.resendDispatch(now, failed, fanOut) {
+				return
+			}
+		}
+	}
+}
+
+// sendDeferred resends to one producer at a time and at a bounded rate, so that neither a stall nor
+// a branch that merges slowly multiplies traffic.
+func (r *Router) sendDeferred(now time.Time, queue *deferredQueue, bytesPerSecond time.Duration) {
+	if r.isStalled(now) {
+		bytesPerSecond = stalledBytesPerSecond
+	}
+	for ; len(queue.dispatches) > 0; queue.dispatches[0], queue.dispatches = nil, queue.dispatches[1:] {
+		if sendTime := queue.lastSendTime.Add(time.Duration(queue.lastCostBytes) * time.Second / bytesPerSecond); now.Before(sendTime) {
+			r.lowerDeadline(sendTime)
+			return
+		}
+		if next := queue.dispatches[0]; r.pruneDispatch(next) {
+			if !r.resendDispatch(now, next, 1) {
+				return
+			}
+			queue.lastSendTime, queue.lastCostBytes = now, max(next.usage.SizeBytes, minDeferredCostBytes)
+		}
+	}
+}
+
+// collectBypassedBatches schedules a resend of the included batches that finality has passed: their
+// block was shown to few nodes, or is on a branch that was abandoned or is still being merged.
+func (r *Router) collectBypassedBatches(now time.Time) {
+	network := r.config.Network
+	limits, bypassSlotCount := getDispatchLimits(network.GetCurrentEpoch()), network.Timing.CountSlots(bypassDelayMs)+2
+	var collected *dispatch
+	for ; len(r.inclusions) > 0; r.inclusions[0], r.inclusions = (inclusion{}), r.inclusions[1:] {
+		included := r.inclusions[0]
+		if included.batch == nil {
+			continue
+		}
+		if included.arrivalSlot+bypassSlotCount > r.final.Slot {
+			return
+		}
+		// After a partition there are many old inclusions, and their producers are not at fault.
+		isRecent := network.GetSlotTime(r.final.Slot).Sub(network.GetSlotTime(included.arrivalSlot)) < stallThreshold
+		if isRecent {
+			r.history.recordBypass(now, included.producer)
+		}
+		if collected == nil || !collected.hasRoom(included.usage, limits) {
+			// Two failures, because each further bypass would cost seconds.
+			if collected = (&dispatch{roundCount: 1, failureCount: 2}); isRecent && !r.isStalled(now) {
+				r.resends = append(r.resends, collected)
+			} else {
+				r.bypassed.dispatches = append(r.bypassed.dispatches, collected)
+			}
+		}
+		included.isIncluded = false
+		collected.addHandle(batchHandle{included.trackedBatch, included.round})
+		r.statistics.BypassedBatchCount++
+	}
+}

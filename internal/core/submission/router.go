@@ -1,0 +1,298 @@
+package submission
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// batchOverheadBytes bounds the key, reference, count and signature of a batch.
+const batchOverheadBytes = 144
+
+// RouterConfig connects a Router to its node.
+type RouterConfig struct {
+	Network *protocol.Network
+	Self    protocol.MemberIndex
+	// PaymentSigner may be nil if AddOperation is never called.
+	PaymentSigner protocol.Signer
+	Peers         protocol.PeerView
+}
+
+// RouterStatistics holds the counters of a Router.
+type RouterStatistics struct {
+	SignedBatchCount, SentBytes, ResentBytes        uint64
+	OmissionCount, OverdueCount, BypassedBatchCount uint64
+	// TrackedBatchCount is the number of batches that are neither final nor expired.
+	TrackedBatchCount int
+	LearnedMargin     time.Duration
+}
+
+// trackedBatch is a batch that the router resends until it is executed in a final block or expires.
+// Until then it is either in Router.inclusions or has exactly one valid batchHandle.
+type trackedBatch struct {
+	batch       *protocol.Batch // Nil once the batch is final or expired.
+	usage       usage
+	maxExpiryMs int64
+	isOwn       bool
+	// round changes whenever the batch is included, which invalidates its handles.
+	round      int
+	isIncluded bool
+}
+
+// Router sends a node's operations to the producers. Call Advance after every group of events and at
+// GetDeadline. The caller bounds the operations that it adds.
+type Router struct {
+	config  RouterConfig
+	history *producerHistory
+	// paymentSigner is the key of config.PaymentSigner that paymentEpoch lists.
+	paymentSigner protocol.Signer
+	paymentEpoch  *protocol.Epoch
+
+	final           protocol.Reference
+	lastCommitTime  time.Time
+	newestSlot      protocol.Slot
+	lastAdvanceSlot protocol.Slot
+
+	operations []*protocol.Operation // Not signed yet, oldest first.
+	unsent     []batchHandle         // Client batches that were never sent, oldest first.
+	newUsage   usage                 // Of operations and unsent.
+	// closedSlot is the last slot whose departure deadline was used.
+	closedSlot protocol.Slot
+	// timerDelay is a decaying maximum of how long after sendDeadline Advance ran. Without it, a busy
+	// node would miss one departure after another.
+	sendDeadline time.Time
+	timerDelay   time.Duration
+
+	tracked      map[protocol.Hash]*trackedBatch
+	reservations map[target]usage
+	dispatches   []*dispatch // Those that await a block, oldest first.
+	resends      []*dispatch // Those that failed and leave at once.
+	deferred     deferredQueue
+	bypassed     deferredQueue // Batches that are in an old, unmerged branch.
+	inclusions   []inclusion   // Oldest first.
+
+	envelopes  []protocol.Envelope
+	deadline   time.Time
+	statistics RouterStatistics
+}
+
+// NewRouter returns a router whose latest final checkpoint is final.
+func NewRouter(config RouterConfig, now time.Time, final protocol.Checkpoint) *Router {
+	r := &Router{
+		config: config, history: newProducerHistory(config.Network, now),
+		final: protocol.Reference{Slot: final.Slot, Block: final.Block}, lastCommitTime: now,
+		tracked: map[protocol.Hash]*trackedBatch{}, reservations: map[target]usage{}, paymentSigner: config.PaymentSigner,
+	}
+	r.adoptPaymentKey()
+	return r
+}
+
+// AddOperation queues an operation of the node's member. It must be encodable and have its expiry.
+// The router retains it until it is signed.
+func (r *Router) AddOperation(operation *protocol.Operation) {
+	r.operations, r.newUsage = append(r.operations, operation), r.newUsage.addLimits(measureOperation(operation))
+}
+
+// AddBatch queues a client-signed batch, unless the router already has it.
+func (r *Router) AddBatch(batch *protocol.Batch) {
+	if r.tracked[batch.Digest] == nil {
+		handle := r.trackBatch(batch, false)
+		r.unsent, r.newUsage = append(r.unsent, handle), r.newUsage.addLimits(handle.usage)
+	}
+}
+
+func (r *Router) trackBatch(batch *protocol.Batch, isOwn bool) batchHandle {
+	tracked := &trackedBatch{batch: batch, usage: measureBatch(batch), isOwn: isOwn}
+	for index := range batch.Operations {
+		tracked.maxExpiryMs = max(tracked.maxExpiryMs, batch.Operations[index].ExpiresAtMs)
+	}
+	r.tracked[batch.Digest] = tracked
+	return batchHandle{tracked, tracked.round}
+}
+
+func (r *Router) releaseBatch(tracked *trackedBatch) {
+	delete(r.tracked, tracked.batch.Digest)
+	tracked.batch = nil
+}
+
+// HandleCommit reports chain blocks that became final, in order.
+func (r *Router) HandleCommit(now time.Time, diffs []*ledger.Diff) {
+	r.adoptPaymentKey()
+	for _, diff := range diffs {
+		if diff.Checkpoint.Slot > r.final.Slot {
+			r.final, r.lastCommitTime = protocol.Reference{Slot: diff.Checkpoint.Slot, Block: diff.Checkpoint.Block}, now
+		}
+		if len(r.tracked) == 0 {
+			continue
+		}
+		outcomes := diff.Outcomes
+		for _, block := range diff.Blocks {
+			trackedCount := len(r.tracked)
+			for _, batch := range block.Batches {
+				if tracked := r.tracked[batch.Digest]; tracked != nil {
+					r.finishBatch(tracked, outcomes[:len(batch.Operations)])
+				}
+				outcomes = outcomes[len(batch.Operations):]
+			}
+			if len(r.tracked) < trackedCount {
+				r.history.recordFinalInclusion(block.Producer)
+			}
+		}
+	}
+	r.collectBypassedBatches(now)
+}
+
+// finishBatch signs again the node's operations that failed only because of the batch's reference,
+// as they do if the node signed while its ledger was older than its outbox.
+func (r *Router) finishBatch(tracked *trackedBatch, outcomes []protocol.Outcome) {
+	for index, outcome := range outcomes {
+		if tracked.isOwn && (outcome == protocol.OutcomeLifetimeExceeded || outcome == protocol.OutcomeUnknownReference) {
+			r.AddOperation(&tracked.batch.Operations[index])
+		}
+	}
+	r.releaseBatch(tracked)
+}
+
+// Advance returns the messages that are due. A recipient may be the node itself.
+func (r *Router) Advance(now time.Time) []protocol.Envelope {
+	r.deadline, r.envelopes = time.Time{}, nil
+	currentSlot := r.config.Network.GetSlotAt(now)
+	if currentSlot+1 < r.lastAdvanceSlot {
+		r.resetTiming(now)
+	}
+	r.lastAdvanceSlot = currentSlot
+	r.history.recordOverdueSlots(now)
+	maps.DeleteFunc(r.reservations, func(booked target, _ usage) bool { return booked.slot <= currentSlot })
+	r.expireAttempts(now)
+	r.sendResends(now)
+	r.sendNewBatches(now)
+	r.sendDeferred(now, &r.deferred, deferredBytesPerSecond)
+	r.sendDeferred(now, &r.bypassed, stalledBytesPerSecond)
+	for _, awaited := range r.dispatches {
+		for _, pending := range awaited.attempts {
+			r.lowerDeadline(r.getOverdueTime(pending))
+		}
+	}
+	return r.envelopes
+}
+
+// resetTiming drops everything that refers to a future which the clock has stepped back from. The
+// router would otherwise wait for the length of the step.
+func (r *Router) resetTiming(now time.Time) {
+	r.history, r.closedSlot, r.lastCommitTime = newProducerHistory(r.config.Network, now), 0, now
+	r.deferred.lastSendTime, r.bypassed.lastSendTime = time.Time{}, time.Time{}
+	clear(r.reservations)
+	for _, awaited := range r.dispatches {
+		awaited.attempts = nil
+	}
+}
+
+// GetDeadline returns when Advance is next needed without any event, or zero if never. It is valid
+// after Advance.
+func (r *Router) GetDeadline() time.Time { return r.deadline }
+
+// GetSendDeadline returns until when the router holds new operations, or zero if it holds none. It
+// is valid after Advance.
+func (r *Router) GetSendDeadline() time.Time { return r.sendDeadline }
+
+// GetQueueingDelay returns how much later than on idle nodes most recent blocks were accepted. A third
+// of late producers cannot raise it.
+func (r *Router) GetQueueingDelay() time.Duration { return r.history.queueingDelay }
+
+func (r *Router) lowerDeadline(deadline time.Time) {
+	if r.deadline.IsZero() || deadline.Before(r.deadline) {
+		r.deadline = deadline
+	}
+}
+
+// GetStatistics returns the router's counters.
+func (r *Router) GetStatistics() RouterStatistics {
+	statistics := r.statistics
+	statistics.TrackedBatchCount, statistics.LearnedMargin = len(r.tracked), r.history.learnedMargin
+	return statistics
+}
+
+// sendNewBatches sends more than one message at once, and less at the departure deadline of the
+// earliest reachable slot. Waiting until then costs no latency and saves signatures.
+func (r *Router) sendNewBatches(now time.Time) {
+	if !r.sendDeadline.IsZero() && !now.Before(r.sendDeadline) {
+		r.timerDelay = min(max(r.timerDelay*7/8, now.Sub(r.sendDeadline)), maxTimerDelay)
+	}
+	r.sendDeadline = time.Time{}
+	limits := getDispatchLimits(r.config.Network.GetCurrentEpoch())
+	// The end of a large file leaves with the rest of it, or later transfers would share its distant slot.
+	isLarge := !r.newUsage.isWithin(limits)
+	for len(r.operations) > 0 || len(r.unsent) > 0 {
+		found, isFound := r.findRoute(now, r.newUsage.clampLimits(limits), r.closedSlot+1, nil)
+		if !isFound {
+			r.lowerDeadline(now.Add(r.config.Network.GetSlotDuration()))
+			return
+		}
+		if !isLarge {
+			if now.Before(found.sendDeadline) {
+				r.sendDeadline = found.sendDeadline
+				r.lowerDeadline(found.sendDeadline)
+				return
+			}
+			r.closedSlot = found.slot
+		}
+		if taken := r.takeDispatch(limits); len(taken.handles) > 0 {
+			r.sendAttempt(taken, found.target)
+			r.dispatches = append(r.dispatches, taken)
+		}
+	}
+}
+
+// takeDispatch removes up to limits from the new work, and at least one item. Client batches take
+// at most half while the node's own operations wait, so that neither starves.
+func (r *Router) takeDispatch(limits usage) *dispatch {
+	taken := &dispatch{}
+	takeClientBatches := func(limits usage) {
+		for len(r.unsent) > 0 && taken.hasRoom(r.unsent[0].usage, limits) {
+			handle := r.unsent[0]
+			r.unsent[0], r.unsent, r.newUsage = batchHandle{}, r.unsent[1:], r.newUsage.subtractLimits(handle.usage)
+			if r.isSendable(handle) {
+				taken.addHandle(handle)
+			}
+		}
+	}
+	takeClientBatches(limits.scaleLimits(1, 2))
+	for len(r.operations) > 0 && taken.hasRoom(measureOperation(r.operations[0]).addLimits(usage{batchOverheadBytes, 0, 1}), limits) {
+		if batch := r.signBatch(limits.subtractLimits(taken.usage)); batch != nil && r.tracked[batch.Digest] == nil {
+			taken.addHandle(r.trackBatch(batch, true))
+		}
+	}
+	takeClientBatches(limits)
+	return taken
+}
+
+// signBatch removes the oldest operations that fit limits, and at least one. It returns nil if all
+// of them have expired.
+func (r *Router) signBatch(limits usage) *protocol.Batch {
+	limits = limits.clampLimits(usage{protocol.MaxBatchSizeBytes, protocol.MaxBatchOperationCount, limits.SignatureCount})
+	operations := make([]protocol.Operation, 0, min(len(r.operations), limits.OperationCount))
+	batchUsage, finalTimeMs := usage{batchOverheadBytes, 0, 1}, r.config.Network.GetSlotTimeMs(r.final.Slot)
+	for len(r.operations) > 0 {
+		operation := r.operations[0]
+		measured := measureOperation(operation)
+		if len(operations) > 0 && !batchUsage.addLimits(measured).isWithin(limits) {
+			break
+		}
+		r.operations[0], r.operations, r.newUsage = nil, r.operations[1:], r.newUsage.subtractLimits(measured)
+		if operation.ExpiresAtMs >= finalTimeMs {
+			operations, batchUsage = append(operations, *operation), batchUsage.addLimits(measured)
+		}
+	}
+	if len(operations) == 0 {
+		return nil
+	}
+	batch, err := protocol.SignBatch(r.config.Network.GenesisHash, r.paymentSigner, r.final, operations)
+	if err != nil {
+		panic(fmt.Errorf("AddOperation received an operation that cannot be encoded: %w", err))
+	}
+	r.statistics.SignedBatchCount++
+	return batch
+}

@@ -1,0 +1,91 @@
+package byzantine
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// StallPeriod and StallDuration time periodic-late-branch, which withholds its votes and a private branch
+// at the start of each period. If one honest signer is paused meanwhile, the anchor cannot advance, and at
+// 8,000 transfers/s the branch reorders over 20,000.
+const (
+	StallPeriod   = 30 * time.Second
+	StallDuration = 2800 * time.Millisecond
+)
+
+// branchState tracks the liars' rival to the chain that honest signers are about to notarize.
+type branchState struct {
+	anchor          protocol.Anchor
+	anchorAdoptedAt time.Time
+	// private holds the own blocks of a late branch that only liars have.
+	private []*protocol.Block
+}
+
+// trackAnchor releases a private branch that a new notarization has made useless, or whose time is over.
+func (m *machine) trackAnchor() {
+	if !m.behaviors.hasAny(lateBranch) {
+		m.releaseBranch()
+	}
+	if _, anchor, _ := m.core.GetForkChoice(); anchor != m.branch.anchor {
+		m.branch.anchor, m.branch.anchorAdoptedAt = anchor, m.now
+		m.releaseBranch()
+	}
+}
+
+// selectRivalParents extends the best block that bypasses the honest producers' candidate. It merges
+// every block that scores lower, honest ones too, which is how a third of the producers get the heavier branch.
+func (m *machine) selectRivalParents(header *protocol.Header) {
+	graph := m.core.GetDAG()
+	anchorBlock := graph.GetBlock(header.Anchor.Block)
+	descendants := []*dag.Block{anchorBlock}
+	for index := 0; index < len(descendants); index++ {
+		for _, child := range descendants[index].ChainChildren {
+			if child.Slot < header.Slot && child.Anchor.View.Compare(header.Anchor.View) <= 0 {
+				descendants = append(descendants, child)
+			}
+		}
+	}
+	findBest := func(isEligible func(*dag.Block) bool) *dag.Block {
+		best := anchorBlock
+		for _, block := range descendants {
+			if isEligible(block) && dag.CompareScore(block, best) > 0 {
+				best = block
+			}
+		}
+		return best
+	}
+	var candidate *dag.Block
+	for block := findBest(func(block *dag.Block) bool { return !m.isColluder(block.Producer) }); block != anchorBlock; block = block.SelectedParent {
+		if consensus.CitesRecentView(block, header.Anchor.View) {
+			candidate = block
+		}
+	}
+	rival := findBest(func(block *dag.Block) bool { return candidate == nil || !block.HasOnChain(candidate) })
+	header.Parents = graph.SelectParents(rival, header.Anchor, header.Slot, nil)
+}
+
+// deliverRivalBlock shows a block to one side first. Once that has split a view, late-branch keeps its
+// blocks private until the view times out. A branch can only reorder what is above the anchor, so its
+// size is the traffic of the views that the liars can fail in a row.
+func (m *machine) deliverRivalBlock(block *protocol.Block) {
+	m.shareBlock(block)
+	m.branch.private = append(m.branch.private, block)
+	if !m.behaviors.hasAny(lateBranch) || (m.now.Sub(m.branch.anchorAdoptedAt) < 2*m.delayBound && !m.behaviors.hasAny(periodicLateBranch)) {
+		m.releaseBranch()
+	}
+}
+
+func (m *machine) releaseBranch() {
+	if len(m.branch.private) == 0 {
+		return
+	}
+	sides := m.splitHonest(m.getEpoch().Peers)
+	for _, block := range m.branch.private {
+		m.sendMessage(sides[0], &BlockMessage{block})
+		m.sendAfter(3*m.delayBound/2, sides[1], &BlockMessage{block})
+	}
+	m.branch.private = nil
+}

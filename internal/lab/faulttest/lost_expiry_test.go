@@ -1,0 +1,43 @@
+package faulttest
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
+)
+
+func TestRepeatOfExpiredTransferDoesNotPayAfterLostDisk(t *testing.T) {
+	t.Parallel()
+	const debtorIndex = 4
+	c, ctx := startCluster(t, devnet.Layout{NodeCount: 5, ProducerCount: 4, SignerCount: 4}), newContext(t)
+	debtor, transfer, wait := c.retryingClients[debtorIndex], newTransfer(0), client.Options{Wait: true}
+	c.killNodes(t, 0, 1, 2, 3)
+	transfer.ExpiresAt = time.Now().Add(time.Second)
+	_, err := debtor.SubmitTransfer(ctx, transfer, client.Options{})
+	requireNoError(t, err)
+	time.Sleep(time.Until(transfer.ExpiresAt.Add(500 * time.Millisecond)))
+	c.startNodes(t, 0, 1, 2, 3)
+	if actual, err := debtor.SubmitTransfer(ctx, transfer, wait); err != nil || actual.Status != client.StatusExpired {
+		t.Fatalf("transfer %+v with error %v, expected status expired", actual, err)
+	}
+
+	c.killNodes(t, debtorIndex)
+	requireNoError(t, os.RemoveAll(c.Nodes[debtorIndex].DataDirectory))
+	c.startNodes(t, debtorIndex)
+	transfer.ExpiresAt = time.Time{}
+	repeat, err := debtor.SubmitTransfer(ctx, transfer, wait)
+	if problem, _ := errors.AsType[*client.Problem](err); problem == nil || problem.Field != "expires_at" {
+		t.Fatalf("repeat %+v with error %v, expected a problem with the field expires_at", repeat, err)
+	}
+
+	transfer.ExpiresAt = time.Now().Add(time.Minute)
+	attempt, err := debtor.SubmitTransfer(ctx, transfer, wait)
+	if err != nil || attempt.Status != client.StatusFinal {
+		t.Fatalf("new attempt %+v with error %v, expected status final", attempt, err)
+	}
+	c.requireLedger(t, append(c.requireExpiryMarkers(t, debtorIndex, transfer.ID), attempt)...)
+}

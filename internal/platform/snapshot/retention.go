@@ -1,0 +1,47 @@
+package snapshot
+
+import (
+	"context"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A pruning step stores a certificate, so it covers maxStepDuration or 1 / minStepCount of the retention.
+const (
+	maxStepDuration = time.Minute
+	minStepCount    = 8
+)
+
+// GetMinRetention returns the shortest retention period: the past that the DAG itself keeps.
+func GetMinRetention(timing protocol.Timing) time.Duration {
+	const farSlot = protocol.Slot(1 << 40)
+	return time.Duration(farSlot-getRetentionSlot(timing, farSlot)) * time.Duration(timing.SlotMs) * time.Millisecond
+}
+
+// getRetentionSlot returns the lowest slot whose blocks the DAG needs to continue from finalSlot.
+func getRetentionSlot(timing protocol.Timing, finalSlot protocol.Slot) protocol.Slot {
+	return dag.Config{MergeDepthSlots: timing.CountSlots(timing.MergeDepthMs)}.GetRetentionSlot(finalSlot)
+}
+
+// pruneHistory deletes what is older than both the retention period and the oldest snapshot, from
+// which a peer may have to continue. It stops early for a waiting capture.
+func (s *Service) pruneHistory(ctx context.Context) (err error) {
+	snapshots, timing := s.GetSnapshots(), s.Network.Timing
+	if s.Retention == 0 || len(snapshots) == 0 {
+		return nil
+	}
+	headSlot, snapshotSlot, yield := s.State.GetHead().Checkpoint.Slot, snapshots[0].Checkpoint.Slot, newPacer(ctx)
+	lastSlot := min(headSlot-min(headSlot, timing.CountSlots(s.Retention.Milliseconds())), snapshotSlot)
+	stepSlots := timing.CountSlots(min(maxStepDuration, s.Retention/minStepCount).Milliseconds())
+	for hasPruned := true; hasPruned && err == nil && len(s.State.GetCaptures()) == 0; {
+		baseSlot := s.State.GetCoverage().BaseSlot
+		// A chain block merges blocks down to one merge depth below its selected parent.
+		firstBlockSlot := min(baseSlot-min(baseSlot, timing.CountSlots(timing.MergeDepthMs)), getRetentionSlot(timing, snapshotSlot))
+		if hasPruned, err = s.Blocks.Prune(firstBlockSlot, yield); !hasPruned && err == nil && lastSlot >= baseSlot+stepSlots {
+			hasPruned, err = s.State.Prune(lastSlot, yield)
+		}
+	}
+	return err
+}

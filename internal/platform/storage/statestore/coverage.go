@@ -1,0 +1,161 @@
+package statestore
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// PrunedError reports a request for history that the store does not hold, because it started from a
+// snapshot or has a retention period.
+type PrunedError struct {
+	// FirstPosition and FirstSlot are where the history that follows the missing range starts.
+	FirstPosition uint64
+	FirstSlot     protocol.Slot
+	// EntryPosition is the position of the requested operation, if it is known to have one.
+	EntryPosition *uint64
+}
+
+func (e *PrunedError) Error() string {
+	return fmt.Sprintf("the requested history is pruned; it continues at position %d, slot %d", e.FirstPosition, e.FirstSlot)
+}
+
+// IsPruned reports whether err is a PrunedError.
+func IsPruned(err error) bool {
+	_, isPruned := errors.AsType[*PrunedError](err)
+	return isPruned
+}
+
+// Gap is a range of the ledger that a snapshot skipped, so that even the member's own entries are missing.
+type Gap struct {
+	FirstPosition, EndPosition uint64
+	FirstSlot, EndSlot         protocol.Slot // EndPosition and EndSlot are exclusive.
+}
+
+func (g Gap) newError() *PrunedError {
+	return &PrunedError{FirstPosition: g.EndPosition, FirstSlot: g.EndSlot}
+}
+
+// Coverage describes the history that the store holds. It is immutable; the zero value is all history.
+type Coverage struct {
+	// The base is the last chain block whose entries are not held.
+	BaseHeight uint64
+	BaseSlot   protocol.Slot
+	// FirstPosition is the ledger size at the base.
+	FirstPosition uint64
+	// The ID index has every entry from FirstIndexedPosition on, and so every one from FirstIndexedSlot on.
+	FirstIndexedPosition uint64
+	FirstIndexedSlot     protocol.Slot
+	// Gaps are in ascending order. Outside them the member's own entries are held from genesis on.
+	Gaps []Gap
+
+	frontier       []protocol.Hash // Of the Merkle log at the base.
+	snapshotHeight uint64          // Of the last installed snapshot, or 0.
+}
+
+func (c *Coverage) newError() *PrunedError {
+	return &PrunedError{FirstPosition: c.FirstPosition, FirstSlot: c.BaseSlot + 1}
+}
+
+func appendUints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	return buffer
+}
+
+func (c *Coverage) appendTo(buffer []byte) []byte {
+	buffer = appendUints(buffer, c.BaseHeight, uint64(c.BaseSlot), c.FirstPosition, c.FirstIndexedPosition, uint64(c.FirstIndexedSlot))
+	buffer = codec.AppendList(buffer, c.Gaps, func(gap Gap, buffer []byte) []byte {
+		return appendUints(buffer, gap.FirstPosition, gap.EndPosition, uint64(gap.FirstSlot), uint64(gap.EndSlot))
+	})
+	return codec.AppendUint(codec.AppendList(buffer, c.frontier, protocol.Hash.AppendTo), c.snapshotHeight)
+}
+
+func readCoverage(reader *codec.Reader) *Coverage {
+	return &Coverage{
+		BaseHeight: reader.ReadUint("base height"), BaseSlot: protocol.ReadSlot(reader), FirstPosition: reader.ReadUint("first position"),
+		FirstIndexedPosition: reader.ReadUint("first indexed position"), FirstIndexedSlot: protocol.ReadSlot(reader),
+		Gaps: codec.ReadList(reader, "gap count", math.MaxInt, func(reader *codec.Reader) Gap {
+			return Gap{reader.ReadUint("first position"), reader.ReadUint("end position"), protocol.ReadSlot(reader), protocol.ReadSlot(reader)}
+		}),
+		frontier: codec.ReadList(reader, "frontier size", 64, protocol.ReadHash), snapshotHeight: reader.ReadUint("snapshot height"),
+	}
+}
+
+// loadPrunedCoverage adopts the coverage file, which Prune writes, if it is ahead of the savepoint's coverage.
+func (s *Store) loadPrunedCoverage() error {
+	file, err := s.config.FS.Open(s.getPath(coverageFileName))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	coverage, err := decodeFrame(file, readCoverage)
+	if err != nil {
+		return fmt.Errorf("read %s: %w", s.getPath(coverageFileName), err)
+	}
+	if coverage.BaseHeight > s.GetCoverage().BaseHeight {
+		s.coverage.Store(coverage)
+	}
+	return nil
+}
+
+// GetCoverage returns the history that the store holds. The caller must not modify it.
+func (s *Store) GetCoverage() *Coverage { return s.coverage.Load() }
+
+// readCovered repeats a read that failed while the coverage changed, since Prune may have deleted its files.
+func readCovered[T any](s *Store, read func(*Coverage) (T, error)) (T, error) {
+	for {
+		coverage := s.GetCoverage()
+		if result, err := read(coverage); err == nil || coverage == s.GetCoverage() {
+			return result, err
+		}
+	}
+}
+
+// FindCoveredEnd returns the position up to which the store holds every entry of member, starting at
+// from, or a PrunedError if it may lack the entry at from.
+func (s *Store) FindCoveredEnd(member protocol.MemberIndex, from uint64) (uint64, error) {
+	coverage := s.GetCoverage()
+	if member != s.config.Self && from < coverage.FirstPosition {
+		return 0, coverage.newError()
+	}
+	for _, gap := range coverage.Gaps {
+		if from < gap.FirstPosition {
+			return gap.FirstPosition, nil
+		} else if from < gap.EndPosition {
+			return 0, gap.newError()
+		}
+	}
+	return math.MaxUint64, nil
+}
+
+// CheckIDCoverage returns a PrunedError if FindEntry can miss an entry of member.
+func (s *Store) CheckIDCoverage(member protocol.MemberIndex) error {
+	coverage := s.GetCoverage()
+	hasOwnHistory := member == s.config.Self && (len(coverage.Gaps) == 0 || coverage.Gaps[0].FirstPosition >= coverage.FirstIndexedPosition)
+	if coverage.FirstIndexedPosition == 0 || hasOwnHistory {
+		return nil
+	}
+	return &PrunedError{FirstPosition: coverage.FirstIndexedPosition, FirstSlot: coverage.FirstIndexedSlot}
+}
+
+// ConfirmExpiry is for an operation past its expiry that FindEntry does not find. It returns nil if
+// the ID index covers its whole lifetime. Otherwise the outcome is unknown: it returns a PrunedError,
+// and so does every later FindEntry, which keeps the ID from being sent again.
+func (s *Store) ConfirmExpiry(operation *protocol.Operation) error {
+	coverage, network := s.GetCoverage(), s.config.Network
+	if s.CheckIDCoverage(operation.Member) == nil || operation.ExpiresAtMs-network.Timing.MaxLifetimeMs >= network.GetSlotTimeMs(coverage.FirstIndexedSlot) {
+		return nil
+	}
+	if err := s.archive.addUnknownOutcome(operation.GetKey()); err != nil {
+		return err
+	}
+	return coverage.newError()
+}

@@ -1,0 +1,129 @@
+package statestore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// FindEntry returns the latest entry with key in all the history that the store holds. A PrunedError
+// means that the key has, or may have, an entry that is not held.
+func (s *Store) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
+	consumption, isFound, err := s.ids.FindInHistory(key)
+	position := consumption.Position
+	if err == nil && !isFound && s.GetCoverage().FirstIndexedPosition > 0 {
+		position, isFound, err = s.archive.findPosition(key)
+	}
+	if err != nil || !isFound {
+		return ledger.Entry{}, false, err
+	}
+	if position == unknownPosition {
+		return ledger.Entry{}, false, s.GetCoverage().newError()
+	}
+	readEntry := s.readEntry
+	if key.Member == s.config.Self {
+		readEntry = s.readOwnEntry
+	}
+	entry, err := readEntry(s.waitForAppliedHead(), position)
+	if err == nil && entry.Operation.GetKey() != key {
+		err = fmt.Errorf("%w: %s maps ID %s of member %d to position %d, which does not hold it", ErrCorrupt, s.getPath(idIndexDirectory), key.ID, key.Member, position)
+	}
+	return entry, err == nil, err
+}
+
+// readOwnEntry prefers the member history, which spares a retry the decoding of a whole block.
+func (s *Store) readOwnEntry(head Head, position uint64) (ledger.Entry, error) {
+	entries, err := s.history.ReadEntries(position, position+1, 1)
+	if err != nil {
+		return ledger.Entry{}, err
+	}
+	if len(entries) == 0 {
+		return s.readEntry(head, position)
+	}
+	return entries[0], nil
+}
+
+// readEntry returns the entry at position, which is in the member history if the ledger is pruned there.
+func (s *Store) readEntry(head Head, position uint64) (ledger.Entry, error) {
+	entries, err := s.readEntries(head, position, 1)
+	if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned {
+		if entries, err = s.history.ReadEntries(position, position+1, 1); err == nil && len(entries) == 0 {
+			pruned.EntryPosition, err = &position, pruned
+		}
+	}
+	if err != nil || len(entries) == 0 {
+		return ledger.Entry{}, cmp.Or(err, fmt.Errorf("%w: position %d is not below ledger size %d", ErrOutOfRange, position, head.Checkpoint.LedgerSize))
+	}
+	return entries[0], nil
+}
+
+// ReadEntries returns the entries from position from on: limit of them, or all up to the head. It
+// returns a PrunedError if the first is not held.
+func (s *Store) ReadEntries(from uint64, limit int) ([]ledger.Entry, error) {
+	return s.readEntries(s.GetHead(), from, limit)
+}
+
+func (s *Store) readEntries(head Head, from uint64, limit int) ([]ledger.Entry, error) {
+	if from >= head.Checkpoint.LedgerSize || limit <= 0 {
+		return nil, nil
+	}
+	end := from + min(uint64(limit), head.Checkpoint.LedgerSize-from)
+	return readCovered(s, func(coverage *Coverage) ([]ledger.Entry, error) {
+		if from < coverage.FirstPosition {
+			return nil, coverage.newError()
+		}
+		return s.readEntryRange(coverage.BaseHeight, head, from, end)
+	})
+}
+
+func (s *Store) readEntryRange(baseHeight uint64, head Head, from, end uint64) ([]ledger.Entry, error) {
+	entries := make([]ledger.Entry, 0, end-from)
+	for height, position := baseHeight, from; position < end; position = from + uint64(len(entries)) {
+		var err error
+		if height, err = s.searchHeights(height+1, head.Height, func(entry heightEntry) bool { return entry.ledgerSize > position }); err != nil {
+			return nil, err
+		}
+		record, err := s.ReadChainRecord(height)
+		if err != nil {
+			return nil, err
+		}
+		if entries, err = s.appendEntries(entries, &record, position, end); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// appendEntries appends the entries of record with a position in [from, end). It reads only the
+// blocks that hold one.
+func (s *Store) appendEntries(entries []ledger.Entry, record *ChainRecord, from, end uint64) ([]ledger.Entry, error) {
+	nextPosition, remainingOutcomes := record.FirstPosition, record.Outcomes
+	for index, hash := range record.Blocks {
+		firstPosition, outcomes := nextPosition, remainingOutcomes[:record.OperationCounts[index]]
+		remainingOutcomes = remainingOutcomes[len(outcomes):]
+		for _, outcome := range outcomes {
+			if outcome.HasPosition() {
+				nextPosition++
+			}
+		}
+		if max(from, firstPosition) >= min(end, nextPosition) {
+			continue
+		}
+		block, err := s.blocks.readBlock(hash)
+		if err != nil {
+			return nil, err
+		}
+		for entry := range ledger.IterateEntries([]*protocol.Block{block}, outcomes, firstPosition, record.Checkpoint.Slot) {
+			if entry.Position >= end {
+				return entries, nil
+			}
+			if entry.Position >= from {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	return entries, nil
+}

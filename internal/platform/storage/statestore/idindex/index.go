@@ -1,0 +1,264 @@
+// Package idindex maps each consumed operation ID to its position and slot.
+//
+// Recent IDs are in memtables. A full memtable becomes an immutable run file, and runs merge in the
+// background. Each run in the duplicate window has a Bloom filter in memory, so a fresh ID costs one
+// cache line per run and almost never a read. The index has no log: its owner adds again whatever a
+// crash loses.
+package idindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/offheap"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// maxMemtableCount bounds the active memtable and those that wait for a flush. At it, Add waits.
+	maxMemtableCount = 5
+	// addBatchEntryCount bounds how long Add delays a look-up.
+	addBatchEntryCount = 256
+)
+
+// Config configures an Index.
+type Config struct {
+	FS                 vfs.FS
+	Directory          string
+	MemtableEntryCount int
+	FirstPosition      uint64 // The index need not have the positions before it.
+	// IsBulkLoad merges runs later, for an index that is filled and closed without look-ups.
+	IsBulkLoad  bool
+	WindowStart protocol.Slot // The initial value for SetWindowStart.
+}
+
+// Statistics are the sizes and counters of an Index.
+type Statistics struct {
+	RunCount, FilterSizeBytes int
+	PageReadCount             uint64 // Runs that look-ups searched on disk.
+	StallCount                uint64 // Times that Add waited for a flush.
+}
+
+// Index is an open index. One goroutine calls Add; any may call the other methods.
+type Index struct {
+	config        Config
+	hashKey       hashKey
+	windowStart   atomic.Uint64
+	pageReadCount atomic.Uint64
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	// mutex is never held during I/O.
+	mutex   sync.Mutex
+	changed *sync.Cond
+	// runs and then memtables cover consecutive positions, in order. The last memtable is the active
+	// one, and a flush task runs while there are others.
+	runs       []*run
+	memtables  []*memtable
+	stallCount uint64
+	err        error // The first failure of a task, or os.ErrClosed.
+}
+
+// FindInWindow returns the latest consumption of key. It may omit one from before the window start.
+func (i *Index) FindInWindow(key protocol.OperationKey) (ledger.Consumption, bool, error) {
+	return i.findConsumption(key, false)
+}
+
+// FindInHistory returns the latest consumption of key. It reads one page of each run that is
+// outside the window.
+func (i *Index) FindInHistory(key protocol.OperationKey) (ledger.Consumption, bool, error) {
+	return i.findConsumption(key, true)
+}
+
+func (i *Index) findConsumption(key protocol.OperationKey, includesHistory bool) (ledger.Consumption, bool, error) {
+	target := newEntry(key, ledger.Consumption{})
+	var probe filterProbe
+	probe.setHash(i.hashKey.computeHash(&target))
+	i.mutex.Lock()
+	if err := i.err; err != nil {
+		i.mutex.Unlock()
+		return ledger.Consumption{}, false, err
+	}
+	for _, table := range slices.Backward(i.memtables) {
+		if found := table.findEntry(probe.hash, &target); found != nil {
+			consumption := found.getConsumption()
+			i.mutex.Unlock()
+			return consumption, true, nil
+		}
+	}
+	var candidates []*run
+	for _, candidate := range slices.Backward(i.runs) {
+		if hasFilter := candidate.filter != nil; (hasFilter && candidate.filter.mayContain(&probe)) ||
+			(!hasFilter && (includesHistory || i.isInWindow(candidate.LastSlot))) {
+			candidate.readers.Add(1)
+			candidates = append(candidates, candidate)
+		}
+	}
+	i.mutex.Unlock()
+	return i.searchRuns(candidates, probe.hash, &target)
+}
+
+// searchRuns searches candidates, newest first, and ends the look-up's use of each.
+func (i *Index) searchRuns(candidates []*run, hash uint64, target *entry) (consumption ledger.Consumption, isFound bool, err error) {
+	for _, candidate := range candidates {
+		if !isFound && err == nil {
+			i.pageReadCount.Add(1)
+			consumption, isFound, err = candidate.findConsumption(hash, target)
+		}
+		candidate.readers.Done()
+	}
+	return consumption, isFound, err
+}
+
+// Add records that keys were consumed in slot, at consecutive positions from firstPosition. It skips
+// the positions that the index has.
+func (i *Index) Add(firstPosition uint64, slot protocol.Slot, keys []protocol.OperationKey) error {
+	position := i.GetLedgerSize()
+	if position < firstPosition {
+		return fmt.Errorf("ID index %s ends at position %d, before the added position %d", i.config.Directory, position, firstPosition)
+	}
+	var entries [addBatchEntryCount]entry
+	var hashes [addBatchEntryCount]uint64
+	for batch := range slices.Chunk(keys[min(position-firstPosition, uint64(len(keys))):], addBatchEntryCount) {
+		for index, key := range batch {
+			entries[index] = newEntry(key, ledger.Consumption{Position: position, Slot: slot})
+			hashes[index] = i.hashKey.computeHash(&entries[index])
+			position++
+		}
+		if err := i.addEntries(hashes[:len(batch)], entries[:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *Index) addEntries(hashes []uint64, entries []entry) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for index, hash := range hashes {
+		for i.err == nil && len(i.getActiveLocked().entries) == i.config.MemtableEntryCount {
+			if !i.freezeMemtableLocked() {
+				i.stallCount++
+				i.changed.Wait()
+			}
+		}
+		if i.err != nil {
+			break
+		}
+		i.getActiveLocked().addEntry(hash, &entries[index])
+	}
+	return i.err
+}
+
+func (i *Index) getActiveLocked() *memtable { return i.memtables[len(i.memtables)-1] }
+
+// freezeMemtableLocked queues the active memtable for a flush, unless too many are queued.
+func (i *Index) freezeMemtableLocked() bool {
+	if len(i.memtables) == maxMemtableCount {
+		return false
+	}
+	frozen := i.getActiveLocked()
+	if i.memtables = append(i.memtables, newMemtable(frozen.getEndPosition(), i.config.MemtableEntryCount)); len(i.memtables) == 2 {
+		i.startTaskLocked(func() error { return i.flushMemtables(frozen) })
+	}
+	return true
+}
+
+func (i *Index) startTaskLocked(task func() error) {
+	if i.err != nil {
+		return
+	}
+	i.tasks.Go(func() {
+		if err := task(); err != nil {
+			i.recordFailure(err)
+		}
+	})
+}
+
+func (i *Index) recordFailure(err error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.err == nil {
+		i.err = fmt.Errorf("ID index %s: %w", i.config.Directory, err)
+	}
+	i.changed.Broadcast()
+}
+
+// Flush makes every earlier Add durable.
+func (i *Index) Flush() error {
+	ledgerSize := i.GetLedgerSize()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for i.err == nil && i.memtables[0].firstPosition < ledgerSize {
+		if i.getActiveLocked().firstPosition < ledgerSize {
+			i.freezeMemtableLocked()
+		}
+		i.changed.Wait()
+	}
+	return i.err
+}
+
+// GetLedgerSize returns the position after the last one that the index has.
+func (i *Index) GetLedgerSize() uint64 {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.getActiveLocked().getEndPosition()
+}
+
+func (i *Index) isInWindow(slot protocol.Slot) bool { return uint64(slot) >= i.windowStart.Load() }
+
+// SetWindowStart sets the earliest slot that FindInWindow must cover, and frees the filters of the
+// runs before it.
+func (i *Index) SetWindowStart(slot protocol.Slot) {
+	i.windowStart.Store(uint64(slot))
+	var released []filter
+	i.mutex.Lock()
+	for _, current := range i.runs {
+		if current.filter != nil && !i.isInWindow(current.LastSlot) {
+			released, current.filter = append(released, current.filter), nil
+		}
+	}
+	i.mutex.Unlock()
+	for _, memory := range released {
+		offheap.Free(memory)
+	}
+}
+
+// GetStatistics returns the current statistics.
+func (i *Index) GetStatistics() Statistics {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	statistics := Statistics{RunCount: len(i.runs), PageReadCount: i.pageReadCount.Load(), StallCount: i.stallCount}
+	for _, current := range i.runs {
+		statistics.FilterSizeBytes += len(current.filter)
+	}
+	return statistics
+}
+
+// Close abandons the memtables and the merges in progress. Afterwards look-ups fail.
+func (i *Index) Close() (err error) {
+	i.recordFailure(os.ErrClosed)
+	i.cancel()
+	i.tasks.Wait()
+	i.mutex.Lock()
+	runs, memtables := i.runs, i.memtables
+	i.runs, i.memtables = nil, []*memtable{{}}
+	i.mutex.Unlock()
+	for _, table := range memtables {
+		table.releaseMemory()
+	}
+	for _, current := range runs {
+		err = errors.Join(err, current.releaseResources())
+	}
+	return err
+}

@@ -1,0 +1,140 @@
+package statestore
+
+import (
+	"cmp"
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// The Merkle file holds the nodes from ledger.StoredMerkleLevel up, in the order in which appends
+// complete them. That is the tlog layout of a tree whose leaves are the nodes of that level.
+
+func getMerkleFileIndex(level int, index uint64) uint64 {
+	return uint64(tlog.StoredHashIndex(level-ledger.StoredMerkleLevel, int64(index)))
+}
+
+func countStoredMerkleNodes(ledgerSize uint64) uint64 {
+	return uint64(tlog.StoredHashCount(int64(ledgerSize >> ledger.StoredMerkleLevel)))
+}
+
+// orderMerkleNodes returns the hashes that diff appends to the Merkle file.
+func orderMerkleNodes(diff *ledger.Diff) ([]protocol.Hash, error) {
+	firstIndex := countStoredMerkleNodes(diff.FirstPosition)
+	hashes := make([]protocol.Hash, countStoredMerkleNodes(diff.Checkpoint.LedgerSize)-firstIndex)
+	if len(diff.MerkleNodes) != len(hashes) {
+		return nil, fmt.Errorf("height %d has %d Merkle nodes, expected %d", diff.Height, len(diff.MerkleNodes), len(hashes))
+	}
+	for _, node := range diff.MerkleNodes {
+		hashes[getMerkleFileIndex(int(node.Level), node.Index)-firstIndex] = node.Hash
+	}
+	return hashes, nil
+}
+
+// ProveInclusion returns the RFC 6962 audit path of position in the ledger of ledgerSize entries.
+func (s *Store) ProveInclusion(position, ledgerSize uint64) ([]protocol.Hash, error) {
+	if headSize := s.GetHead().Checkpoint.LedgerSize; position >= ledgerSize || ledgerSize > headSize {
+		return nil, fmt.Errorf("%w: expected position %d < ledger size %d <= committed size %d", ErrOutOfRange, position, ledgerSize, headSize)
+	}
+	return convertProof(tlog.ProveRecord(int64(ledgerSize), int64(position), newHashReader(s.readMerkleHash)))
+}
+
+// EntryProof is an entry with its audit path to the checkpoint of a finalization.
+type EntryProof struct {
+	Entry         ledger.Entry
+	InclusionPath []protocol.Hash
+	Certificate   *protocol.Certificate
+}
+
+// ProveEntry proves the entry at position in the head, or a pruned own entry in an earlier checkpoint.
+func (s *Store) ProveEntry(position uint64) (EntryProof, error) {
+	return readCovered(s, func(coverage *Coverage) (proof EntryProof, err error) {
+		head := s.GetHead()
+		if proof.Entry, err = s.readEntry(head, position); err != nil {
+			return proof, err
+		}
+		if position < coverage.FirstPosition {
+			proof.InclusionPath, proof.Certificate, err = s.archive.proveInclusion(position)
+			return proof, err
+		}
+		proof.Certificate = head.Certificate
+		proof.InclusionPath, err = s.ProveInclusion(position, head.Checkpoint.LedgerSize)
+		return proof, err
+	})
+}
+
+// ProveConsistency returns the RFC 6962 proof that the ledger of newSize entries extends that of
+// oldSize entries. It is empty if oldSize is zero or newSize.
+func (s *Store) ProveConsistency(oldSize, newSize uint64) ([]protocol.Hash, error) {
+	if headSize := s.GetHead().Checkpoint.LedgerSize; oldSize > newSize || newSize > headSize {
+		return nil, fmt.Errorf("%w: expected old size %d <= new size %d <= committed size %d", ErrOutOfRange, oldSize, newSize, headSize)
+	}
+	if oldSize == 0 {
+		return []protocol.Hash{}, nil
+	}
+	return convertProof(tlog.ProveTree(int64(newSize), int64(oldSize), newHashReader(s.readMerkleHash)))
+}
+
+func convertProof(proof []tlog.Hash, err error) ([]protocol.Hash, error) {
+	if err != nil {
+		return nil, err
+	}
+	hashes := make([]protocol.Hash, len(proof))
+	for index, hash := range proof {
+		hashes[index] = protocol.Hash(hash)
+	}
+	return hashes, nil
+}
+
+func newHashReader(readHash func(level int, index uint64) (tlog.Hash, error)) tlog.HashReaderFunc {
+	return func(storedIndexes []int64) (hashes []tlog.Hash, err error) {
+		hashes = make([]tlog.Hash, len(storedIndexes))
+		for resultIndex, storedIndex := range storedIndexes {
+			level, index := tlog.SplitStoredHashIndex(storedIndex)
+			if hashes[resultIndex], err = readHash(level, uint64(index)); err != nil {
+				return nil, err
+			}
+		}
+		return hashes, nil
+	}
+}
+
+// readMerkleHash returns a node that ends after the base or is on its frontier, or a PrunedError.
+func (s *Store) readMerkleHash(level int, index uint64) (tlog.Hash, error) {
+	return readCovered(s, func(coverage *Coverage) (tlog.Hash, error) {
+		switch {
+		case (index+1)<<level <= coverage.FirstPosition:
+			for _, node := range coverage.listFrontierNodes() {
+				if int(node.Level) == level && node.Index == index {
+					return tlog.Hash(node.Hash), nil
+				}
+			}
+			return tlog.Hash{}, coverage.newError()
+		case level >= ledger.StoredMerkleLevel:
+			encoded, err := s.merkleNodes.Read(getMerkleFileIndex(level, index), 1)
+			if err != nil {
+				return tlog.Hash{}, err
+			}
+			return tlog.Hash(encoded), nil
+		case index<<level < coverage.FirstPosition:
+			left, leftErr := s.readMerkleHash(level-1, 2*index)
+			right, rightErr := s.readMerkleHash(level-1, 2*index+1)
+			return tlog.NodeHash(left, right), cmp.Or(leftErr, rightErr)
+		}
+		entries, err := s.ReadEntries(index<<level, 1<<level)
+		if err != nil {
+			return tlog.Hash{}, err
+		}
+		return hashPerfectSubtree(entries), nil
+	})
+}
+
+func hashPerfectSubtree(entries []ledger.Entry) tlog.Hash {
+	if len(entries) == 1 {
+		return tlog.Hash(protocol.HashEntry(entries[0].Position, entries[0].Operation.Hash, entries[0].Outcome))
+	}
+	return tlog.NodeHash(hashPerfectSubtree(entries[:len(entries)/2]), hashPerfectSubtree(entries[len(entries)/2:]))
+}

@@ -1,0 +1,181 @@
+package statestore
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// A pruning step ends at the first finalization beyond one of these, which bounds its batch and its duration.
+const (
+	maxStepEntryCount  = 1 << 19
+	maxStepHeightCount = 1 << 13
+	maxStepBatchBytes  = 8 << 20
+)
+
+// Prune takes one step toward deleting the history up to lastSlot, and reports whether it made progress.
+// The member's own entries stay. It calls yield between chain blocks. One goroutine may call it.
+func (s *Store) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) {
+	previous, savepointHeight := s.GetCoverage(), s.savepointHeight.Load()
+	endHeight, err := s.searchHeights(previous.BaseHeight+1, s.GetHead().Height, func(entry heightEntry) bool { return entry.Slot > lastSlot })
+	if err != nil {
+		return false, err
+	}
+	// A restart replays the chain log from the savepoint on.
+	if endHeight-1 > savepointHeight {
+		s.isSavepointRequested.Store(true)
+	}
+	next, err := s.archiveStep(previous, min(endHeight-1, savepointHeight), yield)
+	if err != nil || next == previous {
+		return false, err
+	}
+	if position, slot := s.ids.FindDeletablePrefix(next.FirstPosition); position > next.FirstIndexedPosition {
+		next.FirstIndexedPosition, next.FirstIndexedSlot = position, max(next.FirstIndexedSlot, slot+1)
+	}
+	if err := durablefile.Replace(s.config.FS, s.getPath(coverageFileName), func(file vfs.File) error {
+		return durablefile.WriteFrame(file, next.appendTo(nil))
+	}); err != nil {
+		return false, err
+	}
+	s.coverage.Store(next)
+	base, err := s.readHeightEntry(next.BaseHeight)
+	if err != nil {
+		return false, err
+	}
+	return true, errors.Join(
+		s.log.DeleteBefore(base.location), s.ids.DeleteBefore(next.FirstIndexedPosition),
+		s.heights.DeleteBefore(next.BaseHeight-s.countReferences(next.BaseHeight)), s.merkleNodes.DeleteBefore(countStoredMerkleNodes(next.FirstPosition)),
+	)
+}
+
+// archiveStep archives the own entries from the base of previous up to a finalization at or below
+// maxHeight. It returns the coverage whose base is there, or previous if there is none.
+func (s *Store) archiveStep(previous *Coverage, maxHeight uint64, yield func() error) (next *Coverage, err error) {
+	for ; maxHeight > previous.BaseHeight; maxHeight-- {
+		if record, err := s.ReadChainRecord(maxHeight); err != nil {
+			return nil, err
+		} else if record.Certificate != nil {
+			break
+		}
+	}
+	if maxHeight <= previous.BaseHeight {
+		return previous, nil
+	}
+	next = new(*previous)
+	return next, s.archive.useDatabase(func(database *pebbledb.DB) error {
+		writer := newArchiveWriter(database.NewBatch(), s.config.Self, previous)
+		defer writer.batch.Close()
+		var entries []ledger.Entry
+		for height := previous.BaseHeight + 1; ; height++ {
+			record, err := s.ReadChainRecord(height)
+			if err == nil {
+				entries, err = s.appendEntries(entries[:0], &record, 0, math.MaxUint64)
+			}
+			if err = errors.Join(err, yield()); err != nil {
+				return err
+			}
+			writer.addEntries(entries)
+			isFull := record.Checkpoint.LedgerSize-previous.FirstPosition >= maxStepEntryCount ||
+				height-previous.BaseHeight >= maxStepHeightCount || writer.batch.Len() >= maxStepBatchBytes
+			if height == maxHeight || (isFull && record.Certificate != nil) {
+				next.BaseHeight, next.BaseSlot, next.FirstPosition = height, record.Checkpoint.Slot, record.Checkpoint.LedgerSize
+				next.frontier, err = writer.commitStep(record.Certificate)
+				return err
+			}
+		}
+	})
+}
+
+// subtree is a perfect subtree of the Merkle log.
+type subtree struct {
+	ledger.MerkleNode
+	hasOwnEntry bool
+}
+
+// listFrontierNodes returns the nodes of the frontier at the base.
+func (c *Coverage) listFrontierNodes() (nodes []subtree) {
+	for level := 63; level >= 0; level-- {
+		if index := c.FirstPosition >> level; index%2 == 1 {
+			nodes = append(nodes, subtree{MerkleNode: ledger.MerkleNode{Level: uint8(level), Index: index - 1, Hash: c.frontier[len(nodes)]}})
+		}
+	}
+	return nodes
+}
+
+// archiveWriter rebuilds the Merkle log over one step, and keeps the nodes on the own entries' audit paths.
+type archiveWriter struct {
+	batch    *pebbledb.Batch
+	self     protocol.MemberIndex
+	frontier []subtree
+	err      error
+}
+
+func newArchiveWriter(batch *pebbledb.Batch, self protocol.MemberIndex, coverage *Coverage) *archiveWriter {
+	return &archiveWriter{batch: batch, self: self, frontier: coverage.listFrontierNodes()}
+}
+
+func (w *archiveWriter) setValue(key, value []byte) {
+	w.err = errors.Join(w.err, w.batch.Set(key, value, nil))
+}
+
+func (w *archiveWriter) addNode(node subtree) {
+	w.setValue(getMerkleKey(int(node.Level), node.Index), node.Hash.AppendTo(nil))
+}
+
+// addEntries adds the entries of one chain block.
+func (w *archiveWriter) addEntries(entries []ledger.Entry) {
+	hasOwnEntry := false
+	for _, entry := range entries {
+		operation := entry.Operation
+		node := subtree{ledger.MerkleNode{Index: entry.Position, Hash: protocol.HashEntry(entry.Position, operation.Hash, entry.Outcome)}, memberhistory.IsParty(w.self, operation)}
+		if node.hasOwnEntry {
+			position := codec.AppendUint(nil, entry.Position)
+			if w.setValue(getOperationKey(operation.GetKey()), position); !hasOwnEntry {
+				w.setValue(getNumberKey(slotKeyPrefix, uint64(entry.Slot)), position)
+			}
+			hasOwnEntry = true
+		}
+		for ; node.Index%2 == 1; w.frontier = w.frontier[:len(w.frontier)-1] {
+			left := w.frontier[len(w.frontier)-1]
+			if left.hasOwnEntry {
+				w.addNode(node)
+			}
+			if node.hasOwnEntry {
+				w.addNode(left)
+			}
+			node = subtree{ledger.MerkleNode{Level: node.Level + 1, Index: node.Index / 2, Hash: ledger.HashChildren(left.Hash, node.Hash)}, left.hasOwnEntry || node.hasOwnEntry}
+		}
+		w.frontier = append(w.frontier, node)
+	}
+}
+
+// commitStep makes the step durable, and returns the frontier at the checkpoint of certificate.
+func (w *archiveWriter) commitStep(certificate *protocol.Certificate) (frontier []protocol.Hash, _ error) {
+	hasOwnEntry := !w.batch.Empty()
+	for _, node := range w.frontier {
+		if frontier = append(frontier, node.Hash); hasOwnEntry {
+			w.addNode(node)
+		}
+	}
+	checkpoint := certificate.Checkpoint
+	if root := ledger.ComputeLogRoot(frontier); root != checkpoint.LogRoot {
+		return nil, fmt.Errorf("%w: the stored entries up to ledger size %d have the log root %s, expected %s", ErrCorrupt, checkpoint.LedgerSize, root, checkpoint.LogRoot)
+	}
+	if hasOwnEntry {
+		w.setValue(getNumberKey(certificateKeyPrefix, checkpoint.LedgerSize), certificate.AppendTo(nil))
+	}
+	if w.err != nil {
+		return nil, w.err
+	}
+	return frontier, w.batch.Commit(pebble.Sync)
+}

@@ -1,0 +1,183 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+var csvContentType = []string{"text/csv; charset=utf-8"}
+
+// accountRequest is the account that a path names, on a node that is not syncing.
+type accountRequest struct {
+	member           protocol.MemberIndex
+	memberName, name string
+	isCurrent        bool
+}
+
+func (s *server) parseAccountRequest(request *http.Request) (account accountRequest, err error) {
+	account.memberName, account.name = request.PathValue("member"), request.PathValue("account")
+	if err := protocol.ValidateName(account.name); err != nil {
+		return account, newFieldProblem(http.StatusBadRequest, "account", "%v", err)
+	}
+	if account.isCurrent, err = s.checkSynced(); err == nil {
+		account.member, err = s.findMember("member", account.memberName)
+	}
+	return account, err
+}
+
+func (s *server) describeUnknownAccount(account accountRequest, head statestore.Head) error {
+	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "account: %s has no account %q at ledger size %d", account.memberName, account.name, head.Checkpoint.LedgerSize)
+	problem.Field, problem.Checkpoint = "account", new(s.describeCheckpoint(head, account.isCurrent))
+	return withReason("AC01", problem)
+}
+
+func (s *server) getAccount(writer http.ResponseWriter, request *http.Request) error {
+	account, err := s.parseAccountRequest(request)
+	if err != nil {
+		return err
+	}
+	chain := s.Node.GetTentativeChain()
+	final, exists, head := s.Store.ReadAccount(account.member, []byte(account.name))
+	if !exists {
+		return s.describeUnknownAccount(account, head)
+	}
+	tentative := final
+	for _, diff := range slices.Backward(trimTentativeChain(chain, head)) {
+		if changed, isChanged := diff.FindAccount(account.member, []byte(account.name)); isChanged {
+			tentative = changed
+			break
+		}
+	}
+	return writeJSON(writer, http.StatusOK, &client.Account{
+		Member: account.memberName, Account: account.name, Currency: final.Currency.String(),
+		Balance: s.formatMoney(final.Balance, final.Currency), TentativeBalance: s.formatMoney(tentative.Balance, final.Currency),
+		Checkpoint: s.describeCheckpoint(head, account.isCurrent),
+	})
+}
+
+// getFirstSlotFrom returns the first slot whose ledger time is not before instant.
+func (s *server) getFirstSlotFrom(instant time.Time) protocol.Slot {
+	slot := s.Network.GetSlotAt(instant)
+	if s.Network.GetSlotTime(slot).Before(instant) {
+		slot++
+	}
+	return slot
+}
+
+// statementQuery is a query with the period and the format as the client stated them.
+type statementQuery struct {
+	statestore.StatementQuery
+	from, to time.Time
+	isCSV    bool
+}
+
+func (s *server) parseStatementQuery(request *http.Request) (statementQuery, error) {
+	query := newQueryParser(request)
+	query.checkNames("from", "to", "cursor", "limit", "format")
+	from, to := query.parseTime("from"), query.parseTime("to")
+	parsed := statestore.StatementQuery{FromSlot: s.getFirstSlotFrom(from), Cursor: query.parseUint("cursor", 0, math.MaxInt64), Limit: query.parsePageSize()}
+	if query.Get("to") != "" {
+		// ToSlot 0 would mean no bound. Slot 0 is genesis and has no entries.
+		if parsed.ToSlot = max(1, s.getFirstSlotFrom(to)); to.Before(from) {
+			query.rejectParameter("to", "at or after the parameter from")
+		}
+	}
+	isCSV := query.parseFormat("csv")
+	return statementQuery{parsed, from, to, isCSV}, query.err
+}
+
+func (s *server) readStatement(writer http.ResponseWriter, request *http.Request) error {
+	query, err := s.parseStatementQuery(request)
+	if err != nil {
+		return err
+	}
+	account, err := s.parseAccountRequest(request)
+	if err != nil {
+		return err
+	}
+	if account.member != s.Self {
+		return newFieldProblem(http.StatusUnprocessableEntity, "member", "this node keeps statements only for its own member %s", s.getMemberName(s.Self))
+	}
+	// The page is held in memory, and each entry can have a memo.
+	reservation, err := s.reserveMemory(request.Context(), int64(query.Limit)*protocol.MaxMemoBytes)
+	if err != nil {
+		return err
+	}
+	defer reservation.shrinkToSize(0)
+	query.Account = []byte(account.name)
+	page, err := s.Store.ReadStatement(query.StatementQuery)
+	if errors.Is(err, statestore.ErrUnknownAccount) {
+		return s.describeUnknownAccount(account, s.Store.GetHead())
+	}
+	if err != nil {
+		return err
+	}
+	statement := s.describeStatement(account, &page)
+	// Later chain blocks have higher slots than the checkpoint.
+	statement.From, statement.To, statement.IsPeriodClosed = query.from.UTC(), query.to.UTC(), query.ToSlot != 0 && page.Head.Checkpoint.Slot+1 >= query.ToSlot
+	if !query.isCSV {
+		return writeJSON(writer, http.StatusOK, &statement)
+	}
+	var document bytes.Buffer
+	if err := statement.WriteCSV(&document, true, true); err != nil {
+		return err
+	}
+	if page.HasMore {
+		writer.Header().Set("Next-Cursor", statement.NextCursor)
+	}
+	writer.Header().Set("Checkpoint-Ledger-Size", strconv.FormatUint(statement.Checkpoint.LedgerSize, 10))
+	writer.Header().Set("Checkpoint-Is-Current", strconv.FormatBool(account.isCurrent))
+	writer.Header().Set("Period-Is-Closed", strconv.FormatBool(statement.IsPeriodClosed))
+	writeBody(writer, http.StatusOK, csvContentType, document.Bytes())
+	return nil
+}
+
+func (s *server) describeStatement(account accountRequest, page *statestore.StatementPage) client.Statement {
+	statement := client.Statement{
+		Member: account.memberName, Account: account.name, Currency: page.Currency.String(),
+		OpeningBalance: s.formatMoney(page.OpeningBalance, page.Currency), ClosingBalance: s.formatMoney(page.ClosingBalance, page.Currency),
+		Entries: make([]client.StatementEntry, len(page.Lines)), Checkpoint: s.describeCheckpoint(page.Head, account.isCurrent),
+	}
+	if page.HasMore {
+		statement.NextCursor = strconv.FormatUint(page.NextCursor, 10)
+	}
+	for index, line := range page.Lines {
+		operation := line.Entry.Operation
+		entry := client.StatementEntry{
+			Position: line.Entry.Position, Time: s.Network.GetSlotTime(line.Entry.Slot), Type: operation.Kind.String(),
+			Debtor: s.getMemberName(operation.Member), ID: operation.ID.String(), Direction: client.DirectionCredit,
+			Amount: s.formatMoney(line.Posting.Amount, page.Currency), Balance: s.formatMoney(line.Balance, page.Currency),
+		}
+		entry.Memo, entry.IsMemoUnreadable = s.openMemo(operation)
+		if line.Posting.IsDebit {
+			entry.Direction = client.DirectionDebit
+		}
+		if opposite, isFound := s.findOppositePosting(operation, line.Posting); isFound {
+			entry.Counterparty, entry.CounterpartyAccount = s.getMemberName(opposite.Member), string(opposite.Account)
+		}
+		statement.Entries[index] = entry
+	}
+	return statement
+}
+
+// findOppositePosting returns the other side of the leg of an own posting. A member has at most one
+// debit and one credit in an operation, and the postings of a leg are adjacent.
+func (s *server) findOppositePosting(operation *protocol.Operation, own ledger.Posting) (ledger.Posting, bool) {
+	postings := ledger.GetPostings(operation)
+	for index, posting := range postings {
+		if posting.Member == s.Self && posting.IsDebit == own.IsDebit && index^1 < len(postings) {
+			return postings[index^1], true
+		}
+	}
+	return ledger.Posting{}, false
+}

@@ -1,0 +1,193 @@
+// Package apitest runs the API over the real submission service, executor and state store, with a
+// single producer that the test drives in place of consensus.
+package apitest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+const (
+	memberCount  = 4
+	pollInterval = 5 * time.Millisecond
+	waitTimeout  = time.Minute
+)
+
+// Ledger is a network of four members with the keys and accounts of protocoltest.
+type Ledger struct {
+	Nodes []*Node
+
+	t       testing.TB
+	fixture *protocoltest.Fixture
+	network *protocol.Network
+	blocks  sync.Map // From protocol.Hash to *protocol.Block.
+	group   sync.WaitGroup
+	ctx     context.Context
+
+	queueMutex sync.Mutex
+	queue      []*protocol.Batch
+	received   map[protocol.Hash]bool
+
+	mutex      sync.Mutex
+	executor   *ledger.Executor
+	chain      []*ledger.Diff // Above the committed head.
+	lastSlot   protocol.Slot
+	timeOffset time.Duration
+}
+
+// NewLedger starts the nodes of the first nodeCount members. Nothing executes until the test says so.
+func NewLedger(t testing.TB, nodeCount int) *Ledger { return NewLedgerAt(t, nodeCount, time.Now()) }
+
+// NewLedgerAt is NewLedger with a genesis at startTime.
+func NewLedgerAt(t testing.TB, nodeCount int, startTime time.Time) *Ledger {
+	fixture := protocoltest.NewFixture(memberCount, memberCount, memberCount)
+	fixture.Genesis.StartTime = startTime.UTC().Truncate(time.Second)
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &Ledger{t: t, ctx: ctx, fixture: fixture, network: protocol.NewNetwork(fixture.Genesis), received: map[protocol.Hash]bool{}}
+	for member := range protocol.MemberIndex(nodeCount) {
+		l.Nodes = append(l.Nodes, l.startNode(member))
+	}
+	t.Cleanup(func() {
+		cancel()
+		l.group.Wait()
+	})
+	l.executor = ledger.NewExecutor(l.network, l.Nodes[0].store, l.Nodes[0].store.GetHead().Summary)
+	return l
+}
+
+func (l *Ledger) checkError(err error) {
+	if err != nil && !errors.Is(err, context.Canceled) {
+		panic(err) // Background goroutines cannot call Fatal.
+	}
+}
+
+// ReadBlock implements statestore.BlockReader.
+func (l *Ledger) ReadBlock(hash protocol.Hash) (*protocol.Block, error) {
+	block, _ := l.blocks.Load(hash)
+	return block.(*protocol.Block), nil
+}
+
+// GetRoundTripTime implements outbox.PeerView.
+func (l *Ledger) GetRoundTripTime(protocol.MemberIndex) (time.Duration, bool) {
+	return time.Millisecond, true
+}
+
+// GetClockOffset implements outbox.PeerView.
+func (l *Ledger) GetClockOffset() (time.Duration, bool) { return 0, true }
+
+func (l *Ledger) receiveBatches(envelope protocol.Envelope) {
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	for _, batch := range envelope.Message.(*submission.BatchMessage).Batches {
+		if !l.received[batch.Digest] {
+			l.received[batch.Digest], l.queue = true, append(l.queue, batch)
+		}
+	}
+}
+
+func (l *Ledger) takeBatches() (batches []*protocol.Batch) {
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	batches, l.queue = l.queue, nil
+	return batches
+}
+
+func (l *Ledger) waitUntil(description string, isDone func() bool) {
+	l.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			l.t.Fatalf("timeout after %s waiting for %s", waitTimeout, description)
+		}
+	}
+}
+
+// WaitUntilStatus waits until node reports the given status for an operation of its member.
+func (l *Ledger) WaitUntilStatus(node *Node, id string, expected client.Status) {
+	l.t.Helper()
+	l.waitUntil("status "+string(expected), func() bool {
+		operation, _ := node.Client.GetTransfer(l.ctx, node.Member, id, client.Options{})
+		return operation.Status == expected
+	})
+}
+
+// ExecuteBlock waits for batchCount batches and executes them as one tentative chain block.
+func (l *Ledger) ExecuteBlock(batchCount int) {
+	var batches []*protocol.Batch
+	l.waitUntil("batches", func() bool {
+		batches = append(batches, l.takeBatches()...)
+		return len(batches) >= batchCount
+	})
+	l.executeBatches(batches, 0)
+}
+
+// Reorganize replaces the last tentative block by another with the same batches.
+func (l *Ledger) Reorganize() { l.executeBatches(l.chain[len(l.chain)-1].Blocks[0].Batches, 1) }
+
+// AdvanceTime moves the ledger time of later blocks ahead of the clock.
+func (l *Ledger) AdvanceTime(duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.timeOffset += duration
+}
+
+func (l *Ledger) executeBatches(batches []*protocol.Batch, droppedBlockCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	chain, parent := slices.Clone(l.chain[:len(l.chain)-droppedBlockCount]), l.Nodes[0].store.GetHead().Checkpoint.Block
+	if len(chain) > 0 {
+		parent = chain[len(chain)-1].Checkpoint.Block
+	}
+	l.lastSlot = max(l.lastSlot+1, l.network.GetSlotAt(time.Now().Add(l.timeOffset)))
+	header := protocol.Header{Slot: l.lastSlot, Parents: []protocol.Hash{parent}}
+	block := protocol.SignBlock(l.network.GenesisHash, protocoltest.GetSigner(0, "consensus"), header, batches)
+	l.blocks.Store(block.Hash, block)
+	diff, err := l.executor.Execute(parent, []*protocol.Block{block})
+	l.checkError(err)
+	l.chain = append(chain, diff)
+	for _, node := range l.Nodes {
+		node.chain.Store(new(l.chain))
+		node.submissions.HandleBlock(block)
+		node.submissions.HandleTentativeChain(l.chain)
+	}
+}
+
+// Commit finalizes the tentative chain on every node.
+func (l *Ledger) Commit() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	tip := l.chain[len(l.chain)-1]
+	certificate := &protocol.Certificate{Statement: protocol.Statement{Kind: protocol.VoteFinalize, View: protocol.View{Number: tip.Height}, Checkpoint: tip.Checkpoint}}
+	for signer := range protocol.MemberIndex(l.network.GetCurrentEpoch().Quorum) {
+		vote := protocol.SignVote(l.network.GenesisHash, signer, protocoltest.GetSigner(signer, "consensus"), certificate.Statement)
+		certificate.Signatures = append(certificate.Signatures, vote.VoteSignature)
+	}
+	diffs := l.executor.Finalize(tip.Checkpoint.Block)
+	for _, node := range l.Nodes {
+		l.checkError(node.store.Commit(diffs, certificate))
+		node.submissions.HandleCommit(diffs)
+	}
+	l.executor.MarkCommitted(tip.Height)
+	l.chain = nil
+}
+
+// StartFinalizing executes and commits every batch that arrives, until the test ends.
+func (l *Ledger) StartFinalizing() {
+	l.group.Go(func() {
+		for ; l.ctx.Err() == nil; time.Sleep(pollInterval) {
+			if batches := l.takeBatches(); len(batches) > 0 {
+				l.executeBatches(batches, 0)
+				l.Commit()
+			}
+		}
+	})
+}

@@ -1,0 +1,88 @@
+package apitest
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+)
+
+// Node is one member's API on a loopback port.
+type Node struct {
+	client.Endpoint
+	Member  string
+	Handler http.Handler
+	// Client makes one attempt per request.
+	Client *client.Client
+
+	store       *statestore.Store
+	submissions *outbox.Service
+	status      atomic.Pointer[api.NodeStatus]
+	chain       atomic.Pointer[[]*ledger.Diff]
+}
+
+func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
+	node := &Node{Member: l.network.Configuration.Members[member].Name}
+	node.SetState(client.NodeReady)
+	node.chain.Store(new([]*ledger.Diff))
+	registry, logger := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(l.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	paymentSigner := protocoltest.GetSigner(member, "payment")
+	keyring, err := memo.NewKeyring(l.network, member, [][32]byte{protocoltest.GetSeed(member, "memo")})
+	l.checkError(err)
+	node.store, err = statestore.Open(statestore.Config{
+		Directory: l.t.TempDir(), FS: vfs.Default, Network: l.network, Self: member, Blocks: l, Registerer: registry, Logger: logger,
+		OpenBalances: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(l.fixture.Balances)), nil },
+	})
+	l.checkError(err)
+	l.t.Cleanup(func() { l.checkError(node.store.Close()) })
+	node.submissions, err = outbox.Open(outbox.Config{
+		Directory: l.t.TempDir(), FS: vfs.Default, Network: l.network, Self: member, PaymentSigner: paymentSigner, Keyring: keyring,
+		Store: node.store, Peers: l, Send: l.receiveBatches, Registerer: registry, Logger: logger,
+	})
+	l.checkError(err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	l.checkError(err)
+	node.Endpoint = client.Endpoint{URL: "http://" + listener.Addr().String(), Token: "token-of-" + node.Member}
+	node.Handler = api.NewHandler(api.Config{
+		Network: l.network, Self: member, Token: node.Token, Store: node.store, Submissions: node.submissions, Keyring: keyring,
+		PaymentSigner: paymentSigner, Node: node, Gatherer: registry, Registerer: registry, Logger: logger,
+	})
+	node.Client, err = client.New(client.Config{Node: node.Endpoint, MaxAttemptCount: 1})
+	l.checkError(err)
+	l.group.Go(func() { l.checkError(node.submissions.Run(l.ctx)) })
+	l.group.Go(func() { l.checkError(api.Serve(l.ctx, listener, node.Handler, nil)) })
+	return node
+}
+
+// SetState sets the reported state. Any but client.NodeReady refuses submissions.
+func (n *Node) SetState(state client.NodeState) {
+	n.SetStatus(api.NodeStatus{State: state, IsRefusingSubmissions: state != client.NodeReady})
+}
+
+// SetStatus sets the reported status.
+func (n *Node) SetStatus(status api.NodeStatus) { n.status.Store(&status) }
+
+// GetStatus implements api.NodeView.
+func (n *Node) GetStatus() api.NodeStatus { return *n.status.Load() }
+
+// GetPeers implements api.NodeView.
+func (n *Node) GetPeers() []api.PeerStatus {
+	return []api.PeerStatus{{Member: "member-003", Region: "africa", IsConnected: true, RoundTripTimeMs: 1}}
+}
+
+// GetTentativeChain implements api.NodeView.
+func (n *Node) GetTentativeChain() []*ledger.Diff { return *n.chain.Load() }

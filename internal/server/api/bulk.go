@@ -1,0 +1,120 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+)
+
+// submitTransfers submits nothing until the whole body has been read, so that a truncated or
+// malformed request consumes no ID.
+func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Request) error {
+	options, err := parseAnswerOptions(request)
+	if err != nil {
+		return err
+	}
+	reservation, err := s.reserveBody(request, maxBulkMemoryBytes)
+	if err != nil {
+		return err
+	}
+	defer reservation.shrinkToSize(0)
+	readiness := s.getReadiness()
+	var operations []protocol.Operation
+	var itemErrors []error // One per item; nil for those in operations.
+	bodySizeBytes, err := decodeBulk(writer, request, func(transfer client.TransferRequest, err error) {
+		if err == nil {
+			var operation protocol.Operation
+			if operation, err = s.buildOperation(protocol.KindTransfer, operationbuilder.Fields(transfer)); err == nil {
+				operations = append(operations, operation)
+			}
+		}
+		itemErrors = append(itemErrors, err)
+	})
+	if err != nil {
+		return err
+	}
+	reservation.shrinkToSize(bodySizeBytes)
+	readiness = readiness.mergeWith(s.getReadiness()) // Reading the body can take a minute.
+	results := s.Submissions.Submit(request.Context(), operations, s.getSubmitOptions(options, readiness.refusal))
+	if len(results) < len(itemErrors) {
+		results = mergeItemErrors(results, itemErrors)
+	}
+	return s.writeResults(writer, results, options, readiness)
+}
+
+func mergeItemErrors(submitted []outbox.Result, itemErrors []error) []outbox.Result {
+	results := make([]outbox.Result, len(itemErrors))
+	for index, err := range itemErrors {
+		if results[index].Err = err; err == nil {
+			results[index], submitted = submitted[0], submitted[1:]
+		}
+	}
+	return results
+}
+
+func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) error {
+	options, err := parseAnswerOptions(request)
+	if err != nil {
+		return err
+	}
+	reservation, err := s.reserveBody(request, maxItemBodyBytes)
+	if err != nil {
+		return err
+	}
+	defer reservation.shrinkToSize(0)
+	var body client.SignedBatch
+	if err := decodeBody(writer, request, maxItemBodyBytes, &body); err != nil {
+		return err
+	}
+	reservation.shrinkToSize(int64(len(body.Encoded)))
+	batch, err := protocol.DecodeBatch(body.Encoded)
+	if err != nil {
+		return withReason("FF01", newFieldProblem(http.StatusBadRequest, "batch", "%v", err))
+	}
+	if err := s.Network.Verify(batch); err != nil {
+		return newSignatureProblem("batch", err)
+	}
+	readiness := s.getReadiness()
+	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getSubmitOptions(options, cmp.Or(readiness.refusal, s.tryGovernanceAction(batch))))
+	return s.writeResults(writer, results, options, readiness)
+}
+
+// writeResults answers with one problem if every item was refused retryably, so that generic HTTP
+// clients back off.
+func (s *server) writeResults(writer http.ResponseWriter, results []outbox.Result, options answerOptions, readiness readiness) error {
+	var refusal *client.Problem
+	refusedCount := 0
+	for index := range results {
+		if results[index].Err == nil {
+			continue
+		}
+		problem := s.convertToProblem(readiness.replaceStaleError(results[index].Err))
+		if results[index].Err = problem; problem.IsRetryable {
+			refusal, refusedCount = problem, refusedCount+1
+		}
+	}
+	if refusal != nil {
+		if refusedCount == len(results) {
+			return refusal
+		}
+		setRetryAfter(writer, refusal)
+	}
+	stream := newResponseStream(writer, jsonContentType)
+	defer stream.finishResponse()
+	stream.WriteString(`{"results":[`)
+	var operation client.Operation
+	for index := 0; index < len(results) && stream.err == nil; index++ {
+		if result := &results[index]; result.Err != nil {
+			stream.writeArrayElement(index, &client.Result{Error: s.recordProblem(result.Err)})
+		} else {
+			operation = s.describeState(result.State, options.omitMemos)
+			stream.writeArrayElement(index, &operation)
+		}
+	}
+	stream.WriteString("]}\n")
+	return nil
+}

@@ -1,0 +1,58 @@
+// Package api serves a node's HTTP API. Its JSON types are those of the public client package.
+package api
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/server/console"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+)
+
+// Config connects the API to a node.
+type Config struct {
+	Network *protocol.Network
+	Self    protocol.MemberIndex
+	// Token is the bearer token of /v1. If it is empty, every such request is refused.
+	Token       string
+	Store       *statestore.Store
+	Submissions *outbox.Service
+	Keyring     *memo.Keyring
+	// PaymentSigner signs the counter legs of exchanges. It is nil if the node has no payment key.
+	PaymentSigner protocol.Signer
+	Node          NodeView
+	// DescribeGovernanceNode, unless nil, returns the node's keys and its ability to sign.
+	DescribeGovernanceNode func() client.GovernanceNode
+	Gatherer               prometheus.Gatherer
+	Registerer             prometheus.Registerer
+	Logger                 *slog.Logger
+	// ReportError, unless nil, receives each unexpected error, such as a read of a corrupt file.
+	ReportError func(error)
+	// Console and CaptureImage are optional. They serve /v1/console and /v1/backup.
+	Console      *console.Monitor
+	CaptureImage func() (*backup.Image, error)
+}
+
+// NodeStatus is the node's view of consensus. New submissions are refused while its State is
+// client.NodeSyncing or IsRefusingSubmissions is set.
+type NodeStatus = client.NodeStatus
+
+// PeerStatus is the state of one peer connection.
+type PeerStatus = client.Peer
+
+// NodeView is what the API reads from the running node. Any goroutine may call it.
+type NodeView interface {
+	// GetStatus is called for every request, so it must be cheap.
+	GetStatus() NodeStatus
+	GetPeers() []PeerStatus
+	// GetTentativeChain returns the executed selected chain in ascending order. It may overlap the
+	// committed head.
+	GetTentativeChain() []*ledger.Diff
+}

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"encoding/hex"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+)
+
+func (s *server) getMemberName(member protocol.MemberIndex) string {
+	return s.Network.GetCurrentEpoch().GetMemberName(member)
+}
+
+// formatMoney shows minor units if the currency is not on the ledger.
+func (s *server) formatMoney(minorUnits uint64, code protocol.CurrencyCode) string {
+	var exponent uint8
+	if currency := s.Network.GetCurrentEpoch().FindCurrency(code); currency != nil {
+		exponent = currency.Exponent
+	}
+	return protocol.FormatAmount(minorUnits, exponent)
+}
+
+// openMemo returns no text for a memo of other members or an unreadable one. A client that signs its
+// own batches can encrypt any bytes, and JSON carries only UTF-8.
+func (s *server) openMemo(operation *protocol.Operation) (text string, isUnreadable bool) {
+	if len(operation.Memo) == 0 {
+		return "", false
+	}
+	plaintext, err := s.Keyring.Open(operation)
+	return strings.ToValidUTF8(string(plaintext), "\uFFFD"), errors.Is(err, memo.ErrUnreadable)
+}
+
+// maxCurrentAge bounds the age of a current checkpoint. A node that is cut off stays ready until its
+// stall timeout, and cannot tell whether the others finalize without it.
+const maxCurrentAge = 12 * time.Second
+
+func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client.Checkpoint {
+	return client.Checkpoint{
+		LedgerSize: head.Checkpoint.LedgerSize,
+		LogRoot:    head.Checkpoint.LogRoot.String(),
+		Time:       s.Network.GetSlotTime(head.Checkpoint.Slot),
+		Block:      head.Checkpoint.Block.String(),
+		Slot:       uint64(head.Checkpoint.Slot),
+		Height:     head.Height,
+		Epoch:      head.Configuration.Number,
+		IsCurrent:  isCurrent && time.Since(s.Network.GetSlotTime(head.Checkpoint.Slot)) <= maxCurrentAge,
+	}
+}
+
+func (s *server) describeState(state outbox.State, omitMemo bool) client.Operation {
+	operation := state.Operation
+	description := client.Operation{
+		Type:          operation.Kind.String(),
+		ID:            operation.ID.String(),
+		Debtor:        s.getMemberName(operation.Member),
+		DebitAccount:  string(operation.DebitAccount),
+		CreditAccount: string(operation.CreditAccount),
+		Currency:      operation.Currency.String(),
+		ExpiresAt:     time.UnixMilli(operation.ExpiresAtMs).UTC(),
+		Status:        client.Status(state.Status.String()),
+	}
+	if len(operation.CreditAccount) > 0 || operation.Kind == protocol.KindTransfer {
+		description.Creditor = s.getMemberName(operation.Creditor)
+	}
+	if operation.Kind != protocol.KindOpenAccount && operation.Kind != protocol.KindGovernance && operation.Kind != protocol.KindExpiryMarker {
+		description.Amount = s.formatMoney(operation.Amount, operation.Currency)
+	}
+	if operation.Kind == protocol.KindExchange {
+		description.CounterLeg = s.describeCounterLeg(operation.Payload)
+	}
+	if !omitMemo {
+		description.Memo, description.IsMemoUnreadable = s.openMemo(operation)
+	}
+	switch state.Status {
+	case outbox.StatusPending:
+	case outbox.StatusExpired:
+		description.Reason, description.ReasonDetail = "AB03", "the expiry passed before the operation had a position"
+	default:
+		description.Position, description.Time = new(state.Position), s.Network.GetSlotTime(state.Slot)
+		description.Reason, description.ReasonDetail = state.Outcome.GetReason()
+	}
+	return description
+}
+
+func (s *server) describeCounterLeg(payload []byte) *client.CounterLeg {
+	leg, err := protocol.DecodeCounterLeg(payload)
+	if err != nil {
+		return nil
+	}
+	return &client.CounterLeg{
+		DebitAccount: string(leg.DebitAccount), CreditAccount: string(leg.CreditAccount),
+		Amount: s.formatMoney(leg.Amount, leg.Currency), Currency: leg.Currency.String(),
+		Key: leg.Key.String(), Signature: hex.EncodeToString(leg.Signature[:]),
+	}
+}

@@ -1,0 +1,115 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+func (s *server) listGovernanceRoutes() []route {
+	return []route{
+		{id: "getGovernance", method: http.MethodGet, path: "/v1/governance", summary: "Get the configuration and the open proposals",
+			handle: s.getGovernance, response: client.Governance{}},
+		{id: "getEpochs", method: http.MethodGet, path: "/v1/governance/epochs", summary: "Get the proof of the current configuration from genesis",
+			handle: s.getEpochs, response: map[string]any{}},
+	}
+}
+
+func (s *server) getGovernance(writer http.ResponseWriter, _ *http.Request) error {
+	isCurrent, err := s.checkSynced()
+	if err != nil {
+		return err
+	}
+	head := s.Store.GetHead()
+	answer := client.Governance{GenesisHash: s.Network.GenesisHash.String(), MaxLifetimeMs: s.Network.Timing.MaxLifetimeMs, Checkpoint: s.describeCheckpoint(head, isCurrent)}
+	if answer.Configuration, err = json.Marshal(head.Configuration); err != nil {
+		return err
+	}
+	if s.DescribeGovernanceNode != nil {
+		answer.Node = s.DescribeGovernanceNode()
+	}
+	answer.Node.Member, answer.Node.ProtocolVersion = s.getMemberName(s.Self), protocol.Version
+	for _, proposal := range head.Governance.GetOpenProposals(s.Network.GetSlotTimeMs(head.Checkpoint.Slot)) {
+		answer.Proposals = append(answer.Proposals, s.describeProposal(&proposal, head.Configuration))
+	}
+	return writeJSON(writer, http.StatusOK, &answer)
+}
+
+func (s *server) describeProposal(proposal *governance.Proposal, current *protocol.Configuration) client.Proposal {
+	votes := proposal.CountVotes(current)
+	description := client.Proposal{
+		Hash: proposal.Hash.String(), Proposer: s.getMemberName(proposal.Proposer), Position: proposal.Position,
+		ExpiresAt: time.UnixMilli(proposal.ExpiresAtMs).UTC(), VoteCount: votes.Count, RequiredVoteCount: votes.RequiredCount,
+		Voters: s.listMemberNames(proposal.Voters), ReadyMembers: s.listMemberNames(proposal.ReadyMembers),
+	}
+	change, err := s.readChange(proposal.Position)
+	if err != nil {
+		s.Logger.Warn("failed to read a proposal's change", "position", proposal.Position, "error", err)
+		return description
+	}
+	description.Change = change.Encode()
+	if next, err := change.ApplyUnchecked(current); err != nil {
+		description.Problem = err.Error()
+	} else {
+		ready := proposal.CountReadySigners(current, next)
+		description.ReadyCount, description.RequiredReadyCount = ready.Count, ready.RequiredCount
+	}
+	return description
+}
+
+func (s *server) readChange(position uint64) (*governance.Change, error) {
+	entries, err := s.Store.ReadEntries(position, 1)
+	if len(entries) == 0 {
+		return nil, errors.Join(errors.New("the entry is not stored"), err)
+	}
+	action, err := governance.DecodeAction(entries[0].Operation.Payload)
+	return action.Change, err
+}
+
+func (s *server) listMemberNames(members []protocol.MemberIndex) (names []string) {
+	for _, member := range members {
+		names = append(names, s.getMemberName(member))
+	}
+	return names
+}
+
+func (s *server) getEpochs(writer http.ResponseWriter, _ *http.Request) error {
+	if _, err := s.checkSynced(); err != nil {
+		return err
+	}
+	var certificates []*protocol.Certificate
+	for _, transition := range s.Store.GetTransitions() {
+		certificates = append(certificates, transition.Certificate)
+	}
+	document, err := receiptbuilder.BuildEpochProof(s.Network, certificates)
+	if err == nil {
+		writeBody(writer, http.StatusOK, jsonContentType, document)
+	}
+	return err
+}
+
+// tryGovernanceAction tries a batch of a single governance action on the final state, because an
+// entry records only that an action is invalid, and not why.
+func (s *server) tryGovernanceAction(batch *protocol.Batch) error {
+	head := s.Store.GetHead()
+	if len(batch.Operations) != 1 || batch.Reference.Slot > head.Checkpoint.Slot {
+		return nil
+	}
+	operation := &batch.Operations[0]
+	if operation.Kind != protocol.KindGovernance || !ledger.HasAuthority(head.Configuration, operation.Member, batch.Key, operation.Kind) {
+		return nil
+	}
+	session := governance.NewSession(head.Governance, head.Configuration, s.Network.Timing, s.Network.GetSlotTimeMs(head.Checkpoint.Slot))
+	if err := session.ApplyAction(operation.Member, head.Checkpoint.LedgerSize, operation.Payload); err != nil {
+		return fmt.Errorf("%w: %w", errRejectedAction, err)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+)
+
+// findMember returns 404 for an unknown name, unless the node may not know the member yet.
+func (s *server) findMember(field, name string) (protocol.MemberIndex, error) {
+	isCurrent, syncErr := s.checkSynced()
+	if member, isMember := s.Network.GetCurrentEpoch().FindMember(name); isMember {
+		return member, nil
+	}
+	if syncErr != nil {
+		return 0, syncErr
+	}
+	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "%s: %.70q is not a member", field, name)
+	problem.Field, problem.Checkpoint = field, new(s.describeCheckpoint(s.Store.GetHead(), isCurrent))
+	return 0, problem
+}
+
+func (s *server) parseOperationKey(request *http.Request) (key protocol.OperationKey, err error) {
+	if key.ID, err = operationbuilder.ParseID(request.PathValue("id")); err == nil {
+		key.Member, err = s.findMember("debtor", request.PathValue("debtor"))
+	}
+	return key, err
+}
+
+// findState reads the node's state and head before it searches, so that a 404 is true of the
+// checkpoint that it names.
+func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
+	isCurrent, syncErr := s.checkSynced()
+	head := s.Store.GetHead()
+	// A final entry is read from its block, which must not happen under the outbox's mutex.
+	if entry, isFound, err := s.Store.FindEntry(key); err == nil && isFound {
+		return outbox.NewFinalState(entry), nil
+	}
+	state, isFound, err := s.Submissions.GetState(key)
+	if statestore.IsPruned(err) {
+		return state, err
+	} else if err != nil { // The outbox has stopped, and the node reports why.
+		return state, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
+	}
+	if isFound {
+		return state, nil
+	}
+	if syncErr != nil {
+		return state, syncErr
+	}
+	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "this node knows no operation %s of %s up to ledger size %d; that does not mean that it failed",
+		key.ID, s.getMemberName(key.Member), head.Checkpoint.LedgerSize)
+	if pruned := s.Store.CheckIDCoverage(key.Member); pruned != nil {
+		problem = s.convertToProblem(pruned)
+		problem.Detail = fmt.Sprintf("operation %s of %s has not arrived or is pruned; %s", key.ID, s.getMemberName(key.Member), problem.Detail)
+	}
+	problem.IsRetryable, problem.Checkpoint = true, new(s.describeCheckpoint(head, isCurrent))
+	return state, problem
+}
+
+// lookUpOperation returns the state of the operation in the request's path, after the requested wait.
+func (s *server) lookUpOperation(request *http.Request) (state outbox.State, options answerOptions, err error) {
+	query := newQueryParser(request)
+	if query.checkNames("wait", "timeout", "omit_memos"); query.err != nil {
+		return state, options, query.err
+	}
+	if options, err = parseAnswerOptions(request); err != nil {
+		return state, options, err
+	}
+	key, err := s.parseOperationKey(request)
+	if err != nil {
+		return state, options, err
+	}
+	if state, err = s.findState(key); options.waitTimeout == 0 || (err == nil && state.Status.IsTerminal()) {
+		return state, options, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), options.waitTimeout)
+	defer cancel()
+	if state, isFound, err := s.Submissions.WaitForKey(ctx, key); err == nil && isFound {
+		return state, options, nil
+	}
+	state, err = s.findState(key)
+	return state, options, err
+}
+
+func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) error {
+	state, options, err := s.lookUpOperation(request)
+	if err != nil {
+		return err
+	}
+	return s.writeState(writer, http.StatusOK, state, options)
+}
+
+func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {
+	state, options, err := s.lookUpOperation(request)
+	if err != nil {
+		return err
+	}
+	if state.Status != outbox.StatusFinal && state.Status != outbox.StatusRejected {
+		problem := newProblem(http.StatusConflict, client.CodeNotFinal, "operation %s is %s; only a final or rejected one has a receipt", state.Operation.ID, state.Status)
+		problem.IsRetryable = !state.Status.IsTerminal()
+		return problem
+	}
+	proof, err := s.Store.ProveEntry(state.Position)
+	if err != nil {
+		return err
+	}
+	evidence := receiptbuilder.Evidence{Entry: proof.Entry, InclusionPath: proof.InclusionPath, Certificate: proof.Certificate}
+	for _, transition := range s.Store.GetTransitions() {
+		evidence.Transitions = append(evidence.Transitions, transition.Certificate)
+	}
+	if !options.omitMemos {
+		evidence.Keyring = s.Keyring
+	}
+	document, err := receiptbuilder.Build(s.Network, evidence)
+	if err == nil {
+		writeBody(writer, http.StatusOK, jsonContentType, document)
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+)
+
+var (
+	errMemoEncryption = errors.New("encrypt the memo")
+	errRejectedAction = errors.New("the ledger would reject this action")
+)
+
+// readiness is what the node's state allows a submission to conclude. Get it before reading the epoch
+// or the store: what is read afterwards is at least as recent.
+type readiness struct {
+	// unreadiness is the 503 of a node whose checkpoint is not current, or nil.
+	unreadiness error
+	// refusal is the error of every new operation, or nil while the node accepts them.
+	refusal error
+}
+
+func (s *server) getReadiness() (result readiness) {
+	status := s.Node.GetStatus()
+	if status.State == client.NodeReady && !status.IsRefusingSubmissions {
+		if age := time.Since(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)); age > maxCurrentAge {
+			result.unreadiness = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+				"the node cannot check the request against a checkpoint that is %s old", age.Round(time.Second))
+		}
+		return result
+	}
+	result.unreadiness = describeUnreadiness(&status)
+	if status.IsRefusingSubmissions || status.State == client.NodeSyncing {
+		result.refusal = result.unreadiness
+	}
+	return result
+}
+
+// mergeWith returns the readiness of a request during which the node had both.
+func (r readiness) mergeWith(other readiness) readiness {
+	return readiness{cmp.Or(r.unreadiness, other.unreadiness), cmp.Or(r.refusal, other.refusal)}
+}
+
+// replaceStaleError returns the retryable 503 instead of err if err may result from outdated state.
+func (r readiness) replaceStaleError(err error) error {
+	if r.unreadiness != nil && dependsOnLedgerState(err) {
+		return r.unreadiness
+	}
+	return err
+}
+
+// dependsOnLedgerState reports whether a node with a later checkpoint might not return err.
+func dependsOnLedgerState(err error) bool {
+	if invalid, isInvalid := errors.AsType[*operationbuilder.FieldError](err); isInvalid {
+		return invalid.DependsOnEpoch()
+	}
+	for _, target := range []error{
+		errMemoEncryption, errRejectedAction, outbox.ErrUnreadableMemo, outbox.ErrUnauthorized, outbox.ErrUnknownReference, outbox.ErrInvalidExpiry,
+	} {
+		if errors.Is(err, target) {
+			return !errors.Is(err, outbox.ErrNoPaymentKey)
+		}
+	}
+	return false
+}

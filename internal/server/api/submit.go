@@ -1,0 +1,121 @@
+package api
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net/http"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+)
+
+// buildOperation returns an operation of this node's member, with its memo encrypted.
+func (s *server) buildOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (protocol.Operation, error) {
+	operation, err := operationbuilder.BuildOperation(s.Network.GetCurrentEpoch(), kind, s.Self, fields)
+	if err == nil {
+		if operation.Memo, err = s.Keyring.Seal(&operation, operation.Memo); err != nil {
+			err = fmt.Errorf("%w: %w", errMemoEncryption, err)
+		}
+	}
+	return operation, err
+}
+
+func (s *server) getSubmitOptions(options answerOptions, refusal error) outbox.SubmitOptions {
+	if s.requestCount.Load() > maxWaitingRequestCount {
+		return outbox.SubmitOptions{Refusal: refusal}
+	}
+	return outbox.SubmitOptions{Refusal: refusal, WaitTimeout: options.waitTimeout}
+}
+
+// submitOperation serves a request whose body of type T describes one operation.
+func submitOperation[T any](s *server, writer http.ResponseWriter, request *http.Request, build func(*T) (protocol.Operation, error)) error {
+	options, err := parseAnswerOptions(request)
+	if err != nil {
+		return err
+	}
+	var body T
+	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
+		return err
+	}
+	readiness := s.getReadiness()
+	operation, err := build(&body)
+	if err != nil {
+		return readiness.replaceStaleError(err)
+	}
+	results := s.Submissions.Submit(request.Context(), []protocol.Operation{operation}, s.getSubmitOptions(options, readiness.refusal))
+	if results[0].Err != nil {
+		return readiness.replaceStaleError(results[0].Err)
+	}
+	status := http.StatusAccepted
+	if results[0].Status.IsTerminal() {
+		status = http.StatusOK
+	}
+	return s.writeState(writer, status, results[0].State, options)
+}
+
+func (s *server) writeState(writer http.ResponseWriter, status int, state outbox.State, options answerOptions) error {
+	return writeJSON(writer, status, new(s.describeState(state, options.omitMemos)))
+}
+
+func (s *server) submitTransfer(writer http.ResponseWriter, request *http.Request) error {
+	return submitOperation(s, writer, request, func(body *client.TransferRequest) (protocol.Operation, error) {
+		return s.buildOperation(protocol.KindTransfer, operationbuilder.Fields(*body))
+	})
+}
+
+func (s *server) openAccount(writer http.ResponseWriter, request *http.Request) error {
+	return submitOperation(s, writer, request, func(body *client.OpenAccountRequest) (protocol.Operation, error) {
+		return s.buildOperation(protocol.KindOpenAccount, operationbuilder.Fields{ID: body.ID, CreditAccount: body.Account, Currency: body.Currency, ExpiresAt: body.ExpiresAt})
+	})
+}
+
+func (s *server) issueMoney(writer http.ResponseWriter, request *http.Request) error {
+	return submitOperation(s, writer, request, func(body *client.IssueRequest) (protocol.Operation, error) {
+		return s.buildOperation(protocol.KindIssue, operationbuilder.Fields{ID: body.ID, Creditor: body.Creditor, CreditAccount: body.CreditAccount,
+			Amount: body.Amount, Currency: body.Currency, Memo: body.Memo, ExpiresAt: body.ExpiresAt})
+	})
+}
+
+func (s *server) redeemMoney(writer http.ResponseWriter, request *http.Request) error {
+	return submitOperation(s, writer, request, func(body *client.RedeemRequest) (protocol.Operation, error) {
+		return s.buildOperation(protocol.KindRedeem, operationbuilder.Fields{ID: body.ID, DebitAccount: body.DebitAccount, Creditor: body.RemovedMember,
+			Amount: body.Amount, Currency: body.Currency, Memo: body.Memo, ExpiresAt: body.ExpiresAt})
+	})
+}
+
+func (s *server) submitExchange(writer http.ResponseWriter, request *http.Request) error {
+	return submitOperation(s, writer, request, func(body *client.ExchangeRequest) (protocol.Operation, error) {
+		operation, err := s.buildOperation(protocol.KindExchange, operationbuilder.Fields(body.TransferRequest))
+		if err != nil {
+			return operation, err
+		}
+		leg, err := operationbuilder.BuildCounterLeg(s.Network.GetCurrentEpoch(), operationbuilder.CounterLegFields(body.CounterLeg), true)
+		operation.Payload = leg.AppendTo(nil)
+		return operation, err
+	})
+}
+
+func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Request) error {
+	var offer client.ExchangeOffer
+	if err := decodeBody(writer, request, maxOperationBodyBytes, &offer); err != nil {
+		return err
+	}
+	if s.PaymentSigner == nil {
+		return withReason("DS0H", newProblem(http.StatusForbidden, client.CodeKeyNotAuthorized, "this node holds no payment key; sign the counter leg in the client"))
+	}
+	readiness, leg := s.getReadiness(), offer.CounterLeg
+	message, err := operationbuilder.BuildCounterLegMessage(s.Network.GenesisHash, s.Network.GetCurrentEpoch(), s.Self, offer.Debtor,
+		operationbuilder.Fields(offer.TransferRequest), operationbuilder.CounterLegFields(leg))
+	if err != nil {
+		return readiness.replaceStaleError(err)
+	}
+	if readiness.refusal != nil { // The epoch that selects the key may be outdated.
+		return readiness.refusal
+	}
+	signer := protocol.SelectSigner(s.PaymentSigner, s.Network.GetCurrentEpoch().GetMemberKeys(s.Self).Payment)
+	signature := signer.Sign(message)
+	leg.Key, leg.Signature = signer.GetPublicKey().String(), hex.EncodeToString(signature[:])
+	return writeJSON(writer, http.StatusOK, &leg)
+}

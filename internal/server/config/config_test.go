@@ -1,0 +1,121 @@
+package config
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+const minimalText = "member = \"member-000\"\n[peer]\nlisten_address = \":7400\"\n"
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireError(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error %v, expected %q in it", err, expected)
+	}
+}
+
+// createMemberDirectory writes the files that the default configuration names.
+func createMemberDirectory(t *testing.T) (string, PrivateKeys) {
+	directory, keys := t.TempDir(), GenerateKeys()
+	requireNoError(t, WriteKeys(filepath.Join(directory, KeyDirectoryName), keys))
+	requireNoError(t, WriteToken(filepath.Join(directory, "api.token"), GenerateToken()))
+	requireNoError(t, CreateJSONFile(filepath.Join(directory, "genesis.json"), protocoltest.NewFixture(4, 4, 4).Genesis))
+	return directory, keys
+}
+
+func writeConfig(t *testing.T, directory, text string) string {
+	path := filepath.Join(directory, FileName)
+	requireNoError(t, os.WriteFile(path, []byte(text), PublicMode))
+	return path
+}
+
+func TestLoadAppliesDefaultsRelativeToTheFile(t *testing.T) {
+	directory, keys := createMemberDirectory(t)
+	actual, err := Load(writeConfig(t, directory, "\uFEFF"+strings.ReplaceAll(minimalText, "\n", "\r\n")), io.Discard)
+	requireNoError(t, err)
+	if actual.DataDirectory != filepath.Join(directory, "data") || actual.APIListenAddress != DefaultAPIListenAddress || actual.APITLS != nil ||
+		actual.StallTimeout != consensus.DefaultStallTimeout || actual.MinimumLead != consensus.DefaultMinimumLead || actual.IgnoresStalls {
+		t.Errorf("unexpected defaults: %+v", actual)
+	}
+	if actual.Keys.Identity != keys[PurposeIdentity] || actual.Keys.Consensus != keys[PurposeConsensus] ||
+		*actual.Keys.Payment != keys[PurposePayment] || actual.Keys.Memo[0] != keys[PurposeMemo] {
+		t.Error("the loaded keys differ from the written ones")
+	}
+	actual, err = Load(writeConfig(t, directory, minimalText+"[keys]\npayment_file = \"\"\n"), io.Discard)
+	if err != nil || actual.Keys.Payment != nil {
+		t.Errorf("payment key %v, error %v; expected neither", actual.Keys.Payment, err)
+	}
+}
+
+func TestCreatedFileReadsBackAndIsNeverOverwritten(t *testing.T) {
+	expected, path := GetDefaultFile(), filepath.Join(t.TempDir(), FileName)
+	expected.Member, expected.DataDirectory, expected.Peer.ListenAddress = "bank", `a "quoted" \ <å> path`, "[::1]:7400"
+	expected.Keys.MemoFiles = []string{"old.key", "new.key"}
+	expected.API.TLSCertificateFile, expected.API.TLSKeyFile = "api.crt", "api.key"
+	expected.Consensus.IgnoresStalls, expected.Consensus.MinimumLead, expected.Consensus.BroadcastMode = true, 5, "tree"
+	requireNoError(t, expected.Create(path))
+	requireError(t, new(GetDefaultFile()).Create(path), "exists")
+	if actual, err := ReadFile(path); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("read %+v, error %v; expected %+v", actual, err, expected)
+	}
+}
+
+func TestErrorsNameTheKey(t *testing.T) {
+	directory, _ := createMemberDirectory(t)
+	for text, expected := range map[string]string{
+		"": "peer.listen_address",
+		"genesis_file = 'absent'\n" + minimalText:                 "genesis_file: open",
+		"data_directory = '.'\n" + minimalText:                    "contains keys/identity.key",
+		"data_directory = ''\n" + minimalText:                     "data_directory: a path is required",
+		minimalText + "[api]\nlisten = 1":                         "line 5: unknown key api.listen",
+		minimalText + "[api]\nlisten_address = ':8480'":           "api.tls_certificate_file and api.tls_key_file are required",
+		minimalText + "[api]\nlisten_address = '127.0.0.1'":       "api.listen_address",
+		minimalText + "[api]\ntls_key_file = 'keys/memo.key'":     "api.tls_certificate_file: a path is required",
+		minimalText + "[api]\ntoken_file = 'keys/memo.key'":       "api.token_file",
+		minimalText + "[keys]\nconsensus_file = 'keys/memo.key'":  "not an Ed25519 private key",
+		minimalText + "[keys]\nmemo_files = ['keys/payment.key']": "not an X25519 private key",
+		minimalText + "[keys]\nmemo_files = []":                   "keys.memo_files",
+		minimalText + "[consensus]\nstall_timeout = 30":           "line 5 (stall_timeout = 30)",
+		minimalText + "[consensus]\nstall_timeout = '30'":         "consensus.stall_timeout",
+		minimalText + "[consensus]\nminimum_lead = 0":             "consensus.minimum_lead",
+		minimalText + "[consensus]\nbroadcast_mode = 'flood'":     "consensus.broadcast_mode",
+		minimalText + "[log]\nlevel = 'loud'\nformat = 'xml'":     "log.format",
+		minimalText + "[log]\nlevel = 'info'\nlevel = 'debug'":    "level",
+	} {
+		_, err := Load(writeConfig(t, directory, text), io.Discard)
+		requireError(t, err, expected)
+	}
+}
+
+func TestSecretsMustBePrivate(t *testing.T) {
+	for name, key := range map[string]string{"keys/identity.key": "keys.identity_file", "api.token": "api.token_file"} {
+		directory, _ := createMemberDirectory(t)
+		requireNoError(t, os.Chmod(filepath.Join(directory, name), 0o640))
+		_, err := Load(writeConfig(t, directory, minimalText), io.Discard)
+		requireError(t, err, key+": "+filepath.Join(directory, name)+" has mode 0640")
+	}
+}
+
+func TestWriteKeysChangesNothingIfOneExists(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, WriteKey(GetKeyPath(directory, PurposeMemo), PurposeMemo, [32]byte{1}))
+	requireError(t, WriteKeys(directory, GenerateKeys()), "memo.key already exists")
+	entries, _ := os.ReadDir(directory)
+	if key, err := ReadMemoKey(GetKeyPath(directory, PurposeMemo)); err != nil || key != [32]byte{1} || len(entries) != 1 {
+		t.Errorf("key %x, error %v, %d files; expected only the original key", key, err, len(entries))
+	}
+}

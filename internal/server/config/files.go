@@ -1,0 +1,91 @@
+package config
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+)
+
+// The modes of created files.
+const (
+	PrivateMode fs.FileMode = 0o600
+	PublicMode  fs.FileMode = 0o644
+)
+
+const (
+	maxPrivateFileSizeBytes = 64 << 10
+	minTokenLength          = 16
+)
+
+// CreateFile durably creates path and its directory. It never overwrites a file.
+func CreateFile(path string, data []byte, mode fs.FileMode) error {
+	return durablefile.Create(path, mode, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// CheckAbsent returns an error if one of paths exists. A command that creates several files calls it
+// first, so that a refusal changes nothing.
+func CheckAbsent(paths ...string) error {
+	for _, path := range paths {
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%s already exists and is never overwritten", path)
+		}
+	}
+	return nil
+}
+
+// readPrivateFile reads a secret, unless users other than its owner have access to it.
+func readPrivateFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 && !info.IsDir() {
+		return nil, fmt.Errorf("%s has mode %04o, which gives other users access; run: chmod 600 %[1]s", path, mode)
+	}
+	return io.ReadAll(io.LimitReader(file, maxPrivateFileSizeBytes))
+}
+
+// GenerateToken returns a random API token.
+func GenerateToken() string { return rand.Text() }
+
+// WriteToken creates a token file.
+func WriteToken(path, token string) error { return CreateFile(path, []byte(token+"\n"), PrivateMode) }
+
+// ReadToken returns the API token in a private file, without surrounding white space.
+func ReadToken(path string) (string, error) {
+	data, err := readPrivateFile(path)
+	if err != nil {
+		return "", err
+	}
+	token := strings.TrimSpace(strings.TrimPrefix(string(data), "\uFEFF"))
+	if len(token) < minTokenLength || strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return "", fmt.Errorf("%s must hold one token of at least %d printable ASCII characters without spaces", path, minTokenLength)
+	}
+	return token, nil
+}
+
+// CreateJSONFile is CreateFile for a public, indented JSON document.
+func CreateJSONFile(path string, document any) error {
+	return durablefile.Create(path, PublicMode, func(file io.Writer) error { return WriteJSON(file, document) })
+}
+
+// WriteJSON writes an indented JSON document.
+func WriteJSON(file io.Writer, document any) error {
+	encoder := json.NewEncoder(file)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(document)
+}

@@ -1,0 +1,26 @@
+package config
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// RetainAll is the value of history.retention that keeps all history.
+const RetainAll = "forever"
+
+// resolveHistory validates the history section. genesis is nil if it could not be read.
+func (r *resolver) resolveHistory(f *File, genesis *protocol.Genesis) snapshot.Settings {
+	settings := snapshot.Settings{MaxReplayEntryCount: f.History.MaxReplayEntries}
+	if f.History.Retention == RetainAll || genesis == nil {
+		return settings
+	}
+	var err error
+	minRetention := snapshot.GetMinRetention(genesis.Timing)
+	if settings.Retention, err = time.ParseDuration(f.History.Retention); err != nil || settings.Retention < minRetention {
+		r.recordError("history.retention", fmt.Errorf("%q is neither %q nor a duration of at least %s, such as \"720h\"", f.History.Retention, RetainAll, minRetention))
+	}
+	return settings
+}

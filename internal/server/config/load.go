@@ -1,0 +1,223 @@
+package config
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/server/node"
+)
+
+// Bounds of the consensus keys. Outside them a healthy node would refuse transfers or stop voting.
+const (
+	minStallTimeout = time.Second
+	maxMinimumLead  = 64
+)
+
+// Load reads the configuration at path and the files that it names. The node logs to logOutput.
+func Load(path string, logOutput io.Writer) (node.Config, error) {
+	file, err := ReadFile(path)
+	if err != nil {
+		return node.Config{}, err
+	}
+	config, err := file.Resolve(filepath.Dir(path), logOutput)
+	if err != nil {
+		return node.Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+// ResolvePath interprets a path of a configuration file that is in directory.
+func ResolvePath(directory, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(directory, path)
+}
+
+// Resolve validates f, as a file in directory, and reads the files that it names. The error has
+// one line for each invalid key.
+func (f *File) Resolve(directory string, logOutput io.Writer) (node.Config, error) {
+	r := &resolver{directory: directory}
+	config := node.Config{
+		Member:            f.Member,
+		Genesis:           readFileAtKey(r, "genesis_file", f.GenesisFile, ReadGenesis),
+		BalancesFile:      r.resolveRequiredPath("balances_file", f.BalancesFile),
+		DataDirectory:     r.resolveRequiredPath("data_directory", f.DataDirectory),
+		Keys:              r.readKeys(f),
+		PeerListenAddress: f.Peer.ListenAddress,
+		APIListenAddress:  f.API.ListenAddress,
+		APIToken:          readFileAtKey(r, "api.token_file", f.API.TokenFile, ReadToken),
+		APITLS:            r.readTLS(f),
+		Logger:            r.buildLogger(f, logOutput),
+	}
+	r.checkSecretsOutsideData(f)
+	config.PeerConfiguration = r.readPeerConfiguration(f, config.Genesis)
+	r.recordError("member", protocol.ValidateName(f.Member))
+	r.recordError("peer.listen_address", ValidateAddress(f.Peer.ListenAddress))
+	r.resolveConsensus(f, &config)
+	config.History = r.resolveHistory(f, config.Genesis)
+	return config, errors.Join(r.errors...)
+}
+
+// ReadGenesis reads and validates a genesis file.
+func ReadGenesis(path string) (*protocol.Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := protocol.ParseGenesis(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+// resolver collects the errors of one file, so that the operator sees all of them at once.
+type resolver struct {
+	directory string
+	errors    []error
+}
+
+func (r *resolver) recordError(key string, err error) {
+	if err != nil {
+		r.errors = append(r.errors, fmt.Errorf("%s: %w", key, err))
+	}
+}
+
+func (r *resolver) resolveRequiredPath(key, path string) string {
+	if path == "" {
+		r.recordError(key, errors.New("a path is required"))
+		return ""
+	}
+	return ResolvePath(r.directory, path)
+}
+
+func readFileAtKey[T any](r *resolver, key, path string, read func(string) (T, error)) (value T) {
+	if path = r.resolveRequiredPath(key, path); path != "" {
+		var err error
+		value, err = read(path)
+		r.recordError(key, err)
+	}
+	return value
+}
+
+func (r *resolver) readKeys(f *File) node.Keys {
+	keys := node.Keys{
+		Identity:  readFileAtKey(r, "keys.identity_file", f.Keys.IdentityFile, ReadSigningKey),
+		Consensus: readFileAtKey(r, "keys.consensus_file", f.Keys.ConsensusFile, ReadSigningKey),
+	}
+	if f.Keys.PaymentFile != "" {
+		keys.Payment = new(readFileAtKey(r, "keys.payment_file", f.Keys.PaymentFile, ReadSigningKey))
+	}
+	if len(f.Keys.MemoFiles) == 0 {
+		r.recordError("keys.memo_files", errors.New("at least one path is required"))
+	}
+	for _, path := range f.Keys.MemoFiles {
+		keys.Memo = append(keys.Memo, readFileAtKey(r, "keys.memo_files", path, ReadMemoKey))
+	}
+	r.addRotatedKeys(f, &keys)
+	return keys
+}
+
+// checkSecretsOutsideData keeps keys out of backups, which anyone with the API token can download.
+func (r *resolver) checkSecretsOutsideData(f *File) {
+	getAbsolutePath := func(path string) string {
+		absolute, err := filepath.Abs(ResolvePath(r.directory, path))
+		r.recordError("data_directory", err)
+		return absolute
+	}
+	paths := append([]string{f.Keys.IdentityFile, f.Keys.ConsensusFile, f.Keys.PaymentFile, f.Keys.RotatedDirectory, f.API.TokenFile, f.API.TLSKeyFile}, f.Keys.MemoFiles...)
+	for _, path := range paths {
+		relative, err := filepath.Rel(getAbsolutePath(f.DataDirectory), getAbsolutePath(path))
+		if path != "" && f.DataDirectory != "" && err == nil && filepath.IsLocal(relative) {
+			r.recordError("data_directory", fmt.Errorf("%q contains %s, which a backup would disclose; keep keys and tokens outside it", f.DataDirectory, path))
+			return
+		}
+	}
+}
+
+func (r *resolver) readTLS(f *File) *tls.Config {
+	if err := ValidateAddress(f.API.ListenAddress); err != nil {
+		r.recordError("api.listen_address", err)
+		return nil
+	}
+	if f.API.TLSCertificateFile == "" && f.API.TLSKeyFile == "" {
+		if host, _, _ := net.SplitHostPort(f.API.ListenAddress); !IsLoopbackHost(host) {
+			r.recordError("api.listen_address", fmt.Errorf(
+				"%q is not a loopback address, so api.tls_certificate_file and api.tls_key_file are required", f.API.ListenAddress))
+		}
+		return nil
+	}
+	certificatePEM := readFileAtKey(r, "api.tls_certificate_file", f.API.TLSCertificateFile, os.ReadFile)
+	keyPEM := readFileAtKey(r, "api.tls_key_file", f.API.TLSKeyFile, readPrivateFile)
+	if certificatePEM == nil || keyPEM == nil {
+		return nil
+	}
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	r.recordError("api.tls_certificate_file and api.tls_key_file", err)
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+}
+
+func (r *resolver) resolveConsensus(f *File, config *node.Config) {
+	stallTimeout, err := time.ParseDuration(f.Consensus.StallTimeout)
+	if err != nil || stallTimeout < minStallTimeout {
+		r.recordError("consensus.stall_timeout", fmt.Errorf("%q is not a duration of at least %s, such as \"30s\"", f.Consensus.StallTimeout, minStallTimeout))
+	}
+	if lead := f.Consensus.MinimumLead; lead < 1 || lead > maxMinimumLead {
+		r.recordError("consensus.minimum_lead", fmt.Errorf("%d is outside the range 1 to %d", lead, maxMinimumLead))
+	}
+	config.StallTimeout, config.IgnoresStalls, config.MinimumLead = stallTimeout, f.Consensus.IgnoresStalls, f.Consensus.MinimumLead
+	config.BroadcastMode, err = ParseBroadcastMode(f.Consensus.BroadcastMode)
+	r.recordError("consensus.broadcast_mode", err)
+	config.VoteDissemination, err = voterelay.ParseMode(f.Consensus.VoteDissemination)
+	r.recordError("consensus.vote_dissemination", err)
+}
+
+// ParseBroadcastMode returns the mode with one of BroadcastModeNames.
+func ParseBroadcastMode(name string) (broadcast.Mode, error) {
+	index := slices.Index(BroadcastModeNames, name)
+	if index < 0 {
+		return 0, fmt.Errorf("%q is not one of %q", name, BroadcastModeNames)
+	}
+	return broadcast.Mode(index), nil
+}
+
+func (r *resolver) buildLogger(f *File, output io.Writer) *slog.Logger {
+	var level slog.Level
+	if level.UnmarshalText([]byte(f.Log.Level)) != nil {
+		r.recordError("log.level", fmt.Errorf(`%q is not "debug", "info", "warn" or "error"`, f.Log.Level))
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch f.Log.Format {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options))
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	r.recordError("log.format", fmt.Errorf(`%q is not "text" or "json"`, f.Log.Format))
+	return nil
+}
+
+// ValidateAddress checks that address is an optional host, a colon and a port number.
+func ValidateAddress(address string) error {
+	_, portText, _ := net.SplitHostPort(address)
+	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 {
+		return fmt.Errorf("%q is not HOST:PORT with a port from 1 to 65535", address)
+	}
+	return nil
+}
+
+// IsLoopbackHost reports whether only this machine can reach host.
+func IsLoopbackHost(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }

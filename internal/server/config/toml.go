@@ -1,0 +1,141 @@
+// Package config reads and writes the files that an operator keeps beside a node: one TOML
+// configuration, the private keys and the API token.
+package config
+
+import (
+	"bytes"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"text/template"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+)
+
+// Defaults that commands share with the configuration.
+const (
+	FileName                = "node.toml"
+	DefaultAPIListenAddress = "127.0.0.1:8480"
+)
+
+// BroadcastModeNames holds the value of consensus.broadcast_mode for each broadcast.Mode.
+var BroadcastModeNames = []string{broadcast.ModeShards: "shards", broadcast.ModeTree: "tree"}
+
+// File is the content of a configuration file. node.toml.tmpl documents each key.
+type File struct {
+	Member        string `toml:"member"`
+	GenesisFile   string `toml:"genesis_file"`
+	BalancesFile  string `toml:"balances_file"`
+	EpochsFile    string `toml:"epochs_file"`
+	DataDirectory string `toml:"data_directory"`
+	Keys          struct {
+		IdentityFile     string   `toml:"identity_file"`
+		ConsensusFile    string   `toml:"consensus_file"`
+		PaymentFile      string   `toml:"payment_file"`
+		MemoFiles        []string `toml:"memo_files"`
+		RotatedDirectory string   `toml:"rotated_directory"`
+	} `toml:"keys"`
+	Peer struct {
+		ListenAddress string `toml:"listen_address"`
+	} `toml:"peer"`
+	API struct {
+		ListenAddress      string `toml:"listen_address"`
+		TokenFile          string `toml:"token_file"`
+		TLSCertificateFile string `toml:"tls_certificate_file"`
+		TLSKeyFile         string `toml:"tls_key_file"`
+	} `toml:"api"`
+	Consensus struct {
+		StallTimeout      string `toml:"stall_timeout"`
+		IgnoresStalls     bool   `toml:"ignore_stalls"`
+		MinimumLead       int    `toml:"minimum_lead"`
+		BroadcastMode     string `toml:"broadcast_mode"`
+		VoteDissemination string `toml:"vote_dissemination"`
+	} `toml:"consensus"`
+	History struct {
+		Retention        string `toml:"retention"`
+		MaxReplayEntries uint64 `toml:"max_replay_entries"`
+	} `toml:"history"`
+	Log struct {
+		Level  string `toml:"level"`
+		Format string `toml:"format"`
+	} `toml:"log"`
+}
+
+// GetDefaultFile returns the value of every key that a file may omit.
+func GetDefaultFile() File {
+	file := File{GenesisFile: "genesis.json", BalancesFile: "opening-balances.csv", DataDirectory: "data"}
+	file.SetKeyDirectory(KeyDirectoryName)
+	file.API.ListenAddress, file.API.TokenFile = DefaultAPIListenAddress, "api.token"
+	file.Consensus.StallTimeout = consensus.DefaultStallTimeout.String()
+	file.Consensus.MinimumLead = consensus.DefaultMinimumLead
+	file.Consensus.BroadcastMode = BroadcastModeNames[broadcast.ModeShards]
+	file.Consensus.VoteDissemination = voterelay.ModeAutomatic.String()
+	file.History.Retention, file.History.MaxReplayEntries = RetainAll, snapshot.DefaultMaxReplayEntryCount
+	file.Log.Level, file.Log.Format = "info", "text"
+	return file
+}
+
+// SetKeyDirectory names the key files that WriteKeys creates in directory.
+func (f *File) SetKeyDirectory(directory string) {
+	f.Keys.IdentityFile = GetKeyPath(directory, PurposeIdentity)
+	f.Keys.ConsensusFile = GetKeyPath(directory, PurposeConsensus)
+	f.Keys.PaymentFile = GetKeyPath(directory, PurposePayment)
+	f.Keys.MemoFiles = []string{GetKeyPath(directory, PurposeMemo)}
+	f.Keys.RotatedDirectory = filepath.Join(directory, RotatedKeyDirectoryName)
+}
+
+// ReadFile decodes the file at path over the defaults. It opens none of the files that it names.
+func ReadFile(path string) (File, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return File{}, fmt.Errorf("read the configuration: %w", err)
+	}
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	file := GetDefaultFile()
+	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&file); err != nil {
+		return File{}, fmt.Errorf("%s: %w", path, describeDecodeError(err, data))
+	}
+	return file, nil
+}
+
+func describeDecodeError(err error, data []byte) error {
+	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %s", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if invalid, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
+		line, _ := invalid.Position()
+		lines := strings.Split(string(data), "\n")
+		return fmt.Errorf("line %d (%s): %w", line, strings.TrimSpace(lines[min(line, len(lines))-1]), err)
+	}
+	return err
+}
+
+//go:embed node.toml.tmpl
+var templateText string
+
+// A JSON string or array of strings is also a TOML one.
+var fileTemplate = template.Must(template.New(FileName).Funcs(template.FuncMap{
+	"quote": func(value any) (string, error) {
+		encoded, err := json.Marshal(value)
+		return string(encoded), err
+	},
+}).Parse(templateText))
+
+// Create writes f with its comments to path, which must not exist.
+func (f *File) Create(path string) error {
+	var text bytes.Buffer
+	if err := fileTemplate.Execute(&text, f); err != nil {
+		return err
+	}
+	return CreateFile(path, text.Bytes(), PublicMode)
+}

@@ -1,0 +1,124 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+)
+
+const (
+	// restoreMarkerFileName exists while the other entries of a data directory are unverified.
+	restoreMarkerFileName = "restore-incomplete"
+	// lostAndFoundName is at the root of a mounted file system.
+	lostAndFoundName = "lost+found"
+)
+
+// isExcludedFromBackup reports whether a path in a data directory is never copied or restored. An
+// old vote log would let a signer contradict its later votes; without one it recovers first.
+func isExcludedFromBackup(name string) bool {
+	return strings.HasPrefix(name, votesDirectoryName) || isReservedName(name)
+}
+
+// isReservedName reports whether an entry of a data directory holds no data of the node.
+func isReservedName(name string) bool {
+	return name == lockFileName || name == restoreMarkerFileName || name == lostAndFoundName
+}
+
+func (n *node) captureImage() (*backup.Image, error) {
+	return n.fileSystem.CaptureImage(n.DataDirectory, isExcludedFromBackup)
+}
+
+// Restore fills the empty data directory of config from a backup of the same member and ledger. After
+// an error or a crash, no node can start from what it has written.
+func Restore(config Config, archive io.Reader) (summary backup.Summary, err error) {
+	directory := config.DataDirectory
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return summary, err
+	}
+	defer lock.Close()
+	if err := startRestore(directory); err != nil {
+		return summary, err
+	}
+	if summary, err = extractArchive(config, archive); err != nil {
+		if removalErr := removeData(directory); removalErr != nil {
+			return summary, errors.Join(err, removalErr)
+		}
+	}
+	return summary, errors.Join(err, os.Remove(filepath.Join(directory, restoreMarkerFileName)), durablefile.SyncDirectory(vfs.Default, directory))
+}
+
+// startRestore leaves directory empty except for the marker. It removes only what an interrupted
+// restore wrote.
+func startRestore(directory string) error {
+	if checkRestoreIsComplete(directory) != nil {
+		return removeData(directory)
+	}
+	names, err := listData(directory)
+	if err != nil {
+		return err
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("data directory %s holds %q, which may be newer than the backup and is never overwritten: move it away first", directory, names)
+	}
+	return writeNewFile(filepath.Join(directory, restoreMarkerFileName), strings.NewReader(""))
+}
+
+func checkRestoreIsComplete(directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, restoreMarkerFileName)); err == nil {
+		return fmt.Errorf("data directory %s holds an interrupted restore: repeat 'lindqvist restore', or empty the directory", directory)
+	}
+	return nil
+}
+
+func listData(directory string) ([]string, error) {
+	names, err := vfs.Default.List(directory)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, isReservedName), err
+}
+
+func removeData(directory string) error {
+	names, err := listData(directory)
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
+	}
+	return errors.Join(err, durablefile.SyncDirectory(vfs.Default, directory))
+}
+
+func extractArchive(config Config, archive io.Reader) (backup.Summary, error) {
+	hasIdentity := false
+	summary, err := backup.ReadArchive(archive, func(name string, content io.Reader) error {
+		if isExcludedFromBackup(name) {
+			return nil
+		}
+		if err := writeNewFile(filepath.Join(config.DataDirectory, name), content); err != nil || name != identityFileName {
+			return err
+		}
+		hasIdentity = true
+		if err := checkIdentity(config.DataDirectory, config.Genesis.ComputeHash(), config.Member); err != nil {
+			return fmt.Errorf("the backup belongs to another member, ledger or disk format: %w", err)
+		}
+		return nil
+	})
+	if err == nil && !hasIdentity {
+		err = fmt.Errorf("%w: it has no file %q", backup.ErrDamaged, identityFileName)
+	}
+	return summary, err
+}
+
+// writeNewFile durably creates path and its directories.
+func writeNewFile(path string, content io.Reader) error {
+	return durablefile.Create(path, 0o600, func(file io.Writer) error {
+		_, err := io.Copy(file, content)
+		return err
+	})
+}

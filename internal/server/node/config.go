@@ -1,0 +1,68 @@
+// Package node runs one member's node: it connects the deterministic consensus.Core to goroutines,
+// sockets, disks and the clock.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+)
+
+// Config is everything that a node needs to run, with files already read and defaults applied.
+type Config struct {
+	Genesis *protocol.Genesis
+	// PeerConfiguration, unless nil, is a certified configuration after genesis. It supplies the peers,
+	// and the index of a member admitted later, until the node has executed up to it.
+	PeerConfiguration *protocol.Configuration
+	// BalancesFile is the opening balances file. Only a node with an empty data directory reads it.
+	BalancesFile string
+	// Member is the name of the member that runs this node.
+	Member        string
+	Keys          Keys
+	DataDirectory string
+
+	PeerListenAddress string
+	APIListenAddress  string
+	APIToken          string
+	// APITLS is nil for cleartext, which only a loopback address may use.
+	APITLS *tls.Config
+
+	// StallTimeout, IgnoresStalls and MinimumLead are those of consensus.Config.
+	StallTimeout      time.Duration
+	IgnoresStalls     bool
+	MinimumLead       int
+	BroadcastMode     broadcast.Mode
+	VoteDissemination voterelay.Mode
+
+	History snapshot.Settings
+
+	Logger *slog.Logger
+	Hooks  Hooks
+}
+
+// Keys holds the private keys that a node uses. The administration key is never among them.
+type Keys struct {
+	Identity, Consensus [32]byte
+	// Payment is nil if only the member's clients sign batches.
+	Payment *[32]byte
+	Memo    [][32]byte
+	Rotated RotatedKeys
+}
+
+// Hooks let the lab interpose on a node. A production node has none.
+type Hooks struct {
+	// Dial opens the connection to a peer, below TLS.
+	Dial func(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error)
+	// WrapMachine replaces the protocol logic that the node drives.
+	WrapMachine func(*consensus.Core, consensus.Config) consensus.Machine
+	// WrapSend replaces the function through which every message leaves the node. It is called concurrently.
+	WrapSend func(send func(protocol.Envelope)) func(protocol.Envelope)
+}

@@ -1,0 +1,260 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/votelog"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api"
+	"github.com/lindqvist-cooperative/ledger/internal/server/console"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+)
+
+// Capacities of the queues between goroutines. A full queue blocks its sender, except that a
+// request for the server is dropped.
+const (
+	eventQueueLength   = 256
+	syncQueueLength    = 1024
+	commitQueueLength  = 1024
+	requestQueueLength = 512
+)
+
+// node holds the components of a running node.
+type node struct {
+	Config
+	network  *protocol.Network
+	self     protocol.MemberIndex
+	registry *prometheus.Registry
+	metrics  *metrics
+	done     <-chan struct{}
+	closers  []io.Closer // In the order of opening.
+
+	// fileSystem must carry every write to the data directory except the vote log's, or a backup is inconsistent.
+	fileSystem *backup.FileSystem
+	monitor    *console.Monitor
+
+	blocks       *blockstore.Store
+	state        *statestore.Store
+	voteLog      *votelog.Log
+	transport    *transport.Transport
+	broadcaster  *broadcast.Broadcaster
+	submissions  *outbox.Service
+	snapshots    *snapshot.Service
+	inbound      *inbound
+	sendEnvelope func(protocol.Envelope)
+
+	core    *consensus.Core
+	machine consensus.Machine // The core, unless a hook wraps it.
+
+	events      chan consensus.Event
+	syncJobs    chan consensus.Output
+	commits     chan consensus.Commit
+	localEvents localQueue
+	requests    chan peerRequest
+	readErrors  chan error
+	inspections chan func() // Functions that read the core, on its goroutine.
+
+	status         atomic.Pointer[statusSnapshot]
+	tentativeChain atomic.Pointer[[]*ledger.Diff]
+}
+
+// runUntilRestart opens and runs every component, and closes them before it returns.
+func runUntilRestart(ctx context.Context, config Config, network *protocol.Network) (err error) {
+	group, groupContext := errgroup.WithContext(ctx)
+	n := &node{
+		Config: config, network: network, registry: prometheus.NewRegistry(), done: groupContext.Done(),
+		events: make(chan consensus.Event, eventQueueLength), syncJobs: make(chan consensus.Output, syncQueueLength),
+		commits: make(chan consensus.Commit, commitQueueLength), requests: make(chan peerRequest, requestQueueLength),
+		readErrors:  make(chan error, 1),
+		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()), fileSystem: backup.NewFileSystem(),
+	}
+	n.monitor = console.NewMonitor(n.network, n.readGraph)
+	defer func() {
+		for _, closer := range slices.Backward(n.closers) {
+			if closeErr := closer.Close(); err == nil && !errors.Is(closeErr, net.ErrClosed) {
+				err = closeErr
+			}
+		}
+		err = addRecoveryStep(err, config.DataDirectory)
+	}()
+	runners, err := n.openComponents()
+	if err != nil {
+		return err
+	}
+	n.Logger.Info("node started", "member", config.Member, "genesis_hash", n.network.GenesisHash, "ledger_size", n.state.GetHead().Checkpoint.LedgerSize)
+	for _, run := range append(runners, n.waitForReadError) {
+		group.Go(func() error { return run(groupContext) })
+	}
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// openComponents opens every component, and returns the functions that run them.
+func (n *node) openComponents() ([]func(context.Context) error, error) {
+	stored, err := n.openStorage()
+	if err != nil {
+		return nil, err
+	}
+	n.metrics = newMetrics(n)
+	consensusSigner := n.Keys.newConsensusSigner()
+	if err := n.openNetwork(consensusSigner); err != nil {
+		return nil, err
+	}
+	if err := n.openSnapshots(consensusSigner); err != nil {
+		return nil, err
+	}
+	if err := n.openCore(consensusSigner, stored); err != nil {
+		return nil, err
+	}
+	serveAPI, err := n.openAPI()
+	if err != nil {
+		return nil, err
+	}
+	return []func(context.Context) error{
+		n.runCore, n.runSync, n.runCommits, n.runServer, n.runEpochChanges, n.transport.Run, n.broadcaster.Run, n.submissions.Run, serveAPI,
+		n.snapshots.Run, n.snapshots.RunServer,
+	}, nil
+}
+
+func (n *node) getPath(name string) string { return filepath.Join(n.DataDirectory, name) }
+
+func (n *node) openStorage() (stored consensus.StoredState, err error) {
+	lock, err := lockDirectory(n.DataDirectory)
+	if err != nil {
+		return stored, err
+	}
+	n.closers = append(n.closers, lock)
+	if err := checkRestoreIsComplete(n.DataDirectory); err != nil {
+		return stored, err
+	}
+	if err := checkIdentity(n.DataDirectory, n.network.GenesisHash, n.Member); err != nil {
+		return stored, err
+	}
+	if err := n.findSelf(); err != nil {
+		return stored, err
+	}
+	if n.blocks, err = blockstore.Open(n.fileSystem, n.getPath(blocksDirectoryName), n.Logger); err != nil {
+		return stored, err
+	}
+	n.closers = append(n.closers, n.blocks)
+	stateConfig := statestore.Config{
+		Directory: n.getPath(stateDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.self, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
+		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) }, CapturesSnapshots: true,
+	}
+	if err := n.getSnapshotDirectory().InstallPending(stateConfig, n.blocks); err != nil {
+		return stored, err
+	}
+	if n.state, err = statestore.Open(stateConfig); err != nil {
+		return stored, err
+	}
+	n.closers = append(n.closers, n.state)
+	voteLog, votes, err := votelog.Open(vfs.Default, n.getPath(votesDirectoryName))
+	if err != nil {
+		return stored, err
+	}
+	n.voteLog, n.closers = voteLog, append(n.closers, voteLog)
+	if !votes.IsIntact {
+		n.Logger.Warn("the vote log is missing or corrupt: as a signer, this node recovers from its peers before it votes", "corruption", votes.Corruption)
+	}
+	head := n.state.GetHead()
+	stored = consensus.StoredState{Head: head.Summary, Certificate: head.Certificate, VoteLog: votes.Records, IsVoteLogIntact: votes.IsIntact}
+	for _, transition := range n.state.GetTransitions() {
+		stored.EpochEnds = append(stored.EpochEnds, transition.Certificate)
+	}
+	return stored, nil
+}
+
+func (n *node) openNetwork(consensusSigner protocol.Signer) (err error) {
+	n.inbound = newInbound(n)
+	if n.transport, err = transport.Listen(transport.Config{
+		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
+		Dial: n.Hooks.Dial, Handle: n.inbound.handleFrame, Registerer: n.registry, Logger: n.Logger,
+	}); err != nil {
+		return err
+	}
+	if n.sendEnvelope = n.routeEnvelope; n.Hooks.WrapSend != nil {
+		n.sendEnvelope = n.Hooks.WrapSend(n.routeEnvelope)
+	}
+	n.broadcaster = broadcast.New(broadcast.Config{
+		Network: n.network, Self: n.self, Signer: consensusSigner, Mode: n.BroadcastMode, Peers: n.transport, Send: n.sendEnvelope,
+		Deliver: n.inbound.deliverBlock, Announce: n.inbound.announceBlock, Defer: n.inbound.deferFrame, Registerer: n.registry, Logger: n.Logger,
+	})
+	return nil
+}
+
+func (n *node) openCore(consensusSigner protocol.Signer, stored consensus.StoredState) (err error) {
+	config := consensus.Config{
+		Network: n.network, Self: n.self, Signer: consensusSigner, Peers: n.transport, Blocks: n.blocks, State: n.state,
+		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, MinimumLead: n.MinimumLead, GetClockOffset: n.transport.GetClockOffset, VoteDissemination: n.VoteDissemination,
+	}
+	rand.Read(config.Nonce[:])
+	if n.core, err = consensus.NewCore(config, time.Now(), stored); errors.Is(err, consensus.ErrMissingFinalBlock) {
+		return fmt.Errorf("%w in %s: %w", statestore.ErrCorrupt, n.getPath(blocksDirectoryName), err)
+	} else if err != nil {
+		return err
+	}
+	if n.machine = n.core; n.Hooks.WrapMachine != nil {
+		n.machine = n.Hooks.WrapMachine(n.core, config)
+	}
+	n.tentativeChain.Store(new([]*ledger.Diff))
+	n.publishStatus(time.Now())
+	return nil
+}
+
+func (n *node) openAPI() (func(context.Context) error, error) {
+	keyring, err := memo.NewKeyring(n.network, n.self, n.Keys.Memo)
+	if err != nil {
+		return nil, err
+	}
+	paymentSigner := n.Keys.newPaymentSigner()
+	if n.submissions, err = outbox.Open(outbox.Config{
+		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.self, PaymentSigner: paymentSigner,
+		Keyring: keyring, Store: n.state, Peers: n.transport, Send: n.sendEnvelope, IgnoresStalls: n.IgnoresStalls, Registerer: n.registry, Logger: n.Logger,
+	}); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", n.APIListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for the API: %w", err)
+	}
+	n.closers = append(n.closers, listener)
+	handler := api.NewHandler(api.Config{
+		Network: n.network, Self: n.self, Token: n.APIToken, Store: n.state, Submissions: n.submissions, Keyring: keyring,
+		PaymentSigner: paymentSigner, Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
+		Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
+	})
+	return func(ctx context.Context) error { return api.Serve(ctx, listener, handler, n.APITLS) }, nil
+}
+
+// enqueueValue sends value on queue, unless the node stops first.
+func enqueueValue[T any](n *node, queue chan<- T, value T) {
+	select {
+	case queue <- value:
+	case <-n.done:
+	}
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// peerRequest is a catch-up request that waits for the server.
+type peerRequest struct {
+	from    protocol.MemberIndex
+	message protocol.Message
+}
+
+// storedHistory is the catchup.Source over a node's stores.
+type storedHistory struct {
+	*blockstore.Store
+	state *statestore.Store
+}
+
+func (h storedHistory) GetChainRange() (firstHeight, lastHeight uint64) {
+	return h.state.GetCoverage().BaseHeight + 1, h.state.GetHead().Height
+}
+
+func (h storedHistory) ReadChainLink(height uint64) (catchup.ChainLink, error) {
+	record, err := h.state.ReadChainRecord(height)
+	return catchup.ChainLink{Slot: record.Checkpoint.Slot, Blocks: record.Blocks, Certificate: record.Certificate}, err
+}
+
+// runServer answers peers' requests from disk, on its own goroutine so that votes never wait for it.
+func (n *node) runServer(ctx context.Context) error {
+	server := catchup.NewServer(storedHistory{n.blocks, n.state})
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case request := <-n.requests:
+			refusedCount := server.RefusedCount
+			responses, err := n.answerRequest(server, request)
+			if err != nil {
+				return err
+			}
+			n.metrics.droppedMessages.WithLabelValues("serving_limit").Add(float64(server.RefusedCount - refusedCount))
+			for _, response := range responses {
+				n.sendEnvelope(protocol.NewEnvelope(request.from, response))
+			}
+		}
+	}
+}
+
+// answerRequest sends no history if the first part of the requested range is pruned.
+func (n *node) answerRequest(server *catchup.Server, request peerRequest) ([]protocol.Message, error) {
+	if history, isHistory := request.message.(*catchup.HistoryRequest); !isHistory || history.AfterSlot >= n.state.GetCoverage().BaseSlot {
+		if responses, err := server.HandleRequest(time.Now(), request.from, request.message); !statestore.IsPruned(err) {
+			return responses, err
+		}
+	}
+	return []protocol.Message{&catchup.HistoryResponse{}}, nil
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"runtime"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const snapshotDirectoryName = "snapshots"
+
+// Run runs a node until ctx ends, when it returns nil, or until an error that needs the operator.
+func Run(ctx context.Context, config Config) error {
+	for {
+		network := protocol.NewNetwork(config.Genesis)
+		if err := runUntilRestart(ctx, config, network); !errors.Is(err, snapshot.ErrRestart) {
+			return err
+		}
+		if peerEpoch := network.GetPeerEpoch(); peerEpoch.Number > 0 {
+			config.PeerConfiguration = peerEpoch.Configuration
+		}
+		runtime.GC() // Frees the closed store's account table before the next is loaded.
+	}
+}
+
+func (n *node) getSnapshotDirectory() snapshot.Directory {
+	return snapshot.Directory{FS: n.fileSystem, Path: n.getPath(snapshotDirectoryName)}
+}
+
+func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
+	n.snapshots, err = snapshot.Open(snapshot.Config{
+		Settings: n.History, Directory: n.getSnapshotDirectory(), Network: n.network, Self: n.self, Signer: consensusSigner,
+		State: n.state, Blocks: n.blocks, Peers: n.transport, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger,
+	})
+	return err
+}
+
+// isSuspendedRequest reports whether message would replay history that a snapshot may replace.
+func (n *node) isSuspendedRequest(message protocol.Message) bool {
+	_, isHistoryRequest := message.(*catchup.HistoryRequest)
+	return isHistoryRequest && n.snapshots.GetActivity() != ""
+}

@@ -1,0 +1,154 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api"
+)
+
+// maxStatusAge is how old the core's last status may be before the node stops trusting it, as after a
+// pause of the process or of its disk.
+const maxStatusAge = 5 * time.Second
+
+// statusSnapshot is the core's status as other goroutines see it.
+type statusSnapshot struct {
+	takenAt time.Time
+	// takenAtUnixMs is the wall clock's reading, which also advances while the host is suspended.
+	takenAtUnixMs int64
+	core          consensus.Status
+	report        api.NodeStatus
+	// resumedAt is the start, or the end of the latest pause. Only a later checkpoint is sure to be current.
+	resumedAt time.Time
+	// membershipProblems is computed once for each epoch.
+	epoch              *protocol.Epoch
+	membershipProblems []string
+}
+
+// getAge needs both clocks: the monotonic one stops during a suspend, and the wall clock can step back.
+func (s *statusSnapshot) getAge(now time.Time) time.Duration {
+	return max(now.Sub(s.takenAt), now.Sub(time.UnixMilli(s.takenAtUnixMs)))
+}
+
+func (n *node) publishStatus(now time.Time) {
+	status := n.core.GetStatus(now)
+	snapshot, previous := &statusSnapshot{takenAt: now, takenAtUnixMs: now.UnixMilli(), epoch: n.network.GetCurrentEpoch()}, n.status.Load()
+	if previous != nil && previous.epoch == snapshot.epoch {
+		snapshot.membershipProblems = previous.membershipProblems
+	} else if int(n.self) < len(snapshot.epoch.Members) {
+		snapshot.membershipProblems = listMembershipProblems(&snapshot.epoch.Members[n.self], &n.Keys)
+	}
+	if snapshot.resumedAt = now; previous != nil && previous.getAge(now) <= maxStatusAge {
+		// The same instant by the current wall clock, so that correcting a clock that was ahead ends the wait.
+		snapshot.resumedAt = now.Add(-now.Sub(previous.resumedAt))
+	}
+	// By a local clock that is behind, an old checkpoint would look recent.
+	clockOffset, _ := n.transport.GetClockOffset()
+	if status.State == consensus.StateReady && n.state.GetHead().Checkpoint.Slot <= n.network.GetSlotAt(snapshot.resumedAt.Add(max(0, clockOffset))) {
+		status.State, status.Reason = consensus.StateSyncing, "waiting for the first checkpoint since the process started or was paused"
+	}
+	snapshot.core, snapshot.report = status, n.buildReport(status, clockOffset)
+	if status.State == consensus.StateReady { // A node that is behind may be in an epoch with replaced keys.
+		snapshot.report.Warnings = append(snapshot.report.Warnings, snapshot.membershipProblems...)
+	}
+	if n.status.Store(snapshot); previous != nil && previous.core.State != status.State {
+		n.Logger.Info("state changed", "state", status.State, "reason", snapshot.report.Reason)
+	}
+}
+
+func (n *node) buildReport(status consensus.Status, clockOffset time.Duration) api.NodeStatus {
+	epoch, voting := n.network.GetCurrentEpoch(), &status.Voting
+	peers := slices.DeleteFunc(slices.Clone(n.network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool { return peer == n.self })
+	report := api.NodeStatus{
+		State: client.NodeState(status.State), Reason: status.Reason, IsRefusingSubmissions: status.RefusesSubmissions,
+		ClockOffsetMs: clockOffset.Milliseconds(),
+		DAG: client.DAGStatus{
+			SelectedTip: status.Tip.String(), SelectedTipSlot: uint64(status.TipSlot), BlueScore: status.BlueScore, TipCount: status.TipCount,
+			OrphanCount: status.Fetching.PendingCount, BlockCount: status.Statistics.AcceptedBlockCount, RedBlockCount: status.Statistics.RedBlockCount,
+			ReorganizationCount: status.Statistics.ReorganizationCount, TentativeOperationCount: status.Unfinalized.Operations,
+		},
+		Finality: client.FinalityStatus{
+			Epoch: voting.View.Epoch, View: voting.View.Number, TieBreakViewCount: voting.Statistics.TieBreakViewCount,
+			SkippedViewCount: voting.Statistics.SkippedViewCount, SignerState: voting.Mode.String(), SignerReason: voting.Reason,
+			SignerCount: voting.SignerCount, ReachableSignerCount: n.countReachable(epoch.Signers), Quorum: voting.Quorum,
+		},
+		Peers:    client.PeerCounts{ConnectedCount: n.countReachable(peers), TotalCount: len(peers)},
+		Evidence: listEvidence(epoch, status),
+	}
+	observed := observations{isSigner: epoch.IsSigner(n.self), tipAge: time.Since(n.network.GetSlotTime(status.TipSlot))}
+	observed.isRemoved = int(n.self) < len(epoch.Members) && epoch.Members[n.self].State == protocol.MemberRemoved
+	for _, signer := range epoch.Signers {
+		if observed.isSigner && !n.isReachable(signer) {
+			observed.unreachableSigners = append(observed.unreachableSigners, epoch.Members[signer].Name)
+		}
+	}
+	addDiagnosis(&report, observed)
+	return report
+}
+
+// isReachable reports whether member is this node or has a live connection to it.
+func (n *node) isReachable(member protocol.MemberIndex) bool {
+	_, isLive := n.transport.GetRoundTripTime(member)
+	return isLive || member == n.self
+}
+
+func (n *node) countReachable(members []protocol.MemberIndex) (count int) {
+	for _, member := range members {
+		if n.isReachable(member) {
+			count++
+		}
+	}
+	return count
+}
+
+func listEvidence(epoch *protocol.Epoch, status consensus.Status) []client.Equivocation {
+	evidence := []client.Equivocation{}
+	for _, blocks := range status.Equivocations {
+		evidence = append(evidence, client.Equivocation{Member: epoch.Members[blocks.Header.Producer].Name, Kind: "block",
+			Detail: fmt.Sprintf("slot %d has the blocks %s and %s", blocks.Header.Slot, blocks.OtherHash, blocks.Header.Hash)})
+	}
+	for _, votes := range status.Voting.Evidence {
+		evidence = append(evidence, client.Equivocation{Member: epoch.Members[votes.First.Signer].Name, Kind: "vote",
+			Detail: fmt.Sprintf("view %s has the %s vote %x and the %s vote %x", votes.First.View,
+				votes.First.Kind, votes.First.AppendTo(nil), votes.Second.Kind, votes.Second.AppendTo(nil))})
+	}
+	return evidence
+}
+
+// GetStatus implements api.NodeView.
+func (n *node) GetStatus() api.NodeStatus {
+	snapshot := n.status.Load()
+	report := snapshot.report
+	if activity := n.snapshots.GetActivity(); activity != "" && report.State != client.NodeReady {
+		report.State, report.Reason, report.IsRefusingSubmissions = client.NodeSyncing, activity, true
+		if report.Peers.ConnectedCount == 0 {
+			report.Reason += "; " + noPeerFinding
+		}
+	}
+	if age := snapshot.getAge(time.Now()); age > maxStatusAge {
+		report.State, report.IsRefusingSubmissions = client.NodeSyncing, true
+		report.Reason = fmt.Sprintf("consensus has not run for %s: the process or its disk was paused", age.Round(time.Second))
+	}
+	return report
+}
+
+// GetPeers implements api.NodeView.
+func (n *node) GetPeers() []api.PeerStatus {
+	var peers []api.PeerStatus
+	for _, peer := range n.transport.GetPeers() {
+		member := &n.network.GetPeerEpoch().Members[peer.Member]
+		peers = append(peers, api.PeerStatus{
+			Member: member.Name, Region: member.Region, Address: member.Address, IsConnected: peer.IsLive, LastError: peer.LastError,
+			RoundTripTimeMs: float64(peer.RoundTripTime) / float64(time.Millisecond), ClockOffsetMs: peer.ClockOffset.Milliseconds(),
+		})
+	}
+	return peers
+}
+
+// GetTentativeChain implements api.NodeView.
+func (n *node) GetTentativeChain() []*ledger.Diff { return *n.tentativeChain.Load() }

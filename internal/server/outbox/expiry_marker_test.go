@@ -1,0 +1,95 @@
+package outbox
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// receiveMarker returns the next sent batch that has an expiry marker which can still execute.
+func (f *fixture) receiveMarker() *protocol.Batch {
+	for {
+		batch := receiveValue(f.t, f.sent)
+		if operation := batch.Operations[0]; operation.Kind == protocol.KindExpiryMarker && operation.ExpiresAtMs >= f.getExpiryMs(f.GetHead().Checkpoint.Slot) {
+			return batch
+		}
+	}
+}
+
+// requireNoMarker reads what the router sends for 10 slots.
+func (f *fixture) requireNoMarker() {
+	f.t.Helper()
+	for time.Sleep(10 * f.config.Network.GetSlotDuration()); len(f.sent) > 0; {
+		if (<-f.sent).Operations[0].Kind == protocol.KindExpiryMarker {
+			f.t.Fatal("expected no marker")
+		}
+	}
+}
+
+func TestExpiredIDGetsNoDefaultExpiryAfterLostDisk(t *testing.T) {
+	f := newFixture(t)
+	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
+	f.commitBatches(11)
+	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), StatusPending)
+	f.commitBatches(1, f.receiveMarker())
+	requireResults(t, f.waitForResults(results), StatusExpired)
+
+	requireError(t, nil, f.stopService())
+	f.config.FS = vfs.NewMem()
+	f.startService()
+	requireResults(t, f.submitOperations(newTransfer(1, 5, 0), newTransfer(1, 5, f.getExpiryMs(10)), newTransfer(2, 5, 0), newTransfer(1, 5, f.getExpiryMs(20))),
+		ErrInvalidExpiry, ErrInvalidExpiry, StatusPending, StatusPending)
+}
+
+func TestMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry(t *testing.T) {
+	f := newFixture(t)
+	f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
+	f.commitBatches(11)
+	f.receiveMarker()
+	f.restartAfterPowerLoss()
+	f.commitBatches(1)
+	f.receiveMarker()
+	results := f.submitOperations(newTransfer(1, 5, 0))
+	requireResults(t, results, StatusPending)
+	f.commitBatches(f.config.Network.Timing.CountSlots(f.GetHead().Configuration.Parameters.DefaultLifetimeMs) + 1)
+	f.storeDiff(f.buildDiff(1, f.receiveMarker())) // The service misses this commit.
+	f.commitBatches(1)
+	requireResults(t, f.waitForResults(results), StatusExpired)
+}
+
+func TestMarkerWaitsForAuthority(t *testing.T) {
+	f := newFixture(t)
+	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
+	commitState := func(state protocol.MemberState) {
+		diff, commitSignal := f.buildDiff(11), f.GetCommitSignal()
+		diff.Configuration = new(*diff.Configuration)
+		diff.Configuration.Members = slices.Clone(diff.Configuration.Members)
+		diff.Configuration.Members[0].State = state
+		f.HandleCommit([]*ledger.Diff{f.storeDiff(diff)})
+		receiveValue(t, commitSignal)
+	}
+	commitState(protocol.MemberSuspended)
+	f.requireNoMarker()
+	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), StatusPending)
+	commitState(protocol.MemberActive)
+	f.commitBatches(1, f.receiveMarker())
+	requireResults(t, f.waitForResults(results), StatusExpired)
+}
+
+func TestMarkerWaitsForRecentCheckpoint(t *testing.T) {
+	f := newFixture(t, func(config *Config) {
+		config.Network.StartTime = config.Network.StartTime.Add(-time.Hour)
+		config.Network = protocol.NewNetwork(config.Network.Genesis)
+	})
+	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
+	f.commitBatches(11)
+	f.requireNoMarker()
+	f.commitBatches(f.config.Network.GetSlotAt(time.Now()) - 11)
+	f.commitBatches(1, f.receiveMarker())
+	requireResults(t, f.waitForResults(results), StatusExpired)
+}

@@ -1,0 +1,211 @@
+package outbox
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+const (
+	logFormatVersion = 1
+	segmentSizeBytes = 8 << 20
+	// A group is split into log records of about this size.
+	targetRecordSizeBytes = 256 << 10
+)
+
+// logItem is either an operation that the node signs, or a client's batch with the indexes of the
+// operations that were new attempts. The log has no item for a resolution: the store and the stored
+// expiries decide what is still pending after a restart.
+type logItem struct {
+	operation *protocol.Operation
+	batch     *protocol.Batch
+	indexes   []int
+}
+
+func (i logItem) appendTo(buffer []byte) []byte {
+	if buffer = codec.AppendBool(buffer, i.batch != nil); i.batch == nil {
+		return i.operation.AppendTo(buffer)
+	}
+	return codec.AppendList(i.batch.AppendTo(buffer), i.indexes, func(index int, buffer []byte) []byte { return codec.AppendUint(buffer, index) })
+}
+
+func decodeLogRecord(payload []byte) ([]logItem, error) {
+	return codec.Decode(payload, func(reader *codec.Reader) (items []logItem) {
+		if version := reader.ReadUint("format version"); version != logFormatVersion {
+			reader.Fail("format version is %d, expected %d", version, logFormatVersion)
+		}
+		for reader.HasMore() {
+			if !reader.ReadBool("batch flag") {
+				operation := protocol.ReadOperation(reader)
+				items = append(items, logItem{operation: &operation})
+				continue
+			}
+			batch := protocol.ReadBatch(reader)
+			items = append(items, logItem{batch: batch, indexes: codec.ReadList(reader, "index count", len(batch.Operations),
+				func(reader *codec.Reader) int {
+					return int(reader.ReadBounded("index", uint64(len(batch.Operations)-1)))
+				})})
+		}
+		return items
+	})
+}
+
+// writeGroup stands for the items that one fsync makes durable. Groups become durable in order.
+type writeGroup struct {
+	number uint64
+	synced chan struct{}
+	// isRequested is set once a caller waits for nothing but the fsync.
+	isRequested    atomic.Bool
+	operationCount int // Guarded by Service.mutex.
+}
+
+func newWriteGroup(number uint64) *writeGroup {
+	return &writeGroup{number: number, synced: make(chan struct{})}
+}
+
+func getLaterGroup(group *writeGroup, candidate *record) *writeGroup {
+	if candidate != nil && candidate.group != nil && (group == nil || candidate.group.number > group.number) {
+		return candidate.group
+	}
+	return group
+}
+
+func (s *Service) appendItemLocked(item logItem) {
+	if s.openItems = append(s.openItems, item); len(s.openItems) == 1 {
+		s.writeSignal <- struct{}{} // Never blocks: the writer takes the signal before it takes the items.
+	}
+	if item.batch != nil {
+		s.openGroup.operationCount += len(item.batch.Operations)
+	} else {
+		s.openGroup.operationCount++
+	}
+	if s.openGroup.operationCount >= maxDeferredOperationCount {
+		s.syncSchedule.requestSync(s.openGroup)
+	}
+}
+
+// waitForSync returns once group is durable. If canDefer, that may take until the router's departure.
+func (s *Service) waitForSync(ctx context.Context, group *writeGroup, canDefer bool) error {
+	if !canDefer {
+		s.syncSchedule.requestSync(group)
+	}
+	var err error
+	select {
+	case <-group.synced:
+		return nil
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-s.stopped:
+		err = s.err
+	}
+	select {
+	case <-group.synced:
+		return nil
+	default:
+		return err
+	}
+}
+
+// runWriter makes each group durable, and only then acknowledges it and hands it to the router.
+func (s *Service) runWriter() error {
+	var buffer []byte
+	for {
+		select {
+		case <-s.stopped:
+			return nil
+		case <-s.writeSignal:
+		}
+		group := s.openGroup // Only this goroutine replaces it.
+		s.syncSchedule.waitUntilDue(group, s.stopped)
+		startTime := time.Now()
+		s.mutex.Lock()
+		items := s.openItems
+		s.openGroup, s.openItems = newWriteGroup(group.number+1), nil
+		s.mutex.Unlock()
+		location, err := s.writeItems(&buffer, items)
+		if err != nil {
+			return fmt.Errorf("write the outbox: %w", err)
+		}
+		s.mutex.Lock()
+		s.lastLocation = location
+		s.metrics.setBacklog(&s.backlog)
+		s.mutex.Unlock()
+		close(group.synced)
+		s.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
+		s.syncSchedule.recordSync(time.Since(startTime))
+		select {
+		case <-s.stopped:
+		case s.routerWork <- items:
+		}
+		time.Sleep(minSyncInterval - time.Since(startTime))
+	}
+}
+
+func (s *Service) writeItems(buffer *[]byte, items []logItem) (location recordlog.Location, err error) {
+	for len(items) > 0 {
+		*buffer = codec.AppendUint((*buffer)[:0], logFormatVersion)
+		for ; len(items) > 0 && len(*buffer) < targetRecordSizeBytes; items = items[1:] {
+			*buffer = items[0].appendTo(*buffer)
+		}
+		if location, err = s.log.Append(*buffer); err != nil {
+			return location, err
+		}
+	}
+	return location, s.log.Sync()
+}
+
+// getLogFloor returns a location before which the log holds only terminal operations.
+func (s *Service) getLogFloor() recordlog.Location {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.backlog.cohorts) > 0 {
+		return s.backlog.cohorts[0].logFloor
+	}
+	return s.lastLocation
+}
+
+// restoreRecords hands the router every logged attempt that is not terminal. It runs before the
+// service is shared, so it does not take the mutex.
+func (s *Service) restoreRecords() error {
+	now := time.Now()
+	err := s.log.Scan(recordlog.Location{}, func(location recordlog.Location, payload []byte) error {
+		items, err := decodeLogRecord(payload)
+		if err != nil {
+			return fmt.Errorf("segment %d, offset %d: %w", location.Segment, location.Offset, err)
+		}
+		s.lastLocation = location
+		for _, item := range items {
+			isPending := item.batch == nil && s.restoreRecord(now, item.operation, submission.GetMaxSizeBytes(item.operation))
+			if isPending {
+				s.records[item.operation.GetKey()].isNodeSigned = true
+			}
+			for _, index := range item.indexes {
+				isPending = s.restoreRecord(now, &item.batch.Operations[index], len(item.batch.Encoded)/len(item.indexes)) || isPending
+			}
+			if isPending {
+				s.routeItem(item)
+			}
+		}
+		return s.err
+	})
+	if err != nil {
+		return err
+	}
+	return s.sweepRecordsLocked(false)
+}
+
+// restoreRecord reports whether operation is still pending. It leaves a failure in s.err.
+func (s *Service) restoreRecord(now time.Time, operation *protocol.Operation, sizeBytes int) bool {
+	stored, _, err := s.findAttemptLocked(operation.GetKey())
+	if err != nil || stored.Status.HasPosition() || (stored.Status == StatusExpired && stored.Operation.ExpiresAtMs >= operation.ExpiresAtMs) {
+		return false
+	}
+	s.addRecordLocked(now, operation, sizeBytes, nil)
+	return true
+}

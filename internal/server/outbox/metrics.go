@@ -1,0 +1,62 @@
+package outbox
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+)
+
+type metrics struct {
+	operations, sizeBytes                               prometheus.Gauge
+	refusedOperations, expiredOperations, droppedEvents prometheus.Counter
+	syncSeconds                                         prometheus.Histogram
+	routerStatistics                                    atomic.Pointer[submission.RouterStatistics]
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "lindqvist_outbox_" + name, Help: help})
+	}
+	m := &metrics{
+		operations:        factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_outbox_operations", Help: "Accepted operations that are not terminal."}),
+		sizeBytes:         factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_outbox_bytes", Help: "Size of the accepted operations that are not terminal."}),
+		refusedOperations: newCounter("refused_operations_total", "Operations refused for overload."),
+		expiredOperations: newCounter("expired_operations_total", "Accepted operations that expired."),
+		droppedEvents:     newCounter("dropped_events_total", "Block and commit notifications dropped by a full queue."),
+		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "lindqvist_outbox_sync_seconds", Help: "Time to write and fsync one group.", Buckets: prometheus.ExponentialBuckets(0.0005, 4, 7),
+		}),
+	}
+	statistics := &m.routerStatistics
+	statistics.Store(&submission.RouterStatistics{})
+	addRouterCounter := func(name, help string, getValue func() uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "lindqvist_router_" + name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addRouterCounter("signed_batches_total", "Batches that the node signed.", func() uint64 { return statistics.Load().SignedBatchCount })
+	addRouterCounter("sent_bytes_total", "Batch bytes sent to producers, including resends.", func() uint64 { return statistics.Load().SentBytes })
+	addRouterCounter("resent_bytes_total", "Batch bytes resent to producers.", func() uint64 { return statistics.Load().ResentBytes })
+	addRouterCounter("omissions_total", "Blocks that omitted batches sent for them.", func() uint64 { return statistics.Load().OmissionCount })
+	addRouterCounter("overdue_blocks_total", "Awaited blocks that did not arrive in time.", func() uint64 { return statistics.Load().OverdueCount })
+	addRouterCounter("bypassed_batches_total", "Included batches that finality bypassed.", func() uint64 { return statistics.Load().BypassedBatchCount })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_router_margin_seconds", Help: "Margin that the router has learned from missed slots."},
+		func() float64 { return statistics.Load().LearnedMargin.Seconds() })
+	return m
+}
+
+func (m *metrics) setBacklog(current *backlog) {
+	m.operations.Set(float64(current.count))
+	m.sizeBytes.Set(float64(current.sizeBytes))
+}
+
+func (m *metrics) countRefusals(results []Result) {
+	for index := range results {
+		if err := results[index].Err; err != nil && errors.Is(err, ErrOverloaded) {
+			m.refusedOperations.Inc()
+		}
+	}
+}

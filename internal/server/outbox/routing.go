@@ -1,0 +1,72 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// clockOffsetInterval is how often the router reads the clock offset.
+const clockOffsetInterval = time.Second
+
+type arrivedBlock struct {
+	block       *protocol.Block
+	arrivalTime time.Time
+}
+
+// runRouter feeds the router and sends its messages. It never takes the mutex or waits for a disk,
+// so neither can make it miss a departure deadline.
+func (s *Service) runRouter() error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var clockOffset time.Duration // The router runs on the peers' time, because they start the slots.
+	var offsetTime time.Time
+	handleBlock := func(arrived arrivedBlock) { s.router.HandleBlock(arrived.arrivalTime.Add(clockOffset), arrived.block) }
+	for {
+		select {
+		case <-s.stopped:
+			return nil
+		case <-timer.C:
+		case arrived := <-s.routerBlocks:
+			handleBlock(arrived)
+		case diffs := <-s.routerCommits:
+			s.router.HandleCommit(time.Now().Add(clockOffset), diffs)
+			s.metrics.routerStatistics.Store(new(s.router.GetStatistics()))
+		case items := <-s.routerWork:
+			for _, item := range items {
+				s.routeItem(item)
+			}
+		}
+		// A block that waits in the queue must not count as overdue.
+		for range len(s.routerBlocks) {
+			handleBlock(<-s.routerBlocks)
+		}
+		if now := time.Now(); now.Sub(offsetTime) >= clockOffsetInterval {
+			if measured, isKnown := s.config.Peers.GetClockOffset(); isKnown {
+				clockOffset, offsetTime = measured, now
+			}
+		}
+		envelopes := s.router.Advance(time.Now().Add(clockOffset))
+		for _, envelope := range envelopes {
+			s.config.Send(envelope)
+		}
+		s.queueingDelay.Store(int64(s.router.GetQueueingDelay()))
+		s.syncSchedule.setSendDeadline(s.router.GetSendDeadline().Add(-clockOffset))
+		if len(envelopes) > 0 {
+			s.metrics.routerStatistics.Store(new(s.router.GetStatistics()))
+		}
+		if deadline := s.router.GetDeadline(); !deadline.IsZero() {
+			timer.Reset(time.Until(deadline) - clockOffset)
+		}
+	}
+}
+
+func (s *Service) routeItem(item logItem) {
+	switch {
+	case item.batch != nil:
+		s.router.AddBatch(item.batch)
+	case s.config.PaymentSigner != nil:
+		// Without the key, a restored operation waits for its earlier copy or for its expiry.
+		s.router.AddOperation(item.operation)
+	}
+}

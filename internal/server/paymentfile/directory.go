@@ -1,0 +1,109 @@
+package paymentfile
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
+)
+
+const institutionBICLength = 8
+
+// directory finds members by their identifiers.
+type directory struct {
+	currencies                  []client.Currency
+	byName, byBIC, byClearingID map[string][]*client.Member
+}
+
+func newDirectory(network *client.Network) *directory {
+	d := &directory{network.Currencies, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string][]*client.Member{}}
+	for index := range network.Members {
+		member := &network.Members[index]
+		d.byName[member.Name] = append(d.byName[member.Name], member)
+		if bic := normalizeBIC(member.BIC); bic != "" {
+			d.byBIC[bic] = append(d.byBIC[bic], member)
+		}
+		if member.ClearingID != "" {
+			d.byClearingID[member.ClearingID] = append(d.byClearingID[member.ClearingID], member)
+		}
+	}
+	for _, index := range []map[string][]*client.Member{d.byBIC, d.byClearingID} {
+		for identifier, members := range index {
+			index[identifier] = omitPredecessors(members)
+		}
+	}
+	return d
+}
+
+// omitPredecessors drops the removed members if another member has taken over their identifier.
+func omitPredecessors(members []*client.Member) []*client.Member {
+	isRemoved := func(member *client.Member) bool { return member.State == string(protocol.MemberRemoved) }
+	if successors := slices.DeleteFunc(slices.Clone(members), isRemoved); len(successors) > 0 {
+		return successors
+	}
+	return members
+}
+
+// normalizeBIC drops the branch code XXX, which names the same office as no branch code.
+func normalizeBIC(bic string) string {
+	if bic = strings.ToUpper(bic); len(bic) == institutionBICLength+3 {
+		return strings.TrimSuffix(bic, "XXX")
+	}
+	return bic
+}
+
+// matchBIC returns the members with that BIC, or for a branch that is no member, its head office.
+func (d *directory) matchBIC(bic string) []*client.Member {
+	if bic = normalizeBIC(bic); len(d.byBIC[bic]) == 0 && len(bic) == institutionBICLength+3 {
+		bic = bic[:institutionBICLength]
+	}
+	return d.byBIC[bic]
+}
+
+// selectMember returns the one member that matches, or nil if none does.
+func selectMember(field string, matches []*client.Member) (*client.Member, error) {
+	switch matches = slices.Compact(matches); len(matches) {
+	case 0:
+		return nil, nil
+	case 1:
+		return matches[0], nil
+	default:
+		return nil, iso20022.NewError("RC01", "%s identifies both %s and %s", field, matches[0].Name, matches[1].Name)
+	}
+}
+
+// findMember takes a name, or else a BIC or clearing ID. It returns nil if no member matches.
+func (d *directory) findMember(field, identifier string) (*client.Member, error) {
+	if matches := d.byName[identifier]; matches != nil {
+		return matches[0], nil
+	}
+	return selectMember(field, slices.Concat(d.matchBIC(identifier), d.byClearingID[identifier]))
+}
+
+// findAgent returns nil if no member matches. A clearing ID is unique only within its clearing
+// system, so it does not stand in for a BIC that belongs to no member, unless its member has no BIC.
+func (d *directory) findAgent(field string, agent iso20022.Agent) (*client.Member, error) {
+	if agent.BIC != "" && !protocol.IsBIC(strings.ToUpper(agent.BIC)) {
+		return nil, iso20022.NewError("RC01", "%s: %.20q is not a BIC of 8 or 11 characters", field, agent.BIC)
+	}
+	bicMatches := d.matchBIC(agent.BIC)
+	member, err := selectMember(field, slices.Concat(bicMatches, d.byClearingID[agent.ClearingID]))
+	if member != nil && agent.BIC != "" && member.BIC != "" && len(bicMatches) == 0 {
+		return nil, iso20022.NewError("RC01", "%s has the clearing ID of %s, but BIC %s instead of %s", field, member.Name, agent.BIC, member.BIC)
+	}
+	return member, err
+}
+
+func (d *directory) findCurrency(code string) (protocol.Currency, error) {
+	var knownCodes []string
+	for _, currency := range d.currencies {
+		if strings.EqualFold(currency.Code, code) {
+			parsedCode, err := protocol.ParseCurrencyCode(currency.Code)
+			return protocol.Currency{Code: parsedCode, Exponent: currency.Exponent}, err
+		}
+		knownCodes = append(knownCodes, currency.Code)
+	}
+	return protocol.Currency{}, iso20022.NewError("AM03", "currency %.10q is not one of the ledger's currencies %v", code, knownCodes)
+}

@@ -1,0 +1,205 @@
+// Package paymentfile sends the transfers of a CSV or pacs.008 file: Parse validates it, NewPlan
+// finds what earlier runs sent, and Plan.Send sends the rest.
+package paymentfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+)
+
+// Limits of a file.
+const (
+	MaxSizeBytes    = 128 << 20
+	MaxPaymentCount = iso20022.MaxTransactionCount
+	// maxDefectCount bounds the defects that one error lists.
+	maxDefectCount = 20
+)
+
+// Options supplies what a file leaves open.
+type Options struct {
+	// Reference is part of every derived ID, so files with different references share no payment.
+	Reference string
+	// DebitAccount and ExpiresAt apply to the payments that state none, and CreditAccount to such
+	// payments of a pacs.008 file.
+	DebitAccount, CreditAccount string
+	ExpiresAt                   time.Time
+	// NotSentBefore is the user's statement that no earlier run precedes this time. A node whose history
+	// of the member starts later is refused.
+	NotSentBefore time.Time
+	// DecimalSeparator is '.' or ',' for a CSV file, or 0 to infer it for each amount.
+	DecimalSeparator byte
+	// IgnoresSettlementDate permits a pacs.008 transaction whose IntrBkSttlmDt is in the future.
+	IgnoresSettlementDate bool
+}
+
+// File is a validated payment file.
+type File struct {
+	Payments []Payment
+	// Message is nil for a CSV file. Otherwise its transactions are parallel to Payments.
+	Message *iso20022.Message
+	// IgnoredColumns are the CSV columns that have no meaning here.
+	IgnoredColumns []string
+
+	network *client.Network
+	options Options
+}
+
+// Payment is one CSV row or pacs.008 transaction.
+type Payment struct {
+	Number int // The line of a row, or the number of a transaction, from 1.
+	// Transfer has an empty ID if the file states none.
+	Transfer client.TransferRequest
+	// SkipDetail is not empty for a transaction whose debtor agent is not the node's member.
+	SkipDetail string
+	// identity holds the fields from which a missing ID is derived.
+	identity []string
+}
+
+// InvalidFileError lists why nothing of a file was sent.
+type InvalidFileError struct {
+	// Message is the pacs.008 message to answer, if the file could be read as one.
+	Message *iso20022.Message
+	// Defects holds the first of DefectCount defects.
+	Defects     []*iso20022.Error
+	DefectCount int
+}
+
+func (e *InvalidFileError) Error() string {
+	var text strings.Builder
+	text.WriteString("nothing was sent:")
+	for _, defect := range e.Defects {
+		fmt.Fprintf(&text, "\n  %s (%s)", defect.Detail, defect.Reason)
+	}
+	if omittedCount := e.DefectCount - len(e.Defects); omittedCount > 0 {
+		fmt.Fprintf(&text, "\n  and %d more", omittedCount)
+	}
+	return text.String()
+}
+
+// addDefect records err, with the payment's label in front if there is one.
+func (e *InvalidFileError) addDefect(label string, err error) {
+	if e.DefectCount++; len(e.Defects) == maxDefectCount {
+		return
+	}
+	defect, hasReason := errors.AsType[*iso20022.Error](err)
+	if !hasReason {
+		defect = iso20022.NewError("FF01", "%v", err)
+	}
+	if label != "" {
+		defect = iso20022.NewError(defect.Reason, "%s: %s", label, defect.Detail)
+	}
+	e.Defects = append(e.Defects, defect)
+}
+
+// ReadFile reads a file or pipe of at most MaxSizeBytes.
+func ReadFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	sizeErr := fmt.Errorf("%s exceeds the maximum size of %d MiB; split it", path, MaxSizeBytes>>20)
+	if info, err := file.Stat(); err == nil && info.Size() > MaxSizeBytes {
+		return nil, sizeErr
+	}
+	data, err := io.ReadAll(io.LimitReader(file, MaxSizeBytes+1))
+	if len(data) > MaxSizeBytes {
+		return nil, sizeErr
+	}
+	return data, err
+}
+
+// Parse validates a whole file for the member that answered with network. It tells the formats
+// apart by content. An error is an *InvalidFileError.
+func Parse(data []byte, network *client.Network, options Options) (*File, error) {
+	p := &parser{File: &File{network: network, options: options}, directory: newDirectory(network), idNumbers: map[string]int{}}
+	if iso20022.IsXML(data) {
+		p.parseMessage(data)
+	} else {
+		p.parseCSV(data)
+	}
+	if p.invalid.DefectCount > 0 {
+		p.invalid.Message = p.Message
+		return nil, &p.invalid
+	}
+	return p.File, nil
+}
+
+// formatLabel names a payment in a message to the user.
+func (f *File) formatLabel(number int) string {
+	if f.Message != nil {
+		return fmt.Sprintf("transaction %d", number)
+	}
+	return fmt.Sprintf("row %d", number)
+}
+
+type parser struct {
+	*File
+	directory *directory
+	invalid   InvalidFileError
+	idNumbers map[string]int // From a stated ID to the number of its payment.
+}
+
+// addPayment adds a payment that was built with the result err, after the checks that both formats share.
+func (p *parser) addPayment(payment Payment, err error) {
+	if err == nil && payment.SkipDetail == "" {
+		err = p.checkTransfer(&payment.Transfer, payment.Number)
+	}
+	if err != nil {
+		p.invalid.addDefect(p.formatLabel(payment.Number), err)
+	}
+	p.Payments = append(p.Payments, payment)
+}
+
+func (p *parser) checkTransfer(transfer *client.TransferRequest, number int) error {
+	if err := protocol.ValidateName(transfer.DebitAccount); err != nil {
+		return iso20022.NewError("AC02", "debit_account: %v", err)
+	}
+	if err := protocol.ValidateName(transfer.CreditAccount); err != nil {
+		return iso20022.NewError("AC03", "credit_account: %v", err)
+	}
+	if len(transfer.Memo) > client.MaxMemoSizeBytes {
+		return iso20022.NewError("CH15", "memo: size %d bytes exceeds the maximum %d", len(transfer.Memo), client.MaxMemoSizeBytes)
+	}
+	if transfer.ID == "" {
+		return nil
+	}
+	id, err := operationbuilder.ParseID(transfer.ID)
+	if err != nil {
+		return iso20022.NewError("FF08", "%v", err)
+	}
+	transfer.ID = id.String()
+	if firstNumber, isRepeated := p.idNumbers[transfer.ID]; isRepeated {
+		return iso20022.NewError("AM05", "id %s is already that of %s", transfer.ID, p.formatLabel(firstNumber))
+	}
+	p.idNumbers[transfer.ID] = number
+	return nil
+}
+
+// setMoney sets the transfer's amount in the form in which the node reports it.
+func (p *parser) setMoney(transfer *client.TransferRequest, currencyCode string, parseAmount func(protocol.Currency) (uint64, error)) error {
+	currency, err := p.directory.findCurrency(currencyCode)
+	if err != nil {
+		return err
+	}
+	switch minorUnits, err := parseAmount(currency); {
+	case errors.Is(err, protocol.ErrAmountPrecision):
+		return iso20022.NewError("CH20", "%v", err)
+	case err != nil:
+		return iso20022.NewError("AM12", "%v", err)
+	case minorUnits == 0:
+		return iso20022.NewError("AM01", "the amount must be greater than zero")
+	default:
+		transfer.Amount, transfer.Currency = protocol.FormatAmount(minorUnits, currency.Exponent), currency.Code.String()
+		return nil
+	}
+}

@@ -1,0 +1,136 @@
+package paymentfile
+
+import (
+	"cmp"
+	"encoding/csv"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
+)
+
+// The statuses of a Result besides the node's.
+const (
+	// StatusUnsent has not been submitted in this run.
+	StatusUnsent client.Status = "unsent"
+	// StatusUnknown was submitted without an answer that settles whether the node stored it.
+	StatusUnknown client.Status = "unknown"
+	// StatusRefused was refused for a cause that a repeat does not remove.
+	StatusRefused client.Status = "refused"
+	// StatusSkipped is a transaction of another debtor agent.
+	StatusSkipped client.Status = "skipped"
+)
+
+// Result is the state of one payment.
+type Result struct {
+	Number int           `json:"row"`
+	ID     string        `json:"id,omitzero"`
+	Status client.Status `json:"status"`
+	// IsRepeat means that an earlier run sent the payment, and that this run moved no money for it.
+	IsRepeat      bool      `json:"already_sent"`
+	DebitAccount  string    `json:"debit_account,omitzero"`
+	Creditor      string    `json:"creditor,omitzero"`
+	CreditAccount string    `json:"credit_account,omitzero"`
+	Amount        string    `json:"amount,omitzero"`
+	Currency      string    `json:"currency,omitzero"`
+	Memo          string    `json:"memo,omitzero"`
+	EndToEndID    string    `json:"end_to_end_id,omitzero"`
+	Position      *uint64   `json:"position,omitzero"`
+	Time          time.Time `json:"time,omitzero"`
+	Reason        string    `json:"reason,omitzero"`
+	ReasonDetail  string    `json:"reason_detail,omitzero"`
+}
+
+func (f *File) newResult(index int) Result {
+	payment, transfer := &f.Payments[index], &f.Payments[index].Transfer
+	result := Result{
+		Number: payment.Number, Status: StatusUnsent, DebitAccount: transfer.DebitAccount, Creditor: transfer.Creditor,
+		CreditAccount: transfer.CreditAccount, Amount: transfer.Amount, Currency: transfer.Currency, Memo: transfer.Memo,
+	}
+	if f.Message != nil {
+		result.Memo, result.EndToEndID = "", f.Message.Transactions[index].EndToEndID
+	}
+	if payment.SkipDetail != "" {
+		result.Status, result.Reason, result.ReasonDetail = StatusSkipped, "AG01", payment.SkipDetail
+	}
+	return result
+}
+
+func (r *Result) setOperation(operation *client.Operation) {
+	r.ID, r.Status, r.Position, r.Time = operation.ID, operation.Status, operation.Position, operation.Time
+	r.Reason, r.ReasonDetail = operation.Reason, operation.ReasonDetail
+}
+
+// setAnswer keeps a known state unless the answer has a newer one. A refusal says nothing about an
+// earlier attempt, except that a conflict proves that this content has none.
+func (r *Result) setAnswer(answer client.Result) {
+	isStateKnown := r.Status != StatusUnsent && r.Status != StatusUnknown
+	switch problem := answer.Error; {
+	case answer.Operation != nil:
+		r.setOperation(answer.Operation)
+	case problem != nil && (problem.Code == client.CodeIDConflict || (!problem.IsRetryable && !isStateKnown)):
+		r.setOperation(&client.Operation{ID: r.ID, Status: StatusRefused, Reason: cmp.Or(problem.Reason, "NARR"), ReasonDetail: problem.Detail})
+	case !isStateKnown:
+		if r.Status = StatusUnknown; problem != nil {
+			r.ReasonDetail = problem.Detail
+		}
+	}
+}
+
+// WriteReport writes the results in the format of the file: CSV, or pacs.002 for pacs.008.
+func (p *Plan) WriteReport(output io.Writer, now time.Time) error {
+	if p.file.Message == nil {
+		return p.writeCSV(output)
+	}
+	report := newReport(p.file.Message, now)
+	for index := range p.Results {
+		report.Statuses = append(report.Statuses, p.Results[index].getTransactionStatus())
+	}
+	return report.WriteXML(output)
+}
+
+// WriteReport writes the pacs.002 that rejects e.Message, which must not be nil.
+func (e *InvalidFileError) WriteReport(output io.Writer, now time.Time) error {
+	report := newReport(e.Message, now)
+	report.Rejections = e.Defects
+	return report.WriteXML(output)
+}
+
+func newReport(message *iso20022.Message, now time.Time) *iso20022.Report {
+	return &iso20022.Report{ID: strings.ReplaceAll(uuid.NewString(), "-", ""), CreatedAt: now.Truncate(time.Millisecond), Original: message}
+}
+
+// getTransactionStatus reports a rejection only for a payment that can no longer settle.
+func (r *Result) getTransactionStatus() iso20022.TransactionStatus {
+	status := iso20022.TransactionStatus{Status: iso20022.StatusPending, LedgerID: r.ID}
+	switch r.Status {
+	case client.StatusFinal:
+		status.Status, status.AcceptedAt = iso20022.StatusSettled, r.Time
+	case client.StatusPending:
+		status.Status = iso20022.StatusAccepted
+	case client.StatusRejected, client.StatusExpired, StatusRefused, StatusSkipped:
+		status.Status, status.Reason, status.Detail = iso20022.StatusRejected, cmp.Or(r.Reason, "AB03"), r.ReasonDetail
+	}
+	return status
+}
+
+func (p *Plan) writeCSV(output io.Writer) error {
+	rows := [][]string{{"row", "id", "status", "already_sent", "debit_account", "creditor", "credit_account", "amount", "currency", "memo", "position", "time", "reason", "reason_detail"}}
+	for index := range p.Results {
+		result := &p.Results[index]
+		var position, ledgerTime string
+		if result.Position != nil {
+			position, ledgerTime = strconv.FormatUint(*result.Position, 10), result.Time.Format(time.RFC3339Nano)
+		}
+		rows = append(rows, []string{
+			strconv.Itoa(result.Number), result.ID, string(result.Status), strconv.FormatBool(result.IsRepeat), result.DebitAccount, result.Creditor, result.CreditAccount,
+			result.Amount, result.Currency, client.EscapeCSVCell(result.Memo), position, ledgerTime, result.Reason, client.EscapeCSVCell(result.ReasonDetail),
+		})
+	}
+	return csv.NewWriter(output).WriteAll(rows)
+}

@@ -1,0 +1,120 @@
+// Package administration is the client side of governance. It reads the state from a node, signs
+// actions with the administration key, and checks that the member's own node can follow them.
+package administration
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// State is a node's governance answer with its configuration decoded.
+type State struct {
+	client.Governance
+	Current     *protocol.Configuration
+	genesisHash protocol.Hash
+	reference   protocol.Reference
+}
+
+// FetchState reads the state from a node.
+func FetchState(ctx context.Context, node *client.Client) (*State, error) {
+	answer, err := node.GetGovernance(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeState(answer)
+}
+
+// DecodeState decodes a node's answer.
+func DecodeState(answer client.Governance) (*State, error) {
+	s := &State{Governance: answer, Current: &protocol.Configuration{}, reference: protocol.Reference{Slot: protocol.Slot(answer.Checkpoint.Slot)}}
+	if err := errors.Join(protocol.DecodeJSON(answer.Configuration, s.Current),
+		s.genesisHash.UnmarshalText([]byte(answer.GenesisHash)), s.reference.Block.UnmarshalText([]byte(answer.Checkpoint.Block))); err != nil {
+		return nil, fmt.Errorf("invalid governance state: %w", err)
+	}
+	return s, nil
+}
+
+// FindProposal returns the open proposal with the given hash, or nil.
+func (s *State) FindProposal(hash string) *client.Proposal {
+	if index := slices.IndexFunc(s.Proposals, func(proposal client.Proposal) bool { return proposal.Hash == hash }); index >= 0 {
+		return &s.Proposals[index]
+	}
+	return nil
+}
+
+// FindChange returns the change of an open proposal. It checks the hash, so that a node cannot
+// obtain a signature for another change.
+func (s *State) FindChange(hash string) (*governance.Change, error) {
+	proposal := s.FindProposal(hash)
+	if proposal == nil {
+		return nil, fmt.Errorf("no open proposal has the hash %q: it is incomplete, or the proposal was enacted, withdrawn or has expired", hash)
+	}
+	if len(proposal.Change) == 0 {
+		return nil, fmt.Errorf("the node lacks entry %d with the change of proposal %s: use --state from another member", proposal.Position, hash)
+	}
+	change := &governance.Change{}
+	if err := protocol.DecodeJSON(proposal.Change, change); err != nil {
+		return nil, fmt.Errorf("decode the change of proposal %s: %w", hash, err)
+	}
+	if actual := change.ComputeHash().String(); actual != hash {
+		return nil, fmt.Errorf("the change listed for proposal %s has the hash %s", hash, actual)
+	}
+	return change, nil
+}
+
+// FindAdministrator returns the active member whose administration key is key.
+func (s *State) FindAdministrator(key protocol.PublicKey) (protocol.MemberIndex, error) {
+	index := slices.IndexFunc(s.Current.Members, func(member protocol.Member) bool {
+		return member.Keys.Administration == key && member.State == protocol.MemberActive
+	})
+	if index < 0 {
+		return 0, fmt.Errorf("key %s is not the administration key of an active member in epoch %d", key, s.Current.Number)
+	}
+	return protocol.MemberIndex(index), nil
+}
+
+// SignAction returns the batch of one action under a new ID. It stays valid for the maximum lifetime
+// after the state's checkpoint, which leaves time to carry it to a node.
+func (s *State) SignAction(key protocol.Signer, action governance.Action) (client.SignedBatch, error) {
+	member, err := s.FindAdministrator(key.GetPublicKey())
+	if err != nil {
+		return client.SignedBatch{}, err
+	}
+	if _, err := governance.DecodeAction(action.Encode()); err != nil {
+		return client.SignedBatch{}, err
+	}
+	var id protocol.OperationID
+	rand.Read(id[:])
+	operation := action.BuildOperation(member, id, s.Checkpoint.Time.UnixMilli()+s.MaxLifetimeMs)
+	batch, err := protocol.SignBatch(s.genesisHash, key, s.reference, []protocol.Operation{operation})
+	if err != nil {
+		return client.SignedBatch{}, err
+	}
+	return client.SignedBatch{Encoded: batch.Encoded}, nil
+}
+
+// ErrRejected reports an action that the ledger has rejected.
+var ErrRejected = errors.New("the ledger rejected the action, because another action preceded it or a chain block's limit was reached")
+
+// SubmitAction sends a result of SignAction, and returns once it is final. Sending it again is safe.
+func SubmitAction(ctx context.Context, node *client.Client, batch client.SignedBatch) (*client.Operation, error) {
+	results, err := node.SubmitBatch(ctx, batch, client.Options{Wait: true})
+	switch {
+	case err != nil:
+		return nil, err
+	case results[0].Error != nil:
+		return nil, results[0].Error
+	case results[0].Status == client.StatusRejected:
+		return results[0].Operation, ErrRejected
+	case results[0].Status != client.StatusFinal:
+		return results[0].Operation, fmt.Errorf("the action is %s", results[0].Status)
+	}
+	return results[0].Operation, nil
+}

@@ -1,0 +1,171 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/accounttable"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// maxQueuedFrameCount bounds how far decoding runs ahead of execution.
+const maxQueuedFrameCount = 4
+
+// Report describes an export that passed every check.
+type Report struct {
+	Ledger        string                    `json:"ledger"`
+	GenesisHash   protocol.Hash             `json:"genesis_hash"`
+	Checkpoint    receiptbuilder.Checkpoint `json:"checkpoint"`
+	AppliedCount  uint64                    `json:"applied_count"`
+	RejectedCount uint64                    `json:"rejected_count"`
+	AccountCount  int                       `json:"account_count"`
+	Supplies      []Supply                  `json:"supplies"`
+}
+
+type auditor struct {
+	network    *protocol.Network
+	replayer   *replayer
+	duplicates *duplicateChecker
+	supply     supplyChecker
+	report     Report
+}
+
+// Verify replays export from genesis and its canonical balances file. It calls addProgress with each
+// count of the export's bytes that it has read.
+func Verify(ctx context.Context, genesis *protocol.Genesis, balances io.Reader, export *io.SectionReader, addProgress func(sizeBytes int)) (*Report, error) {
+	a := &auditor{network: protocol.NewNetwork(genesis), supply: supplyChecker{sums{}, sums{}, sums{}}}
+	a.report = Report{Ledger: genesis.Name, GenesisHash: a.network.GenesisHash}
+	reader, err := newFrameReader(export, a.network.GenesisHash)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.loadBalances(balances); err != nil {
+		return nil, err
+	}
+	accounts := a.replayer.accounts
+	defer accounts.Release()
+	if a.duplicates, err = newDuplicateChecker(export.Size()); err != nil {
+		return nil, err
+	}
+	defer a.duplicates.closeFiles() //nolint:errcheck // Their content is no longer needed.
+	frames := make(chan frame, maxQueuedFrameCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(frames)
+		return a.readFrames(ctx, reader, frames, addProgress)
+	})
+	group.Go(func() error { return a.replayFrames(frames) })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if certifiedCount := a.report.Checkpoint.LedgerSize; certifiedCount == 0 || certifiedCount != reader.entryCount {
+		return nil, fmt.Errorf("the export is incomplete: a certificate covers %d of its %d entries; run audit export again to finish it", certifiedCount, reader.entryCount)
+	}
+	if err := a.duplicates.checkPartitions(genesis.Timing); err != nil {
+		return nil, err
+	}
+	if a.report.Supplies, err = a.supply.reconcileAccounts(accounts, a.replayer.head.Configuration.Currencies); err != nil {
+		return nil, err
+	}
+	a.report.AccountCount = accounts.GetCount()
+	return &a.report, nil
+}
+
+func (a *auditor) loadBalances(balances io.Reader) error {
+	accounts, err := accounttable.Build(func(addAccount func(ledger.AccountChange)) error {
+		return a.network.ReadOpeningBalances(balances, func(opening protocol.OpeningBalance) error {
+			addAccount(ledger.AccountChange{Member: opening.Member, Name: opening.Account, Account: ledger.Account{Currency: opening.Currency, Balance: opening.Balance}})
+			a.supply.opening.addAmount(opening.Currency, opening.Balance)
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	supply := map[protocol.CurrencyCode]uint64{}
+	for code, sum := range a.supply.opening {
+		supply[code] = sum.Uint64()
+	}
+	a.replayer = newReplayer(a.network, accounts, supply)
+	return nil
+}
+
+// readFrames also feeds the checks that need no execution.
+func (a *auditor) readFrames(ctx context.Context, reader *frameReader, frames chan<- frame, addProgress func(sizeBytes int)) error {
+	for {
+		startOffset := reader.offset
+		current, err := reader.readFrame()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, entry := range current.entries {
+			a.supply.addEntry(entry)
+			if err := a.duplicates.addEntry(entry); err != nil {
+				return err
+			}
+		}
+		select {
+		case frames <- current:
+			addProgress(int(reader.offset - startOffset))
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (a *auditor) replayFrames(frames <-chan frame) error {
+	for current := range frames {
+		for _, entry := range current.entries {
+			if err := a.replayer.addEntry(entry); err != nil {
+				return err
+			}
+			if entry.Outcome == protocol.OutcomeApplied {
+				a.report.AppliedCount++
+			} else {
+				a.report.RejectedCount++
+			}
+		}
+		if current.receipt != nil {
+			if err := a.checkReceipt(current.receipt); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkReceipt requires that the committees since genesis certified exactly the replayed log.
+func (a *auditor) checkReceipt(receipt []byte) error {
+	if err := a.replayer.executePending(); err != nil {
+		return err
+	}
+	head := a.replayer.head
+	document, err := receiptbuilder.Verify(a.network.Genesis, receipt)
+	if err != nil {
+		return fmt.Errorf("the certificate after %d entries is not valid: %w", head.Checkpoint.LedgerSize, err)
+	}
+	certified, lastEntryTime := document.Checkpoint, a.network.GetSlotTime(head.Checkpoint.Slot)
+	// A chain block that ends an epoch is certified by the committee of that epoch.
+	epoch := head.Configuration.Number
+	if head.Checkpoint.EndsEpoch() && certified.Time.Equal(lastEntryTime) {
+		epoch--
+	}
+	switch {
+	case certified.LedgerSize != head.Checkpoint.LedgerSize || certified.LogRoot != head.Checkpoint.LogRoot.String():
+		return fmt.Errorf("the replay gives %d entries with log root %s, but the certificate has %d entries with log root %s",
+			head.Checkpoint.LedgerSize, head.Checkpoint.LogRoot, certified.LedgerSize, certified.LogRoot)
+	case certified.Epoch != epoch || certified.Time.Before(lastEntryTime):
+		return fmt.Errorf("the replay of %d entries ends in epoch %d at %s, but the certificate is of epoch %d at %s",
+			certified.LedgerSize, epoch, lastEntryTime, certified.Epoch, certified.Time)
+	}
+	a.report.Checkpoint = certified
+	return nil
+}

@@ -1,0 +1,139 @@
+package audit
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/accounttable"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// replayState is the ledger.FinalState of a replay. The log holds no batch references, and
+// duplicateChecker covers the consumed IDs.
+type replayState struct{ accounts *accounttable.Table }
+
+func (s replayState) GetAccount(member protocol.MemberIndex, name []byte) (ledger.Account, bool) {
+	return s.accounts.Get(member, name)
+}
+
+func (replayState) FindConsumption(protocol.OperationKey) (ledger.Consumption, bool, error) {
+	return ledger.Consumption{}, false, nil
+}
+
+func (replayState) HasChainBlock(protocol.Reference) bool { return true }
+
+// replayer runs entries through the executor that the nodes run. The entries of one slot were one
+// chain block, so it rebuilds one block per slot.
+type replayer struct {
+	accounts *accounttable.Table
+	executor *ledger.Executor
+	head     *ledger.Summary
+	pending  []ledger.Entry // The entries so far of the next block.
+}
+
+func newReplayer(network *protocol.Network, accounts *accounttable.Table, supply map[protocol.CurrencyCode]uint64) *replayer {
+	head := ledger.NewGenesisSummary(network, supply)
+	return &replayer{accounts: accounts, executor: ledger.NewExecutor(network, replayState{accounts}, head), head: head}
+}
+
+func (r *replayer) addEntry(entry ledger.Entry) error {
+	if len(r.pending) > 0 && entry.Slot != r.pending[0].Slot {
+		if err := r.executePending(); err != nil {
+			return err
+		}
+	}
+	parameters := &r.head.Configuration.Parameters
+	if maxCount := parameters.MaxMergesetOperations + parameters.MaxBlockOperations; len(r.pending) == maxCount {
+		return fmt.Errorf("position %d: slot %d exceeds the maximum of %d entries in one chain block", entry.Position, entry.Slot, maxCount)
+	}
+	if entry.Slot <= r.head.Checkpoint.Slot {
+		return fmt.Errorf("position %d: slot %d is not after the previous chain block's slot %d", entry.Position, entry.Slot, r.head.Checkpoint.Slot)
+	}
+	r.pending = append(r.pending, entry)
+	return nil
+}
+
+// executePending executes the next block and compares its outcomes with the recorded ones.
+func (r *replayer) executePending() error {
+	if len(r.pending) == 0 {
+		return nil
+	}
+	slot := r.pending[0].Slot
+	// The batches cite the latest block that the real ones could have cited, which allows every
+	// expiry that those could have had.
+	if r.head.Checkpoint.Slot < slot-1 {
+		if _, err := r.executeBlock(slot-1, nil); err != nil {
+			return err
+		}
+	}
+	diff, err := r.executeBlock(slot, r.buildBatches())
+	if err != nil {
+		return err
+	}
+	for index, entry := range r.pending {
+		if actual := diff.Outcomes[index]; actual != entry.Outcome || !actual.HasPosition() {
+			return fmt.Errorf("position %d: %s %s is recorded as %s, but the replay gives %s",
+				entry.Position, entry.Operation.Kind, entry.Operation.ID, describeOutcome(entry.Outcome), describeOutcome(actual))
+		}
+	}
+	r.pending = r.pending[:0]
+	return nil
+}
+
+// buildBatches gives each run of one member's operations the key that is in force for them, so the
+// executor still refuses those of an inactive member or a revoked key.
+func (r *replayer) buildBatches() (batches []*protocol.Batch) {
+	members := r.head.Configuration.Members
+	operations := make([]protocol.Operation, len(r.pending))
+	for index, entry := range r.pending {
+		operations[index] = *entry.Operation
+		var key protocol.PublicKey
+		if member := int(entry.Operation.Member); member < len(members) && entry.Operation.Kind == protocol.KindGovernance {
+			key = members[member].Keys.Administration
+		} else if member < len(members) {
+			key = members[member].Keys.Payment
+		}
+		if len(batches) == 0 || batches[len(batches)-1].Key != key {
+			reference := protocol.Reference{Slot: r.head.Checkpoint.Slot, Block: r.head.Checkpoint.Block}
+			batches = append(batches, &protocol.Batch{Key: key, Reference: reference, Operations: operations[index:index]})
+		}
+		batch := batches[len(batches)-1]
+		batch.Operations = batch.Operations[:len(batch.Operations)+1]
+	}
+	return batches
+}
+
+func (r *replayer) executeBlock(slot protocol.Slot, batches []*protocol.Batch) (*ledger.Diff, error) {
+	header := &protocol.Header{Slot: slot}
+	binary.BigEndian.PutUint64(header.Hash[:], uint64(slot)) // The executor needs only distinct hashes.
+	diff, err := r.executor.Execute(r.head.Checkpoint.Block, []*protocol.Block{{Header: header, Batches: batches}})
+	if err != nil {
+		return nil, err
+	}
+	r.executor.Finalize(header.Hash)
+	r.accounts.Apply(diff.Accounts)
+	r.executor.MarkCommitted(diff.Height)
+	r.head = diff.Summary
+	return diff, nil
+}
+
+var unrecordedOutcomes = map[protocol.Outcome]string{
+	protocol.OutcomeDuplicate:        "a duplicate ID",
+	protocol.OutcomeExpired:          "expired",
+	protocol.OutcomeLifetimeExceeded: "beyond the maximum lifetime",
+	protocol.OutcomeUnauthorized:     "unauthorized",
+}
+
+func describeOutcome(outcome protocol.Outcome) string {
+	switch code, detail := outcome.GetReason(); {
+	case outcome == protocol.OutcomeApplied:
+		return "applied"
+	case code != "":
+		return fmt.Sprintf("rejected with %s (%s)", code, detail)
+	case unrecordedOutcomes[outcome] != "":
+		return unrecordedOutcomes[outcome] + ", which takes no position"
+	default:
+		return fmt.Sprintf("outcome %d", outcome)
+	}
+}

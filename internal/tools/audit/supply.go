@@ -1,0 +1,67 @@
+package audit
+
+import (
+	"fmt"
+	"math/big"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/accounttable"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Supply reconciles one currency: Opening plus Issued minus Redeemed equals Closing, which is the
+// sum of all balances. The amounts are decimal.
+type Supply struct {
+	Currency string `json:"currency"`
+	Opening  string `json:"opening"`
+	Issued   string `json:"issued"`
+	Redeemed string `json:"redeemed"`
+	Closing  string `json:"closing"`
+}
+
+// sums adds minor units per currency without overflow: the total ever issued can exceed 2^64.
+type sums map[protocol.CurrencyCode]*big.Int
+
+func (s sums) getSum(code protocol.CurrencyCode) *big.Int {
+	if s[code] == nil {
+		s[code] = new(big.Int)
+	}
+	return s[code]
+}
+
+func (s sums) addAmount(code protocol.CurrencyCode, minorUnits uint64) {
+	sum := s.getSum(code)
+	sum.Add(sum, new(big.Int).SetUint64(minorUnits))
+}
+
+// supplyChecker counts the money from the entries, independently of the executor's own count.
+type supplyChecker struct{ opening, issued, redeemed sums }
+
+func (c *supplyChecker) addEntry(entry ledger.Entry) {
+	if operation := entry.Operation; entry.Outcome == protocol.OutcomeApplied && operation.Kind == protocol.KindIssue {
+		c.issued.addAmount(operation.Currency, operation.Amount)
+	} else if entry.Outcome == protocol.OutcomeApplied && operation.Kind == protocol.KindRedeem {
+		c.redeemed.addAmount(operation.Currency, operation.Amount)
+	}
+}
+
+func (c *supplyChecker) reconcileAccounts(accounts *accounttable.Table, currencies []protocol.Currency) (supplies []Supply, _ error) {
+	closing := sums{}
+	for account := range accounts.IterateAccounts() {
+		closing.addAmount(account.Currency, account.Balance)
+	}
+	for _, currency := range currencies {
+		code, scale := currency.Code, new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(currency.Exponent)), nil)
+		formatSum := func(amounts sums) string {
+			return new(big.Rat).SetFrac(amounts.getSum(code), scale).FloatString(int(currency.Exponent))
+		}
+		supply := Supply{code.String(), formatSum(c.opening), formatSum(c.issued), formatSum(c.redeemed), formatSum(closing)}
+		expected := new(big.Int).Add(c.opening.getSum(code), c.issued.getSum(code))
+		if expected.Sub(expected, c.redeemed.getSum(code)).Cmp(closing.getSum(code)) != 0 {
+			return nil, fmt.Errorf("the balances in %s add up to %s, expected the opening %s plus the issued %s minus the redeemed %s",
+				code, supply.Closing, supply.Opening, supply.Issued, supply.Redeemed)
+		}
+		supplies = append(supplies, supply)
+	}
+	return supplies, nil
+}

@@ -1,0 +1,120 @@
+package clientcommands
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/audit"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
+)
+
+const balancesFileName = "opening-balances.csv"
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit --genesis FILE EXPORT",
+		Short: "Replay an exported ledger offline, or export one",
+		Long: "Replay an exported ledger offline: recompute every outcome and the log root, verify the certificates from genesis on, " +
+			"and reconcile the supply of each currency. The exit status is 0 only if every check passes.",
+		Example: "  lindqvist audit export --devnet devnet --output ledger.export\n" +
+			"  lindqvist audit --genesis devnet/genesis.json ledger.export",
+		Args: usage.RequireArguments(1),
+	}
+	genesisPath := addGenesisFlag(command)
+	balancesPath := command.Flags().String("balances", "", "the opening balances `FILE` that was written with the genesis file (default: "+balancesFileName+" beside it)")
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		command.SilenceUsage = true
+		report, err := verifyExport(command, *genesisPath, cmp.Or(*balancesPath, filepath.Join(filepath.Dir(*genesisPath), balancesFileName)), arguments[0])
+		if err != nil {
+			return fmt.Errorf("audit of %s failed: %w", arguments[0], err)
+		}
+		if *isJSON {
+			return printJSON(command.OutOrStdout(), report)
+		}
+		return printFields(command.OutOrStdout(), describeAudit(report))
+	}
+	command.AddCommand(newExportCommand())
+	return command
+}
+
+func verifyExport(command *cobra.Command, genesisPath, balancesPath, exportPath string) (*audit.Report, error) {
+	genesisJSON, err := os.ReadFile(genesisPath)
+	if err != nil {
+		return nil, fmt.Errorf("--genesis: %w", err)
+	}
+	genesis, err := protocol.ParseGenesis(genesisJSON)
+	if err != nil {
+		return nil, fmt.Errorf("--genesis: %w", err)
+	}
+	balances, err := os.Open(balancesPath)
+	if err != nil {
+		return nil, fmt.Errorf("--balances: %w", err)
+	}
+	defer balances.Close()
+	export, err := os.Open(exportPath)
+	if err != nil {
+		return nil, err
+	}
+	defer export.Close()
+	info, err := export.Stat()
+	if err != nil {
+		return nil, err
+	}
+	bar := newProgressBar(command, "Replaying", info.Size())
+	defer bar.clearLine()
+	return audit.Verify(command.Context(), genesis, balances, io.NewSectionReader(export, 0, info.Size()), bar.addCount)
+}
+
+func describeAudit(report *audit.Report) []field {
+	fields := []field{
+		{"Audit", "passed for ledger " + report.Ledger},
+		{"Checkpoint", fmt.Sprintf("%s, certified in epoch %d", formatLedgerSize(report.Checkpoint.LedgerSize, report.Checkpoint.Time), report.Checkpoint.Epoch)},
+		{"Log root", report.Checkpoint.LogRoot},
+		{"Outcomes", fmt.Sprintf("%d applied, %d rejected", report.AppliedCount, report.RejectedCount)},
+		{"Accounts", strconv.Itoa(report.AccountCount)},
+	}
+	for _, supply := range report.Supplies {
+		fields = append(fields, field{"Supply " + supply.Currency, fmt.Sprintf("%s = %s opening + %s issued - %s redeemed", supply.Closing, supply.Opening, supply.Issued, supply.Redeemed)})
+	}
+	return fields
+}
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export --output FILE",
+		Short: "Write a node's final ledger to a file",
+		Long:  "Write a node's final ledger to a file. If the file exists, the command resumes it and extends it to the current checkpoint. Memos stay encrypted.",
+		Args:  cobra.NoArgs,
+	}
+	environment := newEnvironment(command)
+	outputPath := command.Flags().StringP("output", "o", "", "the export `FILE` to create or extend")
+	usage.RequireFlags(command, "output")
+	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
+		exporter, err := audit.OpenExporter(command.Context(), apiClient, *outputPath)
+		if err != nil {
+			return err
+		}
+		addedCount := exporter.EndCount - exporter.StartCount
+		bar := newProgressBar(command, "Exporting", int64(max(1, addedCount)))
+		err = errors.Join(exporter.Run(command.Context(), bar.addCount), exporter.Close())
+		if bar.clearLine(); err != nil {
+			return fmt.Errorf("%s is incomplete; repeat the command to resume it: %w", *outputPath, err)
+		}
+		result := struct {
+			EntryCount uint64 `json:"entry_count"`
+			AddedCount uint64 `json:"added_count"`
+		}{exporter.EndCount, addedCount}
+		return environment.printResult(command, result, []field{{"Exported", fmt.Sprintf("%d entries, of which %d are new, in %s", exporter.EndCount, addedCount, *outputPath)}})
+	})
+	return command
+}

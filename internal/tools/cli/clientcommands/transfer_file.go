@@ -1,0 +1,223 @@
+package clientcommands
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
+)
+
+// fileFlags are the flags of transfer --file.
+type fileFlags struct {
+	path, reportPath, decimalSeparator, notSentBefore string
+	shouldResume, retryRejected, isDryRun             bool
+	options                                           paymentfile.Options
+}
+
+func addFileFlags(command *cobra.Command) *fileFlags {
+	file, flags := &fileFlags{}, command.Flags()
+	flags.StringVar(&file.path, "file", "", "send the transfers of a CSV or pacs.008 `FILE`; --from is then the default debit account")
+	flags.StringVar(&file.reportPath, "report", "", "with --file, write the results to `FILE`: CSV for CSV, pacs.002 for pacs.008")
+	flags.StringVar(&file.options.Reference, "reference", "", "with --file, a `LABEL` such as 2030-01 that makes these payments distinct from equal earlier ones")
+	flags.StringVar(&file.options.CreditAccount, "credit-account", "", "with a pacs.008 file, the creditor agents' `ACCOUNT` (default: the currency in lower case)")
+	flags.StringVar(&file.decimalSeparator, "decimal-separator", "", "with a CSV file, the `CHARACTER` before the decimals: . or , (default: inferred where unambiguous)")
+	flags.StringVar(&file.notSentBefore, "not-sent-before", "", "with --file, state that none of the payments was sent before `TIME`, for a node that lacks older history")
+	flags.BoolVar(&file.shouldResume, "resume", false, "with --file, treat payments that equal earlier ones as already sent")
+	flags.BoolVar(&file.retryRejected, "retry-rejected", false, "with --file, send again the payments without an ID that the ledger rejected")
+	flags.BoolVar(&file.options.IgnoresSettlementDate, "ignore-settlement-date", false, "with a pacs.008 file, also pay now the transactions whose IntrBkSttlmDt is in the future")
+	flags.BoolVar(&file.isDryRun, "dry-run", false, "with --file, validate and show what would be sent")
+	for _, name := range []string{
+		"file", "report", "reference", "credit-account", "decimal-separator", "not-sent-before", "resume", "retry-rejected", "ignore-settlement-date", "dry-run",
+	} {
+		command.MarkFlagsMutuallyExclusive("to", name)
+	}
+	for _, name := range []string{"id", "memo", "amount", "currency"} {
+		command.MarkFlagsMutuallyExclusive("file", name)
+	}
+	command.MarkFlagsMutuallyExclusive("dry-run", "report")
+	return file
+}
+
+// completeOptions validates the flags, and the report's path before a failure to write it could lose results.
+func (f *fileFlags) completeOptions(submission *submissionFlags) (err error) {
+	if f.decimalSeparator != "" {
+		if f.decimalSeparator != "." && f.decimalSeparator != "," {
+			return fmt.Errorf(`--decimal-separator is %q, expected "." or ","`, f.decimalSeparator)
+		}
+		f.options.DecimalSeparator = f.decimalSeparator[0]
+	}
+	if f.options.NotSentBefore, err = parseTimeFlag("not-sent-before", f.notSentBefore); err != nil {
+		return err
+	}
+	if f.options.ExpiresAt, err = parseTimeFlag("expires-at", submission.expiresAt); err != nil || f.reportPath == "" {
+		return err
+	}
+	input, _ := os.Stat(f.path) // Reading the file reports any error.
+	if report, err := os.Stat(f.reportPath); err == nil && (os.SameFile(input, report) || !report.Mode().IsRegular()) {
+		return fmt.Errorf("--report %s is the --file itself or not a regular file", f.reportPath)
+	}
+	probe, err := os.CreateTemp(filepath.Dir(f.reportPath), ".report-*")
+	if err != nil {
+		return fmt.Errorf("--report: %w", err)
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+}
+
+// writeReport replaces the report atomically. It is private, because it holds memos.
+func (f *fileFlags) writeReport(write func(io.Writer, time.Time) error) error {
+	if f.reportPath == "" {
+		return nil
+	}
+	file, err := os.CreateTemp(filepath.Dir(f.reportPath), ".report-*")
+	if err != nil {
+		return fmt.Errorf("--report: %w", err)
+	}
+	if err = errors.Join(write(file, time.Now()), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), f.reportPath)
+	}
+	if err != nil {
+		return fmt.Errorf("--report: %w", errors.Join(err, os.Remove(file.Name())))
+	}
+	return nil
+}
+
+func (e *environment) sendFile(command *cobra.Command, apiClient *client.Client, flags *fileFlags, submission *submissionFlags) error {
+	if err := flags.completeOptions(submission); err != nil {
+		return err
+	}
+	plan, err := flags.planFile(command, apiClient)
+	if invalid, isInvalid := errors.AsType[*paymentfile.InvalidFileError](err); isInvalid && invalid.Message != nil {
+		return errors.Join(err, flags.writeReport(invalid.WriteReport))
+	} else if err != nil {
+		return err
+	}
+	if flags.isDryRun {
+		return e.printFileResults(command, plan.Results)
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), submission.timeout)
+	defer cancel()
+	bar := newProgressBar(command, "Sending", int64(len(plan.Results)))
+	sendErr := plan.Send(ctx, !submission.skipWait, bar.addCount)
+	bar.clearLine()
+	// The report comes first, since a closed pipe on standard output ends the process.
+	return errors.Join(flags.writeReport(plan.WriteReport), e.printFileResults(command, plan.Results), checkFileOutcome(plan.Results, submission.skipWait, sendErr))
+}
+
+// planFile does everything that precedes sending.
+func (f *fileFlags) planFile(command *cobra.Command, apiClient *client.Client) (*paymentfile.Plan, error) {
+	data, err := paymentfile.ReadFile(f.path)
+	if err != nil {
+		return nil, fmt.Errorf("--file: %w", err)
+	}
+	network, err := apiClient.GetNetwork(command.Context())
+	if err != nil {
+		return nil, err
+	}
+	file, err := paymentfile.Parse(data, &network, f.options)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.path, err)
+	}
+	if len(file.IgnoredColumns) > 0 {
+		command.PrintErrf("Ignoring the columns %.40q\n", file.IgnoredColumns)
+	}
+	bar := newProgressBar(command, "Checking for earlier payments", unknownTotal)
+	plan, err := paymentfile.NewPlan(command.Context(), apiClient, file, f.retryRejected)
+	if bar.clearLine(); err == nil {
+		err = f.confirmRepeats(command, file, plan)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.path, err)
+	}
+	return plan, nil
+}
+
+// confirmRepeats accepts payments that equal earlier ones only with --resume, or if this machine
+// recently started to send the same payments.
+func (f *fileFlags) confirmRepeats(command *cobra.Command, file *paymentfile.File, plan *paymentfile.Plan) error {
+	cacheDirectory, markerErr := os.UserCacheDir()
+	marker := file.GetMarker(filepath.Join(cacheDirectory, "lindqvist", "payment-files"))
+	if markerErr == nil && marker.IsRecent(time.Now()) {
+		return nil
+	}
+	if err := plan.CheckRepeats(); err != nil && !f.shouldResume {
+		return err
+	}
+	if markerErr == nil && !f.isDryRun {
+		markerErr = marker.Create(time.Now())
+	}
+	if markerErr != nil {
+		command.PrintErrf("If this run is interrupted, repeat it with --resume, because it cannot be recorded: %v\n", markerErr)
+	}
+	return nil
+}
+
+func (e *environment) printFileResults(command *cobra.Command, results []paymentfile.Result) error {
+	defer printFileSummary(command, results)
+	if e.isJSON {
+		return printJSON(command.OutOrStdout(), map[string]any{"results": results})
+	}
+	rows := [][]string{{"ROW", "ID", "STATUS", "TO", "AMOUNT", "DETAIL"}}
+	for _, result := range results {
+		detail := strings.TrimSpace(result.Reason + " " + result.ReasonDetail)
+		if result.IsRepeat {
+			detail = strings.TrimSpace("(already sent) " + detail)
+		}
+		rows = append(rows, []string{strconv.Itoa(result.Number), result.ID, string(result.Status),
+			formatAccount(result.Creditor, result.CreditAccount), result.Amount + " " + result.Currency, detail})
+	}
+	return printTable(command.OutOrStdout(), rows)
+}
+
+func printFileSummary(command *cobra.Command, results []paymentfile.Result) {
+	counts, repeatCount := map[client.Status]int{}, 0
+	for index := range results {
+		if counts[results[index].Status]++; results[index].IsRepeat {
+			repeatCount++
+		}
+	}
+	var parts []string
+	for _, status := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[status], status))
+	}
+	command.PrintErrf("Payments: %s\n", strings.Join(parts, ", "))
+	if repeatCount > 0 {
+		command.PrintErrf("%d of %d were already sent by an earlier run, and were NOT paid again. New payments need a new --reference or new IDs.\n", repeatCount, len(results))
+	}
+}
+
+// checkFileOutcome fails unless every payment is final, or is stored by the node with --no-wait.
+func checkFileOutcome(results []paymentfile.Result, skipWait bool, sendErr error) error {
+	var openCount, failedCount int
+	for index := range results {
+		switch results[index].Status {
+		case client.StatusFinal:
+		case client.StatusPending, client.StatusTentative:
+			if !skipWait {
+				openCount++
+			}
+		case paymentfile.StatusUnsent, paymentfile.StatusUnknown:
+			openCount++
+		default:
+			failedCount++
+		}
+	}
+	if openCount > 0 {
+		return errors.Join(fmt.Errorf("the outcome of %d of %d payments is not known yet; repeat the command, which pays nothing twice", openCount, len(results)), sendErr)
+	}
+	if failedCount > 0 {
+		return fmt.Errorf("%d of %d payments were not paid", failedCount, len(results))
+	}
+	return nil
+}

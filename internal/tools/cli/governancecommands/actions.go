@@ -1,0 +1,197 @@
+package governancecommands
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/administration"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/ceremony"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
+)
+
+// actionResult is the output of a command whose action is final.
+type actionResult struct {
+	Position uint64 `json:"position"`
+	Epoch    uint32 `json:"epoch"`
+	// Hash identifies the proposal of the action, if any. Proposal is nil once that is closed.
+	Hash     string           `json:"hash,omitempty"`
+	Proposal *client.Proposal `json:"proposal,omitempty"`
+}
+
+type actionBuilder func(state *administration.State, arguments []string) (governance.Action, error)
+
+// addSigning makes command sign the result of build, and submit it or write it to --output.
+func (e *environment) addSigning(command *cobra.Command, build actionBuilder) *cobra.Command {
+	flags := command.Flags()
+	flags.StringVar(&e.keyFile, "key", "", "the member's administration key `FILE`")
+	flags.StringVar(&e.stateFile, "state", "", "take the state from `FILE`, the output of 'list --json', instead of the node")
+	flags.StringVar(&e.outputFile, "output", "", "write the signed action to `FILE` for 'submit', instead of sending it")
+	flags.BoolVar(&e.isForced, "force", false, "sign even if the member's node is not known to be able to follow the action")
+	usage.RequireFlags(command, "key")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := usage.RejectEmptyFlags(command); err != nil {
+			return err
+		}
+		seed, err := config.ReadSigningKey(e.keyFile)
+		if err != nil {
+			return fmt.Errorf("--key: %w", err)
+		}
+		state, err := e.loadState(command)
+		if err != nil {
+			return err
+		}
+		action, err := build(state, arguments)
+		if err != nil {
+			return err
+		}
+		return e.runAction(command, state, protocol.NewSigner(seed), action)
+	}
+	return command
+}
+
+func (e *environment) runAction(command *cobra.Command, state *administration.State, key protocol.Signer, action governance.Action) error {
+	member, err := state.FindAdministrator(key.GetPublicKey())
+	if err != nil {
+		return fmt.Errorf("--key: %w", err)
+	}
+	if err := state.CheckNode(member, action); err != nil && !e.isForced {
+		return fmt.Errorf("nothing was signed: %w; --force skips this check", err)
+	}
+	batch, err := state.SignAction(key, action)
+	if err != nil {
+		return err
+	}
+	isVote := action.Type == governance.ActionPropose || action.Type == governance.ActionVote
+	if isVote {
+		printWarnings(command, state, action.Change)
+	}
+	if e.outputFile != "" {
+		fmt.Fprintf(command.ErrOrStderr(), "Signed as %s: %s\n", state.Current.Members[member].Name, action.Encode())
+		return config.CreateJSONFile(e.outputFile, batch)
+	}
+	result, state, err := e.submitAction(command, batch)
+	if err != nil {
+		return err
+	}
+	if isVote && state.AwaitsReadiness(member, action.Change) {
+		if result, err = e.declareReadiness(command, state, key, member, action.Change, result); err != nil {
+			return fmt.Errorf("the vote for proposal %s is final, but the declaration of readiness failed: %w", action.Change.ComputeHash(), err)
+		}
+	}
+	return e.printResult(command, result)
+}
+
+// declareReadiness follows the vote of a future signer. It returns voteResult if the node is not ready.
+func (e *environment) declareReadiness(command *cobra.Command, state *administration.State, key protocol.Signer,
+	member protocol.MemberIndex, change *governance.Change, voteResult actionResult) (actionResult, error) {
+	action := governance.Action{Type: governance.ActionReady, Change: change}
+	if err := state.CheckNode(member, action); err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "Readiness was not declared: %v. If the node becomes able to sign, run 'lindqvist governance ready'.\n", err)
+		return voteResult, nil
+	}
+	batch, err := state.SignAction(key, action)
+	if err != nil {
+		return voteResult, err
+	}
+	result, _, err := e.submitAction(command, batch)
+	if err != nil {
+		// Another member's action may have enacted the proposal in the meantime.
+		if latest, fetchErr := e.fetchState(command); fetchErr == nil && latest.FindProposal(voteResult.Hash) == nil {
+			return actionResult{Position: voteResult.Position, Epoch: latest.Current.Number, Hash: voteResult.Hash}, nil
+		}
+	}
+	return result, err
+}
+
+func printWarnings(command *cobra.Command, state *administration.State, change *governance.Change) {
+	if next, err := change.ApplyUnchecked(state.Current); err == nil {
+		for _, warning := range ceremony.ListWarnings(next) {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: after this change, %s.\n", warning)
+		}
+	}
+}
+
+// submitAction waits until the action in batch is final, and returns the state after it.
+func (e *environment) submitAction(command *cobra.Command, batch client.SignedBatch) (result actionResult, _ *administration.State, _ error) {
+	decoded, err := protocol.DecodeBatch(batch.Encoded)
+	if err != nil || len(decoded.Operations) != 1 || decoded.Operations[0].Kind != protocol.KindGovernance {
+		return result, nil, errors.Join(errors.New("the batch is not one signed governance action"), err)
+	}
+	action, err := governance.DecodeAction(decoded.Operations[0].Payload)
+	if err != nil {
+		return result, nil, err
+	}
+	node, err := e.NewClient()
+	if err != nil {
+		return result, nil, err
+	}
+	operation, err := administration.SubmitAction(command.Context(), node, batch)
+	if err != nil {
+		return result, nil, fmt.Errorf("%w; 'lindqvist governance list' shows the current state", err)
+	}
+	state, err := administration.FetchState(command.Context(), node)
+	if err != nil {
+		return result, nil, fmt.Errorf("the action is final at position %d, but the state after it is unknown: %w", *operation.Position, err)
+	}
+	result = actionResult{Position: *operation.Position, Epoch: state.Current.Number}
+	if action.Change != nil {
+		result.Hash = action.Change.ComputeHash().String()
+		result.Proposal = state.FindProposal(result.Hash)
+	}
+	return result, state, nil
+}
+
+func (e *environment) newProposalCommands() (commands []*cobra.Command) {
+	for actionType, summary := range map[governance.ActionType]string{
+		governance.ActionVote:     "Vote for an open proposal; a future signer with a healthy node also declares readiness",
+		governance.ActionReady:    "Declare, without voting, that the member's node can sign after a proposal",
+		governance.ActionWithdraw: "Close the member's own proposal",
+	} {
+		command := &cobra.Command{Use: string(actionType) + " --key FILE HASH", Short: summary, Args: usage.RequireArguments(1)}
+		commands = append(commands, e.addSigning(command, func(state *administration.State, hashes []string) (governance.Action, error) {
+			change, err := state.FindChange(hashes[0])
+			return governance.Action{Type: actionType, Change: change}, err
+		}))
+	}
+	return commands
+}
+
+func (e *environment) newUpdateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "update --key FILE [--keys FILE] [--address HOST:PORT]", Short: "Replace the member's own keys or address", Args: cobra.NoArgs}
+	keysFile := command.Flags().String("keys", "", "the `FILE` of new public keys that 'keygen rotate' wrote")
+	address := command.Flags().String("address", "", "the new `HOST:PORT` at which other members reach the node")
+	command.MarkFlagsOneRequired("keys", "address")
+	return e.addSigning(command, func(*administration.State, []string) (governance.Action, error) {
+		update, err := readUpdate(*keysFile, *address)
+		return governance.Action{Type: governance.ActionUpdate, Update: &update}, err
+	})
+}
+
+// readUpdate reads the update at path, unless that is empty, and sets address, unless that is empty.
+func readUpdate(path, address string) (update governance.Update, _ error) {
+	if path != "" {
+		if err := readJSONFile(path, &update); err != nil {
+			return update, err
+		}
+	}
+	if address != "" {
+		update.Address = address
+	}
+	if update.Address != "" {
+		return update, ceremony.ValidatePeerAddress(update.Address)
+	}
+	return update, nil
+}
+
+func (e *environment) newRevokeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke-payment-key --key FILE", Short: "Stop all of the member's payments until 'update' sets a new key", Args: cobra.NoArgs}
+	return e.addSigning(command, func(*administration.State, []string) (governance.Action, error) {
+		return governance.Action{Type: governance.ActionRevokePaymentKey}, nil
+	})
+}

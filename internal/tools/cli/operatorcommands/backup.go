@@ -1,0 +1,140 @@
+package operatorcommands
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/server/node"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/clientcommands"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
+)
+
+const (
+	archiveBufferSizeBytes = 1 << 20
+	// downloadIdleTimeout ends the backup of a node that is paused or cut off.
+	downloadIdleTimeout = time.Minute
+)
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "backup --output FILE", Short: "Copy a running node's data into one verified file", Args: cobra.NoArgs,
+		Long: "Copy a running node's data, as of one instant, into one verified file. The node keeps working.\n" +
+			"The file has no keys, configuration or vote log. Keep a copy of the keys and configuration separately.",
+	}
+	connection := clientcommands.AddConnectionFlags(command)
+	outputPath := command.Flags().StringP("output", "o", "", "the backup `FILE` to create")
+	usage.RequireFlags(command, "output")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		apiClient, err := connection.NewClient()
+		if err != nil {
+			return err
+		}
+		summary, err := downloadBackup(command.Context(), apiClient, *outputPath)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %s.\n", *outputPath, describeBackup(summary))
+		return err
+	}
+	command.AddCommand(&cobra.Command{Use: "verify FILE", Short: "Check a backup's checksums offline", Args: usage.RequireArguments(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			summary, err := readBackupFile(command.Context(), arguments[0], func(archive io.Reader) (backup.Summary, error) { return backup.ReadArchive(archive, nil) })
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "%s is intact: %s.\n", arguments[0], describeBackup(summary))
+			}
+			return err
+		}})
+	return command
+}
+
+// downloadBackup gives the file its name only once it is verified and durable.
+func downloadBackup(ctx context.Context, apiClient *client.Client, path string) (summary backup.Summary, _ error) {
+	if err := config.CheckAbsent(path); err != nil {
+		return summary, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	idleTimer := time.AfterFunc(downloadIdleTimeout, func() { cancel(fmt.Errorf("no data was transferred for %s", downloadIdleTimeout)) })
+	defer idleTimer.Stop()
+	archive, err := apiClient.OpenBackup(ctx)
+	if err != nil {
+		return summary, err
+	}
+	defer archive.Close()
+	err = durablefile.Replace(vfs.Default, path, func(file vfs.File) (err error) {
+		if err := os.Chmod(path+durablefile.TemporarySuffix, config.PrivateMode); err != nil {
+			return err
+		}
+		input := bufio.NewReaderSize(io.TeeReader(archive, io.MultiWriter(timerResetter{idleTimer}, file)), archiveBufferSizeBytes)
+		if summary, err = backup.ReadArchive(input, nil); err == nil {
+			_, err = io.Copy(io.Discard, input) // The end of the tar format.
+		}
+		return err
+	})
+	return summary, err
+}
+
+// timerResetter restarts an idle timer at each write.
+type timerResetter struct{ timer *time.Timer }
+
+func (r timerResetter) Write(data []byte) (int, error) {
+	r.timer.Reset(downloadIdleTimeout)
+	return len(data), nil
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "restore --config FILE BACKUP", Short: "Fill a stopped node's empty data directory from a backup", Args: usage.RequireArguments(1),
+		Long: "Fill a stopped node's empty data directory from a backup. Run it as the user that runs the node.\n" +
+			"The node then has no vote log, so as a signer it recovers from its peers before it votes.\n" +
+			"Make sure that the node that was backed up no longer runs: two nodes must never share keys.",
+	}
+	configPath := addConfigFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		nodeConfig, err := config.Load(*configPath, io.Discard)
+		if err != nil {
+			return err
+		}
+		summary, err := readBackupFile(command.Context(), arguments[0], func(archive io.Reader) (backup.Summary, error) { return node.Restore(nodeConfig, archive) })
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored %s: %s.\nStart the node. Once it is ready, repeat with the same IDs the transfers that have no terminal status.\n",
+			nodeConfig.DataDirectory, describeBackup(summary))
+		return err
+	}
+	return command
+}
+
+// readBackupFile makes read fail when ctx ends.
+func readBackupFile(ctx context.Context, path string, read func(io.Reader) (backup.Summary, error)) (backup.Summary, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	defer file.Close()
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	summary, err := read(bufio.NewReaderSize(file, archiveBufferSizeBytes))
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		return summary, fmt.Errorf("%s: %w", path, err)
+	}
+	return summary, nil
+}
+
+func describeBackup(summary backup.Summary) string {
+	return fmt.Sprintf("%d files with %.1f MiB, as of %s", summary.FileCount, float64(summary.SizeBytes)/(1<<20), summary.CapturedAt.Format(time.RFC3339))
+}

@@ -1,0 +1,89 @@
+package operatorcommands
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/server/node"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
+)
+
+func newNodeCommand() *cobra.Command {
+	return NewNodeCommand(func(*cobra.Command, string, *node.Config) error { return nil })
+}
+
+// NewNodeCommand returns the command that runs a node. prepare may change the loaded configuration.
+func NewNodeCommand(prepare func(command *cobra.Command, configPath string, config *node.Config) error) *cobra.Command {
+	command := &cobra.Command{Use: "node --config FILE", Short: "Run one node until SIGINT or SIGTERM", Args: cobra.NoArgs}
+	configPath := addConfigFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		nodeConfig, err := config.Load(*configPath, command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		slog.SetDefault(nodeConfig.Logger) // Libraries log through the default logger.
+		if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" {
+			go runHeapLimitUpdates(command.Context())
+		}
+		if err := prepare(command, *configPath, &nodeConfig); err != nil {
+			return err
+		}
+		if err := node.Run(command.Context(), nodeConfig); err != nil {
+			nodeConfig.Logger.Error("node failed", "error", err)
+			return err
+		}
+		nodeConfig.Logger.Info("node stopped")
+		return nil
+	}
+	return command
+}
+
+func addConfigFlag(command *cobra.Command) *string {
+	configPath := command.Flags().String("config", "", "the node's TOML configuration `FILE`")
+	usage.RequireFlags(command, "config")
+	return configPath
+}
+
+const overrideWarning = `WARNING: a signer that has lost its vote log does not know how it voted. After an override it may
+contradict a forgotten vote, and then counts as a lying signer. More than a third of those can
+finalize two different ledgers.
+
+Use this only when finality is stalled because too few other signers are left for recovery. First
+bring back every signer that can be reached, since their replies reveal forgotten votes. Override as
+few signers as finality needs, each with its node stopped.`
+
+func newOverrideRecoveryCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "override-recovery --config FILE --accept-risk",
+		Short: "Make a recovering signer vote without its peers' confirmation (dangerous)",
+		Long:  overrideWarning, Args: cobra.NoArgs,
+	}
+	configPath := addConfigFlag(command)
+	acceptsRisk := command.Flags().Bool("accept-risk", false, "accept that this signer may contradict a forgotten vote")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		fmt.Fprintf(command.ErrOrStderr(), "%s\n\n", overrideWarning)
+		if !*acceptsRisk {
+			return errors.New("nothing was changed: pass --accept-risk to proceed")
+		}
+		file, err := config.ReadFile(*configPath)
+		if err != nil {
+			return err
+		}
+		dataDirectory := config.ResolvePath(filepath.Dir(*configPath), file.DataDirectory)
+		if _, err := os.Stat(dataDirectory); err != nil || file.DataDirectory == "" {
+			return fmt.Errorf("data_directory %q does not exist: start the node once, so that it can try to recover", file.DataDirectory)
+		}
+		if err := node.OverrideRecovery(dataDirectory); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Recovery is overridden for %s. Start the node.\n", file.Member)
+		return err
+	}
+	return command
+}
