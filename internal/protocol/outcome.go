@@ -53,7 +53,8 @@ var rejectionReasons = map[Outcome][2]string{
 	OutcomeInvalidOperation:         {"FF01", "the operation's content is not valid"},
 }
 
-// GetReason returns the ISO 20022 code and description of a rejection, or empty strings.
+// GetReason returns the ISO 20022 code and description of a rejection as the API shows them, or empty
+// strings. Receipts have their own, frozen table in package receiptbuilder.
 func (o Outcome) GetReason() (code, detail string) {
 	reason := rejectionReasons[o]
 	return reason[0], reason[1]

@@ -168,7 +168,8 @@ func describeEntry(configuration *protocol.Configuration, entry ledger.Entry) En
 	}
 	if entry.Outcome != protocol.OutcomeApplied {
 		described.Status = "rejected"
-		described.Reason, described.ReasonDetail = entry.Outcome.GetReason()
+		reason := format1Reasons[entry.Outcome]
+		described.Reason, described.ReasonDetail = reason.code, reason.detail
 	}
 	if len(operation.CreditAccount) > 0 {
 		described.Creditor = configuration.GetMemberName(operation.Creditor)

@@ -1,0 +1,21 @@
+package receiptbuilder
+
+import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+
+// format1Reasons holds the fields reason and reason_detail of receipt format 1. Verification rebuilds
+// them, so a changed row invalidates issued receipts and the exports that contain one. Only add rows.
+// The API has its own table, protocol.Outcome.GetReason, which may change.
+var format1Reasons = map[protocol.Outcome]struct{ code, detail string }{
+	protocol.OutcomeInsufficientFunds:        {"AM04", "the debit account has insufficient funds"},
+	protocol.OutcomeUnknownDebitAccount:      {"AC02", "the debit account does not exist"},
+	protocol.OutcomeUnknownCreditAccount:     {"AC03", "the credit account does not exist"},
+	protocol.OutcomeCurrencyMismatch:         {"AM03", "the currency is not on the ledger or differs from an account's currency"},
+	protocol.OutcomeZeroAmount:               {"AM01", "the amount is zero"},
+	protocol.OutcomeAmountOverflow:           {"AM02", "the resulting balance or supply would exceed 2^64 - 1 minor units"},
+	protocol.OutcomeInactiveCreditor:         {"CNOR", "the creditor is not an active member"},
+	protocol.OutcomeAccountExists:            {"DUPL", "the account already exists"},
+	protocol.OutcomeNotIssuer:                {"AG01", "the member is not an issuer of the currency"},
+	protocol.OutcomeIssueLimitExceeded:       {"AM14", "the issuer's outstanding amount would leave the range from zero to its cap"},
+	protocol.OutcomeCounterpartyUnauthorized: {"DS0H", "the counter leg is not signed with the creditor's payment key"},
+	protocol.OutcomeInvalidOperation:         {"FF01", "the operation's content is not valid"},
+}
