@@ -19,6 +19,8 @@ type connection struct {
 	sequence uint64 // Assigned by the member with the lower index.
 	socket   *socket
 	session  *tls.Conn
+	// capabilities are those of the remote process.
+	capabilities protocol.Capabilities
 
 	lastMessageAtNs atomic.Int64 // In either direction; probes do not count.
 	isReceiving     atomic.Bool  // From the header of a message until Handle has returned.
@@ -70,7 +72,12 @@ func (c *connection) readFrame(messageType protocol.MessageType, sizeBytes uint3
 	}
 	t.metrics.lanes[c.lane].receivedMessages.Inc()
 	c.isHandling.Store(true)
-	if err := t.config.Handle(c.peer.index, messageType, payload); err != nil {
+	if t.capabilities.MessageTypes.Contains(messageType) {
+		err = t.config.Handle(c.peer.index, messageType, payload)
+	} else {
+		t.metrics.ignoredMessages.Inc()
+	}
+	if err != nil {
 		return c.rejectMessage(messageType, err)
 	}
 	nowNs := int64(t.getUptime())
@@ -124,7 +131,17 @@ func (c *connection) takeFrames(buffers *writeBuffers) bool {
 	}
 	for sizeBytes := 0; !l.queue.isEmpty() && sizeBytes < maxWriteSizeBytes; {
 		frame := l.queue.popFrame()
+		// The check is per connection, because the peer may have changed its build since the frame was queued.
+		if !c.capabilities.MessageTypes.Contains(protocol.MessageType(frame[0])) {
+			t.metrics.countDrops(c.lane, dropUnsupported, 1)
+			continue
+		}
 		buffers.frames, sizeBytes = append(buffers.frames, frame), sizeBytes+len(frame)
+	}
+	if len(buffers.frames) == 0 && len(buffers.plaintext) == 0 {
+		// Every frame was unsupported, so the peer receives nothing to which it could reply.
+		c.isWriting = false
+		return false
 	}
 	if hasMessages {
 		t.metrics.lanes[c.lane].sentMessages.Add(float64(len(buffers.frames)))

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,9 +17,17 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// wireVersion covers the handshake and the frames. It is independent of protocol.Version, because a
-// build with a later protocol version must connect to earlier builds until that version is activated.
-const wireVersion = 1
+// The wire versions cover the handshake and the frames. They are independent of protocol.Version, because
+// a build with a later protocol version must connect to earlier builds until that version is activated.
+const (
+	baseWireVersion = 1
+	// capabilitiesWireVersion appends the sender's protocol.Capabilities to each hello.
+	capabilitiesWireVersion = 2
+)
+
+func formatApplicationProtocol(wireVersion int, genesisHash protocol.Hash) string {
+	return fmt.Sprintf("lindqvist/%d/%s", wireVersion, genesisHash)
+}
 
 var errUnauthorized = errors.New("unauthorized peer")
 
@@ -33,7 +42,7 @@ func isRejection(err error) bool {
 func newTLSConfig(genesisHash protocol.Hash) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{fmt.Sprintf("lindqvist/%d/%s", wireVersion, genesisHash)},
+		NextProtos:                  []string{formatApplicationProtocol(capabilitiesWireVersion, genesisHash), formatApplicationProtocol(baseWireVersion, genesisHash)},
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection replaces the chain verification.
@@ -44,8 +53,8 @@ func newTLSConfig(genesisHash protocol.Hash) *tls.Config {
 
 // identifyPeer returns the peer of the current epoch that owns the presented key.
 func (t *Transport) identifyPeer(state tls.ConnectionState) (*peer, error) {
-	if expected := t.tlsConfig.NextProtos[0]; state.NegotiatedProtocol != expected {
-		return nil, fmt.Errorf("%w: application protocol %q, expected %q", errUnauthorized, state.NegotiatedProtocol, expected)
+	if expected := t.tlsConfig.NextProtos; !slices.Contains(expected, state.NegotiatedProtocol) {
+		return nil, fmt.Errorf("%w: application protocol %q, expected one of %q", errUnauthorized, state.NegotiatedProtocol, expected)
 	}
 	key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !isEd25519 {
@@ -139,13 +148,14 @@ type hello struct {
 	Sequence uint64
 }
 
-// exchangeHellos completes the TLS handshake, and sets the lane and the sequence of c.
+// exchangeHellos completes the TLS handshake, and sets the lane, the sequence and the capabilities of c.
 func (c *connection) exchangeHellos(isDialer bool) (remote hello, err error) {
 	if err := c.session.Handshake(); err != nil {
 		return remote, err
 	}
 	if !isDialer {
-		if err := binary.Read(c.session, binary.BigEndian, &remote); err != nil {
+		remote, err = c.readHello()
+		if err != nil {
 			return remote, err
 		}
 		c.lane = remote.Lane
@@ -155,12 +165,40 @@ func (c *connection) exchangeHellos(isDialer bool) (remote hello, err error) {
 	}
 	t := c.peer.transport
 	c.sequence = t.connectionCount.Add(1)
-	err = binary.Write(c.session, binary.BigEndian, hello{c.lane, t.incarnation, c.sequence})
+	err = c.writeHello(hello{c.lane, t.incarnation, c.sequence})
 	if err == nil && isDialer {
-		err = binary.Read(c.session, binary.BigEndian, &remote)
+		remote, err = c.readHello()
 	}
 	if c.peer.index < t.config.Self {
 		c.sequence = remote.Sequence
 	}
 	return remote, err
+}
+
+// capabilitiesHello replaces hello in capabilitiesWireVersion.
+type capabilitiesHello struct {
+	Hello        hello
+	Capabilities protocol.Capabilities
+}
+
+func (c *connection) hasCapabilitiesHello() bool {
+	return c.session.ConnectionState().NegotiatedProtocol == formatApplicationProtocol(capabilitiesWireVersion, c.peer.transport.config.Network.GenesisHash)
+}
+
+func (c *connection) writeHello(local hello) error {
+	if c.hasCapabilitiesHello() {
+		return binary.Write(c.session, binary.BigEndian, capabilitiesHello{local, c.peer.transport.capabilities})
+	}
+	return binary.Write(c.session, binary.BigEndian, local)
+}
+
+func (c *connection) readHello() (hello, error) {
+	remote := capabilitiesHello{Capabilities: protocol.NewCapabilities(1)}
+	var target any = &remote.Hello
+	if c.hasCapabilitiesHello() {
+		target = &remote
+	}
+	err := binary.Read(c.session, binary.BigEndian, target)
+	c.capabilities = remote.Capabilities
+	return remote.Hello, err
 }

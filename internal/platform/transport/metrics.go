@@ -13,6 +13,7 @@ const (
 	dropUnknownPeer dropReason = "unknown_peer"
 	dropQueueFull   dropReason = "queue_full"
 	dropStale       dropReason = "stale"
+	dropUnsupported dropReason = "unsupported"
 )
 
 type laneMetrics struct {
@@ -23,6 +24,7 @@ type laneMetrics struct {
 type metrics struct {
 	lanes                                                             [laneCount]laneMetrics
 	droppedMessages                                                   *prometheus.CounterVec
+	ignoredMessages                                                   prometheus.Counter
 	invalidMessages, failedDials, failedHandshakes, failedConnections prometheus.Counter
 }
 
@@ -36,6 +38,7 @@ func newMetrics(registerer prometheus.Registerer, t *Transport) *metrics {
 		droppedMessages: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: prefix + "dropped_messages_total", Help: "Messages that were not sent."}, []string{"lane", "reason"}),
 		invalidMessages:   newCounter("invalid_messages_total", "Received messages that closed their connection.", nil),
+		ignoredMessages:   newCounter("ignored_messages_total", "Received messages of a type that this build does not handle.", nil),
 		failedDials:       newCounter("failed_dials_total", "Outbound connections that were not established.", nil),
 		failedHandshakes:  newCounter("failed_handshakes_total", "Inbound connections that were not authenticated.", nil),
 		failedConnections: newCounter("failed_connections_total", "Established connections that ended with an error or a timeout.", nil),

@@ -17,7 +17,8 @@ type peer struct {
 	key       protocol.PublicKey
 	address   string
 
-	liveRoundTripNs atomic.Int64 // Zero while the peer is not live.
+	liveRoundTripNs atomic.Int64                          // Zero while the peer is not live.
+	capabilities    atomic.Pointer[protocol.Capabilities] // From the latest handshake; nil before the first.
 
 	mutex       sync.Mutex // Guards the fields below, and the marked fields of the peer's connections.
 	links       [laneCount]link
@@ -124,6 +125,7 @@ func (p *peer) attachConnection(c *connection, incarnation uint64, roundTripBoun
 		p.closeConnectionsLocked(errors.New("the peer restarted"))
 	}
 	t, l, now := p.transport, &p.links[c.lane], p.transport.getUptime()
+	p.capabilities.Store(new(c.capabilities))
 	t.metrics.lanes[c.lane].connections.Inc()
 	t.goroutines.Go(c.readFrames)
 	loser := c

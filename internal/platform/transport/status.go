@@ -31,6 +31,20 @@ func (t *Transport) GetRoundTripTime(member protocol.MemberIndex) (time.Duration
 	return roundTrip, roundTrip != 0
 }
 
+// GetCapabilities returns what member advertised in its latest handshake, without taking a lock. It
+// returns false for a peer that has not connected yet. For Self, it returns this build's capabilities.
+func (t *Transport) GetCapabilities(member protocol.MemberIndex) (protocol.Capabilities, bool) {
+	if member == t.config.Self {
+		return t.capabilities, true
+	}
+	if p := t.membership.Load().findPeer(member); p != nil {
+		if capabilities := p.capabilities.Load(); capabilities != nil {
+			return *capabilities, true
+		}
+	}
+	return protocol.Capabilities{}, false
+}
+
 // GetPeers returns, in ascending order, the peers that are connected or should be.
 func (t *Transport) GetPeers() []PeerStatus {
 	var statuses []PeerStatus

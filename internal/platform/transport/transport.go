@@ -6,6 +6,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -31,6 +32,10 @@ type Config struct {
 	ListenAddress string
 	// RotatedIdentitySeeds are further identity keys. The transport presents the registered one.
 	RotatedIdentitySeeds [][32]byte
+	// ProtocolVersion is the highest version that the handshake advertises, and zero selects protocol.Version.
+	ProtocolVersion uint32
+	// OptionalMessageTypes are the types that Handle accepts besides the required ones. Any other type is ignored.
+	OptionalMessageTypes []protocol.MessageType
 	// Dial opens a connection to peer, and nil selects TCP. ctx bounds the dial only.
 	Dial func(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error)
 	// Handle runs on the connection's reader goroutine and owns payload. Blocking is backpressure,
@@ -43,14 +48,15 @@ type Config struct {
 
 // Transport is one member's endpoint. Its methods are safe for concurrent use.
 type Transport struct {
-	config      Config
-	timing      timing
-	metrics     *metrics
-	listener    net.Listener
-	tlsConfig   *tls.Config
-	identities  []identity
-	startTime   time.Time
-	incarnation uint64 // Distinguishes this process from earlier ones of the same member.
+	config       Config
+	capabilities protocol.Capabilities
+	timing       timing
+	metrics      *metrics
+	listener     net.Listener
+	tlsConfig    *tls.Config
+	identities   []identity
+	startTime    time.Time
+	incarnation  uint64 // Distinguishes this process from earlier ones of the same member.
 
 	ctx        context.Context // Ends when Run stops.
 	cancel     context.CancelFunc
@@ -87,7 +93,8 @@ func Listen(config Config) (*Transport, error) {
 	}
 	t := &Transport{
 		config: config, timing: defaultTiming, listener: listener, tlsConfig: newTLSConfig(config.Network.GenesisHash), identities: identities,
-		startTime: time.Now(), incarnation: rand.Uint64(),
+		capabilities: protocol.NewCapabilities(cmp.Or(config.ProtocolVersion, protocol.Version), config.OptionalMessageTypes...),
+		startTime:    time.Now(), incarnation: rand.Uint64(),
 		receiveBudget: receiveBudget{limitBytes: maxIncompleteFrameBytes},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -157,7 +164,8 @@ func (t *Transport) stopTransport() {
 func (t *Transport) getUptime() time.Duration { return time.Since(t.startTime) }
 
 // Send encodes the message once and queues it for each recipient, dialing where necessary. It never
-// blocks. It ignores Self, and drops and counts what exceeds a limit.
+// blocks. It ignores Self, and drops and counts what exceeds a limit or has a type that the recipient
+// does not handle.
 func (t *Transport) Send(lane Lane, envelope protocol.Envelope) {
 	if len(envelope.Recipients) == 0 {
 		return

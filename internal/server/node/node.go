@@ -193,7 +193,8 @@ func (n *node) openNetwork(consensusSigner protocol.Signer) (err error) {
 	n.inbound = newInbound(n)
 	if n.transport, err = transport.Listen(transport.Config{
 		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
-		Dial: n.Hooks.Dial, Handle: n.inbound.handleFrame, Registerer: n.registry, Logger: n.Logger,
+		OptionalMessageTypes: optionalMessageTypes,
+		Dial:                 n.Hooks.Dial, Handle: n.inbound.handleFrame, Registerer: n.registry, Logger: n.Logger,
 	}); err != nil {
 		return err
 	}
