@@ -30,32 +30,32 @@ type Signed interface {
 // SignatureChecks accumulates signatures for one batch verification.
 type SignatureChecks struct {
 	Network *Network
-	entries []signatureCheck
+	entries []SignatureCheck
 }
 
-type signatureCheck struct {
-	key       PublicKey
-	message   []byte
-	signature Signature
+// SignatureCheck is one signature to verify.
+type SignatureCheck struct {
+	Key       PublicKey
+	Message   []byte
+	Signature Signature
 }
 
 // Add adds the signature of key over content in domain.
 func (c *SignatureChecks) Add(key PublicKey, domain Domain, content []byte, signature Signature) {
-	c.entries = append(c.entries, signatureCheck{key, BuildSignedMessage(domain, c.Network.GenesisHash, content), signature})
+	c.entries = append(c.entries, SignatureCheck{key, BuildSignedMessage(domain, c.Network.GenesisHash, content), signature})
 }
 
-// verifyEntries returns the validity of each entry, or nil if all are valid.
-func (c *SignatureChecks) verifyEntries() []bool {
-	if len(c.entries) == 0 {
+func verifyEd25519(entries []SignatureCheck) []bool {
+	if len(entries) == 0 {
 		return nil
 	}
-	if entry := &c.entries[0]; len(c.entries) == 1 {
-		return []bool{cachedVerifier.VerifyWithOptions(entry.key[:], entry.message, entry.signature[:], verifyOptions)}
+	if entry := &entries[0]; len(entries) == 1 {
+		return []bool{cachedVerifier.VerifyWithOptions(entry.Key[:], entry.Message, entry.Signature[:], verifyOptions)}
 	}
-	verifier := ed25519.NewBatchVerifierWithCapacity(len(c.entries))
-	for index := range c.entries {
-		entry := &c.entries[index]
-		cachedVerifier.AddWithOptions(verifier, entry.key[:], entry.message, entry.signature[:], verifyOptions)
+	verifier := ed25519.NewBatchVerifierWithCapacity(len(entries))
+	for index := range entries {
+		entry := &entries[index]
+		cachedVerifier.AddWithOptions(verifier, entry.Key[:], entry.Message, entry.Signature[:], verifyOptions)
 	}
 	if isValid, results := verifier.Verify(rand.Reader); !isValid {
 		return results
@@ -68,7 +68,7 @@ func (c *SignatureChecks) GetCount() int { return len(c.entries) }
 
 // Verify returns ErrInvalidSignature unless every added signature is valid.
 func (c *SignatureChecks) Verify() error {
-	if slices.Contains(c.verifyEntries(), false) {
+	if slices.Contains(c.Network.VerifySignatures(c.entries), false) {
 		return ErrInvalidSignature
 	}
 	return nil
@@ -96,7 +96,7 @@ func VerifyAll[T Signed](network *Network, values []T) []error {
 			owners = append(owners, index)
 		}
 	}
-	for entryIndex, isValid := range checks.verifyEntries() {
+	for entryIndex, isValid := range network.VerifySignatures(checks.entries) {
 		if !isValid {
 			errs[owners[entryIndex]] = ErrInvalidSignature
 		}
