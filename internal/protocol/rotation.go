@@ -9,9 +9,17 @@ type KeySet struct {
 
 // NewKeySet returns the set of the key with firstSeed and the keys with otherSeeds.
 func NewKeySet(firstSeed [32]byte, otherSeeds ...[32]byte) *KeySet {
-	set := &KeySet{Signer: NewSigner(firstSeed), signers: map[PublicKey]Signer{}}
-	for _, seed := range otherSeeds {
-		signer := NewSigner(seed)
+	others := make([]Signer, len(otherSeeds))
+	for index, seed := range otherSeeds {
+		others[index] = NewSigner(seed)
+	}
+	return CombineSigners(NewSigner(firstSeed), others...)
+}
+
+// CombineSigners returns the set of the keys of first and others.
+func CombineSigners(first Signer, others ...Signer) *KeySet {
+	set := &KeySet{Signer: first, signers: map[PublicKey]Signer{}}
+	for _, signer := range others {
 		set.signers[signer.GetPublicKey()] = signer
 	}
 	return set

@@ -12,7 +12,7 @@ const (
 	// equivocatorExclusion is how long after its latest equivocation a producer's blocks are
 	// accepted only as dependencies. Honest blocks then stop importing further equivocations.
 	equivocatorExclusion = 10 * time.Minute
-	// A sponsor may import this many equivocations at once, and then one per second. The budget
+	// A charged peer may import this many equivocations at once, and then one per second. The budget
 	// belongs to the member whose block or nomination cites them, so colluders cannot multiply it.
 	equivocationBurst = 128 * time.Second
 )

@@ -10,9 +10,9 @@ import (
 
 // Limits of the pool of pending blocks.
 const (
-	// maxPendingCount bounds the entries that no certificate vouches for. Further ones are dropped.
+	// maxPendingCount bounds the entries that no certificate covers. Further ones are dropped.
 	maxPendingCount = 50_000
-	// maxUnresolvedCount bounds the unknown or invalid blocks that one sponsor's blocks cite. Beyond it,
+	// maxUnresolvedCount bounds the unknown or invalid blocks that one charged peer's blocks cite. Beyond it,
 	// its further dependencies are dropped, so that invented parents cannot fill the pool.
 	maxUnresolvedCount = 1024
 	// maxRootsPerMember bounds the pending blocks whose past is fetched on one member's word.
@@ -65,10 +65,10 @@ type pendingBlock struct {
 	isCertifiedAncestor bool
 	// isBudgeted is set once its producer's backfill budget has paid for it. Retries are then free.
 	isBudgeted bool
-	// sponsor pays if the block turns out to be an equivocation.
-	sponsor protocol.MemberIndex
-	sources []protocol.MemberIndex
-	holders []holder
+	// chargedPeer pays if the block turns out to be an equivocation.
+	chargedPeer protocol.MemberIndex
+	sources     []protocol.MemberIndex
+	holders     []holder
 	// hasCertifiedHolders is set once holders includes the signers of a certificate.
 	hasCertifiedHolders bool
 	// waiters are the pending blocks that wait for this one, as their first missing parent.
@@ -102,7 +102,7 @@ type Fetcher struct {
 	// blocked holds the blocks with a body and all parents that wait for their slot or anchor.
 	blocked        []*pendingBlock
 	anchorRequests map[protocol.View]*request
-	// unresolvedCounts is by sponsor. Each pass counts again.
+	// unresolvedCounts is by charged peer. Each pass counts again.
 	unresolvedCounts map[protocol.MemberIndex]int
 
 	// isHistoryOnly suspends everything but history while the node is far behind.
@@ -192,10 +192,10 @@ func (f *Fetcher) admitHeader(now time.Time, from protocol.MemberIndex, header *
 		return nil
 	}
 	isEquivocation := f.slots.checkEquivocation(now, header)
-	isAdmitted := entry != nil && (entry.isCertifiedAncestor || f.admitDependency(now, entry.sponsor, header, isEquivocation))
+	isAdmitted := entry != nil && (entry.isCertifiedAncestor || f.admitDependency(now, entry.chargedPeer, header, isEquivocation))
 	if entry == nil && !f.isHistoryOnly && len(f.pending) < maxPendingCount && f.isLive(now, header) && !f.IsEquivocator(now, header.Producer) {
 		entry, isAdmitted = f.addEntry(now, header.Hash), true
-		entry.sponsor, entry.sources = header.Producer, []protocol.MemberIndex{from}
+		entry.chargedPeer, entry.sources = header.Producer, []protocol.MemberIndex{from}
 		f.addMemberRoot(now, header.Producer, entry)
 	}
 	if !isAdmitted {
@@ -208,16 +208,16 @@ func (f *Fetcher) admitHeader(now time.Time, from protocol.MemberIndex, header *
 		for _, parent := range header.Parents {
 			f.requireBlock(now, parent, entry)
 		}
-		f.unresolvedCounts[entry.sponsor] += len(f.pending) - previousCount - 1
+		f.unresolvedCounts[entry.chargedPeer] += len(f.pending) - previousCount - 1
 	}
 	return entry
 }
 
-// admitDependency applies the limits on what a sponsor's blocks can import. A refusal is not final: the
-// block is requested again, and may have another sponsor by then.
-func (f *Fetcher) admitDependency(now time.Time, sponsor protocol.MemberIndex, header *protocol.Header, isEquivocation bool) bool {
-	return header.Slot <= f.Network.GetSlotAt(now.Add(recentBlockAge)) && f.unresolvedCounts[sponsor] < maxUnresolvedCount &&
-		(!isEquivocation || f.slots.equivocationBudget.trySpend(now, sponsor, 1))
+// admitDependency applies the limits on what a charged peer's blocks can import. A refusal is not final: the
+// block is requested again, and may have another charged peer by then.
+func (f *Fetcher) admitDependency(now time.Time, chargedPeer protocol.MemberIndex, header *protocol.Header, isEquivocation bool) bool {
+	return header.Slot <= f.Network.GetSlotAt(now.Add(recentBlockAge)) && f.unresolvedCounts[chargedPeer] < maxUnresolvedCount &&
+		(!isEquivocation || f.slots.equivocationBudget.trySpend(now, chargedPeer, 1))
 }
 
 // isLive reports whether a block is near the present, by the DAG if the local clock is ahead of it.
@@ -264,7 +264,7 @@ func (f *Fetcher) requireBlock(now time.Time, hash protocol.Hash, dependent *pen
 			return nil
 		}
 		entry = f.addEntry(now, hash)
-		entry.referenceSlot, entry.sponsor, entry.sources = dependent.referenceSlot, dependent.sponsor, dependent.sources
+		entry.referenceSlot, entry.chargedPeer, entry.sources = dependent.referenceSlot, dependent.chargedPeer, dependent.sources
 		// Broadcast did not deliver a dependent that had to be requested, so it will not deliver its parents.
 		if entry.request.dueAt = now; !f.isOld(now, entry) && dependent.request.attemptCount == 0 && dependent.poll.dueAt.IsZero() {
 			entry.request.dueAt = now.Add(broadcastGracePeriod)
@@ -384,7 +384,7 @@ func (f *Fetcher) RequireCertified(now time.Time, certificate *protocol.Certific
 
 // RequireNominated fetches a block and its past on the word of nominator.
 func (f *Fetcher) RequireNominated(now time.Time, hash protocol.Hash, nominator protocol.MemberIndex) {
-	reason := pendingBlock{referenceSlot: f.Network.GetSlotAt(now), sponsor: nominator, sources: []protocol.MemberIndex{nominator}}
+	reason := pendingBlock{referenceSlot: f.Network.GetSlotAt(now), chargedPeer: nominator, sources: []protocol.MemberIndex{nominator}}
 	if entry := f.requireBlock(now, hash, &reason); entry != nil {
 		f.addMemberRoot(now, nominator, entry)
 	}

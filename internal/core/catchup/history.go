@@ -46,7 +46,7 @@ func sumCostBytes(segments []queuedSegment) (costBytes int) {
 }
 
 // PollHistory asks a peer for finalized history if no request is in flight, and returns when to call
-// it again. Every request goes to another peer, so a slow or lying one delays one response only.
+// it again. Every request goes to another peer, so a slow or Byzantine one delays one response only.
 func (f *Fetcher) PollHistory(now time.Time) time.Time {
 	segments, state := f.history.segments, &f.history.request
 	if len(segments) > 0 && (segments[len(segments)-1].Certificate.Checkpoint.EndsEpoch() || sumCostBytes(segments) >= maxQueuedBytes) {

@@ -38,7 +38,7 @@ func (generatedChain) ReadChainLink(height uint64) (ChainLink, error) {
 	return ChainLink{Slot: checkpoint.Slot, Blocks: []protocol.Hash{checkpoint.Block}, Certificate: certificate}, nil
 }
 
-// measureCatchUp fetches a chain from peers that answer at once, and executes it more slowly. It returns
+// measureCatchUp fetches a chain from peers that respond at once, and executes it more slowly. It returns
 // the peak counts of the headers and of the bodies that waited for execution.
 func measureCatchUp(t *testing.T, blockCount int) (peakHeaderCount, peakBodyCount int) {
 	const stepsPerSegment = 10

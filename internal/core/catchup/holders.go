@@ -18,7 +18,7 @@ const (
 )
 
 // holder is a member that claims to have a pending block: it produced, nominated or voted for that
-// block or a descendant. A lying producer can show a block to one honest member only, so the holders
+// block or a descendant. A Byzantine producer can show a block to one honest member only, so the holders
 // may be the only peers that have it (journal/byzantine-latency.md).
 type holder struct {
 	member  protocol.MemberIndex
@@ -67,7 +67,7 @@ func (f *Fetcher) findBestHolder(now time.Time, entry *pendingBlock) (best *hold
 	return best
 }
 
-// isOverdue reports whether a request in flight should have been answered. A bulk response may be
+// isOverdue reports whether a request in flight should have had a response. A bulk response may be
 // queued behind others, so it is overdue only if its peer has delivered nothing since the request.
 func (f *Fetcher) isOverdue(now time.Time, state *request) bool {
 	return state.isInFlight && !now.Before(state.overdueAt) && (state.bulkBytes == 0 || !f.peers.getState(state.peer).deliveredAt.After(state.sentAt))

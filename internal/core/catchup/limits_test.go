@@ -31,7 +31,7 @@ func newNumberedHash(number int) (hash protocol.Hash) {
 }
 
 func TestInventedParentsDoNotDisplaceHonestBlocks(t *testing.T) {
-	const lyingProducer, honestProducer, currentSlot, parentCount = 1, 2, 10_000, 192
+	const byzantineProducer, honestProducer, currentSlot, parentCount = 1, 2, 10_000, 192
 	for name, slotStep := range map[string]int{"backfilled slots": -1, "future slots": 1} {
 		t.Run(name, func(t *testing.T) {
 			network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
@@ -39,11 +39,11 @@ func TestInventedParentsDoNotDisplaceHonestBlocks(t *testing.T) {
 			fetcher := NewFetcher(Config{Network: network, Peers: host, Host: host})
 			// The headers form a tree in which each has parentCount parents of its own.
 			for number := range 1000 {
-				header := &protocol.Header{Producer: lyingProducer, Slot: protocol.Slot(currentSlot + slotStep*number), Hash: newNumberedHash(number)}
+				header := &protocol.Header{Producer: byzantineProducer, Slot: protocol.Slot(currentSlot + slotStep*number), Hash: newNumberedHash(number)}
 				for index := range parentCount {
 					header.Parents = append(header.Parents, newNumberedHash(number*parentCount+index+1))
 				}
-				fetcher.HandleMessage(now, lyingProducer, protocol.AssumeVerified(&HeaderResponse{Headers: []*protocol.Header{header}}))
+				fetcher.HandleMessage(now, byzantineProducer, protocol.AssumeVerified(&HeaderResponse{Headers: []*protocol.Header{header}}))
 				now = now.Add(time.Millisecond)
 				fetcher.Advance(now)
 			}

@@ -1,5 +1,5 @@
 // Package catchup obtains the blocks and certificates that broadcast did not deliver, from one
-// missing parent to hours of finalized history, and answers other nodes' requests for them.
+// missing parent to hours of finalized history, and responds to other nodes' requests for them.
 //
 // Headers come first: each is authenticated by the hash in a child or a certificate. Bodies then
 // download from several peers in parallel, straight to the block store. The package is
@@ -184,7 +184,7 @@ func (m *HeaderResponse) CollectSignatures(checks *protocol.SignatureChecks) err
 	return nil
 }
 
-// CollectSignatures implements protocol.Signed. The certificates vouch for the headers.
+// CollectSignatures implements protocol.Signed. The certificates authenticate the headers.
 func (m *HistoryResponse) CollectSignatures(checks *protocol.SignatureChecks) error {
 	for _, segment := range m.Segments {
 		if err := segment.Certificate.CollectSignatures(checks); err != nil {
@@ -202,7 +202,7 @@ func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.M
 func readMessage(messageType protocol.MessageType, reader *codec.Reader) protocol.Message {
 	switch messageType {
 	case typeBlockRequest:
-		return &BlockRequest{Hashes: readHashes(reader), IsCertifiedAncestor: reader.ReadBool("vouched flag"), IsBulk: reader.ReadBool("bulk flag")}
+		return &BlockRequest{Hashes: readHashes(reader), IsCertifiedAncestor: reader.ReadBool("certified ancestor flag"), IsBulk: reader.ReadBool("bulk flag")}
 	case typeBlockResponse:
 		return &BlockResponse{protocol.ReadBlock(reader)}
 	case typeCertifiedBlockResponse:

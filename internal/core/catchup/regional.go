@@ -58,7 +58,7 @@ func (f *Fetcher) getHolderDelay(now time.Time, entry *pendingBlock, member prot
 }
 
 // pollRegion requests entry from a member of the region if that is due, and reports whether the seeds
-// are still expected to obtain it. Polls continue beside the requests to holders, which may all lie.
+// are still expected to obtain it. Polls continue beside the requests to holders, which may all be Byzantine.
 func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) (awaitsSeeds bool) {
 	poll, now := &entry.poll, current.now
 	awaitsSeeds = poll.lastSlot >= f.Network.GetSlotAt(now) && slices.ContainsFunc(entry.holders, func(other holder) bool { return now.Before(other.dueAt) })
@@ -71,7 +71,7 @@ func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) (awaitsSeeds bo
 	if awaitsSeeds {
 		poll.retryDelay = pollRetryDelay
 	}
-	// Every second poll ignores the order, because the seeds may lie or be the last to obtain the block.
+	// Every second poll ignores the order, because the seeds may be Byzantine or the last to obtain the block.
 	if awaitsSeeds && poll.sentCount%2 == 0 {
 		poll.peer = poll.predecessors[f.peers.random.IntN(max(seedCount, len(poll.predecessors)/pollFanOut))]
 	} else if peer, isFound := f.peers.chooseRegionPeer(); isFound {

@@ -20,7 +20,7 @@ const (
 	unneededLifetime     = 5 * time.Second
 	maxBulkInFlightBytes = 48 << 20
 	minBulkCostBytes     = 16 << 10
-	// backfillBytesPerSecond limits the old, unvouched blocks that are downloaded per producer, in a
+	// backfillBytesPerSecond limits the old, uncertified blocks that are downloaded per producer, in a
 	// network of backfillProducerCount producers. The total is the same for any producer count.
 	backfillBytesPerSecond = 2 << 20
 	backfillProducerCount  = 50
@@ -100,8 +100,8 @@ func (f *Fetcher) Advance(now time.Time) {
 	f.requestAnchors(now)
 }
 
-// orderRootMembers rotates, because the first root to reach a block sponsors it and becomes a holder.
-// In most passes, the members that answer requests come first.
+// orderRootMembers rotates, because the first root to reach a block is charged for it and becomes a holder.
+// In most passes, the members that respond to requests come first.
 func (f *Fetcher) orderRootMembers() []protocol.MemberIndex {
 	const unrankedPassInterval = 4
 	members := slices.Sorted(maps.Keys(f.memberRoots))
@@ -115,18 +115,18 @@ func (f *Fetcher) orderRootMembers() []protocol.MemberIndex {
 	return members
 }
 
-func (f *Fetcher) visitPast(current *pass, start root, sponsor protocol.MemberIndex) {
+func (f *Fetcher) visitPast(current *pass, start root, chargedPeer protocol.MemberIndex) {
 	for stack := []*pendingBlock{start.block}; len(stack) > 0; {
 		entry := stack[len(stack)-1]
 		if stack = stack[:len(stack)-1]; entry == nil || entry.visitedPass == f.passNumber {
 			continue
 		}
-		entry.visitedPass, entry.neededAt, entry.sponsor = f.passNumber, current.now, sponsor
+		entry.visitedPass, entry.neededAt, entry.chargedPeer = f.passNumber, current.now, chargedPeer
 		if entry != start.block || entry.header == nil || entry.isCertifiedAncestor {
 			entry.sources = start.sources // Otherwise the peer that announced it stays its source.
 		}
 		if entry.isInvalid || entry.header == nil {
-			f.unresolvedCounts[sponsor]++
+			f.unresolvedCounts[chargedPeer]++
 		}
 		if entry.isInvalid {
 			continue
@@ -196,7 +196,7 @@ func (f *Fetcher) isRequestDue(now time.Time, state *request) bool {
 	return !now.Before(state.dueAt)
 }
 
-// requestBulk spreads old bodies over the nearest peers, vouched ones first and then oldest first.
+// requestBulk spreads old bodies over the nearest peers, certified ones first and then oldest first.
 func (f *Fetcher) requestBulk(current *pass) {
 	if len(current.bulk) == 0 {
 		return
@@ -247,7 +247,7 @@ func (f *Fetcher) requestBulk(current *pass) {
 }
 
 // trySpendBackfill reports whether entry may be downloaded. It charges the producer once per block, or
-// peers that never answer would use up the budget for a branch that honest blocks wait for.
+// peers that never respond would use up the budget for a branch that honest blocks wait for.
 func (f *Fetcher) trySpendBackfill(now time.Time, entry *pendingBlock) bool {
 	if entry.isCertifiedAncestor || entry.isBudgeted {
 		return true

@@ -43,7 +43,7 @@ type Source interface {
 	ReadChainLink(height uint64) (ChainLink, error)
 }
 
-// Server answers requests from a Source within rate limits. It is not safe for concurrent use.
+// Server responds to requests from a Source within rate limits. It is not safe for concurrent use.
 type Server struct {
 	source                        Source
 	bulkBytes, peerBytes, lookups memberBudget

@@ -15,7 +15,7 @@ import (
 )
 
 // Machine is the interface through which a node or the simulator drives a Core. The lab wraps it to
-// make a node lie.
+// make a node Byzantine.
 type Machine interface {
 	// ApplyEvent processes one event. Its effects appear in the next Output.
 	ApplyEvent(now time.Time, event Event)

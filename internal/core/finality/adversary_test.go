@@ -7,10 +7,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// adversary controls the lying members. It sees every honest message when it is sent.
+// adversary controls the Byzantine members. It sees every honest message when it is sent.
 type adversary struct {
 	*cluster
-	liars []*testNode
+	byzantineMembers []*testNode
 
 	// echoesVotes joins every honest vote, conflicting ones too, toward a random part of the nodes.
 	echoesVotes bool
@@ -32,7 +32,7 @@ func (c *cluster) addAdversary(byzantineIndexes ...int) *adversary {
 		notarizeVotes: map[protocol.View][]protocol.Vote{}}
 	for _, index := range byzantineIndexes {
 		c.nodes[index].isByzantine = true
-		c.adversary.liars = append(c.adversary.liars, c.nodes[index])
+		c.adversary.byzantineMembers = append(c.adversary.byzantineMembers, c.nodes[index])
 	}
 	return c.adversary
 }
@@ -45,8 +45,8 @@ func (a *adversary) observeMessage(sender *testNode, message protocol.Message) {
 		if vote, hasVoted := a.syncedVotes[sender.index][voteKey{protocol.VoteNotarize, protocol.View{Number: 1}}]; hasVoted {
 			reply.Votes = append(reply.Votes, vote)
 		}
-		for _, liar := range a.liars {
-			a.sendMessage(liar, sender, reply)
+		for _, byzantineMember := range a.byzantineMembers {
+			a.sendMessage(byzantineMember, sender, reply)
 		}
 	case *NominationMessage:
 		if view := message.Nomination.View; a.splitsNominations && !a.nominatedViews[view] {
@@ -81,21 +81,23 @@ func (a *adversary) observeVote(vote protocol.Vote) {
 	}
 }
 
-// sendVotes sends every liar's vote to each node with a probability of recipientPercent.
+// sendVotes sends every Byzantine member's vote to each node with a probability of recipientPercent.
 func (a *adversary) sendVotes(statement protocol.Statement, recipientPercent int) {
 	for _, node := range a.nodes {
 		if a.random.IntN(100) >= recipientPercent {
 			continue
 		}
-		for _, liar := range a.getByzantineSigners(statement.View) {
-			vote := protocol.Vote{Statement: statement, VoteSignature: protocol.VoteSignature{Signer: liar.index}}
-			a.sendMessage(liar, node, &VoteMessage{Votes: []protocol.Vote{vote}})
+		for _, byzantineMember := range a.getByzantineSigners(statement.View) {
+			vote := protocol.Vote{Statement: statement, VoteSignature: protocol.VoteSignature{Signer: byzantineMember.index}}
+			a.sendMessage(byzantineMember, node, &VoteMessage{Votes: []protocol.Vote{vote}})
 		}
 	}
 }
 
 func (a *adversary) getByzantineSigners(view protocol.View) []*testNode {
-	return slices.DeleteFunc(slices.Clone(a.liars), func(liar *testNode) bool { return !a.configurations[view.Epoch].IsSigner(liar.index) })
+	return slices.DeleteFunc(slices.Clone(a.byzantineMembers), func(byzantineMember *testNode) bool {
+		return !a.configurations[view.Epoch].IsSigner(byzantineMember.index)
+	})
 }
 
 func (a *adversary) splitNominations(sender *testNode, honest *NominationMessage) {
@@ -103,12 +105,12 @@ func (a *adversary) splitNominations(sender *testNode, honest *NominationMessage
 	if !isJustified {
 		return
 	}
-	for _, liar := range a.getByzantineSigners(honest.Nomination.View) {
+	for _, byzantineMember := range a.getByzantineSigners(honest.Nomination.View) {
 		for _, node := range a.nodes {
 			message := *honest
-			message.Nomination.Nominator = liar.index
+			message.Nomination.Nominator = byzantineMember.index
 			message.Nomination.Block = a.tree.getCandidate(justified.anchor, byte(node.index%2)).Block
-			a.schedule(0, func() { a.deliverMessage(liar, node, &message) })
+			a.schedule(0, func() { a.deliverMessage(byzantineMember, node, &message) })
 		}
 	}
 }
@@ -130,12 +132,12 @@ func (a *adversary) releaseNotarization(view protocol.View) {
 			certificate.Signatures = append(certificate.Signatures, vote.VoteSignature)
 		}
 	}
-	for _, liar := range a.getByzantineSigners(view) {
-		certificate.Signatures = append(certificate.Signatures, protocol.VoteSignature{Signer: liar.index})
+	for _, byzantineMember := range a.getByzantineSigners(view) {
+		certificate.Signatures = append(certificate.Signatures, protocol.VoteSignature{Signer: byzantineMember.index})
 	}
 	if len(certificate.Signatures) >= recipient.machine.epoch.Quorum {
 		slices.SortFunc(certificate.Signatures, func(a, b protocol.VoteSignature) int { return cmp.Compare(a.Signer, b.Signer) })
 		a.lateNotarizationCount++
-		a.deliverMessage(a.liars[0], recipient, NewCertificateMessage(certificate))
+		a.deliverMessage(a.byzantineMembers[0], recipient, NewCertificateMessage(certificate))
 	}
 }

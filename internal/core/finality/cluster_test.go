@@ -303,7 +303,7 @@ func (c *cluster) sendMessage(from, to *testNode, message protocol.Message) {
 	c.schedule(delay, func() { c.deliverMessage(from, to, message) })
 }
 
-// deliverMessage answers a message of an unknown epoch with the transition that catch-up would fetch.
+// deliverMessage responds to a message of an unknown epoch with the transition that catch-up would fetch.
 func (c *cluster) deliverMessage(from, to *testNode, message protocol.Message) {
 	if to.machine == nil {
 		return

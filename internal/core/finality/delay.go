@@ -34,7 +34,7 @@ func (d *delayEstimator) getBound() time.Duration {
 
 func (d *delayEstimator) isNetworkSlow() bool { return d.measured >= slowNetworkDelayBound }
 
-// updateEstimate measures the round trip to the nearest quorum. Signers that delay their answers sort last,
+// updateEstimate measures the round trip to the nearest quorum. Signers that delay their responses sort last,
 // so they affect it only when no quorum exists without them.
 func (d *delayEstimator) updateEstimate(elapsed time.Duration, config Config, epoch *protocol.Epoch) {
 	if elapsed < d.nextRefreshTime {

@@ -21,7 +21,7 @@ func (l demotionList) containsMember(member protocol.MemberIndex) bool {
 }
 
 // trimDemotions ends the expired demotions, and the oldest beyond half of the signers. That leaves
-// honest nominators at the top, and room for all liars beside honest signers whose message was late.
+// honest nominators at the top, and room for all Byzantine members beside honest signers whose message was late.
 func (m *Machine) trimDemotions() {
 	for len(m.demotions) > 0 && (m.demotions[0].endTime <= m.clock.elapsed || len(m.demotions) > len(m.epoch.Signers)/2) {
 		m.demotions = m.demotions[1:]

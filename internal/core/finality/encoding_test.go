@@ -70,7 +70,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		if message.CollectSignatures(&protocol.SignatureChecks{Network: base.config.Network}) == nil {
 			d := &driver{t: t, now: base.now, records: GetInitialLog()}
 			d.restart(base.config)
-			d.answerQuery(RestartReply{})
+			d.respondToQuery(RestartReply{})
 			d.deliver(1, message)
 			d.advance(time.Minute)
 		}
@@ -91,7 +91,7 @@ func FuzzLogRecords(f *testing.F) {
 		if d.Machine, err = NewMachine(config, d.now, nil, d.records, true); err != nil {
 			return
 		}
-		d.answerQuery(RestartReply{})
+		d.respondToQuery(RestartReply{})
 		d.advance(time.Minute)
 		d.GetStatus()
 		d.restart(config) // What the machine wrote must be readable.

@@ -193,14 +193,14 @@ func TestTieBreakViewsEndAPermanentSplit(t *testing.T) {
 // about the rule of every view.
 func TestLateNotarizationsDoNotStallFinality(t *testing.T) {
 	c := newCluster(t, 1, 10, 10)
-	liars := c.addAdversary(0, 1, 2)
-	liars.releasesLateNotarizations, liars.splitsNominations = true, true
+	byzantineMembers := c.addAdversary(0, 1, 2)
+	byzantineMembers.releasesLateNotarizations, byzantineMembers.splitsNominations = true, true
 	c.splitCandidates()
 	c.startAll()
 	for c.elapsed < 2*time.Minute {
 		c.waitForFinality(8 * time.Second)
 	}
-	if liars.lateNotarizationCount == 0 {
+	if byzantineMembers.lateNotarizationCount == 0 {
 		t.Fatal("the adversary released no notarization")
 	}
 }
@@ -214,7 +214,7 @@ func TestSplittingNominatorsAreDemoted(t *testing.T) {
 	machine := c.nodes[5].machine
 	c.waitUntil("3 demotions", time.Minute, func() bool { return len(machine.GetStatus().DemotedSigners) == 3 })
 	for _, member := range machine.GetStatus().DemotedSigners {
-		expectEqual(t, "a demoted signer lies", true, c.nodes[member].isByzantine)
+		expectEqual(t, "a demoted signer is Byzantine", true, c.nodes[member].isByzantine)
 	}
 	skippedCount := machine.GetStatistics().SkippedViewCount
 	c.waitUntil("the end of the window", tieBreakWindowViewCount*2*time.Minute/256, func() bool { return machine.view >= tieBreakWindowViewCount-2 })

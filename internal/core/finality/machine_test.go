@@ -28,7 +28,7 @@ func newDriver(t testing.TB, signerCount int) *driver {
 	d := &driver{t: t, chain: &fakeChain{tree: newBlockTree(), isBlocked: true}, now: network.StartTime, records: GetInitialLog(),
 		roundTripTimes: map[protocol.MemberIndex]time.Duration{}}
 	d.restart(Config{Network: network, Signer: protocoltest.GetSigner(0, "consensus"), Chain: d.chain, Peers: d})
-	d.answerQuery(RestartReply{})
+	d.respondToQuery(RestartReply{})
 	return d
 }
 
@@ -60,7 +60,7 @@ func (d *driver) deliver(from protocol.MemberIndex, message protocol.Message) Ou
 	return d.advance(0)
 }
 
-func (d *driver) answerQuery(reply RestartReply) Output {
+func (d *driver) respondToQuery(reply RestartReply) Output {
 	for _, signer := range d.epoch.Signers[1:] {
 		d.HandleMessage(d.now, signer, protocol.AssumeVerified(&reply))
 	}
@@ -169,8 +169,8 @@ func TestRestartRepeatsVotesAndCertificates(t *testing.T) {
 	config := d.config
 	config.Nonce = Nonce{1}
 	expectEqual(t, "certificate", expected.Certificates[0].Statement, d.restart(config).Certificates[0].Statement)
-	expectVotes(t, "", d.answerQuery(RestartReply{})) // These replies predate the restart.
-	actual := d.answerQuery(RestartReply{Nonce: config.Nonce})
+	expectVotes(t, "", d.respondToQuery(RestartReply{})) // These replies predate the restart.
+	actual := d.respondToQuery(RestartReply{Nonce: config.Nonce})
 	expectEqual(t, "votes are identical", true, slices.Equal(collectVotes(expected), collectVotes(actual)))
 }
 
@@ -180,7 +180,7 @@ func TestReplayBelowTheTruncationPointIsIgnored(t *testing.T) {
 	d.config.CompactionRecordCount = 1
 	d.deliverCertificate(newStatement(protocol.VoteFinalize, 5, 1))
 	d.restart(d.config)
-	d.answerQuery(RestartReply{Votes: oldVotes})
+	d.respondToQuery(RestartReply{Votes: oldVotes})
 	expectEqual(t, "mode", ModeVoting, d.GetStatus().Mode)
 	expectVotes(t, "", d.deliverCertificate(newStatement(protocol.VoteNotarize, 1, 1)))
 	// A reply that arrives after the quorum's still reveals a rollback.
@@ -193,8 +193,8 @@ func TestRecoveryConditions(t *testing.T) {
 	d := newDriver(t, 4)
 	d.records = nil
 	d.restart(d.config)
-	d.answerQuery(RestartReply{IsRecovering: true})
-	d.answerQuery(RestartReply{Certificates: []*protocol.Certificate{d.certify(newStatement(protocol.VoteSkip, 9, 0))}})
+	d.respondToQuery(RestartReply{IsRecovering: true})
+	d.respondToQuery(RestartReply{Certificates: []*protocol.Certificate{d.certify(newStatement(protocol.VoteSkip, 9, 0))}})
 	expectEqual(t, "first voting view without the skip certificates", 0, d.GetStatus().FirstVotingView.Number)
 	epochEnd := newStatement(protocol.VoteNotarize, 8, 1)
 	epochEnd.Checkpoint.NextConfiguration = protocol.Hash{1}
@@ -254,7 +254,7 @@ func TestDoubleVotesBecomeEvidence(t *testing.T) {
 	expectEqual(t, "second signer", 2, evidence[1].Second.Signer)
 }
 
-func TestFloodsFromALiarAreBounded(t *testing.T) {
+func TestFloodsFromAByzantineSignerAreBounded(t *testing.T) {
 	d := newDriver(t, 4)
 	d.deliverCertificate(newStatement(protocol.VoteFinalize, 1, 1))
 	sentCount := 0
@@ -266,7 +266,7 @@ func TestFloodsFromALiarAreBounded(t *testing.T) {
 		d.deliver(3, &NominationMessage{Nomination: Nomination{View: protocol.View{Number: 2 + index/2*(index%2)}, Nominator: 3, Block: protocol.Hash{byte(index)}}})
 		sentCount += len(d.deliver(3, &CertificateRequest{}).Messages) + len(d.deliver(3, &RestartQuery{}).Messages)
 	}
-	expectEqual(t, "answers", 2, sentCount)
+	expectEqual(t, "responses", 2, sentCount)
 	expectEqual(t, "views", 2+maxFutureViewCount, len(d.views))
 	expectEqual(t, "tie-break tallies: two short windows and a long one", 3, len(d.tieBreakTallies))
 	expectEqual(t, "checkpoints in a view", 1, len(d.views[2].tallies[protocol.VoteNotarize].groups))
@@ -311,7 +311,7 @@ func TestWrongKeyOrLogPreventsVoting(t *testing.T) {
 	config := d.config
 	config.Signer = protocoltest.GetSigner(1, "consensus")
 	d.restart(config)
-	d.answerQuery(RestartReply{})
+	d.respondToQuery(RestartReply{})
 	expectVotes(t, "", d.advance(time.Minute))
 	expectEqual(t, "the reason names the key", true, strings.Contains(d.GetStatus().Reason, config.Signer.GetPublicKey().String()))
 	config.Self = 1

@@ -163,7 +163,7 @@ func (m *NominationMessage) CollectSignatures(checks *protocol.SignatureChecks) 
 	return collectAllSignatures(checks, m.Certificates)
 }
 
-// Progress summarizes the certificates that a node holds, so that an answer has only what it lacks.
+// Progress summarizes the certificates that a node holds, so that a response has only what it lacks.
 // The view numbers are of View's epoch.
 type Progress struct {
 	View       protocol.View // The current view.
@@ -211,7 +211,7 @@ func (m *RestartQuery) AppendTo(buffer []byte) []byte {
 	return m.Progress.appendTo(append(buffer, m.Nonce[:]...))
 }
 
-// RestartReply answers a RestartQuery of the same epoch.
+// RestartReply responds to a RestartQuery of the same epoch.
 type RestartReply struct {
 	Nonce Nonce
 	Epoch uint32

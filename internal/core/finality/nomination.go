@@ -100,7 +100,7 @@ func (m *Machine) selectNominatedCandidate() (protocol.Checkpoint, bool) {
 }
 
 // computeExtraHoldTime returns 3Δ for each of up to two skipped views after anchorView. A block that
-// liars showed to few signers takes about 6Δ to reach all, so after a failure nominators choose an older
+// Byzantine members showed to few signers takes about 6Δ to reach all, so after a failure nominators choose an older
 // one. Voters allow twice that on any network, for a nominator that is itself still fetching.
 func (m *Machine) computeExtraHoldTime(anchorView uint64) time.Duration {
 	const maxSkippedCount = 2
@@ -128,7 +128,7 @@ func (m *Machine) nominateBlock(round *nominationRound) {
 		certificates = append(certificates, notarization)
 	}
 	certificates = m.appendSkipCertificates(certificates, max(m.anchorView+1, m.view-min(m.view, maxAttachedSkipCount)))
-	// Nearly every signer holds the certificates. The forwarders pass on a notarization that liars
+	// Nearly every signer holds the certificates. The forwarders pass on a notarization that Byzantine members
 	// completed for this signer alone.
 	forwarders := slices.Concat(m.GetForwarders(m.anchorView)...)
 	others := slices.DeleteFunc(slices.Clone(m.epoch.Signers), func(signer protocol.MemberIndex) bool { return slices.Contains(forwarders, signer) })

@@ -37,7 +37,7 @@ func TestNonSignersRecoverBeforeTheirEpoch(t *testing.T) {
 }
 
 // A signer of epoch 1 that loses its disk starts in epoch 0, where it is no signer. The signers of
-// epoch 0 that missed the last finalization still answer from there.
+// epoch 0 that missed the last finalization still respond from there.
 func TestSecondWipeDoesNotRecoverInAnEndedEpoch(t *testing.T) {
 	c := newCluster(t, 1, 8, 4)
 	c.addEpoch(30, 4, 4)

@@ -42,7 +42,7 @@ func (m *Machine) recordLag(peer protocol.MemberIndex) {
 	}
 }
 
-// advancePull asks two peers. One rotates through all signers, so liars cannot capture the requests.
+// advancePull asks two peers. One rotates through all signers, so Byzantine members cannot capture the requests.
 func (m *Machine) advancePull() {
 	if m.clock.elapsed >= m.pull.getDeadline() {
 		recipients := m.appendLiveSigner(nil, m.epoch.Signers)

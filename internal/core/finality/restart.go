@@ -14,7 +14,7 @@ const connectionDelay = 2 * time.Second
 
 // queryState tracks the restart query to the current epoch's signers. A new epoch starts it again.
 type queryState struct {
-	// replied lists the other signers that have answered, and reliable those of them not recovering.
+	// replied lists the other signers that have replied, and reliable those of them not recovering.
 	replied, reliable []protocol.MemberIndex
 	retryDeadline     time.Duration
 	// lateReplyDeadline ends the wait for the signers beyond a quorum. It is 0 until a quorum has replied.

@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
-// restartWithQuorumOfReplies restarts a signer of 100 that has a candidate, and answers from 66 others.
+// restartWithQuorumOfReplies restarts a signer of 100 that has a candidate, and responds from 66 others.
 func restartWithQuorumOfReplies(t *testing.T, replyDelay time.Duration, unreachable ...protocol.MemberIndex) *driver {
 	d := newDriver(t, 100)
 	d.chain.isBlocked, d.unreachable = false, unreachable

@@ -142,16 +142,16 @@ func TestRecoveryAcrossAnEpochBoundary(t *testing.T) {
 	}
 }
 
-// TestRandomFaults mixes loss, partitions, power losses, lost logs, liars and epoch changes. The
+// TestRandomFaults mixes loss, partitions, power losses, lost logs, Byzantine members and epoch changes. The
 // cluster checks safety throughout, and finality must resume when the faults end.
 func TestRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
 		c := newCluster(t, seed, 9, 7)
 		c.addEpoch(protocol.Slot(3+c.random.IntN(15)), 2, 7)
 		c.addEpoch(protocol.Slot(20+c.random.IntN(15)), 1, 7)
-		liars := c.addAdversary([]int{3, 4}[:seed%3]...)
-		liars.echoesVotes, liars.splitsNominations = true, true
-		liars.releasesLateNotarizations = len(liars.liars) > 0
+		byzantineMembers := c.addAdversary([]int{3, 4}[:seed%3]...)
+		byzantineMembers.echoesVotes, byzantineMembers.splitsNominations = true, true
+		byzantineMembers.releasesLateNotarizations = len(byzantineMembers.byzantineMembers) > 0
 		honestNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.isByzantine })
 		c.startAll()
 		for range 40 {
@@ -162,8 +162,8 @@ func TestRandomFaults(t *testing.T) {
 		for _, node := range honestNodes {
 			node.side, node.chain.isBlocked = 0, false
 		}
-		// With two liars, recovery completes only if they vote: it needs views without the recovering signer.
-		if len(liars.liars) < 2 || seed%2 == 1 {
+		// With two Byzantine members, recovery completes only if they vote: it needs views without the recovering signer.
+		if len(byzantineMembers.byzantineMembers) < 2 || seed%2 == 1 {
 			c.startAll()
 			c.waitForFinality(90 * time.Second)
 		}

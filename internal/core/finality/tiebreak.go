@@ -10,7 +10,7 @@ var (
 	// shortWindow follows one timeout. It prevents a second failure in a row, and costs a healthy
 	// network only a few seconds of tie-break views.
 	shortWindow = tieBreakWindow{viewCount: 16, alignment: 8}
-	// longWindow follows repeated failures, which indicate lying producers or a slow network.
+	// longWindow follows repeated failures, which indicate Byzantine producers or a slow network.
 	longWindow = tieBreakWindow{viewCount: tieBreakWindowViewCount, alignment: tieBreakWindowViewCount / 4}
 )
 

@@ -79,7 +79,7 @@ func (m *Machine) advanceVoting() {
 }
 
 // isNotarizationUnreachable reports whether the current view's votes are split so that no checkpoint
-// reaches a quorum with the missing votes of all live signers. Lying signers alone cannot cause that,
+// reaches a quorum with the missing votes of all live signers. Byzantine signers alone cannot cause that,
 // whether they vote or disconnect: it takes an honest signer that disagrees or is unreachable too.
 func (m *Machine) isNotarizationUnreachable() bool {
 	state := m.views[m.view]

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// behavior is a set of lies, one bit each.
+// behavior is a set of Byzantine behaviors, one bit each.
 type behavior uint32
 
 // The bits are in the order of Behaviors.
@@ -52,7 +52,7 @@ const (
 	failedViewBehaviors = splitNomination | staleNomination | lateNotarization
 	// voteWithholders never cast their regular votes, so a single dissenting honest signer fails a view.
 	voteWithholders = silent | balance | lateBranch | partialDelivery | invalidVote | doubleVote
-	// blockWithholders answer no request for a block.
+	// blockWithholders respond to no request for a block.
 	blockWithholders = silent | withholdBlocks | withholdShards | partialDelivery | stallHistory
 
 	// mixedPeriod is how long mixed keeps one choice.
@@ -88,8 +88,8 @@ func parseBehaviors(names []string) (parsed behavior, _ error) {
 	return parsed, nil
 }
 
-// drawMixedBehaviors returns the lies of one liar in one period. In every second period all liars make
-// the same choice. Only every eighth liar equivocates, because that ends its influence as a producer.
+// drawMixedBehaviors returns the behaviors of one Byzantine member in one period. In every second period all Byzantine members make
+// the same choice. Only every eighth Byzantine member equivocates, because that ends its influence as a producer.
 func drawMixedBehaviors(seed uint64, byzantineIndex, periodNumber int) behavior {
 	stream := uint64(periodNumber) << 16
 	if periodNumber%2 == 1 {

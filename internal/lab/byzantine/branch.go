@@ -16,11 +16,11 @@ const (
 	StallDuration = 2800 * time.Millisecond
 )
 
-// branchState tracks the liars' rival to the chain that honest signers are about to notarize.
+// branchState tracks the Byzantine members' rival to the chain that honest signers are about to notarize.
 type branchState struct {
 	anchor          protocol.Anchor
 	anchorAdoptedAt time.Time
-	// private holds the own blocks of a late branch that only liars have.
+	// private holds the own blocks of a late branch that only Byzantine members have.
 	private []*protocol.Block
 }
 
@@ -69,7 +69,7 @@ func (m *machine) selectRivalParents(header *protocol.Header) {
 
 // deliverRivalBlock shows a block to one side first. Once that has split a view, late-branch keeps its
 // blocks private until the view times out. A branch can only reorder what is above the anchor, so its
-// size is the traffic of the views that the liars can fail in a row.
+// size is the traffic of the views that the Byzantine members can fail in a row.
 func (m *machine) deliverRivalBlock(block *protocol.Block) {
 	m.shareBlock(block)
 	m.branch.private = append(m.branch.private, block)

@@ -14,7 +14,7 @@ import (
 const (
 	floodInterval    = 20 * time.Millisecond
 	floodTargetCount = 3
-	// floodTargetPeriod is how long all liars flood the same members.
+	// floodTargetPeriod is how long all Byzantine members flood the same members.
 	floodTargetPeriod = 5 * time.Second
 	floodHashCount    = 64
 )
@@ -48,19 +48,19 @@ func (m *machine) floodRequests() {
 }
 
 // WrapSend returns the function through which the node sends instead of send. It rewrites what does
-// not pass through the state machine: broadcast and the answers to requests. It is safe for concurrent use.
-func (l *Liar) WrapSend(send func(protocol.Envelope)) func(protocol.Envelope) {
+// not pass through the state machine: broadcast and the responses to requests. It is safe for concurrent use.
+func (n *Node) WrapSend(send func(protocol.Envelope)) func(protocol.Envelope) {
 	return func(envelope protocol.Envelope) {
-		behaviors := behavior(l.active.Load())
+		behaviors := behavior(n.active.Load())
 		isBroadcast := envelope.Message.GetType().GetRange() == protocol.FirstBroadcastMessageType
 		switch {
 		case behaviors.hasAny(silent):
-			if slices.Contains(envelope.Recipients, l.config.Self) {
-				send(protocol.NewEnvelope(l.config.Self, envelope.Message))
+			if slices.Contains(envelope.Recipients, n.config.Self) {
+				send(protocol.NewEnvelope(n.config.Self, envelope.Message))
 			}
 		case isBroadcast && behaviors.hasAny(withholdShards):
-			l.withholdShards(envelope, send)
-		case behaviors == 0 || !slices.ContainsFunc(envelope.Recipients, func(member protocol.MemberIndex) bool { return !l.isColluder(member) }):
+			n.withholdShards(envelope, send)
+		case behaviors == 0 || !slices.ContainsFunc(envelope.Recipients, func(member protocol.MemberIndex) bool { return !n.isColluder(member) }):
 			send(envelope)
 		default:
 			if envelope.Message = rewriteResponse(behaviors, envelope.Message); envelope.Message != nil {
@@ -71,7 +71,7 @@ func (l *Liar) WrapSend(send func(protocol.Envelope)) func(protocol.Envelope) {
 }
 
 // withholdShards relays nothing. Of an own block, other regions get one shard too few, or only the header.
-func (l *Liar) withholdShards(envelope protocol.Envelope, send func(protocol.Envelope)) {
+func (n *Node) withholdShards(envelope protocol.Envelope, send func(protocol.Envelope)) {
 	var producer protocol.MemberIndex
 	var remoteMessage protocol.Message
 	switch message := envelope.Message.(type) {
@@ -87,10 +87,10 @@ func (l *Liar) withholdShards(envelope protocol.Envelope, send func(protocol.Env
 		send(envelope)
 		return
 	}
-	if producer != l.config.Self {
+	if producer != n.config.Self {
 		return
 	}
-	members := l.network.Load().GetCurrentEpoch().Members
+	members := n.network.Load().GetCurrentEpoch().Members
 	for _, recipient := range envelope.Recipients {
 		if members[recipient].Region == members[producer].Region {
 			send(protocol.NewEnvelope(recipient, envelope.Message))
@@ -100,7 +100,7 @@ func (l *Liar) withholdShards(envelope protocol.Envelope, send func(protocol.Env
 	}
 }
 
-// rewriteResponse returns what an honest member gets instead of message, or nil. No answer costs it
+// rewriteResponse returns what an honest member gets instead of message, or nil. No response costs it
 // more than a refusal, because it waits for a timeout.
 func rewriteResponse(behaviors behavior, message protocol.Message) protocol.Message {
 	switch response := message.(type) {
@@ -139,7 +139,7 @@ func rewriteResponse(behaviors behavior, message protocol.Message) protocol.Mess
 	return message
 }
 
-// falsifyHistory keeps the certificates, which a liar cannot forge, and damages the first segment.
+// falsifyHistory keeps the certificates, which a Byzantine member cannot forge, and damages the first segment.
 func falsifyHistory(segments []catchup.Segment) *catchup.HistoryResponse {
 	segments = slices.Clone(segments)
 	first := &segments[0]

@@ -163,7 +163,7 @@ func (m *machine) acceptOwnBlock(block *protocol.Block) {
 	m.core.ApplyEvent(m.now, consensus.MessageEvent{From: m.config.Self, Message: protocol.AssumeVerified(&catchup.BlockResponse{Block: block})})
 }
 
-// shareBlock gives a block to all liars.
+// shareBlock gives a block to all Byzantine members.
 func (m *machine) shareBlock(block *protocol.Block) {
 	m.acceptOwnBlock(block)
 	m.sendMessage(m.listColluders(), &BlockMessage{block})

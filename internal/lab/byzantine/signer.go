@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// retainedViewCount is how many views back a liar remembers honest votes.
+// retainedViewCount is how many views back a Byzantine member remembers honest votes.
 const retainedViewCount = 16
 
 type signerState struct {
@@ -19,7 +19,7 @@ type signerState struct {
 	view, invalidView protocol.View
 }
 
-// observeVotes records an honest signer's votes. With double-vote, the liar agrees with each of them,
+// observeVotes records an honest signer's votes. With double-vote, the Byzantine member agrees with each of them,
 // so that every side of a split counts it as a supporter.
 func (m *machine) observeVotes(from protocol.MemberIndex, message protocol.Message) {
 	votes, isVotes := message.(*finality.VoteMessage)
@@ -92,7 +92,7 @@ func (m *machine) rewriteVotes(signers []protocol.MemberIndex, message *finality
 	return []protocol.MemberIndex{m.config.Self}
 }
 
-// handleOwnVote uses the honest core's votes as the liar's clock for the views.
+// handleOwnVote uses the honest core's votes as the Byzantine member's clock for the views.
 func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.MemberIndex) {
 	state, view := &m.signer, statement.View
 	if view != state.view {
@@ -122,7 +122,7 @@ func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.
 }
 
 // completeNotarization votes, in a view that honest signers have skipped, for the checkpoint that the
-// liars' votes together take to a quorum. All liars send theirs to the same single signer.
+// Byzantine members' votes together take to a quorum. All Byzantine members send theirs to the same single signer.
 func (m *machine) completeNotarization(view protocol.View, honest []protocol.MemberIndex) {
 	var best protocol.Statement
 	bestCount := 0

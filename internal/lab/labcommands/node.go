@@ -67,7 +67,7 @@ func buildByzantineHooks(config *node.Config, self protocol.MemberIndex, lie lab
 	}
 	byzantineConfig := byzantine.Config{Self: self, Behaviors: lie.Behaviors, GetStartTime: lie.GetStartTime, Seed: mixedLieSeed, PaymentSigner: protocol.NewSigner(*config.Keys.Payment)}
 	for _, member := range lie.Members {
-		byzantineConfig.Liars = append(byzantineConfig.Liars, protocol.MemberIndex(member))
+		byzantineConfig.Members = append(byzantineConfig.Members, protocol.MemberIndex(member))
 	}
 	lyingNode, err := byzantine.New(byzantineConfig)
 	return node.Hooks{WrapMachine: lyingNode.WrapMachine, WrapSend: lyingNode.WrapSend}, err

@@ -1,5 +1,5 @@
 // Package byzantine turns a node of a lab network into a Byzantine one, in the simulator and as a real
-// process. It wraps the production state machine and rewrites its output. Liars know each other, but
+// process. It wraps the production state machine and rewrites its output. Byzantine members know each other, but
 // each signs with its own keys only.
 package byzantine
 
@@ -14,25 +14,25 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// Config describes one liar.
+// Config describes one Byzantine member.
 type Config struct {
 	Self protocol.MemberIndex
-	// Liars holds Self and the members that collude with it, in the same order for all of them.
-	Liars     []protocol.MemberIndex
+	// Members holds Self and the members that collude with it, in the same order for all of them.
+	Members   []protocol.MemberIndex
 	Behaviors []string
 	// GetStartTime returns when the node stops being honest, or false while that is not known.
 	GetStartTime func() (time.Time, bool)
-	// Duration is how long the node lies. Zero is forever.
+	// Duration is how long the node is Byzantine. Zero is forever.
 	Duration time.Duration
-	// Seed is the same for all liars.
+	// Seed is the same for all Byzantine members.
 	Seed          uint64
 	PaymentSigner protocol.Signer
 	// MaxFillerCount, if positive, bounds the operations of full-blocks below the block limit.
 	MaxFillerCount int
 }
 
-// Liar provides the two hooks of one lying node.
-type Liar struct {
+// Node provides the two hooks of one Byzantine node.
+type Node struct {
 	config     Config
 	configured behavior
 	// active and network are written by the machine, and read by any goroutine that sends.
@@ -40,31 +40,31 @@ type Liar struct {
 	network atomic.Pointer[protocol.Network]
 }
 
-// New returns a liar that has not started.
-func New(config Config) (*Liar, error) {
+// New returns a Byzantine member that has not started.
+func New(config Config) (*Node, error) {
 	configured, err := parseBehaviors(config.Behaviors)
-	if err == nil && !slices.Contains(config.Liars, config.Self) {
-		err = fmt.Errorf("member %d is not among the liars %v", config.Self, config.Liars)
+	if err == nil && !slices.Contains(config.Members, config.Self) {
+		err = fmt.Errorf("member %d is not among the Byzantine members %v", config.Self, config.Members)
 	}
-	return &Liar{config: config, configured: configured}, err
+	return &Node{config: config, configured: configured}, err
 }
 
-func (l *Liar) isColluder(member protocol.MemberIndex) bool {
-	return slices.Contains(l.config.Liars, member)
+func (n *Node) isColluder(member protocol.MemberIndex) bool {
+	return slices.Contains(n.config.Members, member)
 }
 
 // WrapMachine returns the state machine that the node drives instead of core.
-func (l *Liar) WrapMachine(core *consensus.Core, config consensus.Config) consensus.Machine {
-	l.network.Store(config.Network)
-	m := &machine{Liar: l, core: core, node: config, random: rand.New(rand.NewPCG(l.config.Seed, uint64(l.config.Self)))}
+func (n *Node) WrapMachine(core *consensus.Core, config consensus.Config) consensus.Machine {
+	n.network.Store(config.Network)
+	m := &machine{Node: n, core: core, node: config, random: rand.New(rand.NewPCG(n.config.Seed, uint64(n.config.Self)))}
 	m.signer = signerState{supporters: map[protocol.Statement][]protocol.MemberIndex{}, signed: map[protocol.Statement]protocol.Vote{}}
 	core.DelegateProduction(m.produceBlock)
 	return m
 }
 
-// machine is the deterministic part of a liar.
+// machine is the deterministic part of a Byzantine member.
 type machine struct {
-	*Liar
+	*Node
 	core   *consensus.Core
 	node   consensus.Config
 	random *rand.Rand
@@ -101,7 +101,7 @@ func (m *machine) selectBehaviors(now time.Time) behavior {
 		behaviors |= periodicLateBranch | lateBranch
 	}
 	if m.configured.hasAny(mixed) {
-		behaviors |= drawMixedBehaviors(m.config.Seed, slices.Index(m.config.Liars, m.config.Self), int(elapsed/mixedPeriod))
+		behaviors |= drawMixedBehaviors(m.config.Seed, slices.Index(m.config.Members, m.config.Self), int(elapsed/mixedPeriod))
 	}
 	return behaviors
 }
@@ -180,10 +180,10 @@ func (m *machine) selectHonest(members []protocol.MemberIndex) []protocol.Member
 }
 
 func (m *machine) listColluders() []protocol.MemberIndex {
-	return slices.DeleteFunc(slices.Clone(m.config.Liars), func(member protocol.MemberIndex) bool { return member == m.config.Self })
+	return slices.DeleteFunc(slices.Clone(m.config.Members), func(member protocol.MemberIndex) bool { return member == m.config.Self })
 }
 
-// splitHonest divides the honest ones of members into two sides. Every liar gets the same sides, and
+// splitHonest divides the honest ones of members into two sides. Every Byzantine member gets the same sides, and
 // each is whole regions, because signers relay within a region.
 func (m *machine) splitHonest(members []protocol.MemberIndex) (sides [2][]protocol.MemberIndex) {
 	var regions []string
