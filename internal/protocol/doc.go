@@ -5,10 +5,6 @@
 // without copies or locks.
 package protocol
 
-// Version is the protocol version that this build implements. It covers the messages and the
-// validity and execution rules.
-const Version = 1
-
 // Limits of the encoding. The limits that governance can change are in Parameters.
 const (
 	MaxMemberCount          = 4096

@@ -25,6 +25,13 @@ func ReadAnchor(reader *codec.Reader) Anchor {
 	return Anchor{View: ReadView(reader), Block: ReadHash(reader), Slot: ReadSlot(reader)}
 }
 
+// MaxStride is the highest number of slots in a round.
+const MaxStride = 4
+
+// strideMarker precedes the stride of a header of version 2. No header of version 1 starts with it,
+// because it is no member index.
+const strideMarker = MaxMemberCount
+
 // Header places a block in the DAG. The block's epoch is that of its anchor.
 type Header struct {
 	Producer       MemberIndex
@@ -34,7 +41,10 @@ type Header struct {
 	BodyHash       Hash
 	BodySizeBytes  uint32
 	OperationCount uint32
-	Signature      Signature
+	// PreferredStride is the number of slots per round that the producer asks for, from 1 to MaxStride.
+	// It is 0 in version 1, whose encoding omits it.
+	PreferredStride uint8
+	Signature       Signature
 
 	// Hash identifies the block. It covers the signature, so that a header which is vouched for by
 	// a certificate cannot be stored with another, invalid signature.
@@ -42,6 +52,9 @@ type Header struct {
 }
 
 func (h *Header) appendContent(buffer []byte) []byte {
+	if h.PreferredStride > 0 {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, strideMarker), h.PreferredStride-1)
+	}
 	buffer = h.Anchor.AppendTo(codec.AppendUint(codec.AppendUint(buffer, h.Producer), h.Slot))
 	buffer = h.BodyHash.AppendTo(codec.AppendList(buffer, h.Parents, Hash.AppendTo))
 	return codec.AppendUint(codec.AppendUint(buffer, h.BodySizeBytes), h.OperationCount)
@@ -61,15 +74,22 @@ func (h *Header) Sign(genesisHash Hash, signer Signer) {
 // ReadHeader decodes a header and sets its Hash. The result does not alias the buffer.
 func ReadHeader(reader *codec.Reader) *Header {
 	startOffset := reader.GetOffset()
+	var preferredStride uint8
+	producer := MemberIndex(reader.ReadBounded("member", strideMarker))
+	if producer == strideMarker {
+		preferredStride = 1 + uint8(reader.ReadBounded("preferred stride less one", MaxStride-1))
+		producer = ReadMemberIndex(reader)
+	}
 	header := &Header{
-		Producer:       ReadMemberIndex(reader),
-		Slot:           ReadSlot(reader),
-		Anchor:         ReadAnchor(reader),
-		Parents:        codec.ReadList(reader, "parent count", MaxParentCount, ReadHash),
-		BodyHash:       ReadHash(reader),
-		BodySizeBytes:  uint32(reader.ReadBounded("body size", MaxBodySizeBytes)),
-		OperationCount: uint32(reader.ReadBounded("operation count", maxHeaderOperationCount)),
-		Signature:      ReadSignature(reader),
+		PreferredStride: preferredStride,
+		Producer:        producer,
+		Slot:            ReadSlot(reader),
+		Anchor:          ReadAnchor(reader),
+		Parents:         codec.ReadList(reader, "parent count", MaxParentCount, ReadHash),
+		BodyHash:        ReadHash(reader),
+		BodySizeBytes:   uint32(reader.ReadBounded("body size", MaxBodySizeBytes)),
+		OperationCount:  uint32(reader.ReadBounded("operation count", maxHeaderOperationCount)),
+		Signature:       ReadSignature(reader),
 	}
 	header.Hash = sha256.Sum256(reader.GetBytesSince(startOffset))
 	return header
@@ -82,6 +102,8 @@ func (h *Header) CollectSignatures(checks *SignatureChecks) error {
 		return err
 	}
 	switch parameters := &epoch.Parameters; {
+	case epoch.IsVersion2() != (h.PreferredStride > 0):
+		return fmt.Errorf("the header is not in the encoding of protocol version %d", epoch.ProtocolVersion)
 	case !slices.Contains(epoch.GetSlotProducers(h.Slot), h.Producer):
 		return fmt.Errorf("producer %d does not own slot %d", h.Producer, h.Slot)
 	case len(h.Parents) == 0 || len(h.Parents) > parameters.MaxParents:

@@ -78,6 +78,9 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	}
 	parents := c.dag.SelectParents(best, c.chain.anchor, slot, func(tip *dag.Block) bool { return c.fetcher.IsEquivocator(now, tip.Producer) })
 	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
+	if epoch.IsVersion2() {
+		header.PreferredStride = 1
+	}
 	if delegate := c.production.delegate; delegate != nil && delegate(header, batches) {
 		return
 	}

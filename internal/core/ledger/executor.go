@@ -61,9 +61,9 @@ func (e *Executor) Execute(parent protocol.Hash, blocks []*protocol.Block) (*Dif
 		return nil, fmt.Errorf("execute block %s on %s: %w", header.Hash, parent, ErrUnknownParent)
 	case header.Slot <= base.Checkpoint.Slot:
 		return nil, fmt.Errorf("execute block %s: slot %d is not after its parent's slot %d", header.Hash, header.Slot, base.Checkpoint.Slot)
-	case base.Configuration.ProtocolVersion > protocol.Version:
+	case base.Configuration.ProtocolVersion > protocol.LatestVersion:
 		return nil, fmt.Errorf("%w: epoch %d activates version %d, and this build implements version %d",
-			ErrUnsupportedVersion, base.Configuration.Number, base.Configuration.ProtocolVersion, protocol.Version)
+			ErrUnsupportedVersion, base.Configuration.Number, base.Configuration.ProtocolVersion, protocol.LatestVersion)
 	}
 	e.branch.switchTo(base)
 	executed := newLayer(base, blocks)

@@ -233,7 +233,7 @@ func TestRemovedMemberBalanceIsRedeemable(t *testing.T) {
 
 func TestUnsupportedVersionStopsExecution(t *testing.T) {
 	chain := newChain(t)
-	head := chain.CommitOperations(newVotes(1, governance.Change{ProtocolVersion: protocol.Version + 1})...).Checkpoint
+	head := chain.CommitOperations(newVotes(1, governance.Change{ProtocolVersion: protocol.LatestVersion + 1})...).Checkpoint
 	_, err := chain.Executor.Execute(head.Block, []*protocol.Block{chain.BuildBlock(head.Block, head.Slot+1)})
 	if !errors.Is(err, ledger.ErrUnsupportedVersion) {
 		t.Fatalf("error is %v, expected %v", err, ledger.ErrUnsupportedVersion)

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/operatorcommands"
 )
@@ -21,6 +22,7 @@ func NewDevnetCommand() *cobra.Command {
 	spec := labnet.Spec{ReportExit: operatorcommands.NewExitReporter(command)}
 	flags.StringVar(&spec.Network, "network", labnet.NetworkLAN, "`NAME` of the emulated network: lan, wan or harsh")
 	flags.Float64Var(&spec.LossPercent, "loss-percent", 0, "packet loss between regions")
+	flags.Uint32Var(&spec.ProtocolVersion, "protocol-version", protocol.Version, "protocol version in genesis")
 	flags.Uint64Var(&spec.Seed, "seed", 1, "the seed of all keys and tokens")
 	flags.StringVar(&spec.LogDirectory, "log-dir", "", "write the nodes' logs to `DIR` (default: each member's directory)")
 	flags.BoolVar(&spec.ServesProfiles, "pprof", false, "serve pprof from each node, at the URL in its member's "+profileURLFileName)

@@ -35,6 +35,8 @@ type Spec struct {
 	StartTime  time.Time
 	Timing     *protocol.Timing
 	Parameters *protocol.Parameters
+	// ProtocolVersion is that of genesis.
+	ProtocolVersion uint32
 
 	// These apply when Directory is created.
 	BroadcastMode       broadcast.Mode
@@ -65,7 +67,7 @@ func (s *Spec) buildOptions() devnet.Options {
 			StartTime: s.StartTime, Timing: s.Timing, Parameters: s.Parameters, BalancesFile: s.BalancesFile, WriteBalances: s.WriteBalances,
 			GetKeys:      func(member int) config.PrivateKeys { return GetKeys(s.Seed, member) },
 			GetToken:     func(member int) string { return getToken(s.Seed, member) },
-			AdjustConfig: s.adjustConfig,
+			AdjustConfig: s.adjustConfig, ProtocolVersion: s.ProtocolVersion,
 		},
 		GetNodeArguments: func(directory string) []string {
 			arguments := []string{"--conditions", filepath.Join(directory, conditionsFileName)}

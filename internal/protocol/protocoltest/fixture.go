@@ -32,7 +32,7 @@ type Fixture struct {
 // issuer of USD.
 func NewFixture(memberCount, producerCount, signerCount int) *Fixture {
 	configuration := protocol.Configuration{
-		ProtocolVersion: protocol.Version,
+		ProtocolVersion: protocol.Version1,
 		Parameters:      protocol.GetDefaultParameters(),
 		Currencies: []protocol.Currency{
 			{Code: USD, Exponent: 2, Issuers: []protocol.Issuer{{Member: "member-000", CapMinorUnits: OpeningBalance}}},
@@ -54,6 +54,14 @@ func NewFixture(memberCount, producerCount, signerCount int) *Fixture {
 		BalancesHash:  sha256.Sum256(balances.Bytes()),
 		Configuration: configuration,
 	}}
+}
+
+// NewVersion2Fixture is NewFixture for a network that starts on protocol version 2.
+func NewVersion2Fixture(memberCount, producerCount, signerCount int) *Fixture {
+	protocol.EnableLatestVersion()
+	fixture := NewFixture(memberCount, producerCount, signerCount)
+	fixture.Genesis.Configuration.ProtocolVersion = protocol.Version2
+	return fixture
 }
 
 // NewMember returns a member without roles, with the keys that GetSeed derives for index.

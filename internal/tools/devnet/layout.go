@@ -44,6 +44,7 @@ type Layout struct {
 	StartTime                             time.Time
 	Timing                                *protocol.Timing
 	Parameters                            *protocol.Parameters
+	ProtocolVersion                       uint32 // Of genesis.
 
 	// BalancesFile is a user's CSV file. WriteBalances writes the canonical file, in USD and EUR,
 	// instead. With neither, each member has the funded accounts "usd" and "eur".
