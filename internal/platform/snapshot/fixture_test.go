@@ -113,6 +113,7 @@ func (c *testCluster) startNode(member protocol.MemberIndex, fs *vfs.MemFS) *tes
 	state, err := statestore.Open(stateConfig)
 	requireNoError(t, err)
 	service, err := Open(Config{
+		GetTime: time.Now, GetEarliestTime: time.Now,
 		Directory: directory, Network: network, Self: member, Signer: protocoltest.GetSigner(member, "consensus"), State: state, Blocks: blocks,
 		Peers: c, Send: func(envelope protocol.Envelope) { c.deliverEnvelope(member, envelope) }, Logger: logger,
 	})

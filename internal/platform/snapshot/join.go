@@ -46,7 +46,7 @@ func (s *Service) GetActivity() string {
 }
 
 func (s *Service) isHeadOld() bool {
-	return time.Since(s.Network.GetSlotTime(s.State.GetHead().Checkpoint.Slot)) >= minHeadAge
+	return s.GetTime().Sub(s.Network.GetSlotTime(s.State.GetHead().Checkpoint.Slot)) >= minHeadAge
 }
 
 // isReplayLong reports whether a joining node prefers snapshot to the history up to it.

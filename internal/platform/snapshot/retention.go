@@ -26,14 +26,16 @@ func getRetentionSlot(timing protocol.Timing, finalSlot protocol.Slot) protocol.
 }
 
 // pruneHistory deletes what is older than both the retention period and the oldest snapshot, from
-// which a peer may have to continue. It stops early for a waiting capture.
+// which a peer may have to continue. The period must have passed by the ledger time and by the node's
+// clocks. It stops early for a waiting capture.
 func (s *Service) pruneHistory(ctx context.Context) (err error) {
 	snapshots, timing := s.GetSnapshots(), s.Network.Timing
 	if s.Retention == 0 || len(snapshots) == 0 {
 		return nil
 	}
-	headSlot, snapshotSlot, yield := s.State.GetHead().Checkpoint.Slot, snapshots[0].Checkpoint.Slot, newPacer(ctx)
-	lastSlot := min(headSlot-min(headSlot, timing.CountSlots(s.Retention.Milliseconds())), snapshotSlot)
+	currentSlot := min(s.State.GetHead().Checkpoint.Slot, s.Network.GetSlotAt(s.GetEarliestTime()))
+	snapshotSlot, yield := snapshots[0].Checkpoint.Slot, newPacer(ctx)
+	lastSlot := min(currentSlot-min(currentSlot, timing.CountSlots(s.Retention.Milliseconds())), snapshotSlot)
 	stepSlots := timing.CountSlots(min(maxStepDuration, s.Retention/minStepCount).Milliseconds())
 	for hasPruned := true; hasPruned && err == nil && len(s.State.GetCaptures()) == 0; {
 		baseSlot := s.State.GetCoverage().BaseSlot

@@ -119,7 +119,7 @@ func BenchmarkPruning(b *testing.B) {
 			requireSuccess(err)
 		}
 	}
-	service := &Service{Config: Config{Settings: Settings{Retention: GetMinRetention(network.Timing)}, Network: network, State: state, Blocks: blocks}}
+	service := &Service{Config: Config{Settings: Settings{Retention: GetMinRetention(network.Timing)}, GetEarliestTime: time.Now, Network: network, State: state, Blocks: blocks}}
 	service.snapshots.Store(&[]Descriptor{{Checkpoint: state.GetHead().Checkpoint}})
 	firstPosition := state.GetCoverage().FirstPosition
 	b.ResetTimer()

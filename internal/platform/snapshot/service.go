@@ -57,6 +57,10 @@ type Config struct {
 	Send       func(protocol.Envelope)
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
+	// GetTime returns the node's time. Only that may be compared with ledger time.
+	GetTime func() time.Time
+	// GetEarliestTime returns the earliest time that any of the node's clocks shows.
+	GetEarliestTime func() time.Time
 }
 
 // Service is a node's snapshots. Run takes, downloads and prunes on one goroutine, so none of these

@@ -13,8 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/hostclock"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
 
 const (
@@ -67,6 +69,7 @@ func newTestCluster(t testing.TB, memberCount, producerCount, signerCount int) *
 func (c *testCluster) startNode(self protocol.MemberIndex, adjustments ...func(*Config)) *testNode {
 	node := &testNode{received: make(chan receivedMessage, 4096)}
 	config := Config{
+		Clock:   clock.New(hostclock.Host{}),
 		Network: protocol.NewNetwork(c.genesis), Self: self, IdentitySeed: protocoltest.GetSeed(self, "identity"),
 		ListenAddress: "127.0.0.1:0", Dial: c.dialMember, Registerer: prometheus.NewRegistry(),
 		Handle: func(from protocol.MemberIndex, _ protocol.MessageType, payload []byte) error {

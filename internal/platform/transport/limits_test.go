@@ -13,7 +13,7 @@ func TestSampleFilterIgnoresQueueingAndFollowsRouteChanges(t *testing.T) {
 	filter.addSample(sample{roundTrip: 5 * time.Millisecond}) // A handshake's estimate yields to any probe.
 	expected := sample{roundTrip: 20 * time.Millisecond, clockOffset: time.Second, hasClockOffset: true}
 	filter.addSample(expected)
-	slower := sample{roundTrip: 300 * time.Millisecond, hasClockOffset: true}
+	slower := sample{roundTrip: 300 * time.Millisecond, clockOffset: 900 * time.Millisecond, hasClockOffset: true}
 	for range len(filter.window) - 1 {
 		if filter.addSample(slower); filter.sample != expected {
 			t.Fatalf("selected %+v, expected %+v", filter.sample, expected)
@@ -21,6 +21,15 @@ func TestSampleFilterIgnoresQueueingAndFollowsRouteChanges(t *testing.T) {
 	}
 	if filter.addSample(slower); filter.sample != slower {
 		t.Fatalf("selected %+v, expected %+v", filter.sample, slower)
+	}
+}
+
+func TestSampleFilterFollowsAClockStepAtTheNextProbe(t *testing.T) {
+	var filter sampleFilter
+	filter.addSample(sample{roundTrip: 20 * time.Millisecond, clockOffset: time.Hour, hasClockOffset: true})
+	filter.addSample(sample{roundTrip: 30 * time.Millisecond, hasClockOffset: true})
+	if actual := filter.clockOffset; actual.Abs() > 15*time.Millisecond {
+		t.Fatalf("clock offset %s, expected at most half the latest round trip", actual)
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 type probe struct {
 	expectsReply bool
 	sentAt       time.Duration // The sender's uptime.
-	unixTimeNs   int64         // The sender's wall clock.
+	unixTimeNs   int64         // The sender's reported time.
 	echoedSentAt time.Duration // Zero if no probe has been received.
 	holdTime     time.Duration
 }
@@ -47,7 +47,7 @@ func decodeProbe(payload []byte) (probe, error) {
 
 func (c *connection) buildProbeLocked(now time.Duration, expectsReply bool) probe {
 	return probe{
-		expectsReply: expectsReply, sentAt: now, unixTimeNs: time.Now().UnixNano(),
+		expectsReply: expectsReply, sentAt: now, unixTimeNs: c.peer.transport.config.Clock.GetReportedTime().UnixNano(),
 		echoedSentAt: c.receivedProbe.sentAt, holdTime: now - c.probeReceivedAt,
 	}
 }
@@ -64,7 +64,7 @@ func (c *connection) readProbe(sizeBytes uint32) error {
 	if err != nil {
 		return c.rejectMessage(probeMessageType, err)
 	}
-	p, now, unixTimeNs := c.peer, c.peer.transport.getUptime(), time.Now().UnixNano()
+	p, now, unixTimeNs := c.peer, c.peer.transport.getUptime(), c.peer.transport.config.Clock.GetReferenceTime().UnixNano()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	c.receivedProbe, c.probeReceivedAt = received, now
@@ -82,7 +82,7 @@ func (c *connection) readProbe(sizeBytes uint32) error {
 
 type sample struct {
 	roundTrip      time.Duration
-	clockOffset    time.Duration
+	clockOffset    time.Duration // The peer's reported time minus the reference time.
 	hasClockOffset bool
 }
 
@@ -104,5 +104,9 @@ func (f *sampleFilter) addSample(latest sample) {
 		if isMoreComplete || isShorter {
 			f.sample = candidate
 		}
+	}
+	if latest.hasClockOffset { // Its error is at most half its round trip, so a larger difference is a change of the peer's clock.
+		maxError := latest.roundTrip / 2
+		f.clockOffset = max(latest.clockOffset-maxError, min(f.clockOffset, latest.clockOffset+maxError))
 	}
 }

@@ -1,18 +1,18 @@
 package transport
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
 
 // PeerStatus describes a peer that is connected or that this node tries to keep connected.
 type PeerStatus struct {
 	Member protocol.MemberIndex
 	IsLive bool
-	// RoundTripTime and ClockOffset are zero unless IsLive. ClockOffset is the peer's clock minus
-	// the local clock, and is meaningful if HasClockOffset.
+	// RoundTripTime and ClockOffset are zero unless IsLive. ClockOffset is the peer's reported time minus
+	// the local wall clock, and is meaningful if HasClockOffset.
 	RoundTripTime, ClockOffset time.Duration
 	HasClockOffset             bool
 	ConnectionCount            int
@@ -64,7 +64,10 @@ func (p *peer) getStatus() (status PeerStatus, isRelevant bool) {
 	defer p.mutex.Unlock()
 	status = PeerStatus{Member: p.index, IsLive: p.liveRoundTripNs.Load() != 0}
 	if status.IsLive {
-		status.RoundTripTime, status.ClockOffset, status.HasClockOffset = p.samples.roundTrip, p.samples.clockOffset, p.samples.hasClockOffset
+		status.RoundTripTime, status.HasClockOffset = p.samples.roundTrip, p.samples.hasClockOffset
+	}
+	if status.HasClockOffset {
+		status.ClockOffset = time.Until(p.transport.config.Clock.GetReferenceTime().Add(p.samples.clockOffset))
 	}
 	if p.lastError != nil {
 		status.LastError = p.lastError.Error()
@@ -80,20 +83,20 @@ func (p *peer) getStatus() (status PeerStatus, isRelevant bool) {
 	return status, isRelevant
 }
 
-// GetClockOffset returns the median over the live peers of their clock minus the local clock, which
-// is positive if the local clock is behind. It returns false until a peer has been measured.
-func (t *Transport) GetClockOffset() (time.Duration, bool) {
-	var offsets []time.Duration
-	for _, status := range t.GetPeers() {
-		if status.HasClockOffset {
-			offsets = append(offsets, status.ClockOffset)
+// ListClockSamples returns the clock measurement of each live peer that has one.
+func (t *Transport) ListClockSamples() []clock.Sample {
+	var samples []clock.Sample
+	for _, p := range t.membership.Load().peers {
+		if p == nil || p.liveRoundTripNs.Load() == 0 {
+			continue
 		}
+		p.mutex.Lock()
+		if p.samples.hasClockOffset {
+			samples = append(samples, clock.Sample{Member: p.index, Offset: p.samples.clockOffset})
+		}
+		p.mutex.Unlock()
 	}
-	if len(offsets) == 0 {
-		return 0, false
-	}
-	slices.Sort(offsets)
-	return offsets[len(offsets)/2], true
+	return samples
 }
 
 func (t *Transport) countLivePeers() int {

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
 
 // Config holds the dependencies of a Transport.
@@ -36,6 +37,8 @@ type Config struct {
 	ProtocolVersion uint32
 	// OptionalMessageTypes are the types that Handle accepts besides the required ones. Any other type is ignored.
 	OptionalMessageTypes []protocol.MessageType
+	// Clock supplies the time in probes, and the reference for the peers' times.
+	Clock *clock.Clock
 	// Dial opens a connection to peer, and nil selects TCP. ctx bounds the dial only.
 	Dial func(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error)
 	// Handle runs on the connection's reader goroutine and owns payload. Blocking is backpressure,

@@ -52,8 +52,8 @@ func TestOnlyWarmLanesConnectWithoutTraffic(t *testing.T) {
 	nodes[0].expectMessage(t, 7, "request")
 	waitUntilConnected(t, nodes[0], nodes[7], 1)
 	waitUntil(t, "the clock offset is measured", func() bool {
-		offset, isKnown := nodes[0].GetClockOffset()
-		return isKnown && offset.Abs() < time.Second
+		samples := nodes[0].ListClockSamples()
+		return len(samples) > 0 && samples[0].Offset.Abs() < time.Second
 	})
 }
 

@@ -92,7 +92,7 @@ func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, i
 	network, now := b.config.Network, time.Now()
 	slot := state.slots[id.slot]
 	if slot == nil {
-		slot = &slotState{createdAt: now, isTimely: now.Sub(network.GetSlotTime(id.slot)).Abs() <= clockTolerance}
+		slot = &slotState{createdAt: now, isTimely: b.config.GetTime().Sub(network.GetSlotTime(id.slot)).Abs() <= clockTolerance}
 	}
 	for _, record := range slot.records {
 		if record.id == id {

@@ -50,6 +50,8 @@ type Config struct {
 	// Registerer and Logger may be nil.
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
+	// GetTime returns the node's time. Only that may be compared with ledger time.
+	GetTime func() time.Time
 }
 
 const (

@@ -65,6 +65,7 @@ func newTestNetwork(t testing.TB, memberCount int, mode Mode, clockOffset time.D
 			deliveries: map[protocol.Hash]time.Time{}, announcements: map[protocol.Hash]protocol.MemberIndex{},
 		}
 		node.Broadcaster = New(Config{
+			GetTime: time.Now,
 			Network: n.network, Self: member, Signer: protocoltest.GetSigner(member, "consensus"), Mode: mode,
 			Peers: node, Send: node.sendEnvelope, Deliver: node.recordDelivery, Announce: node.recordAnnouncement,
 		})

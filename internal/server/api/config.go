@@ -3,6 +3,7 @@ package api
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -38,6 +39,8 @@ type Config struct {
 	// Console and CaptureImage are optional. They serve /v1/console and /v1/backup.
 	Console      *console.Monitor
 	CaptureImage func() (*backup.Image, error)
+	// GetTime returns the node's time. Only that may be compared with ledger time.
+	GetTime func() time.Time
 }
 
 // NodeStatus is the node's view of consensus. New submissions are refused while its State is

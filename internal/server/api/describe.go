@@ -49,7 +49,7 @@ func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client
 		Slot:       uint64(head.Checkpoint.Slot),
 		Height:     head.Height,
 		Epoch:      head.Configuration.Number,
-		IsCurrent:  isCurrent && time.Since(s.Network.GetSlotTime(head.Checkpoint.Slot)) <= maxCurrentAge,
+		IsCurrent:  isCurrent && s.GetTime().Sub(s.Network.GetSlotTime(head.Checkpoint.Slot)) <= maxCurrentAge,
 	}
 }
 

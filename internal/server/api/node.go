@@ -63,7 +63,7 @@ func (s *server) getStatus(writer http.ResponseWriter, _ *http.Request) error {
 		NodeStatus: status,
 		History:    s.describeHistory(),
 		Checkpoint: s.describeCheckpoint(s.Store.GetHead(), status.State == client.NodeReady),
-		Time:       time.Now().UTC().Truncate(time.Millisecond),
+		Time:       s.GetTime().UTC().Truncate(time.Millisecond),
 	})
 }
 

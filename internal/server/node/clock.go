@@ -1,33 +1,32 @@
 package node
 
-import "time"
+import (
+	"context"
+	"time"
 
-const (
-	// maxClockCorrection bounds how far peers can move this node's slot timing. A larger error is the
-	// operator's to fix, and the status reports it.
-	maxClockCorrection = 250 * time.Millisecond
-	// maxClockSlew is the largest change of the correction per status interval.
-	maxClockSlew = 5 * time.Millisecond
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
 
-// slotClock is the local clock, corrected toward the median of the peers' clocks. Routers aim at that
-// median, and an offset of 50 ms already makes batches miss their slot and blocks miss their parents.
-// It never runs backward by itself. Only the core's goroutine uses it.
-type slotClock struct {
-	correction time.Duration
-	latest     time.Time
-}
-
-func (c *slotClock) getTime(localTime time.Time) time.Time {
-	corrected := localTime.Add(c.correction)
-	if step := corrected.Sub(c.latest); step >= 0 || step < -maxClockSlew {
-		c.latest = corrected
+// runClock feeds the transport's measurements to the clock. It returns clock.ErrStep to end the run.
+func (n *node) runClock(ctx context.Context) error {
+	ticker := time.NewTicker(clock.UpdateInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		err := n.clock.Synchronize(n.network, n.self, n.state.GetHead().Checkpoint.Slot, n.transport.ListClockSamples())
+		if err != nil {
+			n.Logger.Warn("reopening the node's components", "reason", err)
+			return err
+		}
 	}
-	return c.latest
 }
 
-// adjustCorrection moves the correction one step toward offset.
-func (c *slotClock) adjustCorrection(offset time.Duration) {
-	target := max(-maxClockCorrection, min(offset, maxClockCorrection))
-	c.correction += max(-maxClockSlew, min(target-c.correction, maxClockSlew))
+// getSlotAge returns the time since the start of slot.
+func (n *node) getSlotAge(slot protocol.Slot) time.Duration {
+	return n.clock.GetTime().Sub(n.network.GetSlotTime(slot))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
 
 // Config is everything that a node needs to run, with files already read and defaults applied.
@@ -59,6 +60,8 @@ type Keys struct {
 
 // Hooks let the lab interpose on a node. A production node has none.
 type Hooks struct {
+	// HostClock replaces the operating system's clocks.
+	HostClock clock.Host
 	// Dial opens the connection to a peer, below TLS.
 	Dial func(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error)
 	// WrapMachine replaces the protocol logic that the node drives.

@@ -48,7 +48,6 @@ func (q *localQueue) takeAll() []consensus.Event {
 func (n *node) runCore(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var clock slotClock
 	for {
 		select {
 		case <-ctx.Done():
@@ -58,17 +57,17 @@ func (n *node) runCore(ctx context.Context) error {
 			inspect()
 		case <-n.localEvents.isReady:
 			for _, event := range n.localEvents.takeAll() {
-				n.machine.ApplyEvent(clock.getTime(time.Now()), event)
+				n.machine.ApplyEvent(n.clock.GetTime(), event)
 			}
 		case event := <-n.events:
-			now := clock.getTime(time.Now())
+			now := n.clock.GetTime()
 			n.machine.ApplyEvent(now, event)
 			for range min(len(n.events), maxEventBatchCount) {
 				n.machine.ApplyEvent(now, <-n.events)
 			}
 		}
 		now := time.Now()
-		output, err := n.machine.Advance(clock.getTime(now))
+		output, err := n.machine.Advance(n.clock.GetTime())
 		if err != nil {
 			return err
 		}
@@ -77,9 +76,8 @@ func (n *node) runCore(ctx context.Context) error {
 		n.metrics.stepSeconds.Observe(time.Since(now).Seconds())
 		if now.Sub(n.status.Load().takenAt) >= statusInterval {
 			n.publishStatus(now)
-			clock.adjustCorrection(time.Duration(n.status.Load().report.ClockOffsetMs) * time.Millisecond)
 		}
-		timer.Reset(min(n.machine.GetDeadline().Sub(clock.getTime(time.Now())), statusInterval))
+		timer.Reset(min(n.machine.GetDeadline().Sub(n.clock.GetTime()), statusInterval))
 		n.waitForDisk(ctx)
 	}
 }
@@ -94,7 +92,7 @@ func (n *node) dispatchOutput(output consensus.Output) {
 	n.inbound.voteFilter.AddCertificates(output.Certificates...)
 	for _, block := range output.AcceptedBlocks {
 		n.submissions.HandleBlock(block)
-		n.metrics.blockDelaySeconds.Observe(time.Since(n.network.GetSlotTime(block.Slot)).Seconds())
+		n.metrics.blockDelaySeconds.Observe(n.getSlotAge(block.Slot).Seconds())
 	}
 	if output.HasTentativeChain {
 		chain := output.TentativeChain
@@ -178,8 +176,8 @@ func (n *node) runCommits(ctx context.Context) error {
 			for _, diff := range commit.Diffs {
 				n.blocks.Release(diff.Blocks)
 			}
-			n.monitor.RecordCommit(time.Now(), commit.Diffs)
-			n.metrics.checkpointDelaySeconds.Observe(time.Since(n.network.GetSlotTime(commit.Certificate.Checkpoint.Slot)).Seconds())
+			n.monitor.RecordCommit(n.clock.GetTime(), commit.Diffs)
+			n.metrics.checkpointDelaySeconds.Observe(n.getSlotAge(commit.Certificate.Checkpoint.Slot).Seconds())
 		}
 	}
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"math"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -93,7 +92,7 @@ func registerGauges(n *node, factory promauto.Factory) {
 	add("producer_queue_batches", "Batches that wait for this producer's next block.", func(s *snapshot) float64 { return float64(s.core.Queue.BatchCount) })
 	add("producer_queue_bytes", "Size of the queued batches.", func(s *snapshot) float64 { return float64(s.core.Queue.SizeBytes) })
 	add("checkpoint_age_seconds", "Age of the last committed checkpoint.", func(*snapshot) float64 {
-		return time.Since(n.network.GetSlotTime(n.state.GetHead().Checkpoint.Slot)).Seconds()
+		return n.getSlotAge(n.state.GetHead().Checkpoint.Slot).Seconds()
 	})
 	add("tips", "Tips of the DAG.", func(s *snapshot) float64 { return float64(s.core.TipCount) })
 	add("pending_blocks", "Blocks that wait for a dependency.", func(s *snapshot) float64 { return float64(s.core.Fetching.PendingCount) })

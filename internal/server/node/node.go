@@ -28,6 +28,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
@@ -46,6 +47,7 @@ const (
 type node struct {
 	Config
 	network  *protocol.Network
+	clock    *clock.Clock
 	self     protocol.MemberIndex
 	registry *prometheus.Registry
 	metrics  *metrics
@@ -82,10 +84,10 @@ type node struct {
 }
 
 // runUntilRestart opens and runs every component, and closes them before it returns.
-func runUntilRestart(ctx context.Context, config Config, network *protocol.Network) (err error) {
+func runUntilRestart(ctx context.Context, config Config, network *protocol.Network, nodeClock *clock.Clock) (err error) {
 	group, groupContext := errgroup.WithContext(ctx)
 	n := &node{
-		Config: config, network: network, registry: prometheus.NewRegistry(), done: groupContext.Done(),
+		Config: config, network: network, clock: nodeClock, registry: prometheus.NewRegistry(), done: groupContext.Done(),
 		events: make(chan consensus.Event, eventQueueLength), syncJobs: make(chan consensus.Output, syncQueueLength),
 		commits: make(chan consensus.Commit, commitQueueLength), requests: make(chan peerRequest, requestQueueLength),
 		readErrors:  make(chan error, 1),
@@ -120,6 +122,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.clock.StartRun(n.network, stored.Head.Checkpoint.Slot)
 	n.metrics = newMetrics(n)
 	consensusSigner := n.Keys.newConsensusSigner()
 	if err := n.openNetwork(consensusSigner); err != nil {
@@ -137,7 +140,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	}
 	return []func(context.Context) error{
 		n.runCore, n.runSync, n.runCommits, n.runServer, n.runEpochChanges, n.transport.Run, n.broadcaster.Run, n.submissions.Run, serveAPI,
-		n.snapshots.Run, n.snapshots.RunServer,
+		n.snapshots.Run, n.snapshots.RunServer, n.runClock,
 	}, nil
 }
 
@@ -194,7 +197,7 @@ func (n *node) openNetwork(consensusSigner protocol.Signer) (err error) {
 	if n.transport, err = transport.Listen(transport.Config{
 		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
 		OptionalMessageTypes: optionalMessageTypes,
-		Dial:                 n.Hooks.Dial, Handle: n.inbound.handleFrame, Registerer: n.registry, Logger: n.Logger,
+		Dial:                 n.Hooks.Dial, Clock: n.clock, Handle: n.inbound.handleFrame, Registerer: n.registry, Logger: n.Logger,
 	}); err != nil {
 		return err
 	}
@@ -203,7 +206,7 @@ func (n *node) openNetwork(consensusSigner protocol.Signer) (err error) {
 	}
 	n.broadcaster = broadcast.New(broadcast.Config{
 		Network: n.network, Self: n.self, Signer: consensusSigner, Mode: n.BroadcastMode, Peers: n.transport, Send: n.sendEnvelope,
-		Deliver: n.inbound.deliverBlock, Announce: n.inbound.announceBlock, Defer: n.inbound.deferFrame, Registerer: n.registry, Logger: n.Logger,
+		GetTime: n.clock.GetTime, Deliver: n.inbound.deliverBlock, Announce: n.inbound.announceBlock, Defer: n.inbound.deferFrame, Registerer: n.registry, Logger: n.Logger,
 	})
 	return nil
 }
@@ -211,10 +214,10 @@ func (n *node) openNetwork(consensusSigner protocol.Signer) (err error) {
 func (n *node) openCore(consensusSigner protocol.Signer, stored consensus.StoredState) (err error) {
 	config := consensus.Config{
 		Network: n.network, Self: n.self, Signer: consensusSigner, Peers: n.transport, Blocks: n.blocks, State: n.state,
-		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, MinimumLead: n.MinimumLead, GetClockOffset: n.transport.GetClockOffset, VoteDissemination: n.VoteDissemination,
+		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, MinimumLead: n.MinimumLead, GetClockOffset: n.clock.GetSignerOffset, VoteDissemination: n.VoteDissemination,
 	}
 	rand.Read(config.Nonce[:])
-	if n.core, err = consensus.NewCore(config, time.Now(), stored); errors.Is(err, consensus.ErrMissingFinalBlock) {
+	if n.core, err = consensus.NewCore(config, n.clock.GetTime(), stored); errors.Is(err, consensus.ErrMissingFinalBlock) {
 		return fmt.Errorf("%w in %s: %w", statestore.ErrCorrupt, n.getPath(blocksDirectoryName), err)
 	} else if err != nil {
 		return err
@@ -235,7 +238,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	paymentSigner := n.Keys.newPaymentSigner()
 	if n.submissions, err = outbox.Open(outbox.Config{
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.self, PaymentSigner: paymentSigner,
-		Keyring: keyring, Store: n.state, Peers: n.transport, Send: n.sendEnvelope, IgnoresStalls: n.IgnoresStalls, Registerer: n.registry, Logger: n.Logger,
+		GetTime: n.clock.GetTime, Keyring: keyring, Store: n.state, Peers: n.transport, Send: n.sendEnvelope, IgnoresStalls: n.IgnoresStalls, Registerer: n.registry, Logger: n.Logger,
 	}); err != nil {
 		return nil, err
 	}
@@ -247,7 +250,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	handler := api.NewHandler(api.Config{
 		Network: n.network, Self: n.self, Token: n.APIToken, Store: n.state, Submissions: n.submissions, Keyring: keyring,
 		PaymentSigner: paymentSigner, Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
-		Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
+		GetTime: n.clock.GetTime, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
 	})
 	return func(ctx context.Context) error { return api.Serve(ctx, listener, handler, n.APITLS) }, nil
 }

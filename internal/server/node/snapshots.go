@@ -1,22 +1,27 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/hostclock"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
 
 const snapshotDirectoryName = "snapshots"
 
 // Run runs a node until ctx ends, when it returns nil, or until an error that needs the operator.
 func Run(ctx context.Context, config Config) error {
+	nodeClock := clock.New(cmp.Or[clock.Host](config.Hooks.HostClock, hostclock.Host{}))
 	for {
 		network := protocol.NewNetwork(config.Genesis)
-		if err := runUntilRestart(ctx, config, network); !errors.Is(err, snapshot.ErrRestart) {
+		err := runUntilRestart(ctx, config, network, nodeClock)
+		if !errors.Is(err, snapshot.ErrRestart) && !errors.Is(err, clock.ErrStep) {
 			return err
 		}
 		if peerEpoch := network.GetPeerEpoch(); peerEpoch.Number > 0 {
@@ -34,6 +39,7 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 	n.snapshots, err = snapshot.Open(snapshot.Config{
 		Settings: n.History, Directory: n.getSnapshotDirectory(), Network: n.network, Self: n.self, Signer: consensusSigner,
 		State: n.state, Blocks: n.blocks, Peers: n.transport, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger,
+		GetTime: n.clock.GetTime, GetEarliestTime: n.clock.GetEarliestTime,
 	})
 	return err
 }

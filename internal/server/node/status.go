@@ -36,23 +36,24 @@ func (s *statusSnapshot) getAge(now time.Time) time.Duration {
 }
 
 func (n *node) publishStatus(now time.Time) {
-	status := n.core.GetStatus(now)
+	nodeTime := n.clock.GetTime()
+	status := n.core.GetStatus(nodeTime)
 	snapshot, previous := &statusSnapshot{takenAt: now, takenAtUnixMs: now.UnixMilli(), epoch: n.network.GetCurrentEpoch()}, n.status.Load()
 	if previous != nil && previous.epoch == snapshot.epoch {
 		snapshot.membershipProblems = previous.membershipProblems
 	} else if int(n.self) < len(snapshot.epoch.Members) {
 		snapshot.membershipProblems = listMembershipProblems(&snapshot.epoch.Members[n.self], &n.Keys)
 	}
-	if snapshot.resumedAt = now; previous != nil && previous.getAge(now) <= maxStatusAge {
-		// The same instant by the current wall clock, so that correcting a clock that was ahead ends the wait.
-		snapshot.resumedAt = now.Add(-now.Sub(previous.resumedAt))
+	snapshot.resumedAt = nodeTime
+	if previous != nil && previous.getAge(now) <= maxStatusAge {
+		snapshot.resumedAt = previous.resumedAt
 	}
 	// By a local clock that is behind, an old checkpoint would look recent.
-	clockOffset, _ := n.transport.GetClockOffset()
-	if status.State == consensus.StateReady && n.state.GetHead().Checkpoint.Slot <= n.network.GetSlotAt(snapshot.resumedAt.Add(max(0, clockOffset))) {
+	signerOffset, _ := n.clock.GetSignerOffset()
+	if status.State == consensus.StateReady && n.state.GetHead().Checkpoint.Slot <= n.network.GetSlotAt(snapshot.resumedAt.Add(max(0, signerOffset))) {
 		status.State, status.Reason = consensus.StateSyncing, "waiting for the first checkpoint since the process started or was paused"
 	}
-	snapshot.core, snapshot.report = status, n.buildReport(status, clockOffset)
+	snapshot.core, snapshot.report = status, n.buildReport(status, n.clock.GetWallClockOffset())
 	if status.State == consensus.StateReady { // A node that is behind may be in an epoch with replaced keys.
 		snapshot.report.Warnings = append(snapshot.report.Warnings, snapshot.membershipProblems...)
 	}
@@ -80,7 +81,7 @@ func (n *node) buildReport(status consensus.Status, clockOffset time.Duration) a
 		Peers:    client.PeerCounts{ConnectedCount: n.countReachable(peers), TotalCount: len(peers)},
 		Evidence: listEvidence(epoch, status),
 	}
-	observed := observations{isSigner: epoch.IsSigner(n.self), tipAge: time.Since(n.network.GetSlotTime(status.TipSlot))}
+	observed := observations{isSigner: epoch.IsSigner(n.self), tipAge: n.getSlotAge(status.TipSlot)}
 	observed.isRemoved = int(n.self) < len(epoch.Members) && epoch.Members[n.self].State == protocol.MemberRemoved
 	for _, signer := range epoch.Signers {
 		if observed.isSigner && !n.isReachable(signer) {

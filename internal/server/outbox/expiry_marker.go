@@ -44,9 +44,8 @@ func (s *Service) checkNeverExpiredLocked(key protocol.OperationKey) error {
 func (s *Service) canSendMarkersLocked() bool {
 	configuration, self := s.final.Configuration, s.config.Self
 	key := protocol.SelectSigner(s.config.PaymentSigner, configuration.GetMemberKeys(self).Payment).GetPublicKey()
-	clockOffset, _ := s.config.Peers.GetClockOffset()
 	return ledger.HasAuthority(configuration, self, key, protocol.KindExpiryMarker) &&
-		time.Since(s.config.Network.GetSlotTime(s.final.Checkpoint.Slot))+clockOffset <= maxMarkerCheckpointAge
+		s.config.GetTime().Sub(s.config.Network.GetSlotTime(s.final.Checkpoint.Slot)) <= maxMarkerCheckpointAge
 }
 
 // requireMarkerLocked reports whether the expiry of passed may be reported. If not, it queues or defers

@@ -48,6 +48,7 @@ func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {
 	keyring, err := memo.NewKeyring(network, 0, [][32]byte{protocoltest.GetSeed(0, "memo")})
 	requireError(t, nil, err)
 	f.config = Config{
+		GetTime:   time.Now,
 		Directory: "outbox", FS: f.fs, Network: network, PaymentSigner: protocoltest.GetSigner(0, "payment"), Keyring: keyring,
 		Store: f, Peers: f, Logger: slog.New(slog.DiscardHandler),
 	}
@@ -91,8 +92,6 @@ func (f *fixture) restartAfterPowerLoss() {
 func (f *fixture) GetRoundTripTime(protocol.MemberIndex) (time.Duration, bool) {
 	return time.Millisecond, true
 }
-
-func (f *fixture) GetClockOffset() (time.Duration, bool) { return 0, false }
 
 func (f *fixture) GetHead() statestore.Head {
 	f.storeMutex.Lock()

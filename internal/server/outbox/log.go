@@ -122,7 +122,7 @@ func (s *Service) runWriter() error {
 		case <-s.writeSignal:
 		}
 		group := s.openGroup // Only this goroutine replaces it.
-		s.syncSchedule.waitUntilDue(group, s.stopped)
+		s.syncSchedule.waitUntilDue(s.config.GetTime(), group, s.stopped)
 		startTime := time.Now()
 		s.mutex.Lock()
 		items := s.openItems

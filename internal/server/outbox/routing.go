@@ -6,9 +6,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// clockOffsetInterval is how often the router reads the clock offset.
-const clockOffsetInterval = time.Second
-
 type arrivedBlock struct {
 	block       *protocol.Block
 	arrivalTime time.Time
@@ -19,9 +16,7 @@ type arrivedBlock struct {
 func (s *Service) runRouter() error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var clockOffset time.Duration // The router runs on the peers' time, because they start the slots.
-	var offsetTime time.Time
-	handleBlock := func(arrived arrivedBlock) { s.router.HandleBlock(arrived.arrivalTime.Add(clockOffset), arrived.block) }
+	handleBlock := func(arrived arrivedBlock) { s.router.HandleBlock(arrived.arrivalTime, arrived.block) }
 	for {
 		select {
 		case <-s.stopped:
@@ -30,7 +25,7 @@ func (s *Service) runRouter() error {
 		case arrived := <-s.routerBlocks:
 			handleBlock(arrived)
 		case diffs := <-s.routerCommits:
-			s.router.HandleCommit(time.Now().Add(clockOffset), diffs)
+			s.router.HandleCommit(s.config.GetTime(), diffs)
 			s.metrics.routerStatistics.Store(new(s.router.GetStatistics()))
 		case items := <-s.routerWork:
 			for _, item := range items {
@@ -41,22 +36,17 @@ func (s *Service) runRouter() error {
 		for range len(s.routerBlocks) {
 			handleBlock(<-s.routerBlocks)
 		}
-		if now := time.Now(); now.Sub(offsetTime) >= clockOffsetInterval {
-			if measured, isKnown := s.config.Peers.GetClockOffset(); isKnown {
-				clockOffset, offsetTime = measured, now
-			}
-		}
-		envelopes := s.router.Advance(time.Now().Add(clockOffset))
+		envelopes := s.router.Advance(s.config.GetTime())
 		for _, envelope := range envelopes {
 			s.config.Send(envelope)
 		}
 		s.queueingDelay.Store(int64(s.router.GetQueueingDelay()))
-		s.syncSchedule.setSendDeadline(s.router.GetSendDeadline().Add(-clockOffset))
+		s.syncSchedule.setSendDeadline(s.router.GetSendDeadline())
 		if len(envelopes) > 0 {
 			s.metrics.routerStatistics.Store(new(s.router.GetStatistics()))
 		}
 		if deadline := s.router.GetDeadline(); !deadline.IsZero() {
-			timer.Reset(time.Until(deadline) - clockOffset)
+			timer.Reset(deadline.Sub(s.config.GetTime()))
 		}
 	}
 }

@@ -40,13 +40,6 @@ type Store interface {
 	HasChainBlock(protocol.Reference) bool
 }
 
-// PeerView is what the transport has measured. *transport.Transport implements it.
-type PeerView interface {
-	protocol.PeerView
-	// GetClockOffset returns the median of how far the peers' clocks are ahead of this node's.
-	GetClockOffset() (time.Duration, bool)
-}
-
 // Config connects a Service to a node.
 type Config struct {
 	Directory string
@@ -57,7 +50,7 @@ type Config struct {
 	PaymentSigner protocol.Signer
 	Keyring       *memo.Keyring
 	Store         Store
-	Peers         PeerView
+	Peers         protocol.PeerView
 	// Send must not block for long. The recipients may include Self.
 	Send func(protocol.Envelope)
 	// IgnoresStalls turns off the refusal on queueing delay, so that a partitioned node accepts
@@ -66,6 +59,8 @@ type Config struct {
 	IgnoresStalls bool
 	Registerer    prometheus.Registerer
 	Logger        *slog.Logger
+	// GetTime returns the node's time. Only that may be compared with ledger time.
+	GetTime func() time.Time
 }
 
 // Service is a node's outbox. Its methods are safe for concurrent use.
@@ -129,7 +124,7 @@ func Open(config Config) (*Service, error) {
 	}
 	s.router = submission.NewRouter(submission.RouterConfig{
 		Network: config.Network, Self: config.Self, PaymentSigner: config.PaymentSigner, Peers: config.Peers,
-	}, time.Now(), s.final.Checkpoint)
+	}, config.GetTime(), s.final.Checkpoint)
 	var err error
 	if s.expiries, err = openExpiryStore(config); err != nil {
 		return nil, err
@@ -190,7 +185,7 @@ func (s *Service) HandleBlock(block *protocol.Block) {
 	if uint64(block.Slot) > s.newestSlot.Load() {
 		s.newestSlot.Store(uint64(block.Slot))
 	}
-	offerEvent(s, s.routerBlocks, arrivedBlock{block, time.Now()})
+	offerEvent(s, s.routerBlocks, arrivedBlock{block, s.config.GetTime()})
 }
 
 // HandleTentativeChain reports the executed chain above the last commit, in ascending order. The

@@ -43,9 +43,9 @@ func (s *syncSchedule) recordSync(duration time.Duration) {
 }
 
 // waitUntilDue returns when group must be written, or when stopped closes.
-func (s *syncSchedule) waitUntilDue(group *writeGroup, stopped <-chan struct{}) {
+func (s *syncSchedule) waitUntilDue(now time.Time, group *writeGroup, stopped <-chan struct{}) {
 	dueTime := time.UnixMilli(s.sendDeadlineUnixMs.Load()).Add(-2 * (minSyncInterval + s.syncDuration))
-	timer := time.NewTimer(min(time.Until(dueTime), maxSyncDeferral))
+	timer := time.NewTimer(min(dueTime.Sub(now), maxSyncDeferral))
 	defer timer.Stop()
 	for !group.isRequested.Load() {
 		select {

@@ -31,7 +31,7 @@ func TestSyncIsDeferredUntilShortlyBeforeTheDeparture(t *testing.T) {
 			schedule.requestSync(newWriteGroup(0)) // The signal of an earlier group must not end the deferral.
 			defer time.AfterFunc(test.request, func() { schedule.requestSync(group) }).Stop()
 			defer time.AfterFunc(test.stop, func() { close(stopped) }).Stop()
-			schedule.waitUntilDue(group, stopped)
+			schedule.waitUntilDue(time.Now(), group, stopped)
 			if actual := time.Since(startTime); actual != test.expected {
 				t.Errorf("%s: expected a deferral of %s, actual %s", name, test.expected, actual)
 			}

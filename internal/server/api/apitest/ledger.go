@@ -77,13 +77,10 @@ func (l *Ledger) ReadBlock(hash protocol.Hash) (*protocol.Block, error) {
 	return block.(*protocol.Block), nil
 }
 
-// GetRoundTripTime implements outbox.PeerView.
+// GetRoundTripTime implements protocol.PeerView.
 func (l *Ledger) GetRoundTripTime(protocol.MemberIndex) (time.Duration, bool) {
 	return time.Millisecond, true
 }
-
-// GetClockOffset implements outbox.PeerView.
-func (l *Ledger) GetClockOffset() (time.Duration, bool) { return 0, true }
 
 func (l *Ledger) receiveBatches(envelope protocol.Envelope) {
 	l.queueMutex.Lock()

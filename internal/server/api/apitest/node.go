@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,6 +51,7 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	l.checkError(err)
 	l.t.Cleanup(func() { l.checkError(node.store.Close()) })
 	node.submissions, err = outbox.Open(outbox.Config{
+		GetTime:   time.Now,
 		Directory: l.t.TempDir(), FS: vfs.Default, Network: l.network, Self: member, PaymentSigner: paymentSigner, Keyring: keyring,
 		Store: node.store, Peers: l, Send: l.receiveBatches, Registerer: registry, Logger: logger,
 	})
@@ -58,6 +60,7 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	l.checkError(err)
 	node.Endpoint = client.Endpoint{URL: "http://" + listener.Addr().String(), Token: "token-of-" + node.Member}
 	node.Handler = api.NewHandler(api.Config{
+		GetTime: time.Now,
 		Network: l.network, Self: member, Token: node.Token, Store: node.store, Submissions: node.submissions, Keyring: keyring,
 		PaymentSigner: paymentSigner, Node: node, Gatherer: registry, Registerer: registry, Logger: logger,
 	})

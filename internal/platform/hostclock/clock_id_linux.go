@@ -1,0 +1,5 @@
+package hostclock
+
+import "golang.org/x/sys/unix"
+
+const elapsedClockID = unix.CLOCK_BOOTTIME

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package hostclock
+
+import "golang.org/x/sys/unix"
+
+const elapsedClockID = unix.CLOCK_MONOTONIC
