@@ -58,6 +58,9 @@ func (m *Machine) addPeerCertificates(certificates []*protocol.Certificate) {
 }
 
 func (m *Machine) addCertificate(certificate *protocol.Certificate, source certificateSource) {
+	if certificate.View.Epoch > m.epoch.Number {
+		return // The machine cannot store it, and its output would make the vote filter drop the votes for it.
+	}
 	if certificate.Kind.HasCheckpoint() && m.announced.addStatement(certificate.Statement) {
 		m.output.Certificates = append(m.output.Certificates, certificate)
 	}

@@ -1,6 +1,7 @@
 // Package votefilter avoids signature checks for votes and certificates that can no longer matter.
 //
-// Only verified certificates enter a Filter, so an invalid message never suppresses a valid one.
+// Only verified certificates enter a Filter, so an invalid message never suppresses a valid one. Only
+// those that the finality machine has output make votes obsolete, because it may ignore a verified message.
 package votefilter
 
 import (
@@ -34,7 +35,9 @@ type Filter struct {
 	mutex        sync.RWMutex
 	certificates map[protocol.Statement]*protocol.Certificate
 	arrivalOrder []protocol.Statement
-	// finalView and highestView are those of the highest finalization and of the highest certificate.
+	// isHeld marks the cached certificates that the machine has output.
+	isHeld map[protocol.Statement]bool
+	// finalView is that of the machine's highest finalization, and highestView that of any certificate.
 	finalView, highestView protocol.View
 
 	droppedVoteCount, reusedCertificateCount, verifiedCertificateCount atomic.Uint64
@@ -42,11 +45,10 @@ type Filter struct {
 
 // New returns an empty filter.
 func New(network *protocol.Network, verifier Verifier) *Filter {
-	return &Filter{network: network, verifier: verifier, certificates: map[protocol.Statement]*protocol.Certificate{}}
+	return &Filter{network: network, verifier: verifier, certificates: map[protocol.Statement]*protocol.Certificate{}, isHeld: map[protocol.Statement]bool{}}
 }
 
-// AddCertificates records trusted certificates. Pass it every finality.Output.Certificates, so that it
-// knows those that the node assembled itself.
+// AddCertificates records certificates that the machine holds. Pass it every finality.Output.Certificates.
 func (f *Filter) AddCertificates(certificates ...*protocol.Certificate) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -54,19 +56,25 @@ func (f *Filter) AddCertificates(certificates ...*protocol.Certificate) {
 		if certificate.Kind == protocol.VoteFinalize && certificate.View.Compare(f.finalView) > 0 {
 			f.finalView = certificate.View
 		}
-		if certificate.Kind != protocol.VoteTieBreak && certificate.View.Compare(f.highestView) > 0 {
-			f.highestView = certificate.View
-		}
-		if f.certificates[certificate.Statement] != nil {
-			continue
-		}
-		if len(f.arrivalOrder) == maxCachedCertificateCount {
-			delete(f.certificates, f.arrivalOrder[0])
-			f.arrivalOrder = f.arrivalOrder[1:]
-		}
-		f.certificates[certificate.Statement] = certificate
-		f.arrivalOrder = append(f.arrivalOrder, certificate.Statement)
+		f.cacheCertificateLocked(certificate)
+		f.isHeld[certificate.Statement] = true
 	}
+}
+
+func (f *Filter) cacheCertificateLocked(certificate *protocol.Certificate) {
+	if certificate.Kind != protocol.VoteTieBreak && certificate.View.Compare(f.highestView) > 0 {
+		f.highestView = certificate.View
+	}
+	if f.certificates[certificate.Statement] != nil {
+		return
+	}
+	if len(f.arrivalOrder) == maxCachedCertificateCount {
+		delete(f.certificates, f.arrivalOrder[0])
+		delete(f.isHeld, f.arrivalOrder[0])
+		f.arrivalOrder = f.arrivalOrder[1:]
+	}
+	f.certificates[certificate.Statement] = certificate
+	f.arrivalOrder = append(f.arrivalOrder, certificate.Statement)
 }
 
 func (f *Filter) getHighestView() protocol.View {
@@ -173,7 +181,9 @@ func (f *Filter) verifyCertificate(certificate *protocol.Certificate) (*protocol
 	if err := f.verifySignatures([]protocol.Signed{certificate})[0]; err != nil {
 		return nil, err
 	}
-	f.AddCertificates(certificate)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.cacheCertificateLocked(certificate)
 	return certificate, nil
 }
 
