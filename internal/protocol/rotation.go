@@ -55,3 +55,15 @@ func (n *Network) GetPeerEpoch() *Epoch {
 	}
 	return current
 }
+
+// IsConsensusKeyRetired reports whether member has been removed, or has replaced the consensus key that it had
+// in an earlier epoch. A signature by a retired key says nothing about the member.
+func (n *Network) IsConsensusKeyRetired(epochNumber uint32, member MemberIndex) bool {
+	epochs := *n.epochs.Load()
+	current := epochs[len(epochs)-1]
+	if epochNumber >= current.Number || int(member) >= len(current.Members) {
+		return false
+	}
+	return current.Members[member].State == MemberRemoved ||
+		current.Members[member].Keys.Consensus != epochs[epochNumber].GetMemberKeys(member).Consensus
+}

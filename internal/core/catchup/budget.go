@@ -34,7 +34,15 @@ func (b *memberBudget) forceSpend(now time.Time, member protocol.MemberIndex, un
 	if refilledAt.Before(now) {
 		refilledAt = now
 	}
-	b.refilledAt[member] = refilledAt.Add(time.Duration(units) * time.Second / time.Duration(b.unitsPerSecond))
+	b.refilledAt[member] = refilledAt.Add(b.getRefillTime(units))
+}
+
+func (b *memberBudget) refundUnits(member protocol.MemberIndex, units int) {
+	b.refilledAt[member] = b.refilledAt[member].Add(-b.getRefillTime(units))
+}
+
+func (b *memberBudget) getRefillTime(units int) time.Duration {
+	return time.Duration(units) * time.Second / time.Duration(b.unitsPerSecond)
 }
 
 // fairBudget is a rate that all members share. Each also has a small claim on a second shared rate, so

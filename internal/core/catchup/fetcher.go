@@ -77,7 +77,9 @@ type pendingBlock struct {
 	request     request
 	poll        regionalPoll
 	visitedPass uint64
-	neededAt    time.Time // When a root last reached it.
+	// deferredVisit is the last walk that reached it with a full probe window.
+	deferredVisit visitKey
+	neededAt      time.Time // When a root last reached it.
 }
 
 // root is a reason to fetch a block and its past.
@@ -107,6 +109,7 @@ type Fetcher struct {
 
 	// isHistoryOnly suspends everything but history while the node is far behind.
 	isHistoryOnly bool
+	epochNumber   uint32        // The lowest epoch whose end is not final.
 	highestSlot   protocol.Slot // Of an accepted block.
 
 	passNumber        uint64
@@ -191,9 +194,9 @@ func (f *Fetcher) admitHeader(now time.Time, from protocol.MemberIndex, header *
 	case entry == nil && f.Host.HasBlock(header.Hash):
 		return nil
 	}
-	isEquivocation := f.slots.checkEquivocation(now, header)
-	isAdmitted := entry != nil && (entry.isCertifiedAncestor || f.admitDependency(now, entry.chargedPeer, header, isEquivocation))
-	if entry == nil && !f.isHistoryOnly && len(f.pending) < maxPendingCount && f.isLive(now, header) && !f.IsEquivocator(now, header.Producer) {
+	f.recordEvidence(now, header)
+	isAdmitted := entry != nil && (entry.isCertifiedAncestor || f.admitDependency(now, entry.chargedPeer, header))
+	if entry == nil && !f.isHistoryOnly && len(f.pending) < maxPendingCount && f.mayBeRoot(now, header) {
 		entry, isAdmitted = f.addEntry(now, header.Hash), true
 		entry.chargedPeer, entry.sources = header.Producer, []protocol.MemberIndex{from}
 		f.addMemberRoot(now, header.Producer, entry)
@@ -213,11 +216,21 @@ func (f *Fetcher) admitHeader(now time.Time, from protocol.MemberIndex, header *
 	return entry
 }
 
+// mayBeRoot reports whether a block is fetched on its producer's word. Any other is accepted only as a dependency.
+func (f *Fetcher) mayBeRoot(now time.Time, header *protocol.Header) bool {
+	return f.isLive(now, header) && !f.IsEquivocator(now, header.Producer) && !f.hasRetiredKey(header)
+}
+
+// IsBackfill reports whether a block is too far from the present for broadcast to deliver it.
+func (f *Fetcher) IsBackfill(now time.Time, header *protocol.Header) bool {
+	return !f.isLive(now, header)
+}
+
 // admitDependency applies the limits on what a charged peer's blocks can import. A refusal is not final: the
 // block is requested again, and may have another charged peer by then.
-func (f *Fetcher) admitDependency(now time.Time, chargedPeer protocol.MemberIndex, header *protocol.Header, isEquivocation bool) bool {
+func (f *Fetcher) admitDependency(now time.Time, chargedPeer protocol.MemberIndex, header *protocol.Header) bool {
 	return header.Slot <= f.Network.GetSlotAt(now.Add(recentBlockAge)) && f.unresolvedCounts[chargedPeer] < maxUnresolvedCount &&
-		(!isEquivocation || f.slots.equivocationBudget.trySpend(now, chargedPeer, 1))
+		(!f.IsEquivocation(header) || f.slots.tryChargeImport(now, chargedPeer, header))
 }
 
 // isLive reports whether a block is near the present, by the DAG if the local clock is ahead of it.
@@ -239,7 +252,7 @@ func (f *Fetcher) addEntry(now time.Time, hash protocol.Hash) *pendingBlock {
 func (f *Fetcher) setHeader(now time.Time, entry *pendingBlock, header *protocol.Header) {
 	entry.header, entry.referenceSlot = header, header.Slot
 	entry.isInvalid = entry.isInvalid || header.Slot < f.slots.retentionSlot
-	f.slots.checkEquivocation(now, header)
+	f.recordEvidence(now, header)
 	f.slots.registerHeader(header)
 }
 

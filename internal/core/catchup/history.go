@@ -90,9 +90,9 @@ func (f *Fetcher) handleHistory(now time.Time, from protocol.MemberIndex, segmen
 }
 
 // isSegmentComplete checks that the headers are in the certified block's past, and that they connect
-// it to the blocks that are held or queued.
+// it to the blocks that are held or queued. The keys of an ended epoch certify nothing.
 func (f *Fetcher) isSegmentComplete(segment Segment) bool {
-	if segment.Certificate.Kind != protocol.VoteFinalize {
+	if segment.Certificate.Kind != protocol.VoteFinalize || segment.Certificate.View.Epoch < f.epochNumber {
 		return false
 	}
 	isNeeded := map[protocol.Hash]bool{segment.Certificate.Checkpoint.Block: true}
@@ -149,6 +149,10 @@ func (f *Fetcher) SetFinalSlot(now time.Time, slot protocol.Slot) {
 // Another peer then supplies the finalizations in between.
 func (f *Fetcher) ResetHistory() {
 	f.statistics.RejectedHistoryCount++
-	f.history.segments, f.history.admittedCount = nil, 0
-	clear(f.history.isQueued)
+	f.history.dropSegments()
+}
+
+func (h *history) dropSegments() {
+	h.segments, h.admittedCount = nil, 0
+	clear(h.isQueued)
 }

@@ -32,6 +32,10 @@ type peerState struct {
 	missCount int
 	// deliveredAt is when it last sent the body of a pending block.
 	deliveredAt time.Time
+	// backfilledAt is when a block that it cites last got a share of a backfill budget.
+	backfilledAt time.Time
+	// overduePass is the last pass that found an overdue unknown block below one of its roots.
+	overduePass uint64
 }
 
 // peerSelector chooses whom to ask.

@@ -116,10 +116,19 @@ func (f *Fetcher) orderRootMembers() []protocol.MemberIndex {
 }
 
 func (f *Fetcher) visitPast(current *pass, start root, chargedPeer protocol.MemberIndex) {
+	probeCount := 0
 	for stack := []*pendingBlock{start.block}; len(stack) > 0; {
 		entry := stack[len(stack)-1]
 		if stack = stack[:len(stack)-1]; entry == nil || entry.visitedPass == f.passNumber {
 			continue
+		}
+		if entry.header == nil && !entry.isCertifiedAncestor {
+			if probeCount >= f.getProbeWindow(chargedPeer) {
+				f.deferProbe(current.now, entry, chargedPeer)
+				continue
+			}
+			probeCount++
+			f.recordProbe(current.now, start, chargedPeer)
 		}
 		entry.visitedPass, entry.neededAt, entry.chargedPeer = f.passNumber, current.now, chargedPeer
 		if entry != start.block || entry.header == nil || entry.isCertifiedAncestor {
@@ -197,6 +206,7 @@ func (f *Fetcher) isRequestDue(now time.Time, state *request) bool {
 }
 
 // requestBulk spreads old bodies over the nearest peers, certified ones first and then oldest first.
+// The charged peers take turns, or one could keep a producer's backfill budget from the blocks that others cite.
 func (f *Fetcher) requestBulk(current *pass) {
 	if len(current.bulk) == 0 {
 		return
@@ -208,7 +218,7 @@ func (f *Fetcher) requestBulk(current *pass) {
 			}
 			return 1
 		}
-		return compareSlots(a, b)
+		return cmp.Or(f.getBackfillTurn(a).Compare(f.getBackfillTurn(b)), compareSlots(a, b))
 	})
 	peers := f.peers.listBulkPeers(current.now)
 	for _, entry := range current.bulk {
@@ -246,6 +256,13 @@ func (f *Fetcher) requestBulk(current *pass) {
 	}
 }
 
+func (f *Fetcher) getBackfillTurn(entry *pendingBlock) time.Time {
+	if entry.isCertifiedAncestor {
+		return time.Time{}
+	}
+	return f.peers.getState(entry.chargedPeer).backfilledAt
+}
+
 // trySpendBackfill reports whether entry may be downloaded. It charges the producer once per block, or
 // peers that never respond would use up the budget for a branch that honest blocks wait for.
 func (f *Fetcher) trySpendBackfill(now time.Time, entry *pendingBlock) bool {
@@ -258,6 +275,9 @@ func (f *Fetcher) trySpendBackfill(now time.Time, entry *pendingBlock) bool {
 	}
 	budgetBytes := max(sizeBytes, minBulkCostBytes) * len(f.Network.GetCurrentEpoch().Producers) / backfillProducerCount
 	entry.isBudgeted = f.backfillBudget.trySpend(now, entry.header.Producer, budgetBytes)
+	if entry.isBudgeted {
+		f.peers.getState(entry.chargedPeer).backfilledAt = now
+	}
 	return entry.isBudgeted
 }
 
@@ -335,6 +355,7 @@ func (f *Fetcher) discardUnneeded(now time.Time) {
 func (f *Fetcher) discardPendingBlock(entry *pendingBlock) {
 	for queue := []*pendingBlock{entry}; len(queue) > 0; queue = queue[1:] {
 		if entry = queue[0]; f.pending[entry.hash] == entry {
+			f.completeRequest(&entry.request)
 			delete(f.pending, entry.hash)
 			queue = append(queue, entry.waiters...)
 		}

@@ -17,33 +17,35 @@ const (
 )
 
 type anchorEntry struct {
-	anchor protocol.Anchor
 	// lastUsedSlot is the highest slot that cites it. A stall keeps an old anchor in use.
 	lastUsedSlot protocol.Slot
+	// isForgeable means that its only known certificate may be the work of retired keys.
+	isForgeable bool
 }
 
 // anchorRegistry holds the anchors that are known to be notarized, from a certificate or because an
 // accepted block cites them.
 type anchorRegistry struct {
-	entries map[protocol.View]anchorEntry
+	entries map[protocol.Anchor]anchorEntry
 	// unheld lists the certificates above the node's anchor, in ascending view order.
 	unheld []*protocol.Certificate
 }
 
 // addAnchor reports whether anchor is new.
 func (r *anchorRegistry) addAnchor(anchor protocol.Anchor, usedSlot protocol.Slot) bool {
-	entry, isKnown := r.entries[anchor.View]
-	r.entries[anchor.View] = anchorEntry{anchor, max(entry.lastUsedSlot, usedSlot)}
+	entry, isKnown := r.entries[anchor]
+	entry.lastUsedSlot = max(entry.lastUsedSlot, usedSlot)
+	r.entries[anchor] = entry
 	return !isKnown
 }
 
 func (r *anchorRegistry) hasAnchor(anchor protocol.Anchor) bool {
-	entry, isKnown := r.entries[anchor.View]
-	return isKnown && entry.anchor == anchor
+	_, isKnown := r.entries[anchor]
+	return isKnown
 }
 
 func (r *anchorRegistry) pruneAnchors(retentionSlot protocol.Slot) {
-	maps.DeleteFunc(r.entries, func(_ protocol.View, entry anchorEntry) bool { return entry.lastUsedSlot < retentionSlot })
+	maps.DeleteFunc(r.entries, func(_ protocol.Anchor, entry anchorEntry) bool { return entry.lastUsedSlot < retentionSlot })
 }
 
 // getEpochAnchor returns view 0 of the epoch that follows finalization.
@@ -53,13 +55,27 @@ func getEpochAnchor(finalization *protocol.Certificate) protocol.Anchor {
 	return anchor
 }
 
-// handleCertificate takes a notarization, or a finalization, which implies one.
-func (c *Core) handleCertificate(now time.Time, certificate *protocol.Certificate) {
+// registerCertificate makes the anchor of a genuine certificate known, and stores the certificate for peers.
+func (c *Core) registerCertificate(now time.Time, certificate *protocol.Certificate) {
 	anchor := certificate.GetAnchor()
-	if c.anchors.addAnchor(anchor, max(anchor.Slot, c.network.GetSlotAt(now))) {
+	if c.anchors.entries[anchor].isForgeable {
+		delete(c.anchors.entries, anchor)
+	}
+	isNew := c.anchors.addAnchor(anchor, max(anchor.Slot, c.network.GetSlotAt(now)))
+	if isNew {
 		c.config.Blocks.AddCertificate(certificate)
 		c.fetcher.RetryBlocked(now)
 	}
+}
+
+// handleCertificate takes a notarization, or a finalization, which implies one.
+func (c *Core) handleCertificate(now time.Time, certificate *protocol.Certificate) {
+	if c.hasEpochEnded(certificate.View.Epoch) {
+		c.handleEndedEpochCertificate(now, certificate)
+		return
+	}
+	c.registerCertificate(now, certificate)
+	anchor := certificate.GetAnchor()
 	if certificate.Kind == protocol.VoteFinalize {
 		c.addFinalization(now, certificate)
 	}

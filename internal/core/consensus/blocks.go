@@ -40,6 +40,7 @@ func (c *Core) acceptBlock(now time.Time, header *protocol.Header) error {
 	c.config.Blocks.AddRecord(header, block.AppendRecord(nil))
 	c.registerHeader(header)
 	c.chain.addBlock(now, block)
+	c.recordIfContested(now, header, block)
 	c.statistics.AcceptedBlockCount++
 	if now.Sub(c.network.GetSlotTime(header.Slot)) < reportedBlockAge {
 		body, err := c.config.Blocks.ReadBlock(header.Hash)

@@ -141,6 +141,8 @@ type Core struct {
 	progress   finalityProgress
 	tentative  tentativeState
 	production productionState
+	// contested has the accepted blocks that other nodes may refuse, until they are final or abandoned.
+	contested map[*dag.Block]contestReason
 
 	statistics Statistics
 	output     Output
@@ -173,7 +175,8 @@ func (c *Core) handleMessage(now time.Time, from protocol.MemberIndex, verified 
 		if response, isAnchor := message.(*catchup.AnchorResponse); !isAnchor {
 			c.fetcher.HandleMessage(now, from, verified)
 		} else if response.Kind.HasCheckpoint() {
-			c.voting.AddCertificate(now, response.Certificate)
+			// A forwarder must pass a recent certificate on, in whichever message it first arrives.
+			c.voting.HandleMessage(now, from, protocol.AssumeVerified(finality.NewCertificateMessage(response.Certificate)))
 			c.handleCertificate(now, response.Certificate)
 		}
 	}

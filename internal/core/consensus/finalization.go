@@ -164,6 +164,10 @@ func (c *Core) finalizeBlock(now time.Time, certificate *protocol.Certificate, b
 	c.chain.setFinal(block)
 	c.dag.SetFinal(block)
 	c.pruneBelowSlot(c.dag.GetRetentionSlot(block.Slot))
+	c.settleContestedBlocks()
+	if summary.Checkpoint.EndsEpoch() {
+		c.dropEndedEpoch(certificate)
+	}
 	c.fetcher.SetFinalSlot(now, block.Slot)
 }
 

@@ -65,7 +65,7 @@ func (c *Core) produceIfDue(now time.Time) {
 
 func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) {
 	isThrottled := c.isStalled(now) && !c.config.IgnoresStalls
-	best := c.findBestParent(slot)
+	best, quota := c.findBestParent(now, epoch, slot)
 	if best == nil || c.chain.isUncertified || c.mayHaveSigned(slot) || c.progress.isFarBehind || (isThrottled && slot%stalledSlotStride != 0) {
 		return
 	}
@@ -76,7 +76,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 			SizeBytes: parameters.MaxBlockBytes, OperationCount: parameters.MaxBlockOperations, SignatureCount: parameters.MaxBlockSignatures,
 		})
 	}
-	parents := c.dag.SelectParents(best, c.chain.anchor, slot, func(tip *dag.Block) bool { return c.fetcher.IsEquivocator(now, tip.Producer) })
+	parents := c.dag.SelectParentsWithin(quota, best, c.chain.anchor, slot, func(tip *dag.Block) bool { return c.fetcher.IsEquivocator(now, tip.Producer) })
 	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
 	if epoch.IsVersion2() {
 		header.PreferredStride = 1
@@ -102,15 +102,4 @@ func (c *Core) selectSigner(epoch *protocol.Epoch) protocol.Signer {
 		return signer
 	}
 	return nil
-}
-
-// findBestParent returns the best descendant of the anchor that a block of slot may cite, or nil.
-func (c *Core) findBestParent(slot protocol.Slot) (best *dag.Block) {
-	for _, block := range c.chain.descendants {
-		isUsable := block.Slot < slot && block.Anchor.View.Compare(c.chain.anchor.View) <= 0
-		if isUsable && (best == nil || dag.CompareScore(block, best) > 0) {
-			best = block
-		}
-	}
-	return best
 }

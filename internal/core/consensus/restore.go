@@ -52,12 +52,13 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 		return nil, err
 	}
 	c := &Core{
-		config:   config,
-		network:  network,
-		dag:      dag.New(NewDAGConfig(network)),
-		executor: ledger.NewExecutor(network, config.State, stored.Head),
-		queue:    submission.NewQueue(network, config.Self),
-		anchors:  anchorRegistry{entries: map[protocol.View]anchorEntry{}},
+		config:    config,
+		network:   network,
+		dag:       dag.New(NewDAGConfig(network)),
+		executor:  ledger.NewExecutor(network, config.State, stored.Head),
+		queue:     submission.NewQueue(network, config.Self),
+		anchors:   anchorRegistry{entries: map[protocol.Anchor]anchorEntry{}},
+		contested: map[*dag.Block]contestReason{},
 		progress: finalityProgress{
 			finalSummary: stored.Head, committed: stored.Head, finalizedAt: now, nextPollAt: now,
 			startSlot: max(network.GetSlotAt(now), stored.Head.Checkpoint.Slot), // The clock may be behind.
@@ -65,7 +66,7 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 		production: newProductionState(network, now, stored),
 	}
 	c.fetcher = catchup.NewFetcher(catchup.Config{Network: network, Self: config.Self, Peers: config.Peers, Host: fetcherHost{c}})
-	final, err := c.restoreDAG(stored.Head.Checkpoint)
+	final, err := c.restoreDAG(now, stored.Head.Checkpoint)
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +76,8 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 	}
 	c.restoreAnchors(final, stored)
 	c.chain.isUncertified = isUncertified
+	c.settleContestedBlocks()
+	c.fetcher.EnterEpoch(stored.Head.Configuration.Number)
 	c.fetcher.SetFinalSlot(now, final.Slot)
 
 	votingConfig := finality.Config{Network: network, Self: config.Self, Signer: config.Signer, Chain: votingChain{c}, Peers: config.Peers, Nonce: config.Nonce}
@@ -86,13 +89,16 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 	return c, err
 }
 
-func (c *Core) restoreDAG(head protocol.Checkpoint) (*dag.Block, error) {
+func (c *Core) restoreDAG(now time.Time, head protocol.Checkpoint) (*dag.Block, error) {
 	retentionSlot := c.dag.GetRetentionSlot(head.Slot)
 	c.fetcher.SetRetentionSlot(retentionSlot)
 	err := c.config.Blocks.ScanRecords(retentionSlot, func(header *protocol.Header, record []byte) error {
 		c.registerHeader(header)
 		c.fetcher.RegisterBlock(header)
-		_, err := c.dag.Restore(header, record)
+		block, err := c.dag.Restore(header, record)
+		if err == nil {
+			c.recordIfContested(now, header, block)
+		}
 		return err
 	})
 	if err != nil {

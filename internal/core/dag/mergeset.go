@@ -73,12 +73,17 @@ func (builder *mergesetBuilder) addWithPast(block *Block, limit Totals) error {
 		}
 	}
 	if err != nil {
-		for _, member := range builder.members[memberCount:] {
-			member.traversalID = 0
-		}
-		builder.members, builder.totals = builder.members[:memberCount], totals
+		builder.truncateMembers(memberCount, totals)
 	}
 	return err
+}
+
+// truncateMembers keeps the first memberCount members, whose sum is totals.
+func (builder *mergesetBuilder) truncateMembers(memberCount int, totals Totals) {
+	for _, member := range builder.members[memberCount:] {
+		member.traversalID = 0
+	}
+	builder.members, builder.totals = builder.members[:memberCount], totals
 }
 
 func (builder *mergesetBuilder) addMember(block *Block, limit Totals) error {

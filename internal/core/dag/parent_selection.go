@@ -56,6 +56,7 @@ func (h *candidateHeap) Pop() any {
 type parentSelector struct {
 	*mergesetBuilder
 	isExcluded  func(*Block) bool
+	quota       Quota  // What the merged blocks have left of it.
 	anchorBlock *Block // Nil if every parent may count as having the anchor on its chain.
 	maxParents  int
 	limit       Totals
@@ -75,10 +76,16 @@ type parentSelector struct {
 // or over the mergeset limits come last and are merged from below, in slices within the slice limits, or one block.
 // A block for which isExcluded (optional) returns true is never an additional parent, but a descendant may merge it.
 func (dag *DAG) SelectParents(best *Block, anchor protocol.Anchor, slot protocol.Slot, isExcluded func(*Block) bool) []protocol.Hash {
+	return dag.SelectParentsWithin(Quota{}, best, anchor, slot, isExcluded)
+}
+
+// SelectParentsWithin is SelectParents for a mergeset that stays within quota.
+func (dag *DAG) SelectParentsWithin(quota Quota, best *Block, anchor protocol.Anchor, slot protocol.Slot, isExcluded func(*Block) bool) []protocol.Hash {
 	parameters := dag.config.GetParameters(anchor.View.Epoch)
 	selector := parentSelector{
 		mergesetBuilder: dag.newMergesetBuilder(best, anchor, slot),
 		isExcluded:      isExcluded,
+		quota:           quota,
 		maxParents:      parameters.MaxParents,
 		limit:           getMergesetLimit(parameters),
 	}
@@ -218,9 +225,16 @@ func (selector *parentSelector) addParent(block *Block, limit Totals) error {
 	if !selector.hasParentCapacity() && !slices.ContainsFunc(selector.otherParents, block.HasInPast) {
 		return errParentLimit
 	}
+	memberCount, totals := len(selector.members), selector.totals
 	if err := selector.addWithPast(block, limit); err != nil {
 		return err
 	}
+	quota, isWithinQuota := selector.quota.SubtractCosts(selector.members[memberCount:])
+	if !isWithinQuota {
+		selector.truncateMembers(memberCount, totals)
+		return errQuota
+	}
+	selector.quota = quota
 	selector.otherParents = append(slices.DeleteFunc(selector.otherParents, block.HasInPast), block)
 	return nil
 }

@@ -165,6 +165,7 @@ func (m *Machine) checkOwnSignature(certificate *protocol.Certificate) {
 // handleMissingVote reacts to proof that the log has lost an own vote, and therefore maybe others.
 func (m *Machine) handleMissingVote(vote protocol.Vote) {
 	switch {
+	case m.config.Network.IsConsensusKeyRetired(vote.View.Epoch, m.config.Self): // Anyone may have signed it.
 	case m.log.trust == trustRecovering:
 	case m.log.trust == trustOverridden || vote.View.Compare(m.log.adoptionEndView) < 0:
 		if !m.log.hasConflict(vote.Statement) {

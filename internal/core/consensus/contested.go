@@ -1,0 +1,93 @@
+package consensus
+
+import (
+	"maps"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A producer imports blocks on the budgets of many peers, but the other nodes import its block on its budget
+// alone. So a block is contested if another node may have to charge a budget for it, and an own block adds
+// at most maxCitedContestedCount of them, with the bytes of one full block, to the past of its anchor. The
+// excess is left for a later block (journal/asymmetric-state.md).
+const maxCitedContestedCount = 16
+
+// contestReason says why another honest node may refuse a block that this one has accepted.
+type contestReason uint8
+
+const (
+	reasonEquivocation contestReason = iota + 1
+	// reasonBackfill applies while the producer is a known equivocator: other nodes may have received
+	// other blocks for any of its past slots.
+	reasonBackfill
+	// reasonForgeableAnchor means that no honest node may be able to serve the anchor's certificate.
+	reasonForgeableAnchor
+)
+
+func (c *Core) recordIfContested(now time.Time, header *protocol.Header, block *dag.Block) {
+	switch {
+	case c.anchors.entries[header.Anchor].isForgeable:
+		c.contested[block] = reasonForgeableAnchor
+	case c.fetcher.IsEquivocation(header):
+		c.contested[block] = reasonEquivocation
+	case c.fetcher.IsBackfill(now, header):
+		c.contested[block] = reasonBackfill
+	}
+}
+
+// settleContestedBlocks forgets the contested blocks that are final or abandoned, and refunds the import of
+// the final ones. An honest peer thus pays only for its unfinalized citations, which are limited.
+func (c *Core) settleContestedBlocks() {
+	for block := range c.contested {
+		if block == c.chain.final || c.chain.final.HasInPast(block) {
+			c.fetcher.RefundImport(block.Hash)
+			delete(c.contested, block)
+		}
+	}
+	maps.DeleteFunc(c.contested, func(block *dag.Block, _ contestReason) bool {
+		return c.dag.GetBlock(block.Hash) == nil || c.dag.IsAbandoned(block)
+	})
+}
+
+// newCitationQuota returns the quota of an own block whose selected parent is the anchor block.
+func (c *Core) newCitationQuota(now time.Time, epoch *protocol.Epoch) dag.Quota {
+	return dag.Quota{
+		Limit: dag.Totals{Blocks: maxCitedContestedCount, Bytes: uint64(epoch.Parameters.MaxBlockBytes)},
+		GetCost: func(block *dag.Block) dag.Totals {
+			reason := c.contested[block]
+			if reason == reasonForgeableAnchor {
+				return dag.Totals{Blocks: maxCitedContestedCount + 1}
+			}
+			if reason == reasonEquivocation || (reason == reasonBackfill && c.mayEquivocate(now, block)) {
+				return dag.Totals{Blocks: 1, Bytes: uint64(block.BodySizeBytes)}
+			}
+			return dag.Totals{}
+		},
+	}
+}
+
+func (c *Core) mayEquivocate(now time.Time, block *dag.Block) bool {
+	return c.fetcher.IsEquivocator(now, block.Producer) || c.network.IsConsensusKeyRetired(block.Anchor.View.Epoch, block.Producer)
+}
+
+// findBestParent returns the best descendant of the anchor that a block of slot may cite, or nil, and the
+// quota that it leaves for the other parents.
+func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) (best *dag.Block, _ dag.Quota) {
+	quotas := map[*dag.Block]dag.Quota{c.chain.anchorBlock: c.newCitationQuota(now, epoch)}
+	for _, block := range c.chain.descendants[1:] { // Each follows its selected parent.
+		if parentQuota, isCitable := quotas[block.SelectedParent]; isCitable {
+			if quota, isWithinQuota := parentQuota.SubtractCosts(block.GetMergeset(), []*dag.Block{block}); isWithinQuota {
+				quotas[block] = quota
+			}
+		}
+	}
+	for block := range quotas {
+		isUsable := block.Slot < slot && block.Anchor.View.Compare(c.chain.anchor.View) <= 0
+		if isUsable && (best == nil || dag.CompareScore(block, best) > 0) {
+			best = block
+		}
+	}
+	return best, quotas[best]
+}
