@@ -231,6 +231,17 @@ func TestRemovedMemberBalanceIsRedeemable(t *testing.T) {
 	}
 }
 
+func TestSuspendedMemberBalanceIsNotRedeemable(t *testing.T) {
+	chain := newChain(t)
+	chain.CommitOperations(append(newVotes(1, governance.Change{Suspend: []string{"member-004"}}), newIssuance(2, 1, 5))...)
+	diff := chain.CommitOperations(editOperation(newIssuance(3, 4, 5), func(o *protocol.Operation) { o.Kind = protocol.KindRedeem }))
+	if actual := diff.Configuration.Members[4].State; actual != protocol.MemberSuspended {
+		t.Fatalf("member 4 is %q, expected it to be suspended", actual)
+	}
+	assertOutcomes(t, diff, protocol.OutcomeInvalidOperation)
+	assertBalance(t, chain, 4, "usd", openingBalance)
+}
+
 func TestUnsupportedVersionStopsExecution(t *testing.T) {
 	chain := newChain(t)
 	head := chain.CommitOperations(newVotes(1, governance.Change{ProtocolVersion: protocol.LatestVersion + 1})...).Checkpoint
