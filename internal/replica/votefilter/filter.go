@@ -145,7 +145,7 @@ func (f *Filter) dropObsoleteVotes(message *finality.VoteMessage) *finality.Vote
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
 	isObsolete := func(vote protocol.Vote) bool {
-		return vote.View.Compare(f.finalView) <= 0 || f.certificates[vote.Statement] != nil
+		return vote.View.Compare(f.finalView) <= 0 || f.isHeld[vote.Statement]
 	}
 	if !slices.ContainsFunc(message.Votes, isObsolete) {
 		return message

@@ -94,3 +94,16 @@ func TestConcurrentCopiesAreVerifiedOnce(t *testing.T) {
 		t.Fatalf("expected %+v, actual %+v with %d cached certificates", expected, actual, len(filter.certificates))
 	}
 }
+
+func TestCertificateThatTheMachineLacksDropsNoVote(t *testing.T) {
+	filter := newFilter()
+	ignoredReply := &finality.RestartReply{Certificates: []*protocol.Certificate{signCertificate(filter, protocol.VoteFinalize, 2)}}
+	if _, err := verifyMessage(filter, ignoredReply); err != nil {
+		t.Fatal(err)
+	}
+	expected := []protocol.Vote{signVote(filter, 3, protocol.VoteFinalize, 2, 1), signVote(filter, 3, protocol.VoteNotarize, 1, 1)}
+	actual, err := verifyMessage(filter, &finality.VoteMessage{Votes: expected})
+	if err != nil || !slices.Equal(expected, actual.(*finality.VoteMessage).Votes) {
+		t.Fatalf("expected %v, actual %v, error %v", expected, actual, err)
+	}
+}
