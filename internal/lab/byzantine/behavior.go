@@ -36,6 +36,10 @@ const (
 	requestFlood
 	mixed
 	periodicLateBranch
+	withholdCertificates
+	sponsorEquivocations
+	inventParents
+	mixedAll
 )
 
 // Behaviors lists the names that Config.Behaviors accepts.
@@ -44,14 +48,15 @@ var Behaviors = []string{
 	"stale-parents", "backfill", "censor", "full-blocks", "invalid-blocks",
 	"silent", "double-vote", "invalid-vote", "split-nomination", "stale-nomination", "late-notarization", "late-vote",
 	"false-history", "stall-history", "request-flood", "mixed", "periodic-late-branch",
+	"withhold-certificates", "sponsor-equivocations", "invent-parents", "mixed-all",
 }
 
 const (
-	producerBehaviors = silent<<1 - 1
+	producerBehaviors = (silent<<1 - 1) | sponsorEquivocations | inventParents
 	// failedViewBehaviors need failed views to act in, so they include balance.
 	failedViewBehaviors = splitNomination | staleNomination | lateNotarization
 	// voteWithholders never cast their regular votes, so a single dissenting honest signer fails a view.
-	voteWithholders = silent | balance | lateBranch | partialDelivery | invalidVote | doubleVote
+	voteWithholders = silent | balance | lateBranch | partialDelivery | invalidVote | doubleVote | withholdCertificates
 	// blockWithholders respond to no request for a block.
 	blockWithholders = silent | withholdBlocks | withholdShards | partialDelivery | stallHistory
 
@@ -59,11 +64,18 @@ const (
 	mixedPeriod = 8 * time.Second
 )
 
-// The choices of mixed, by role.
+// The choices of mixed, by role. They never change, so that its results stay comparable. New behaviors join mixed-all.
 var (
 	mixedProducerChoices = []behavior{withholdBlocks, withholdShards, partialDelivery, lateBranch, balance, staleParents, backfill, censor, fullBlocks, invalidBlocks}
 	mixedSignerChoices   = []behavior{doubleVote, invalidVote, splitNomination, staleNomination, lateNotarization, lateVote}
 	mixedPeerChoices     = []behavior{falseHistory, stallHistory, requestFlood}
+
+	mixedChoices    = [][]behavior{mixedProducerChoices, mixedSignerChoices, mixedPeerChoices}
+	mixedAllChoices = [][]behavior{
+		slices.Concat(mixedProducerChoices, []behavior{sponsorEquivocations, inventParents}),
+		slices.Concat(mixedSignerChoices, []behavior{withholdCertificates}),
+		mixedPeerChoices,
+	}
 )
 
 func (b behavior) hasAny(other behavior) bool { return b&other != 0 }
@@ -90,14 +102,14 @@ func parseBehaviors(names []string) (parsed behavior, _ error) {
 
 // drawMixedBehaviors returns the behaviors of one Byzantine member in one period. In every second period all Byzantine members make
 // the same choice. Only every eighth Byzantine member equivocates, because that ends its influence as a producer.
-func drawMixedBehaviors(seed uint64, byzantineIndex, periodNumber int) behavior {
+func drawMixedBehaviors(choicesByRole [][]behavior, seed uint64, byzantineIndex, periodNumber int) behavior {
 	stream := uint64(periodNumber) << 16
 	if periodNumber%2 == 1 {
 		stream += uint64(byzantineIndex) + 1
 	}
 	random := rand.New(rand.NewPCG(seed, stream))
 	var drawn behavior
-	for _, choices := range [][]behavior{mixedProducerChoices, mixedSignerChoices, mixedPeerChoices} {
+	for _, choices := range choicesByRole {
 		drawn |= choices[random.IntN(len(choices))]
 	}
 	if byzantineIndex%8 == 3 && periodNumber > 0 {

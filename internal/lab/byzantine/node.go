@@ -1,6 +1,6 @@
 // Package byzantine turns a node of a lab network into a Byzantine one, in the simulator and as a real
-// process. It wraps the production state machine and rewrites its output. Byzantine members know each other, but
-// each signs with its own keys only.
+// process. It wraps the production state machine and rewrites its output. Byzantine members know each other,
+// and sign with their own keys, except for Config.SharedSigner.
 package byzantine
 
 import (
@@ -27,6 +27,8 @@ type Config struct {
 	// Seed is the same for all Byzantine members.
 	Seed          uint64
 	PaymentSigner protocol.Signer
+	// SharedSigner is the consensus key of the first of Members. Only sponsor-equivocations uses it.
+	SharedSigner protocol.Signer
 	// MaxFillerCount, if positive, bounds the operations of full-blocks below the block limit.
 	MaxFillerCount int
 }
@@ -57,7 +59,10 @@ func (n *Node) isColluder(member protocol.MemberIndex) bool {
 func (n *Node) WrapMachine(core *consensus.Core, config consensus.Config) consensus.Machine {
 	n.network.Store(config.Network)
 	m := &machine{Node: n, core: core, node: config, random: rand.New(rand.NewPCG(n.config.Seed, uint64(n.config.Self)))}
-	m.signer = signerState{supporters: map[protocol.Statement][]protocol.MemberIndex{}, signed: map[protocol.Statement]protocol.Vote{}}
+	m.signer = signerState{
+		supporters: map[protocol.Statement][]protocol.MemberIndex{}, signed: map[protocol.Statement]protocol.Vote{},
+		privateVotes: map[protocol.Statement][]protocol.VoteSignature{},
+	}
 	core.DelegateProduction(m.produceBlock)
 	return m
 }
@@ -100,15 +105,20 @@ func (m *machine) selectBehaviors(now time.Time) behavior {
 	if m.configured.hasAny(periodicLateBranch) && elapsed%StallPeriod < StallDuration {
 		behaviors |= periodicLateBranch | lateBranch
 	}
-	if m.configured.hasAny(mixed) {
-		behaviors |= drawMixedBehaviors(m.config.Seed, slices.Index(m.config.Members, m.config.Self), int(elapsed/mixedPeriod))
+	if m.configured.hasAny(mixed | mixedAll) {
+		choices := mixedChoices
+		if m.configured.hasAny(mixedAll) {
+			choices = mixedAllChoices
+		}
+		behaviors |= drawMixedBehaviors(choices, m.config.Seed, slices.Index(m.config.Members, m.config.Self), int(elapsed/mixedPeriod))
 	}
 	return behaviors
 }
 
 // ApplyEvent implements consensus.Machine.
 func (m *machine) ApplyEvent(now time.Time, event consensus.Event) {
-	if message, isMessage := event.(consensus.MessageEvent); isMessage && !m.isColluder(message.From) {
+	if message, isMessage := event.(consensus.MessageEvent); isMessage {
+		m.collectPrivateVotes(message.Message.GetMessage())
 		m.observeVotes(message.From, message.Message.GetMessage())
 	}
 	m.core.ApplyEvent(now, event)
@@ -174,6 +184,10 @@ func (m *machine) drawDuration(lowest, highest time.Duration) time.Duration {
 }
 
 func (m *machine) getEpoch() *protocol.Epoch { return m.node.Network.GetCurrentEpoch() }
+
+func (m *machine) getSigner() protocol.Signer {
+	return protocol.SelectSigner(m.node.Signer, m.getEpoch().GetMemberKeys(m.config.Self).Consensus)
+}
 
 func (m *machine) selectHonest(members []protocol.MemberIndex) []protocol.MemberIndex {
 	return slices.DeleteFunc(slices.Clone(members), m.isColluder)

@@ -53,7 +53,7 @@ func (m *machine) produceBlock(header protocol.Header, batches []*protocol.Batch
 }
 
 func (m *machine) signBlock(header protocol.Header, batches []*protocol.Batch) *protocol.Block {
-	return protocol.SignBlock(m.node.Network.GenesisHash, m.node.Signer, header, batches)
+	return protocol.SignBlock(m.node.Network.GenesisHash, m.getSigner(), header, batches)
 }
 
 func (m *machine) selectParents(header *protocol.Header) {
@@ -76,6 +76,12 @@ func (m *machine) selectParents(header *protocol.Header) {
 		}
 	}
 	m.producer.extraParents = nil
+	if m.behaviors.hasAny(sponsorEquivocations) {
+		m.citeEquivocations(header)
+	}
+	if m.behaviors.hasAny(inventParents) {
+		m.inventParents(header)
+	}
 }
 
 func (m *machine) selectBody(batches []*protocol.Batch) []*protocol.Batch {
@@ -137,6 +143,9 @@ func (m *machine) deliverBlock(block *protocol.Block) {
 		m.sendMessage(sides[1], &BlockMessage{variant})
 	case m.behaviors.hasAny(invalidBlocks):
 		m.sendMessage(honest, &BlockMessage{m.signInvalidBlock(block)})
+	case m.behaviors.hasAny(sponsorEquivocations):
+		m.node.Blocks.AddBlock(block)
+		m.sendMessage(m.selectImportingProducer(block.Slot), &BlockMessage{block})
 	case m.behaviors.hasAny(balance | lateBranch):
 		m.deliverRivalBlock(block)
 	case m.behaviors.hasAny(withholdBlocks):

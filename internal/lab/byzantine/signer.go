@@ -15,6 +15,8 @@ type signerState struct {
 	// supporters has the honest signers of each recent statement.
 	supporters map[protocol.Statement][]protocol.MemberIndex
 	signed     map[protocol.Statement]protocol.Vote
+	// privateVotes has the signatures of each recent statement, in signer order, for withhold-certificates.
+	privateVotes map[protocol.Statement][]protocol.VoteSignature
 	// view is the highest view of an own vote, and invalidView that of an invalid one.
 	view, invalidView protocol.View
 }
@@ -23,7 +25,7 @@ type signerState struct {
 // so that every side of a split counts it as a supporter.
 func (m *machine) observeVotes(from protocol.MemberIndex, message protocol.Message) {
 	votes, isVotes := message.(*finality.VoteMessage)
-	if !isVotes || !m.behaviors.hasAny(doubleVote|lateNotarization) {
+	if !isVotes || m.isColluder(from) || !m.behaviors.hasAny(doubleVote|lateNotarization) {
 		return
 	}
 	var echoed []protocol.Statement
@@ -42,7 +44,7 @@ func (m *machine) signVotes(statements ...protocol.Statement) *finality.VoteMess
 	for _, statement := range statements {
 		vote, isSigned := m.signer.signed[statement]
 		if !isSigned {
-			vote = protocol.SignVote(m.node.Network.GenesisHash, m.config.Self, m.node.Signer, statement)
+			vote = protocol.SignVote(m.node.Network.GenesisHash, m.config.Self, m.getSigner(), statement)
 			m.signer.signed[statement] = vote
 		}
 		message.Votes = append(message.Votes, vote)
@@ -101,6 +103,7 @@ func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.
 			return other.View.Epoch < view.Epoch || other.View.Number+retainedViewCount < view.Number
 		}
 		maps.DeleteFunc(state.supporters, func(other protocol.Statement, _ []protocol.MemberIndex) bool { return isOld(other) })
+		maps.DeleteFunc(state.privateVotes, func(other protocol.Statement, _ []protocol.VoteSignature) bool { return isOld(other) })
 		maps.DeleteFunc(state.signed, func(other protocol.Statement, _ protocol.Vote) bool { return isOld(other) })
 	}
 	// The invalid vote is two views ahead, so that it is there when its view starts.
@@ -148,7 +151,7 @@ func (m *machine) rewriteNomination(message *finality.NominationMessage) {
 			block = block.SelectedParent
 		}
 		rewritten.Nomination.Block = block.Hash
-		rewritten.Nomination.Sign(m.node.Network.GenesisHash, m.node.Signer)
+		rewritten.Nomination.Sign(m.node.Network.GenesisHash, m.getSigner())
 		m.sendMessage(recipients, &rewritten)
 	}
 	signers := m.getEpoch().Signers

@@ -66,6 +66,7 @@ func buildByzantineHooks(config *node.Config, self protocol.MemberIndex, lie lab
 		return node.Hooks{}, fmt.Errorf("%s cannot lie without its payment key", config.Member)
 	}
 	byzantineConfig := byzantine.Config{Self: self, Behaviors: lie.Behaviors, GetStartTime: lie.GetStartTime, Seed: mixedLieSeed, PaymentSigner: protocol.NewSigner(*config.Keys.Payment)}
+	byzantineConfig.SharedSigner = protocol.NewSigner(lie.SharedKey)
 	for _, member := range lie.Members {
 		byzantineConfig.Members = append(byzantineConfig.Members, protocol.MemberIndex(member))
 	}

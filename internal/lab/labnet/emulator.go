@@ -29,6 +29,8 @@ type Conditions struct {
 	Network       string  `json:"network"`
 	LossPercent   float64 `json:"loss_percent"`
 	Faults        []Fault `json:"faults"`
+	// KeySeed is Spec.Seed, from which Byzantine members derive the key that they share.
+	KeySeed uint64 `json:"key_seed"`
 	// LoadStart is the origin of the faults' times. It is absent until Cluster.RunFaults.
 	LoadStart time.Time `json:"load_start,omitzero"`
 }
@@ -95,6 +97,8 @@ type Lie struct {
 	Behaviors []string
 	// Members holds every liar of that fault, so that they can collude.
 	Members []int
+	// SharedKey is the consensus key of the first of Members.
+	SharedKey [32]byte
 	// GetStartTime returns when the lying starts, or false while the load has not been scheduled.
 	// It is cheap and safe for concurrent use.
 	GetStartTime func() (time.Time, bool)
@@ -104,7 +108,8 @@ type Lie struct {
 func (e *Emulator) FindLie() (Lie, bool) {
 	for _, fault := range e.conditions.Faults {
 		if fault.Action == ActionLie && slices.Contains(fault.Members, e.self) {
-			return Lie{Behaviors: fault.Behaviors, Members: fault.Members, GetStartTime: func() (time.Time, bool) {
+			sharedKey := deriveSecret(e.conditions.KeySeed, fault.Members[0], config.PurposeConsensus)
+			return Lie{Behaviors: fault.Behaviors, Members: fault.Members, SharedKey: sharedKey, GetStartTime: func() (time.Time, bool) {
 				loadStart := e.loadStart.Load()
 				return loadStart.Add(fault.GetOffset()), !loadStart.IsZero()
 			}}, true

@@ -81,7 +81,7 @@ func StartHost(ctx context.Context, spec Spec, hostIndex int) (*Cluster, error) 
 		placement.PeerListenAddress, placement.APIListenAddress = formatAddresses(listenHost, member)
 		return placement
 	}
-	return startCluster(ctx, options, Conditions{Network: NetworkLAN, Faults: spec.Faults}, func(d *devnet.Devnet) error {
+	return startCluster(ctx, options, Conditions{Network: NetworkLAN, Faults: spec.Faults, KeySeed: spec.Seed}, func(d *devnet.Devnet) error {
 		for index, member := range members {
 			d.Nodes[index].APIURL = spec.getAPIURL(member)
 		}

@@ -57,7 +57,7 @@ type Spec struct {
 }
 
 func (s *Spec) buildConditions() Conditions {
-	return Conditions{Network: cmp.Or(s.Network, NetworkLAN), LossPercent: s.LossPercent, Faults: s.Faults}
+	return Conditions{Network: cmp.Or(s.Network, NetworkLAN), LossPercent: s.LossPercent, Faults: s.Faults, KeySeed: s.Seed}
 }
 
 func (s *Spec) buildOptions() devnet.Options {

@@ -19,7 +19,7 @@ type attackRecord struct {
 	Result
 	// oldNominationCount counts own nominations over three slots below the best block, and lateVoteCount the
 	// notarize votes that go to one signer alone.
-	oldNominationCount, lateVoteCount, historyResponseCount uint64
+	oldNominationCount, lateVoteCount, historyResponseCount, wrappedCertificateCount uint64
 }
 
 // runAttack runs ten nodes of which three have fault. For the behaviors that need it, every regular
@@ -56,6 +56,10 @@ func (r *attackRecord) observeHooks(self protocol.MemberIndex, hooks Hooks) Hook
 		case *finality.VoteMessage:
 			if len(envelope.Recipients) == 1 && envelope.Recipients[0] != self && message.Votes[0].Kind == protocol.VoteNotarize {
 				r.lateVoteCount++
+			}
+		case *finality.RestartReply:
+			if message.Nonce == (finality.Nonce{}) {
+				r.wrappedCertificateCount++
 			}
 		case *catchup.HistoryResponse:
 			r.historyResponseCount += uint64(len(message.Segments))
@@ -98,15 +102,19 @@ var attackEffects = map[string]attackEffect{
 	"silent":               {"", "censor", func(r attackRecord) int64 { return -int64(r.FinalBlockCount / 100) }},
 	"double-vote":          {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
 	// With the liars' votes in, one dissenting honest signer ends a view early instead of at its timeout.
-	"invalid-vote":      {"split views", "silent", func(r attackRecord) int64 { return int64(r.EarlySkipCount) }},
-	"split-nomination":  {"split views", "balance", func(r attackRecord) int64 { return int64(r.DemotionCount) }},
-	"stale-nomination":  {"split views", "split-nomination", func(r attackRecord) int64 { return int64(r.oldNominationCount) }},
-	"late-notarization": {"split views", "balance", func(r attackRecord) int64 { return int64(r.lateVoteCount) }},
-	"late-vote":         {"", "healthy", func(r attackRecord) int64 { return -int64(r.ViewCount / 20) }},
-	"false-history":     {"catch-up", "healthy", func(r attackRecord) int64 { return int64(r.RejectedHistoryCount) }},
-	"stall-history":     {"catch-up", "censor", func(r attackRecord) int64 { return -int64(r.historyResponseCount) }},
-	"request-flood":     {"", "healthy", func(r attackRecord) int64 { return int64(r.RefusedRequestCount / 100) }},
-	"mixed":             {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount/100 + r.EvidenceCount) }},
+	"invalid-vote":          {"split views", "silent", func(r attackRecord) int64 { return int64(r.EarlySkipCount) }},
+	"split-nomination":      {"split views", "balance", func(r attackRecord) int64 { return int64(r.DemotionCount) }},
+	"stale-nomination":      {"split views", "split-nomination", func(r attackRecord) int64 { return int64(r.oldNominationCount) }},
+	"late-notarization":     {"split views", "balance", func(r attackRecord) int64 { return int64(r.lateVoteCount) }},
+	"late-vote":             {"", "healthy", func(r attackRecord) int64 { return -int64(r.ViewCount / 20) }},
+	"false-history":         {"catch-up", "healthy", func(r attackRecord) int64 { return int64(r.RejectedHistoryCount) }},
+	"stall-history":         {"catch-up", "censor", func(r attackRecord) int64 { return -int64(r.historyResponseCount) }},
+	"request-flood":         {"", "healthy", func(r attackRecord) int64 { return int64(r.RefusedRequestCount / 100) }},
+	"withhold-certificates": {"", "censor", func(r attackRecord) int64 { return int64(r.wrappedCertificateCount) }},
+	"sponsor-equivocations": {"", "healthy", func(r attackRecord) int64 { return int64(min(r.EvidenceCount, r.RequestedBlockCount/100)) }},
+	"invent-parents":        {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount / 100) }},
+	"mixed-all":             {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount/100 + r.EvidenceCount) }},
+	"mixed":                 {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount/100 + r.EvidenceCount) }},
 }
 
 func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {

@@ -10,6 +10,8 @@ func getRotatedKey(member protocol.MemberIndex) protocol.PublicKey {
 }
 
 // newConsensusSigner returns the member's consensus key of genesis, and the one that replaces it.
-func (n *simulatedNode) newConsensusSigner() protocol.Signer {
-	return protocol.CombineSigners(hashSigner{n.getKeys().Consensus}, hashSigner{getRotatedKey(n.member)})
+func newConsensusSigner(member protocol.MemberIndex) protocol.Signer {
+	return protocol.CombineSigners(hashSigner{protocoltest.GetSigner(member, "consensus").GetPublicKey()}, hashSigner{getRotatedKey(member)})
 }
+
+func (n *simulatedNode) newConsensusSigner() protocol.Signer { return newConsensusSigner(n.member) }
