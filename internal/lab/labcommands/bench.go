@@ -14,7 +14,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/operatorcommands"
 )
 
@@ -68,14 +67,10 @@ func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
 	flags.DurationVar(&options.MergeDepth, "merge-depth", 0, "merge depth in genesis, and so the time between snapshots (default 20m)")
 	flags.Uint64Var(&spec.MaxReplayEntryCount, "max-replay-entries", 0, "set history.max_replay_entries")
 	flags.IntVar(&spec.MinimumLead, "minimum-lead", 0, "set consensus.minimum_lead")
-	broadcastMode := flags.String("broadcast-mode", config.GetDefaultFile().Consensus.BroadcastMode, "set consensus.broadcast_mode")
 	voteDissemination := flags.String("vote-dissemination", voterelay.ModeAutomatic.String(), "set consensus.vote_dissemination: auto, direct or regional")
 	flags.StringSliceVar(&spec.Hosts, "hosts", nil, "`NAMES` of the machines that run the host command, region by region")
 	loadStart := flags.String("load-start", "", "with --hosts, the RFC 3339 `TIME` at which the load starts")
 	return func() (_ *bench.Plan, err error) {
-		if spec.BroadcastMode, err = config.ParseBroadcastMode(*broadcastMode); err != nil {
-			return nil, fmt.Errorf("--broadcast-mode: %w", err)
-		}
 		if spec.VoteDissemination, err = voterelay.ParseMode(*voteDissemination); err != nil {
 			return nil, fmt.Errorf("--vote-dissemination: %w", err)
 		}

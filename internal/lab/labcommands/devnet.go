@@ -11,7 +11,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/operatorcommands"
 )
 
@@ -26,16 +25,12 @@ func NewDevnetCommand() *cobra.Command {
 	flags.Uint64Var(&spec.Seed, "seed", 1, "the seed of all keys and tokens")
 	flags.StringVar(&spec.LogDirectory, "log-dir", "", "write the nodes' logs to `DIR` (default: each member's directory)")
 	flags.BoolVar(&spec.ServesProfiles, "pprof", false, "serve pprof from each node, at the URL in its member's "+profileURLFileName)
-	flags.BoolVar(&spec.DisableStallRefusal, "ignore-stalls", false, "set consensus.ignore_stalls in a new devnet")
+	flags.BoolVar(&spec.DisableStallRefusal, "ignore-stalls", false, "keep accepting transfers while finality is stalled")
 	flags.IntVar(&spec.MinimumLead, "minimum-lead", 0, "set consensus.minimum_lead in a new devnet")
-	broadcastMode := flags.String("broadcast-mode", config.GetDefaultFile().Consensus.BroadcastMode, "set consensus.broadcast_mode in a new devnet")
 	faultsPath := flags.String("faults", "", "apply the schedule in JSON `FILE`, counted from when all nodes are ready")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		spec.Directory, spec.BalancesFile = shared.Directory, shared.BalancesFile
 		spec.NodeCount, spec.ProducerCount, spec.SignerCount = shared.NodeCount, shared.ProducerCount, shared.SignerCount
-		if spec.BroadcastMode, err = config.ParseBroadcastMode(*broadcastMode); err != nil {
-			return fmt.Errorf("--broadcast-mode: %w", err)
-		}
 		if *faultsPath != "" {
 			if spec.Faults, err = labnet.ReadFaults(*faultsPath); err != nil {
 				return err

@@ -29,7 +29,7 @@ const (
 // NewNodeCommand returns the command that runs one node under emulated conditions.
 func NewNodeCommand() *cobra.Command {
 	var conditionsPath string
-	var servesProfiles bool
+	var servesProfiles, ignoresStalls bool
 	command := operatorcommands.NewNodeCommand(func(command *cobra.Command, configPath string, config *node.Config) error {
 		if servesProfiles {
 			if err := serveProfiles(filepath.Join(filepath.Dir(configPath), profileURLFileName)); err != nil {
@@ -49,12 +49,13 @@ func NewNodeCommand() *cobra.Command {
 				return err
 			}
 		}
-		config.Hooks.Dial = emulator.Dial
+		config.Hooks.Dial, config.IgnoresStalls = emulator.Dial, ignoresStalls
 		return nil
 	})
 	command.Short = "Run one node under emulated conditions; devnet and bench start it"
 	command.Flags().StringVar(&conditionsPath, "conditions", "", "the cluster's conditions.json `FILE`")
 	command.Flags().BoolVar(&servesProfiles, "pprof", false, "serve pprof on a loopback port, and write its URL to "+profileURLFileName+" beside the configuration")
+	command.Flags().BoolVar(&ignoresStalls, "ignore-stalls", false, "keep accepting transfers and filling blocks while finality is stalled")
 	usage.RequireFlags(command, "conditions")
 	return command
 }

@@ -5,14 +5,12 @@ package labnet
 
 import (
 	"cmp"
-	"fmt"
 	"io"
 	"path/filepath"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
@@ -38,9 +36,10 @@ type Spec struct {
 	// ProtocolVersion is that of genesis.
 	ProtocolVersion uint32
 
-	// These apply when Directory is created.
-	BroadcastMode       broadcast.Mode
+	// DisableStallRefusal starts each node with --ignore-stalls.
 	DisableStallRefusal bool
+
+	// These apply when Directory is created.
 	MinimumLead         int
 	Retention           time.Duration
 	MaxReplayEntryCount uint64
@@ -71,6 +70,9 @@ func (s *Spec) buildOptions() devnet.Options {
 		},
 		GetNodeArguments: func(directory string) []string {
 			arguments := []string{"--conditions", filepath.Join(directory, conditionsFileName)}
+			if s.DisableStallRefusal {
+				arguments = append(arguments, "--ignore-stalls")
+			}
 			if s.ServesProfiles {
 				arguments = append(arguments, "--pprof")
 			}
@@ -81,12 +83,7 @@ func (s *Spec) buildOptions() devnet.Options {
 }
 
 func (s *Spec) adjustConfig(directory string, file *config.File) error {
-	if int(s.BroadcastMode) >= len(config.BroadcastModeNames) {
-		return fmt.Errorf("broadcast mode %d is unknown", s.BroadcastMode)
-	}
-	file.Consensus.BroadcastMode = config.BroadcastModeNames[s.BroadcastMode]
 	file.Consensus.VoteDissemination = s.VoteDissemination.String()
-	file.Consensus.IgnoresStalls = s.DisableStallRefusal
 	file.Consensus.MinimumLead = cmp.Or(s.MinimumLead, file.Consensus.MinimumLead)
 	file.History.MaxReplayEntries = cmp.Or(s.MaxReplayEntryCount, file.History.MaxReplayEntries)
 	if s.Retention != 0 {

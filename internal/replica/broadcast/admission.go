@@ -28,7 +28,7 @@ const (
 )
 
 // producerState holds what this node knows of one producer's recent blocks. Its limits are per
-// producer, so that a lying one displaces only its own blocks.
+// producer, so that a Byzantine one displaces only its own blocks.
 type producerState struct {
 	mutex            sync.Mutex // Guards the slots and their records.
 	slots            map[protocol.Slot]*slotState
@@ -53,7 +53,7 @@ type blockRecord struct {
 	header     *protocol.Header // Nil until received, and not necessarily verified.
 	// sources are peers that announced the block or relayed a shard, and so probably get the body.
 	sources []protocol.MemberIndex
-	timer   *time.Timer
+	timer   Timer
 
 	commitment     *Commitment // The first verified one, or nil.
 	shards         [][]byte    // By index. Nil once released; the record then takes no more.
@@ -68,10 +68,10 @@ type blockRecord struct {
 func (b *Broadcaster) findProducer(id blockID) (*protocol.Epoch, *producerState, error) {
 	network := b.config.Network
 	epoch, err := network.GetEpoch(id.epoch)
-	if err != nil && b.config.Defer != nil {
+	if err != nil {
 		return nil, nil, err
 	}
-	if err != nil || id.epoch+1 < network.GetCurrentEpoch().Number || int(b.config.Self) >= len(epoch.Members) {
+	if id.epoch+1 < network.GetCurrentEpoch().Number || int(b.config.Self) >= len(epoch.Members) {
 		return nil, nil, dropOtherEpoch
 	}
 	if id.producer == b.config.Self || !epoch.IsProducer(id.producer) {
@@ -89,7 +89,7 @@ func (b *Broadcaster) findProducer(id blockID) (*protocol.Epoch, *producerState,
 // admitLocked returns the record of id. It verifies proof, the producer's signature over id, only
 // to create a record, and only after the limits have admitted that.
 func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, id blockID, proof protocol.Signed) (record *blockRecord, isNew bool, err error) {
-	network, now := b.config.Network, time.Now()
+	network, now := b.config.Network, b.config.GetTime()
 	slot := state.slots[id.slot]
 	if slot == nil {
 		slot = &slotState{createdAt: now, isTimely: b.config.GetTime().Sub(network.GetSlotTime(id.slot)).Abs() <= clockTolerance}

@@ -6,10 +6,10 @@ import (
 )
 
 // BenchmarkCoding measures the producer's encoding, and a receiver's proofs and reconstruction with a
-// third of the data shards missing. The latter includes decoding the block, which any mode needs.
+// third of the data shards missing. The latter includes decoding the block.
 func BenchmarkCoding(b *testing.B) {
 	for _, sizeBytes := range []int{450_000, 1_700_000} {
-		network := newTestNetwork(b, 400, ModeShards, 0)
+		network := newTestNetwork(b, 400, 0)
 		block := network.buildBlock(0, sizeBytes)
 		b.Run(fmt.Sprintf("encode/size=%d", sizeBytes), func(b *testing.B) {
 			for b.Loop() {
@@ -23,12 +23,12 @@ func BenchmarkCoding(b *testing.B) {
 			for b.Loop() {
 				shards := make([][]byte, len(messages))
 				for _, message := range messages[dataShardCount/3:][:dataShardCount] {
-					if err := message.verifyProof(); err != nil {
+					if err := (reedSolomonCoder{}).VerifyShard(message); err != nil {
 						b.Fatal(err)
 					}
 					shards[message.Index] = message.Data
 				}
-				if _, err := reconstructBlock(&messages[0].Commitment, shards); err != nil {
+				if _, err := (reedSolomonCoder{}).ReconstructBlock(&messages[0].Commitment, shards); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -2,7 +2,7 @@ package broadcast
 
 import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
-// handleBlock receives a whole block, sent directly or down a tree.
+// handleBlock receives a whole block.
 func (b *Broadcaster) handleBlock(from protocol.MemberIndex, message *BlockMessage) error {
 	epoch, state, err := b.findProducer(identifyHeader(message.Header))
 	if err != nil {
@@ -14,17 +14,13 @@ func (b *Broadcaster) handleBlock(from protocol.MemberIndex, message *BlockMessa
 	if record == nil {
 		return err
 	}
-	block, err := protocol.DecodeBody(message.Header, message.Body)
-	if err != nil || !state.finishReception(record) {
+	block, err := message.decodeBlock()
+	if err != nil {
 		return err
 	}
-	if message.IsTreePush {
-		state.mutex.Lock()
-		isAllowed := record.slot.reserveForwardLocked()
-		state.mutex.Unlock()
-		if isAllowed {
-			b.forwardInTree(epoch, message)
-		}
+	isFirst := state.finishReception(record)
+	if !isFirst {
+		return nil
 	}
 	b.metrics.wholeBlocks.Inc()
 	b.config.Deliver(from, block)

@@ -24,26 +24,61 @@ var encoders = func() (constructors [maxDataShardCount + 1]func() (reedsolomon.E
 	return constructors
 }()
 
-// encodeShards returns the shards of encodedBlock, with an unsigned commitment.
-func encodeShards(header *protocol.Header, encodedBlock []byte, dataShardCount int) (Commitment, [][]byte, error) {
-	commitment := Commitment{
-		Epoch: header.Anchor.View.Epoch, Producer: header.Producer, Slot: header.Slot, Block: header.Hash,
-		SizeBytes: len(encodedBlock), DataShardCount: dataShardCount,
-	}
-	encoder, err := encoders[dataShardCount]()
-	if err != nil {
-		return commitment, nil, err
-	}
-	// Split would use spare capacity for parity, and encodedBlock is shared between codings.
-	shards, err := encoder.Split(encodedBlock[:len(encodedBlock):len(encodedBlock)])
-	if err != nil {
-		return commitment, nil, err
-	}
-	return commitment, shards, encoder.Encode(shards)
+// Coder is the arithmetic on shard payloads, for which the simulator has a stand-in.
+type Coder interface {
+	// EncodeBlock returns one message per shard, with commitment, Root, Index, Proof and Data.
+	EncodeBlock(block *protocol.Block, commitment Commitment) ([]*ShardMessage, error)
+	// VerifyShard checks Data against Root.
+	VerifyShard(message *ShardMessage) error
+	// ReconstructBlock decodes the block from DataShardCount verified shards; missing ones are nil. The
+	// result is checked against its header, so inconsistent coding cannot yield a different block.
+	ReconstructBlock(commitment *Commitment, shards [][]byte) (*protocol.Block, error)
 }
 
-// buildShardMessages sets the root of commitment, signs it, and returns one message per shard.
-func buildShardMessages(config *Config, header *protocol.Header, commitment Commitment, shards [][]byte) ([]*ShardMessage, error) {
+type reedSolomonCoder struct{}
+
+// newCommitment returns the fields of a commitment that do not depend on the coding.
+func newCommitment(header *protocol.Header) Commitment {
+	return Commitment{
+		Epoch: header.Anchor.View.Epoch, Producer: header.Producer, Slot: header.Slot, Block: header.Hash,
+		SizeBytes: len(header.AppendTo(nil)) + int(header.BodySizeBytes),
+	}
+}
+
+// signShards signs the commitment that messages share, and attaches header to some of them.
+func signShards(genesisHash protocol.Hash, signer protocol.Signer, header *protocol.Header, messages []*ShardMessage) {
+	messages[0].Sign(genesisHash, signer)
+	for index, message := range messages {
+		message.Signature = messages[0].Signature
+		if index%headerShardInterval == 0 {
+			message.Header = header
+		}
+	}
+}
+
+func (reedSolomonCoder) EncodeBlock(block *protocol.Block, commitment Commitment) ([]*ShardMessage, error) {
+	shards, err := encodeShards(block, commitment)
+	if err != nil {
+		return nil, err
+	}
+	return buildShardMessages(commitment, shards)
+}
+
+func encodeShards(block *protocol.Block, commitment Commitment) ([][]byte, error) {
+	encoder, err := encoders[commitment.DataShardCount]()
+	if err != nil {
+		return nil, err
+	}
+	// Split puts the parity shards in the spare capacity.
+	shards, err := encoder.Split(block.AppendTo(make([]byte, 0, commitment.getShardCount()*commitment.getShardSize())))
+	if err != nil {
+		return nil, err
+	}
+	return shards, encoder.Encode(shards)
+}
+
+// buildShardMessages sets the root of commitment, and returns one unsigned message per shard.
+func buildShardMessages(commitment Commitment, shards [][]byte) ([]*ShardMessage, error) {
 	var storedHashes []tlog.Hash
 	hashReader := tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
 		hashes := make([]tlog.Hash, len(indexes))
@@ -64,11 +99,6 @@ func buildShardMessages(config *Config, header *protocol.Header, commitment Comm
 		return nil, err
 	}
 	commitment.Root = protocol.Hash(root)
-	signer := config.Signer
-	if epoch, err := config.Network.GetEpoch(commitment.Epoch); err == nil {
-		signer = protocol.SelectSigner(signer, epoch.GetMemberKeys(config.Self).Consensus)
-	}
-	commitment.Sign(config.Network.GenesisHash, signer)
 	messages := make([]*ShardMessage, len(shards))
 	for index, shard := range shards {
 		proof, err := tlog.ProveRecord(int64(len(shards)), int64(index), hashReader)
@@ -76,9 +106,6 @@ func buildShardMessages(config *Config, header *protocol.Header, commitment Comm
 			return nil, err
 		}
 		messages[index] = &ShardMessage{Commitment: commitment, Index: index, Proof: convertHashes[protocol.Hash](proof), Data: shard}
-		if index%headerShardInterval == 0 {
-			messages[index].Header = header
-		}
 	}
 	return messages, nil
 }
@@ -91,7 +118,7 @@ func convertHashes[To, From ~[32]byte](hashes []From) []To {
 	return converted
 }
 
-func (m *ShardMessage) verifyProof() error {
+func (reedSolomonCoder) VerifyShard(m *ShardMessage) error {
 	err := tlog.CheckRecord(convertHashes[tlog.Hash](m.Proof), int64(m.getShardCount()), tlog.Hash(m.Root), int64(m.Index), tlog.RecordHash(m.Data))
 	if err != nil {
 		return fmt.Errorf("shard %d of block %s: %w", m.Index, m.Block, err)
@@ -99,9 +126,7 @@ func (m *ShardMessage) verifyProof() error {
 	return nil
 }
 
-// reconstructBlock decodes the block from DataShardCount verified shards; missing ones are nil. The
-// result is checked against its header, so inconsistent coding cannot yield a different block.
-func reconstructBlock(commitment *Commitment, shards [][]byte) (*protocol.Block, error) {
+func (reedSolomonCoder) ReconstructBlock(commitment *Commitment, shards [][]byte) (*protocol.Block, error) {
 	encoder, err := encoders[commitment.DataShardCount]()
 	if err != nil {
 		return nil, err

@@ -15,7 +15,7 @@ var measuredBlockCount = flag.Int("measure", 0, "blocks per row of TestMeasureDi
 
 func (n *testNetwork) publishBlock(sizeBytes int) *protocol.Block {
 	block := n.buildBlock(n.network.GetSlotAt(time.Now()), sizeBytes)
-	n.nodes[block.Producer].Publish(block)
+	n.sendFromProducer(block)
 	return block
 }
 
@@ -27,30 +27,28 @@ func (n *testNetwork) expectDelivery(block *protocol.Block) {
 }
 
 func TestEveryLiveMemberReceivesEveryBlock(t *testing.T) {
-	for _, mode := range []Mode{ModeShards, ModeTree} {
-		for _, memberCount := range []int{4, 7, 16, 33, 120} {
-			for _, kind := range []fault{faultNone, faultDead} {
-				t.Run(fmt.Sprintf("mode=%d/members=%d/fault=%d", mode, memberCount, kind), func(t *testing.T) {
-					synctest.Test(t, func(t *testing.T) {
-						network := newTestNetwork(t, memberCount, mode, 0)
-						if memberCount > 4 {
-							network.injectFaults(kind)
-						}
-						for _, sizeBytes := range []int{0, 2000, 18_000, 100_000} {
-							block := network.publishBlock(sizeBytes)
-							network.advanceTime(remoteRoundTrip)
-							network.expectDelivery(block)
-						}
-					})
+	for _, memberCount := range []int{4, 7, 16, 33, 120} {
+		for _, kind := range []fault{faultNone, faultDead} {
+			t.Run(fmt.Sprintf("members=%d/fault=%d", memberCount, kind), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					network := newTestNetwork(t, memberCount, 0)
+					if memberCount > 4 {
+						network.injectFaults(kind)
+					}
+					for _, sizeBytes := range []int{0, 2000, 18_000, 100_000} {
+						block := network.publishBlock(sizeBytes)
+						network.advanceTime(remoteRoundTrip)
+						network.expectDelivery(block)
+					}
 				})
-			}
+			})
 		}
 	}
 }
 
 func TestShardTrafficIsNearOneAndAHalfTimesThePayload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := newTestNetwork(t, 400, ModeShards, 0)
+		network := newTestNetwork(t, 400, 0)
 		block := network.publishBlock(450_000)
 		network.advanceTime(5 * time.Second)
 		network.expectDelivery(block)
@@ -72,14 +70,14 @@ func (n *testNetwork) publishWithSilentRelays(slot protocol.Slot, silentCount in
 		return slices.Contains(silentRelays, from)
 	}
 	n.mutex.Unlock()
-	n.nodes[block.Producer].Publish(block)
+	n.sendFromProducer(block)
 	return block
 }
 
 func TestSilentRelays(t *testing.T) {
 	for silentCount, expectedRequestCount := range map[int]int{5: 0, 6: 3, 10: 5} {
 		synctest.Test(t, func(t *testing.T) {
-			network := newTestNetwork(t, 150, ModeShards, 0)
+			network := newTestNetwork(t, 150, 0)
 			block := network.publishWithSilentRelays(0, silentCount)
 			if network.advanceTime(remoteRoundTrip); expectedRequestCount == 0 {
 				network.expectDelivery(block)
@@ -95,7 +93,7 @@ func TestSilentRelays(t *testing.T) {
 
 func TestRepeatedRepairsRaiseTheRedundancy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := newTestNetwork(t, 150, ModeShards, 0)
+		network := newTestNetwork(t, 150, 0)
 		slots := network.listSlotsOfOneProducer(3)
 		for _, slot := range slots[:2] {
 			network.publishWithSilentRelays(slot, 7)
@@ -118,32 +116,30 @@ func (n *testNetwork) listSlotsOfOneProducer(count int) []protocol.Slot {
 }
 
 func TestMemberWithoutTheBodyAnnouncesAPeerThatHasIt(t *testing.T) {
-	for _, mode := range []Mode{ModeShards, ModeTree} {
-		synctest.Test(t, func(t *testing.T) {
-			network := newTestNetwork(t, 150, mode, 0)
-			block := network.buildBlock(0, 60_000)
-			order := network.getRegionOrder(block)
-			isolated := order[len(order)-1]
-			network.isLost = func(_, to protocol.MemberIndex, message protocol.Message) bool {
-				shard, isShard := message.(*ShardMessage)
-				return to == isolated && (message.GetType() == TypeBlock || (isShard && shard.Index > 3))
-			}
-			network.nodes[block.Producer].Publish(block)
-			network.advanceTime(time.Second)
-			source, isAnnounced := network.nodes[isolated].announcements[block.Hash]
-			if _, hasBody := network.nodes[source].deliveries[block.Hash]; !isAnnounced || !hasBody || !slices.Contains(order, source) {
-				t.Fatalf("mode %d: announced %t with source %d, expected a region peer that has the body", mode, isAnnounced, source)
-			}
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, 150, 0)
+		block := network.buildBlock(0, 60_000)
+		order := network.getRegionOrder(block)
+		isolated := order[len(order)-1]
+		network.isLost = func(_, to protocol.MemberIndex, message protocol.Message) bool {
+			shard, isShard := message.(*ShardMessage)
+			return to == isolated && (message.GetType() == TypeBlock || (isShard && shard.Index > 3))
+		}
+		network.sendFromProducer(block)
+		network.advanceTime(time.Second)
+		source, isAnnounced := network.nodes[isolated].announcements[block.Hash]
+		if _, hasBody := network.nodes[source].deliveries[block.Hash]; !isAnnounced || !hasBody || !slices.Contains(order, source) {
+			t.Fatalf("announced %t with source %d, expected a region peer that has the body", isAnnounced, source)
+		}
+	})
 }
 
 func TestWrongClockDoesNotStopDissemination(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := newTestNetwork(t, 40, ModeShards, time.Hour)
+		network := newTestNetwork(t, 40, time.Hour)
 		for slot := range protocol.Slot(100) {
 			block := network.buildBlock(slot, 20_000)
-			network.nodes[block.Producer].Publish(block)
+			network.sendFromProducer(block)
 			network.advanceTime(network.network.GetSlotDuration())
 			network.expectDelivery(block)
 		}
@@ -155,16 +151,14 @@ func TestMeasureDissemination(t *testing.T) {
 	if *measuredBlockCount == 0 {
 		t.Skip("run with -measure BLOCK_COUNT")
 	}
-	fmt.Println("| Members | Block KB | Fault | Mode | Bytes / payload | Messages | Peak upload / payload | p50 ms | p99 ms | Pulled % | Unreached % |")
+	fmt.Println("| Members | Block KB | Fault | Bytes / payload | Messages | Peak upload / payload | p50 ms | p99 ms | Pulled % | Unreached % |")
 	for _, size := range [][2]int{{16, 450_000}, {50, 450_000}, {400, 450_000}, {400, 1_700_000}, {400, 20_000}, {400, 2000}} {
 		for kind, faultName := range []string{"none", "dead", "silent"} {
-			for mode, modeName := range []string{"shards", "tree"} {
-				synctest.Test(t, func(t *testing.T) {
-					network := newTestNetwork(t, size[0], Mode(mode), 0)
-					network.injectFaults(fault(kind))
-					fmt.Printf("| %d | %d | %s | %s | %s |\n", size[0], size[1]/1000, faultName, modeName, network.measureBlocks(size[1]))
-				})
-			}
+			synctest.Test(t, func(t *testing.T) {
+				network := newTestNetwork(t, size[0], 0)
+				network.injectFaults(fault(kind))
+				fmt.Printf("| %d | %d | %s | %s |\n", size[0], size[1]/1000, faultName, network.measureBlocks(size[1]))
+			})
 		}
 	}
 }
@@ -177,7 +171,7 @@ func (n *testNetwork) measureBlocks(sizeBytes int) string {
 	for _, slot := range n.listSlotsOfOneProducer(*measuredBlockCount) {
 		n.advanceTime(time.Until(n.network.GetSlotTime(slot)))
 		block, startTime := n.buildBlock(slot, sizeBytes), time.Now()
-		n.nodes[block.Producer].Publish(block)
+		n.sendFromProducer(block)
 		n.advanceTime(2 * time.Second)
 		for _, node := range n.nodes {
 			peakUpload = max(peakUpload, float64(node.sentBytes)/float64(block.BodySizeBytes))

@@ -33,7 +33,7 @@ func (b *Broadcaster) restartTimerLocked(state *producerState, record *blockReco
 		}
 	}
 	if record.timer == nil {
-		record.timer = time.AfterFunc(timeout, func() { b.handleTimeout(state, record) })
+		record.timer = b.config.StartTimer(timeout, func() { b.handleTimeout(state, record) })
 	} else {
 		record.timer.Reset(timeout)
 	}
@@ -45,7 +45,7 @@ func computeTransferTimeout(sizeBytes int, roundTrip time.Duration) time.Duratio
 
 func (b *Broadcaster) handleTimeout(state *producerState, record *blockRecord) {
 	state.mutex.Lock()
-	if record.isFinished || record.isAnnounced || b.isStopped.Load() {
+	if record.isFinished || record.isAnnounced {
 		state.mutex.Unlock()
 		return
 	}

@@ -45,8 +45,22 @@ func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.M
 type BlockMessage struct {
 	*protocol.Header
 	Body []byte
-	// IsTreePush asks the recipient to push the block to its children in the region's tree.
+	// Block, in a message that this process created, is the decoded block and replaces Body.
+	Block *protocol.Block
+	// IsTreePush is set by a peer of release 0.1.0 in tree mode. The block is accepted and not forwarded.
 	IsTreePush bool
+}
+
+// NewBlockMessage returns the message that carries block.
+func NewBlockMessage(block *protocol.Block) *BlockMessage {
+	return &BlockMessage{Header: block.Header, Block: block}
+}
+
+func (m *BlockMessage) decodeBlock() (*protocol.Block, error) {
+	if m.Block != nil {
+		return m.Block, nil
+	}
+	return protocol.DecodeBody(m.Header, m.Body)
 }
 
 // GetType implements protocol.Message.
@@ -54,7 +68,11 @@ func (*BlockMessage) GetType() protocol.MessageType { return TypeBlock }
 
 // AppendTo implements protocol.Message.
 func (m *BlockMessage) AppendTo(buffer []byte) []byte {
-	return append(m.Header.AppendTo(codec.AppendBool(buffer, m.IsTreePush)), m.Body...)
+	buffer = m.Header.AppendTo(codec.AppendBool(buffer, m.IsTreePush))
+	if m.Block != nil {
+		return m.Block.AppendBody(slices.Grow(buffer, int(m.BodySizeBytes)))
+	}
+	return append(buffer, m.Body...)
 }
 
 // AnnounceMessage states that the sender has the body of a block.

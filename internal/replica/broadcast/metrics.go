@@ -9,15 +9,14 @@ import (
 type dropReason string
 
 const (
-	dropOtherEpoch       dropReason = "other_epoch"
-	dropInvalidProducer  dropReason = "invalid_producer"
-	dropUntimely         dropReason = "untimely"
-	dropEquivocation     dropReason = "equivocation"
-	dropAssemblyEvicted  dropReason = "assembly_evicted"
-	dropInvalidCoding    dropReason = "invalid_coding"
-	dropForwardLimit     dropReason = "forward_limit"
-	dropRepairRefused    dropReason = "repair_refused"
-	dropPublishQueueFull dropReason = "publish_queue_full"
+	dropOtherEpoch      dropReason = "other_epoch"
+	dropInvalidProducer dropReason = "invalid_producer"
+	dropUntimely        dropReason = "untimely"
+	dropEquivocation    dropReason = "equivocation"
+	dropAssemblyEvicted dropReason = "assembly_evicted"
+	dropInvalidCoding   dropReason = "invalid_coding"
+	dropForwardLimit    dropReason = "forward_limit"
+	dropRepairRefused   dropReason = "repair_refused"
 )
 
 func (r dropReason) Error() string { return "dropped: " + string(r) }
@@ -38,7 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		wholeBlocks:         newCounter("whole_blocks_total", "Blocks delivered from one message."),
 		reconstructedBlocks: newCounter("reconstructed_blocks_total", "Blocks delivered from shards."),
 		announcedBlocks:     newCounter("overdue_blocks_total", "Blocks that consensus was asked to pull."),
-		forwardedMessages:   newCounter("forwarded_total", "Shards and blocks forwarded within the region."),
+		forwardedMessages:   newCounter("forwarded_total", "Shards forwarded within the region."),
 		repairRequests:      newCounter("repair_requests_total", "Requests to a producer for another shard."),
 		repairShards:        newCounter("repair_shards_total", "Shards sent in answer to a repair request."),
 		drops: factory.NewCounterVec(

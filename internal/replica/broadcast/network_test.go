@@ -1,7 +1,6 @@
 package broadcast
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -53,28 +52,21 @@ type testNode struct {
 }
 
 // newTestNetwork starts every member. Slot 0 starts clockOffset before the local time.
-func newTestNetwork(t testing.TB, memberCount int, mode Mode, clockOffset time.Duration) *testNetwork {
+func newTestNetwork(t testing.TB, memberCount int, clockOffset time.Duration) *testNetwork {
 	genesis := protocoltest.NewFixture(memberCount, max(4, memberCount/8), max(4, memberCount/4)).Genesis
 	genesis.StartTime = time.Now().Add(-clockOffset)
 	n := &testNetwork{t: t, network: protocol.NewNetwork(genesis), random: rand.NewChaCha8([32]byte{})}
-	ctx, cancel := context.WithCancel(context.Background())
-	t.Cleanup(cancel)
 	for member := range protocol.MemberIndex(memberCount) {
 		node := &testNode{
 			network: n, sentByType: map[protocol.MessageType]int{},
 			deliveries: map[protocol.Hash]time.Time{}, announcements: map[protocol.Hash]protocol.MemberIndex{},
 		}
 		node.Broadcaster = New(Config{
-			GetTime: time.Now,
-			Network: n.network, Self: member, Signer: protocoltest.GetSigner(member, "consensus"), Mode: mode,
+			Network: n.network, Self: member, Signer: protocoltest.GetSigner(member, "consensus"),
+			GetTime: time.Now, StartTimer: func(delay time.Duration, run func()) Timer { return time.AfterFunc(delay, run) },
 			Peers: node, Send: node.sendEnvelope, Deliver: node.recordDelivery, Announce: node.recordAnnouncement,
 		})
 		n.nodes = append(n.nodes, node)
-		go func() {
-			if err := node.Run(ctx); err != nil {
-				t.Error(err)
-			}
-		}()
 	}
 	return n
 }
@@ -112,7 +104,7 @@ func (n *testNode) sendEnvelope(envelope protocol.Envelope) {
 		receiver.receivedCount++
 		roundTrip, _ := n.GetRoundTripTime(recipient)
 		time.AfterFunc(time.Until(n.uploadEndTime)+roundTrip/2, func() {
-			if err := receiver.HandleMessage(self, messageType, payload); err != nil {
+			if err := receiver.handleFrame(self, messageType, payload); err != nil {
 				network.t.Errorf("member %d rejected a message of member %d: %v", recipient, self, err)
 			}
 		})
@@ -136,7 +128,21 @@ func (n *testNode) recordAnnouncement(from protocol.MemberIndex, header *protoco
 
 // handleDirectly passes message to the node at once, and returns its verdict.
 func (n *testNode) handleDirectly(from protocol.MemberIndex, message protocol.Message) error {
-	return n.HandleMessage(from, message.GetType(), message.AppendTo(nil))
+	return n.handleFrame(from, message.GetType(), message.AppendTo(nil))
+}
+
+func (n *testNode) handleFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
+	message, err := DecodeMessage(messageType, payload)
+	if err != nil {
+		return err
+	}
+	return n.HandleMessage(from, message)
+}
+
+func (n *testNetwork) sendFromProducer(block *protocol.Block) {
+	if err := n.nodes[block.Producer].PublishBlock(block); err != nil {
+		n.t.Fatal(err)
+	}
 }
 
 // advanceTime also orders the test's following reads after the nodes' writes.
@@ -171,19 +177,21 @@ func (n *testNetwork) buildBlock(slot protocol.Slot, sizeBytes int) *protocol.Bl
 // buildShards returns the shards of block for the region of member 0. adjust may alter them before
 // the producer signs.
 func (n *testNetwork) buildShards(block *protocol.Block, adjust func(shards [][]byte)) []*ShardMessage {
-	encodedBlock := block.AppendTo(nil)
+	commitment := newCommitment(block.Header)
 	memberCount := countRegionRecipients(n.network.GetCurrentEpoch(), protocoltest.Regions[0], block.Producer)
-	commitment, shards, err := encodeShards(block.Header, encodedBlock, selectDataShardCount(len(encodedBlock), memberCount))
+	commitment.DataShardCount = selectDataShardCount(commitment.SizeBytes, memberCount)
+	shards, err := encodeShards(block, commitment)
 	if err != nil {
 		n.t.Fatal(err)
 	}
 	if adjust != nil {
 		adjust(shards)
 	}
-	messages, err := buildShardMessages(&n.nodes[block.Producer].config, block.Header, commitment, shards)
+	messages, err := buildShardMessages(commitment, shards)
 	if err != nil {
 		n.t.Fatal(err)
 	}
+	signShards(n.network.GenesisHash, n.nodes[block.Producer].config.Signer, block.Header, messages)
 	return messages
 }
 

@@ -36,14 +36,20 @@ type assignment struct {
 	createdAt    time.Time
 }
 
-func (b *Broadcaster) publishShards(epoch *protocol.Epoch, block *protocol.Block) error {
-	encodedBlock := block.AppendTo(make([]byte, 0, len(block.Parents)*len(protocol.Hash{})+int(block.BodySizeBytes)+256))
+// PublishBlock encodes and sends a block of this node. It does not call Deliver.
+func (b *Broadcaster) PublishBlock(block *protocol.Block) error {
+	epoch, err := b.config.Network.GetEpoch(block.Anchor.View.Epoch)
+	if err != nil {
+		return err
+	}
+	commitment := newCommitment(block.Header)
+	signer := protocol.SelectSigner(b.config.Signer, epoch.GetMemberKeys(b.config.Self).Consensus)
 	codings := map[int][]*ShardMessage{} // By data shard count, which depends on the region's size.
 	var envelopes []protocol.Envelope
 	var directRecipients []protocol.MemberIndex
 	for _, region := range listRegions(epoch) {
 		order := shuffleRegion(epoch, region, identifyHeader(block.Header))
-		dataShardCount := selectDataShardCount(len(encodedBlock), len(order))
+		dataShardCount := selectDataShardCount(commitment.SizeBytes, len(order))
 		if dataShardCount == 0 {
 			directRecipients = append(directRecipients, order...)
 			continue
@@ -54,23 +60,20 @@ func (b *Broadcaster) publishShards(epoch *protocol.Epoch, block *protocol.Block
 			continue
 		}
 		if codings[dataShardCount] == nil {
-			commitment, shards, err := encodeShards(block.Header, encodedBlock, dataShardCount)
-			if err == nil {
-				codings[dataShardCount], err = buildShardMessages(&b.config, block.Header, commitment, shards)
-			}
-			if err != nil {
+			commitment.DataShardCount = dataShardCount
+			if codings[dataShardCount], err = b.config.Coder.EncodeBlock(block, commitment); err != nil {
 				return fmt.Errorf("encode block %s in %d data shards: %w", block.Hash, dataShardCount, err)
 			}
+			signShards(b.config.Network.GenesisHash, signer, block.Header, codings[dataShardCount])
 		}
-		for index, relay := range b.published.assignShards(region, codings[dataShardCount], candidates) {
+		for index, relay := range b.published.assignShards(b.config.GetTime(), region, codings[dataShardCount], candidates) {
 			envelopes = addRecipient(envelopes, relay, codings[dataShardCount][index])
 		}
 	}
 	for _, envelope := range envelopes {
 		b.config.Send(envelope)
 	}
-	body := encodedBlock[len(encodedBlock)-int(block.BodySizeBytes):]
-	b.sendMessage(sortByUrgency(epoch, directRecipients), &BlockMessage{Header: block.Header, Body: body})
+	b.sendMessage(sortByUrgency(epoch, directRecipients), NewBlockMessage(block))
 	return nil
 }
 
@@ -85,7 +88,7 @@ func addRecipient(envelopes []protocol.Envelope, recipient protocol.MemberIndex,
 }
 
 // assignShards returns the relay of each shard that the region gets at first.
-func (p *publishedBlocks) assignShards(region string, shards []*ShardMessage, candidates []protocol.MemberIndex) []protocol.MemberIndex {
+func (p *publishedBlocks) assignShards(now time.Time, region string, shards []*ShardMessage, candidates []protocol.MemberIndex) []protocol.MemberIndex {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	dataShardCount := shards[0].DataShardCount
@@ -99,7 +102,7 @@ func (p *publishedBlocks) assignShards(region string, shards []*ShardMessage, ca
 		relays = slices.Repeat(candidates, maxForwardCount)
 	}
 	relays = relays[:min(sentCount, len(relays))]
-	p.assignments = append(p.assignments, &assignment{region: region, shards: shards, relays: relays, createdAt: time.Now()})
+	p.assignments = append(p.assignments, &assignment{region: region, shards: shards, relays: relays, createdAt: now})
 	return relays
 }
 

@@ -21,7 +21,7 @@ func (b *Broadcaster) handleShard(from protocol.MemberIndex, message *ShardMessa
 	if err != nil || (!isNeeded && from != id.producer) {
 		return err
 	}
-	if err := message.verifyProof(); err != nil {
+	if err := b.config.Coder.VerifyShard(message); err != nil {
 		return err
 	}
 	if from == id.producer {
@@ -99,7 +99,7 @@ func (b *Broadcaster) storeShard(state *producerState, record *blockRecord, from
 // deliverReconstruction returns no error, because a failure is the producer's fault and not that of
 // the relay. Should other nodes accept the block, consensus pulls it as a dependency.
 func (b *Broadcaster) deliverReconstruction(state *producerState, record *blockRecord, from protocol.MemberIndex, commitment *Commitment, shards [][]byte) {
-	block, err := reconstructBlock(commitment, shards)
+	block, err := b.config.Coder.ReconstructBlock(commitment, shards)
 	if err == nil {
 		err = b.verifyHeader(record, block.Header)
 	}

@@ -21,9 +21,9 @@ const (
 	maxDataShardCount     = 20
 	maxShardCount         = 2 * maxDataShardCount
 
-	// candidatesPerDataShard limits who may relay, and so the traffic that a lying producer can cause.
+	// candidatesPerDataShard limits who may relay, and so the traffic that a Byzantine producer can cause.
 	candidatesPerDataShard = 3
-	// maxForwardCount bounds the shards or blocks that a node forwards per producer and slot.
+	// maxForwardCount bounds the shards that a node forwards per producer and slot.
 	maxForwardCount = 2
 )
 

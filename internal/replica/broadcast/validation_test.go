@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +17,7 @@ const receiverIndex = 145
 // runIsolated runs test on a network that loses every message, so that only direct calls arrive.
 func runIsolated(t *testing.T, test func(t *testing.T, network *testNetwork, receiver *testNode)) {
 	synctest.Test(t, func(t *testing.T) {
-		network := newTestNetwork(t, 200, ModeShards, 0)
+		network := newTestNetwork(t, 200, 0)
 		network.isLost = func(_, _ protocol.MemberIndex, _ protocol.Message) bool { return true }
 		test(t, network, network.nodes[receiverIndex])
 	})
@@ -127,15 +128,27 @@ func TestUntimelyFloodIsBoundedAndSparesTimelyBlocks(t *testing.T) {
 	})
 }
 
-func TestUnknownEpochIsDroppedWithoutError(t *testing.T) {
+func TestUnknownEpochIsReportedForDeferral(t *testing.T) {
 	runIsolated(t, func(t *testing.T, network *testNetwork, receiver *testNode) {
 		block := network.buildBlock(0, 60_000)
 		block.Anchor.View.Epoch = 1
 		block.Sign(network.network.GenesisHash, protocoltest.GetSigner(block.Producer, "consensus"))
-		receiver.expectAccepted(5, network.buildShards(block, nil)...)
-		err := receiver.handleDirectly(5, &BlockMessage{Header: block.Header, Body: block.AppendBody(nil)})
-		if err != nil || len(receiver.deliveries) > 0 {
-			t.Fatalf("error %v and %d deliveries, expected none", err, len(receiver.deliveries))
+		for _, message := range []protocol.Message{network.buildShards(block, nil)[0], NewBlockMessage(block)} {
+			err := receiver.handleDirectly(5, message)
+			if !errors.Is(err, protocol.ErrUnknownEpoch) || len(receiver.deliveries) > 0 {
+				t.Fatalf("error %v and %d deliveries, expected an unknown epoch and none", err, len(receiver.deliveries))
+			}
+		}
+	})
+}
+
+func TestTreePushOfReleasedPeerIsDelivered(t *testing.T) {
+	runIsolated(t, func(t *testing.T, network *testNetwork, receiver *testNode) {
+		block := network.buildBlock(0, 60_000)
+		err := errors.Join(receiver.handleDirectly(5, &AnnounceMessage{block.Header}),
+			receiver.handleDirectly(5, &BlockMessage{Header: block.Header, Body: block.AppendBody(nil), IsTreePush: true}))
+		if err != nil || len(receiver.deliveries) != 1 {
+			t.Fatalf("error %v and %d deliveries, expected no error and 1", err, len(receiver.deliveries))
 		}
 	})
 }

@@ -66,7 +66,7 @@ func TestCreatedFileReadsBackAndIsNeverOverwritten(t *testing.T) {
 	expected.Member, expected.DataDirectory, expected.Peer.ListenAddress = "bank", `a "quoted" \ <å> path`, "[::1]:7400"
 	expected.Keys.MemoFiles = []string{"old.key", "new.key"}
 	expected.API.TLSCertificateFile, expected.API.TLSKeyFile = "api.crt", "api.key"
-	expected.Consensus.IgnoresStalls, expected.Consensus.MinimumLead, expected.Consensus.BroadcastMode = true, 5, "tree"
+	expected.Consensus.MinimumLead = 5
 	requireNoError(t, expected.Create(path))
 	requireError(t, new(GetDefaultFile()).Create(path), "exists")
 	if actual, err := ReadFile(path); err != nil || !reflect.DeepEqual(actual, expected) {
@@ -92,7 +92,6 @@ func TestErrorsNameTheKey(t *testing.T) {
 		minimalText + "[consensus]\nstall_timeout = 30":           "line 5 (stall_timeout = 30)",
 		minimalText + "[consensus]\nstall_timeout = '30'":         "consensus.stall_timeout",
 		minimalText + "[consensus]\nminimum_lead = 0":             "consensus.minimum_lead",
-		minimalText + "[consensus]\nbroadcast_mode = 'flood'":     "consensus.broadcast_mode",
 		minimalText + "[log]\nlevel = 'loud'\nformat = 'xml'":     "log.format",
 		minimalText + "[log]\nlevel = 'info'\nlevel = 'debug'":    "level",
 	} {

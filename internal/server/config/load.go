@@ -9,13 +9,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/server/node"
 )
 
@@ -178,20 +176,9 @@ func (r *resolver) resolveConsensus(f *File, config *node.Config) {
 	if lead := f.Consensus.MinimumLead; lead < 1 || lead > maxMinimumLead {
 		r.recordError("consensus.minimum_lead", fmt.Errorf("%d is outside the range 1 to %d", lead, maxMinimumLead))
 	}
-	config.StallTimeout, config.IgnoresStalls, config.MinimumLead = stallTimeout, f.Consensus.IgnoresStalls, f.Consensus.MinimumLead
-	config.BroadcastMode, err = ParseBroadcastMode(f.Consensus.BroadcastMode)
-	r.recordError("consensus.broadcast_mode", err)
+	config.StallTimeout, config.MinimumLead = stallTimeout, f.Consensus.MinimumLead
 	config.VoteDissemination, err = voterelay.ParseMode(f.Consensus.VoteDissemination)
 	r.recordError("consensus.vote_dissemination", err)
-}
-
-// ParseBroadcastMode returns the mode with one of BroadcastModeNames.
-func ParseBroadcastMode(name string) (broadcast.Mode, error) {
-	index := slices.Index(BroadcastModeNames, name)
-	if index < 0 {
-		return 0, fmt.Errorf("%q is not one of %q", name, BroadcastModeNames)
-	}
-	return broadcast.Mode(index), nil
 }
 
 func (r *resolver) buildLogger(f *File, output io.Writer) *slog.Logger {

@@ -18,7 +18,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
-	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 )
 
 // Defaults that commands share with the configuration.
@@ -26,9 +25,6 @@ const (
 	FileName                = "node.toml"
 	DefaultAPIListenAddress = "127.0.0.1:8480"
 )
-
-// BroadcastModeNames holds the value of consensus.broadcast_mode for each broadcast.Mode.
-var BroadcastModeNames = []string{broadcast.ModeShards: "shards", broadcast.ModeTree: "tree"}
 
 // File is the content of a configuration file. node.toml.tmpl documents each key.
 type File struct {
@@ -55,10 +51,11 @@ type File struct {
 	} `toml:"api"`
 	Consensus struct {
 		StallTimeout      string `toml:"stall_timeout"`
-		IgnoresStalls     bool   `toml:"ignore_stalls"`
 		MinimumLead       int    `toml:"minimum_lead"`
-		BroadcastMode     string `toml:"broadcast_mode"`
 		VoteDissemination string `toml:"vote_dissemination"`
+		// Every file of release 0.1.0 has these keys. They have no effect.
+		RetiredIgnoreStalls  bool   `toml:"ignore_stalls"`
+		RetiredBroadcastMode string `toml:"broadcast_mode"`
 	} `toml:"consensus"`
 	History struct {
 		Retention        string `toml:"retention"`
@@ -77,7 +74,6 @@ func GetDefaultFile() File {
 	file.API.ListenAddress, file.API.TokenFile = DefaultAPIListenAddress, "api.token"
 	file.Consensus.StallTimeout = consensus.DefaultStallTimeout.String()
 	file.Consensus.MinimumLead = consensus.DefaultMinimumLead
-	file.Consensus.BroadcastMode = BroadcastModeNames[broadcast.ModeShards]
 	file.Consensus.VoteDissemination = voterelay.ModeAutomatic.String()
 	file.History.Retention, file.History.MaxReplayEntries = RetainAll, snapshot.DefaultMaxReplayEntryCount
 	file.Log.Level, file.Log.Format = "info", "text"

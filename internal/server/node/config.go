@@ -1,4 +1,4 @@
-// Package node runs one member's node: it connects the deterministic consensus.Core to goroutines,
+// Package node runs one member's node: it connects the deterministic replica to goroutines,
 // sockets, disks and the clock.
 package node
 
@@ -13,7 +13,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
 
@@ -40,7 +39,6 @@ type Config struct {
 	StallTimeout      time.Duration
 	IgnoresStalls     bool
 	MinimumLead       int
-	BroadcastMode     broadcast.Mode
 	VoteDissemination voterelay.Mode
 
 	History snapshot.Settings

@@ -11,8 +11,9 @@ import (
 func (n *node) readGraph(ctx context.Context, slotCount protocol.Slot) (graph []console.GraphBlock, _ error) {
 	isBuilt := make(chan struct{})
 	buildGraph := func() {
-		final, _, best := n.core.GetForkChoice()
-		graph = console.BuildGraph(final, best, n.core.GetDAG().GetTips(), slotCount)
+		core := n.replica.Consensus.GetCore()
+		final, _, best := core.GetForkChoice()
+		graph = console.BuildGraph(final, best, core.GetDAG().GetTips(), slotCount)
 		close(isBuilt)
 	}
 	select {

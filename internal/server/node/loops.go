@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/replica"
 )
 
 const (
@@ -48,6 +49,7 @@ func (q *localQueue) takeAll() []consensus.Event {
 func (n *node) runCore(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	machine := n.replica.Consensus
 	for {
 		select {
 		case <-ctx.Done():
@@ -57,45 +59,37 @@ func (n *node) runCore(ctx context.Context) error {
 			inspect()
 		case <-n.localEvents.isReady:
 			for _, event := range n.localEvents.takeAll() {
-				n.machine.ApplyEvent(n.clock.GetTime(), event)
+				machine.ApplyEvent(n.clock.GetTime(), event)
 			}
 		case event := <-n.events:
 			now := n.clock.GetTime()
-			n.machine.ApplyEvent(now, event)
+			machine.ApplyEvent(now, event)
 			for range min(len(n.events), maxEventBatchCount) {
-				n.machine.ApplyEvent(now, <-n.events)
+				machine.ApplyEvent(now, <-n.events)
 			}
 		}
 		now := time.Now()
-		output, err := n.machine.Advance(n.clock.GetTime())
+		progress, err := machine.Advance(n.clock.GetTime())
 		if err != nil {
 			return err
 		}
-		n.dispatchOutput(output)
-		n.inbound.deferred.setEpochNumber(n.core.GetEpochNumber())
+		n.reportProgress(progress)
 		n.metrics.stepSeconds.Observe(time.Since(now).Seconds())
 		if now.Sub(n.status.Load().takenAt) >= statusInterval {
 			n.publishStatus(now)
 		}
-		timer.Reset(min(n.machine.GetDeadline().Sub(n.clock.GetTime()), statusInterval))
+		timer.Reset(min(machine.GetDeadline().Sub(n.clock.GetTime()), statusInterval))
 		n.waitForDisk(ctx)
 	}
 }
 
-func (n *node) dispatchOutput(output consensus.Output) {
-	if _, needsFlush := n.blocks.GetBacklog(); output.NeedsSync() || (needsFlush && len(n.syncJobs) == 0) {
-		enqueueValue(n, n.syncJobs, output)
-	}
-	for _, envelope := range output.Messages {
-		n.sendEnvelope(envelope)
-	}
-	n.inbound.voteFilter.AddCertificates(output.Certificates...)
-	for _, block := range output.AcceptedBlocks {
+func (n *node) reportProgress(progress replica.Progress) {
+	for _, block := range progress.AcceptedBlocks {
 		n.submissions.HandleBlock(block)
 		n.metrics.blockDelaySeconds.Observe(n.getSlotAge(block.Slot).Seconds())
 	}
-	if output.HasTentativeChain {
-		chain := output.TentativeChain
+	if progress.HasTentativeChain {
+		chain := progress.TentativeChain
 		n.tentativeChain.Store(&chain)
 		n.submissions.HandleTentativeChain(chain)
 	}
@@ -103,61 +97,57 @@ func (n *node) dispatchOutput(output consensus.Output) {
 
 func (n *node) waitForDisk(ctx context.Context) {
 	for ctx.Err() == nil {
-		if unwrittenBytes, _ := n.blocks.GetBacklog(); unwrittenBytes < maxUnwrittenBytes {
+		unwrittenBytes, needsFlush := n.blocks.GetBacklog()
+		if needsFlush {
+			n.replica.RequestBlockSync()
+		}
+		if unwrittenBytes < maxUnwrittenBytes && !n.replica.GetBacklog().IsFull() {
 			return
 		}
 		time.Sleep(time.Millisecond)
 	}
 }
 
-// runSync makes the core's writes durable, one fsync per file for all waiting outputs, and then
-// releases what had to follow them: votes, produced blocks and commits.
-func (n *node) runSync(ctx context.Context) error {
+// runLogWrites makes the replica's writes to the block log and the vote log durable.
+func (n *node) runLogWrites(ctx context.Context) error {
+	return consumeQueue(ctx, n.logWrites, func(write replica.Write) error {
+		startedAt := time.Now()
+		if err := n.syncLog(write); err != nil {
+			return err
+		}
+		n.metrics.syncSeconds.Observe(time.Since(startedAt).Seconds())
+		n.replica.CompleteWrite(write.Store)
+		return nil
+	})
+}
+
+func (n *node) syncLog(write replica.Write) error {
+	if write.Store == replica.BlockLog {
+		return n.blocks.Flush()
+	}
+	if err := n.voteLog.Write(write.Records, write.Replaces); err != nil {
+		return err
+	}
+	return n.voteLog.Sync()
+}
+
+// runPublications encodes this node's blocks, apart from the vote path.
+func (n *node) runPublications(ctx context.Context) error {
+	return consumeQueue(ctx, n.publications, n.replica.PublishBlock)
+}
+
+// consumeQueue passes each value of queue to handle, until ctx ends or handle fails.
+func consumeQueue[T any](ctx context.Context, queue <-chan T, handle func(T) error) error {
 	for {
-		var outputs []consensus.Output
 		select {
 		case <-ctx.Done():
 			return nil
-		case output := <-n.syncJobs:
-			outputs = append(outputs, output)
-		}
-		for range len(n.syncJobs) {
-			outputs = append(outputs, <-n.syncJobs)
-		}
-		if err := n.syncWrites(outputs); err != nil {
-			return err
-		}
-		for _, output := range outputs {
-			for _, envelope := range output.SyncedMessages {
-				n.sendEnvelope(envelope)
-			}
-			for _, commit := range output.Commits {
-				enqueueValue(n, n.commits, commit)
-			}
-		}
-		for _, output := range outputs {
-			for _, block := range output.ProducedBlocks {
-				n.broadcaster.Publish(block)
+		case value := <-queue:
+			if err := handle(value); err != nil {
+				return err
 			}
 		}
 	}
-}
-
-// syncWrites syncs the blocks before it writes the votes: a logged vote is resent after a restart,
-// so it must never be durable without the blocks that it vouches for.
-func (n *node) syncWrites(outputs []consensus.Output) error {
-	startedAt := time.Now()
-	if err := n.blocks.Flush(); err != nil {
-		return err
-	}
-	for _, output := range outputs {
-		if err := n.voteLog.Write(output.VoteLogRecords, output.ReplacesVoteLog); err != nil {
-			return err
-		}
-	}
-	err := n.voteLog.Sync()
-	n.metrics.syncSeconds.Observe(time.Since(startedAt).Seconds())
-	return err
 }
 
 // runCommits writes final diffs to the state store, apart from the vote path, and reports them.
@@ -170,9 +160,14 @@ func (n *node) runCommits(ctx context.Context) error {
 			if err := n.state.Commit(commit.Diffs, commit.Certificate); err != nil {
 				return err
 			}
+			if commit.Certificate.Checkpoint.EndsEpoch() {
+				if err := n.checkMembership(); err != nil {
+					return err
+				}
+			}
 			n.submissions.HandleCommit(commit.Diffs)
 			n.submissions.WaitForResolver(ctx)
-			n.localEvents.addEvent(consensus.CommitEvent{Commit: commit})
+			n.replica.CompleteWrite(replica.FinalState)
 			for _, diff := range commit.Diffs {
 				n.blocks.Release(diff.Blocks)
 			}

@@ -31,7 +31,7 @@ func newMetrics(n *node) *metrics {
 	registerGauges(n, factory)
 	return &metrics{
 		stepSeconds:            newHistogram("consensus_step_seconds", "Time of one step of the protocol logic, execution included.", 0.001),
-		syncSeconds:            newHistogram("sync_seconds", "Time to make blocks and votes durable.", 0.001),
+		syncSeconds:            newHistogram("sync_seconds", "Time to sync the block log or the vote log.", 0.001),
 		blockDelaySeconds:      newHistogram("block_delay_seconds", "Time from a recent block's slot to its acceptance.", 0.025),
 		checkpointDelaySeconds: newHistogram("checkpoint_delay_seconds", "Time from a checkpoint's slot to its commit.", 0.125),
 		droppedMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "dropped_messages_total", Help: "Peer messages that were not processed."},
@@ -103,7 +103,7 @@ func registerGauges(n *node, factory promauto.Factory) {
 	add("equivocators", "Items of evidence against members.", func(s *snapshot) float64 { return float64(len(s.report.Evidence)) })
 	add("clock_offset_seconds", "Median offset of the peers' clocks.", func(s *snapshot) float64 { return float64(s.report.ClockOffsetMs) / 1000 })
 	add("event_queue_length", "Messages that wait for the protocol logic.", func(*snapshot) float64 { return float64(len(n.events)) })
-	add("commit_queue_length", "Checkpoints that wait for the state store.", func(*snapshot) float64 { return float64(len(n.commits)) })
+	add("commit_queue_length", "Checkpoints that wait for the state store.", func(*snapshot) float64 { return float64(n.replica.GetBacklog().CommitCount) })
 }
 
 func convertBool(isTrue bool) float64 {

@@ -27,20 +27,19 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
-	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
 )
 
-// Capacities of the queues between goroutines. A full queue blocks its sender, except that a
-// request for the server is dropped.
+// Capacities of the queues between goroutines. A full event queue blocks the peer's connection. A
+// request or an own block is dropped and counted.
 const (
-	eventQueueLength   = 256
-	syncQueueLength    = 1024
-	commitQueueLength  = 1024
-	requestQueueLength = 512
+	eventQueueLength       = 256
+	requestQueueLength     = 512
+	publicationQueueLength = 16
 )
 
 // node holds the components of a running node.
@@ -58,26 +57,22 @@ type node struct {
 	fileSystem *backup.FileSystem
 	monitor    *console.Monitor
 
-	blocks       *blockstore.Store
-	state        *statestore.Store
-	voteLog      *votelog.Log
-	transport    *transport.Transport
-	broadcaster  *broadcast.Broadcaster
-	submissions  *outbox.Service
-	snapshots    *snapshot.Service
-	inbound      *inbound
-	sendEnvelope func(protocol.Envelope)
+	blocks      *blockstore.Store
+	state       *statestore.Store
+	voteLog     *votelog.Log
+	transport   *transport.Transport
+	submissions *outbox.Service
+	snapshots   *snapshot.Service
+	replica     *replica.Replica
 
-	core    *consensus.Core
-	machine consensus.Machine // The core, unless a hook wraps it.
-
-	events      chan consensus.Event
-	syncJobs    chan consensus.Output
-	commits     chan consensus.Commit
-	localEvents localQueue
-	requests    chan peerRequest
-	readErrors  chan error
-	inspections chan func() // Functions that read the core, on its goroutine.
+	events       chan consensus.Event
+	publications chan *protocol.Block
+	logWrites    chan replica.Write // The replica starts one at a time, as it does commits.
+	commits      chan consensus.Commit
+	localEvents  localQueue
+	requests     chan peerRequest
+	readErrors   chan error
+	inspections  chan func() // Functions that read the core, on its goroutine.
 
 	status         atomic.Pointer[statusSnapshot]
 	tentativeChain atomic.Pointer[[]*ledger.Diff]
@@ -88,8 +83,8 @@ func runUntilRestart(ctx context.Context, config Config, network *protocol.Netwo
 	group, groupContext := errgroup.WithContext(ctx)
 	n := &node{
 		Config: config, network: network, clock: nodeClock, registry: prometheus.NewRegistry(), done: groupContext.Done(),
-		events: make(chan consensus.Event, eventQueueLength), syncJobs: make(chan consensus.Output, syncQueueLength),
-		commits: make(chan consensus.Commit, commitQueueLength), requests: make(chan peerRequest, requestQueueLength),
+		events: make(chan consensus.Event, eventQueueLength), publications: make(chan *protocol.Block, publicationQueueLength),
+		logWrites: make(chan replica.Write, 1), commits: make(chan consensus.Commit, 1), requests: make(chan peerRequest, requestQueueLength),
 		readErrors:  make(chan error, 1),
 		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()), fileSystem: backup.NewFileSystem(),
 	}
@@ -123,6 +118,9 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 		return nil, err
 	}
 	n.clock.StartRun(n.network, stored.Head.Checkpoint.Slot)
+	if err := n.checkMembership(); err != nil {
+		return nil, err
+	}
 	n.metrics = newMetrics(n)
 	consensusSigner := n.Keys.newConsensusSigner()
 	if err := n.openNetwork(consensusSigner); err != nil {
@@ -131,7 +129,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	if err := n.openSnapshots(consensusSigner); err != nil {
 		return nil, err
 	}
-	if err := n.openCore(consensusSigner, stored); err != nil {
+	if err := n.openReplica(consensusSigner, stored); err != nil {
 		return nil, err
 	}
 	serveAPI, err := n.openAPI()
@@ -139,7 +137,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 		return nil, err
 	}
 	return []func(context.Context) error{
-		n.runCore, n.runSync, n.runCommits, n.runServer, n.runEpochChanges, n.transport.Run, n.broadcaster.Run, n.submissions.Run, serveAPI,
+		n.runCore, n.runLogWrites, n.runCommits, n.runServer, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
 		n.snapshots.Run, n.snapshots.RunServer, n.runClock,
 	}, nil
 }
@@ -193,37 +191,28 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 }
 
 func (n *node) openNetwork(consensusSigner protocol.Signer) (err error) {
-	n.inbound = newInbound(n)
-	if n.transport, err = transport.Listen(transport.Config{
+	n.transport, err = transport.Listen(transport.Config{
 		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
 		OptionalMessageTypes: optionalMessageTypes,
-		Dial:                 n.Hooks.Dial, Clock: n.clock, Handle: n.inbound.handleFrame, Registerer: n.registry, Logger: n.Logger,
-	}); err != nil {
-		return err
-	}
-	if n.sendEnvelope = n.routeEnvelope; n.Hooks.WrapSend != nil {
-		n.sendEnvelope = n.Hooks.WrapSend(n.routeEnvelope)
-	}
-	n.broadcaster = broadcast.New(broadcast.Config{
-		Network: n.network, Self: n.self, Signer: consensusSigner, Mode: n.BroadcastMode, Peers: n.transport, Send: n.sendEnvelope,
-		GetTime: n.clock.GetTime, Deliver: n.inbound.deliverBlock, Announce: n.inbound.announceBlock, Defer: n.inbound.deferFrame, Registerer: n.registry, Logger: n.Logger,
+		Dial:                 n.Hooks.Dial, Clock: n.clock, Handle: n.handleFrame, Registerer: n.registry, Logger: n.Logger,
 	})
-	return nil
+	return err
 }
 
-func (n *node) openCore(consensusSigner protocol.Signer, stored consensus.StoredState) (err error) {
+func (n *node) openReplica(consensusSigner protocol.Signer, stored consensus.StoredState) (err error) {
 	config := consensus.Config{
 		Network: n.network, Self: n.self, Signer: consensusSigner, Peers: n.transport, Blocks: n.blocks, State: n.state,
 		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, MinimumLead: n.MinimumLead, GetClockOffset: n.clock.GetSignerOffset, VoteDissemination: n.VoteDissemination,
 	}
 	rand.Read(config.Nonce[:])
-	if n.core, err = consensus.NewCore(config, n.clock.GetTime(), stored); errors.Is(err, consensus.ErrMissingFinalBlock) {
+	n.replica, err = replica.New(replica.Config{
+		Core: config, Driver: driver{n}, Hooks: replica.Hooks{WrapMachine: n.Hooks.WrapMachine, WrapSend: n.Hooks.WrapSend},
+		Registerer: n.registry, Logger: n.Logger,
+	}, stored)
+	if errors.Is(err, consensus.ErrMissingFinalBlock) {
 		return fmt.Errorf("%w in %s: %w", statestore.ErrCorrupt, n.getPath(blocksDirectoryName), err)
 	} else if err != nil {
 		return err
-	}
-	if n.machine = n.core; n.Hooks.WrapMachine != nil {
-		n.machine = n.Hooks.WrapMachine(n.core, config)
 	}
 	n.tentativeChain.Store(new([]*ledger.Diff))
 	n.publishStatus(time.Now())
@@ -253,12 +242,4 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 		GetTime: n.clock.GetTime, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
 	})
 	return func(ctx context.Context) error { return api.Serve(ctx, listener, handler, n.APITLS) }, nil
-}
-
-// enqueueValue sends value on queue, unless the node stops first.
-func enqueueValue[T any](n *node, queue chan<- T, value T) {
-	select {
-	case queue <- value:
-	case <-n.done:
-	}
 }

@@ -31,7 +31,7 @@ func (h storedHistory) ReadChainLink(height uint64) (catchup.ChainLink, error) {
 	return catchup.ChainLink{Slot: record.Checkpoint.Slot, Blocks: record.Blocks, Certificate: record.Certificate}, err
 }
 
-// runServer answers peers' requests from disk, on its own goroutine so that votes never wait for it.
+// runServer responds to peers' requests from disk, on its own goroutine so that votes never wait for it.
 func (n *node) runServer(ctx context.Context) error {
 	server := catchup.NewServer(storedHistory{n.blocks, n.state})
 	for {
@@ -40,7 +40,7 @@ func (n *node) runServer(ctx context.Context) error {
 			return nil
 		case request := <-n.requests:
 			refusedCount := server.RefusedCount
-			responses, err := n.answerRequest(server, request)
+			responses, err := n.buildResponses(server, request)
 			if err != nil {
 				return err
 			}
@@ -52,8 +52,8 @@ func (n *node) runServer(ctx context.Context) error {
 	}
 }
 
-// answerRequest sends no history if the first part of the requested range is pruned.
-func (n *node) answerRequest(server *catchup.Server, request peerRequest) ([]protocol.Message, error) {
+// buildResponses sends no history if the first part of the requested range is pruned.
+func (n *node) buildResponses(server *catchup.Server, request peerRequest) ([]protocol.Message, error) {
 	if history, isHistory := request.message.(*catchup.HistoryRequest); !isHistory || history.AfterSlot >= n.state.GetCoverage().BaseSlot {
 		if responses, err := server.HandleRequest(time.Now(), request.from, request.message); !statestore.IsPruned(err) {
 			return responses, err

@@ -9,12 +9,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 )
-
-// maxStatusAge is how old the core's last status may be before the node stops trusting it, as after a
-// pause of the process or of its disk.
-const maxStatusAge = 5 * time.Second
 
 // statusSnapshot is the core's status as other goroutines see it.
 type statusSnapshot struct {
@@ -23,8 +20,6 @@ type statusSnapshot struct {
 	takenAtUnixMs int64
 	core          consensus.Status
 	report        api.NodeStatus
-	// resumedAt is the start, or the end of the latest pause. Only a later checkpoint is sure to be current.
-	resumedAt time.Time
 	// membershipProblems is computed once for each epoch.
 	epoch              *protocol.Epoch
 	membershipProblems []string
@@ -36,22 +31,12 @@ func (s *statusSnapshot) getAge(now time.Time) time.Duration {
 }
 
 func (n *node) publishStatus(now time.Time) {
-	nodeTime := n.clock.GetTime()
-	status := n.core.GetStatus(nodeTime)
+	status := n.replica.Consensus.GetStatus(n.clock.GetTime())
 	snapshot, previous := &statusSnapshot{takenAt: now, takenAtUnixMs: now.UnixMilli(), epoch: n.network.GetCurrentEpoch()}, n.status.Load()
 	if previous != nil && previous.epoch == snapshot.epoch {
 		snapshot.membershipProblems = previous.membershipProblems
 	} else if int(n.self) < len(snapshot.epoch.Members) {
 		snapshot.membershipProblems = listMembershipProblems(&snapshot.epoch.Members[n.self], &n.Keys)
-	}
-	snapshot.resumedAt = nodeTime
-	if previous != nil && previous.getAge(now) <= maxStatusAge {
-		snapshot.resumedAt = previous.resumedAt
-	}
-	// By a local clock that is behind, an old checkpoint would look recent.
-	signerOffset, _ := n.clock.GetSignerOffset()
-	if status.State == consensus.StateReady && n.state.GetHead().Checkpoint.Slot <= n.network.GetSlotAt(snapshot.resumedAt.Add(max(0, signerOffset))) {
-		status.State, status.Reason = consensus.StateSyncing, "waiting for the first checkpoint since the process started or was paused"
 	}
 	snapshot.core, snapshot.report = status, n.buildReport(status, n.clock.GetWallClockOffset())
 	if status.State == consensus.StateReady { // A node that is behind may be in an epoch with replaced keys.
@@ -131,7 +116,7 @@ func (n *node) GetStatus() api.NodeStatus {
 			report.Reason += "; " + noPeerFinding
 		}
 	}
-	if age := snapshot.getAge(time.Now()); age > maxStatusAge {
+	if age := snapshot.getAge(time.Now()); age > replica.PauseThreshold {
 		report.State, report.IsRefusingSubmissions = client.NodeSyncing, true
 		report.Reason = fmt.Sprintf("consensus has not run for %s: the process or its disk was paused", age.Round(time.Second))
 	}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// PauseThreshold is the time without a step of Consensus after which its state is not trusted, as
+	// after a pause of the process or of its disk.
+	PauseThreshold = 5 * time.Second
+	// maxStepInterval keeps an idle Consensus from looking paused.
+	maxStepInterval = PauseThreshold / 2
+)
+
+// Consensus is the machine around consensus.Core. It alone adds epochs to the network against which
+// peers' messages are verified, so a message is deferred until the core can process it. The driver
+// serializes its calls.
+type Consensus struct {
+	replica *Replica
+	config  consensus.Config
+	core    *consensus.Core
+	machine consensus.Machine // The core, unless a hook wraps it.
+	epoch   *protocol.Epoch
+
+	committedSlot protocol.Slot
+	advancedAt    time.Time
+	// resumedAt is the start, or the end of the latest pause. Only a later checkpoint is sure to be current.
+	resumedAt time.Time
+}
+
+func newConsensus(replica *Replica, config Config, stored consensus.StoredState) (*Consensus, error) {
+	now := config.Driver.GetTime()
+	core, err := consensus.NewCore(config.Core, now, stored)
+	if err != nil {
+		return nil, err
+	}
+	c := &Consensus{
+		replica: replica, config: config.Core, core: core, machine: core, epoch: config.Core.Network.GetCurrentEpoch(),
+		committedSlot: stored.Head.Checkpoint.Slot, advancedAt: now, resumedAt: now,
+	}
+	if config.Hooks.WrapMachine != nil {
+		c.machine = config.Hooks.WrapMachine(core, config.Core)
+	}
+	return c, nil
+}
+
+// ApplyEvent processes an event that the replica gave to the driver. Advance must follow.
+func (c *Consensus) ApplyEvent(now time.Time, event consensus.Event) {
+	if commit, isCommit := event.(consensus.CommitEvent); isCommit {
+		c.committedSlot = commit.Certificate.Checkpoint.Slot
+	}
+	c.machine.ApplyEvent(now, event)
+}
+
+// Progress is what one step of Consensus tells the outbox.
+type Progress struct {
+	// AcceptedBlocks are the recent blocks that entered the DAG.
+	AcceptedBlocks []*protocol.Block
+	// TentativeChain, if HasTentativeChain, is the executed chain above the last commit.
+	TentativeChain    []*ledger.Diff
+	HasTentativeChain bool
+}
+
+// Advance runs what is due, and starts the resulting writes and sends. After an error the node must stop.
+func (c *Consensus) Advance(now time.Time) (Progress, error) {
+	c.resumedAt = c.getResumeTime(now)
+	c.advancedAt = now
+	output, err := c.machine.Advance(now)
+	if err != nil {
+		return Progress{}, err
+	}
+	r := c.replica
+	if output.NeedsSync() {
+		r.applyEffects(r.sequencer.addOutput(output))
+	}
+	r.applyEffects(effects{envelopes: output.Messages})
+	if len(output.Certificates) > 0 {
+		r.peers.voteFilter.AddCertificates(output.Certificates...)
+	}
+	if epoch := c.config.Network.GetCurrentEpoch(); epoch != c.epoch {
+		c.epoch = epoch
+		r.peers.scheduleReplay()
+	}
+	return Progress{output.AcceptedBlocks, output.TentativeChain, output.HasTentativeChain}, nil
+}
+
+// GetDeadline returns when Advance is next needed without any event.
+func (c *Consensus) GetDeadline() time.Time {
+	return c.advancedAt.Add(min(c.machine.GetDeadline().Sub(c.advancedAt), maxStepInterval))
+}
+
+// GetCore returns the core for reading.
+func (c *Consensus) GetCore() *consensus.Core { return c.core }
+
+// GetStatus returns the core's status. It is ready only after a checkpoint that is later than the
+// start and the latest pause.
+func (c *Consensus) GetStatus(now time.Time) consensus.Status {
+	status, resumedAt := c.core.GetStatus(now), c.getResumeTime(now)
+	if c.config.GetClockOffset != nil {
+		// By a local clock that is behind, an old checkpoint would look recent.
+		clockOffset, _ := c.config.GetClockOffset()
+		resumedAt = resumedAt.Add(max(0, clockOffset))
+	}
+	if status.State == consensus.StateReady && c.committedSlot <= c.config.Network.GetSlotAt(resumedAt) {
+		status.State, status.Reason = consensus.StateSyncing, "waiting for the first checkpoint since the process started or was paused"
+	}
+	return status
+}
+
+func (c *Consensus) getResumeTime(now time.Time) time.Time {
+	if now.Sub(c.advancedAt) > PauseThreshold {
+		return now
+	}
+	return c.resumedAt
+}

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/votefilter"
+)
+
+// The reasons that Driver.CountDrop receives. They are metric labels.
+const (
+	dropUnrequested    = "unrequested"
+	dropSignatureLimit = "signature_limit"
+	dropUnknownEpoch   = "unknown_epoch"
+	dropDuplicateBlock = "duplicate_block"
+)
+
+// peerHandler decodes and verifies peers' messages, in parallel and outside Consensus. It is safe for
+// concurrent use.
+type peerHandler struct {
+	network     *protocol.Network
+	self        protocol.MemberIndex
+	driver      Driver
+	logger      *slog.Logger
+	allowances  allowances
+	voteFilter  *votefilter.Filter
+	voteBatcher *votefilter.Batcher
+	broadcaster *broadcast.Broadcaster
+	deferred    *deferredFrames
+}
+
+func newPeerHandler(config Config, send func(protocol.Envelope)) *peerHandler {
+	network, driver := config.Core.Network, config.Driver
+	h := &peerHandler{
+		network: network, self: config.Core.Self, driver: driver, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		allowances: allowances{network: network, byPeer: map[protocol.MemberIndex]*peerAllowance{}},
+		voteFilter: votefilter.New(network, protocol.VerifyAll), deferred: newDeferredFrames(),
+	}
+	h.voteBatcher = votefilter.NewBatcher(votefilter.BatcherConfig{
+		Filter: h.voteFilter, Deliver: h.deliverMessage, RunAfter: func(delay time.Duration, run func()) { driver.StartTimer(delay, run) },
+	})
+	h.broadcaster = broadcast.New(broadcast.Config{
+		Network: network, Self: h.self, Signer: config.Core.Signer, Peers: config.Core.Peers, Send: send,
+		GetTime: driver.GetTime, StartTimer: driver.StartTimer, Coder: config.Coder,
+		Deliver: h.deliverBlock, Announce: h.announceBlock, Registerer: config.Registerer, Logger: h.logger,
+	})
+	return h
+}
+
+func (h *peerHandler) handleFrame(arrivalTime time.Time, from protocol.MemberIndex, frame Frame) error {
+	epoch := h.network.GetCurrentEpoch()
+	isFetch := frame.GetType().GetRange() == protocol.FirstFetchMessageType
+	if isFetch && !catchup.IsRequest(frame.GetType()) {
+		isExpected := h.allowances.consumeResponse(from)
+		if !isExpected {
+			h.driver.CountDrop(dropUnrequested)
+			return nil
+		}
+	}
+	message, err := frame.DecodeMessage()
+	if err != nil {
+		return err
+	}
+	err = h.handleMessage(from, message)
+	switch {
+	case !errors.Is(err, protocol.ErrUnknownEpoch):
+		return err
+	case isFetch: // The request is repeated.
+		h.driver.CountDrop(dropUnknownEpoch)
+	default:
+		h.deferFrame(from, deferredFrame{frame, arrivalTime}, epoch)
+	}
+	return nil
+}
+
+func (h *peerHandler) handleMessage(from protocol.MemberIndex, message protocol.Message) error {
+	switch message.GetType().GetRange() {
+	case protocol.FirstBroadcastMessageType:
+		return h.broadcaster.HandleMessage(from, message)
+	case protocol.FirstFinalityMessageType:
+		return h.verifyWithinLimit(from, message, h.allowances.getAllowance(from).votes)
+	case protocol.FirstSubmissionMessageType:
+		if !h.network.GetCurrentEpoch().IsProducer(h.self) {
+			return nil
+		}
+		return h.verifyWithinLimit(from, message, h.allowances.getAllowance(from).batches)
+	}
+	return h.handleFetchMessage(from, message)
+}
+
+func (h *peerHandler) handleFetchMessage(from protocol.MemberIndex, message protocol.Message) error {
+	if catchup.IsRequest(message.GetType()) {
+		h.driver.EnqueueRequest(from, message)
+		return nil
+	}
+	response, isBlock := message.(*catchup.BlockResponse)
+	if !isBlock {
+		return h.verifyAndDeliver(from, message)
+	}
+	// Anyone can sign a header for a slot that is not theirs, so check it before blaming the block.
+	if err := h.network.Verify(response.Header); err != nil {
+		return err
+	}
+	h.deliverBlock(from, response.Block)
+	return nil
+}
+
+// verifyWithinLimit drops message if limiter does not cover its signatures.
+func (h *peerHandler) verifyWithinLimit(from protocol.MemberIndex, message protocol.Message, limiter *rate.Limiter) error {
+	checks := protocol.SignatureChecks{Network: h.network}
+	if err := h.voteFilter.RemoveKnownCertificates(message).CollectSignatures(&checks); err != nil {
+		return err
+	}
+	isAllowed := limiter.AllowN(h.driver.GetTime(), min(max(1, checks.GetCount()), limiter.Burst()))
+	if !isAllowed {
+		h.driver.CountDrop(dropSignatureLimit)
+		return nil
+	}
+	return h.verifyAndDeliver(from, message)
+}
+
+// verifyAndDeliver passes message to Consensus if its signatures are valid.
+func (h *peerHandler) verifyAndDeliver(from protocol.MemberIndex, message protocol.Message) error {
+	if votes, isVotes := message.(*finality.VoteMessage); isVotes {
+		return h.voteBatcher.AddVotes(from, votes)
+	}
+	messages := []protocol.Message{message}
+	if err := h.voteFilter.VerifyAll(messages)[0]; err != nil {
+		return err
+	}
+	h.deliverMessage(from, messages[0])
+	return nil
+}
+
+// deliverBlock verifies a block whose header is verified. An invalid one is its producer's fault.
+func (h *peerHandler) deliverBlock(from protocol.MemberIndex, block *protocol.Block) {
+	if h.driver.HasRecentBlock(block.Hash) {
+		h.driver.CountDrop(dropDuplicateBlock)
+	} else if err := h.network.Verify(block); err != nil {
+		h.logger.Debug("invalid block", "producer", block.Producer, "slot", block.Slot, "error", err)
+		h.driver.EnqueuePeerEvent(consensus.InvalidBlockEvent{Hash: block.Hash})
+		return
+	}
+	h.deliverMessage(from, &catchup.BlockResponse{Block: block})
+}
+
+func (h *peerHandler) announceBlock(from protocol.MemberIndex, header *protocol.Header) {
+	h.deliverMessage(from, &catchup.HeaderResponse{Headers: []*protocol.Header{header}})
+}
+
+func (h *peerHandler) deliverMessage(from protocol.MemberIndex, verified protocol.Message) {
+	h.driver.EnqueuePeerEvent(consensus.MessageEvent{From: from, Message: protocol.AssumeVerified(verified)})
+}

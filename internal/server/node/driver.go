@@ -1,0 +1,91 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+)
+
+// driver connects the replica to the node's clock, queues and transport.
+type driver struct{ *node }
+
+func (d driver) GetTime() time.Time { return d.clock.GetTime() }
+
+func (d driver) StartTimer(delay time.Duration, run func()) broadcast.Timer {
+	return time.AfterFunc(delay, func() {
+		select {
+		case <-d.done:
+		default:
+			run()
+		}
+	})
+}
+
+func (d driver) TransmitEnvelope(envelope protocol.Envelope) {
+	if !d.isSuspendedRequest(envelope.Message) {
+		d.transport.Send(selectLane(envelope.Message), envelope)
+	}
+}
+
+func (d driver) EnqueuePeerEvent(event consensus.Event) {
+	select {
+	case d.events <- event:
+	case <-d.done:
+	}
+}
+
+func (d driver) EnqueueLocalEvent(event consensus.Event) { d.localEvents.addEvent(event) }
+
+func (d driver) EnqueueRequest(from protocol.MemberIndex, request protocol.Message) {
+	select {
+	case d.requests <- peerRequest{from, request}:
+	default:
+		d.CountDrop("request_queue_full")
+	}
+}
+
+func (d driver) EnqueuePublication(block *protocol.Block) {
+	select {
+	case d.publications <- block:
+	default:
+		d.CountDrop("publish_queue_full")
+	}
+}
+
+func (d driver) StartWrite(write replica.Write) {
+	if write.Store == replica.FinalState {
+		d.commits <- write.Commit
+	} else {
+		d.logWrites <- write
+	}
+}
+
+func (d driver) HasRecentBlock(hash protocol.Hash) bool { return d.blocks.GetCachedBlock(hash) != nil }
+
+func (d driver) CountDrop(reason string) { d.metrics.droppedMessages.WithLabelValues(reason).Inc() }
+
+// handleFrame processes one frame on its connection's goroutine. An error closes the connection.
+func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
+	if messageType.GetRange() == protocol.FirstSnapshotMessageType {
+		return n.snapshots.HandleFrame(from, messageType, payload)
+	}
+	return n.replica.HandleFrame(from, replica.EncodedFrame{Type: messageType, Payload: payload})
+}
+
+func (n *node) sendEnvelope(envelope protocol.Envelope) { n.replica.SendEnvelope(envelope) }
+
+// selectLane keeps votes apart from blocks, and live blocks apart from bulk history.
+func selectLane(message protocol.Message) transport.Lane {
+	if replica.IsBulk(message) || snapshot.IsBulk(message) {
+		return transport.LaneHistory
+	}
+	if message.GetType().GetRange() == protocol.FirstFinalityMessageType {
+		return transport.LaneControl
+	}
+	return transport.LaneBlock
+}
