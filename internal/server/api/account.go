@@ -9,6 +9,9 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
@@ -83,7 +86,6 @@ type statementQuery struct {
 
 func (s *server) parseStatementQuery(request *http.Request) (statementQuery, error) {
 	query := newQueryParser(request)
-	query.checkNames("from", "to", "cursor", "limit", "format")
 	from, to := query.parseTime("from"), query.parseTime("to")
 	parsed := statestore.StatementQuery{FromSlot: s.getFirstSlotFrom(from), Cursor: query.parseUint("cursor", 0, math.MaxInt64), Limit: query.parsePageSize()}
 	if query.Get("to") != "" {
@@ -108,12 +110,30 @@ func (s *server) readStatement(writer http.ResponseWriter, request *http.Request
 	if account.member != s.Self {
 		return newFieldProblem(http.StatusUnprocessableEntity, "member", "this node keeps statements only for its own member %s", s.getMemberName(s.Self))
 	}
-	// The page is held in memory, and each entry can have a memo.
-	reservation, err := s.reserveMemory(request.Context(), int64(query.Limit)*protocol.MaxMemoBytes)
+	var document bytes.Buffer
+	reservation := memoryReservation{budget: s.budget}
+	defer reservation.setSize(0)
+	err = s.historyWorkers.runStep(request.Context(), func() error {
+		// The page is held in memory, and each entry can have a memo.
+		if err := reservation.growToSize(int64(query.Limit)*protocol.MaxMemoBytes, historyMemoryLimitBytes); err != nil {
+			return err
+		}
+		return s.encodeStatement(&document, writer.Header(), account, query)
+	})
 	if err != nil {
 		return err
 	}
-	defer reservation.shrinkToSize(0)
+	reservation.setSize(int64(document.Cap()))
+	contentType := jsonContentType
+	if query.isCSV {
+		contentType = csvContentType
+	}
+	writeBody(writer, http.StatusOK, contentType, document.Bytes())
+	return nil
+}
+
+// encodeStatement writes one page to document, and the fields that CSV lacks to header.
+func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, account accountRequest, query statementQuery) error {
 	query.Account = []byte(account.name)
 	page, err := s.Store.ReadStatement(query.StatementQuery)
 	if errors.Is(err, statestore.ErrUnknownAccount) {
@@ -126,19 +146,17 @@ func (s *server) readStatement(writer http.ResponseWriter, request *http.Request
 	// Later chain blocks have higher slots than the checkpoint.
 	statement.From, statement.To, statement.IsPeriodClosed = query.from.UTC(), query.to.UTC(), query.ToSlot != 0 && page.Head.Checkpoint.Slot+1 >= query.ToSlot
 	if !query.isCSV {
-		return writeJSON(writer, http.StatusOK, &statement)
+		return json.MarshalEncode(jsontext.NewEncoder(document), &statement)
 	}
-	var document bytes.Buffer
-	if err := statement.WriteCSV(&document, true, true); err != nil {
+	if err := statement.WriteCSV(document, true, true); err != nil {
 		return err
 	}
 	if page.HasMore {
-		writer.Header().Set("Next-Cursor", statement.NextCursor)
+		header.Set("Next-Cursor", statement.NextCursor)
 	}
-	writer.Header().Set("Checkpoint-Ledger-Size", strconv.FormatUint(statement.Checkpoint.LedgerSize, 10))
-	writer.Header().Set("Checkpoint-Is-Current", strconv.FormatBool(account.isCurrent))
-	writer.Header().Set("Period-Is-Closed", strconv.FormatBool(statement.IsPeriodClosed))
-	writeBody(writer, http.StatusOK, csvContentType, document.Bytes())
+	header.Set("Checkpoint-Ledger-Size", strconv.FormatUint(statement.Checkpoint.LedgerSize, 10))
+	header.Set("Checkpoint-Is-Current", strconv.FormatBool(account.isCurrent))
+	header.Set("Period-Is-Closed", strconv.FormatBool(statement.IsPeriodClosed))
 	return nil
 }
 

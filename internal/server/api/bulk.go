@@ -17,15 +17,10 @@ func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	reservation, err := s.reserveBody(request, maxBulkMemoryBytes)
-	if err != nil {
-		return err
-	}
-	defer reservation.shrinkToSize(0)
 	readiness := s.getReadiness()
 	var operations []protocol.Operation
 	var itemErrors []error // One per item; nil for those in operations.
-	bodySizeBytes, err := decodeBulk(writer, request, func(transfer client.TransferRequest, err error) {
+	err = decodeBulk(writer, request, func(transfer client.TransferRequest, err error) {
 		if err == nil {
 			var operation protocol.Operation
 			if operation, err = s.buildOperation(protocol.KindTransfer, operationbuilder.Fields(transfer)); err == nil {
@@ -37,7 +32,6 @@ func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	reservation.shrinkToSize(bodySizeBytes)
 	readiness = readiness.mergeWith(s.getReadiness()) // Reading the body can take a minute.
 	results := s.Submissions.Submit(request.Context(), operations, s.getSubmitOptions(options, readiness.refusal))
 	if len(results) < len(itemErrors) {
@@ -61,16 +55,10 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	reservation, err := s.reserveBody(request, maxItemBodyBytes)
-	if err != nil {
-		return err
-	}
-	defer reservation.shrinkToSize(0)
 	var body client.SignedBatch
 	if err := decodeBody(writer, request, maxItemBodyBytes, &body); err != nil {
 		return err
 	}
-	reservation.shrinkToSize(int64(len(body.Encoded)))
 	batch, err := protocol.DecodeBatch(body.Encoded)
 	if err != nil {
 		return withReason("FF01", newFieldProblem(http.StatusBadRequest, "batch", "%v", err))

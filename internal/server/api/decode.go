@@ -48,11 +48,14 @@ func decodeObject(data []byte, destination any) error {
 
 // describeDecodingError names the field. It never quotes a value, which could be a memo.
 func describeDecodingError(err error) *client.Problem {
+	if refusal, isRefusal := errors.AsType[*client.Problem](err); isRefusal {
+		return refusal
+	}
 	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newProblem(http.StatusRequestEntityTooLarge, client.CodeRequestTooLarge, "the body, or one item of it, exceeds %d bytes", tooLarge.Limit)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return newRefusal(http.StatusRequestTimeout, client.CodeRequestTimeout, "the body did not arrive within %s", readTimeout)
+		return newRefusal(http.StatusRequestTimeout, client.CodeRequestTimeout, "the body did not arrive within %s, or paused for %s", readTimeout, bodyIdleTimeout)
 	}
 	if syntactic, isSyntactic := errors.AsType[*jsontext.SyntacticError](err); isSyntactic {
 		problem := newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "invalid JSON at byte %d: %v", syntactic.ByteOffset, syntactic.Err)
@@ -108,41 +111,40 @@ func (r *itemReader) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// decodeBulk streams {"transfers": [...]} and calls visit with each item or its error. It returns
-// the size of the body.
-func decodeBulk(writer http.ResponseWriter, request *http.Request, visit func(client.TransferRequest, error)) (int64, error) {
+// decodeBulk streams {"transfers": [...]} and calls visit with each item or its error.
+func decodeBulk(writer http.ResponseWriter, request *http.Request, visit func(client.TransferRequest, error)) error {
 	if request.ContentLength > maxBulkBodyBytes {
-		return 0, describeDecodingError(&http.MaxBytesError{Limit: maxBulkBodyBytes})
+		return describeDecodingError(&http.MaxBytesError{Limit: maxBulkBodyBytes})
 	}
 	bufferSizeBytes := int(min(uint64(request.ContentLength), chunkSizeBytes)) // An unknown length is -1.
 	reader := &itemReader{Reader: bufio.NewReaderSize(http.MaxBytesReader(writer, request.Body, maxBulkBodyBytes), bufferSizeBytes)}
 	// The outer decoder is lenient so that these two errors fail only their item.
 	decoder := jsontext.NewDecoder(reader, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	if err := expectTokens(decoder, "{", `"transfers"`, "["); err != nil {
-		return 0, err
+		return err
 	}
 	var transfer client.TransferRequest
 	for itemCount := 0; decoder.PeekKind() != ']'; itemCount++ {
 		item, err := decoder.ReadValue()
 		if err != nil {
-			return 0, describeDecodingError(err)
+			return describeDecodingError(err)
 		}
 		if itemCount == client.MaxBulkTransferCount {
 			problem := newProblem(http.StatusRequestEntityTooLarge, client.CodeRequestTooLarge, "transfers: more than %d items", client.MaxBulkTransferCount)
 			problem.Field = "transfers"
-			return 0, withReason("AM18", problem)
+			return withReason("AM18", problem)
 		}
 		reader.itemSizeBytes, transfer = 0, client.TransferRequest{}
 		err = decodeObject(item, &transfer)
 		visit(transfer, err)
 	}
 	if err := expectTokens(decoder, "]", "}"); err != nil {
-		return 0, err
+		return err
 	}
 	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
-		return 0, newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "unexpected data after the JSON object")
+		return newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "unexpected data after the JSON object")
 	}
-	return decoder.InputOffset(), nil
+	return nil
 }
 
 // expectTokens reads the given delimiters and quoted names of a bulk body.

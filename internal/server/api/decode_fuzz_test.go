@@ -4,11 +4,11 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
 	"strings"
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
 )
 
 func FuzzBadBodyIsTheClientsError(f *testing.F) {
@@ -23,7 +23,7 @@ func FuzzBadBodyIsTheClientsError(f *testing.F) {
 		}
 		requireClientError(decodeObject([]byte(body), new(client.ExchangeRequest)))
 		request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))
-		_, err := decodeBulk(httptest.NewRecorder(), request, func(_ client.TransferRequest, err error) { requireClientError(err) })
+		err := decodeBulk(httptest.NewRecorder(), request, func(_ client.TransferRequest, err error) { requireClientError(err) })
 		requireClientError(err)
 	})
 }
@@ -31,15 +31,10 @@ func FuzzBadBodyIsTheClientsError(f *testing.F) {
 func FuzzEventCursorRoundTrips(f *testing.F) {
 	f.Add("12-7")
 	f.Fuzz(func(t *testing.T, text string) {
-		parseCursor := func(text string) (eventCursor, error) {
-			parser := queryParser{Values: url.Values{"cursor": {text}}}
-			cursor := parser.parseEventCursor("cursor")
-			return cursor, parser.err
-		}
-		if expected, err := parseCursor(text); err == nil {
-			if actual, err := parseCursor(expected.formatCursor()); err != nil || actual != expected {
-				t.Fatalf("cursor: expected %+v, actual %+v with error %v", expected, actual, err)
-			}
+		expected, isValid := memberevent.ParseCursor(text)
+		expected.LedgerID = "0123abcd"
+		if actual, _ := memberevent.ParseCursor(expected.String()); isValid && actual != expected {
+			t.Fatalf("cursor: expected %v, actual %v", expected, actual)
 		}
 	})
 }

@@ -1,37 +1,62 @@
 package api
 
 import (
-	"strconv"
-	"strings"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// eventCursor is the ID of an event: "POSITION", or "POSITION-SEQUENCE" after the first expiry.
-type eventCursor struct {
-	// position is the first ledger entry that has not been sent or skipped.
-	position uint64
-	// expirySequence is that of the last expiry sent. Expiries have no position, and only the
-	// member's own node knows them; other nodes pass the value on unchanged.
-	expirySequence uint64
+// cursorWaitTimeout covers the usual lag behind the node that issued a cursor. Browsers' EventSource
+// does not reconnect after a refusal.
+const cursorWaitTimeout = 2 * time.Second
+
+// resolveCursor returns the start of member's stream. field is the parameter or header that holds text.
+func (s *server) resolveCursor(ctx context.Context, member protocol.MemberIndex, field, text string) (memberevent.Cursor, error) {
+	ledgerID := memberevent.GetLedgerID(s.Network.GenesisHash)
+	if text == client.CursorLatest {
+		_, err := s.checkSynced()
+		cursor := memberevent.Cursor{Position: s.Store.GetHead().Checkpoint.LedgerSize, LedgerID: ledgerID}
+		if member == s.Self {
+			cursor.ExpirySequence = s.Submissions.GetLastExpirySequence()
+		}
+		return cursor, err
+	}
+	cursor, isValid := memberevent.ParseCursor(text)
+	if !isValid {
+		return cursor, newFieldProblem(http.StatusBadRequest, field, `%.70q is not an event ID, a ledger position or "latest"`, text)
+	}
+	if cursor.LedgerID != "" && cursor.LedgerID != ledgerID {
+		return cursor, newFieldProblem(http.StatusUnprocessableEntity, field, "%.70q belongs to another ledger; the IDs of this one end in %s", text, ledgerID)
+	}
+	err := s.waitForCursor(ctx, field, cursor)
+	cursor.LedgerID = ledgerID
+	return cursor, err
 }
 
-func (c eventCursor) formatCursor() string {
-	if c.expirySequence == 0 {
-		return strconv.FormatUint(c.position, 10)
+// waitForCursor refuses a position beyond the ledger, which would hide every entry before it.
+func (s *server) waitForCursor(ctx context.Context, field string, cursor memberevent.Cursor) error {
+	ctx, cancel := context.WithTimeout(ctx, cursorWaitTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		commitSignal := s.Submissions.GetCommitSignal()
+		if cursor.Position <= s.Store.GetHead().Checkpoint.LedgerSize {
+			return nil
+		}
+		select {
+		case <-commitSignal:
+		case <-ctx.Done():
+		}
 	}
-	return strconv.FormatUint(c.position, 10) + "-" + strconv.FormatUint(c.expirySequence, 10)
-}
-
-func (p *queryParser) parseEventCursor(name string) (cursor eventCursor) {
-	if p.Get(name) == "" {
-		return cursor
+	if status := s.Node.GetStatus(); status.State != client.NodeReady {
+		return describeUnreadiness(&status)
 	}
-	position, sequence, hasSequence := strings.Cut(p.Get(name), "-")
-	var err error
-	if cursor.position, err = strconv.ParseUint(position, 10, 63); err == nil && hasSequence {
-		cursor.expirySequence, err = strconv.ParseUint(sequence, 10, 64)
-	}
-	if err != nil {
-		p.rejectParameter(name, `an event ID, a ledger position or "latest"`)
-	}
-	return cursor
+	checkpoint := s.describeCheckpoint(s.Store.GetHead(), true)
+	problem := newProblem(http.StatusConflict, client.CodeNotFinal, "%s: position %d exceeds this node's ledger size %d", field, cursor.Position, checkpoint.LedgerSize)
+	// A node of this ledger issued a cursor that names it, so this node will reach that position.
+	problem.Field, problem.IsRetryable, problem.Checkpoint = field, cursor.LedgerID != "", &checkpoint
+	return problem
 }

@@ -11,14 +11,16 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
 )
 
 const (
-	maxEventStreamCount = 256
-	heartbeatInterval   = 5 * time.Second
+	heartbeatInterval = 5 * time.Second
+	// maxLiveLag is the time behind the head after which a stream counts as a history read.
+	maxLiveLag = 2 * heartbeatInterval
 	// tentativePollInterval is how often a stream with tentative events reads the unfinalized chain.
 	tentativePollInterval = 100 * time.Millisecond
 )
@@ -32,7 +34,10 @@ type eventStream struct {
 	output                      *responseStream
 	member                      protocol.MemberIndex
 	includeTentative, omitMemos bool
-	eventCursor
+	startsAtLatest              bool
+	cursor                      memberevent.Cursor
+	// reachedHeadAt selects the worker pool.
+	reachedHeadAt time.Time
 	// expiries were read and wait for position to reach their ledger size.
 	expiries []outbox.Expiry
 	// announced is the unfinalized chain whose entries were sent as tentative events.
@@ -41,29 +46,21 @@ type eventStream struct {
 
 func (s *server) newEventStream(request *http.Request) (*eventStream, error) {
 	query := newQueryParser(request)
-	query.checkNames("cursor", "member", "include_tentative", "omit_memos")
 	stream := &eventStream{server: s, includeTentative: query.parseBool("include_tentative"), omitMemos: query.parseBool("omit_memos")}
-	cursorName := "cursor"
-	if lastEventID := request.Header.Get("Last-Event-ID"); lastEventID != "" {
-		cursorName = "Last-Event-ID"
-		query.Set(cursorName, lastEventID)
-	}
-	if query.Get(cursorName) != client.CursorLatest {
-		stream.eventCursor = query.parseEventCursor(cursorName)
-	} else if _, err := s.checkSynced(); err != nil {
+	member, err := s.findMember("member", cmp.Or(query.Get("member"), s.getMemberName(s.Self)))
+	if err := cmp.Or(query.err, err); err != nil {
 		return nil, err
-	} else {
-		stream.eventCursor = eventCursor{s.Store.GetHead().Checkpoint.LedgerSize, s.Submissions.GetLastExpirySequence()}
 	}
-	var err error
-	stream.member, err = s.findMember("member", cmp.Or(query.Get("member"), s.getMemberName(s.Self)))
-	if stream.member != s.Self && query.Get(cursorName) == client.CursorLatest {
-		stream.expirySequence = 0
+	cursorField, cursorText := "cursor", query.Get("cursor")
+	if lastEventID := request.Header.Get("Last-Event-ID"); lastEventID != "" {
+		cursorField, cursorText = "Last-Event-ID", lastEventID
 	}
+	stream.member, stream.startsAtLatest = member, cursorText == client.CursorLatest
+	stream.cursor, err = s.resolveCursor(request.Context(), member, cursorField, cursorText)
 	if err == nil {
-		_, err = s.Store.FindCoveredEnd(stream.member, stream.position)
+		_, err = s.Store.FindCoveredEnd(member, stream.cursor.Position)
 	}
-	return stream, cmp.Or(query.err, err)
+	return stream, err
 }
 
 func (s *server) streamEvents(writer http.ResponseWriter, request *http.Request) error {
@@ -71,32 +68,42 @@ func (s *server) streamEvents(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	defer s.eventStreamCount.Add(-1)
-	if s.eventStreamCount.Add(1) > maxEventStreamCount {
-		return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%d event streams are open", maxEventStreamCount)
-	}
+	writer.Header().Set("X-Accel-Buffering", "no") // By default, nginx holds events until its buffer is full.
 	writer.Header().Set("Cache-Control", "no-store")
 	stream.output = newResponseStream(writer, eventContentType)
 	defer stream.output.finishResponse()
-	if err := stream.sendUntilDone(request.Context()); err != nil {
+	if err := stream.sendUntilDone(request.Context()); err != nil && request.Context().Err() == nil {
 		stream.output.err = s.recordProblem(err)
 	}
 	return nil
 }
 
 func (e *eventStream) sendUntilDone(ctx context.Context) error {
+	if e.startsAtLatest {
+		// Some clients record an ID only from a message with data, and would reconnect to a later "latest".
+		// Without the optional space after "data:", the Go client does not take this for an operation.
+		fmt.Fprintf(e.output, "id: %[1]s\nevent: start\ndata:{\"event\":\"start\",\"cursor\":\"%[1]s\"}\n\n", e.cursor)
+	}
+	if e.cursor.Position+readChunkSize >= e.Store.GetHead().Checkpoint.LedgerSize {
+		e.reachedHeadAt = time.Now()
+	}
 	var nextHeartbeat time.Time
 	for ctx.Err() == nil && e.output.err == nil {
 		if !time.Now().Before(nextHeartbeat) {
-			e.output.WriteString(": heartbeat\nid: " + e.formatCursor() + "\n\n")
+			e.output.WriteString(": heartbeat\nid: " + e.cursor.String() + "\n\n")
+			e.output.flushOutput()
 			nextHeartbeat = time.Now().Add(heartbeatInterval)
 		}
-		commitSignal, previousCursor := e.Submissions.GetCommitSignal(), e.eventCursor
-		err := e.sendChanges()
+		commitSignal, previousCursor := e.Submissions.GetCommitSignal(), e.cursor
+		workers := e.historyWorkers
+		if time.Since(e.reachedHeadAt) < maxLiveLag {
+			workers = e.liveWorkers
+		}
+		err := e.sendChanges(ctx, workers)
 		if e.output.flushOutput(); err != nil {
 			return err
 		}
-		if e.eventCursor != previousCursor {
+		if e.cursor != previousCursor {
 			continue // There may be more.
 		}
 		timeout := time.Until(nextHeartbeat)
@@ -114,53 +121,57 @@ func (e *eventStream) sendUntilDone(ctx context.Context) error {
 
 // sendChanges sends one bounded step. Reversals come first, so that none follows the final or new
 // tentative event of the same operation.
-func (e *eventStream) sendChanges() error {
+func (e *eventStream) sendChanges(ctx context.Context, workers *workerPool) error {
 	var chain []*ledger.Diff
 	if e.includeTentative {
 		chain = e.Node.GetTentativeChain()
 	}
 	head := e.Store.GetHead()
 	chain = trimTentativeChain(chain, head)
-	if err := e.sendReversals(head, chain); err != nil {
+	if err := e.sendReversals(ctx, head, chain); err != nil {
 		return err
 	}
-	nextExpiryPosition, err := e.sendExpiries()
-	if err == nil {
-		err = e.sendFinalChunk(min(nextExpiryPosition, head.Checkpoint.LedgerSize))
-	}
-	if err != nil || e.position != head.Checkpoint.LedgerSize {
+	err := workers.runStep(ctx, func() error {
+		nextExpiryPosition, err := e.appendExpiries()
+		if err != nil {
+			return err
+		}
+		return e.appendFinalChunk(min(nextExpiryPosition, head.Checkpoint.LedgerSize))
+	})
+	if err != nil || e.cursor.Position != head.Checkpoint.LedgerSize {
 		return err
 	}
+	e.reachedHeadAt = time.Now()
 	for _, diff := range chain[len(e.announced):] {
-		e.sendTentativeEntries(client.EventTentative, diff)
+		e.sendTentativeEntries(ctx, client.EventTentative, diff)
 	}
 	e.announced = chain
 	return nil
 }
 
-// sendExpiries sends the expiries that precede position, and returns a position before which no
+// appendExpiries sends the expiries that precede position, and returns a position before which no
 // other expiry is due. An expiry thus precedes the entry of a later attempt with the same ID.
-func (e *eventStream) sendExpiries() (_ uint64, err error) {
+func (e *eventStream) appendExpiries() (_ uint64, err error) {
 	if len(e.expiries) == 0 && e.member == e.Self {
-		if e.expiries, err = e.Submissions.ReadExpiries(e.expirySequence, readChunkSize); err != nil {
+		if e.expiries, err = e.Submissions.ReadExpiries(e.cursor.ExpirySequence, readChunkSize); err != nil {
 			return 0, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
 		}
 	}
 	if len(e.expiries) == 0 {
 		return math.MaxUint64, nil
 	}
-	for ; len(e.expiries) > 0; e.expiries = e.expiries[1:] {
-		if e.expiries[0].LedgerSize > e.position {
+	for ; len(e.expiries) > 0 && e.output.Len() < stepSizeBytes; e.expiries = e.expiries[1:] {
+		if e.expiries[0].LedgerSize > e.cursor.Position {
 			return e.expiries[0].LedgerSize, nil
 		}
-		e.expirySequence = e.expiries[0].Sequence
-		e.sendEvent(client.EventExpiry, e.expiries[0].State)
+		e.cursor.ExpirySequence = e.expiries[0].Sequence
+		e.appendEvent(client.EventExpiry, e.expiries[0].State)
 	}
-	return e.position, nil
+	return e.cursor.Position, nil
 }
 
 // sendReversals leaves in announced only a prefix of chain.
-func (e *eventStream) sendReversals(head statestore.Head, chain []*ledger.Diff) error {
+func (e *eventStream) sendReversals(ctx context.Context, head statestore.Head, chain []*ledger.Diff) error {
 	for len(e.announced) > 0 && e.announced[0].Height <= head.Height {
 		record, err := e.Store.ReadChainRecord(e.announced[0].Height)
 		if err != nil {
@@ -176,31 +187,43 @@ func (e *eventStream) sendReversals(head statestore.Head, chain []*ledger.Diff) 
 		keptCount++
 	}
 	for _, diff := range slices.Backward(e.announced[keptCount:]) {
-		e.sendTentativeEntries(client.EventReversal, diff)
+		e.sendTentativeEntries(ctx, client.EventReversal, diff)
 	}
 	e.announced = e.announced[:keptCount]
 	return nil
 }
 
-func (e *eventStream) sendTentativeEntries(eventType client.EventType, diff *ledger.Diff) {
+func (e *eventStream) sendTentativeEntries(ctx context.Context, eventType client.EventType, diff *ledger.Diff) {
+	var entries []ledger.Entry
 	for entry := range diff.GetEntries() {
-		if e.involvesMember(entry.Operation) {
-			state := outbox.NewFinalState(entry)
-			if state.Status = outbox.StatusTentative; eventType == client.EventReversal {
-				state.Status = outbox.StatusPending
-			}
-			e.sendEvent(eventType, state)
+		if memberevent.InvolvesMember(entry.Operation, e.member) {
+			entries = append(entries, entry)
 		}
+	}
+	status := outbox.StatusTentative
+	if eventType == client.EventReversal {
+		status = outbox.StatusPending
+	}
+	for len(entries) > 0 && e.output.err == nil {
+		e.output.err = e.liveWorkers.runStep(ctx, func() error {
+			for ; len(entries) > 0 && e.output.Len() < stepSizeBytes; entries = entries[1:] {
+				state := outbox.NewFinalState(entries[0])
+				state.Status = status
+				e.appendEvent(eventType, state)
+			}
+			return e.output.err
+		})
+		e.output.writeChunk()
 	}
 }
 
-// sendFinalChunk advances position toward ledgerSize. Only the node's own member has an index; other
+// appendFinalChunk advances position toward ledgerSize. Only the node's own member has an index; other
 // members' entries are found by a scan.
-func (e *eventStream) sendFinalChunk(ledgerSize uint64) error {
-	if e.position >= ledgerSize {
+func (e *eventStream) appendFinalChunk(ledgerSize uint64) error {
+	if e.cursor.Position >= ledgerSize {
 		return nil
 	}
-	coveredEnd, err := e.Store.FindCoveredEnd(e.member, e.position)
+	coveredEnd, err := e.Store.FindCoveredEnd(e.member, e.cursor.Position)
 	if err != nil {
 		return err
 	}
@@ -209,57 +232,32 @@ func (e *eventStream) sendFinalChunk(ledgerSize uint64) error {
 	if e.member == e.Self {
 		readEntries = e.Store.ReadMemberEntries
 	}
-	entries, err := readEntries(e.position, readChunkSize)
+	entries, err := readEntries(e.cursor.Position, readChunkSize)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
 		if entry.Position >= ledgerSize {
-			e.position = ledgerSize
+			e.cursor.Position = ledgerSize
 			break
 		}
-		if e.position = entry.Position + 1; e.involvesMember(entry.Operation) {
-			e.sendEvent(e.classifyEntry(entry), outbox.NewFinalState(entry))
+		e.cursor.Position = entry.Position + 1
+		if memberevent.InvolvesMember(entry.Operation, e.member) {
+			e.appendEvent(client.EventType(memberevent.ClassifyEntry(entry, e.member)), outbox.NewFinalState(entry))
+		}
+		if e.output.Len() >= stepSizeBytes {
+			return nil
 		}
 	}
 	if len(entries) < readChunkSize {
-		e.position = ledgerSize
+		e.cursor.Position = ledgerSize
 	}
 	return nil
 }
 
-// involvesMember excludes expiry markers, which the expiry event stands for.
-func (e *eventStream) involvesMember(operation *protocol.Operation) bool {
-	if operation.Kind == protocol.KindExpiryMarker {
-		return false
-	}
-	return operation.Member == e.member || (operation.Creditor == e.member && len(operation.CreditAccount) > 0)
-}
-
-func (e *eventStream) classifyEntry(entry ledger.Entry) client.EventType {
-	if entry.Outcome != protocol.OutcomeApplied {
-		return client.EventRejection
-	}
-	var isDebited, isCredited bool
-	for _, posting := range ledger.GetPostings(entry.Operation) {
-		if posting.Member == e.member {
-			isDebited, isCredited = isDebited || posting.IsDebit, isCredited || !posting.IsDebit
-		}
-	}
-	switch {
-	case isDebited && isCredited:
-		return client.EventDebitAndCredit
-	case isDebited:
-		return client.EventDebit
-	case isCredited:
-		return client.EventCredit
-	}
-	return client.EventApplied
-}
-
-func (e *eventStream) sendEvent(eventType client.EventType, state outbox.State) {
-	event := client.Event{Event: eventType, Cursor: e.formatCursor(), Operation: e.describeState(state, e.omitMemos)}
+func (e *eventStream) appendEvent(eventType client.EventType, state outbox.State) {
+	event := client.Event{Event: eventType, Cursor: e.cursor.String(), Operation: e.describeState(state, e.omitMemos)}
 	e.output.WriteString("id: " + event.Cursor + "\nevent: " + string(eventType) + "\ndata: ")
-	e.output.writeJSON(&event)
+	e.output.appendJSON(&event)
 	e.output.WriteString("\n\n")
 }

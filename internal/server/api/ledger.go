@@ -1,7 +1,7 @@
 package api
 
 import (
-	"iter"
+	"context"
 	"math"
 	"net/http"
 
@@ -12,7 +12,7 @@ import (
 )
 
 // readChunkSize is how many entries are read from the store at once, which bounds the blocks that one
-// request keeps in memory.
+// step keeps in memory.
 const readChunkSize = 1000
 
 var binaryContentType = []string{"application/octet-stream"}
@@ -20,7 +20,6 @@ var binaryContentType = []string{"application/octet-stream"}
 // readLedger answers in every state, because a final prefix is never wrong.
 func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
-	query.checkNames("from", "limit", "omit_memos", "include_encoding", "format")
 	from, limit := query.parseUint("from", 0, math.MaxInt64), query.parsePageSize()
 	omitMemos, includeEncoding := query.parseBool("omit_memos"), query.parseBool("include_encoding")
 	isBinary := query.parseFormat("binary")
@@ -29,67 +28,64 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 	}
 	isCurrent, head := s.isCurrent(), s.Store.GetHead()
 	end := min(from+uint64(limit), head.Checkpoint.LedgerSize)
-	entries, err := s.readEntryChunk(from, end)
-	if err != nil {
+	stream := newResponseStream(writer, binaryContentType)
+	appendEntry := func(entry ledger.Entry) { stream.Write(ledger.AppendEntry(stream.AvailableBuffer(), entry)) }
+	if !isBinary {
+		writer.Header()["Content-Type"] = jsonContentType
+		stream.WriteString(`{"entries":[`)
+		var description client.Entry
+		appendEntry = func(entry ledger.Entry) {
+			description.Operation = s.describeState(outbox.NewFinalState(entry), omitMemos)
+			description.Outcome, description.OperationHash = uint8(entry.Outcome), entry.Operation.Hash.String()
+			if includeEncoding {
+				description.Encoded = entry.Operation.AppendTo(description.Encoded[:0])
+			}
+			if entry.Position > from {
+				stream.WriteByte(',')
+			}
+			stream.appendJSON(&description)
+		}
+	}
+	if err := s.streamEntries(request.Context(), stream, from, end, appendEntry); err != nil {
 		return err
 	}
-	if isBinary {
-		stream := newResponseStream(writer, binaryContentType)
-		defer stream.finishResponse()
-		for entry := range s.iterateEntries(stream, entries, end) {
-			if stream.Write(ledger.AppendEntry(stream.AvailableBuffer(), entry)); stream.Len() >= chunkSizeBytes {
-				stream.writeChunk()
-			}
-		}
-		return nil
+	if !isBinary {
+		stream.WriteString(`],"checkpoint":`)
+		stream.appendJSON(new(s.describeCheckpoint(head, isCurrent)))
+		stream.WriteString("}\n")
 	}
-	stream := newResponseStream(writer, jsonContentType)
-	defer stream.finishResponse()
-	stream.WriteString(`{"entries":[`)
-	var description client.Entry
-	for entry := range s.iterateEntries(stream, entries, end) {
-		description.Operation = s.describeState(outbox.NewFinalState(entry), omitMemos)
-		description.Outcome, description.OperationHash = uint8(entry.Outcome), entry.Operation.Hash.String()
-		if includeEncoding {
-			description.Encoded = entry.Operation.AppendTo(description.Encoded[:0])
-		}
-		stream.writeArrayElement(int(entry.Position-from), &description)
-	}
-	stream.WriteString(`],"checkpoint":`)
-	stream.writeJSON(new(s.describeCheckpoint(head, isCurrent)))
-	stream.WriteString("}\n")
+	stream.finishResponse()
 	return nil
 }
 
-// iterateEntries yields the first chunk and the entries that follow it before end, until stream fails.
-func (s *server) iterateEntries(stream *responseStream, chunk []ledger.Entry, end uint64) iter.Seq[ledger.Entry] {
-	return func(yield func(ledger.Entry) bool) {
-		for len(chunk) > 0 && stream.err == nil {
-			for _, entry := range chunk {
-				if !yield(entry) {
-					return
-				}
+// streamEntries calls appendEntry for the positions from up to, and excluding, end. It holds no entry
+// while it waits for the client. An error after the first write goes to stream instead of the caller.
+func (s *server) streamEntries(ctx context.Context, stream *responseStream, from, end uint64, appendEntry func(ledger.Entry)) error {
+	for position := from; position < end && stream.err == nil; {
+		isFirstStep := position == from
+		err := s.historyWorkers.runStep(ctx, func() error {
+			entries, err := s.Store.ReadEntries(position, int(min(end-position, readChunkSize)))
+			for index := 0; index < len(entries) && stream.Len() < stepSizeBytes; index++ {
+				appendEntry(entries[index])
+				position++
 			}
-			var err error
-			if chunk, err = s.readEntryChunk(chunk[len(chunk)-1].Position+1, end); err != nil {
-				stream.err = s.recordProblem(err)
-			}
+			return err
+		})
+		switch {
+		case err != nil && isFirstStep:
+			return err
+		case err != nil:
+			stream.err = s.recordProblem(err)
+		case position < end:
+			stream.writeChunk()
 		}
 	}
-}
-
-// readEntryChunk returns the first entries of the positions from up to, and excluding, end.
-func (s *server) readEntryChunk(from, end uint64) ([]ledger.Entry, error) {
-	if from >= end {
-		return nil, nil
-	}
-	return s.Store.ReadEntries(from, int(min(end-from, readChunkSize)))
+	return nil
 }
 
 func (s *server) getConsistencyProof(writer http.ResponseWriter, request *http.Request) error {
 	isCurrent, head := s.isCurrent(), s.Store.GetHead()
 	query := newQueryParser(request)
-	query.checkNames("old_size", "new_size")
 	proof := client.ConsistencyProof{NewSize: query.parseUint("new_size", head.Checkpoint.LedgerSize, math.MaxInt64), Checkpoint: s.describeCheckpoint(head, isCurrent)}
 	switch proof.OldSize = query.parseUint("old_size", 0, math.MaxInt64); {
 	case query.Get("new_size") == "" && query.Get("old_size") != "":

@@ -67,10 +67,6 @@ func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 
 // lookUpOperation returns the state of the operation in the request's path, after the requested wait.
 func (s *server) lookUpOperation(request *http.Request) (state outbox.State, options answerOptions, err error) {
-	query := newQueryParser(request)
-	if query.checkNames("wait", "timeout", "omit_memos"); query.err != nil {
-		return state, options, query.err
-	}
 	if options, err = parseAnswerOptions(request); err != nil {
 		return state, options, err
 	}
@@ -78,7 +74,7 @@ func (s *server) lookUpOperation(request *http.Request) (state outbox.State, opt
 	if err != nil {
 		return state, options, err
 	}
-	if state, err = s.findState(key); options.waitTimeout == 0 || (err == nil && state.Status.IsTerminal()) {
+	if state, err = s.findState(key); options.waitTimeout == 0 || !s.canWait() || (err == nil && state.Status.IsTerminal()) {
 		return state, options, err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), options.waitTimeout)

@@ -52,6 +52,7 @@ func (s *server) checkReadiness(writer http.ResponseWriter, _ *http.Request) err
 }
 
 func (s *server) getMetrics(writer http.ResponseWriter, request *http.Request) error {
+	extendWriteDeadline(writer)
 	promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(writer, request)
 	return nil
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -27,12 +28,9 @@ type queryParser struct {
 	err error
 }
 
+// newQueryParser takes a request that has passed route.checkParameters.
 func newQueryParser(request *http.Request) queryParser {
-	values, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		err = newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "query: %v", err)
-	}
-	return queryParser{values, err}
+	return queryParser{Values: request.URL.Query()}
 }
 
 func (p *queryParser) rejectParameter(name, expected string) {
@@ -41,14 +39,31 @@ func (p *queryParser) rejectParameter(name, expected string) {
 	}
 }
 
-// checkNames refuses other parameters than names, for requests in which a misspelled one would
-// silently select other data or disclose a memo.
-func (p *queryParser) checkNames(names ...string) {
-	for _, name := range slices.Sorted(maps.Keys(p.Values)) {
-		if p.err == nil && !slices.Contains(names, name) {
-			p.err = newFieldProblem(http.StatusBadRequest, strings.ToValidUTF8(fmt.Sprintf("%.70s", name), "?"), "unknown parameter, expected one of %v", names)
-		}
+// checkParameters refuses an unknown or repeated parameter, which would silently select other data,
+// skip a wait or disclose a memo.
+func (r *route) checkParameters(rawQuery string) error {
+	if rawQuery == "" || r.ignoresParameters {
+		return nil
 	}
+	values, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "query: %v", err)
+	}
+	for _, parameter := range r.parameters {
+		if count := len(values[parameter.name]); count > 1 {
+			return newFieldProblem(http.StatusBadRequest, parameter.name, "the parameter occurs %d times, expected once", count)
+		}
+		delete(values, parameter.name)
+	}
+	if len(values) == 0 {
+		return nil
+	}
+	var names []string
+	for _, parameter := range r.parameters {
+		names = append(names, parameter.name)
+	}
+	unknownName := strings.ToValidUTF8(fmt.Sprintf("%.70s", slices.Sorted(maps.Keys(values))[0]), "?")
+	return newFieldProblem(http.StatusBadRequest, unknownName, "unknown parameter; this path takes %s", cmp.Or(strings.Join(names, ", "), "none"))
 }
 
 func (p *queryParser) parseUint(name string, defaultValue, maxValue uint64) uint64 {

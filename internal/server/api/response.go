@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"errors"
 	"net/http"
 	"strconv"
 	"sync"
@@ -13,6 +12,9 @@ import (
 
 // chunkSizeBytes is how much of a long answer is buffered before it is written.
 const chunkSizeBytes = 64 << 10
+
+// stepSizeBytes ends one step of a history read. A client that stops reading holds only that output.
+const stepSizeBytes = 256 << 10
 
 // Header values are shared, since assigning them saves an allocation per request.
 var (
@@ -25,16 +27,24 @@ var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 func acquireBuffer() *bytes.Buffer { return bufferPool.Get().(*bytes.Buffer) }
 
 func releaseBuffer(buffer *bytes.Buffer) {
-	if buffer.Cap() <= 4*chunkSizeBytes {
+	if buffer.Cap() <= 2*stepSizeBytes {
 		buffer.Reset()
 		bufferPool.Put(buffer)
 	}
+}
+
+// extendWriteDeadline ignores a failure, after which the server's WriteTimeout still applies.
+func extendWriteDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
 }
 
 // writeBody ignores write errors, which mean that the client is gone.
 func writeBody(writer http.ResponseWriter, status int, contentType []string, body []byte) {
 	writer.Header()["Content-Type"] = contentType
 	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	if len(body) > chunkSizeBytes {
+		extendWriteDeadline(writer)
+	}
 	writer.WriteHeader(status)
 	_, _ = writer.Write(body)
 }
@@ -66,10 +76,15 @@ func newResponseStream(writer http.ResponseWriter, contentType []string) *respon
 	return &responseStream{Buffer: acquireBuffer(), writer: writer}
 }
 
-func (s *responseStream) writeJSON(value any) {
+// appendJSON only buffers, so it never waits for the client.
+func (s *responseStream) appendJSON(value any) {
 	if s.err == nil {
 		s.err = json.MarshalWrite(s.Buffer, value)
 	}
+}
+
+func (s *responseStream) writeJSON(value any) {
+	s.appendJSON(value)
 	if s.Len() >= chunkSizeBytes {
 		s.writeChunk()
 	}
@@ -85,11 +100,7 @@ func (s *responseStream) writeArrayElement(index int, value any) {
 
 func (s *responseStream) writeChunk() {
 	if s.err == nil {
-		if s.err = http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(writeTimeout)); errors.Is(s.err, http.ErrNotSupported) {
-			s.err = nil
-		}
-	}
-	if s.err == nil {
+		extendWriteDeadline(s.writer)
 		_, s.err = s.writer.Write(s.Bytes())
 	}
 	s.Reset()

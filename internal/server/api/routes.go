@@ -13,7 +13,12 @@ import (
 type route struct {
 	id, method, path, summary string
 	handle                    handlerFunc
-	parameters                []queryParameter
+	class                     requestClass
+	// parameters are all that the route accepts, unless ignoresParameters.
+	parameters        []queryParameter
+	ignoresParameters bool
+	// refusesHead is set where a GET has an effect or never ends.
+	refusesHead bool
 	// request, response and eventData are zero values of the JSON types, or nil.
 	request, response, eventData any
 	textMediaType                string // Of an answer that is not JSON.
@@ -66,27 +71,27 @@ func (s *server) listLedgerRoutes() []route {
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
 			handle: s.getReceipt, parameters: answerParameters, response: map[string]any{}},
 		{id: "readLedger", method: http.MethodGet, path: "/v1/ledger", summary: "Read final entries in order",
-			handle: s.readLedger, response: client.LedgerPage{}, parameters: []queryParameter{
+			handle: s.readLedger, class: classHistory, response: client.LedgerPage{}, parameters: []queryParameter{
 				{"from", huma.TypeInteger, "The first position."}, limitParameter, omitMemosParameter,
 				{"include_encoding", huma.TypeBoolean, "Adds each operation's binary encoding."},
 				{"format", huma.TypeString, "`json`, or `binary` for the entries alone, encoded as in an audit export."},
 			}},
 		{id: "getConsistencyProof", method: http.MethodGet, path: "/v1/ledger/consistency", summary: "Prove that one final prefix extends another",
-			handle: s.getConsistencyProof, response: client.ConsistencyProof{}, parameters: []queryParameter{
+			handle: s.getConsistencyProof, class: classHistory, response: client.ConsistencyProof{}, parameters: []queryParameter{
 				{"old_size", huma.TypeInteger, "The earlier ledger size."},
 				{"new_size", huma.TypeInteger, "The later ledger size; the latest by default."},
 			}},
 		{id: "getAccount", method: http.MethodGet, path: "/v1/accounts/{member}/{account}", summary: "Get an account's balances",
 			handle: s.getAccount, response: client.Account{}},
 		{id: "readStatement", method: http.MethodGet, path: "/v1/accounts/{member}/{account}/statement", summary: "Read a statement of an account of this node's member",
-			handle: s.readStatement, response: client.Statement{}, textMediaType: "text/csv", parameters: []queryParameter{
+			handle: s.readStatement, class: classHistory, response: client.Statement{}, textMediaType: "text/csv", parameters: []queryParameter{
 				{"from", huma.TypeString, "The first ledger time, in RFC 3339."},
 				{"to", huma.TypeString, "The ledger time before which the statement ends."},
 				{"cursor", huma.TypeString, "The previous page's next_cursor."}, limitParameter,
 				{"format", huma.TypeString, "`json` or `csv`. With CSV, the Next-Cursor header holds the cursor."},
 			}},
 		{id: "streamEvents", method: http.MethodGet, path: "/v1/events", summary: "Stream a member's events as server-sent events",
-			handle: s.streamEvents, eventData: client.Event{}, parameters: []queryParameter{
+			handle: s.streamEvents, class: classEvents, refusesHead: true, eventData: client.Event{}, parameters: []queryParameter{
 				{"cursor", huma.TypeString, "An event ID, or `latest`. The Last-Event-ID header overrides it. By default the stream starts at position 0."},
 				{"member", huma.TypeString, "This node's member by default."},
 				{"include_tentative", huma.TypeBoolean, "Adds tentative events and their reversals."}, omitMemosParameter,
@@ -100,8 +105,8 @@ func (s *server) listNodeRoutes() []route {
 		{id: "getPeers", method: http.MethodGet, path: "/v1/peers", summary: "List the peer connections", handle: s.getPeers, response: client.PeerList{}},
 		{id: "getNetwork", method: http.MethodGet, path: "/v1/network", summary: "Get the members, currencies and signing reference", handle: s.getNetwork, response: client.Network{}},
 		{id: "getGenesis", method: http.MethodGet, path: "/v1/genesis", summary: "Get the genesis file", handle: s.getGenesis, response: map[string]any{}},
-		{id: "checkLiveness", method: http.MethodGet, path: "/healthz", summary: "Check that the process runs", handle: checkLiveness, textMediaType: "text/plain"},
-		{id: "checkReadiness", method: http.MethodGet, path: "/readyz", summary: "Check that the node is ready", handle: s.checkReadiness, textMediaType: "text/plain"},
-		{id: "getMetrics", method: http.MethodGet, path: "/metrics", summary: "Get Prometheus metrics", handle: s.getMetrics, textMediaType: "text/plain"},
+		{id: "checkLiveness", method: http.MethodGet, path: "/healthz", summary: "Check that the process runs", handle: checkLiveness, class: classHealth, textMediaType: "text/plain"},
+		{id: "checkReadiness", method: http.MethodGet, path: "/readyz", summary: "Check that the node is ready", handle: s.checkReadiness, class: classHealth, textMediaType: "text/plain"},
+		{id: "getMetrics", method: http.MethodGet, path: "/metrics", summary: "Get Prometheus metrics", handle: s.getMetrics, class: classDocument, textMediaType: "text/plain"},
 	}
 }

@@ -25,9 +25,9 @@ const (
 	http2WindowSizeBytes = 2 << 20
 )
 
-// Serve answers HTTP/1.1 and HTTP/2 on listener until ctx ends, which also ends every wait and
+// Serve answers HTTP/1.1 and HTTP/2 on a TCP listener until ctx ends, which also ends every wait and
 // event stream. Without tlsConfig it serves cleartext, with HTTP/2 by prior knowledge.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
+func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConfig *tls.Config) error {
 	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         tlsConfig.Clone(),
@@ -37,9 +37,11 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSizeBytes,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       addConnectionToContext,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
+			WriteByteTimeout:              writeTimeout,
 			MaxConcurrentStreams:          maxHTTP2StreamCount,
 			MaxReceiveBufferPerConnection: http2WindowSizeBytes,
 			MaxReceiveBufferPerStream:     http2WindowSizeBytes / 2,
@@ -48,12 +50,13 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
+	listener = limitedListener{listener.(*net.TCPListener), handler.connections}
 	serveErrors := make(chan error, 1)
 	go func() {
 		if tlsConfig != nil {
 			serveErrors <- server.ServeTLS(listener, "", "")
 		} else {
-			serveErrors <- server.Serve(bufferedListener{listener})
+			serveErrors <- server.Serve(listener)
 		}
 	}()
 	select {

@@ -23,7 +23,7 @@ func (s *server) buildOperation(kind protocol.OperationKind, fields operationbui
 }
 
 func (s *server) getSubmitOptions(options answerOptions, refusal error) outbox.SubmitOptions {
-	if s.requestCount.Load() > maxWaitingRequestCount {
+	if !s.canWait() {
 		return outbox.SubmitOptions{Refusal: refusal}
 	}
 	return outbox.SubmitOptions{Refusal: refusal, WaitTimeout: options.waitTimeout}

@@ -5,7 +5,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +25,7 @@ import (
 type Node struct {
 	client.Endpoint
 	Member  string
-	Handler http.Handler
+	Handler *api.Handler
 	// Client makes one attempt per request.
 	Client *client.Client
 

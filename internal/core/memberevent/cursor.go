@@ -1,0 +1,41 @@
+package memberevent
+
+import (
+	"cmp"
+	"encoding/hex"
+	"regexp"
+	"strconv"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Cursor is the ID of an event: POSITION-SEQUENCE-LEDGER. As input, the trailing parts are optional.
+type Cursor struct {
+	// Position is the first ledger entry that has not been sent or skipped.
+	Position uint64
+	// ExpirySequence is that of the last expiry sent. Expiries have no position, and only the
+	// member's own node knows them; other nodes pass the value on unchanged.
+	ExpirySequence uint64
+	// LedgerID keeps a cursor of one ledger from skipping the entries of another.
+	LedgerID string
+}
+
+var cursorPattern = regexp.MustCompile(`^(\d+)(?:-(\d+)(?:-([0-9a-f]{8}))?)?$`)
+
+// GetLedgerID returns the Cursor.LedgerID of a ledger.
+func GetLedgerID(genesisHash protocol.Hash) string { return hex.EncodeToString(genesisHash[:4]) }
+
+func (c Cursor) String() string {
+	return strconv.FormatUint(c.Position, 10) + "-" + strconv.FormatUint(c.ExpirySequence, 10) + "-" + c.LedgerID
+}
+
+// ParseCursor returns position 0 for empty text.
+func ParseCursor(text string) (_ Cursor, isValid bool) {
+	parts := cursorPattern.FindStringSubmatch(cmp.Or(text, "0"))
+	if parts == nil {
+		return Cursor{}, false
+	}
+	position, positionErr := strconv.ParseUint(parts[1], 10, 63)
+	sequence, sequenceErr := strconv.ParseUint(cmp.Or(parts[2], "0"), 10, 64)
+	return Cursor{position, sequence, parts[3]}, positionErr == nil && sequenceErr == nil
+}

@@ -1,0 +1,38 @@
+// Package memberevent defines which ledger entries are a member's events, and the cursors between
+// them. The node streams by these rules, and the client checks another member's node against them.
+package memberevent
+
+import (
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// InvolvesMember excludes expiry markers, which the expiry event stands for.
+func InvolvesMember(operation *protocol.Operation, member protocol.MemberIndex) bool {
+	if operation.Kind == protocol.KindExpiryMarker {
+		return false
+	}
+	return operation.Member == member || (operation.Creditor == member && len(operation.CreditAccount) > 0)
+}
+
+// ClassifyEntry returns the client.EventType of a final entry that involves member.
+func ClassifyEntry(entry ledger.Entry, member protocol.MemberIndex) string {
+	if entry.Outcome != protocol.OutcomeApplied {
+		return "rejection"
+	}
+	var isDebited, isCredited bool
+	for _, posting := range ledger.GetPostings(entry.Operation) {
+		if posting.Member == member {
+			isDebited, isCredited = isDebited || posting.IsDebit, isCredited || !posting.IsDebit
+		}
+	}
+	switch {
+	case isDebited && isCredited:
+		return "debit_and_credit"
+	case isDebited:
+		return "debit"
+	case isCredited:
+		return "credit"
+	}
+	return "applied"
+}

@@ -1,0 +1,165 @@
+package api
+
+import (
+	"bufio"
+	"cmp"
+	"container/list"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+// maxConnectionCount bounds the memory of connections, each of which takes up to about 50 KB.
+const maxConnectionCount = 8192
+
+// getConnectionLimit leaves at least half of the process's file descriptors to storage and peers.
+func getConnectionLimit() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
+	return int(min(limit.Cur/2, maxConnectionCount))
+}
+
+// connectionTable bounds the open connections. A new one always gets in, because it evicts one that
+// has no authenticated request in progress, and an eighth of the limit is kept from such requests.
+type connectionTable struct {
+	limit     int
+	evictions prometheus.Counter
+
+	mutex sync.Mutex
+	// Each open connection is in one list, oldest first. Those in anonymous never presented the token.
+	anonymous, idle, busy list.List
+}
+
+func newConnectionTable(metrics promauto.Factory, limit int) *connectionTable {
+	t := &connectionTable{limit: limit, evictions: metrics.NewCounter(prometheus.CounterOpts{
+		Name: "lindqvist_api_evicted_connections_total", Help: "Idle or unauthenticated connections that were closed at the limit."})}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_connections", Help: "Open API connections."}, func() float64 {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		return float64(t.countConnectionsLocked())
+	})
+	return t
+}
+
+func (t *connectionTable) countConnectionsLocked() int {
+	return t.anonymous.Len() + t.idle.Len() + t.busy.Len()
+}
+
+func (t *connectionTable) canWait() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.busy.Len() <= t.limit*3/4
+}
+
+// addConnection returns the connection that the caller must close to stay within the limit, or nil.
+func (t *connectionTable) addConnection(added *connection) (evicted *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.countConnectionsLocked() >= t.limit {
+		oldest := t.anonymous.Front()
+		if t.anonymous.Len() <= t.limit/8 { // New connections need time for their first request.
+			oldest = cmp.Or(t.idle.Front(), oldest)
+		}
+		evicted = oldest.Value.(*connection)
+		evicted.moveToListLocked(nil)
+		t.evictions.Inc()
+	}
+	added.list, added.element = &t.anonymous, t.anonymous.PushBack(added)
+	return evicted
+}
+
+// limitedListener enters its connections in table.
+type limitedListener struct {
+	*net.TCPListener
+	table *connectionTable
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	socket, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	accepted := &connection{Conn: socket, writeCloser: socket, reader: bufio.NewReader(socket), table: l.table}
+	evicted := l.table.addConnection(accepted)
+	if evicted != nil {
+		evicted.Close()
+	}
+	return accepted, nil
+}
+
+// writeCloser lets net/http deliver an error response before it closes a connection with an unread body.
+type writeCloser interface{ CloseWrite() error }
+
+type connection struct {
+	net.Conn
+	writeCloser
+	// reader spares the cleartext HTTP/2 server two system calls per frame.
+	reader *bufio.Reader
+	table  *connectionTable
+
+	// Guarded by table.mutex:
+	list         *list.List // Nil once the connection is closed.
+	element      *list.Element
+	requestCount int // Authenticated requests in progress.
+}
+
+func (c *connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+func (c *connection) Close() error {
+	c.table.mutex.Lock()
+	c.moveToListLocked(nil)
+	c.table.mutex.Unlock()
+	return c.Conn.Close()
+}
+
+// moveToListLocked ignores a closed connection. A nil destination marks c as closed.
+func (c *connection) moveToListLocked(destination *list.List) {
+	if c.list == nil || c.list == destination {
+		return
+	}
+	c.list.Remove(c.element)
+	c.list = destination
+	if destination != nil {
+		c.element = destination.PushBack(c)
+	}
+}
+
+// beginRequest exempts c from eviction until endRequest, or refuses the request.
+func (c *connection) beginRequest() error {
+	t := c.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if c.requestCount == 0 && t.busy.Len() >= t.limit*7/8 {
+		return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%d connections have requests in progress; use HTTP/2 or bulk requests", t.busy.Len())
+	}
+	c.requestCount++
+	c.moveToListLocked(&t.busy)
+	return nil
+}
+
+func (c *connection) endRequest() {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	c.requestCount--
+	if c.requestCount == 0 {
+		c.moveToListLocked(&c.table.idle)
+	}
+}
+
+type connectionKey struct{}
+
+// addConnectionToContext is http.Server.ConnContext.
+func addConnectionToContext(ctx context.Context, accepted net.Conn) context.Context {
+	if session, isTLS := accepted.(*tls.Conn); isTLS {
+		accepted = session.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, accepted)
+}

@@ -1,0 +1,48 @@
+package api
+
+import (
+	"io"
+	"net/http"
+	"time"
+)
+
+// bodyIdleTimeout ends a large upload that has stopped, so that it releases its memory.
+const bodyIdleTimeout = 10 * time.Second
+
+// meteredBody charges a request body to the memory budget as it arrives. A declared length reserves nothing.
+type meteredBody struct {
+	io.ReadCloser
+	memoryReservation
+	// controller is nil for a small body, for which a deadline per read would cost more than it saves.
+	controller *http.ResponseController
+	deadline   time.Time
+	// err is permanent. A deadline that was set after the end of the body would cancel the request's wait.
+	err error
+}
+
+func (b *budget) meterBody(writer http.ResponseWriter, request *http.Request) *meteredBody {
+	body := &meteredBody{ReadCloser: request.Body, memoryReservation: memoryReservation{budget: b}}
+	if request.ContentLength < 0 || request.ContentLength > maxOperationBodyBytes {
+		body.controller, body.deadline = http.NewResponseController(writer), time.Now().Add(readTimeout)
+	}
+	return body
+}
+
+func (b *meteredBody) Read(buffer []byte) (sizeBytes int, _ error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	if b.controller != nil {
+		// After a failure, the server's ReadTimeout still applies.
+		_ = b.controller.SetReadDeadline(time.Now().Add(min(bodyIdleTimeout, time.Until(b.deadline))))
+	}
+	sizeBytes, b.err = b.ReadCloser.Read(buffer)
+	heldBytes, limitBytes := min(b.sizeBytes+int64(sizeBytes), maxBulkMemoryBytes), int64(smallBodyMemoryLimitBytes)
+	if heldBytes > maxItemBodyBytes {
+		limitBytes = largeBodyMemoryLimitBytes
+	}
+	if err := b.growToSize(heldBytes, limitBytes); err != nil {
+		sizeBytes, b.err = 0, err
+	}
+	return sizeBytes, b.err
+}
