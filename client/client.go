@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const (
@@ -28,6 +30,10 @@ const (
 	maxProblemSizeBytes    = 64 << 10
 	// maxResponseSizeBytes holds the largest bulk answer with every memo byte escaped.
 	maxResponseSizeBytes = 256 << 20
+	// An HTTP/2 connection that is silent for pingInterval gets a ping, and is replaced unless that is
+	// acknowledged within pingTimeout. Otherwise every retry would reuse a dead connection.
+	pingInterval = 5 * time.Second
+	pingTimeout  = 10 * time.Second
 )
 
 // Endpoint is one node's API.
@@ -41,9 +47,16 @@ type Config struct {
 	// Node is the member's own node. It alone receives the requests that a node signs, and it alone
 	// is asked for the member directory, since a false one would misdirect payments and memos.
 	Node Endpoint
-	// FailoverNodes receive signed batches and ledger reads from when Node fails until it is ready
-	// again. Their answers are only as trustworthy as their operators; a receipt proves one.
+	// FailoverNodes receive signed batches, look-ups and event streams from when Node fails until it is
+	// ready again. The client returns only what they prove: see ErrUnverified and docs/api.md.
 	FailoverNodes []Endpoint
+	// Genesis is the genesis file, against which those proofs are verified. By default it comes from
+	// Node, so set it if the client must be able to start reading while Node is down.
+	Genesis []byte
+	// TrustsFailoverNodes skips that verification, which saves a receipt per operation and lets balances
+	// and ledger pages fail over too. It is off because another member could then invent payments. Turn
+	// it on only for nodes of the same operator. See journal/failover-verification.md.
+	TrustsFailoverNodes bool
 	// HTTPClient defaults to NewHTTPClient(nil).
 	HTTPClient *http.Client
 	// MaxAttemptCount limits consecutive failed attempts at one request. The default is 8, and 1
@@ -63,15 +76,19 @@ type Client struct {
 	// failoverIndex is the endpoint at which requests that allow failover start.
 	failoverIndex atomic.Int64
 	isProbing     atomic.Bool
+
+	trustsFailoverNodes bool
+	root                trustRoot
 }
 
 // New returns a client. It does not connect.
 func New(config Config) (*Client, error) {
 	client := &Client{
-		endpoints:       append([]Endpoint{config.Node}, config.FailoverNodes...),
-		httpClient:      config.HTTPClient,
-		maxAttemptCount: cmp.Or(config.MaxAttemptCount, defaultMaxAttemptCount),
-		requestTimeout:  cmp.Or(config.RequestTimeout, defaultRequestTimeout),
+		endpoints:           append([]Endpoint{config.Node}, config.FailoverNodes...),
+		httpClient:          config.HTTPClient,
+		trustsFailoverNodes: config.TrustsFailoverNodes,
+		maxAttemptCount:     cmp.Or(config.MaxAttemptCount, defaultMaxAttemptCount),
+		requestTimeout:      cmp.Or(config.RequestTimeout, defaultRequestTimeout),
 	}
 	for index, endpoint := range client.endpoints {
 		parsed, err := url.Parse(endpoint.URL)
@@ -82,6 +99,13 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("API URL %q would send the token and memos in cleartext; a host other than loopback needs https", endpoint.URL)
 		}
 		client.endpoints[index].URL = strings.TrimRight(endpoint.URL, "/")
+	}
+	if config.Genesis != nil {
+		genesis, err := protocol.ParseGenesis(config.Genesis)
+		if err != nil {
+			return nil, fmt.Errorf("invalid Config.Genesis: %w", err)
+		}
+		client.root.genesis.Store(genesis)
 	}
 	if client.httpClient == nil {
 		client.httpClient = NewHTTPClient(nil)
@@ -98,6 +122,7 @@ func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 			TLSClientConfig:     tlsConfig,
 			TLSHandshakeTimeout: 10 * time.Second,
 			ForceAttemptHTTP2:   true,
+			HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
 			DisableCompression:  true,
 			MaxIdleConnsPerHost: 16_384,
 			IdleConnTimeout:     time.Minute,
@@ -115,43 +140,65 @@ type request struct {
 	waitTimeout   time.Duration // How long the node may hold the answer.
 }
 
-// fetchBody sends a request with retries and returns the body of its successful answer.
-func (c *Client) fetchBody(ctx context.Context, request request) ([]byte, error) {
+// verifier reduces the response of an untrusted node to what that node proves, or fails.
+type verifier[T any] func(ctx context.Context, endpoint Endpoint, response *T) error
+
+// fetchResponse sends a request with retries. Without verify, it fails over only to trusted nodes.
+func fetchResponse[T any](ctx context.Context, c *Client, request request, decode func([]byte) (T, error), verify verifier[T]) (T, error) {
+	var none T
+	request.allowFailover = request.allowFailover && (verify != nil || c.trustsFailoverNodes)
 	for failureCount := 1; ; failureCount++ {
 		endpointIndex := c.selectEndpoint(request.allowFailover)
-		hasUntriedNode, answerTimeout := request.allowFailover && failureCount < len(c.endpoints), c.requestTimeout
+		hasUntriedNode, responseTimeout := request.allowFailover && failureCount < len(c.endpoints), c.requestTimeout
 		if hasUntriedNode {
-			answerTimeout = failoverAnswerTimeout
+			responseTimeout = failoverResponseTimeout
 		}
-		body, err := c.fetchOnce(ctx, c.endpoints[endpointIndex], request, answerTimeout)
-		if err == nil || !isRetryable(err) {
-			return body, err
+		endpoint := c.endpoints[endpointIndex]
+		body, err := c.fetchOnce(ctx, endpoint, request, responseTimeout)
+		switch {
+		case err == nil && c.isTrusted(endpointIndex):
+			c.prefetchGenesis(ctx)
+			return decode(body)
+		case err == nil:
+			response, cause := decode(body)
+			if cause == nil {
+				cause = verify(ctx, endpoint, &response)
+			}
+			if cause == nil {
+				return response, nil
+			}
+			err = newUnverifiedError(endpoint, cause)
+		case !c.isTrusted(endpointIndex):
+			err = filterFailoverError(endpoint, err)
+		}
+		if !isRetryable(err) {
+			return none, err
 		}
 		if request.allowFailover && !errors.Is(ctx.Err(), context.Canceled) {
 			c.advanceEndpoint(endpointIndex)
 		}
 		if failureCount >= c.maxAttemptCount || ctx.Err() != nil {
-			return nil, err
+			return none, err
 		}
 		if !hasUntriedNode {
 			if sleepErr := sleepBeforeRetry(ctx, failureCount, err); sleepErr != nil {
-				return nil, sleepErr
+				return none, sleepErr
 			}
 		}
 	}
 }
 
-// fetchOnce makes one attempt. answerTimeout limits the time until the answer's header.
-func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request request, answerTimeout time.Duration) ([]byte, error) {
+// fetchOnce makes one attempt. responseTimeout limits the time until the answer's header.
+func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request request, responseTimeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.requestTimeout+request.waitTimeout)
 	defer cancel()
 	stopTimer := func() bool { return true }
-	if answerTimeout < c.requestTimeout {
-		stopTimer = time.AfterFunc(answerTimeout+request.waitTimeout, cancel).Stop
+	if responseTimeout < c.requestTimeout {
+		stopTimer = time.AfterFunc(responseTimeout+request.waitTimeout, cancel).Stop
 	}
 	response, err := c.openResponse(ctx, endpoint, request)
 	if isTimely := stopTimer(); err != nil && !isTimely {
-		return nil, fmt.Errorf("%s did not answer within %s", endpoint.URL, answerTimeout+request.waitTimeout)
+		return nil, fmt.Errorf("%s did not answer within %s", endpoint.URL, responseTimeout+request.waitTimeout)
 	}
 	if err != nil {
 		return nil, err
@@ -201,6 +248,9 @@ func readProblem(response *http.Response) *Problem {
 			Code:        CodeUnavailable,
 			IsRetryable: response.StatusCode >= 500 || response.StatusCode == http.StatusTooManyRequests,
 		}
+		if response.StatusCode == http.StatusRequestEntityTooLarge {
+			problem.Code = CodeRequestTooLarge
+		}
 	}
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
 		problem.RetryAfterSeconds = seconds
@@ -231,15 +281,20 @@ func sleepBeforeRetry(ctx context.Context, failureCount int, cause error) error 
 	}
 }
 
-// fetchJSON is fetchBody with a decoded answer. It ignores unknown fields, which newer nodes may add.
-func fetchJSON[T any](ctx context.Context, client *Client, request request) (T, error) {
-	var value T
-	body, err := client.fetchBody(ctx, request)
-	if err != nil {
-		return value, err
-	}
+func keepBody(body []byte) ([]byte, error) { return body, nil }
+
+// decodeJSON ignores unknown fields, which newer nodes may add.
+func decodeJSON[T any](body []byte) (value T, _ error) {
 	if err := json.Unmarshal(body, &value); err != nil {
-		return value, fmt.Errorf("decode the answer of %s: %w", request.path, err)
+		return value, fmt.Errorf("decode the response as %T: %w", value, err)
 	}
 	return value, nil
+}
+
+func (c *Client) fetchBody(ctx context.Context, request request) ([]byte, error) {
+	return fetchResponse(ctx, c, request, keepBody, nil)
+}
+
+func fetchJSON[T any](ctx context.Context, client *Client, request request) (T, error) {
+	return fetchResponse(ctx, client, request, decodeJSON[T], nil)
 }

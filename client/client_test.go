@@ -71,7 +71,7 @@ func TestSignedBatchesFailOverAndPayOnce(t *testing.T) {
 		panic(http.ErrAbortHandler)
 	})
 	refusingNode := startServer(t, ledger.Nodes[0], func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) })
-	failoverClient := must(client.New(client.Config{Node: losingNode, FailoverNodes: []client.Endpoint{refusingNode, ledger.Nodes[2].Endpoint}}))
+	failoverClient := must(client.New(client.Config{Node: losingNode, FailoverNodes: []client.Endpoint{refusingNode, ledger.Nodes[2].Endpoint}, MaxAttemptCount: 4}))
 	var results []client.Result
 	for _, batch := range batches {
 		results = append(results, must(failoverClient.SubmitBatch(t.Context(), batch, wait))...)
@@ -79,14 +79,14 @@ func TestSignedBatchesFailOverAndPayOnce(t *testing.T) {
 	for index, transfer := range transfers {
 		assertEqual(t, "result at a third member's node", transfer.ID+"final", results[index].ID+string(results[index].Status)+results[index].Memo)
 	}
-	assertEqual(t, "balance", "999700.00", must(failoverClient.GetAccount(t.Context(), "member-000", "usd")).Balance)
+	assertEqual(t, "balance", "999700.00", must(ledger.Nodes[0].Client.GetAccount(t.Context(), "member-000", "usd")).Balance)
 	assertEqual(t, "the creditor's memo", memo, must(ledger.Nodes[1].Client.GetTransfer(t.Context(), "member-000", transfers[0].ID, wait)).Memo)
 
 	_, err := must(client.New(client.Config{Node: refusingNode, FailoverNodes: []client.Endpoint{ledger.Nodes[2].Endpoint}, MaxAttemptCount: 2})).
 		SubmitTransfer(t.Context(), newTransfer(""), wait)
 	assertEqual(t, "a node-signed transfer stays at its own node", true, client.HasCode(err, client.CodeUnavailable))
 	batches[0].Encoded[len(batches[0].Encoded)-40] ^= 1
-	_, err = failoverClient.SubmitBatch(t.Context(), batches[0], wait)
+	_, err = ledger.Nodes[0].Client.SubmitBatch(t.Context(), batches[0], wait)
 	assertEqual(t, "an altered signature is refused", true, client.HasCode(err, client.CodeInvalidSignature))
 }
 

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
 )
 
 const (
@@ -30,7 +32,7 @@ type EventQuery struct {
 	// Cursor is that of the last event processed, or CursorLatest. Empty starts at position 0.
 	Cursor string
 	// Member defaults to the member of the client's own node. Setting it allows failover; other
-	// members' nodes know neither its memos nor its expiries.
+	// members' nodes know neither its memos nor its expiries, and cannot prove tentative events.
 	Member string
 	// IncludeTentative adds tentative events. Each is followed by its operation's final event or by a
 	// reversal. A lost connection reverses all of them, and the next announces those that still hold.
@@ -43,7 +45,9 @@ func (c *Client) StreamEvents(ctx context.Context, query EventQuery) iter.Seq2[E
 	return func(yield func(Event, error) bool) {
 		stream := eventStream{client: c, query: query, yield: yield, tentative: map[operationKey]Event{}}
 		for {
-			endpointIndex := c.selectEndpoint(query.Member != "")
+			// Nothing proves which position is the latest.
+			allowsFailover := query.Member != "" && (stream.query.Cursor != CursorLatest || c.trustsFailoverNodes)
+			endpointIndex := c.selectEndpoint(allowsFailover)
 			err := stream.readConnection(ctx, endpointIndex)
 			if err == nil || !stream.reverseTentativeEvents() {
 				return
@@ -51,10 +55,13 @@ func (c *Client) StreamEvents(ctx context.Context, query EventQuery) iter.Seq2[E
 			if errors.Is(err, errFailoverEnded) {
 				continue
 			}
-			if query.Member != "" && ctx.Err() == nil {
+			if !c.isTrusted(endpointIndex) {
+				err = filterFailoverError(c.endpoints[endpointIndex], err)
+			}
+			if allowsFailover && ctx.Err() == nil {
 				c.advanceEndpoint(endpointIndex)
 			}
-			if stream.failureCount++; isRetryable(err) && stream.failureCount < c.maxAttemptCount {
+			if stream.failureCount++; (isRetryable(err) || isNodeBehindCursor(err)) && stream.failureCount < c.maxAttemptCount {
 				err = sleepBeforeRetry(ctx, stream.failureCount, err)
 			}
 			if err != nil {
@@ -63,6 +70,11 @@ func (c *Client) StreamEvents(ctx context.Context, query EventQuery) iter.Seq2[E
 			}
 		}
 	}
+}
+
+func isNodeBehindCursor(err error) bool {
+	problem, isProblem := errors.AsType[*Problem](err)
+	return isProblem && problem.Code == CodeNotFinal && problem.IsRetryable
 }
 
 var errFailoverEnded = errors.New("the member's own node is ready again")
@@ -111,11 +123,23 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int) err
 	idleTimer := time.AfterFunc(eventIdleTimeout, cancel)
 	defer idleTimer.Stop()
 	values := url.Values{"cursor": {s.query.Cursor}, "member": {s.query.Member}, "include_tentative": {strconv.FormatBool(s.query.IncludeTentative)}}
+	var verifier *eventVerifier
+	if !s.client.isTrusted(endpointIndex) {
+		start, isValid := memberevent.ParseCursor(s.query.Cursor)
+		if !isValid {
+			return fmt.Errorf("cursor %.70q is not an event ID or a ledger position", s.query.Cursor)
+		}
+		verifier = &eventVerifier{client: s.client, endpoint: endpoint, member: s.query.Member, cursor: start}
+		values = url.Values{"cursor": {strconv.FormatUint(start.Position, 10)}, "member": {s.query.Member}}
+	}
 	response, err := s.client.openResponse(ctx, endpoint, request{path: "/v1/events", query: values})
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	if endpointIndex == 0 {
+		s.client.prefetchGenesis(ctx)
+	}
 	var event *Event
 	cursor := s.query.Cursor
 	scanner := bufio.NewScanner(response.Body)
@@ -130,10 +154,19 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int) err
 			}
 		case len(scanner.Bytes()) == 0: // Only a complete message advances the cursor.
 			idleTimer.Stop()
+			if verifier != nil {
+				event, cursor, err = verifier.verifyMessage(ctx, event, s.query.Cursor)
+				if err != nil {
+					return err
+				}
+			}
 			if event != nil && !s.deliverEvent(*event) {
 				return nil
 			}
-			event, s.query.Cursor, s.failureCount = nil, cursor, 0
+			if verifier == nil || event != nil { // A heartbeat before each false event must not allow endless attempts.
+				s.failureCount = 0
+			}
+			event, s.query.Cursor = nil, cursor
 			if endpointIndex != 0 && s.client.selectEndpoint(true) == 0 {
 				return errFailoverEnded
 			}

@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// failoverAnswerTimeout is how long a node may stay silent, beyond the time for which it was asked
+	// failoverResponseTimeout is how long a node may stay silent, beyond the time for which it was asked
 	// to wait, while another node is untried. A paused node accepts connections and never answers.
-	failoverAnswerTimeout = 2 * time.Second
+	failoverResponseTimeout = 2 * time.Second
 	// ownNodeProbeInterval is the least time between readiness checks of the member's own node.
 	ownNodeProbeInterval = 2 * time.Second
 )
@@ -35,7 +35,7 @@ func (c *Client) advanceEndpoint(failedIndex int) {
 func (c *Client) probeOwnNode() {
 	defer c.isProbing.Store(false)
 	time.Sleep(ownNodeProbeInterval)
-	if _, err := c.fetchOnce(context.Background(), c.endpoints[0], request{path: "/readyz"}, failoverAnswerTimeout); err == nil {
+	if _, err := c.fetchOnce(context.Background(), c.endpoints[0], request{path: "/readyz"}, failoverResponseTimeout); err == nil {
 		c.failoverIndex.Store(0)
 	}
 }

@@ -20,7 +20,10 @@ func formatAccountPath(member, account string) string {
 // GetTransfer looks up the operation with the given debtor and ID. CodeNotFound does not mean that
 // it failed. With options.Wait, it also waits for an operation that the node has not seen yet.
 func (c *Client) GetTransfer(ctx context.Context, debtor, id string, options Options) (Operation, error) {
-	return c.fetchOperation(ctx, c.newOperationRequest(formatTransferPath(debtor, id), true, options), options.Wait)
+	return c.fetchOperation(ctx, c.newOperationRequest(formatTransferPath(debtor, id), true, options), options.Wait,
+		func(ctx context.Context, endpoint Endpoint, operation *Operation) error {
+			return c.verifyLookup(ctx, endpoint, operation, debtor, id, options.OmitMemos)
+		})
 }
 
 // GetReceipt returns the JSON receipt of a final or rejected operation, for receipt.Verify. The
@@ -31,7 +34,14 @@ func (c *Client) GetReceipt(ctx context.Context, debtor, id string, options Opti
 			return nil, err
 		}
 	}
-	return c.fetchBody(ctx, c.newOperationRequest(formatTransferPath(debtor, id)+"/receipt", true, Options{OmitMemos: options.OmitMemos}))
+	return fetchResponse(ctx, c, c.newReceiptRequest(debtor, id, options.OmitMemos), keepBody, func(_ context.Context, _ Endpoint, encoded *[]byte) error {
+		_, err := c.verifyReceipt(*encoded, debtor, id)
+		return err
+	})
+}
+
+func (c *Client) newReceiptRequest(debtor, id string, omitMemos bool) request {
+	return c.newOperationRequest(formatTransferPath(debtor, id)+"/receipt", true, Options{OmitMemos: omitMemos})
 }
 
 // GetAccount returns any member's account.
@@ -63,7 +73,11 @@ func (c *Client) GetGenesis(ctx context.Context) ([]byte, error) {
 // GetConsistencyProof proves that the log of newSize entries extends that of oldSize entries.
 func (c *Client) GetConsistencyProof(ctx context.Context, oldSize, newSize uint64) (ConsistencyProof, error) {
 	query := url.Values{"old_size": {strconv.FormatUint(oldSize, 10)}, "new_size": {strconv.FormatUint(newSize, 10)}}
-	return fetchJSON[ConsistencyProof](ctx, c, request{path: "/v1/ledger/consistency", query: query, allowFailover: true})
+	return fetchResponse(ctx, c, request{path: "/v1/ledger/consistency", query: query, allowFailover: true}, decodeJSON[ConsistencyProof],
+		func(_ context.Context, _ Endpoint, proof *ConsistencyProof) error {
+			*proof = ConsistencyProof{OldSize: oldSize, NewSize: newSize, Hashes: proof.Hashes} // The caller verifies the hashes.
+			return nil
+		})
 }
 
 // LedgerQuery selects final entries.
@@ -90,8 +104,12 @@ func (c *Client) ReadLedger(ctx context.Context, query LedgerQuery) (LedgerPage,
 // ReadBinaryLedger returns up to limit final entries from position from on, in the encoding of an
 // export (docs/audit.md). It costs the node a fraction of ReadLedger.
 func (c *Client) ReadBinaryLedger(ctx context.Context, from uint64, limit int) ([]byte, error) {
-	values := url.Values{"from": {strconv.FormatUint(from, 10)}, "limit": {strconv.Itoa(limit)}, "format": {"binary"}}
-	return c.fetchBody(ctx, request{path: "/v1/ledger", query: values, allowFailover: true})
+	return c.fetchBody(ctx, newLedgerRequest(from, limit, "binary"))
+}
+
+func newLedgerRequest(from uint64, limit int, format string) request {
+	values := url.Values{"from": {strconv.FormatUint(from, 10)}, "limit": {strconv.Itoa(limit)}, "format": {format}}
+	return request{path: "/v1/ledger", query: values, allowFailover: true}
 }
 
 // StatementQuery selects entries of an account of the node's member.

@@ -221,11 +221,3 @@ func (s *Signer) signMessage(message []byte) (protocol.Signature, error) {
 	}
 	return protocol.Signature(signature), nil
 }
-
-func (b SignedBatch) countOperations() (int, error) {
-	batch, err := protocol.DecodeBatch(b.Encoded)
-	if err != nil {
-		return 0, fmt.Errorf("decode signed batch: %w", err)
-	}
-	return len(batch.Operations), nil
-}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const (
@@ -57,10 +59,10 @@ func sleepBeforeRepeat(ctx context.Context, sentAt time.Time) error {
 
 // fetchOperation repeats request while shouldWait and the operation is absent or not terminal. With an
 // error it returns the last known state.
-func (c *Client) fetchOperation(ctx context.Context, request request, shouldWait bool) (operation Operation, _ error) {
+func (c *Client) fetchOperation(ctx context.Context, request request, shouldWait bool, verify verifier[Operation]) (operation Operation, _ error) {
 	for {
 		sentAt := time.Now()
-		latest, err := fetchJSON[Operation](ctx, c, request)
+		latest, err := fetchResponse(ctx, c, request, decodeJSON[Operation], verify)
 		if err == nil {
 			operation = latest
 		}
@@ -121,24 +123,29 @@ func (c *Client) submitOperation(ctx context.Context, path string, body any, opt
 	if request.body, err = encodeBody(body); err != nil {
 		return Operation{}, err
 	}
-	return c.fetchOperation(ctx, request, options.Wait)
+	return c.fetchOperation(ctx, request, options.Wait, nil)
 }
 
 // SubmitTransfers has the member's node sign and send any number of transfers, in requests of up to
-// MaxBulkTransferCount. It retries the items that were refused retryably. There is one result per
-// transfer; with an error, those for which no answer arrived are empty.
+// MaxBulkTransferCount, or fewer if a proxy refuses their size. It retries the items that were refused
+// retryably. There is one result per transfer; with an error, those without a response are empty.
 func (c *Client) SubmitTransfers(ctx context.Context, transfers []TransferRequest, options Options) ([]Result, error) {
 	results := make([]Result, len(transfers))
-	for start := 0; start < len(transfers); start += MaxBulkTransferCount {
-		end := min(len(transfers), start+MaxBulkTransferCount)
+	for start, maxItemCount := 0, MaxBulkTransferCount; start < len(transfers); {
+		end := min(len(transfers), start+maxItemCount)
 		err := c.repeatUntilResolved(ctx, results[start:end], options, func(indexes []int) ([]Result, error) {
 			bulk := BulkRequest{Transfers: make([]TransferRequest, len(indexes))}
 			for bulkIndex, index := range indexes {
 				bulk.Transfers[bulkIndex] = transfers[start+index]
 			}
-			return c.postItems(ctx, c.newOperationRequest("/v1/transfers/bulk", false, options), &bulk, len(indexes))
+			return c.postItems(ctx, c.newOperationRequest("/v1/transfers/bulk", false, options), &bulk, len(indexes), nil)
 		})
-		if err != nil {
+		switch {
+		case err == nil:
+			start = end
+		case HasCode(err, CodeRequestTooLarge) && end-start > 1:
+			maxItemCount = (end - start + 1) / 2
+		default:
 			return results, err
 		}
 	}
@@ -148,41 +155,48 @@ func (c *Client) SubmitTransfers(ctx context.Context, transfers []TransferReques
 // SubmitBatch sends a signed batch and returns one result per operation. When a node fails, refuses
 // or does not finalize the batch in time, the same bytes go to the next node.
 func (c *Client) SubmitBatch(ctx context.Context, batch SignedBatch, options Options) ([]Result, error) {
-	operationCount, err := batch.countOperations()
+	decoded, err := protocol.DecodeBatch(batch.Encoded)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("decode signed batch: %w", err)
 	}
-	results := make([]Result, operationCount)
+	verify := func(ctx context.Context, endpoint Endpoint, response *Results) error {
+		return c.verifyBatchResults(ctx, endpoint, response.Results, decoded, options.OmitMemos)
+	}
+	results := make([]Result, len(decoded.Operations))
 	endpointIndex := -1
 	return results, c.repeatUntilResolved(ctx, results, options, func(indexes []int) ([]Result, error) {
 		if endpointIndex >= 0 {
 			c.advanceEndpoint(endpointIndex)
 		}
 		endpointIndex = c.selectEndpoint(true)
-		answers, err := c.postItems(ctx, c.newOperationRequest("/v1/batches", true, options), &batch, operationCount)
+		responses, err := c.postItems(ctx, c.newOperationRequest("/v1/batches", true, options), &batch, len(results), verify)
 		if err != nil {
 			return nil, err
 		}
-		for answerIndex, index := range indexes {
-			answers[answerIndex] = answers[index]
+		for responseIndex, index := range indexes {
+			responses[responseIndex] = responses[index]
 		}
-		return answers, nil
+		return responses, nil
 	})
 }
 
-func (c *Client) postItems(ctx context.Context, request request, body any, itemCount int) (_ []Result, err error) {
+func (c *Client) postItems(ctx context.Context, request request, body any, itemCount int, verify verifier[Results]) (_ []Result, err error) {
 	if request.body, err = encodeBody(body); err != nil {
 		return nil, err
 	}
-	answer, err := fetchJSON[Results](ctx, c, request)
+	response, err := fetchResponse(ctx, c, request, decodeJSON[Results], verify)
 	if err != nil {
 		return nil, err
 	}
+	return response.Results, checkResults(response.Results, itemCount)
+}
+
+func checkResults(results []Result, itemCount int) error {
 	isMalformed := func(result Result) bool { return (result.Operation == nil) == (result.Error == nil) }
-	if len(answer.Results) != itemCount || slices.ContainsFunc(answer.Results, isMalformed) {
-		return nil, fmt.Errorf("%s answered with %d results, expected %d that are each an operation or an error", request.path, len(answer.Results), itemCount)
+	if len(results) != itemCount || slices.ContainsFunc(results, isMalformed) {
+		return fmt.Errorf("the response has %d results, expected %d that are each an operation or an error", len(results), itemCount)
 	}
-	return answer.Results, nil
+	return nil
 }
 
 // repeatUntilResolved fills results by calling send with the ascending indexes of the unresolved
@@ -194,14 +208,14 @@ func (c *Client) repeatUntilResolved(ctx context.Context, results []Result, opti
 	}
 	for failureCount := 0; ; {
 		sentAt := time.Now()
-		answers, err := send(indexes)
+		responses, err := send(indexes)
 		if err != nil {
 			return err
 		}
 		var refusal *Problem
 		unresolved, refusedCount := indexes[:0], 0
-		for answerIndex, index := range indexes {
-			switch results[index] = answers[answerIndex]; {
+		for responseIndex, index := range indexes {
+			switch results[index] = responses[responseIndex]; {
 			case results[index].Error != nil && results[index].Error.IsRetryable:
 				refusal, refusedCount = results[index].Error, refusedCount+1
 				unresolved = append(unresolved, index)

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+)
+
+// ErrUnverified means that a failover node said something that it did not prove. The outcome is unknown.
+var ErrUnverified = errors.New("unverified response of a failover node")
+
+// newUnverifiedError does not wrap cause, so that no caller takes a failover node's Problem as fact.
+func newUnverifiedError(endpoint Endpoint, cause error) error {
+	return fmt.Errorf("%w at %s: %s", ErrUnverified, endpoint.URL, cause.Error())
+}
+
+func (c *Client) isTrusted(endpointIndex int) bool {
+	return endpointIndex == 0 || c.trustsFailoverNodes
+}
+
+// filterFailoverError keeps of a failover node's problem only what cannot mislead: that it should be
+// asked again later. A node could refuse a batch for good and still have it paid.
+func filterFailoverError(endpoint Endpoint, err error) error {
+	problem, isProblem := errors.AsType[*Problem](err)
+	if !isProblem {
+		return err
+	}
+	if !problem.IsRetryable {
+		return newUnverifiedError(endpoint, err)
+	}
+	problem.removeUnprovenFields()
+	return err
+}
+
+func (p *Problem) removeUnprovenFields() {
+	p.RetryAfterSeconds = min(p.RetryAfterSeconds, int(maxRetryDelay.Seconds()))
+	p.Reason, p.Checkpoint, p.AvailableFrom, p.Position = "", nil, nil, nil
+	if !IsAbsent(p) && p.Code != CodeNotFinal {
+		p.Code = CodeUnavailable
+	}
+}
+
+// trustRoot identifies the ledger against which receipts are verified.
+type trustRoot struct {
+	genesis atomic.Pointer[protocol.Genesis]
+	// fetchMutex lets one request at a time ask the member's own node.
+	fetchMutex sync.Mutex
+}
+
+// prefetchGenesis runs while the member's own node responds, because it is down when the genesis is
+// needed. After a failure, the next response tries again.
+func (c *Client) prefetchGenesis(ctx context.Context) {
+	if c.isTrusted(len(c.endpoints)-1) || c.root.genesis.Load() != nil {
+		return
+	}
+	isLocked := c.root.fetchMutex.TryLock()
+	if !isLocked {
+		return
+	}
+	defer c.root.fetchMutex.Unlock()
+	genesis, err := c.fetchGenesis(ctx, c.endpoints[0])
+	if err == nil {
+		c.root.genesis.Store(genesis)
+	}
+}
+
+func (c *Client) fetchGenesis(ctx context.Context, endpoint Endpoint) (*protocol.Genesis, error) {
+	document, err := c.fetchOnce(ctx, endpoint, request{path: "/v1/genesis"}, failoverResponseTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.ParseGenesis(document)
+}
+
+// adoptBatchGenesis takes the genesis from a failover node if the caller's batch is signed for it.
+func (c *Client) adoptBatchGenesis(ctx context.Context, endpoint Endpoint, batch *protocol.Batch) error {
+	if c.root.genesis.Load() != nil {
+		return nil
+	}
+	genesis, err := c.fetchGenesis(ctx, endpoint)
+	if err != nil {
+		return err
+	}
+	if err := protocol.NewNetwork(genesis).Verify(batch); err != nil {
+		return fmt.Errorf("the batch is not signed for this node's genesis: %w", err)
+	}
+	c.root.genesis.CompareAndSwap(nil, genesis)
+	return nil
+}
+
+// provenEntry is the content of a verified receipt.
+type provenEntry struct {
+	*receiptbuilder.Document
+	entry ledger.Entry
+}
+
+// verifyReceipt requires a valid receipt of the operation with the given debtor and ID.
+func (c *Client) verifyReceipt(encoded []byte, debtor, id string) (provenEntry, error) {
+	genesis := c.root.genesis.Load()
+	if genesis == nil {
+		return provenEntry{}, errors.New("the member's own node has never responded to this client, and Config.Genesis is not set")
+	}
+	document, err := receiptbuilder.Verify(genesis, encoded)
+	if err != nil {
+		return provenEntry{}, fmt.Errorf("invalid receipt: %w", err)
+	}
+	operation, err := codec.Decode(document.Proof.Operation, protocol.ReadOperation)
+	parsedID, idErr := operationbuilder.ParseID(id)
+	if err != nil || idErr != nil || document.Debtor != debtor || operation.ID != parsedID {
+		return provenEntry{}, fmt.Errorf("the receipt is for %s/%s, expected %s/%s", document.Debtor, document.ID, debtor, id)
+	}
+	return provenEntry{document, ledger.Entry{Position: document.Position, Operation: &operation, Outcome: document.Proof.Outcome}}, nil
+}
+
+func (c *Client) fetchProvenEntry(ctx context.Context, endpoint Endpoint, debtor, id string, omitMemos bool) (provenEntry, error) {
+	encoded, err := c.fetchOnce(ctx, endpoint, c.newReceiptRequest(debtor, id, omitMemos), failoverResponseTimeout)
+	if err != nil {
+		return provenEntry{}, fmt.Errorf("fetch the receipt of %s/%s: %w", debtor, id, err)
+	}
+	return c.verifyReceipt(encoded, debtor, id)
+}
+
+// describeOperation has no Time, which a receipt does not prove.
+func (p provenEntry) describeOperation() Operation {
+	operation := Operation{
+		Type: p.Type, ID: p.ID, Debtor: p.Debtor, DebitAccount: p.DebitAccount, Creditor: p.Creditor, CreditAccount: p.CreditAccount,
+		Amount: p.Amount, Currency: p.Currency, Memo: p.Memo, ExpiresAt: p.ExpiresAt, Status: Status(p.Status), Position: new(p.Position),
+	}
+	operation.Reason, operation.ReasonDetail = p.entry.Outcome.GetReason()
+	if p.CounterCurrency != "" {
+		operation.CounterLeg = &CounterLeg{DebitAccount: p.CounterDebitAccount, CreditAccount: p.CounterCreditAccount, Amount: p.CounterAmount, Currency: p.CounterCurrency}
+	}
+	return operation
+}

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/transparency-dev/merkle/compact"
+	"github.com/transparency-dev/merkle/rfc6962"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+const skippedEntriesPerPage = 10_000
+
+var logRangeFactory = compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}
+
+// eventVerifier checks one connection to a failover node. A receipt proves each event, and the entries
+// between two events prove that none was omitted (journal/failover-verification.md).
+type eventVerifier struct {
+	client   *Client
+	endpoint Endpoint
+	member   string
+	cursor   memberevent.Cursor
+	// prefix holds the Merkle nodes of the entries before the cursor. It is nil before the first event.
+	prefix *compact.Range
+}
+
+// verifyMessage returns the proven event and the cursor after it. A heartbeat has no event and proves
+// nothing, so it leaves the cursor at previousCursor.
+func (v *eventVerifier) verifyMessage(ctx context.Context, claimed *Event, previousCursor string) (_ *Event, cursor string, _ error) {
+	if claimed == nil {
+		return nil, previousCursor, nil
+	}
+	event, err := v.verifyEvent(ctx, claimed)
+	if err != nil {
+		return nil, "", newUnverifiedError(v.endpoint, err)
+	}
+	return event, event.Cursor, nil
+}
+
+// verifyEvent returns the proven form of claimed, which must be the member's next entry.
+func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event, error) {
+	proven, err := v.client.fetchProvenEntry(ctx, v.endpoint, claimed.Debtor, claimed.ID, false)
+	if err != nil {
+		return nil, err
+	}
+	ledgerID := memberevent.GetLedgerID(proven.GenesisHash)
+	if v.cursor.LedgerID != "" && v.cursor.LedgerID != ledgerID {
+		return nil, fmt.Errorf("cursor %s belongs to another ledger than %s", v.cursor, ledgerID)
+	}
+	operation := proven.entry.Operation
+	member, isParty := map[string]protocol.MemberIndex{proven.Creditor: operation.Creditor, proven.Debtor: operation.Member}[v.member]
+	if !isParty || !memberevent.InvolvesMember(operation, member) || proven.Position < v.cursor.Position {
+		return nil, fmt.Errorf("the entry at position %d is no event of %s from position %d on", proven.Position, v.member, v.cursor.Position)
+	}
+	prefix, err := proven.getLogPrefix()
+	if err == nil && proven.Position > v.cursor.Position {
+		err = v.verifySkippedEntries(ctx, member, prefix)
+	}
+	if err != nil {
+		return nil, err
+	}
+	v.prefix, v.cursor.Position, v.cursor.LedgerID = prefix, proven.Position+1, ledgerID
+	event := &Event{Event: EventType(memberevent.ClassifyEntry(proven.entry, member)), Cursor: v.cursor.String(), Operation: proven.describeOperation()}
+	return event, v.appendLeaf(operation, proven.entry.Outcome)
+}
+
+// getLogPrefix returns the Merkle nodes that cover the earlier entries: the left siblings in the inclusion path.
+func (p provenEntry) getLogPrefix() (*compact.Range, error) {
+	var hashes [][]byte
+	innerLevelCount := bits.Len64(p.Position ^ (p.Checkpoint.LedgerSize - 1))
+	for level, hash := range slices.Backward(p.Proof.InclusionPath) {
+		if level >= innerLevelCount || p.Position>>level&1 == 1 {
+			hashes = append(hashes, hash[:])
+		}
+	}
+	return logRangeFactory.NewRange(0, p.Position, hashes)
+}
+
+func (v *eventVerifier) appendLeaf(operation *protocol.Operation, outcome protocol.Outcome) error {
+	leaf := protocol.HashEntry(v.prefix.End(), sha256.Sum256(operation.AppendTo(nil)), outcome)
+	return v.prefix.Append(leaf[:], nil)
+}
+
+// verifySkippedEntries requires entries without member that extend the log at the cursor to expected.
+func (v *eventVerifier) verifySkippedEntries(ctx context.Context, member protocol.MemberIndex, expected *compact.Range) (err error) {
+	if v.prefix == nil {
+		v.prefix, err = v.fetchCursorPrefix(ctx)
+	}
+	for err == nil && v.prefix.End() < expected.End() {
+		err = v.appendSkippedPage(ctx, member, int(min(expected.End()-v.prefix.End(), skippedEntriesPerPage)))
+	}
+	if err == nil && !v.prefix.Equal(expected) {
+		err = fmt.Errorf("the entries from position %d to %d do not match the certified log", v.cursor.Position, expected.End())
+	}
+	return err
+}
+
+// fetchCursorPrefix takes the prefix from the receipt of the entry at the cursor, whichever member's it is.
+func (v *eventVerifier) fetchCursorPrefix(ctx context.Context) (*compact.Range, error) {
+	body, err := v.client.fetchOnce(ctx, v.endpoint, newLedgerRequest(v.cursor.Position, 1, "json"), v.client.requestTimeout)
+	if err != nil {
+		return nil, err
+	}
+	var page LedgerPage
+	err = json.Unmarshal(body, &page)
+	if err != nil || len(page.Entries) != 1 {
+		return nil, fmt.Errorf("the node sent no entry for position %d", v.cursor.Position)
+	}
+	proven, err := v.client.fetchProvenEntry(ctx, v.endpoint, page.Entries[0].Debtor, page.Entries[0].ID, true)
+	if err != nil {
+		return nil, err
+	}
+	if proven.Position != v.cursor.Position {
+		return nil, fmt.Errorf("the receipt is for position %d, expected %d", proven.Position, v.cursor.Position)
+	}
+	return proven.getLogPrefix()
+}
+
+func (v *eventVerifier) appendSkippedPage(ctx context.Context, member protocol.MemberIndex, entryCount int) error {
+	body, err := v.client.fetchOnce(ctx, v.endpoint, newLedgerRequest(v.prefix.End(), entryCount, "binary"), v.client.requestTimeout)
+	if err != nil {
+		return err
+	}
+	operations, outcomes := make([]protocol.Operation, entryCount), make([]protocol.Outcome, entryCount)
+	_, err = codec.Decode(body, func(reader *codec.Reader) (_ struct{}) {
+		for index := range operations {
+			reader.ReadUint("slot")
+			outcomes[index], operations[index] = protocol.Outcome(reader.ReadUint("outcome")), protocol.ReadOperation(reader)
+		}
+		return
+	})
+	for index := 0; err == nil && index < entryCount; index++ {
+		if memberevent.InvolvesMember(&operations[index], member) {
+			return fmt.Errorf("the stream omitted the event at position %d", v.prefix.End())
+		}
+		err = v.appendLeaf(&operations[index], outcomes[index])
+	}
+	return err
+}

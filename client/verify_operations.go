@@ -1,0 +1,70 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// maxConcurrentReceiptCount bounds the receipts that the verification of one batch requests at once.
+const maxConcurrentReceiptCount = 16
+
+func (s Status) hasReceipt() bool { return s == StatusFinal || s == StatusRejected }
+
+// verifyLookup replaces operation by what a receipt proves. Any status without a receipt becomes pending.
+func (c *Client) verifyLookup(ctx context.Context, endpoint Endpoint, operation *Operation, debtor, id string, omitMemos bool) error {
+	if !operation.Status.hasReceipt() {
+		*operation = Operation{ID: id, Debtor: debtor, Status: StatusPending}
+		return nil
+	}
+	proven, err := c.fetchProvenEntry(ctx, endpoint, debtor, id, omitMemos)
+	if err == nil {
+		*operation = proven.describeOperation()
+	}
+	return err
+}
+
+// verifyBatchResults is verifyLookup for each result, and also requires the content that was signed.
+func (c *Client) verifyBatchResults(ctx context.Context, endpoint Endpoint, results []Result, batch *protocol.Batch, omitMemos bool) error {
+	if err := checkResults(results, len(batch.Operations)); err != nil {
+		return err
+	}
+	if err := c.adoptBatchGenesis(ctx, endpoint, batch); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReceiptCount)
+	for index := range results {
+		group.Go(func() error {
+			return c.verifyBatchResult(ctx, endpoint, results[index], batch.Operations[index], omitMemos)
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Client) verifyBatchResult(ctx context.Context, endpoint Endpoint, result Result, signed protocol.Operation, omitMemos bool) error {
+	switch {
+	case result.Error != nil && !result.Error.IsRetryable:
+		return result.Error
+	case result.Error != nil:
+		result.Error.removeUnprovenFields()
+		return nil
+	case !result.Status.hasReceipt():
+		*result.Operation = Operation{Type: signed.Kind.String(), ID: signed.ID.String(), Status: StatusPending}
+		return nil
+	}
+	proven, err := c.fetchProvenEntry(ctx, endpoint, result.Debtor, signed.ID.String(), omitMemos)
+	if err != nil {
+		return err
+	}
+	signed.ExpiresAtMs = proven.entry.Operation.ExpiresAtMs // Attempts of one ID differ in their expiry.
+	if !bytes.Equal(signed.AppendTo(nil), proven.Proof.Operation) {
+		return fmt.Errorf("the entry of %s/%s at position %d differs from the signed operation", proven.Debtor, proven.ID, proven.Position)
+	}
+	*result.Operation = proven.describeOperation()
+	return nil
+}

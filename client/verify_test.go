@@ -1,0 +1,145 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+// newFailoverClient returns a client whose own node responds once and then fails. Its failover node
+// is member-002's, with the routes that byzantine overrides.
+func newFailoverClient(t *testing.T, ledger *apitest.Ledger, byzantine map[string]http.HandlerFunc) *client.Client {
+	var isDown atomic.Bool
+	ownNode := startServer(t, ledger.Nodes[0], func(writer http.ResponseWriter, request *http.Request) {
+		if isDown.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	mux := http.NewServeMux()
+	mux.Handle("/", ledger.Nodes[2].Handler)
+	for pattern, handler := range byzantine {
+		mux.Handle(pattern, handler)
+	}
+	node := must(client.New(client.Config{Node: ownNode, FailoverNodes: []client.Endpoint{startServer(t, ledger.Nodes[2], mux.ServeHTTP)}, MaxAttemptCount: 2}))
+	must(node.GetStatus(t.Context()))
+	isDown.Store(true)
+	return node
+}
+
+func respondWithText(format string, arguments ...any) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintf(writer, format, arguments...) }
+}
+
+func assertUnverified(t *testing.T, expectedText string, err error) {
+	t.Helper()
+	if _, isProblem := errors.AsType[*client.Problem](err); isProblem || !errors.Is(err, client.ErrUnverified) || !strings.Contains(err.Error(), expectedText) {
+		t.Errorf("expected ErrUnverified with %q, actual %v", expectedText, err)
+	}
+}
+
+func TestFailoverNodeCannotInventAnOutcome(t *testing.T) {
+	ledger, ctx := apitest.NewLedger(t, 3), t.Context()
+	ledger.StartFinalizing()
+	paid, unpaid := newTransfer(""), newTransfer("")
+	must(ledger.Nodes[0].Client.SubmitTransfer(ctx, paid, wait))
+	paidReceipt := must(ledger.Nodes[2].Client.GetReceipt(ctx, "member-000", paid.ID, wait))
+	signer := must(client.NewSigner(must(ledger.Nodes[0].Client.GetNetwork(ctx)), "member-000", getPaymentKey(0)))
+	conflicting := paid
+	conflicting.Amount = "500"
+	final := fmt.Sprintf(`{"debtor":"member-000","id":%q,"status":"final"}`, paid.ID)
+	newClient := func(operation string, receipt []byte) *client.Client {
+		return newFailoverClient(t, ledger, map[string]http.HandlerFunc{
+			"/v1/batches": respondWithText(`{"results":[%s]}`, operation), "/v1/transfers/{debtor}/{id}": respondWithText("%s", operation),
+			"/v1/transfers/{debtor}/{id}/receipt": respondWithText("%s", receipt),
+		})
+	}
+	for expectedText, test := range map[string]struct {
+		transfer client.TransferRequest
+		result   string
+		receipt  []byte
+	}{
+		"the receipt is for":      {unpaid, final, paidReceipt},
+		"invalid receipt":         {unpaid, final, bytes.ReplaceAll(paidReceipt, []byte(paid.ID), []byte(unpaid.ID))},
+		"differs from the signed": {conflicting, final, paidReceipt},
+		"id_conflict":             {unpaid, `{"error":{"code":"id_conflict"}}`, nil},
+	} {
+		_, err := newClient(test.result, test.receipt).SubmitBatch(ctx, must(signer.SignTransfers(test.transfer))[0], wait)
+		assertUnverified(t, expectedText, err)
+	}
+	_, err := newClient(final, paidReceipt).GetTransfer(ctx, "member-000", unpaid.ID, wait)
+	assertUnverified(t, "the receipt is for", err)
+	_, err = newClient(final, paidReceipt).GetReceipt(ctx, "member-000", unpaid.ID, client.Options{})
+	assertUnverified(t, "the receipt is for", err)
+	assertEqual(t, "amount", "1.00", must(newClient(`{"status":"final","amount":"9.00"}`, paidReceipt).GetTransfer(ctx, "member-000", paid.ID, wait)).Amount)
+	assertEqual(t, "claimed expiry", client.StatusPending, must(newClient(`{"status":"expired"}`, nil).GetTransfer(ctx, "member-000", paid.ID, client.Options{})).Status)
+	_, err = newClient("", nil).GetAccount(ctx, "member-000", "usd")
+	assertEqual(t, "a balance does not fail over", true, err != nil)
+}
+
+func TestFailoverNodeCannotInventRepeatOrOmitAnEvent(t *testing.T) {
+	ledger := apitest.NewLedger(t, 3)
+	ledger.StartFinalizing()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var creditIDs, otherIDs []string
+	for position := range 21 {
+		transfer := newTransfer("")
+		if position%7 >= 5 {
+			creditIDs = append(creditIDs, transfer.ID)
+		} else {
+			transfer.Creditor, otherIDs = "member-003", append(otherIDs, transfer.ID)
+		}
+		must(ledger.Nodes[0].Client.SubmitTransfer(ctx, transfer, wait))
+	}
+	readCredits := func(node *client.Client) (credits []string, _ error) {
+		for event, err := range node.StreamEvents(ctx, client.EventQuery{Member: "member-001", Cursor: "3"}) {
+			if err != nil {
+				return credits, err
+			}
+			credits = append(credits, fmt.Sprintln(event.Event, event.Cursor, event.ID, event.Amount))
+			if len(credits) == len(creditIDs) {
+				break
+			}
+		}
+		return credits, nil
+	}
+	expected := must(readCredits(ledger.Nodes[1].Client))
+	assertEqual(t, "events of an honest failover node", fmt.Sprint(expected), fmt.Sprint(must(readCredits(newFailoverClient(t, ledger, nil)))))
+
+	sendCredit := func(id string) http.HandlerFunc {
+		return respondWithText(": heartbeat\nid: 20\n\nid: 21\ndata: {\"event\":\"credit\",\"debtor\":\"member-000\",\"id\":%q}\n\n", id)
+	}
+	for expectedText, byzantine := range map[string]map[string]http.HandlerFunc{
+		"fetch the receipt":               {"/v1/events": sendCredit(uuid.NewString())},
+		"is no event of member-001":       {"/v1/events": sendCredit(otherIDs[4])},
+		"omitted the event at position 5": {"/v1/events": sendCredit(creditIDs[1])},
+		"do not match the certified log": {
+			"/v1/events": sendCredit(creditIDs[1]),
+			"/v1/ledger": func(writer http.ResponseWriter, request *http.Request) {
+				request.URL.RawQuery = strings.Replace(request.URL.RawQuery, "format=binary&from=3", "format=binary&from=0", 1)
+				ledger.Nodes[2].Handler.ServeHTTP(writer, request)
+			},
+		},
+	} {
+		credits, err := readCredits(newFailoverClient(t, ledger, byzantine))
+		assertUnverified(t, expectedText, err)
+		assertEqual(t, "credit count", 0, len(credits))
+	}
+	credits, _ := readCredits(newFailoverClient(t, ledger, map[string]http.HandlerFunc{"/v1/events": func(writer http.ResponseWriter, request *http.Request) {
+		sendCredit(creditIDs[0])(writer, request)
+		sendCredit(creditIDs[0])(writer, request)
+	}}))
+	assertEqual(t, "a repeated credit", expected[0], strings.Join(credits, ""))
+}
