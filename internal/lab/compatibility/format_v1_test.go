@@ -37,10 +37,10 @@ var expectedTransfers = []struct {
 	{idPrefix + "6", "member-000", "member-002", "1.00", "final", "In the write-ahead log", 6},
 }
 
-// extractArchive returns a directory with genesis.json and the files of member-000, and that genesis file.
-func extractArchive(t *testing.T) (directory string, genesis []byte) {
+// extractArchive returns a directory with the files of the archive at path, and its genesis file.
+func extractArchive(t *testing.T, path string) (directory string, genesis []byte) {
 	directory = t.TempDir()
-	if output, err := exec.Command("tar", "-xzf", "testdata/v1/node.tar.gz", "-C", directory).CombinedOutput(); err != nil {
+	if output, err := exec.Command("tar", "-xzf", path, "-C", directory).CombinedOutput(); err != nil {
 		t.Fatalf("tar: %v: %s", err, output)
 	}
 	genesis, err := os.ReadFile(filepath.Join(directory, "genesis.json"))
@@ -48,14 +48,14 @@ func extractArchive(t *testing.T) (directory string, genesis []byte) {
 	return directory, genesis
 }
 
-// startIsolatedNode runs member-000 without peers, so every answer comes from its disk and nothing
+// startIsolatedNode runs member without peers, so every response comes from its disk and nothing
 // becomes final, whatever the date.
-func startIsolatedNode(t *testing.T, directory string) *client.Client {
+func startIsolatedNode(t *testing.T, directory, member string) *client.Client {
 	// A devnet that is never started only holds free addresses.
 	reservation, err := devnet.Open(t.Context(), devnet.Options{})
 	devnettest.RequireNoError(t, err)
 	t.Cleanup(func() { devnettest.RequireNoError(t, reservation.Stop()) })
-	nodeConfig, err := config.Load(filepath.Join(directory, "member-000", "node.toml"), t.Output())
+	nodeConfig, err := config.Load(filepath.Join(directory, member, "node.toml"), t.Output())
 	devnettest.RequireNoError(t, err)
 	members := reservation.Genesis.Configuration.Members
 	nodeConfig.PeerListenAddress, nodeConfig.APIListenAddress = members[0].Address, members[1].Address
@@ -77,8 +77,8 @@ func assertFields(t *testing.T, name string, expected, actual []any) {
 }
 
 func TestNodeReadsVersion1DataDirectory(t *testing.T) {
-	directory, genesis := extractArchive(t)
-	apiClient := startIsolatedNode(t, directory)
+	directory, genesis := extractArchive(t, "testdata/v1/node.tar.gz")
+	apiClient := startIsolatedNode(t, directory, "member-000")
 	ctx, cancel := context.WithTimeout(t.Context(), devnettest.Timeout)
 	defer cancel()
 
@@ -116,7 +116,7 @@ func TestNodeReadsVersion1DataDirectory(t *testing.T) {
 }
 
 func TestVersion1ReceiptVerifies(t *testing.T) {
-	_, genesis := extractArchive(t)
+	_, genesis := extractArchive(t, "testdata/v1/node.tar.gz")
 	receiptJSON, err := os.ReadFile("testdata/v1/receipt.json")
 	devnettest.RequireNoError(t, err)
 	actual, err := receipt.Verify(genesis, receiptJSON)
