@@ -56,7 +56,7 @@ func (c *Core) acceptBlock(now time.Time, header *protocol.Header) error {
 
 func (c *Core) registerHeader(header *protocol.Header) {
 	c.anchors.addAnchor(header.Anchor, header.Slot)
-	if header.Producer == c.config.Self {
-		c.production.lastSlot = max(c.production.lastSlot, header.Slot)
+	if header.Producer == c.config.Self && header.Slot > c.production.lastSlot {
+		c.production.signedSlots[header.Slot] = true
 	}
 }

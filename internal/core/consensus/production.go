@@ -21,8 +21,11 @@ const (
 var maxBacklog = dag.Totals{Blocks: 1 << 62, Bytes: 768 << 20, Operations: 1_000_000}
 
 type productionState struct {
-	// lastSlot is the highest slot that this producer may have signed or has passed over.
+	// lastSlot is the highest slot that this run has used or passed over.
 	lastSlot protocol.Slot
+	// signedSlots holds the later slots for which an earlier run signed a block. A block that was signed under a
+	// clock that was ahead thus costs its own slot, and not every slot up to it.
+	signedSlots map[protocol.Slot]bool
 	// nextSlot is its first slot after lastSlot in epoch, or 0 if that is not computed or none exists.
 	nextSlot protocol.Slot
 	epoch    *protocol.Epoch

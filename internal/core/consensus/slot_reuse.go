@@ -7,12 +7,15 @@ import (
 )
 
 // mayHaveSigned reports whether an earlier process may have signed a block for slot, which is after
-// the start by the local clock. That is possible only if the clock is behind.
+// the start by the local clock. That is possible only if a clock is or was wrong.
 //
-// An intact disk holds every such block, which raises lastSlot. A lost or restored one does not, so
+// An intact disk holds every such block. A lost or restored one does not, so
 // the node then waits for a measurement of its clock, and skips the slots that began before the start
 // by its peers' clocks.
 func (c *Core) mayHaveSigned(slot protocol.Slot) bool {
+	if c.production.signedSlots[slot] {
+		return true
+	}
 	if !c.production.hasLostBlocks || c.config.GetClockOffset == nil {
 		return false
 	}
@@ -23,5 +26,8 @@ func (c *Core) mayHaveSigned(slot protocol.Slot) bool {
 func newProductionState(network *protocol.Network, now time.Time, stored StoredState) productionState {
 	// A block for the current slot may have been signed before the restart.
 	// The recovery step for a corrupt store keeps the vote log, and leaves genesis or a snapshot, which have no certificate.
-	return productionState{lastSlot: network.GetSlotAt(now), startedAt: now, hasLostBlocks: !stored.IsVoteLogIntact || stored.Certificate == nil}
+	return productionState{
+		lastSlot: network.GetSlotAt(now), signedSlots: map[protocol.Slot]bool{},
+		startedAt: now, hasLostBlocks: !stored.IsVoteLogIntact || stored.Certificate == nil,
+	}
 }

@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,5 +75,16 @@ func TestRestartWithClockBehindSignsNoSlotTwice(t *testing.T) {
 				t.Fatalf("produced slots %v and then %v, expected two non-empty ascending ranges", earlier, later)
 			}
 		})
+	}
+}
+
+func TestBlockSignedUnderAClockAheadCostsOnlyItsSlot(t *testing.T) {
+	const clockOffset = 24 * time.Hour
+	disk := vfs.NewMem()
+	futureSlots := listProducedSlots(t, disk, true, clockOffset, clockOffset+2*time.Second, nil)
+	expected := listProducedSlots(t, vfs.NewMem(), true, 2*time.Second, 10*time.Second, nil)
+	actual := listProducedSlots(t, disk, true, 2*time.Second, 10*time.Second, nil)
+	if len(futureSlots) == 0 || len(actual) == 0 || !slices.Equal(actual, expected) {
+		t.Fatalf("produced slots %v after the future slots %v, expected %v", actual, futureSlots, expected)
 	}
 }
