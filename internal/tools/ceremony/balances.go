@@ -98,6 +98,9 @@ func ReadBalances(file io.Reader, rules BalanceRules) (*Balances, error) {
 			return nil, fmt.Errorf("row %d: %w", row.Number, err)
 		}
 	}
+	if len(parser.rows) == 0 {
+		return nil, errors.New("the file has a header but no row; omit --balances to start without it")
+	}
 	slices.SortFunc(parser.Currencies[len(rules.Currencies):], compareCurrencies)
 	return &parser.Balances, parser.sortRows()
 }

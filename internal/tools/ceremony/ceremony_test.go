@@ -52,6 +52,8 @@ func TestBalanceErrorsNameTheRow(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                                "row 1: the file is empty",
 		"a,x,USD,1\n":                     `row 1: the header needs exactly one column "member"`,
+		header:                            "a header but no row",
+		header + ",,,\n\n":                "a header but no row",
 		header + "\nc,x,USD,1\n":          `row 3: member "c"`,
 		header + "a,x y,USD,1\n":          "row 2: account",
 		header + "a,x,ZZZ,1\n":            "row 2: currency",
