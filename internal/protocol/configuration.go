@@ -1,10 +1,5 @@
 package protocol
 
-import (
-	"crypto/sha256"
-	"encoding/json"
-)
-
 // Configuration is the membership, currencies and parameters of one epoch.
 type Configuration struct {
 	Number          uint32     `json:"epoch"`
@@ -15,16 +10,8 @@ type Configuration struct {
 	Members []Member `json:"members"`
 }
 
-// ComputeHash returns the SHA-256 of the compact JSON encoding.
+// ComputeHash returns the SHA-256 of the canonical JSON encoding.
 func (c *Configuration) ComputeHash() Hash { return hashJSON(c) }
-
-func hashJSON(value any) Hash {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		panic(err) // The configuration types contain nothing that JSON cannot encode.
-	}
-	return sha256.Sum256(encoded)
-}
 
 // MemberState says what a member may do. The empty state is active.
 type MemberState string

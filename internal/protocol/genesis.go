@@ -2,9 +2,11 @@ package protocol
 
 import (
 	"bytes"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
+
+	"github.com/go-json-experiment/json"
 )
 
 // GenesisFormatVersion is the version of the genesis file.
@@ -41,13 +43,9 @@ func (t Timing) CountSlots(durationMs int64) Slot {
 	return Slot((durationMs + t.SlotMs - 1) / t.SlotMs)
 }
 
-// ComputeHash returns the SHA-256 of the compact JSON encoding with StartTime in UTC, so that the
-// white space of the file does not matter.
-func (g *Genesis) ComputeHash() Hash {
-	canonical := *g
-	canonical.StartTime = g.StartTime.UTC()
-	return hashJSON(&canonical)
-}
+// ComputeHash returns the SHA-256 of the canonical JSON encoding, so that the file's white space and the
+// time zone of StartTime do not matter.
+func (g *Genesis) ComputeHash() Hash { return hashJSON(g) }
 
 // ParseGenesis decodes and validates a genesis file.
 func ParseGenesis(data []byte) (*Genesis, error) {
@@ -61,16 +59,13 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	return genesis, nil
 }
 
-// DecodeJSON decodes one JSON document, after any byte order mark, and refuses unknown fields.
+// DecodeJSON decodes one JSON document, after any byte order mark. It refuses unknown, repeated and
+// case-variant keys and invalid UTF-8, with which a reader and the program could see different values.
 func DecodeJSON(data []byte, destination any) error {
-	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(destination); err != nil {
-		return err
+	err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), destination, json.RejectUnknownMembers(true))
+	semanticErr, isSemantic := errors.AsType[*json.SemanticError](err)
+	if isSemantic && errors.Is(err, json.ErrUnknownName) {
+		return fmt.Errorf("unknown field %.100q at %.200q", semanticErr.JSONPointer.LastToken(), semanticErr.JSONPointer)
 	}
-	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
-		return fmt.Errorf("unexpected data after the JSON document at offset %d", decoder.InputOffset())
-	}
-	return nil
+	return err
 }

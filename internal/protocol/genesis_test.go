@@ -33,7 +33,20 @@ func TestGenesisHashIgnoresFormatting(t *testing.T) {
 	_, err := protocol.ParseGenesis(bytes.Replace(encoded, []byte(`"slot_ms"`), []byte(`"slot"`), 1))
 	assertError(t, err, `unknown field "slot"`)
 	_, err = protocol.ParseGenesis(append(encoded, "{}"...))
-	assertError(t, err, "unexpected data")
+	assertError(t, err, "after top-level value")
+}
+
+func TestGenesisRefusesRepeatedAndCaseVariantKeys(t *testing.T) {
+	encoded := encodeGenesis(t, protocoltest.NewFixture(4, 4, 4).Genesis)
+	for replacement, expected := range map[string]string{
+		`"is_signer": false, "is_signer"`:      `duplicate object member name "is_signer"`,
+		`"is_\u0073igner": false, "is_signer"`: `duplicate object member name "is_signer"`,
+		`"is_signer": false, "IS_SIGNER"`:      `unknown field "IS_SIGNER"`,
+		`"Is_Signer"`:                          `unknown field "Is_Signer"`,
+	} {
+		_, err := protocol.ParseGenesis(bytes.Replace(encoded, []byte(`"is_signer"`), []byte(replacement), 1))
+		assertError(t, err, expected)
+	}
 }
 
 func TestGenesisValidationNamesUnsafeValue(t *testing.T) {

@@ -5,10 +5,10 @@ package governance
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/canonicaljson"
 )
 
 // MaxActionSizeBytes bounds an encoded action.
@@ -42,16 +42,17 @@ type Action struct {
 }
 
 // Encode returns the canonical payload of a, which is its compact JSON.
-func (a Action) Encode() []byte { return encodeJSON(a) }
+func (a Action) Encode() []byte { return canonicaljson.Encode(a, protocol.LatestVersion) }
 
 // BuildOperation returns the operation that carries a. Its batch needs the administration key.
 func (a Action) BuildOperation(member protocol.MemberIndex, id protocol.OperationID, expiresAtMs int64) protocol.Operation {
 	return protocol.Operation{Kind: protocol.KindGovernance, Member: member, Creditor: member, ID: id, ExpiresAtMs: expiresAtMs, Payload: a.Encode()}
 }
 
-// DecodeAction decodes a payload. It accepts only what Encode returns, so that validity does not
-// depend on how a JSON parser treats repeated keys, letter case or invalid text.
-func DecodeAction(payload []byte) (Action, error) {
+// DecodeAction decodes a payload. It accepts only the canonical encoding of the fields that the epoch's
+// protocolVersion has, so that validity depends neither on later versions' fields nor
+// on how a JSON parser treats repeated keys, letter case or invalid text.
+func DecodeAction(payload []byte, protocolVersion uint32) (Action, error) {
 	if len(payload) > MaxActionSizeBytes {
 		return Action{}, fmt.Errorf("action size %d exceeds the maximum %d", len(payload), MaxActionSizeBytes)
 	}
@@ -59,8 +60,8 @@ func DecodeAction(payload []byte) (Action, error) {
 	if err := json.Unmarshal(payload, &action); err != nil {
 		return Action{}, fmt.Errorf("decode action: %w", err)
 	}
-	if !bytes.Equal(action.Encode(), payload) {
-		return Action{}, errors.New("the action is not in its canonical encoding")
+	if !bytes.Equal(canonicaljson.Encode(action, protocolVersion), payload) {
+		return Action{}, fmt.Errorf("the action is not in its canonical encoding for protocol version %d", protocolVersion)
 	}
 	var needsChange, needsUpdate bool
 	switch action.Type {
@@ -76,12 +77,4 @@ func DecodeAction(payload []byte) (Action, error) {
 		return Action{}, fmt.Errorf("action type %q: expected change present %t and update present %t", action.Type, needsChange, needsUpdate)
 	}
 	return action, nil
-}
-
-func encodeJSON(value any) []byte {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		panic(err) // The action types contain nothing that JSON cannot encode.
-	}
-	return encoded
 }

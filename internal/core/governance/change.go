@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/canonicaljson"
 )
 
 // Change is the subject of a vote. Its fields apply in order, and all together or not at all.
@@ -55,7 +56,7 @@ type MemberUpdate struct {
 }
 
 // Encode returns the compact JSON encoding.
-func (c *Change) Encode() []byte { return encodeJSON(c) }
+func (c *Change) Encode() []byte { return canonicaljson.Encode(c, protocol.LatestVersion) }
 
 // ComputeHash returns the SHA-256 of the compact JSON encoding, which identifies the proposal.
 func (c *Change) ComputeHash() protocol.Hash { return sha256.Sum256(c.Encode()) }

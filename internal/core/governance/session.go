@@ -58,7 +58,7 @@ func (s *Session) ApplyAction(member protocol.MemberIndex, position uint64, payl
 	if int(member) < len(s.initial.Members) && !keepsAuthority(s.initial, s.current, member) {
 		return fmt.Errorf("the administration key of member %d was replaced earlier in this chain block", member)
 	}
-	action, err := DecodeAction(payload)
+	action, err := DecodeAction(payload, s.initial.ProtocolVersion)
 	if err != nil {
 		return err
 	}

@@ -292,7 +292,7 @@ func TestDecodeActionRefusesOtherEncodings(t *testing.T) {
 		`{"type": "revoke_payment_key"}`, `{"type":"vote","type":"revoke_payment_key"}`, `{"type":"vote","change":{"other":1}}`,
 		`{"type":"vote","change":{"remove":["` + strings.Repeat("a", governance.MaxActionSizeBytes) + `"]}}`,
 	} {
-		if _, err := governance.DecodeAction([]byte(payload)); err == nil {
+		if _, err := governance.DecodeAction([]byte(payload), protocol.Version1); err == nil {
 			t.Errorf("payload %.80q decodes", payload)
 		}
 	}

@@ -184,7 +184,7 @@ func describeEntry(configuration *protocol.Configuration, entry ledger.Entry) En
 			described.CounterAmount, described.CounterCurrency = formatAmount(configuration, leg.Amount, leg.Currency), leg.Currency.String()
 		}
 	case protocol.KindGovernance:
-		if _, err := governance.DecodeAction(operation.Payload); err == nil {
+		if _, err := governance.DecodeAction(operation.Payload, configuration.ProtocolVersion); err == nil {
 			described.Action = operation.Payload
 		}
 	}

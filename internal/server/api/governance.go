@@ -70,7 +70,7 @@ func (s *server) readChange(position uint64) (*governance.Change, error) {
 	if len(entries) == 0 {
 		return nil, errors.Join(errors.New("the entry is not stored"), err)
 	}
-	action, err := governance.DecodeAction(entries[0].Operation.Payload)
+	action, err := governance.DecodeAction(entries[0].Operation.Payload, protocol.LatestVersion)
 	return action.Change, err
 }
 

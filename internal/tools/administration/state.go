@@ -87,7 +87,7 @@ func (s *State) SignAction(key protocol.Signer, action governance.Action) (clien
 	if err != nil {
 		return client.SignedBatch{}, err
 	}
-	if _, err := governance.DecodeAction(action.Encode()); err != nil {
+	if _, err := governance.DecodeAction(action.Encode(), s.Current.ProtocolVersion); err != nil {
 		return client.SignedBatch{}, err
 	}
 	var id protocol.OperationID

@@ -123,7 +123,7 @@ func (e *environment) submitAction(command *cobra.Command, batch client.SignedBa
 	if err != nil || len(decoded.Operations) != 1 || decoded.Operations[0].Kind != protocol.KindGovernance {
 		return result, nil, errors.Join(errors.New("the batch is not one signed governance action"), err)
 	}
-	action, err := governance.DecodeAction(decoded.Operations[0].Payload)
+	action, err := governance.DecodeAction(decoded.Operations[0].Payload, protocol.LatestVersion)
 	if err != nil {
 		return result, nil, err
 	}

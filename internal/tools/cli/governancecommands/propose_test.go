@@ -30,7 +30,7 @@ func TestProposalCannotRevertAChangeThatWasEnactedFirst(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				action, err := governance.DecodeAction(governance.Action{Type: governance.ActionPropose, Change: change}.Encode())
+				action, err := governance.DecodeAction(governance.Action{Type: governance.ActionPropose, Change: change}.Encode(), protocol.Version1)
 				if err != nil {
 					t.Fatal(err)
 				}
