@@ -3,10 +3,10 @@ package client
 import (
 	"encoding/csv"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 )
 
 var statementColumns = []string{"type", "position", "time", "debtor", "id", "debit", "credit", "balance", "currency", "counterparty", "counterparty_account", "memo"}
@@ -40,12 +40,18 @@ func (s *Statement) WriteCSV(output io.Writer, includeOpening, includeClosing bo
 	return writer.Error()
 }
 
-// EscapeCSVCell prefixes an apostrophe to text that a spreadsheet would run as a formula. Names need
-// no escaping, since they start with a letter or digit.
+// formulaStart matches a formula wherever a spreadsheet can start a cell. One whose list separator is
+// not the comma ignores the quotes around a field, and splits it at that separator and at line breaks.
+var formulaStart = regexp.MustCompile(`(^|[;|\t\r\n])((?:[^\PC\t\r\n]|[\pZ"])*[-=+@＝＋－＠])`)
+
+// EscapeCSVCell inserts an apostrophe before each part of text that a spreadsheet could run as a
+// formula. Names need no escaping, since they start with a letter or digit and have no separator.
 func EscapeCSVCell(text string) string {
-	trimmed := strings.TrimLeftFunc(text, func(character rune) bool { return unicode.IsSpace(character) || !unicode.IsGraphic(character) })
-	if strings.IndexAny(trimmed, "=+-@＝＋－＠") == 0 || strings.IndexAny(text, "\t\r\n") == 0 {
-		return "'" + text
+	if strings.IndexAny(text, "\t\r\n") == 0 {
+		text = "'" + text
 	}
-	return text
+	if !strings.ContainsAny(text, "-=+@＝＋－＠") {
+		return text
+	}
+	return formulaStart.ReplaceAllString(text, "$1'$2")
 }
