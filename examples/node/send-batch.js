@@ -1,9 +1,11 @@
 // Signs the transfers of a JSON file as one batch, submits it and waits until it is final.
-// Usage: LINDQVIST_API_URL=... LINDQVIST_API_TOKEN=... node send-batch.js PAYMENT_KEY_FILE TRANSFERS_FILE
-// Running it again with the same IDs pays nothing twice.
-import { createPrivateKey } from "node:crypto";
-import { readFileSync } from "node:fs";
+// Usage: LINDQVIST_API_URL=... LINDQVIST_API_TOKEN=... node send-batch.js [--retry-expired] PAYMENT_KEY_FILE TRANSFERS_FILE
+// A new signature has a later expiry, so it is a new attempt at every expired transfer. The signed batch is therefore
+// stored beside TRANSFERS_FILE, and a second run sends the same bytes unless it has --retry-expired.
+import { createHash, createPrivateKey } from "node:crypto";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { setTimeout } from "node:timers/promises";
+import { parseArgs } from "node:util";
 import { encryptMemo, getPublicKey, parseAmount, signBatch } from "./signing.js";
 
 /**
@@ -25,7 +27,7 @@ const MAX_ATTEMPT_COUNT = 10;
 async function callAPI(path, body) {
   const headers = { Authorization: `Bearer ${process.env.LINDQVIST_API_TOKEN}`, "Content-Type": "application/json" };
   const response = await fetch(process.env.LINDQVIST_API_URL + path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) });
-  if (response.ok) return response.json();
+  if (response.ok || (response.status === 404 && path.startsWith("/v1/transfers/"))) return response.json();
   if (body && response.headers.has("Retry-After")) return { results: [{ error: await response.json() }] };
   throw new Error(`${path}: HTTP ${response.status}: ${await response.text()}`);
 }
@@ -57,15 +59,37 @@ function buildOperation(network, debtor, transfer) {
 /** @param {Result} result */
 const isUnresolved = (result) => result.error?.retryable || result.status === "pending" || result.status === "tentative";
 
-const [keyPath, transfersPath] = process.argv.slice(2);
-if (!transfersPath) throw new Error("usage: node send-batch.js PAYMENT_KEY_FILE TRANSFERS_FILE");
-const paymentKey = createPrivateKey(readFileSync(keyPath));
+/**
+ * @param {string} keyPath
+ * @param {Network} network
+ * @param {Transfer[]} transfers
+ * @param {boolean} retryExpired
+ */
+async function signTransfers(keyPath, network, transfers, retryExpired) {
+  const paymentKey = createPrivateKey(readFileSync(keyPath));
+  const debtor = network.members.find((member) => member.payment_key === getPublicKey(paymentKey).toString("hex"));
+  if (!debtor) throw new Error(`${keyPath} is not the payment key of a member`);
+  const operations = transfers.map((transfer) => buildOperation(network, debtor, transfer));
+  // An earlier attempt can come from another file or machine.
+  for (const { id } of retryExpired ? [] : transfers) {
+    const { status } = /** @type {Result} */ (await callAPI(`/v1/transfers/${debtor.name}/${encodeURIComponent(id)}`));
+    if (status === "expired") throw new Error(`nothing was sent: transfer ${id} is expired; pass --retry-expired to pay it`);
+  }
+  return signBatch(Buffer.from(network.genesis_hash, "hex"), network.reference, operations, paymentKey).batch;
+}
+
+const { values, positionals } = parseArgs({ options: { "retry-expired": { type: "boolean" } }, allowPositionals: true });
+if (positionals.length !== 2) throw new Error("usage: node send-batch.js [--retry-expired] PAYMENT_KEY_FILE TRANSFERS_FILE");
+const [keyPath, transfersPath] = positionals;
+const retryExpired = values["retry-expired"] === true;
 const network = /** @type {Network} */ (await callAPI("/v1/network"));
-const debtor = network.members.find((member) => member.payment_key === getPublicKey(paymentKey).toString("hex"));
-if (!debtor) throw new Error(`${keyPath} is not the payment key of a member`);
-const transfers = /** @type {Transfer[]} */ (JSON.parse(readFileSync(transfersPath, "utf8")));
-const operations = transfers.map((transfer) => buildOperation(network, debtor, transfer));
-const { batch } = signBatch(Buffer.from(network.genesis_hash, "hex"), network.reference, operations, paymentKey);
+const transfersText = readFileSync(transfersPath, "utf8");
+const contentHash = createHash("sha256").update(network.genesis_hash).update(transfersText).digest("hex");
+const batchPath = `${transfersPath}.${contentHash.slice(0, 16)}.batch`;
+if (retryExpired || !existsSync(batchPath)) {
+  writeFileSync(batchPath, await signTransfers(keyPath, network, JSON.parse(transfersText), retryExpired), { flush: true });
+}
+const batch = readFileSync(batchPath);
 
 // Every attempt sends the same bytes.
 for (let attemptCount = 1; ; attemptCount++) {
