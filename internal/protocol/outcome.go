@@ -46,7 +46,7 @@ var rejectionReasons = map[Outcome][2]string{
 	OutcomeZeroAmount:               {"AM01", "the amount is zero"},
 	OutcomeAmountOverflow:           {"AM02", "the resulting balance or supply would exceed 2^64 - 1 minor units"},
 	OutcomeInactiveCreditor:         {"CNOR", "the creditor is not an active member"},
-	OutcomeAccountExists:            {"DUPL", "the account already exists"},
+	OutcomeAccountExists:            {"NARR", "the account already exists"},
 	OutcomeNotIssuer:                {"AG01", "the member is not an issuer of the currency"},
 	OutcomeIssueLimitExceeded:       {"AM14", "the issuer's outstanding amount would leave the range from zero to its cap"},
 	OutcomeCounterpartyUnauthorized: {"DS0H", "the counter leg is not signed with the creditor's payment key"},

@@ -139,7 +139,7 @@ func (p *parser) parseID(text string) protocol.OperationID {
 	const hyphenatedLength = 36 // uuid.Parse accepts other forms, one of them without checking it.
 	id, err := uuid.Parse(text)
 	if p.checkPresence("id", text) && (err != nil || len(text) != hyphenatedLength) {
-		p.rejectField("id", "FF08", "%.50q is not a UUID such as 8a562c67-ca16-48ba-b074-65581be6f011", text)
+		p.rejectField("id", "CH16", "%.50q is not a UUID such as 8a562c67-ca16-48ba-b074-65581be6f011", text)
 	}
 	return id
 }
@@ -196,7 +196,7 @@ func (p *parser) parseMemo(memo []byte) []byte {
 	case len(memo) == 0:
 		return nil
 	case len(memo) > protocol.MaxMemoPlaintextBytes:
-		p.rejectField("memo", "CH15", "size %d bytes exceeds the maximum %d", len(memo), protocol.MaxMemoPlaintextBytes)
+		p.rejectField("memo", "CH16", "size %d bytes exceeds the maximum %d", len(memo), protocol.MaxMemoPlaintextBytes)
 	case !utf8.Valid(memo):
 		p.rejectField("memo", "FF01", "the text is not valid UTF-8")
 	}

@@ -168,14 +168,14 @@ func (p *parser) checkTransfer(transfer *client.TransferRequest, number int) err
 		return iso20022.NewError("AC03", "credit_account: %v", err)
 	}
 	if len(transfer.Memo) > client.MaxMemoSizeBytes {
-		return iso20022.NewError("CH15", "memo: size %d bytes exceeds the maximum %d", len(transfer.Memo), client.MaxMemoSizeBytes)
+		return iso20022.NewError("CH16", "memo: size %d bytes exceeds the maximum %d", len(transfer.Memo), client.MaxMemoSizeBytes)
 	}
 	if transfer.ID == "" {
 		return nil
 	}
 	id, err := operationbuilder.ParseID(transfer.ID)
 	if err != nil {
-		return iso20022.NewError("FF08", "%v", err)
+		return iso20022.NewError("CH16", "%v", err)
 	}
 	transfer.ID = id.String()
 	if firstNumber, isRepeated := p.idNumbers[transfer.ID]; isRepeated {

@@ -76,7 +76,7 @@ func encodeDetails(details *paymentDetails) ([]byte, error) {
 			}
 		}
 		if *longest == "" {
-			return nil, iso20022.NewError("CH15", "the identifiers and accounts take %d bytes, which exceeds the %d bytes that the memo has for them", len(encoded), maxDetailsSizeBytes)
+			return nil, iso20022.NewError("CH16", "the identifiers and accounts take %d bytes, which exceeds the %d bytes that the memo has for them", len(encoded), maxDetailsSizeBytes)
 		}
 		keptSizeBytes := min(maxDetailsSizeBytes, max(len(*longest)*3/4, len(*longest)-(len(encoded)-maxDetailsSizeBytes)))
 		*longest, details.IsTruncated = strings.ToValidUTF8((*longest)[:keptSizeBytes], ""), true
