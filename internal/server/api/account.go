@@ -142,9 +142,12 @@ func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, acc
 	if err != nil {
 		return err
 	}
-	statement := s.describeStatement(account, &page)
 	// Later chain blocks have higher slots than the checkpoint.
-	statement.From, statement.To, statement.IsPeriodClosed = query.from.UTC(), query.to.UTC(), query.ToSlot != 0 && page.Head.Checkpoint.Slot+1 >= query.ToSlot
+	if page.Head.Checkpoint.Slot+1 < query.ToSlot {
+		return describeOpenPeriod(query.to, s.describeCheckpoint(page.Head, account.isCurrent))
+	}
+	statement := s.describeStatement(account, &page)
+	statement.From, statement.To, statement.IsPeriodClosed = query.from.UTC(), query.to.UTC(), query.ToSlot != 0
 	if !query.isCSV {
 		return json.MarshalEncode(jsontext.NewEncoder(document), &statement)
 	}
@@ -158,6 +161,14 @@ func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, acc
 	header.Set("Checkpoint-Is-Current", strconv.FormatBool(account.isCurrent))
 	header.Set("Period-Is-Closed", strconv.FormatBool(statement.IsPeriodClosed))
 	return nil
+}
+
+// describeOpenPeriod refuses a statement whose closing balance can still change.
+func describeOpenPeriod(to time.Time, checkpoint client.Checkpoint) error {
+	problem := newProblem(http.StatusConflict, client.CodeNotFinal, "to: the period before %s is not closed, since the ledger is final only up to %s; repeat the request later, or omit to",
+		to.UTC().Format(time.RFC3339Nano), checkpoint.Time.Format(time.RFC3339Nano))
+	problem.Field, problem.Checkpoint, problem.IsRetryable = "to", &checkpoint, true
+	return problem
 }
 
 func (s *server) describeStatement(account accountRequest, page *statestore.StatementPage) client.Statement {

@@ -94,7 +94,7 @@ func TestStatementPagesReconcile(t *testing.T) {
 	assertEqual(t, "Next-Cursor", "1", answer.header.Get("Next-Cursor"))
 }
 
-func TestStatementSaysWhetherItsPeriodIsClosed(t *testing.T) {
+func TestStatementNeedsAClosedPeriod(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]
@@ -102,7 +102,13 @@ func TestStatementSaysWhetherItsPeriodIsClosed(t *testing.T) {
 	for offset, expected := range map[time.Duration]bool{0: true, time.Millisecond: true, time.Second: false} {
 		// The plus sign of the UTC offset is not escaped, as people type it.
 		to := transfer.Time.Add(offset).In(time.FixedZone("", 3600)).Format(time.RFC3339Nano)
-		statement := decodeAnswer[client.Statement](sendRequest(node, "GET", "/v1/accounts/member-000/usd/statement?to="+to, ""))
+		response := sendRequest(node, "GET", "/v1/accounts/member-000/usd/statement?to="+to, "")
+		if !expected {
+			problem := decodeAnswer[client.Problem](response)
+			assertEqual(t, "open period", "409 not_final to true", fmt.Sprintf("%d %s %s %t", problem.Status, problem.Code, problem.Field, problem.IsRetryable))
+			continue
+		}
+		statement := decodeAnswer[client.Statement](response)
 		assertEqual(t, "period ending "+offset.String()+" after the checkpoint", fmt.Sprint(expected, transfer.Time.Add(offset)), fmt.Sprint(statement.IsPeriodClosed, statement.To))
 	}
 }

@@ -21,7 +21,7 @@ func newStatementCommand() *cobra.Command {
 	}
 	environment := newEnvironment(command)
 	from := command.Flags().String("from", "", "first ledger `TIME`: a UTC date or RFC 3339 (default: genesis)")
-	to := command.Flags().String("to", "", "ledger `TIME` before which the statement ends (default: the latest checkpoint)")
+	to := command.Flags().String("to", "", "final ledger `TIME` before which the statement ends (default: the latest checkpoint)")
 	isCSV := command.Flags().Bool("csv", false, "print CSV, which takes constant memory for any number of entries")
 	command.MarkFlagsMutuallyExclusive("csv", "json")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
@@ -60,7 +60,7 @@ func printStatementCSV(command *cobra.Command, apiClient *client.Client, query c
 			return err
 		}
 		isFirstPage = false
-		warnOfOpenPeriod(command, &page)
+		warnOfStaleNode(command, &page)
 	}
 	return nil
 }
@@ -75,19 +75,14 @@ func readWholeStatement(command *cobra.Command, apiClient *client.Client, query 
 		}
 		statement = page
 	}
-	warnOfOpenPeriod(command, &statement)
+	warnOfStaleNode(command, &statement)
 	return statement, nil
 }
 
-// warnOfOpenPeriod warns if the last page of a statement can still gain entries before --to, or
-// without --to if other nodes may already have later entries.
-func warnOfOpenPeriod(command *cobra.Command, page *client.Statement) {
-	switch {
-	case page.NextCursor != "" || page.IsPeriodClosed:
-	case page.To.IsZero() && !page.Checkpoint.IsCurrent:
+// warnOfStaleNode warns on the last page of a statement without --to if other nodes may have later entries.
+func warnOfStaleNode(command *cobra.Command, page *client.Statement) {
+	if page.NextCursor == "" && page.To.IsZero() && !page.Checkpoint.IsCurrent {
 		command.PrintErrf("The node is not current: the statement ends at its checkpoint of %s, and other nodes may be ahead\n", formatTime(page.Checkpoint.Time))
-	case !page.To.IsZero():
-		command.PrintErrf("The period is not closed: the statement ends at the node's checkpoint of %s, before --to %s\n", formatTime(page.Checkpoint.Time), formatTime(page.To))
 	}
 }
 
