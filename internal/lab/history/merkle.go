@@ -14,7 +14,11 @@ type MerkleTree struct {
 // AppendEntry adds the leaf for the next position.
 func (t *MerkleTree) AppendEntry(operationHash [32]byte, outcome Outcome) {
 	leaf := binary.BigEndian.AppendUint64(make([]byte, 1, 42), t.size)
-	hash := sha256.Sum256(append(append(leaf, operationHash[:]...), byte(outcome)))
+	t.AppendLeafHash(sha256.Sum256(append(append(leaf, operationHash[:]...), byte(outcome))))
+}
+
+// AppendLeafHash adds a leaf that the caller has hashed.
+func (t *MerkleTree) AppendLeafHash(hash [32]byte) {
 	for carry := t.size; carry&1 == 1; carry >>= 1 {
 		last := len(t.subtrees) - 1
 		hash, t.subtrees = hashChildren(t.subtrees[last], hash), t.subtrees[:last]

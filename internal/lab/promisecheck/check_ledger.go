@@ -26,9 +26,13 @@ func (c *checker) checkPrefixes() {
 	for index := range c.ledger {
 		c.assertTrue(c.ledger[index].position == int64(index) && c.ledger[index].hasFinalPosition(), nil, "entry %d is %v", index, &c.ledger[index])
 	}
-	tree := buildMerkleTree(c.ledger)
+	var sizes []uint64
 	for _, checkpoint := range c.checkpoints {
-		c.assertTrue(checkpoint.LedgerSize <= uint64(len(c.ledger)) && checkpoint.LogRoot == tree.computeRoot(checkpoint.LedgerSize),
+		sizes = append(sizes, checkpoint.LedgerSize)
+	}
+	roots := computeLogRoots(c.ledger, sizes...)
+	for _, checkpoint := range c.checkpoints {
+		c.assertTrue(checkpoint.LedgerSize <= uint64(len(c.ledger)) && checkpoint.LogRoot == roots[checkpoint.LedgerSize],
 			checkpoint.origin, "log_root %s at size %d is not that of the ledger of %d entries", checkpoint.LogRoot, checkpoint.LedgerSize, len(c.ledger))
 	}
 }

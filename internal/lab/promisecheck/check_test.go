@@ -66,7 +66,7 @@ func newCorrectRecord() *record {
 			2: {position: 2}, 3: {position: 2},
 		},
 	}
-	root := buildMerkleTree(r.ledger).computeRoot(2)
+	root := computeLogRoots(r.ledger, 2)[2]
 	r.checkpoints = []checkpointReport{{newOrigin(0, 40), client.Checkpoint{LedgerSize: 2, LogRoot: root, Time: getTime(19)}}}
 	for node := range r.nodeCount {
 		r.checkpoints = append(r.checkpoints, checkpointReport{newOrigin(node, 92), client.Checkpoint{LedgerSize: 2, LogRoot: root, Time: getTime(91), IsCurrent: true}})

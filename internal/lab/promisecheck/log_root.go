@@ -4,9 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"math/bits"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/history"
 )
 
 // convertEntry computes the leaf hash as docs/api.md specifies it. The outcome byte must agree with
@@ -21,39 +22,19 @@ func convertEntry(source *client.Entry) entry {
 	return converted
 }
 
-// merkleTree holds, by height, the hashes of the complete subtrees of an RFC 6962 tree.
-type merkleTree [][][32]byte
-
-func buildMerkleTree(ledger []entry) merkleTree {
-	level := make([][32]byte, len(ledger))
-	for index := range ledger {
-		level[index] = ledger[index].leafHash
-	}
-	tree := merkleTree{level}
-	for len(level) > 1 {
-		parents := make([][32]byte, len(level)/2)
-		for index := range parents {
-			parents[index] = hashChildren(level[2*index], level[2*index+1])
+// computeLogRoots returns the hexadecimal log root at each of sizes that ledger reaches.
+func computeLogRoots(ledger []entry, sizes ...uint64) map[uint64]string {
+	var tree history.MerkleTree
+	roots, leafCount := map[uint64]string{}, uint64(0)
+	for _, size := range slices.Sorted(slices.Values(sizes)) {
+		if size > uint64(len(ledger)) {
+			break
 		}
-		tree, level = append(tree, parents), parents
-	}
-	return tree
-}
-
-func hashChildren(left, right [32]byte) [32]byte {
-	return sha256.Sum256(append(append([]byte{1}, left[:]...), right[:]...))
-}
-
-// computeRoot returns the hexadecimal root of the first size leaves.
-func (t merkleTree) computeRoot(size uint64) string {
-	root := sha256.Sum256(nil)
-	for remaining := size; remaining > 0; remaining &= remaining - 1 {
-		height := bits.TrailingZeros64(remaining)
-		if subtree := t[height][remaining>>height-1]; remaining == size {
-			root = subtree
-		} else {
-			root = hashChildren(subtree, root)
+		for ; leafCount < size; leafCount++ {
+			tree.AppendLeafHash(ledger[leafCount].leafHash)
 		}
+		root := tree.ComputeRoot()
+		roots[size] = hex.EncodeToString(root[:])
 	}
-	return hex.EncodeToString(root[:])
+	return roots
 }
