@@ -78,6 +78,7 @@ const (
 	DomainVote       Domain = "lindqvist/vote"
 	DomainNomination Domain = "lindqvist/nomination"
 	DomainSnapshot   Domain = "lindqvist/snapshot"
+	DomainBackup     Domain = "lindqvist/backup"
 )
 
 // BuildSignedMessage returns the bytes to sign: domain, a zero byte, genesisHash, then content.

@@ -3,7 +3,9 @@ package compatibility
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -116,15 +118,42 @@ func TestReleasedDirectoryThatStartedFromASnapshotOpens(t *testing.T) {
 	assertFields(t, "pending transfer", []any{"pending", "3.00", "Pending in the outbox"}, []any{pending.Status, pending.Amount, pending.Memo})
 }
 
+// startRestoredNode replaces the data directory of member with archive, and runs its node.
+func startRestoredNode(t *testing.T, directory, member string, archive io.Reader) *client.Client {
+	nodeConfig, err := config.Load(filepath.Join(directory, member, "node.toml"), t.Output())
+	devnettest.RequireNoError(t, err)
+	devnettest.RequireNoError(t, os.RemoveAll(nodeConfig.DataDirectory))
+	_, err = node.Restore(nodeConfig, archive)
+	devnettest.RequireNoError(t, err)
+	return startIsolatedNode(t, directory, member)
+}
+
 func TestReleasedBackupRestores(t *testing.T) {
 	t.Parallel()
 	directory, genesis := extractArchive(t, releaseArchivePath)
-	nodeConfig, err := config.Load(filepath.Join(directory, "member-000", "node.toml"), t.Output())
+	assertPrunedNode(t, startRestoredNode(t, directory, "member-000", bytes.NewReader(readFile(t, directory, "member-000.backup"))), genesis)
+}
+
+func TestOnlyASignedBackupRestoresAPendingTransfer(t *testing.T) {
+	t.Parallel()
+	const member, id = "member-004", idPrefix + "8"
+	directory, _ := extractArchive(t, releaseArchivePath)
+	unsigned := startRestoredNode(t, directory, member, bytes.NewReader(readFile(t, directory, member+".backup")))
+	directory, _ = extractArchive(t, releaseArchivePath)
+	source := startIsolatedNode(t, directory, member)
+	_, err := source.GetStatus(newContext(t)) // It retries until the node listens.
 	devnettest.RequireNoError(t, err)
-	devnettest.RequireNoError(t, os.RemoveAll(nodeConfig.DataDirectory))
-	_, err = node.Restore(nodeConfig, bytes.NewReader(readFile(t, directory, "member-000.backup")))
+	archive, err := source.OpenBackup(newContext(t))
 	devnettest.RequireNoError(t, err)
-	assertPrunedNode(t, startIsolatedNode(t, directory, "member-000"), genesis)
+	defer archive.Close()
+	directory, _ = extractArchive(t, releaseArchivePath)
+	pending, err := startRestoredNode(t, directory, member, archive).GetTransfer(newContext(t), member, id, client.Options{})
+	assertFields(t, "after a signed backup", []any{"pending", nil}, []any{pending.Status, err})
+
+	unknown, err := unsigned.GetTransfer(newContext(t), member, id, client.Options{})
+	if problem, _ := errors.AsType[*client.Problem](err); problem == nil || problem.Status != http.StatusNotFound {
+		t.Errorf("after the released backup: transfer %+v and error %v, expected status 404", unknown, err)
+	}
 }
 
 func TestReleasedReceiptsEpochsAndExportVerify(t *testing.T) {

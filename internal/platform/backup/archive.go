@@ -9,6 +9,8 @@ import (
 	"io"
 	"io/fs"
 	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // A backup is a tar archive. Its last entry has the SHA-256 of every other, as sha256sum prints them.
@@ -22,6 +24,8 @@ type Summary struct {
 	CapturedAt time.Time `json:"captured_at"`
 	FileCount  int       `json:"file_count"`
 	SizeBytes  int64     `json:"size_bytes"`
+	// SigningKeys have valid signatures of the files. Only a caller that knows these keys can trust the files.
+	SigningKeys []protocol.PublicKey `json:"signing_keys"`
 }
 
 func appendChecksum(checksums, hash []byte, name string) []byte {
@@ -31,20 +35,30 @@ func appendChecksum(checksums, hash []byte, name string) []byte {
 // WriteArchive writes the image as a backup.
 func (i *Image) WriteArchive(output io.Writer) error {
 	archive := tar.NewWriter(output)
+	var checksums []byte
 	writeEntry := func(name string, content io.Reader, sizeBytes int64) error {
+		hash := sha256.New()
 		err := archive.WriteHeader(&tar.Header{Name: name, Size: sizeBytes, Mode: 0o600, ModTime: i.capturedAt.Truncate(time.Second)})
 		if err == nil {
-			_, err = io.CopyN(archive, content, sizeBytes)
+			_, err = io.CopyN(archive, io.TeeReader(content, hash), sizeBytes)
 		}
+		if err != nil {
+			return fmt.Errorf("archive %s: %w", name, err)
+		}
+		checksums = appendChecksum(checksums, hash.Sum(nil), name)
+		return nil
+	}
+	for _, file := range i.files {
+		if err := writeEntry(file.name, io.NewSectionReader(file, 0, file.sizeBytes), file.sizeBytes); err != nil {
+			return err
+		}
+	}
+	signatures, err := signChecksums(i.Signers, checksums)
+	if err != nil {
 		return err
 	}
-	var checksums []byte
-	for _, file := range i.files {
-		hash := sha256.New()
-		if err := writeEntry(file.name, io.TeeReader(io.NewSectionReader(file, 0, file.sizeBytes), hash), file.sizeBytes); err != nil {
-			return fmt.Errorf("archive %s: %w", file.name, err)
-		}
-		checksums = appendChecksum(checksums, hash.Sum(nil), file.name)
+	if err := writeEntry(SignatureFileName, signatures, signatures.Size()); err != nil {
+		return err
 	}
 	if err := writeEntry(checksumFileName, bytes.NewReader(checksums), int64(len(checksums))); err != nil {
 		return err
@@ -56,7 +70,8 @@ func (i *Image) WriteArchive(output io.Writer) error {
 // contents are verified only when it returns nil. A name is a local path with slashes.
 func ReadArchive(input io.Reader, visit func(name string, content io.Reader) error) (summary Summary, _ error) {
 	archive := tar.NewReader(input)
-	var checksums []byte
+	var checksums, signedChecksums []byte
+	var signatures bytes.Buffer
 	for {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
@@ -69,10 +84,18 @@ func ReadArchive(input io.Reader, visit func(name string, content io.Reader) err
 		}
 		if header.Name == checksumFileName {
 			summary.CapturedAt = header.ModTime.UTC()
-			return summary, compareChecksums(archive, checksums)
+			if err := compareChecksums(archive, checksums); err != nil {
+				return summary, err
+			}
+			summary.SigningKeys, err = verifySignatures(signatures.Bytes(), signedChecksums)
+			return summary, err
 		}
+		signatures.Reset() // They do not cover a later entry.
 		hash := sha256.New()
-		if visit != nil {
+		if header.Name == SignatureFileName {
+			signedChecksums = checksums
+			_, err = signatures.ReadFrom(io.LimitReader(io.TeeReader(archive, hash), maxSignatureFileSizeBytes))
+		} else if visit != nil {
 			err = visit(header.Name, io.TeeReader(archive, hash))
 		}
 		if err == nil {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,11 +12,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const category = vfs.WriteCategoryUnspecified
@@ -175,5 +179,43 @@ func TestDamagedArchiveIsRefused(t *testing.T) {
 			damaged[offset] ^= 0x40
 			requireDamage(fmt.Sprintf("byte %d changed", offset), damaged)
 		}
+	}
+}
+
+func TestRecycledFilesNeedNoPreservedPages(t *testing.T) {
+	fileSystem, directory, content := NewFileSystem(), t.TempDir(), bytes.Repeat([]byte("old "), pageSizeBytes)
+	recycleFile := func(oldName, newName string) vfs.File {
+		file, err := fileSystem.ReuseForWrite(filepath.Join(directory, oldName), filepath.Join(directory, newName), category)
+		requireNoError(t, err)
+		_, err = file.Write([]byte("record"))
+		requireNoError(t, err)
+		return file
+	}
+	requireNoError(t, errors.Join(os.WriteFile(filepath.Join(directory, "1"), content, 0o600), os.WriteFile(filepath.Join(directory, "2"), content, 0o600)))
+	recycledBefore := recycleFile("1", "3")
+	image := captureImage(t, fileSystem, directory)
+	image.preservedBytes = maxPreservedBytes
+	for _, file := range []vfs.File{recycledBefore, recycleFile("2", "4")} {
+		_, err := file.Write(make([]byte, len(content)))
+		requireNoError(t, errors.Join(err, file.Close()))
+	}
+	if _, actual := finishBackup(t, image); !maps.EqualFunc(map[string][]byte{"2": content, "3": []byte("record")}, actual, bytes.Equal) {
+		t.Fatalf("the backup has %.20q, expected file 2 whole and the record of file 3", actual)
+	}
+}
+
+func TestSignatureDetectsAChangeWithMatchingChecksums(t *testing.T) {
+	directory, original, forged := t.TempDir(), []byte("pay 10"), []byte("pay 99")
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "log"), original, 0o600))
+	image := captureImage(t, NewFileSystem(), directory)
+	image.Signers = []protocol.Signer{protocol.NewSigner([32]byte{1})}
+	archive, _ := finishBackup(t, image)
+	if summary, err := ReadArchive(bytes.NewReader(archive), nil); err != nil || !summary.IsSignedBy(image.Signers) {
+		t.Fatalf("signing keys %v and error %v, expected the image's key", summary.SigningKeys, err)
+	}
+	archive = bytes.Replace(archive, original, forged, 1)
+	archive = bytes.Replace(archive, fmt.Appendf(nil, "%x", sha256.Sum256(original)), fmt.Appendf(nil, "%x", sha256.Sum256(forged)), 1)
+	if _, err := ReadArchive(bytes.NewReader(archive), nil); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "altered after key") {
+		t.Fatalf("error %v, expected an invalid signature", err)
 	}
 }

@@ -5,6 +5,8 @@
 package backup
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"sync"
 
@@ -19,6 +21,8 @@ type FileSystem struct {
 	// image starts or ends.
 	barrier sync.RWMutex
 	image   *Image // Nil unless a backup is in progress.
+	// recycledFiles maps the inode of each open file from ReuseForWrite to its *writableFile.
+	recycledFiles sync.Map
 }
 
 // NewFileSystem returns a FileSystem without an image.
@@ -50,9 +54,40 @@ func (f *FileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
 }
 
-// ReuseForWrite implements vfs.FS.
+// ReuseForWrite implements vfs.FS. Pebble overwrites a recycled write-ahead log whole, which is more than
+// an image can preserve. So none is recycled during an image, and an image omits the old content of one.
 func (f *FileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.openForWriting(func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
+	f.barrier.RLock()
+	defer f.barrier.RUnlock()
+	if f.image != nil {
+		// Create unlinks the file that the image holds, and leaves an empty one to recycle.
+		empty, err := f.FS.Create(oldName, category)
+		if err != nil {
+			return nil, err
+		}
+		if err := empty.Close(); err != nil {
+			return nil, err
+		}
+	}
+	file, err := f.FS.ReuseForWrite(oldName, newName, category)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	recycled := &writableFile{File: file, fileSystem: f, recycledInode: getInode(info)}
+	f.recycledFiles.Store(recycled.recycledInode, recycled)
+	return recycled, nil
+}
+
+// getUsedSize returns the size of a file without the old content of a recycled one. It needs the barrier.
+func (f *FileSystem) getUsedSize(info fs.FileInfo) int64 {
+	if file, isRecycled := f.recycledFiles.Load(getInode(info)); isRecycled {
+		return file.(*writableFile).offset
+	}
+	return info.Size()
 }
 
 // Link implements vfs.FS.
@@ -86,8 +121,14 @@ func (f *FileSystem) Unwrap() vfs.FS { return f.FS }
 // writableFile saves, for the image in progress, the bytes that a write replaces.
 type writableFile struct {
 	vfs.File
-	fileSystem *FileSystem
-	offset     int64 // Of the next Read or Write.
+	fileSystem    *FileSystem
+	offset        int64 // Of the next Read or Write.
+	recycledInode inode // Zero unless the file is recycled.
+}
+
+func (w *writableFile) Close() error {
+	w.fileSystem.recycledFiles.CompareAndDelete(w.recycledInode, w)
+	return w.File.Close()
 }
 
 func (w *writableFile) Read(buffer []byte) (int, error) {

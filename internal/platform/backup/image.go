@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // The stores append, so an image preserves little. Beyond maxPreservedBytes the backup fails, and
@@ -28,6 +30,8 @@ var ErrInProgress = errors.New("another backup is in progress")
 type Image struct {
 	// WritePause is how long CaptureImage blocked the writers.
 	WritePause time.Duration
+	// Signers sign the archive.
+	Signers []protocol.Signer
 
 	fileSystem *FileSystem
 	capturedAt time.Time
@@ -104,7 +108,7 @@ func (i *Image) addDirectory(directory, prefix string, isExcluded func(name stri
 func (i *Image) addFile(path, name string, info fs.FileInfo) (err error) {
 	content := i.filesByInode[getInode(info)]
 	if content == nil {
-		content = &fileContent{image: i, sizeBytes: info.Size(), preservedPages: map[int64][]byte{}}
+		content = &fileContent{image: i, sizeBytes: i.fileSystem.getUsedSize(info), preservedPages: map[int64][]byte{}}
 		if content.sizeBytes > 0 {
 			if content.file, err = os.Open(path); err != nil {
 				return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const (
@@ -20,12 +21,14 @@ const (
 	restoreMarkerFileName = "restore-incomplete"
 	// lostAndFoundName is at the root of a mounted file system.
 	lostAndFoundName = "lost+found"
+	// UnconfirmedDirectoryName receives the outbox of a backup that is not authenticated. No node reads it.
+	UnconfirmedDirectoryName = "unconfirmed"
 )
 
 // isExcludedFromBackup reports whether a path in a data directory is never copied or restored. An
 // old vote log would let a signer contradict its later votes; without one it recovers first.
 func isExcludedFromBackup(name string) bool {
-	return strings.HasPrefix(name, votesDirectoryName) || isReservedName(name)
+	return strings.HasPrefix(name, votesDirectoryName) || strings.HasPrefix(name, UnconfirmedDirectoryName) || name == backup.SignatureFileName || isReservedName(name)
 }
 
 // isReservedName reports whether an entry of a data directory holds no data of the node.
@@ -34,11 +37,29 @@ func isReservedName(name string) bool {
 }
 
 func (n *node) captureImage() (*backup.Image, error) {
-	return n.fileSystem.CaptureImage(n.DataDirectory, isExcludedFromBackup)
+	image, err := n.fileSystem.CaptureImage(n.DataDirectory, isExcludedFromBackup)
+	if err == nil {
+		image.Signers = n.Keys.ListBackupSigners()
+	}
+	return image, err
+}
+
+// ListBackupSigners returns the keys that must all sign a backup to authenticate it. The node signs
+// what a restored outbox holds, so they are its payment keys; a stolen or retired one of several is not enough.
+func (k *Keys) ListBackupSigners() (signers []protocol.Signer) {
+	seeds := append([][32]byte{k.Identity}, k.Rotated.Identity...)
+	if k.Payment != nil {
+		seeds = append([][32]byte{*k.Payment}, k.Rotated.Payment...)
+	}
+	for _, seed := range seeds {
+		signers = append(signers, protocol.NewSigner(seed))
+	}
+	return signers
 }
 
 // Restore fills the empty data directory of config from a backup of the same member and ledger. After
-// an error or a crash, no node can start from what it has written.
+// an error or a crash, no node can start from what it has written. The node resends the pending
+// operations only of a backup that is signed by config.Keys.ListBackupSigners.
 func Restore(config Config, archive io.Reader) (summary backup.Summary, err error) {
 	directory := config.DataDirectory
 	lock, err := lockDirectory(directory)
@@ -112,7 +133,26 @@ func extractArchive(config Config, archive io.Reader) (backup.Summary, error) {
 	if err == nil && !hasIdentity {
 		err = fmt.Errorf("%w: it has no file %q", backup.ErrDamaged, identityFileName)
 	}
+	if err == nil && !summary.IsSignedBy(config.Keys.ListBackupSigners()) {
+		err = quarantineOutbox(config.DataDirectory)
+	}
 	return summary, err
+}
+
+// quarantineOutbox moves all of the outbox that could make the node sign. The expiries are terminal.
+func quarantineOutbox(dataDirectory string) error {
+	source, destination := filepath.Join(dataDirectory, outboxDirectoryName), filepath.Join(dataDirectory, UnconfirmedDirectoryName)
+	names, err := vfs.Default.List(source)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	err = errors.Join(err, durablefile.CreateDirectory(vfs.Default, destination))
+	for _, name := range names {
+		if name != "expiries" {
+			err = errors.Join(err, os.Rename(filepath.Join(source, name), filepath.Join(destination, name)))
+		}
+	}
+	return errors.Join(err, durablefile.SyncDirectory(vfs.Default, destination), durablefile.SyncDirectory(vfs.Default, source))
 }
 
 // writeNewFile durably creates path and its directories.

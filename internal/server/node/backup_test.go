@@ -12,20 +12,26 @@ import (
 	"testing/iotest"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 // buildArchive returns a backup of member that, like a copy of the whole directory, has a vote log.
-func buildArchive(t *testing.T, config Config, member string) []byte {
+func buildArchive(t *testing.T, config Config, member string, signers ...protocol.Signer) []byte {
 	t.Helper()
 	directory := t.TempDir()
 	if err := errors.Join(Initialize(directory), checkIdentity(directory, config.Genesis.ComputeHash(), member),
-		writeNewFile(filepath.Join(directory, blocksDirectoryName, "log"), strings.NewReader("blocks"))); err != nil {
+		writeNewFile(filepath.Join(directory, blocksDirectoryName, "log"), strings.NewReader("blocks")),
+		writeNewFile(filepath.Join(directory, outboxDirectoryName, "log"), strings.NewReader("operations"))); err != nil {
 		t.Fatal(err)
 	}
 	image, err := backup.NewFileSystem().CaptureImage(directory, func(string) bool { return false })
+	if err != nil {
+		t.Fatal(err)
+	}
+	image.Signers = signers
 	var archive bytes.Buffer
-	if err != nil || errors.Join(image.WriteArchive(&archive), image.Close()) != nil {
+	if err := errors.Join(image.WriteArchive(&archive), image.Close()); err != nil {
 		t.Fatalf("back up %s: %v", directory, err)
 	}
 	return archive.Bytes()
@@ -33,7 +39,7 @@ func buildArchive(t *testing.T, config Config, member string) []byte {
 
 func TestRestoreKeepsNoVoteLogAndNoPartialResult(t *testing.T) {
 	config := Config{Genesis: protocoltest.NewFixture(4, 4, 4).Genesis, Member: "member-000", DataDirectory: t.TempDir()}
-	archive := buildArchive(t, config, config.Member)
+	archive := buildArchive(t, config, config.Member, config.Keys.ListBackupSigners()...)
 	requireRestore := func(input io.Reader, expectedMessage string, expectedNames ...string) {
 		t.Helper()
 		_, err := Restore(config, input)
@@ -54,6 +60,28 @@ func TestRestoreKeepsNoVoteLogAndNoPartialResult(t *testing.T) {
 	if err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), "interrupted restore") {
 		t.Fatalf("start after an interrupted restore: error %v", err)
 	}
-	requireRestore(bytes.NewReader(archive), "", blocksDirectoryName, identityFileName)
-	requireRestore(bytes.NewReader(archive), "never overwritten", blocksDirectoryName, identityFileName)
+	requireRestore(bytes.NewReader(archive), "", blocksDirectoryName, identityFileName, outboxDirectoryName)
+	requireRestore(bytes.NewReader(archive), "never overwritten", blocksDirectoryName, identityFileName, outboxDirectoryName)
+}
+
+func TestOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {
+	keys := Keys{Identity: [32]byte{1}, Payment: &[32]byte{2}, Rotated: RotatedKeys{Payment: [][32]byte{{3}}}}
+	identity, retired, current := protocol.NewSigner(keys.Identity), protocol.NewSigner(*keys.Payment), protocol.NewSigner(keys.Rotated.Payment[0])
+	for name, test := range map[string]struct {
+		signers           []protocol.Signer
+		expectedDirectory string
+	}{
+		"no key":              {nil, UnconfirmedDirectoryName},
+		"identity key":        {[]protocol.Signer{identity}, UnconfirmedDirectoryName},
+		"retired payment key": {[]protocol.Signer{retired}, UnconfirmedDirectoryName},
+		"both payment keys":   {[]protocol.Signer{retired, current}, outboxDirectoryName},
+	} {
+		config := Config{Genesis: protocoltest.NewFixture(4, 4, 4).Genesis, Member: "member-000", DataDirectory: t.TempDir(), Keys: keys}
+		_, restoreErr := Restore(config, bytes.NewReader(buildArchive(t, config, config.Member, test.signers...)))
+		actual, globErr := filepath.Glob(filepath.Join(config.DataDirectory, "*", "log"))
+		expected := []string{filepath.Join(config.DataDirectory, blocksDirectoryName, "log"), filepath.Join(config.DataDirectory, test.expectedDirectory, "log")}
+		if err := errors.Join(restoreErr, globErr); err != nil || !slices.Equal(expected, actual) {
+			t.Errorf("%s: logs %q and error %v, expected %q", name, actual, err, expected)
+		}
+	}
 }

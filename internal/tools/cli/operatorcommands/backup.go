@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,7 +48,7 @@ func newBackupCommand() *cobra.Command {
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %s.\n", *outputPath, describeBackup(summary))
 		return err
 	}
-	command.AddCommand(&cobra.Command{Use: "verify FILE", Short: "Check a backup's checksums offline", Args: usage.RequireArguments(1),
+	command.AddCommand(&cobra.Command{Use: "verify FILE", Short: "Check a backup's checksums and signatures offline", Args: usage.RequireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			summary, err := readBackupFile(command.Context(), arguments[0], func(archive io.Reader) (backup.Summary, error) { return backup.ReadArchive(archive, nil) })
 			if err == nil {
@@ -110,6 +111,11 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if !summary.IsSignedBy(nodeConfig.Keys.ListBackupSigners()) {
+			command.PrintErrf("The backup is not signed by this node's keys: it is from release 0.1.0, precedes a key rotation, or was altered.\n"+
+				"The node will not send its pending transfers, whose log is now in %s.\n"+
+				"If others could write to the file, compare the member's balances with another node.\n", filepath.Join(nodeConfig.DataDirectory, node.UnconfirmedDirectoryName))
+		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored %s: %s.\nStart the node. Once it is ready, repeat with the same IDs the transfers that have no terminal status.\n",
 			nodeConfig.DataDirectory, describeBackup(summary))
 		return err
@@ -136,5 +142,9 @@ func readBackupFile(ctx context.Context, path string, read func(io.Reader) (back
 }
 
 func describeBackup(summary backup.Summary) string {
-	return fmt.Sprintf("%d files with %.1f MiB, as of %s", summary.FileCount, float64(summary.SizeBytes)/(1<<20), summary.CapturedAt.Format(time.RFC3339))
+	signers := "not signed"
+	if len(summary.SigningKeys) > 0 {
+		signers = fmt.Sprint("signed by the keys ", summary.SigningKeys)
+	}
+	return fmt.Sprintf("%d files with %.1f MiB, as of %s, %s", summary.FileCount, float64(summary.SizeBytes)/(1<<20), summary.CapturedAt.Format(time.RFC3339), signers)
 }
