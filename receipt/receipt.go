@@ -73,7 +73,27 @@ type Checkpoint struct {
 
 // Verify checks a receipt file against a genesis file, and returns what it proves. It fails if any
 // field was altered, added or repeated. A valid receipt can prove a rejection, so check Status.
+//
+// Verify trusts a quorum of the consensus keys of every epoch, even retired ones. See VerifyWithEpochs.
 func Verify(genesisJSON, receiptJSON []byte) (*Receipt, error) {
+	return verifyDocument(genesisJSON, receiptJSON, func(*protocol.Genesis, *receiptbuilder.Document) error { return nil })
+}
+
+// VerifyWithEpochs is Verify from a trusted checkpoint. epochsJSON is the output of `lindqvist governance
+// export-epochs` at a node that the caller trusts. The receipt must agree with it, and must not depend on
+// a key that it shows as retired. For an older receipt that does, fetch a new one, or pass the
+// checkpoints of both to VerifyConsistency.
+func VerifyWithEpochs(genesisJSON, epochsJSON, receiptJSON []byte) (*Receipt, error) {
+	return verifyDocument(genesisJSON, receiptJSON, func(genesis *protocol.Genesis, document *receiptbuilder.Document) error {
+		trusted, err := receiptbuilder.VerifyEpochProof(genesis, epochsJSON)
+		if err != nil {
+			return fmt.Errorf("invalid epochs file: %w", err)
+		}
+		return trusted.CheckReceipt(document)
+	})
+}
+
+func verifyDocument(genesisJSON, receiptJSON []byte, checkTrust func(*protocol.Genesis, *receiptbuilder.Document) error) (*Receipt, error) {
 	genesis, err := protocol.ParseGenesis(genesisJSON)
 	if err != nil {
 		return nil, err
@@ -81,6 +101,9 @@ func Verify(genesisJSON, receiptJSON []byte) (*Receipt, error) {
 	document, err := receiptbuilder.Verify(genesis, receiptJSON)
 	if err != nil {
 		return nil, fmt.Errorf("invalid receipt: %w", err)
+	}
+	if err := checkTrust(genesis, document); err != nil {
+		return nil, err
 	}
 	return &Receipt{document.Ledger, document.GenesisHash.String(), Entry(document.Entry), Checkpoint(document.Checkpoint)}, nil
 }

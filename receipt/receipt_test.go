@@ -37,10 +37,14 @@ type history struct {
 	certificates, transitions []*protocol.Certificate
 }
 
+func newEmptyHistory(t testing.TB) *history {
+	fixture := protocoltest.NewFixture(8, 4, 4)
+	return &history{t: t, chain: chaintest.NewChain(t, fixture), tree: testonly.New(rfc6962.DefaultHasher), genesisJSON: encodeJSON(t, fixture.Genesis)}
+}
+
 // newHistory has a transfer with a memo, an overdraft and an exchange in epoch 0, and two more epochs.
 func newHistory(t testing.TB) *history {
-	fixture := protocoltest.NewFixture(8, 4, 4)
-	h := &history{t: t, chain: chaintest.NewChain(t, fixture), tree: testonly.New(rfc6962.DefaultHasher), genesisJSON: encodeJSON(t, fixture.Genesis)}
+	h := newEmptyHistory(t)
 	var err error
 	if h.keyring, err = memo.NewKeyring(h.chain.Network, 1, [][32]byte{protocoltest.GetSeed(1, "memo")}); err != nil {
 		t.Fatal(err)

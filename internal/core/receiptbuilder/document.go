@@ -27,6 +27,10 @@ type Document struct {
 	Entry
 	Checkpoint Checkpoint `json:"checkpoint"`
 	Proof      proof      `json:"proof"`
+
+	// Verify sets these: the finalization of each epoch from genesis on, and the epoch of the last.
+	certificates []*protocol.Certificate
+	epoch        *protocol.Epoch
 }
 
 // Entry has the layout of receipt.Entry, to which it converts.

@@ -26,8 +26,15 @@ func BuildEpochProof(network *protocol.Network, certificates []*protocol.Certifi
 	return json.Marshal(epochProof{epochProofFormatVersion, network.GenesisHash, transitions})
 }
 
-// VerifyEpochProof returns the last configuration that document proves.
-func VerifyEpochProof(genesis *protocol.Genesis, document []byte) (*protocol.Configuration, error) {
+// Epochs is the content of an epochs file. From a trusted source, it is a trusted checkpoint: no key
+// that was retired before Last can alter what follows from it.
+type Epochs struct {
+	Ends []protocol.Checkpoint // The last checkpoint of each epoch before Last.
+	Last *protocol.Epoch
+}
+
+// VerifyEpochProof returns the epochs that document proves.
+func VerifyEpochProof(genesis *protocol.Genesis, document []byte) (*Epochs, error) {
 	var proof epochProof
 	if err := protocol.DecodeJSON(document, &proof); err != nil {
 		return nil, fmt.Errorf("decode the epochs: %w", err)
@@ -37,10 +44,13 @@ func VerifyEpochProof(genesis *protocol.Genesis, document []byte) (*protocol.Con
 		return nil, fmt.Errorf("found format_version %d and genesis_hash %s, expected %d and %s",
 			proof.FormatVersion, proof.GenesisHash, epochProofFormatVersion, network.GenesisHash)
 	}
+	ends := make([]protocol.Checkpoint, len(proof.Transitions))
 	for index := range proof.Transitions {
-		if _, err := applyTransition(network, &proof.Transitions[index]); err != nil {
+		certificate, err := applyTransition(network, &proof.Transitions[index])
+		if err != nil {
 			return nil, fmt.Errorf("the end of epoch %d: %w", index, err)
 		}
+		ends[index] = certificate.Checkpoint
 	}
-	return network.GetCurrentEpoch().Configuration, nil
+	return &Epochs{ends, network.GetCurrentEpoch()}, nil
 }

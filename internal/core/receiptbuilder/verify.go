@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	merkleproof "github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
@@ -45,6 +46,7 @@ func Verify(genesis *protocol.Genesis, data []byte) (*Document, error) {
 	if err := compareJSON(expected, data); err != nil {
 		return nil, err
 	}
+	proven.certificates, proven.epoch = slices.Concat(evidence.Transitions, []*protocol.Certificate{evidence.Certificate}), network.GetCurrentEpoch()
 	return proven, nil
 }
 

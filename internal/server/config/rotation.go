@@ -57,11 +57,11 @@ func ReadEpochs(path string, genesis *protocol.Genesis) (*protocol.Configuration
 	if err != nil {
 		return nil, err
 	}
-	configuration, err := receiptbuilder.VerifyEpochProof(genesis, document)
+	epochs, err := receiptbuilder.VerifyEpochProof(genesis, document)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return configuration, nil
+	return epochs.Last.Configuration, nil
 }
 
 func (r *resolver) readPeerConfiguration(f *File, genesis *protocol.Genesis) *protocol.Configuration {

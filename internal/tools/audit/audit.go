@@ -26,6 +26,13 @@ type Report struct {
 	RejectedCount uint64                    `json:"rejected_count"`
 	AccountCount  int                       `json:"account_count"`
 	Supplies      []Supply                  `json:"supplies"`
+
+	receipt *receiptbuilder.Document // It certifies Checkpoint.
+}
+
+// CheckEpochs fails if the audited ledger is not the one of trusted, or if retired keys could have forged it.
+func (r *Report) CheckEpochs(trusted *receiptbuilder.Epochs) error {
+	return trusted.CheckReceipt(r.receipt)
 }
 
 type auditor struct {
@@ -166,6 +173,6 @@ func (a *auditor) checkReceipt(receipt []byte) error {
 		return fmt.Errorf("the replay of %d entries ends in epoch %d at %s, but the certificate is of epoch %d at %s",
 			certified.LedgerSize, epoch, lastEntryTime, certified.Epoch, certified.Time)
 	}
-	a.report.Checkpoint = certified
-	return nil
+	a.report.Checkpoint, a.report.receipt = certified, document
+	return a.replayer.checkEpochEnds(document.GetEpochEnds())
 }

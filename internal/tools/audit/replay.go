@@ -26,10 +26,11 @@ func (replayState) HasChainBlock(protocol.Reference) bool { return true }
 // replayer runs entries through the executor that the nodes run. The entries of one slot were one
 // chain block, so it rebuilds one block per slot.
 type replayer struct {
-	accounts *accounttable.Table
-	executor *ledger.Executor
-	head     *ledger.Summary
-	pending  []ledger.Entry // The entries so far of the next block.
+	accounts  *accounttable.Table
+	executor  *ledger.Executor
+	head      *ledger.Summary
+	pending   []ledger.Entry // The entries so far of the next block.
+	epochEnds []protocol.Checkpoint
 }
 
 func newReplayer(network *protocol.Network, accounts *accounttable.Table, supply map[protocol.CurrencyCode]uint64) *replayer {
@@ -115,7 +116,30 @@ func (r *replayer) executeBlock(slot protocol.Slot, batches []*protocol.Batch) (
 	r.accounts.Apply(diff.Accounts)
 	r.executor.MarkCommitted(diff.Height)
 	r.head = diff.Summary
+	if diff.Checkpoint.EndsEpoch() {
+		r.epochEnds = append(r.epochEnds, diff.Checkpoint)
+	}
 	return diff, nil
+}
+
+// checkEpochEnds requires that each committee certified the replayed log, and the successor that the
+// log's votes enacted.
+func (r *replayer) checkEpochEnds(certifiedEnds []protocol.Checkpoint) error {
+	if len(certifiedEnds) > len(r.epochEnds) {
+		return fmt.Errorf("the certificates end %d epochs, but the entries end %d", len(certifiedEnds), len(r.epochEnds))
+	}
+	for number, certified := range certifiedEnds {
+		replayed := r.epochEnds[number]
+		if certified.LedgerSize != replayed.LedgerSize || certified.LogRoot != replayed.LogRoot {
+			return fmt.Errorf("the replay ends epoch %d after %d entries with log root %s, but its signers certified %d entries with log root %s",
+				number, replayed.LedgerSize, replayed.LogRoot, certified.LedgerSize, certified.LogRoot)
+		}
+		if certified.NextConfiguration != replayed.NextConfiguration {
+			return fmt.Errorf("the votes before position %d give epoch %d the configuration hash %s, but the certificate has %s",
+				replayed.LedgerSize, number+1, replayed.NextConfiguration, certified.NextConfiguration)
+		}
+	}
+	return nil
 }
 
 var unrecordedOutcomes = map[protocol.Outcome]string{

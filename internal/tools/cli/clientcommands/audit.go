@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/audit"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
@@ -29,12 +30,12 @@ func newAuditCommand() *cobra.Command {
 			"  lindqvist audit --genesis devnet/genesis.json ledger.export",
 		Args: usage.RequireArguments(1),
 	}
-	genesisPath := addGenesisFlag(command)
+	trust := addTrustFlags(command)
 	balancesPath := command.Flags().String("balances", "", "the opening balances `FILE` that was written with the genesis file (default: "+balancesFileName+" beside it)")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		command.SilenceUsage = true
-		report, err := verifyExport(command, *genesisPath, cmp.Or(*balancesPath, filepath.Join(filepath.Dir(*genesisPath), balancesFileName)), arguments[0])
+		report, err := verifyExport(command, *trust, cmp.Or(*balancesPath, filepath.Join(filepath.Dir(trust.genesisPath), balancesFileName)), arguments[0])
 		if err != nil {
 			return fmt.Errorf("audit of %s failed: %w", arguments[0], err)
 		}
@@ -47,14 +48,18 @@ func newAuditCommand() *cobra.Command {
 	return command
 }
 
-func verifyExport(command *cobra.Command, genesisPath, balancesPath, exportPath string) (*audit.Report, error) {
-	genesisJSON, err := os.ReadFile(genesisPath)
+func verifyExport(command *cobra.Command, trust trustFlags, balancesPath, exportPath string) (*audit.Report, error) {
+	genesisJSON, err := os.ReadFile(trust.genesisPath)
 	if err != nil {
 		return nil, fmt.Errorf("--genesis: %w", err)
 	}
 	genesis, err := protocol.ParseGenesis(genesisJSON)
 	if err != nil {
 		return nil, fmt.Errorf("--genesis: %w", err)
+	}
+	trusted, err := trust.readEpochs(genesis)
+	if err != nil {
+		return nil, fmt.Errorf("--epochs: %w", err)
 	}
 	balances, err := os.Open(balancesPath)
 	if err != nil {
@@ -72,7 +77,23 @@ func verifyExport(command *cobra.Command, genesisPath, balancesPath, exportPath 
 	}
 	bar := newProgressBar(command, "Replaying", info.Size())
 	defer bar.clearLine()
-	return audit.Verify(command.Context(), genesis, balances, io.NewSectionReader(export, 0, info.Size()), bar.addCount)
+	report, err := audit.Verify(command.Context(), genesis, balances, io.NewSectionReader(export, 0, info.Size()), bar.addCount)
+	if err != nil {
+		return nil, err
+	}
+	return report, report.CheckEpochs(trusted)
+}
+
+// readEpochs returns the trusted epochs, which without --epochs are only that of genesis.
+func (f trustFlags) readEpochs(genesis *protocol.Genesis) (*receiptbuilder.Epochs, error) {
+	if f.epochsPath == "" {
+		return &receiptbuilder.Epochs{Last: protocol.NewNetwork(genesis).GetCurrentEpoch()}, nil
+	}
+	document, err := os.ReadFile(f.epochsPath)
+	if err != nil {
+		return nil, err
+	}
+	return receiptbuilder.VerifyEpochProof(genesis, document)
 }
 
 func describeAudit(report *audit.Report) []field {

@@ -57,29 +57,47 @@ func newVerifyCommand(environment *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify --genesis FILE RECEIPT",
 		Short: "Verify a receipt offline",
-		Long:  "Verify a receipt offline. The exit status is 0 only for a valid receipt. A valid receipt can prove a rejection, so read its status.",
-		Args:  usage.RequireArguments(1),
+		Long:  "Verify a receipt offline. The exit status is 0 only for a valid receipt whose status is final and whose fields have the values of --expect.",
+		Example: "  lindqvist receipt verify --genesis genesis.json receipt.json \\\n" +
+			"    --expect id=8a562c67-ca16-48ba-b074-65581be6f011 --expect creditor=member-001 --expect amount=12.50 --expect currency=USD",
+		Args: usage.RequireArguments(1),
 	}
-	genesisPath := addGenesisFlag(command)
+	trust := addTrustFlags(command)
+	expectedFields := command.Flags().StringArray("expect", nil, "require `FIELD=VALUE`, with a field of --json; status is final by default, and can be rejected or any (repeatable)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		command.SilenceUsage = true
-		verified, err := verifyReceiptFile(*genesisPath, arguments[0])
+		expected, err := parseExpectations(*expectedFields)
 		if err != nil {
 			return err
 		}
-		return environment.printResult(command, verified, describeReceipt(verified))
+		verified, err := trust.verifyReceiptFile(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := environment.printResult(command, verified, describeReceipt(verified)); err != nil {
+			return err
+		}
+		if err := expected.checkEntry(verified.Entry); err != nil {
+			return fmt.Errorf("%s is a valid receipt, but %w; see --expect", arguments[0], err)
+		}
+		return nil
 	}
 	return command
 }
 
-func addGenesisFlag(command *cobra.Command) (path *string) {
-	path = command.Flags().String("genesis", "", "the ledger's genesis `FILE`, from a source that you trust")
+// trustFlags names the files from which an offline verification starts.
+type trustFlags struct{ genesisPath, epochsPath string }
+
+func addTrustFlags(command *cobra.Command) *trustFlags {
+	flags := &trustFlags{}
+	command.Flags().StringVar(&flags.epochsPath, "epochs", "", "a recent `FILE` from 'governance export-epochs' at a node that you trust; keys that it shows as retired then prove nothing")
+	command.Flags().StringVar(&flags.genesisPath, "genesis", "", "the ledger's genesis `FILE`, from a source that you trust")
 	usage.RequireFlags(command, "genesis")
-	return path
+	return flags
 }
 
-func verifyReceiptFile(genesisPath, path string) (*receipt.Receipt, error) {
-	genesis, genesisErr := os.ReadFile(genesisPath)
+func (f trustFlags) verifyReceiptFile(path string) (*receipt.Receipt, error) {
+	genesis, genesisErr := os.ReadFile(f.genesisPath)
 	document, documentErr := os.ReadFile(path)
 	if err := errors.Join(genesisErr, documentErr); err != nil {
 		return nil, err
@@ -87,7 +105,17 @@ func verifyReceiptFile(genesisPath, path string) (*receipt.Receipt, error) {
 	if _, err := protocol.ParseGenesis(genesis); err != nil {
 		return nil, fmt.Errorf("--genesis: %w", err)
 	}
-	verified, err := receipt.Verify(genesis, document)
+	verify := receipt.Verify
+	if f.epochsPath != "" {
+		epochs, err := os.ReadFile(f.epochsPath)
+		if err != nil {
+			return nil, fmt.Errorf("--epochs: %w", err)
+		}
+		verify = func(genesis, document []byte) (*receipt.Receipt, error) {
+			return receipt.VerifyWithEpochs(genesis, epochs, document)
+		}
+	}
+	verified, err := verify(genesis, document)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a valid receipt: %w", path, err)
 	}
@@ -101,16 +129,21 @@ func newConsistencyCommand(environment *environment) *cobra.Command {
 		Long:  "Verify two receipts, and that the later checkpoint starts with every entry of the earlier one. The node supplies the proof, and need not be trusted.",
 		Args:  usage.RequireArguments(2),
 	}
-	genesisPath := addGenesisFlag(command)
+	trust := addTrustFlags(command)
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
-		first, firstErr := verifyReceiptFile(*genesisPath, arguments[0])
-		second, secondErr := verifyReceiptFile(*genesisPath, arguments[1])
+		fromGenesis := trustFlags{genesisPath: trust.genesisPath}
+		first, firstErr := fromGenesis.verifyReceiptFile(arguments[0])
+		second, secondErr := fromGenesis.verifyReceiptFile(arguments[1])
 		if err := errors.Join(firstErr, secondErr); err != nil {
 			return err
 		}
-		older, newer := first.Checkpoint, second.Checkpoint
+		older, newer, newerPath := first.Checkpoint, second.Checkpoint, arguments[1]
 		if older.LedgerSize > newer.LedgerSize {
-			older, newer = newer, older
+			older, newer, newerPath = newer, older, arguments[0]
+		}
+		// The proof extends the trust in the newer checkpoint to the older, whose keys may be retired.
+		if _, err := trust.verifyReceiptFile(newerPath); err != nil {
+			return err
 		}
 		proof, err := apiClient.GetConsistencyProof(command.Context(), older.LedgerSize, newer.LedgerSize)
 		if err == nil {
