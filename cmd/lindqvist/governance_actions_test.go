@@ -98,6 +98,7 @@ func (c cooperative) checkPaymentAndMemoKeyRotation(t *testing.T) {
 	o.startNode()
 	o.waitUntilReady()
 	c.updateMember(o, "update --keys new-keys.json")
+	devnettest.RequireText(t, o.runGovernance(0, "update --keys new-keys.json"), "nothing was sent")
 	c[0].runScript(0, transferCommand+"member-004/usd --memo received-after")
 	o.runScript(0, transferCommand+"member-000/usd --memo sent-after")
 	const verifyCommand = "lindqvist receipt verify --genesis ../genesis.json "

@@ -66,7 +66,7 @@ func (s *Session) ApplyAction(member protocol.MemberIndex, position uint64, payl
 	case ActionRevokePaymentKey:
 		return s.revokePaymentKey(member)
 	case ActionUpdate:
-		return s.updateMember(member, action.Update)
+		return s.updateMember(member, action.GetChange(s.current, member))
 	}
 	hash := action.Change.ComputeHash()
 	index := slices.IndexFunc(s.state.Proposals, func(proposal Proposal) bool { return proposal.Hash == hash })
@@ -97,11 +97,11 @@ func (s *Session) revokePaymentKey(member protocol.MemberIndex) error {
 	return nil
 }
 
-func (s *Session) updateMember(member protocol.MemberIndex, update *Update) error {
+func (s *Session) updateMember(member protocol.MemberIndex, change *Change) error {
 	if err := updateLimit.checkToken(s.state.updateUsage, member, s.timeMs); err != nil {
 		return err
 	}
-	next, err := s.validateChange(member, &Change{Updates: []MemberUpdate{{s.current.Members[member].Name, *update}}})
+	next, err := s.validateChange(member, change)
 	if err != nil {
 		return err
 	}

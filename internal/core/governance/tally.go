@@ -43,8 +43,10 @@ func countMembers(configuration *protocol.Configuration, members []protocol.Memb
 			count++
 		}
 	}
-	return Tally{count, 2*eligibleCount/3 + 1}
+	return Tally{count, computeSupermajority(eligibleCount)}
 }
+
+func computeSupermajority(memberCount int) int { return 2*memberCount/3 + 1 }
 
 // addMember returns the sorted set with member, and whether it is new. It does not modify members,
 // which earlier states share.

@@ -2,14 +2,11 @@ package api
 
 import (
 	"encoding/json"
-	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -50,7 +47,7 @@ func (s *server) describeProposal(proposal *governance.Proposal, current *protoc
 		ExpiresAt: time.UnixMilli(proposal.ExpiresAtMs).UTC(), VoteCount: votes.Count, RequiredVoteCount: votes.RequiredCount,
 		Voters: s.listMemberNames(proposal.Voters), ReadyMembers: s.listMemberNames(proposal.ReadyMembers),
 	}
-	change, err := s.readChange(proposal.Position)
+	change, err := s.Store.ReadProposedChange(proposal)
 	if err != nil {
 		s.Logger.Warn("failed to read a proposal's change", "position", proposal.Position, "error", err)
 		return description
@@ -63,15 +60,6 @@ func (s *server) describeProposal(proposal *governance.Proposal, current *protoc
 		description.ReadyCount, description.RequiredReadyCount = ready.Count, ready.RequiredCount
 	}
 	return description
-}
-
-func (s *server) readChange(position uint64) (*governance.Change, error) {
-	entries, err := s.Store.ReadEntries(position, 1)
-	if len(entries) == 0 {
-		return nil, errors.Join(errors.New("the entry is not stored"), err)
-	}
-	action, err := governance.DecodeAction(entries[0].Operation.Payload, protocol.LatestVersion)
-	return action.Change, err
 }
 
 func (s *server) listMemberNames(members []protocol.MemberIndex) (names []string) {
@@ -94,22 +82,4 @@ func (s *server) getEpochs(writer http.ResponseWriter, _ *http.Request) error {
 		writeBody(writer, http.StatusOK, jsonContentType, document)
 	}
 	return err
-}
-
-// tryGovernanceAction tries a batch of a single governance action on the final state, because an
-// entry records only that an action is invalid, and not why.
-func (s *server) tryGovernanceAction(batch *protocol.Batch) error {
-	head := s.Store.GetHead()
-	if len(batch.Operations) != 1 || batch.Reference.Slot > head.Checkpoint.Slot {
-		return nil
-	}
-	operation := &batch.Operations[0]
-	if operation.Kind != protocol.KindGovernance || !ledger.HasAuthority(head.Configuration, operation.Member, batch.Key, operation.Kind) {
-		return nil
-	}
-	session := governance.NewSession(head.Governance, head.Configuration, s.Network.Timing, s.Network.GetSlotTimeMs(head.Checkpoint.Slot))
-	if err := session.ApplyAction(operation.Member, head.Checkpoint.LedgerSize, operation.Payload); err != nil {
-		return fmt.Errorf("%w: %w", errRejectedAction, err)
-	}
-	return nil
 }

@@ -13,7 +13,7 @@ import (
 
 var (
 	errMemoEncryption = errors.New("encrypt the memo")
-	errRejectedAction = errors.New("the ledger would reject this action")
+	errRejectedAction = errors.New("the node refuses the batch")
 )
 
 // readiness is what the node's state allows a submission to conclude. Get it before reading the epoch

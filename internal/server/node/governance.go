@@ -4,10 +4,43 @@ import (
 	"crypto/ecdh"
 	"encoding/hex"
 	"fmt"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
+
+const (
+	// reachabilityTimeout is how long CheckAvailability waits for dials before it refuses a change.
+	reachabilityTimeout      = 3 * time.Second
+	reachabilityPollInterval = 50 * time.Millisecond
+)
+
+// CheckAvailability implements api.NodeView. A node keeps connections to only some members, so it dials
+// the others before it refuses.
+func (n *node) CheckAvailability(current, next *protocol.Configuration) error {
+	if maxVersion := protocol.GetMaxVersion(); next.ProtocolVersion > maxVersion+1 {
+		return fmt.Errorf("protocol_version is %d, but this node implements version %d: upgrade it first", next.ProtocolVersion, maxVersion)
+	}
+	deadline := time.Now().Add(reachabilityTimeout)
+	for {
+		err := governance.CheckAvailability(current, next, n.isAvailable)
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+		n.transport.DialUnconnectedPeers()
+		time.Sleep(reachabilityPollInterval)
+	}
+}
+
+// isAvailable implements governance.Availability. It demands no version that this node lacks itself: a
+// vote for that needs --force, and accepts a halt until the upgrade.
+func (n *node) isAvailable(member protocol.MemberIndex, protocolVersion uint32) bool {
+	capabilities, _ := n.transport.GetCapabilities(member)
+	_, isLive := n.transport.GetRoundTripTime(member)
+	return member == n.self || (isLive && capabilities.ProtocolVersion >= min(protocolVersion, protocol.GetMaxVersion()))
+}
 
 // describeGovernanceNode tells an administrator whether a rotation or a signer's role is safe for this node.
 func (n *node) describeGovernanceNode() client.GovernanceNode {

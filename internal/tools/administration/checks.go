@@ -27,6 +27,19 @@ func (s *State) CheckNode(member protocol.MemberIndex, action governance.Action)
 	return nil
 }
 
+// CheckChange applies the guards that need no node, so that they also cover signing offline.
+func (s *State) CheckChange(member protocol.MemberIndex, action governance.Action) error {
+	change := action.GetChange(s.Current, member)
+	if change == nil {
+		return nil
+	}
+	next, err := change.ApplyUnchecked(s.Current)
+	if err != nil {
+		return err
+	}
+	return governance.CheckConfiguration(s.Current, next)
+}
+
 func (s *State) checkOwner(member protocol.MemberIndex) error {
 	if name := s.Current.Members[member].Name; s.Node.Member != name {
 		return fmt.Errorf("the node of %q cannot be checked through the node of %q", name, s.Node.Member)

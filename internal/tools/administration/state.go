@@ -38,6 +38,11 @@ func DecodeState(answer client.Governance) (*State, error) {
 		s.genesisHash.UnmarshalText([]byte(answer.GenesisHash)), s.reference.Block.UnmarshalText([]byte(answer.Checkpoint.Block))); err != nil {
 		return nil, fmt.Errorf("invalid governance state: %w", err)
 	}
+	for _, member := range s.Current.Members {
+		if err := member.Validate(); err != nil {
+			return nil, fmt.Errorf("invalid governance state: member %q: %w", member.Name, err)
+		}
+	}
 	return s, nil
 }
 
@@ -57,7 +62,7 @@ func (s *State) FindChange(hash string) (*governance.Change, error) {
 		return nil, fmt.Errorf("no open proposal has the hash %q: it is incomplete, or the proposal was enacted, withdrawn or has expired", hash)
 	}
 	if len(proposal.Change) == 0 {
-		return nil, fmt.Errorf("the node lacks entry %d with the change of proposal %s: use --state from another member", proposal.Position, hash)
+		return nil, fmt.Errorf("the node started from a snapshot after entry %d, which opened proposal %s: wait for another member's vote, or use --state from another member", proposal.Position, hash)
 	}
 	change := &governance.Change{}
 	if err := protocol.DecodeJSON(proposal.Change, change); err != nil {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -42,7 +43,7 @@ func Assemble(terms Terms, descriptors []*Descriptor) (*protocol.Genesis, *Balan
 		FormatVersion: protocol.GenesisFormatVersion, Name: terms.Name, StartTime: terms.StartTime.UTC(),
 		Timing: terms.Timing, Configuration: configuration,
 	}
-	if err := genesis.Validate(); err != nil {
+	if err := errors.Join(genesis.Validate(), governance.CheckGenesis(genesis)); err != nil {
 		return nil, nil, explainRefusal(err)
 	}
 	balances := &Balances{}
@@ -77,7 +78,7 @@ var refusalReasons = map[string]string{
 	"max_mergeset_operations": "a chain block must be able to merge full blocks",
 	"merge_depth_ms":          "a branch older than the merge depth is abandoned, so ordinary delays must fit in it",
 	"duplicate_window_ms":     "if an ID is forgotten before its transfer expires, the transfer can be paid twice",
-	"default_lifetime_ms":     "a transfer must outlast a slot, and the ledger refuses a lifetime above max_lifetime_ms",
+	"default_lifetime_ms":     "a transfer must outlast its way into a checkpoint, and the ledger refuses a lifetime above max_lifetime_ms",
 }
 
 func explainRefusal(err error) error {

@@ -126,6 +126,9 @@ func (s *Store) findOwnAccounts(names map[string]bool, earlierChanges []stateCha
 func (s *Store) writeCommit(record *commitRecord, diffs []*ledger.Diff, certificate *protocol.Certificate) (location recordlog.Location, err error) {
 	buffer := s.recordBuffer
 	for index, diff := range diffs {
+		if err := s.recoverProposals(diff); err != nil {
+			return location, err
+		}
 		chainRecord := newChainRecord(diff)
 		if index == len(diffs)-1 {
 			chainRecord.Certificate = certificate

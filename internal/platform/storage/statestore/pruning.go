@@ -39,6 +39,9 @@ func (s *Store) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) 
 	if err != nil || next == previous {
 		return false, err
 	}
+	if err := s.keepProposals(previous, next); err != nil {
+		return false, err
+	}
 	if position, slot := s.ids.FindDeletablePrefix(next.FirstPosition); position > next.FirstIndexedPosition {
 		next.FirstIndexedPosition, next.FirstIndexedSlot = position, max(next.FirstIndexedSlot, slot+1)
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -32,6 +34,7 @@ type Node struct {
 	store       *statestore.Store
 	submissions *outbox.Service
 	status      atomic.Pointer[api.NodeStatus]
+	unreachable atomic.Pointer[[]protocol.MemberIndex]
 	chain       atomic.Pointer[[]*ledger.Diff]
 }
 
@@ -84,6 +87,17 @@ func (n *Node) GetStatus() api.NodeStatus { return *n.status.Load() }
 // GetPeers implements api.NodeView.
 func (n *Node) GetPeers() []api.PeerStatus {
 	return []api.PeerStatus{{Member: "member-003", Region: "africa", IsConnected: true, RoundTripTimeMs: 1}}
+}
+
+// SetUnreachable makes members, and no others, unavailable to CheckAvailability.
+func (n *Node) SetUnreachable(members ...protocol.MemberIndex) { n.unreachable.Store(&members) }
+
+// CheckAvailability implements api.NodeView.
+func (n *Node) CheckAvailability(current, next *protocol.Configuration) error {
+	unreachable := n.unreachable.Load()
+	return governance.CheckAvailability(current, next, func(member protocol.MemberIndex, _ uint32) bool {
+		return unreachable == nil || !slices.Contains(*unreachable, member)
+	})
 }
 
 // GetTentativeChain implements api.NodeView.

@@ -17,8 +17,9 @@ import (
 
 // actionResult is the output of a command whose action is final.
 type actionResult struct {
-	Position uint64 `json:"position"`
-	Epoch    uint32 `json:"epoch"`
+	// Position is nil if the ledger already had the values of an update, so that nothing was sent.
+	Position *uint64 `json:"position,omitempty"`
+	Epoch    uint32  `json:"epoch"`
 	// Hash identifies the proposal of the action, if any. Proposal is nil once that is closed.
 	Hash     string           `json:"hash,omitempty"`
 	Proposal *client.Proposal `json:"proposal,omitempty"`
@@ -60,6 +61,15 @@ func (e *environment) runAction(command *cobra.Command, state *administration.St
 	if err != nil {
 		return fmt.Errorf("--key: %w", err)
 	}
+	if action.Update != nil {
+		action.Update = new(action.Update.OmitCurrentValues(&state.Current.Members[member]))
+		if *action.Update == (governance.Update{}) {
+			return e.reportRepeatedUpdate(command, state)
+		}
+	}
+	if err := state.CheckChange(member, action); err != nil {
+		return fmt.Errorf("nothing was signed: %w", err)
+	}
 	if err := state.CheckNode(member, action); err != nil && !e.isForced {
 		return fmt.Errorf("nothing was signed: %w; --force skips this check", err)
 	}
@@ -85,6 +95,15 @@ func (e *environment) runAction(command *cobra.Command, state *administration.St
 		}
 	}
 	return e.printResult(command, result)
+}
+
+// reportRepeatedUpdate ends an update whose values state already has. Only a current state proves that
+// they are still registered.
+func (e *environment) reportRepeatedUpdate(command *cobra.Command, state *administration.State) error {
+	if e.stateFile != "" || e.outputFile != "" || !state.Checkpoint.IsCurrent {
+		return fmt.Errorf("nothing was signed: epoch %d already has these values; 'lindqvist governance list' shows whether it is current", state.Current.Number)
+	}
+	return e.printResult(command, actionResult{Epoch: state.Current.Number})
 }
 
 // declareReadiness follows the vote of a future signer. It returns voteResult if the node is not ready.
@@ -139,7 +158,7 @@ func (e *environment) submitAction(command *cobra.Command, batch client.SignedBa
 	if err != nil {
 		return result, nil, fmt.Errorf("the action is final at position %d, but the state after it is unknown: %w", *operation.Position, err)
 	}
-	result = actionResult{Position: *operation.Position, Epoch: state.Current.Number}
+	result = actionResult{Position: operation.Position, Epoch: state.Current.Number}
 	if action.Change != nil {
 		result.Hash = action.Change.ComputeHash().String()
 		result.Proposal = state.FindProposal(result.Hash)
@@ -178,6 +197,9 @@ func readUpdate(path, address string) (update governance.Update, _ error) {
 	if path != "" {
 		if err := readJSONFile(path, &update); err != nil {
 			return update, err
+		}
+		if update == (governance.Update{}) {
+			return update, fmt.Errorf("%s has no key and no address", path)
 		}
 	}
 	if address != "" {

@@ -82,7 +82,7 @@ func (f *changeFlags) addAdmissions(change *governance.Change, _ *protocol.Confi
 
 func (f *changeFlags) addRoles(change *governance.Change, current *protocol.Configuration) error {
 	for _, name := range sortNames(slices.Concat(f.addedSigners, f.removedSigners, f.addedProducers, f.removedProducers)) {
-		index := slices.IndexFunc(current.Members, func(member protocol.Member) bool { return member.Name == name })
+		index := findMember(current, name)
 		if index < 0 {
 			return fmt.Errorf("%q is not a member; a role needs an earlier admission", name)
 		}
@@ -96,6 +96,10 @@ func (f *changeFlags) addRoles(change *governance.Change, current *protocol.Conf
 	return nil
 }
 
+func findMember(current *protocol.Configuration, name string) (index int) {
+	return slices.IndexFunc(current.Members, func(member protocol.Member) bool { return member.Name == name })
+}
+
 func resolveRole(name string, hasRole bool, added, removed []string) (bool, error) {
 	isAdded, isRemoved := slices.Contains(added, name), slices.Contains(removed, name)
 	if isAdded && isRemoved {
@@ -104,7 +108,7 @@ func resolveRole(name string, hasRole bool, added, removed []string) (bool, erro
 	return isAdded || (hasRole && !isRemoved), nil
 }
 
-func (f *changeFlags) addRecoveries(change *governance.Change, _ *protocol.Configuration) error {
+func (f *changeFlags) addRecoveries(change *governance.Change, current *protocol.Configuration) error {
 	for _, text := range sortNames(f.recoveries) {
 		name, path, _ := strings.Cut(text, "=")
 		if path == "" {
@@ -113,6 +117,9 @@ func (f *changeFlags) addRecoveries(change *governance.Change, _ *protocol.Confi
 		update, err := readUpdate(path, "")
 		if err != nil {
 			return fmt.Errorf("--replace-keys %q: %w", text, err)
+		}
+		if index := findMember(current, name); index >= 0 {
+			update = update.OmitCurrentValues(&current.Members[index])
 		}
 		change.Updates = append(change.Updates, governance.MemberUpdate{Member: name, Update: update})
 	}

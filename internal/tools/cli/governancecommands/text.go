@@ -23,7 +23,11 @@ func (e *environment) printResult(command *cobra.Command, result actionResult) e
 	if e.isJSON {
 		return config.WriteJSON(command.OutOrStdout(), result)
 	}
-	text := fmt.Sprintf("The action is final at position %d. The ledger is in epoch %d.\n", result.Position, result.Epoch)
+	if result.Position == nil {
+		_, err := fmt.Fprintf(command.OutOrStdout(), "These values are already registered, so nothing was sent. The ledger is in epoch %d.\n", result.Epoch)
+		return err
+	}
+	text := fmt.Sprintf("The action is final at position %d. The ledger is in epoch %d.\n", *result.Position, result.Epoch)
 	if result.Proposal != nil {
 		text += formatProposal(result.Proposal)
 	} else if result.Hash != "" {

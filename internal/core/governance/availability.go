@@ -1,0 +1,103 @@
+package governance
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// maxListedMemberCount keeps an error to a few lines.
+const maxListedMemberCount = 10
+
+// Availability reports whether the node of a member of the current configuration is reachable and
+// implements protocolVersion.
+type Availability func(member protocol.MemberIndex, protocolVersion uint32) bool
+
+// duty is a task that stops when too few of its members are available.
+type duty struct {
+	name, purpose    string
+	includesMember   func(*protocol.Member) bool
+	getRequiredCount func(memberCount int) int
+	// spareCount is how many more must be available, so that one failure is tolerated.
+	spareCount int
+}
+
+var duties = []duty{
+	{"signers", "a checkpoint", func(member *protocol.Member) bool { return member.IsSigner }, computeSupermajority, 1},
+	{"producers", "a block", isProducer, func(int) int { return 1 }, 1},
+	// A member can vote without its node, so an outage needs no spare.
+	{"active members", "a proposal", func(member *protocol.Member) bool { return member.State == protocol.MemberActive }, computeSupermajority, 0},
+}
+
+func isProducer(member *protocol.Member) bool { return member.IsProducer }
+
+func listMembers(configuration *protocol.Configuration, isIncluded func(*protocol.Member) bool) (members []protocol.MemberIndex) {
+	for index := range configuration.Members {
+		if isIncluded(&configuration.Members[index]) {
+			members = append(members, protocol.MemberIndex(index))
+		}
+	}
+	return members
+}
+
+// CheckAvailability is the guard that refuses next if, with the nodes that are available now, it would
+// stop blocks, checkpoints or votes, or leave no tolerance for a failure where current has one.
+func CheckAvailability(current, next *protocol.Configuration, isAvailable Availability) error {
+	isAvailableNow := func(member protocol.MemberIndex) bool { return isAvailable(member, current.ProtocolVersion) }
+	isAvailableNext := func(member protocol.MemberIndex) bool {
+		return int(member) < len(current.Members) && isAvailable(member, next.ProtocolVersion)
+	}
+	// A node whose keys or address a vote replaces may not have them yet, so it counts only as a spare.
+	isUnaffected := func(member protocol.MemberIndex) bool {
+		return isAvailableNext(member) && hasSameNode(&current.Members[member], &next.Members[member])
+	}
+	var errs []error
+	for _, d := range duties {
+		currentSpareCount := d.countAvailable(current, isAvailableNow).getSpareCount()
+		err := d.checkSpares(next, isAvailableNext, min(currentSpareCount, d.spareCount))
+		if err == nil {
+			err = d.checkSpares(next, isUnaffected, min(currentSpareCount, 0))
+		}
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
+}
+
+func hasSameNode(a, b *protocol.Member) bool {
+	return a.Address == b.Address && a.Keys.Identity == b.Keys.Identity && a.Keys.Consensus == b.Keys.Consensus
+}
+
+// dutyTally counts the available members of a duty.
+type dutyTally struct {
+	Tally
+	unavailableNames []string
+}
+
+func (t dutyTally) getSpareCount() int { return t.Count - t.RequiredCount }
+
+func (d duty) countAvailable(configuration *protocol.Configuration, isAvailable func(protocol.MemberIndex) bool) (tally dutyTally) {
+	members := listMembers(configuration, d.includesMember)
+	for _, member := range members {
+		if !isAvailable(member) {
+			tally.unavailableNames = append(tally.unavailableNames, configuration.Members[member].Name)
+		}
+	}
+	tally.Tally = Tally{len(members) - len(tally.unavailableNames), d.getRequiredCount(len(members))}
+	return tally
+}
+
+func (d duty) checkSpares(next *protocol.Configuration, isAvailable func(protocol.MemberIndex) bool, minSpareCount int) error {
+	tally := d.countAvailable(next, isAvailable)
+	if tally.getSpareCount() >= minSpareCount {
+		return nil
+	}
+	consequence := ""
+	if tally.IsReached() {
+		consequence = ", so one failure would stop the ledger"
+	}
+	names := tally.unavailableNames
+	return fmt.Errorf("%d of %d %s would be available and %s needs %d%s; these are among the unreachable, new, rekeyed or not upgraded: %s",
+		tally.Count, tally.Count+len(names), d.name, d.purpose, tally.RequiredCount, consequence, strings.Join(names[:min(len(names), maxListedMemberCount)], ", "))
+}

@@ -1,0 +1,43 @@
+package api_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/administration"
+)
+
+func TestNodeGuardsEveryClientsGovernanceActions(t *testing.T) {
+	ledger := apitest.NewLedger(t, 1)
+	ledger.StartFinalizing()
+	node := ledger.Nodes[0]
+	submitAction := func(member protocol.MemberIndex, action governance.Action, expectedError string) {
+		t.Helper()
+		batch := must(must(administration.FetchState(t.Context(), node.Client)).SignAction(protocoltest.GetSigner(member, "administration"), action))
+		_, err := administration.SubmitAction(t.Context(), node.Client, batch)
+		if (err == nil) != (expectedError == "") || (err != nil && !strings.Contains(err.Error(), expectedError)) {
+			t.Fatalf("%s: error %v, expected %q", action.Encode(), err, expectedError)
+		}
+	}
+	parameters := protocol.GetDefaultParameters()
+	parameters.DefaultLifetimeMs = 300
+	submitAction(0, governance.Action{Type: governance.ActionPropose, Change: &governance.Change{Parameters: &parameters}}, "default_lifetime_ms would be 300")
+
+	// A member fails between the proposal and the votes.
+	admission := &governance.Change{Admit: []protocol.Member{protocoltest.NewMember(4)}}
+	submitAction(0, governance.Action{Type: governance.ActionPropose, Change: admission}, "")
+	node.SetUnreachable(3)
+	submitAction(1, governance.Action{Type: governance.ActionVote, Change: admission}, "3 of 5 active members")
+	submitAction(1, governance.Action{Type: governance.ActionReady, Change: admission}, "3 of 5 active members")
+	submitAction(0, governance.Action{Type: governance.ActionWithdraw, Change: admission}, "")
+
+	submitAction(1, governance.Action{Type: governance.ActionRevokePaymentKey}, "")
+	update := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{PaymentKey: protocoltest.NewMember(1).Keys.Payment}}
+	submitAction(1, update, "already registered in epoch 0")
+	update.Update.PaymentKey = protocoltest.NewMember(7).Keys.Payment
+	submitAction(1, update, "")
+}
