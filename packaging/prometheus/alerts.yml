@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: The data directory's disk has under 5 GiB free, or fills within 6 hours.
           description: See "A node that stops or is behind".
+      - alert: LindqvistHistoryGap
+        expr: lindqvist_state_member_gap_entries > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The node lacks some of its member's entries, so statements and events are incomplete.
+          description: See "A gap in the history".
       - alert: LindqvistFinalitySlow
         expr: histogram_quantile(0.99, rate(lindqvist_checkpoint_delay_seconds_bucket[5m])) > 8
         for: 10m

@@ -36,3 +36,12 @@ tests:
           - {labels: '{alertname="LindqvistClockOffset"}', value: 1}
           - {labels: '{alertname="LindqvistSignerNotVoting"}', value: 1}
           - {labels: '{alertname="LindqvistQuorumAtRisk"}', value: 1}
+  - name: a gap alerts until the backfill has closed it
+    interval: 1m
+    input_series:
+      - {series: lindqvist_state_member_gap_entries, values: 2000-100x20 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="LindqvistHistoryGap"}', value: 1}]
+      - {expr: ALERTS, eval_time: 30m, exp_samples: []}

@@ -26,10 +26,24 @@ var (
 	// detectedKinds lists the files whose damage must stop the node, since the queries depend on them.
 	// Damage to another file may instead have no effect.
 	detectedKinds = []string{
-		"identity", "blocks/log/N.log", "blocks/index/N.sst", "blocks/index/MANIFEST-N", "outbox/log/N.log", "outbox/expiries/MANIFEST-N",
+		"identity", "blocks/log/N.log", "outbox/log/N.log", "outbox/expiries/MANIFEST-N",
 		"state/chain/N.log", "state/savepoint", "state/heights.v1", "state/merkle.v1", "state/history/N.sst", "state/history/MANIFEST-N",
 	}
+	// rebuiltKinds lists the files whose damage the node must detect and repair without its operator.
+	rebuiltKinds = []string{"blocks/index/N.sst", "blocks/index/MANIFEST-N"}
 )
+
+// requireRebuiltIndex requires that a node has logged a rebuild and has no exitMessage. It empties the log.
+func (c *cluster) requireRebuiltIndex(t *testing.T, index int, exitMessage string) {
+	t.Helper()
+	if exitMessage != "" {
+		t.Fatalf("expected a rebuilt index, actual exit: %s", exitMessage)
+	}
+	log, err := os.ReadFile(c.Nodes[index].LogFile)
+	requireNoError(t, err)
+	devnettest.RequireText(t, string(log), "rebuilding a corrupt index")
+	requireNoError(t, os.Truncate(c.Nodes[index].LogFile, 0))
+}
 
 // corruptFile flips bits throughout the second and third eighths of a file.
 func corruptFile(t *testing.T, path string) {
@@ -164,7 +178,7 @@ func TestCorruptFileStopsTheNodeAndItsRecoveryStepWorks(t *testing.T) {
 		maps.DeleteFunc(names, func(kind, _ string) bool {
 			return (strings.Contains(kind, "OPTIONS") || strings.Contains(kind, "checksum")) && !strings.HasPrefix(kind, "state/history")
 		})
-		allKinds := slices.Concat(slices.Collect(maps.Keys(names)), detectedKinds, []string{"missing blocks", "snapshots/install"})
+		allKinds := slices.Concat(slices.Collect(maps.Keys(names)), detectedKinds, rebuiltKinds, []string{"missing blocks", "snapshots/install"})
 		kinds.CompareAndSwap(nil, new(slices.Compact(slices.Sorted(slices.Values(allKinds)))))
 		for kindIndex := nextKindIndex.Add(1) - 1; int(kindIndex) < len(*kinds.Load()); kindIndex = nextKindIndex.Add(1) - 1 {
 			kind := (*kinds.Load())[kindIndex]
@@ -182,7 +196,9 @@ func TestCorruptFileStopsTheNodeAndItsRecoveryStepWorks(t *testing.T) {
 			c.startNodes(t, index)
 			message := c.compareAnswers(t, index, transfers[offset], expected)
 			t.Logf("%s: %s", kind, message)
-			if message != "" {
+			if slices.Contains(rebuiltKinds, kind) {
+				c.requireRebuiltIndex(t, index, message)
+			} else if message != "" {
 				// Pebble does not name its write-ahead log or its options file.
 				if !mustStop {
 					expectedPath = filepath.Dir(expectedPath)

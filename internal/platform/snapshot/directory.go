@@ -77,7 +77,7 @@ func readRecord[T any](d Directory, name string, read func(*codec.Reader) T) (va
 		data, err = durablefile.ReadFrame(bytes.NewReader(data), nil)
 	}
 	if err != nil {
-		return value, fmt.Errorf("read %s: %w", d.getPath(name), err)
+		return value, durablefile.NewPathError("read", d.getPath(name), err)
 	}
 	return codec.Decode(data, read)
 }
@@ -86,7 +86,7 @@ func readRecord[T any](d Directory, name string, read func(*codec.Reader) T) (va
 func (d Directory) readChunk(hash protocol.Hash) ([]byte, error) {
 	data, err := d.readFile(d.getChunkPath(hash))
 	if errors.Is(err, os.ErrNotExist) || (err == nil && sha256.Sum256(data) != hash) {
-		return nil, fmt.Errorf("%w: %s is missing or does not match its name", errDamagedChunk, d.getChunkPath(hash))
+		return nil, durablefile.NewPathError("read", d.getChunkPath(hash), fmt.Errorf("%w: the file is missing or does not match its name", errDamagedChunk))
 	}
 	return data, err
 }

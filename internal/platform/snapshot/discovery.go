@@ -47,16 +47,20 @@ func (c *epochChain) addTrustedTransition(transition statestore.Transition) {
 func (s *Service) collectOffers(ctx context.Context, count int) map[protocol.MemberIndex]*Offer {
 	signers := slices.DeleteFunc(slices.Clone(s.Network.GetPeerEpoch().Signers), func(signer protocol.MemberIndex) bool { return signer == s.Self })
 	rand.Shuffle(len(signers), func(left, right int) { signers[left], signers[right] = signers[right], signers[left] })
-	signers = signers[:min(count, len(signers))]
+	return s.requestOffers(ctx, signers[:min(count, len(signers))])
+}
+
+// requestOffers asks members, and returns the offers that arrive in time.
+func (s *Service) requestOffers(ctx context.Context, members []protocol.MemberIndex) map[protocol.MemberIndex]*Offer {
 	s.mutex.Lock()
 	clear(s.offers)
-	for _, signer := range signers {
-		s.offers[signer] = nil
+	for _, member := range members {
+		s.offers[member] = nil
 	}
 	s.mutex.Unlock()
-	s.Send(protocol.Envelope{Recipients: signers, Message: &OfferRequest{}})
+	s.Send(protocol.Envelope{Recipients: members, Message: &OfferRequest{}})
 	var offers map[protocol.MemberIndex]*Offer
-	for deadline := time.Now().Add(offerTimeout); len(offers) < len(signers) && time.Now().Before(deadline) && ctx.Err() == nil; {
+	for deadline := time.Now().Add(offerTimeout); len(offers) < len(members) && time.Now().Before(deadline) && ctx.Err() == nil; {
 		sleepFor(ctx, offerPollInterval)
 		s.mutex.Lock()
 		offers = maps.Clone(s.offers)

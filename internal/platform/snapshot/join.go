@@ -98,7 +98,7 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 	}
 	attested := s.epochs.countOffers(offers, join.headHeight)
 	if len(attested.attesters) > 0 && (s.isReplayLong(attested.snapshot) || s.isHistoryUnavailable(attested)) {
-		return s.joinFrom(ctx, attested)
+		return s.joinUnlessReplayable(ctx, attested)
 	}
 	if attested.validCount >= attested.threshold && !s.hasUsefulOffer(offers) {
 		s.isUndecided.Store(false)

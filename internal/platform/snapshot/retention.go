@@ -25,19 +25,34 @@ func getRetentionSlot(timing protocol.Timing, finalSlot protocol.Slot) protocol.
 	return dag.Config{MergeDepthSlots: timing.CountSlots(timing.MergeDepthMs)}.GetRetentionSlot(finalSlot)
 }
 
-// pruneHistory deletes what is older than both the retention period and the oldest snapshot, from
-// which a peer may have to continue. The period must have passed by the ledger time and by the node's
-// clocks. It stops early for a waiting capture.
-func (s *Service) pruneHistory(ctx context.Context) (err error) {
+// GetPruningError returns why the latest attempt to prune failed, or nil.
+func (s *Service) GetPruningError() error {
+	if err := s.pruningError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// pruneHistory prunes at the pace of background work. It stops early for a waiting capture.
+func (s *Service) pruneHistory(ctx context.Context) error {
+	err := s.PruneWhile(func() bool { return len(s.State.GetCaptures()) == 0 }, newPacer(ctx))
+	s.pruningError.Store(&err)
+	return err
+}
+
+// PruneWhile deletes what is older than both the retention period and the oldest snapshot, from which
+// a peer may have to continue. The period must have passed by the ledger time and by the node's clocks.
+// It checks isNeeded before each step. It must not overlap with Run.
+func (s *Service) PruneWhile(isNeeded func() bool, yield func() error) (err error) {
 	snapshots, timing := s.GetSnapshots(), s.Network.Timing
 	if s.Retention == 0 || len(snapshots) == 0 {
 		return nil
 	}
 	currentSlot := min(s.State.GetHead().Checkpoint.Slot, s.Network.GetSlotAt(s.GetEarliestTime()))
-	snapshotSlot, yield := snapshots[0].Checkpoint.Slot, newPacer(ctx)
+	snapshotSlot := snapshots[0].Checkpoint.Slot
 	lastSlot := min(currentSlot-min(currentSlot, timing.CountSlots(s.Retention.Milliseconds())), snapshotSlot)
 	stepSlots := timing.CountSlots(min(maxStepDuration, s.Retention/minStepCount).Milliseconds())
-	for hasPruned := true; hasPruned && err == nil && len(s.State.GetCaptures()) == 0; {
+	for hasPruned := true; hasPruned && err == nil && isNeeded(); {
 		baseSlot := s.State.GetCoverage().BaseSlot
 		// A chain block merges blocks down to one merge depth below its selected parent.
 		firstBlockSlot := min(baseSlot-min(baseSlot, timing.CountSlots(timing.MergeDepthMs)), getRetentionSlot(timing, snapshotSlot))

@@ -70,6 +70,8 @@ type Service struct {
 	exchange
 	metrics   metrics
 	snapshots atomic.Pointer[[]Descriptor]
+	// pruningError is the result of the latest attempt to prune.
+	pruningError atomic.Pointer[error]
 
 	epochs                       epochChain
 	join                         joinState

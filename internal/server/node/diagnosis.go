@@ -17,8 +17,6 @@ const (
 	maxTolerableTipAge = 10 * time.Second
 	// maxListedSignerCount keeps a reason to a few lines.
 	maxListedSignerCount = 5
-
-	noPeerFinding = "no peer is reachable: check this node's network, and the errors in 'lindqvist status peers'"
 )
 
 // observations holds what a diagnosis needs beyond the status report.
@@ -28,6 +26,7 @@ type observations struct {
 	unreachableSigners []string
 	tipAge             time.Duration
 	isRemoved          bool
+	hasEverConnected   bool
 }
 
 // addDiagnosis explains the likely causes in the reason of a node that is not ready, and in the
@@ -56,7 +55,7 @@ func diagnoseConnections(report *client.NodeStatus, observed observations) strin
 	case observed.isRemoved:
 		return "this member was removed from the ledger, so its peers refuse it"
 	case report.Peers.ConnectedCount == 0:
-		return noPeerFinding
+		return describeMissingPeers(observed.hasEverConnected)
 	case observed.isSigner && finality.ReachableSignerCount < finality.Quorum:
 		return describeSigners(fmt.Sprintf("and a checkpoint needs %d", finality.Quorum))
 	case report.State == client.NodeReady && observed.isSigner && finality.ReachableSignerCount == finality.Quorum:
@@ -69,6 +68,24 @@ func diagnoseConnections(report *client.NodeStatus, observed observations) strin
 		return "blocks arrive and enough signers are reachable, so too few of them vote: ask their operators for their status"
 	}
 	return "blocks arrive, so too few signers are running, reachable or voting: the status of a signer's node says which"
+}
+
+// hasEverConnected reports whether any peer has completed a handshake since the start.
+func (n *node) hasEverConnected() bool {
+	return slices.ContainsFunc(n.network.GetPeerEpoch().Peers, func(peer protocol.MemberIndex) bool {
+		_, isKnown := n.transport.GetCapabilities(peer)
+		return isKnown && peer != n.self
+	})
+}
+
+// describeMissingPeers names epochs_file unless a connection has shown that the known addresses and keys are current.
+func describeMissingPeers(hasEverConnected bool) string {
+	const networkAdvice = "check this node's network, and the errors in 'lindqvist status peers'"
+	if hasEverConnected {
+		return "no peer is reachable: " + networkAdvice
+	}
+	return "no peer is reachable with the addresses and identity keys that this node knows: " +
+		"if the members have changed theirs, set epochs_file to an export from a running node; otherwise " + networkAdvice
 }
 
 func diagnoseVoting(report *client.NodeStatus) string {

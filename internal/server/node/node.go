@@ -22,6 +22,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/diskmonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/votelog"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
@@ -57,6 +58,7 @@ type node struct {
 	fileSystem *backup.FileSystem
 	monitor    *console.Monitor
 
+	disk        *diskmonitor.Monitor
 	blocks      *blockstore.Store
 	state       *statestore.Store
 	voteLog     *votelog.Log
@@ -138,7 +140,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	}
 	return []func(context.Context) error{
 		n.runCore, n.runLogWrites, n.runCommits, n.runServer, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
-		n.snapshots.Run, n.snapshots.RunServer, n.runClock,
+		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor,
 	}, nil
 }
 
@@ -151,6 +153,9 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	}
 	n.closers = append(n.closers, lock)
 	if err := checkRestoreIsComplete(n.DataDirectory); err != nil {
+		return stored, err
+	}
+	if err := n.openDiskMonitor(); err != nil {
 		return stored, err
 	}
 	if err := checkIdentity(n.DataDirectory, n.network.GenesisHash, n.Member); err != nil {

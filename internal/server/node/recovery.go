@@ -8,7 +8,11 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 )
 
 // reportReadError stops the node if a read for a client found a damaged file or disk.
@@ -30,30 +34,78 @@ func (n *node) waitForReadError(ctx context.Context) error {
 	}
 }
 
+// DiskErrorExitCode is EX_IOERR of sysexits.h. The systemd unit does not restart a node after it.
+const DiskErrorExitCode = 74
+
+// diskError is a failed read, write or fsync. After a failed fsync the page cache can hold data that
+// the disk does not, so only the operator may start the node again.
+type diskError struct{ error }
+
+func (e diskError) Unwrap() error { return e.error }
+
+// GetExitCode returns the exit code of the process.
+func (diskError) GetExitCode() int { return DiskErrorExitCode }
+
 // addRecoveryStep tells the operator what to do about a storage error, which already names its file.
 func addRecoveryStep(err error, dataDirectory string) error {
 	switch {
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
-		return fmt.Errorf("%w; free space on the disk of %s, then start the node again", err, dataDirectory)
+		return diskError{fmt.Errorf("%w; free space on the disk of %s or shorten history.retention, then start the node again", err, dataDirectory)}
 	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EROFS):
-		// After a failed fsync, the page cache can hold data that the disk does not.
-		return fmt.Errorf("%w; repair or replace the disk of %s and reboot, then start the node again", err, dataDirectory)
+		return diskError{fmt.Errorf("%w; repair or replace the disk of %s and reboot, then start the node again", err, dataDirectory)}
 	case !errors.Is(err, durablefile.ErrCorrupt):
 		return err
 	}
-	isInDirectory := func(name string) bool { return strings.Contains(err.Error(), filepath.Join(dataDirectory, name)) }
-	if isInDirectory(snapshotDirectoryName) {
-		return fmt.Errorf("%w; move %q out of %s and start the node again", err, snapshotDirectoryName, dataDirectory)
+	describeMove := func(name, consequence string) error {
+		return fmt.Errorf("%w; move %q out of %s and start the node again; %s", err, name, dataDirectory, consequence)
 	}
-	// An error of the outbox can wrap one of the ledger's stores, but not the reverse.
-	if isInDirectory(outboxDirectoryName) && !isInDirectory(blocksDirectoryName) && !isInDirectory(stateDirectoryName) {
-		if name := filepath.Join(outboxDirectoryName, "expiries"); isInDirectory(name) {
-			return fmt.Errorf("%w; move %q out of %s and start the node again; it then answers a repeat of an expired transfer with an error",
-				err, name, dataDirectory)
-		}
-		return fmt.Errorf("%w; move %q out of %s, start the node again, and resubmit each transfer that has no terminal status with its ID",
-			err, filepath.Join(outboxDirectoryName, "log"), dataDirectory)
+	store, entry := locateCorruption(err, dataDirectory)
+	rebuildTrigger := statestore.FindRebuildTrigger(entry)
+	switch {
+	case store == snapshotDirectoryName:
+		return describeMove(store, "it then downloads a snapshot if it needs one")
+	case store == outboxDirectoryName && entry == "expiries":
+		return describeMove(filepath.Join(store, entry), "it then responds to a repeat of an expired transfer with an error")
+	case store == outboxDirectoryName:
+		return describeMove(filepath.Join(store, entry), "then resubmit each transfer that has no terminal status with its ID")
+	case isDerivedIndex(store, entry):
+		return describeMove(filepath.Join(store, entry), "it then rebuilds that index")
+	case store == stateDirectoryName && rebuildTrigger != "":
+		return describeMove(filepath.Join(store, rebuildTrigger), "it then replays its chain log, or names the next step if that log is pruned")
 	}
 	return fmt.Errorf("%w; move %q and %q out of %s and start the node again, which fetches them from its peers",
 		err, blocksDirectoryName, stateDirectoryName, dataDirectory)
+}
+
+// locateCorruption returns the entry of dataDirectory that err reports as corrupt, and the entry within
+// that. Each is "" if err does not name one.
+func locateCorruption(err error, dataDirectory string) (store, entry string) {
+	relativePath, relativeErr := filepath.Rel(dataDirectory, durablefile.FindCorruptPath(err))
+	if relativeErr != nil {
+		return "", ""
+	}
+	store, remainder, _ := strings.Cut(filepath.ToSlash(relativePath), "/")
+	entry, _, _ = strings.Cut(remainder, "/")
+	return store, entry
+}
+
+// isDerivedIndex reports whether every node, even a pruned one, rebuilds entry of store without a loss.
+func isDerivedIndex(store, entry string) bool {
+	return store == blocksDirectoryName && entry == blockstore.IndexDirectory
+}
+
+// removeCorruptIndex removes the derived index that cause reports as corrupt, and reports whether there was one.
+func removeCorruptIndex(config Config, cause error) (bool, error) {
+	store, entry := locateCorruption(cause, config.DataDirectory)
+	if !isDerivedIndex(store, entry) {
+		return false, nil
+	}
+	lock, err := lockDirectory(config.DataDirectory)
+	if err != nil {
+		return false, err
+	}
+	defer lock.Close()
+	path := filepath.Join(config.DataDirectory, store, entry)
+	config.Logger.Warn("rebuilding a corrupt index", "path", path, "error", errors.Unwrap(cause))
+	return true, durablefile.RemoveDirectory(vfs.Default, path)
 }

@@ -16,11 +16,22 @@ import (
 const snapshotDirectoryName = "snapshots"
 
 // Run runs a node until ctx ends, when it returns nil, or until an error that needs the operator.
+// It rebuilds a corrupt index once; repeated corruption indicates a failing disk.
 func Run(ctx context.Context, config Config) error {
+	err := runAcrossRestarts(ctx, &config)
+	isRemoved, removalErr := removeCorruptIndex(config, err)
+	if !isRemoved || removalErr != nil {
+		return errors.Join(err, removalErr)
+	}
+	return runAcrossRestarts(ctx, &config)
+}
+
+// runAcrossRestarts opens the components again after each downloaded snapshot and each step of the clock.
+func runAcrossRestarts(ctx context.Context, config *Config) error {
 	nodeClock := clock.New(cmp.Or[clock.Host](config.Hooks.HostClock, hostclock.Host{}))
 	for {
 		network := protocol.NewNetwork(config.Genesis)
-		err := runUntilRestart(ctx, config, network, nodeClock)
+		err := runUntilRestart(ctx, *config, network, nodeClock)
 		if !errors.Is(err, snapshot.ErrRestart) && !errors.Is(err, clock.ErrStep) {
 			return err
 		}
@@ -41,7 +52,11 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 		State: n.state, Blocks: n.blocks, Peers: n.transport, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger,
 		GetTime: n.clock.GetTime, GetEarliestTime: n.clock.GetEarliestTime,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	// Consensus has not started, so no new block competes for the remaining space.
+	return n.snapshots.PruneWhile(n.disk.IsSpaceCritical, n.checkIsRunning)
 }
 
 // isSuspendedRequest reports whether message would replay history that a snapshot may replace.

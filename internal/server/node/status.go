@@ -73,7 +73,9 @@ func (n *node) buildReport(status consensus.Status, clockOffset time.Duration) a
 			observed.unreachableSigners = append(observed.unreachableSigners, epoch.Members[signer].Name)
 		}
 	}
+	observed.hasEverConnected = n.hasEverConnected()
 	addDiagnosis(&report, observed)
+	report.Warnings = append(report.Warnings, n.listStorageWarnings()...)
 	return report
 }
 
@@ -113,7 +115,7 @@ func (n *node) GetStatus() api.NodeStatus {
 	if activity := n.snapshots.GetActivity(); activity != "" && report.State != client.NodeReady {
 		report.State, report.Reason, report.IsRefusingSubmissions = client.NodeSyncing, activity, true
 		if report.Peers.ConnectedCount == 0 {
-			report.Reason += "; " + noPeerFinding
+			report.Reason += "; " + describeMissingPeers(n.hasEverConnected())
 		}
 	}
 	if age := snapshot.getAge(time.Now()); age > replica.PauseThreshold {

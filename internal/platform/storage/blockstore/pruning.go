@@ -56,3 +56,6 @@ func (i item) getSlot() protocol.Slot {
 	}
 	return i.header.Slot
 }
+
+// HasSealedSegment reports whether the log is long enough for Prune to delete a part of it.
+func (s *Store) HasSealedSegment() bool { return s.log.CountSegments() > 1 }

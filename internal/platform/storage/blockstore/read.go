@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -94,7 +95,7 @@ func (s *Store) scanRecords(lowerBound, upperBound []byte, start, advance func(*
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.wrapCorruption(iterator.Close())) }()
+	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for isValid := start(iterator.Iterator); isValid; isValid = advance(iterator.Iterator) {
 		stored, err := codec.Decode(slices.Clone(iterator.Value()), readItem)
 		if err != nil {
@@ -141,5 +142,5 @@ func (s *Store) wrapCorruption(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w in %s: %w", recordlog.ErrCorrupt, s.directory, err)
+	return durablefile.NewPathError("read", s.directory, fmt.Errorf("%w: %w", recordlog.ErrCorrupt, err))
 }

@@ -19,6 +19,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+// IndexDirectory is the store's subdirectory that Open rebuilds if it is absent.
+const IndexDirectory = "index"
+
 const (
 	defaultSegmentSizeBytes = 128 << 20
 	// maxCachedBytes bounds the decoded blocks that wait for execution. Beyond it the oldest written
@@ -64,7 +67,7 @@ func openWithSegmentSize(fs vfs.FS, directory string, logger *slog.Logger, segme
 	if err != nil {
 		return nil, err
 	}
-	index, err := pebbledb.Open(fs, fs.PathJoin(directory, "index"), logger, pebbledb.Options{})
+	index, err := pebbledb.Open(fs, fs.PathJoin(directory, IndexDirectory), logger, pebbledb.Options{})
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}

@@ -2,11 +2,11 @@
 package durablefile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -16,6 +16,47 @@ const TemporarySuffix = ".tmp"
 
 // ErrCorrupt reports stored data that fails its checksum or is missing.
 var ErrCorrupt = errors.New("corrupt data")
+
+// NewPathError attributes err to the file or directory at path.
+func NewPathError(operation, path string, err error) error {
+	return &os.PathError{Op: operation, Path: path, Err: err}
+}
+
+// FindCorruptPath returns the innermost path to which err attributes an ErrCorrupt, or "".
+func FindCorruptPath(err error) (path string) {
+	if !errors.Is(err, ErrCorrupt) {
+		return ""
+	}
+	switch wrapper := err.(type) { //nolint:errorlint // The recursion visits each error of the tree.
+	case *os.PathError:
+		return cmp.Or(FindCorruptPath(wrapper.Err), wrapper.Path)
+	case interface{ Unwrap() []error }:
+		for _, wrapped := range wrapper.Unwrap() {
+			path = cmp.Or(path, FindCorruptPath(wrapped))
+		}
+		return path
+	}
+	return FindCorruptPath(errors.Unwrap(err))
+}
+
+// RemoveDirectory removes directory if it exists. After a crash it is either complete or absent.
+func RemoveDirectory(fs vfs.FS, directory string) error {
+	removedPath := directory + ".removed"
+	if err := fs.RemoveAll(removedPath); err != nil {
+		return err
+	}
+	err := fs.Rename(directory, removedPath)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = SyncDirectory(fs, fs.PathDir(directory))
+	}
+	if err != nil {
+		return err
+	}
+	return fs.RemoveAll(removedPath)
+}
 
 // CreateDirectory durably creates directory and its missing ancestors.
 func CreateDirectory(fs vfs.FS, directory string) error {
@@ -68,26 +109,31 @@ func replaceFile(fs vfs.FS, path string, write func(vfs.File) error) error {
 // Create durably creates path and its directories, with the content that write produces. It never
 // overwrites a file. After an error of write, path is absent.
 func Create(path string, mode os.FileMode, write func(io.Writer) error) error {
-	if err := CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
+	return createFile(vfs.Default, path, write, func() (syncedFile, error) { return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode) })
+}
+
+// createFile is Create on fs. vfs.FS has no exclusive creation with a mode, so openExclusive supplies it.
+func createFile(fs vfs.FS, path string, write func(io.Writer) error, openExclusive func() (syncedFile, error)) error {
+	if err := CreateDirectory(fs, fs.PathDir(path)); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	file, err := openExclusive()
 	if err != nil {
 		return err
 	}
 	if err := syncAndClose(file, write(file)); err != nil {
-		return errors.Join(err, os.Remove(path))
+		return errors.Join(err, fs.Remove(path))
 	}
-	return SyncDirectory(vfs.Default, filepath.Dir(path))
+	return SyncDirectory(fs, fs.PathDir(path))
 }
 
-type syncCloser interface {
-	io.Closer
+type syncedFile interface {
+	io.WriteCloser
 	Sync() error
 }
 
 // syncAndClose closes file, and syncs it first unless writeErr is set.
-func syncAndClose(file syncCloser, writeErr error) error {
+func syncAndClose(file syncedFile, writeErr error) error {
 	if writeErr != nil {
 		return errors.Join(writeErr, file.Close())
 	}

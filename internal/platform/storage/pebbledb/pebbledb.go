@@ -117,7 +117,7 @@ func (d *DB) describeError(err error) error {
 	if pebble.IsCorruptionError(err) && !errors.Is(err, durablefile.ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", durablefile.ErrCorrupt, err)
 	}
-	return fmt.Errorf("database %s: %w", d.directory, err)
+	return durablefile.NewPathError("database", d.directory, err)
 }
 
 // Get is pebble.DB.Get.

@@ -75,7 +75,7 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 		if log.file != nil {
 			err = errors.Join(err, log.file.Close())
 		}
-		return nil, fmt.Errorf("open record log %s: %w", directory, err)
+		return nil, durablefile.NewPathError("open record log", directory, err)
 	}
 	return log, nil
 }

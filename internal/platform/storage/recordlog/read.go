@@ -22,7 +22,7 @@ func (l *Log) openSegment(number uint32) (vfs.File, error) {
 		if err = ErrCorrupt; number < l.firstSegment.Load() {
 			err = ErrDeleted
 		}
-		return nil, fmt.Errorf("%w: %s does not exist", err, l.getSegmentPath(number))
+		return nil, durablefile.NewPathError("read", l.getSegmentPath(number), fmt.Errorf("%w: the file does not exist", err))
 	}
 	return file, err
 }
@@ -47,7 +47,7 @@ func (l *Log) Read(location Location) ([]byte, error) {
 }
 
 func (l *Log) describeReadError(location Location, err error) error {
-	return fmt.Errorf("read %s at offset %d: %w", l.getSegmentPath(location.Segment), location.Offset, durablefile.ClassifyReadError(err))
+	return durablefile.NewPathError("read", l.getSegmentPath(location.Segment), fmt.Errorf("offset %d: %w", location.Offset, durablefile.ClassifyReadError(err)))
 }
 
 // Scan calls visit for each record that follows after and was appended before the call. The zero
@@ -152,4 +152,10 @@ func (r *recordReader) readRecord() (Location, error) {
 	}
 	r.next.Offset = location.getEndOffset()
 	return location, nil
+}
+
+// CountSegments returns the number of segment files, including the active one.
+func (l *Log) CountSegments() int {
+	firstSegment := l.firstSegment.Load()
+	return int(l.end.Load().Segment-firstSegment) + 1
 }

@@ -50,9 +50,14 @@ func (a *archive) useDatabase(use func(*pebbledb.DB) error) (err error) {
 	}
 	a.mutex.Unlock()
 	if err != nil {
-		return err
+		return a.store.stopOnError(err)
 	}
 	return use(a.database)
+}
+
+// commitBatch makes batch durable. A failure stops the store, because the database accepts no later write.
+func (a *archive) commitBatch(batch *pebbledb.Batch) error {
+	return a.store.stopOnError(batch.Commit(pebble.Sync))
 }
 
 func (a *archive) closeDatabase() error {
@@ -114,7 +119,7 @@ func (a *archive) addUnknownOutcome(key protocol.OperationKey) error {
 		if err := batch.Set(getOperationKey(key), codec.AppendUint(nil, unknownPosition), nil); err != nil {
 			return err
 		}
-		return batch.Commit(pebble.Sync)
+		return a.commitBatch(batch)
 	})
 }
 

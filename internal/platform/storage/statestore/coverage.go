@@ -61,6 +61,14 @@ func (c *Coverage) newError() *PrunedError {
 	return &PrunedError{FirstPosition: c.FirstPosition, FirstSlot: c.BaseSlot + 1}
 }
 
+// CountGapEntries returns the number of ledger entries in all gaps.
+func (c *Coverage) CountGapEntries() (count uint64) {
+	for _, gap := range c.Gaps {
+		count += gap.EndPosition - gap.FirstPosition
+	}
+	return count
+}
+
 func appendUints(buffer []byte, values ...uint64) []byte {
 	for _, value := range values {
 		buffer = codec.AppendUint(buffer, value)

@@ -23,6 +23,7 @@ func newMetrics(store *Store) *metrics {
 		newGauge("account_memory_bytes", "Memory of the account table.", func() int { return store.accounts.GetMemoryBytes() }),
 		newGauge("id_runs", "Run files of the ID index.", func() int { return store.ids.GetStatistics().RunCount }),
 		newGauge("id_filter_bytes", "Memory of the ID index's Bloom filters.", func() int { return store.ids.GetStatistics().FilterSizeBytes }),
+		newGauge("member_gap_entries", "Ledger entries among which the member's own are not held.", func() int { return int(store.GetCoverage().CountGapEntries()) }),
 		newCounter("id_page_reads_total", "Pages that ID look-ups read from run files.", func() uint64 { return store.ids.GetStatistics().PageReadCount }),
 		newCounter("id_stalls_total", "Commits that waited for a flush of the ID index.", func() uint64 { return store.ids.GetStatistics().StallCount }),
 		newCounter("history_stalls_total", "Commits that waited for the member history's queue.", func() uint64 { return store.history.GetStallCount() }),

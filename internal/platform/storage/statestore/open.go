@@ -39,6 +39,18 @@ const (
 	archiveDirectory       = "archive"
 )
 
+// FindRebuildTrigger returns the entry of the store's directory whose removal makes Open rebuild the
+// entry damagedName from the chain log, or "" if damagedName is not derived from that log.
+func FindRebuildTrigger(damagedName string) string {
+	switch damagedName {
+	case savepointFileName, heightFileName, merkleFileName:
+		return savepointFileName
+	case idIndexDirectory, memberHistoryDirectory:
+		return damagedName
+	}
+	return ""
+}
+
 // limits are the sizes that tests reduce, to reach every code path with little data.
 type limits struct {
 	segmentSizeBytes          int

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -92,8 +91,10 @@ func (s *Store) archiveStep(previous *Coverage, maxHeight uint64, yield func() e
 				height-previous.BaseHeight >= maxStepHeightCount || writer.batch.Len() >= maxStepBatchBytes
 			if height == maxHeight || (isFull && record.Certificate != nil) {
 				next.BaseHeight, next.BaseSlot, next.FirstPosition = height, record.Checkpoint.Slot, record.Checkpoint.LedgerSize
-				next.frontier, err = writer.commitStep(record.Certificate)
-				return err
+				if next.frontier, err = writer.finishStep(record.Certificate); err != nil {
+					return err
+				}
+				return s.archive.commitBatch(writer.batch)
 			}
 		}
 	})
@@ -162,8 +163,8 @@ func (w *archiveWriter) addEntries(entries []ledger.Entry) {
 	}
 }
 
-// commitStep makes the step durable, and returns the frontier at the checkpoint of certificate.
-func (w *archiveWriter) commitStep(certificate *protocol.Certificate) (frontier []protocol.Hash, _ error) {
+// finishStep completes the batch, and returns the frontier at the checkpoint of certificate.
+func (w *archiveWriter) finishStep(certificate *protocol.Certificate) (frontier []protocol.Hash, _ error) {
 	hasOwnEntry := !w.batch.Empty()
 	for _, node := range w.frontier {
 		if frontier = append(frontier, node.Hash); hasOwnEntry {
@@ -177,8 +178,5 @@ func (w *archiveWriter) commitStep(certificate *protocol.Certificate) (frontier 
 	if hasOwnEntry {
 		w.setValue(getNumberKey(certificateKeyPrefix, checkpoint.LedgerSize), certificate.AppendTo(nil))
 	}
-	if w.err != nil {
-		return nil, w.err
-	}
-	return frontier, w.batch.Commit(pebble.Sync)
+	return frontier, w.err
 }

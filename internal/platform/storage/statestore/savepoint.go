@@ -126,7 +126,7 @@ func (s *Store) readSavepoint() (head *headState, imageHeight uint64, err error)
 		imageHeight, err = decodeFrame(input, func(reader *codec.Reader) uint64 { return reader.ReadUint("image height") })
 	}
 	if err != nil {
-		return nil, 0, fmt.Errorf("read %s: %w", s.getPath(savepointFileName), err)
+		return nil, 0, durablefile.NewPathError("read", s.getPath(savepointFileName), err)
 	}
 	return head, imageHeight, nil
 }

@@ -178,6 +178,14 @@ func (s *Store) WaitForCommit(ctx context.Context, afterHeight uint64) error {
 	return nil
 }
 
+// stopOnError returns err, and makes it the result of every later Commit unless it is nil.
+func (s *Store) stopOnError(err error) error {
+	if err != nil {
+		s.cancel(err)
+	}
+	return err
+}
+
 // Close stops the background work and closes the files. It writes no savepoint, so every start takes
 // the recovery path. Account look-ups cannot report an error, so they keep working: the table is
 // freed with the Store.

@@ -192,5 +192,5 @@ func (f *File) describeError(action string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s %s: %w", action, f.path, err)
+	return durablefile.NewPathError(action, f.path, err)
 }

@@ -100,7 +100,7 @@ func openRun(fs vfs.FS, directory string, positions positionRange) (*run, error)
 }
 
 func (r *run) describeError(err error) error {
-	return fmt.Errorf("read %s: %w", r.path, durablefile.ClassifyReadError(err))
+	return durablefile.NewPathError("read", r.path, durablefile.ClassifyReadError(err))
 }
 
 func (r *run) readFooter(positions positionRange) error {

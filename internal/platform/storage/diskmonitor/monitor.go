@@ -1,0 +1,139 @@
+// Package diskmonitor watches a data directory: that it still exists, and that its disk has space. It
+// also holds space in reserve, with which pruning can start on a full disk.
+package diskmonitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	checkInterval = 250 * time.Millisecond
+	// Space is low below lowSpaceBytes or 1 / lowSpaceDivisor of the disk, whichever is less.
+	lowSpaceBytes   = 5 << 30
+	lowSpaceDivisor = 10
+	// The consumption of the last one to two trendWindows predicts whether the disk fills within warningHorizon.
+	trendWindow    = time.Hour
+	warningHorizon = 24 * time.Hour
+
+	// The reserve file has allocated blocks and the size 0, so a backup copies none of them.
+	reserveFileName = "reserve"
+	// ReserveSizeBytes covers opening the stores and the pruning steps up to the first deleted segment.
+	ReserveSizeBytes = 128 << 20
+)
+
+// ErrRemoved reports that a watched path was deleted or replaced.
+var ErrRemoved = errors.New("deleted or replaced while the node was running")
+
+type sample struct {
+	takenAt        time.Time
+	availableBytes uint64
+}
+
+// Monitor watches one directory. One goroutine calls Run; any may call the other methods.
+type Monitor struct {
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+
+	warning                  atomic.Pointer[string]
+	olderSample, newerSample sample
+}
+
+// GetWarning describes a lack of space, or returns "".
+func (m *Monitor) GetWarning() string {
+	if warning := m.warning.Load(); warning != nil {
+		return *warning
+	}
+	return ""
+}
+
+// IsSpaceCritical reports whether the disk has too little space to hold the reserve and to run a node.
+func (m *Monitor) IsSpaceCritical() bool {
+	usage, err := m.FS.GetDiskUsage(m.Directory)
+	return err == nil && usage.AvailBytes < 8*ReserveSizeBytes
+}
+
+// ReleaseReserve returns the reserved space to the file system.
+func (m *Monitor) ReleaseReserve() error {
+	return m.FS.RemoveAll(filepath.Join(m.Directory, reserveFileName))
+}
+
+func (m *Monitor) allocateReserve() error {
+	file, err := m.FS.OpenReadWrite(filepath.Join(m.Directory, reserveFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Preallocate(0, ReserveSizeBytes), file.Close())
+}
+
+// Run returns nil when ctx ends, or ErrRemoved once one of the directory's entries watchedNames is not
+// the file that it was at the call. It allocates the reserve once needsReserve holds and space allows.
+func (m *Monitor) Run(ctx context.Context, watchedNames []string, needsReserve func() bool) error {
+	originals := map[string]os.FileInfo{}
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for hasReserve := false; ; {
+		for _, name := range watchedNames {
+			if err := checkFileIsUnchanged(filepath.Join(m.Directory, name), originals); err != nil {
+				return err
+			}
+		}
+		m.updateWarning(time.Now())
+		if !hasReserve && needsReserve() && !m.IsSpaceCritical() {
+			hasReserve = true
+			if err := m.allocateReserve(); err != nil {
+				m.Logger.Warn("no space is reserved for pruning on a full disk", "error", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+	}
+}
+
+// checkFileIsUnchanged compares path with its element of originals, which the first call adds.
+func checkFileIsUnchanged(path string, originals map[string]os.FileInfo) error {
+	current, err := os.Stat(path)
+	if originals[path] == nil {
+		originals[path] = current
+	}
+	if errors.Is(err, os.ErrNotExist) || (err == nil && !os.SameFile(originals[path], current)) {
+		return fmt.Errorf("%s was %w, so later writes would be lost; follow the runbook's steps for a lost disk", path, ErrRemoved)
+	}
+	return err
+}
+
+func (m *Monitor) updateWarning(now time.Time) {
+	usage, err := m.FS.GetDiskUsage(m.Directory)
+	if err != nil {
+		m.warning.Store(new(fmt.Sprintf("the free space of %s is unknown: %v", m.Directory, err)))
+		return
+	}
+	if now.Sub(m.newerSample.takenAt) >= trendWindow {
+		m.olderSample, m.newerSample = m.newerSample, sample{now, usage.AvailBytes}
+	}
+	consumedBytes := float64(m.olderSample.availableBytes) - float64(usage.AvailBytes)
+	predictedBytes := consumedBytes * warningHorizon.Seconds() / now.Sub(m.olderSample.takenAt).Seconds()
+	var condition string
+	switch {
+	case usage.AvailBytes < min(lowSpaceBytes, usage.TotalBytes/lowSpaceDivisor):
+		condition = "is nearly full"
+	case predictedBytes > float64(usage.AvailBytes):
+		condition = fmt.Sprintf("fills within %.0f hours at the current rate", warningHorizon.Hours())
+	default:
+		m.warning.Store(nil)
+		return
+	}
+	m.warning.Store(new(fmt.Sprintf("the disk of %s %s, with %d MiB free: enlarge it, or shorten history.retention", m.Directory, condition, usage.AvailBytes>>20)))
+}

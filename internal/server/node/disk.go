@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/diskmonitor"
+)
+
+// openDiskMonitor releases the reserve of a full disk only to a node that can prune: any other would use it up.
+func (n *node) openDiskMonitor() error {
+	n.disk = &diskmonitor.Monitor{FS: n.fileSystem, Directory: n.DataDirectory, Logger: n.Logger}
+	if n.History.Retention == 0 || !n.disk.IsSpaceCritical() {
+		return nil
+	}
+	return n.disk.ReleaseReserve()
+}
+
+func (n *node) runDiskMonitor(ctx context.Context) error {
+	return n.disk.Run(ctx, []string{lockFileName, blocksDirectoryName, stateDirectoryName, outboxDirectoryName}, n.blocks.HasSealedSegment)
+}
+
+// checkIsRunning returns context.Canceled once the node is asked to stop.
+func (n *node) checkIsRunning() error {
+	select {
+	case <-n.done:
+		return context.Canceled
+	default:
+		return nil
+	}
+}
+
+// listStorageWarnings returns what threatens or limits the stored history.
+func (n *node) listStorageWarnings() (warnings []string) {
+	if warning := n.disk.GetWarning(); warning != "" {
+		warnings = append(warnings, warning)
+	}
+	if err := n.snapshots.GetPruningError(); err != nil {
+		warnings = append(warnings, fmt.Sprintf("history beyond the retention period is not being deleted: %v", err))
+	}
+	if count := n.state.GetCoverage().CountGapEntries(); count > 0 {
+		warnings = append(warnings, fmt.Sprintf("this member's history has a gap of %d ledger entries that a snapshot skipped, so its statements and events are incomplete", count))
+	}
+	return warnings
+}
