@@ -27,7 +27,7 @@ var (
 	// Damage to another file may instead have no effect.
 	detectedKinds = []string{
 		"identity", "blocks/log/N.log", "outbox/log/N.log", "outbox/expiries/MANIFEST-N",
-		"state/chain/N.log", "state/savepoint", "state/heights.v1", "state/merkle.v1", "state/history/N.sst", "state/history/MANIFEST-N",
+		"state/chain/N.log", "state/savepoint", "state/heights.v1", "state/merkle.v1", "state/history.v2/log/N.log",
 	}
 	// rebuiltKinds lists the files whose damage the node must detect and repair without its operator.
 	rebuiltKinds = []string{"blocks/index/N.sst", "blocks/index/MANIFEST-N"}
@@ -174,9 +174,9 @@ func TestCorruptFileStopsTheNodeAndItsRecoveryStepWorks(t *testing.T) {
 		requireNoError(t, err)
 		intactCopy := c.copyCompleteDisk(t, index)
 		names := findFilesByKind(t, intactCopy)
-		// "state/history" stands for Pebble's small files in all three databases.
+		// "outbox/expiries" stands for Pebble's small files in both databases.
 		maps.DeleteFunc(names, func(kind, _ string) bool {
-			return (strings.Contains(kind, "OPTIONS") || strings.Contains(kind, "checksum")) && !strings.HasPrefix(kind, "state/history")
+			return (strings.Contains(kind, "OPTIONS") || strings.Contains(kind, "checksum")) && !strings.HasPrefix(kind, "outbox/expiries")
 		})
 		allKinds := slices.Concat(slices.Collect(maps.Keys(names)), detectedKinds, rebuiltKinds, []string{"missing blocks", "snapshots/install"})
 		kinds.CompareAndSwap(nil, new(slices.Compact(slices.Sorted(slices.Values(allKinds)))))

@@ -125,7 +125,7 @@ func extractArchive(config Config, archive io.Reader) (backup.Summary, error) {
 			return err
 		}
 		hasIdentity = true
-		if err := checkIdentity(config.DataDirectory, config.Genesis.ComputeHash(), config.Member); err != nil {
+		if _, err := describeDirectory(config).ReadVersion(); err != nil {
 			return fmt.Errorf("the backup belongs to another member, ledger or disk format: %w", err)
 		}
 		return nil

@@ -20,7 +20,7 @@ import (
 func buildArchive(t *testing.T, config Config, member string, signers ...protocol.Signer) []byte {
 	t.Helper()
 	directory := t.TempDir()
-	if err := errors.Join(Initialize(directory), checkIdentity(directory, config.Genesis.ComputeHash(), member),
+	if err := errors.Join(Initialize(directory), describeDirectory(Config{DataDirectory: directory, Genesis: config.Genesis, Member: member}).Migrate(),
 		writeNewFile(filepath.Join(directory, blocksDirectoryName, "log"), strings.NewReader("blocks")),
 		writeNewFile(filepath.Join(directory, outboxDirectoryName, "log"), strings.NewReader("operations"))); err != nil {
 		t.Fatal(err)

@@ -11,18 +11,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/diskformat"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/votelog"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // DiskFormatVersion is the version of the data directory's layout and of every file in it.
-const DiskFormatVersion = 1
+const DiskFormatVersion = 2
 
 // The entries of a data directory.
 const (
 	lockFileName        = "lock"
-	identityFileName    = "identity"
+	identityFileName    = diskformat.IdentityFileName
 	votesDirectoryName  = "votes"
 	blocksDirectoryName = "blocks"
 	stateDirectoryName  = "state"
@@ -80,21 +81,11 @@ func lockDirectory(dataDirectory string) (io.Closer, error) {
 	return lock, nil
 }
 
-// checkIdentity binds a data directory to one format version, ledger and member. Another member's
-// vote log or outbox would be unsafe to use.
-func checkIdentity(dataDirectory string, genesisHash protocol.Hash, member string) error {
-	path := filepath.Join(dataDirectory, identityFileName)
-	expected := fmt.Sprintf("format_version=%d genesis_hash=%s member=%s\n", DiskFormatVersion, genesisHash, member)
-	actual, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return durablefile.Replace(vfs.Default, path, func(file vfs.File) error {
-			_, err := io.WriteString(file, expected)
-			return err
-		})
+// describeDirectory returns the identity and the migrations of the data directory of config.
+func describeDirectory(config Config) diskformat.Directory {
+	// Each new disk format appends its migration, and raises DiskFormatVersion.
+	migrations := [DiskFormatVersion - 1]diskformat.Migration{
+		statestore.NewFormat2Migration(vfs.Default, filepath.Join(config.DataDirectory, stateDirectoryName), config.Logger),
 	}
-	if err == nil && string(actual) != expected {
-		return fmt.Errorf("%s has %q, but this node needs %q; check data_directory, genesis_file and member in the configuration; "+
-			"only if they are right and the file is damaged, move %q out of %s and start the node again", path, actual, expected, identityFileName, dataDirectory)
-	}
-	return err
+	return diskformat.Directory{FS: vfs.Default, Path: config.DataDirectory, GenesisHash: config.Genesis.ComputeHash(), Member: config.Member, Migrations: migrations[:]}
 }

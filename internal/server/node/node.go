@@ -158,7 +158,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	if err := n.openDiskMonitor(); err != nil {
 		return stored, err
 	}
-	if err := checkIdentity(n.DataDirectory, n.network.GenesisHash, n.Member); err != nil {
+	if err := describeDirectory(n.Config).Migrate(); err != nil {
 		return stored, err
 	}
 	if err := n.findSelf(); err != nil {

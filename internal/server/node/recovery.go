@@ -60,7 +60,7 @@ func addRecoveryStep(err error, dataDirectory string) error {
 		return fmt.Errorf("%w; move %q out of %s and start the node again; %s", err, name, dataDirectory, consequence)
 	}
 	store, entry := locateCorruption(err, dataDirectory)
-	rebuildTrigger := statestore.FindRebuildTrigger(entry)
+	indexName, rebuildTrigger := findCorruptIndex(err, dataDirectory), statestore.FindRebuildTrigger(entry)
 	switch {
 	case store == snapshotDirectoryName:
 		return describeMove(store, "it then downloads a snapshot if it needs one")
@@ -68,8 +68,8 @@ func addRecoveryStep(err error, dataDirectory string) error {
 		return describeMove(filepath.Join(store, entry), "it then responds to a repeat of an expired transfer with an error")
 	case store == outboxDirectoryName:
 		return describeMove(filepath.Join(store, entry), "then resubmit each transfer that has no terminal status with its ID")
-	case isDerivedIndex(store, entry):
-		return describeMove(filepath.Join(store, entry), "it then rebuilds that index")
+	case indexName != "":
+		return describeMove(indexName, "it then rebuilds that index")
 	case store == stateDirectoryName && rebuildTrigger != "":
 		return describeMove(filepath.Join(store, rebuildTrigger), "it then replays its chain log, or names the next step if that log is pruned")
 	}
@@ -89,15 +89,22 @@ func locateCorruption(err error, dataDirectory string) (store, entry string) {
 	return store, entry
 }
 
-// isDerivedIndex reports whether every node, even a pruned one, rebuilds entry of store without a loss.
-func isDerivedIndex(store, entry string) bool {
-	return store == blocksDirectoryName && entry == blockstore.IndexDirectory
+// findCorruptIndex returns the index that err reports as corrupt, relative to dataDirectory, or "". Every
+// node, even a pruned one, rebuilds such an index without a loss.
+func findCorruptIndex(err error, dataDirectory string) string {
+	for _, name := range []string{filepath.Join(blocksDirectoryName, blockstore.IndexDirectory), filepath.Join(stateDirectoryName, statestore.HistoryIndexDirectory)} {
+		relativePath, relativeErr := filepath.Rel(filepath.Join(dataDirectory, name), durablefile.FindCorruptPath(err))
+		if relativeErr == nil && filepath.IsLocal(relativePath) {
+			return name
+		}
+	}
+	return ""
 }
 
 // removeCorruptIndex removes the derived index that cause reports as corrupt, and reports whether there was one.
 func removeCorruptIndex(config Config, cause error) (bool, error) {
-	store, entry := locateCorruption(cause, config.DataDirectory)
-	if !isDerivedIndex(store, entry) {
+	name := findCorruptIndex(cause, config.DataDirectory)
+	if name == "" {
 		return false, nil
 	}
 	lock, err := lockDirectory(config.DataDirectory)
@@ -105,7 +112,7 @@ func removeCorruptIndex(config Config, cause error) (bool, error) {
 		return false, err
 	}
 	defer lock.Close()
-	path := filepath.Join(config.DataDirectory, store, entry)
+	path := filepath.Join(config.DataDirectory, name)
 	config.Logger.Warn("rebuilding a corrupt index", "path", path, "error", errors.Unwrap(cause))
 	return true, durablefile.RemoveDirectory(vfs.Default, path)
 }

@@ -14,14 +14,16 @@ import (
 
 func TestRecoveryStepFollowsTheCorruptPathAndNotTheText(t *testing.T) {
 	for name, expected := range map[string]string{
-		"blocks/index":         `move "blocks/index" out`,
-		"blocks/log/1.log":     `move "blocks" and "state" out`,
-		"state/chain/1.log":    `move "blocks" and "state" out`,
-		"state/merkle.v1":      `move "state/savepoint" out`,
-		"state/ids/0-1.run":    `move "state/ids" out`,
-		"outbox/log/1.log":     `move "outbox/log" out`,
-		"outbox/expiries":      `move "outbox/expiries" out`,
-		"snapshots/chunks/abc": `move "snapshots" out`,
+		"blocks/index":                 `move "blocks/index" out`,
+		"blocks/log/1.log":             `move "blocks" and "state" out`,
+		"state/chain/1.log":            `move "blocks" and "state" out`,
+		"state/merkle.v1":              `move "state/savepoint" out`,
+		"state/ids/0-1.run":            `move "state/ids" out`,
+		"state/history.v2/index/1.run": `move "state/history.v2/index" out`,
+		"state/history.v2/log/1.log":   `move "state/history.v2" out`,
+		"outbox/log/1.log":             `move "outbox/log" out`,
+		"outbox/expiries":              `move "outbox/expiries" out`,
+		"snapshots/chunks/abc":         `move "snapshots" out`,
 	} {
 		cause := fmt.Errorf("%w: unlike /data/snapshots and /data/outbox", durablefile.ErrCorrupt)
 		actual := addRecoveryStep(durablefile.NewPathError("read", filepath.Join("/data", name), cause), "/data")

@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 const (
@@ -90,6 +92,28 @@ func ReadFrame(input io.Reader, buffer []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: a frame fails its checksum", ErrCorrupt)
 	}
 	return payload, nil
+}
+
+// DecodeFrame decodes the payload of the next frame with read.
+func DecodeFrame[T any](input io.Reader, read func(*codec.Reader) T) (value T, err error) {
+	payload, err := ReadFrame(input, nil)
+	if err != nil {
+		return value, err
+	}
+	return codec.Decode(payload, read)
+}
+
+// DecodeFile decodes the first frame of the file at path with read.
+func DecodeFile[T any](fs vfs.FS, path string, read func(*codec.Reader) T) (value T, err error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return value, err
+	}
+	defer file.Close()
+	if value, err = DecodeFrame(file, read); err != nil {
+		return value, NewPathError("read", path, err)
+	}
+	return value, nil
 }
 
 // ClassifyReadError turns the end of a file that must have more data into ErrCorrupt.

@@ -18,7 +18,7 @@ import (
 // The keys of the archive. Numbers in keys are big-endian.
 const (
 	certificateKeyPrefix = 'c' // Ledger size -> the finalization that ended a pruning step.
-	operationKeyPrefix   = 'k' // Member and ID -> position, or unknownPosition.
+	operationKeyPrefix   = 'k' // Member and ID -> unknownPosition. Disk format 1 also wrote positions.
 	merkleKeyPrefix      = 'm' // Index in the tlog layout -> hash.
 	slotKeyPrefix        = 's' // Slot -> the position of its first own entry.
 
@@ -26,7 +26,7 @@ const (
 )
 
 // archive holds what the member's own entries need once the history around them is pruned: their
-// look-up by ID and by time, and their inclusion proofs. A node with all history never opens it.
+// look-up by time, and their inclusion proofs. A node with all history never opens it.
 type archive struct {
 	store    *Store
 	mutex    sync.Mutex
@@ -103,8 +103,9 @@ func readFirstValue[T any](a *archive, lowerBound, upperBound []byte, read func(
 	return value, isFound, err
 }
 
-func (a *archive) findPosition(key protocol.OperationKey) (uint64, bool, error) {
-	return readFirstValue(a, getOperationKey(key), nil, readPosition)
+func (a *archive) hasUnknownOutcome(key protocol.OperationKey) (bool, error) {
+	position, _, err := readFirstValue(a, getOperationKey(key), nil, readPosition)
+	return position == unknownPosition, err
 }
 
 // findFirstPosition returns the position of the first archived entry in or after slot.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
@@ -97,16 +98,11 @@ func readCoverage(reader *codec.Reader) *Coverage {
 
 // loadPrunedCoverage adopts the coverage file, which Prune writes, if it is ahead of the savepoint's coverage.
 func (s *Store) loadPrunedCoverage() error {
-	file, err := s.config.FS.Open(s.getPath(coverageFileName))
+	coverage, err := durablefile.DecodeFile(s.config.FS, s.getPath(coverageFileName), readCoverage)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
-	}
-	defer file.Close()
-	coverage, err := decodeFrame(file, readCoverage)
-	if err != nil {
-		return fmt.Errorf("read %s: %w", s.getPath(coverageFileName), err)
 	}
 	if coverage.BaseHeight > s.GetCoverage().BaseHeight {
 		s.coverage.Store(coverage)

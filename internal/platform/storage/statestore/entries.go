@@ -13,16 +13,13 @@ import (
 // means that the key has, or may have, an entry that is not held.
 func (s *Store) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
 	consumption, isFound, err := s.ids.FindInHistory(key)
-	position := consumption.Position
 	if err == nil && !isFound && s.GetCoverage().FirstIndexedPosition > 0 {
-		position, isFound, err = s.archive.findPosition(key)
+		return s.findUnindexedEntry(key)
 	}
 	if err != nil || !isFound {
 		return ledger.Entry{}, false, err
 	}
-	if position == unknownPosition {
-		return ledger.Entry{}, false, s.GetCoverage().newError()
-	}
+	position := consumption.Position
 	readEntry := s.readEntry
 	if key.Member == s.config.Self {
 		readEntry = s.readOwnEntry
@@ -32,6 +29,21 @@ func (s *Store) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error)
 		err = fmt.Errorf("%w: %s maps ID %s of member %d to position %d, which does not hold it", ErrCorrupt, s.getPath(idIndexDirectory), key.ID, key.Member, position)
 	}
 	return entry, err == nil, err
+}
+
+// findUnindexedEntry is FindEntry for the positions that precede the ID index.
+func (s *Store) findUnindexedEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
+	// The check precedes the search, because the backfill adds entries before it shortens a gap.
+	isCovered := s.CheckIDCoverage(key.Member) == nil
+	entry, isFound, err := s.history.FindEntry(key, s.GetHead().Checkpoint.LedgerSize)
+	if err != nil || isFound || isCovered {
+		return entry, isFound, err
+	}
+	isUnknown, err := s.archive.hasUnknownOutcome(key)
+	if isUnknown {
+		err = s.GetCoverage().newError()
+	}
+	return ledger.Entry{}, false, err
 }
 
 // readOwnEntry prefers the member history, which spares a retry the decoding of a whole block.

@@ -34,9 +34,13 @@ const (
 	heightFileName         = "heights.v1"
 	merkleFileName         = "merkle.v1"
 	idIndexDirectory       = "ids"
-	memberHistoryDirectory = "history"
+	memberHistoryDirectory = "history.v2"
 	coverageFileName       = "coverage"
 	archiveDirectory       = "archive"
+	// format1HistoryDirectory exists only until the migration to disk format 2.
+	format1HistoryDirectory = "history"
+	// HistoryIndexDirectory is rebuilt if it is absent, on a pruned node too.
+	HistoryIndexDirectory = memberHistoryDirectory + "/" + memberhistory.IndexDirectory
 )
 
 // FindRebuildTrigger returns the entry of the store's directory whose removal makes Open rebuild the
@@ -45,7 +49,7 @@ func FindRebuildTrigger(damagedName string) string {
 	switch damagedName {
 	case savepointFileName, heightFileName, merkleFileName:
 		return savepointFileName
-	case idIndexDirectory, memberHistoryDirectory:
+	case idIndexDirectory, memberHistoryDirectory, format1HistoryDirectory:
 		return damagedName
 	}
 	return ""
@@ -53,9 +57,10 @@ func FindRebuildTrigger(damagedName string) string {
 
 // limits are the sizes that tests reduce, to reach every code path with little data.
 type limits struct {
-	segmentSizeBytes          int
-	memtableEntryCount        int
-	minSavepointIntervalBytes int
+	segmentSizeBytes            int
+	memtableEntryCount          int
+	minSavepointIntervalBytes   int
+	historyMemtableElementCount int // Zero selects the default.
 }
 
 var defaultLimits = limits{
@@ -80,6 +85,9 @@ func openWithLimits(config Config, limits limits) (*Store, error) {
 	err := store.openFiles()
 	if err == nil {
 		err = store.recoverState()
+	}
+	if err == nil {
+		err = store.history.StartIndexing()
 	}
 	if err == nil {
 		err = store.metrics.registerCollectors(config.Registerer)
@@ -112,7 +120,9 @@ func (s *Store) openFiles() (err error) {
 	if s.merkleNodes, err = arrayfile.Open(fs, s.getPath(merkleFileName), len(protocol.Hash{})); err != nil {
 		return err
 	}
-	s.history, err = memberhistory.Open(fs, s.getPath(memberHistoryDirectory), s.config.Self, s.config.Logger)
+	s.history, err = memberhistory.Open(memberhistory.Config{
+		FS: fs, Directory: s.getPath(memberHistoryDirectory), Member: s.config.Self, References: s.config.References, MemtableElementCount: s.limits.historyMemtableElementCount,
+	})
 	return err
 }
 

@@ -142,11 +142,8 @@ func (w *archiveWriter) addEntries(entries []ledger.Entry) {
 	for _, entry := range entries {
 		operation := entry.Operation
 		node := subtree{ledger.MerkleNode{Index: entry.Position, Hash: protocol.HashEntry(entry.Position, operation.Hash, entry.Outcome)}, memberhistory.IsParty(w.self, operation)}
-		if node.hasOwnEntry {
-			position := codec.AppendUint(nil, entry.Position)
-			if w.setValue(getOperationKey(operation.GetKey()), position); !hasOwnEntry {
-				w.setValue(getNumberKey(slotKeyPrefix, uint64(entry.Slot)), position)
-			}
+		if node.hasOwnEntry && !hasOwnEntry {
+			w.setValue(getNumberKey(slotKeyPrefix, uint64(entry.Slot)), codec.AppendUint(nil, entry.Position))
 			hasOwnEntry = true
 		}
 		for ; node.Index%2 == 1; w.frontier = w.frontier[:len(w.frontier)-1] {

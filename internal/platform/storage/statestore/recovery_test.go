@@ -134,7 +134,6 @@ func TestCorruptionIsNeverServed(t *testing.T) {
 	fs := buildFiles(t, chain)
 	for _, path := range listFiles(t, fs, testDirectory) {
 		detectedCount := 0
-		isPebbleFile := strings.Contains(path, memberHistoryDirectory)
 		for attempt := range 12 {
 			damaged := cloneFiles(fs)
 			rewriteFile(t, damaged, path, func(data []byte) []byte {
@@ -149,7 +148,7 @@ func TestCorruptionIsNeverServed(t *testing.T) {
 			if err == nil {
 				continue
 			}
-			if detectedCount++; !isPebbleFile && (!errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), path)) {
+			if detectedCount++; !errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), path) {
 				t.Fatalf("expected ErrCorrupt for %s, actual %v", path, err)
 			}
 		}

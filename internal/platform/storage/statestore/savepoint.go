@@ -123,7 +123,7 @@ func (s *Store) readSavepoint() (head *headState, imageHeight uint64, err error)
 		s.accounts, err = accounttable.ReadImage(input)
 	}
 	if err == nil {
-		imageHeight, err = decodeFrame(input, func(reader *codec.Reader) uint64 { return reader.ReadUint("image height") })
+		imageHeight, err = durablefile.DecodeFrame(input, func(reader *codec.Reader) uint64 { return reader.ReadUint("image height") })
 	}
 	if err != nil {
 		return nil, 0, durablefile.NewPathError("read", s.getPath(savepointFileName), err)
@@ -131,16 +131,8 @@ func (s *Store) readSavepoint() (head *headState, imageHeight uint64, err error)
 	return head, imageHeight, nil
 }
 
-func decodeFrame[T any](input io.Reader, read func(*codec.Reader) T) (value T, err error) {
-	frame, err := durablefile.ReadFrame(input, nil)
-	if err != nil {
-		return value, err
-	}
-	return codec.Decode(frame, read)
-}
-
 func (s *Store) readSavepointHead(input io.Reader) (*headState, error) {
-	stored, err := decodeFrame(input, readSavepointHead)
+	stored, err := durablefile.DecodeFrame(input, readSavepointHead)
 	if err != nil {
 		return nil, err
 	}

@@ -56,6 +56,8 @@ type Config struct {
 	OpenBalances func() (io.ReadCloser, error)
 	// Blocks must be usable during Open, which reads the blocks of the latest commits.
 	Blocks BlockReader
+	// References defines the keys of FindByReference. Its Extract runs once the Network has the entry's epoch.
+	References memberhistory.References
 	// CapturesSnapshots requires a consumer of GetCaptures.
 	CapturesSnapshots bool
 	Registerer        prometheus.Registerer

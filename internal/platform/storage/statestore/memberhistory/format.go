@@ -1,7 +1,6 @@
 package memberhistory
 
 import (
-	"encoding/binary"
 	"math"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -9,18 +8,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-// The keys and values. Positions in keys are big-endian, so that key order is ledger order.
-//
-//	'a', account, 0, position, posting index -> balance after the posting
-//	'e', position                            -> slot, outcome, operation
-//	'p'                                      -> format version, member, ledger size covered
+// The first byte of a record is its type, which also versions its format.
 const (
-	formatVersion     = 1
-	postingKeyPrefix  = 'a'
-	entryKeyPrefix    = 'e'
-	progressKeyPrefix = 'p'
-	// postingSuffixSizeBytes is the size of a posting key's position and posting index.
-	postingSuffixSizeBytes = 9
+	// forwardRecordType continues the history at its ledger size.
+	forwardRecordType = 1
+	// backfillRecordType lies in a gap. The records of one gap are appended from its end to its start.
+	backfillRecordType = 2
 )
 
 // Line is one posting of a statement.
@@ -31,49 +24,82 @@ type Line struct {
 }
 
 // GetBalanceBefore returns the balance of the account before the posting.
-func (l *Line) GetBalanceBefore() uint64 { return undoPosting(l.Balance, &l.Posting) }
-
-func undoPosting(balance uint64, posting *ledger.Posting) uint64 {
-	if posting.IsDebit {
-		return balance + posting.Amount
+func (l *Line) GetBalanceBefore() uint64 {
+	if l.Posting.IsDebit {
+		return l.Balance + l.Posting.Amount
 	}
-	return balance - posting.Amount
+	return l.Balance - l.Posting.Amount
 }
 
-func appendEntryKey(buffer []byte, position uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(buffer, entryKeyPrefix), position)
+// item is an entry with the member's postings. They are stored, so reading needs no rule of execution.
+type item struct {
+	ledger.Entry
+	lines []Line
 }
 
-func appendPostingKey(buffer, account []byte, position uint64, postingIndex int) []byte {
-	buffer = append(append(append(buffer, postingKeyPrefix), account...), 0)
-	return append(binary.BigEndian.AppendUint64(buffer, position), byte(postingIndex))
+// Range is consecutive positions of the ledger.
+type Range struct {
+	FirstPosition, EndPosition uint64 // EndPosition is exclusive.
+	// FirstSlot is that of the entry at FirstPosition. Only a range in a gap needs it.
+	FirstSlot protocol.Slot
 }
 
-func appendEntryValue(buffer []byte, entry *ledger.Entry) []byte {
-	return entry.Operation.AppendTo(codec.AppendUint(codec.AppendUint(buffer, entry.Slot), entry.Outcome))
+// recordHeader states that its record has all of the member's entries in Range. Ranges never overlap.
+type recordHeader struct {
+	recordType uint8
+	member     protocol.MemberIndex
+	ledgerSize uint64 // Of the history with this record.
+	Range
 }
 
-func decodeEntry(position uint64, value []byte) (ledger.Entry, error) {
-	return codec.Decode(value, func(reader *codec.Reader) ledger.Entry {
-		entry := ledger.Entry{Position: position, Slot: protocol.ReadSlot(reader), Outcome: protocol.Outcome(reader.ReadBounded("outcome", math.MaxUint8))}
-		operation := protocol.ReadOperation(reader)
-		entry.Operation = &operation
-		return entry
+// record is a header, followed by items in ledger order.
+type record struct {
+	recordHeader
+	items []item
+}
+
+func (h recordHeader) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(append(buffer, h.recordType), h.member), h.ledgerSize)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.FirstPosition), h.EndPosition), h.FirstSlot)
+}
+
+func (r *record) appendTo(buffer []byte) []byte {
+	return codec.AppendList(r.recordHeader.appendTo(buffer), r.items, item.appendTo)
+}
+
+func (i item) appendTo(buffer []byte) []byte {
+	buffer = ledger.AppendEntry(codec.AppendUint(buffer, i.Position), i.Entry)
+	return codec.AppendList(buffer, i.lines, func(line Line, buffer []byte) []byte {
+		buffer = append(codec.AppendBytes(buffer, line.Posting.Account), line.Posting.Currency[:]...)
+		return codec.AppendUint(codec.AppendBool(codec.AppendUint(buffer, line.Posting.Amount), line.Posting.IsDebit), line.Balance)
 	})
 }
 
-func encodeProgress(member protocol.MemberIndex, ledgerSize uint64) []byte {
-	return codec.AppendUint(codec.AppendUint([]byte{formatVersion}, member), ledgerSize)
+// estimateSizeBytes approximates the length of the item's encoding.
+func (i item) estimateSizeBytes() int {
+	const fixedSizeBytes = 96
+	return fixedSizeBytes + len(i.Operation.Memo) + len(i.Operation.Payload)
 }
 
-func decodeProgress(member protocol.MemberIndex, value []byte) (ledgerSize uint64, err error) {
-	return codec.Decode(value, func(reader *codec.Reader) uint64 {
-		if version := reader.ReadUint("format version"); version != formatVersion {
-			reader.Fail("format version is %d, expected %d", version, formatVersion)
-		}
-		if owner := protocol.ReadMemberIndex(reader); owner != member {
-			reader.Fail("the history belongs to member %d, but this node is member %d", owner, member)
-		}
-		return reader.ReadUint("ledger size")
-	})
+// readEntry decodes the result of ledger.AppendEntry.
+func readEntry(reader *codec.Reader, position uint64) ledger.Entry {
+	entry := ledger.Entry{Position: position, Slot: protocol.ReadSlot(reader), Outcome: protocol.Outcome(reader.ReadBounded("outcome", math.MaxUint8))}
+	entry.Operation = new(protocol.ReadOperation(reader))
+	return entry
+}
+
+func readRecord(reader *codec.Reader) *record {
+	header := recordHeader{
+		recordType: uint8(reader.ReadBounded("record type", backfillRecordType)), member: protocol.ReadMemberIndex(reader), ledgerSize: reader.ReadUint("ledger size"),
+		Range: Range{reader.ReadUint("first position"), reader.ReadUint("end position"), protocol.ReadSlot(reader)},
+	}
+	return &record{header, codec.ReadList(reader, "entry count", math.MaxInt, func(reader *codec.Reader) item {
+		entry := readEntry(reader, reader.ReadUint("position"))
+		return item{entry, codec.ReadList(reader, "posting count", math.MaxInt, func(reader *codec.Reader) Line {
+			posting := ledger.Posting{Member: header.member, Account: reader.ReadBytes("account name", protocol.MaxAccountNameBytes)}
+			reader.ReadInto(posting.Currency[:])
+			posting.Amount, posting.IsDebit = reader.ReadUint("amount"), reader.ReadBool("debit flag")
+			return Line{entry, posting, reader.ReadUint("balance")}
+		})}
+	})}
 }

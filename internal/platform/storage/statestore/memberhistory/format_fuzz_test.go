@@ -6,18 +6,18 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 func FuzzValuesRoundTrip(f *testing.F) {
-	f.Add(appendEntryValue(nil, &ledger.Entry{Slot: 9, Outcome: protocol.OutcomeApplied, Operation: new(protocoltest.NewTransfer(1, 0, 1, 5, 1000))}))
-	f.Add(encodeProgress(0, 300))
-	f.Fuzz(func(t *testing.T, value []byte) {
-		if entry, err := decodeEntry(0, value); err == nil && !bytes.Equal(value, appendEntryValue(nil, &entry)) {
-			t.Fatalf("entry: expected %x, actual %x", value, appendEntryValue(nil, &entry))
-		}
-		if ledgerSize, err := decodeProgress(0, value); err == nil && !bytes.Equal(value, encodeProgress(0, ledgerSize)) {
-			t.Fatalf("progress: expected %x, actual %x", value, encodeProgress(0, ledgerSize))
+	entry := ledger.Entry{Position: 3, Slot: 9, Outcome: protocol.OutcomeApplied, Operation: new(protocoltest.NewTransfer(1, 0, 1, 5, 1000))}
+	header := recordHeader{forwardRecordType, 0, 300, Range{2, 300, 8}}
+	f.Add((&record{header, []item{{entry, []Line{{entry, listPostings(entry)[0], 7}}}}}).appendTo(nil))
+	f.Add((&record{recordHeader: header}).appendTo(nil))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if stored, err := codec.Decode(payload, readRecord); err == nil && !bytes.Equal(payload, stored.appendTo(nil)) {
+			t.Fatalf("record: expected %x, actual %x", payload, stored.appendTo(nil))
 		}
 	})
 }

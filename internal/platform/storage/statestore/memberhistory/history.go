@@ -1,234 +1,292 @@
-// Package memberhistory stores the ledger entries in which one member is a party, whole, with a
-// running balance per account. Writes are queued, and a read waits for those that it needs.
+// Package memberhistory stores the ledger entries in which one member is a party, whole, with their
+// postings and running balances.
+//
+// An append-only log holds the entries in small records. One derived index maps every key (ID,
+// account, status, counterparty, reference) to the records that have it. journal/member-history.md
+// has the reasons.
 package memberhistory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
-	"log/slog"
-	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory/keyindex"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 const (
-	// maxQueuedBytes bounds the batches that wait for Pebble. Beyond it, Add waits.
-	maxQueuedBytes = 32 << 20
-	// syncIntervalEntryCount bounds the ledger entries whose blocks must be read again after a crash.
-	syncIntervalEntryCount = 1 << 15
-	memtableSizeBytes      = 8 << 20
+	logDirectory = "log"
+	// IndexDirectory is the history's subdirectory that is rebuilt from the log if it is absent.
+	IndexDirectory = "index"
+
+	// targetRecordSizeBytes bounds what a look-up decodes. The entries of a record share index elements.
+	targetRecordSizeBytes = 8 << 10
+	// maxUnloggedEntryCount bounds the other members' entries whose blocks are read again after a crash.
+	maxUnloggedEntryCount       = 1 << 15
+	defaultMemtableElementCount = 1 << 16
 )
 
-// update is the history of the entries up to ledgerSize that no earlier update has.
-type update struct {
-	batch      *pebbledb.Batch
-	ledgerSize uint64
+// Config configures a History.
+type Config struct {
+	FS         vfs.FS
+	Directory  string
+	Member     protocol.MemberIndex
+	References References
+	// MemtableElementCount is that of keyindex.Config. Zero selects the default.
+	MemtableElementCount int
 }
 
-// History is the history of one member. One goroutine calls Add; any may call the other methods.
+// History is the history of one member. It is safe for concurrent use.
 type History struct {
-	directory string
-	member    protocol.MemberIndex
-	database  *pebbledb.DB
-	users     sync.WaitGroup // The writer goroutine and the readers of database.
+	config     Config
+	log        *recordlog.Log
+	index      *keyindex.Index
+	ledgerSize atomic.Uint64
 
-	mutex       sync.Mutex
-	changed     *sync.Cond
-	queue       []update
-	queuedBytes int
-	// The ledger sizes that Add has accepted, that Sync has asked for, that are readable and that are durable.
-	addedSize, syncRequestSize, writtenSize, syncedSize uint64
-	stallCount                                          uint64
-	err                                                 error // The first failed write, or os.ErrClosed.
+	writeMutex sync.Mutex
+	loggedSize uint64 // The member has no entry from here up to ledgerSize.
+	isIndexing bool
+	buffer     []byte
+	keys       []uint64
 }
 
-// Open opens the history of member in directory, and creates it if absent.
-func Open(fs vfs.FS, directory string, member protocol.MemberIndex, logger *slog.Logger) (*History, error) {
-	history := &History{directory: directory, member: member}
-	history.changed = sync.NewCond(&history.mutex)
-	var err error
-	if history.database, err = pebbledb.Open(fs, directory, logger, pebbledb.Options{MemtableSizeBytes: memtableSizeBytes}); err != nil {
+// Open opens the history, and creates it if absent. Reads need StartIndexing first.
+func Open(config Config) (*History, error) {
+	fs := config.FS
+	log, err := recordlog.Open(fs, fs.PathJoin(config.Directory, logDirectory), recordlog.Options{})
+	if err != nil {
 		return nil, err
 	}
-	if history.addedSize, err = history.readProgress(); err != nil {
-		return nil, history.describeError(errors.Join(err, history.database.Close()))
+	index, err := keyindex.Open(keyindex.Config{
+		FS: fs, Directory: fs.PathJoin(config.Directory, IndexDirectory), Scheme: fmt.Sprintf("%d/%s", keySchemeVersion, config.References.Version),
+		MemtableElementCount: cmp.Or(config.MemtableElementCount, defaultMemtableElementCount), SyncLog: log.Sync,
+	})
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
 	}
-	history.writtenSize, history.syncedSize = history.addedSize, history.addedSize
-	history.users.Go(history.runWriter)
+	history := &History{config: config, log: log, index: index}
+	if history.loggedSize, err = history.readLoggedSize(); err != nil {
+		return nil, errors.Join(err, index.Close(), log.Close())
+	}
+	history.ledgerSize.Store(history.loggedSize)
 	return history, nil
 }
 
-func (h *History) describeError(err error) error {
-	if err == nil {
+func (h *History) readLoggedSize() (uint64, error) {
+	lastLocation := h.index.GetLastLocation()
+	err := h.log.Scan(lastLocation, func(location recordlog.Location, _ []byte) error {
+		lastLocation = location
 		return nil
-	}
-	return fmt.Errorf("member history %s: %w", h.directory, err)
-}
-
-func (h *History) readProgress() (ledgerSize uint64, err error) {
-	value, closer, err := h.database.Get([]byte{progressKeyPrefix})
-	if errors.Is(err, pebble.ErrNotFound) {
-		return 0, nil
-	} else if err != nil {
+	})
+	if err != nil || lastLocation == (recordlog.Location{}) {
 		return 0, err
 	}
-	defer closer.Close()
-	return decodeProgress(h.member, value)
-}
-
-// GetLedgerSize returns the number of ledger entries that the history covers.
-func (h *History) GetLedgerSize() uint64 {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.addedSize
-}
-
-// GetStallCount returns the number of calls of Add that found the queue full.
-func (h *History) GetStallCount() uint64 {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.stallCount
-}
-
-// Add queues the member's part of the next chain block: its entries, the accounts that they post to
-// and the ledger size after them. It retains none of the arguments.
-func (h *History) Add(entries iter.Seq[ledger.Entry], accounts []ledger.AccountChange, ledgerSize uint64) error {
-	var ownEntries []ledger.Entry
-	for entry := range entries {
-		if IsParty(h.member, entry.Operation) {
-			ownEntries = append(ownEntries, entry)
-		}
-	}
-	batch, err := h.buildBatch(ownEntries, accounts)
+	last, err := h.readRecordAt(lastLocation)
 	if err != nil {
-		return h.describeError(err)
+		return 0, err
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.queuedBytes > maxQueuedBytes {
-		h.stallCount++
-	}
-	if err := h.waitUntilLocked(func() bool { return h.queuedBytes <= maxQueuedBytes }); err != nil {
-		return err
-	}
-	h.queue, h.addedSize = append(h.queue, update{batch, ledgerSize}), ledgerSize
-	h.queuedBytes += batch.Len()
-	h.changed.Broadcast()
-	return nil
+	return last.ledgerSize, nil
 }
 
-// buildBatch derives the running balances backward from those after the last entry.
-func (h *History) buildBatch(entries []ledger.Entry, accounts []ledger.AccountChange) (*pebbledb.Batch, error) {
-	batch := h.database.NewBatch()
-	if len(entries) == 0 {
-		return batch, nil
+func (h *History) readRecordAt(location recordlog.Location) (*record, error) {
+	payload, err := h.log.Read(location)
+	if err != nil {
+		return nil, err
 	}
-	balances := make(map[string]*uint64, len(entries))
+	return h.decodeRecord(payload)
+}
+
+func (h *History) decodeRecord(payload []byte) (*record, error) {
+	stored, err := codec.Decode(payload, readRecord)
+	if err != nil {
+		return nil, durablefile.NewPathError("read", h.config.Directory, fmt.Errorf("%w: %w", durablefile.ErrCorrupt, err))
+	}
+	if stored.member != h.config.Member {
+		return nil, fmt.Errorf("the history in %s belongs to member %d, but this node is member %d", h.config.Directory, stored.member, h.config.Member)
+	}
+	return stored, nil
+}
+
+// StartIndexing indexes the records that the index lacks, and from then on each new one. It is apart from
+// Open because References.Extract may need the epochs that the owner's recovery adds.
+func (h *History) StartIndexing() error {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	h.isIndexing = true
+	return h.log.Scan(h.index.GetLastLocation(), func(location recordlog.Location, payload []byte) error {
+		stored, err := h.decodeRecord(payload)
+		if err != nil {
+			return err
+		}
+		return h.indexRecordLocked(stored, location)
+	})
+}
+
+func (h *History) indexRecordLocked(stored *record, location recordlog.Location) error {
+	h.keys = h.appendKeys(h.keys[:0], stored)
+	return h.index.Add(h.keys, stored.EndPosition-1, location)
+}
+
+// GetLedgerSize returns the number of ledger entries that the history covers, including its gaps.
+func (h *History) GetLedgerSize() uint64 { return h.ledgerSize.Load() }
+
+// GetStallCount returns the number of writes that waited for a flush of the index.
+func (h *History) GetStallCount() uint64 { return h.index.GetStallCount() }
+
+// Add appends the member's part of the next chain block: its entries, the accounts that they post to
+// and the ledger size after them. It skips the positions that the history covers.
+func (h *History) Add(entries iter.Seq[ledger.Entry], accounts []ledger.AccountChange, ledgerSize uint64) error {
+	balances := map[string]*uint64{}
 	for index := range accounts {
-		if change := &accounts[index]; change.Member == h.member {
+		if change := &accounts[index]; change.Member == h.config.Member {
 			balances[string(change.Name)] = new(change.Balance)
 		}
 	}
-	var key, value []byte
-	for _, entry := range entries {
-		key, value = appendEntryKey(key[:0], entry.Position), appendEntryValue(value[:0], &entry)
-		if err := batch.Set(key, value, nil); err != nil {
-			return nil, err
+	items, err := h.buildItems(entries, balances, func(account []byte) (uint64, error) {
+		return 0, fmt.Errorf("an entry before position %d posts to account %q, which is not among the given accounts", ledgerSize, account)
+	})
+	if err != nil {
+		return err
+	}
+	return h.addItems(items, ledgerSize)
+}
+
+func (h *History) addItems(items []item, ledgerSize uint64) (err error) {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	items = slices.DeleteFunc(items, func(candidate item) bool { return candidate.Position < h.loggedSize })
+	if len(items) > 0 || ledgerSize >= h.loggedSize+maxUnloggedEntryCount {
+		err = h.extendLogLocked(items, ledgerSize)
+	}
+	if err == nil {
+		h.ledgerSize.Store(max(ledgerSize, h.GetLedgerSize()))
+	}
+	return err
+}
+
+func (h *History) extendLogLocked(items []item, ledgerSize uint64) error {
+	for _, next := range splitRecords(items, Range{FirstPosition: h.loggedSize, EndPosition: ledgerSize}) {
+		if err := h.appendRecordLocked(next, forwardRecordType); err != nil {
+			return err
 		}
 	}
-	for _, entry := range slices.Backward(entries) {
-		if entry.Outcome != protocol.OutcomeApplied {
-			continue
+	return nil
+}
+
+func (h *History) appendRecordLocked(next *record, recordType uint8) error {
+	next.recordType, next.member, next.ledgerSize = recordType, h.config.Member, max(h.loggedSize, next.EndPosition)
+	h.buffer = next.appendTo(h.buffer[:0])
+	location, err := h.log.Append(h.buffer)
+	if err != nil {
+		return err
+	}
+	h.loggedSize = next.ledgerSize
+	if !h.isIndexing {
+		return nil
+	}
+	return h.indexRecordLocked(next, location)
+}
+
+// Backfill durably adds the member's part of entries, which are consecutive and end where a gap does.
+// readBalance returns the balance of an account after them. A crash leaves a suffix of them.
+func (h *History) Backfill(entries []ledger.Entry, readBalance func(account []byte) (uint64, error)) error {
+	items, err := h.buildItems(slices.Values(entries), map[string]*uint64{}, readBalance)
+	if err != nil {
+		return err
+	}
+	covered := Range{entries[0].Position, entries[0].Position + uint64(len(entries)), entries[0].Slot}
+	for _, next := range slices.Backward(splitRecords(items, covered)) {
+		h.writeMutex.Lock()
+		err := h.appendRecordLocked(next, backfillRecordType)
+		h.writeMutex.Unlock()
+		if err != nil {
+			return err
 		}
-		for postingIndex, posting := range slices.Backward(ledger.GetPostings(entry.Operation)) {
-			if posting.Member != h.member {
+	}
+	return h.log.Sync()
+}
+
+// listPostings returns the balance changes of entry, for all members.
+func listPostings(entry ledger.Entry) []ledger.Posting {
+	if entry.Outcome != protocol.OutcomeApplied {
+		return nil
+	}
+	return ledger.GetPostings(entry.Operation)
+}
+
+// buildItems selects the member's entries, and derives the running balances backward from those after the
+// last entry. readBalance supplies each that balances lacks.
+func (h *History) buildItems(entries iter.Seq[ledger.Entry], balances map[string]*uint64, readBalance func(account []byte) (uint64, error)) (items []item, _ error) {
+	for entry := range entries {
+		if IsParty(h.config.Member, entry.Operation) {
+			items = append(items, item{Entry: entry})
+		}
+	}
+	for index := range slices.Backward(items) {
+		current := &items[index]
+		for _, posting := range slices.Backward(listPostings(current.Entry)) {
+			if posting.Member != h.config.Member {
 				continue
 			}
 			balance := balances[string(posting.Account)]
 			if balance == nil {
-				return nil, fmt.Errorf("position %d posts to account %q, which is not among the given accounts", entry.Position, posting.Account)
+				value, err := readBalance(posting.Account)
+				if err != nil {
+					return nil, err
+				}
+				balance = &value
+				balances[string(posting.Account)] = balance
 			}
-			key, value = appendPostingKey(key[:0], posting.Account, entry.Position, postingIndex), codec.AppendUint(value[:0], *balance)
-			if err := batch.Set(key, value, nil); err != nil {
-				return nil, err
-			}
-			*balance = undoPosting(*balance, &posting)
+			line := Line{current.Entry, posting, *balance}
+			current.lines, *balance = append(current.lines, line), line.GetBalanceBefore()
 		}
+		slices.Reverse(current.lines)
 	}
-	return batch, nil
+	return items, nil
 }
 
-func (h *History) waitUntilLocked(isReached func() bool) error {
-	for h.err == nil && !isReached() {
-		h.changed.Wait()
+// splitRecords returns at least one record. Together they cover exactly covered.
+func splitRecords(items []item, covered Range) []*record {
+	last := &record{recordHeader{Range: covered}, items}
+	records, sizeBytes, itemCount := []*record{last}, 0, 0
+	for _, current := range items {
+		if sizeBytes >= targetRecordSizeBytes {
+			next := &record{recordHeader{Range: Range{current.Position, covered.EndPosition, current.Slot}}, last.items[itemCount:]}
+			last.EndPosition, last.items = current.Position, last.items[:itemCount]
+			records, last = append(records, next), next
+			sizeBytes, itemCount = 0, 0
+		}
+		sizeBytes += current.estimateSizeBytes()
+		itemCount++
 	}
-	return h.err
-}
-
-func (h *History) runWriter() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for h.waitUntilLocked(func() bool { return len(h.queue) > 0 || h.syncedSize < h.syncRequestSize }) == nil {
-		next := update{ledgerSize: h.writtenSize}
-		if len(h.queue) > 0 {
-			next, h.queue[0], h.queue = h.queue[0], update{}, h.queue[1:]
-			h.queuedBytes -= next.batch.Len()
-		} else {
-			next.batch = h.database.NewBatch()
-		}
-		isRequested := h.syncedSize < h.syncRequestSize && h.syncRequestSize <= next.ledgerSize
-		needsSync := isRequested || next.ledgerSize-h.syncedSize >= syncIntervalEntryCount
-		h.mutex.Unlock()
-		err := h.writeUpdate(next, needsSync)
-		h.mutex.Lock()
-		if h.writtenSize = next.ledgerSize; needsSync {
-			h.syncedSize = next.ledgerSize
-		}
-		if err != nil {
-			h.err = h.describeError(err)
-		}
-		h.changed.Broadcast()
-	}
-}
-
-func (h *History) writeUpdate(next update, needsSync bool) error {
-	if !next.batch.Empty() || needsSync {
-		if err := next.batch.Set([]byte{progressKeyPrefix}, encodeProgress(h.member, next.ledgerSize), nil); err != nil {
-			return err
-		}
-		if err := next.batch.Commit(&pebble.WriteOptions{Sync: needsSync}); err != nil {
-			return err
-		}
-	}
-	return next.batch.Close()
+	return records
 }
 
 // Sync makes everything that was added durable.
-func (h *History) Sync() error {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	ledgerSize := h.addedSize
-	h.syncRequestSize = ledgerSize
-	h.changed.Broadcast()
-	return h.waitUntilLocked(func() bool { return h.syncedSize >= ledgerSize })
+func (h *History) Sync() (err error) {
+	h.writeMutex.Lock()
+	if ledgerSize := h.GetLedgerSize(); ledgerSize > h.loggedSize {
+		err = h.extendLogLocked(nil, ledgerSize)
+	}
+	h.writeMutex.Unlock()
+	return cmp.Or(err, h.log.Sync())
 }
 
-// Close syncs and closes the history, after the reads in progress.
+// Close syncs and closes the history.
 func (h *History) Close() error {
 	err := h.Sync()
-	h.mutex.Lock()
-	h.err = h.describeError(os.ErrClosed)
-	h.changed.Broadcast()
-	h.mutex.Unlock()
-	h.users.Wait()
-	return errors.Join(err, h.describeError(h.database.Close()))
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	return errors.Join(err, h.index.Close(), h.log.Close())
 }

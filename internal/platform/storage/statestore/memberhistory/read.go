@@ -2,120 +2,216 @@ package memberhistory
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
-	"fmt"
+	"iter"
 	"math"
-
-	"github.com/cockroachdb/pebble/v2"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory/keyindex"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// readRange calls read with an iterator over [lowerBound, upperBound), once everything that was
-// added before the call is readable.
-func (h *History) readRange(lowerBound, upperBound []byte, read func(*pebbledb.Iterator) error) error {
-	h.mutex.Lock()
-	ledgerSize := h.addedSize
-	if err := h.waitUntilLocked(func() bool { return h.writtenSize >= ledgerSize }); err != nil {
-		h.mutex.Unlock()
-		return err
-	}
-	h.users.Add(1)
-	h.mutex.Unlock()
-	defer h.users.Done()
-	iterator, err := h.database.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound})
-	if err == nil {
-		readErr := read(iterator)
-		err = cmp.Or(iterator.Close(), readErr) // Only the error of Close names a damaged file.
-	}
-	return h.describeError(err)
+// A scan asks the index for a number of records that doubles from minScanRecordCount to maxScanRecordCount.
+const (
+	minScanRecordCount = 16
+	maxScanRecordCount = 1024
+)
+
+// Page selects the first Limit entries with a position in [From, End), or the last if IsDescending.
+type Page struct {
+	From, End    uint64
+	IsDescending bool
+	Limit        int
 }
 
-func readEntry(iterator *pebbledb.Iterator) (ledger.Entry, error) {
-	value, err := iterator.ValueAndErr()
-	if err != nil {
-		return ledger.Entry{}, err
+// Status selects entries by their outcome. The zero value selects all.
+type Status uint8
+
+// The statuses of an entry.
+const (
+	StatusApplied Status = iota + 1
+	StatusRejected
+)
+
+// Direction selects entries by who signed them. The zero value selects all.
+type Direction uint8
+
+// The directions of an entry. A transfer between the member's own accounts is outgoing.
+const (
+	DirectionOutgoing Direction = iota + 1
+	DirectionIncoming
+)
+
+// Filter selects the entries that match all of its fields.
+type Filter struct {
+	Kinds        []protocol.OperationKind // Empty selects transfers.
+	Status       Status
+	Direction    Direction
+	Counterparty *protocol.MemberIndex // Nil selects all.
+}
+
+func (f Filter) listCategories() (categories []category) {
+	if len(f.Kinds) == 0 {
+		f.Kinds = []protocol.OperationKind{protocol.KindTransfer}
 	}
-	return decodeEntry(binary.BigEndian.Uint64(iterator.Key()[1:]), bytes.Clone(value))
+	for _, kind := range f.Kinds {
+		for _, status := range selectValues(f.Status, StatusApplied, StatusRejected) {
+			for _, direction := range selectValues(f.Direction, DirectionOutgoing, DirectionIncoming) {
+				categories = append(categories, category{kind, status, direction})
+			}
+		}
+	}
+	return categories
+}
+
+// selectValues returns selected, or all if it is zero.
+func selectValues[T ~uint8](selected T, all ...T) []T {
+	if selected == 0 {
+		return all
+	}
+	return []T{selected}
+}
+
+// iterateRecords yields the records that may have one of keys within page, or ends with an error.
+func (h *History) iterateRecords(keys []uint64, page Page) iter.Seq2[*record, error] {
+	return func(yield func(*record, error) bool) {
+		query, err := h.buildQuery(keys, page)
+		for hasMore := page.From < page.End; hasMore && err == nil; query.Limit = min(2*query.Limit, maxScanRecordCount) {
+			var elements []keyindex.Element
+			elements, err = h.index.Find(query)
+			hasMore = len(elements) == query.Limit
+			for _, element := range elements {
+				stored, err := h.readRecordAt(element.Location)
+				if !yield(stored, err) || err != nil {
+					return
+				}
+				switch {
+				case page.IsDescending && stored.FirstPosition > page.From:
+					query.HighPosition = stored.FirstPosition - 1
+				case !page.IsDescending && stored.EndPosition < page.End:
+					query.LowPosition = stored.EndPosition
+				default:
+					return
+				}
+			}
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (h *History) buildQuery(keys []uint64, page Page) (keyindex.Query, error) {
+	query := keyindex.Query{Keys: keys, LowPosition: page.From, HighPosition: math.MaxUint64, IsDescending: page.IsDescending, Limit: minScanRecordCount}
+	if !page.IsDescending || page.End >= h.GetLedgerSize() {
+		return query, nil
+	}
+	// The index orders records by their last position, so the first record to read may end after the page.
+	following, err := h.index.Find(keyindex.Query{Keys: keys, LowPosition: page.End, HighPosition: math.MaxUint64, Limit: 1})
+	if len(following) > 0 {
+		query.HighPosition = following[0].Position
+	}
+	return query, err
+}
+
+// readItems returns a page of the items for which isMatch holds. Each of those must have one of keys.
+func (h *History) readItems(page Page, isMatch func(item) bool, keys ...uint64) (items []item, _ error) {
+	if page.Limit <= 0 {
+		return nil, nil
+	}
+	for stored, err := range h.iterateRecords(keys, page) {
+		if err != nil {
+			return nil, err
+		}
+		if page.IsDescending {
+			slices.Reverse(stored.items)
+		}
+		for _, candidate := range stored.items {
+			if page.From <= candidate.Position && candidate.Position < page.End && isMatch(candidate) {
+				items = append(items, candidate)
+			}
+			if len(items) == page.Limit {
+				return items, nil
+			}
+		}
+	}
+	return items, nil
+}
+
+func (h *History) readMatchingEntries(page Page, isMatch func(item) bool, keys ...uint64) (entries []ledger.Entry, _ error) {
+	items, err := h.readItems(page, isMatch, keys...)
+	for _, match := range items {
+		entries = append(entries, match.Entry)
+	}
+	return entries, err
 }
 
 // ReadEntries returns up to limit of the member's entries with a position in [from, end).
-func (h *History) ReadEntries(from, end uint64, limit int) (entries []ledger.Entry, err error) {
-	err = h.readRange(appendEntryKey(nil, min(from, end)), appendEntryKey(nil, end), func(iterator *pebbledb.Iterator) error {
-		for iterator.First(); iterator.Valid() && len(entries) < limit; iterator.Next() {
-			entry, err := readEntry(iterator)
-			if err != nil {
-				return err
-			}
-			entries = append(entries, entry)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+func (h *History) ReadEntries(from, end uint64, limit int) ([]ledger.Entry, error) {
+	return h.readMatchingEntries(Page{From: from, End: end, Limit: limit}, func(item) bool { return true }, h.hashPrefix(entryKeyPrefix))
+}
+
+// ListEntries returns a page of the entries that filter selects.
+func (h *History) ListEntries(filter Filter, page Page) ([]ledger.Entry, error) {
+	categories := filter.listCategories()
+	keys := make([]uint64, len(categories))
+	for index, selected := range categories {
+		keys[index] = h.hashCategory(selected, filter.Counterparty)
 	}
-	return entries, nil
+	return h.readMatchingEntries(page, func(candidate item) bool {
+		actual, counterparty := classifyEntry(h.config.Member, candidate.Entry)
+		return slices.Contains(categories, actual) && (filter.Counterparty == nil || *filter.Counterparty == counterparty)
+	}, keys...)
+}
+
+// FindByReference returns a page of the entries for which References.Extract gives reference.
+func (h *History) FindByReference(reference string, page Page) ([]ledger.Entry, error) {
+	return h.readMatchingEntries(page, func(candidate item) bool {
+		return slices.Contains(h.config.References.listKeys(candidate.Entry), reference)
+	}, hashName(h, referenceKeyPrefix, reference))
+}
+
+// FindEntry returns the latest entry with key before position end.
+func (h *History) FindEntry(key protocol.OperationKey, end uint64) (ledger.Entry, bool, error) {
+	items, err := h.readItems(Page{End: end, IsDescending: true, Limit: 1}, func(candidate item) bool { return candidate.Operation.GetKey() == key }, h.hashOperationKey(key))
+	if len(items) == 0 {
+		return ledger.Entry{}, false, err
+	}
+	return items[0].Entry, true, nil
 }
 
 // ReadLines returns the postings to account of up to limit entries with a position in [from, end),
 // and the posting that follows them at any position, or nil.
-func (h *History) ReadLines(account []byte, from, end uint64, limit int) (lines []Line, next *Line, err error) {
-	var postingIndexes []int
-	hasNext := false
-	err = h.readRange(appendPostingKey(nil, account, from, 0), appendPostingKey(nil, account, math.MaxUint64, 0), func(iterator *pebbledb.Iterator) error {
-		entryCount := 0
-		for iterator.First(); iterator.Valid() && !hasNext; iterator.Next() {
-			line, postingIndex, err := readPosting(iterator)
-			if err != nil {
-				return err
-			}
-			if len(lines) == 0 || lines[len(lines)-1].Entry.Position != line.Entry.Position {
-				entryCount++
-			}
-			hasNext = entryCount > limit || line.Entry.Position >= end
-			lines, postingIndexes = append(lines, line), append(postingIndexes, postingIndex)
+func (h *History) ReadLines(account []byte, from, end uint64, limit int) (lines []Line, next *Line, _ error) {
+	entryCount := 0
+	for stored, err := range h.iterateRecords([]uint64{hashName(h, accountKeyPrefix, account)}, Page{From: from, End: math.MaxUint64}) {
+		if err != nil {
+			return nil, nil, err
 		}
-		if err := iterator.Error(); err != nil {
-			return err
+		for _, candidate := range stored.items {
+			matches := slices.DeleteFunc(candidate.lines, func(line Line) bool { return !bytes.Equal(line.Posting.Account, account) })
+			if len(matches) == 0 || candidate.Position < from {
+				continue
+			}
+			if entryCount == limit || candidate.Position >= end {
+				return lines, &matches[0], nil
+			}
+			lines = append(lines, matches...)
+			entryCount++
 		}
-		iterator.SetBounds(appendEntryKey(nil, from), appendEntryKey(nil, math.MaxUint64))
-		return completeLines(iterator, lines, postingIndexes)
-	})
-	switch {
-	case err != nil:
-		return nil, nil, err
-	case hasNext:
-		return lines[: len(lines)-1 : len(lines)-1], &lines[len(lines)-1], nil
 	}
 	return lines, nil, nil
 }
 
-// readPosting returns a line that has only its position and balance.
-func readPosting(iterator *pebbledb.Iterator) (line Line, postingIndex int, err error) {
-	value, err := iterator.ValueAndErr()
+// FindLowestBackfill returns the lowest range within [first, end) that Backfill has added, or nil.
+func (h *History) FindLowestBackfill(first, end uint64) (*Range, error) {
+	elements, err := h.index.Find(keyindex.Query{Keys: []uint64{h.hashPrefix(backfillKeyPrefix)}, LowPosition: first, HighPosition: end - 1, Limit: 1})
+	if len(elements) == 0 {
+		return nil, err
+	}
+	stored, err := h.readRecordAt(elements[0].Location)
 	if err != nil {
-		return line, 0, err
+		return nil, err
 	}
-	suffix := iterator.Key()[len(iterator.Key())-postingSuffixSizeBytes:]
-	line.Entry.Position = binary.BigEndian.Uint64(suffix)
-	line.Balance, err = codec.Decode(value, func(reader *codec.Reader) uint64 { return reader.ReadUint("balance") })
-	return line, int(suffix[postingSuffixSizeBytes-1]), err
-}
-
-func completeLines(iterator *pebbledb.Iterator, lines []Line, postingIndexes []int) (err error) {
-	for index := range lines {
-		line := &lines[index]
-		if key := appendEntryKey(nil, line.Entry.Position); !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
-			return cmp.Or(iterator.Error(), fmt.Errorf("%w: the entry at position %d is missing", durablefile.ErrCorrupt, line.Entry.Position))
-		}
-		if line.Entry, err = readEntry(iterator); err != nil {
-			return err
-		}
-		line.Posting = ledger.GetPostings(line.Entry.Operation)[postingIndexes[index]]
-	}
-	return nil
+	return &stored.Range, nil
 }
