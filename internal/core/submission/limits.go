@@ -1,6 +1,8 @@
 package submission
 
 import (
+	"iter"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -67,4 +69,23 @@ func HasAuthority(configuration *protocol.Configuration, batch *protocol.Batch) 
 		}
 	}
 	return true
+}
+
+// CountSequenceCapacity returns how many of the first operations one call of Router.AddSequence can take.
+func CountSequenceCapacity(epoch *protocol.Epoch, operations iter.Seq[*protocol.Operation]) int {
+	return countBatchCapacity(operations, getDispatchLimits(epoch))
+}
+
+// countBatchCapacity returns how many of the first operations fit limits and one batch. The first always counts.
+func countBatchCapacity(operations iter.Seq[*protocol.Operation], limits usage) (count int) {
+	limits = limits.clampLimits(usage{protocol.MaxBatchSizeBytes, protocol.MaxBatchOperationCount, limits.SignatureCount})
+	batchUsage := usage{batchOverheadBytes, 0, 1}
+	for operation := range operations {
+		batchUsage = batchUsage.addLimits(measureOperation(operation))
+		if count > 0 && !batchUsage.isWithin(limits) {
+			break
+		}
+		count++
+	}
+	return count
 }

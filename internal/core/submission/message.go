@@ -17,10 +17,16 @@ const BatchMessageType = protocol.FirstSubmissionMessageType
 // maxMessageBatchCount bounds the signature checks that one message can demand.
 const maxMessageBatchCount = 1024
 
-// BatchMessage asks a producer to include Batches in its block for Slot.
+// BatchMessage asks a producer to include Batches in its block for Slot. It also forwards an expired
+// batch to the node of its member, which confirms the expiry.
 type BatchMessage struct {
 	Slot    protocol.Slot
 	Batches []*protocol.Batch
+}
+
+// IsRelevantTo reports whether the node of member has a use for the message.
+func (m *BatchMessage) IsRelevantTo(epoch *protocol.Epoch, member protocol.MemberIndex) bool {
+	return epoch.IsProducer(member) || (len(m.Batches) == 1 && m.Batches[0].Member == member)
 }
 
 // GetType implements protocol.Message.

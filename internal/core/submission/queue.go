@@ -49,7 +49,9 @@ type Queue struct {
 	network *protocol.Network
 	self    protocol.MemberIndex
 	senders []*senderQueue // In ascending order of member.
-	entries map[protocol.Hash]*queuedBatch
+	// entries has one copy of a batch for each of its senders, so that no sender decides when, or
+	// whether, the batch of another enters a block.
+	entries map[protocol.Hash][]*queuedBatch
 	usage   usage
 	// included holds the digests in recent blocks: the current generation, then the previous one.
 	included       [2]map[protocol.Hash]struct{}
@@ -59,7 +61,7 @@ type Queue struct {
 
 // NewQueue returns the empty queue of self.
 func NewQueue(network *protocol.Network, self protocol.MemberIndex) *Queue {
-	return &Queue{network: network, self: self, entries: map[protocol.Hash]*queuedBatch{}, included: [2]map[protocol.Hash]struct{}{{}, {}}}
+	return &Queue{network: network, self: self, entries: map[protocol.Hash][]*queuedBatch{}, included: [2]map[protocol.Hash]struct{}{{}, {}}}
 }
 
 // HandleMessage queues the batches of a BatchMessage.
@@ -76,9 +78,10 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 	}
 	limits := getBlockLimits(epoch).scaleLimits(maxQueueBlockCount, 1)
 	for _, batch := range message.Batches {
-		switch entry := q.entries[batch.Digest]; {
-		case entry != nil:
-			entry.lastSlot = max(entry.lastSlot, lastSlot)
+		copies := q.entries[batch.Digest]
+		switch index := slices.IndexFunc(copies, func(entry *queuedBatch) bool { return entry.sender.member == from }); {
+		case index >= 0:
+			copies[index].lastSlot = max(copies[index].lastSlot, lastSlot)
 			q.statistics.DuplicateCount++
 		case q.isIncluded(batch.Digest):
 			q.statistics.DuplicateCount++
@@ -103,11 +106,15 @@ func (q *Queue) addBatch(from protocol.MemberIndex, batch *protocol.Batch, lastS
 	sender := q.senders[index]
 	entry := &queuedBatch{batch: batch, usage: measureBatch(batch), sender: sender, lastSlot: lastSlot}
 	sender.entries, sender.usage = append(sender.entries, entry), sender.usage.addLimits(entry.usage)
-	q.entries[batch.Digest], q.usage = entry, q.usage.addLimits(entry.usage)
+	q.entries[batch.Digest], q.usage = append(q.entries[batch.Digest], entry), q.usage.addLimits(entry.usage)
 }
 
 func (q *Queue) removeEntry(entry *queuedBatch) {
-	delete(q.entries, entry.batch.Digest)
+	digest := entry.batch.Digest
+	q.entries[digest] = slices.DeleteFunc(q.entries[digest], func(candidate *queuedBatch) bool { return candidate == entry })
+	if len(q.entries[digest]) == 0 {
+		delete(q.entries, digest)
+	}
 	entry.batch, entry.sender.usage, q.usage = nil, entry.sender.usage.subtractLimits(entry.usage), q.usage.subtractLimits(entry.usage)
 }
 
@@ -127,10 +134,7 @@ func (q *Queue) HandleBlock(block *protocol.Block) {
 		return
 	}
 	for _, batch := range block.Batches {
-		if entry := q.entries[batch.Digest]; entry != nil {
-			q.removeEntry(entry)
-			q.statistics.DuplicateCount++
-		}
+		q.statistics.DuplicateCount += uint64(len(q.entries[batch.Digest]))
 		q.markIncluded(batch.Digest)
 	}
 	q.advanceGeneration(block.Slot)
@@ -155,10 +159,10 @@ func (q *Queue) TakeBatches(slot protocol.Slot, limits BlockLimits) []*protocol.
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.share, b.share) })
 	var batches []*protocol.Batch
 	for _, candidate := range candidates {
-		if entry := candidate.entry; entry.usage.isWithin(limits) {
+		if entry := candidate.entry; entry.batch != nil && entry.usage.isWithin(limits) {
 			batches, limits = append(batches, entry.batch), limits.subtractLimits(entry.usage)
+			q.statistics.DuplicateCount += uint64(len(q.entries[entry.batch.Digest]) - 1)
 			q.markIncluded(entry.batch.Digest)
-			q.removeEntry(entry)
 		}
 	}
 	q.statistics.TakenCount += uint64(len(batches))
@@ -186,7 +190,11 @@ func (q *Queue) isIncluded(digest protocol.Hash) bool {
 	return isCurrent || isPrevious
 }
 
+// markIncluded removes every copy of a batch, and refuses further ones.
 func (q *Queue) markIncluded(digest protocol.Hash) {
+	for len(q.entries[digest]) > 0 {
+		q.removeEntry(q.entries[digest][0])
+	}
 	if len(q.included[0]) >= maxIncludedGenerationCount {
 		q.startGeneration()
 	}

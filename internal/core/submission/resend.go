@@ -73,18 +73,22 @@ func (d *dispatch) addHandle(handle batchHandle) {
 	d.handles, d.usage = append(d.handles, handle), d.usage.addLimits(handle.usage)
 }
 
-// isSendable reports whether the batch of handle still needs a block. It releases an expired batch.
-func (r *Router) isSendable(handle batchHandle) bool {
-	if handle.batch != nil && handle.maxExpiryMs < r.config.Network.GetSlotTimeMs(r.final.Slot) {
-		r.releaseBatch(handle.trackedBatch)
+func (r *Router) releaseIfExpired(tracked *trackedBatch) {
+	if tracked.batch != nil && tracked.maxExpiryMs < r.config.Network.GetSlotTimeMs(r.final.Slot) {
+		r.releaseBatch(tracked)
 	}
-	return handle.batch != nil && handle.issuedRound == handle.round
+}
+
+// isSendable reports whether the batch of h needs a block.
+func (h batchHandle) isSendable() bool {
+	return h.batch != nil && h.hasAuthority && h.issuedRound == h.round
 }
 
 // pruneDispatch drops the batches that need no block, and reports whether any remain.
 func (r *Router) pruneDispatch(pruned *dispatch) bool {
 	pruned.handles = slices.DeleteFunc(pruned.handles, func(handle batchHandle) bool {
-		if r.isSendable(handle) {
+		r.releaseIfExpired(handle.trackedBatch)
+		if handle.isSendable() {
 			return false
 		}
 		pruned.usage = pruned.usage.subtractLimits(handle.usage)

@@ -3,6 +3,7 @@ package submission
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -16,7 +17,7 @@ const batchOverheadBytes = 144
 type RouterConfig struct {
 	Network *protocol.Network
 	Self    protocol.MemberIndex
-	// PaymentSigner may be nil if AddOperation is never called.
+	// PaymentSigner may be nil if AddOperation and AddSequence are never called.
 	PaymentSigner protocol.Signer
 	Peers         protocol.PeerView
 }
@@ -37,6 +38,8 @@ type trackedBatch struct {
 	usage       usage
 	maxExpiryMs int64
 	isOwn       bool
+	// hasAuthority is as of Router.epoch. A batch without it is only in Router.unauthorized.
+	hasAuthority bool
 	// round changes whenever the batch is included, which invalidates its handles.
 	round      int
 	isIncluded bool
@@ -47,9 +50,9 @@ type trackedBatch struct {
 type Router struct {
 	config  RouterConfig
 	history *producerHistory
-	// paymentSigner is the key of config.PaymentSigner that paymentEpoch lists.
+	// paymentSigner is the key of config.PaymentSigner that epoch lists.
 	paymentSigner protocol.Signer
-	paymentEpoch  *protocol.Epoch
+	epoch         *protocol.Epoch
 
 	final           protocol.Reference
 	lastCommitTime  time.Time
@@ -57,7 +60,7 @@ type Router struct {
 	lastAdvanceSlot protocol.Slot
 
 	operations []*protocol.Operation // Not signed yet, oldest first.
-	unsent     []batchHandle         // Client batches that were never sent, oldest first.
+	unsent     []batchHandle         // Signed batches that were never sent, oldest first.
 	newUsage   usage                 // Of operations and unsent.
 	// closedSlot is the last slot whose departure deadline was used.
 	closedSlot protocol.Slot
@@ -73,6 +76,7 @@ type Router struct {
 	deferred     deferredQueue
 	bypassed     deferredQueue // Batches that are in an old, unmerged branch.
 	inclusions   []inclusion   // Oldest first.
+	unauthorized []*trackedBatch
 
 	envelopes  []protocol.Envelope
 	deadline   time.Time
@@ -86,7 +90,7 @@ func NewRouter(config RouterConfig, now time.Time, final protocol.Checkpoint) *R
 		final: protocol.Reference{Slot: final.Slot, Block: final.Block}, lastCommitTime: now,
 		tracked: map[protocol.Hash]*trackedBatch{}, reservations: map[target]usage{}, paymentSigner: config.PaymentSigner,
 	}
-	r.adoptPaymentKey()
+	r.adoptEpoch()
 	return r
 }
 
@@ -96,16 +100,30 @@ func (r *Router) AddOperation(operation *protocol.Operation) {
 	r.operations, r.newUsage = append(r.operations, operation), r.newUsage.addLimits(measureOperation(operation))
 }
 
+// AddSequence queues operations of the node's member as one batch, so that they execute in their
+// order. Their number is at most that from CountSequenceCapacity. The router owns the slice.
+func (r *Router) AddSequence(operations []protocol.Operation) {
+	batch := r.signBatch(operations)
+	if batch != nil {
+		r.queueBatch(batch, true)
+	}
+}
+
 // AddBatch queues a client-signed batch, unless the router already has it.
-func (r *Router) AddBatch(batch *protocol.Batch) {
+func (r *Router) AddBatch(batch *protocol.Batch) { r.queueBatch(batch, false) }
+
+func (r *Router) queueBatch(batch *protocol.Batch, isOwn bool) {
 	if r.tracked[batch.Digest] == nil {
-		handle := r.trackBatch(batch, false)
+		handle := r.trackBatch(batch, isOwn)
 		r.unsent, r.newUsage = append(r.unsent, handle), r.newUsage.addLimits(handle.usage)
 	}
 }
 
 func (r *Router) trackBatch(batch *protocol.Batch, isOwn bool) batchHandle {
-	tracked := &trackedBatch{batch: batch, usage: measureBatch(batch), isOwn: isOwn}
+	tracked := &trackedBatch{batch: batch, usage: measureBatch(batch), isOwn: isOwn, hasAuthority: HasAuthority(r.epoch.Configuration, batch)}
+	if !tracked.hasAuthority {
+		r.unauthorized = append(r.unauthorized, tracked)
+	}
 	for index := range batch.Operations {
 		tracked.maxExpiryMs = max(tracked.maxExpiryMs, batch.Operations[index].ExpiresAtMs)
 	}
@@ -120,7 +138,7 @@ func (r *Router) releaseBatch(tracked *trackedBatch) {
 
 // HandleCommit reports chain blocks that became final, in order.
 func (r *Router) HandleCommit(now time.Time, diffs []*ledger.Diff) {
-	r.adoptPaymentKey()
+	r.adoptEpoch()
 	for _, diff := range diffs {
 		if diff.Checkpoint.Slot > r.final.Slot {
 			r.final, r.lastCommitTime = protocol.Reference{Slot: diff.Checkpoint.Slot, Block: diff.Checkpoint.Block}, now
@@ -142,18 +160,19 @@ func (r *Router) HandleCommit(now time.Time, diffs []*ledger.Diff) {
 			}
 		}
 	}
+	r.pruneUnauthorized()
 	r.collectBypassedBatches(now)
 }
 
-// finishBatch signs again the node's operations that failed only because of the batch's reference,
-// as they do if the node signed while its ledger was older than its outbox.
+// finishBatch releases an executed batch, unless it can still get positions: it lacked authority, or
+// the node signed it with an outdated reference because its ledger was older than its outbox.
 func (r *Router) finishBatch(tracked *trackedBatch, outcomes []protocol.Outcome) {
-	for index, outcome := range outcomes {
-		if tracked.isOwn && (outcome == protocol.OutcomeLifetimeExceeded || outcome == protocol.OutcomeUnknownReference) {
-			r.AddOperation(&tracked.batch.Operations[index])
-		}
+	hasOutdatedReference := slices.Contains(outcomes, protocol.OutcomeLifetimeExceeded) || slices.Contains(outcomes, protocol.OutcomeUnknownReference)
+	if (tracked.isOwn && hasOutdatedReference) || slices.Contains(outcomes, protocol.OutcomeUnauthorized) {
+		r.requeueBatch(tracked)
+	} else {
+		r.releaseBatch(tracked)
 	}
-	r.releaseBatch(tracked)
 }
 
 // Advance returns the messages that are due. A recipient may be the node itself.
@@ -254,44 +273,48 @@ func (r *Router) takeDispatch(limits usage) *dispatch {
 		for len(r.unsent) > 0 && taken.hasRoom(r.unsent[0].usage, limits) {
 			handle := r.unsent[0]
 			r.unsent[0], r.unsent, r.newUsage = batchHandle{}, r.unsent[1:], r.newUsage.subtractLimits(handle.usage)
-			if r.isSendable(handle) {
+			r.releaseIfExpired(handle.trackedBatch)
+			if handle.isSendable() {
 				taken.addHandle(handle)
 			}
 		}
 	}
 	takeClientBatches(limits.scaleLimits(1, 2))
 	for len(r.operations) > 0 && taken.hasRoom(measureOperation(r.operations[0]).addLimits(usage{batchOverheadBytes, 0, 1}), limits) {
-		if batch := r.signBatch(limits.subtractLimits(taken.usage)); batch != nil && r.tracked[batch.Digest] == nil {
-			taken.addHandle(r.trackBatch(batch, true))
+		batch := r.signBatch(r.takeOperations(limits.subtractLimits(taken.usage)))
+		if batch == nil || r.tracked[batch.Digest] != nil {
+			continue
+		}
+		handle := r.trackBatch(batch, true)
+		if handle.isSendable() {
+			taken.addHandle(handle)
 		}
 	}
 	takeClientBatches(limits)
 	return taken
 }
 
-// signBatch removes the oldest operations that fit limits, and at least one. It returns nil if all
-// of them have expired.
-func (r *Router) signBatch(limits usage) *protocol.Batch {
-	limits = limits.clampLimits(usage{protocol.MaxBatchSizeBytes, protocol.MaxBatchOperationCount, limits.SignatureCount})
-	operations := make([]protocol.Operation, 0, min(len(r.operations), limits.OperationCount))
-	batchUsage, finalTimeMs := usage{batchOverheadBytes, 0, 1}, r.config.Network.GetSlotTimeMs(r.final.Slot)
-	for len(r.operations) > 0 {
-		operation := r.operations[0]
-		measured := measureOperation(operation)
-		if len(operations) > 0 && !batchUsage.addLimits(measured).isWithin(limits) {
-			break
-		}
-		r.operations[0], r.operations, r.newUsage = nil, r.operations[1:], r.newUsage.subtractLimits(measured)
-		if operation.ExpiresAtMs >= finalTimeMs {
-			operations, batchUsage = append(operations, *operation), batchUsage.addLimits(measured)
-		}
+// takeOperations removes the oldest operations that fit limits and one batch, and at least one.
+func (r *Router) takeOperations(limits usage) []protocol.Operation {
+	operations := make([]protocol.Operation, countBatchCapacity(slices.Values(r.operations), limits))
+	for index := range operations {
+		operations[index], r.newUsage = *r.operations[index], r.newUsage.subtractLimits(measureOperation(r.operations[index]))
 	}
+	clear(r.operations[:len(operations)])
+	r.operations = r.operations[len(operations):]
+	return operations
+}
+
+// signBatch omits the operations that have expired, and returns nil if none remains.
+func (r *Router) signBatch(operations []protocol.Operation) *protocol.Batch {
+	finalTimeMs := r.config.Network.GetSlotTimeMs(r.final.Slot)
+	operations = slices.DeleteFunc(operations, func(operation protocol.Operation) bool { return operation.ExpiresAtMs < finalTimeMs })
 	if len(operations) == 0 {
 		return nil
 	}
 	batch, err := protocol.SignBatch(r.config.Network.GenesisHash, r.paymentSigner, r.final, operations)
 	if err != nil {
-		panic(fmt.Errorf("AddOperation received an operation that cannot be encoded: %w", err))
+		panic(fmt.Errorf("the router received operations that cannot be encoded as one batch: %w", err))
 	}
 	r.statistics.SignedBatchCount++
 	return batch

@@ -1,0 +1,47 @@
+package submission
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// adoptEpoch follows final changes of keys and member states. The node's batches under a replaced key
+// are signed again; operations that have just executed become duplicates, which have no effect. A batch
+// without authority is not sent until it regains it, because its omission is no fault of a producer.
+func (r *Router) adoptEpoch() {
+	epoch := r.config.Network.GetCurrentEpoch()
+	if epoch == r.epoch {
+		return
+	}
+	r.epoch = epoch
+	r.paymentSigner = protocol.SelectSigner(r.config.PaymentSigner, epoch.GetMemberKeys(r.config.Self).Payment)
+	for _, digest := range slices.SortedFunc(maps.Keys(r.tracked), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+		tracked := r.tracked[digest]
+		hasReplacedKey := tracked.isOwn && tracked.batch.Key != r.paymentSigner.GetPublicKey()
+		if hasReplacedKey || tracked.hasAuthority != HasAuthority(epoch.Configuration, tracked.batch) {
+			r.requeueBatch(tracked)
+		}
+	}
+}
+
+// requeueBatch makes tracked new work. The node's own batch gets the current key and reference.
+func (r *Router) requeueBatch(tracked *trackedBatch) {
+	batch := tracked.batch
+	r.releaseBatch(tracked)
+	if tracked.isOwn {
+		r.AddSequence(slices.Clone(batch.Operations))
+	} else {
+		r.AddBatch(batch)
+	}
+}
+
+// pruneUnauthorized releases the batches that expired while they had no authority.
+func (r *Router) pruneUnauthorized() {
+	for _, tracked := range r.unauthorized {
+		r.releaseIfExpired(tracked)
+	}
+	r.unauthorized = slices.DeleteFunc(r.unauthorized, func(tracked *trackedBatch) bool { return tracked.batch == nil })
+}
