@@ -54,6 +54,7 @@ const (
 	purposeMemoKey
 	purposeCommitment
 	purposeWrapping
+	purposeEphemeralKey
 )
 
 // memoContext is what an envelope is bound to. An envelope that is copied to another ledger, member or

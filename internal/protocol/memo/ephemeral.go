@@ -22,10 +22,17 @@ type Sealer struct {
 }
 
 // NewSealer returns a sealer with a random key, which decrypts its memos for as long as it exists.
-func NewSealer(genesisHash protocol.Hash) *Sealer {
-	privateKey, err := ecdh.X25519().GenerateKey(rand.Reader)
+func NewSealer(genesisHash protocol.Hash) *Sealer { return newSealer(genesisHash, generateKey()) }
+
+func generateKey() (key Key) {
+	rand.Read(key[:])
+	return key
+}
+
+func newSealer(genesisHash protocol.Hash, seed Key) *Sealer {
+	privateKey, err := ecdh.X25519().NewPrivateKey(seed[:])
 	if err != nil {
-		panic(err) // crypto/rand does not return errors.
+		panic(err) // Any 32 bytes are an X25519 key.
 	}
 	return &Sealer{genesisHash: genesisHash, privateKey: privateKey, publicKey: getPublicKey(privateKey)}
 }
@@ -33,6 +40,10 @@ func NewSealer(genesisHash protocol.Hash) *Sealer {
 // Seal encrypts plaintext. debtorKeys and creditorKeys are the members' MemberKeys.Memo. The envelope
 // is random, so a retry must resend the same batch. An empty plaintext stays empty.
 func (s *Sealer) Seal(operation *protocol.Operation, debtorKeys, creditorKeys []protocol.PublicKey, plaintext []byte) ([]byte, error) {
+	return s.sealWithKey(operation, debtorKeys, creditorKeys, generateKey(), plaintext)
+}
+
+func (s *Sealer) sealWithKey(operation *protocol.Operation, debtorKeys, creditorKeys []protocol.PublicKey, key Key, plaintext []byte) ([]byte, error) {
 	if err := checkPlaintextSize(plaintext); err != nil || len(plaintext) == 0 {
 		return nil, err
 	}
@@ -41,8 +52,6 @@ func (s *Sealer) Seal(operation *protocol.Operation, debtorKeys, creditorKeys []
 	}
 	binding := newContext(s.genesisHash, operation, formatEphemeral)
 	binding.debtorGeneration, binding.creditorGeneration = byte(len(debtorKeys)-1), byte(len(creditorKeys)-1)
-	var key Key
-	rand.Read(key[:])
 	commitment := binding.deriveValue(purposeCommitment, key, sha256.Sum256(plaintext))
 	keyMaterial := append(make([]byte, 0, ephemeralMaterialSizeBytes), s.publicKey[:]...)
 	for _, recipientKey := range []protocol.PublicKey{debtorKeys[binding.debtorGeneration], creditorKeys[binding.creditorGeneration]} {

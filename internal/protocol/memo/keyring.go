@@ -12,6 +12,10 @@ import (
 
 // Keyring seals and opens the memos of one member. It is safe for concurrent use.
 type Keyring struct {
+	// SealingSecret is a lasting secret other than a memo key. While the keyring lacks the newest key, it
+	// keeps a holder of the retired one from confirming a guessed memo. Set it before the first use.
+	SealingSecret [32]byte
+
 	network     *protocol.Network
 	self        protocol.MemberIndex
 	privateKeys map[protocol.PublicKey]*ecdh.PrivateKey
@@ -53,13 +57,20 @@ func (k *Keyring) Seal(operation *protocol.Operation, plaintext []byte) ([]byte,
 	if privateKey == nil {
 		return nil, fmt.Errorf("the keyring holds none of the memo keys that the ledger lists for member %d", k.self)
 	}
+	digest := sha256.Sum256(plaintext)
+	if ownKeys := k.getMemberKeys(k.self); int(generation) < len(ownKeys)-1 {
+		// A retired key must not open a later memo, so encrypt to the newest public keys as a client does.
+		// The secrets are derived, because the node can compare a repeat only by its envelope.
+		secret := Key(sha256.Sum256(slices.Concat(privateKey.Bytes(), k.SealingSecret[:])))
+		sealer := newSealer(k.network.GenesisHash, binding.deriveValue(purposeEphemeralKey, secret, digest))
+		return sealer.sealWithKey(operation, ownKeys, creditorKeys, binding.deriveValue(purposeMemoKey, secret, digest), plaintext)
+	}
 	binding.debtorGeneration, binding.creditorGeneration = generation, byte(len(creditorKeys)-1)
 	secret, err := k.secrets.getSecret(keyPair{privateKey, creditorKeys[binding.creditorGeneration]})
 	if err != nil {
 		return nil, err
 	}
 	// The salt depends on the plaintext, so two plaintexts under one ID never share a key stream.
-	digest := sha256.Sum256(plaintext)
 	derived := binding.deriveValue(purposeSalt, secret, digest)
 	salt := derived[:saltSizeBytes]
 	key := binding.deriveMemoKey(secret, salt)
