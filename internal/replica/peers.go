@@ -11,6 +11,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/votefilter"
@@ -89,7 +90,7 @@ func (h *peerHandler) handleMessage(from protocol.MemberIndex, message protocol.
 	case protocol.FirstFinalityMessageType:
 		return h.verifyWithinLimit(from, message, h.allowances.getAllowance(from).votes)
 	case protocol.FirstSubmissionMessageType:
-		if !h.network.GetCurrentEpoch().IsProducer(h.self) {
+		if !message.(*submission.BatchMessage).IsRelevantTo(h.network.GetCurrentEpoch(), h.self) {
 			return nil
 		}
 		return h.verifyWithinLimit(from, message, h.allowances.getAllowance(from).batches)

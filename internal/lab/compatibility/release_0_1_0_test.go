@@ -89,9 +89,15 @@ func TestReleasedPrunedDirectoryOpens(t *testing.T) {
 	directory, genesis := extractArchive(t, releaseArchivePath)
 	apiClient := startIsolatedNode(t, directory, "member-000")
 	assertPrunedNode(t, apiClient, genesis)
-	expired, err := apiClient.GetTransfer(newContext(t), "member-000", idPrefix+"5", client.Options{})
-	devnettest.RequireNoError(t, err)
-	assertFields(t, "expired transfer", []any{"expired", "1.00"}, []any{expired.Status, expired.Amount})
+	// A node without peers refuses a look-up of an expired ID, but replays the event.
+	for event, err := range apiClient.StreamEvents(newContext(t), client.EventQuery{Cursor: "0"}) {
+		devnettest.RequireNoError(t, err)
+		if event.Event == client.EventExpiry {
+			assertFields(t, "expired transfer", []any{idPrefix + "5", "expired", "1.00"}, []any{event.Operation.ID, event.Operation.Status, event.Operation.Amount})
+			return
+		}
+	}
+	t.Error("the event stream ended without the expiry")
 }
 
 func TestReleasedDirectoryWithAllHistoryOpens(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
@@ -67,6 +68,8 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 		return newSignatureProblem("batch", err)
 	}
 	readiness := s.getReadiness()
+	// Every member has the encrypted operation, so repeating it under another key proves no right to its memo.
+	options.omitMemos = options.omitMemos || !submission.HasAuthority(s.Store.GetHead().Configuration, batch)
 	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getSubmitOptions(options, cmp.Or(readiness.refusal, s.tryGovernanceAction(batch))))
 	return s.writeResults(writer, results, options, readiness)
 }

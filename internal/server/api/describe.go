@@ -36,10 +36,6 @@ func (s *server) openMemo(operation *protocol.Operation) (text string, isUnreada
 	return strings.ToValidUTF8(string(plaintext), "\uFFFD"), errors.Is(err, memo.ErrUnreadable)
 }
 
-// maxCurrentAge bounds the age of a current checkpoint. A node that is cut off stays ready until its
-// stall timeout, and cannot tell whether the others finalize without it.
-const maxCurrentAge = 12 * time.Second
-
 func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client.Checkpoint {
 	return client.Checkpoint{
 		LedgerSize: head.Checkpoint.LedgerSize,
@@ -49,7 +45,7 @@ func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client
 		Slot:       uint64(head.Checkpoint.Slot),
 		Height:     head.Height,
 		Epoch:      head.Configuration.Number,
-		IsCurrent:  isCurrent && s.GetTime().Sub(s.Network.GetSlotTime(head.Checkpoint.Slot)) <= maxCurrentAge,
+		IsCurrent:  isCurrent && s.GetTime().Sub(s.Network.GetSlotTime(head.Checkpoint.Slot)) <= outbox.MaxCurrentAge,
 	}
 }
 

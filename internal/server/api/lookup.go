@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -44,7 +45,7 @@ func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 		return outbox.NewFinalState(entry), nil
 	}
 	state, isFound, err := s.Submissions.GetState(key)
-	if statestore.IsPruned(err) {
+	if statestore.IsPruned(err) || errors.Is(err, outbox.ErrUndetermined) {
 		return state, err
 	} else if err != nil { // The outbox has stopped, and the node reports why.
 		return state, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)

@@ -75,6 +75,8 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		return withReason("DT01", newFieldProblem(http.StatusUnprocessableEntity, "expires_at", "%v", err))
 	case errors.Is(err, outbox.ErrUnauthorized):
 		return withReason("DS0H", newProblem(http.StatusForbidden, client.CodeKeyNotAuthorized, "%v", err))
+	case errors.Is(err, outbox.ErrUndetermined):
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
 	case errors.Is(err, outbox.ErrOverloaded):
 		return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%v", err)
 	case errors.Is(err, outbox.ErrInterrupted), errors.Is(err, statestore.ErrClosed):

@@ -28,7 +28,7 @@ type readiness struct {
 func (s *server) getReadiness() (result readiness) {
 	status := s.Node.GetStatus()
 	if status.State == client.NodeReady && !status.IsRefusingSubmissions {
-		if age := s.GetTime().Sub(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)); age > maxCurrentAge {
+		if age := s.GetTime().Sub(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)); age > outbox.MaxCurrentAge {
 			result.unreadiness = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
 				"the node cannot check the request against a checkpoint that is %s old", age.Round(time.Second))
 		}

@@ -58,8 +58,9 @@ type File struct {
 		RetiredBroadcastMode string `toml:"broadcast_mode"`
 	} `toml:"consensus"`
 	History struct {
-		Retention        string `toml:"retention"`
-		MaxReplayEntries uint64 `toml:"max_replay_entries"`
+		Retention              string `toml:"retention"`
+		MaxReplayEntries       uint64 `toml:"max_replay_entries"`
+		AcceptsUnverifiableIDs bool   `toml:"accept_unverifiable_ids"`
 	} `toml:"history"`
 	Log struct {
 		Level  string `toml:"level"`

@@ -35,6 +35,8 @@ type Config struct {
 	// APITLS is nil for cleartext, which only a loopback address may use.
 	APITLS *tls.Config
 
+	// AcceptsUnverifiableIDs is that of outbox.Config.
+	AcceptsUnverifiableIDs bool
 	// StallTimeout, IgnoresStalls and MinimumLead are those of consensus.Config.
 	StallTimeout      time.Duration
 	IgnoresStalls     bool

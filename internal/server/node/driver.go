@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -33,6 +34,11 @@ func (d driver) TransmitEnvelope(envelope protocol.Envelope) {
 }
 
 func (d driver) EnqueuePeerEvent(event consensus.Event) {
+	if received, isMessage := event.(consensus.MessageEvent); isMessage {
+		if message, hasBatches := received.Message.GetMessage().(*submission.BatchMessage); hasBatches {
+			d.submissions.HandleBatches(message.Batches)
+		}
+	}
 	select {
 	case d.events <- event:
 	case <-d.done:

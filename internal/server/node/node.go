@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
@@ -229,9 +230,11 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	if err != nil {
 		return nil, err
 	}
+	keyring.SealingSecret = n.Keys.Identity
 	paymentSigner := n.Keys.newPaymentSigner()
 	if n.submissions, err = outbox.Open(outbox.Config{
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.self, PaymentSigner: paymentSigner,
+		IsReady: func() bool { return n.GetStatus().State == client.NodeReady }, AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs,
 		GetTime: n.clock.GetTime, Keyring: keyring, Store: n.state, Peers: n.transport, Send: n.sendEnvelope, IgnoresStalls: n.IgnoresStalls, Registerer: n.registry, Logger: n.Logger,
 	}); err != nil {
 		return nil, err

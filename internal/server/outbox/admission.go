@@ -14,6 +14,9 @@ import (
 const (
 	maxBacklogCount     = 250_000
 	maxBacklogSizeBytes = 128 << 20
+	// This many pending governance actions of each member are exempt from every limit, so that payments
+	// cannot keep a member from revoking or replacing a key.
+	reservedGovernanceCount = 4
 
 	// An operation is overdue after baseOverdueAge + 2 round trips.
 	baseOverdueAge = 4 * time.Second
@@ -53,7 +56,7 @@ const (
 type cohort struct {
 	startTime time.Time
 	count     int
-	logFloor  recordlog.Location // None of its records is earlier in the log.
+	logFloor  recordlog.Location // None of its records is in an earlier segment of the log.
 }
 
 // backlog measures the unresolved records. It reads no clock.
@@ -84,6 +87,9 @@ func (b *backlog) addOperation(now time.Time, sizeBytes int, logFloor recordlog.
 	}
 	newest := b.cohorts[len(b.cohorts)-1]
 	newest.count++
+	if logFloor.Segment < newest.logFloor.Segment {
+		newest.logFloor = logFloor
+	}
 	b.count, b.sizeBytes = b.count+1, b.sizeBytes+sizeBytes
 	return newest
 }
@@ -93,8 +99,12 @@ func (b *backlog) removeOperation(from *cohort, sizeBytes int) {
 	b.count, b.sizeBytes = b.count-1, b.sizeBytes-sizeBytes
 }
 
-func (b *backlog) recordCommit(now time.Time, resolvedCount int, roundTripTime time.Duration) {
+func (b *backlog) deleteEmptyCohorts() {
 	b.cohorts = slices.DeleteFunc(b.cohorts, func(candidate *cohort) bool { return candidate.count == 0 })
+}
+
+func (b *backlog) recordCommit(now time.Time, resolvedCount int, roundTripTime time.Duration) {
+	b.deleteEmptyCohorts()
 	b.roundTripTime = min(roundTripTime, maxRoundTripTime)
 	b.advanceBuckets(now)
 	b.completions[bucketCount-1] += resolvedCount
@@ -119,6 +129,10 @@ func (b *backlog) getPeakCompletionCount() int {
 		peakCount = max(peakCount, windowCount)
 	}
 	return peakCount
+}
+
+func (s *Service) checkCapacityLocked(count, sizeBytes int) error {
+	return s.backlog.checkCapacity(s.blocked.count+count, s.blocked.sizeBytes+sizeBytes)
 }
 
 func (b *backlog) checkCapacity(count, sizeBytes int) error {

@@ -1,93 +1,87 @@
 package outbox
 
 import (
-	"fmt"
 	"math"
-	"time"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// An attempt that the node signed is reported as expired only once its expiry marker is final. A node
-// that has lost its stored expiries thus still refuses to give that ID a default expiry. See
-// journal/expiry-markers.md.
+// An attempt is reported as expired only once its expiry marker is final. A node that has lost its
+// stored expiries thus still refuses to give that ID a default expiry. Only the debtor's node can sign
+// the marker, so another node forwards the batch to it. See journal/expiry-markers.md.
 
-// maxMarkerCheckpointAge defers markers while the node catches up or a backlog is finalized. Their
-// expiry derives from the last checkpoint, so they would expire in transit.
-const maxMarkerCheckpointAge = 30 * time.Second
+const (
+	// A batch is forwarded every forwardIntervalMs of ledger time, at most maxForwardCount times. Its
+	// attempts then end with ErrUnconfirmedExpiry.
+	forwardIntervalMs = 5000
+	maxForwardCount   = 120
+	// untilNextEpochMs is the deadline of a marker that the node's key has no authority to sign.
+	untilNextEpochMs = math.MaxInt64
+)
 
-// hasMarker reports whether the final ledger has the expiry marker of key.
-func (s *Service) hasMarker(key protocol.OperationKey) (bool, error) {
-	_, isFound, err := s.config.Store.FindEntry(key.ToggleExpiryMarker())
-	if statestore.IsPruned(err) {
-		return true, nil
+// requestMarkerLocked asks for the marker of passed, unless the last request can still succeed. It
+// reports false once no request is left. Requests are not logged: after a restart, the attempt causes another.
+func (s *Service) requestMarkerLocked(passed *record) bool {
+	key, finalTimeMs := passed.operation.GetKey(), s.getFinalTimeMsLocked()
+	switch {
+	case passed.markerDeadlineMs >= finalTimeMs && passed.markerDeadlineMs != untilNextEpochMs:
+	case key.Member == s.config.Self && !ledger.HasAuthority(s.final.Configuration, key.Member, s.getPaymentKeyLocked(), protocol.KindExpiryMarker):
+		passed.markerDeadlineMs = untilNextEpochMs
+	case key.Member == s.config.Self:
+		passed.markerDeadlineMs = s.getLedgerTimesLocked().defaultExpiryMs
+		s.unrouted = append(s.unrouted, logItem{operation: &protocol.Operation{
+			Kind: protocol.KindExpiryMarker, Member: key.Member, Creditor: key.Member, ID: key.ToggleExpiryMarker().ID, ExpiresAtMs: passed.markerDeadlineMs,
+		}})
+	case passed.forwardCount == maxForwardCount:
+		return false
+	default:
+		passed.forwardCount++
+		passed.markerDeadlineMs = finalTimeMs + forwardIntervalMs
+		s.unforwarded[passed.batch.Digest] = passed.batch
 	}
-	return isFound, err
+	return true
 }
-
-// checkNeverExpiredLocked refuses a default expiry for an ID that has a marker and no stored expiry.
-// It does not answer expired, because the node may also have forgotten a later attempt that can apply.
-func (s *Service) checkNeverExpiredLocked(key protocol.OperationKey) error {
-	switch hasMarker, err := s.hasMarker(key); {
-	case err != nil:
-		s.stopLocked(err)
-		return fmt.Errorf("%w: %w", ErrInterrupted, err)
-	case hasMarker:
-		return fmt.Errorf("%w: an earlier attempt with id %s expired, so a new attempt needs an explicit expires_at", ErrInvalidExpiry, key.ID)
-	}
-	return nil
-}
-
-// canSendMarkersLocked reports whether a marker that is signed now can execute.
-func (s *Service) canSendMarkersLocked() bool {
-	configuration, self := s.final.Configuration, s.config.Self
-	key := protocol.SelectSigner(s.config.PaymentSigner, configuration.GetMemberKeys(self).Payment).GetPublicKey()
-	return ledger.HasAuthority(configuration, self, key, protocol.KindExpiryMarker) &&
-		s.config.GetTime().Sub(s.config.Network.GetSlotTime(s.final.Checkpoint.Slot)) <= maxMarkerCheckpointAge
-}
-
-// requireMarkerLocked reports whether the expiry of passed may be reported. If not, it queues or defers
-// the marker. Markers are not logged: after a restart, the logged attempt causes another.
-func (s *Service) requireMarkerLocked(passed *record, canSendMarkers bool) (bool, error) {
-	if !passed.isNodeSigned || s.config.PaymentSigner == nil { // Without the key, no request gets a default expiry.
-		return true, nil
-	}
-	key := passed.operation.GetKey()
-	if hasMarker, err := s.hasMarker(key); hasMarker || err != nil {
-		return hasMarker, err
-	}
-	if passed.markerExpiryMs >= s.config.Network.GetSlotTimeMs(s.final.Checkpoint.Slot) {
-		return false, nil
-	}
-	if !canSendMarkers {
-		passed.markerExpiryMs, s.hasDeferredMarkers = deferredMarkerExpiryMs, true
-		return false, nil
-	}
-	passed.markerExpiryMs = s.getLedgerTimesLocked().defaultExpiryMs
-	s.unsentMarkers = append(s.unsentMarkers, logItem{operation: &protocol.Operation{
-		Kind: protocol.KindExpiryMarker, Member: key.Member, Creditor: key.Member, ID: key.ToggleExpiryMarker().ID, ExpiresAtMs: passed.markerExpiryMs,
-	}})
-	return false, nil
-}
-
-// deferredMarkerExpiryMs is the record.markerExpiryMs of a marker that waits for canSendMarkersLocked.
-const deferredMarkerExpiryMs = math.MaxInt64
 
 // handleMarkerLocked makes the next sweep check the attempt whose marker is final.
 func (s *Service) handleMarkerLocked(marker *protocol.Operation) {
 	if pending := s.records[marker.GetKey().ToggleExpiryMarker()]; pending != nil {
-		pending.markerExpiryMs, s.minExpiryMs = 0, 0
+		pending.markerDeadlineMs, s.minExpiryMs = 0, 0
 	}
 }
 
-func (s *Service) sendMarkers() {
-	if len(s.unsentMarkers) > 0 {
-		select {
-		case <-s.stopped:
-		case s.routerWork <- s.unsentMarkers:
+// forwardBatches names a slot that has begun, so that a producer's queue discards the message.
+func (s *Service) forwardBatches() {
+	for _, batch := range s.unforwarded {
+		slot := s.config.Network.GetSlotAt(s.config.GetTime())
+		s.config.Send(protocol.NewEnvelope(batch.Member, &submission.BatchMessage{Slot: slot, Batches: []*protocol.Batch{batch}}))
+	}
+	clear(s.unforwarded)
+}
+
+// HandleBatches reports batches from a peer, whose signatures are verified. The service writes the
+// markers of its member's expired attempts among them. It does not block.
+func (s *Service) HandleBatches(batches []*protocol.Batch) {
+	nowMs := s.config.GetTime().UnixMilli()
+	isPassed := func(operation protocol.Operation) bool { return operation.ExpiresAtMs < nowMs }
+	for _, batch := range batches {
+		if batch.Member == s.config.Self && slices.ContainsFunc(batch.Operations, isPassed) {
+			offerEvent(s, s.forwarded, batch)
 		}
-		s.unsentMarkers = nil
+	}
+}
+
+// adoptForwardedLocked stores the passed attempts of the forwarded batches. It runs with the commit
+// that follows their arrival, because the sender may have been one commit ahead.
+func (s *Service) adoptForwardedLocked() {
+	for range len(s.forwarded) {
+		batch, head := <-s.forwarded, s.config.Store.GetHead()
+		results, indexes, _ := s.classifyBatchLocked(batch, head)
+		indexes = slices.DeleteFunc(indexes, func(index int) bool { return !s.isPassedLocked(&batch.Operations[index]) })
+		if len(indexes) > 0 && s.checkBatchLocked(batch, head, indexes, nil) == nil {
+			s.storeBatchLocked(batch, indexes, results)
+		}
 	}
 }

@@ -1,13 +1,11 @@
 package outbox
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -19,6 +17,10 @@ func (f *fixture) receiveMarker() *protocol.Batch {
 			return batch
 		}
 	}
+}
+
+func (f *fixture) signMarker(expired protocol.Operation) *protocol.Batch {
+	return f.signBatch(protocol.Operation{Kind: protocol.KindExpiryMarker, Member: expired.Member, ID: expired.GetKey().ToggleExpiryMarker().ID})
 }
 
 // requireNoMarker reads what the router sends for 10 slots.
@@ -65,18 +67,10 @@ func TestMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry(t *testing.T) {
 func TestMarkerWaitsForAuthority(t *testing.T) {
 	f := newFixture(t)
 	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
-	commitState := func(state protocol.MemberState) {
-		diff, commitSignal := f.buildDiff(11), f.GetCommitSignal()
-		diff.Configuration = new(*diff.Configuration)
-		diff.Configuration.Members = slices.Clone(diff.Configuration.Members)
-		diff.Configuration.Members[0].State = state
-		f.HandleCommit([]*ledger.Diff{f.storeDiff(diff)})
-		receiveValue(t, commitSignal)
-	}
-	commitState(protocol.MemberSuspended)
+	f.commitMemberState(protocol.MemberSuspended)
 	f.requireNoMarker()
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), StatusPending)
-	commitState(protocol.MemberActive)
+	f.commitMemberState(protocol.MemberActive)
 	f.commitBatches(1, f.receiveMarker())
 	requireResults(t, f.waitForResults(results), StatusExpired)
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,7 +34,10 @@ type fixture struct {
 
 	expiryErr error // Set before the service runs.
 
+	isSyncing, hasGap atomic.Bool
+
 	storeMutex sync.Mutex
+	balances   map[string]uint64 // An absent account has unlimited funds.
 	head       *ledger.Summary
 	entries    map[protocol.OperationKey]ledger.Entry
 }
@@ -48,7 +53,7 @@ func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {
 	keyring, err := memo.NewKeyring(network, 0, [][32]byte{protocoltest.GetSeed(0, "memo")})
 	requireError(t, nil, err)
 	f.config = Config{
-		GetTime:   time.Now,
+		GetTime: time.Now, IsReady: func() bool { return !f.isSyncing.Load() },
 		Directory: "outbox", FS: f.fs, Network: network, PaymentSigner: protocoltest.GetSigner(0, "payment"), Keyring: keyring,
 		Store: f, Peers: f, Logger: slog.New(slog.DiscardHandler),
 	}
@@ -60,6 +65,23 @@ func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {
 }
 
 func (f *fixture) ConfirmExpiry(*protocol.Operation) error { return f.expiryErr }
+
+func (f *fixture) CheckIDCoverage(protocol.MemberIndex) error {
+	if f.hasGap.Load() {
+		return &statestore.PrunedError{}
+	}
+	return nil
+}
+
+func (f *fixture) GetAccount(_ protocol.MemberIndex, name []byte) (ledger.Account, bool) {
+	f.storeMutex.Lock()
+	defer f.storeMutex.Unlock()
+	balance, isLimited := f.balances[string(name)]
+	if !isLimited {
+		balance = math.MaxUint64
+	}
+	return ledger.Account{Balance: balance}, true
+}
 
 func (f *fixture) startService() {
 	sent := make(chan *protocol.Batch, 4096)

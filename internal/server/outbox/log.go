@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,10 @@ type logItem struct {
 	operation *protocol.Operation
 	batch     *protocol.Batch
 	indexes   []int
+
+	// These fields are only for the router.
+	isHeld   bool                 // An orderedRequest releases operation later.
+	sequence []protocol.Operation // Released rows that must share a batch.
 }
 
 func (i logItem) appendTo(buffer []byte) []byte {
@@ -62,8 +67,12 @@ type writeGroup struct {
 	synced chan struct{}
 	// isRequested is set once a caller waits for nothing but the fsync.
 	isRequested    atomic.Bool
-	operationCount int // Guarded by Service.mutex.
+	operationCount int  // Guarded by Service.mutex.
+	isSynced       bool // Guarded by Service.mutex.
 }
+
+// isDurable is true for nil, the group of restored records.
+func (g *writeGroup) isDurable() bool { return g == nil || g.isSynced }
 
 func newWriteGroup(number uint64) *writeGroup {
 	return &writeGroup{number: number, synced: make(chan struct{})}
@@ -133,16 +142,14 @@ func (s *Service) runWriter() error {
 			return fmt.Errorf("write the outbox: %w", err)
 		}
 		s.mutex.Lock()
-		s.lastLocation = location
-		s.metrics.setBacklog(&s.backlog)
+		s.lastLocation, group.isSynced = location, true
+		items = append(items, s.releaseRowsLocked()...)
+		s.metrics.setBacklog(&s.backlog, &s.blocked)
 		s.mutex.Unlock()
 		close(group.synced)
 		s.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
 		s.syncSchedule.recordSync(time.Since(startTime))
-		select {
-		case <-s.stopped:
-		case s.routerWork <- items:
-		}
+		s.sendToRouter(items)
 		time.Sleep(minSyncInterval - time.Since(startTime))
 	}
 }
@@ -160,20 +167,23 @@ func (s *Service) writeItems(buffer *[]byte, items []logItem) (location recordlo
 	return location, s.log.Sync()
 }
 
-// getLogFloor returns a location before which the log holds only terminal operations.
+// getLogFloor returns a location before whose segment the log holds only terminal operations.
 func (s *Service) getLogFloor() recordlog.Location {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.backlog.cohorts) > 0 {
-		return s.backlog.cohorts[0].logFloor
+	floor := s.lastLocation
+	for _, pending := range slices.Concat(s.backlog.cohorts, s.blocked.cohorts) {
+		if pending.logFloor.Segment < floor.Segment {
+			floor = pending.logFloor
+		}
 	}
-	return s.lastLocation
+	return floor
 }
 
 // restoreRecords hands the router every logged attempt that is not terminal. It runs before the
 // service is shared, so it does not take the mutex.
 func (s *Service) restoreRecords() error {
-	now := time.Now()
+	now, request := time.Now(), newOrderedRequest()
 	err := s.log.Scan(recordlog.Location{}, func(location recordlog.Location, payload []byte) error {
 		items, err := decodeLogRecord(payload)
 		if err != nil {
@@ -181,31 +191,40 @@ func (s *Service) restoreRecords() error {
 		}
 		s.lastLocation = location
 		for _, item := range items {
-			isPending := item.batch == nil && s.restoreRecord(now, item.operation, submission.GetMaxSizeBytes(item.operation))
-			if isPending {
-				s.records[item.operation.GetKey()].isNodeSigned = true
-			}
-			for _, index := range item.indexes {
-				isPending = s.restoreRecord(now, &item.batch.Operations[index], len(item.batch.Encoded)/len(item.indexes)) || isPending
-			}
-			if isPending {
-				s.routeItem(item)
-			}
+			s.restoreItem(now, item, request)
 		}
 		return s.err
 	})
 	if err != nil {
 		return err
 	}
-	return s.sweepRecordsLocked(false)
+	if err := s.sweepRecordsLocked(true); err != nil {
+		return err
+	}
+	s.orderedRequests = append(s.orderedRequests, request)
+	for _, item := range s.releaseRowsLocked() {
+		s.routeItem(item)
+	}
+	return nil
 }
 
-// restoreRecord reports whether operation is still pending. It leaves a failure in s.err.
-func (s *Service) restoreRecord(now time.Time, operation *protocol.Operation, sizeBytes int) bool {
-	stored, _, err := s.findAttemptLocked(operation.GetKey())
-	if err != nil || stored.Status.HasPosition() || (stored.Status == StatusExpired && stored.Operation.ExpiresAtMs >= operation.ExpiresAtMs) {
-		return false
+func (s *Service) restoreItem(now time.Time, item logItem, request *orderedRequest) {
+	if item.batch == nil {
+		request.addRow(s.restoreRecord(now, &record{operation: item.operation, sizeBytes: submission.GetMaxSizeBytes(item.operation), holder: request}))
 	}
-	s.addRecordLocked(now, operation, sizeBytes, nil)
-	return true
+	for _, index := range item.indexes {
+		restored := s.restoreRecord(now, &record{operation: &item.batch.Operations[index], batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes)})
+		if restored != nil {
+			s.routeItem(item)
+		}
+	}
+}
+
+// restoreRecord returns nil unless logged is still pending. It leaves a failure in s.err.
+func (s *Service) restoreRecord(now time.Time, logged *record) *record {
+	stored, _, err := s.findAttemptLocked(logged.operation.GetKey())
+	if err != nil || stored.Status.HasPosition() || (stored.Status == StatusExpired && stored.Operation.ExpiresAtMs >= logged.operation.ExpiresAtMs) {
+		return nil
+	}
+	return s.addRecordLocked(now, logged)
 }

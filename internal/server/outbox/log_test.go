@@ -102,7 +102,7 @@ func TestLogIsTruncatedOnlyBehindPendingOperations(t *testing.T) {
 	f := newFixture(t)
 	submitAndCommit := func(round int) {
 		f.submitOperations(newTransfers(uint64(round*transferCount), transferCount, 2000)...)
-		for f.GetHead().Checkpoint.LedgerSize < uint64((round+1)*transferCount) {
+		for f.GetHead().Checkpoint.LedgerSize < uint64((round+1)*transferCount+round) { // Round 1 follows one marker.
 			if batch := receiveValue(t, f.sent); batch.Member == 0 {
 				f.commitBatches(1, batch)
 			}
@@ -111,11 +111,15 @@ func TestLogIsTruncatedOnlyBehindPendingOperations(t *testing.T) {
 	pending := protocoltest.NewTransfer(1, 2, 1, 5, f.getExpiryMs(5000))
 	f.submitSigned(pending)
 	submitAndCommit(0)
+	f.commitBatches(1) // The resolver truncates the log before it takes another commit.
 	f.restartAfterPowerLoss()
 	if state, isFound, _ := f.GetState(pending.GetKey()); !isFound || state.Status != StatusPending {
 		t.Fatalf("expected the first operation to stay pending, actual %+v", state)
 	}
 	f.commitBatches(5000)
+	f.commitBatches(1)
+	f.restartAfterPowerLoss() // An attempt that waits for its marker keeps its segment too.
+	f.commitBatches(1, f.signMarker(pending))
 	submitAndCommit(1)
 	requireError(t, nil, f.stopService())
 	if names, err := f.fs.List("outbox/log"); err != nil || len(names) != 1 {

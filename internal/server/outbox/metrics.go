@@ -11,7 +11,7 @@ import (
 )
 
 type metrics struct {
-	operations, sizeBytes                               prometheus.Gauge
+	operations, blockedOperations, sizeBytes            prometheus.Gauge
 	refusedOperations, expiredOperations, droppedEvents prometheus.Counter
 	syncSeconds                                         prometheus.Histogram
 	routerStatistics                                    atomic.Pointer[submission.RouterStatistics]
@@ -25,9 +25,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m := &metrics{
 		operations:        factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_outbox_operations", Help: "Accepted operations that are not terminal."}),
 		sizeBytes:         factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_outbox_bytes", Help: "Size of the accepted operations that are not terminal."}),
+		blockedOperations: factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_outbox_blocked_operations", Help: "Accepted operations that wait for an earlier row, for authority or for an expiry marker."}),
 		refusedOperations: newCounter("refused_operations_total", "Operations refused for overload."),
 		expiredOperations: newCounter("expired_operations_total", "Accepted operations that expired."),
-		droppedEvents:     newCounter("dropped_events_total", "Block and commit notifications dropped by a full queue."),
+		droppedEvents:     newCounter("dropped_events_total", "Blocks, commits and forwarded batches dropped by a full queue."),
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "lindqvist_outbox_sync_seconds", Help: "Time to write and fsync one group.", Buckets: prometheus.ExponentialBuckets(0.0005, 4, 7),
 		}),
@@ -48,9 +49,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) setBacklog(current *backlog) {
-	m.operations.Set(float64(current.count))
-	m.sizeBytes.Set(float64(current.sizeBytes))
+func (m *metrics) setBacklog(current, blocked *backlog) {
+	m.operations.Set(float64(current.count + blocked.count))
+	m.sizeBytes.Set(float64(current.sizeBytes + blocked.sizeBytes))
+	m.blockedOperations.Set(float64(blocked.count))
 }
 
 func (m *metrics) countRefusals(results []Result) {

@@ -2,6 +2,8 @@ package outbox
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
@@ -29,7 +31,7 @@ func (s *Service) WaitForKey(ctx context.Context, key protocol.OperationKey) (St
 	for {
 		commitSignal := s.GetCommitSignal()
 		state, isFound, err := s.GetState(key)
-		if err != nil || state.Status.IsTerminal() || ctx.Err() != nil {
+		if (err != nil && !errors.Is(err, ErrUndetermined)) || state.Status.IsTerminal() || ctx.Err() != nil {
 			return state, isFound, err
 		}
 		select {
@@ -155,10 +157,16 @@ func (s *Service) findAttemptLocked(key protocol.OperationKey) (Result, bool, er
 // findStateLocked is findAttemptLocked together with the tentative chain.
 func (s *Service) findStateLocked(key protocol.OperationKey) (Result, bool, error) {
 	chain := s.tentativeChain.Load() // Before the store, so that a diff being committed is in one of them.
+	hasHistoryGap := s.hasHistoryGap()
 	result, isFound, err := s.findAttemptLocked(key)
 	if err != nil || result.Status.HasPosition() {
 		return result, isFound, err
 	}
 	result, isTentative := s.addTentativeStateLocked(chain, key, result)
+	if result.Status == StatusExpired {
+		if err := s.checkExpiryReportLocked(result.State, hasHistoryGap); err != nil {
+			return Result{}, false, fmt.Errorf("id %s: %w", key.ID, err)
+		}
+	}
 	return result, isFound || isTentative, nil
 }

@@ -1,15 +1,12 @@
 package outbox
 
 import (
-	"bytes"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -18,11 +15,16 @@ type record struct {
 	operation *protocol.Operation
 	sizeBytes int
 	group     *writeGroup // Nil if the record was restored from the log.
+	backlog   *backlog    // Service.backlog or Service.blocked.
 	cohort    *cohort
+	batch     *protocol.Batch // Nil if the node signs the operation.
 
-	isNodeSigned bool
-	// markerExpiryMs is the expiry of the marker that the passed attempt waits for, or 0.
-	markerExpiryMs int64
+	// holder is the request that has not released the operation to the router yet, or nil.
+	holder *orderedRequest
+
+	// markerDeadlineMs is the ledger time after which the marker is requested again, or 0.
+	markerDeadlineMs int64
+	forwardCount     int
 
 	isResolved bool
 	resolution Result
@@ -30,24 +32,74 @@ type record struct {
 }
 
 // getCheckTimeMs returns the ledger time after which a sweep must check the record.
-func (r *record) getCheckTimeMs() int64 { return max(r.operation.ExpiresAtMs, r.markerExpiryMs) }
+func (r *record) getCheckTimeMs() int64 { return max(r.operation.ExpiresAtMs, r.markerDeadlineMs) }
 
-// addRecordLocked starts an attempt, or extends the pending one to the later of the two expiries.
-func (s *Service) addRecordLocked(now time.Time, operation *protocol.Operation, sizeBytes int, group *writeGroup) *record {
-	key := operation.GetKey()
+// addRecordLocked starts the attempt added, or extends the pending one to the later of the two expiries.
+func (s *Service) addRecordLocked(now time.Time, added *record) *record {
+	key, logFloor := added.operation.GetKey(), s.lastLocation
 	if existing := s.records[key]; existing != nil {
-		if operation.ExpiresAtMs > existing.operation.ExpiresAtMs {
-			existing.operation, existing.group = operation, group
-			existing.sizeBytes += sizeBytes
-			s.backlog.sizeBytes += sizeBytes
+		if added.operation.ExpiresAtMs <= existing.operation.ExpiresAtMs {
+			return existing
 		}
-		return existing
+		s.uncountRecordLocked(existing)
+		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
+		existing.sizeBytes += added.sizeBytes
+		added, logFloor = existing, existing.cohort.logFloor
 	}
-	added := &record{operation: operation, sizeBytes: sizeBytes, group: group, cohort: s.backlog.addOperation(now, sizeBytes, s.lastLocation)}
 	s.records[key] = added
+	s.minExpiryMs = min(s.minExpiryMs, added.operation.ExpiresAtMs)
+	added.backlog = s.selectBacklogLocked(added)
+	added.cohort = added.backlog.addOperation(now, added.sizeBytes, logFloor)
 	s.memberCounts[key.Member]++
-	s.minExpiryMs = min(s.minExpiryMs, operation.ExpiresAtMs)
+	if added.operation.Kind == protocol.KindGovernance {
+		s.governanceCounts[key.Member]++
+	}
+	if key.Member == s.config.Self {
+		s.debits.addDebit(added.operation)
+	}
 	return added
+}
+
+// uncountRecordLocked removes counted from the totals to which addRecordLocked added it.
+func (s *Service) uncountRecordLocked(counted *record) {
+	operation := counted.operation
+	counted.backlog.removeOperation(counted.cohort, counted.sizeBytes)
+	s.memberCounts[operation.Member]--
+	if operation.Kind == protocol.KindGovernance {
+		s.governanceCounts[operation.Member]--
+	}
+	if operation.Member == s.config.Self {
+		s.debits.removeDebit(operation)
+	}
+}
+
+// selectBacklogLocked returns s.backlog if only the network's capacity delays pending.
+func (s *Service) selectBacklogLocked(pending *record) *backlog {
+	key := s.getPaymentKeyLocked()
+	if pending.batch != nil {
+		key = pending.batch.Key
+	}
+	operation := pending.operation
+	if pending.holder != nil || s.isPassedLocked(operation) || !ledger.HasAuthority(s.final.Configuration, operation.Member, key, operation.Kind) {
+		return &s.blocked
+	}
+	return &s.backlog
+}
+
+// assignBacklogLocked moves pending to the backlog of its current state, where its age starts at zero.
+func (s *Service) assignBacklogLocked(now time.Time, pending *record) {
+	if selected := s.selectBacklogLocked(pending); selected != pending.backlog {
+		pending.backlog.removeOperation(pending.cohort, pending.sizeBytes)
+		pending.backlog, pending.cohort = selected, selected.addOperation(now, pending.sizeBytes, pending.cohort.logFloor)
+	}
+}
+
+// getPaymentKeyLocked returns the key with which the node signs, or the zero key if it has none.
+func (s *Service) getPaymentKeyLocked() protocol.PublicKey {
+	if s.config.PaymentSigner == nil {
+		return protocol.PublicKey{}
+	}
+	return protocol.SelectSigner(s.config.PaymentSigner, s.final.Configuration.GetMemberKeys(s.config.Self).Payment).GetPublicKey()
 }
 
 // resolveRecordLocked ends an attempt with the terminal state of its key.
@@ -61,8 +113,7 @@ func (s *Service) endRecordLocked(resolved *record, resolution Result) {
 		s.wakeups = append(s.wakeups, resolved.resolved)
 	}
 	delete(s.records, resolved.operation.GetKey())
-	s.memberCounts[resolved.operation.Member]--
-	s.backlog.removeOperation(resolved.cohort, resolved.sizeBytes)
+	s.uncountRecordLocked(resolved)
 }
 
 // runResolver applies commits to the records, and deletes the log segments that they make obsolete.
@@ -76,7 +127,9 @@ func (s *Service) runResolver() error {
 			if err := s.applyCommit(diffs); err != nil {
 				return err
 			}
-			s.sendMarkers()
+			s.sendToRouter(s.unrouted)
+			s.unrouted = nil
+			s.forwardBatches()
 			s.wakeWaiters()
 		}
 		if floor := s.getLogFloor(); floor.Segment > firstSegment {
@@ -119,74 +172,18 @@ func (s *Service) applyCommit(diffs []*ledger.Diff) error {
 			}
 		})
 	}
-	hasGap := diffs[0].Height > s.final.Height+1
+	checksAll := diffs[0].Height > s.final.Height+1 || last.Configuration.Number != s.final.Configuration.Number
 	s.final = last.Summary
-	if err := s.sweepRecordsLocked(hasGap); err != nil {
+	if err := s.sweepRecordsLocked(checksAll); err != nil {
 		return err
 	}
 	s.backlog.recordCommit(time.Now(), previousCount-len(s.records), s.getTypicalRoundTripTime())
-	s.metrics.setBacklog(&s.backlog)
+	s.blocked.deleteEmptyCohorts()
+	s.adoptForwardedLocked()
+	s.unrouted = append(s.unrouted, s.releaseRowsLocked()...)
+	s.metrics.setBacklog(&s.backlog, &s.blocked)
 	s.tentative = tentativeIndex{} // Releases the committed diffs.
 	close(s.commitSignal)
 	s.commitSignal = make(chan struct{})
 	return nil
-}
-
-// sweepRecordsLocked expires the records that the final checkpoint has passed. The store confirms
-// that each has no position, and has its marker. If hasGap, commits were missed, and it checks every record there.
-func (s *Service) sweepRecordsLocked(hasGap bool) error {
-	finalTimeMs := s.config.Network.GetSlotTimeMs(s.final.Checkpoint.Slot)
-	isDue := hasGap || s.minExpiryMs < finalTimeMs
-	canSendMarkers := (isDue || s.hasDeferredMarkers) && s.config.PaymentSigner != nil && s.canSendMarkersLocked()
-	if !isDue && !canSendMarkers {
-		return nil
-	}
-	s.hasDeferredMarkers = s.hasDeferredMarkers && !canSendMarkers
-	var expired []*protocol.Operation
-	s.minExpiryMs = math.MaxInt64
-	for key, pending := range s.records {
-		if canSendMarkers && pending.markerExpiryMs == deferredMarkerExpiryMs {
-			pending.markerExpiryMs = 0
-		}
-		var isExpired bool
-		if hasGap || pending.getCheckTimeMs() < finalTimeMs {
-			var err error
-			if isExpired, err = s.checkRecordLocked(pending, pending.operation.ExpiresAtMs < finalTimeMs, canSendMarkers); err != nil {
-				return fmt.Errorf("find operation %s of member %d: %w", key.ID, key.Member, err)
-			}
-		}
-		if isExpired {
-			expired = append(expired, pending.operation)
-		} else if !pending.isResolved {
-			s.minExpiryMs = min(s.minExpiryMs, pending.getCheckTimeMs())
-		}
-	}
-	slices.SortFunc(expired, func(a, b *protocol.Operation) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-	if err := s.expiries.storeExpiries(expired, s.final.Checkpoint); err != nil {
-		return err
-	}
-	for _, operation := range expired {
-		s.resolveRecordLocked(s.records[operation.GetKey()], State{Operation: operation, Status: StatusExpired, Slot: s.final.Checkpoint.Slot})
-	}
-	s.metrics.expiredOperations.Add(float64(len(expired)))
-	return nil
-}
-
-// checkRecordLocked resolves pending if the store has its ID, and otherwise reports whether it is expired.
-func (s *Service) checkRecordLocked(pending *record, isPassed, canSendMarkers bool) (isExpired bool, _ error) {
-	entry, isFound, err := s.config.Store.FindEntry(pending.operation.GetKey())
-	if err == nil && !isFound && isPassed {
-		err = s.config.Store.ConfirmExpiry(pending.operation)
-	}
-	switch {
-	case statestore.IsPruned(err):
-		s.endRecordLocked(pending, Result{Err: err})
-	case err != nil:
-		return false, err
-	case isFound:
-		s.resolveRecordLocked(pending, NewFinalState(entry))
-	case isPassed:
-		return s.requireMarkerLocked(pending, canSendMarkers)
-	}
-	return false, nil
 }

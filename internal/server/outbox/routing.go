@@ -51,12 +51,24 @@ func (s *Service) runRouter() error {
 	}
 }
 
+func (s *Service) sendToRouter(items []logItem) {
+	if len(items) > 0 {
+		select {
+		case <-s.stopped:
+		case s.routerWork <- items:
+		}
+	}
+}
+
 func (s *Service) routeItem(item logItem) {
 	switch {
 	case item.batch != nil:
 		s.router.AddBatch(item.batch)
-	case s.config.PaymentSigner != nil:
-		// Without the key, a restored operation waits for its earlier copy or for its expiry.
+	case item.isHeld:
+	case s.config.PaymentSigner == nil: // A restored operation waits for its earlier copy or for its expiry.
+	case item.sequence != nil:
+		s.router.AddSequence(item.sequence)
+	default:
 		s.router.AddOperation(item.operation)
 	}
 }

@@ -23,11 +23,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 )
 
-// Limits of the event queues. On overflow the event is dropped: a lost block costs a resend, and a
+// Limits of the event queues. On overflow the event is dropped: a lost block or batch costs a resend, and a
 // lost commit is recovered from the store.
 const (
-	maxQueuedBlockCount  = 1024
-	maxQueuedCommitCount = 64
+	maxQueuedBlockCount    = 1024
+	maxQueuedCommitCount   = 64
+	maxForwardedBatchCount = 64
 )
 
 var errStopped = errors.New("the outbox is stopped")
@@ -37,6 +38,8 @@ type Store interface {
 	GetHead() statestore.Head
 	FindEntry(protocol.OperationKey) (ledger.Entry, bool, error)
 	ConfirmExpiry(*protocol.Operation) error
+	CheckIDCoverage(protocol.MemberIndex) error
+	GetAccount(protocol.MemberIndex, []byte) (ledger.Account, bool)
 	HasChainBlock(protocol.Reference) bool
 }
 
@@ -61,6 +64,11 @@ type Config struct {
 	Logger        *slog.Logger
 	// GetTime returns the node's time. Only that may be compared with ledger time.
 	GetTime func() time.Time
+	// IsReady reports whether the node has caught up and finality advances. It must not call the service.
+	IsReady func() bool
+	// AcceptsUnverifiableIDs lets the member pay while the store lacks some of its history. It is off because
+	// an ID from that history would be paid again; turn it on if no member has it. See journal/id-life-cycle.md.
+	AcceptsUnverifiableIDs bool
 }
 
 // Service is a node's outbox. Its methods are safe for concurrent use.
@@ -74,8 +82,10 @@ type Service struct {
 	routerCommits chan []*ledger.Diff
 	routerWork    chan []logItem
 	commits       chan []*ledger.Diff
-	wakeups       []chan struct{} // Of resolved records. Owned by runResolver.
-	unsentMarkers []logItem       // Owned by runResolver.
+	wakeups       []chan struct{}                   // Of resolved records. Owned by runResolver.
+	unrouted      []logItem                         // Markers and released rows. Owned by runResolver.
+	unforwarded   map[protocol.Hash]*protocol.Batch // For their debtors' nodes. Owned by runResolver.
+	forwarded     chan *protocol.Batch              // From other members' nodes.
 	writeSignal   chan struct{}
 	syncSchedule  *syncSchedule
 	stopped       chan struct{} // Closed when err is set.
@@ -94,13 +104,16 @@ type Service struct {
 	minExpiryMs  int64                          // No record has an earlier check time.
 	expiries     *expiryStore
 	openItems    []logItem // The content of openGroup.
-	backlog      backlog
+	backlog      backlog   // The records that wait for the network.
+	blocked      backlog   // The other records. Their age says nothing about load.
 	tentative    tentativeIndex
 	openGroup    *writeGroup
 	lastLocation recordlog.Location
 	commitSignal chan struct{} // Closed and replaced after each commit.
 
-	hasDeferredMarkers bool
+	governanceCounts [protocol.MaxMemberCount]int32 // The governance actions among memberCounts.
+	debits           debitSums
+	orderedRequests  []*orderedRequest
 }
 
 // Open restores the outbox in config.Directory, and creates it if absent. Run must follow, because
@@ -113,6 +126,9 @@ func Open(config Config) (*Service, error) {
 		routerCommits: make(chan []*ledger.Diff, maxQueuedCommitCount),
 		routerWork:    make(chan []logItem, 1),
 		commits:       make(chan []*ledger.Diff, maxQueuedCommitCount),
+		unforwarded:   map[protocol.Hash]*protocol.Batch{},
+		forwarded:     make(chan *protocol.Batch, maxForwardedBatchCount),
+		debits:        debitSums{},
 		writeSignal:   make(chan struct{}, 1),
 		syncSchedule:  newSyncSchedule(),
 		stopped:       make(chan struct{}),

@@ -35,6 +35,14 @@ var (
 	// ErrBatchRefused reports an acceptable operation in a client-signed batch that cannot be sent
 	// because of another of its operations.
 	ErrBatchRefused = errors.New("the batch is refused")
+	// ErrUndetermined is the retryable refusal of a node that cannot tell the outcome of an ID yet.
+	ErrUndetermined = errors.New("the outcome is undetermined")
+	// ErrNotCurrent is the ErrUndetermined of an expired attempt on a node whose checkpoint is not current.
+	ErrNotCurrent = fmt.Errorf("%w: one attempt expired, but this node's checkpoint is not current, so a later attempt may have been paid", ErrUndetermined)
+	// ErrHistoryGap is the ErrUndetermined of an ID that may be in history which the node lacks.
+	ErrHistoryGap = fmt.Errorf("%w: this node is still recovering its member's history, in which the ID may have been paid; see history.member_gaps in its status", ErrUndetermined)
+	// ErrUnconfirmedExpiry is the ErrUndetermined of another member's attempt without an expiry marker.
+	ErrUnconfirmedExpiry = fmt.Errorf("%w: the attempt can no longer execute, but the debtor's node has not confirmed that; send the batch to that node", ErrUndetermined)
 	// ErrInterrupted reports that the context ended or the service stopped before the fsync. The
 	// operation may or may not be stored, so the client repeats the request.
 	ErrInterrupted = errors.New("the submission was interrupted")

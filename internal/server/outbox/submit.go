@@ -1,13 +1,14 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
@@ -31,7 +32,8 @@ type SubmitOptions struct {
 }
 
 // Submit stores operations of the node's member, whose memos are sealed, and returns after the
-// fsync with one result for each. An ExpiresAtMs of 0 selects the default.
+// fsync with one result for each. An ExpiresAtMs of 0 selects the default. The outcomes are those of
+// the order of operations.
 func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, options SubmitOptions) []Result {
 	refusal := options.Refusal
 	s.mutex.Lock()
@@ -45,6 +47,10 @@ func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, o
 	}
 	results := make([]Result, len(operations))
 	var lastGroup *writeGroup
+	var request *orderedRequest
+	if len(operations) > 1 {
+		request = newOrderedRequest()
+	}
 	for start := 0; start < len(operations); start += maxLockedOperationCount {
 		end := min(len(operations), start+maxLockedOperationCount)
 		for index := start; index < end; index++ {
@@ -53,12 +59,24 @@ func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, o
 		s.mutex.Lock()
 		now := time.Now()
 		for index := start; index < end; index++ {
-			if results[index].Err == nil {
-				results[index] = s.admitOperationLocked(now, results[index].Operation, operations[index].ExpiresAtMs != 0, times, refusal)
-				lastGroup = getLaterGroup(lastGroup, results[index].record)
+			result := &results[index]
+			if result.Err != nil {
+				continue
+			}
+			*result = s.admitOperationLocked(now, &record{operation: result.Operation, holder: request}, operations[index].ExpiresAtMs, times, refusal)
+			lastGroup = getLaterGroup(lastGroup, result.record)
+			if errors.Is(result.Err, ErrOverloaded) || errors.Is(result.Err, ErrHistoryGap) {
+				refusal = result.Err // A later row must not execute before the repeat of this one.
+			}
+			if request != nil {
+				request.addRow(result.record)
 			}
 		}
 		s.mutex.Unlock()
+	}
+	if request != nil {
+		request.group = lastGroup
+		s.startRequest(request)
 	}
 	return s.finishSubmission(ctx, results, lastGroup, options.WaitTimeout)
 }
@@ -107,52 +125,30 @@ func (s *Service) verifyCounterLeg(operation *protocol.Operation) error {
 	return nil
 }
 
-func (s *Service) admitOperationLocked(now time.Time, operation *protocol.Operation, hasExplicitExpiry bool, times ledgerTimes, refusal error) Result {
-	if result, isRepeat := s.answerRepeatLocked(operation, hasExplicitExpiry); isRepeat {
-		return result
+func (s *Service) admitOperationLocked(now time.Time, attempt *record, explicitExpiryMs int64, times ledgerTimes, refusal error) Result {
+	operation := attempt.operation
+	known, isAttempt := s.classifyRequestLocked(operation, explicitExpiryMs)
+	if !isAttempt {
+		return known
 	}
-	sizeBytes, signer := submission.GetMaxSizeBytes(operation), s.config.PaymentSigner
-	signer = protocol.SelectSigner(signer, s.final.Configuration.GetMemberKeys(s.config.Self).Payment)
+	attempt.sizeBytes, attempt.group = submission.GetMaxSizeBytes(operation), s.openGroup
 	var err error
 	switch {
-	case signer == nil:
+	case s.config.PaymentSigner == nil:
 		err = ErrNoPaymentKey
-	case !ledger.HasAuthority(s.final.Configuration, operation.Member, signer.GetPublicKey(), operation.Kind):
+	case !ledger.HasAuthority(s.final.Configuration, operation.Member, s.getPaymentKeyLocked(), operation.Kind):
 		err = fmt.Errorf("%w: this node's payment key cannot sign an operation of type %s in epoch %d", ErrUnauthorized, operation.Kind, s.final.Configuration.Number)
 	case refusal != nil:
 		err = refusal
 	default:
-		if err = checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs); err == nil {
-			err = s.backlog.checkCapacity(1, sizeBytes)
-		}
-		if err == nil && !hasExplicitExpiry {
-			err = s.checkNeverExpiredLocked(operation.GetKey())
-		}
+		err = cmp.Or(checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs), s.checkCapacityLocked(1, attempt.sizeBytes))
 	}
 	if err != nil {
 		return Result{Err: err}
 	}
-	s.appendItemLocked(logItem{operation: operation})
-	added := s.addRecordLocked(now, operation, sizeBytes, s.openGroup)
-	added.isNodeSigned = true
+	added := s.addRecordLocked(now, attempt)
+	s.appendItemLocked(logItem{operation: operation, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation}, record: added}
-}
-
-// answerRepeatLocked returns the answer to operation, unless it is a new attempt: an unknown ID, or
-// an expired one with a later explicit expiry.
-func (s *Service) answerRepeatLocked(operation *protocol.Operation, hasExplicitExpiry bool) (Result, bool) {
-	stored, isFound, err := s.findAttemptLocked(operation.GetKey())
-	switch {
-	case statestore.IsPruned(err):
-		return Result{Err: err}, true
-	case err != nil:
-		return Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, err)}, true
-	case !isFound, stored.Status == StatusExpired && hasExplicitExpiry && operation.ExpiresAtMs > stored.Operation.ExpiresAtMs:
-		return Result{}, false
-	case stored.record != nil:
-		stored, _ = s.addTentativeStateLocked(s.tentativeChain.Load(), operation.GetKey(), stored)
-	}
-	return s.matchState(operation, stored), true
 }
 
 func checkExpiry(expiresAtMs, minExpiryMs, maxExpiryMs int64) error {

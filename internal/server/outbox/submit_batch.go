@@ -3,10 +3,13 @@ package outbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -14,20 +17,15 @@ import (
 // batch is sent unchanged or not at all, and the service retains it.
 func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, options SubmitOptions) []Result {
 	s.mutex.Lock()
-	results, newIndexes, obstacle := s.classifyBatchLocked(batch)
+	head := s.config.Store.GetHead()
+	results, newIndexes, obstacle := s.classifyBatchLocked(batch, head)
 	if len(newIndexes) > 0 {
-		err := cmp.Or(s.checkBatchLocked(batch, options.Refusal), obstacle)
-		if err == nil {
-			s.appendItemLocked(logItem{batch: batch, indexes: newIndexes})
-		}
-		now := time.Now()
-		for _, index := range newIndexes {
-			if operation := &batch.Operations[index]; err != nil {
+		if err := cmp.Or(s.checkBatchLocked(batch, head, newIndexes, options.Refusal), obstacle); err != nil {
+			for _, index := range newIndexes {
 				results[index] = Result{Err: err}
-			} else {
-				record := s.addRecordLocked(now, operation, len(batch.Encoded)/len(newIndexes), s.openGroup)
-				results[index] = Result{State: State{Operation: record.operation}, record: record}
 			}
+		} else {
+			s.storeBatchLocked(batch, newIndexes, results)
 		}
 	}
 	var lastGroup *writeGroup
@@ -38,30 +36,44 @@ func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, option
 	return s.finishSubmission(ctx, results, lastGroup, options.WaitTimeout)
 }
 
+// storeBatchLocked starts the attempts of batch at indexes, and sets their results.
+func (s *Service) storeBatchLocked(batch *protocol.Batch, indexes []int, results []Result) {
+	s.appendItemLocked(logItem{batch: batch, indexes: indexes})
+	now := time.Now()
+	for _, index := range indexes {
+		added := s.addRecordLocked(now, &record{operation: &batch.Operations[index], batch: batch, sizeBytes: len(batch.Encoded) / len(indexes), group: s.openGroup})
+		results[index] = Result{State: State{Operation: added.operation}, record: added}
+	}
+}
+
 // classifyBatchLocked answers the repeats and the invalid operations of batch, and returns the
 // indexes of the new attempts. obstacle is set if sending batch could apply an answered operation
 // against its answer.
-func (s *Service) classifyBatchLocked(batch *protocol.Batch) (results []Result, newIndexes []int, obstacle error) {
+func (s *Service) classifyBatchLocked(batch *protocol.Batch, head statestore.Head) (results []Result, newIndexes []int, obstacle error) {
 	network := s.config.Network
 	// The final time is the lower bound: until then, a copy sent through another node can still apply.
-	minExpiryMs := network.GetSlotTimeMs(s.final.Checkpoint.Slot)
+	minExpiryMs := s.getFinalTimeMsLocked()
 	maxExpiryMs := network.GetSlotTimeMs(batch.Reference.Slot) + network.Timing.MaxLifetimeMs
 	results = make([]Result, len(batch.Operations))
+	hasAuthority := submission.HasAuthority(head.Configuration, batch)
 	firstAttempts := map[protocol.OperationID]*protocol.Operation{}
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
 		expiryErr := checkExpiry(operation.ExpiresAtMs, minExpiryMs, maxExpiryMs)
-		result, isRepeat := s.answerRepeatLocked(operation, true)
-		if first := firstAttempts[operation.ID]; first != nil && !isRepeat {
-			result.Err = s.compareContent(operation, first)
-			isRepeat = result.Err != nil
+		result, isAttempt := s.classifyRequestLocked(operation, operation.ExpiresAtMs)
+		// A comparison of plaintexts would let any key confirm a guessed memo. checkBatchLocked refuses the attempt.
+		isCompared := errors.Is(result.Err, ErrConflict) || (result.Operation != nil && result.Operation.Hash != operation.Hash)
+		isAttempt = isAttempt || (isCompared && !hasAuthority)
+		if first := firstAttempts[operation.ID]; first != nil && isAttempt && hasAuthority {
+			result = Result{Err: s.compareContent(operation, first)}
+			isAttempt = result.Err == nil
 		}
-		// A signed copy with a later expiry extends the attempt: it can apply after the first expires.
-		extendsAttempt := result.record != nil && expiryErr == nil && operation.ExpiresAtMs > result.record.operation.ExpiresAtMs
+		// The debtor's node adopts an attempt that expired elsewhere, to confirm that with a marker.
+		isAdopted := batch.Member == s.config.Self && operation.ExpiresAtMs < minExpiryMs
 		switch {
-		case extendsAttempt, !isRepeat && expiryErr == nil:
+		case isAttempt && (expiryErr == nil || isAdopted):
 			newIndexes, firstAttempts[operation.ID] = append(newIndexes, index), operation
-		case !isRepeat:
+		case isAttempt:
 			results[index].Err = expiryErr
 		default:
 			results[index] = result
@@ -82,7 +94,7 @@ func (s *Service) isLedgerDuplicateLocked(operation *protocol.Operation) bool {
 }
 
 // checkBatchLocked returns the reason, if any, to refuse the new attempts of batch.
-func (s *Service) checkBatchLocked(batch *protocol.Batch, refusal error) error {
+func (s *Service) checkBatchLocked(batch *protocol.Batch, head statestore.Head, newIndexes []int, refusal error) error {
 	// A node that is behind cannot judge the key or the reference, so refusal comes first.
 	if refusal != nil {
 		return refusal
@@ -90,14 +102,17 @@ func (s *Service) checkBatchLocked(batch *protocol.Batch, refusal error) error {
 	if s.err != nil {
 		return fmt.Errorf("%w: %w", ErrInterrupted, s.err)
 	}
-	head := s.config.Store.GetHead()
+	canExecute := slices.ContainsFunc(newIndexes, func(index int) bool { return !s.isPassedLocked(&batch.Operations[index]) })
+	hasPayment := slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.Kind != protocol.KindGovernance })
 	switch {
 	case batch.Reference.Slot > head.Checkpoint.Slot:
 		return fmt.Errorf("%w: reference slot %d is after this node's final slot %d", ErrReferenceAhead, batch.Reference.Slot, head.Checkpoint.Slot)
 	case !submission.HasAuthority(head.Configuration, batch):
 		return fmt.Errorf("%w: key %s cannot sign these operations of member %d in epoch %d", ErrUnauthorized, batch.Key, batch.Member, head.Configuration.Number)
-	case !s.config.Store.HasChainBlock(batch.Reference):
+	case canExecute && !s.config.Store.HasChainBlock(batch.Reference):
 		return fmt.Errorf("%w: block %s of slot %d is not a final block within the maximum lifetime", ErrUnknownReference, batch.Reference.Block, batch.Reference.Slot)
+	case !hasPayment && int(s.governanceCounts[batch.Member])+len(batch.Operations) <= reservedGovernanceCount:
+		return nil
 	}
-	return cmp.Or(s.checkDelayLocked(), s.backlog.checkCapacity(len(batch.Operations), len(batch.Encoded)))
+	return cmp.Or(s.checkDelayLocked(), s.checkCapacityLocked(len(batch.Operations), len(batch.Encoded)))
 }

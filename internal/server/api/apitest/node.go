@@ -55,7 +55,8 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	node.submissions, err = outbox.Open(outbox.Config{
 		GetTime:   time.Now,
 		Directory: l.t.TempDir(), FS: vfs.Default, Network: l.network, Self: member, PaymentSigner: paymentSigner, Keyring: keyring,
-		Store: node.store, Peers: l, Send: l.receiveBatches, Registerer: registry, Logger: logger,
+		IsReady: func() bool { return node.GetStatus().State == client.NodeReady },
+		Store:   node.store, Peers: l, Send: l.receiveBatches, Registerer: registry, Logger: logger,
 	})
 	l.checkError(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

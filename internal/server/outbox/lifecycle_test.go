@@ -1,0 +1,173 @@
+package outbox
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// idModel is what a client may conclude about one ID from its requests and their responses.
+type idModel struct {
+	// expiredAtMs is the latest expiry in a response of expired, or 0.
+	expiredAtMs      int64
+	explicitExpiries []int64
+	// defaultExpiryMs is that of the latest attempt that a request without an expiry started.
+	defaultExpiryMs int64
+	// lostExpiries are those of such attempts that were in transit when the node lost its record of them.
+	// Protocol version 1 cannot cancel them.
+	lostExpiries []int64
+	lastBatch    *protocol.Batch
+	isPaid       bool
+}
+
+func (m *idModel) recordResponse(result Result, explicitExpiryMs, ledgerTimeMs int64) error {
+	switch {
+	case result.Err != nil:
+	case result.Status == StatusFinal && !m.isPaid:
+		return errors.New("final, but unpaid")
+	case result.Status == StatusFinal:
+	case result.Operation.ExpiresAtMs < explicitExpiryMs:
+		return fmt.Errorf("%s describes an earlier attempt than the request", result.Status)
+	case result.Status == StatusExpired && (m.isPaid || result.Operation.ExpiresAtMs >= ledgerTimeMs):
+		return errors.New("expired, but paid or still valid")
+	case result.Status == StatusExpired:
+		m.expiredAtMs = max(m.expiredAtMs, result.Operation.ExpiresAtMs)
+	case !slices.Contains(m.explicitExpiries, result.Operation.ExpiresAtMs):
+		m.defaultExpiryMs = result.Operation.ExpiresAtMs
+	}
+	return nil
+}
+
+func (m *idModel) recordPayment(expiresAtMs int64) error {
+	isPermitted := slices.Contains(m.explicitExpiries, expiresAtMs) || slices.Contains(m.lostExpiries, expiresAtMs)
+	switch {
+	case m.isPaid:
+		return errors.New("paid twice")
+	case m.expiredAtMs > 0 && (expiresAtMs <= m.expiredAtMs || !isPermitted):
+		return errors.New("paid after expired without a later explicit attempt")
+	}
+	m.isPaid = true
+	return nil
+}
+
+// lifeCycleRun sends random requests for member 0 to its node and to that of member 1, between faults.
+type lifeCycleRun struct {
+	*cluster
+	random *rand.Rand
+	models map[protocol.OperationID]*idModel
+	backup *nodeImage
+}
+
+func (r *lifeCycleRun) getModel(id protocol.OperationID) *idModel {
+	if r.models[id] == nil {
+		r.models[id] = &idModel{}
+	}
+	return r.models[id]
+}
+
+func (r *lifeCycleRun) sendRequest(number uint64) {
+	transfer, node := newTransfer(number, 5, 0), r.nodes[r.random.IntN(2)]
+	model, kind := r.getModel(transfer.ID), []string{"plain", "plain", "look-up", "look-up", "explicit", "repeat", "signed", "resend"}[r.random.IntN(8)]
+	if kind == "explicit" || kind == "signed" || (kind == "repeat" && model.explicitExpiries == nil) || (kind == "resend" && model.lastBatch == nil) {
+		// No default expiry is odd.
+		model.explicitExpiries = append(model.explicitExpiries, r.getLedgerTimeMs()+clusterLifetimeMs+1)
+		if kind == "signed" || kind == "resend" {
+			model.lastBatch = node.signBatch(newTransfer(number, 5, slices.Max(model.explicitExpiries)))
+		}
+	}
+	var result Result
+	switch kind {
+	case "look-up":
+		result.State, _, result.Err = node.GetState(transfer.GetKey())
+	case "signed", "resend":
+		transfer = model.lastBatch.Operations[0]
+		result = node.SubmitBatch(r.t.Context(), model.lastBatch, SubmitOptions{Refusal: node.getRefusal()})[0]
+	default:
+		if node = r.nodes[0]; kind != "plain" {
+			transfer.ExpiresAtMs = slices.Max(model.explicitExpiries)
+		}
+		result = node.Submit(r.t.Context(), []protocol.Operation{transfer}, SubmitOptions{Refusal: node.getRefusal()})[0]
+	}
+	if result.Operation != nil {
+		r.t.Logf("%s of %s at node %d: %s", kind, transfer.ID, node.config.Self, result.Status)
+		requireError(r.t, nil, model.recordResponse(result, transfer.ExpiresAtMs, r.getLedgerTimeMs()))
+	}
+}
+
+func (r *lifeCycleRun) injectFault() {
+	own, fault := r.nodes[0], []string{"power loss", "backup", "backup", "restore", "restore", "lost disk", "lost history"}[r.random.IntN(7)]
+	r.t.Log(fault)
+	switch fault {
+	case "power loss":
+		node := r.nodes[r.random.IntN(2)]
+		node.restoreImage(node.captureImage())
+		return
+	case "backup":
+		r.backup = own.captureImage()
+		return
+	case "restore":
+		own.restoreImage(r.backup)
+	case "lost disk":
+		own.restoreImage(&nodeImage{fs: vfs.NewCrashableMem(), head: r.genesis})
+	case "lost history":
+		own.isSyncing.Store(true)
+		for range clusterWindowBlockCount + 1 {
+			r.commitBlock(nil)
+		}
+		own.restoreImage(&nodeImage{fs: vfs.NewCrashableMem(), head: r.ledger.head, hasGap: true})
+	}
+	for _, model := range r.models {
+		model.lostExpiries = append(model.lostExpiries, model.defaultExpiryMs)
+	}
+}
+
+// commitRandomBlock includes each marker in transit, and each transfer with the given probability.
+func (r *lifeCycleRun) commitRandomBlock(probability float64) {
+	included := slices.DeleteFunc(r.collectBatches(), func(batch *protocol.Batch) bool {
+		return batch.Operations[0].Kind != protocol.KindExpiryMarker && r.random.Float64() >= probability
+	})
+	for entry := range r.commitBlock(included).GetEntries() {
+		if entry.Operation.Kind == protocol.KindTransfer {
+			r.t.Log("paid", entry.Operation.ID)
+			requireError(r.t, nil, r.getModel(entry.Operation.ID).recordPayment(entry.Operation.ExpiresAtMs))
+		}
+	}
+}
+
+func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
+	const seedCount, stepCount, stepsPerID = 12, 600, 25
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := &lifeCycleRun{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 0)), models: map[protocol.OperationID]*idModel{}}
+				r.backup = r.nodes[0].captureImage()
+				for step := range uint64(stepCount) {
+					switch choice := r.random.IntN(100); {
+					case choice < 50:
+						r.sendRequest(step/stepsPerID + r.random.Uint64N(4))
+					case choice < 80:
+						r.commitRandomBlock(0.04)
+					case choice < 93:
+						r.catchUpNodes()
+					default:
+						r.injectFault()
+					}
+				}
+				r.catchUpNodes()
+				for range 3 * forwardIntervalMs / clusterBlockMs {
+					r.commitRandomBlock(1)
+				}
+				for _, node := range r.nodes {
+					node.requireEmpty()
+				}
+			})
+		})
+	}
+}
