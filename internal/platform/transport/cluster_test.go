@@ -44,6 +44,7 @@ type testCluster struct {
 	genesis   *protocol.Genesis
 	timing    timing
 	addresses sync.Map
+	resolver  hostResolver
 	// isPartitioned makes every connection discard its data silently, and every dial time out.
 	isPartitioned atomic.Bool
 	writeCount    atomic.Int64 // System calls of the dialing sides.
@@ -84,7 +85,7 @@ func (c *testCluster) startNode(self protocol.MemberIndex, adjustments ...func(*
 	if node.Transport, err = Listen(config); err != nil {
 		c.t.Fatal(err)
 	}
-	node.timing = c.timing
+	node.timing, node.resolver = c.timing, c.resolver
 	registeredAddress := protocoltest.NewMember(self).Address
 	c.addresses.Store(registeredAddress, node.listener.Addr().String())
 	ctx, cancel := context.WithCancel(context.Background())

@@ -11,9 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
-
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -67,49 +64,14 @@ func (t *Transport) identifyPeer(state tls.ConnectionState) (*peer, error) {
 	return nil, fmt.Errorf("%w: identity key %x is not a peer's in epoch %d", errUnauthorized, []byte(key), members.epoch.Number)
 }
 
-func (t *Transport) acceptConnections() {
-	handshakes := semaphore.NewWeighted(maxInboundHandshakeCount)
-	limiter := rate.NewLimiter(maxInboundHandshakesPerSecond, maxInboundHandshakeCount)
-	for limiter.Wait(t.ctx) == nil && handshakes.Acquire(t.ctx, 1) == nil {
-		conn, err := t.listener.Accept()
-		if err != nil {
-			handshakes.Release(1)
-			select {
-			case <-t.ctx.Done():
-			case <-time.After(t.timing.redialInterval): // File descriptors may become available.
-				t.config.Logger.Warn("failed to accept a peer connection", "error", err)
-			}
-			continue
-		}
-		t.goroutines.Go(func() {
-			defer handshakes.Release(1)
-			if err := t.establishConnection(conn, nil, 0); err != nil {
-				t.metrics.failedHandshakes.Inc()
-				t.config.Logger.Debug("refused a connection", "address", conn.RemoteAddr(), "error", err)
-			}
-		})
-	}
-}
-
-func (t *Transport) dialPeer(p *peer, lane Lane) error {
-	ctx, cancel := context.WithTimeout(t.ctx, t.timing.connectTimeout)
-	defer cancel()
-	conn, err := t.config.Dial(ctx, p.index, p.address)
-	if err != nil {
-		return err
-	}
-	return t.establishConnection(conn, p, lane)
-}
-
 // establishConnection authenticates conn and attaches it to its peer, or closes it. For an inbound
-// connection, dialed is nil and the peer chooses the lane.
-func (t *Transport) establishConnection(conn net.Conn, dialed *peer, lane Lane) error {
-	ctx, cancel := context.WithTimeout(t.ctx, t.timing.handshakeTimeout)
+// connection, dialed is nil and the peer chooses the lane. It modifies tlsConfig.
+func (t *Transport) establishConnection(ctx context.Context, conn net.Conn, tlsConfig *tls.Config, dialed *peer, lane Lane) error {
+	ctx, cancel := context.WithTimeout(ctx, t.timing.handshakeTimeout)
 	defer cancel()
 	cancelClose := context.AfterFunc(ctx, func() { conn.Close() })
 
 	c, startedAt := &connection{lane: lane, socket: newSocket(t, conn)}, t.getUptime()
-	tlsConfig := t.tlsConfig.Clone()
 	tlsConfig.Certificates = []tls.Certificate{t.selectCertificate(dialed, lane)}
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if c.peer, err = t.identifyPeer(state); err == nil && dialed != nil && c.peer != dialed {
@@ -124,7 +86,7 @@ func (t *Transport) establishConnection(conn net.Conn, dialed *peer, lane Lane) 
 	} else {
 		c.session, roundTripCount = tls.Client(c.socket, tlsConfig), 2
 	}
-	remote, err := c.exchangeHellos(dialed != nil)
+	remote, err := c.exchangeHellos(ctx, dialed != nil)
 	if !cancelClose() {
 		err = ctx.Err()
 	}
@@ -149,8 +111,8 @@ type hello struct {
 }
 
 // exchangeHellos completes the TLS handshake, and sets the lane, the sequence and the capabilities of c.
-func (c *connection) exchangeHellos(isDialer bool) (remote hello, err error) {
-	if err := c.session.Handshake(); err != nil {
+func (c *connection) exchangeHellos(ctx context.Context, isDialer bool) (remote hello, err error) {
+	if err := c.session.HandshakeContext(ctx); err != nil {
 		return remote, err
 	}
 	if !isDialer {

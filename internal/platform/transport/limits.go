@@ -41,8 +41,9 @@ const (
 	// maxIncompleteFrameBytes bounds the buffers of all large frames that are still arriving. On
 	// overflow, the connection with the oldest such frame is closed.
 	maxIncompleteFrameBytes = 256 << 20
-	// Inbound connections beyond these two limits wait in the kernel's backlog.
+	// These bound the inbound connections before and after their ClientHello; see handshakeSet.
 	maxInboundHandshakeCount      = 512
+	maxStartedHandshakeCount      = 2048
 	maxInboundHandshakesPerSecond = 500
 	// maxWarmDialsPerTick paces the dials for which no message is waiting.
 	maxWarmDialsPerTick = 64
@@ -61,7 +62,9 @@ type timing struct {
 	// from a partition sooner than TCP's exponential backoff does.
 	replyTimeout time.Duration
 	// connectTimeout ends a dial before the kernel's SYN retransmission backs off.
-	connectTimeout   time.Duration
+	connectTimeout time.Duration
+	// resolveTimeout lets the resolver try every nameserver after silent ones.
+	resolveTimeout   time.Duration
 	handshakeTimeout time.Duration
 	redialInterval   time.Duration
 	// rejectedRedialInterval follows a failed authentication, which costs both sides CPU.
@@ -79,6 +82,7 @@ var defaultTiming = timing{
 	livenessTimeout:        3500 * time.Millisecond,
 	replyTimeout:           4500 * time.Millisecond,
 	connectTimeout:         2 * time.Second,
+	resolveTimeout:         30 * time.Second,
 	handshakeTimeout:       10 * time.Second,
 	redialInterval:         time.Second,
 	rejectedRedialInterval: 5 * time.Second,

@@ -16,6 +16,7 @@ type peer struct {
 	index     protocol.MemberIndex
 	key       protocol.PublicKey
 	address   string
+	resolved  resolvedAddresses
 
 	liveRoundTripNs atomic.Int64                          // Zero while the peer is not live.
 	capabilities    atomic.Pointer[protocol.Capabilities] // From the latest handshake; nil before the first.

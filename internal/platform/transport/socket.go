@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -26,7 +27,9 @@ type socket struct {
 }
 
 func newSocket(t *Transport, conn net.Conn) *socket {
-	selectCongestionControl(conn)
+	if systemConn, isSocket := conn.(syscall.Conn); isSocket {
+		_ = selectCongestionControl(systemConn) // Listen has logged whether this fails.
+	}
 	return &socket{Conn: conn, transport: t}
 }
 

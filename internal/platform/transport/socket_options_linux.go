@@ -2,7 +2,6 @@ package transport
 
 import (
 	"errors"
-	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -26,14 +25,13 @@ func enlargeReceiveWindow(_, _ string, rawConn syscall.RawConn) (err error) {
 // selectCongestionControl selects BBR, which tolerates random loss and which the kernel exempts from
 // slow-start restart after idle. If BBR is unavailable, the system's default stays. The net package
 // has already set TCP_NODELAY.
-func selectCongestionControl(conn net.Conn) {
-	systemConn, isSocket := conn.(syscall.Conn)
-	if !isSocket {
-		return
+func selectCongestionControl(conn syscall.Conn) error {
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return err
 	}
-	if rawConn, err := systemConn.SyscallConn(); err == nil {
-		_ = rawConn.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		})
-	}
+	controlErr := rawConn.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+	})
+	return errors.Join(controlErr, err)
 }

@@ -2,13 +2,10 @@
 
 package transport
 
-import (
-	"net"
-	"syscall"
-)
+import "syscall"
 
 // enlargeReceiveWindow keeps the system's default window.
 func enlargeReceiveWindow(_, _ string, _ syscall.RawConn) error { return nil }
 
 // selectCongestionControl keeps the system's default, because only Linux offers BBR per socket.
-func selectCongestionControl(net.Conn) {}
+func selectCongestionControl(syscall.Conn) error { return nil }

@@ -33,7 +33,7 @@ type Config struct {
 	ListenAddress string
 	// RotatedIdentitySeeds are further identity keys. The transport presents the registered one.
 	RotatedIdentitySeeds [][32]byte
-	// ProtocolVersion is the highest version that the handshake advertises, and zero selects protocol.Version.
+	// ProtocolVersion is the highest version that the handshake advertises, and zero selects protocol.GetMaxVersion.
 	ProtocolVersion uint32
 	// OptionalMessageTypes are the types that Handle accepts besides the required ones. Any other type is ignored.
 	OptionalMessageTypes []protocol.MessageType
@@ -56,6 +56,7 @@ type Transport struct {
 	timing       timing
 	metrics      *metrics
 	listener     net.Listener
+	resolver     hostResolver // Nil if Config.Dial takes host names.
 	tlsConfig    *tls.Config
 	identities   []identity
 	startTime    time.Time
@@ -79,7 +80,9 @@ func Listen(config Config) (*Transport, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	var resolver hostResolver
 	if config.Dial == nil {
+		resolver = net.DefaultResolver
 		config.Dial = func(ctx context.Context, _ protocol.MemberIndex, address string) (net.Conn, error) {
 			return DialTCP(ctx, address)
 		}
@@ -94,10 +97,13 @@ func Listen(config Config) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers on %q: %w", config.ListenAddress, err)
 	}
+	if err := selectCongestionControl(listener.(*net.TCPListener)); err != nil {
+		config.Logger.Warn("BBR is unavailable, so blocks are slower on lossy or idle links: load the kernel module tcp_bbr", "error", err)
+	}
 	t := &Transport{
 		config: config, timing: defaultTiming, listener: listener, tlsConfig: newTLSConfig(config.Network.GenesisHash), identities: identities,
-		capabilities: protocol.NewCapabilities(cmp.Or(config.ProtocolVersion, protocol.Version), config.OptionalMessageTypes...),
-		startTime:    time.Now(), incarnation: rand.Uint64(),
+		capabilities: protocol.NewCapabilities(cmp.Or(config.ProtocolVersion, protocol.GetMaxVersion()), config.OptionalMessageTypes...),
+		resolver:     resolver, startTime: time.Now(), incarnation: rand.Uint64(),
 		receiveBudget: receiveBudget{limitBytes: maxIncompleteFrameBytes},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
