@@ -21,8 +21,32 @@ type visitKey struct {
 	chargedPeer protocol.MemberIndex
 }
 
+func (entry *pendingBlock) needsProbe() bool {
+	return entry.header == nil && !entry.isCertifiedAncestor
+}
+
+func (f *Fetcher) hasOverdueProbe(chargedPeer protocol.MemberIndex) bool {
+	return f.peers.getState(chargedPeer).overduePass == f.passNumber
+}
+
+// appendParents appends the pending parents of entry to stack. For a peer with an overdue probe it stops at
+// the first unknown one, so that the other hashes leave the pool and cost no time in later passes.
+func (f *Fetcher) appendParents(now time.Time, stack []*pendingBlock, entry *pendingBlock) []*pendingBlock {
+	for _, hash := range entry.header.Parents {
+		parent := f.requireBlock(now, hash, entry)
+		if parent == nil {
+			continue
+		}
+		stack = append(stack, parent)
+		if parent.needsProbe() && f.hasOverdueProbe(entry.chargedPeer) {
+			break
+		}
+	}
+	return stack
+}
+
 func (f *Fetcher) getProbeWindow(chargedPeer protocol.MemberIndex) int {
-	if f.peers.getState(chargedPeer).overduePass == f.passNumber {
+	if f.hasOverdueProbe(chargedPeer) {
 		return 1
 	}
 	return maxProbesPerRoot

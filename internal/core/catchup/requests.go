@@ -122,7 +122,7 @@ func (f *Fetcher) visitPast(current *pass, start root, chargedPeer protocol.Memb
 		if stack = stack[:len(stack)-1]; entry == nil || entry.visitedPass == f.passNumber {
 			continue
 		}
-		if entry.header == nil && !entry.isCertifiedAncestor {
+		if entry.needsProbe() {
 			if probeCount >= f.getProbeWindow(chargedPeer) {
 				f.deferProbe(current.now, entry, chargedPeer)
 				continue
@@ -145,9 +145,7 @@ func (f *Fetcher) visitPast(current *pass, start root, chargedPeer protocol.Memb
 			f.requestIfDue(current, entry)
 		}
 		if entry.header != nil {
-			for _, parent := range entry.header.Parents {
-				stack = append(stack, f.requireBlock(current.now, parent, entry))
-			}
+			stack = f.appendParents(current.now, stack, entry)
 		}
 	}
 }

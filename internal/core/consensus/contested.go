@@ -12,7 +12,7 @@ import (
 // alone. So a block is contested if another node may have to charge a budget for it, and an own block adds
 // at most maxCitedContestedCount of them, with the bytes of one full block, to the past of its anchor. The
 // excess is left for a later block (journal/asymmetric-state.md).
-const maxCitedContestedCount = 16
+const maxCitedContestedCount = 4
 
 // contestReason says why another honest node may refuse a block that this one has accepted.
 type contestReason uint8
