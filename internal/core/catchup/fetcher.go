@@ -77,9 +77,7 @@ type pendingBlock struct {
 	request     request
 	poll        regionalPoll
 	visitedPass uint64
-	// deferredVisit is the last walk that reached it with a full probe window.
-	deferredVisit visitKey
-	neededAt      time.Time // When a root last reached it.
+	neededAt    time.Time // When a root last reached it.
 }
 
 // root is a reason to fetch a block and its past.
@@ -196,7 +194,8 @@ func (f *Fetcher) admitHeader(now time.Time, from protocol.MemberIndex, header *
 	}
 	f.recordEvidence(now, header)
 	isAdmitted := entry != nil && (entry.isCertifiedAncestor || f.admitDependency(now, entry.chargedPeer, header))
-	if entry == nil && !f.isHistoryOnly && len(f.pending) < maxPendingCount && f.mayBeRoot(now, header) {
+	isRoot := entry == nil && !f.isHistoryOnly && len(f.pending) < maxPendingCount && f.mayBeRoot(now, header)
+	if isRoot {
 		entry, isAdmitted = f.addEntry(now, header.Hash), true
 		entry.chargedPeer, entry.sources = header.Producer, []protocol.MemberIndex{from}
 		f.addMemberRoot(now, header.Producer, entry)
@@ -206,7 +205,8 @@ func (f *Fetcher) admitHeader(now time.Time, from protocol.MemberIndex, header *
 		return nil
 	}
 	f.setHeader(now, entry, header)
-	if !entry.isInvalid {
+	isProbedSingly := isRoot && f.hasOverdueProbe(header.Producer)
+	if !entry.isInvalid && !isProbedSingly {
 		previousCount := len(f.pending)
 		for _, parent := range header.Parents {
 			f.requireBlock(now, parent, entry)

@@ -15,18 +15,14 @@ const (
 	probeTimeout = 2 * time.Second
 )
 
-// visitKey identifies the walks from one peer's roots in one pass.
-type visitKey struct {
-	passNumber  uint64
-	chargedPeer protocol.MemberIndex
-}
-
 func (entry *pendingBlock) needsProbe() bool {
 	return entry.header == nil && !entry.isCertifiedAncestor
 }
 
+// hasOverdueProbe reports whether this pass or the previous one found an overdue probe of chargedPeer.
 func (f *Fetcher) hasOverdueProbe(chargedPeer protocol.MemberIndex) bool {
-	return f.peers.getState(chargedPeer).overduePass == f.passNumber
+	overduePass := f.peers.getState(chargedPeer).overduePass
+	return overduePass > 0 && overduePass+1 >= f.passNumber
 }
 
 // appendParents appends the pending parents of entry to stack. For a peer with an overdue probe it stops at
@@ -55,13 +51,5 @@ func (f *Fetcher) getProbeWindow(chargedPeer protocol.MemberIndex) int {
 func (f *Fetcher) recordProbe(now time.Time, start root, chargedPeer protocol.MemberIndex) {
 	if now.Sub(start.addedAt) > probeTimeout {
 		f.peers.getState(chargedPeer).overduePass = f.passNumber
-	}
-}
-
-// deferProbe keeps entry without a request. It stays unvisited, so that another root can still request it.
-func (f *Fetcher) deferProbe(now time.Time, entry *pendingBlock, chargedPeer protocol.MemberIndex) {
-	if visit := (visitKey{f.passNumber, chargedPeer}); entry.deferredVisit != visit {
-		entry.deferredVisit, entry.neededAt = visit, now
-		f.unresolvedCounts[chargedPeer]++
 	}
 }

@@ -124,7 +124,7 @@ func (f *Fetcher) visitPast(current *pass, start root, chargedPeer protocol.Memb
 		}
 		if entry.needsProbe() {
 			if probeCount >= f.getProbeWindow(chargedPeer) {
-				f.deferProbe(current.now, entry, chargedPeer)
+				entry.neededAt = current.now // It stays unvisited, so that another root can still request it.
 				continue
 			}
 			probeCount++
@@ -343,6 +343,9 @@ func (f *Fetcher) discardUnneeded(now time.Time) {
 			continue
 		}
 		f.completeRequest(&entry.request)
+		if entry.needsProbe() {
+			f.unresolvedCounts[entry.chargedPeer]++
+		}
 		if now.Sub(entry.neededAt) > unneededLifetime {
 			f.discardPendingBlock(entry)
 		}

@@ -10,9 +10,12 @@ import (
 
 // A producer imports blocks on the budgets of many peers, but the other nodes import its block on its budget
 // alone. So a block is contested if another node may have to charge a budget for it, and an own block adds
-// at most maxCitedContestedCount of them, with the bytes of one full block, to the past of its anchor. The
-// excess is left for a later block (journal/asymmetric-state.md).
-const maxCitedContestedCount = 4
+// to the past of its anchor at most one of them for each third producer, within these bounds, and the bytes of
+// one full block. The excess is left for a later block (journal/asymmetric-state.md).
+const (
+	minCitedContestedCount = 4
+	maxCitedContestedCount = 32
+)
 
 // contestReason says why another honest node may refuse a block that this one has accepted.
 type contestReason uint8
@@ -53,8 +56,9 @@ func (c *Core) settleContestedBlocks() {
 
 // newCitationQuota returns the quota of an own block whose selected parent is the anchor block.
 func (c *Core) newCitationQuota(now time.Time, epoch *protocol.Epoch) dag.Quota {
+	blockCount := min(max(len(epoch.Producers)/3, minCitedContestedCount), maxCitedContestedCount)
 	return dag.Quota{
-		Limit: dag.Totals{Blocks: maxCitedContestedCount, Bytes: uint64(epoch.Parameters.MaxBlockBytes)},
+		Limit: dag.Totals{Blocks: uint64(blockCount), Bytes: uint64(epoch.Parameters.MaxBlockBytes)},
 		GetCost: func(block *dag.Block) dag.Totals {
 			reason := c.contested[block]
 			if reason == reasonForgeableAnchor {

@@ -9,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -199,6 +200,10 @@ func (c *Core) Advance(now time.Time) (Output, error) {
 	}
 	if c.err != nil {
 		return Output{}, c.err
+	}
+	if invariant.IsEnabled() {
+		c.assertChainInvariants()
+		c.assertCertificateInvariants()
 	}
 	output := c.output
 	c.output = Output{}

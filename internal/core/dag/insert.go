@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -56,6 +57,9 @@ func (dag *DAG) Insert(header *protocol.Header) (*Block, error) {
 	block.mergesetFlags = dag.flagParents(block.mergeset, parents)
 	dag.colorer.colorMergeset(block, parameters.K)
 	dag.linkBlock(block)
+	if invariant.IsEnabled() {
+		assertBlockInvariants(block, parents, parameters.K)
+	}
 	return block, nil
 }
 

@@ -1,6 +1,9 @@
 package dag
 
-import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+import (
+	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
 
 // retainedMergeDepthCount is the distance that validation can reach below the final block: one merge depth to
 // the selected parent of a block that is not abandoned, one to that block's mergeset, and one to the parents of
@@ -26,6 +29,9 @@ func (dag *DAG) IsAbandoned(block *Block) bool {
 // SetFinal records the final block, which must extend the previous one, removes abandoned tips and prunes.
 // Blocks are pruned in arrival order, so one that arrived late may stay below the retention slot for a while.
 func (dag *DAG) SetFinal(final *Block) {
+	if invariant.IsEnabled() {
+		dag.assertExtendsFinal(final)
+	}
 	dag.final = final
 	if mergeRoot := final.findMergeRoot(dag.config.MergeDepthSlots); mergeRoot != dag.finalMergeRoot {
 		dag.finalMergeRoot = mergeRoot

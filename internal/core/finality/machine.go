@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -211,6 +212,10 @@ func (m *Machine) TakeOutput() Output {
 	}
 	if len(m.outgoingVotes) > 0 {
 		m.flushVotes()
+	}
+	if invariant.IsEnabled() {
+		m.assertViewInvariants()
+		m.assertOutputInvariants()
 	}
 	output := m.output
 	m.output = Output{}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -111,6 +112,9 @@ func (m *Machine) castSkipVote() bool {
 func (m *Machine) castVote(statement protocol.Statement) bool {
 	if !m.log.permitsVote(statement) {
 		return false
+	}
+	if invariant.IsEnabled() {
+		m.assertVoteIsJustified(statement)
 	}
 	vote := protocol.SignVote(m.config.Network.GenesisHash, m.config.Self, m.signer, statement)
 	m.logVote(vote)

@@ -1,0 +1,60 @@
+package consensus_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Members 1 to 3 each cite two blocks of member 0, which has equivocated. Every citing block is within the
+// quota by itself.
+func TestOwnBlockCitesOnlyWhatPeersCanImport(t *testing.T) {
+	maxBlockBytes := uint32(protocol.GetDefaultParameters().MaxBlockBytes)
+	for name, testCase := range map[string]struct {
+		getSlot       func(number int) protocol.Slot
+		sizeBytes     uint32
+		expectedCount int
+	}{
+		"equivocations":          {func(int) protocol.Slot { return 100 }, 100, 4},
+		"large equivocations":    {func(int) protocol.Slot { return 100 }, maxBlockBytes / 2, 2},
+		"backfill":               {func(number int) protocol.Slot { return protocol.Slot(1 + number) }, 100, 4},
+		"first blocks of a slot": {func(number int) protocol.Slot { return protocol.Slot(101 + number) }, 100, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newScriptedCore(t)
+			c.now = c.now.Add(20 * time.Second)
+			genesis := protocol.Anchor{Block: c.network.GenesisHash}
+			header := protocol.Header{Slot: 100, Anchor: genesis, Parents: []protocol.Hash{genesis.Block}}
+			c.deliverMessages(&catchup.BlockResponse{Block: c.signVariant(header, 100)}, &catchup.BlockResponse{Block: c.signVariant(header, 101)})
+			var imported []*protocol.Block
+			for number := range 6 {
+				header.Slot = testCase.getSlot(number)
+				block := c.signVariant(header, number)
+				block.BodySizeBytes = testCase.sizeBytes
+				imported = append(imported, block)
+			}
+			for index := range 3 {
+				first, second := imported[2*index], imported[2*index+1]
+				citing := c.signBlock(protocol.Header{Producer: protocol.MemberIndex(1 + index), Slot: 115, Anchor: genesis, Parents: []protocol.Hash{first.Hash, second.Hash}})
+				c.deliverMessages(&catchup.BlockResponse{Block: citing}, &catchup.HeaderResponse{Headers: []*protocol.Header{first.Header, second.Header}})
+				c.now = c.now.Add(50 * time.Millisecond) // Backfill is accepted only after its request.
+				c.deliverMessages()
+				c.deliverMessages(&catchup.BlockResponse{Block: first}, &catchup.BlockResponse{Block: second})
+				if !c.hasBlock(citing) {
+					t.Fatalf("the block of member %d was not accepted", citing.Producer)
+				}
+			}
+			own, actualCount := c.waitForOwnBlock(), 0
+			for _, block := range imported {
+				if c.hasInPast(own, block) {
+					actualCount++
+				}
+			}
+			if actualCount != testCase.expectedCount {
+				t.Errorf("the own block cites %d of the imported blocks, expected %d", actualCount, testCase.expectedCount)
+			}
+		})
+	}
+}
