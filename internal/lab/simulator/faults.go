@@ -71,6 +71,9 @@ func (s *simulation) scheduleFault(fault *Fault) {
 	s.runAfter(fault.At, func() {
 		s.writeTrace("start %+v", *fault)
 		s.activeFaults = append(s.activeFaults, fault)
+		if fault.Kind == FaultKeyRotation {
+			s.rotateKeys()
+		}
 		if fault.Kind == FaultEpochChange {
 			s.voteForChange(fault.Change)
 		}
