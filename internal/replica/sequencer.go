@@ -81,11 +81,17 @@ func (s *sequencer) completeWrite(store Store) (released effects) {
 	return released
 }
 
+// startSync ends a group of outputs before one that replaces the vote log, so that every vote is written.
 func (s *sequencer) startSync(released *effects) {
-	if len(s.syncing) == 0 && len(s.waiting) > 0 {
-		s.syncing, s.waiting = s.waiting, nil
-		released.writes = append(released.writes, Write{Store: BlockLog})
+	if len(s.syncing) > 0 || len(s.waiting) == 0 {
+		return
 	}
+	count := 1
+	for count < len(s.waiting) && !s.waiting[count].ReplacesVoteLog {
+		count++
+	}
+	s.syncing, s.waiting = s.waiting[:count], slices.Clone(s.waiting[count:])
+	released.writes = append(released.writes, Write{Store: BlockLog})
 }
 
 func (s *sequencer) startCommit(released *effects) {
@@ -109,11 +115,8 @@ func (s *sequencer) releaseOutputs(released *effects) {
 }
 
 func mergeVoteRecords(outputs []consensus.Output) Write {
-	write := Write{Store: VoteLog}
+	write := Write{Store: VoteLog, Replaces: outputs[0].ReplacesVoteLog}
 	for _, output := range outputs {
-		if output.ReplacesVoteLog {
-			write.Records, write.Replaces = nil, true
-		}
 		write.Records = append(write.Records, output.VoteLogRecords...)
 	}
 	return write

@@ -12,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // attackRecord is the result of a run, with what the liars were seen to send.
@@ -118,6 +119,7 @@ var attackEffects = map[string]attackEffect{
 }
 
 func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
+	testtier.RequireFull(t)
 	for _, behavior := range byzantine.Behaviors {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
@@ -142,6 +144,7 @@ func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 
 // A third of the signers can hold the anchor only by luck, so one honest signer is paused too.
 func TestLateBranchReordersSecondsOfTransfers(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	const minReorderedTime = 2500 * time.Millisecond // 20,000 transfers at 8,000/s.
 	config := newAttackConfig(1, "wan", "periodic-late-branch", 16, 16, 70*time.Second)
@@ -159,7 +162,7 @@ func TestTieBreakWindowsFollowFastSplitViews(t *testing.T) {
 	t.Parallel()
 	config := newAttackConfig(1, "lan", "healthy", 5, 5, 0)
 	config.GetRoundTripTime = func(_, _ protocol.MemberIndex) time.Duration { return 4 * time.Millisecond }
-	config.SplitsRegularViews, config.SplitsAt = true, 0
+	config.SplitsRegularViews, config.SplitsAt, config.BypassesVoteLimits = true, 0, true
 	config.TransfersPerSecond, config.LateMessagesPerMille, config.Duration = 5, 0, 30*time.Second
 	if result := runOrFail(t, config); result.ViewCount < 5*2048 {
 		t.Errorf("five signers started %d views, expected each to pass two windows of 1,024", result.ViewCount)

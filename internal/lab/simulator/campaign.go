@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 )
 
+// GCPercent suits a process that runs simulations, which allocate much and retain little.
+const GCPercent = 400
+
 // RunSeeds runs the configurations of seedCount seeds from firstSeed on all cores, until ctx ends.
 // It calls report for each, one call at a time and in any order. A panic counts as that seed's error.
 func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, newConfig func(seed uint64) Config, report func(seed uint64, result Result, err error)) {

@@ -52,19 +52,11 @@ func BenchmarkDissemination(b *testing.B) {
 	for _, signerCount := range []int{100, 400} {
 		for _, network := range []string{"wan", "harsh"} {
 			for _, fault := range []string{"healthy", "crash", "silent-relays", "mixed"} {
-				for _, variant := range []struct {
-					name      string
-					mode      voterelay.Mode
-					filtering VoteFiltering
-				}{
-					{"unbatched", voterelay.ModeDirect, VoteFilteringSingle},
-					{"direct", voterelay.ModeDirect, VoteFilteringBatched},
-					{"regional", voterelay.ModeRegional, VoteFilteringBatched},
-				} {
-					b.Run(fmt.Sprintf("%d/%s/%s/%s", signerCount, network, fault, variant.name), func(b *testing.B) {
+				for _, mode := range []voterelay.Mode{voterelay.ModeDirect, voterelay.ModeRegional} {
+					b.Run(fmt.Sprintf("%d/%s/%s/%s", signerCount, network, fault, mode), func(b *testing.B) {
 						measureDissemination(b, func(seed uint64) Config {
 							config := newDisseminationConfig(seed, network, fault, 50, signerCount, time.Minute*100/time.Duration(signerCount))
-							config.VoteDissemination, config.VoteFiltering = variant.mode, variant.filtering
+							config.VoteDissemination = mode
 							return config
 						})
 					})
@@ -83,10 +75,10 @@ func measureDissemination(b *testing.B, newConfig func(seed uint64) Config) {
 			b.Fatal(err)
 		}
 		poolResult(&pooled, &result)
-		totals["messages/view"] += result.VoteCosts.MessageCount
-		totals["bytes/view"] += result.VoteCosts.SizeBytes
-		totals["single-checks/view"] += result.VoteCosts.SingleSignatureCount
-		totals["batched-checks/view"] += result.VoteCosts.BatchedSignatureCount
+		totals["messages/view"] += result.Costs.FinalityMessageCount
+		totals["bytes/view"] += result.Costs.FinalitySizeBytes
+		totals["single-checks/view"] += result.Costs.SingleSignatureCount
+		totals["batched-checks/view"] += result.Costs.BatchedSignatureCount
 		totals["fallbacks/view"] += result.VoteFallbackCount
 	}
 	reportLatency(b, &pooled)

@@ -5,14 +5,15 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 func enableRelays(config Config) Config {
-	config.VoteDissemination, config.VoteFiltering = voterelay.ModeRegional, VoteFilteringBatched
+	config.VoteDissemination = voterelay.ModeRegional
 	return config
 }
 
-// checkRandomFaultsWithRelays runs the random schedules with relays and the node's vote filter.
+// checkRandomFaultsWithRelays runs the random schedules with relays.
 func checkRandomFaultsWithRelays(tb testing.TB, seedCount uint64) {
 	var fallbackCount uint64
 	RunSeeds(tb.Context(), 0, seedCount, func(seed uint64) Config { return enableRelays(NewRandomConfig(seed)) }, func(_ uint64, result Result, err error) {
@@ -26,7 +27,9 @@ func checkRandomFaultsWithRelays(tb testing.TB, seedCount uint64) {
 	}
 }
 
-func TestRandomFaultsKeepPromisesWithRelays(t *testing.T) { checkRandomFaultsWithRelays(t, 40) }
+func TestRandomFaultsKeepPromisesWithRelays(t *testing.T) {
+	checkRandomFaultsWithRelays(t, selectSeedCount(8, 40))
+}
 
 // BenchmarkRandomFaultsWithRelays is the long form of the test.
 func BenchmarkRandomFaultsWithRelays(b *testing.B) {
@@ -36,14 +39,15 @@ func BenchmarkRandomFaultsWithRelays(b *testing.B) {
 }
 
 func TestRelaysReduceMessagesWithoutFallbacks(t *testing.T) {
+	testtier.RequireFull(t)
 	config := newDisseminationConfig(1, "wan", "healthy", 10, 45, 0)
 	config.TransfersPerSecond, config.LateMessagesPerMille = 5, 0
 	regional := runOrFail(t, enableRelays(config))
-	config.VoteDissemination, config.VoteFiltering = voterelay.ModeDirect, VoteFilteringBatched
+	config.VoteDissemination = voterelay.ModeDirect
 	direct := runOrFail(t, config)
-	if regional.VoteFallbackCount > 0 || direct.RelayedVoteCount > 0 || 2*regional.VoteCosts.MessageCount > direct.VoteCosts.MessageCount {
+	if regional.VoteFallbackCount > 0 || direct.RelayedVoteCount > 0 || 2*regional.Costs.FinalityMessageCount > direct.Costs.FinalityMessageCount {
 		t.Errorf("%d fallbacks and %d messages with relays; %d relayed votes and %d messages without",
-			regional.VoteFallbackCount, regional.VoteCosts.MessageCount, direct.RelayedVoteCount, direct.VoteCosts.MessageCount)
+			regional.VoteFallbackCount, regional.Costs.FinalityMessageCount, direct.RelayedVoteCount, direct.Costs.FinalityMessageCount)
 	}
 }
 

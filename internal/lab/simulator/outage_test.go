@@ -3,6 +3,8 @@ package simulator
 import (
 	"testing"
 	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // requireLatency requires that no transfer that was accepted from one time up to another took over 12 s.
@@ -14,6 +16,7 @@ func requireLatency(t *testing.T, result Result, from, to time.Duration) {
 }
 
 func TestNodeCatchesUpUnderLoadAfterTenMinutesDown(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	const start, end = 5 * time.Second, 605 * time.Second
 	result := runOrFail(t, newWANConfig(5, 5, 5, end+20*time.Second, Fault{Kind: FaultPowerLoss, At: start, Duration: end - start, Members: listMemberRange(4, 1)}))
@@ -24,6 +27,7 @@ func TestNodeCatchesUpUnderLoadAfterTenMinutesDown(t *testing.T) {
 }
 
 func TestManyNodesCatchUpAtOnceBesideAFalseSource(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	const start, end = 2 * time.Second, 22 * time.Second
 	config := newWANConfig(137, 7, 7, end+10*time.Second, Fault{Kind: FaultPowerLoss, At: start, Duration: end - start, Members: listMemberRange(7, 130)})
@@ -39,6 +43,7 @@ func TestManyNodesCatchUpAtOnceBesideAFalseSource(t *testing.T) {
 }
 
 func TestHourWithoutQuorumUnderLoadAcceptsABoundedBacklog(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	const start, end = 5 * time.Second, time.Hour
 	result := runOrFail(t, newWANConfig(4, 4, 4, end+20*time.Second, Fault{Kind: FaultPartition, At: start, Duration: end - start, Members: listMemberRange(0, 2)}))

@@ -44,10 +44,11 @@ func NewRandomConfig(seed uint64) Config {
 		g.config.Faults = append(g.config.Faults, g.drawFault())
 	}
 	g.drawLie()
-	g.config.VoteFiltering = []VoteFiltering{VoteFilteringNone, VoteFilteringBatched}[g.IntN(2)]
+	g.drawLargeBlocks()
 	if g.IntN(4) == 0 {
 		g.config.VoteDissemination = voterelay.ModeRegional
 	}
+	g.drawKeyRotation()
 	return g.config
 }
 
@@ -72,6 +73,22 @@ func (g *scenarioGenerator) drawGenesis() {
 		if parameters.ProducersPerSlot = producersPerSlot; hasLowLimits {
 			genesis.Timing.MergeDepthMs, genesis.Timing.EpochGraceMs, genesis.Timing.MaxLifetimeMs = mergeDepthMs, 2000, 20_000
 			parameters.BlockDelayBoundMs, parameters.K, parameters.MaxMergesetBlocks, parameters.DefaultLifetimeMs = 200, 4, 16, 10_000
+		}
+	}
+}
+
+// drawLargeBlocks puts all members in one region and enlarges the blocks, in half of the configurations.
+// From seven members on, blocks then travel as shards.
+func (g *scenarioGenerator) drawLargeBlocks() {
+	if g.IntN(2) == 0 {
+		return
+	}
+	adjustGenesis := g.config.AdjustGenesis
+	g.config.OperationSizeBytes = 10_000
+	g.config.AdjustGenesis = func(genesis *protocol.Genesis) {
+		adjustGenesis(genesis)
+		for index := range genesis.Configuration.Members {
+			genesis.Configuration.Members[index].Region = protocoltest.Regions[0]
 		}
 	}
 }

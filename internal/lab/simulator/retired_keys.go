@@ -78,8 +78,8 @@ func (p *process) receiveForgery() {
 		&catchup.HistoryResponse{Segments: []catchup.Segment{{Certificate: certificate, Headers: []*protocol.Header{unsigned.Header}}}},
 	}
 	sender := (p.member + 1) % protocol.MemberIndex(len(p.nodes))
-	p.receiveMessage(sender, carriers[p.random.IntN(len(carriers))])
-	p.receiveMessage(sender, &catchup.CertifiedBlockResponse{Block: unsigned})
+	p.injectMessage(sender, carriers[p.random.IntN(len(carriers))])
+	p.injectMessage(sender, &catchup.CertifiedBlockResponse{Block: unsigned})
 	p.writeTrace("member %d receives a forged certificate of view %s", p.member, certificate.View)
 	if p.core.GetDAG().GetBlock(unsigned.Hash) != nil {
 		p.failSafety("member %d accepted an unsigned block on a certificate of view %s", p.member, certificate.View)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -11,9 +12,15 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 const forever = 1000 * time.Hour
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(GCPercent)
+	m.Run()
+}
 
 func newWANConfig(memberCount, producerCount, signerCount int, duration time.Duration, faults ...Fault) Config {
 	return Config{
@@ -21,6 +28,14 @@ func newWANConfig(memberCount, producerCount, signerCount int, duration time.Dur
 		GetRoundTripTime: GetNamedNetwork("wan"), MinimumLead: consensus.DefaultMinimumLead,
 		Duration: duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: 5, Faults: faults,
 	}
+}
+
+// selectSeedCount returns the count of the selected test tier.
+func selectSeedCount(quickCount, fullCount uint64) uint64 {
+	if testtier.IsFull() {
+		return fullCount
+	}
+	return quickCount
 }
 
 func listMemberRange(first, count int) (members []protocol.MemberIndex) {
@@ -61,7 +76,7 @@ func checkStall(t *testing.T, result Result, from, to time.Duration) {
 
 func TestRandomFaultsKeepPromises(t *testing.T) {
 	var epochCount, segmentCount, tieBreakViewCount uint64
-	RunSeeds(t.Context(), 0, 300, NewRandomConfig, func(_ uint64, result Result, err error) {
+	RunSeeds(t.Context(), 0, selectSeedCount(40, 300), NewRandomConfig, func(_ uint64, result Result, err error) {
 		if err != nil {
 			t.Error(err)
 		}
@@ -76,7 +91,7 @@ func TestRandomFaultsKeepPromises(t *testing.T) {
 
 func TestSeedDeterminesRun(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range selectSeedCount(4, 12) {
 		if first, second := runOrFail(t, NewRandomConfig(seed)), runOrFail(t, NewRandomConfig(seed)); !reflect.DeepEqual(first, second) {
 			t.Errorf("seed %d took %d steps, then %d", seed, first.StepCount, second.StepCount)
 		}
@@ -106,6 +121,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 }
 
 func TestFinalityNeedsExactlyAQuorumOfOneHundredSigners(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	const second = time.Second
 	result := runOrFail(t, newWANConfig(100, 50, 100, 46*second,
@@ -147,6 +163,7 @@ func TestNetworkResumesDaysLater(t *testing.T) {
 }
 
 func TestSignersReturningAtDifferentTimesResumeFinality(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	var faults []Fault
 	for index, member := range listMemberRange(2, 4) {
@@ -156,6 +173,7 @@ func TestSignersReturningAtDifferentTimesResumeFinality(t *testing.T) {
 }
 
 func TestMessageRateStaysBoundedThroughDayWithoutQuorum(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	const start, end = time.Minute, 24 * time.Hour
 	config := newWANConfig(4, 4, 4, end+time.Minute, Fault{Kind: FaultPowerLoss, At: start, Duration: end - start, Members: listMemberRange(0, 2)})

@@ -71,7 +71,9 @@ func (b *Broadcaster) findProducer(id blockID) (*protocol.Epoch, *producerState,
 	if err != nil {
 		return nil, nil, err
 	}
-	if id.epoch+1 < network.GetCurrentEpoch().Number || int(b.config.Self) >= len(epoch.Members) {
+	// A retired key could otherwise use up the limits of its member's current blocks.
+	isObsolete := id.epoch+1 < network.GetCurrentEpoch().Number || network.IsConsensusKeyRetired(id.epoch, id.producer)
+	if isObsolete || int(b.config.Self) >= len(epoch.Members) {
 		return nil, nil, dropOtherEpoch
 	}
 	if id.producer == b.config.Self || !epoch.IsProducer(id.producer) {

@@ -1,0 +1,47 @@
+package simulator
+
+import "time"
+
+// The costs of a node's work. journal/simulator-costs.md names their sources.
+const (
+	// On the uplink.
+	sendTimePerMessage = 65 * time.Microsecond
+	sendTimePerByte    = 7 * time.Nanosecond
+
+	// On the peer handler's core.
+	receiveTimePerMessage = 20 * time.Microsecond
+	receiveTimePerByte    = 4 * time.Nanosecond
+	singleSignatureTime   = 45 * time.Microsecond
+	batchedSignatureTime  = 22 * time.Microsecond
+	// blockTimePerByte decodes a block and checks its batches, or encodes an own block's shards.
+	blockTimePerByte = 10 * time.Nanosecond
+
+	// On the core of consensus.
+	eventTime            = 10 * time.Microsecond
+	executionTimePerByte = 10 * time.Nanosecond
+)
+
+// Costs sums what nodes received from others, and their signature checks.
+type Costs struct {
+	MessageCount, SizeBytes                     uint64
+	FinalityMessageCount, FinalitySizeBytes     uint64
+	SingleSignatureCount, BatchedSignatureCount uint64
+}
+
+// resource is a CPU core or an uplink, which does one thing at a time.
+type resource struct{ busyUntil time.Duration }
+
+// reserveTime queues work that cannot start before earliest, and returns when it ends.
+func (r *resource) reserveTime(earliest, duration time.Duration) time.Duration {
+	r.busyUntil = max(r.busyUntil, earliest) + duration
+	return r.busyUntil
+}
+
+// spendCPU charges the running step, and returns when its work so far is complete. A step changes the
+// state at once; its cost delays its effects.
+func (p *process) spendCPU(duration time.Duration) time.Duration {
+	if p.isInConsensus {
+		return p.consensusCPU.reserveTime(p.elapsed, duration)
+	}
+	return p.peerCPU.reserveTime(p.elapsed, duration)
+}
