@@ -49,15 +49,17 @@ func TestSavedFormsGiveTheSameCells(t *testing.T) {
 func TestErrorsNameTheRow(t *testing.T) {
 	const header = "Title\ncredit_account,amount,memo\n"
 	for text, expected := range map[string]string{
-		" \n":                             "row 1: the file is empty",
-		"Title\ncredit_account;amout\n":   `row 2: the header needs exactly one column "amount"`,
-		"credit_account,amount,memo,note": `row 1: the header needs exactly one column "memo"`,
-		"a,1,x\n" + header:                "row 1: 3 cells above the header in row 3 could be data",
-		header + "\na,12,50,\n":           "row 4: 4 fields",
-		header + "a,12":                   "row 3: 2 fields",
-		header + "a,1,\"x\nb,2,y\n":       "row 3: extraneous or missing \"",
-		header + "a,1,f\xf6r\n":           "row 3: memo \"f\\xf6r\" is not UTF-8",
-		"PK\x03\x04\x00":                  "not text",
+		" \n":                                             "row 1: the file is empty",
+		"Title\ncredit_account;amout\n":                   `row 2: the header needs exactly one column "amount"`,
+		"credit_account,amount,memo,note":                 `row 1: the header needs exactly one column "memo"`,
+		"a,1,x\n" + header:                                "row 1: 3 cells above the header in row 3 could be data",
+		header + "\na,12,50,\n":                           "row 4: 4 fields",
+		header + "a,12":                                   "row 3: 2 fields",
+		header + "a,1,\"x\nb,2,y\n":                       "row 3: extraneous or missing \"",
+		header + "a,1,f\xf6r\n":                           "row 3: memo \"f\\xf6r\" is not UTF-8",
+		header + "a,1,\"x\nb,2,27\"\n":                    "row 3: the quoted memo",
+		"credit_account,memo,amount\na,\"x,1\nb,27\",2\n": "row 2: the quoted memo",
+		"PK\x03\x04\x00":                                  "not text",
 	} {
 		if _, err := readCells(text); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: expected an error with %q, actual %v", text, expected, err)

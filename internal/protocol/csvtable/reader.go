@@ -6,6 +6,7 @@ package csvtable
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -54,15 +55,16 @@ type Row struct {
 	Number int // The line on which the row starts, from 1.
 	// Cells has one trimmed cell per Column, empty for an absent one. The next ReadRow overwrites it.
 	Cells []string
+	// UnknownColumns names the columns that match no Column and have a value in this row.
+	UnknownColumns []string
 }
 
 // Reader reads the data rows of one table.
 type Reader struct {
-	// IgnoredColumns are the header's names that match no Column.
-	IgnoredColumns []string
 	// DecimalSeparator is '.' or ',' if the user stated it, and otherwise 0.
 	DecimalSeparator byte
 
+	text    *lastByteReader
 	records *csv.Reader
 	header  header
 	cells   []string
@@ -99,14 +101,28 @@ func NewReader(file io.Reader, columns []Column) (*Reader, error) {
 	if _, err := text.Discard(len(strings.Join(lines[:found.rowNumber], ""))); err != nil {
 		return nil, err
 	}
-	reader := &Reader{records: newRecordReader(text, found.delimiter), header: found, cells: make([]string, len(columns))}
-	for index, name := range found.fields {
-		if name != "" && !slices.Contains(found.fieldIndexes, index) {
-			reader.IgnoredColumns = append(reader.IgnoredColumns, name)
-		}
-	}
+	reader := &Reader{text: &lastByteReader{Reader: text}, header: found, cells: make([]string, len(columns))}
+	reader.records = newRecordReader(reader.text, found.delimiter)
 	return reader, nil
 }
+
+// lastByteReader records the last byte that it has read, other than a blank or an end-of-file mark.
+type lastByteReader struct {
+	io.Reader
+	lastByte byte
+}
+
+func (r *lastByteReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if trimmed := bytes.TrimRight(buffer[:count], " \x1a"); len(trimmed) > 0 {
+		r.lastByte = trimmed[len(trimmed)-1]
+	}
+	return count, err
+}
+
+// HasFinalLineEnding reports, after ReadRow has returned io.EOF, whether the last row is terminated.
+// If it is not, the file can have been cut within that row's last cell.
+func (r *Reader) HasFinalLineEnding() bool { return r.text.lastByte == '\n' }
 
 func isCarriageReturn(character rune) bool { return character == '\r' }
 
@@ -208,14 +224,37 @@ func (r *Reader) ReadRow() (Row, error) {
 		if len(fields) != len(r.header.fields) {
 			return Row{}, fmt.Errorf("row %d: %d fields, but the header has %d; a cell that contains %q needs quotes", row.Number, len(fields), len(r.header.fields), r.header.delimiter)
 		}
-		for index, fieldIndex := range r.header.fieldIndexes {
-			if fieldIndex < 0 {
-				continue
-			}
-			if row.Cells[index] = fields[fieldIndex]; !utf8.ValidString(row.Cells[index]) {
-				return Row{}, fmt.Errorf(`row %d: %s %.40q is not UTF-8; save the file as "CSV UTF-8"`, row.Number, r.header.fields[fieldIndex], row.Cells[index])
-			}
+		if err := r.fillRow(&row, fields); err != nil {
+			return Row{}, fmt.Errorf("row %d: %w", row.Number, err)
 		}
 		return row, nil
 	}
+}
+
+func (r *Reader) fillRow(row *Row, fields []string) error {
+	for fieldIndex, field := range fields {
+		name := r.header.fields[fieldIndex]
+		switch columnIndex := slices.Index(r.header.fieldIndexes, fieldIndex); {
+		case r.header.containsRows(field, fieldIndex):
+			return fmt.Errorf("the quoted %s %.40q continues over lines that look like rows; close the quote, or use a delimiter other than %q", name, field, r.header.delimiter)
+		case columnIndex >= 0 && !utf8.ValidString(field):
+			return fmt.Errorf(`%s %.40q is not UTF-8; save the file as "CSV UTF-8"`, name, field)
+		case columnIndex >= 0:
+			row.Cells[columnIndex] = field
+		case field != "":
+			row.UnknownColumns = append(row.UnknownColumns, cmp.Or(name, fmt.Sprintf("column %d", fieldIndex+1)))
+		}
+	}
+	return nil
+}
+
+// containsRows reports whether a field of several lines has a second reading, in which its quotes are
+// text: its first line completes this row, and its last line starts another.
+func (h *header) containsRows(field string, fieldIndex int) bool {
+	firstLine, laterLines, isMultiline := strings.Cut(field, "\n")
+	if !isMultiline {
+		return false
+	}
+	lastLine, delimiter := laterLines[strings.LastIndexByte(laterLines, '\n')+1:], string(h.delimiter)
+	return strings.Count(firstLine, delimiter) >= len(h.fields)-1-fieldIndex && strings.Count(lastLine, delimiter) >= fieldIndex
 }

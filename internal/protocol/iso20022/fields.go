@@ -1,147 +1,102 @@
 package iso20022
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
 )
 
 // maxIdentifierLength is that of Max35Text, in characters.
 const maxIdentifierLength = 35
 
-// getHeaderField returns the field for a path below GrpHdr, or nil.
-func (m *Message) getHeaderField(path string) *string {
-	switch path {
-	case "MsgId":
-		return &m.ID
-	case "NbOfTxs":
-		return &m.TransactionCount
-	case "CtrlSum":
-		return &m.ControlSum
-	case "TtlIntrBkSttlmAmt":
-		return &m.TotalAmount
-	case "TtlIntrBkSttlmAmt/@Ccy":
-		return &m.TotalCurrency
-	case "IntrBkSttlmDt":
-		return &m.SettlementDate
-	}
-	return nil
-}
+// repeatableNames are the elements that some version of the schemas lets repeat.
+var repeatableNames = strings.Fields(`AddtlInf AddtlRmtInf AdjstmntAmtAndRsn AdrLine ChrgsInf DscntApldAmt Dtls Inf InstrForCdtrAgt InstrForNxtAgt
+	LineDtls Rcrd RfrdDocInf RgltryRptg Rltd RltdRmtInf RmtAmtAndTp RmtLctnDtls SplmtryData Strd SvcLvl TaxAmt Ustrd
+	CtctDtls/Othr LineDtls/Id OrgId/Othr PrvtId/Othr`)
 
-// getField returns the field for a child of CdtTrfTxInf and a path below that child, or nil. For a
-// repeatable element it appends a field.
-func (t *Transaction) getField(child, path string) *string {
-	switch child {
-	case "PmtId":
-		return selectField(path, namedField{"UETR", &t.UETR}, namedField{"EndToEndId", &t.EndToEndID},
-			namedField{"InstrId", &t.InstructionID}, namedField{"TxId", &t.TransactionID})
-	case "IntrBkSttlmAmt":
-		return selectField(path, namedField{"", &t.Amount}, namedField{"@Ccy", &t.Currency})
-	case "IntrBkSttlmDt":
-		return selectField(path, namedField{"", &t.SettlementDate})
-	case "Purp":
-		return selectField(path, namedField{"Cd", &t.Purpose}, namedField{"Prtry", &t.Purpose})
-	case "DbtrAgt":
-		return t.DebtorAgent.getField(path)
-	case "CdtrAgt":
-		return t.CreditorAgent.getField(path)
-	case "DbtrAgtAcct":
-		return selectAccountField(path, &t.DebtorAgent.Account)
-	case "CdtrAgtAcct":
-		return selectAccountField(path, &t.CreditorAgent.Account)
-	case "Dbtr":
-		return t.Debtor.getField(path)
-	case "Cdtr":
-		return t.Creditor.getField(path)
-	case "DbtrAcct":
-		return selectAccountField(path, &t.Debtor.Account)
-	case "CdtrAcct":
-		return selectAccountField(path, &t.Creditor.Account)
-	case "RmtInf":
-		if path == "Ustrd" || path == "Strd/CdtrRefInf/Ref" || path == "Strd/RfrdDocInf/Nb" || path == "Strd/AddtlRmtInf" {
-			return appendField(&t.Remittance)
+// checkRepeats refuses a second occurrence of an element that has one value, since readers would
+// disagree on which one counts.
+func checkRepeats(element *Element) error {
+	if element == nil || element.Name == supplementElement {
+		return nil
+	}
+	for index, child := range element.Children {
+		isRepeated := slices.ContainsFunc(element.Children[:index], func(other *Element) bool { return other.Name == child.Name })
+		switch {
+		case isRepeated && !slices.Contains(repeatableNames, child.Name) && !slices.Contains(repeatableNames, element.Name+"/"+child.Name):
+			return fmt.Errorf("%s has two values", child.Name)
+		case isRepeated && element.Children[index-1].Name != child.Name:
+			return fmt.Errorf("%s is repeated after %s, but its occurrences must be adjacent", child.Name, element.Children[index-1].Name)
+		}
+		if err := checkRepeats(child); err != nil {
+			return fmt.Errorf("%s/%w", child.Name, err)
 		}
 	}
 	return nil
 }
 
-func (a *Agent) getField(path string) *string {
-	return selectField(path, namedField{"FinInstnId/BICFI", &a.BIC}, namedField{"FinInstnId/BIC", &a.BIC},
-		namedField{"FinInstnId/ClrSysMmbId/MmbId", &a.ClearingID}, namedField{"FinInstnId/LEI", &a.LEI},
-		namedField{"FinInstnId/Othr/Id", &a.OtherID}, namedField{"FinInstnId/Nm", &a.Name})
-}
-
-func (p *Party) getField(path string) *string {
-	switch path {
-	case "Nm":
-		return &p.Name
-	case "PstlAdr/StrtNm", "PstlAdr/BldgNb", "PstlAdr/PstBx", "PstlAdr/PstCd", "PstlAdr/TwnNm", "PstlAdr/CtrySubDvsn", "PstlAdr/Ctry", "PstlAdr/AdrLine":
-		return appendField(&p.Address)
-	}
-	return nil
-}
-
-type namedField struct {
-	path  string
-	field *string
-}
-
-func selectField(path string, candidates ...namedField) *string {
-	for _, candidate := range candidates {
-		if candidate.path == path {
-			return candidate.field
+// checkHeaders accepts nil for an absent header.
+func checkHeaders(businessHeader, groupHeader *Element) error {
+	for _, header := range []*Element{businessHeader, groupHeader} {
+		if err := checkRepeats(header); err != nil {
+			return fmt.Errorf("%s/%w", header.Name, err)
 		}
 	}
-	return nil
+	return checkIdentifier("GrpHdr/MsgId", groupHeader.GetText("MsgId"), true)
 }
 
-func selectAccountField(path string, account *string) *string {
-	return selectField(path, namedField{"Id/IBAN", account}, namedField{"Id/Othr/Id", account})
+// NewAgent reads an element such as CdtrAgt, which may be nil.
+func NewAgent(element *Element) Agent {
+	institution := element.FindChild("FinInstnId")
+	return Agent{
+		BIC:            cmp.Or(institution.GetValue("BICFI"), institution.GetValue("BIC")),
+		ClearingSystem: cmp.Or(institution.GetValue("ClrSysMmbId/ClrSysId/Cd"), institution.GetValue("ClrSysMmbId/ClrSysId/Prtry")),
+		ClearingID:     institution.GetValue("ClrSysMmbId/MmbId"),
+		LEI:            institution.GetValue("LEI"), OtherID: institution.GetValue("Othr/Id"), Name: institution.GetValue("Nm"),
+	}
 }
 
-func appendField(list *[]string) *string {
-	*list = append(*list, "")
-	return &(*list)[len(*list)-1]
+// newTransaction requires the elements without which a transaction cannot be listed or reported.
+func newTransaction(element *Element) (transaction Transaction, err error) {
+	transaction = Transaction{
+		UETR: element.GetValue("PmtId/UETR"), EndToEndID: element.GetText("PmtId/EndToEndId"),
+		InstructionID: element.GetText("PmtId/InstrId"), TransactionID: element.GetText("PmtId/TxId"),
+		Amount: element.GetValue("IntrBkSttlmAmt"), Currency: element.FindChild("IntrBkSttlmAmt").getCurrency(),
+		DebtorAgent: NewAgent(element.FindChild("DbtrAgt")), CreditorAgent: NewAgent(element.FindChild("CdtrAgt")),
+	}
+	err = cmp.Or(
+		checkRepeats(element),
+		checkPresence("IntrBkSttlmAmt", transaction.Amount),
+		checkPresence("IntrBkSttlmAmt/@Ccy", transaction.Currency),
+		checkPresence("DbtrAgt/FinInstnId", transaction.DebtorAgent.GetIdentifier()),
+		checkPresence("CdtrAgt/FinInstnId", transaction.CreditorAgent.GetIdentifier()),
+		checkIdentifier("PmtId/EndToEndId", transaction.EndToEndID, true),
+		checkIdentifier("PmtId/InstrId", transaction.InstructionID, false),
+		checkIdentifier("PmtId/TxId", transaction.TransactionID, false),
+	)
+	if err == nil {
+		transaction.encoded, err = json.Marshal(element)
+	}
+	return transaction, err
 }
 
-// checkFields requires the elements without which a transaction cannot be listed or answered.
-func (m *Message) checkFields() error {
-	if err := checkIdentifier("GrpHdr/MsgId", m.ID, true); err != nil {
-		return NewError("FF01", "%v", err)
-	}
-	if len(m.Transactions) == 0 {
-		return NewError("FF01", "the message has no CdtTrfTxInf")
-	}
-	for index := range m.Transactions {
-		if err := m.Transactions[index].checkFields(); err != nil {
-			return NewError("FF01", "CdtTrfTxInf[%d]/%v", index+1, err)
-		}
-	}
-	return nil
-}
-
-func (t *Transaction) checkFields() error {
-	for _, required := range [][2]string{
-		{"IntrBkSttlmAmt", t.Amount}, {"IntrBkSttlmAmt/@Ccy", t.Currency},
-		{"DbtrAgt/FinInstnId", t.DebtorAgent.GetIdentifier()}, {"CdtrAgt/FinInstnId", t.CreditorAgent.GetIdentifier()},
-	} {
-		if required[1] == "" {
-			return fmt.Errorf("%s is missing or empty", required[0])
-		}
-	}
-	for index, identifier := range [][2]string{{"PmtId/EndToEndId", t.EndToEndID}, {"PmtId/InstrId", t.InstructionID}, {"PmtId/TxId", t.TransactionID}} {
-		if err := checkIdentifier(identifier[0], identifier[1], index == 0); err != nil {
-			return err
-		}
+func checkPresence(path, text string) error {
+	if strings.TrimSpace(text) == "" {
+		return fmt.Errorf("%s is missing or empty", path)
 	}
 	return nil
 }
 
 func checkIdentifier(path, text string, isRequired bool) error {
-	if text == "" && isRequired {
-		return fmt.Errorf("%s is missing or empty", path)
-	}
 	if length := utf8.RuneCountInString(text); length > maxIdentifierLength {
 		return fmt.Errorf("%s has %d characters, which exceeds the maximum %d", path, length, maxIdentifierLength)
+	}
+	if isRequired {
+		return checkPresence(path, text)
 	}
 	return nil
 }

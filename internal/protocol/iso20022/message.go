@@ -1,4 +1,5 @@
-// Package iso20022 reads pacs.008 credit transfers and writes pacs.002 status reports.
+// Package iso20022 reads pacs.008 credit transfers, converts them to and from memos, and writes
+// pacs.002 status reports.
 package iso20022
 
 import (
@@ -10,7 +11,8 @@ import (
 	"strings"
 )
 
-// Message is a pacs.008 message. Its fields hold the file's text without surrounding white space.
+// Message is a pacs.008 message. Identifiers hold the file's exact text, and other fields hold it
+// without surrounding white space.
 type Message struct {
 	ID string
 	// Definition is for example pacs.008.001.08, or pacs.008 if the file names no version.
@@ -19,36 +21,28 @@ type Message struct {
 	ControlSum       string
 	TotalAmount      string
 	TotalCurrency    string
-	SettlementDate   string
 	Transactions     []Transaction
+
+	businessHeader, groupHeader *Element
+	supplements                 []*Element
 }
 
-// Transaction is one CdtTrfTxInf element.
+// Transaction is the summary of one CdtTrfTxInf element. Message.GetPayment returns all of it.
 type Transaction struct {
 	UETR, EndToEndID, InstructionID, TransactionID string
 	Amount, Currency                               string // IntrBkSttlmAmt.
-	SettlementDate, Purpose                        string
 	DebtorAgent, CreditorAgent                     Agent
-	Debtor, Creditor                               Party
-	// Remittance holds the unstructured lines and the structured references, in file order.
-	Remittance []string
+	// encoded is the element as JSON, which takes a fraction of the memory of its tree.
+	encoded []byte
 }
 
-// Agent is a financial institution.
+// Agent is a financial institution. ClearingID is unique only within ClearingSystem.
 type Agent struct {
-	BIC, ClearingID, LEI, OtherID, Name string
-	// Account is the institution's own account (DbtrAgtAcct or CdtrAgtAcct), not its customer's.
-	Account string
+	BIC, ClearingSystem, ClearingID, LEI, OtherID, Name string
 }
 
 // GetIdentifier returns the first of the BIC, clearing ID, LEI, other ID and name that is present.
 func (a Agent) GetIdentifier() string { return cmp.Or(a.BIC, a.ClearingID, a.LEI, a.OtherID, a.Name) }
-
-// Party is a customer.
-type Party struct {
-	Name, Account string
-	Address       []string
-}
 
 // Error is a defect of a message.
 type Error struct {
@@ -66,7 +60,8 @@ func NewError(reason, format string, arguments ...any) *Error {
 // decimalPattern is the non-negative xs:decimal, bounded in length.
 var decimalPattern = regexp.MustCompile(`^\+?(\d{1,40}\.?\d{0,40}|\.\d{1,40})$`)
 
-func parseDecimal(text string) (*big.Rat, bool) {
+// ParseDecimal reads an amount or sum exactly, and reports whether text is one.
+func ParseDecimal(text string) (*big.Rat, bool) {
 	if !decimalPattern.MatchString(text) {
 		return nil, false
 	}
@@ -81,7 +76,7 @@ func (m *Message) CheckTotals() (defects []*Error) {
 	sum, decimalCount, otherCurrency := new(big.Rat), 0, ""
 	for index := range m.Transactions {
 		transaction := &m.Transactions[index]
-		amount, isValid := parseDecimal(transaction.Amount)
+		amount, isValid := ParseDecimal(transaction.Amount)
 		if !isValid {
 			return append(defects, NewError("AM12", "CdtTrfTxInf[%d]/IntrBkSttlmAmt %.40q is not a decimal number such as 1234.50", index+1, transaction.Amount))
 		}
@@ -92,7 +87,7 @@ func (m *Message) CheckTotals() (defects []*Error) {
 		}
 	}
 	for _, total := range [][2]string{{"CtrlSum", m.ControlSum}, {"TtlIntrBkSttlmAmt", m.TotalAmount}} {
-		if stated, isValid := parseDecimal(total[1]); total[1] != "" && (!isValid || stated.Cmp(sum) != 0) {
+		if stated, isValid := ParseDecimal(total[1]); total[1] != "" && (!isValid || stated.Cmp(sum) != 0) {
 			defects = append(defects, NewError("AM10", "GrpHdr/%s is %.40q, but the transactions add up to %s", total[0], total[1], sum.FloatString(decimalCount)))
 		}
 	}

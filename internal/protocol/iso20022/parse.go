@@ -21,11 +21,17 @@ const (
 	MaxDepth            = 64
 	// MaxTokenSizeBytes bounds one tag with its attributes, one text or one comment.
 	MaxTokenSizeBytes = 1 << 20
+	// MaxElementCount bounds the elements of one transaction, and those of all other sections together.
+	MaxElementCount = 10_000
 )
 
 const (
-	messageElement     = "FIToFICstmrCdtTrf"
-	transactionElement = "CdtTrfTxInf"
+	messageElement        = "FIToFICstmrCdtTrf"
+	transactionElement    = "CdtTrfTxInf"
+	groupHeaderElement    = "GrpHdr"
+	businessHeaderElement = "AppHdr"
+	supplementElement     = "SplmtryData"
+	unversionedDefinition = "pacs.008"
 )
 
 var definitionPattern = regexp.MustCompile(`pacs\.008\.\d{3}\.\d{2}`)
@@ -42,20 +48,30 @@ func Parse(data []byte) (*Message, error) {
 	if err != nil {
 		return nil, NewError("FF01", "decode text: %v", err)
 	}
-	p := parser{source: &tokenSource{text: text}, isDecoded: !bytes.Equal(text, data)}
+	p := parser{source: &tokenSource{text: text}, isDecoded: !bytes.Equal(text, data), stack: make([]openElement, 1)}
 	p.decoder = xml.NewDecoder(p.source)
 	p.decoder.CharsetReader = p.decodeCharset
 	if err := p.readTokens(); err != nil {
 		return nil, NewError("FF01", "%v", err)
 	}
-	if p.message == nil {
+	if !p.hasMessage {
 		return nil, NewError("FF01", "the file has no %s element, so it is not a pacs.008 message", messageElement)
 	}
-	p.message.Definition = cmp.Or(p.message.Definition, p.headerDefinition, "pacs.008")
-	if err := p.message.checkFields(); err != nil {
-		return nil, err
+	if err := cmp.Or(p.message.readHeaders(), p.transactionErr); err != nil {
+		return nil, NewError("FF01", "%v", err)
 	}
-	return p.message, nil
+	return &p.message, nil
+}
+
+func (m *Message) readHeaders() error {
+	if len(m.Transactions) == 0 {
+		return fmt.Errorf("the message has no %s", transactionElement)
+	}
+	group := m.groupHeader
+	m.Definition = cmp.Or(m.Definition, definitionPattern.FindString(m.businessHeader.GetText("MsgDefIdr")), unversionedDefinition)
+	m.ID, m.TransactionCount, m.ControlSum = group.GetText("MsgId"), group.GetValue("NbOfTxs"), group.GetValue("CtrlSum")
+	m.TotalAmount, m.TotalCurrency = group.GetValue("TtlIntrBkSttlmAmt"), group.FindChild("TtlIntrBkSttlmAmt").getCurrency()
+	return checkHeaders(m.businessHeader, group)
 }
 
 // tokenSource stops the decoder within one oversized token, which it would otherwise buffer whole.
@@ -83,20 +99,26 @@ func (s *tokenSource) Read(buffer []byte) (count int, err error) {
 	return count, err
 }
 
+// openElement is an element whose end tag has not been read.
+type openElement struct {
+	name xml.Name
+	// element is nil outside the sections, which are AppHdr and the children of the message element.
+	element *Element
+	text    []byte
+}
+
 type parser struct {
-	source           *tokenSource
-	decoder          *xml.Decoder
-	isDecoded        bool // Whether source is known to be UTF-8.
-	message          *Message
-	headerDefinition string
-	// path holds the local names of the open elements, each after a slash, and pathOffsets the
-	// index of each slash.
-	path        []byte
-	pathOffsets []int
-	// messageDepth is the depth of the message element while it is open, and otherwise 0.
-	messageDepth int
-	text         []byte // Of the innermost element.
-	hasChild     bool
+	source     *tokenSource
+	decoder    *xml.Decoder
+	isDecoded  bool // Whether source is known to be UTF-8.
+	message    Message
+	hasMessage bool
+	// transactionErr is the first defect of a transaction. A defect of the file as a whole has precedence.
+	transactionErr error
+	// stack starts with an entry for the file itself.
+	stack []openElement
+	// elementCount counts the elements in memory, and sectionStartCount those before the open section.
+	elementCount, sectionStartCount int
 }
 
 // decodeCharset converts the rest of the file. A byte order mark overrides the declaration, and a
@@ -125,11 +147,13 @@ func (p *parser) readTokens() error {
 		}
 		switch token := token.(type) {
 		case xml.StartElement:
-			err = p.openElement(token)
+			err = p.startElement(token)
 		case xml.CharData:
-			p.text = append(p.text, token...)
+			if current := &p.stack[len(p.stack)-1]; current.element != nil {
+				current.text = append(current.text, token...)
+			}
 		case xml.EndElement:
-			err = p.closeElement(token)
+			err = p.endElement()
 		case xml.Directive:
 			err = errors.New("ISO 20022 allows no DOCTYPE or entity declaration")
 		}
@@ -140,81 +164,88 @@ func (p *parser) readTokens() error {
 	}
 }
 
-func (p *parser) openElement(element xml.StartElement) error {
-	p.pathOffsets = append(p.pathOffsets, len(p.path))
-	p.path, p.text, p.hasChild = append(append(p.path, '/'), element.Name.Local...), p.text[:0], false
-	switch depth := len(p.pathOffsets); {
-	case depth > MaxDepth:
-		return fmt.Errorf("the nesting of elements exceeds the maximum depth %d", MaxDepth)
-	case p.messageDepth == 0 && element.Name.Local == messageElement && p.message != nil:
-		return fmt.Errorf("a second %s starts here; save each message in its own file", messageElement)
-	case p.messageDepth == 0 && element.Name.Local == messageElement:
-		p.message, p.messageDepth = &Message{}, depth
-	case p.messageDepth == 0 && element.Name.Local == transactionElement:
-		return fmt.Errorf("%s is outside a %s element, so it is not part of a pacs.008 message", transactionElement, messageElement)
-	case p.messageDepth > 0 && depth == p.messageDepth+1:
-		return p.openSection(element.Name)
+func (p *parser) startElement(start xml.StartElement) error {
+	parent, current := p.stack[len(p.stack)-1], openElement{name: start.Name}
+	if parent.element == nil {
+		p.sectionStartCount = p.elementCount
 	}
-	for _, attribute := range element.Attr {
-		if attribute.Name.Local == "Ccy" {
-			if err := p.storeValue("/@Ccy", []byte(attribute.Value)); err != nil {
-				return err
-			}
+	switch name := start.Name.Local; {
+	case len(p.stack) > MaxDepth:
+		return fmt.Errorf("the nesting of elements exceeds the maximum depth %d", MaxDepth)
+	case p.elementCount >= MaxElementCount:
+		return fmt.Errorf("a transaction and its headers exceed the maximum of %d elements", MaxElementCount)
+	case parent.element != nil:
+		current.element = p.newElement(start, parent.name.Space)
+		parent.element.Children = append(parent.element.Children, current.element)
+	case parent.name.Local == messageElement:
+		current.element = p.newElement(start, start.Name.Space)
+	case name == businessHeaderElement:
+		current.element = p.newElement(start, "")
+	case name == messageElement && p.hasMessage:
+		return fmt.Errorf("a second %s starts here; save each message in its own file", messageElement)
+	case name == messageElement:
+		p.hasMessage = true
+	case name == "CpyDplct" || name == "PssblDplct":
+		return fmt.Errorf("%s is outside an %s element", name, businessHeaderElement)
+	case name == transactionElement:
+		return fmt.Errorf("%s is outside a %s element, so it is not part of a pacs.008 message", transactionElement, messageElement)
+	}
+	p.stack = append(p.stack, current)
+	return nil
+}
+
+// newElement replaces the file's prefixes and namespace declarations, which have no meaning of their own.
+func (p *parser) newElement(start xml.StartElement, inheritedNamespace string) *Element {
+	p.elementCount++
+	element := &Element{Name: start.Name.Local}
+	if start.Name.Space != inheritedNamespace {
+		element.Attributes = append(element.Attributes, newNamespaceAttribute(start.Name.Space))
+	}
+	for _, attribute := range start.Attr {
+		if attribute.Name.Space != "xmlns" && attribute.Name.Local != "xmlns" {
+			element.Attributes = append(element.Attributes, attribute)
 		}
 	}
-	return nil
+	return element
 }
 
-// openSection opens a child of the message element.
-func (p *parser) openSection(name xml.Name) error {
-	if name.Local == "GrpHdr" {
-		p.message.Definition = definitionPattern.FindString(name.Space)
+func (p *parser) endElement() error {
+	current := p.stack[len(p.stack)-1]
+	p.stack = p.stack[:len(p.stack)-1]
+	switch element, value := current.element, bytes.TrimSpace(current.text); {
+	case element == nil:
+		return nil
+	case len(element.Children) > 0 && len(value) > 0:
+		return fmt.Errorf("%s has both text and child elements", element.Name)
+	case len(element.Children) > 0 || element.getCurrency() != "":
+		element.Text = string(value)
+	default:
+		element.Text = string(current.text)
 	}
-	if name.Local != transactionElement {
+	if p.stack[len(p.stack)-1].element != nil {
 		return nil
 	}
-	if len(p.message.Transactions) == MaxTransactionCount {
+	return p.addSection(current.element, current.name.Space)
+}
+
+func (p *parser) addSection(section *Element, namespace string) error {
+	switch message := &p.message; {
+	case section.Name == transactionElement && len(message.Transactions) == MaxTransactionCount:
 		return fmt.Errorf("the message exceeds the maximum of %d transactions", MaxTransactionCount)
+	case section.Name == transactionElement:
+		transaction, err := newTransaction(section)
+		message.Transactions, p.elementCount = append(message.Transactions, transaction), p.sectionStartCount
+		if err != nil && p.transactionErr == nil {
+			p.transactionErr = fmt.Errorf("%s[%d]/%w", transactionElement, len(message.Transactions), err)
+		}
+	case section.Name == groupHeaderElement && message.groupHeader == nil:
+		message.groupHeader, message.Definition = section, definitionPattern.FindString(namespace)
+	case section.Name == businessHeaderElement && message.businessHeader == nil:
+		message.businessHeader = section.omitChildren("Sgntr")
+	case section.Name == supplementElement:
+		message.supplements = append(message.supplements, section)
+	default:
+		return fmt.Errorf("%s is repeated or is not a section of a pacs.008 message", section.Name)
 	}
-	p.message.Transactions = append(p.message.Transactions, Transaction{})
-	return nil
-}
-
-func (p *parser) closeElement(element xml.EndElement) (err error) {
-	depth := len(p.pathOffsets)
-	switch {
-	case depth == p.messageDepth:
-		p.messageDepth = 0
-	case p.messageDepth == 0 && element.Name.Local == "MsgDefIdr" && p.headerDefinition == "":
-		p.headerDefinition = string(definitionPattern.Find(p.text))
-	case !p.hasChild:
-		err = p.storeValue("", p.text)
-	}
-	p.path, p.pathOffsets, p.hasChild = p.path[:p.pathOffsets[depth-1]], p.pathOffsets[:depth-1], true
-	return err
-}
-
-// storeValue stores the value at the current path plus suffix. Paths are matched whole, so that
-// supplementary data cannot be mistaken for the message.
-func (p *parser) storeValue(suffix string, value []byte) error {
-	if value = bytes.TrimSpace(value); p.messageDepth == 0 || len(p.pathOffsets) <= p.messageDepth || len(value) == 0 {
-		return nil
-	}
-	path := string(p.path[p.pathOffsets[p.messageDepth]+1:]) + suffix
-	var field *string
-	switch section, sectionPath, _ := strings.Cut(path, "/"); section {
-	case "GrpHdr":
-		field = p.message.getHeaderField(sectionPath)
-	case transactionElement:
-		child, childPath, _ := strings.Cut(sectionPath, "/")
-		field = p.message.Transactions[len(p.message.Transactions)-1].getField(child, childPath)
-	}
-	if field == nil {
-		return nil
-	}
-	if *field != "" {
-		return fmt.Errorf("%s has two values, %.40q and %.40q", path, *field, value)
-	}
-	*field = string(value)
 	return nil
 }

@@ -38,16 +38,9 @@ func encodeText(t *testing.T, target encoding.Encoding, label, text string) stri
 }
 
 func TestEnvelopesAndEncodingsGiveTheSameMessage(t *testing.T) {
-	agent := Agent{BIC: "LAAASEL0"}
-	expected := &Message{ID: "PAY-2030-01", Definition: "pacs.008.001.08", TransactionCount: "2", ControlSum: "34.955", Transactions: []Transaction{{
-		UETR: "8a562c67-ca16-48ba-b074-65581be6f011", EndToEndID: "0001", Amount: "33.95", Currency: "USD",
-		DebtorAgent: Agent{BIC: "LAAASEL0XXX"}, CreditorAgent: Agent{BIC: "LAABUSL0"}, Debtor: Party{Name: "Åkesson & Söner"},
-		Creditor: Party{Name: "Ada Berg", Account: "SE4550000000058398257466"}, Remittance: []string{"Salary", "January"},
-	}, {
-		EndToEndID: "0002", Amount: "1.005", Currency: "KWD", DebtorAgent: agent, CreditorAgent: Agent{ClearingID: "000000010"},
-		Debtor: Party{Name: "Åkesson & Söner"}, Creditor: Party{Name: "Noor Haddad"},
-	}}}
+	const expected = `PAY-2030-01 pacs.008.001.08 2 34.955 8a562c67-ca16-48ba-b074-65581be6f011 0001 33.95 USD LAAASEL0XXX LAABUSL0  0002 1.005 KWD LAAASEL0 000000010`
 	fixture := readFixture(t)
+	plain := parseMessage(t, fixture)
 	document := strings.TrimPrefix(fixture, declaration)
 	for name, text := range map[string]string{
 		"plain":           fixture,
@@ -65,9 +58,16 @@ func TestEnvelopesAndEncodingsGiveTheSameMessage(t *testing.T) {
 		"split text":       strings.Replace(fixture, "33.95", "\n 3<!-- x -->3.<![CDATA[9]]>&#53; ", 1),
 		"nested Document":  strings.ReplaceAll(fixture, "</CdtTrfTxInf>", "<SplmtryData><Envlp>"+strings.ReplaceAll(document, "33.95", "7")+"</Envlp></SplmtryData></CdtTrfTxInf>"),
 	} {
-		actual, err := Parse([]byte(text))
-		if err != nil || !reflect.DeepEqual(actual, expected) || !IsXML([]byte(text)) || actual.CheckTotals() != nil {
-			t.Errorf("%s: expected %+v, actual %+v and error %v", name, expected, actual, err)
+		message := parseMessage(t, text)
+		fields := []string{message.ID, message.Definition, message.TransactionCount, message.ControlSum}
+		for index, transaction := range message.Transactions {
+			fields = append(fields, transaction.UETR, transaction.EndToEndID, transaction.Amount, transaction.Currency, transaction.DebtorAgent.GetIdentifier(), transaction.CreditorAgent.GetIdentifier())
+			if !reflect.DeepEqual(getPayment(t, message, index).Transaction.omitChildren(supplementElement), getPayment(t, plain, index).Transaction) {
+				t.Errorf("%s: expected %s, actual %s", name, plain.Transactions[index].encoded, transaction.encoded)
+			}
+		}
+		if actual := strings.Join(fields, " "); actual != expected || !IsXML([]byte(text)) || message.CheckTotals() != nil {
+			t.Errorf("%s: expected %s, actual %s", name, expected, actual)
 		}
 	}
 }
@@ -80,10 +80,13 @@ func TestDefectsAreNamed(t *testing.T) {
 		{replace("</CtrlSum>", `</CtrlSum><TtlIntrBkSttlmAmt Ccy="USD">34.955</TtlIntrBkSttlmAmt>`), `AM10 GrpHdr/TtlIntrBkSttlmAmt is in "USD", but a transaction is in "KWD"`},
 		{replace("<NbOfTxs>2", "<NbOfTxs>3"), "AM18"},
 		{replace("33.95", "1e3"), "AM12 CdtTrfTxInf[1]/IntrBkSttlmAmt"},
-		{replace("33.95", "3<b/>3"), "CdtTrfTxInf[1]/IntrBkSttlmAmt is missing"},
+		{replace("33.95", "3<b/>3"), "line 13: IntrBkSttlmAmt has both text and child elements"},
 		{replace(` Ccy="KWD"`, ""), "CdtTrfTxInf[2]/IntrBkSttlmAmt/@Ccy is missing"},
 		{replace("<BICFI>LAABUSL0</BICFI>", ""), "CdtTrfTxInf[1]/CdtrAgt/FinInstnId is missing"},
-		{replace("<ChrgBr>", "<IntrBkSttlmAmt>1</IntrBkSttlmAmt><ChrgBr>"), "line 14: CdtTrfTxInf/IntrBkSttlmAmt has two values"},
+		{replace("<ChrgBr>", "<IntrBkSttlmAmt>1</IntrBkSttlmAmt><ChrgBr>"), "CdtTrfTxInf[1]/IntrBkSttlmAmt has two values"},
+		{replace("</SttlmMtd>", "</SttlmMtd><SttlmMtd>COVE</SttlmMtd>"), "GrpHdr/SttlmInf/SttlmMtd has two values"},
+		{replace("</GrpHdr>", "</GrpHdr><CdtTrfTxInfo/>"), "CdtTrfTxInfo is repeated or is not a section"},
+		{replace("<Ustrd>", strings.Repeat("<Ustrd/>", MaxElementCount)+"<Ustrd>"), "maximum of 10000 elements"},
 		{replace("0002", strings.Repeat("2", 36)), "EndToEndId has 36 characters"},
 		{fixture + fixture, "a second FIToFICstmrCdtTrf"},
 		{fixture[:len(fixture)-30], "unexpected EOF"},

@@ -40,10 +40,11 @@ type Report struct {
 	ID        string // At most 35 characters.
 	CreatedAt time.Time
 	Original  *Message
-	// Rejections, if any, refuse the message as a whole. Otherwise Statuses has one element per
-	// transaction of Original.
-	Rejections []*Error
-	Statuses   []TransactionStatus
+	// GroupStatus and GroupReasons apply to the message as a whole. Without them, Statuses has one
+	// element per transaction of Original, and one with an empty Status is left out of the report.
+	GroupStatus  Status
+	GroupReasons []*Error
+	Statuses     []TransactionStatus
 }
 
 // The fields of the elements are in the order of the schema.
@@ -59,7 +60,7 @@ type groupStatusElement struct {
 	ID               string          `xml:"OrgnlMsgId"`
 	Definition       string          `xml:"OrgnlMsgNmId"`
 	TransactionCount int             `xml:"OrgnlNbOfTxs"`
-	Status           Status          `xml:"GrpSts"`
+	Status           Status          `xml:"GrpSts,omitempty"`
 	Reasons          []reasonElement `xml:"StsRsnInf"`
 }
 
@@ -92,17 +93,15 @@ func (r *Report) WriteXML(output io.Writer) error {
 	document := reportElement{ID: r.ID, CreatedAt: r.CreatedAt.UTC(), Group: groupStatusElement{
 		ID: r.Original.ID, Definition: r.Original.Definition, TransactionCount: len(r.Original.Transactions), Status: r.getGroupStatus(),
 	}}
-	for _, rejection := range r.Rejections {
-		document.Group.Reasons = append(document.Group.Reasons, newReasonElement(rejection.Reason, rejection.Detail))
+	for _, reason := range r.GroupReasons {
+		document.Group.Reasons = append(document.Group.Reasons, newReasonElement(reason.Reason, reason.Detail))
 	}
 	for index, status := range r.Statuses {
-		document.Transactions = append(document.Transactions, newTransactionStatusElement(&r.Original.Transactions[index], status))
+		if status.Status != "" {
+			document.Transactions = append(document.Transactions, newTransactionStatusElement(&r.Original.Transactions[index], status))
+		}
 	}
-	encoded, err := xml.MarshalIndent(document, "", "  ")
-	if err == nil {
-		_, err = output.Write(slices.Concat([]byte(xml.Header), encoded, []byte("\n")))
-	}
-	return err
+	return writeDocument(output, document)
 }
 
 func newTransactionStatusElement(original *Transaction, status TransactionStatus) transactionStatusElement {
@@ -129,7 +128,9 @@ func (r *Report) getGroupStatus() Status {
 	}
 	switch {
 	case len(counts) == 0:
-		return StatusRejected
+		return r.GroupStatus
+	case counts[""] > 0: // A group status would also apply to the transactions that are left out.
+		return ""
 	case len(counts) == 1:
 		return r.Statuses[0].Status
 	case counts[StatusAccepted]+counts[StatusPending] > 0:

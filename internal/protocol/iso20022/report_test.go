@@ -23,7 +23,7 @@ func TestReportsValidateAgainstTheSchema(t *testing.T) {
 		"ACSC": {Statuses: []TransactionStatus{settled, settled}},
 		"PART": {Statuses: []TransactionStatus{settled, rejected}},
 		"PDNG": {Statuses: []TransactionStatus{{Status: StatusAccepted}, rejected}},
-		"RJCT": {Rejections: []*Error{{"AM10", "wrong sum"}, {"AM18", "wrong count"}}},
+		"RJCT": {GroupStatus: StatusRejected, GroupReasons: []*Error{{"AM10", "wrong sum"}, {"AM18", "wrong count"}}},
 	} {
 		t.Run(expected, func(t *testing.T) {
 			var document bytes.Buffer

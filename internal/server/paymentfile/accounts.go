@@ -3,6 +3,8 @@ package paymentfile
 import (
 	"context"
 	"fmt"
+	"math/big"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +19,8 @@ type accountUse struct {
 	absenceReason             string
 	paymentIndex              int
 	actualCurrency            string // Empty if the account does not exist.
+	// balance is the lesser of the final and the tentative balance, and debitSum the total of the open payments from the account.
+	balance, debitSum big.Rat
 }
 
 // checkCreditors refuses the payments to send whose creditor cannot be paid, because the ledger's
@@ -36,28 +40,34 @@ func (p *Plan) checkCreditors() {
 }
 
 // checkAccounts looks up the accounts of the payments to send, because the ledger's rejection of a
-// wrong one would consume the payment's ID. Balances change, so they are left to the ledger.
+// wrong one would consume the payment's ID. Balances change, so they only set dependsOnOrder.
 func (p *Plan) checkAccounts(ctx context.Context) error {
 	var uses []*accountUse
-	isUsed := map[[3]string]bool{}
+	usesByKey := map[[3]string]*accountUse{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookupConcurrency)
+	addUse := func(index int, member, account, absenceReason string) *accountUse {
+		key := [3]string{member, account, p.Results[index].Currency}
+		if usesByKey[key] == nil {
+			use := &accountUse{member: member, account: account, currency: key[2], absenceReason: absenceReason, paymentIndex: index}
+			usesByKey[key], uses = use, append(uses, use)
+			group.Go(func() error { return use.loadAccount(ctx, p.node) })
+		}
+		return usesByKey[key]
+	}
 	for index := range p.Results {
-		result := &p.Results[index]
-		for _, use := range []accountUse{
-			{p.file.network.Member, result.DebitAccount, result.Currency, "AC02", index, ""},
-			{result.Creditor, result.CreditAccount, result.Currency, "AC03", index, ""},
-		} {
-			if key := [3]string{use.member, use.account, use.currency}; result.Status == StatusUnsent && !isUsed[key] {
-				isUsed[key], uses = true, append(uses, &use)
-				group.Go(func() error { return use.loadCurrency(ctx, p.node) })
-			}
+		if result := &p.Results[index]; result.isOpen() {
+			debit := addUse(index, p.file.network.Member, result.DebitAccount, "AC02")
+			amount, _ := iso20022.ParseDecimal(result.Amount) // setMoney formatted it.
+			debit.debitSum.Add(&debit.debitSum, amount)
+			addUse(index, result.Creditor, result.CreditAccount, "AC03")
 		}
 	}
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("nothing was sent, because the lookup of the accounts failed: %w", err)
 	}
 	for _, use := range uses {
+		p.dependsOnOrder = p.dependsOnOrder || use.debitSum.Cmp(&use.balance) > 0
 		if use.actualCurrency == "" {
 			p.addDefect(use.paymentIndex, iso20022.NewError(use.absenceReason, "account %s/%s does not exist", use.member, use.account))
 		} else if use.actualCurrency != use.currency {
@@ -67,11 +77,16 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 	return nil
 }
 
-func (u *accountUse) loadCurrency(ctx context.Context, node *client.Client) error {
+func (u *accountUse) loadAccount(ctx context.Context, node *client.Client) error {
 	account, err := node.GetAccount(ctx, u.member, u.account)
 	if client.HasCode(err, client.CodeNotFound) {
 		return nil
 	}
 	u.actualCurrency = account.Currency
+	final, hasFinal := iso20022.ParseDecimal(account.Balance)
+	tentative, hasTentative := iso20022.ParseDecimal(account.TentativeBalance)
+	if hasFinal && hasTentative {
+		u.balance.Set(slices.MinFunc([]*big.Rat{final, tentative}, (*big.Rat).Cmp))
+	}
 	return err
 }

@@ -47,12 +47,14 @@ func (p *parser) parseCSV(data []byte) {
 		p.invalid.addDefect("", err)
 		return
 	}
-	reader.DecimalSeparator, p.IgnoredColumns = p.options.DecimalSeparator, reader.IgnoredColumns
+	reader.DecimalSeparator = p.options.DecimalSeparator
 	for rowCount := 0; ; rowCount++ {
 		switch row, err := reader.ReadRow(); {
 		case errors.Is(err, io.EOF):
 			if rowCount == 0 {
 				p.invalid.addDefect("", errors.New("the file has no row below its header"))
+			} else if !reader.HasFinalLineEnding() && p.options.ControlSum == nil {
+				p.invalid.addDefect("", errors.New("the last row has no line ending, so the file may be truncated; if it is complete, end that line or state the total with --control-sum"))
 			}
 			return
 		case rowCount == MaxPaymentCount:
@@ -62,7 +64,10 @@ func (p *parser) parseCSV(data []byte) {
 			p.invalid.addDefect("", err)
 		default:
 			transfer, err := p.convertRow(reader, row.Cells)
-			p.addPayment(Payment{Number: row.Number, Transfer: transfer, identity: []string{transfer.CreditAccount}}, err)
+			if len(row.UnknownColumns) > 0 {
+				err = fmt.Errorf("the columns %.40q are unknown and would not reach the creditor; move their values into memo, or delete them", row.UnknownColumns)
+			}
+			p.addPayment(Payment{Number: row.Number, Transfer: transfer}, err)
 		}
 	}
 }
@@ -88,7 +93,8 @@ func (p *parser) convertRow(reader *csvtable.Reader, cells []string) (client.Tra
 	}
 	transfer.Creditor = creditor.Name
 	if text := cells[expiryColumn]; text != "" {
-		if transfer.ExpiresAt, err = time.Parse(time.RFC3339, text); err != nil {
+		transfer.ExpiresAt, err = time.Parse(time.RFC3339, text)
+		if err != nil || transfer.ExpiresAt.IsZero() {
 			return transfer, iso20022.NewError("DT01", "expires_at %.40q is not a time such as 2030-01-31T12:00:00Z", text)
 		}
 	}

@@ -15,15 +15,22 @@ const institutionBICLength = 8
 type directory struct {
 	currencies                  []client.Currency
 	byName, byBIC, byClearingID map[string][]*client.Member
+	// hasBranchMember holds the first 8 characters of every member BIC or name that has the form of a branch BIC.
+	hasBranchMember map[string]bool
 }
 
 func newDirectory(network *client.Network) *directory {
-	d := &directory{network.Currencies, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string][]*client.Member{}}
+	d := &directory{network.Currencies, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string]bool{}}
 	for index := range network.Members {
 		member := &network.Members[index]
 		d.byName[member.Name] = append(d.byName[member.Name], member)
 		if bic := normalizeBIC(member.BIC); bic != "" {
 			d.byBIC[bic] = append(d.byBIC[bic], member)
+		}
+		for _, identifier := range []string{member.BIC, member.Name} {
+			if bic := normalizeBIC(identifier); len(bic) == institutionBICLength+3 {
+				d.hasBranchMember[bic[:institutionBICLength]] = true
+			}
 		}
 		if member.ClearingID != "" {
 			d.byClearingID[member.ClearingID] = append(d.byClearingID[member.ClearingID], member)
@@ -54,9 +61,11 @@ func normalizeBIC(bic string) string {
 	return bic
 }
 
-// matchBIC returns the members with that BIC, or for a branch that is no member, its head office.
+// matchBIC returns the members with that BIC. A branch that is no member means its head office, unless
+// another branch is a member: it could then be a typo of that branch.
 func (d *directory) matchBIC(bic string) []*client.Member {
-	if bic = normalizeBIC(bic); len(d.byBIC[bic]) == 0 && len(bic) == institutionBICLength+3 {
+	bic = normalizeBIC(bic)
+	if len(bic) == institutionBICLength+3 && protocol.IsBIC(bic) && !d.hasBranchMember[bic[:institutionBICLength]] {
 		bic = bic[:institutionBICLength]
 	}
 	return d.byBIC[bic]
@@ -74,12 +83,9 @@ func selectMember(field string, matches []*client.Member) (*client.Member, error
 	}
 }
 
-// findMember takes a name, or else a BIC or clearing ID. It returns nil if no member matches.
+// findMember takes a name, BIC or clearing ID. It returns nil if no member matches.
 func (d *directory) findMember(field, identifier string) (*client.Member, error) {
-	if matches := d.byName[identifier]; matches != nil {
-		return matches[0], nil
-	}
-	return selectMember(field, slices.Concat(d.matchBIC(identifier), d.byClearingID[identifier]))
+	return selectMember(field, slices.Concat(d.byName[identifier], d.matchBIC(identifier), d.byClearingID[identifier]))
 }
 
 // findAgent returns nil if no member matches. A clearing ID is unique only within its clearing
@@ -88,8 +94,16 @@ func (d *directory) findAgent(field string, agent iso20022.Agent) (*client.Membe
 	if agent.BIC != "" && !protocol.IsBIC(strings.ToUpper(agent.BIC)) {
 		return nil, iso20022.NewError("RC01", "%s: %.20q is not a BIC of 8 or 11 characters", field, agent.BIC)
 	}
-	bicMatches := d.matchBIC(agent.BIC)
-	member, err := selectMember(field, slices.Concat(bicMatches, d.byClearingID[agent.ClearingID]))
+	bicMatches, clearingID := d.matchBIC(agent.BIC), agent.ClearingID
+	if agent.ClearingSystem != "" {
+		clearingID = agent.ClearingSystem + ":" + clearingID
+	}
+	member, err := selectMember(field, slices.Concat(bicMatches, d.byClearingID[clearingID]))
+	// A member that registered the number without a system may or may not be meant.
+	if others := d.byClearingID[agent.ClearingID]; err == nil && len(d.byClearingID[clearingID]) == 0 && len(others) > 0 && others[0] != member {
+		return nil, iso20022.NewError("RC08", "%s has the ClrSysId and MmbId %.80q, but %s has registered %q without a clearing system; identify the member by its BIC",
+			field, clearingID, others[0].Name, agent.ClearingID)
+	}
 	if member != nil && agent.BIC != "" && member.BIC != "" && len(bicMatches) == 0 {
 		return nil, iso20022.NewError("RC01", "%s has the clearing ID of %s, but BIC %s instead of %s", field, member.Name, agent.BIC, member.BIC)
 	}

@@ -1,4 +1,4 @@
-// Package paymentfile sends the transfers of a CSV or pacs.008 file: Parse validates it, NewPlan
+// Package paymentfile sends the transfers of a CSV or pacs.008 file: NewPlan validates it and
 // finds what earlier runs sent, and Plan.Send sends the rest.
 package paymentfile
 
@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"os"
 	"strings"
 	"time"
@@ -26,7 +27,7 @@ const (
 
 // Options supplies what a file leaves open.
 type Options struct {
-	// Reference is part of every derived ID, so files with different references share no payment.
+	// Reference names the file. A payment without a stated ID is identified by it and by its ordinal.
 	Reference string
 	// DebitAccount and ExpiresAt apply to the payments that state none, and CreditAccount to such
 	// payments of a pacs.008 file.
@@ -37,8 +38,12 @@ type Options struct {
 	NotSentBefore time.Time
 	// DecimalSeparator is '.' or ',' for a CSV file, or 0 to infer it for each amount.
 	DecimalSeparator byte
-	// IgnoresSettlementDate permits a pacs.008 transaction whose IntrBkSttlmDt is in the future.
+	// ControlSum, if not nil, must equal the sum of all amounts, regardless of currency.
+	ControlSum *big.Rat
+	// IgnoresSettlementDate permits a pacs.008 transaction whose earliest settlement time is in the future.
 	IgnoresSettlementDate bool
+	// RetriesRejected sends again the payments that expired, and those without a stated ID that the ledger rejected.
+	RetriesRejected bool
 }
 
 // File is a validated payment file.
@@ -46,11 +51,12 @@ type File struct {
 	Payments []Payment
 	// Message is nil for a CSV file. Otherwise its transactions are parallel to Payments.
 	Message *iso20022.Message
-	// IgnoredColumns are the CSV columns that have no meaning here.
-	IgnoredColumns []string
 
 	network *client.Network
-	options Options
+	// options has the normalized form of statedReference.
+	options         Options
+	statedReference string
+	ordinalCount    int
 }
 
 // Payment is one CSV row or pacs.008 transaction.
@@ -60,8 +66,10 @@ type Payment struct {
 	Transfer client.TransferRequest
 	// SkipDetail is not empty for a transaction whose debtor agent is not the node's member.
 	SkipDetail string
-	// identity holds the fields from which a missing ID is derived.
-	identity []string
+	// ordinal counts the payments without a stated ID from 1. It is 0 for the others.
+	ordinal  int
+	deadline timeLimit
+	isCopy   bool
 }
 
 // InvalidFileError lists why nothing of a file was sent.
@@ -71,7 +79,15 @@ type InvalidFileError struct {
 	// Defects holds the first of DefectCount defects.
 	Defects     []*iso20022.Error
 	DefectCount int
+	// isPermanent means that a defect is a permanentError, and isRejected also that no other version of
+	// the message was sent. Only then is it safe for a bank to refund its customers.
+	isPermanent, isRejected bool
 }
+
+// permanentError is a defect that no flag, later time or change on the ledger removes.
+type permanentError struct{ error }
+
+func (e permanentError) Unwrap() error { return e.error }
 
 func (e *InvalidFileError) Error() string {
 	var text strings.Builder
@@ -87,7 +103,9 @@ func (e *InvalidFileError) Error() string {
 
 // addDefect records err, with the payment's label in front if there is one.
 func (e *InvalidFileError) addDefect(label string, err error) {
-	if e.DefectCount++; len(e.Defects) == maxDefectCount {
+	e.DefectCount++
+	e.isPermanent = e.isPermanent || errors.As(err, new(permanentError))
+	if len(e.Defects) == maxDefectCount {
 		return
 	}
 	defect, hasReason := errors.AsType[*iso20022.Error](err)
@@ -118,20 +136,38 @@ func ReadFile(path string) ([]byte, error) {
 	return data, err
 }
 
-// Parse validates a whole file for the member that answered with network. It tells the formats
-// apart by content. An error is an *InvalidFileError.
-func Parse(data []byte, network *client.Network, options Options) (*File, error) {
-	p := &parser{File: &File{network: network, options: options}, directory: newDirectory(network), idNumbers: map[string]int{}}
+// parseFile validates a whole file for the member whose node returned network. It tells the formats
+// apart by content. With defects, it also returns what it could read.
+func parseFile(data []byte, network *client.Network, options Options) (*File, *InvalidFileError) {
+	p := &parser{File: &File{network: network, options: options, statedReference: options.Reference}, directory: newDirectory(network), idNumbers: map[string]int{}}
+	p.options.Reference = normalizeReference(options.Reference)
 	if iso20022.IsXML(data) {
 		p.parseMessage(data)
 	} else {
 		p.parseCSV(data)
 	}
+	if p.invalid.DefectCount == 0 && options.ControlSum != nil {
+		p.checkControlSum()
+	}
 	if p.invalid.DefectCount > 0 {
 		p.invalid.Message = p.Message
-		return nil, &p.invalid
+		return p.File, &p.invalid
 	}
 	return p.File, nil
+}
+
+func (p *parser) checkControlSum() {
+	sum := new(big.Rat)
+	for index := range p.Payments {
+		// A skipped transaction has no amount.
+		if amount, hasAmount := iso20022.ParseDecimal(p.Payments[index].Transfer.Amount); hasAmount {
+			sum.Add(sum, amount)
+		}
+	}
+	if sum.Cmp(p.options.ControlSum) != 0 {
+		decimalCount, _ := sum.FloatPrec()
+		p.invalid.addDefect("", iso20022.NewError("AM10", "the %d payments add up to %s, which differs from --control-sum", len(p.Payments), sum.FloatString(decimalCount)))
+	}
 }
 
 // formatLabel names a payment in a message to the user.
@@ -156,6 +192,13 @@ func (p *parser) addPayment(payment Payment, err error) {
 	}
 	if err != nil {
 		p.invalid.addDefect(p.formatLabel(payment.Number), err)
+	}
+	if payment.SkipDetail == "" && payment.Transfer.ID == "" {
+		p.ordinalCount++
+		payment.ordinal = p.ordinalCount
+	}
+	if payment.ordinal == 1 && p.options.Reference == "" {
+		p.invalid.addDefect(p.formatLabel(payment.Number), errMissingReference)
 	}
 	p.Payments = append(p.Payments, payment)
 }
@@ -193,11 +236,11 @@ func (p *parser) setMoney(transfer *client.TransferRequest, currencyCode string,
 	}
 	switch minorUnits, err := parseAmount(currency); {
 	case errors.Is(err, protocol.ErrAmountPrecision):
-		return iso20022.NewError("CH20", "%v", err)
+		return permanentError{iso20022.NewError("CH20", "%v", err)}
 	case err != nil:
-		return iso20022.NewError("AM12", "%v", err)
+		return permanentError{iso20022.NewError("AM12", "%v", err)}
 	case minorUnits == 0:
-		return iso20022.NewError("AM01", "the amount must be greater than zero")
+		return permanentError{iso20022.NewError("AM01", "the amount must be greater than zero")}
 	default:
 		transfer.Amount, transfer.Currency = protocol.FormatAmount(minorUnits, currency.Exponent), currency.Code.String()
 		return nil

@@ -2,11 +2,9 @@ package paymentfile
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -20,17 +18,15 @@ func (p *parser) parseMessage(data []byte) {
 		return
 	}
 	for _, defect := range p.Message.CheckTotals() {
-		p.invalid.addDefect("", defect)
+		p.invalid.addDefect("", permanentError{defect})
 	}
-	fileHash := protocol.Hash(sha256.Sum256(data))
 	for index := range p.Message.Transactions {
-		transaction := &p.Message.Transactions[index]
-		payment := Payment{Number: index + 1, identity: []string{transaction.InstructionID, transaction.EndToEndID, transaction.TransactionID}}
-		debtor, err := p.directory.findAgent("DbtrAgt", transaction.DebtorAgent)
+		agent, payment := p.Message.Transactions[index].DebtorAgent, Payment{Number: index + 1}
+		debtor, err := p.directory.findAgent("DbtrAgt", agent)
 		if debtor != nil && debtor.Name == p.network.Member {
-			payment.Transfer, err = p.convertTransaction(transaction, fileHash)
+			err = p.convertTransaction(index, &payment)
 		} else {
-			payment.SkipDetail = fmt.Sprintf("the debtor agent %.40q is not this node's member %s", transaction.DebtorAgent.GetIdentifier(), p.network.Member)
+			payment.SkipDetail = fmt.Sprintf("the debtor agent %.40q is not this node's member %s", agent.GetIdentifier(), p.network.Member)
 		}
 		p.addPayment(payment, err)
 	}
@@ -41,44 +37,70 @@ func (p *parser) parseMessage(data []byte) {
 	}
 }
 
-func (p *parser) convertTransaction(transaction *iso20022.Transaction, fileHash protocol.Hash) (client.TransferRequest, error) {
-	defaultAccount := strings.ToLower(transaction.Currency)
-	transfer := client.TransferRequest{
-		ID: transaction.UETR, ExpiresAt: p.options.ExpiresAt,
-		DebitAccount:  cmp.Or(transaction.DebtorAgent.Account, p.options.DebitAccount, defaultAccount),
-		CreditAccount: cmp.Or(transaction.CreditorAgent.Account, p.options.CreditAccount, defaultAccount),
-	}
-	creditor, err := p.directory.findAgent("CdtrAgt", transaction.CreditorAgent)
+func (p *parser) convertTransaction(index int, payment *Payment) error {
+	summary, transfer := &p.Message.Transactions[index], &payment.Transfer
+	*transfer = client.TransferRequest{ID: summary.UETR, ExpiresAt: p.options.ExpiresAt}
+	source, err := p.Message.GetPayment(index)
 	if err != nil {
-		return transfer, err
+		return err
+	}
+	transfer.Memo, err = source.EncodeMemo()
+	payment.isCopy = isCopy(source)
+	if err := cmp.Or(checkInstructions(source, p.network.Name), err); err != nil {
+		return permanentError{err}
+	}
+	creditor, err := p.directory.findAgent("CdtrAgt", summary.CreditorAgent)
+	if err != nil {
+		return err
 	} else if creditor == nil {
-		return transfer, iso20022.NewError("CNOR", "CdtrAgt %.40q is not the BIC or clearing ID of a member", transaction.CreditorAgent.GetIdentifier())
+		return iso20022.NewError("CNOR", "CdtrAgt %.40q is not the BIC or clearing ID of a member", summary.CreditorAgent.GetIdentifier())
 	}
 	transfer.Creditor = creditor.Name
-	if err := p.checkSettlementDate(cmp.Or(transaction.SettlementDate, p.Message.SettlementDate)); err != nil {
-		return transfer, err
-	}
-	if transfer.Memo, err = buildMemo(p.Message, transaction, fileHash); err != nil {
-		return transfer, err
-	}
-	err = p.setMoney(&transfer, transaction.Currency, func(currency protocol.Currency) (uint64, error) {
-		return protocol.ParseAmount(strings.TrimPrefix(transaction.Amount, "+"), currency.Exponent)
+	var debitErr, creditErr, timeErr error
+	transfer.DebitAccount, debitErr = getAccount(source.Transaction.FindChild("DbtrAgtAcct"), p.options.DebitAccount, summary.Currency)
+	transfer.CreditAccount, creditErr = getAccount(source.Transaction.FindChild("CdtrAgtAcct"), p.options.CreditAccount, summary.Currency)
+	payment.deadline, timeErr = p.checkTimes(source)
+	moneyErr := p.setMoney(transfer, summary.Currency, func(currency protocol.Currency) (uint64, error) {
+		return protocol.ParseAmount(strings.TrimPrefix(summary.Amount, "+"), currency.Exponent)
 	})
-	return transfer, err
+	return cmp.Or(moneyErr, p.checkRoute(source, creditor.Name), debitErr, creditErr, timeErr)
 }
 
-// checkSettlementDate refuses a date after today in the local time zone, because the ledger settles at once.
-func (p *parser) checkSettlementDate(text string) error {
-	if text == "" || p.options.IgnoresSettlementDate {
-		return nil
+// getAccount reads DbtrAgtAcct or CdtrAgtAcct, which may be nil.
+func getAccount(element *iso20022.Element, defaultName, currency string) (string, error) {
+	switch name := cmp.Or(element.GetValue("Id/IBAN"), element.GetValue("Id/Othr/Id")); {
+	case element == nil:
+		return cmp.Or(defaultName, strings.ToLower(currency)), nil
+	case name == "":
+		return "", iso20022.NewError("AC01", "%s has neither Id/IBAN nor Id/Othr/Id", element.Name)
+	case cmp.Or(element.GetValue("Ccy"), currency) != currency:
+		return "", iso20022.NewError("AM03", "%s/Ccy is %.10q, but IntrBkSttlmAmt is in %.10q", element.Name, element.GetValue("Ccy"), currency)
+	default:
+		return name, nil
 	}
-	// An XML date may end with a time zone.
-	date, err := time.ParseInLocation(time.DateOnly, text[:min(len(text), len(time.DateOnly))], time.Local)
-	if err != nil {
-		return iso20022.NewError("DT01", "IntrBkSttlmDt %.40q is not a date such as 2030-01-31", text)
+}
+
+// checkRoute refuses a message that is addressed to, or settles between, other agents than the
+// debtor's and the creditor's.
+func (p *parser) checkRoute(source *iso20022.Payment, creditor string) error {
+	for _, section := range []*iso20022.Element{source.GroupHeader, source.Transaction} {
+		for _, role := range [][2]string{{"InstgAgt", p.network.Member}, {"InstdAgt", creditor}} {
+			element := section.FindChild(role[0])
+			if element == nil {
+				continue
+			}
+			agent := iso20022.NewAgent(element)
+			if member, err := p.directory.findAgent(role[0], agent); err != nil {
+				return err
+			} else if member == nil || member.Name != role[1] {
+				return iso20022.NewError("AGNT", "%s/%s %.40q is not %s, but the ledger settles directly between DbtrAgt and CdtrAgt", section.Name, role[0], agent.GetIdentifier(), role[1])
+			}
+		}
 	}
-	if date.After(time.Now()) {
-		return iso20022.NewError("DT01", "IntrBkSttlmDt %.40s is in the future, and the ledger settles at once; send the file on that date, or pass --ignore-settlement-date", text)
+	// A recipient that is no member is the gateway that runs this command.
+	recipient, _ := p.directory.findAgent("", iso20022.NewAgent(source.BusinessHeader.FindChild("To/FIId")))
+	if recipient != nil && recipient.Name != creditor && recipient.Name != p.network.Member {
+		return iso20022.NewError("AGNT", "AppHdr/To is the member %s, but CdtrAgt is %s", recipient.Name, creditor)
 	}
 	return nil
 }

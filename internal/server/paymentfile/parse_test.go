@@ -1,10 +1,9 @@
 package paymentfile
 
 import (
-	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -15,10 +14,12 @@ import (
 const csvHeader = "debit_account,creditor,credit_account,amount,currency,memo\n"
 
 var testNetwork = &client.Network{
-	Member: "member-000",
+	Name: "devnet", Member: "member-000", DefaultLifetimeMs: 300_000, MaxLifetimeMs: 3_600_000,
+	Reference: client.Checkpoint{Time: time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)},
 	Members: []client.Member{
 		{Name: "member-000", BIC: "LAAASEL0"}, {Name: "member-001", BIC: "LAABUSL0XXX", ClearingID: "77"},
 		{Name: "member-002", ClearingID: "000000010"}, {Name: "member-003", BIC: "LAABUSL0NYC"},
+		{Name: "member-004", BIC: "LAACBRL0", ClearingID: "GBDSC:123456"}, {Name: "LAACBRL0"}, {Name: "member-006", BIC: "LAADINL0"}, {Name: "LAADINL0M04"},
 	},
 	Currencies: []client.Currency{{Code: "USD", Exponent: 2}, {Code: "KWD", Exponent: 3}, {Code: "RWF"}},
 }
@@ -32,50 +33,100 @@ func readMessage(t testing.TB, replacements ...string) string {
 	return strings.NewReplacer(replacements...).Replace(string(data))
 }
 
-func parseText(t *testing.T, text string) *File {
+func parseWithNetwork(t *testing.T, text string, network *client.Network) *File {
 	t.Helper()
-	file, err := Parse([]byte(text), testNetwork, Options{})
-	if err != nil {
-		t.Fatal(err)
+	file, invalid := parseFile([]byte(text), network, Options{Reference: "2030-01"})
+	if invalid != nil {
+		t.Fatal(invalid)
 	}
 	return file
 }
 
-// A change of this ID would make every user's next rerun pay twice.
-func TestDerivedIDIsStable(t *testing.T) {
-	const expected = "e2d9d0ab-392a-411e-b3a4-54f83b9b915f"
-	directory := t.TempDir()
-	clean := parseText(t, csvHeader+"usd,member-001,ada,1234.5,USD,Lön\nusd,member-002,bo,1,USD,\n")
-	saved := parseText(t, "\uFEFFPayroll\r\nAmount;Currency;Creditor;Credit account;Debit account;Memo\r\n1,00;usd;000000010;bo;usd;\r\n1.234,50;USD;LAABUSL0;ada;usd;Lo\u0308n\r\n")
-	if cleanID, savedID := clean.groupPayments()[0].getID(0), saved.groupPayments()[1].getID(0); cleanID != expected || savedID != expected {
-		t.Errorf("expected ID %s, actual %s and %s", expected, cleanID, savedID)
+func parseText(t *testing.T, text string) *File {
+	t.Helper()
+	return parseWithNetwork(t, text, testNetwork)
+}
+
+func expectDefects(t *testing.T, text string, expectedTexts ...string) {
+	t.Helper()
+	_, invalid := parseFile([]byte(text), testNetwork, Options{Reference: "2030-01"})
+	for _, expected := range expectedTexts {
+		if invalid == nil || !strings.Contains(invalid.Error(), expected) {
+			t.Errorf("expected an error with %q, actual %v", expected, invalid)
+		}
 	}
-	now := time.Now()
-	if err := clean.GetMarker(directory).Create(now); err != nil {
+}
+
+func readFixture(t *testing.T, name string) string {
+	data, err := os.ReadFile("testdata/" + name)
+	if err != nil {
 		t.Fatal(err)
 	}
-	other := parseText(t, csvHeader+"usd,member-001,ada,1234.5,USD,Lön\n")
-	if marker := saved.GetMarker(directory); !marker.IsRecent(now) || marker.IsRecent(now.Add(23*time.Hour)) || other.GetMarker(directory).IsRecent(now) {
-		t.Error("expected the marker to be recent only for the same payments, and not on the next day")
+	return string(data)
+}
+
+// A change of these IDs would make every user's next rerun pay twice.
+func TestDerivedIDIsStable(t *testing.T) {
+	const expected, expectedContentID = "dd6e3f33-74d1-46d9-981f-4521533e3017", "e2d9d0ab-392a-411e-b3a4-54f83b9b915f"
+	data := []byte(csvHeader + "usd,member-001,ada,1234.5,USD,Lön\n")
+	for _, reference := range []string{"lön 2030-01", " LO\u0308N\u00A0 2030-01\r", "\uFEFFLön 2030-01\u200B "} {
+		file, _ := parseFile(data, testNetwork, Options{Reference: reference})
+		if actual := file.deriveID(1, 0); actual != expected {
+			t.Errorf("reference %q: expected ID %s, actual %s", reference, expected, actual)
+		}
+	}
+	file, _ := parseFile(data, testNetwork, Options{})
+	if actual := file.deriveContentID(0); actual != expectedContentID {
+		t.Errorf("expected the ID %s of release 0.1.0, actual %s", expectedContentID, actual)
+	}
+}
+
+func TestCSVIsReadAsWrittenOrRefused(t *testing.T) {
+	expectDefects(t, readFixture(t, "unclosed-quote.csv"), "row 2: the quoted memo")
+	expectDefects(t, readFixture(t, "truncated-amount.csv"), "may be truncated")
+	expectDefects(t, readFixture(t, "equal-amount-first.csv"), `["beneficiary_name" "beneficiary_iban" "end_to_end_id"] are unknown`)
+	expectDefects(t, ","+csvHeader+"x,usd,77,a,1,USD,\n", `["column 1"] are unknown`)
+	multiline := strings.NewReplacer("creditor", "debit_account,creditor", "member-001", "usd,member-001").Replace(readFixture(t, "multiline-memo.csv"))
+	if actual := parseText(t, multiline).Payments[0].Transfer.Memo; actual != "line 1\nline 2\\" {
+		t.Errorf("expected a memo of two lines, actual %q", actual)
+	}
+	clean := parseText(t, csvHeader+"usd,member-001,ada,1234.5,USD,Lön\n").Payments[0].Transfer
+	saved := parseText(t, "\uFEFFPayroll\r\nAmount;Currency;Creditor;Credit account;Debit account;Memo;Unused\r\n1.234,50;usd;LAABUSL0;ada;usd;Lo\u0308n;\r\n").Payments[0].Transfer
+	if saved != clean {
+		t.Errorf("expected %+v, actual %+v", clean, saved)
+	}
+}
+
+func TestUncertainIdentifiersNameNoMember(t *testing.T) {
+	for creditor, expected := range map[string]string{
+		"LAABUSL0NYG": "is not the name", "LAADINL0MO4": "is not the name", "LAAASEL0-04": "is not the name", "LAACBRL0": "identifies both LAACBRL0 and member-004",
+	} {
+		expectDefects(t, csvHeader+"usd,"+creditor+",a,1,USD,\n", expected)
+	}
+	expectDefects(t, readMessage(t, "LAABUSL0", "LAABUSL0NYG"), "(CNOR)")
+	expectDefects(t, readFixture(t, "clearing-system-AUBSB.xml"), "(CNOR)")
+	expectDefects(t, strings.Replace(readFixture(t, "clearing-system-GBDSC.xml"), "123456", "77", 1), `member-001 has registered "77" without a clearing system`)
+	if actual := parseText(t, readFixture(t, "clearing-system-GBDSC.xml")).Payments[0].Transfer.Creditor; actual != "member-004" {
+		t.Errorf("expected member-004, actual %s", actual)
 	}
 }
 
 func TestMessageBecomesTransfers(t *testing.T) {
-	text := readMessage(t, "January", strings.Repeat(`"ö`, 3000), "PAY-2030-01", strings.Repeat("😀", 35))
-	payments := parseText(t, text).Payments
+	payments := parseText(t, readMessage(t)).Payments
 	for index, expected := range []string{"8a562c67-ca16-48ba-b074-65581be6f011 usd member-001/usd 33.95 USD", " kwd member-002/kwd 1.005 KWD"} {
 		transfer := payments[index].Transfer
 		if actual := fmt.Sprintf("%s %s %s/%s %s %s", transfer.ID, transfer.DebitAccount, transfer.Creditor, transfer.CreditAccount, transfer.Amount, transfer.Currency); actual != expected {
 			t.Errorf("expected %q, actual %q", expected, actual)
 		}
 	}
-	memo := payments[0].Transfer.Memo
-	for _, expected := range []string{fmt.Sprintf("%x", sha256.Sum256([]byte(text))), "Åkesson & Söner", "SE4550000000058398257466", `"remittance":"Salary\n`, `"is_truncated":true`} {
-		if !strings.Contains(memo, expected) || len(memo) > client.MaxMemoSizeBytes || !json.Valid([]byte(memo)) {
-			t.Errorf("expected JSON within the size limit with %q, actual %s", expected, memo)
+	text := readFixture(t, "full-party-data.xml")
+	memo := parseText(t, text).Payments[0].Transfer.Memo
+	for _, leaf := range regexp.MustCompile(`>([^<\n]+)</(\w+)>`).FindAllStringSubmatch(text, -1) {
+		if leaf[2] != "NbOfTxs" && !strings.Contains(memo, `:"`+leaf[1]+`"`) {
+			t.Errorf("expected %s %q in the memo, actual %s", leaf[2], leaf[1], memo)
 		}
 	}
-	for bic, expected := range map[string]string{"LAABUSL0XXX": "member-001", "LAABUSL0SFO": "member-001", "LAABUSL0NYC": "member-003"} {
+	for bic, expected := range map[string]string{"LAABUSL0XXX": "member-001", "LAACBRL0SFO": "member-004", "LAABUSL0NYC": "member-003"} {
 		if actual := parseText(t, readMessage(t, "LAABUSL0", bic)).Payments[0].Transfer.Creditor; actual != expected {
 			t.Errorf("%s: expected %s, actual %s", bic, expected, actual)
 		}
@@ -88,10 +139,7 @@ func TestMessageBecomesTransfers(t *testing.T) {
 func TestSuccessorTakesTheIdentifiersOfARemovedMember(t *testing.T) {
 	network := *testNetwork
 	network.Members = append([]client.Member{{Name: "predecessor", BIC: "LAABUSL0", ClearingID: "77", State: "removed"}}, network.Members...)
-	file, err := Parse([]byte(csvHeader+"usd,LAABUSL0,a,1,USD,\nusd,77,a,1,USD,\n"), &network, Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	file := parseWithNetwork(t, csvHeader+"usd,LAABUSL0,a,1,USD,\nusd,77,a,1,USD,\n", &network)
 	for _, payment := range file.Payments {
 		if actual := payment.Transfer.Creditor; actual != "member-001" {
 			t.Errorf("row %d: expected member-001, actual %s", payment.Number, actual)
@@ -119,12 +167,7 @@ func TestInvalidFilesNameEveryDefect(t *testing.T) {
 		readMessage(t, "LAABUSL0</BICFI>", "LAABUSL0NYC</BICFI>"+clearingID):                          {"identifies both member-003 and member-001"},
 		readMessage(t, "LAABUSL0</BICFI>", "DEUTDEFF</BICFI>"+clearingID):                             {"but BIC DEUTDEFF"},
 	} {
-		_, err := Parse([]byte(text), testNetwork, Options{})
-		for _, expected := range expectedTexts {
-			if err == nil || !strings.Contains(err.Error(), expected) {
-				t.Errorf("expected an error with %q, actual %v", expected, err)
-			}
-		}
+		expectDefects(t, text, expectedTexts...)
 	}
 }
 
@@ -132,30 +175,8 @@ func FuzzParse(f *testing.F) {
 	f.Add(readMessage(f))
 	f.Add(csvHeader + "usd,member-001,a,1,USD,x\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		if file, err := Parse([]byte(text), testNetwork, Options{}); err == nil && len(file.groupPayments()) == 0 {
+		if file, invalid := parseFile([]byte(text), testNetwork, Options{Reference: "a"}); invalid == nil && len(file.Payments) == 0 {
 			t.Error("accepted a file with nothing to send")
 		}
 	})
-}
-
-func TestFutureSettlementDateIsRefused(t *testing.T) {
-	today, future := time.Now().Format(time.DateOnly), time.Now().AddDate(0, 0, 2).Format(time.DateOnly)
-	for _, test := range []struct {
-		date, followingTag string
-		isIgnored          bool
-		expectedError      string
-	}{
-		{today, "<IntrBkSttlmAmt", false, ""},
-		{"2020-01-31+01:00", "<IntrBkSttlmAmt", false, ""},
-		{future, "<IntrBkSttlmAmt", false, "is in the future"},
-		{future, "</GrpHdr>", false, "is in the future"},
-		{future, "<IntrBkSttlmAmt", true, ""},
-		{"31.01.2030", "<IntrBkSttlmAmt", false, "is not a date"},
-	} {
-		text := readMessage(t, test.followingTag, "<IntrBkSttlmDt>"+test.date+"</IntrBkSttlmDt>"+test.followingTag)
-		_, err := Parse([]byte(text), testNetwork, Options{IgnoresSettlementDate: test.isIgnored})
-		if (err == nil) != (test.expectedError == "") || (err != nil && !strings.Contains(err.Error(), test.expectedError)) {
-			t.Errorf("%+v: error %v", test, err)
-		}
-	}
 }

@@ -18,7 +18,7 @@ import (
 const (
 	// StatusUnsent has not been submitted in this run.
 	StatusUnsent client.Status = "unsent"
-	// StatusUnknown was submitted without an answer that settles whether the node stored it.
+	// StatusUnknown was submitted without a response that settles whether the node stored it.
 	StatusUnknown client.Status = "unknown"
 	// StatusRefused was refused for a cause that a repeat does not remove.
 	StatusRefused client.Status = "refused"
@@ -56,23 +56,25 @@ func (f *File) newResult(index int) Result {
 		result.Memo, result.EndToEndID = "", f.Message.Transactions[index].EndToEndID
 	}
 	if payment.SkipDetail != "" {
-		result.Status, result.Reason, result.ReasonDetail = StatusSkipped, "AG01", payment.SkipDetail
+		result.Status, result.ReasonDetail = StatusSkipped, payment.SkipDetail
 	}
 	return result
 }
+
+func (r *Result) isOpen() bool { return r.Status != StatusSkipped && !r.Status.IsTerminal() }
 
 func (r *Result) setOperation(operation *client.Operation) {
 	r.ID, r.Status, r.Position, r.Time = operation.ID, operation.Status, operation.Position, operation.Time
 	r.Reason, r.ReasonDetail = operation.Reason, operation.ReasonDetail
 }
 
-// setAnswer keeps a known state unless the answer has a newer one. A refusal says nothing about an
+// setResponse keeps a known state unless the response has a newer one. A refusal says nothing about an
 // earlier attempt, except that a conflict proves that this content has none.
-func (r *Result) setAnswer(answer client.Result) {
+func (r *Result) setResponse(response client.Result) {
 	isStateKnown := r.Status != StatusUnsent && r.Status != StatusUnknown
-	switch problem := answer.Error; {
-	case answer.Operation != nil:
-		r.setOperation(answer.Operation)
+	switch problem := response.Error; {
+	case response.Operation != nil:
+		r.setOperation(response.Operation)
 	case problem != nil && (problem.Code == client.CodeIDConflict || (!problem.IsRetryable && !isStateKnown)):
 		r.setOperation(&client.Operation{ID: r.ID, Status: StatusRefused, Reason: cmp.Or(problem.Reason, "NARR"), ReasonDetail: problem.Detail})
 	case !isStateKnown:
@@ -94,10 +96,13 @@ func (p *Plan) WriteReport(output io.Writer, now time.Time) error {
 	return report.WriteXML(output)
 }
 
-// WriteReport writes the pacs.002 that rejects e.Message, which must not be nil.
+// WriteReport writes the pacs.002 with the defects of e.Message, which must not be nil.
 func (e *InvalidFileError) WriteReport(output io.Writer, now time.Time) error {
 	report := newReport(e.Message, now)
-	report.Rejections = e.Defects
+	report.GroupStatus, report.GroupReasons = iso20022.StatusPending, e.Defects
+	if e.isRejected {
+		report.GroupStatus = iso20022.StatusRejected
+	}
 	return report.WriteXML(output)
 }
 
@@ -105,7 +110,8 @@ func newReport(message *iso20022.Message, now time.Time) *iso20022.Report {
 	return &iso20022.Report{ID: strings.ReplaceAll(uuid.NewString(), "-", ""), CreatedAt: now.Truncate(time.Millisecond), Original: message}
 }
 
-// getTransactionStatus reports a rejection only for a payment that can no longer settle.
+// getTransactionStatus reports a rejection only for a payment that no plain rerun can pay. A skipped
+// transaction gets no status, since its own debtor agent can pay it.
 func (r *Result) getTransactionStatus() iso20022.TransactionStatus {
 	status := iso20022.TransactionStatus{Status: iso20022.StatusPending, LedgerID: r.ID}
 	switch r.Status {
@@ -113,7 +119,11 @@ func (r *Result) getTransactionStatus() iso20022.TransactionStatus {
 		status.Status, status.AcceptedAt = iso20022.StatusSettled, r.Time
 	case client.StatusPending:
 		status.Status = iso20022.StatusAccepted
-	case client.StatusRejected, client.StatusExpired, StatusRefused, StatusSkipped:
+	case StatusSkipped:
+		status.Status = ""
+	case StatusRefused:
+		status.Reason, status.Detail = r.Reason, r.ReasonDetail
+	case client.StatusRejected, client.StatusExpired:
 		status.Status, status.Reason, status.Detail = iso20022.StatusRejected, cmp.Or(r.Reason, "AB03"), r.ReasonDetail
 	}
 	return status

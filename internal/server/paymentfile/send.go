@@ -1,52 +1,111 @@
 package paymentfile
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"net/http"
 	"slices"
 
+	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 )
 
 const (
-	// chunkSize is the number of transfers in one request, and so the step of the progress.
-	chunkSize = 2000
+	// maxChunkLength is the number of transfers in one request, and so the step of the progress.
+	maxChunkLength = 2000
+	// maxChunkSizeBytes keeps a request below the 1 MiB that nginx and other proxies accept by default.
+	maxChunkSizeBytes = 900_000
 	// maxWaitingChunkCount bounds what one file adds to the node's backlog.
-	maxWaitingChunkCount = client.MaxBulkTransferCount / chunkSize
+	maxWaitingChunkCount = client.MaxBulkTransferCount / maxChunkLength
 )
 
-// Send submits, in file order, the payments that have no terminal status, and with shouldWait waits
-// for one. It calls addProgress, possibly concurrently, with each count of payments that it finishes.
-// Results is valid after an error too.
-func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count int)) error {
-	var openIndexes []int
+// chunk is the payments of one request.
+type chunk struct {
+	indexes   []int
+	sizeBytes int
+	// stageEnd is the last payment of the previous stage, or nil in the first stage.
+	stageEnd *Result
+}
+
+// splitIntoChunks divides the payments that have no terminal status.
+func (p *Plan) splitIntoChunks() (chunks []*chunk, _ error) {
+	var current *chunk
+	var stageEnd *Result
 	for index := range p.Results {
-		if status := p.Results[index].Status; status != StatusSkipped && !status.IsTerminal() {
-			openIndexes = append(openIndexes, index)
+		if p.Results[index].isOpen() {
+			encoded, err := json.Marshal(&p.requests[index])
+			if err != nil {
+				return nil, err
+			}
+			if current == nil || len(current.indexes) == maxChunkLength || current.sizeBytes+len(encoded) > maxChunkSizeBytes {
+				current = &chunk{stageEnd: stageEnd}
+				chunks = append(chunks, current)
+			}
+			current.indexes, current.sizeBytes = append(current.indexes, index), current.sizeBytes+len(encoded)
+		}
+		if slices.Contains(stageEnds, p.file.Payments[index].ordinal) {
+			current, stageEnd = nil, &p.Results[index]
 		}
 	}
-	addProgress(len(p.Results) - len(openIndexes))
+	return chunks, nil
+}
+
+// Send submits, in file order, the payments that have no terminal status, and with shouldWait waits
+// for one. It always waits for a request on whose outcome the next depends. It calls addProgress,
+// possibly concurrently, with each count of payments that it finishes. Results is valid after an error too.
+func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count int)) error {
+	chunks, err := p.splitIntoChunks()
+	closedCount := len(p.Results)
+	for _, current := range chunks {
+		closedCount -= len(current.indexes)
+	}
+	addProgress(closedCount)
 	var waiters errgroup.Group
 	waiters.SetLimit(maxWaitingChunkCount)
-	for chunk := range slices.Chunk(openIndexes, chunkSize) {
-		if err := p.submitChunk(ctx, chunk, false); err != nil {
-			_ = waiters.Wait() // Its error is a consequence of the same cause.
-			return err
+	var checkedStageEnd *Result
+	for _, current := range chunks {
+		// The node keeps the order only within one request.
+		if p.dependsOnOrder || current.stageEnd != checkedStageEnd {
+			err = waiters.Wait()
+			if err == nil {
+				err = p.checkStageEnd(current.stageEnd)
+			}
+			checkedStageEnd = current.stageEnd
 		}
+		if err == nil {
+			err = p.submitChunk(ctx, current.indexes, false)
+		}
+		if err != nil {
+			break
+		}
+		last := chunks[len(chunks)-1]
+		isNeededLater := current != last && (p.dependsOnOrder || current.stageEnd != last.stageEnd)
 		waiters.Go(func() (err error) {
-			if shouldWait {
-				err = p.submitChunk(ctx, chunk, true)
+			if shouldWait || isNeededLater {
+				err = p.submitChunk(ctx, current.indexes, true)
 			}
 			if err == nil {
-				addProgress(len(chunk))
+				addProgress(len(current.indexes))
 			}
 			return err
 		})
 	}
-	return waiters.Wait()
+	return cmp.Or(err, waiters.Wait())
 }
 
+// checkStageEnd keeps the invariant of stageEnds.
+func (p *Plan) checkStageEnd(stageEnd *Result) error {
+	if stageEnd == nil || stageEnd.Status == client.StatusFinal || stageEnd.Status == client.StatusRejected {
+		return nil
+	}
+	return fmt.Errorf("the payments after %s are sent only once it is final or rejected, but it is %s", p.file.formatLabel(stageEnd.Number), stageEnd.Status)
+}
+
+// submitChunk fails if the node has not stored a payment, which later ones must not overtake.
 func (p *Plan) submitChunk(ctx context.Context, indexes []int, shouldWait bool) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -55,9 +114,15 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, shouldWait bool) 
 	for requestIndex, index := range indexes {
 		requests[requestIndex] = p.requests[index]
 	}
-	answers, err := p.node.SubmitTransfers(ctx, requests, client.Options{Wait: shouldWait, OmitMemos: true})
-	for answerIndex, answer := range answers {
-		p.Results[indexes[answerIndex]].setAnswer(answer)
+	responses, err := p.node.SubmitTransfers(ctx, requests, client.Options{Wait: shouldWait, OmitMemos: true})
+	for responseIndex, response := range responses {
+		p.Results[indexes[responseIndex]].setResponse(response)
+		if err == nil && response.Error != nil {
+			err = response.Error
+		}
+	}
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Status == http.StatusRequestEntityTooLarge {
+		return fmt.Errorf("first let the proxy in front of the node accept requests of 1 MiB: %w", err)
 	}
 	return err
 }

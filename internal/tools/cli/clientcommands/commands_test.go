@@ -104,7 +104,6 @@ func TestTransferToReceiptAndStatement(t *testing.T) {
 }
 
 func TestEmptyValuesAreRefused(t *testing.T) {
-	isolateCache(t)
 	startLedger(t, 1).StartFinalizing()
 	const transfer = "transfer --from usd --to member-001/usd --amount 1 --currency USD"
 	expectError(t, transfer+" --id=", "--id is empty")

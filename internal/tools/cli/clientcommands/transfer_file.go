@@ -16,30 +16,31 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
 
 // fileFlags are the flags of transfer --file.
 type fileFlags struct {
-	path, reportPath, decimalSeparator, notSentBefore string
-	shouldResume, retryRejected, isDryRun             bool
-	options                                           paymentfile.Options
+	path, reportPath, decimalSeparator, notSentBefore, controlSum string
+	isDryRun                                                      bool
+	options                                                       paymentfile.Options
 }
 
 func addFileFlags(command *cobra.Command) *fileFlags {
 	file, flags := &fileFlags{}, command.Flags()
 	flags.StringVar(&file.path, "file", "", "send the transfers of a CSV or pacs.008 `FILE`; --from is then the default debit account")
 	flags.StringVar(&file.reportPath, "report", "", "with --file, write the results to `FILE`: CSV for CSV, pacs.002 for pacs.008")
-	flags.StringVar(&file.options.Reference, "reference", "", "with --file, a `LABEL` such as 2030-01 that makes these payments distinct from equal earlier ones")
+	flags.StringVar(&file.options.Reference, "reference", "", "with --file, the `NAME` of this file in every run of it, such as payroll-2030-01; required unless every payment has an ID")
 	flags.StringVar(&file.options.CreditAccount, "credit-account", "", "with a pacs.008 file, the creditor agents' `ACCOUNT` (default: the currency in lower case)")
 	flags.StringVar(&file.decimalSeparator, "decimal-separator", "", "with a CSV file, the `CHARACTER` before the decimals: . or , (default: inferred where unambiguous)")
 	flags.StringVar(&file.notSentBefore, "not-sent-before", "", "with --file, state that none of the payments was sent before `TIME`, for a node that lacks older history")
-	flags.BoolVar(&file.shouldResume, "resume", false, "with --file, treat payments that equal earlier ones as already sent")
-	flags.BoolVar(&file.retryRejected, "retry-rejected", false, "with --file, send again the payments without an ID that the ledger rejected")
-	flags.BoolVar(&file.options.IgnoresSettlementDate, "ignore-settlement-date", false, "with a pacs.008 file, also pay now the transactions whose IntrBkSttlmDt is in the future")
+	flags.StringVar(&file.controlSum, "control-sum", "", "with --file, send nothing unless all amounts add up to `SUM`")
+	flags.BoolVar(&file.options.RetriesRejected, "retry-rejected", false, "with --file, send again the payments that expired, and the rejected ones without an ID")
+	flags.BoolVar(&file.options.IgnoresSettlementDate, "ignore-settlement-date", false, "with a pacs.008 file, also pay now the transactions whose settlement date or time is in the future")
 	flags.BoolVar(&file.isDryRun, "dry-run", false, "with --file, validate and show what would be sent")
 	for _, name := range []string{
-		"file", "report", "reference", "credit-account", "decimal-separator", "not-sent-before", "resume", "retry-rejected", "ignore-settlement-date", "dry-run",
+		"file", "report", "reference", "credit-account", "decimal-separator", "not-sent-before", "control-sum", "retry-rejected", "ignore-settlement-date", "dry-run",
 	} {
 		command.MarkFlagsMutuallyExclusive("to", name)
 	}
@@ -58,6 +59,11 @@ func (f *fileFlags) completeOptions(submission *submissionFlags) (err error) {
 		}
 		f.options.DecimalSeparator = f.decimalSeparator[0]
 	}
+	controlSum, isDecimal := iso20022.ParseDecimal(f.controlSum)
+	if f.controlSum != "" && !isDecimal {
+		return fmt.Errorf("--control-sum %q is not a decimal number such as 1234.50", f.controlSum)
+	}
+	f.options.ControlSum = controlSum
 	if f.options.NotSentBefore, err = parseTimeFlag("not-sent-before", f.notSentBefore); err != nil {
 		return err
 	}
@@ -121,46 +127,13 @@ func (f *fileFlags) planFile(command *cobra.Command, apiClient *client.Client) (
 	if err != nil {
 		return nil, fmt.Errorf("--file: %w", err)
 	}
-	network, err := apiClient.GetNetwork(command.Context())
-	if err != nil {
-		return nil, err
-	}
-	file, err := paymentfile.Parse(data, &network, f.options)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", f.path, err)
-	}
-	if len(file.IgnoredColumns) > 0 {
-		command.PrintErrf("Ignoring the columns %.40q\n", file.IgnoredColumns)
-	}
 	bar := newProgressBar(command, "Checking for earlier payments", unknownTotal)
-	plan, err := paymentfile.NewPlan(command.Context(), apiClient, file, f.retryRejected)
-	if bar.clearLine(); err == nil {
-		err = f.confirmRepeats(command, file, plan)
-	}
+	plan, err := paymentfile.NewPlan(command.Context(), apiClient, data, f.options)
+	bar.clearLine()
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.path, err)
 	}
 	return plan, nil
-}
-
-// confirmRepeats accepts payments that equal earlier ones only with --resume, or if this machine
-// recently started to send the same payments.
-func (f *fileFlags) confirmRepeats(command *cobra.Command, file *paymentfile.File, plan *paymentfile.Plan) error {
-	cacheDirectory, markerErr := os.UserCacheDir()
-	marker := file.GetMarker(filepath.Join(cacheDirectory, "lindqvist", "payment-files"))
-	if markerErr == nil && marker.IsRecent(time.Now()) {
-		return nil
-	}
-	if err := plan.CheckRepeats(); err != nil && !f.shouldResume {
-		return err
-	}
-	if markerErr == nil && !f.isDryRun {
-		markerErr = marker.Create(time.Now())
-	}
-	if markerErr != nil {
-		command.PrintErrf("If this run is interrupted, repeat it with --resume, because it cannot be recorded: %v\n", markerErr)
-	}
-	return nil
 }
 
 func (e *environment) printFileResults(command *cobra.Command, results []paymentfile.Result) error {
@@ -193,7 +166,10 @@ func printFileSummary(command *cobra.Command, results []paymentfile.Result) {
 	}
 	command.PrintErrf("Payments: %s\n", strings.Join(parts, ", "))
 	if repeatCount > 0 {
-		command.PrintErrf("%d of %d were already sent by an earlier run, and were NOT paid again. New payments need a new --reference or new IDs.\n", repeatCount, len(results))
+		command.PrintErrf("%d of %d were already sent by an earlier run, and were NOT paid again.\n", repeatCount, len(results))
+	}
+	if counts[client.StatusExpired]+counts[client.StatusRejected] > 0 {
+		command.PrintErrln("Expired and rejected payments stay unpaid unless a run has --retry-rejected. A rejected payment with a stated ID needs a new ID.")
 	}
 }
 
@@ -217,7 +193,7 @@ func checkFileOutcome(results []paymentfile.Result, skipWait bool, sendErr error
 		return errors.Join(fmt.Errorf("the outcome of %d of %d payments is not known yet; repeat the command, which pays nothing twice", openCount, len(results)), sendErr)
 	}
 	if failedCount > 0 {
-		return fmt.Errorf("%d of %d payments were not paid", failedCount, len(results))
+		return errors.Join(fmt.Errorf("%d of %d payments were not paid", failedCount, len(results)), sendErr)
 	}
 	return nil
 }

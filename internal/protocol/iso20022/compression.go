@@ -1,0 +1,44 @@
+package iso20022
+
+import (
+	"bytes"
+	"compress/flate"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-json-experiment/json"
+)
+
+// maxDecompressedSizeBytes bounds the work that another member's memo can cause.
+const maxDecompressedSizeBytes = 32 << 10
+
+// compressedMemo holds the JSON form of a Payment as an RFC 1951 stream in base64.
+type compressedMemo struct {
+	FormatVersion int    `json:"format_version"`
+	Stream        []byte `json:"deflate"`
+}
+
+func compressMemo(document []byte) ([]byte, error) {
+	var stream bytes.Buffer
+	writer, _ := flate.NewWriter(&stream, flate.BestCompression) // It fails only for an invalid level.
+	_, err := writer.Write(document)
+	err = errors.Join(err, writer.Close())
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(compressedMemo{memoFormatVersion, stream.Bytes()})
+}
+
+// decompressMemo returns a memo that is not compressed unchanged.
+func decompressMemo(memo []byte) ([]byte, error) {
+	var compressed compressedMemo
+	if err := json.Unmarshal(memo, &compressed); err != nil || compressed.Stream == nil {
+		return memo, err
+	}
+	document, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed.Stream)), maxDecompressedSizeBytes+1))
+	if len(document) > maxDecompressedSizeBytes {
+		return nil, fmt.Errorf("the content of deflate exceeds the maximum size of %d bytes", maxDecompressedSizeBytes)
+	}
+	return document, err
+}

@@ -1,0 +1,73 @@
+package iso20022
+
+import (
+	"encoding/xml"
+	"slices"
+	"strings"
+)
+
+// Element is an XML element that has either text or children, as in every ISO 20022 schema.
+type Element struct {
+	Name string
+	// Attributes has xmlns only where the namespace differs from that of the parent.
+	Attributes []xml.Attr
+	Text       string
+	Children   []*Element
+}
+
+// FindChild returns the first element at a path such as PmtId/UETR, or nil. e may be nil.
+func (e *Element) FindChild(path string) *Element {
+	for name := range strings.SplitSeq(path, "/") {
+		if e == nil {
+			return nil
+		}
+		index := slices.IndexFunc(e.Children, func(child *Element) bool { return child.Name == name })
+		if index < 0 {
+			return nil
+		}
+		e = e.Children[index]
+	}
+	return e
+}
+
+// GetText returns the exact text at path, which is empty if the element is absent.
+func (e *Element) GetText(path string) string {
+	if child := e.FindChild(path); child != nil {
+		return child.Text
+	}
+	return ""
+}
+
+// GetValue is GetText without surrounding white space, for codes, numbers and times.
+func (e *Element) GetValue(path string) string { return strings.TrimSpace(e.GetText(path)) }
+
+func (e *Element) getCurrency() string {
+	if e != nil {
+		for _, attribute := range e.Attributes {
+			if attribute.Name.Local == "Ccy" {
+				return strings.TrimSpace(attribute.Value)
+			}
+		}
+	}
+	return ""
+}
+
+// omitChildren returns a shallow copy of e without the children that have one of names.
+func (e *Element) omitChildren(names ...string) *Element {
+	copied := *e
+	copied.Children = slices.DeleteFunc(slices.Clone(e.Children), func(child *Element) bool { return slices.Contains(names, child.Name) })
+	return &copied
+}
+
+func newNamespaceAttribute(namespace string) xml.Attr {
+	return xml.Attr{Name: xml.Name{Local: "xmlns"}, Value: namespace}
+}
+
+// MarshalXML implements xml.Marshaler.
+func (e *Element) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
+	content := struct {
+		Text     string `xml:",chardata"`
+		Children []*Element
+	}{e.Text, e.Children}
+	return encoder.EncodeElement(content, xml.StartElement{Name: xml.Name{Local: e.Name}, Attr: e.Attributes})
+}

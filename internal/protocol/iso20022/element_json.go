@@ -1,0 +1,131 @@
+package iso20022
+
+import (
+	"encoding/xml"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const textKey = "#"
+
+// keyPattern matches NAME, @NAME and @{NAMESPACE}NAME. Another member writes the keys, and they
+// become XML names without escaping.
+var keyPattern = regexp.MustCompile(`^(@(?:\{([^{}]+)\})?)?([\pL_][\pL\pN_.-]*)$`)
+
+// MarshalJSONTo writes an element that has only text as a string, and any other as an object in
+// document order: "@NAME" for an attribute, "#" for the text, and an array for a repeated child.
+func (e *Element) MarshalJSONTo(encoder *jsontext.Encoder) error {
+	for _, token := range e.appendTokens(nil) {
+		if err := encoder.WriteToken(token); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Element) appendTokens(tokens []jsontext.Token) []jsontext.Token {
+	if len(e.Attributes)+len(e.Children) == 0 {
+		return append(tokens, jsontext.String(e.Text))
+	}
+	tokens = append(tokens, jsontext.BeginObject)
+	for _, attribute := range e.Attributes {
+		key := "@" + attribute.Name.Local
+		if attribute.Name.Space != "" {
+			key = "@{" + attribute.Name.Space + "}" + attribute.Name.Local
+		}
+		tokens = append(tokens, jsontext.String(key), jsontext.String(attribute.Value))
+	}
+	if e.Text != "" {
+		tokens = append(tokens, jsontext.String(textKey), jsontext.String(e.Text))
+	}
+	for index, child := range e.Children {
+		isFirst := index == 0 || e.Children[index-1].Name != child.Name
+		isLast := index == len(e.Children)-1 || e.Children[index+1].Name != child.Name
+		if isFirst {
+			tokens = append(tokens, jsontext.String(child.Name))
+		}
+		if isFirst && !isLast {
+			tokens = append(tokens, jsontext.BeginArray)
+		}
+		tokens = child.appendTokens(tokens)
+		if isLast && !isFirst {
+			tokens = append(tokens, jsontext.EndArray)
+		}
+	}
+	return append(tokens, jsontext.EndObject)
+}
+
+// UnmarshalJSONFrom is the inverse of MarshalJSONTo. It leaves e.Name unchanged.
+func (e *Element) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	token, err := decoder.ReadToken()
+	switch {
+	case err != nil:
+		return err
+	case token.Kind() == '"':
+		e.Text = token.String()
+		return nil
+	case token.Kind() != '{':
+		return fmt.Errorf("%s is neither a string nor an object", decoder.StackPointer())
+	case decoder.StackDepth() > 2*MaxDepth:
+		return fmt.Errorf("the nesting of elements exceeds the maximum depth %d", MaxDepth)
+	}
+	for decoder.PeekKind() != '}' {
+		if err := e.decodeMember(decoder); err != nil {
+			return err
+		}
+	}
+	if e.Text != "" && len(e.Children) > 0 {
+		return fmt.Errorf("%s has both text and child elements", e.Name)
+	}
+	_, err = decoder.ReadToken()
+	return err
+}
+
+func (e *Element) decodeMember(decoder *jsontext.Decoder) error {
+	token, err := decoder.ReadToken()
+	if err != nil {
+		return err
+	}
+	key := token.String()
+	parts := keyPattern.FindStringSubmatch(key)
+	if parts == nil && key != textKey {
+		return fmt.Errorf("key %.40q is not an XML name", key)
+	}
+	if parts != nil && !strings.HasPrefix(key, "@") {
+		return e.decodeChildren(decoder, key)
+	}
+	token, err = decoder.ReadToken()
+	switch {
+	case err != nil:
+		return err
+	case token.Kind() != '"':
+		return fmt.Errorf("%s is not a string", decoder.StackPointer())
+	case key == textKey:
+		e.Text = token.String()
+	default:
+		e.Attributes = append(e.Attributes, xml.Attr{Name: xml.Name{Space: parts[2], Local: parts[3]}, Value: token.String()})
+	}
+	return nil
+}
+
+func (e *Element) decodeChildren(decoder *jsontext.Decoder, name string) error {
+	decodeChild := func() error {
+		child := &Element{Name: name}
+		e.Children = append(e.Children, child)
+		return child.UnmarshalJSONFrom(decoder)
+	}
+	if decoder.PeekKind() != '[' {
+		return decodeChild()
+	}
+	_, err := decoder.ReadToken()
+	for err == nil && decoder.PeekKind() != ']' {
+		err = decodeChild()
+	}
+	if err == nil {
+		_, err = decoder.ReadToken()
+	}
+	return err
+}

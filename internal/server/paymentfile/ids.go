@@ -1,0 +1,73 @@
+package paymentfile
+
+import (
+	"crypto/sha256"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/google/uuid"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
+)
+
+// The domains, the stage ends and the derivation never change: a new ID for an old payment would pay it again.
+const (
+	idDomain = "lindqvist payment file 2"
+	// contentIDDomain is that of release 0.1.0, which derived IDs from the content.
+	contentIDDomain = "lindqvist payment file 1"
+)
+
+// stageEnds divides the ordinals into stages. A stage is sent only once the last payment of the one
+// before it is on the ledger. So if an earlier file with the same reference was longer, look-ups up to
+// the next stage end find it, whichever pending payments a node has lost.
+var stageEnds = []int{128, 1024, 8192, 32768, MaxPaymentCount}
+
+// getSearchEnd returns the last ordinal to look up for a file with ordinalCount payments without an ID.
+func getSearchEnd(ordinalCount int) int {
+	index, _ := slices.BinarySearch(stageEnds, min(ordinalCount+1, MaxPaymentCount))
+	return stageEnds[index]
+}
+
+// normalizeReference removes the differences that a person does not see or mean.
+func normalizeReference(reference string) string {
+	visible := strings.Map(func(character rune) rune {
+		if unicode.IsGraphic(character) || unicode.IsSpace(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, norm.NFKC.String(reference))
+	return strings.Join(strings.Fields(visible), " ")
+}
+
+// hashID returns an ID in the form of a UETR.
+func hashID(index int, fields ...string) string {
+	const uetrVersion = 4
+	hash := protocol.Hash(sha256.Sum256(codec.AppendList(nil, fields, func(field string, buffer []byte) []byte { return codec.AppendBytes(buffer, []byte(field)) })))
+	return uuid.NewHash(sha256.New(), uuid.Nil, codec.AppendUint(hash.AppendTo(nil), index), uetrVersion).String()
+}
+
+// deriveID returns the ID of the payment with the given ordinal after rejectionCount rejections, each
+// of which consumed an ID. It does not depend on the content, so it reveals none, and a changed
+// payment meets its earlier attempt.
+func (f *File) deriveID(ordinal, rejectionCount int) string {
+	return hashID(rejectionCount, idDomain, f.network.GenesisHash, f.network.Member, f.options.Reference, strconv.Itoa(ordinal))
+}
+
+// deriveContentID returns the first ID that release 0.1.0 gave to the payment with the given index.
+func (f *File) deriveContentID(index int) string {
+	transfer := &f.Payments[index].Transfer
+	fields := []string{contentIDDomain, f.statedReference, "", transfer.Creditor, transfer.Amount, transfer.Currency}
+	if f.Message == nil {
+		return hashID(0, append(fields, transfer.CreditAccount)...)
+	}
+	transaction := &f.Message.Transactions[index]
+	return hashID(0, append(fields, strings.TrimSpace(transaction.InstructionID), strings.TrimSpace(transaction.EndToEndID), strings.TrimSpace(transaction.TransactionID))...)
+}
+
+var errMissingReference = iso20022.NewError("CH21", "there is no id or UETR, so the file needs a --reference, such as payroll-2030-01, that is the same in every run of it and differs from every other file's. "+
+	"If release 0.1.0 sent any of the file, finish it with that release")

@@ -1,0 +1,95 @@
+package clientcommands_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
+)
+
+// formatLargeRows returns rows with stated IDs, of which about 420 fill one request.
+func formatLargeRows(rowCount int, debitAccount string) string {
+	var rows strings.Builder
+	for index := range rowCount {
+		fmt.Fprintf(&rows, "00000000-0000-4000-8000-%012d,%s,member-001,usd,1,USD,%s\n", index, debitAccount, strings.Repeat("x", 2000))
+	}
+	return rows.String()
+}
+
+// startLimitingProxy refuses bodies above 1 MiB, as nginx does by default. It returns the count of
+// transfers in the submissions that do not wait.
+func startLimitingProxy(t *testing.T, node *apitest.Node) *atomic.Int64 {
+	var submittedCount atomic.Int64
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		if err != nil || len(body) > 1<<20 {
+			http.Error(writer, "<html>413 Request Entity Too Large</html>", http.StatusRequestEntityTooLarge)
+			return
+		}
+		if !request.URL.Query().Has("wait") {
+			submittedCount.Add(int64(bytes.Count(body, []byte(`"id"`))))
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		node.Handler.ServeHTTP(writer, request)
+	})
+	return &submittedCount
+}
+
+func TestIndependentRowsPassADefaultProxyWithoutWaiting(t *testing.T) {
+	ledger := startLedger(t, 1)
+	startLimitingProxy(t, ledger.Nodes[0])
+	send := newFileCommand(t, "id,"+payrollHeader+formatLargeRows(600, "usd"))
+	expectOutput(t, send+" --no-wait", "000000000599 pending")
+	ledger.StartFinalizing()
+	expectOutput(t, send, "000000000599 final")
+	expectOutput(t, "account usd", "Balance: 999400.00 USD")
+}
+
+func TestDependentRequestWaitsForTheEarlierOne(t *testing.T) {
+	ledger := startLedger(t, 1)
+	submittedCount := startLimitingProxy(t, ledger.Nodes[0])
+	send := newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-002,usd,999401,USD,\n"+formatLargeRows(600, "usd"))
+	expectError(t, send+" --no-wait --timeout 500ms", "is not known yet")
+	if actual := submittedCount.Load(); actual > 500 {
+		t.Errorf("expected one request before finality, actual %d transfers", actual)
+	}
+	ledger.StartFinalizing()
+	output, err := runCommand(t, send)
+	if !strings.Contains(output, "000000000599  rejected") || !strings.Contains(fmt.Sprint(err), "1 of 601 payments were not paid") {
+		t.Errorf("expected only the last row to be rejected, actual error %v", err)
+	}
+}
+
+func TestStageWaitsForTheLastRowOfTheEarlierOne(t *testing.T) {
+	ledger := startLedger(t, 1)
+	submittedCount := startLimitingProxy(t, ledger.Nodes[0])
+	send := newFileCommand(t, payrollHeader+strings.Repeat("usd,member-001,usd,1,USD,\n", 130))
+	expectError(t, send+" --no-wait --timeout 500ms", "is not known yet")
+	if actual := submittedCount.Load(); actual > 128 {
+		t.Errorf("expected at most the first stage before finality, actual %d transfers", actual)
+	}
+	ledger.StartFinalizing()
+	expectOutput(t, send, "final")
+	expectError(t, newFileCommand(t, payrollHeader+strings.Repeat("usd,member-001,usd,1,USD,\n", 128)), "belongs to a file with more")
+	expectOutput(t, "account usd", "Balance: 999870.00 USD")
+}
+
+// A node that lost its disk knows only the paid rows, so unused IDs can precede them.
+func TestDeletedRowsDoNotMoveAPaidRowToAnUnusedID(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	var plan struct{ Results []paymentfile.Result }
+	if err := json.Unmarshal([]byte(expectOutput(t, newFileCommand(t, payrollHeader+payrollRows)+" --dry-run --json")), &plan); err != nil {
+		t.Fatal(err)
+	}
+	expectOutput(t, "transfer --from usd --to member-002/usd --amount 5.25 --currency USD --memo =Bo --id "+plan.Results[2].ID, "Status: final")
+	expectError(t, newFileCommand(t, payrollHeader+"usd,member-002,usd,5.25,USD,=Bo\n"), "belongs to a file with more")
+	expectOutput(t, newFileCommand(t, payrollHeader+payrollRows), "5.25 USD (already sent)")
+	expectOutput(t, "account usd", "Balance: 999974.75 USD")
+}
