@@ -137,15 +137,15 @@ func (c *cluster) testMoney(t *testing.T) {
 func (c *cluster) testPacs008(t *testing.T) {
 	output := c.runScript(t, 0, `
 		sed 's/KWD/EUR/; s/1\.005/1.05/; s|<ClrSysMmbId>.*</ClrSysMmbId>|<BICFI>LAACBRL0</BICFI>|' "$SOURCE/internal/protocol/iso20022/testdata/payroll.xml" > wrong.xml
-		lindqvist transfer --file wrong.xml --report status.xml || cat status.xml
+		lindqvist transfer --file wrong.xml --reference 2030-01 --report status.xml || cat status.xml
 		sed 's/34.955/35.00/' wrong.xml > payments.xml
-		lindqvist transfer --file payments.xml --credit-account absent --report status.xml || cat status.xml
-		lindqvist transfer --file payments.xml
-		lindqvist transfer --file payments.xml --credit-account absent --report conflict.xml || test ! -e conflict.xml
-		lindqvist transfer --file payments.xml --report status.xml
+		lindqvist transfer --file payments.xml --reference 2030-01 --credit-account absent --report status.xml || cat status.xml
+		lindqvist transfer --file payments.xml --reference 2030-01
+		lindqvist transfer --file payments.xml --reference 2030-01 --credit-account absent --report conflict.xml || test ! -e conflict.xml
+		lindqvist transfer --file payments.xml --reference 2030-01 --report status.xml
 		cat status.xml
 		lindqvist transfer show --wait --devnet "$DEVNET" --member member-001 member-000/8a562c67-ca16-48ba-b074-65581be6f011`)
-	devnettest.RequireText(t, output, "<GrpSts>RJCT<", "<Cd>AM10<", "<Cd>AC03<", "2 of 2 were already sent", "<GrpSts>ACSC<", "file_sha256", "Åkesson & Söner")
+	devnettest.RequireText(t, output, "<GrpSts>RJCT<", "<Cd>AM10<", "<Cd>AC03<", "2 of 2 were already sent", "<GrpSts>ACSC<", "SE4550000000058398257466", "Åkesson & Söner")
 	assertEqual(t, "balance", "999998.95", must(c.clients[0].GetAccount(newContext(t), "member-000", "eur")).Balance)
 }
 
@@ -155,10 +155,10 @@ func (c *cluster) testInterruptedFile(t *testing.T) {
 	output := c.runScript(t, 2, fmt.Sprintf(`
 		{ echo 'Creditor;Credit account;Amount;Currency;Memo'; for row in $(seq %d); do echo "member-003;eur;0,0$((row %% 2 + 1));EUR;row $row"; done; } > payroll.csv
 		cursor=$(lindqvist status --devnet "$DEVNET" --json | sed -n 's/.*"ledger_size": \([0-9]*\).*/\1/p')
-		lindqvist transfer --file payroll.csv --from eur > /dev/null &
+		lindqvist transfer --file payroll.csv --reference 2030-01 --from eur > /dev/null &
 		lindqvist events --cursor $cursor --tentative --count 1
 		kill -KILL $! || true
-		lindqvist transfer --file payroll.csv --from eur > /dev/null`, rowCount))
+		lindqvist transfer --file payroll.csv --reference 2030-01 --from eur > /dev/null`, rowCount))
 	devnettest.RequireText(t, output, "Payments: 5000 final", "were already sent")
 	memos := map[string]int{}
 	for page, err := range c.clients[2].IterateStatement(newContext(t), client.StatementQuery{Member: "member-002", Account: "eur"}) {
