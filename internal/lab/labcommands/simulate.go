@@ -1,53 +1,148 @@
 package labcommands
 
 import (
+	"cmp"
 	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/lindqvist-cooperative/ledger/internal/lab/simulator"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// NewSimulateCommand returns the command that runs random fault schedules in the simulator.
+// searchScenarios draw a whole configuration from each seed. The other scenarios measure latency.
+var searchScenarios = map[string]func(seed uint64) simulator.Config{"random": simulator.NewRandomConfig, "adversary": simulator.NewAdversaryConfig}
+
+const defaultSearchSeedCount, defaultLatencySeedCount = 1000, 3
+
+// simulationRuns holds the flags of every scenario.
+type simulationRuns struct {
+	firstSeed, seedCount uint64
+	protocolVersion      uint32
+}
+
+// NewSimulateCommand returns the command that runs seeded scenarios in the simulator.
 func NewSimulateCommand() *cobra.Command {
-	var firstSeed, seedCount uint64
+	var runs simulationRuns
+	var scenario simulator.Scenario
 	command := &cobra.Command{
 		Use:   "simulate",
-		Short: "Run seeded random fault schedules in the deterministic simulator",
-		Long:  "Each seed determines a small network, its faults and its lying nodes. With --seeds 1 the run is traced.",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			output := command.OutOrStdout()
-			var runCount, failureCount, stepCount, transferCount, epochCount, lyingRunCount, lyingEpochCount uint64
-			simulator.RunSeeds(command.Context(), firstSeed, seedCount, func(seed uint64) simulator.Config {
-				config := simulator.NewRandomConfig(seed)
-				if seedCount == 1 {
-					config.Trace = func(format string, arguments ...any) { fmt.Fprintf(output, format+"\n", arguments...) }
-				}
-				return config
-			}, func(_ uint64, result simulator.Result, err error) {
-				runCount++
-				stepCount += result.StepCount
-				transferCount += uint64(len(result.Samples))
-				epochCount += uint64(result.FinalEpoch)
-				if result.HasByzantineMembers {
-					lyingRunCount++
-					lyingEpochCount += uint64(result.FinalEpoch)
-				}
-				if err != nil {
-					failureCount++
-					fmt.Fprintln(output, err)
-				}
-			})
-			fmt.Fprintf(output, "%d seeds (%d with liars): %d steps, %d transfers, %d epoch changes (%d with liars), %d failures\n",
-				runCount, lyingRunCount, stepCount, transferCount, epochCount, lyingEpochCount, failureCount)
-			if failureCount > 0 {
-				return fmt.Errorf("%d of %d seeds failed", failureCount, runCount)
-			}
-			return command.Context().Err()
-		},
+		Short: "Search for faults or measure latency in the deterministic simulator",
+		Long: "In the scenarios random and adversary, each seed determines a small network and its faults. The scenarios steady, crash and\n" +
+			"byzantine measure latency. Seeds run in parallel on GOMAXPROCS cores. With --seeds 1, a search is traced.",
+		Args: cobra.NoArgs,
 	}
-	command.Flags().Uint64Var(&firstSeed, "seed", 0, "first seed")
-	command.Flags().Uint64Var(&seedCount, "seeds", 1000, "number of consecutive seeds")
+	flags, latencyFlags := command.Flags(), pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.StringVar(&scenario.Name, "scenario", "random", "`NAME`: random, adversary, steady, crash or byzantine")
+	flags.Uint64Var(&runs.firstSeed, "seed", 0, "first seed")
+	flags.Uint64Var(&runs.seedCount, "seeds", 0, fmt.Sprintf("number of consecutive seeds (default %d for a search, %d for latency)", defaultSearchSeedCount, defaultLatencySeedCount))
+	flags.Uint32Var(&runs.protocolVersion, "protocol-version", protocol.Version, "protocol version in genesis")
+	latencyFlags.StringVar(&scenario.Network, "network", "wan", "`NAME` of the network: lan, wan or harsh")
+	latencyFlags.StringSliceVar(&scenario.Behaviors, "behaviors", []string{"mixed"}, "`NAMES` of the behaviors in the scenario byzantine")
+	latencyFlags.IntVar(&scenario.MemberCount, "nodes", 100, "number of nodes")
+	latencyFlags.IntVar(&scenario.SignerCount, "signers", 0, "number of signers (default: every node, up to 100)")
+	latencyFlags.IntVar(&scenario.ProducerCount, "producers", 0, "number of producers (default: every signer, up to 50)")
+	latencyFlags.IntVar(&scenario.TransfersPerSecond, "rate", 8000, "transfers per second that the block sizes correspond to")
+	latencyFlags.IntVar(&scenario.LateMessagesPerMille, "late-per-mille", 0, "messages in 1,000 that wait for a TCP retransmission")
+	latencyFlags.DurationVar(&scenario.Duration, "duration", time.Minute, "simulated time after the warm-up")
+	flags.AddFlagSet(latencyFlags)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		debug.SetGCPercent(simulator.GCPercent)
+		newConfig, isSearch := searchScenarios[scenario.Name]
+		latencyFlags.VisitAll(func(flag *pflag.Flag) {
+			if flag.Changed && (isSearch || (flag.Name == "behaviors" && scenario.Name != "byzantine")) {
+				err = fmt.Errorf("--%s does not apply to the scenario %q", flag.Name, scenario.Name)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if isSearch {
+			runs.seedCount = cmp.Or(runs.seedCount, defaultSearchSeedCount)
+			return runs.searchFaults(command, newConfig)
+		}
+		scenario.SignerCount = cmp.Or(scenario.SignerCount, min(scenario.MemberCount, 100))
+		scenario.ProducerCount = cmp.Or(scenario.ProducerCount, min(scenario.SignerCount, 50))
+		runs.seedCount = cmp.Or(runs.seedCount, defaultLatencySeedCount)
+		return runs.measureLatency(command, scenario)
+	}
 	return command
+}
+
+// runSeeds prints each failure, and returns an error if there was one.
+func (r simulationRuns) runSeeds(command *cobra.Command, newConfig func(uint64) simulator.Config, report func(uint64, *simulator.Result)) error {
+	var runCount, failureCount int
+	simulator.RunSeeds(command.Context(), r.firstSeed, r.seedCount, func(seed uint64) simulator.Config {
+		config := newConfig(seed)
+		config.ProtocolVersion = r.protocolVersion
+		return config
+	}, func(seed uint64, result simulator.Result, err error) {
+		runCount++
+		report(seed, &result)
+		if err != nil {
+			failureCount++
+			fmt.Fprintln(command.OutOrStdout(), err)
+		}
+	})
+	if failureCount > 0 {
+		return fmt.Errorf("%d of %d seeds failed", failureCount, runCount)
+	}
+	return command.Context().Err()
+}
+
+func (r simulationRuns) searchFaults(command *cobra.Command, newConfig func(uint64) simulator.Config) error {
+	output := command.OutOrStdout()
+	var runCount, byzantineRunCount, stepCount, transferCount, epochCount uint64
+	err := r.runSeeds(command, func(seed uint64) simulator.Config {
+		config := newConfig(seed)
+		if r.seedCount == 1 {
+			config.Trace = func(format string, arguments ...any) { fmt.Fprintf(output, format+"\n", arguments...) }
+		}
+		return config
+	}, func(_ uint64, result *simulator.Result) {
+		runCount++
+		stepCount += result.StepCount
+		transferCount += uint64(len(result.Samples))
+		epochCount += uint64(result.FinalEpoch)
+		if result.HasByzantineMembers {
+			byzantineRunCount++
+		}
+	})
+	fmt.Fprintf(output, "%d seeds (%d with Byzantine members): %d steps, %d transfers, %d epoch changes\n", runCount, byzantineRunCount, stepCount, transferCount, epochCount)
+	return err
+}
+
+func (r simulationRuns) measureLatency(command *cobra.Command, scenario simulator.Scenario) error {
+	if _, err := scenario.NewConfig(r.firstSeed); err != nil {
+		return err
+	}
+	output := command.OutOrStdout()
+	var pooled simulator.Result
+	var worstSeed uint64
+	var worstP99 time.Duration
+	err := r.runSeeds(command, func(seed uint64) simulator.Config {
+		config, _ := scenario.NewConfig(seed) // The error does not depend on the seed.
+		return config
+	}, func(seed uint64, result *simulator.Result) {
+		printLatency(output, fmt.Sprint("seed ", seed), result)
+		pooled.AddResult(result)
+		if p99 := result.GetScenarioLatency(990); p99 > worstP99 {
+			worstSeed, worstP99 = seed, p99
+		}
+	})
+	printLatency(output, "all", &pooled)
+	fmt.Fprintf(output, "worst: seed %d with p99 %.2f s\n", worstSeed, worstP99.Seconds())
+	return err
+}
+
+func printLatency(output io.Writer, label string, result *simulator.Result) {
+	nodeSeconds := result.RunningTime.Seconds()
+	fmt.Fprintf(output, "%s: p50 %.2f s, p99 %.2f s, p99.9 %.2f s, %.1f%% of views skipped; a node receives %.0f messages/s and %.2f MB/s\n", label,
+		result.GetScenarioLatency(500).Seconds(), result.GetScenarioLatency(990).Seconds(), result.GetScenarioLatency(999).Seconds(),
+		100*float64(result.SkippedViewCount)/float64(max(1, result.ViewCount)),
+		float64(result.Costs.MessageCount)/nodeSeconds, float64(result.Costs.SizeBytes)/1e6/nodeSeconds)
 }

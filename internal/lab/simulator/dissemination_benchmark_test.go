@@ -74,7 +74,7 @@ func measureDissemination(b *testing.B, newConfig func(seed uint64) Config) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		poolResult(&pooled, &result)
+		pooled.AddResult(&result)
 		totals["messages/view"] += result.Costs.FinalityMessageCount
 		totals["bytes/view"] += result.Costs.FinalitySizeBytes
 		totals["single-checks/view"] += result.Costs.SingleSignatureCount

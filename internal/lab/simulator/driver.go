@@ -101,7 +101,7 @@ func (p *process) StartWrite(write replica.Write) {
 		p.runAfter(p.drawSyncTime(), func(p *process) {
 			p.applyCommit(write.Commit)
 			// As in a node, the state is visible for a while before consensus learns of it.
-			p.runAfter(p.drawSyncTime(), func(p *process) { p.replica.CompleteWrite(write.Store) })
+			p.runAfter(p.drawSyncTime()+p.drawDuration(p.MaxCommitDelay), func(p *process) { p.replica.CompleteWrite(write.Store) })
 		})
 	}
 }

@@ -54,7 +54,7 @@ func measureParameters(b *testing.B, network, fault string, variant parameterVar
 			b.Fatal(err)
 		}
 		worstP99 = max(worstP99, result.GetLatency(990, faultStart-onsetDuration, math.MaxInt64))
-		poolResult(&pooled, &result)
+		pooled.AddResult(&result)
 	}
 	reportLatency(b, &pooled)
 	b.ReportMetric(worstP99.Seconds(), "worst-p99-s")
@@ -62,17 +62,6 @@ func measureParameters(b *testing.B, network, fault string, variant parameterVar
 	b.ReportMetric(100*float64(pooled.AnchorOverrideCount)/float64(pooled.ViewCount), "override-%")
 	b.ReportMetric(100*float64(pooled.TieBreakViewCount)/float64(pooled.ViewCount), "tie-break-%")
 	b.ReportMetric(float64(len(pooled.CommitTimes))/float64(b.N)/(faultStart+time.Minute).Seconds(), "checkpoints/s")
-}
-
-func poolResult(pooled, result *Result) {
-	pooled.Samples = append(pooled.Samples, result.Samples...)
-	pooled.CommitTimes = append(pooled.CommitTimes, result.CommitTimes...)
-	pooled.ViewCount += result.ViewCount
-	pooled.SkippedViewCount += result.SkippedViewCount
-	pooled.TieBreakViewCount += result.TieBreakViewCount
-	pooled.FinalBlockCount += result.FinalBlockCount
-	pooled.RedBlockCount += result.RedBlockCount
-	pooled.AnchorOverrideCount += result.AnchorOverrideCount
 }
 
 func reportLatency(b *testing.B, pooled *Result) {

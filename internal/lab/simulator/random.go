@@ -87,9 +87,13 @@ func (g *scenarioGenerator) drawLargeBlocks() {
 	g.config.OperationSizeBytes = 10_000
 	g.config.AdjustGenesis = func(genesis *protocol.Genesis) {
 		adjustGenesis(genesis)
-		for index := range genesis.Configuration.Members {
-			genesis.Configuration.Members[index].Region = protocoltest.Regions[0]
-		}
+		moveToOneRegion(genesis)
+	}
+}
+
+func moveToOneRegion(genesis *protocol.Genesis) {
+	for index := range genesis.Configuration.Members {
+		genesis.Configuration.Members[index].Region = protocoltest.Regions[0]
 	}
 }
 

@@ -15,8 +15,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
-const forever = 1000 * time.Hour
-
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(GCPercent)
 	m.Run()
@@ -36,13 +34,6 @@ func selectSeedCount(quickCount, fullCount uint64) uint64 {
 		return fullCount
 	}
 	return quickCount
-}
-
-func listMemberRange(first, count int) (members []protocol.MemberIndex) {
-	for index := range count {
-		members = append(members, protocol.MemberIndex(first+index))
-	}
-	return members
 }
 
 func runOrFail(t *testing.T, config Config) Result {
