@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -56,5 +57,31 @@ func TestOwnBlockCitesOnlyWhatPeersCanImport(t *testing.T) {
 				t.Errorf("the own block cites %d of the imported blocks, expected %d", actualCount, testCase.expectedCount)
 			}
 		})
+	}
+}
+
+// Two blocks with 100 equivocations each exceed one peer's budget, unless the first has become final.
+func TestFinalizationRefundsThePeerThatCitedEquivocations(t *testing.T) {
+	const variantCount = 100
+	c := newScriptedCore(t)
+	genesis := protocol.Anchor{Block: c.network.GenesisHash}
+	base := genesis.Block
+	for round := range protocol.Slot(2) {
+		header := protocol.Header{Producer: 2, Slot: 2*round + 2, Anchor: genesis}
+		var variants []protocol.Message
+		for number := range variantCount {
+			variant := c.signVariant(protocol.Header{Slot: 2*round + 1, Anchor: genesis, Parents: []protocol.Hash{base}}, number)
+			header.Parents, variants = append(header.Parents, variant.Hash), append(variants, &catchup.BlockResponse{Block: variant})
+		}
+		citing := c.signBlock(header)
+		c.deliverMessages(&catchup.BlockResponse{Block: citing})
+		c.deliverMessages(variants...)
+		if !c.hasBlock(citing) {
+			t.Fatalf("the block of round %d was not accepted", round)
+		}
+		c.now, base = c.now.Add(c.network.GetSlotDuration()), citing.Hash
+		c.deliverMessages()
+		c.deliverMessages() // Tentative execution follows the output of an own block.
+		c.deliverMessages(finality.NewCertificateMessage(newCertificate(protocol.VoteFinalize, protocol.View{Number: uint64(1 + round)}, c.executed)))
 	}
 }

@@ -27,7 +27,9 @@ type scriptedCore struct {
 	now       time.Time
 	commits   []consensus.Commit
 	produced  []*protocol.Block
-	state     *ledgertest.State
+	// executed is the checkpoint of the last tentative chain block.
+	executed protocol.Checkpoint
+	state    *ledgertest.State
 }
 
 func newScriptedCore(t *testing.T) *scriptedCore {
@@ -63,6 +65,9 @@ func (c *scriptedCore) tryDeliver(messages ...protocol.Message) error {
 	}
 	output, err := c.Advance(c.now)
 	c.commits, c.produced = append(c.commits, output.Commits...), append(c.produced, output.ProducedBlocks...)
+	if len(output.TentativeChain) > 0 {
+		c.executed = output.TentativeChain[len(output.TentativeChain)-1].Checkpoint
+	}
 	for _, commit := range output.Commits {
 		c.state.Commit(commit.Diffs)
 		c.ApplyEvent(c.now, consensus.CommitEvent{Commit: commit})

@@ -28,7 +28,7 @@ func TestVoteUnderARetiredKeyStartsNoRecovery(t *testing.T) {
 	d.addEpochWithRotatedKey()
 	d.restart(d.config)
 	d.respondToQuery(RestartReply{Votes: []protocol.Vote{{Statement: newStatement(protocol.VoteNotarize, 1000, 1)}}})
-	expectEqual(t, "needs recovery", false, d.GetStatus().NeedsRecovery)
+	expectEqual(t, "unlogged own votes", 0, d.statistics.UnloggedOwnVoteCount)
 }
 
 func TestAssertionStopsAFinalizeVoteWithoutANotarization(t *testing.T) {
