@@ -88,3 +88,14 @@ func TestOnePeerCannotTakeAProducersWholeBackfillBudget(t *testing.T) {
 	d.HandleMessage(d.now, 3, protocol.AssumeVerified(&HeaderResponse{Headers: []*protocol.Header{needed}}))
 	d.expectAccepted(t, []protocol.Hash{citing}, 2*time.Second, func(protocol.MemberIndex, protocol.Hash) bool { return true })
 }
+
+func TestFloodingMemberDoesNotTakeAllOfAServersBulkRate(t *testing.T) {
+	const floodingMember, lightUser, blockSizeBytes = 1, 2, 1 << 20
+	server, now := NewServer(nil), time.Unix(0, 0)
+	for range 100 {
+		server.trySpendBytes(now, floodingMember, true, blockSizeBytes)
+	}
+	if isServed := server.trySpendBytes(now, lightUser, true, blockSizeBytes); !isServed {
+		t.Error("the light user's only old block was refused")
+	}
+}

@@ -45,9 +45,9 @@ type Source interface {
 
 // Server responds to requests from a Source within rate limits. It is not safe for concurrent use.
 type Server struct {
-	source                        Source
-	bulkBytes, peerBytes, lookups memberBudget
-	recentBytes, headers          fairBudget
+	source                          Source
+	peerBytes, lookups              memberBudget
+	bulkBytes, recentBytes, headers fairBudget
 	// RefusedCount counts the requests and blocks that a rate limit refused.
 	RefusedCount uint64
 }
@@ -56,7 +56,7 @@ type Server struct {
 func NewServer(source Source) *Server {
 	return &Server{
 		source:      source,
-		bulkBytes:   newMemberBudget(bulkBytesPerSecond, servingBurst),
+		bulkBytes:   newFairBudget(bulkBytesPerSecond, bulkBytesPerSecond/4),
 		recentBytes: newFairBudget(recentBytesPerSecond, recentBytesPerSecond/2),
 		headers:     newFairBudget(headersPerSecond, headersPerSecond/2),
 		peerBytes:   newMemberBudget(peerRecentBytesPerSecond, servingBurst),
@@ -132,7 +132,7 @@ func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *
 func (s *Server) trySpendBytes(now time.Time, from protocol.MemberIndex, isBulk bool, sizeBytes int) bool {
 	var isAllowed bool
 	if isBulk {
-		isAllowed = s.bulkBytes.trySpend(now, allPeers, sizeBytes)
+		isAllowed = s.bulkBytes.trySpend(now, from, sizeBytes)
 	} else {
 		isAllowed = s.peerBytes.trySpend(now, from, sizeBytes) && s.recentBytes.trySpend(now, from, sizeBytes)
 	}
