@@ -130,6 +130,9 @@ func countBatchOperations(operations []protocol.Operation) int {
 
 // SignCounterLeg agrees to an offer as its creditor, and returns the counter leg with its signature.
 func (s *Signer) SignCounterLeg(offer ExchangeOffer) (CounterLeg, error) {
+	if maxExpiry := s.referenceTime.Add(time.Since(s.createdAt) + s.maxLifetime); offer.ExpiresAt.After(maxExpiry) {
+		return CounterLeg{}, fmt.Errorf("expires_at %s is beyond the maximum lifetime, which ends at %s", offer.ExpiresAt.Format(time.RFC3339), maxExpiry.Format(time.RFC3339))
+	}
 	leg := offer.CounterLeg
 	message, err := operationbuilder.BuildCounterLegMessage(s.genesisHash, s.epoch, s.member, offer.Debtor,
 		operationbuilder.Fields(offer.TransferRequest), operationbuilder.CounterLegFields(leg))

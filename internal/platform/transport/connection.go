@@ -73,7 +73,11 @@ func (c *connection) readFrame(messageType protocol.MessageType, sizeBytes uint3
 	t.metrics.lanes[c.lane].receivedMessages.Inc()
 	c.isHandling.Store(true)
 	if t.capabilities.MessageTypes.Contains(messageType) {
-		err = t.config.Handle(c.peer.index, messageType, payload)
+		handleFrame := t.config.Handle
+		if c.peer.isRemoved {
+			handleFrame = t.config.HandleRemoved
+		}
+		err = handleFrame(c.peer.index, messageType, payload)
 	} else {
 		t.metrics.ignoredMessages.Inc()
 	}

@@ -5,7 +5,7 @@ import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 // membership is the immutable table of the peers of one epoch.
 type membership struct {
 	epoch      *protocol.Epoch
-	peers      []*peer // By member index; nil for Self and for removed members.
+	peers      []*peer // By member index; nil for Self, and all nil once Self is removed.
 	peersByKey map[protocol.PublicKey]*peer
 	// identityIndex selects the element of Transport.identities that the epoch lists.
 	identityIndex int
@@ -32,17 +32,24 @@ func (t *Transport) refreshMembership() *membership {
 	}
 	next := &membership{epoch: epoch, peers: make([]*peer, len(epoch.Members)), peersByKey: map[protocol.PublicKey]*peer{}}
 	next.identityIndex = t.findRegisteredIdentity(epoch)
-	for _, index := range epoch.Peers {
+	isSelfRemoved := int(t.config.Self) < len(epoch.Members) && epoch.Members[t.config.Self].State == protocol.MemberRemoved
+	for index := range protocol.MemberIndex(len(epoch.Members)) {
 		member := &epoch.Members[index]
-		if index == t.config.Self {
+		isRemoved := member.State == protocol.MemberRemoved
+		if index == t.config.Self || isSelfRemoved || (isRemoved && t.config.HandleRemoved == nil) {
 			continue
 		}
 		p := previous.findPeer(index)
-		if p == nil || p.key != member.Keys.Identity || p.address != member.Address {
+		if p == nil || p.key != member.Keys.Identity || p.address != member.Address || p.isRemoved != isRemoved {
 			p = newPeer(t, index, member)
 		}
-		p.enterEpoch(selectWarmLanes(epoch, t.config.Self, index))
-		next.peers[index], next.peersByKey[p.key] = p, p
+		next.peers[index] = p
+		if !isRemoved {
+			p.enterEpoch(selectWarmLanes(epoch, t.config.Self, index))
+		}
+		if !isRemoved || next.peersByKey[p.key] == nil { // Another member may have taken a removed one's key.
+			next.peersByKey[p.key] = p
+		}
 	}
 	t.membership.Store(next)
 	for index, p := range previous.peers {

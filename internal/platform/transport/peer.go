@@ -16,6 +16,7 @@ type peer struct {
 	index     protocol.MemberIndex
 	key       protocol.PublicKey
 	address   string
+	isRemoved bool // A removed member is never dialed, and never counts as live.
 	resolved  resolvedAddresses
 
 	liveRoundTripNs atomic.Int64                          // Zero while the peer is not live.
@@ -42,7 +43,7 @@ type link struct {
 }
 
 func newPeer(t *Transport, index protocol.MemberIndex, member *protocol.Member) *peer {
-	p := &peer{transport: t, index: index, key: member.Keys.Identity, address: member.Address}
+	p := &peer{transport: t, index: index, key: member.Keys.Identity, address: member.Address, isRemoved: member.State == protocol.MemberRemoved}
 	for lane := range laneCount {
 		p.links[lane].queue = sendQueue{limits: &limits[lane], totalBytes: &t.queuedBytes}
 	}
@@ -92,7 +93,7 @@ func (p *peer) enqueueFrame(lane Lane, frame []byte, now time.Duration) {
 
 func (p *peer) canDialLocked(lane Lane, now time.Duration) bool {
 	l := &p.links[lane]
-	return l.active == nil && !l.isDialing && now >= l.nextDialAt && p.transport.isRunning.Load()
+	return !p.isRemoved && l.active == nil && !l.isDialing && now >= l.nextDialAt && p.transport.isRunning.Load()
 }
 
 func (p *peer) startDialLocked(lane Lane, now time.Duration) {
@@ -198,7 +199,7 @@ func (p *peer) closePeer() {
 func (p *peer) updateLivenessLocked(now time.Duration) {
 	var roundTrip time.Duration
 	for lane := range laneCount {
-		if c := p.links[lane].active; c != nil && now-c.getLastHeardAt(now) < p.transport.timing.livenessTimeout {
+		if c := p.links[lane].active; c != nil && !p.isRemoved && now-c.getLastHeardAt(now) < p.transport.timing.livenessTimeout {
 			roundTrip = p.samples.roundTrip
 		}
 	}

@@ -49,7 +49,7 @@ func (t *Transport) GetCapabilities(member protocol.MemberIndex) (protocol.Capab
 func (t *Transport) GetPeers() []PeerStatus {
 	var statuses []PeerStatus
 	for _, p := range t.membership.Load().peers {
-		if p == nil {
+		if p == nil || p.isRemoved {
 			continue
 		}
 		if status, isRelevant := p.getStatus(); isRelevant {

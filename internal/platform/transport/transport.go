@@ -44,6 +44,8 @@ type Config struct {
 	// Handle runs on the connection's reader goroutine and owns payload. Blocking is backpressure,
 	// and an error closes the connection. It must return once the context of Run has ended.
 	Handle func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error
+	// HandleRemoved replaces Handle for the frames of removed members. If it is nil, they cannot connect.
+	HandleRemoved func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error
 	// Registerer and Logger may be nil.
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger

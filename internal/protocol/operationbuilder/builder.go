@@ -3,6 +3,7 @@
 package operationbuilder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -85,7 +86,17 @@ func BuildOperation(epoch *protocol.Epoch, kind protocol.OperationKind, member p
 	}
 	operation.Memo = parser.parseMemo(text[memoOffset:])
 	operation.ExpiresAtMs = parser.parseExpiry(fields.ExpiresAt, kind == protocol.KindExchange)
-	return operation, parser.err
+	return operation, cmp.Or(parser.err, CheckIDs(operation))
+}
+
+// CheckIDs refuses the nil UUID, which is what an unset variable holds. An error is a *FieldError.
+func CheckIDs(operations ...protocol.Operation) error {
+	for index := range operations {
+		if operations[index].ID == uuid.Nil {
+			return &FieldError{Field: "id", Reason: "CH21", Detail: fmt.Sprintf("the nil UUID %s identifies no payment", uuid.Nil)}
+		}
+	}
+	return nil
 }
 
 // BuildCounterLeg validates the terms of a counter leg, and its key and signature if isSigned.
@@ -107,21 +118,27 @@ func BuildCounterLeg(epoch *protocol.Epoch, fields CounterLegFields, isSigned bo
 	return leg, parser.err
 }
 
+// BuildOffer validates the terms of an exchange to which creditor is asked to agree.
+func BuildOffer(epoch *protocol.Epoch, creditor protocol.MemberIndex, debtorName string, fields Fields,
+	legFields CounterLegFields) (operation protocol.Operation, leg protocol.CounterLeg, err error) {
+	debtor, isMember := epoch.FindMember(debtorName)
+	if !isMember {
+		return operation, leg, &FieldError{Field: "debtor", Reason: "DNOR", Detail: fmt.Sprintf("%.70q is not a member", debtorName)}
+	}
+	if operation, err = BuildOperation(epoch, protocol.KindExchange, debtor, fields); err != nil {
+		return operation, leg, err
+	}
+	if operation.Creditor != creditor {
+		return operation, leg, &FieldError{Field: "creditor", Reason: "DS0H", Detail: fmt.Sprintf("%q is not the signing member %q", fields.Creditor, epoch.Members[creditor].Name)}
+	}
+	leg, err = BuildCounterLeg(epoch, legFields, false)
+	return operation, leg, err
+}
+
 // BuildCounterLegMessage returns the message with which creditor agrees to an exchange.
 func BuildCounterLegMessage(genesisHash protocol.Hash, epoch *protocol.Epoch, creditor protocol.MemberIndex,
 	debtorName string, fields Fields, legFields CounterLegFields) ([]byte, error) {
-	debtor, isMember := epoch.FindMember(debtorName)
-	if !isMember {
-		return nil, &FieldError{Field: "debtor", Reason: "DNOR", Detail: fmt.Sprintf("%.70q is not a member", debtorName)}
-	}
-	operation, err := BuildOperation(epoch, protocol.KindExchange, debtor, fields)
-	if err != nil {
-		return nil, err
-	}
-	if operation.Creditor != creditor {
-		return nil, &FieldError{Field: "creditor", Reason: "DS0H", Detail: fmt.Sprintf("%q is not the signing member %q", fields.Creditor, epoch.Members[creditor].Name)}
-	}
-	leg, err := BuildCounterLeg(epoch, legFields, false)
+	operation, leg, err := BuildOffer(epoch, creditor, debtorName, fields, legFields)
 	if err != nil {
 		return nil, err
 	}

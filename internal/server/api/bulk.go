@@ -70,7 +70,7 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	readiness := s.getReadiness()
 	// Every member has the encrypted operation, so repeating it under another key proves no right to its memo.
 	options.omitMemos = options.omitMemos || !submission.HasAuthority(s.Store.GetHead().Configuration, batch)
-	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getSubmitOptions(options, cmp.Or(readiness.refusal, s.tryGovernanceAction(batch))))
+	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getSubmitOptions(options, cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), s.tryGovernanceAction(batch))))
 	return s.writeResults(writer, results, options, readiness)
 }
 

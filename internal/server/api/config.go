@@ -26,9 +26,7 @@ type Config struct {
 	Store       *statestore.Store
 	Submissions *outbox.Service
 	Keyring     *memo.Keyring
-	// PaymentSigner signs the counter legs of exchanges. It is nil if the node has no payment key.
-	PaymentSigner protocol.Signer
-	Node          NodeView
+	Node        NodeView
 	// DescribeGovernanceNode, unless nil, returns the node's keys and its ability to sign.
 	DescribeGovernanceNode func() client.GovernanceNode
 	Gatherer               prometheus.Gatherer

@@ -27,7 +27,16 @@ const (
 	maxBulkMemoryBytes = 48 << 20
 )
 
-var strictDecoding = json.RejectUnknownMembers(true)
+var strictDecoding = json.JoinOptions(json.RejectUnknownMembers(true), json.WithUnmarshalers(json.UnmarshalFunc(decodeTime)))
+
+// decodeTime refuses the zero time, which would be taken for an absent field.
+func decodeTime(data []byte, instant *time.Time) error {
+	err := json.Unmarshal(data, instant)
+	if err == nil && instant.IsZero() && string(data) != "null" {
+		return errors.New("the time is the zero value")
+	}
+	return err
+}
 
 // decodeBody strictly decodes a body that is one JSON object.
 func decodeBody(writer http.ResponseWriter, request *http.Request, maxSizeBytes int64, destination any) error {

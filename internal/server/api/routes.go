@@ -70,6 +70,10 @@ func (s *server) listLedgerRoutes() []route {
 			handle: s.getTransfer, parameters: answerParameters, response: client.Operation{}},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
 			handle: s.getReceipt, parameters: answerParameters, response: map[string]any{}},
+		{id: "readAcceptedOffers", method: http.MethodGet, path: "/v1/exchanges/counter-legs", summary: "List the offers whose counter leg this node has signed",
+			handle: s.readAcceptedOffers, class: classHistory, response: client.OfferPage{}, parameters: []queryParameter{
+				{"cursor", huma.TypeString, "The next_cursor of the previous page."}, limitParameter,
+			}},
 		{id: "readLedger", method: http.MethodGet, path: "/v1/ledger", summary: "Read final entries in order",
 			handle: s.readLedger, class: classHistory, response: client.LedgerPage{}, parameters: []queryParameter{
 				{"from", huma.TypeInteger, "The first position."}, limitParameter, omitMemosParameter,

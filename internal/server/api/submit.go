@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/hex"
 	"fmt"
 	"net/http"
 
@@ -95,27 +94,4 @@ func (s *server) submitExchange(writer http.ResponseWriter, request *http.Reques
 		operation.Payload = leg.AppendTo(nil)
 		return operation, err
 	})
-}
-
-func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Request) error {
-	var offer client.ExchangeOffer
-	if err := decodeBody(writer, request, maxOperationBodyBytes, &offer); err != nil {
-		return err
-	}
-	if s.PaymentSigner == nil {
-		return withReason("DS0H", newProblem(http.StatusForbidden, client.CodeKeyNotAuthorized, "this node holds no payment key; sign the counter leg in the client"))
-	}
-	readiness, leg := s.getReadiness(), offer.CounterLeg
-	message, err := operationbuilder.BuildCounterLegMessage(s.Network.GenesisHash, s.Network.GetCurrentEpoch(), s.Self, offer.Debtor,
-		operationbuilder.Fields(offer.TransferRequest), operationbuilder.CounterLegFields(leg))
-	if err != nil {
-		return readiness.replaceStaleError(err)
-	}
-	if readiness.refusal != nil { // The epoch that selects the key may be outdated.
-		return readiness.refusal
-	}
-	signer := protocol.SelectSigner(s.PaymentSigner, s.Network.GetCurrentEpoch().GetMemberKeys(s.Self).Payment)
-	signature := signer.Sign(message)
-	leg.Key, leg.Signature = signer.GetPublicKey().String(), hex.EncodeToString(signature[:])
-	return writeJSON(writer, http.StatusOK, &leg)
 }

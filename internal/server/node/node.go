@@ -200,7 +200,7 @@ func (n *node) openNetwork(consensusSigner protocol.Signer) (err error) {
 	n.transport, err = transport.Listen(transport.Config{
 		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
 		OptionalMessageTypes: optionalMessageTypes,
-		Dial:                 n.Hooks.Dial, Clock: n.clock, Handle: n.handleFrame, Registerer: n.registry, Logger: n.Logger,
+		Dial:                 n.Hooks.Dial, Clock: n.clock, Handle: n.handleFrame, HandleRemoved: n.handleRemovedMemberFrame, Registerer: n.registry, Logger: n.Logger,
 	})
 	return err
 }
@@ -246,7 +246,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	n.closers = append(n.closers, listener)
 	handler := api.NewHandler(api.Config{
 		Network: n.network, Self: n.self, Token: n.APIToken, Store: n.state, Submissions: n.submissions, Keyring: keyring,
-		PaymentSigner: paymentSigner, Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
+		Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
 		GetTime: n.clock.GetTime, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
 	})
 	return func(ctx context.Context) error { return api.Serve(ctx, listener, handler, n.APITLS) }, nil

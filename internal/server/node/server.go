@@ -39,6 +39,10 @@ func (n *node) runServer(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case request := <-n.requests:
+			if !n.isPermitted(request) {
+				driver{n}.CountDrop("removed_member")
+				continue
+			}
 			refusedCount := server.RefusedCount
 			responses, err := n.buildResponses(server, request)
 			if err != nil {

@@ -18,12 +18,14 @@ const (
 	// The key prefixes: the latest expiry of each operation key, and the member's own by sequence.
 	operationKeyPrefix = 'k'
 	sequenceKeyPrefix  = 's'
+	// exchangeKeyPrefix is that of signed counter legs, by descending expiry. It sorts before the others.
+	exchangeKeyPrefix = 'c'
 	// A sequence starts at the slot shifted by this many bits, so it still increases after a lost disk.
 	sequenceSlotShift = 18
 )
 
 // expiryStore keeps expired attempts forever. The ledger holds at most their markers, which lack
-// the content that a repeat or an event needs.
+// the content that a repeat or an event needs. It also keeps the counter legs that the node signed.
 type expiryStore struct {
 	database     *pebbledb.DB
 	directory    string

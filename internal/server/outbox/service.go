@@ -94,6 +94,8 @@ type Service struct {
 	queueingDelay  atomic.Int64  // The router's measurement, as a time.Duration.
 	tentativeChain atomic.Pointer[[]*ledger.Diff]
 
+	// closeMutex keeps the files open during a write that must not hold mutex. Lock it first.
+	closeMutex sync.RWMutex
 	// mutex covers a store look-up together with the insertion of a record. A commit is therefore
 	// either seen by the look-up, or applied to the record afterwards.
 	mutex        sync.Mutex
@@ -181,7 +183,11 @@ func (s *Service) Run(ctx context.Context) error {
 	return errors.Join(s.err, s.closeFiles())
 }
 
-func (s *Service) closeFiles() error { return errors.Join(s.log.Close(), s.expiries.closeDatabase()) }
+func (s *Service) closeFiles() error {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	return errors.Join(s.log.Close(), s.expiries.closeDatabase())
+}
 
 func (s *Service) stopService(err error) {
 	s.mutex.Lock()

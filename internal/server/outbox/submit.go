@@ -132,23 +132,25 @@ func (s *Service) admitOperationLocked(now time.Time, attempt *record, explicitE
 		return known
 	}
 	attempt.sizeBytes, attempt.group = submission.GetMaxSizeBytes(operation), s.openGroup
-	var err error
-	switch {
-	case s.config.PaymentSigner == nil:
-		err = ErrNoPaymentKey
-	case !ledger.HasAuthority(s.final.Configuration, operation.Member, s.getPaymentKeyLocked(), operation.Kind):
-		err = fmt.Errorf("%w: this node's payment key cannot sign an operation of type %s in epoch %d", ErrUnauthorized, operation.Kind, s.final.Configuration.Number)
-	case refusal != nil:
-		err = refusal
-	default:
-		err = cmp.Or(checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs), s.checkCapacityLocked(1, attempt.sizeBytes))
-	}
+	err := cmp.Or(s.checkAuthorityLocked(operation.Kind), refusal,
+		checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs), s.checkCapacityLocked(1, attempt.sizeBytes))
 	if err != nil {
 		return Result{Err: err}
 	}
 	added := s.addRecordLocked(now, attempt)
 	s.appendItemLocked(logItem{operation: operation, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation}, record: added}
+}
+
+// checkAuthorityLocked returns an ErrUnauthorized unless the node can sign an operation of kind.
+func (s *Service) checkAuthorityLocked(kind protocol.OperationKind) error {
+	if s.config.PaymentSigner == nil {
+		return ErrNoPaymentKey
+	}
+	if !ledger.HasAuthority(s.final.Configuration, s.config.Self, s.getPaymentKeyLocked(), kind) {
+		return fmt.Errorf("%w: this node's payment key cannot sign an operation of type %s in epoch %d", ErrUnauthorized, kind, s.final.Configuration.Number)
+	}
+	return nil
 }
 
 func checkExpiry(expiresAtMs, minExpiryMs, maxExpiryMs int64) error {

@@ -65,7 +65,7 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	node.Handler = api.NewHandler(api.Config{
 		GetTime: time.Now,
 		Network: l.network, Self: member, Token: node.Token, Store: node.store, Submissions: node.submissions, Keyring: keyring,
-		PaymentSigner: paymentSigner, Node: node, Gatherer: registry, Registerer: registry, Logger: logger,
+		Node: node, Gatherer: registry, Registerer: registry, Logger: logger,
 	})
 	node.Client, err = client.New(client.Config{Node: node.Endpoint, MaxAttemptCount: 1})
 	l.checkError(err)

@@ -124,7 +124,7 @@ func formatCheckpoint(checkpoint client.Checkpoint) string {
 // parseTimeFlag accepts RFC 3339 or a date in UTC. An empty text gives the zero time.
 func parseTimeFlag(name, text string) (time.Time, error) {
 	for _, layout := range []string{time.RFC3339, time.DateOnly} {
-		if instant, err := time.Parse(layout, text); err == nil || text == "" {
+		if instant, err := time.Parse(layout, text); (err == nil && !instant.IsZero()) || text == "" {
 			return instant, nil
 		}
 	}

@@ -31,7 +31,7 @@ func newExchangeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	environment := newEnvironment(command)
-	command.AddCommand(newOfferCommand(environment), newAcceptCommand(environment), newSubmitExchangeCommand(environment))
+	command.AddCommand(newOfferCommand(environment), newAcceptCommand(environment), newSubmitExchangeCommand(environment), newListOffersCommand(environment))
 	return command
 }
 
@@ -104,6 +104,32 @@ func newSubmitExchangeCommand(environment *environment) *cobra.Command {
 		})
 	})
 	return command
+}
+
+func newListOffersCommand(environment *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the offers that this node has accepted, latest expiry first",
+		Args:  cobra.NoArgs,
+		RunE: environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
+			var accepted client.OfferPage
+			for hasMore := true; hasMore; hasMore = accepted.NextCursor != "" {
+				page, err := apiClient.ReadAcceptedOffers(command.Context(), accepted.NextCursor)
+				if err != nil {
+					return err
+				}
+				accepted = client.OfferPage{Offers: append(accepted.Offers, page.Offers...), NextCursor: page.NextCursor}
+			}
+			if environment.isJSON {
+				return printJSON(command.OutOrStdout(), &accepted)
+			}
+			rows := [][]string{{"EXPIRES", "DEBTOR", "ID", "RECEIVE", "PAY"}}
+			for _, offer := range accepted.Offers {
+				rows = append(rows, []string{formatTime(offer.ExpiresAt), offer.Debtor, offer.ID, offer.Amount + " " + offer.Currency, offer.CounterLeg.Amount + " " + offer.CounterLeg.Currency})
+			}
+			return printTable(command.OutOrStdout(), rows)
+		}),
+	}
 }
 
 func parseDestination(destination string) (member, account string, _ error) {

@@ -1,0 +1,19 @@
+package statestore
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+func TestUnknownOutcomeSurvivesPowerLoss(t *testing.T) {
+	chain, fs := newTestChain(t, 12, 60), vfs.NewCrashableMem()
+	_, snapshot := captureSnapshot(t, chain, 45)
+	requireNoError(t, chain.openStore(t, fs).Install(snapshot))
+	uncovered := protocol.Operation{ID: protocol.OperationID{2}, ExpiresAtMs: chain.network.GetSlotTimeMs(1)}
+	requireEqual(t, "the expiry is unconfirmed", true, IsPruned(chain.openStore(t, fs).ConfirmExpiry(&uncovered)))
+	_, _, err := chain.openStore(t, fs.CrashClone(vfs.CrashCloneCfg{})).FindEntry(uncovered.GetKey())
+	requireEqual(t, "the ID stays refused after a power loss", true, IsPruned(err))
+}

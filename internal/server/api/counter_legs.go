@@ -1,0 +1,57 @@
+package api
+
+import (
+	"encoding/hex"
+	"net/http"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+)
+
+func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Request) error {
+	var offer client.ExchangeOffer
+	if err := decodeBody(writer, request, maxOperationBodyBytes, &offer); err != nil {
+		return err
+	}
+	readiness := s.getReadiness()
+	exchange, leg, err := operationbuilder.BuildOffer(s.Network.GetCurrentEpoch(), s.Self, offer.Debtor,
+		operationbuilder.Fields(offer.TransferRequest), operationbuilder.CounterLegFields(offer.CounterLeg))
+	if err != nil {
+		return readiness.replaceStaleError(err)
+	}
+	if readiness.refusal != nil { // The epoch that selects the key may be outdated.
+		return readiness.refusal
+	}
+	if leg, err = s.Submissions.SignCounterLeg(exchange, leg); err != nil {
+		return readiness.replaceStaleError(err)
+	}
+	offer.CounterLeg.Key, offer.CounterLeg.Signature = leg.Key.String(), hex.EncodeToString(leg.Signature[:])
+	return writeJSON(writer, http.StatusOK, &offer.CounterLeg)
+}
+
+func (s *server) readAcceptedOffers(writer http.ResponseWriter, request *http.Request) error {
+	query := newQueryParser(request)
+	limit := query.parsePageSize()
+	cursor, err := hex.DecodeString(query.Get("cursor"))
+	if err != nil {
+		query.rejectParameter("cursor", "the next_cursor of a previous page")
+	}
+	if query.err != nil {
+		return query.err
+	}
+	exchanges, nextCursor, err := s.Submissions.ReadSignedExchanges(cursor, limit)
+	if err != nil {
+		return err
+	}
+	page := client.OfferPage{Offers: make([]client.ExchangeOffer, len(exchanges)), NextCursor: hex.EncodeToString(nextCursor)}
+	for index, exchange := range exchanges {
+		offer := &page.Offers[index]
+		offer.Debtor, offer.CounterLeg = s.getMemberName(exchange.Member), *s.describeCounterLeg(exchange.Payload)
+		offer.TransferRequest = client.TransferRequest{
+			ID: exchange.ID.String(), DebitAccount: string(exchange.DebitAccount), Creditor: s.getMemberName(exchange.Creditor), CreditAccount: string(exchange.CreditAccount),
+			Amount: s.formatMoney(exchange.Amount, exchange.Currency), Currency: exchange.Currency.String(), ExpiresAt: time.UnixMilli(exchange.ExpiresAtMs).UTC(),
+		}
+	}
+	return writeJSON(writer, http.StatusOK, &page)
+}

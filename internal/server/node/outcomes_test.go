@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+)
+
+// requireSignedStatus sends operation under its member's key to node 0, and waits for its terminal status.
+func (c *testCluster) requireSignedStatus(expected client.Status, keyPurpose string, operation protocol.Operation) {
+	c.t.Helper()
+	batch, err := protocol.SignBatch(c.network.GenesisHash, protocoltest.GetSigner(operation.Member, keyPurpose), c.getFinalReference(), []protocol.Operation{operation})
+	requireNoError(c.t, err)
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	defer cancel()
+	results, err := c.nodes[0].SubmitBatch(ctx, client.SignedBatch{Encoded: batch.Encoded}, client.Options{Wait: true})
+	requireNoError(c.t, err)
+	if actual := results[0]; actual.Error != nil || actual.Status != expected {
+		c.t.Fatalf("expected the status %s, actual %+v and error %v", expected, actual.Operation, actual.Error)
+	}
+}
+
+func newTransferRequest(id string) client.TransferRequest {
+	return client.TransferRequest{ID: id, DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: "1.00", Currency: "USD"}
+}
+
+// stopFinality stops two signers until the returned function is called.
+func (c *testCluster) stopFinality() (resumeFinality func()) {
+	members := []protocol.MemberIndex{2, 3}
+	for _, member := range members {
+		c.nodes[member].stopNode()
+	}
+	return func() {
+		for _, member := range members {
+			c.nodes[member] = c.startNode(member, c.nodes[member].config)
+		}
+	}
+}
+
+func TestMemberRemovedWhileItsNodeIsDownLearnsItsOutcomes(t *testing.T) {
+	testtier.RequireFull(t)
+	c, expiresAtMs := startCluster(t, nil), time.Now().Add(time.Minute).UnixMilli()
+	removed, paid := c.nodes[testPlainMember], protocoltest.NewTransfer(1, testPlainMember, 1, 100, expiresAtMs)
+	resumeFinality := c.stopFinality()
+	_, err := removed.SubmitTransfer(t.Context(), newTransferRequest(paid.ID.String()), client.Options{})
+	requireNoError(t, err)
+	removed.stopNode()
+	c.nodes = c.nodes[:testPlainMember]
+	resumeFinality()
+	c.waitUntilReady()
+	c.requireSignedStatus(client.StatusFinal, "payment", paid)
+	for member := range protocol.MemberIndex(testSignerCount) {
+		action := governance.Action{Type: governance.ActionPropose, Change: &governance.Change{Remove: []string{removed.config.Member}}}
+		c.requireSignedStatus(client.StatusFinal, "administration", protocol.Operation{Kind: protocol.KindGovernance, Member: member, ID: uuid.New(), Payload: action.Encode(), ExpiresAtMs: expiresAtMs})
+	}
+	c.requireSignedStatus(client.StatusFinal, "payment", protocoltest.NewTransfer(2, 0, 1, 100, expiresAtMs))
+
+	removed = c.startNode(testPlainMember, removed.config)
+	c.nodes = []*testNode{removed}
+	c.waitForStatus("the ledger up to the removal, and no peer", func(status client.StatusReport) bool {
+		return status.Checkpoint.Epoch == 1 && status.Checkpoint.LedgerSize == 1+testSignerCount && status.Peers.ConnectedCount == 0
+	})
+	actual, err := removed.GetTransfer(t.Context(), removed.config.Member, paid.ID.String(), client.Options{})
+	if err != nil || actual.Status != client.StatusFinal {
+		t.Errorf("expected the status final, actual %q and error %v", actual.Status, err)
+	}
+}
+
+func TestAttemptThatExpiredAtAnotherNodeIsNotPaidByARepeat(t *testing.T) {
+	testtier.RequireFull(t)
+	c := startCluster(t, nil)
+	resumeFinality := c.stopFinality()
+	// No later block can execute it, and the stopped finality keeps the node from refusing it.
+	transfer := protocoltest.NewTransfer(1, testPlainMember, 1, 100, time.Now().UnixMilli())
+	batch, err := protocol.SignBatch(c.network.GenesisHash, protocoltest.GetSigner(testPlainMember, "payment"), c.getFinalReference(), []protocol.Operation{transfer})
+	requireNoError(t, err)
+	_, err = c.nodes[0].SubmitBatch(t.Context(), client.SignedBatch{Encoded: batch.Encoded}, client.Options{})
+	requireNoError(t, err)
+	resumeFinality()
+	c.requireSignedStatus(client.StatusExpired, "payment", transfer)
+	c.waitForFinality(0)
+	actual, err := c.nodes[testPlainMember].SubmitTransfer(t.Context(), newTransferRequest(transfer.ID.String()), client.Options{Wait: true})
+	if err != nil || actual.Status != client.StatusExpired {
+		t.Errorf("expected the status expired at the debtor's node, actual %q and error %v", actual.Status, err)
+	}
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A removed member's node may read the ledger up to its removal, because it needs the outcomes of its
+// last payments and credits. It can do nothing else. See journal/id-life-cycle.md.
+
+// handleRemovedMemberFrame drops every frame other than a catch-up request.
+func (n *node) handleRemovedMemberFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
+	if !catchup.IsRequest(messageType) {
+		driver{n}.CountDrop("removed_member")
+		return nil
+	}
+	return n.handleFrame(from, messageType, payload)
+}
+
+// isPermitted reports whether request is from a member, or asks only for the ledger before its sender's removal.
+func (n *node) isPermitted(request peerRequest) bool {
+	isRemovedIn := func(configuration *protocol.Configuration) bool {
+		return int(request.from) < len(configuration.Members) && configuration.Members[request.from].State == protocol.MemberRemoved
+	}
+	if !isRemovedIn(n.network.GetPeerEpoch().Configuration) {
+		return true
+	}
+	for _, transition := range n.state.GetTransitions() {
+		if isRemovedIn(transition.Configuration) {
+			return n.isWithinSlot(request.message, transition.Certificate.Checkpoint.Slot)
+		}
+	}
+	return false
+}
+
+// isWithinSlot reports whether the response to request ends by lastSlot, which is the end of an epoch.
+func (n *node) isWithinSlot(request protocol.Message, lastSlot protocol.Slot) bool {
+	switch request := request.(type) {
+	case *catchup.HistoryRequest:
+		return request.AfterSlot < lastSlot
+	case *catchup.BlockRequest:
+		return !slices.ContainsFunc(request.Hashes, func(hash protocol.Hash) bool {
+			header, err := n.blocks.ReadHeader(hash)
+			return err != nil || header == nil || header.Slot > lastSlot
+		})
+	}
+	return false
+}
