@@ -16,6 +16,7 @@ const (
 	FirstFetchMessageType      MessageType = 48
 	FirstBroadcastMessageType  MessageType = 64
 	FirstSnapshotMessageType   MessageType = 80
+	FirstBackfillMessageType   MessageType = 96
 )
 
 // GetRange returns the first message type of t's range.

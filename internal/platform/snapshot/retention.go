@@ -51,6 +51,10 @@ func (s *Service) PruneWhile(isNeeded func() bool, yield func() error) (err erro
 	currentSlot := min(s.State.GetHead().Checkpoint.Slot, s.Network.GetSlotAt(s.GetEarliestTime()))
 	snapshotSlot := snapshots[0].Checkpoint.Slot
 	lastSlot := min(currentSlot-min(currentSlot, timing.CountSlots(s.Retention.Milliseconds())), snapshotSlot)
+	hasEarlierRange, err := s.State.PruneEarlierRanges(lastSlot)
+	if hasEarlierRange {
+		return err
+	}
 	stepSlots := timing.CountSlots(min(maxStepDuration, s.Retention/minStepCount).Milliseconds())
 	for hasPruned := true; hasPruned && err == nil && isNeeded(); {
 		baseSlot := s.State.GetCoverage().BaseSlot

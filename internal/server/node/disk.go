@@ -39,7 +39,12 @@ func (n *node) listStorageWarnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("history beyond the retention period is not being deleted: %v", err))
 	}
 	if count := n.state.GetCoverage().CountGapEntries(); count > 0 {
-		warnings = append(warnings, fmt.Sprintf("this member's history has a gap of %d ledger entries that a snapshot skipped, so its statements and events are incomplete", count))
+		warning := fmt.Sprintf("this member's history has a gap of %d ledger entries that a snapshot skipped: "+
+			"until the node has fetched them from another member, its statements and events are incomplete", count)
+		if n.state.CheckIDCoverage(n.self) != nil {
+			warning += ", and it cannot tell whether an ID was paid, so by default it refuses new payments"
+		}
+		warnings = append(warnings, warning)
 	}
 	return warnings
 }

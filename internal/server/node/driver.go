@@ -77,8 +77,11 @@ func (d driver) CountDrop(reason string) { d.metrics.droppedMessages.WithLabelVa
 
 // handleFrame processes one frame on its connection's goroutine. An error closes the connection.
 func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
-	if messageType.GetRange() == protocol.FirstSnapshotMessageType {
+	switch messageType.GetRange() {
+	case protocol.FirstSnapshotMessageType:
 		return n.snapshots.HandleFrame(from, messageType, payload)
+	case protocol.FirstBackfillMessageType:
+		return n.backfill.HandleFrame(from, messageType, payload)
 	}
 	return n.replica.HandleFrame(from, replica.EncodedFrame{Type: messageType, Payload: payload})
 }
@@ -87,7 +90,7 @@ func (n *node) sendEnvelope(envelope protocol.Envelope) { n.replica.SendEnvelope
 
 // selectLane keeps votes apart from blocks, and live blocks apart from bulk history.
 func selectLane(message protocol.Message) transport.Lane {
-	if replica.IsBulk(message) || snapshot.IsBulk(message) {
+	if replica.IsBulk(message) || snapshot.IsBulk(message) || message.GetType().GetRange() == protocol.FirstBackfillMessageType {
 		return transport.LaneHistory
 	}
 	if message.GetType().GetRange() == protocol.FirstFinalityMessageType {

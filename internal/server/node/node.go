@@ -20,6 +20,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
@@ -66,6 +67,7 @@ type node struct {
 	transport   *transport.Transport
 	submissions *outbox.Service
 	snapshots   *snapshot.Service
+	backfill    *backfill.Service
 	replica     *replica.Replica
 
 	events       chan consensus.Event
@@ -141,7 +143,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	}
 	return []func(context.Context) error{
 		n.runCore, n.runLogWrites, n.runCommits, n.runServer, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
-		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor,
+		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer,
 	}, nil
 }
 

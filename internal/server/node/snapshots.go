@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/hostclock"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -47,6 +48,7 @@ func (n *node) getSnapshotDirectory() snapshot.Directory {
 }
 
 func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
+	n.backfill = backfill.NewService(backfill.Config{Network: n.network, Self: n.self, State: n.state, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger})
 	n.snapshots, err = snapshot.Open(snapshot.Config{
 		Settings: n.History, Directory: n.getSnapshotDirectory(), Network: n.network, Self: n.self, Signer: consensusSigner,
 		State: n.state, Blocks: n.blocks, Peers: n.transport, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger,

@@ -103,6 +103,11 @@ func DecodeFrame[T any](input io.Reader, read func(*codec.Reader) T) (value T, e
 	return codec.Decode(payload, read)
 }
 
+// ReplaceFrame is Replace for a file of one frame.
+func ReplaceFrame(fs vfs.FS, path string, payload []byte) error {
+	return Replace(fs, path, func(file vfs.File) error { return WriteFrame(file, payload) })
+}
+
 // DecodeFile decodes the first frame of the file at path with read.
 func DecodeFile[T any](fs vfs.FS, path string, read func(*codec.Reader) T) (value T, err error) {
 	file, err := fs.Open(path)

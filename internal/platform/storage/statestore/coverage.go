@@ -56,6 +56,8 @@ type Coverage struct {
 
 	frontier       []protocol.Hash // Of the Merkle log at the base.
 	snapshotHeight uint64          // Of the last installed snapshot, or 0.
+	// earlierRanges precede the base, in ascending order. They are stored in their own file.
+	earlierRanges []earlierRange
 }
 
 func (c *Coverage) newError() *PrunedError {
@@ -113,6 +115,15 @@ func (s *Store) loadPrunedCoverage() error {
 // GetCoverage returns the history that the store holds. The caller must not modify it.
 func (s *Store) GetCoverage() *Coverage { return s.coverage.Load() }
 
+// updateCoverage publishes a copy of the coverage that change has modified.
+func (s *Store) updateCoverage(change func(next *Coverage)) {
+	s.coverageMutex.Lock()
+	defer s.coverageMutex.Unlock()
+	next := *s.GetCoverage()
+	change(&next)
+	s.coverage.Store(&next)
+}
+
 // readCovered repeats a read that failed while the coverage changed, since Prune may have deleted its files.
 func readCovered[T any](s *Store, read func(*Coverage) (T, error)) (T, error) {
 	for {
@@ -128,6 +139,9 @@ func readCovered[T any](s *Store, read func(*Coverage) (T, error)) (T, error) {
 func (s *Store) FindCoveredEnd(member protocol.MemberIndex, from uint64) (uint64, error) {
 	coverage := s.GetCoverage()
 	if member != s.config.Self && from < coverage.FirstPosition {
+		if selected, head := coverage.selectRange(from, Head{}); selected != coverage {
+			return head.Checkpoint.LedgerSize, nil
+		}
 		return 0, coverage.newError()
 	}
 	for _, gap := range coverage.Gaps {

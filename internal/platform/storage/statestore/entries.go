@@ -39,6 +39,12 @@ func (s *Store) findUnindexedEntry(key protocol.OperationKey) (ledger.Entry, boo
 	if err != nil || isFound || isCovered {
 		return entry, isFound, err
 	}
+	earlierEntry, err := s.findEarlierEntry(key)
+	if err != nil {
+		return ledger.Entry{}, false, err
+	} else if earlierEntry != nil {
+		return *earlierEntry, true, nil
+	}
 	isUnknown, err := s.archive.hasUnknownOutcome(key)
 	if isUnknown {
 		err = s.GetCoverage().newError()
@@ -72,7 +78,7 @@ func (s *Store) readEntry(head Head, position uint64) (ledger.Entry, error) {
 	return entries[0], nil
 }
 
-// ReadEntries returns the entries from position from on: limit of them, or all up to the head. It
+// ReadEntries returns the entries from position from on: limit of them, or all up to the head or a gap. It
 // returns a PrunedError if the first is not held.
 func (s *Store) ReadEntries(from uint64, limit int) ([]ledger.Entry, error) {
 	return s.readEntries(s.GetHead(), from, limit)
@@ -82,8 +88,9 @@ func (s *Store) readEntries(head Head, from uint64, limit int) ([]ledger.Entry, 
 	if from >= head.Checkpoint.LedgerSize || limit <= 0 {
 		return nil, nil
 	}
-	end := from + min(uint64(limit), head.Checkpoint.LedgerSize-from)
 	return readCovered(s, func(coverage *Coverage) ([]ledger.Entry, error) {
+		coverage, head := coverage.selectRange(from, head)
+		end := from + min(uint64(limit), head.Checkpoint.LedgerSize-from)
 		if from < coverage.FirstPosition {
 			return nil, coverage.newError()
 		}
@@ -98,7 +105,7 @@ func (s *Store) readEntryRange(baseHeight uint64, head Head, from, end uint64) (
 		if height, err = s.searchHeights(height+1, head.Height, func(entry heightEntry) bool { return entry.ledgerSize > position }); err != nil {
 			return nil, err
 		}
-		record, err := s.ReadChainRecord(height)
+		record, err := s.readHeldChainRecord(height)
 		if err != nil {
 			return nil, err
 		}

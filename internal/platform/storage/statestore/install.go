@@ -28,8 +28,8 @@ type Snapshot struct {
 	ScanAccounts     func(visit func(frame []byte) error) error
 }
 
-// Install moves the store forward to snapshot and closes it. The member's own entries stay, and the
-// rest of the earlier history is no longer served. The last step replaces the savepoint, so after an
+// Install moves the store forward to snapshot and closes it. The history that it held
+// stays readable. The last step replaces the savepoint, so after an
 // error or a crash the store opens as it was. Nothing else may use the store meanwhile.
 func (s *Store) Install(snapshot Snapshot) error {
 	head := s.head.Load()
@@ -78,7 +78,7 @@ func (s *Store) prepareInstallation(head *headState, snapshot Snapshot) (coverag
 		return nil, err
 	}
 	createErr := s.archive.useDatabase(func(*pebbledb.DB) error { return nil })
-	return coverage, errors.Join(createErr, s.heights.Sync(), s.history.Sync(), s.buildIDIndex(coverage, snapshot))
+	return coverage, errors.Join(createErr, s.heights.Sync(), s.history.Sync(), s.keepCurrentRange(), s.buildIDIndex(coverage, snapshot))
 }
 
 // appendGap returns a copy of gaps with added, which it joins with an adjacent one.
@@ -125,7 +125,7 @@ func (s *Store) finishInstallation() error {
 	coverage := s.GetCoverage()
 	names, err := s.config.FS.List(s.config.Directory)
 	for _, name := range names {
-		if strings.HasPrefix(name, idIndexDirectory) && name != coverage.getIDIndexName() {
+		if strings.HasPrefix(name, idIndexDirectory) && !coverage.usesIDIndex(name) {
 			err = errors.Join(err, s.config.FS.RemoveAll(s.getPath(name)))
 		}
 	}

@@ -36,6 +36,7 @@ const (
 	idIndexDirectory       = "ids"
 	memberHistoryDirectory = "history.v2"
 	coverageFileName       = "coverage"
+	earlierRangesFileName  = "earlier-ranges"
 	archiveDirectory       = "archive"
 	// format1HistoryDirectory exists only until the migration to disk format 2.
 	format1HistoryDirectory = "history"
@@ -90,6 +91,9 @@ func openWithLimits(config Config, limits limits) (*Store, error) {
 		err = store.history.StartIndexing()
 	}
 	if err == nil {
+		err = store.shortenGaps()
+	}
+	if err == nil {
 		err = store.metrics.registerCollectors(config.Registerer)
 	}
 	if err != nil {
@@ -134,6 +138,9 @@ func (s *Store) recoverState() error {
 	}
 	if err == nil {
 		err = s.loadPrunedCoverage()
+	}
+	if err == nil {
+		err = s.openEarlierRanges()
 	}
 	if err == nil {
 		s.ids, err = idindex.Open(s.getIDIndexConfig(s.GetCoverage(), head.Checkpoint.Slot))

@@ -39,7 +39,17 @@ func (s *Store) ProveInclusion(position, ledgerSize uint64) ([]protocol.Hash, er
 	if headSize := s.GetHead().Checkpoint.LedgerSize; position >= ledgerSize || ledgerSize > headSize {
 		return nil, fmt.Errorf("%w: expected position %d < ledger size %d <= committed size %d", ErrOutOfRange, position, ledgerSize, headSize)
 	}
-	return convertProof(tlog.ProveRecord(int64(ledgerSize), int64(position), newHashReader(s.readMerkleHash)))
+	return s.buildProof(ledgerSize, func(reader tlog.HashReader) ([]tlog.Hash, error) {
+		return tlog.ProveRecord(int64(ledgerSize), int64(position), reader)
+	})
+}
+
+// buildProof calls prove with the Merkle nodes of the held range in which the ledger of ledgerSize entries ends.
+func (s *Store) buildProof(ledgerSize uint64, prove func(tlog.HashReader) ([]tlog.Hash, error)) ([]protocol.Hash, error) {
+	return readCovered(s, func(coverage *Coverage) ([]protocol.Hash, error) {
+		coverage, _ = coverage.selectRange(ledgerSize-1, Head{})
+		return convertProof(prove(newHashReader(func(level int, index uint64) (tlog.Hash, error) { return s.readMerkleHash(coverage, level, index) })))
+	})
 }
 
 // EntryProof is an entry with its audit path to the checkpoint of a finalization.
@@ -49,10 +59,10 @@ type EntryProof struct {
 	Certificate   *protocol.Certificate
 }
 
-// ProveEntry proves the entry at position in the head, or a pruned own entry in an earlier checkpoint.
+// ProveEntry proves the entry at position in the head, or an entry before the base in an earlier checkpoint.
 func (s *Store) ProveEntry(position uint64) (EntryProof, error) {
 	return readCovered(s, func(coverage *Coverage) (proof EntryProof, err error) {
-		head := s.GetHead()
+		coverage, head := coverage.selectRange(position, s.GetHead())
 		if proof.Entry, err = s.readEntry(head, position); err != nil {
 			return proof, err
 		}
@@ -75,7 +85,9 @@ func (s *Store) ProveConsistency(oldSize, newSize uint64) ([]protocol.Hash, erro
 	if oldSize == 0 {
 		return []protocol.Hash{}, nil
 	}
-	return convertProof(tlog.ProveTree(int64(newSize), int64(oldSize), newHashReader(s.readMerkleHash)))
+	return s.buildProof(newSize, func(reader tlog.HashReader) ([]tlog.Hash, error) {
+		return tlog.ProveTree(int64(newSize), int64(oldSize), reader)
+	})
 }
 
 func convertProof(proof []tlog.Hash, err error) ([]protocol.Hash, error) {
@@ -102,34 +114,32 @@ func newHashReader(readHash func(level int, index uint64) (tlog.Hash, error)) tl
 	}
 }
 
-// readMerkleHash returns a node that ends after the base or is on its frontier, or a PrunedError.
-func (s *Store) readMerkleHash(level int, index uint64) (tlog.Hash, error) {
-	return readCovered(s, func(coverage *Coverage) (tlog.Hash, error) {
-		switch {
-		case (index+1)<<level <= coverage.FirstPosition:
-			for _, node := range coverage.listFrontierNodes() {
-				if int(node.Level) == level && node.Index == index {
-					return tlog.Hash(node.Hash), nil
-				}
+// readMerkleHash returns a node that ends after the base of coverage or is on its frontier, or a PrunedError.
+func (s *Store) readMerkleHash(coverage *Coverage, level int, index uint64) (tlog.Hash, error) {
+	switch {
+	case (index+1)<<level <= coverage.FirstPosition:
+		for _, node := range coverage.listFrontierNodes() {
+			if int(node.Level) == level && node.Index == index {
+				return tlog.Hash(node.Hash), nil
 			}
-			return tlog.Hash{}, coverage.newError()
-		case level >= ledger.StoredMerkleLevel:
-			encoded, err := s.merkleNodes.Read(getMerkleFileIndex(level, index), 1)
-			if err != nil {
-				return tlog.Hash{}, err
-			}
-			return tlog.Hash(encoded), nil
-		case index<<level < coverage.FirstPosition:
-			left, leftErr := s.readMerkleHash(level-1, 2*index)
-			right, rightErr := s.readMerkleHash(level-1, 2*index+1)
-			return tlog.NodeHash(left, right), cmp.Or(leftErr, rightErr)
 		}
-		entries, err := s.ReadEntries(index<<level, 1<<level)
+		return tlog.Hash{}, coverage.newError()
+	case level >= ledger.StoredMerkleLevel:
+		encoded, err := s.merkleNodes.Read(getMerkleFileIndex(level, index), 1)
 		if err != nil {
 			return tlog.Hash{}, err
 		}
-		return hashPerfectSubtree(entries), nil
-	})
+		return tlog.Hash(encoded), nil
+	case index<<level < coverage.FirstPosition:
+		left, leftErr := s.readMerkleHash(coverage, level-1, 2*index)
+		right, rightErr := s.readMerkleHash(coverage, level-1, 2*index+1)
+		return tlog.NodeHash(left, right), cmp.Or(leftErr, rightErr)
+	}
+	entries, err := s.ReadEntries(index<<level, 1<<level)
+	if err != nil {
+		return tlog.Hash{}, err
+	}
+	return hashPerfectSubtree(entries), nil
 }
 
 func hashPerfectSubtree(entries []ledger.Entry) tlog.Hash {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
@@ -25,6 +23,10 @@ const (
 // Prune takes one step toward deleting the history up to lastSlot, and reports whether it made progress.
 // The member's own entries stay. It calls yield between chain blocks. One goroutine may call it.
 func (s *Store) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) {
+	hasEarlierRange, err := s.PruneEarlierRanges(lastSlot)
+	if hasEarlierRange {
+		return false, err
+	}
 	previous, savepointHeight := s.GetCoverage(), s.savepointHeight.Load()
 	endHeight, err := s.searchHeights(previous.BaseHeight+1, s.GetHead().Height, func(entry heightEntry) bool { return entry.Slot > lastSlot })
 	if err != nil {
@@ -44,12 +46,13 @@ func (s *Store) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) 
 	if position, slot := s.ids.FindDeletablePrefix(next.FirstPosition); position > next.FirstIndexedPosition {
 		next.FirstIndexedPosition, next.FirstIndexedSlot = position, max(next.FirstIndexedSlot, slot+1)
 	}
-	if err := durablefile.Replace(s.config.FS, s.getPath(coverageFileName), func(file vfs.File) error {
-		return durablefile.WriteFrame(file, next.appendTo(nil))
-	}); err != nil {
+	if err := durablefile.ReplaceFrame(s.config.FS, s.getPath(coverageFileName), next.appendTo(nil)); err != nil {
 		return false, err
 	}
-	s.coverage.Store(next)
+	s.updateCoverage(func(current *Coverage) {
+		next.Gaps = current.Gaps // The backfill may have shortened them during the step.
+		*current = *next
+	})
 	base, err := s.readHeightEntry(next.BaseHeight)
 	if err != nil {
 		return false, err
@@ -91,10 +94,11 @@ func (s *Store) archiveStep(previous *Coverage, maxHeight uint64, yield func() e
 				height-previous.BaseHeight >= maxStepHeightCount || writer.batch.Len() >= maxStepBatchBytes
 			if height == maxHeight || (isFull && record.Certificate != nil) {
 				next.BaseHeight, next.BaseSlot, next.FirstPosition = height, record.Checkpoint.Slot, record.Checkpoint.LedgerSize
-				if next.frontier, err = writer.finishStep(record.Certificate); err != nil {
-					return err
+				next.frontier = writer.listFrontierHashes()
+				if root := ledger.ComputeLogRoot(next.frontier); root != record.Checkpoint.LogRoot {
+					return fmt.Errorf("%w: the stored entries up to ledger size %d have the log root %s, expected %s", ErrCorrupt, next.FirstPosition, root, record.Checkpoint.LogRoot)
 				}
-				return s.archive.commitBatch(writer.batch)
+				return s.commitArchiveStep(writer, record.Certificate)
 			}
 		}
 	})
@@ -136,44 +140,53 @@ func (w *archiveWriter) addNode(node subtree) {
 	w.setValue(getMerkleKey(int(node.Level), node.Index), node.Hash.AppendTo(nil))
 }
 
-// addEntries adds the entries of one chain block.
+// addEntries appends consecutive entries to the log.
 func (w *archiveWriter) addEntries(entries []ledger.Entry) {
-	hasOwnEntry := false
+	var lastOwnSlot protocol.Slot // No entry has slot 0.
 	for _, entry := range entries {
-		operation := entry.Operation
-		node := subtree{ledger.MerkleNode{Index: entry.Position, Hash: protocol.HashEntry(entry.Position, operation.Hash, entry.Outcome)}, memberhistory.IsParty(w.self, operation)}
-		if node.hasOwnEntry && !hasOwnEntry {
+		leaf := ledger.MerkleNode{Index: entry.Position, Hash: protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome)}
+		isOwn := memberhistory.IsParty(w.self, entry.Operation)
+		if isOwn && entry.Slot != lastOwnSlot {
 			w.setValue(getNumberKey(slotKeyPrefix, uint64(entry.Slot)), codec.AppendUint(nil, entry.Position))
-			hasOwnEntry = true
+			lastOwnSlot = entry.Slot
 		}
-		for ; node.Index%2 == 1; w.frontier = w.frontier[:len(w.frontier)-1] {
-			left := w.frontier[len(w.frontier)-1]
-			if left.hasOwnEntry {
-				w.addNode(node)
-			}
-			if node.hasOwnEntry {
-				w.addNode(left)
-			}
-			node = subtree{ledger.MerkleNode{Level: node.Level + 1, Index: node.Index / 2, Hash: ledger.HashChildren(left.Hash, node.Hash)}, left.hasOwnEntry || node.hasOwnEntry}
-		}
-		w.frontier = append(w.frontier, node)
+		w.appendSubtree(subtree{leaf, isOwn})
 	}
 }
 
-// finishStep completes the batch, and returns the frontier at the checkpoint of certificate.
-func (w *archiveWriter) finishStep(certificate *protocol.Certificate) (frontier []protocol.Hash, _ error) {
-	hasOwnEntry := !w.batch.Empty()
-	for _, node := range w.frontier {
-		if frontier = append(frontier, node.Hash); hasOwnEntry {
+// appendSubtree appends node, which starts where the log ends, and keeps each sibling of an own entry's ancestor.
+func (w *archiveWriter) appendSubtree(node subtree) {
+	for ; node.Index%2 == 1; w.frontier = w.frontier[:len(w.frontier)-1] {
+		left := w.frontier[len(w.frontier)-1]
+		if left.hasOwnEntry {
 			w.addNode(node)
 		}
+		if node.hasOwnEntry {
+			w.addNode(left)
+		}
+		node = subtree{ledger.MerkleNode{Level: node.Level + 1, Index: node.Index / 2, Hash: ledger.HashChildren(left.Hash, node.Hash)}, left.hasOwnEntry || node.hasOwnEntry}
 	}
-	checkpoint := certificate.Checkpoint
-	if root := ledger.ComputeLogRoot(frontier); root != checkpoint.LogRoot {
-		return nil, fmt.Errorf("%w: the stored entries up to ledger size %d have the log root %s, expected %s", ErrCorrupt, checkpoint.LedgerSize, root, checkpoint.LogRoot)
+	w.frontier = append(w.frontier, node)
+}
+
+func (w *archiveWriter) listFrontierHashes() (hashes []protocol.Hash) {
+	for _, node := range w.frontier {
+		hashes = append(hashes, node.Hash)
 	}
-	if hasOwnEntry {
-		w.setValue(getNumberKey(certificateKeyPrefix, checkpoint.LedgerSize), certificate.AppendTo(nil))
+	return hashes
+}
+
+// commitArchiveStep makes the step of writer durable. Its log must have the root of certificate.
+func (s *Store) commitArchiveStep(writer *archiveWriter, certificate *protocol.Certificate) error {
+	if writer.batch.Empty() {
+		return writer.err // The step has no own entry.
 	}
-	return frontier, w.err
+	for _, node := range writer.frontier {
+		writer.addNode(node)
+	}
+	writer.setValue(getNumberKey(certificateKeyPrefix, certificate.Checkpoint.LedgerSize), certificate.AppendTo(nil))
+	if writer.err != nil {
+		return writer.err
+	}
+	return s.archive.commitBatch(writer.batch)
 }

@@ -27,7 +27,11 @@ func comparePartialStore(t *testing.T, chain *testChain, complete, store *Store)
 	requireEqual(t, "references", complete.head.Load().references, store.head.Load().references)
 	for _, entry := range expected.entries {
 		isInGap := slices.ContainsFunc(coverage.Gaps, func(gap Gap) bool { return gap.FirstPosition <= entry.Position && entry.Position < gap.EndPosition })
-		isHeld := entry.Position >= coverage.FirstPosition || (memberhistory.IsParty(testSelf, entry.Operation) && !isInGap)
+		isInLedger := entry.Position >= coverage.FirstPosition ||
+			slices.ContainsFunc(coverage.earlierRanges, func(earlier earlierRange) bool {
+				return earlier.FirstPosition <= entry.Position && entry.Position < earlier.head.Checkpoint.LedgerSize
+			})
+		isHeld := isInLedger || (memberhistory.IsParty(testSelf, entry.Operation) && !isInGap)
 		proof, err := store.ProveEntry(entry.Position)
 		if requireEqual(t, "the proof is pruned", !isHeld, IsPruned(err)); isHeld {
 			requireNoError(t, err)
@@ -35,7 +39,7 @@ func comparePartialStore(t *testing.T, chain *testChain, complete, store *Store)
 			requireValidProof(t, proof)
 		}
 		_, err = store.ReadEntries(entry.Position, 1)
-		requireEqual(t, "the page is pruned", entry.Position < coverage.FirstPosition, IsPruned(err))
+		requireEqual(t, "the page is pruned", !isInLedger, IsPruned(err))
 		_, err = store.FindCoveredEnd(testSelf, entry.Position)
 		requireEqual(t, "the events are pruned", isInGap, IsPruned(err))
 		if latest, _, _ := complete.FindEntry(entry.Operation.GetKey()); latest.Position == entry.Position {

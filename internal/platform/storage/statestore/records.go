@@ -223,10 +223,14 @@ func (s *Store) ReadChainRecord(height uint64) (ChainRecord, error) {
 		if height <= coverage.BaseHeight {
 			return ChainRecord{}, coverage.newError()
 		}
-		entry, err := s.readHeightEntry(height)
-		if err != nil {
-			return ChainRecord{}, err
-		}
-		return s.readChainRecordAt(entry.location)
+		return s.readHeldChainRecord(height)
 	})
+}
+
+func (s *Store) readHeldChainRecord(height uint64) (ChainRecord, error) {
+	entry, err := s.readHeightEntry(height)
+	if err != nil {
+		return ChainRecord{}, err
+	}
+	return s.readChainRecordAt(entry.location)
 }

@@ -102,9 +102,10 @@ type Store struct {
 	metrics       *metrics
 	archive       archive
 
-	coverage    atomic.Pointer[Coverage]
-	captures    chan *Capture
-	isCapturing atomic.Bool
+	coverage      atomic.Pointer[Coverage]
+	coverageMutex sync.Mutex // Serializes updateCoverage.
+	captures      chan *Capture
+	isCapturing   atomic.Bool
 
 	head atomic.Pointer[headState]
 	// applyMutex is held while accounts and IDs are ahead of head.
@@ -200,6 +201,9 @@ func (s *Store) Close() error {
 	s.cancel(ErrClosed)
 	s.background.Wait()
 	errs := []error{s.archive.closeDatabase()}
+	for _, earlier := range s.GetCoverage().earlierRanges {
+		errs = append(errs, earlier.ids.Close())
+	}
 	if s.history != nil {
 		errs = append(errs, s.history.Close())
 	}

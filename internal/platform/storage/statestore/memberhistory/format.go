@@ -68,8 +68,7 @@ func (r *record) appendTo(buffer []byte) []byte {
 }
 
 func (i item) appendTo(buffer []byte) []byte {
-	buffer = ledger.AppendEntry(codec.AppendUint(buffer, i.Position), i.Entry)
-	return codec.AppendList(buffer, i.lines, func(line Line, buffer []byte) []byte {
+	return codec.AppendList(AppendEntry(i.Entry, buffer), i.lines, func(line Line, buffer []byte) []byte {
 		buffer = append(codec.AppendBytes(buffer, line.Posting.Account), line.Posting.Currency[:]...)
 		return codec.AppendUint(codec.AppendBool(codec.AppendUint(buffer, line.Posting.Amount), line.Posting.IsDebit), line.Balance)
 	})
@@ -81,8 +80,18 @@ func (i item) estimateSizeBytes() int {
 	return fixedSizeBytes + len(i.Operation.Memo) + len(i.Operation.Payload)
 }
 
-// readEntry decodes the result of ledger.AppendEntry.
-func readEntry(reader *codec.Reader, position uint64) ledger.Entry {
+// AppendEntry appends the encoding of entry with its position.
+func AppendEntry(entry ledger.Entry, buffer []byte) []byte {
+	return ledger.AppendEntry(codec.AppendUint(buffer, entry.Position), entry)
+}
+
+// ReadEntry decodes the result of AppendEntry.
+func ReadEntry(reader *codec.Reader) ledger.Entry {
+	return readEntryAt(reader, reader.ReadUint("position"))
+}
+
+// readEntryAt decodes the result of ledger.AppendEntry.
+func readEntryAt(reader *codec.Reader, position uint64) ledger.Entry {
 	entry := ledger.Entry{Position: position, Slot: protocol.ReadSlot(reader), Outcome: protocol.Outcome(reader.ReadBounded("outcome", math.MaxUint8))}
 	entry.Operation = new(protocol.ReadOperation(reader))
 	return entry
@@ -94,7 +103,7 @@ func readRecord(reader *codec.Reader) *record {
 		Range: Range{reader.ReadUint("first position"), reader.ReadUint("end position"), protocol.ReadSlot(reader)},
 	}
 	return &record{header, codec.ReadList(reader, "entry count", math.MaxInt, func(reader *codec.Reader) item {
-		entry := readEntry(reader, reader.ReadUint("position"))
+		entry := ReadEntry(reader)
 		return item{entry, codec.ReadList(reader, "posting count", math.MaxInt, func(reader *codec.Reader) Line {
 			posting := ledger.Posting{Member: header.member, Account: reader.ReadBytes("account name", protocol.MaxAccountNameBytes)}
 			reader.ReadInto(posting.Currency[:])

@@ -88,7 +88,7 @@ func (h *History) readFormat1Item(database *pebbledb.DB, iterator *pebbledb.Iter
 	position := binary.BigEndian.Uint64(iterator.Key()[1:])
 	value, err := iterator.ValueAndErr()
 	if err == nil {
-		result.Entry, err = codec.Decode(bytes.Clone(value), func(reader *codec.Reader) ledger.Entry { return readEntry(reader, position) })
+		result.Entry, err = codec.Decode(bytes.Clone(value), func(reader *codec.Reader) ledger.Entry { return readEntryAt(reader, position) })
 	}
 	if err != nil {
 		return result, err

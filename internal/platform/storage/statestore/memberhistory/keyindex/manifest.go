@@ -8,8 +8,6 @@ import (
 	"os"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -42,7 +40,7 @@ func (i *Index) writeManifest(runs []*run, lastLocation recordlog.Location) erro
 	payload = codec.AppendList(payload, runs, func(listed *run, buffer []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, listed.number), listed.pageCount), listed.tier)
 	})
-	return durablefile.Replace(i.config.FS, i.getPath(manifestFileName), func(file vfs.File) error { return durablefile.WriteFrame(file, payload) })
+	return durablefile.ReplaceFrame(i.config.FS, i.getPath(manifestFileName), payload)
 }
 
 func (i *Index) getPath(name string) string { return i.config.FS.PathJoin(i.config.Directory, name) }

@@ -1,0 +1,118 @@
+package faulttest
+
+import (
+	"errors"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
+)
+
+// The two members without a role, which alone keep all history.
+const (
+	holderIndex = signerCount + iota
+	creditorIndex
+)
+
+func startClusterWithPruningSigners(t *testing.T) *cluster {
+	timing := protocol.GetDefaultTiming()
+	timing.MergeDepthMs, timing.EpochGraceMs = 3000, 3000
+	c := startCluster(t, devnet.Layout{NodeCount: creditorIndex + 1, Timing: &timing, AdjustConfig: func(_ string, file *config.File) error {
+		switch file.Member {
+		case devnet.GetMemberName(holderIndex):
+		case devnet.GetMemberName(creditorIndex):
+			file.History.MaxReplayEntries = 1
+		default:
+			file.History.Retention = snapshot.GetMinRetention(timing).String()
+		}
+		return nil
+	}})
+	devnettest.WaitUntil(t, "the end of the first join", func() bool {
+		_, err := os.Stat(c.getPath(creditorIndex, "snapshots/joining"))
+		return errors.Is(err, os.ErrNotExist)
+	})
+	return c
+}
+
+// payStoppedCreditor stops the creditor's node, and returns transfers to it that every signer has since pruned.
+func (c *cluster) payStoppedCreditor(t *testing.T) []client.Result {
+	c.killNodes(t, creditorIndex)
+	killedAt, requests := time.Now(), make([]client.TransferRequest, 20)
+	for index := range requests {
+		requests[index] = newTransfer(creditorIndex)
+		requests[index].Memo = "invoice " + requests[index].ID
+	}
+	credits, err := c.retryingClients[0].SubmitTransfers(newContext(t), requests, client.Options{Wait: true})
+	requireNoError(t, err)
+	last := c.sendTransfer(t, 1, 2)
+	for index := range signerCount {
+		// A node that is less than 15 s behind asks for blocks by hash, which the last log segment still has.
+		c.waitForStatus(t, index, func(status client.StatusReport) bool {
+			return status.History.FirstPosition > *last.Position && status.Checkpoint.Time.Sub(killedAt) > 16*time.Second
+		})
+	}
+	return credits
+}
+
+func (c *cluster) requireCredits(t *testing.T, credits []client.Result) {
+	t.Helper()
+	if message := c.compareOwnAnswers(t, creditorIndex, credits); message != "" {
+		t.Fatalf("the creditor's node stopped: %s", message)
+	}
+	statement, err := c.retryingClients[creditorIndex].ReadStatement(newContext(t), client.StatementQuery{Member: devnet.GetMemberName(creditorIndex), Account: "usd"})
+	requireNoError(t, err)
+	expected, actual := []any{"1000000.00", len(credits), "1000020.00"}, []any{statement.OpeningBalance, len(statement.Entries), statement.ClosingBalance}
+	if !reflect.DeepEqual(expected, actual) {
+		t.Fatalf("opening balance, entry count and closing balance: expected %v, actual %v", expected, actual)
+	}
+}
+
+func TestNodeThatKeepsAllHistoryReplaysFromAMemberWithoutARole(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	c := startClusterWithPruningSigners(t)
+	c.sendTransfer(t, 1, 2)
+	c.readLedger(t, creditorIndex, 1)
+	credits := c.payStoppedCreditor(t)
+	c.startNodes(t, creditorIndex)
+	entryCount := uint64(len(credits) + 2)
+	if expected, actual := c.readLedger(t, holderIndex, entryCount), c.readLedger(t, creditorIndex, entryCount); !reflect.DeepEqual(expected, actual) {
+		t.Fatalf("ledger: expected %+v, actual %+v", expected, actual)
+	}
+	c.requireCredits(t, credits)
+}
+
+func TestNodeWarnsOfAGapUntilItHasBackfilledItsCreditsAndMemos(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	c := startClusterWithPruningSigners(t)
+	credits := c.payStoppedCreditor(t)
+	requireNoError(t, os.RemoveAll(c.Nodes[creditorIndex].DataDirectory))
+	c.killNodes(t, holderIndex)
+	c.startNodes(t, creditorIndex)
+	status := c.waitForStatus(t, creditorIndex, isReady)
+	c.startNodes(t, holderIndex)
+	devnettest.RequireText(t, strings.Join(status.Warnings, "\n"), "has a gap of 21 ledger entries")
+	c.waitForStatus(t, creditorIndex, func(status client.StatusReport) bool { return len(status.History.MemberGaps)+len(status.Warnings) == 0 })
+	c.requireCredits(t, credits)
+	c.killNodes(t, holderIndex, creditorIndex)
+	c.startNodes(t, creditorIndex)
+	c.requireCredits(t, credits)
+}
+
+func TestDeletedDataDirectoryStopsTheNode(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	c := startCluster(t, devnet.Layout{NodeCount: signerCount})
+	requireNoError(t, os.RemoveAll(c.Nodes[0].DataDirectory))
+	devnettest.RequireText(t, c.waitForFailure(t, 0), c.Nodes[0].DataDirectory)
+}

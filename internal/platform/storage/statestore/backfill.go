@@ -1,0 +1,213 @@
+package statestore
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// ErrInvalidPage reports a ProvenPage that fails verification. The store is then unchanged.
+var ErrInvalidPage = errors.New("invalid page")
+
+// ProvenPage is consecutive entries of all members, with the Merkle nodes that cover every other position
+// of one ledger size. Together they give that ledger's root, so no entry can be altered or omitted.
+type ProvenPage struct {
+	Entries []ledger.Entry
+	// Hashes are the roots of the subtrees before the entries and then of those after them, from left to right.
+	Hashes []protocol.Hash
+}
+
+// listSubtrees returns, without hashes, the fewest perfect subtrees that cover the positions [first, end).
+func listSubtrees(first, end uint64) (nodes []ledger.MerkleNode) {
+	for first < end {
+		level := min(bits.TrailingZeros64(first), bits.Len64(end-first)-1)
+		nodes = append(nodes, ledger.MerkleNode{Level: uint8(level), Index: first >> level})
+		first += 1 << level
+	}
+	return nodes
+}
+
+// checkHeldRange returns nil if [first, end) is not empty, and the store has every entry from first up to ledgerSize.
+func (s *Store) checkHeldRange(first, end, ledgerSize uint64) error {
+	if headSize := s.GetHead().Checkpoint.LedgerSize; first >= end || end > ledgerSize || ledgerSize > headSize {
+		return fmt.Errorf("%w: expected first position %d < end position %d <= ledger size %d <= committed size %d", ErrOutOfRange, first, end, ledgerSize, headSize)
+	}
+	if coverage := s.GetCoverage(); first < coverage.FirstPosition {
+		return coverage.newError()
+	}
+	return nil
+}
+
+// ReadProvenPage returns the last entries of [first, end) that have about maxSizeBytes, proven in the ledger
+// of ledgerSize entries. It returns ErrOutOfRange or a PrunedError if the store lacks the last.
+func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) (ProvenPage, error) {
+	return readCovered(s, func(coverage *Coverage) (page ProvenPage, err error) {
+		first := min(max(first, coverage.FirstPosition), end-1)
+		if err := s.checkHeldRange(first, end, ledgerSize); err != nil {
+			return page, err
+		}
+		entries, err := s.ReadEntries(first, int(end-first))
+		if err != nil {
+			return page, err
+		}
+		var encoded []byte
+		for index, sizeBytes := len(entries)-1, 0; index >= 0 && sizeBytes < maxSizeBytes; index-- {
+			encoded = ledger.AppendEntry(encoded[:0], entries[index])
+			page.Entries, sizeBytes = entries[index:], sizeBytes+len(encoded)
+		}
+		for _, node := range append(listSubtrees(0, page.Entries[0].Position), listSubtrees(end, ledgerSize)...) {
+			hash, err := s.readMerkleHash(coverage, int(node.Level), node.Index)
+			if err != nil {
+				return page, err
+			}
+			page.Hashes = append(page.Hashes, protocol.Hash(hash))
+		}
+		return page, nil
+	})
+}
+
+// HashSlots returns a digest of the slots of consecutive entries. The Merkle log does not cover slots.
+func HashSlots(entries []ledger.Entry) protocol.Hash {
+	var encoded []byte
+	for index, entry := range entries {
+		if index == len(entries)-1 || entries[index+1].Slot != entry.Slot {
+			encoded = appendUints(encoded, uint64(entry.Slot), entry.Position+1)
+		}
+	}
+	return sha256.Sum256(encoded)
+}
+
+// ReadSlotHash returns HashSlots of the entries in [first, end) without reading them, ErrOutOfRange or a PrunedError.
+func (s *Store) ReadSlotHash(first, end uint64) (protocol.Hash, error) {
+	return readCovered(s, func(coverage *Coverage) (protocol.Hash, error) {
+		var encoded []byte
+		err := s.checkHeldRange(first, end, end)
+		for height, position := coverage.BaseHeight, first; err == nil && position < end; {
+			var block heightEntry
+			height, err = s.searchHeights(height+1, s.GetHead().Height, func(entry heightEntry) bool { return entry.ledgerSize > position })
+			if err == nil {
+				block, err = s.readHeightEntry(height)
+			}
+			position = min(block.ledgerSize, end)
+			encoded = appendUints(encoded, uint64(block.Slot), position)
+		}
+		return sha256.Sum256(encoded), err
+	})
+}
+
+// FillGap verifies page, which must end where the last gap does, and durably adds the member's entries in it
+// with their balances and proofs. certificate is that of a head of this store, and page is proven in its
+// ledger. The caller vouches for the entries' slots. One goroutine may call it.
+func (s *Store) FillGap(page ProvenPage, certificate *protocol.Certificate) error {
+	if err := checkPageEndsGap(page.Entries, s.GetCoverage().Gaps); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidPage, err)
+	}
+	// The archive comes first, so that every entry of the member history has its proof after a crash.
+	if err := s.archive.useDatabase(func(database *pebbledb.DB) error { return s.archivePage(database, page, certificate) }); err != nil {
+		return err
+	}
+	first := page.Entries[0].Position
+	end := first + uint64(len(page.Entries))
+	for _, proposal := range s.GetHead().Governance.Proposals {
+		if proposal.Position < first || proposal.Position >= end {
+			continue
+		}
+		if err := s.writeProposalPayload(proposal.Hash, page.Entries[proposal.Position-first].Operation.Payload); err != nil {
+			return err
+		}
+	}
+	if err := s.history.Backfill(page.Entries, func(account []byte) (uint64, error) { return s.readBalanceBefore(account, end) }); err != nil {
+		return err
+	}
+	return s.shortenGaps()
+}
+
+func checkPageEndsGap(entries []ledger.Entry, gaps []Gap) error {
+	if len(entries) == 0 || len(gaps) == 0 {
+		return fmt.Errorf("it has %d entries for %d gaps, expected at least one of each", len(entries), len(gaps))
+	}
+	gap := gaps[len(gaps)-1]
+	minSlot := gap.FirstSlot
+	for index, entry := range entries {
+		isInGap := gap.FirstPosition <= entry.Position && entry.Position < gap.EndPosition && minSlot <= entry.Slot && entry.Slot < gap.EndSlot
+		if !isInGap || gap.EndPosition-entry.Position != uint64(len(entries)-index) {
+			return fmt.Errorf("entry %d of %d has position %d and slot %d, expected ordered entries that end the gap %+v", index, len(entries), entry.Position, entry.Slot, gap)
+		}
+		minSlot = entry.Slot
+	}
+	return nil
+}
+
+// archivePage rebuilds the root of certificate from page, and archives the audit paths of the own entries.
+func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate *protocol.Certificate) error {
+	first, checkpoint := page.Entries[0].Position, certificate.Checkpoint
+	before, after := listSubtrees(0, first), listSubtrees(first+uint64(len(page.Entries)), checkpoint.LedgerSize)
+	if len(page.Hashes) != len(before)+len(after) {
+		return fmt.Errorf("%w: it has %d hashes, expected %d", ErrInvalidPage, len(page.Hashes), len(before)+len(after))
+	}
+	writer := newArchiveWriter(database.NewBatch(), s.config.Self, &Coverage{FirstPosition: first, frontier: page.Hashes[:len(before)]})
+	defer writer.batch.Close()
+	writer.addEntries(page.Entries)
+	for index, node := range after {
+		node.Hash = page.Hashes[len(before)+index]
+		writer.appendSubtree(subtree{MerkleNode: node})
+	}
+	if root := ledger.ComputeLogRoot(writer.listFrontierHashes()); root != checkpoint.LogRoot {
+		return fmt.Errorf("%w: it gives the log root %s at ledger size %d, expected %s", ErrInvalidPage, root, checkpoint.LedgerSize, checkpoint.LogRoot)
+	}
+	return s.commitArchiveStep(writer, certificate)
+}
+
+// readBalanceBefore returns the balance of an own account before the entry at position, after which there is no gap.
+func (s *Store) readBalanceBefore(name []byte, position uint64) (uint64, error) {
+	// The history never lags the account table, so it has every posting that this balance includes.
+	account, _, _ := s.ReadAccount(s.config.Self, name)
+	_, next, err := s.history.ReadLines(name, position, position, 0)
+	if next != nil {
+		return next.GetBalanceBefore(), nil
+	}
+	return account.Balance, err
+}
+
+// findAdmission returns the last checkpoint before the member's admission, or zero for a member since genesis.
+func (s *Store) findAdmission() (checkpoint protocol.Checkpoint) {
+	head, memberCount := s.head.Load(), len(s.config.Network.Configuration.Members)
+	for _, transition := range head.transitions {
+		if memberCount <= int(s.config.Self) {
+			checkpoint, memberCount = transition.Certificate.Checkpoint, len(transition.Configuration.Members)
+		}
+	}
+	if memberCount <= int(s.config.Self) {
+		return head.Checkpoint
+	}
+	return checkpoint
+}
+
+// shortenGaps removes from the gaps what precedes the member's admission and what the member history has
+// gained. The stored gaps may thus be outdated, and the backfill needs no other record of its progress.
+func (s *Store) shortenGaps() error {
+	admission := s.findAdmission()
+	var gaps []Gap
+	for _, gap := range s.GetCoverage().Gaps {
+		filled, err := s.history.FindLowestBackfill(gap.FirstPosition, gap.EndPosition)
+		if err != nil {
+			return err
+		}
+		if filled != nil {
+			gap.EndPosition, gap.EndSlot = filled.FirstPosition, filled.FirstSlot+1
+		}
+		if admission.LedgerSize > gap.FirstPosition {
+			gap.FirstPosition, gap.FirstSlot = admission.LedgerSize, admission.Slot+1
+		}
+		if gap.FirstPosition < gap.EndPosition {
+			gaps = append(gaps, gap)
+		}
+	}
+	s.updateCoverage(func(next *Coverage) { next.Gaps = gaps })
+	return nil
+}
