@@ -25,7 +25,7 @@ const (
 
 func startClusterWithPruningSigners(t *testing.T) *cluster {
 	timing := protocol.GetDefaultTiming()
-	timing.MergeDepthMs, timing.EpochGraceMs = 3000, 3000
+	timing.MergeDepthMs, timing.EpochGraceMs = 4000, 4000
 	c := startCluster(t, devnet.Layout{NodeCount: creditorIndex + 1, Timing: &timing, AdjustConfig: func(_ string, file *config.File) error {
 		switch file.Member {
 		case devnet.GetMemberName(holderIndex):

@@ -1,0 +1,85 @@
+package snapshot
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// runBackfill runs the backfill of the first of nodes for up to an hour. alterPage changes the pages of
+// the second, which confirms their slots.
+func runBackfill(t *testing.T, nodes []*testNode, alterPage func(*statestore.ProvenPage)) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	var servers sync.WaitGroup
+	defer servers.Wait()
+	defer cancel()
+	services, falseSlotHash := map[protocol.MemberIndex]*backfill.Service{}, protocol.Hash{1}
+	for _, node := range nodes {
+		services[node.Self] = backfill.NewService(backfill.Config{Network: node.Network, Self: node.Self, State: node.State, Logger: node.Logger, Send: func(envelope protocol.Envelope) {
+			if response, isResponse := envelope.Message.(*backfill.Response); isResponse && node == nodes[1] {
+				if len(response.Page.Entries) > 0 {
+					alterPage(&response.Page)
+					falseSlotHash = statestore.HashSlots(response.Page.Entries)
+				}
+				response.SlotHash = falseSlotHash
+			}
+			for _, recipient := range envelope.Recipients {
+				if service := services[recipient]; service != nil {
+					requireNoError(t, service.HandleFrame(node.Self, envelope.Message.GetType(), envelope.Message.AppendTo(nil)))
+				}
+			}
+		}})
+	}
+	for _, service := range services {
+		servers.Go(func() { requireNoError(t, service.RunServer(ctx)) })
+	}
+	requireNoError(t, services[nodes[0].Self].Run(ctx))
+}
+
+func TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder(t *testing.T) {
+	for name, alterPage := range map[string]func(*statestore.ProvenPage){
+		"omitted entry": func(page *statestore.ProvenPage) { page.Entries = slices.Delete(page.Entries, 7, 8) },
+		"false outcome": func(page *statestore.ProvenPage) { page.Entries[7].Outcome++ },
+		"false time":    func(page *statestore.ProvenPage) { page.Entries[7].Slot++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newTestCluster(t)
+				signers, joiner := cluster.startSigners(22), cluster.startNode(testJoiner, vfs.NewMem())
+				cluster.commitUpTo(joiner, len(cluster.diffs))
+				query := statestore.StatementQuery{Account: []byte("usd")}
+				expected, err := joiner.State.ReadStatement(query)
+				requireNoError(t, err)
+				joiner.stop()
+				time.Sleep(time.Until(cluster.fixture.Genesis.StartTime.Add(time.Hour))) // The simulated clock starts before genesis.
+				joiner = cluster.startNode(testJoiner, vfs.NewMem())
+				requireDownload(t, joiner)
+				joiner = cluster.restartNode(joiner)
+				cluster.commitUpTo(joiner, len(cluster.diffs))
+
+				// Only another holder can expose a false time. One is not enough to tell which time is right.
+				nodes := []*testNode{joiner, signers[0]}
+				if name == "false time" {
+					nodes = append(nodes, signers[1])
+				}
+				runBackfill(t, nodes, alterPage)
+				_, err = joiner.State.ReadStatement(query)
+				requireEqual(t, "the gap remains", true, statestore.IsPruned(err))
+
+				runBackfill(t, append(nodes[:1], signers[:3]...), alterPage)
+				actual, err := joiner.State.ReadStatement(query)
+				requireNoError(t, err)
+				requireEqual(t, "statement", expected.Lines, actual.Lines)
+			})
+		})
+	}
+}
