@@ -66,9 +66,7 @@ func requireExplicitGap(t *testing.T, node *client.Client, gap client.HistoryGap
 	_, err = node.ReadStatement(ctx, query)
 	query.From = requireGone(t, "a statement across the gap", err).AvailableFrom.Time
 	statement, err := node.ReadStatement(ctx, query)
-	if err != nil || (len(statement.Entries) > 0 && statement.Entries[0].Position != gap.To.Position) {
-		t.Fatalf("statement %+v with the error %v, expected it to start at position %d", statement, err, gap.To.Position)
-	}
+	devnettest.RequireNoError(t, err)
 	// Every entry of this ledger concerns member-003.
 	var eventCount uint64
 	for _, err = range node.StreamEvents(ctx, client.EventQuery{}) {
@@ -80,12 +78,32 @@ func requireExplicitGap(t *testing.T, node *client.Client, gap client.HistoryGap
 	if problem := requireGone(t, "the events from position 0", err); eventCount != gap.From.Position || *problem.AvailableFrom != gap.To {
 		t.Fatalf("%d events and then %+v, expected them to end at the gap %+v", eventCount, problem.AvailableFrom, gap)
 	}
-	for event, err := range node.StreamEvents(ctx, client.EventQuery{Cursor: strconv.FormatUint(gap.To.Position, 10)}) {
-		if err != nil || *event.Position != gap.To.Position {
-			t.Fatalf("event %+v with the error %v, expected position %d", event, err, gap.To.Position)
+	// A backfill can end within a slot. The events continue there, and the statement at the next slot.
+	position := gap.To.Position
+	for event, err := range node.StreamEvents(ctx, client.EventQuery{Cursor: strconv.FormatUint(position, 10)}) {
+		if err != nil || *event.Position != position {
+			t.Fatalf("event %+v with the error %v, expected position %d", event, err, position)
 		}
-		break
+		if !event.Time.Before(gap.To.Time) {
+			break
+		}
+		position++
 	}
+	if len(statement.Entries) == 0 || statement.Entries[0].Position != position {
+		t.Fatalf("statement %+v, expected it to start at position %d", statement, position)
+	}
+}
+
+// waitForLastingGap returns the only gap of node 3, once no peer holds a part of it to backfill.
+func waitForLastingGap(t *testing.T, cluster *labnet.Cluster) client.HistoryGap {
+	t.Helper()
+	joiner := devnettest.NewClient(t, cluster.Nodes[3], nil)
+	hasGap := func(status client.StatusReport) bool { return len(status.History.MemberGaps) == 1 }
+	endPosition := waitForStatus(t, joiner, "a start from a snapshot", hasGap).History.MemberGaps[0].To.Position
+	for _, node := range cluster.Nodes[:3] {
+		waitForStatus(t, devnettest.NewClient(t, node, nil), "pruning", func(status client.StatusReport) bool { return status.History.FirstPosition > endPosition })
+	}
+	return waitForStatus(t, joiner, "the remaining gap", hasGap).History.MemberGaps[0]
 }
 
 func TestNodeStartsFromASnapshotUnderLoadWhileAPeerLies(t *testing.T) {
@@ -127,8 +145,7 @@ func TestNodeStartsFromASnapshotUnderLoadWhileAPeerLies(t *testing.T) {
 	// A node that is less than 15 s behind asks for blocks by hash, which the peers' last log segment still has.
 	waitForStatus(t, peer, "a distant checkpoint", func(status client.StatusReport) bool { return status.Checkpoint.Time.Sub(killedAt) > 16*time.Second })
 	devnettest.RequireNoError(t, cluster.StartNode(3))
-	hasGap := func(status client.StatusReport) bool { return len(status.History.MemberGaps) == 1 }
-	requireExplicitGap(t, joiner, waitForStatus(t, joiner, "the fallback to a snapshot", hasGap).History.MemberGaps[0])
+	requireExplicitGap(t, joiner, waitForLastingGap(t, cluster))
 	devnettest.RequireTransfer(t, joiner, early)
 	requireReceipt(t, joiner, early)
 	_, err = joiner.GetTransfer(t.Context(), missed.Debtor, missed.ID, client.Options{})
@@ -136,7 +153,7 @@ func TestNodeStartsFromASnapshotUnderLoadWhileAPeerLies(t *testing.T) {
 
 	// The node loses its disk, and must not pay a repeated request again.
 	devnettest.RequireNoError(t, errors.Join(cluster.KillNode(3), os.RemoveAll(cluster.Nodes[3].DataDirectory), cluster.StartNode(3)))
-	requireExplicitGap(t, joiner, waitForStatus(t, joiner, "the join", hasGap).History.MemberGaps[0])
+	requireExplicitGap(t, joiner, waitForLastingGap(t, cluster))
 	_, err = joiner.SubmitTransfer(t.Context(), earlyRequest, client.Options{Wait: true})
 	if problem := requireGone(t, "a repeated transfer", err); problem.IsRetryable || problem.Position == nil || *problem.Position != *early.Position {
 		t.Fatalf("problem %+v, expected the position %d", problem, *early.Position)

@@ -86,7 +86,7 @@ func (s *Service) findHolders(ctx context.Context) (holders []protocol.MemberInd
 
 func (s *Service) addPage(ctx context.Context, source protocol.MemberIndex, holders []protocol.MemberIndex, certificate *protocol.Certificate) (isAdded bool, _ error) {
 	var page statestore.ProvenPage
-	request := s.buildRequest(s.pageEntryCount, certificate.Checkpoint.LedgerSize)
+	request := s.buildRequest(maxPageEntryCount, certificate.Checkpoint.LedgerSize)
 	for response := range s.fetchResponses(ctx, []protocol.MemberIndex{source}, request, pageTimeout) {
 		page = response.Page
 	}

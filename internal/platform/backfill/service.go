@@ -53,8 +53,7 @@ type peerResponse struct {
 // Service is a node's backfill.
 type Service struct {
 	Config
-	pageEntryCount uint64 // Tests reduce it.
-	requests       chan peerRequest
+	requests chan peerRequest
 
 	verifiedEntries, falseResponses, droppedRequests, servedBytes prometheus.Counter
 
@@ -72,7 +71,7 @@ func NewService(config Config) *Service {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "lindqvist_backfill_" + name, Help: help})
 	}
 	return &Service{
-		Config: config, pageEntryCount: maxPageEntryCount, requests: make(chan peerRequest, maxQueuedRequestCount), requestCounts: map[protocol.MemberIndex]int{},
+		Config: config, requests: make(chan peerRequest, maxQueuedRequestCount), requestCounts: map[protocol.MemberIndex]int{},
 		verifiedEntries: newCounter("entries_total", "Ledger entries that were verified and searched for the member's own."),
 		falseResponses:  newCounter("false_responses_total", "Pages that failed verification, or whose times other members contradicted."),
 		droppedRequests: newCounter("dropped_requests_total", "Peers' requests beyond the serving queue's limits."),

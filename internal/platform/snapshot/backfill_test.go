@@ -54,13 +54,13 @@ func TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := newTestCluster(t)
+				time.Sleep(time.Until(cluster.fixture.Genesis.StartTime.Add(time.Hour))) // The simulated clock starts before genesis.
 				signers, joiner := cluster.startSigners(22), cluster.startNode(testJoiner, vfs.NewMem())
 				cluster.commitUpTo(joiner, len(cluster.diffs))
 				query := statestore.StatementQuery{Account: []byte("usd")}
 				expected, err := joiner.State.ReadStatement(query)
 				requireNoError(t, err)
 				joiner.stop()
-				time.Sleep(time.Until(cluster.fixture.Genesis.StartTime.Add(time.Hour))) // The simulated clock starts before genesis.
 				joiner = cluster.startNode(testJoiner, vfs.NewMem())
 				requireDownload(t, joiner)
 				joiner = cluster.restartNode(joiner)
