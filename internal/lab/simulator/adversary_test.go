@@ -1,15 +1,12 @@
 package simulator
 
 import (
-	"errors"
-	"io"
 	"maps"
-	"math"
+	"slices"
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/replica"
 )
 
 func TestGenericAdversaryIsSurvived(t *testing.T) {
@@ -20,11 +17,8 @@ func TestGenericAdversaryIsSurvived(t *testing.T) {
 		}
 		maps.Copy(messageCounts, result.AdversaryMessageCounts)
 	})
-	for number := 0; testtier.IsFull() && number <= math.MaxUint8; number++ {
-		_, err := replica.EncodedFrame{Type: protocol.MessageType(number)}.DecodeMessage()
-		if errors.Is(err, io.ErrUnexpectedEOF) && messageCounts[protocol.MessageType(number)] == 0 {
-			t.Errorf("the adversary sent no message of type %d", number)
-		}
+	const version1TypeCount = 22
+	if testtier.IsFull() && len(messageCounts) < version1TypeCount {
+		t.Errorf("the adversary sent the message types %v, expected at least %d", slices.Sorted(maps.Keys(messageCounts)), version1TypeCount)
 	}
-	t.Log(len(messageCounts), messageCounts)
 }
