@@ -89,7 +89,7 @@ func VerifyWithEpochs(genesisJSON, epochsJSON, receiptJSON []byte) (*Receipt, er
 		if err != nil {
 			return fmt.Errorf("invalid epochs file: %w", err)
 		}
-		return trusted.CheckReceipt(document)
+		return document.CheckEpochs(trusted)
 	})
 }
 

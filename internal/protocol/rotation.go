@@ -41,21 +41,6 @@ func (c *Configuration) GetMemberKeys(member MemberIndex) MemberKeys {
 	return c.Members[member].Keys
 }
 
-// SetPeerEpoch records a certified epoch that this node has not executed yet.
-func (n *Network) SetPeerEpoch(configuration *Configuration) {
-	n.peerEpoch.Store(NewEpoch(n.GenesisHash, configuration))
-}
-
-// GetPeerEpoch returns the later of the current epoch and that of SetPeerEpoch. It only selects the
-// peers, with their addresses and identity keys, and never decides the validity of a message.
-func (n *Network) GetPeerEpoch() *Epoch {
-	current := n.GetCurrentEpoch()
-	if later := n.peerEpoch.Load(); later != nil && later.Number > current.Number {
-		return later
-	}
-	return current
-}
-
 // IsConsensusKeyRetired reports whether member has been removed, or has replaced the consensus key that it had
 // in an earlier epoch. A signature by a retired key says nothing about the member.
 func (n *Network) IsConsensusKeyRetired(epochNumber uint32, member MemberIndex) bool {

@@ -149,6 +149,12 @@ func (c *Certificate) CollectSignatures(checks *SignatureChecks) error {
 	if err != nil {
 		return err
 	}
+	// After the node has executed an epoch's end, its certificates finalize nothing, and blocks may cite any.
+	if epoch == checks.Network.GetCurrentEpoch() {
+		if err := checks.Network.GetProvenEpochs().CheckFinalization(c.Statement); err != nil {
+			return err
+		}
+	}
 	if len(c.Signatures) < epoch.Quorum {
 		return fmt.Errorf("%s certificate for view %s has %d signatures, expected a quorum of %d", c.Kind, c.View, len(c.Signatures), epoch.Quorum)
 	}

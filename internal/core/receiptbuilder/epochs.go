@@ -26,15 +26,8 @@ func BuildEpochProof(network *protocol.Network, certificates []*protocol.Certifi
 	return json.Marshal(epochProof{epochProofFormatVersion, network.GenesisHash, transitions})
 }
 
-// Epochs is the content of an epochs file. From a trusted source, it is a trusted checkpoint: no key
-// that was retired before Last can alter what follows from it.
-type Epochs struct {
-	Ends []protocol.Checkpoint // The last checkpoint of each epoch before Last.
-	Last *protocol.Epoch
-}
-
 // VerifyEpochProof returns the epochs that document proves.
-func VerifyEpochProof(genesis *protocol.Genesis, document []byte) (*Epochs, error) {
+func VerifyEpochProof(genesis *protocol.Genesis, document []byte) (*protocol.ProvenEpochs, error) {
 	var proof epochProof
 	if err := protocol.DecodeJSON(document, &proof); err != nil {
 		return nil, fmt.Errorf("decode the epochs: %w", err)
@@ -52,5 +45,5 @@ func VerifyEpochProof(genesis *protocol.Genesis, document []byte) (*Epochs, erro
 		}
 		ends[index] = certificate.Checkpoint
 	}
-	return &Epochs{ends, network.GetCurrentEpoch()}, nil
+	return &protocol.ProvenEpochs{Ends: ends, Last: network.GetCurrentEpoch()}, nil
 }

@@ -16,28 +16,28 @@ func (d *Document) GetEpochEnds() (ends []protocol.Checkpoint) {
 	return ends
 }
 
-// CheckReceipt fails unless a verified receipt holds even if an attacker has every consensus key that
-// was retired before the last of the epochs.
-func (e *Epochs) CheckReceipt(document *Document) error {
-	ends := document.GetEpochEnds()
-	for number := range min(len(ends), len(e.Ends)) {
-		if actual, expected := ends[number], e.Ends[number]; actual != expected {
+// CheckEpochs fails unless a verified receipt holds even if an attacker has every consensus key that
+// was retired before the last trusted epoch.
+func (d *Document) CheckEpochs(trusted *protocol.ProvenEpochs) error {
+	ends := d.GetEpochEnds()
+	for number := range min(len(ends), len(trusted.Ends)) {
+		if actual, expected := ends[number], trusted.Ends[number]; actual != expected {
 			return fmt.Errorf("its epoch %d ends with the checkpoint %+v, but the trusted epochs have %+v", number, actual, expected)
 		}
 	}
-	if int(document.epoch.Number) >= len(e.Ends) || len(ends) > int(document.epoch.Number) {
+	if int(d.epoch.Number) >= len(trusted.Ends) || len(ends) > int(d.epoch.Number) {
 		return nil // The checkpoint follows the trusted ones, or is one of them.
 	}
 	currentCount := 0
-	for _, signature := range document.certificates[document.epoch.Number].Signatures {
+	for _, signature := range d.certificates[d.epoch.Number].Signatures {
 		signer := signature.Signer
-		if e.Last.IsSigner(signer) && e.Last.GetMemberKeys(signer).Consensus == document.epoch.GetMemberKeys(signer).Consensus {
+		if trusted.Last.IsSigner(signer) && trusted.Last.GetMemberKeys(signer).Consensus == d.epoch.GetMemberKeys(signer).Consensus {
 			currentCount++
 		}
 	}
-	if currentCount < e.Last.Quorum {
+	if currentCount < trusted.Last.Quorum {
 		return fmt.Errorf("its certificate of epoch %d depends on retired keys: %d of its keys still sign in the trusted epoch %d, expected %d",
-			document.epoch.Number, currentCount, e.Last.Number, e.Last.Quorum)
+			d.epoch.Number, currentCount, trusted.Last.Number, trusted.Last.Quorum)
 	}
 	return nil
 }

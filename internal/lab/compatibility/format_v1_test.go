@@ -51,6 +51,10 @@ func extractArchive(t *testing.T, path string) (directory string, genesis []byte
 // startIsolatedNode runs member without peers, so every response comes from its disk and nothing
 // becomes final, whatever the date.
 func startIsolatedNode(t *testing.T, directory, member string) *client.Client {
+	return startNode(t, loadIsolatedConfig(t, directory, member))
+}
+
+func loadIsolatedConfig(t *testing.T, directory, member string) node.Config {
 	// A devnet that is never started only holds free addresses.
 	reservation, err := devnet.Open(t.Context(), devnet.Options{})
 	devnettest.RequireNoError(t, err)
@@ -63,6 +67,10 @@ func startIsolatedNode(t *testing.T, directory, member string) *client.Client {
 	nodeConfig.Hooks.Dial = func(context.Context, protocol.MemberIndex, string) (net.Conn, error) {
 		return nil, errors.New("the node is isolated")
 	}
+	return nodeConfig
+}
+
+func startNode(t *testing.T, nodeConfig node.Config) *client.Client {
 	result := make(chan error)
 	go func() { result <- node.Run(t.Context(), nodeConfig) }()
 	t.Cleanup(func() { devnettest.RequireNoError(t, <-result) })

@@ -93,7 +93,7 @@ func TestReleasedPrunedDirectoryOpens(t *testing.T) {
 	for event, err := range apiClient.StreamEvents(newContext(t), client.EventQuery{Cursor: "0"}) {
 		devnettest.RequireNoError(t, err)
 		if event.Event == client.EventExpiry {
-			assertFields(t, "expired transfer", []any{idPrefix + "5", "expired", "1.00"}, []any{event.Operation.ID, event.Operation.Status, event.Operation.Amount})
+			assertFields(t, "expired transfer", []any{idPrefix + "5", "expired", "1.00"}, []any{event.ID, event.Status, event.Amount})
 			return
 		}
 	}
@@ -175,9 +175,9 @@ func TestReleasedReceiptsEpochsAndExportVerify(t *testing.T) {
 	}
 	genesis, err := protocol.ParseGenesis(genesisJSON)
 	devnettest.RequireNoError(t, err)
-	configuration, err := config.ReadEpochs(filepath.Join(directory, "epochs.json"), genesis)
+	epochs, err := config.ReadEpochs(filepath.Join(directory, "epochs.json"), genesis)
 	devnettest.RequireNoError(t, err)
-	assertFields(t, "epoch of epochs.json", []any{1}, []any{configuration.Number})
+	assertFields(t, "epoch of epochs.json", []any{1}, []any{epochs.Last.Number})
 
 	balances, export := bytes.NewReader(readFile(t, directory, "opening-balances.csv")), bytes.NewReader(readFile(t, directory, "ledger.export"))
 	report, err := audit.Verify(t.Context(), genesis, balances, io.NewSectionReader(export, 0, export.Size()), func(int) {})

@@ -2,13 +2,11 @@ package snapshot
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -16,32 +14,7 @@ const (
 	// offerTimeout is how long a round waits for the signers that have not answered.
 	offerTimeout      = 2 * time.Second
 	offerPollInterval = 50 * time.Millisecond
-	transitionTimeout = 5 * time.Second
 )
-
-// epochChain is the epochs that certificates prove, which may be more than the node has executed.
-type epochChain struct {
-	network     *protocol.Network
-	transitions []statestore.Transition
-}
-
-// addTransition appends the end of the last epoch, if its signers certified it.
-func (c *epochChain) addTransition(transition statestore.Transition) error {
-	certificate, next, number := transition.Certificate, transition.Configuration, c.network.GetCurrentEpoch().Number
-	if certificate.Kind != protocol.VoteFinalize || certificate.View.Epoch != number || next.Number != number+1 || certificate.Checkpoint.NextConfiguration != next.ComputeHash() {
-		return fmt.Errorf("the %s certificate of view %s does not end epoch %d with the given configuration", certificate.Kind, certificate.View, number)
-	}
-	if err := c.network.Verify(certificate); err != nil {
-		return err
-	}
-	c.addTrustedTransition(transition)
-	return nil
-}
-
-func (c *epochChain) addTrustedTransition(transition statestore.Transition) {
-	c.network.AddEpoch(transition.Configuration)
-	c.transitions = append(c.transitions, transition)
-}
 
 // collectOffers asks up to count random signers, and returns the offers that arrive in time.
 func (s *Service) collectOffers(ctx context.Context, count int) map[protocol.MemberIndex]*Offer {
@@ -68,37 +41,6 @@ func (s *Service) requestOffers(ctx context.Context, members []protocol.MemberIn
 		maps.DeleteFunc(offers, func(_ protocol.MemberIndex, offer *Offer) bool { return offer == nil })
 	}
 	return offers
-}
-
-// followEpochs fetches the later epochs that a random one of offers claims, and reports whether it verified any.
-func (s *Service) followEpochs(ctx context.Context, offers map[protocol.MemberIndex]*Offer) bool {
-	chain := &s.epochs
-	for stored := s.State.GetTransitions(); len(chain.transitions) < len(stored); {
-		chain.addTrustedTransition(stored[len(chain.transitions)])
-	}
-	previousCount := len(chain.transitions)
-	peers := slices.DeleteFunc(slices.Collect(maps.Keys(offers)), func(peer protocol.MemberIndex) bool { return int(offers[peer].Epoch) <= previousCount })
-	if len(peers) == 0 {
-		return false
-	}
-	peer := peers[rand.IntN(len(peers))]
-	for err := error(nil); err == nil && len(chain.transitions) < int(offers[peer].Epoch); {
-		request := &TransitionRequest{Epoch: uint32(len(chain.transitions))}
-		response, _ := s.fetchResponse(ctx, responseKey{from: peer}, request, transitionTimeout).(*TransitionResponse)
-		if response == nil || len(response.Transitions) == 0 {
-			break
-		}
-		for _, transition := range response.Transitions {
-			if err = chain.addTransition(transition); err != nil {
-				s.reportFalseResponse(peer, err)
-				break
-			}
-		}
-	}
-	if latest := chain.network.GetCurrentEpoch(); latest.Number > s.Network.GetPeerEpoch().Number {
-		s.Network.SetPeerEpoch(latest.Configuration)
-	}
-	return len(chain.transitions) > previousCount
 }
 
 // tally is what the signers of the latest verified epoch offer.

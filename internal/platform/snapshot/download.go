@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -47,12 +46,10 @@ func (s *Service) downloadSnapshot(ctx context.Context, attested tally) error {
 // replaceLostSnapshots downloads a snapshot of a height that this node has passed. A pruned node
 // needs one to take the next, since it cannot read the duplicate window's IDs from its chain log.
 func (s *Service) replaceLostSnapshots(ctx context.Context) error {
-	offers := s.collectOffers(ctx, math.MaxInt)
-	if s.followEpochs(ctx, offers) {
-		offers = s.collectOffers(ctx, math.MaxInt)
-	}
+	offers := s.collectLatestOffers(ctx)
+	isLatest := s.confirmLatestEpoch(ctx, offers)
 	attested := s.epochs.countOffers(offers, s.State.GetCoverage().BaseHeight)
-	if len(attested.attesters) == 0 || attested.snapshot.Height > s.State.GetHead().Height || s.epochs.network.GetCurrentEpoch().Number < s.Network.GetPeerEpoch().Number {
+	if len(attested.attesters) == 0 || attested.snapshot.Height > s.State.GetHead().Height || !isLatest {
 		return errors.New("the stored snapshots are lost, and the current signers attest none at or below this node's height")
 	}
 	if err := s.downloadChunks(ctx, attested); err != nil {

@@ -3,7 +3,6 @@ package snapshot
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -89,15 +88,16 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 			return nil
 		}
 	}
-	offers := s.collectOffers(ctx, math.MaxInt)
-	if s.followEpochs(ctx, offers) {
-		offers = s.collectOffers(ctx, math.MaxInt)
-	}
+	offers := s.collectLatestOffers(ctx)
 	if s.epochs.network.GetCurrentEpoch().Number < s.Network.GetPeerEpoch().Number {
 		return nil // Earlier signers may since have lost their keys.
 	}
 	attested := s.epochs.countOffers(offers, join.headHeight)
 	if len(attested.attesters) > 0 && (s.isReplayLong(attested.snapshot) || s.isHistoryUnavailable(attested)) {
+		isLatest := s.confirmLatestEpoch(ctx, offers)
+		if !isLatest {
+			return nil
+		}
 		return s.joinUnlessReplayable(ctx, attested)
 	}
 	if attested.validCount >= attested.threshold && !s.hasUsefulOffer(offers) {

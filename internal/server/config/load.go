@@ -61,7 +61,7 @@ func (f *File) Resolve(directory string, logOutput io.Writer) (node.Config, erro
 		Logger:            r.buildLogger(f, logOutput),
 	}
 	r.checkSecretsOutsideData(f)
-	config.PeerConfiguration = r.readPeerConfiguration(f, config.Genesis)
+	config.ProvenEpochs = r.readProvenEpochs(f, config.Genesis)
 	r.recordError("member", protocol.ValidateName(f.Member))
 	r.recordError("peer.listen_address", ValidateAddress(f.Peer.ListenAddress))
 	r.resolveConsensus(f, &config)

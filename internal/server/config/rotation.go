@@ -51,8 +51,8 @@ func (r *resolver) addRotatedKeys(f *File, keys *node.Keys) {
 	}
 }
 
-// ReadEpochs returns the last configuration that the epochs file at path proves.
-func ReadEpochs(path string, genesis *protocol.Genesis) (*protocol.Configuration, error) {
+// ReadEpochs returns what the epochs file at path proves.
+func ReadEpochs(path string, genesis *protocol.Genesis) (*protocol.ProvenEpochs, error) {
 	document, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -61,12 +61,12 @@ func ReadEpochs(path string, genesis *protocol.Genesis) (*protocol.Configuration
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return epochs.Last.Configuration, nil
+	return epochs, nil
 }
 
-func (r *resolver) readPeerConfiguration(f *File, genesis *protocol.Genesis) *protocol.Configuration {
+func (r *resolver) readProvenEpochs(f *File, genesis *protocol.Genesis) *protocol.ProvenEpochs {
 	if f.EpochsFile == "" || genesis == nil {
 		return nil
 	}
-	return readFileAtKey(r, "epochs_file", f.EpochsFile, func(path string) (*protocol.Configuration, error) { return ReadEpochs(path, genesis) })
+	return readFileAtKey(r, "epochs_file", f.EpochsFile, func(path string) (*protocol.ProvenEpochs, error) { return ReadEpochs(path, genesis) })
 }

@@ -19,9 +19,9 @@ import (
 // Config is everything that a node needs to run, with files already read and defaults applied.
 type Config struct {
 	Genesis *protocol.Genesis
-	// PeerConfiguration, unless nil, is a certified configuration after genesis. It supplies the peers,
+	// ProvenEpochs, unless nil, are checkpoints that the ledger must have. The last epoch supplies the peers,
 	// and the index of a member admitted later, until the node has executed up to it.
-	PeerConfiguration *protocol.Configuration
+	ProvenEpochs *protocol.ProvenEpochs
 	// BalancesFile is the opening balances file. Only a node with an empty data directory reads it.
 	BalancesFile string
 	// Member is the name of the member that runs this node.

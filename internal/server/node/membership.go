@@ -11,11 +11,9 @@ import (
 // node uses the key that the ledger lists, so a rotation takes effect without a restart.
 type RotatedKeys struct{ Identity, Consensus, Payment [][32]byte }
 
-// findSelf sets the member's index, which for a member admitted after genesis is in PeerConfiguration.
+// findSelf sets the member's index, which for a member admitted after genesis is in ProvenEpochs.
 func (n *node) findSelf() error {
-	if n.PeerConfiguration != nil {
-		n.network.SetPeerEpoch(n.PeerConfiguration)
-	}
+	n.network.SetProvenEpochs(n.ProvenEpochs)
 	var isMember bool
 	if n.self, isMember = n.network.GetPeerEpoch().FindMember(n.Member); !isMember {
 		return fmt.Errorf("member %q is not in epoch %d: a member admitted later needs an epochs_file that was exported after its admission",
@@ -24,8 +22,13 @@ func (n *node) findSelf() error {
 	return nil
 }
 
-// checkMembership logs a new epoch. It fails if the ledger contradicts the index from findSelf.
+// checkMembership logs a new epoch. It fails if the ledger contradicts ProvenEpochs or the index from findSelf.
 func (n *node) checkMembership() error {
+	for _, transition := range n.state.GetTransitions() {
+		if err := n.ProvenEpochs.CheckFinalization(transition.Certificate.Statement); err != nil {
+			return fmt.Errorf("the stored ledger contradicts epochs_file, so one of them is forged; compare both with other members: %w", err)
+		}
+	}
 	epoch := n.network.GetCurrentEpoch()
 	if int(n.self) >= len(epoch.Members) {
 		return nil

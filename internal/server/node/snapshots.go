@@ -36,9 +36,7 @@ func runAcrossRestarts(ctx context.Context, config *Config) error {
 		if !errors.Is(err, snapshot.ErrRestart) && !errors.Is(err, clock.ErrStep) {
 			return err
 		}
-		if peerEpoch := network.GetPeerEpoch(); peerEpoch.Number > 0 {
-			config.PeerConfiguration = peerEpoch.Configuration
-		}
+		config.ProvenEpochs = network.GetProvenEpochs()
 		runtime.GC() // Frees the closed store's account table before the next is loaded.
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -112,6 +113,11 @@ func listEvidence(epoch *protocol.Epoch, status consensus.Status) []client.Equiv
 func (n *node) GetStatus() api.NodeStatus {
 	snapshot := n.status.Load()
 	report := snapshot.report
+	// Until it reaches the proven end of its epoch, the node's ledger may be the work of retired keys.
+	if proven := n.network.GetProvenEpochs(); proven != nil && proven.Last.Number > snapshot.epoch.Number && report.State != client.NodeSyncing {
+		report.State, report.IsRefusingSubmissions = client.NodeSyncing, true
+		report.Reason = strings.TrimSuffix(fmt.Sprintf("catching up from epoch %d to epoch %d; %s", snapshot.epoch.Number, proven.Last.Number, report.Reason), "; ")
+	}
 	if activity := n.snapshots.GetActivity(); activity != "" && report.State != client.NodeReady {
 		report.State, report.Reason, report.IsRefusingSubmissions = client.NodeSyncing, activity, true
 		if report.Peers.ConnectedCount == 0 {

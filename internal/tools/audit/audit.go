@@ -31,8 +31,8 @@ type Report struct {
 }
 
 // CheckEpochs fails if the audited ledger is not the one of trusted, or if retired keys could have forged it.
-func (r *Report) CheckEpochs(trusted *receiptbuilder.Epochs) error {
-	return trusted.CheckReceipt(r.receipt)
+func (r *Report) CheckEpochs(trusted *protocol.ProvenEpochs) error {
+	return r.receipt.CheckEpochs(trusted)
 }
 
 type auditor struct {

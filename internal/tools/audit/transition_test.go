@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
@@ -40,7 +39,7 @@ func TestCertifiedConfigurationMustMatchTheVotes(t *testing.T) {
 // The retired signers of epoch 0 certify a valid ledger in which they were never replaced.
 func TestTrustedEpochsRefuseALedgerOfRetiredKeys(t *testing.T) {
 	h := newHistory(t)
-	trusted := &receiptbuilder.Epochs{Ends: []protocol.Checkpoint{h.transitions[0].Checkpoint}, Last: h.chain.Network.GetCurrentEpoch()}
+	trusted := &protocol.ProvenEpochs{Ends: []protocol.Checkpoint{h.transitions[0].Checkpoint}, Last: h.chain.Network.GetCurrentEpoch()}
 	genuine, err := verifyBytes(t, h.fixture.Genesis, h.fixture.Balances, h.encodeExport(h.entries, h.certifyEntries(h.entries, 1, 4)))
 	h.checkError(err)
 	h.checkError(genuine.CheckEpochs(trusted))

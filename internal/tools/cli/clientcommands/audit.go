@@ -85,9 +85,9 @@ func verifyExport(command *cobra.Command, trust trustFlags, balancesPath, export
 }
 
 // readEpochs returns the trusted epochs, which without --epochs are only that of genesis.
-func (f trustFlags) readEpochs(genesis *protocol.Genesis) (*receiptbuilder.Epochs, error) {
+func (f trustFlags) readEpochs(genesis *protocol.Genesis) (*protocol.ProvenEpochs, error) {
 	if f.epochsPath == "" {
-		return &receiptbuilder.Epochs{Last: protocol.NewNetwork(genesis).GetCurrentEpoch()}, nil
+		return &protocol.ProvenEpochs{Last: protocol.NewNetwork(genesis).GetCurrentEpoch()}, nil
 	}
 	document, err := os.ReadFile(f.epochsPath)
 	if err != nil {

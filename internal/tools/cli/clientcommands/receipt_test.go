@@ -21,7 +21,7 @@ func TestVerificationSucceedsOnlyForTheExpectedPayment(t *testing.T) {
 		rejected + " --json": `status is "rejected", expected "final"`,
 		rejected + " --expect status=any --expect amount=5":                `amount is "5000.00", expected "5"`,
 		applied + " --expect creditor=member-001":                          `creditor is "member-004"`,
-		applied + " --expect ammount=0.25":                                 `no field "ammount"`,
+		applied + " --expect payable=0.25":                                 `no field "payable"`,
 		applied + " --expect id=":                                          "non-empty value",
 		applied + " --expect amount=1 --expect amount=0.25":                "once per field",
 		applied + " --epochs genesis.json":                                 "invalid epochs file",

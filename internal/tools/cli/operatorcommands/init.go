@@ -46,9 +46,11 @@ func newInitCommand() *cobra.Command {
 		}
 		configuration := &genesis.Configuration
 		if file.EpochsFile != "" {
-			if configuration, err = config.ReadEpochs(config.ResolvePath(*directory, file.EpochsFile), genesis); err != nil {
+			epochs, err := config.ReadEpochs(config.ResolvePath(*directory, file.EpochsFile), genesis)
+			if err != nil {
 				return err
 			}
+			configuration = epochs.Last.Configuration
 		}
 		if err := completeFromConfiguration(&file, *directory, configuration); err != nil {
 			return err
