@@ -77,7 +77,11 @@ func TestLyingSignerIsReplaced(t *testing.T) {
 		}
 		return message
 	})
-	// Late answers of the honest signers leave a request for each of the liar's workers.
+	// One honest attester has fewer workers than there are chunks, and responds late. That leaves a chunk
+	// for the Byzantine signer's workers.
+	for _, signer := range signers[2:] {
+		signer.snapshots.Store(new([]Descriptor))
+	}
 	for _, signer := range signers[1:] {
 		cluster.rewriters.Store(signer.Self, func(message protocol.Message) protocol.Message {
 			time.Sleep(20 * time.Millisecond)
