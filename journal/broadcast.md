@@ -8,7 +8,8 @@ block. With one shard per member of a region, each node would handle 800 message
 
 ## Trees against shards
 
-Both are built, behind `Mode`. `go test ./internal/broadcast -v -run Measure -measure 30` runs the real code in virtual
+Both were built, behind `Mode`. The tree lost and is deleted; commit 54507ad has it. A block that such a node pushes is
+still accepted, but not pushed on. At that commit, `go test ./internal/broadcast -v -run Measure -measure 30` runs the real code in virtual
 time, so the shared machine does not affect it. It has no TCP slow start, which
 flatters the tree: that sends a whole block over each connection. Delays exclude pulled and unreached members.
 

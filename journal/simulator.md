@@ -7,6 +7,8 @@ there cannot be repeated. Latency must also be known for 100 signers, which one 
 
 ## Design
 
+This is the design of commit 54507ad. [The replica](replica.md) and [the costs](simulator-costs.md) replaced parts of it.
+
 `internal/lab/simulator` drives the production `consensus.Core`, router and catch-up server from one event queue. A seed
 fixes every draw, and `TestSeedDeterminesRun` compares two runs. Lying nodes are the same `liar` code as in real processes.
 

@@ -93,7 +93,7 @@ func (p *process) StartWrite(write replica.Write) {
 		p.disk.voteLog.records = append(p.disk.voteLog.records, voteItem{write.Records, write.Replaces})
 		p.runAfter(p.drawSyncTime(), func(p *process) {
 			if p.Bug != BugNoSyncBeforeVote {
-				p.disk.voteLog.syncedCount = len(p.disk.voteLog.records)
+				p.disk.syncVoteLog()
 			}
 			p.replica.CompleteWrite(write.Store)
 		})
@@ -116,10 +116,12 @@ func (p *process) drawSyncTime() time.Duration {
 }
 
 func (p *process) applyCommit(commit consensus.Commit) {
-	p.disk.commits = append(p.disk.commits, commit)
 	p.store.indexCommit(commit)
 	p.state.Commit(commit.Diffs)
 	p.checkCommit(p.simulatedNode, commit)
+	// The checker has found the diffs equal to its own, so all disks share those.
+	commit.Diffs = p.checker.chain[commit.Diffs[0].Height-1:][:len(commit.Diffs)]
+	p.disk.commits = append(p.disk.commits, commit)
 	p.client.handleCommit(commit.Diffs)
 }
 
