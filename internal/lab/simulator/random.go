@@ -49,6 +49,9 @@ func NewRandomConfig(seed uint64) Config {
 		g.config.VoteDissemination = voterelay.ModeRegional
 	}
 	g.drawKeyRotation()
+	for g.IntN(3) == 0 {
+		g.config.Faults = append(g.config.Faults, g.drawClockStep())
+	}
 	return g.config
 }
 
