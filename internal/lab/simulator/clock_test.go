@@ -43,6 +43,10 @@ func TestWrongClocksCostTimeOnlyWhileTheyAreWrong(t *testing.T) {
 		"start ahead, never repaired": {faults: []Fault{newClockStep(0, 1, day, 5, 1000), newRestart(0, 1, 6)}, recoveryTime: 7 * time.Second},
 		"isolated start ahead":        {faults: []Fault{isolation, newClockStep(0, 1, day, 5, 12), newRestart(0, 1, 7), newRestart(0, 1, 15)}, recoveryTime: 16 * time.Second},
 		"all start behind the ledger": {faults: []Fault{outage, newClockStep(0, 4, -year, 4, 15)}, recoveryTime: 17 * time.Second},
+		"start ahead, then another fails": {
+			faults:       []Fault{newClockStep(0, 1, day, 5, 1000), newRestart(0, 1, 6), {Kind: FaultPowerLoss, Members: listMemberRange(1, 1), At: 10 * time.Second, Duration: forever}},
+			recoveryTime: 10 * time.Second,
+		},
 		"ledger time in the future": {
 			faults:       []Fault{newClockStep(0, 4, year, 4, 10), newRestart(0, 4, 5), newRestart(0, 4, 14), newRestart(0, 2, 16)},
 			recoveryTime: 19 * time.Second, expectedLedgerOffset: year,

@@ -154,6 +154,9 @@ func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex
 	now := referenceTime.Add(correction)
 	observed := newObservation(network.GetPeerEpoch(), self, samples, correction, wallTime.Sub(now))
 	observed.isWallBeforeLedger = isBeforeLedger(network, finalSlot, wallTime)
+	if c.trust == wallClockConfirmed && !isSlewable(observed.peerMedian) {
+		observed.peerMedian = 0 // Signers that are too few for a step must not delay readiness either.
+	}
 	c.signerOffset, c.hasSignerOffset = correction+observed.peerMedian, observed.hasPeerMedian
 	c.slewStartTime, c.startCorrection, c.targetCorrection = referenceTime, correction, correction
 
