@@ -56,3 +56,54 @@ by 50,099,500.00, the file's exact total.
 
 Of 68 automatically resaved forms of a CSV sample and 38 of two XML samples, none was misread. The one ordinary form
 that is refused is an amount with an exponent, on purpose: a spreadsheet that writes one has dropped digits.
+
+## Second design: a reference and an ordinal
+
+Everything above describes release 0.1.0. Used as a bank would use it, it gave wrong results with exit status 0.
+
+| Case | Result |
+|---|---|
+| Two files with an equal amount for two beneficiaries, named in extra columns | The second was "already sent" and got nothing. |
+| One file with the reference `2027-01`, with none, and with `2027-01 ` | Paid three times |
+| A rerun after a row was reported `expired` | Paid, after the bank had refunded its customer |
+| A row deleted after a lost disk; a creditor replaced by its successor | Paid twice |
+| Any member hashes a guessed `EndToEndId` | The public ID confirms it. |
+
+The wrong guess was that content can identify a payment. Each field in the hash makes a correction a new payment, and
+each field outside it merges two payments. The marker, its 6 hours, `--resume` and the claiming of attempts by content
+all compensated for that.
+
+| Option | Why not |
+|---|---|
+| Require an ID in every row | Safe and simplest, but a spreadsheet has no UUIDs, and pacs.008 has no UETR before version 08. 8 of the 11 public transactions have none. |
+| Key the content hash with a member's key | Closes only the leak. After a rotation or a lost key, every ID changes and the file is paid again. |
+| Take `MsgId` as the reference | A resent message has a new one, and in one public sample it equals the `EndToEndId`. |
+| A local journal of sent files | Wrong on a second machine and after a lost disk. |
+| A ledger entry with the file's digest | Exact, but version 1 has no operation for it that stays out of statements and events. |
+| A required reference and the row's ordinal (chosen) | Rows cannot be reordered between runs. That is an error, never a payment. |
+
+A changed row now meets its own earlier attempt and is a conflict. The ID holds no content, so it needs no key.
+
+One case needed more. After a lost disk, row 1 can be unknown while row 3 is paid; delete rows 1 and 2, and the paid row
+takes an unused ID. Looking up all 100,000 ordinals finds that, but would take seconds for a file of 4 rows. So ordinals
+form stages that end at 128, 1,024, 8,192 and 32,768, and a stage starts only when the last row of the previous one has a
+position. A shortened file then finds the longer one by looking up to the next stage end. Files with stated IDs have no stages.
+
+What remains: a user who gives one file two different references pays it twice, since that is exactly how next month's
+equal payroll is stated. And a node that has lost its disk cannot see attempts that are still in flight, so a file that is
+also shortened within their lifetime can pay a moved row twice.
+
+The node keeps the order of rows within one request. Between requests the command waits for finality only if some debit
+account's balance does not cover all its rows; otherwise no order can change an outcome.
+
+| 20,000 payments, alternating, 4 nodes on a shared machine with a load average of 40 to 50 | 0.1.0 command | New command |
+|---|---|---|
+| CSV without IDs | 3.3, 3.2, 2.8 s | 6.0, 5.6, 5.8 s |
+| pacs.008 with UETRs and full party data | 4.8, 5.1, 5.4 s | 8.5, 8.3, 8.3 s |
+
+The CSV file has three more waits for finality and 13,000 more look-ups. The pacs.008 has neither, but carries
+[whole transactions](pacs008-memo.md). The causes were not timed separately. Three files of 6,001 rows whose first funds the
+others were paid whole, in 3.6 to 4.0 s.
+
+Of 67 resaved forms of a CSV file and 20 of a pacs.008, none was misread. Two more ordinary forms are now refused on
+purpose: an extra column with values, and a missing final line ending, which is all that tells `12` from a truncated `1250.00`.

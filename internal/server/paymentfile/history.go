@@ -80,12 +80,21 @@ func (f *File) checkUnusedOrdinal(ctx context.Context, node *client.Client, ordi
 	return fmt.Errorf("--reference %q belongs to a file with more than this file's %d payments without an ID. %s", f.statedReference, f.ordinalCount, changedFileAdvice)
 }
 
+// checkContentID fails if release 0.1.0 sent the payment under this reference, or within the duplicate
+// window under none. An older one without a reference cannot be told from last month's equal payment.
 func (f *File) checkContentID(ctx context.Context, node *client.Client, index int) error {
-	operation, err := f.findOperation(ctx, node, f.deriveContentID(index))
-	if operation == nil {
-		return err
+	windowStart := f.network.Reference.Time.Add(-time.Duration(f.network.DuplicateWindowMs) * time.Millisecond)
+	for _, reference := range []string{f.statedReference, ""} {
+		operation, err := f.findOperation(ctx, node, f.deriveContentID(index, reference))
+		if err != nil {
+			return err
+		}
+		if operation != nil && (reference != "" || operation.ExpiresAt.After(windowStart)) {
+			return fmt.Errorf("release 0.1.0 sent a payment equal to %s under the reference %q, as transfer %s; finish the file with that release, or if it holds new payments, state their IDs",
+				f.formatLabel(f.Payments[index].Number), reference, operation.ID)
+		}
 	}
-	return fmt.Errorf("release 0.1.0 sent %s under --reference %q as transfer %s; finish the file with that release", f.formatLabel(f.Payments[index].Number), f.statedReference, operation.ID)
+	return nil
 }
 
 // findOperation returns nil for an unused ID, and with an error.

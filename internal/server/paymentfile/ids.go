@@ -59,9 +59,9 @@ func (f *File) deriveID(ordinal, rejectionCount int) string {
 }
 
 // deriveContentID returns the first ID that release 0.1.0 gave to the payment with the given index.
-func (f *File) deriveContentID(index int) string {
+func (f *File) deriveContentID(index int, reference string) string {
 	transfer := &f.Payments[index].Transfer
-	fields := []string{contentIDDomain, f.statedReference, "", transfer.Creditor, transfer.Amount, transfer.Currency}
+	fields := []string{contentIDDomain, reference, "", transfer.Creditor, transfer.Amount, transfer.Currency}
 	if f.Message == nil {
 		return hashID(0, append(fields, transfer.CreditAccount)...)
 	}

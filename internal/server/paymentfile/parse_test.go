@@ -76,7 +76,7 @@ func TestDerivedIDIsStable(t *testing.T) {
 		}
 	}
 	file, _ := parseFile(data, testNetwork, Options{})
-	if actual := file.deriveContentID(0); actual != expectedContentID {
+	if actual := file.deriveContentID(0, ""); actual != expectedContentID {
 		t.Errorf("expected the ID %s of release 0.1.0, actual %s", expectedContentID, actual)
 	}
 }

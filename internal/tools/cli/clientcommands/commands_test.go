@@ -66,7 +66,7 @@ func writeFile(t *testing.T, name string, content []byte) string {
 
 func startLedger(t *testing.T, nodeCount int) *apitest.Ledger {
 	ledger := apitest.NewLedger(t, nodeCount)
-	t.Setenv("LINDQVIST_API_URL", ledger.Nodes[0].URL)
+	startProxy(t, ledger.Nodes[0].Handler.ServeHTTP) // The node's own server waits at shutdown for connections that a command left unused.
 	t.Setenv("LINDQVIST_API_TOKEN", ledger.Nodes[0].Token)
 	return ledger
 }

@@ -92,10 +92,12 @@ func TestChangedFileSendsNothing(t *testing.T) {
 }
 
 func TestFileThatRelease010StartedIsRefused(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
-	// Release 0.1.0 derives this ID for the first row under the reference January.
-	expectOutput(t, "transfer --from usd --to member-001/usd --amount 10 --currency USD --memo Ada --id b2ef7583-93d3-4acb-aa87-e10c762e91e1", "Status: final")
-	expectError(t, newFileCommand(t, payrollHeader+payrollRows), "finish the file with that release")
+	// Release 0.1.0 derives these IDs for the first row, under the reference January and under none.
+	for _, id := range []string{"b2ef7583-93d3-4acb-aa87-e10c762e91e1", "62b53d06-e11e-4cfd-a0ca-4b503268249f"} {
+		startLedger(t, 1).StartFinalizing()
+		expectOutput(t, "transfer --from usd --to member-001/usd --amount 10 --currency USD --memo Ada --id "+id, "Status: final")
+		expectError(t, newFileCommand(t, payrollHeader+payrollRows), "finish the file with that release")
+	}
 }
 
 func TestControlSumDetectsMissingRows(t *testing.T) {

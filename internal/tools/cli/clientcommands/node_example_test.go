@@ -1,0 +1,45 @@
+package clientcommands_test
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+func TestNodeExamplePaysAnExpiredTransferOnlyOnRequest(t *testing.T) {
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip("the example needs Node.js")
+	}
+	ledger, seed := startLedger(t, 1), protocoltest.GetSeed(0, "payment")
+	key, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	keyPath := writeFile(t, "payment.key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))
+	runExample := func(expectedText string, expectsSuccess bool, arguments ...string) {
+		output, err := exec.CommandContext(t.Context(), "node", append([]string{"../../../../examples/node/send-batch.js", keyPath}, arguments...)...).CombinedOutput()
+		if (err == nil) != expectsSuccess || !strings.Contains(string(output), expectedText) {
+			t.Errorf("expected %q and success %t, actual %s and error %v", expectedText, expectsSuccess, output, err)
+		}
+	}
+	transfers := []byte(`[{"id": "` + transferID + `", "debit_account": "usd", "creditor": "member-001", "credit_account": "usd", "amount": "1", "currency": "USD"}]`)
+	path, done := writeFile(t, "transfers.json", transfers), make(chan struct{})
+	go func() {
+		defer close(done)
+		runExample(`"expired"`, false, path)
+	}()
+	ledger.WaitUntilStatus(ledger.Nodes[0], transferID, client.StatusPending)
+	expireTransfer(ledger, transferID)
+	<-done
+	runExample(`"expired"`, false, path)
+	runExample("pass --retry-expired", false, writeFile(t, "copy.json", transfers))
+	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
+	runExample(`"final"`, true, path, "--retry-expired")
+	expectOutput(t, "account usd", "Balance: 999999.00 USD")
+}
