@@ -105,7 +105,8 @@ func (p *Plan) checkStageEnd(stageEnd *Result) error {
 	return fmt.Errorf("the payments after %s are sent only once it is final or rejected, but it is %s", p.file.formatLabel(stageEnd.Number), stageEnd.Status)
 }
 
-// submitChunk fails if the node has not stored a payment, which later ones must not overtake.
+// submitChunk fails if a payment must be sent again, since later ones must not overtake it, and on a
+// conflict, which means that a concurrent run is sending other content under these IDs.
 func (p *Plan) submitChunk(ctx context.Context, indexes []int, shouldWait bool) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -117,7 +118,7 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, shouldWait bool) 
 	responses, err := p.node.SubmitTransfers(ctx, requests, client.Options{Wait: shouldWait, OmitMemos: true})
 	for responseIndex, response := range responses {
 		p.Results[indexes[responseIndex]].setResponse(response)
-		if err == nil && response.Error != nil {
+		if err == nil && response.Error != nil && (response.Error.IsRetryable || response.Error.Code == client.CodeIDConflict) {
 			err = response.Error
 		}
 	}
