@@ -94,6 +94,7 @@ func TestFailoverNodeCannotInventRepeatOrOmitAnEvent(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	var creditIDs, otherIDs []string
+	var transfers []client.TransferRequest
 	for position := range 21 {
 		transfer := newTransfer("")
 		if position%7 >= 5 {
@@ -101,8 +102,10 @@ func TestFailoverNodeCannotInventRepeatOrOmitAnEvent(t *testing.T) {
 		} else {
 			transfer.Creditor, otherIDs = "member-003", append(otherIDs, transfer.ID)
 		}
-		must(ledger.Nodes[0].Client.SubmitTransfer(ctx, transfer, wait))
+		transfers = append(transfers, transfer)
 	}
+	signer := must(client.NewSigner(must(ledger.Nodes[0].Client.GetNetwork(ctx)), "member-000", getPaymentKey(0)))
+	must(ledger.Nodes[2].Client.SubmitBatch(ctx, must(signer.SignTransfers(transfers...))[0], wait))
 	readCredits := func(node *client.Client) (credits []string, _ error) {
 		for event, err := range node.StreamEvents(ctx, client.EventQuery{Member: "member-001", Cursor: "3"}) {
 			if err != nil {

@@ -22,7 +22,9 @@ type Config struct {
 	Network *protocol.Network
 	Self    protocol.MemberIndex
 	// Token is the bearer token of /v1. If it is empty, every such request is refused.
-	Token       string
+	Token string
+	// Certificate is nil for cleartext.
+	Certificate *Certificate
 	Store       *statestore.Store
 	Submissions *outbox.Service
 	Keyring     *memo.Keyring

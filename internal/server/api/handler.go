@@ -44,6 +44,9 @@ func NewHandler(config Config) *Handler {
 		problemCounter: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"}),
 	}
+	if config.Certificate != nil {
+		config.Registerer.MustRegister(config.Certificate.newExpiryGauge())
+	}
 	requestCounter := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "lindqvist_api_requests_total", Help: "Requests received, by operation."}, []string{"operation"})
 

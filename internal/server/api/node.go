@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -59,6 +60,12 @@ func (s *server) getMetrics(writer http.ResponseWriter, request *http.Request) e
 
 func (s *server) getStatus(writer http.ResponseWriter, _ *http.Request) error {
 	status := s.Node.GetStatus()
+	if s.Certificate != nil {
+		_, warning := s.Certificate.refreshCertificate()
+		if warning != "" {
+			status.Warnings = append(slices.Clip(status.Warnings), warning)
+		}
+	}
 	return writeJSON(writer, http.StatusOK, &client.StatusReport{
 		Member:     s.getMemberName(s.Self),
 		NodeStatus: status,

@@ -47,7 +47,7 @@ func TestLoadAppliesDefaultsRelativeToTheFile(t *testing.T) {
 	directory, keys := createMemberDirectory(t)
 	actual, err := Load(writeConfig(t, directory, "\uFEFF"+strings.ReplaceAll(minimalText, "\n", "\r\n")), io.Discard)
 	requireNoError(t, err)
-	if actual.DataDirectory != filepath.Join(directory, "data") || actual.APIListenAddress != DefaultAPIListenAddress || actual.APITLS != nil ||
+	if actual.DataDirectory != filepath.Join(directory, "data") || actual.APIListenAddress != DefaultAPIListenAddress || actual.APICertificate != nil ||
 		actual.StallTimeout != consensus.DefaultStallTimeout || actual.MinimumLead != consensus.DefaultMinimumLead || actual.IgnoresStalls {
 		t.Errorf("unexpected defaults: %+v", actual)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 	"github.com/lindqvist-cooperative/ledger/internal/server/node"
 )
 
@@ -57,9 +58,9 @@ func (f *File) Resolve(directory string, logOutput io.Writer) (node.Config, erro
 		PeerListenAddress: f.Peer.ListenAddress,
 		APIListenAddress:  f.API.ListenAddress,
 		APIToken:          readFileAtKey(r, "api.token_file", f.API.TokenFile, ReadToken),
-		APITLS:            r.readTLS(f),
 		Logger:            r.buildLogger(f, logOutput),
 	}
+	config.APICertificate = r.readCertificate(f, config.Logger)
 	r.checkSecretsOutsideData(f)
 	config.ProvenEpochs = r.readProvenEpochs(f, config.Genesis)
 	r.recordError("member", protocol.ValidateName(f.Member))
@@ -146,7 +147,7 @@ func (r *resolver) checkSecretsOutsideData(f *File) {
 	}
 }
 
-func (r *resolver) readTLS(f *File) *tls.Config {
+func (r *resolver) readCertificate(f *File, logger *slog.Logger) *api.Certificate {
 	if err := ValidateAddress(f.API.ListenAddress); err != nil {
 		r.recordError("api.listen_address", err)
 		return nil
@@ -158,14 +159,20 @@ func (r *resolver) readTLS(f *File) *tls.Config {
 		}
 		return nil
 	}
+	certificate, err := api.NewCertificate(func() (tls.Certificate, error) { return f.readKeyPair(r.directory) }, logger)
+	r.errors = append(r.errors, err)
+	return certificate
+}
+
+func (f *File) readKeyPair(directory string) (certificate tls.Certificate, err error) {
+	r := &resolver{directory: directory}
 	certificatePEM := readFileAtKey(r, "api.tls_certificate_file", f.API.TLSCertificateFile, os.ReadFile)
 	keyPEM := readFileAtKey(r, "api.tls_key_file", f.API.TLSKeyFile, readPrivateFile)
-	if certificatePEM == nil || keyPEM == nil {
-		return nil
+	if len(r.errors) == 0 {
+		certificate, err = tls.X509KeyPair(certificatePEM, keyPEM)
+		r.recordError("api.tls_certificate_file and api.tls_key_file", err)
 	}
-	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	r.recordError("api.tls_certificate_file and api.tls_key_file", err)
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+	return certificate, errors.Join(r.errors...)
 }
 
 func (r *resolver) resolveConsensus(f *File, config *node.Config) {

@@ -4,16 +4,18 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 )
 
 // Config is everything that a node needs to run, with files already read and defaults applied.
@@ -32,8 +34,10 @@ type Config struct {
 	PeerListenAddress string
 	APIListenAddress  string
 	APIToken          string
-	// APITLS is nil for cleartext, which only a loopback address may use.
-	APITLS *tls.Config
+	// APICertificate is nil for cleartext, which only a loopback address may use.
+	APICertificate *api.Certificate
+	// Collectors are metrics of the process that the node serves with its own.
+	Collectors []prometheus.Collector
 
 	// AcceptsUnverifiableIDs is that of outbox.Config.
 	AcceptsUnverifiableIDs bool

@@ -22,6 +22,7 @@ type metrics struct {
 }
 
 func newMetrics(n *node) *metrics {
+	n.registry.MustRegister(n.Collectors...)
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, n.registry))
 	newHistogram := func(name, help string, firstBucket float64) prometheus.Histogram {

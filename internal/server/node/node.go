@@ -249,7 +249,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	handler := api.NewHandler(api.Config{
 		Network: n.network, Self: n.self, Token: n.APIToken, Store: n.state, Submissions: n.submissions, Keyring: keyring,
 		Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
-		GetTime: n.clock.GetTime, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
+		GetTime: n.clock.GetTime, Certificate: n.APICertificate, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
 	})
-	return func(ctx context.Context) error { return api.Serve(ctx, listener, handler, n.APITLS) }, nil
+	return func(ctx context.Context) error { return api.Serve(ctx, listener, handler, n.APICertificate.GetTLSConfig()) }, nil
 }

@@ -10,22 +10,24 @@ import (
 )
 
 const (
-	// memoryBudgetBytes is shared by the heap and the off-heap arrays. The rest of 2 GiB is for the
-	// program's code and Pebble's allocations.
-	memoryBudgetBytes = 1900 << 20
-	minHeapLimitBytes = 256 << 20
-	maxHeapLimitBytes = 1200 << 20
-	heapLimitInterval = time.Second
+	// memoryBudgetBytes is shared by the heap and the off-heap arrays.
+	memoryBudgetBytes = 2<<30 - otherMemoryBytes
+	// otherMemoryBytes is for the program's code and Pebble's allocations.
+	otherMemoryBytes    = 148 << 20
+	minHeapLimitBytes   = 256 << 20
+	usualHeapLimitBytes = 1200 << 20
+	heapLimitInterval   = time.Second
 	// minHeapGrowthBytes is the least allocation between two collections. A node allocates for every
 	// transfer of the network but keeps little (journal/cpu-per-transfer.md).
 	minHeapGrowthBytes = 96 << 20
 	minLiveHeapBytes   = 16 << 20
 )
 
-// computeHeapLimit returns what offHeapBytes leave of the budget. It stays half above liveHeapBytes,
-// up to maxHeapLimitBytes, because a limit near the live heap makes the collector run continuously.
-func computeHeapLimit(offHeapBytes, liveHeapBytes int64) int64 {
-	return min(maxHeapLimitBytes, max(minHeapLimitBytes, memoryBudgetBytes-offHeapBytes, liveHeapBytes*3/2))
+// computeHeapLimit returns what offHeapBytes leave of the budget. It stays half above liveHeapBytes as far
+// as machineBytes allow, because a limit near the live heap makes the collector run continuously.
+func computeHeapLimit(machineBytes, offHeapBytes, liveHeapBytes int64) int64 {
+	preferredBytes := max(min(usualHeapLimitBytes, memoryBudgetBytes-offHeapBytes), liveHeapBytes*3/2)
+	return max(minHeapLimitBytes, min(preferredBytes, machineBytes-max(machineBytes/16, otherMemoryBytes)-offHeapBytes))
 }
 
 // computeGCPercent returns the growth of the heap at which the next collection starts.
@@ -35,12 +37,12 @@ func computeGCPercent(liveHeapBytes int64) int {
 
 // runHeapLimitUpdates lowers the collector's soft limit as the duplicate window's filters grow. The
 // runtime does not count them, and a day at 8,000 transfers/s makes them 1 GB.
-func runHeapLimitUpdates(ctx context.Context) {
+func runHeapLimitUpdates(ctx context.Context, machineBytes int64) {
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for ticks := time.Tick(heapLimitInterval); ; {
 		metrics.Read(liveHeap)
 		liveHeapBytes := int64(liveHeap[0].Value.Uint64())
-		debug.SetMemoryLimit(computeHeapLimit(offheap.GetMappedBytes(), liveHeapBytes))
+		debug.SetMemoryLimit(computeHeapLimit(machineBytes, offheap.GetMappedBytes(), liveHeapBytes))
 		debug.SetGCPercent(computeGCPercent(liveHeapBytes))
 		select {
 		case <-ctx.Done():

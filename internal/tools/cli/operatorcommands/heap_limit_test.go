@@ -9,14 +9,16 @@ import (
 )
 
 func TestHeapLimitLeavesRoomForOffHeapArrays(t *testing.T) {
-	for name, test := range map[string]struct{ offHeapMiB, liveHeapMiB, expectedMiB int64 }{
-		"10 million accounts":             {500, 200, 1200},
-		"full duplicate window":           {1400, 200, 500},
-		"full window and a large backlog": {1400, 600, 900},
-		"live heap above the maximum":     {1400, 1300, 1200},
-		"arrays above the budget":         {3000, 100, 256},
+	for name, test := range map[string]struct{ machineMiB, offHeapMiB, liveHeapMiB, expectedMiB int64 }{
+		"10 million accounts":             {4096, 500, 200, 1200},
+		"full duplicate window":           {4096, 1400, 200, 500},
+		"full window and a large backlog": {4096, 1400, 600, 900},
+		"large heap on a large machine":   {65536, 1400, 4000, 6000},
+		"large heap on a small machine":   {4096, 1400, 2000, 2440},
+		"small container":                 {1024, 100, 100, 776},
+		"arrays above the budget":         {4096, 3000, 100, 256},
 	} {
-		if actualMiB := computeHeapLimit(test.offHeapMiB<<20, test.liveHeapMiB<<20) >> 20; actualMiB != test.expectedMiB {
+		if actualMiB := computeHeapLimit(test.machineMiB<<20, test.offHeapMiB<<20, test.liveHeapMiB<<20) >> 20; actualMiB != test.expectedMiB {
 			t.Errorf("%s: expected %d MiB, actual %d MiB", name, test.expectedMiB, actualMiB)
 		}
 	}
@@ -37,7 +39,7 @@ func TestHeapLimitFollowsAllocateAndFree(t *testing.T) {
 	cancel()
 	requireLimit := func(expectedBytes int64) {
 		t.Helper()
-		runHeapLimitUpdates(ctx)
+		runHeapLimitUpdates(ctx, 4<<30)
 		if actualBytes := debug.SetMemoryLimit(-1); actualBytes != expectedBytes {
 			t.Errorf("heap limit: expected %d, actual %d", expectedBytes, actualBytes)
 		}
@@ -45,5 +47,5 @@ func TestHeapLimitFollowsAllocateAndFree(t *testing.T) {
 	filters := offheap.Allocate[byte](1 << 30) // Never written, so not resident.
 	requireLimit(memoryBudgetBytes - 1<<30)
 	offheap.Free(filters)
-	requireLimit(maxHeapLimitBytes)
+	requireLimit(usualHeapLimitBytes)
 }

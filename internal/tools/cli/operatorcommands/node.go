@@ -3,10 +3,14 @@ package operatorcommands
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
@@ -23,13 +27,27 @@ func NewNodeCommand(prepare func(command *cobra.Command, configPath string, conf
 	command := &cobra.Command{Use: "node --config FILE", Short: "Run one node until SIGINT or SIGTERM", Args: cobra.NoArgs}
 	configPath := addConfigFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		nodeConfig, err := config.Load(*configPath, command.ErrOrStderr())
+		// A closed terminal, log rotation or the exit of a log reader must not end the node.
+		signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+		logs := newLogQueue(command.ErrOrStderr())
+		defer func() {
+			isFlushed := logs.flushRecords(logFlushTimeout)
+			if !isFlushed {
+				command.Root().SetErr(io.Discard) // Printing the error would block the exit.
+			}
+		}()
+		nodeConfig, err := config.Load(*configPath, logs)
 		if err != nil {
 			return err
 		}
+		nodeConfig.Collectors = append(nodeConfig.Collectors, logs.droppedRecords)
 		slog.SetDefault(nodeConfig.Logger) // Libraries log through the default logger.
 		if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" {
-			go runHeapLimitUpdates(command.Context())
+			machineBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+			if err != nil {
+				return fmt.Errorf("read the machine's memory size, or set GOMEMLIMIT: %w", err)
+			}
+			go runHeapLimitUpdates(command.Context(), int64(machineBytes))
 		}
 		if err := prepare(command, *configPath, &nodeConfig); err != nil {
 			return err

@@ -1,0 +1,86 @@
+package api
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	certificateReloadInterval = 5 * time.Second
+	// maxExpiryNotice is shortened to a quarter of the lifetime, so that automatic renewal precedes the warning.
+	maxExpiryNotice = 30 * 24 * time.Hour
+)
+
+// Certificate is the API's TLS certificate. It reads its files again when in use, so a renewal needs
+// neither a restart nor a signal.
+type Certificate struct {
+	load   func() (tls.Certificate, error)
+	logger *slog.Logger
+
+	mutex    sync.Mutex
+	current  *tls.Certificate
+	loadedAt time.Time
+	warning  string
+}
+
+// NewCertificate fails if the first call of load does. After a later failure, the previous certificate stays.
+func NewCertificate(load func() (tls.Certificate, error), logger *slog.Logger) (*Certificate, error) {
+	initial, err := load()
+	if err != nil {
+		return nil, err
+	}
+	return &Certificate{load: load, logger: logger, current: &initial}, nil
+}
+
+// GetTLSConfig returns the configuration for Serve, which is nil for a nil certificate.
+func (c *Certificate) GetTLSConfig() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		current, _ := c.refreshCertificate()
+		return current, nil
+	}}
+}
+
+// refreshCertificate returns the certificate in use, and what its operator should repair, if anything.
+func (c *Certificate) refreshCertificate() (_ *tls.Certificate, warning string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.loadedAt) < certificateReloadInterval {
+		return c.current, c.warning
+	}
+	loaded, err := c.load()
+	if err == nil && !loaded.Leaf.Equal(c.current.Leaf) {
+		c.logger.Info("loaded a new API certificate", "expires_at", loaded.Leaf.NotAfter)
+	}
+	if err == nil {
+		c.current = &loaded
+	}
+	leaf := c.current.Leaf
+	expiry := leaf.NotAfter.UTC().Format(time.RFC3339)
+	switch {
+	case err != nil:
+		warning = fmt.Sprintf("the API still uses its previous certificate, which is valid until %s: %v", expiry, err)
+	case time.Until(leaf.NotAfter) < min(maxExpiryNotice, leaf.NotAfter.Sub(leaf.NotBefore)/4):
+		warning = fmt.Sprintf("the API certificate is valid only until %s: replace api.tls_certificate_file and api.tls_key_file", expiry)
+	}
+	if warning != "" && warning != c.warning {
+		c.logger.Warn("the API certificate needs attention", "reason", warning)
+	}
+	c.loadedAt, c.warning = time.Now(), warning
+	return c.current, warning
+}
+
+func (c *Certificate) newExpiryGauge() prometheus.Collector {
+	options := prometheus.GaugeOpts{Name: "lindqvist_api_certificate_expiry_timestamp_seconds", Help: "The end of the API certificate's validity, in Unix time."}
+	return prometheus.NewGaugeFunc(options, func() float64 {
+		current, _ := c.refreshCertificate()
+		return float64(current.Leaf.NotAfter.Unix())
+	})
+}

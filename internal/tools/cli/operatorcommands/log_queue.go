@@ -1,0 +1,64 @@
+package operatorcommands
+
+import (
+	"bytes"
+	"io"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	maxQueuedLogRecordCount = 4096
+	logFlushTimeout         = 2 * time.Second
+)
+
+// logQueue is a writer that never blocks, so that a log reader that has stopped cannot stop consensus.
+// It drops and counts the records that overflow it or that its output refuses.
+type logQueue struct {
+	tasks          chan func()
+	output         io.Writer
+	droppedRecords prometheus.Counter
+}
+
+// newLogQueue starts a goroutine that lasts as long as the process, because libraries log until its exit.
+func newLogQueue(output io.Writer) *logQueue {
+	q := &logQueue{tasks: make(chan func(), maxQueuedLogRecordCount), output: output, droppedRecords: prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "lindqvist_log_dropped_records_total", Help: "Log records that were lost because standard error was full or closed."})}
+	go func() {
+		for runTask := range q.tasks {
+			runTask()
+		}
+	}()
+	return q
+}
+
+func (q *logQueue) Write(record []byte) (int, error) {
+	record = bytes.Clone(record)
+	select {
+	case q.tasks <- func() { q.writeRecord(record) }:
+	default:
+		q.droppedRecords.Inc()
+	}
+	return len(record), nil
+}
+
+func (q *logQueue) writeRecord(record []byte) {
+	if _, err := q.output.Write(record); err != nil {
+		q.droppedRecords.Inc()
+	}
+}
+
+// flushRecords waits for the queued records, and reports whether the output took them within timeout.
+func (q *logQueue) flushRecords(timeout time.Duration) bool {
+	flushed, timedOut := make(chan struct{}), time.After(timeout)
+	for tasks := q.tasks; ; tasks = nil {
+		select {
+		case tasks <- func() { close(flushed) }:
+		case <-flushed:
+			return true
+		case <-timedOut:
+			return false
+		}
+	}
+}

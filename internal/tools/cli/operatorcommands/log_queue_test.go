@@ -1,0 +1,42 @@
+package operatorcommands
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"strconv"
+	"testing"
+	"testing/synctest"
+
+	dto "github.com/prometheus/client_model/go"
+)
+
+func TestBlockedLogOutputDropsTheOverflowAndKeepsTheOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keptCount, droppedCount = 1 + maxQueuedLogRecordCount, 10
+		reader, writer := io.Pipe()
+		queue := newLogQueue(writer)
+		defer close(queue.tasks)
+		for index := range keptCount + droppedCount {
+			fmt.Fprintln(queue, index)
+			synctest.Wait()
+		}
+		var metric dto.Metric
+		_ = queue.droppedRecords.Write(&metric)
+		isFlushed := queue.flushRecords(logFlushTimeout)
+		if actual := metric.GetCounter().GetValue(); isFlushed || actual != droppedCount {
+			t.Errorf("flushed: %t, %v records dropped; expected false and %d", isFlushed, actual, droppedCount)
+		}
+		scanner := bufio.NewScanner(reader)
+		for index := range keptCount {
+			scanner.Scan()
+			if scanner.Text() != strconv.Itoa(index) {
+				t.Fatalf("record %q, expected %d", scanner.Text(), index)
+			}
+		}
+		isFlushed = queue.flushRecords(logFlushTimeout)
+		if !isFlushed {
+			t.Error("an empty queue was not flushed")
+		}
+	})
+}
