@@ -28,6 +28,8 @@ type peer struct {
 	incarnation uint64 // That of the latest connection.
 	isClosed    bool
 	lastError   error
+	// hasReplyTimedOut is set from a reply timeout until the next handshake.
+	hasReplyTimedOut bool
 }
 
 // link is the state of one lane to one peer. It outlives its connections.
@@ -143,7 +145,7 @@ func (p *peer) attachConnection(c *connection, incarnation uint64, roundTripBoun
 	for lane := range laneCount {
 		p.links[lane].nextDialAt = 0
 	}
-	p.lastError = nil
+	p.lastError, p.hasReplyTimedOut = nil, false
 	p.samples.addSample(sample{roundTrip: roundTripBound})
 	p.updateLivenessLocked(now)
 }
@@ -234,6 +236,10 @@ func (p *peer) runTimers(now, resumedAt time.Duration, dialBudget *int) {
 			p.startDialLocked(lane, now)
 		}
 	}
+	if p.hasReplyTimedOut && p.liveRoundTripNs.Load() == 0 {
+		// The idle lanes cross the same failed path.
+		p.closeConnectionsLocked(errReplyTimeout)
+	}
 }
 
 var errReplyTimeout = errors.New("the peer did not answer within the reply timeout")
@@ -249,10 +255,7 @@ func (p *peer) maintainConnectionLocked(c *connection, now, resumedAt time.Durat
 	switch isReceiving := c.isReceiving.Load(); {
 	case c.unansweredSince != 0 && now-max(c.unansweredSince, resumedAt) > timing.replyTimeout:
 		p.closeConnectionLocked(c, errReplyTimeout)
-		if p.liveRoundTripNs.Load() == 0 {
-			// The idle lanes cross the same failed path.
-			p.closeConnectionsLocked(errReplyTimeout)
-		}
+		p.hasReplyTimedOut = true
 	case !p.links[c.lane].isWarm && !c.isWriting && !isReceiving && now-time.Duration(c.lastMessageAtNs.Load()) > timing.idleTimeout:
 		p.closeConnectionLocked(c, nil)
 	case now-c.lastWriteAt >= timing.heartbeatInterval && (p.isMonitoredLocked(c.lane) || isReceiving || c.owesReply.Load()):

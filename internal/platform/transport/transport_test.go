@@ -277,3 +277,14 @@ func TestAddressChangeIsFollowed(t *testing.T) {
 	node.sendPayload(LaneBlock, 1, bytes.Repeat([]byte("a"), 3))
 	moved.expectMessage(t, 0, "aaa")
 }
+
+// An idle lane that was heard just before a partition keeps the peer live beyond the other lane's reply timeout.
+func TestIdleLaneClosesIfThePeerIsStillLiveAtTheReplyTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4, 4, 4)
+	cluster.timing.livenessTimeout = 2 * cluster.timing.replyTimeout
+	left, right := cluster.startNode(0), cluster.startNode(1, disableDial)
+	waitUntilConnected(t, left, right, 2)
+	cluster.isPartitioned.Store(true)
+	waitUntilConnected(t, left, right, 0)
+}
