@@ -52,7 +52,7 @@ func (c *Client) verifyBatchResult(ctx context.Context, endpoint Endpoint, resul
 		return result.Error
 	case result.Error != nil:
 		result.Error.removeUnprovenFields()
-		return nil
+		return nil //nolint:nilerr // A retryable refusal stays the item's result.
 	case !result.Status.hasReceipt():
 		*result.Operation = Operation{Type: signed.Kind.String(), ID: signed.ID.String(), Status: StatusPending}
 		return nil

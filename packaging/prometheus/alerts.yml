@@ -78,6 +78,18 @@ groups:
         annotations:
           summary: The node's clock is more than 200 ms from its peers' clocks.
           description: See "A node that stops or is behind".
+      - alert: LindqvistCertificateExpires
+        expr: lindqvist_api_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The API certificate expires within 7 days.
+          description: Replace its two files. The node loads them without a restart.
+      - alert: LindqvistLogRecordsDropped
+        expr: increase(lindqvist_log_dropped_records_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The node drops log records.
+          description: Restart the process that reads its standard error.
       - alert: LindqvistDiskSlow
         expr: histogram_quantile(0.99, rate(lindqvist_sync_seconds_bucket[5m])) > 0.25
         for: 10m

@@ -45,3 +45,15 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{alertname="LindqvistHistoryGap"}', value: 1}]
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+  - name: an expiring certificate and a blocked log reader
+    interval: 1m
+    input_series:
+      - {series: 'lindqvist_api_certificate_expiry_timestamp_seconds{instance="expiring"}', values: 86400x30}
+      - {series: 'lindqvist_api_certificate_expiry_timestamp_seconds{instance="renewed"}', values: 8640000x30}
+      - {series: lindqvist_log_dropped_records_total, values: 0+1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="LindqvistCertificateExpires"}', value: 1}
+          - {labels: '{alertname="LindqvistLogRecordsDropped"}', value: 1}
