@@ -157,7 +157,7 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 		body, err := c.fetchOnce(ctx, endpoint, request, responseTimeout)
 		switch {
 		case err == nil && c.isTrusted(endpointIndex):
-			c.prefetchGenesis(ctx)
+			c.refreshTrustRoot(ctx)
 			return decode(body)
 		case err == nil:
 			response, cause := decode(body)

@@ -137,9 +137,6 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int) err
 		return err
 	}
 	defer response.Body.Close()
-	if endpointIndex == 0 {
-		s.client.prefetchGenesis(ctx)
-	}
 	var event *Event
 	cursor := s.query.Cursor
 	scanner := bufio.NewScanner(response.Body)
@@ -154,7 +151,9 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int) err
 			}
 		case len(scanner.Bytes()) == 0: // Only a complete message advances the cursor.
 			idleTimer.Stop()
-			if verifier != nil {
+			if verifier == nil {
+				s.client.refreshTrustRoot(ctx)
+			} else {
 				event, cursor, err = verifier.verifyMessage(ctx, event, s.query.Cursor)
 				if err != nil {
 					return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
@@ -51,25 +52,52 @@ func (p *Problem) removeUnprovenFields() {
 // trustRoot identifies the ledger against which receipts are verified.
 type trustRoot struct {
 	genesis atomic.Pointer[protocol.Genesis]
-	// fetchMutex lets one request at a time ask the member's own node.
-	fetchMutex sync.Mutex
+	// epochs come from the member's own node. With them, retired keys cannot forge a receipt.
+	epochs atomic.Pointer[protocol.ProvenEpochs]
+
+	refreshMutex sync.Mutex // Lets one request at a time ask the member's own node.
+	refreshedAt  time.Time
 }
 
-// prefetchGenesis runs while the member's own node responds, because it is down when the genesis is
+const trustRefreshInterval = time.Minute
+
+// refreshTrustRoot runs while the member's own node responds, because that is down when the root is
 // needed. After a failure, the next response tries again.
-func (c *Client) prefetchGenesis(ctx context.Context) {
-	if c.isTrusted(len(c.endpoints)-1) || c.root.genesis.Load() != nil {
+func (c *Client) refreshTrustRoot(ctx context.Context) {
+	if c.isTrusted(len(c.endpoints) - 1) {
 		return
 	}
-	isLocked := c.root.fetchMutex.TryLock()
+	isLocked := c.root.refreshMutex.TryLock()
 	if !isLocked {
 		return
 	}
-	defer c.root.fetchMutex.Unlock()
-	genesis, err := c.fetchGenesis(ctx, c.endpoints[0])
+	defer c.root.refreshMutex.Unlock()
+	if time.Since(c.root.refreshedAt) < trustRefreshInterval {
+		return
+	}
+	err := c.fetchTrustRoot(ctx)
 	if err == nil {
+		c.root.refreshedAt = time.Now()
+	}
+}
+
+func (c *Client) fetchTrustRoot(ctx context.Context) error {
+	if c.root.genesis.Load() == nil {
+		genesis, err := c.fetchGenesis(ctx, c.endpoints[0])
+		if err != nil {
+			return err
+		}
 		c.root.genesis.Store(genesis)
 	}
+	document, err := c.fetchOnce(ctx, c.endpoints[0], request{path: "/v1/governance/epochs"}, failoverResponseTimeout)
+	if err != nil {
+		return err
+	}
+	epochs, err := receiptbuilder.VerifyEpochProof(c.root.genesis.Load(), document)
+	if err == nil {
+		c.root.epochs.Store(epochs)
+	}
+	return err
 }
 
 func (c *Client) fetchGenesis(ctx context.Context, endpoint Endpoint) (*protocol.Genesis, error) {
@@ -109,6 +137,9 @@ func (c *Client) verifyReceipt(encoded []byte, debtor, id string) (provenEntry, 
 		return provenEntry{}, errors.New("the member's own node has never responded to this client, and Config.Genesis is not set")
 	}
 	document, err := receiptbuilder.Verify(genesis, encoded)
+	if epochs := c.root.epochs.Load(); err == nil && epochs != nil {
+		err = document.CheckEpochs(epochs)
+	}
 	if err != nil {
 		return provenEntry{}, fmt.Errorf("invalid receipt: %w", err)
 	}

@@ -14,6 +14,9 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -145,4 +148,36 @@ func TestFailoverNodeCannotInventRepeatOrOmitAnEvent(t *testing.T) {
 		sendCredit(creditIDs[0])(writer, request)
 	}}))
 	assertEqual(t, "a repeated credit", expected[0], strings.Join(credits, ""))
+}
+
+// The own node has ended epoch 0 and replaced every consensus key. The failover node's ledger continues under the old keys.
+func TestFailoverNodeCannotProveWithRetiredKeys(t *testing.T) {
+	ledger, ctx := apitest.NewLedger(t, 1), t.Context()
+	ledger.StartFinalizing()
+	failoverNode := ledger.Nodes[0]
+	forged, genesis := must(failoverNode.Client.SubmitTransfer(ctx, newTransfer(""), wait)), must(failoverNode.Client.GetGenesis(ctx))
+	network := protocol.NewNetwork(must(protocol.ParseGenesis(genesis)))
+	next := must(protocol.ParseGenesis(genesis)).Configuration
+	next.Number++
+	for index := range next.Members {
+		next.Members[index].Keys.Consensus = protocoltest.GetSigner(protocol.MemberIndex(index), "rotated").GetPublicKey()
+	}
+	end := &protocol.Certificate{Statement: protocol.Statement{
+		Kind: protocol.VoteFinalize, View: protocol.View{Number: 1}, Checkpoint: protocol.Checkpoint{Block: protocol.Hash{1}, NextConfiguration: next.ComputeHash()},
+	}}
+	for signer := range protocol.MemberIndex(network.GetCurrentEpoch().Quorum) {
+		end.Signatures = append(end.Signatures, protocol.SignVote(network.GenesisHash, signer, protocoltest.GetSigner(signer, "consensus"), end.Statement).VoteSignature)
+	}
+	network.AddEpoch(&next)
+	epochs := must(receiptbuilder.BuildEpochProof(network, []*protocol.Certificate{end}))
+	ownNode := startServer(t, failoverNode, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/v1/governance/epochs" {
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = writer.Write(epochs)
+	})
+	node := must(client.New(client.Config{Node: ownNode, FailoverNodes: []client.Endpoint{failoverNode.Endpoint}, Genesis: genesis, MaxAttemptCount: 2}))
+	must(node.GetEpochs(ctx))
+	_, err := node.GetTransfer(ctx, "member-000", forged.ID, wait)
+	assertUnverified(t, "retired keys", err)
 }
