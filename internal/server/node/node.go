@@ -251,5 +251,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 		Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
 		GetTime: n.clock.GetTime, Certificate: n.APICertificate, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
 	})
-	return func(ctx context.Context) error { return api.Serve(ctx, listener, handler, n.APICertificate.GetTLSConfig()) }, nil
+	return func(ctx context.Context) error {
+		return api.Serve(ctx, listener, handler, n.APICertificate.GetTLSConfig())
+	}, nil
 }
