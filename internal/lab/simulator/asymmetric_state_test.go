@@ -40,7 +40,7 @@ func TestInventedParentsOfOneProducerAtMostDoubleTheMessages(t *testing.T) {
 	t.Parallel()
 	config := newAttackConfig(1, "wan", "healthy", 50, 100, 5*time.Second)
 	healthy := runOrFail(t, config)
-	if err := config.SetLie(Lie{Members: listMemberRange(0, 1), Behaviors: []string{"invent-parents"}}); err != nil {
+	if err := config.SetAttack(Attack{Members: listMemberRange(0, 1), Behaviors: []string{"invent-parents"}}); err != nil {
 		t.Fatal(err)
 	}
 	if actual := runOrFail(t, config).MessageCount; actual > 2*healthy.MessageCount {

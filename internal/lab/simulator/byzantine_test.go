@@ -15,7 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
-// attackRecord is the result of a run, with what the liars were seen to send.
+// attackRecord is the result of a run, with what the Byzantine members were seen to send.
 type attackRecord struct {
 	Result
 	// oldNominationCount counts own nominations over three slots below the best block, and lateVoteCount the
@@ -102,7 +102,7 @@ var attackEffects = map[string]attackEffect{
 	"invalid-blocks":       {"", "healthy", func(r attackRecord) int64 { return int64(r.InvalidBlockCount) }},
 	"silent":               {"", "censor", func(r attackRecord) int64 { return -int64(r.FinalBlockCount / 100) }},
 	"double-vote":          {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
-	// With the liars' votes in, one dissenting honest signer ends a view early instead of at its timeout.
+	// With the Byzantine members' votes in, one dissenting honest signer ends a view early instead of at its timeout.
 	"invalid-vote":          {"split views", "silent", func(r attackRecord) int64 { return int64(r.EarlySkipCount) }},
 	"split-nomination":      {"split views", "balance", func(r attackRecord) int64 { return int64(r.DemotionCount) }},
 	"stale-nomination":      {"split views", "split-nomination", func(r attackRecord) int64 { return int64(r.oldNominationCount) }},
@@ -125,7 +125,7 @@ func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 			t.Parallel()
 			effect, seedCount := attackEffects[behavior], uint64(1)
 			if behavior == "late-branch" {
-				seedCount = 4 // In about one run of ten, the liars fail no view for long enough to reorder more.
+				seedCount = 4 // In about one run of ten, the Byzantine members fail no view for long enough to reorder more.
 			}
 			var actual, baseline int64
 			for seed := uint64(1); seed <= seedCount; seed++ {
@@ -169,8 +169,8 @@ func TestTieBreakWindowsFollowFastSplitViews(t *testing.T) {
 	}
 }
 
-// The liars are a third of both committees, and lie while each replaces the other.
-func TestEpochsChangeWhileAThirdLies(t *testing.T) {
+// The Byzantine members are a third of both committees, and attack while each replaces the other.
+func TestEpochsChangeWhileAThirdIsByzantine(t *testing.T) {
 	for _, behavior := range []string{"mixed", "equivocate", "double-vote", "late-branch", "late-notarization", "split-nomination", "false-history"} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
@@ -191,8 +191,8 @@ func TestEpochsChangeWhileAThirdLies(t *testing.T) {
 	}
 }
 
-func TestLiarRejectsUnknownBehavior(t *testing.T) {
-	if err := new(Config).SetLie(Lie{Behaviors: []string{"censor", "unknown"}}); err == nil {
-		t.Error("SetLie accepted an unknown behavior")
+func TestAttackRejectsUnknownBehavior(t *testing.T) {
+	if err := new(Config).SetAttack(Attack{Behaviors: []string{"censor", "unknown"}}); err == nil {
+		t.Error("SetAttack accepted an unknown behavior")
 	}
 }

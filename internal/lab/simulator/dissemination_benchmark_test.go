@@ -18,7 +18,7 @@ func newDisseminationConfig(seed uint64, network, fault string, producerCount, s
 		return newAttackConfig(seed, network, fault, producerCount, signerCount, duration)
 	}
 	config := newAttackConfig(seed, network, "healthy", producerCount, signerCount, duration)
-	config.Liars = listFaultyThird(producerCount, signerCount)
+	config.ByzantineMembers = listFaultyThird(producerCount, signerCount)
 	config.NewHooks = func(member protocol.MemberIndex, startTime time.Time) Hooks {
 		return Hooks{WrapMachine: func(core *consensus.Core, _ consensus.Config) consensus.Machine {
 			return silentRelay{core, member, startTime.Add(faultStart)}

@@ -54,10 +54,10 @@ func TestRelaysReduceMessagesWithoutFallbacks(t *testing.T) {
 // Five of the six or seven signers of two regions are silent, so every honest vote is needed.
 func TestRegionWithSilentRelaysStillVotes(t *testing.T) {
 	config := newDisseminationConfig(1, "wan", "silent-relays", 10, 31, 20*time.Second)
-	config.TransfersPerSecond, config.Liars = 5, nil
+	config.TransfersPerSecond, config.ByzantineMembers = 5, nil
 	for _, member := range listMemberRange(0, 31) {
-		if member%5 <= 1 && len(config.Liars) < 10 {
-			config.Liars = append(config.Liars, member)
+		if member%5 <= 1 && len(config.ByzantineMembers) < 10 {
+			config.ByzantineMembers = append(config.ByzantineMembers, member)
 		}
 	}
 	result := runOrFail(t, enableRelays(config))

@@ -109,6 +109,8 @@ func (n *simulatedNode) beginFault(fault *Fault, backup disk) {
 
 func (n *simulatedNode) endFault(fault *Fault) {
 	switch fault.Kind {
+	case FaultPause:
+		n.checkReadinessAfterPause(fault.Duration)
 	case FaultPowerLoss, FaultEmptyDisk, FaultRestore, FaultOldDisk:
 		n.outageCount--
 		n.startProcess()

@@ -23,7 +23,8 @@ func TestMutationsOfProductionCodeAreCaught(t *testing.T) {
 			"effects{envelopes: output.Messages, publications: output.ProducedBlocks}", anyRun, "before it was synced"},
 		"deferred votes are lost": {"consensus.go", "r.peers.scheduleReplay()", "", epochRun, "dropped a next-epoch vote"},
 		"storage adds epochs":     {"replica.go", "config.Core.Network = config.Core.Network.Clone()", "", epochRun, "got a next-epoch vote"},
-		"filter outruns the core": {"votefilter/filter.go", "\n\tf.cacheCertificateLocked(certificate)\n",
+		"pause is ignored":        {"consensus.go", "now.Sub(c.advancedAt) > PauseThreshold", "false", "TestPausedNodeIsReady", "at the end of a pause"},
+		"filter drops votes that the core needs": {"votefilter/filter.go", "\n\tf.cacheCertificateLocked(certificate)\n",
 			"\n\tf.cacheCertificateLocked(certificate)\nf.isHeld[certificate.Statement] = true\n", "TestGenericAdversaryIsSurvived", "stopped finality"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -32,7 +32,7 @@ func TestManyNodesCatchUpAtOnceBesideAFalseSource(t *testing.T) {
 	const start, end = 2 * time.Second, 22 * time.Second
 	config := newWANConfig(137, 7, 7, end+10*time.Second, Fault{Kind: FaultPowerLoss, At: start, Duration: end - start, Members: listMemberRange(7, 130)})
 	config.TransfersPerSecond = 50
-	if err := config.SetLie(Lie{Members: listMemberRange(0, 1), Behaviors: []string{"false-history"}}); err != nil {
+	if err := config.SetAttack(Attack{Members: listMemberRange(0, 1), Behaviors: []string{"false-history"}}); err != nil {
 		t.Fatal(err)
 	}
 	result := runOrFail(t, config)

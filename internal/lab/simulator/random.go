@@ -15,11 +15,11 @@ import (
 type scenarioGenerator struct {
 	*rand.Rand
 	config Config
-	// faulty are the members that may lie or lose their disk: at most a third of the signers.
+	// faulty are the members that may attack or lose their disk: at most a third of the signers.
 	faulty []protocol.MemberIndex
 }
 
-// NewRandomConfig returns a small network with random faults, all derived from seed. The liars, and
+// NewRandomConfig returns a small network with random faults, all derived from seed. The Byzantine members, and
 // the nodes that lose their disks, stay within a third of the signers, so the run must be safe
 // throughout and live after the faults end.
 func NewRandomConfig(seed uint64) Config {
@@ -43,7 +43,7 @@ func NewRandomConfig(seed uint64) Config {
 	for range 1 + g.IntN(6) {
 		g.config.Faults = append(g.config.Faults, g.drawFault())
 	}
-	g.drawLie()
+	g.drawAttack()
 	g.drawLargeBlocks()
 	if g.IntN(4) == 0 {
 		g.config.VoteDissemination = voterelay.ModeRegional

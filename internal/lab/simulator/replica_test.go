@@ -39,3 +39,8 @@ func TestShardsCostOneAndAHalfTimesTheBlocks(t *testing.T) {
 		t.Errorf("the nodes received %.2f times the transfers' bytes, expected 1.3 to 2", actual)
 	}
 }
+
+func TestPausedNodeIsReadyOnlyAfterANewCheckpoint(t *testing.T) {
+	t.Parallel()
+	runOrFail(t, newWANConfig(4, 4, 4, 12*time.Second, Fault{Kind: FaultPause, At: 3 * time.Second, Duration: 7 * time.Second, Members: listMemberRange(0, 1)}))
+}

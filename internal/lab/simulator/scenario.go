@@ -53,7 +53,7 @@ func (s Scenario) NewConfig(seed uint64) (Config, error) {
 	case "crash":
 		config.Faults = []Fault{{Kind: FaultPowerLoss, At: faultStart, Duration: forever, Members: faulty}}
 	case "byzantine":
-		err = config.SetLie(Lie{Members: faulty, Behaviors: s.Behaviors, At: faultStart, MaxFillerCount: max(2, fullBlockBytes/config.OperationSizeBytes)})
+		err = config.SetAttack(Attack{Members: faulty, Behaviors: s.Behaviors, At: faultStart, MaxFillerCount: max(2, fullBlockBytes/config.OperationSizeBytes)})
 	default:
 		err = fmt.Errorf("scenario %q is unknown", s.Name)
 	}

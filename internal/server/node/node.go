@@ -128,7 +128,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	}
 	n.metrics = newMetrics(n)
 	consensusSigner := n.Keys.newConsensusSigner()
-	if err := n.openNetwork(consensusSigner); err != nil {
+	if err := n.openNetwork(); err != nil {
 		return nil, err
 	}
 	if err := n.openSnapshots(consensusSigner); err != nil {
@@ -198,7 +198,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	return stored, nil
 }
 
-func (n *node) openNetwork(consensusSigner protocol.Signer) (err error) {
+func (n *node) openNetwork() (err error) {
 	n.transport, err = transport.Listen(transport.Config{
 		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
 		OptionalMessageTypes: optionalMessageTypes,
