@@ -13,7 +13,7 @@ import (
 const GCPercent = 400
 
 // RunSeeds runs the configurations of seedCount seeds from firstSeed on all cores, until ctx ends.
-// It calls report for each, one call at a time and in any order. A panic counts as that seed's error.
+// It calls report for each completed run, one call at a time and in any order. A panic counts as that seed's error.
 func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, newConfig func(seed uint64) Config, report func(seed uint64, result Result, err error)) {
 	var nextOffset atomic.Uint64
 	var reportMutex sync.Mutex
@@ -21,7 +21,10 @@ func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, newConfig func(s
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := nextOffset.Add(1) - 1; offset < seedCount && ctx.Err() == nil; offset = nextOffset.Add(1) - 1 {
-				result, err := runRecovering(newConfig(firstSeed + offset))
+				result, err := runRecovering(ctx, newConfig(firstSeed+offset))
+				if ctx.Err() != nil {
+					return
+				}
 				reportMutex.Lock()
 				report(firstSeed+offset, result, err)
 				reportMutex.Unlock()
@@ -31,11 +34,11 @@ func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, newConfig func(s
 	workers.Wait()
 }
 
-func runRecovering(config Config) (result Result, err error) {
+func runRecovering(ctx context.Context, config Config) (result Result, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("seed %d: panic: %v\n%s", config.Seed, cause, debug.Stack())
 		}
 	}()
-	return Run(config)
+	return runUntilCanceled(ctx, config)
 }
