@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // idModel is what a client may conclude about one ID from its requests and their responses.
@@ -72,14 +74,28 @@ func (r *lifeCycleRun) getModel(id protocol.OperationID) *idModel {
 	return r.models[id]
 }
 
-func (r *lifeCycleRun) sendRequest(number uint64) {
-	transfer, node := newTransfer(number, 5, 0), r.nodes[r.random.IntN(2)]
-	model, kind := r.getModel(transfer.ID), []string{"plain", "plain", "look-up", "look-up", "explicit", "repeat", "signed", "resend"}[r.random.IntN(8)]
+// requestKinds has the requests of several kinds of client. Each ID belongs to one.
+var requestKinds = [][]string{
+	{"plain", "look-up"},
+	{"plain", "look-up", "repeat", "explicit"},
+	{"repeat", "look-up", "signed if expired"},
+	{"resend", "look-up", "plain if expired"},
+	{"plain", "look-up", "repeat", "explicit", "signed", "resend"},
+}
+
+func (r *lifeCycleRun) sendRequest(number int) {
+	transfer, node := newTransfer(uint64(number), 5, 0), r.nodes[r.random.IntN(2)]
+	kinds := requestKinds[number%len(requestKinds)]
+	model, kind := r.getModel(transfer.ID), kinds[r.random.IntN(len(kinds))]
+	kind, requiresExpiry := strings.CutSuffix(kind, " if expired")
+	if requiresExpiry && model.expiredAtMs == 0 {
+		return
+	}
 	if kind == "explicit" || kind == "signed" || (kind == "repeat" && model.explicitExpiries == nil) || (kind == "resend" && model.lastBatch == nil) {
 		// No default expiry is odd.
 		model.explicitExpiries = append(model.explicitExpiries, r.getLedgerTimeMs()+clusterLifetimeMs+1)
 		if kind == "signed" || kind == "resend" {
-			model.lastBatch = node.signBatch(newTransfer(number, 5, slices.Max(model.explicitExpiries)))
+			model.lastBatch = node.signBatch(newTransfer(uint64(number), 5, slices.Max(model.explicitExpiries)))
 		}
 	}
 	var result Result
@@ -98,6 +114,14 @@ func (r *lifeCycleRun) sendRequest(number uint64) {
 	if result.Operation != nil {
 		r.t.Logf("%s of %s at node %d: %s", kind, transfer.ID, node.config.Self, result.Status)
 		requireError(r.t, nil, model.recordResponse(result, transfer.ExpiresAtMs, r.getLedgerTimeMs()))
+	}
+}
+
+func (r *lifeCycleRun) lookUpAll() {
+	for id, model := range r.models {
+		if result := r.nodes[0].lookUpOperation(protocol.Operation{ID: id})[0]; result.Operation != nil {
+			requireError(r.t, nil, model.recordResponse(result, 0, r.getLedgerTimeMs()))
+		}
 	}
 }
 
@@ -142,25 +166,32 @@ func (r *lifeCycleRun) commitRandomBlock(probability float64) {
 }
 
 func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
-	const seedCount, stepCount, stepsPerID = 12, 600, 25
+	const stepCount, activeIDCount = 250, 24
+	seedCount := 4
+	if testtier.IsFull() {
+		seedCount = 60
+	}
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := &lifeCycleRun{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 0)), models: map[protocol.OperationID]*idModel{}}
 				r.backup = r.nodes[0].captureImage()
-				for step := range uint64(stepCount) {
+				for step := range stepCount {
+					for range 8 {
+						r.sendRequest(step + r.random.IntN(activeIDCount))
+					}
 					switch choice := r.random.IntN(100); {
-					case choice < 50:
-						r.sendRequest(step/stepsPerID + r.random.Uint64N(4))
-					case choice < 80:
-						r.commitRandomBlock(0.04)
-					case choice < 93:
+					case choice < 60:
+						r.commitRandomBlock(0.15)
+					case choice < 88:
 						r.catchUpNodes()
 					default:
 						r.injectFault()
+						r.lookUpAll()
 					}
 				}
 				r.catchUpNodes()
+				r.catchUpNodes() // Only a ready node recovers its missing history.
 				for range 3 * forwardIntervalMs / clusterBlockMs {
 					r.commitRandomBlock(1)
 				}

@@ -143,13 +143,13 @@ func (s *Service) runWriter() error {
 		}
 		s.mutex.Lock()
 		s.lastLocation, group.isSynced = location, true
-		items = append(items, s.releaseRowsLocked()...)
+		released := s.releaseRowsLocked()
 		s.metrics.setBacklog(&s.backlog, &s.blocked)
 		s.mutex.Unlock()
 		close(group.synced)
 		s.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
 		s.syncSchedule.recordSync(time.Since(startTime))
-		s.sendToRouter(items)
+		s.sendToRouter(append(slices.DeleteFunc(items, func(item logItem) bool { return item.isHeld }), released...))
 		time.Sleep(minSyncInterval - time.Since(startTime))
 	}
 }
@@ -183,7 +183,7 @@ func (s *Service) getLogFloor() recordlog.Location {
 // restoreRecords hands the router every logged attempt that is not terminal. It runs before the
 // service is shared, so it does not take the mutex.
 func (s *Service) restoreRecords() error {
-	now, request := time.Now(), newOrderedRequest()
+	now, request := time.Now(), &orderedRequest{}
 	err := s.log.Scan(recordlog.Location{}, func(location recordlog.Location, payload []byte) error {
 		items, err := decodeLogRecord(payload)
 		if err != nil {
@@ -210,7 +210,8 @@ func (s *Service) restoreRecords() error {
 
 func (s *Service) restoreItem(now time.Time, item logItem, request *orderedRequest) {
 	if item.batch == nil {
-		request.addRow(s.restoreRecord(now, &record{operation: item.operation, sizeBytes: submission.GetMaxSizeBytes(item.operation), holder: request}))
+		logged := &record{operation: item.operation, sizeBytes: submission.GetMaxSizeBytes(item.operation), holder: request}
+		request.addRow(logged, s.restoreRecord(now, logged))
 	}
 	for _, index := range item.indexes {
 		restored := s.restoreRecord(now, &record{operation: &item.batch.Operations[index], batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes)})

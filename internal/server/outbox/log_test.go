@@ -98,7 +98,8 @@ func TestNothingIsSentOrAcknowledgedBeforeSync(t *testing.T) {
 }
 
 func TestLogIsTruncatedOnlyBehindPendingOperations(t *testing.T) {
-	const transferCount = 4200 // More than one segment.
+	// A segment can exceed its size by one record, and another record must follow.
+	const transferCount = (segmentSizeBytes + 2*targetRecordSizeBytes) / 2000
 	f := newFixture(t)
 	submitAndCommit := func(round int) {
 		f.submitOperations(newTransfers(uint64(round*transferCount), transferCount, 2000)...)
@@ -108,17 +109,20 @@ func TestLogIsTruncatedOnlyBehindPendingOperations(t *testing.T) {
 			}
 		}
 	}
+	// A power loss could undo a wrong deletion, so the service stops cleanly, after its last truncation.
+	restartService := func() {
+		requireError(t, nil, f.stopService())
+		f.startService()
+	}
 	pending := protocoltest.NewTransfer(1, 2, 1, 5, f.getExpiryMs(5000))
 	f.submitSigned(pending)
 	submitAndCommit(0)
-	f.commitBatches(1) // The resolver truncates the log before it takes another commit.
-	f.restartAfterPowerLoss()
+	restartService()
 	if state, isFound, _ := f.GetState(pending.GetKey()); !isFound || state.Status != StatusPending {
 		t.Fatalf("expected the first operation to stay pending, actual %+v", state)
 	}
 	f.commitBatches(5000)
-	f.commitBatches(1)
-	f.restartAfterPowerLoss() // An attempt that waits for its marker keeps its segment too.
+	restartService() // An attempt that waits for its marker keeps its segment too.
 	f.commitBatches(1, f.signMarker(pending))
 	submitAndCommit(1)
 	requireError(t, nil, f.stopService())

@@ -64,7 +64,6 @@ func (s *Service) routeItem(item logItem) {
 	switch {
 	case item.batch != nil:
 		s.router.AddBatch(item.batch)
-	case item.isHeld:
 	case s.config.PaymentSigner == nil: // A restored operation waits for its earlier copy or for its expiry.
 	case item.sequence != nil:
 		s.router.AddSequence(item.sequence)

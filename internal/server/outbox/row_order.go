@@ -14,14 +14,11 @@ import (
 // operations of one batch, so they leave one batch at a time, each once the previous one is terminal.
 // Nothing about it is logged: after a restart, the whole log is one request. See journal/row-order.md.
 type orderedRequest struct {
-	rows  []*record // In their stated order.
-	isRow map[*record]bool
+	rows  []*record   // In their stated order.
 	group *writeGroup // No row may leave before it is durable. Nil after a restart.
 	// plannedAt is the commit at which rows were last released. Only a later one can release more.
 	plannedAt *ledger.Summary
 }
-
-func newOrderedRequest() *orderedRequest { return &orderedRequest{isRow: map[*record]bool{}} }
 
 func iterateOperations(records []*record) iter.Seq[*protocol.Operation] {
 	return func(yield func(*protocol.Operation) bool) {
@@ -59,6 +56,7 @@ func (s *Service) appendReleasedRowsLocked(items []logItem, request *orderedRequ
 	}
 	request.rows = slices.DeleteFunc(request.rows, func(row *record) bool { return row.isResolved })
 	contended := findContendedAccounts(iterateOperations(request.rows), s.debits, s.getBalance)
+	items = slices.Grow(items, len(request.rows))
 	var dependent, releasable []*record
 	isBlocked, heldCount := false, 0
 	for _, row := range request.rows {
@@ -96,10 +94,9 @@ func (s *Service) appendReleasedRowsLocked(items []logItem, request *orderedRequ
 	return items
 }
 
-// addRow appends row unless the request has it.
-func (r *orderedRequest) addRow(row *record) {
-	if row != nil && !r.isRow[row] {
-		r.isRow[row] = true
+// addRow appends row, the record of a submitted attempt or nil, unless it repeats a row that r holds.
+func (r *orderedRequest) addRow(attempt, row *record) {
+	if row == attempt || (row != nil && row.holder != r) {
 		r.rows = append(r.rows, row)
 	}
 }

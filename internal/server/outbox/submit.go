@@ -49,7 +49,7 @@ func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, o
 	var lastGroup *writeGroup
 	var request *orderedRequest
 	if len(operations) > 1 {
-		request = newOrderedRequest()
+		request = &orderedRequest{rows: make([]*record, 0, len(operations))}
 	}
 	for start := 0; start < len(operations); start += maxLockedOperationCount {
 		end := min(len(operations), start+maxLockedOperationCount)
@@ -63,13 +63,14 @@ func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, o
 			if result.Err != nil {
 				continue
 			}
-			*result = s.admitOperationLocked(now, &record{operation: result.Operation, holder: request}, operations[index].ExpiresAtMs, times, refusal)
+			attempt := &record{operation: result.Operation, holder: request}
+			*result = s.admitOperationLocked(now, attempt, operations[index].ExpiresAtMs, times, refusal)
 			lastGroup = getLaterGroup(lastGroup, result.record)
 			if errors.Is(result.Err, ErrOverloaded) || errors.Is(result.Err, ErrHistoryGap) {
 				refusal = result.Err // A later row must not execute before the repeat of this one.
 			}
 			if request != nil {
-				request.addRow(result.record)
+				request.addRow(attempt, result.record)
 			}
 		}
 		s.mutex.Unlock()
