@@ -21,7 +21,7 @@ const (
 	MemberActive MemberState = ""
 	// MemberSuspended runs a node, but cannot pay, be paid, vote or hold a role.
 	MemberSuspended MemberState = "suspended"
-	// MemberRemoved cannot connect either.
+	// MemberRemoved is no peer either.
 	MemberRemoved MemberState = "removed"
 )
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -90,5 +91,41 @@ func TestAttemptThatExpiredAtAnotherNodeIsNotPaidByARepeat(t *testing.T) {
 	actual, err := c.nodes[testPlainMember].SubmitTransfer(t.Context(), newTransferRequest(transfer.ID.String()), client.Options{Wait: true})
 	if err != nil || actual.Status != client.StatusExpired {
 		t.Errorf("expected the status expired at the debtor's node, actual %q and error %v", actual.Status, err)
+	}
+}
+
+func TestTransfersInFlightAtARevocationBecomeFinal(t *testing.T) {
+	testtier.RequireFull(t)
+	rotatedSeed := [32]byte{7}
+	c := startCluster(t, func(_ protocol.MemberIndex, config *Config) { config.Keys.Rotated.Payment = [][32]byte{rotatedSeed} })
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
+	defer cancel()
+	newAction := func(action governance.Action) protocol.Operation {
+		return protocol.Operation{Kind: protocol.KindGovernance, ID: uuid.New(), Payload: action.Encode(), ExpiresAtMs: time.Now().Add(time.Minute).UnixMilli()}
+	}
+	var acknowledged []client.TransferRequest
+	var load sync.WaitGroup
+	load.Go(func() {
+		for {
+			request := newTransferRequest(uuid.NewString())
+			if _, err := c.nodes[0].SubmitTransfer(ctx, request, client.Options{}); err != nil {
+				return
+			}
+			acknowledged = append(acknowledged, request)
+		}
+	})
+	c.requireSignedStatus(client.StatusFinal, "administration", newAction(governance.Action{Type: governance.ActionRevokePaymentKey}))
+	load.Wait()
+	last, err := c.nodes[0].SubmitTransfer(ctx, acknowledged[len(acknowledged)-1], client.Options{})
+	if err != nil || last.Status.IsTerminal() {
+		t.Fatalf("expected a transfer in flight at the revocation, actual status %q and error %v", last.Status, err)
+	}
+	update := &governance.Update{PaymentKey: protocol.NewSigner(rotatedSeed).GetPublicKey()}
+	c.requireSignedStatus(client.StatusFinal, "administration", newAction(governance.Action{Type: governance.ActionUpdate, Update: update}))
+	for _, request := range acknowledged {
+		actual, err := c.nodes[0].GetTransfer(ctx, "member-000", request.ID, client.Options{Wait: true})
+		if err != nil || actual.Status != client.StatusFinal {
+			t.Fatalf("transfer %s: expected the status final, actual %q and error %v", request.ID, actual.Status, err)
+		}
 	}
 }

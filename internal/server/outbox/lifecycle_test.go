@@ -31,7 +31,6 @@ type idModel struct {
 
 func (m *idModel) recordResponse(result Result, explicitExpiryMs, ledgerTimeMs int64) error {
 	switch {
-	case result.Err != nil:
 	case result.Status == StatusFinal && !m.isPaid:
 		return errors.New("final, but unpaid")
 	case result.Status == StatusFinal:

@@ -1,0 +1,44 @@
+# Order of a request's rows
+
+## Problem
+
+A large request goes to several producers at once, and their blocks have no fixed order. In 5 of 18 large files whose first
+row funded the others, up to 3,000 rows were rejected with `AM04`, which consumed their IDs. The same race decided which rows
+failed when the funds did not suffice. The ledger orders only the operations of one batch.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Send every request one batch at a time | A payroll of 20,000 rows of 2 KB takes about 80 rounds of finality instead of one. |
+| Hold a row that debits an account which an earlier row credits | Misses competing debits, and a debit before its credit. A chain of n rows takes n rounds. |
+| Predict the outcomes, and group rows that commute | An incoming credit invalidates the prediction. |
+| Log each row's dependencies | Changes the log format. The log's order already has them. |
+| Send only the rows of contended accounts one batch at a time, and plan again after each commit | Chosen. |
+
+An account is contended unless its final balance covers all its pending debits, or it has no credit in the request and
+covers none of its rows. Once the funding row is final, the account is covered, and all remaining rows leave at once. So a
+funded file takes two rounds, and a chain within one batch takes one. Only an account that stays underfunded takes a round
+per batch.
+
+After a restart the node treats its whole log as one request. A batch from before the restart holds the same rows in the same
+order as its replacement, so it does not matter which executes first.
+
+## Cost
+
+`BenchmarkTransferLifecycle` with 20,000 independent rows, on two cores of a busy machine, alternating, in µs per transfer:
+
+| | Release 0.1.0 | With the order and the new life cycle |
+|---|---|---|
+| First version, with a set of each request's rows | 5.7, 6.1, 6.3 | 7.5, 8.0, 7.5 |
+| Without the set, and with preallocated slices | 6.8, 6.4, 4.9 | 6.7, 5.8, 6.1 |
+
+The remaining difference is within the noise. `TestRowsHaveTheOutcomesOfTheirStatedOrder` executes the batches in transit in
+reverse order, between restarts. It fails for all 20 seeds without the hold.
+
+## Limits
+
+Separate requests and client-signed batches have no order. A concurrent request can drain an account after rows have left
+as independent, and which of them then fail is arbitrary.
