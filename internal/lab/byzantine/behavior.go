@@ -8,7 +8,7 @@ import (
 )
 
 // behavior is a set of Byzantine behaviors, one bit each.
-type behavior uint32
+type behavior uint64
 
 // The bits are in the order of Behaviors.
 const (
@@ -52,11 +52,11 @@ var Behaviors = []string{
 }
 
 const (
-	producerBehaviors = (silent<<1 - 1) | sponsorEquivocations | inventParents
+	producerBehaviors = (silent<<1 - 1) | sponsorEquivocations | inventParents | selectiveDeliveries
 	// failedViewBehaviors need failed views to act in, so they include balance.
 	failedViewBehaviors = splitNomination | staleNomination | lateNotarization
 	// voteWithholders never cast their regular votes, so a single dissenting honest signer fails a view.
-	voteWithholders = silent | balance | lateBranch | partialDelivery | invalidVote | doubleVote | withholdCertificates
+	voteWithholders = silent | balance | lateBranch | partialDelivery | invalidVote | doubleVote | withholdCertificates | withholdVotes
 	// blockWithholders respond to no request for a block.
 	blockWithholders = silent | withholdBlocks | withholdShards | partialDelivery | stallHistory
 
@@ -80,7 +80,7 @@ var (
 
 func (b behavior) hasAny(other behavior) bool { return b&other != 0 }
 
-// ValidateBehaviors returns an error for the first name that is not in Behaviors.
+// ValidateBehaviors returns an error for the first name that is in neither Behaviors nor Attacks.
 func ValidateBehaviors(names []string) error {
 	_, err := parseBehaviors(names)
 	return err
@@ -88,11 +88,13 @@ func ValidateBehaviors(names []string) error {
 
 func parseBehaviors(names []string) (parsed behavior, _ error) {
 	for _, name := range names {
-		index := slices.Index(Behaviors, name)
-		if index < 0 {
-			return 0, fmt.Errorf("behavior %q is not one of %q", name, Behaviors)
+		if index := slices.Index(Behaviors, name); index >= 0 {
+			parsed |= 1 << index
+		} else if tactics, isAttack := attacks[name]; isAttack {
+			parsed |= tactics
+		} else {
+			return 0, fmt.Errorf("behavior %q is not one of %q", name, slices.Concat(Behaviors, Attacks))
 		}
-		parsed |= 1 << index
 	}
 	if parsed.hasAny(failedViewBehaviors) && !parsed.hasAny(lateBranch) {
 		parsed |= balance

@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
@@ -26,7 +27,10 @@ type branchState struct {
 
 // trackAnchor releases a private branch that a new notarization has made useless, or whose time is over.
 func (m *machine) trackAnchor() {
-	if !m.behaviors.hasAny(lateBranch) {
+	// Version 2 casts no skip vote at a timeout, which releases the branch in version 1.
+	isTimedOut := m.getEpoch().IsVersion2() && !m.behaviors.hasAny(periodicLateBranch) &&
+		len(m.branch.private) > 0 && m.now.Sub(m.node.Network.GetSlotTime(m.branch.private[0].Slot)) > 6*m.delayBound
+	if !m.behaviors.hasAny(lateBranch) || isTimedOut {
 		m.releaseBranch()
 	}
 	if _, anchor, _ := m.core.GetForkChoice(); anchor != m.branch.anchor {
@@ -35,19 +39,25 @@ func (m *machine) trackAnchor() {
 	}
 }
 
+// listParentCandidates returns the anchor's block, and then the other blocks that header can have as its selected parent.
+func (m *machine) listParentCandidates(header *protocol.Header) []*dag.Block {
+	return listDescendants(m.core.GetDAG().GetBlock(header.Anchor.Block), func(block *dag.Block) bool {
+		return block.Slot < header.Slot && block.Anchor.View.Compare(header.Anchor.View) <= 0
+	})
+}
+
+// selectHeaviestParents merges every tip, so a private chain is always heavier than the honest one.
+func (m *machine) selectHeaviestParents(header *protocol.Header) {
+	best := slices.MaxFunc(m.listParentCandidates(header), dag.CompareScore)
+	header.Parents = m.core.GetDAG().SelectParents(best, header.Anchor, header.Slot, nil)
+}
+
 // selectRivalParents extends the best block that bypasses the honest producers' candidate. It merges
 // every block that scores lower, honest ones too, which is how a third of the producers get the heavier branch.
 func (m *machine) selectRivalParents(header *protocol.Header) {
 	graph := m.core.GetDAG()
-	anchorBlock := graph.GetBlock(header.Anchor.Block)
-	descendants := []*dag.Block{anchorBlock}
-	for index := 0; index < len(descendants); index++ {
-		for _, child := range descendants[index].ChainChildren {
-			if child.Slot < header.Slot && child.Anchor.View.Compare(header.Anchor.View) <= 0 {
-				descendants = append(descendants, child)
-			}
-		}
-	}
+	descendants := m.listParentCandidates(header)
+	anchorBlock := descendants[0]
 	findBest := func(isEligible func(*dag.Block) bool) *dag.Block {
 		best := anchorBlock
 		for _, block := range descendants {
@@ -59,12 +69,21 @@ func (m *machine) selectRivalParents(header *protocol.Header) {
 	}
 	var candidate *dag.Block
 	for block := findBest(func(block *dag.Block) bool { return !m.isColluder(block.Producer) }); block != anchorBlock; block = block.SelectedParent {
-		if consensus.CitesRecentView(block, header.Anchor.View) {
+		if m.canBeBypassed(block, header) {
 			candidate = block
 		}
 	}
 	rival := findBest(func(block *dag.Block) bool { return candidate == nil || !block.HasOnChain(candidate) })
 	header.Parents = graph.SelectParents(rival, header.Anchor, header.Slot, nil)
+}
+
+// canBeBypassed reports whether honest signers may still vote against block when the block of header reaches them.
+func (m *machine) canBeBypassed(block *dag.Block, header *protocol.Header) bool {
+	if !m.getEpoch().IsVersion2() {
+		return consensus.CitesRecentView(block, header.Anchor.View)
+	}
+	// While the anchor advances, the notarizations of all but the newest blocks are already in transit.
+	return m.now.Sub(m.branch.anchorAdoptedAt) > 2*m.delayBound || !slices.ContainsFunc(block.ChainChildren, func(child *dag.Block) bool { return !m.isColluder(child.Producer) })
 }
 
 // deliverRivalBlock shows a block to one side first. Once that has split a view, late-branch keeps its

@@ -31,7 +31,7 @@ func (m *machine) citeEquivocations(header *protocol.Header) {
 	if base == nil || base.Anchor.View.Epoch != epoch.Number || !epoch.IsProducer(equivocator) {
 		return
 	}
-	signer := protocol.SelectSigner(m.config.SharedSigner, epoch.GetMemberKeys(equivocator).Consensus)
+	signer := protocol.SelectSigner(m.config.Keys[equivocator].Consensus, epoch.GetMemberKeys(equivocator).Consensus)
 	variantHeader := protocol.Header{Producer: equivocator, Slot: slot, Anchor: base.Anchor, Parents: []protocol.Hash{base.Hash}}
 	variantCount := citedVariantCounts[m.random.IntN(len(citedVariantCounts))]
 	for range min(variantCount, epoch.Parameters.MaxParents-len(header.Parents)) {

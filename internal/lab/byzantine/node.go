@@ -1,6 +1,6 @@
 // Package byzantine turns a node of a lab network into a Byzantine one, in the simulator and as a real
 // process. It wraps the production state machine and rewrites its output. Byzantine members know each other,
-// and sign with their own keys, except for Config.SharedSigner.
+// and share their keys. Each acts only on the messages that it receives.
 package byzantine
 
 import (
@@ -25,21 +25,25 @@ type Config struct {
 	// Duration is how long the node is Byzantine. Zero is forever.
 	Duration time.Duration
 	// Seed is the same for all Byzantine members.
-	Seed          uint64
-	PaymentSigner protocol.Signer
-	// SharedSigner is the consensus key of the first of Members. Only sponsor-equivocations uses it.
-	SharedSigner protocol.Signer
-	// MaxFillerCount, if positive, bounds the operations of full-blocks below the block limit.
-	MaxFillerCount int
+	Seed uint64
+	// Keys has the keys of each of Members.
+	Keys map[protocol.MemberIndex]Keys
+	// MaxFillerCount, if positive, bounds the operations of a filled block below the block limit.
+	// MaxLargeFillerCount, if positive, replaces it for the attacks with large blocks.
+	MaxFillerCount, MaxLargeFillerCount int
 }
+
+// Keys are the keys that one Byzantine member shares with the others.
+type Keys struct{ Consensus, Payment protocol.Signer }
 
 // Node provides the two hooks of one Byzantine node.
 type Node struct {
 	config     Config
 	configured behavior
-	// active and network are written by the machine, and read by any goroutine that sends.
-	active  atomic.Uint32
-	network atomic.Pointer[protocol.Network]
+	// active, network and broadcastRecipients are written by the machine, and read by any goroutine that sends.
+	active              atomic.Uint64
+	network             atomic.Pointer[protocol.Network]
+	broadcastRecipients atomic.Pointer[[]protocol.MemberIndex]
 }
 
 // New returns a Byzantine member that has not started.
@@ -87,6 +91,7 @@ type machine struct {
 	producer producerState
 	branch   branchState
 	signer   signerState
+	hidden   hiddenState
 	flood    floodState
 }
 
@@ -118,6 +123,11 @@ func (m *machine) selectBehaviors(now time.Time) behavior {
 // ApplyEvent implements consensus.Machine.
 func (m *machine) ApplyEvent(now time.Time, event consensus.Event) {
 	if message, isMessage := event.(consensus.MessageEvent); isMessage {
+		m.now = now
+		if block := m.restoreLargeBlock(message.From, message.Message.GetMessage()); block != nil {
+			m.acceptOwnBlock(block)
+			return
+		}
 		m.collectPrivateVotes(message.Message.GetMessage())
 		m.observeVotes(message.From, message.Message.GetMessage())
 	}
@@ -127,7 +137,7 @@ func (m *machine) ApplyEvent(now time.Time, event consensus.Event) {
 // Advance implements consensus.Machine.
 func (m *machine) Advance(now time.Time) (consensus.Output, error) {
 	m.now, m.behaviors = now, m.selectBehaviors(now)
-	m.active.Store(uint32(m.behaviors))
+	m.active.Store(uint64(m.behaviors))
 	if m.behaviors != 0 && !now.Before(m.nextRefreshAt) {
 		m.delayBound, m.nextRefreshAt = m.core.GetStatus(now).Voting.DelayBound, now.Add(time.Second)
 	}
@@ -140,6 +150,10 @@ func (m *machine) Advance(now time.Time) (consensus.Output, error) {
 	}
 	m.trackAnchor()
 	m.floodRequests()
+	m.scheduleAnchorFlips()
+	if len(output.AcceptedBlocks) > 0 {
+		m.lockOneSigner()
+	}
 	for len(m.timers) > 0 && !now.Before(m.timers[0].dueAt) {
 		due := m.timers[0]
 		m.timers = m.timers[1:]

@@ -60,6 +60,8 @@ func (n *Node) WrapSend(send func(protocol.Envelope)) func(protocol.Envelope) {
 			}
 		case isBroadcast && behaviors.hasAny(withholdShards):
 			n.withholdShards(envelope, send)
+		case isBroadcast && behaviors.hasAny(selectiveDeliveries):
+			send(n.restrictBroadcast(envelope))
 		case behaviors == 0 || !slices.ContainsFunc(envelope.Recipients, func(member protocol.MemberIndex) bool { return !n.isColluder(member) }):
 			send(envelope)
 		default:

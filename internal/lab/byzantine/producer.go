@@ -35,7 +35,8 @@ type producerState struct {
 	// extraParents are own blocks that nodes accept only as dependencies. The next block cites them.
 	extraParents []protocol.Hash
 	filler       []*protocol.Batch // The body of a full block. Expired operations can be repeated.
-	fillerCount  uint64
+	fillerCount  int
+	largeBlock   *protocol.Block
 }
 
 // produceBlock replaces the core's block for one slot, unless it returns false.
@@ -58,7 +59,9 @@ func (m *machine) signBlock(header protocol.Header, batches []*protocol.Batch) *
 
 func (m *machine) selectParents(header *protocol.Header) {
 	switch {
-	case m.behaviors.hasAny(balance | lateBranch):
+	case m.behaviors.hasAny(heaviestParents):
+		m.selectHeaviestParents(header)
+	case m.behaviors.hasAny(balance | lateBranch | rivalParents):
 		m.selectRivalParents(header)
 	case m.behaviors.hasAny(staleParents):
 		parent := m.core.GetDAG().GetBlock(header.Parents[0])
@@ -86,6 +89,8 @@ func (m *machine) selectParents(header *protocol.Header) {
 
 func (m *machine) selectBody(batches []*protocol.Batch) []*protocol.Batch {
 	switch {
+	case m.behaviors.hasAny(largeBlocks):
+		return m.getLargeBlock().Batches
 	case m.behaviors.hasAny(fullBlocks):
 		if m.producer.filler == nil {
 			m.producer.filler = m.buildFiller()
@@ -97,43 +102,12 @@ func (m *machine) selectBody(batches []*protocol.Batch) []*protocol.Batch {
 	return batches
 }
 
-// buildFiller returns a body with as many operations and signatures as a block may have.
-func (m *machine) buildFiller() (batches []*protocol.Batch) {
-	parameters := &m.getEpoch().Parameters
-	remainingCount, remainingBytes := parameters.MaxBlockOperations, parameters.MaxBlockBytes
-	if m.config.MaxFillerCount > 0 {
-		remainingCount = min(remainingCount, m.config.MaxFillerCount)
-	}
-	for batchCount := min(parameters.MaxBlockSignatures, remainingCount); batchCount > 0; batchCount-- {
-		batch := m.signFillerBatch(min(remainingCount/batchCount, protocol.MaxBatchOperationCount))
-		if remainingBytes -= len(batch.Encoded); remainingBytes < 0 {
-			break
-		}
-		batches, remainingCount = append(batches, batch), remainingCount-len(batch.Operations)
-	}
-	return batches
-}
-
-// signFillerBatch returns new tiny transfers that have expired. Nodes transmit, verify, store and
-// execute them, but they get no position, so the ledger holds only the workload's transfers.
-func (m *machine) signFillerBatch(operationCount int) *protocol.Batch {
-	operations := make([]protocol.Operation, operationCount)
-	for index := range operations {
-		m.producer.fillerCount++
-		operations[index] = protocol.Operation{Kind: protocol.KindTransfer, Member: m.config.Self, Creditor: m.config.Self, Amount: 1}
-		binary.BigEndian.PutUint64(operations[index].ID[:], m.producer.fillerCount)
-	}
-	batch, err := protocol.SignBatch(m.node.Network.GenesisHash, m.config.PaymentSigner, protocol.Reference{}, operations)
-	if err != nil {
-		panic(err) // The operations are within every limit.
-	}
-	return batch
-}
-
 // deliverBlock decides who gets an own block, and when.
 func (m *machine) deliverBlock(block *protocol.Block) {
 	honest := m.selectHonest(m.getEpoch().Peers)
 	switch {
+	case m.behaviors.hasAny(selectiveDeliveries):
+		m.deliverSelectively(block)
 	case m.behaviors.hasAny(equivocationFlood):
 		m.floodEquivocations(block, honest)
 	case m.behaviors.hasAny(equivocate):
@@ -164,7 +138,7 @@ func (m *machine) deliverBlock(block *protocol.Block) {
 		})
 	default:
 		m.acceptOwnBlock(block)
-		m.published = append(m.published, block)
+		m.publishBlock(block, nil)
 	}
 }
 
@@ -175,7 +149,11 @@ func (m *machine) acceptOwnBlock(block *protocol.Block) {
 // shareBlock gives a block to all Byzantine members.
 func (m *machine) shareBlock(block *protocol.Block) {
 	m.acceptOwnBlock(block)
-	m.sendMessage(m.listColluders(), &BlockMessage{block})
+	if m.behaviors.hasAny(largeBlocks) {
+		m.sendMessage(m.listColluders(), &broadcast.AnnounceMessage{Header: block.Header})
+	} else {
+		m.sendMessage(m.listColluders(), &BlockMessage{block})
+	}
 }
 
 // signVariant returns another valid block for the slot of block, which this node can serve.

@@ -8,8 +8,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// retainedViewCount is how many views back a Byzantine member remembers honest votes.
+// retainedViewCount is how many views, or in version 2 slots, back a Byzantine member remembers honest votes.
 const retainedViewCount = 16
+
+// skipPositionMask turns a position of version 2 into the position of its view's skip votes.
+const skipPositionMask = 1<<36 - 1
 
 type signerState struct {
 	// supporters has the honest signers of each recent statement.
@@ -17,19 +20,22 @@ type signerState struct {
 	signed     map[protocol.Statement]protocol.Vote
 	// privateVotes has the signatures of each recent statement, in signer order, for withhold-certificates.
 	privateVotes map[protocol.Statement][]protocol.VoteSignature
-	// view is the highest view of an own vote, and invalidView that of an invalid one.
-	view, invalidView protocol.View
+	// view is the highest view of an own vote, invalidView that of an invalid one, and skippedView that of an early skip.
+	view, invalidView, skippedView protocol.View
 }
 
 // observeVotes records an honest signer's votes. With double-vote, the Byzantine member agrees with each of them,
 // so that every side of a split counts it as a supporter.
 func (m *machine) observeVotes(from protocol.MemberIndex, message protocol.Message) {
 	votes, isVotes := message.(*finality.VoteMessage)
-	if !isVotes || m.isColluder(from) || !m.behaviors.hasAny(doubleVote|lateNotarization) {
+	if !isVotes || m.isColluder(from) || !m.behaviors.hasAny(doubleVote|lateNotarization|flipAnchors) {
 		return
 	}
 	var echoed []protocol.Statement
 	for _, vote := range votes.Votes {
+		if m.behaviors.hasAny(lateNotarization | flipAnchors) {
+			m.collectHiddenVote(vote)
+		}
 		if supporters := m.signer.supporters[vote.Statement]; !slices.Contains(supporters, from) {
 			m.signer.supporters[vote.Statement], echoed = append(supporters, from), append(echoed, vote.Statement)
 		}
@@ -80,7 +86,8 @@ func (m *machine) rewriteVoting(envelopes []protocol.Envelope) (kept []protocol.
 func (m *machine) rewriteVotes(signers []protocol.MemberIndex, message *finality.VoteMessage) []protocol.MemberIndex {
 	honest := m.selectHonest(signers)
 	for _, vote := range message.Votes {
-		if vote.Kind != protocol.VoteTieBreak && vote.View.Compare(m.signer.view) >= 0 {
+		// In version 2, a finalize vote follows the notarize votes of later positions.
+		if vote.Kind != protocol.VoteTieBreak && (vote.View.Compare(m.signer.view) >= 0 || m.getEpoch().IsVersion2()) {
 			m.handleOwnVote(vote.Statement, honest)
 		}
 	}
@@ -97,7 +104,18 @@ func (m *machine) rewriteVotes(signers []protocol.MemberIndex, message *finality
 // handleOwnVote uses the honest core's votes as the Byzantine member's clock for the views.
 func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.MemberIndex) {
 	state, view := &m.signer, statement.View
-	if view != state.view {
+	skip := protocol.Statement{Kind: protocol.VoteSkip, View: view}
+	if m.getEpoch().IsVersion2() {
+		if statement.Kind == protocol.VoteSkip {
+			return
+		}
+		skip.View.Number |= skipPositionMask
+	}
+	if m.behaviors.hasAny(earlySkip) && skip.View != state.skippedView {
+		state.skippedView = skip.View
+		m.sendMessage(m.selectHonest(m.getEpoch().Signers), m.signVotes(skip))
+	}
+	if view.Compare(state.view) > 0 {
 		state.view = view
 		isOld := func(other protocol.Statement) bool {
 			return other.View.Epoch < view.Epoch || other.View.Number+retainedViewCount < view.Number
@@ -112,7 +130,7 @@ func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.
 		m.sendMessage(honest, m.signVotes(protocol.Statement{Kind: protocol.VoteNotarize, View: next, Checkpoint: protocol.Checkpoint{Block: m.drawHash()}}))
 	}
 	if m.behaviors.hasAny(doubleVote) && statement.Kind == protocol.VoteFinalize {
-		m.sendMessage(honest, m.signVotes(statement, protocol.Statement{Kind: protocol.VoteSkip, View: view}))
+		m.sendMessage(honest, m.signVotes(statement, skip))
 	}
 	if statement.Kind == protocol.VoteSkip {
 		if !m.behaviors.hasAny(periodicLateBranch) {

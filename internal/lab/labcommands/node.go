@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/server/node"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/operatorcommands"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
@@ -45,7 +46,7 @@ func NewNodeCommand() *cobra.Command {
 			return err
 		}
 		if lie, isByzantine := emulator.FindLie(); isByzantine {
-			if config.Hooks, err = buildByzantineHooks(config, self, lie); err != nil {
+			if config.Hooks, err = buildByzantineHooks(self, lie); err != nil {
 				return err
 			}
 		}
@@ -62,14 +63,13 @@ func NewNodeCommand() *cobra.Command {
 
 // buildByzantineHooks is the one place where a node becomes a liar: it turns lie.Behaviors and
 // lie.GetStartTime into the WrapMachine and WrapSend hooks.
-func buildByzantineHooks(config *node.Config, self protocol.MemberIndex, lie labnet.Lie) (node.Hooks, error) {
-	if config.Keys.Payment == nil {
-		return node.Hooks{}, fmt.Errorf("%s cannot lie without its payment key", config.Member)
-	}
-	byzantineConfig := byzantine.Config{Self: self, Behaviors: lie.Behaviors, GetStartTime: lie.GetStartTime, Seed: mixedLieSeed, PaymentSigner: protocol.NewSigner(*config.Keys.Payment)}
-	byzantineConfig.SharedSigner = protocol.NewSigner(lie.SharedKey)
+func buildByzantineHooks(self protocol.MemberIndex, lie labnet.Lie) (node.Hooks, error) {
+	byzantineConfig := byzantine.Config{Self: self, Behaviors: lie.Behaviors, GetStartTime: lie.GetStartTime, Seed: mixedLieSeed, Keys: map[protocol.MemberIndex]byzantine.Keys{}}
 	for _, member := range lie.Members {
 		byzantineConfig.Members = append(byzantineConfig.Members, protocol.MemberIndex(member))
+		byzantineConfig.Keys[protocol.MemberIndex(member)] = byzantine.Keys{
+			Consensus: protocol.NewSigner(lie.GetSecret(member, config.PurposeConsensus)), Payment: protocol.NewSigner(lie.GetSecret(member, config.PurposePayment)),
+		}
 	}
 	lyingNode, err := byzantine.New(byzantineConfig)
 	return node.Hooks{WrapMachine: lyingNode.WrapMachine, WrapSend: lyingNode.WrapSend}, err

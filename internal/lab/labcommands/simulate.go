@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,17 +33,17 @@ func NewSimulateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "simulate",
 		Short: "Search for faults or measure latency in the deterministic simulator",
-		Long: "In the scenarios random and adversary, each seed determines a small network and its faults. The scenarios steady, crash and\n" +
-			"byzantine measure latency. Seeds run in parallel on GOMAXPROCS cores. With --seeds 1, a search is traced.",
+		Long: "In the scenarios random and adversary, each seed determines a small network and its faults. The other scenarios\n" +
+			"measure latency. Seeds run in parallel on GOMAXPROCS cores. With --seeds 1, a search is traced.",
 		Args: cobra.NoArgs,
 	}
 	flags, latencyFlags := command.Flags(), pflag.NewFlagSet("", pflag.ContinueOnError)
-	flags.StringVar(&scenario.Name, "scenario", "random", "`NAME`: random, adversary, steady, crash or byzantine")
+	flags.StringVar(&scenario.Name, "scenario", "random", "`NAME`: random, adversary, "+strings.Join(simulator.ScenarioNames, ", "))
 	flags.Uint64Var(&runs.firstSeed, "seed", 0, "first seed")
 	flags.Uint64Var(&runs.seedCount, "seeds", 0, fmt.Sprintf("number of consecutive seeds (default %d for a search, %d for latency)", defaultSearchSeedCount, defaultLatencySeedCount))
 	flags.Uint32Var(&runs.protocolVersion, "protocol-version", protocol.Version, "protocol version in genesis")
-	latencyFlags.StringVar(&scenario.Network, "network", "wan", "`NAME` of the network: lan, wan or harsh")
-	latencyFlags.StringSliceVar(&scenario.Behaviors, "behaviors", []string{"mixed"}, "`NAMES` of the behaviors in the scenario byzantine")
+	latencyFlags.StringVar(&scenario.Network, "network", "", "`NAME` of the network: lan, wan or harsh (default: the scenario's)")
+	latencyFlags.StringSliceVar(&scenario.Behaviors, "behaviors", nil, "`NAMES` of the Byzantine nodes' behaviors (default: the scenario's)")
 	latencyFlags.IntVar(&scenario.MemberCount, "nodes", 100, "number of nodes")
 	latencyFlags.IntVar(&scenario.SignerCount, "signers", 0, "number of signers (default: every node, up to 100)")
 	latencyFlags.IntVar(&scenario.ProducerCount, "producers", 0, "number of producers (default: every signer, up to 50)")
@@ -54,7 +55,7 @@ func NewSimulateCommand() *cobra.Command {
 		debug.SetGCPercent(simulator.GCPercent)
 		newConfig, isSearch := searchScenarios[scenario.Name]
 		latencyFlags.VisitAll(func(flag *pflag.Flag) {
-			if flag.Changed && (isSearch || (flag.Name == "behaviors" && scenario.Name != "byzantine")) {
+			if flag.Changed && isSearch {
 				err = fmt.Errorf("--%s does not apply to the scenario %q", flag.Name, scenario.Name)
 			}
 		})
@@ -135,6 +136,10 @@ func (r simulationRuns) measureLatency(command *cobra.Command, scenario simulato
 		}
 	})
 	printLatency(output, "all", &pooled)
+	ordering := &pooled.Ordering
+	fmt.Fprintf(output, "order: %.1f nominated views per 100 checkpoints; blocks: %.1f%% displaced, %.1f%% leave a tip uncited, %.1f%% of the honest ones red; transfers: %.1f%% reversed, %d refused\n",
+		ordering.NominatedViews.GetPercent(), ordering.DisplacedBlocks.GetPercent(), ordering.UncitedTipBlocks.GetPercent(),
+		ordering.HonestRedBlocks.GetPercent(), ordering.ReversedTransfers.GetPercent(), pooled.CountScenarioRefusals())
 	fmt.Fprintf(output, "worst: seed %d with p99 %.2f s\n", worstSeed, worstP99.Seconds())
 	return err
 }

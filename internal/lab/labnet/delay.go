@@ -16,6 +16,9 @@ const (
 // Networks lists the values of Spec.Network.
 var Networks = []string{NetworkLAN, NetworkWAN, NetworkHarsh}
 
+// DelayStepDuration is how long the scenario delay-step doubles the round trips.
+const DelayStepDuration = 45 * time.Second
+
 const harshDelay = 300 * time.Millisecond
 
 // wanRoundTripsMs is indexed like devnet.Regions.
@@ -29,9 +32,27 @@ var wanRoundTripsMs = [len(devnet.Regions)][len(devnet.Regions)]time.Duration{
 
 // GetDelay returns the one-way delay between two members on one of Networks.
 func GetDelay(network string, from, to int) time.Duration {
-	fromRegion, toRegion := devnet.GetRegionIndex(from), devnet.GetRegionIndex(to)
+	if from == to {
+		return 0
+	}
+	return GetRegionDelay(network, devnet.GetRegionIndex(from), devnet.GetRegionIndex(to))
+}
+
+// GetUnevenRegionIndex splits every 20 consecutive members 40/25/20/10/5% over the regions.
+func GetUnevenRegionIndex(member int) int {
+	pattern := [...]int{0, 1, 2, 3, 4, 0, 1, 0, 2, 0, 1, 0, 2, 0, 1, 3, 0, 2, 1, 0}
+	return pattern[member%len(pattern)]
+}
+
+// GetUnevenClockOffset spreads the members' clocks evenly from -50 to 50 ms.
+func GetUnevenClockOffset(member int) time.Duration {
+	return time.Duration(member*37%101-50) * time.Millisecond
+}
+
+// GetRegionDelay returns the one-way delay between two different members, by their region indexes.
+func GetRegionDelay(network string, fromRegion, toRegion int) time.Duration {
 	switch {
-	case network == NetworkLAN || from == to:
+	case network == NetworkLAN:
 		return 0
 	case network == NetworkHarsh && fromRegion != toRegion:
 		return harshDelay

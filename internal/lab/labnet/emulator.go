@@ -97,8 +97,8 @@ type Lie struct {
 	Behaviors []string
 	// Members holds every liar of that fault, so that they can collude.
 	Members []int
-	// SharedKey is the consensus key of the first of Members.
-	SharedKey [32]byte
+	// GetSecret returns the secret of a member's key for one purpose.
+	GetSecret func(member int, purpose config.Purpose) [32]byte
 	// GetStartTime returns when the lying starts, or false while the load has not been scheduled.
 	// It is cheap and safe for concurrent use.
 	GetStartTime func() (time.Time, bool)
@@ -108,8 +108,10 @@ type Lie struct {
 func (e *Emulator) FindLie() (Lie, bool) {
 	for _, fault := range e.conditions.Faults {
 		if fault.Action == ActionLie && slices.Contains(fault.Members, e.self) {
-			sharedKey := deriveSecret(e.conditions.KeySeed, fault.Members[0], config.PurposeConsensus)
-			return Lie{Behaviors: fault.Behaviors, Members: fault.Members, SharedKey: sharedKey, GetStartTime: func() (time.Time, bool) {
+			getSecret := func(member int, purpose config.Purpose) [32]byte {
+				return deriveSecret(e.conditions.KeySeed, member, purpose)
+			}
+			return Lie{Behaviors: fault.Behaviors, Members: fault.Members, GetSecret: getSecret, GetStartTime: func() (time.Time, bool) {
 				loadStart := e.loadStart.Load()
 				return loadStart.Add(fault.GetOffset()), !loadStart.IsZero()
 			}}, true

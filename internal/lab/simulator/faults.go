@@ -28,6 +28,8 @@ const (
 	FaultPartition FaultKind = "partition"
 	// FaultBadNetwork loses, duplicates, delays and so reorders the members' messages.
 	FaultBadNetwork FaultKind = "bad-network"
+	// FaultDoubleDelay doubles all round trips, and the nodes' measurements of them.
+	FaultDoubleDelay FaultKind = "double-delay"
 	// FaultClockSkew steps the members' clocks by ClockOffset, and back at the fault's end.
 	FaultClockSkew FaultKind = "clock-skew"
 	// FaultEpochChange has every honest member vote for Change.

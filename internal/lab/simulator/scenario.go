@@ -1,12 +1,17 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 const (
@@ -18,13 +23,37 @@ const (
 	transferSizeBytes = 500
 )
 
+// conditions are what distinguishes a scenario from steady.
+type conditions struct {
+	network, behavior string
+	transferSizeBytes int
+	// jitter is the most that a message is delayed at random, and clockLag is how late one honest signer's clock is.
+	jitter, clockLag                         time.Duration
+	hasCrash, hasDelayStep, isWide, isUneven bool
+}
+
+var scenarioConditions = map[string]conditions{
+	"steady":           {},
+	"uneven":           {isUneven: true, jitter: 20 * time.Millisecond},
+	"max-size":         {transferSizeBytes: 2048},
+	"crash":            {hasCrash: true},
+	"crash-jitter":     {hasCrash: true, jitter: 300 * time.Millisecond},
+	"crash-late-clock": {hasCrash: true, clockLag: 900 * time.Millisecond},
+	"byzantine":        {behavior: "mixed"},
+	"delay-step":       {behavior: "late-branch", hasDelayStep: true},
+	"wide":             {network: labnet.NetworkHarsh, isWide: true},
+	"wide-byzantine":   {network: labnet.NetworkHarsh, isWide: true, behavior: "mixed"},
+}
+
+// ScenarioNames lists the values of Scenario.Name.
+var ScenarioNames = slices.Sorted(maps.Keys(scenarioConditions))
+
 // Scenario is a latency experiment like the benchmark's scenario of the same name.
 type Scenario struct {
-	// Name is "steady", "crash" or "byzantine". The fault affects a third of the signers and producers.
+	// Name is one of ScenarioNames. A crash or an attack affects a third of the signers and producers.
 	Name string
-	// Network is a name for GetNamedNetwork.
-	Network string
-	// Behaviors are those of the "byzantine" scenario.
+	// Network is a name for GetNamedNetwork, and Behaviors are those of the attack. Both default to the scenario's.
+	Network                                 string
 	Behaviors                               []string
 	MemberCount, ProducerCount, SignerCount int
 	// TransfersPerSecond sets the block sizes. Fewer transfers are simulated, and each is larger.
@@ -37,34 +66,80 @@ type Scenario struct {
 // NewConfig returns the run of the scenario for seed.
 func (s Scenario) NewConfig(seed uint64) (Config, error) {
 	const simulatedTransfersPerSecond, fullBlockBytes = 100, 1_000_000
+	conditions := scenarioConditions[s.Name]
+	s.Network = cmp.Or(s.Network, conditions.network, labnet.NetworkWAN)
 	config := Config{
-		Seed: seed, MemberCount: s.MemberCount, ProducerCount: s.ProducerCount, SignerCount: s.SignerCount,
+		Seed: seed, MemberCount: s.MemberCount, ProducerCount: s.ProducerCount, SignerCount: s.SignerCount, MeasuresOrdering: true,
 		GetRoundTripTime: GetNamedNetwork(s.Network), LateMessagesPerMille: s.LateMessagesPerMille, MinimumLead: consensus.DefaultMinimumLead,
 		Duration: faultStart + s.Duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: min(s.TransfersPerSecond, simulatedTransfersPerSecond),
 	}
 	if err := s.validateParameters(); err != nil {
 		return config, err
 	}
-	config.OperationSizeBytes = s.TransfersPerSecond * transferSizeBytes / config.TransfersPerSecond
-	faulty := listFaultyThird(s.ProducerCount, s.SignerCount)
-	var err error
-	switch s.Name {
-	case "steady":
-	case "crash":
-		config.Faults = []Fault{{Kind: FaultPowerLoss, At: faultStart, Duration: forever, Members: faulty}}
-	case "byzantine":
-		err = config.SetAttack(Attack{Members: faulty, Behaviors: s.Behaviors, At: faultStart, MaxFillerCount: max(2, fullBlockBytes/config.OperationSizeBytes)})
-	default:
-		err = fmt.Errorf("scenario %q is unknown", s.Name)
+	config.OperationSizeBytes = s.TransfersPerSecond * cmp.Or(conditions.transferSizeBytes, transferSizeBytes) / config.TransfersPerSecond
+	conditions.addFaults(&config)
+	if conditions.isWide {
+		config.AdjustGenesis = func(genesis *protocol.Genesis) {
+			slots := labnet.SlotParameters{SlotDuration: time.Second, ProducersPerSlot: s.ProducerCount}
+			_ = slots.Apply(&genesis.Timing, &genesis.Configuration.Parameters) // The values are positive.
+		}
 	}
+	if conditions.isUneven {
+		config.setUnevenRegions(s.Network)
+	}
+	if conditions.behavior == "" {
+		return config, nil
+	}
+	if len(s.Behaviors) == 0 {
+		s.Behaviors = []string{conditions.behavior}
+	}
+	err := config.SetAttack(Attack{
+		Members: listFaultyThird(s.ProducerCount, s.SignerCount, s.Behaviors...), Behaviors: s.Behaviors, At: faultStart,
+		MaxFillerCount:      max(2, fullBlockBytes/config.OperationSizeBytes),
+		MaxLargeFillerCount: max(2, protocol.GetDefaultParameters().MaxBlockBytes/config.OperationSizeBytes),
+	})
 	return config, err
 }
 
+func (c conditions) addFaults(config *Config) {
+	if c.hasCrash {
+		config.Faults = append(config.Faults, Fault{Kind: FaultPowerLoss, At: faultStart, Duration: forever, Members: listFaultyThird(config.ProducerCount, config.SignerCount)})
+	}
+	if c.jitter > 0 {
+		config.Faults = append(config.Faults, Fault{Kind: FaultBadNetwork, At: faultStart, Duration: forever, Members: listMemberRange(0, config.MemberCount), ExtraDelay: c.jitter})
+	}
+	if c.clockLag > 0 {
+		config.Faults = append(config.Faults, Fault{Kind: FaultClockSkew, Duration: forever, Members: listMemberRange(config.SignerCount-1, 1), ClockOffset: -c.clockLag})
+	}
+	if c.hasDelayStep {
+		config.Faults = append(config.Faults, Fault{Kind: FaultDoubleDelay, At: faultStart + 5*time.Second, Duration: labnet.DelayStepDuration})
+	}
+}
+
+// setUnevenRegions also sets each clock off.
+func (c *Config) setUnevenRegions(network string) {
+	c.GetRoundTripTime = func(a, b protocol.MemberIndex) time.Duration {
+		return 2 * labnet.GetRegionDelay(network, labnet.GetUnevenRegionIndex(int(a)), labnet.GetUnevenRegionIndex(int(b)))
+	}
+	c.AdjustGenesis = func(genesis *protocol.Genesis) {
+		for member := range genesis.Configuration.Members {
+			genesis.Configuration.Members[member].Region = protocoltest.Regions[labnet.GetUnevenRegionIndex(member)]
+		}
+	}
+	for member := range c.MemberCount {
+		c.Faults = append(c.Faults, Fault{Kind: FaultClockSkew, Duration: forever, Members: listMemberRange(member, 1), ClockOffset: labnet.GetUnevenClockOffset(member)})
+	}
+}
+
 func (s Scenario) validateParameters() error {
-	networks := []string{"lan", "wan", "harsh"}
+	conditions, isKnown := scenarioConditions[s.Name]
 	switch {
-	case !slices.Contains(networks, s.Network):
-		return fmt.Errorf("network %q is not one of %q", s.Network, networks)
+	case !isKnown:
+		return fmt.Errorf("scenario %q is not one of %q", s.Name, ScenarioNames)
+	case conditions.behavior == "" && len(s.Behaviors) > 0:
+		return fmt.Errorf("behaviors %q do not apply to the scenario %q", s.Behaviors, s.Name)
+	case !slices.Contains(labnet.Networks, s.Network):
+		return fmt.Errorf("network %q is not one of %q", s.Network, labnet.Networks)
 	case s.ProducerCount < 4 || s.SignerCount < s.ProducerCount || s.MemberCount < s.SignerCount:
 		return fmt.Errorf("%d producers, %d signers and %d nodes: expected 4 <= producers <= signers <= nodes", s.ProducerCount, s.SignerCount, s.MemberCount)
 	case s.TransfersPerSecond <= 0 || s.Duration <= 0:
@@ -78,13 +153,20 @@ func (r *Result) GetScenarioLatency(perMille int) time.Duration {
 	return r.GetLatency(perMille, faultStart-onsetDuration, forever)
 }
 
+// CountScenarioRefusals returns the number of transfers that were refused after a Scenario's warm-up.
+func (r *Result) CountScenarioRefusals() int {
+	return len(slices.DeleteFunc(slices.Clone(r.RefusalTimes), func(at time.Duration) bool { return at < faultStart }))
+}
+
 // forever is longer than any run.
 const forever = 1000 * time.Hour
 
-// listFaultyThird returns floor((n - 1) / 3) of the signers and of the producers, even over the regions.
-func listFaultyThird(producerCount, signerCount int) []protocol.MemberIndex {
-	faultyProducerCount := (producerCount - 1) / 3
-	return slices.Concat(listMemberRange(0, faultyProducerCount), listMemberRange(producerCount, (signerCount-1)/3-faultyProducerCount))
+// listFaultyThird is byzantine.SelectThird for the simulator's regions.
+func listFaultyThird(producerCount, signerCount int, behaviors ...string) (members []protocol.MemberIndex) {
+	for _, member := range byzantine.SelectThird(behaviors, producerCount, signerCount, len(protocoltest.Regions)) {
+		members = append(members, protocol.MemberIndex(member))
+	}
+	return members
 }
 
 func listMemberRange(first, count int) (members []protocol.MemberIndex) {

@@ -1,0 +1,95 @@
+package byzantine
+
+import (
+	"maps"
+	"slices"
+)
+
+// The tactics, which have no name of their own. An attack combines them.
+const (
+	withholdVotes behavior = mixedAll << (iota + 1)
+	// earlySkip casts a skip vote at the start of each view.
+	earlySkip
+	// flipAnchors completes notarizations in private, and reveals each where it conflicts with the honest chain.
+	flipAnchors
+	// Without one of these two, a member that withholds votes also withholds its inventory.
+	fullInventory
+	splitInventory // Only every second member gets it.
+
+	// rivalParents bypasses the honest chain, and heaviestParents extends the block with the highest blue score.
+	rivalParents
+	heaviestParents
+	// largeBlocks fills each block to max_block_bytes.
+	largeBlocks
+
+	// The recipients of a block. selectRecipients describes them.
+	toMajority
+	toNextProducer
+	toOneSigner
+	toQuarterOfSigners
+	toRotatingSigner
+	toOneRegion
+	toOneSide
+
+	// timelyIfOutranked publishes a block regularly unless it has the highest priority of its slot.
+	timelyIfOutranked
+	// atVoteDeadline delays a block until just before signers stop waiting for it.
+	atVoteDeadline
+	// inBursts keeps blocks private until their number exceeds what signers treat as a tie.
+	inBursts
+)
+
+const (
+	selectiveDeliveries = toMajority | toNextProducer | toOneSigner | toQuarterOfSigners | toRotatingSigner | toOneRegion | toOneSide
+	// regionalDeliveries address whole regions, so they can use shards.
+	regionalDeliveries = toMajority | toOneRegion | toOneSide
+	// varyingDeliveries change their recipients, which then lack the earlier private blocks.
+	varyingDeliveries = toMajority | toNextProducer | toRotatingSigner
+
+	obstruction  = withholdVotes | censor | stallHistory
+	privateChain = withholdVotes | censor | heaviestParents
+
+	// regionAttack expects that the Byzantine members include every producer of one region.
+	regionAttack = "liar-region"
+)
+
+var attacks = map[string]behavior{
+	"adapted":                  withholdVotes | earlySkip | splitNomination | lateNotarization,
+	"majority":                 obstruction | toMajority,
+	"rival":                    obstruction | toMajority | rivalParents,
+	"flip-late":                obstruction | toMajority | flipAnchors,
+	"large":                    obstruction | toNextProducer | largeBlocks,
+	"timely-outranked":         obstruction | toNextProducer | largeBlocks | timelyIfOutranked,
+	"private-1":                privateChain | toOneSigner,
+	"private-17":               privateChain | toQuarterOfSigners,
+	"private-region":           privateChain | toOneRegion,
+	"private-1-large":          privateChain | toOneSigner | stallHistory | largeBlocks,
+	"private-17-large":         privateChain | toQuarterOfSigners | stallHistory | largeBlocks,
+	"private-region-large":     privateChain | toOneRegion | stallHistory | largeBlocks,
+	regionAttack:               privateChain | toOneRegion | stallHistory,
+	"rotating-flip":            obstruction | heaviestParents | toRotatingSigner | flipAnchors,
+	"split-confirmation-large": obstruction | heaviestParents | toMajority | inBursts | splitInventory | largeBlocks,
+	"boundary":                 obstruction | toOneSide | atVoteDeadline | largeBlocks | flipAnchors,
+	"boundary-listed":          obstruction | toOneSide | atVoteDeadline | largeBlocks | flipAnchors | fullInventory,
+}
+
+// Attacks lists the names of the combined behaviors, which Config.Behaviors accepts besides Behaviors.
+var Attacks = slices.Sorted(maps.Keys(attacks))
+
+// SelectThird returns floor((n - 1) / 3) of the producers and of the signers, in a network whose members join regionCount
+// regions in turn and whose first members have the roles. They are even over the regions, unless behaviors need otherwise.
+func SelectThird(behaviors []string, producerCount, signerCount, regionCount int) (members []int) {
+	bothRolesCount, anyRoleCount := min(producerCount, signerCount), max(producerCount, signerCount)
+	for member := range bothRolesCount {
+		members = append(members, member)
+	}
+	if slices.Contains(behaviors, regionAttack) {
+		slices.SortStableFunc(members, func(a, b int) int { return b%regionCount - a%regionCount })
+	}
+	members = members[:(bothRolesCount-1)/3]
+	for member := bothRolesCount; len(members) < (anyRoleCount-1)/3; member++ {
+		members = append(members, member)
+	}
+	slices.Sort(members)
+	return members
+}
