@@ -43,5 +43,6 @@ func TestAdmittedMemberStartsFromASnapshotOfALaterEpoch(t *testing.T) {
 	if account, err := candidate.client.GetAccount(t.Context(), candidate.Member, "usd"); err != nil || account.Balance != "3.00" {
 		t.Fatalf("account %+v with the error %v, expected the balance 3.00", account, err)
 	}
-	devnettest.RequireText(t, candidate.runScript(1, "lindqvist statement usd"), "history continues at position")
+	candidate.waitForStatus("the backfill of the member's entries", func(status client.StatusReport) bool { return len(status.History.MemberGaps) == 0 })
+	devnettest.RequireText(t, candidate.runScript(0, "lindqvist statement usd"), "+5.00", "-2.00")
 }
