@@ -40,6 +40,7 @@ func runProgram() {
 		root.AddCommand(operatorcommands.NewCommands()...)
 		configPath := os.Args[slices.Index(os.Args, "--config")+1]
 		vfs.Default = errorfs.Wrap(vfs.Default, newDiskFaultInjector(filepath.Join(filepath.Dir(configPath), diskFaultFileName)))
+		vfs.Default = limitCapacity(vfs.Default, filepath.Join(filepath.Dir(configPath), diskCapacityFileName))
 	}
 	os.Exit(operatorcommands.Execute(root))
 }

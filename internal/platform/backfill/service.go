@@ -164,7 +164,8 @@ func (s *Service) RunServer(ctx context.Context) error {
 			sizeBytes := len(response.AppendTo(nil))
 			s.Send(protocol.NewEnvelope(request.from, response))
 			s.servedBytes.Add(float64(sizeBytes))
-			time.Sleep(min(max(pauseRatio*time.Since(startTime), time.Duration(sizeBytes)*time.Second/servedBytesPerSecond), maxPauseDuration))
+			transmissionDuration := time.Duration(sizeBytes) * time.Second / servedBytesPerSecond
+			time.Sleep(min(max(pauseRatio*time.Since(startTime), transmissionDuration), maxPauseDuration))
 		}
 	}
 }

@@ -1,7 +1,10 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -82,4 +85,29 @@ func TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBackfillServerRespondsToEveryRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(t)
+		cluster.extendChain(6)
+		node, responses := cluster.startNode(0, vfs.NewMem()), make(chan *backfill.Response)
+		cluster.commitUpTo(node, 6)
+		service := backfill.NewService(backfill.Config{State: node.State, Send: func(envelope protocol.Envelope) { responses <- envelope.Message.(*backfill.Response) }})
+		go func() { requireNoError(t, service.RunServer(t.Context())) }()
+		size := node.State.GetHead().Checkpoint.LedgerSize
+		positions := []uint64{0, 1, size - 1, size, size + 1, math.MaxUint64 - 1, math.MaxUint64}
+		for index := range len(positions) * len(positions) * len(positions) {
+			first, end, ledgerSize := positions[index%7], positions[index/7%7], positions[index/49]
+			request := &backfill.Request{FirstPosition: first, EndPosition: end, LedgerSize: ledgerSize}
+			isServed := false
+			err := service.HandleFrame(1, backfill.TypeRequest, request.AppendTo(nil))
+			if err == nil {
+				response := <-responses
+				isServed = len(response.Page.Entries) > 0 || response.SlotHash != protocol.Hash{}
+			}
+			requireEqual(t, fmt.Sprintf("%+v is served", request), first < end && end <= cmp.Or(ledgerSize, size) && ledgerSize <= size, isServed)
+		}
+		time.Sleep(time.Minute) // The server's last pause ends.
+	})
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/diskmonitor"
 )
 
-// openDiskMonitor releases the reserve of a full disk only to a node that can prune: any other would use it up.
+// openDiskMonitor releases the reserve of a full disk for the pruning in openSnapshots.
 func (n *node) openDiskMonitor() error {
 	n.disk = &diskmonitor.Monitor{FS: n.fileSystem, Directory: n.DataDirectory, Logger: n.Logger}
 	if n.History.Retention == 0 || !n.disk.IsSpaceCritical() {

@@ -56,7 +56,11 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 		return err
 	}
 	// Consensus has not started, so no new block competes for the remaining space.
-	return n.snapshots.PruneWhile(n.disk.IsSpaceCritical, n.checkIsRunning)
+	err = n.snapshots.PruneWhile(n.disk.IsSpaceCritical, n.checkIsRunning)
+	if errors.Is(err, context.Canceled) {
+		err = nil // Every component stops as soon as it runs.
+	}
+	return errors.Join(err, n.disk.RestoreReserve())
 }
 
 // isSuspendedRequest reports whether message would replay history that a snapshot may replace.

@@ -38,7 +38,7 @@ type sample struct {
 	availableBytes uint64
 }
 
-// Monitor watches one directory. One goroutine calls Run; any may call the other methods.
+// Monitor watches one directory. Only GetWarning and IsSpaceCritical may overlap with Run.
 type Monitor struct {
 	FS        vfs.FS
 	Directory string
@@ -46,6 +46,7 @@ type Monitor struct {
 
 	warning                  atomic.Pointer[string]
 	olderSample, newerSample sample
+	isReserveReleased        bool
 }
 
 // GetWarning describes a lack of space, or returns "".
@@ -62,9 +63,22 @@ func (m *Monitor) IsSpaceCritical() bool {
 	return err == nil && usage.AvailBytes < 8*ReserveSizeBytes
 }
 
-// ReleaseReserve returns the reserved space to the file system.
+// ReleaseReserve returns the reserved space, if any, to the file system until RestoreReserve.
 func (m *Monitor) ReleaseReserve() error {
-	return m.FS.RemoveAll(filepath.Join(m.Directory, reserveFileName))
+	err := m.FS.Remove(filepath.Join(m.Directory, reserveFileName))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	m.isReserveReleased = true
+	return err
+}
+
+// RestoreReserve allocates a released reserve again, so that only pruning ever uses it. It fails if the disk is still full.
+func (m *Monitor) RestoreReserve() error {
+	if !m.isReserveReleased {
+		return nil
+	}
+	return m.allocateReserve()
 }
 
 func (m *Monitor) allocateReserve() error {
@@ -72,7 +86,10 @@ func (m *Monitor) allocateReserve() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Preallocate(0, ReserveSizeBytes), file.Close())
+	if err := errors.Join(file.Preallocate(0, ReserveSizeBytes), file.Close()); err != nil {
+		return fmt.Errorf("reserve %d MiB in %s: %w", ReserveSizeBytes>>20, m.Directory, err)
+	}
+	return nil
 }
 
 // Run returns nil when ctx ends, or ErrRemoved once one of the directory's entries watchedNames is not

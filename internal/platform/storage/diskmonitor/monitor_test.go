@@ -69,8 +69,10 @@ func TestReserveOccupiesSpaceUntilItIsReleased(t *testing.T) {
 		}
 	}
 	requireReserve(false, monitor.Run(ctx, nil, func() bool { return true }))
+	requireReserve(false, errors.Join(monitor.ReleaseReserve(), monitor.RestoreReserve()))
 	fs.availableBytes = 1 << 40
 	requireReserve(false, monitor.Run(ctx, nil, func() bool { return false }))
 	requireReserve(true, monitor.Run(ctx, nil, func() bool { return true }))
 	requireReserve(false, monitor.ReleaseReserve())
+	requireReserve(true, monitor.RestoreReserve())
 }

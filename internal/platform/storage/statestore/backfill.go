@@ -44,10 +44,10 @@ func (s *Store) checkHeldRange(first, end, ledgerSize uint64) error {
 }
 
 // ReadProvenPage returns the last entries of [first, end) that have about maxSizeBytes, proven in the ledger
-// of ledgerSize entries. It returns ErrOutOfRange or a PrunedError if the store lacks the last.
+// of ledgerSize entries. It returns ErrOutOfRange or a PrunedError if the store lacks them.
 func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) (ProvenPage, error) {
 	return readCovered(s, func(coverage *Coverage) (page ProvenPage, err error) {
-		first := min(max(first, coverage.FirstPosition), end-1)
+		first := max(first, coverage.FirstPosition)
 		if err := s.checkHeldRange(first, end, ledgerSize); err != nil {
 			return page, err
 		}

@@ -1,11 +1,14 @@
 package statestore
 
 import (
+	"errors"
+	"math"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -58,5 +61,27 @@ func TestStatementIncludesItsLastSlot(t *testing.T) {
 	for _, diff := range expected.diffs {
 		query := StatementQuery{Account: []byte("usd"), FromSlot: diff.Checkpoint.Slot, ToSlot: diff.Checkpoint.Slot + 1}
 		requireNoError(t, expected.compareStatement(t, store, query, protocoltest.OpeningBalance))
+	}
+}
+
+func TestReferencesThatAreDefinedLaterFindPrunedEntries(t *testing.T) {
+	t.Parallel()
+	chain, fs := newTestChain(t, 11, 16), vfs.NewMem()
+	store := chain.openStore(t, fs)
+	chain.commitUpTo(t, store, len(chain.commits))
+	pruneUpTo(t, store, chain.commits[14].certificate.Checkpoint.Slot)
+	ownEntries, err := store.ReadMemberEntries(0, math.MaxInt)
+	requireNoError(t, errors.Join(err, store.Close()))
+	config := chain.getConfig(fs)
+	config.NewReferences = func(*protocol.Network) (memberhistory.References, error) {
+		return memberhistory.References{Version: "hash", Extract: func(entry ledger.Entry) []string { return []string{entry.Operation.Hash.String()} }}, nil
+	}
+	store, err = openWithLimits(config, testLimits)
+	requireNoError(t, err)
+	defer store.Close()
+	for _, entry := range ownEntries {
+		page, err := store.FindByReference(entry.Operation.Hash.String(), PageQuery{})
+		requireNoError(t, err)
+		requireEqualEntries(t, []ledger.Entry{entry}, page.Entries)
 	}
 }

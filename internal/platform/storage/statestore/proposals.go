@@ -2,16 +2,14 @@ package statestore
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 // proposalDirectory has one file, named by its hash, for each open proposal whose entry is not held. The
@@ -38,25 +36,18 @@ func (s *Store) readProposalPayload(proposal *governance.Proposal) ([]byte, erro
 	if entryErr == nil {
 		return entries[0].Operation.Payload, nil
 	}
-	file, err := s.config.FS.Open(s.getProposalPath(proposal.Hash))
+	payload, err := durablefile.DecodeFile(s.config.FS, s.getProposalPath(proposal.Hash), (*codec.Reader).ReadRemainder)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, entryErr
-	} else if err != nil {
-		return nil, err
 	}
-	defer file.Close()
-	payload, err := durablefile.ReadFrame(file, nil)
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", s.getProposalPath(proposal.Hash), err)
-	}
-	return payload, nil
+	return payload, err
 }
 
 func (s *Store) writeProposalPayload(hash protocol.Hash, payload []byte) error {
 	if err := durablefile.CreateDirectory(s.config.FS, s.getPath(proposalDirectory)); err != nil {
 		return err
 	}
-	return durablefile.Replace(s.config.FS, s.getProposalPath(hash), func(file vfs.File) error { return durablefile.WriteFrame(file, payload) })
+	return durablefile.ReplaceFrame(s.config.FS, s.getProposalPath(hash), payload)
 }
 
 // keepProposals copies the open proposals whose entries a pruning step from previous to next deletes, and

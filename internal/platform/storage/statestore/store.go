@@ -56,8 +56,9 @@ type Config struct {
 	OpenBalances func() (io.ReadCloser, error)
 	// Blocks must be usable during Open, which reads the blocks of the latest commits.
 	Blocks BlockReader
-	// References defines the keys of FindByReference. Its Extract runs once the Network has the entry's epoch.
-	References memberhistory.References
+	// NewReferences, unless nil, defines the keys of FindByReference. Its Extract must use the given Network,
+	// which has an entry's epoch before the entry is indexed.
+	NewReferences func(*protocol.Network) (memberhistory.References, error)
 	// CapturesSnapshots requires a consumer of GetCaptures.
 	CapturesSnapshots bool
 	Registerer        prometheus.Registerer
