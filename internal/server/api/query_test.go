@@ -13,6 +13,7 @@ import (
 	"github.com/transparency-dev/merkle/testonly"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 	"github.com/lindqvist-cooperative/ledger/receipt"
 )
@@ -99,7 +100,8 @@ func TestStatementNeedsAClosedPeriod(t *testing.T) {
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]
 	transfer := must(node.Client.SubmitTransfer(t.Context(), newTransfer("1"), wait))
-	for offset, expected := range map[time.Duration]bool{0: true, time.Millisecond: true, time.Second: false} {
+	slotDuration := time.Duration(protocol.GetDefaultTiming().SlotMs) * time.Millisecond
+	for offset, expected := range map[time.Duration]bool{0: true, time.Millisecond: true, slotDuration: true, slotDuration + time.Millisecond: false, time.Second: false} {
 		// The plus sign of the UTC offset is not escaped, as people type it.
 		to := transfer.Time.Add(offset).In(time.FixedZone("", 3600)).Format(time.RFC3339Nano)
 		response := sendRequest(node, "GET", "/v1/accounts/member-000/usd/statement?to="+to, "")

@@ -145,3 +145,14 @@ func TestGapStartsAtTheAdmissionOfTheMember(t *testing.T) {
 	requireNoError(t, errors.Join(store.shortenGaps(), store.CheckIDCoverage(store.config.Self)))
 	requireEqual(t, "gaps before a later admission", 0, len(store.GetCoverage().Gaps))
 }
+
+func TestStatementTakesNoBalanceFromAGapThatIsBeingFilled(t *testing.T) {
+	t.Parallel()
+	f := newGapFixture(t)
+	earlierCoverage := f.store.GetCoverage()
+	requireNoError(t, f.store.FillGap(f.readPage(t, f.store, 60), f.store.GetHead().Certificate))
+	f.store.coverage.Store(earlierCoverage) // As a query sees it that started before the page was added.
+	firstSlot := earlierCoverage.Gaps[1].FirstSlot
+	_, err := f.store.ReadStatement(StatementQuery{Account: []byte("usd"), FromSlot: firstSlot, ToSlot: firstSlot})
+	requireEqual(t, "the balance is pruned", true, IsPruned(err))
+}

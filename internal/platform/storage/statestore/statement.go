@@ -63,6 +63,9 @@ func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 	if err != nil {
 		return StatementPage{}, err
 	}
+	if nextGap != nil {
+		end = min(end, nextGap.FirstPosition) // The backfill may be adding entries in the gap.
+	}
 	if query.Limit <= 0 {
 		query.Limit = DefaultStatementEntryCount
 	}
@@ -74,7 +77,7 @@ func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 	switch {
 	case len(lines) > 0:
 		page.OpeningBalance, page.ClosingBalance = lines[0].GetBalanceBefore(), lines[len(lines)-1].Balance
-	case nextGap != nil && (next == nil || next.Entry.Position >= nextGap.EndPosition):
+	case nextGap != nil && (next == nil || next.Entry.Position >= nextGap.FirstPosition):
 		return StatementPage{}, nextGap.newError() // The balance may have changed in the gap.
 	case next != nil:
 		page.OpeningBalance, page.ClosingBalance = next.GetBalanceBefore(), next.GetBalanceBefore()
