@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -20,6 +21,7 @@ type Batch struct {
 	Member     MemberIndex
 	Key        PublicKey
 	Reference  Reference
+	Extensions Extensions
 	Operations []Operation
 	Signature  Signature
 
@@ -28,20 +30,38 @@ type Batch struct {
 	Digest Hash
 	// Encoded is the encoding of the whole batch.
 	Encoded []byte
+	// NeedsVersion2 reports whether the batch is invalid in an epoch of protocol version 1. Decoding sets it.
+	NeedsVersion2 bool
 }
+
+var errEmptyBatch = errors.New("a batch needs at least one operation")
+
+// extensionsMarker precedes the extensions of a batch. In version 1 it is an invalid operation count.
+const extensionsMarker = 0
 
 // BuildBatch encodes operations, which must have one Member, and signs them with sign, which
 // receives the complete message to sign.
 func BuildBatch(genesisHash Hash, key PublicKey, reference Reference, operations []Operation,
 	sign func(message []byte) (Signature, error)) (*Batch, error) {
-	const fixedSizeBytes = 64 // Bounds the fixed-size fields and length prefixes of an operation.
-	sizeBytes := 3 * fixedSizeBytes
+	return BuildExtendedBatch(genesisHash, key, reference, nil, operations, sign)
+}
+
+// BuildExtendedBatch is BuildBatch for a batch with extensions.
+func BuildExtendedBatch(genesisHash Hash, key PublicKey, reference Reference, extensions Extensions, operations []Operation,
+	sign func(message []byte) (Signature, error)) (*Batch, error) {
+	if len(operations) == 0 {
+		return nil, errEmptyBatch
+	}
+	const maxFixedSizeBytes = 192
+	sizeBytes := maxFixedSizeBytes + len(extensions)
 	for index := range operations {
-		operation := &operations[index]
-		sizeBytes += fixedSizeBytes + len(operation.DebitAccount) + len(operation.CreditAccount) + len(operation.Memo) + len(operation.Payload)
+		sizeBytes += operations[index].GetMaxSizeBytes()
 	}
 	encoded := append(make([]byte, 0, sizeBytes), key[:]...)
 	encoded = reference.Block.AppendTo(codec.AppendUint(encoded, reference.Slot))
+	if len(extensions) > 0 {
+		encoded = codec.AppendBytes(append(encoded, extensionsMarker), extensions)
+	}
 	encoded = codec.AppendUint(encoded, len(operations))
 	for index := range operations {
 		encoded = operations[index].AppendTo(encoded)
@@ -72,9 +92,14 @@ func ReadBatch(reader *codec.Reader) *Batch {
 	startOffset := reader.GetOffset()
 	reader.ReadInto(batch.Key[:])
 	batch.Reference = Reference{Slot: ReadSlot(reader), Block: ReadHash(reader)}
-	batch.Operations = make([]Operation, reader.ReadCount("operation count", MaxBatchOperationCount))
+	operationCount := reader.ReadCount("operation count", MaxBatchOperationCount)
+	if operationCount == extensionsMarker {
+		batch.Extensions, batch.NeedsVersion2 = readExtensions(reader), true
+		operationCount = reader.ReadCount("operation count", MaxBatchOperationCount)
+	}
+	batch.Operations = make([]Operation, operationCount)
 	if len(batch.Operations) == 0 {
-		reader.Fail("a batch needs at least one operation")
+		reader.Fail("%w", errEmptyBatch)
 		return batch
 	}
 	hasher := sha256.New()
@@ -88,6 +113,7 @@ func ReadBatch(reader *codec.Reader) *Batch {
 			return batch
 		}
 		hasher.Write(operation.Hash[:])
+		batch.NeedsVersion2 = batch.NeedsVersion2 || operation.NeedsVersion2()
 	}
 	hasher.Sum(batch.Digest[:0])
 	batch.Member = batch.Operations[0].Member
@@ -100,6 +126,11 @@ func ReadBatch(reader *codec.Reader) *Batch {
 
 // AppendTo appends the encoding of b.
 func (b *Batch) AppendTo(buffer []byte) []byte { return append(buffer, b.Encoded...) }
+
+// IsValidIn reports whether the protocol version of configuration has every kind and extension that b uses.
+func (b *Batch) IsValidIn(configuration *Configuration) bool {
+	return !b.NeedsVersion2 || configuration.IsVersion2()
+}
 
 // CountSignatures returns the signatures in b, which count toward Parameters.MaxBlockSignatures.
 func (b *Batch) CountSignatures() int {

@@ -86,6 +86,9 @@ func (b *Block) CollectSignatures(checks *SignatureChecks) error {
 	}
 	signatureCount := 0
 	for _, batch := range b.Batches {
+		if !batch.IsValidIn(epoch.Configuration) {
+			return fmt.Errorf("block %s of protocol version %d has batch %s, which needs version 2", b.Hash, epoch.ProtocolVersion, batch.Digest)
+		}
 		if signatureCount += batch.CountSignatures(); signatureCount > epoch.Parameters.MaxBlockSignatures {
 			return fmt.Errorf("block %s exceeds max_block_signatures %d", b.Hash, epoch.Parameters.MaxBlockSignatures)
 		}

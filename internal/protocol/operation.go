@@ -8,33 +8,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-// OperationKind selects which fields of an Operation apply. The others are zero.
-type OperationKind uint8
-
-// The operation kinds.
-const (
-	// KindTransfer moves Amount from DebitAccount to the CreditAccount of Creditor.
-	KindTransfer OperationKind = iota + 1
-	// KindOpenAccount opens CreditAccount in Currency. Creditor equals Member.
-	KindOpenAccount
-	// KindIssue creates Amount in the CreditAccount of Creditor.
-	KindIssue
-	// KindRedeem destroys Amount from DebitAccount. If DebitAccount is empty, it destroys Amount from
-	// the CreditAccount of Creditor, which must be a removed member.
-	KindRedeem
-	// KindExchange is a transfer that applies together with the CounterLeg in Payload, or not at all.
-	KindExchange
-	// KindGovernance carries an administrative action in Payload, under the administration key.
-	KindGovernance
-	// KindExpiryMarker only consumes its ID, which derives from that of an expired attempt of Member.
-	KindExpiryMarker
-)
-
-var operationKindNames = [...]string{"", "transfer", "open_account", "issue", "redeem", "exchange", "governance", "expiry_marker"}
-
-func (k OperationKind) String() string { return operationKindNames[k] }
-
-func (k OperationKind) hasPayload() bool { return k == KindExchange || k == KindGovernance }
+// extensionsFlag is added to the encoded kind of an operation with extensions. No kind of version 1 has it.
+const extensionsFlag = 64
 
 // Operation is the envelope of every ledger command.
 type Operation struct {
@@ -49,6 +24,7 @@ type Operation struct {
 	CreditAccount []byte
 	Memo          []byte // An encryption envelope, opaque to the ledger.
 	Payload       []byte
+	Extensions    Extensions
 
 	// Hash is the SHA-256 of the encoding. Decoding sets it.
 	Hash Hash
@@ -56,6 +32,21 @@ type Operation struct {
 
 // GetKey returns the key that the operation consumes.
 func (o *Operation) GetKey() OperationKey { return OperationKey{o.Member, o.ID} }
+
+// NeedsVersion2 reports whether o is invalid in an epoch of protocol version 1.
+func (o *Operation) NeedsVersion2() bool {
+	return kindDefinitions[o.Kind].needsVersion2 || len(o.Extensions) > 0
+}
+
+// GetMaxSizeBytes returns an upper bound of the encoded size of o.
+func (o *Operation) GetMaxSizeBytes() int {
+	const maxFixedSizeBytes, maxLengthPrefixBytes = 52, 2
+	sizeBytes := maxFixedSizeBytes + len(o.DebitAccount) + len(o.CreditAccount) + len(o.Memo) + len(o.Payload)
+	if len(o.Extensions) > 0 {
+		sizeBytes += maxLengthPrefixBytes + len(o.Extensions)
+	}
+	return sizeBytes
+}
 
 // expiryMarkerMask is arbitrary, so no scheme of IDs yields two that differ by it. It keeps a UUID's
 // variant and turns version 4 into version 8.
@@ -77,13 +68,20 @@ func (o *Operation) GetCounterparty() MemberIndex {
 
 // AppendTo appends the encoding of o.
 func (o *Operation) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, o.Kind), o.Member)
+	flaggedKind := o.Kind
+	if len(o.Extensions) > 0 {
+		flaggedKind |= extensionsFlag
+	}
+	buffer = codec.AppendUint(codec.AppendUint(buffer, flaggedKind), o.Member)
 	buffer = codec.AppendUint(append(buffer, o.ID[:]...), uint64(o.ExpiresAtMs))
 	buffer = codec.AppendUint(codec.AppendBytes(buffer, o.DebitAccount), o.Creditor)
 	buffer = codec.AppendUint(codec.AppendBytes(buffer, o.CreditAccount), o.Amount)
 	buffer = codec.AppendBytes(append(buffer, o.Currency[:]...), o.Memo)
-	if o.Kind.hasPayload() {
+	if kindDefinitions[o.Kind].hasPayload {
 		buffer = codec.AppendBytes(buffer, o.Payload)
+	}
+	if len(o.Extensions) > 0 {
+		buffer = codec.AppendBytes(buffer, o.Extensions)
 	}
 	return buffer
 }
@@ -91,8 +89,11 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 // ReadOperation decodes an operation and sets its Hash.
 func ReadOperation(reader *codec.Reader) (o Operation) {
 	startOffset := reader.GetOffset()
-	if o.Kind = OperationKind(reader.ReadBounded("operation kind", uint64(KindExpiryMarker))); o.Kind == 0 {
-		reader.Fail("operation kind 0 is undefined")
+	flaggedKind := OperationKind(reader.ReadBounded("operation kind", math.MaxUint8))
+	if kind := flaggedKind &^ extensionsFlag; kind == 0 || kind >= KindCount {
+		reader.Fail("operation kind %d is undefined", flaggedKind)
+	} else {
+		o.Kind = kind
 	}
 	o.Member = ReadMemberIndex(reader)
 	reader.ReadInto(o.ID[:])
@@ -103,8 +104,11 @@ func ReadOperation(reader *codec.Reader) (o Operation) {
 	o.Amount = reader.ReadBounded("amount", math.MaxUint64)
 	o.Currency = readCurrencyCode(reader)
 	o.Memo = reader.ReadBytes("memo size", MaxMemoBytes)
-	if o.Kind.hasPayload() {
+	if kindDefinitions[o.Kind].hasPayload {
 		o.Payload = reader.ReadBytes("payload size", MaxPayloadBytes)
+	}
+	if flaggedKind&extensionsFlag != 0 {
+		o.Extensions = readExtensions(reader)
 	}
 	o.Hash = sha256.Sum256(reader.GetBytesSince(startOffset))
 	return o

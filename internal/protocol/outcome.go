@@ -24,6 +24,14 @@ const (
 	OutcomeIssueLimitExceeded
 	OutcomeCounterpartyUnauthorized
 	OutcomeInvalidOperation
+	// OutcomeReserved debits a transfer. A later acceptance, refusal or timeout credits it.
+	OutcomeReserved
+	OutcomeAccountClosed
+	OutcomeReservationLimitExceeded
+	OutcomeNotReserved
+	OutcomeOriginalNotProven
+	OutcomeReturnExceedsOriginal
+	OutcomeOriginalTooOld
 )
 
 // Outcomes that take no position and consume nothing.
@@ -33,10 +41,16 @@ const (
 	OutcomeLifetimeExceeded
 	OutcomeUnauthorized
 	OutcomeUnknownReference
+	OutcomeUnsupportedVersion
 )
 
 // HasPosition reports whether the occurrence became a ledger entry.
 func (o Outcome) HasPosition() bool { return o < OutcomeDuplicate }
+
+// IsRejection reports whether an entry with this outcome has no effect besides consuming its ID.
+func (o Outcome) IsRejection() bool {
+	return o.HasPosition() && o != OutcomeApplied && o != OutcomeReserved
+}
 
 var rejectionReasons = map[Outcome][2]string{
 	OutcomeInsufficientFunds:        {"AM04", "the debit account has insufficient funds"},
@@ -51,6 +65,12 @@ var rejectionReasons = map[Outcome][2]string{
 	OutcomeIssueLimitExceeded:       {"AM14", "the issuer's outstanding amount would leave the range from zero to its cap"},
 	OutcomeCounterpartyUnauthorized: {"DS0H", "the counter leg is not signed with the creditor's payment key"},
 	OutcomeInvalidOperation:         {"FF01", "the operation's content is not valid"},
+	OutcomeAccountClosed:            {"AC04", "the credit account is closed"},
+	OutcomeReservationLimitExceeded: {"AB08", "too many of the debtor's transfers await a decision of the creditor"},
+	OutcomeNotReserved:              {"NOOR", "the original transfer is not reserved: it is already decided, or needed no acceptance"},
+	OutcomeOriginalNotProven:        {"NOOR", "the proof does not show that the original was applied"},
+	OutcomeReturnExceedsOriginal:    {"AM09", "the returns together would exceed the original amount"},
+	OutcomeOriginalTooOld:           {"TM01", "the original precedes the returned totals that the ledger retains"},
 }
 
 // GetReason returns the ISO 20022 code and description of a rejection as the API shows them, or empty

@@ -29,6 +29,8 @@ type Diff struct {
 	FirstPosition uint64
 	// Accounts has one element per account that was opened, debited or credited.
 	Accounts []AccountChange
+	// RecordChanges is the frame that turns the parent's Records into those of Summary.
+	RecordChanges []byte
 	// MerkleNodes are the perfect subtree roots of at least StoredMerkleLevel that the diff completes.
 	MerkleNodes []MerkleNode
 }

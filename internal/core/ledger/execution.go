@@ -86,6 +86,8 @@ func (e *execution) executeBatch(batch *protocol.Batch) error {
 			outcome = protocol.OutcomeLifetimeExceeded
 		case !isReferenceKnown:
 			outcome = protocol.OutcomeUnknownReference
+		case operation.NeedsVersion2() && !e.layer.Configuration.IsVersion2():
+			outcome = protocol.OutcomeUnsupportedVersion
 		case !HasAuthority(e.layer.Configuration, operation.Member, batch.Key, operation.Kind):
 			outcome = protocol.OutcomeUnauthorized
 		default:

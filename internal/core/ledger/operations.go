@@ -10,52 +10,35 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// applyOperation runs an authorized first occurrence. A rejection changes no account.
-func (e *execution) applyOperation(operation *protocol.Operation) protocol.Outcome {
-	switch {
-	case !IsWellFormed(operation):
-		return protocol.OutcomeInvalidOperation
-	case operation.Kind == protocol.KindGovernance:
-		return e.applyGovernance(operation)
-	case operation.Kind == protocol.KindExpiryMarker:
-		return protocol.OutcomeApplied
-	case operation.Kind == protocol.KindOpenAccount:
-		return e.openAccount(operation)
-	case operation.Amount == 0:
-		return protocol.OutcomeZeroAmount
-	case operation.Kind == protocol.KindRedeem:
-		return e.applyRedemption(operation)
-	case !e.layer.Configuration.IsActive(operation.Creditor):
-		return protocol.OutcomeInactiveCreditor
-	case operation.Kind == protocol.KindIssue:
-		return e.applyIssuance(operation)
-	case operation.Kind == protocol.KindExchange:
-		return e.applyExchange(operation)
-	default:
-		return e.applyPostings(operation)
-	}
+// kindRules holds the execution of each kind that a member can submit. A rule receives a well-formed operation.
+var kindRules = [protocol.KindCount]func(*execution, *protocol.Operation) protocol.Outcome{
+	protocol.KindTransfer:     (*execution).applyPostings,
+	protocol.KindOpenAccount:  (*execution).openAccount,
+	protocol.KindIssue:        (*execution).applyIssuance,
+	protocol.KindRedeem:       (*execution).applyRedemption,
+	protocol.KindExchange:     (*execution).applyExchange,
+	protocol.KindGovernance:   (*execution).applyGovernance,
+	protocol.KindExpiryMarker: (*execution).applyExpiryMarker,
 }
 
-// IsWellFormed reports whether operation sets the fields that its kind requires, and none that its
-// kind does not use. An unused Creditor may be zero or Member. It does not decode the payload.
-func IsWellFormed(operation *protocol.Operation) bool {
-	hasDebit, hasCredit := len(operation.DebitAccount) > 0, len(operation.CreditAccount) > 0
-	hasCurrency, hasAmountOrMemo := operation.Currency != protocol.CurrencyCode{}, operation.Amount > 0 || len(operation.Memo) > 0
-	hasCreditor := operation.Creditor != 0 && operation.Creditor != operation.Member
-	switch operation.Kind {
-	case protocol.KindTransfer:
-		return hasCurrency && hasDebit && hasCredit
-	case protocol.KindOpenAccount:
-		return hasCurrency && !hasDebit && hasCredit && !hasAmountOrMemo && operation.Creditor == operation.Member
-	case protocol.KindIssue:
-		return hasCurrency && !hasDebit && hasCredit
-	case protocol.KindRedeem:
-		return hasCurrency && hasDebit != hasCredit && (hasCredit || !hasCreditor)
-	case protocol.KindExchange:
-		return hasCurrency && hasDebit && hasCredit && operation.Creditor != operation.Member
-	default:
-		return !hasCurrency && !hasDebit && !hasCredit && !hasAmountOrMemo && !hasCreditor
+// applyOperation runs an authorized first occurrence. A rejection changes no account.
+func (e *execution) applyOperation(operation *protocol.Operation) protocol.Outcome {
+	kind := operation.Kind
+	// A decision never fails for its counterparty, and a redemption may name a removed member.
+	needsActiveCreditor := kind.HasAmount() && kind != protocol.KindRedeem && !kind.IsDecision()
+	switch {
+	case kindRules[kind] == nil || !operation.IsWellFormed():
+		return protocol.OutcomeInvalidOperation
+	case kind.HasAmount() && operation.Amount == 0:
+		return protocol.OutcomeZeroAmount
+	case needsActiveCreditor && !e.layer.Configuration.IsActive(operation.Creditor):
+		return protocol.OutcomeInactiveCreditor
 	}
+	return kindRules[kind](e, operation)
+}
+
+func (e *execution) applyExpiryMarker(*protocol.Operation) protocol.Outcome {
+	return protocol.OutcomeApplied
 }
 
 // applyPostings applies all postings of operation, or none. They name distinct accounts, except in

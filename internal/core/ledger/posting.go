@@ -21,21 +21,16 @@ func GetPostings(operation *protocol.Operation) []Posting {
 
 // AppendPostings appends the result of GetPostings to postings.
 func AppendPostings(postings []Posting, operation *protocol.Operation) []Posting {
-	debit := Posting{operation.Member, operation.DebitAccount, operation.Currency, operation.Amount, true}
-	credit := Posting{operation.Creditor, operation.CreditAccount, operation.Currency, operation.Amount, false}
-	switch operation.Kind {
-	case protocol.KindTransfer:
-		return append(postings, debit, credit)
-	case protocol.KindIssue:
-		return append(postings, credit)
-	case protocol.KindRedeem:
-		if len(debit.Account) == 0 {
-			debit.Member, debit.Account = credit.Member, credit.Account
-		}
-		return append(postings, debit)
-	case protocol.KindExchange:
+	memberEffect, creditorEffect := operation.Kind.GetEffects()
+	if memberEffect != protocol.EffectNone && len(operation.DebitAccount) > 0 {
+		postings = append(postings, Posting{operation.Member, operation.DebitAccount, operation.Currency, operation.Amount, memberEffect == protocol.EffectDebit})
+	}
+	if creditorEffect != protocol.EffectNone && len(operation.CreditAccount) > 0 {
+		postings = append(postings, Posting{operation.Creditor, operation.CreditAccount, operation.Currency, operation.Amount, creditorEffect == protocol.EffectDebit})
+	}
+	if operation.Kind == protocol.KindExchange {
 		if leg, err := protocol.DecodeCounterLeg(operation.Payload); err == nil {
-			return append(postings, debit, credit,
+			postings = append(postings,
 				Posting{operation.Creditor, leg.DebitAccount, leg.Currency, leg.Amount, true},
 				Posting{operation.Member, leg.CreditAccount, leg.Currency, leg.Amount, false})
 		}

@@ -37,6 +37,8 @@ type Summary struct {
 	// Outstanding is the issued minus the redeemed amount per issuer, in minor units.
 	Outstanding map[IssuerKey]uint64
 	Governance  governance.State
+	// Records is not part of the encoding, because it can be large.
+	Records *Records
 }
 
 // NewGenesisSummary returns the summary of the empty ledger. supply sums the opening balances.

@@ -21,14 +21,8 @@ func measureBatch(batch *protocol.Batch) usage {
 	return usage{len(batch.Encoded), len(batch.Operations), batch.CountSignatures()}
 }
 
-// GetMaxSizeBytes returns an upper bound of the encoded size of operation.
-func GetMaxSizeBytes(operation *protocol.Operation) int {
-	const maxFixedSizeBytes = 52
-	return maxFixedSizeBytes + len(operation.DebitAccount) + len(operation.CreditAccount) + len(operation.Memo) + len(operation.Payload)
-}
-
 func measureOperation(operation *protocol.Operation) usage {
-	measured := usage{SizeBytes: GetMaxSizeBytes(operation), OperationCount: 1}
+	measured := usage{SizeBytes: operation.GetMaxSizeBytes(), OperationCount: 1}
 	if operation.Kind == protocol.KindExchange {
 		measured.SignatureCount = 1
 	}

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -54,6 +55,7 @@ type manifest struct {
 	references []protocol.Hash // The chain blocks that a batch may cite, in ascending order.
 	records    []protocol.Hash // The headers and GHOSTDAG data of the retained past.
 	accounts   []protocol.Hash
+	keyedState []protocol.Hash // The frames of ledger.Records. The encoding omits an empty list.
 }
 
 func (m *manifest) appendTo(buffer []byte) []byte {
@@ -63,6 +65,9 @@ func (m *manifest) appendTo(buffer []byte) []byte {
 	for _, hashes := range [][]protocol.Hash{m.references, m.records, m.accounts} {
 		buffer = codec.AppendList(buffer, hashes, protocol.Hash.AppendTo)
 	}
+	if len(m.keyedState) > 0 {
+		buffer = codec.AppendList(buffer, m.keyedState, protocol.Hash.AppendTo)
+	}
 	return buffer
 }
 
@@ -71,13 +76,17 @@ func readManifest(reader *codec.Reader) *manifest {
 		reader.Fail("format version is %d, expected %d", version, formatVersion)
 	}
 	readHashes := func() []protocol.Hash { return codec.ReadList(reader, "chunk count", math.MaxInt, protocol.ReadHash) }
-	return &manifest{
+	content := &manifest{
 		summary: reader.ReadBytes("summary size", math.MaxInt),
 		keys: codec.ReadList(reader, "key chunk count", math.MaxInt, func(reader *codec.Reader) keyChunk {
 			return keyChunk{protocol.ReadHash(reader), reader.ReadUint("first position"), protocol.ReadSlot(reader)}
 		}),
 		references: readHashes(), records: readHashes(), accounts: readHashes(),
 	}
+	if reader.HasMore() {
+		content.keyedState = readHashes()
+	}
+	return content
 }
 
 // listChunks puts the key chunks first: they stay valid if a download has to switch to a later snapshot.
@@ -85,7 +94,7 @@ func (m *manifest) listChunks() (hashes []protocol.Hash) {
 	for _, chunk := range m.keys {
 		hashes = append(hashes, chunk.hash)
 	}
-	return append(append(append(hashes, m.references...), m.records...), m.accounts...)
+	return slices.Concat(hashes, m.references, m.records, m.accounts, m.keyedState)
 }
 
 func appendKeys(buffer []byte, slot protocol.Slot, firstPosition uint64, keys []protocol.OperationKey) []byte {

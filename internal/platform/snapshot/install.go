@@ -71,6 +71,12 @@ func (d Directory) installState(state *statestore.Store, genesis *protocol.Genes
 	if installed.Summary, err = ledger.DecodeSummary(content.summary, network); err != nil {
 		return err
 	}
+	if err := scanChunks(d, content.keyedState, (*codec.Reader).ReadRemainder, func(frame []byte) (err error) {
+		installed.Summary.Records, err = installed.Summary.Records.ApplyFrame(frame)
+		return err
+	}); err != nil {
+		return err
+	}
 	if err := scanChunks(d, content.references, readReference, func(reference protocol.Reference) error {
 		installed.References = append(installed.References, reference)
 		return nil

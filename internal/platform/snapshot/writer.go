@@ -67,6 +67,9 @@ func (s *Service) writeContent(w *chunkWriter, capture *statestore.Capture) (*ma
 			return nil, w.err
 		}
 	}
+	for frame := range capture.Records.IterateFrames(targetChunkSizeBytes) {
+		content.keyedState = append(content.keyedState, w.writeChunk(frame))
+	}
 	references, err := capture.ReadReferences()
 	if err != nil {
 		return nil, err

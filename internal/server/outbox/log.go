@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -210,7 +209,7 @@ func (s *Service) restoreRecords() error {
 
 func (s *Service) restoreItem(now time.Time, item logItem, request *orderedRequest) {
 	if item.batch == nil {
-		logged := &record{operation: item.operation, sizeBytes: submission.GetMaxSizeBytes(item.operation), holder: request}
+		logged := &record{operation: item.operation, sizeBytes: item.operation.GetMaxSizeBytes(), holder: request}
 		request.addRow(logged, s.restoreRecord(now, logged))
 	}
 	for _, index := range item.indexes {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
@@ -103,7 +102,7 @@ func (s *Service) normalizeOperation(operation protocol.Operation, times ledgerT
 	case operation.ExpiresAtMs == 0:
 		operation.ExpiresAtMs = times.defaultExpiryMs
 	}
-	normalized, err := codec.Decode(operation.AppendTo(make([]byte, 0, submission.GetMaxSizeBytes(&operation))), protocol.ReadOperation)
+	normalized, err := codec.Decode(operation.AppendTo(make([]byte, 0, operation.GetMaxSizeBytes())), protocol.ReadOperation)
 	if err == nil && normalized.Kind == protocol.KindExchange {
 		err = s.verifyCounterLeg(&normalized)
 	}
@@ -132,7 +131,7 @@ func (s *Service) admitOperationLocked(now time.Time, attempt *record, explicitE
 	if !isAttempt {
 		return known
 	}
-	attempt.sizeBytes, attempt.group = submission.GetMaxSizeBytes(operation), s.openGroup
+	attempt.sizeBytes, attempt.group = operation.GetMaxSizeBytes(), s.openGroup
 	err := cmp.Or(s.checkAuthorityLocked(operation.Kind), refusal,
 		checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs), s.checkCapacityLocked(1, attempt.sizeBytes))
 	if err != nil {

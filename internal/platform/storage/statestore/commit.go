@@ -68,6 +68,7 @@ func (s *Store) buildCommitRecord(diffs []*ledger.Diff, certificate *protocol.Ce
 			return nil, err
 		}
 		record.changes, parent = append(record.changes, change), diff.Summary
+		record.recordChanges = append(record.recordChanges, diff.RecordChanges...)
 	}
 	if certificate.Kind != protocol.VoteFinalize || certificate.Checkpoint != parent.Checkpoint {
 		return nil, fmt.Errorf("the %s certificate of view %s has checkpoint %+v, expected a finalization of %+v", certificate.Kind, certificate.View, certificate.Checkpoint, parent.Checkpoint)

@@ -243,6 +243,9 @@ func (s *Store) replayRecord(location recordlog.Location, payload []byte) error 
 		s.config.Network.AddEpoch(record.configuration)
 	}
 	summary, err := ledger.DecodeSummary(record.summary, s.config.Network)
+	if err == nil {
+		summary.Records, err = s.GetHead().Records.ApplyFrame(record.recordChanges)
+	}
 	if err != nil {
 		return s.describeInvalidRecord(location, err)
 	}

@@ -144,6 +144,8 @@ type commitRecord struct {
 	summary []byte // After the last change.
 	// configuration is the next epoch's, if the last change ends an epoch.
 	configuration *protocol.Configuration
+	// recordChanges concatenates ledger.Diff.RecordChanges. It is empty in protocol version 1.
+	recordChanges []byte
 }
 
 func (r *commitRecord) appendTo(buffer []byte) []byte {
@@ -151,7 +153,7 @@ func (r *commitRecord) appendTo(buffer []byte) []byte {
 	if buffer = codec.AppendBool(codec.AppendBytes(buffer, r.summary), r.configuration != nil); r.configuration != nil {
 		buffer = appendConfiguration(buffer, r.configuration)
 	}
-	return buffer
+	return append(buffer, r.recordChanges...)
 }
 
 func readCommitRecord(reader *codec.Reader) *commitRecord {
@@ -169,6 +171,7 @@ func readCommitRecord(reader *codec.Reader) *commitRecord {
 	if reader.ReadBool("configuration flag") {
 		record.configuration = readConfiguration(reader)
 	}
+	record.recordChanges = reader.ReadRemainder()
 	return record
 }
 

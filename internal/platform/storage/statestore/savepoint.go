@@ -16,9 +16,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-// The savepoint file is checksummed frames: a head, the image of the account table, and the height
-// that the store had reached after the image. It also states that every other derived file is
-// durable up to its head.
+// The savepoint file is checksummed frames: a head, the image of the account table, the height that the
+// store had reached after the image, and the head's keyed state. It also states that every other derived
+// file is durable up to its head.
 //
 // Commits continue while the image is written, so an account in it may be newer than the head. That
 // is harmless: the log has the commit already, it stores absolute balances, and Open replays all of it.
@@ -61,7 +61,8 @@ func readSavepointHead(reader *codec.Reader) *savepointHead {
 // getSavepointInterval keeps the log to replay below about half of the image's size. Writing images
 // thus costs a constant per transfer, and a restart a constant per account.
 func (s *Store) getSavepointInterval() (sizeBytes int) {
-	return max(s.limits.minSavepointIntervalBytes, s.accounts.GetMemoryBytes()/2)
+	imageSizeBytes := s.accounts.GetMemoryBytes() + s.GetHead().Records.CountRecords()*typicalRecordSizeBytes
+	return max(s.limits.minSavepointIntervalBytes, imageSizeBytes/2)
 }
 
 func (s *Store) startSavepointIfDue() {
@@ -99,7 +100,10 @@ func (s *Store) replaceSavepoint(head *headState, coverage *Coverage, writeImage
 		if err := durablefile.WriteFrame(output, encodedHead); err != nil {
 			return err
 		}
-		return writeImage(output)
+		if err := writeImage(output); err != nil {
+			return err
+		}
+		return writeRecordImage(output, head.Summary)
 	})
 	if err != nil {
 		return err
@@ -124,6 +128,9 @@ func (s *Store) readSavepoint() (head *headState, imageHeight uint64, err error)
 	}
 	if err == nil {
 		imageHeight, err = durablefile.DecodeFrame(input, func(reader *codec.Reader) uint64 { return reader.ReadUint("image height") })
+	}
+	if err == nil {
+		err = readRecordImage(input, head.Summary)
 	}
 	if err != nil {
 		return nil, 0, durablefile.NewPathError("read", s.getPath(savepointFileName), err)

@@ -1,0 +1,66 @@
+package protocol
+
+import "github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+
+// ExtensionTag identifies an optional field of an operation or a batch.
+type ExtensionTag uint8
+
+// The extension tags. They are part of the encoding, so add new ones last.
+const (
+	// ExtensionEntryProof holds the EntryProof of a return, a recall or a recall's refusal.
+	ExtensionEntryProof ExtensionTag = iota + 1
+
+	extensionTagCount
+)
+
+// maxExtensionsBytes holds an EntryProof of the largest recall, which includes another.
+const maxExtensionsBytes = 12 << 10
+
+// Extensions is the encoding of the optional fields of protocol version 2: pairs of a tag and a
+// nonempty value, by ascending tag. An operation or batch without any has its version 1 encoding.
+// Execution ignores a tag where no rule reads it.
+type Extensions []byte
+
+// GetValue returns the value of tag, or nil.
+func (e Extensions) GetValue(tag ExtensionTag) []byte {
+	if len(e) == 0 {
+		return nil
+	}
+	return readExtensionValues(codec.NewReader(e))[tag]
+}
+
+// ReplaceValue returns a copy of e in which tag has value. An empty value removes the tag.
+func (e Extensions) ReplaceValue(tag ExtensionTag, value []byte) (replaced Extensions) {
+	values := readExtensionValues(codec.NewReader(e))
+	values[tag] = value
+	for tag, value := range values {
+		if len(value) > 0 {
+			replaced = codec.AppendBytes(codec.AppendUint(replaced, tag), value)
+		}
+	}
+	return replaced
+}
+
+func readExtensionValues(reader *codec.Reader) (values [extensionTagCount][]byte) {
+	for previousTag := uint64(0); reader.HasMore(); {
+		tag := reader.ReadBounded("extension tag", uint64(extensionTagCount-1))
+		values[tag] = reader.ReadBytes("extension size", maxExtensionsBytes)
+		if tag <= previousTag || len(values[tag]) == 0 {
+			reader.Fail("extension %d is empty or does not follow tag %d in ascending order", tag, previousTag)
+		}
+		previousTag = tag
+	}
+	return values
+}
+
+// readExtensions decodes extensions that a flag announced, so they must not be empty.
+func readExtensions(reader *codec.Reader) Extensions {
+	encoded := reader.ReadBytes("extensions size", maxExtensionsBytes)
+	if len(encoded) == 0 {
+		reader.Fail("extensions size is 0, expected at least one extension")
+	}
+	if _, err := codec.Decode(encoded, readExtensionValues); err != nil {
+		reader.Fail("extensions: %w", err)
+	}
+	return encoded
+}
