@@ -54,7 +54,7 @@ func (l BlockLimits) getShare(limits BlockLimits) int {
 		l.SignatureCount*scale/max(1, limits.SignatureCount))
 }
 
-// HasAuthority reports whether the key of batch may sign every one of its operations.
+// HasAuthority reports whether the key of batch may sign every one of its operations in this protocol version.
 func HasAuthority(configuration *protocol.Configuration, batch *protocol.Batch) bool {
 	for index := range batch.Operations {
 		kind := batch.Operations[index].Kind
@@ -62,7 +62,7 @@ func HasAuthority(configuration *protocol.Configuration, batch *protocol.Batch) 
 			return false
 		}
 	}
-	return true
+	return batch.IsValidIn(configuration)
 }
 
 // CountSequenceCapacity returns how many of the first operations one call of Router.AddSequence can take.
