@@ -101,7 +101,11 @@ func (p *process) StartWrite(write replica.Write) {
 		p.runAfter(p.drawSyncTime(), func(p *process) {
 			p.applyCommit(write.Commit)
 			// As in a node, the state is visible for a while before consensus learns of it.
-			p.runAfter(p.drawSyncTime()+p.drawDuration(p.MaxCommitDelay), func(p *process) { p.replica.CompleteWrite(write.Store) })
+			delay := p.drawSyncTime()
+			if write.Commit.Certificate.Checkpoint.EndsEpoch() {
+				delay += p.drawDuration(p.MaxEpochEntryDelay)
+			}
+			p.runAfter(delay, func(p *process) { p.replica.CompleteWrite(write.Store) })
 		})
 	}
 }

@@ -19,9 +19,9 @@ func TestVotesOfTheNextEpochAreDeferred(t *testing.T) {
 	config := newWANConfig(6, 5, 5, 26*time.Second, faults...)
 	// Short round trips let votes arrive between a commit and its event.
 	config.GetRoundTripTime = func(_, _ protocol.MemberIndex) time.Duration { return time.Millisecond }
-	config.MaxCommitDelay = 300 * time.Millisecond
-	if result := runOrFail(t, config); result.EarlyVoteCount == 0 {
-		t.Errorf("no vote arrived early in %d epoch changes", result.FinalEpoch)
+	config.MaxEpochEntryDelay = 1500 * time.Millisecond
+	if result := runOrFail(t, config); result.EarlyVoteCount < 10 {
+		t.Errorf("%d votes arrived early in %d epoch changes, expected at least 10", result.EarlyVoteCount, result.FinalEpoch)
 	}
 }
 
