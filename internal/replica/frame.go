@@ -5,6 +5,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
@@ -36,6 +37,9 @@ func (f EncodedFrame) DecodeMessage() (protocol.Message, error) {
 	case protocol.FirstBroadcastMessageType:
 		return broadcast.DecodeMessage(f.Type, f.Payload)
 	case protocol.FirstFinalityMessageType:
+		if f.Type == forkchoice.TypeInventory {
+			return forkchoice.DecodeInventory(f.Payload)
+		}
 		return voterelay.DecodeMessage(f.Type, f.Payload)
 	case protocol.FirstSubmissionMessageType:
 		return submission.DecodeMessage(f.Type, f.Payload)

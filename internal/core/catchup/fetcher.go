@@ -29,7 +29,7 @@ type Host interface {
 	// HasAnchor reports whether the anchor is known to be notarized.
 	HasAnchor(protocol.Anchor) bool
 	// StoreBody receives a pending block's body, once.
-	StoreBody(*protocol.Block)
+	StoreBody(now time.Time, block *protocol.Block)
 	// AcceptBlock inserts a block whose body is stored and whose dependencies are met. It returns
 	// false if the block is invalid or abandoned.
 	AcceptBlock(now time.Time, header *protocol.Header) bool
@@ -308,7 +308,7 @@ func (f *Fetcher) addBody(now time.Time, from protocol.MemberIndex, entry *pendi
 	f.peers.getState(from).deliveredAt = now
 	f.completeRequest(&entry.request)
 	entry.hasBody = true
-	f.Host.StoreBody(block)
+	f.Host.StoreBody(now, block)
 	f.acceptReadyBlocks(now, entry)
 }
 

@@ -12,9 +12,9 @@ import (
 // setHost is a Host and a PeerView whose DAG is a set of hashes.
 type setHost map[protocol.Hash]bool
 
-func (h setHost) HasBlock(hash protocol.Hash) bool { return h[hash] }
-func (setHost) HasAnchor(protocol.Anchor) bool     { return true }
-func (setHost) StoreBody(*protocol.Block)          {}
+func (h setHost) HasBlock(hash protocol.Hash) bool   { return h[hash] }
+func (setHost) HasAnchor(protocol.Anchor) bool       { return true }
+func (setHost) StoreBody(time.Time, *protocol.Block) {}
 
 func (h setHost) AcceptBlock(_ time.Time, header *protocol.Header) bool {
 	h[header.Hash] = true

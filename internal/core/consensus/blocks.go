@@ -18,7 +18,10 @@ func (h fetcherHost) HasBlock(hash protocol.Hash) bool { return h.dag.GetBlock(h
 
 func (h fetcherHost) HasAnchor(anchor protocol.Anchor) bool { return h.anchors.hasAnchor(anchor) }
 
-func (h fetcherHost) StoreBody(block *protocol.Block) { h.config.Blocks.AddBlock(block) }
+func (h fetcherHost) StoreBody(now time.Time, block *protocol.Block) {
+	h.config.Blocks.AddBlock(block)
+	h.selector.RecordArrival(now, block.Header)
+}
 
 func (h fetcherHost) AcceptBlock(now time.Time, header *protocol.Header) bool {
 	err := h.acceptBlock(now, header)
@@ -40,6 +43,7 @@ func (c *Core) acceptBlock(now time.Time, header *protocol.Header) error {
 	c.config.Blocks.AddRecord(header, block.AppendRecord(nil))
 	c.registerHeader(header)
 	c.chain.addBlock(now, block)
+	c.selector.AddBlock(now, block)
 	c.recordIfContested(now, header, block)
 	c.statistics.AcceptedBlockCount++
 	if now.Sub(c.network.GetSlotTime(header.Slot)) < reportedBlockAge {

@@ -17,6 +17,8 @@ type selectedChain struct {
 	// isUncertified is set while final comes from a snapshot. The view that finalized it is then unknown,
 	// so a notarization above anchor may be an abandoned one.
 	isUncertified bool
+	// epoch is that of the anchor. From protocol version 2 on, updateForkChoice sets the best block.
+	epoch *protocol.Epoch
 	// descendants are the blocks with anchorBlock on their chain, itself included.
 	descendants []*dag.Block
 	// blocks is the chain from final, exclusive, to the best descendant.
@@ -49,20 +51,28 @@ func (s *selectedChain) containsBlock(block *dag.Block) bool {
 	return block == s.final || (block.Height > s.final.Height && index < uint64(len(s.blocks)) && s.blocks[index] == block)
 }
 
-func (s *selectedChain) setAnchor(anchor protocol.Anchor, block *dag.Block) {
+func (s *selectedChain) setAnchor(network *protocol.Network, anchor protocol.Anchor, block *dag.Block) {
 	s.anchor, s.anchorBlock = anchor, block
+	s.epoch, _ = network.GetEpoch(anchor.View.Epoch) // The anchor's certificate was verified against it.
 	s.descendants = append(s.descendants[:0], block)
 	for index := 0; index < len(s.descendants); index++ {
 		s.descendants = append(s.descendants, s.descendants[index].ChainChildren...)
 	}
-	s.setBest(slices.MaxFunc(s.descendants, dag.CompareScore))
+	switch best := s.getBest(); {
+	case !s.epoch.IsVersion2():
+		s.setBest(slices.MaxFunc(s.descendants, dag.CompareScore))
+	case best.HasOnChain(block):
+		s.setBest(best)
+	default:
+		s.setBest(block)
+	}
 }
 
 func (s *selectedChain) addBlock(now time.Time, block *dag.Block) {
 	s.acceptedAt[block] = now
 	if block.HasOnChain(s.anchorBlock) {
 		s.descendants = append(s.descendants, block)
-		if s.version++; dag.CompareScore(block, s.getBest()) > 0 {
+		if s.version++; !s.epoch.IsVersion2() && dag.CompareScore(block, s.getBest()) > 0 {
 			s.setBest(block)
 		}
 	}

@@ -87,9 +87,17 @@ func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protoco
 			}
 		}
 	}
+	firstSlot := c.selector.GetSchedule().GetRound(slot).FirstSlot
+	isUsable := func(block *dag.Block) bool {
+		_, isCitable := quotas[block]
+		return isCitable && block.Slot < firstSlot && block.Anchor.View.Compare(c.chain.anchor.View) <= 0
+	}
+	if epoch.IsVersion2() {
+		best = c.selector.FindParent(c.getForkChoiceState(now), isUsable)
+		return best, quotas[best]
+	}
 	for block := range quotas {
-		isUsable := block.Slot < slot && block.Anchor.View.Compare(c.chain.anchor.View) <= 0
-		if isUsable && (best == nil || dag.CompareScore(block, best) > 0) {
+		if isUsable(block) && (best == nil || dag.CompareScore(block, best) > 0) {
 			best = block
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
@@ -136,12 +137,14 @@ type Core struct {
 	executor   *ledger.Executor
 	fetcher    *catchup.Fetcher
 	queue      *submission.Queue
+	selector   *forkchoice.Selector
 
 	chain      selectedChain
 	anchors    anchorRegistry
 	progress   finalityProgress
 	tentative  tentativeState
 	production productionState
+	forkChoice forkChoiceState
 	// contested has the accepted blocks that other nodes may refuse, until they are final or abandoned.
 	contested map[*dag.Block]contestReason
 
@@ -169,7 +172,11 @@ func (c *Core) ApplyEvent(now time.Time, event Event) {
 func (c *Core) handleMessage(now time.Time, from protocol.MemberIndex, verified protocol.VerifiedMessage) {
 	switch message := verified.GetMessage(); message.GetType().GetRange() {
 	case protocol.FirstFinalityMessageType:
-		c.voting.HandleMessage(now, from, voterelay.UnwrapMessage(verified))
+		if inventory, isInventory := message.(*forkchoice.Inventory); !isInventory {
+			c.voting.HandleMessage(now, from, voterelay.UnwrapMessage(verified))
+		} else if c.chain.epoch.IsSigner(from) {
+			c.selector.AddInventory(from, inventory)
+		}
 	case protocol.FirstSubmissionMessageType:
 		c.queue.HandleMessage(now, from, verified)
 	case protocol.FirstFetchMessageType:
@@ -191,6 +198,7 @@ func (c *Core) Advance(now time.Time) (Output, error) {
 		c.fetcher.Advance(now)
 		c.adoptHighestAnchor()
 		c.produceIfDue(now)
+		c.updateForkChoice(now)
 		c.voting.Advance(now)
 		c.collectVotingOutput(now)
 		c.finalizeNext(now)
@@ -227,7 +235,7 @@ func (c *Core) collectVotingOutput(now time.Time) {
 // GetDeadline implements Machine.
 func (c *Core) GetDeadline() time.Time {
 	deadline := c.progress.nextPollAt
-	for _, other := range [...]time.Time{c.voting.GetDeadline(), c.voteRouter.GetDeadline(), c.fetcher.GetDeadline(), c.production.dueAt, c.tentative.dueAt, c.chain.retryAt} {
+	for _, other := range [...]time.Time{c.voting.GetDeadline(), c.voteRouter.GetDeadline(), c.fetcher.GetDeadline(), c.production.dueAt, c.tentative.dueAt, c.chain.retryAt, c.forkChoice.retryAt} {
 		if !other.IsZero() && other.Before(deadline) {
 			deadline = other
 		}

@@ -79,8 +79,8 @@ func (c *Core) executeChainBlock(chainBlock *dag.Block) (*ledger.Diff, error) {
 	return c.executor.Execute(chainBlock.SelectedParent.Hash, bodies)
 }
 
-// executeTentatively follows the selected chain, at most once per slot: its tip flips between
-// parallel blocks far more often than that.
+// executeTentatively follows the selected chain. In protocol version 1 it does so at most once per slot, because
+// the tip flips between parallel blocks far more often than that.
 func (c *Core) executeTentatively(now time.Time) {
 	state, chain := &c.tentative, &c.chain
 	if !chain.retryAt.After(now) {
@@ -89,7 +89,7 @@ func (c *Core) executeTentatively(now time.Time) {
 	if state.dueAt = (time.Time{}); state.chainVersion == chain.version || c.progress.isFarBehind {
 		return
 	}
-	if slot := c.network.GetSlotAt(now); slot == state.lastSlot {
+	if slot := c.network.GetSlotAt(now); slot == state.lastSlot && !chain.epoch.IsVersion2() {
 		state.dueAt = c.network.GetSlotTime(slot + 1)
 		return
 	}
@@ -130,6 +130,7 @@ func (c *Core) dropReorganizedDiffs() {
 	if keptCount < len(state.diffs) {
 		entryCount := state.diffs[len(state.diffs)-1].Checkpoint.LedgerSize - state.diffs[keptCount].FirstPosition
 		c.statistics.ReorganizationCount++
+		c.statistics.ReversedEntryCount += entryCount
 		c.statistics.LargestReorganization = max(c.statistics.LargestReorganization, entryCount)
 		state.diffs = slices.Delete(state.diffs, keptCount, len(state.diffs))
 	}

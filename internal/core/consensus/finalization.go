@@ -163,6 +163,7 @@ func (c *Core) finalizeBlock(now time.Time, certificate *protocol.Certificate, b
 	progress.waiting = slices.DeleteFunc(progress.waiting, func(other *protocol.Certificate) bool { return other.Checkpoint.Slot <= block.Slot })
 	c.chain.setFinal(block)
 	c.dag.SetFinal(block)
+	c.selector.SetFinal(block)
 	c.pruneBelowSlot(c.dag.GetRetentionSlot(block.Slot))
 	c.settleContestedBlocks()
 	if summary.Checkpoint.EndsEpoch() {

@@ -49,7 +49,8 @@ func (c *Core) produceIfDue(now time.Time) {
 	if state.dueAt = (time.Time{}); err != nil || !epoch.IsProducer(c.config.Self) || c.selectSigner(epoch) == nil {
 		return
 	}
-	state.lastSlot = max(state.lastSlot, c.network.GetSlotAt(now.Add(-maxProductionDelay-c.network.GetSlotDuration())))
+	oldestRound := c.selector.GetSchedule().GetRound(c.network.GetSlotAt(now.Add(-maxProductionDelay)))
+	state.lastSlot = max(state.lastSlot+1, oldestRound.FirstSlot) - 1
 	for {
 		if state.epoch != epoch || state.nextSlot <= state.lastSlot {
 			state.epoch, state.nextSlot = epoch, state.lastSlot+1
@@ -57,13 +58,21 @@ func (c *Core) produceIfDue(now time.Time) {
 				state.nextSlot++
 			}
 		}
-		if state.nextSlot > c.network.GetSlotAt(now) {
-			state.dueAt = c.network.GetSlotTime(state.nextSlot)
+		if state.dueAt = c.getProductionTime(now, epoch, state.nextSlot); now.Before(state.dueAt) {
 			return
 		}
 		state.lastSlot = state.nextSlot
 		c.produceBlock(now, epoch, state.nextSlot)
 	}
+}
+
+func (c *Core) getProductionTime(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) time.Time {
+	startTime := c.selector.GetStartTime(slot)
+	if now.Before(startTime) || !epoch.IsVersion2() {
+		return startTime
+	}
+	parent, _ := c.findBestParent(now, epoch, slot)
+	return c.selector.GetProductionTime(c.getForkChoiceState(now), slot, parent)
 }
 
 func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) {
@@ -81,10 +90,13 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 		// The queue may already accept the batches of the next epoch's version. Their senders resend them.
 		batches = slices.DeleteFunc(batches, func(batch *protocol.Batch) bool { return !batch.IsValidIn(epoch.Configuration) })
 	}
-	parents := c.dag.SelectParentsWithin(quota, best, c.chain.anchor, slot, func(tip *dag.Block) bool { return c.fetcher.IsEquivocator(now, tip.Producer) })
+	firstSlot := c.selector.GetSchedule().GetRound(slot).FirstSlot
+	parents := c.dag.SelectParentsWithin(quota, best, c.chain.anchor, slot, func(tip *dag.Block) bool {
+		return tip.Slot >= firstSlot || c.fetcher.IsEquivocator(now, tip.Producer)
+	})
 	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
 	if epoch.IsVersion2() {
-		header.PreferredStride = 1
+		header.PreferredStride = c.selector.GetPreferredStride(slot)
 	}
 	if delegate := c.production.delegate; delegate != nil && delegate(header, batches) {
 		return
@@ -97,7 +109,21 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 		return
 	}
 	c.output.ProducedBlocks = append(c.output.ProducedBlocks, block)
+	c.countProducedBlock(c.dag.GetBlock(block.Hash), firstSlot)
+}
+
+// countProducedBlock records how far an own block, whose round starts at firstSlot, departs from plain GHOSTDAG.
+func (c *Core) countProducedBlock(block *dag.Block, firstSlot protocol.Slot) {
 	c.statistics.ProducedBlockCount++
+	uncited := slices.DeleteFunc(c.dag.GetTips(), func(tip *dag.Block) bool { return tip.Slot >= firstSlot })
+	if len(uncited) > 0 {
+		c.statistics.UncitedTipBlockCount++
+	}
+	if slices.ContainsFunc(uncited, func(tip *dag.Block) bool {
+		return tip.BlueScore > block.SelectedParent.BlueScore && tip.HasOnChain(c.chain.anchorBlock)
+	}) {
+		c.statistics.TieOverrideCount++
+	}
 }
 
 // selectSigner returns the consensus key that epoch lists, or nil if this node lacks it.

@@ -9,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -66,6 +67,7 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 		production: newProductionState(network, now, stored),
 	}
 	c.fetcher = catchup.NewFetcher(catchup.Config{Network: network, Self: config.Self, Peers: config.Peers, Host: fetcherHost{c}})
+	c.selector = forkchoice.NewSelector(forkchoice.Config{Network: network, Self: config.Self, Peers: config.Peers, IsEquivocator: c.fetcher.IsEquivocator})
 	final, err := c.restoreDAG(now, stored.Head.Checkpoint)
 	if err != nil {
 		return nil, err
@@ -80,7 +82,7 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 	c.fetcher.EnterEpoch(stored.Head.Configuration.Number)
 	c.fetcher.SetFinalSlot(now, final.Slot)
 
-	votingConfig := finality.Config{Network: network, Self: config.Self, Signer: config.Signer, Chain: votingChain{c}, Peers: config.Peers, Nonce: config.Nonce}
+	votingConfig := finality.Config{Network: network, Self: config.Self, Signer: config.Signer, Chain: votingChain{c}, SlotChain: votingChain{c}, Peers: config.Peers, Nonce: config.Nonce}
 	if config.AdjustVoting != nil {
 		config.AdjustVoting(&votingConfig)
 	}
@@ -125,7 +127,7 @@ func (c *Core) restoreAnchors(final *dag.Block, stored StoredState) {
 		c.anchors.addAnchor(anchor, anchor.Slot)
 	}
 	c.chain = selectedChain{final: final, acceptedAt: map[*dag.Block]time.Time{}}
-	c.chain.setAnchor(anchor, final)
+	c.chain.setAnchor(c.network, anchor, final)
 }
 
 func checkProtocolVersion(epoch *protocol.Epoch) error {

@@ -39,6 +39,11 @@ type Statistics struct {
 	// ExecutedOperationCount includes the repeated executions that reorganizations cause.
 	ExecutedOperationCount uint64
 	ReorganizationCount    uint64
+	// ReversedEntryCount counts the tentative entries that reorganizations undid.
+	ReversedEntryCount uint64
+	// UncitedTipBlockCount counts the own blocks that left an accepted tip of an earlier round uncited, and
+	// TieOverrideCount those whose selected parent won a tie against a higher blue score.
+	UncitedTipBlockCount, TieOverrideCount uint64
 	// LargestReorganization is the most tentative entries that one reorganization undid.
 	LargestReorganization uint64
 }

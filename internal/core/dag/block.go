@@ -37,12 +37,13 @@ const (
 // Block is a valid block with the data derived from its past. The exported fields are read-only.
 // A pruned block keeps its scalar fields and loses its links; reachability queries about it are unspecified.
 type Block struct {
-	Hash           protocol.Hash
-	Producer       protocol.MemberIndex
-	Slot           protocol.Slot
-	Anchor         protocol.Anchor
-	BodySizeBytes  uint32
-	OperationCount uint32
+	Hash            protocol.Hash
+	Producer        protocol.MemberIndex
+	Slot            protocol.Slot
+	Anchor          protocol.Anchor
+	BodySizeBytes   uint32
+	OperationCount  uint32
+	PreferredStride uint8
 
 	// SelectedParent is nil for genesis and at the pruning boundary.
 	SelectedParent *Block

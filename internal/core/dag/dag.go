@@ -76,13 +76,14 @@ func (dag *DAG) GetTipCount() int { return len(dag.tips) }
 
 func (dag *DAG) newBlock(header *protocol.Header) *Block {
 	return &Block{
-		Hash:           header.Hash,
-		Producer:       header.Producer,
-		Slot:           header.Slot,
-		Anchor:         header.Anchor,
-		BodySizeBytes:  header.BodySizeBytes,
-		OperationCount: header.OperationCount,
-		priority:       dag.config.GetPriority(header.Slot, header.Producer),
+		Hash:            header.Hash,
+		Producer:        header.Producer,
+		Slot:            header.Slot,
+		Anchor:          header.Anchor,
+		BodySizeBytes:   header.BodySizeBytes,
+		OperationCount:  header.OperationCount,
+		PreferredStride: header.PreferredStride,
+		priority:        dag.config.GetPriority(header.Slot, header.Producer),
 	}
 }
 

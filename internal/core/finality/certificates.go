@@ -115,6 +115,9 @@ func (m *Machine) storeCertificate(certificate *protocol.Certificate) bool {
 		m.pull.finalizationDeadline = never
 	}
 	m.updateViews(number)
+	if m.slotVoter != nil {
+		m.recordSlotCertificate(certificate)
+	}
 	return true
 }
 
@@ -129,12 +132,16 @@ func (m *Machine) updateViews(certifiedView uint64) {
 	for m.views[m.firstUnskippedView].getSkipCertificate() != nil {
 		m.firstUnskippedView++
 	}
-	m.reviewPastViews()
+	if m.slotVoter != nil {
+		m.firstUnskippedView = m.view // Its votes need no skip certificates as justification.
+	} else {
+		m.reviewPastViews()
+	}
 	m.lowestView = max(m.finalView, m.anchorView-min(m.anchorView, maxRetainedViewCount))
 	for number, state := range m.views {
 		if number < m.lowestView {
 			delete(m.views, number)
-		} else if number+maxPastViewCount < m.view {
+		} else if number+maxPastViewCount < m.view && m.slotVoter == nil {
 			*state = viewState{certificates: state.certificates}
 		}
 	}
@@ -167,22 +174,27 @@ func (m *Machine) findJustifiedAnchor(anchorView uint64) (justification, bool) {
 			return justification{}, false
 		}
 	}
-	if anchorView == 0 {
+	notarized, isHeld := m.findNotarized(anchorView)
+	result := justification{anchor: notarized.GetAnchor()}
+	if notarized.Checkpoint.EndsEpoch() {
+		result.epochEnd = new(notarized.Checkpoint)
+	}
+	return result, isHeld
+}
+
+// findNotarized returns the statement that a held certificate notarizes at position. Position 0 is the start of the epoch.
+func (m *Machine) findNotarized(position uint64) (protocol.Statement, bool) {
+	if position == 0 {
 		start := protocol.Statement{View: m.qualifyView(0), Checkpoint: protocol.Checkpoint{Block: m.config.Network.GenesisHash}}
 		if m.transition != nil {
-			start.Checkpoint = m.transition.Checkpoint
+			start.Checkpoint = protocol.Checkpoint{Block: m.transition.Checkpoint.Block, Slot: m.transition.Checkpoint.Slot}
 		}
-		return justification{anchor: start.GetAnchor()}, true
+		return start, true
 	}
-	notarization := m.views[anchorView].getNotarization()
-	if notarization == nil {
-		return justification{}, false
+	if notarization := m.views[position].getNotarization(); notarization != nil {
+		return notarization.Statement, true
 	}
-	result := justification{anchor: notarization.GetAnchor()}
-	if notarization.Checkpoint.EndsEpoch() {
-		result.epochEnd = &notarization.Checkpoint
-	}
-	return result, true
+	return protocol.Statement{}, false
 }
 
 // statementSet remembers the latest maxAnnouncedCount statements.

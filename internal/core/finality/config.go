@@ -43,7 +43,9 @@ type Config struct {
 	// Signer holds the consensus key. The machine votes only in epochs that list its public key.
 	Signer protocol.Signer
 	Chain  Chain
-	Peers  protocol.PeerView
+	// SlotChain is required from protocol version 2 on.
+	SlotChain SlotChain
+	Peers     protocol.PeerView
 	// Nonce must differ at every start.
 	Nonce Nonce
 	// CompactionRecordCount is the number of appended records after which the vote log is compacted.

@@ -2,6 +2,7 @@ package finality
 
 import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
+	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -26,7 +27,11 @@ func (m *Machine) assertVoteIsJustified(statement protocol.Statement) {
 			invariant.ReportViolation("finalize vote in view %s for a checkpoint without a notarization", statement.View)
 		}
 	}
-	if statement.Kind == protocol.VoteNotarize && (statement.View.Number != m.view || !m.isCaughtUp()) {
+	if m.slotVoter != nil {
+		if statement.Kind != protocol.VoteFinalize && slotvote.GetView(statement.View.Number) != slotvote.GetView(m.view) {
+			invariant.ReportViolation("%s vote at position %s outside the view of position %d", statement.Kind, statement.View, m.view)
+		}
+	} else if statement.Kind == protocol.VoteNotarize && (statement.View.Number != m.view || !m.isCaughtUp()) {
 		invariant.ReportViolation("notarize vote in view %s, with current view %d and no skip certificate for view %d",
 			statement.View, m.view, m.firstUnskippedView)
 	}

@@ -58,9 +58,11 @@ type epochState struct {
 	views           map[uint64]*viewState // From lowestView on.
 	tieBreakTallies map[uint64]*tally
 
-	voter voterState
-	pull  pullState
-	query queryState
+	// voter is the signer's state in protocol version 1. slotVoter takes its place in version 2, and is otherwise nil.
+	voter     voterState
+	slotVoter *slotVoter
+	pull      pullState
+	query     queryState
 }
 
 // peerState is what a machine remembers of one member across epochs.
@@ -68,7 +70,10 @@ type peerState struct {
 	heardUntil                     time.Duration
 	nextRequestTime, nextQueryTime time.Duration
 	// latestVotes has the member's highest notarize, finalize and skip vote, for restart replies.
-	latestVotes []protocol.Vote
+	latestVotes      []protocol.Vote
+	latestNomination *Nomination
+	// viewRequestsRepaidAt is when the member may again send a full burst of view requests.
+	viewRequestsRepaidAt time.Duration
 }
 
 // NewMachine restores a machine. final is the latest committed finalization, or nil at genesis; if it
@@ -139,6 +144,9 @@ func (m *Machine) enterEpoch(epoch *protocol.Epoch, transition *protocol.Certifi
 		pull:  pullState{lagDeadline: never, finalizationDeadline: never},
 	}
 	m.peers = append(m.peers, make([]peerState, len(epoch.Members)-len(m.peers))...)
+	if epoch.IsVersion2() {
+		m.slotVoter = m.newSlotVoter()
+	}
 	m.outgoingVotes = nil
 	m.recordProgress()
 	m.replayLoggedCertificates()
@@ -158,12 +166,23 @@ func (m *Machine) HandleMessage(now time.Time, from protocol.MemberIndex, messag
 		m.addPeerCertificates(message.Certificates)
 	case *NominationMessage:
 		m.handleNomination(from, message)
+	case *ViewRequest:
+		m.handleViewRequest(from, message)
 	case *CertificateRequest:
 		m.handleCertificateRequest(from, message)
 	case *RestartQuery:
 		m.handleRestartQuery(from, message)
 	case *RestartReply:
 		m.handleRestartReply(from, message)
+	}
+}
+
+func (m *Machine) handleNomination(from protocol.MemberIndex, message *NominationMessage) {
+	m.addPeerCertificates(message.Certificates)
+	if m.slotVoter == nil {
+		m.handleViewNomination(from, message)
+	} else if from == message.Nomination.Nominator {
+		m.peers[from].latestNomination, m.needsAdvance = new(message.Nomination), true
 	}
 }
 
@@ -182,7 +201,11 @@ func (m *Machine) Advance(now time.Time) {
 		if m.isQuerying() {
 			m.advanceRestart()
 		}
-		if m.isSigner && m.isResumed {
+		switch {
+		case !m.isSigner || !m.isResumed:
+		case m.slotVoter != nil:
+			m.advanceSlotVoting()
+		default:
 			m.advanceVoting()
 		}
 		m.advancePull()
@@ -201,6 +224,8 @@ func (m *Machine) GetDeadline() time.Time {
 		return m.clock.convertToTime(min(m.pull.getDeadline(), m.query.retryDeadline))
 	case !m.isSigner:
 		return m.clock.convertToTime(m.pull.getDeadline())
+	case m.slotVoter != nil:
+		return m.clock.convertToTime(min(m.pull.getDeadline(), m.slotVoter.deadline))
 	}
 	return m.clock.convertToTime(min(m.pull.getDeadline(), m.voter.getDeadline(m.clock.elapsed)))
 }

@@ -16,6 +16,7 @@ const (
 	TypeCertificateRequest
 	TypeRestartQuery
 	TypeRestartReply
+	TypeViewRequest
 )
 
 // DecodeMessage decodes the payload of one of this package's message types.
@@ -34,6 +35,8 @@ func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.M
 			return &RestartQuery{Nonce: readNonce(reader), Progress: readProgress(reader)}
 		case TypeRestartReply:
 			return readRestartReply(reader)
+		case TypeViewRequest:
+			return &ViewRequest{Position: protocol.ReadView(reader)}
 		}
 		reader.Fail("the type is undefined")
 		return nil

@@ -39,7 +39,7 @@ func (m *Machine) IsCertificateNeeded(statement protocol.Statement) bool {
 
 // FindSplitView returns the current view if it is regular and no checkpoint can reach a quorum in it.
 func (m *Machine) FindSplitView() (protocol.View, bool) {
-	return m.qualifyView(m.view), m.view >= m.getTieBreakEndView() && m.isNotarizationUnreachable()
+	return m.qualifyView(m.view), m.slotVoter == nil && m.view >= m.getTieBreakEndView() && m.isNotarizationUnreachable()
 }
 
 // ListSplitVotes returns the counted notarize votes of the view that FindSplitView found, by statement.

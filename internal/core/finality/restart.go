@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -72,6 +73,10 @@ func (m *Machine) awaitsLateReplies() bool {
 // tryResume completes the restart once enough replies have arrived.
 func (m *Machine) tryResume() bool {
 	firstSafeView := m.qualifyView(m.view - 1 + recoveryViewMargin)
+	if m.slotVoter != nil {
+		firstSafeView.Number = slotvote.PackPosition(slotvote.GetView(m.view)+slotvote.RecoveryViewMargin, 0)
+		m.slotVoter.pacer.RecordProgress(m.clock.now)
+	}
 	switch m.log.trust {
 	case trustRecovering:
 		// If the epoch may have ended, the next one may be at any view, and its signers must be asked.

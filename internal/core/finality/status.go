@@ -37,6 +37,8 @@ type Statistics struct {
 	CertificateRequestCount               uint64
 	DemotionCount                         uint64
 	CompactionCount                       uint64
+	// ConflictCount counts the anchors that conflicted with the previous one, in protocol version 2.
+	ConflictCount uint64
 	// DoubleVoteCount counts conflicting votes of any signer.
 	DoubleVoteCount uint64
 	// UnloggedOwnVoteCount counts proofs of a rolled-back log or of a second process with this key.
@@ -77,6 +79,9 @@ func (m *Machine) GetStatus() Status {
 		FirstVotingView: m.log.firstVotingView, IsTieBreakView: m.voter.isTieBreak && m.voter.startedView == m.view,
 		DelayBound: m.delay.getBound(), SignerCount: len(m.epoch.Signers), Quorum: m.epoch.Quorum,
 		Evidence: slices.Clone(m.evidence), Statistics: m.statistics, NeedsRecovery: m.log.trust == trustRecovering,
+	}
+	if m.slotVoter != nil {
+		status.IsTieBreakView = m.slotVoter.turn.isActive
 	}
 	status.Mode, status.Reason = m.describeMode()
 	for _, signer := range m.epoch.Signers {

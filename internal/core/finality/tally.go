@@ -67,6 +67,9 @@ func (m *Machine) handleVotes(from protocol.MemberIndex, message *VoteMessage) {
 			m.views[vote.View.Number].nominations.recordCitation(vote.View, message.Citations)
 			m.needsAdvance = m.needsAdvance || len(votes.groups) > 1
 		}
+		if m.slotVoter != nil {
+			m.joinSkipVotes(group)
+		}
 		if len(group.Signatures) == m.epoch.Quorum {
 			m.addCertificate(assembleCertificate(group), sourcePeer)
 		}
@@ -82,21 +85,18 @@ func assembleCertificate(group *protocol.Certificate) *protocol.Certificate {
 // selectTally returns the tally for vote, or nil if its view is outside the window. It also notes what
 // the vote reveals: a certificate that this node lacks, or a double vote.
 func (m *Machine) selectTally(from protocol.MemberIndex, vote protocol.Vote) *tally {
-	number := vote.View.Number
 	if vote.Kind == protocol.VoteTieBreak {
-		return m.selectTieBreakTally(number)
+		return m.selectTieBreakTally(vote.View.Number)
 	}
-	if number > m.view || (number == m.view && vote.Kind == protocol.VoteFinalize) {
-		m.recordLag(from)
+	admitVote := m.admitViewVote
+	if m.slotVoter != nil {
+		admitVote = m.admitSlotVote
 	}
-	if number > m.view+maxFutureViewCount {
-		m.statistics.FutureMessageDropCount++
+	isAdmitted := admitVote(from, vote)
+	if !isAdmitted {
 		return nil
 	}
-	if number < m.lowestView || number+maxPastViewCount < m.view {
-		return nil
-	}
-	state := m.getOrCreateView(number)
+	state := m.getOrCreateView(vote.View.Number)
 	m.detectDoubleVote(state, vote)
 	return &state.tallies[vote.Kind]
 }

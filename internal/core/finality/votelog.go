@@ -34,6 +34,18 @@ func (l *voteLog) isViewOpen(view protocol.View) bool {
 	return view.Compare(l.firstVotingView) >= 0 && view.Compare(l.truncationView) >= 0
 }
 
+// getLowestLock returns a position of epoch at or above every finalize vote that compaction or a lost log has
+// removed. An override accepts the risk of the lost ones.
+func (l *voteLog) getLowestLock(epoch uint32) (lock uint64) {
+	if l.truncationView.Epoch == epoch {
+		lock = l.truncationView.Number
+	}
+	if l.firstVotingView.Epoch == epoch && l.firstVotingView.Compare(l.adoptionEndView) >= 0 {
+		lock = max(lock, l.firstVotingView.Number)
+	}
+	return lock
+}
+
 // hasConflict reports whether the view of statement has a vote of its kind, or of the kind it excludes.
 func (l *voteLog) hasConflict(statement protocol.Statement) bool {
 	if _, hasVoted := l.votes[voteKey{statement.Kind, statement.View}]; hasVoted {
@@ -111,6 +123,9 @@ func (m *Machine) appendRecord(record []byte) {
 func (m *Machine) logVote(vote protocol.Vote) {
 	m.log.votes[voteKey{vote.Kind, vote.View}] = vote
 	m.appendRecord(encodeVoteRecord(vote))
+	if m.slotVoter != nil && vote.View.Epoch == m.epoch.Number {
+		m.slotVoter.history.RecordVote(vote.Statement)
+	}
 }
 
 func (m *Machine) logTrust(trust logTrust) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -108,22 +107,6 @@ func (m *Machine) castSkipVote() bool {
 	return isCast
 }
 
-// castVote signs statement if the log permits it. It is the only place that signs a vote.
-func (m *Machine) castVote(statement protocol.Statement) bool {
-	if !m.log.permitsVote(statement) {
-		return false
-	}
-	if invariant.IsEnabled() {
-		m.assertVoteIsJustified(statement)
-	}
-	vote := protocol.SignVote(m.config.Network.GenesisHash, m.config.Self, m.signer, statement)
-	m.logVote(vote)
-	m.outgoingVotes = append(m.outgoingVotes, vote)
-	m.voter.retransmissionDeadline = m.clock.elapsed + retransmissionInterval
-	m.statistics.CastVoteCount++
-	return true
-}
-
 // castFinalizeVotes covers past views too: their finalization may be the only one for a long time.
 func (m *Machine) castFinalizeVotes() {
 	for number := max(m.lowestView, m.finalView+1); number <= m.anchorView; number++ {
@@ -216,23 +199,15 @@ func (m *Machine) retransmitVotes() {
 	}
 }
 
-func (m *Machine) queueLoggedVote(kind protocol.VoteKind, number uint64) {
-	if vote, isLogged := m.log.votes[voteKey{kind, m.qualifyView(number)}]; isLogged && !slices.Contains(m.outgoingVotes, vote) {
-		m.outgoingVotes = append(m.outgoingVotes, vote)
-		m.statistics.RetransmittedVoteCount++
+// admitViewVote reports whether vote is counted, and notes a certificate that it reveals.
+func (m *Machine) admitViewVote(from protocol.MemberIndex, vote protocol.Vote) bool {
+	number := vote.View.Number
+	if number > m.view || (number == m.view && vote.Kind == protocol.VoteFinalize) {
+		m.recordLag(from)
 	}
-}
-
-// flushVotes is the only path on which an own vote leaves the machine before it is counted.
-func (m *Machine) flushVotes() {
-	for votes := range slices.Chunk(m.outgoingVotes, maxMessageVoteCount) {
-		message := &VoteMessage{Votes: votes}
-		for _, vote := range votes {
-			if state := m.views[vote.View.Number]; vote.Kind == protocol.VoteNotarize && state != nil && state.nominations.followed != nil {
-				message.Citations = append(message.Citations, Citation{vote.View, state.nominations.followed.Nominator})
-			}
-		}
-		m.output.SyncedMessages = append(m.output.SyncedMessages, protocol.Envelope{Recipients: slices.Clone(m.epoch.Signers), Message: message})
+	if number > m.view+maxFutureViewCount {
+		m.statistics.FutureMessageDropCount++
+		return false
 	}
-	m.outgoingVotes = nil
+	return number >= m.lowestView && number+maxPastViewCount >= m.view
 }

@@ -46,8 +46,7 @@ func (r *nominationRound) recordCitation(view protocol.View, citations []Citatio
 	}
 }
 
-func (m *Machine) handleNomination(from protocol.MemberIndex, message *NominationMessage) {
-	m.addPeerCertificates(message.Certificates)
+func (m *Machine) handleViewNomination(from protocol.MemberIndex, message *NominationMessage) {
 	nomination, number := message.Nomination, message.Nomination.View.Number
 	if !m.isSigner || nomination.View.Epoch != m.epoch.Number || number < m.view {
 		return

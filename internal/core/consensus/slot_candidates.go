@@ -1,0 +1,160 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// maxCandidateCount bounds the votes that a signer casts at once. They are for the highest chain blocks.
+	maxCandidateCount = 8
+	// A signer sends its inventory every inventoryInterval while a block has been above its anchor for
+	// inventoryLagFactor times Δ.
+	inventoryInterval  = 500 * time.Millisecond
+	inventoryLagFactor = 5
+)
+
+// forkChoiceState caches the fork choice of protocol version 2.
+type forkChoiceState struct {
+	// The selected chain is valid for chainVersion and until retryAt.
+	chainVersion uint64
+	retryAt      time.Time
+	// selection is the response to request, and valid for selectionVersion and until its RetryAt.
+	request          finality.VoteRequest
+	selection        finality.VoteSelection
+	selectionVersion uint64
+
+	nextInventoryAt time.Time
+}
+
+func (c *Core) getForkChoiceState(now time.Time) forkchoice.State {
+	return forkchoice.State{
+		Now: now, DelayBound: votingChain{c}.GetBlockDelayBound(now, c.voting.GetDelayBound()),
+		Epoch: c.chain.epoch, DAG: c.dag, Descendants: c.chain.descendants,
+	}
+}
+
+// updateForkChoice makes the block that is ready for a vote the tip of the selected chain. Only that chain is
+// executed, so a tentative result is rarely reversed.
+func (c *Core) updateForkChoice(now time.Time) {
+	if !c.chain.epoch.IsVersion2() {
+		return
+	}
+	cache := &c.forkChoice
+	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
+	if !now.Before(cache.nextInventoryAt) {
+		c.exchangeInventories(now)
+	}
+	if cache.chainVersion == c.chain.version && now.Before(cache.retryAt) {
+		return
+	}
+	var ready *dag.Block
+	if ready, cache.retryAt = c.selector.FindReady(c.getForkChoiceState(now), math.MaxUint64); ready != c.chain.getBest() {
+		c.chain.setBest(ready)
+	}
+	cache.chainVersion = c.chain.version
+}
+
+func (c *Core) exchangeInventories(now time.Time) {
+	c.forkChoice.nextInventoryAt = now.Add(inventoryInterval)
+	state := c.getForkChoiceState(now)
+	hasChanged := c.selector.ConfirmBlocks(state)
+	if hasChanged {
+		c.chain.version++
+	}
+	isLagging := slices.ContainsFunc(state.Descendants[1:], func(block *dag.Block) bool {
+		return now.Sub(c.chain.acceptedAt[block]) > inventoryLagFactor*state.DelayBound
+	})
+	if isLagging && state.Epoch.IsSigner(c.config.Self) && !c.isStalled(now) {
+		c.output.Messages = append(c.output.Messages, protocol.Envelope{Recipients: state.Epoch.Signers, Message: forkchoice.BuildInventory(state.Descendants)})
+	}
+}
+
+// Extends implements finality.SlotChain.
+func (c votingChain) Extends(hash, ancestorHash protocol.Hash) bool {
+	block, ancestor := c.dag.GetBlock(hash), c.dag.GetBlock(ancestorHash)
+	return block != nil && ancestor != nil && block.HasOnChain(ancestor)
+}
+
+// GetBlockDelayBound implements finality.SlotChain. The stride exceeds one only if the median block takes
+// longer than a round of one slot less.
+func (c votingChain) GetBlockDelayBound(now time.Time, networkDelayBound time.Duration) time.Duration {
+	stride := c.selector.GetSchedule().GetRound(c.network.GetSlotAt(now)).GetStride()
+	return max(networkDelayBound, time.Duration(stride-1)*c.network.GetSlotDuration()*3/2)
+}
+
+// SelectVotes implements finality.SlotChain.
+func (c votingChain) SelectVotes(now time.Time, request finality.VoteRequest) finality.VoteSelection {
+	cache := &c.forkChoice
+	c.adoptAnchor(request.Anchor)
+	if cache.request != request || cache.selectionVersion != c.chain.version || !now.Before(cache.selection.RetryAt) {
+		cache.selection = c.computeVoteSelection(now, request)
+		cache.request, cache.selectionVersion = request, c.chain.version
+	}
+	return cache.selection
+}
+
+func (c *Core) computeVoteSelection(now time.Time, request finality.VoteRequest) (selection finality.VoteSelection) {
+	chain, state := &c.chain, c.getForkChoiceState(now)
+	extendsAnchor := func(block *dag.Block) bool {
+		return request.Anchor == chain.anchor && block.HasOnChain(chain.anchorBlock)
+	}
+	var best *dag.Block
+	if request.ContestedInterval == 0 {
+		best, selection.RetryAt = c.selector.FindReady(state, request.AfterSlot)
+	} else {
+		best, selection.PostponesFinalize, selection.RetryAt = c.selector.FindContested(state, request.ContestedInterval, func(block *dag.Block) bool {
+			view := block.Anchor.View
+			return extendsAnchor(block) || (view.Compare(request.Lock) >= 0 && view.Compare(request.Anchor.View) <= 0 && block.HasOnChain(chain.final))
+		})
+	}
+	if best == nil || best == chain.anchorBlock || best.Slot <= request.AfterSlot {
+		return selection
+	}
+	justification := request.Anchor
+	if !extendsAnchor(best) {
+		if request.ContestedInterval == 0 {
+			return selection
+		}
+		justification = best.Anchor
+	}
+	selection.Justification, selection.Candidates = justification.View, c.listCandidates(justification, best, request.AfterSlot)
+	return selection
+}
+
+// listCandidates returns the chain blocks above anchor and afterSlot, up to best. If a cap excludes best, the
+// highest block within the cap takes its slot, so a backlog or an epoch's end can be voted for repeatedly.
+func (c *Core) listCandidates(anchor protocol.Anchor, best *dag.Block, afterSlot protocol.Slot) (candidates []finality.Candidate) {
+	anchorBlock, highest := c.dag.GetBlock(anchor.Block), best
+	if anchorBlock == nil || !best.HasOnChain(anchorBlock) || !anchorBlock.HasOnChain(c.chain.final) {
+		return nil
+	}
+	for highest.SelectedParent != anchorBlock && !isWithin(anchorBlock, highest, stepLimit) {
+		highest = highest.SelectedParent
+	}
+	if !isWithin(c.chain.final, anchorBlock, executionWindow) {
+		highest = anchorBlock
+	}
+	checkpoint, isVotable := c.executeForVote(anchor, highest)
+	if !isVotable {
+		return nil
+	}
+	candidates = append(candidates, finality.Candidate{Slot: best.Slot, Checkpoint: checkpoint})
+	if checkpoint.Block != best.Hash {
+		return candidates
+	}
+	for block := best.SelectedParent; block != anchorBlock && block.Slot > afterSlot && len(candidates) < maxCandidateCount; block = block.SelectedParent {
+		candidates = append(candidates, finality.Candidate{Slot: block.Slot, Checkpoint: c.executor.GetDiff(block.Hash).Checkpoint})
+	}
+	slices.Reverse(candidates)
+	return candidates
+}
+
+// GetSchedule returns the rounds around the time of the last Advance.
+func (c *Core) GetSchedule() protocol.Schedule { return c.selector.GetSchedule() }

@@ -1,0 +1,45 @@
+package finality
+
+import (
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// castVote signs statement if the log permits it. It is the only place that signs a vote.
+func (m *Machine) castVote(statement protocol.Statement) bool {
+	if !m.log.permitsVote(statement) {
+		return false
+	}
+	if invariant.IsEnabled() {
+		m.assertVoteIsJustified(statement)
+	}
+	vote := protocol.SignVote(m.config.Network.GenesisHash, m.config.Self, m.signer, statement)
+	m.logVote(vote)
+	m.outgoingVotes = append(m.outgoingVotes, vote)
+	m.voter.retransmissionDeadline = m.clock.elapsed + retransmissionInterval
+	m.statistics.CastVoteCount++
+	return true
+}
+
+func (m *Machine) queueLoggedVote(kind protocol.VoteKind, number uint64) {
+	if vote, isLogged := m.log.votes[voteKey{kind, m.qualifyView(number)}]; isLogged && !slices.Contains(m.outgoingVotes, vote) {
+		m.outgoingVotes = append(m.outgoingVotes, vote)
+		m.statistics.RetransmittedVoteCount++
+	}
+}
+
+// flushVotes is the only path on which an own vote leaves the machine before it is counted.
+func (m *Machine) flushVotes() {
+	for votes := range slices.Chunk(m.outgoingVotes, maxMessageVoteCount) {
+		message := &VoteMessage{Votes: votes}
+		for _, vote := range votes {
+			if state := m.views[vote.View.Number]; vote.Kind == protocol.VoteNotarize && state != nil && state.nominations.followed != nil {
+				message.Citations = append(message.Citations, Citation{vote.View, state.nominations.followed.Nominator})
+			}
+		}
+		m.output.SyncedMessages = append(m.output.SyncedMessages, protocol.Envelope{Recipients: slices.Clone(m.epoch.Signers), Message: message})
+	}
+	m.outgoingVotes = nil
+}

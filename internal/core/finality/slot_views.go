@@ -1,0 +1,73 @@
+package finality
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A view change costs the votes in flight, so each signer may cause viewRequestBurst of them at once, and one
+// more per viewRequestInterval.
+const (
+	viewRequestBurst    = 8
+	viewRequestInterval = time.Hour
+)
+
+// ViewRequest asks the signers of an epoch of protocol version 2 to end the views below that of Position.
+type ViewRequest struct {
+	protocol.Unsigned
+	Position protocol.View
+}
+
+// GetType implements protocol.Message.
+func (*ViewRequest) GetType() protocol.MessageType { return TypeViewRequest }
+
+// AppendTo implements protocol.Message.
+func (r *ViewRequest) AppendTo(buffer []byte) []byte { return r.Position.AppendTo(buffer) }
+
+// requestViewIfBlocked asks for a later view if this signer cannot vote in the current one: it has lost its
+// log, or has voted for a future slot under a clock that was ahead.
+func (m *Machine) requestViewIfBlocked() {
+	view, neededView := slotvote.GetView(m.view), uint64(0)
+	if m.slotVoter.history.GetLastVote().View.Number > slotvote.PackPosition(view, m.config.Network.GetSlotAt(m.clock.now.Add(maxVoteLead))) {
+		neededView = view + 1
+	}
+	if first := m.log.firstVotingView; first.Epoch == m.epoch.Number {
+		neededView = max(neededView, slotvote.GetView(first.Number))
+	}
+	if end := m.log.adoptionEndView; end.Epoch == m.epoch.Number {
+		neededView = max(neededView, slotvote.GetView(end.Number))
+	}
+	if neededView > view {
+		m.slotVoter.requestedView = max(m.slotVoter.requestedView, neededView)
+		m.sendMessage(slices.Clone(m.epoch.Signers), &ViewRequest{Position: m.qualifyView(slotvote.PackPosition(neededView, 0))})
+	}
+}
+
+func (m *Machine) handleViewRequest(from protocol.MemberIndex, request *ViewRequest) {
+	if m.slotVoter == nil || request.Position.Epoch != m.epoch.Number || !m.epoch.IsSigner(from) {
+		return
+	}
+	view, requestedView := slotvote.GetView(m.view), slotvote.GetView(request.Position.Number)
+	if requestedView <= max(view, m.slotVoter.requestedView) || requestedView > view+slotvote.RecoveryViewMargin {
+		return
+	}
+	peer := &m.peers[from]
+	if peer.viewRequestsRepaidAt >= m.clock.elapsed+viewRequestBurst*viewRequestInterval {
+		m.statistics.RequestDropCount++
+		return
+	}
+	peer.viewRequestsRepaidAt = max(peer.viewRequestsRepaidAt, m.clock.elapsed) + viewRequestInterval
+	m.slotVoter.requestedView, m.needsAdvance = requestedView, true
+}
+
+// joinSkipVotes ends a view once an honest signer has asked for that. Byzantine signers could otherwise
+// complete the certificate at a time of their choice.
+func (m *Machine) joinSkipVotes(group *protocol.Certificate) {
+	view := slotvote.GetView(group.View.Number)
+	if group.Kind == protocol.VoteSkip && len(group.Signatures) > len(m.epoch.Signers)-m.epoch.Quorum {
+		m.slotVoter.requestedView, m.needsAdvance = max(m.slotVoter.requestedView, view+1), true
+	}
+}

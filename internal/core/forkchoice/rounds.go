@@ -1,0 +1,114 @@
+package forkchoice
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// maxBypassedAgeFactor times Δ is the age up to which a round's best block gets a vote although a later one bypasses it.
+	maxBypassedAgeFactor = 3
+	// A producer waits for the previous round's blocks, in percent of a slot: for any of them, and for one that
+	// would be its selected parent.
+	mergeWaitPercent  = 30
+	parentWaitPercent = 30
+)
+
+// getDeadline returns when round closes without its missing blocks. Δ after its first block is a lower
+// bound, so a clock that is ahead, or a load that delays every block, does not close it early.
+func (s *Selector) getDeadline(state State, round protocol.Round) time.Time {
+	deadline := s.Network.GetSlotTime(round.LastSlot).Add(deadlineFactor * state.DelayBound)
+	var firstArrivalTime time.Time
+	for slot, held := range s.slots {
+		if slot >= round.FirstSlot && (firstArrivalTime.IsZero() || held.firstArrivalTime.Before(firstArrivalTime)) {
+			firstArrivalTime = held.firstArrivalTime
+		}
+	}
+	if extended := firstArrivalTime.Add(state.DelayBound); extended.After(deadline) {
+		return extended
+	}
+	return deadline
+}
+
+// isDecided reports whether no missing block of round could replace best.
+func (s *Selector) isDecided(state State, round protocol.Round, best *dag.Block) bool {
+	return !s.lacksBlock(state, round, func(slot protocol.Slot, producer protocol.MemberIndex) bool {
+		return best == nil || s.outranks(slot, producer, best)
+	})
+}
+
+// FindReady returns the best block of the closed rounds, which may be the anchor's, and when another round
+// closes at the latest. A round is closed at its deadline, or once the earlier ones are closed and it is decided.
+//
+// If that block bypasses the best block of a recent round above afterSlot, FindReady returns the earliest
+// such block instead: signers that closed the rounds one by one have voted for it.
+func (s *Selector) FindReady(state State, afterSlot protocol.Slot) (ready *dag.Block, retryAt time.Time) {
+	getScore := s.computeConfirmedScores(state)
+	findBestUpTo := func(slot protocol.Slot) *dag.Block {
+		return s.findBest(state, state.Descendants, getScore, func(block *dag.Block) bool { return block.Slot <= slot })
+	}
+	anchorSlot, currentSlot := state.Descendants[0].Slot, s.Network.GetSlotAt(state.Now)
+	recentSlot := s.Network.GetSlotAt(state.Now.Add(-maxBypassedAgeFactor * state.DelayBound))
+	// The blocks of the anchor's own round do not extend it.
+	closedSlot := s.schedule.GetRound(max(anchorSlot, s.Network.GetSlotAt(state.Now.Add(-maxOpenAge)))).LastSlot
+	bests := []*dag.Block{findBestUpTo(closedSlot)}
+	for {
+		round := s.schedule.GetRound(closedSlot + 1)
+		best := findBestUpTo(round.LastSlot)
+		retryAt = s.getDeadline(state, round)
+		if round.LastSlot > currentSlot || (state.Now.Before(retryAt) && !s.isDecided(state, round, best)) {
+			break
+		}
+		closedSlot, bests = round.LastSlot, append(bests, best)
+	}
+	ready = bests[len(bests)-1]
+	for _, best := range bests {
+		if best.Slot > max(afterSlot, anchorSlot) && best.Slot >= recentSlot && !ready.HasOnChain(best) {
+			return best, retryAt
+		}
+	}
+	return ready, retryAt
+}
+
+// maxOpenAge is the age at which a round is closed whatever its blocks' arrival.
+const maxOpenAge = 8 * time.Second
+
+// FindContested returns the best usable block of the latest round that contains a multiple of interval, or nil
+// while that round is open. The block need not extend the anchor. isImminent reports that this round is open
+// or that the next one is about to start. Either result may change at retryAt.
+func (s *Selector) FindContested(state State, interval protocol.Slot, isUsable func(*dag.Block) bool) (best *dag.Block, isImminent bool, retryAt time.Time) {
+	slot := s.Network.GetSlotAt(state.Now) / interval * interval
+	if slot >= interval && state.Now.Before(s.GetStartTime(slot)) {
+		slot -= interval
+	}
+	round := s.schedule.GetRound(slot)
+	var blocks []*dag.Block
+	for slot := round.FirstSlot; slot <= round.LastSlot; slot++ {
+		if held := s.slots[slot]; held != nil {
+			blocks = append(blocks, held.blocks...)
+		}
+	}
+	best = s.findBest(state, blocks, s.computeConfirmedScores(state), isUsable)
+	if deadline := s.getDeadline(state, round); state.Now.Before(deadline) && !s.isDecided(state, round, best) {
+		return nil, true, deadline
+	}
+	nextStartTime := s.GetStartTime(slot + interval)
+	if freezeTime := nextStartTime.Add(-state.DelayBound / 2); state.Now.Before(freezeTime) {
+		return best, false, freezeTime
+	}
+	return best, true, nextStartTime
+}
+
+// GetProductionTime returns when the own block of slot is due, given its present best parent. The wait for
+// the previous round keeps the round's blocks on one chain, with equal blue scores.
+func (s *Selector) GetProductionTime(state State, slot protocol.Slot, parent *dag.Block) time.Time {
+	previous, waitPercent := s.schedule.GetRound(max(s.schedule.GetRound(slot).FirstSlot, 1)-1), time.Duration(0)
+	if !s.isDecided(state, previous, parent) {
+		waitPercent = parentWaitPercent
+	} else if !s.isDecided(state, previous, nil) {
+		waitPercent = mergeWaitPercent
+	}
+	return s.GetStartTime(slot).Add(s.Network.GetSlotDuration() * waitPercent / 100)
+}

@@ -1,0 +1,147 @@
+// Package forkchoice selects, in protocol version 2, the block that a producer extends and the block that a
+// signer votes for. GHOSTDAG's blue score decides, except among nearly equal scores. No rule here affects
+// validity, color, order or safety: nodes that choose differently only delay a checkpoint.
+package forkchoice
+
+import (
+	"maps"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// A score within the blocks of tiedRoundCount rounds of the highest one is tied with it. Without ties, a
+	// private chain that merges every honest block is always the heaviest.
+	tiedRoundCount = 2
+	// deadlineFactor times Δ after the start of a round, its missing blocks count as absent.
+	deadlineFactor = 2
+)
+
+// Config holds the dependencies of a Selector.
+type Config struct {
+	Network       *protocol.Network
+	Self          protocol.MemberIndex
+	Peers         protocol.PeerView
+	IsEquivocator func(now time.Time, producer protocol.MemberIndex) bool
+}
+
+// Selector is one node's fork choice. It is not safe for concurrent use.
+type Selector struct {
+	Config
+	schedule protocol.Schedule
+	// slots has the accepted blocks above the final block.
+	slots       map[protocol.Slot]*slotBlocks
+	inventories map[protocol.MemberIndex][]protocol.Hash
+	// confirmed has the unfinalized blocks that a quorum of inventories has listed.
+	confirmed map[*dag.Block]bool
+	strides   strideState
+}
+
+type slotBlocks struct {
+	blocks           []*dag.Block
+	firstArrivalTime time.Time
+}
+
+// State is the part of a node's state that a choice depends on.
+type State struct {
+	Now        time.Time
+	DelayBound time.Duration
+	Epoch      *protocol.Epoch
+	DAG        *dag.DAG
+	// Descendants are the blocks that have the anchor's block on their chain. The first is that block, and
+	// each other one follows its selected parent.
+	Descendants []*dag.Block
+}
+
+// NewSelector returns a selector without blocks.
+func NewSelector(config Config) *Selector {
+	return &Selector{
+		Config: config, slots: map[protocol.Slot]*slotBlocks{}, inventories: map[protocol.MemberIndex][]protocol.Hash{},
+		confirmed: map[*dag.Block]bool{}, strides: strideState{delays: map[protocol.MemberIndex]delaySample{}},
+	}
+}
+
+// AddBlock records a block that has entered the DAG.
+func (s *Selector) AddBlock(now time.Time, block *dag.Block) {
+	if s.slots[block.Slot] == nil {
+		s.slots[block.Slot] = &slotBlocks{firstArrivalTime: now}
+	}
+	s.slots[block.Slot].blocks = append(s.slots[block.Slot].blocks, block)
+}
+
+// SetFinal forgets the rounds before that of final.
+func (s *Selector) SetFinal(final *dag.Block) {
+	maps.DeleteFunc(s.slots, func(slot protocol.Slot, _ *slotBlocks) bool { return slot+protocol.MaxStride <= final.Slot })
+	maps.DeleteFunc(s.confirmed, func(block *dag.Block, _ bool) bool { return block.Slot <= final.Slot })
+}
+
+// FindParent returns the best descendant of the anchor that isUsable, by its blue score, or nil.
+func (s *Selector) FindParent(state State, isUsable func(*dag.Block) bool) *dag.Block {
+	return s.findBest(state, state.Descendants, func(block *dag.Block) uint64 { return block.BlueScore }, isUsable)
+}
+
+// findBest returns the usable block with the highest score, or nil. Ties go to the later round, and then to the
+// higher rank. It passes over the blocks of known equivocators, unless one is the anchor's.
+func (s *Selector) findBest(state State, blocks []*dag.Block, getScore func(*dag.Block) uint64, isUsable func(*dag.Block) bool) (best *dag.Block) {
+	var eligible []*dag.Block
+	var highestScore uint64
+	for _, block := range blocks {
+		if isUsable(block) && (block == state.Descendants[0] || !s.IsEquivocator(state.Now, block.Producer)) {
+			eligible = append(eligible, block)
+			highestScore = max(highestScore, getScore(block))
+		}
+	}
+	stride := s.schedule.GetRound(s.Network.GetSlotAt(state.Now)).GetStride()
+	tolerance := uint64(tiedRoundCount * stride * state.Epoch.Parameters.ProducersPerSlot)
+	for _, block := range eligible {
+		if getScore(block)+tolerance >= highestScore && (best == nil || s.outranks(block.Slot, block.Producer, best)) {
+			best = block
+		}
+	}
+	return best
+}
+
+// outranks reports whether the block of producer in slot wins a tie with other. Within a round, the rank is
+// GHOSTDAG's own tie-break: the earlier slot, then the higher priority.
+func (s *Selector) outranks(slot protocol.Slot, producer protocol.MemberIndex, other *dag.Block) bool {
+	switch {
+	case slot == other.Slot:
+		return s.Network.GetBlockPriority(slot, producer) > s.Network.GetBlockPriority(slot, other.Producer)
+	case s.schedule.GetRound(slot) == s.schedule.GetRound(other.Slot):
+		return slot < other.Slot
+	}
+	return slot > other.Slot
+}
+
+// GetStartTime returns when the blocks of the round that contains slot are produced.
+func (s *Selector) GetStartTime(slot protocol.Slot) time.Time {
+	return s.Network.GetSlotTime(s.schedule.GetRound(slot).LastSlot)
+}
+
+// lacksBlock reports whether a block of round that satisfies isRelevant is due from a reachable producer.
+func (s *Selector) lacksBlock(state State, round protocol.Round, isRelevant func(protocol.Slot, protocol.MemberIndex) bool) bool {
+	for slot := round.FirstSlot; slot <= round.LastSlot; slot++ {
+		for _, producer := range state.Epoch.GetSlotProducers(slot) {
+			if s.hasBlock(slot, producer) || s.IsEquivocator(state.Now, producer) {
+				continue
+			}
+			if _, isLive := s.Peers.GetRoundTripTime(producer); (isLive || producer == s.Self) && isRelevant(slot, producer) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *Selector) hasBlock(slot protocol.Slot, producer protocol.MemberIndex) bool {
+	if held := s.slots[slot]; held != nil {
+		for _, block := range held.blocks {
+			if block.Producer == producer {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,101 @@
+package forkchoice
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// leadPeriodCount is the distance from the blocks that select a stride to its period. Those blocks are
+	// normally final one period ahead, so routers learn the stride in time.
+	leadPeriodCount = 2
+	// A producer asks for longer rounds if the median block takes more than raisePercent of a round, and for
+	// shorter ones if it would take less than lowerPercent of those.
+	raisePercent = 125
+	lowerPercent = 105
+	// maxSampleAge is how long a producer's latest delay counts.
+	maxSampleAge = 6 * time.Second
+)
+
+type strideState struct {
+	// delays has the latest block of each producer, so a third of them cannot move the median.
+	delays map[protocol.MemberIndex]delaySample
+	// final is the block from which the schedule was computed, and isComplete means that no later one changes it.
+	final      *dag.Block
+	isComplete bool
+}
+
+type delaySample struct {
+	slot  protocol.Slot
+	delay time.Duration
+}
+
+// GetSchedule returns the schedule as of the last UpdateSchedule.
+func (s *Selector) GetSchedule() protocol.Schedule { return s.schedule }
+
+// UpdateSchedule computes the strides around now. They are a function of the final chain, so nodes agree on them.
+func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *dag.Block) {
+	const pastPeriodCount = 2
+	firstPeriod := max(uint64(s.Network.GetSlotAt(now)/protocol.StridePeriodSlots), pastPeriodCount) - pastPeriodCount
+	if firstPeriod == s.schedule.FirstPeriod && (s.strides.isComplete || s.strides.final == final) {
+		return
+	}
+	s.schedule.FirstPeriod, s.strides.final = firstPeriod, final
+	for index := range s.schedule.Strides {
+		cutoffSlot := protocol.Slot(max(firstPeriod+uint64(index), leadPeriodCount)-leadPeriodCount) * protocol.StridePeriodSlots
+		block := final
+		for block.Slot > cutoffSlot && block.SelectedParent != nil {
+			block = block.SelectedParent
+		}
+		s.schedule.Strides[index] = computeStride(block, len(epoch.Producers))
+		s.strides.isComplete = final.Slot >= cutoffSlot
+	}
+}
+
+// computeStride returns the median of the producers' latest preferences in the last rotation up to block.
+func computeStride(block *dag.Block, producerCount int) uint8 {
+	preferences := map[protocol.MemberIndex]uint8{}
+	for visitedCount := 0; block != nil && visitedCount < producerCount; block = block.SelectedParent {
+		for _, other := range slices.Backward(append(slices.Clone(block.GetMergeset()), block)) {
+			if _, isKnown := preferences[other.Producer]; !isKnown {
+				preferences[other.Producer] = max(1, other.PreferredStride)
+			}
+			visitedCount++
+		}
+	}
+	return slices.Sorted(maps.Values(preferences))[len(preferences)/2]
+}
+
+// RecordArrival records that the body of another producer's block has arrived, whether or not its parents have.
+func (s *Selector) RecordArrival(now time.Time, header *protocol.Header) {
+	if header.Slot > s.strides.delays[header.Producer].slot && header.Slot <= s.Network.GetSlotAt(now) {
+		s.strides.delays[header.Producer] = delaySample{header.Slot, now.Sub(s.GetStartTime(header.Slot))}
+	}
+}
+
+// GetPreferredStride returns the stride that the own block of slot asks for.
+func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
+	var delays []time.Duration
+	for _, sample := range s.strides.delays {
+		if sample.slot+s.Network.Timing.CountSlots(maxSampleAge.Milliseconds()) >= slot {
+			delays = append(delays, sample.delay)
+		}
+	}
+	stride := time.Duration(s.schedule.GetRound(slot).GetStride())
+	if len(delays) == 0 {
+		return uint8(stride)
+	}
+	slices.Sort(delays)
+	median, slotDuration := delays[len(delays)/2], s.Network.GetSlotDuration()
+	for stride < protocol.MaxStride && median > stride*slotDuration*raisePercent/100 {
+		stride++
+	}
+	for stride > 1 && median < (stride-1)*slotDuration*lowerPercent/100 {
+		stride--
+	}
+	return uint8(stride)
+}

@@ -1,0 +1,82 @@
+package slotvote
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Times are multiples of Δ, the bound on the one-way delay. journal/slot-votes.md has their measurements.
+const (
+	// switchDelayFactor lets the last vote be notarized and finalized before a conflicting one prevents that.
+	switchDelayFactor = 3
+	// contestedDurationFactor is how long two conflicting notarizations slow the votes down.
+	contestedDurationFactor = 48
+	minContestedInterval    = 3
+	// After nominationTimeoutFactor and nominationTimeoutSlots without a finalization, a nominator selects the chain.
+	nominationTimeoutFactor = 20
+	nominationTimeoutSlots  = 4
+	// A nominator's turn covers the delivery of the locks, the nomination, a fetch, the votes and their certificate.
+	nominatorTurnFactor   = 6
+	minNominatorTurnSlots = 2
+)
+
+// Pacer selects the slots at which a signer votes. It has no part in safety.
+type Pacer struct {
+	network *protocol.Network
+	// progressTime is that of the last finalization, or of the start of voting.
+	progressTime   time.Time
+	contestedUntil time.Time
+	lastVoteTime   time.Time
+}
+
+// NewPacer returns the pacer of a signer that starts to vote at now.
+func NewPacer(network *protocol.Network, now time.Time) Pacer {
+	return Pacer{network: network, progressTime: now}
+}
+
+// RecordProgress notes a new finalization.
+func (p *Pacer) RecordProgress(now time.Time) { p.progressTime = now }
+
+// RecordVote notes an own notarize vote.
+func (p *Pacer) RecordVote(now time.Time) { p.lastVoteTime = now }
+
+// RecordConflict notes that the anchor has moved to a conflicting chain. Byzantine signers can repeat that
+// with notarizations that they reveal late, for as long as votes are always in flight.
+func (p *Pacer) RecordConflict(now time.Time, delayBound time.Duration) {
+	p.contestedUntil = now.Add(contestedDurationFactor * delayBound)
+}
+
+// GetContestedInterval returns the distance between the voting slots after a recent conflict, or else 0.
+func (p *Pacer) GetContestedInterval(now time.Time, delayBound time.Duration) protocol.Slot {
+	if !now.Before(p.contestedUntil) {
+		return 0
+	}
+	return p.computeInterval(minContestedInterval, switchDelayFactor*delayBound)
+}
+
+// GetSwitchTime returns when a vote may conflict with the last one, which was for lastSlot.
+func (p *Pacer) GetSwitchTime(lastSlot protocol.Slot, extendsAnchor bool, delayBound time.Duration) time.Time {
+	switchTime := p.lastVoteTime.Add(delayBound)
+	if timeout := p.network.GetSlotTime(lastSlot).Add(switchDelayFactor * delayBound); extendsAnchor && timeout.After(switchTime) {
+		return timeout
+	}
+	return switchTime
+}
+
+// GetNominatorTurn returns the first slot of the current and of the next turn, and whether the signer
+// follows the current turn's nominator.
+func (p *Pacer) GetNominatorTurn(now time.Time, delayBound time.Duration) (firstSlot, nextSlot protocol.Slot, isNominated bool) {
+	interval, slot := p.computeInterval(minNominatorTurnSlots, nominatorTurnFactor*delayBound), p.network.GetSlotAt(now)
+	firstSlot = slot - slot%interval
+	timeoutSlot := p.network.GetSlotAt(p.progressTime.Add(nominationTimeoutFactor*delayBound)) + nominationTimeoutSlots
+	return firstSlot, firstSlot + interval, firstSlot > timeoutSlot
+}
+
+// computeInterval doubles slotCount until it lasts duration. Signers that measure different delays thus still share slots.
+func (p *Pacer) computeInterval(slotCount protocol.Slot, duration time.Duration) protocol.Slot {
+	for time.Duration(slotCount)*p.network.GetSlotDuration() < duration {
+		slotCount *= 2
+	}
+	return slotCount
+}
