@@ -41,7 +41,7 @@ func NewSimulateCommand() *cobra.Command {
 	flags.StringVar(&scenario.Name, "scenario", "random", "`NAME`: random, adversary, "+strings.Join(simulator.ScenarioNames, ", "))
 	flags.Uint64Var(&runs.firstSeed, "seed", 0, "first seed")
 	flags.Uint64Var(&runs.seedCount, "seeds", 0, fmt.Sprintf("number of consecutive seeds (default %d for a search, %d for latency)", defaultSearchSeedCount, defaultLatencySeedCount))
-	flags.Uint32Var(&runs.protocolVersion, "protocol-version", protocol.Version, "protocol version in genesis")
+	flags.Uint32Var(&runs.protocolVersion, "protocol-version", 0, "protocol version in genesis (default: the latest for latency, and drawn from the seed for a search)")
 	latencyFlags.StringVar(&scenario.Network, "network", "", "`NAME` of the network: lan, wan or harsh (default: the scenario's)")
 	latencyFlags.StringSliceVar(&scenario.Behaviors, "behaviors", nil, "`NAMES` of the Byzantine nodes' behaviors (default: the scenario's)")
 	latencyFlags.IntVar(&scenario.MemberCount, "nodes", 100, "number of nodes")
@@ -69,6 +69,7 @@ func NewSimulateCommand() *cobra.Command {
 		scenario.SignerCount = cmp.Or(scenario.SignerCount, min(scenario.MemberCount, 100))
 		scenario.ProducerCount = cmp.Or(scenario.ProducerCount, min(scenario.SignerCount, 50))
 		runs.seedCount = cmp.Or(runs.seedCount, defaultLatencySeedCount)
+		runs.protocolVersion = cmp.Or(runs.protocolVersion, protocol.LatestVersion)
 		return runs.measureLatency(command, scenario)
 	}
 	return command
@@ -79,7 +80,7 @@ func (r simulationRuns) runSeeds(command *cobra.Command, newConfig func(uint64) 
 	var runCount, failureCount int
 	simulator.RunSeeds(command.Context(), r.firstSeed, r.seedCount, func(seed uint64) simulator.Config {
 		config := newConfig(seed)
-		config.ProtocolVersion = r.protocolVersion
+		config.ProtocolVersion = cmp.Or(r.protocolVersion, config.ProtocolVersion)
 		return config
 	}, func(seed uint64, result simulator.Result, err error) {
 		runCount++

@@ -52,7 +52,20 @@ func NewRandomConfig(seed uint64) Config {
 	for g.IntN(3) == 0 {
 		g.config.Faults = append(g.config.Faults, g.drawClockStep())
 	}
+	g.drawProtocolVersion()
 	return g.config
+}
+
+// drawProtocolVersion starts half of the networks on version 2, and activates it by vote in half of the others.
+func (g *scenarioGenerator) drawProtocolVersion() {
+	switch g.IntN(4) {
+	case 0, 1:
+		g.config.ProtocolVersion = protocol.Version2
+	case 2:
+		g.config.Faults = append(g.config.Faults, Fault{
+			Kind: FaultEpochChange, At: g.drawDuration(0, g.config.Duration*3/4), Change: &governance.Change{ProtocolVersion: protocol.Version2},
+		})
+	}
 }
 
 func (g *scenarioGenerator) drawDuration(lowest, highest time.Duration) time.Duration {
