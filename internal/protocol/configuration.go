@@ -36,6 +36,8 @@ type Member struct {
 	IsSigner   bool        `json:"is_signer"`
 	State      MemberState `json:"state,omitempty"`
 	Keys       MemberKeys  `json:"keys"`
+	// QuotaWeight is zero for the default. Read it with GetQuotaWeight.
+	QuotaWeight uint16 `json:"quota_weight,omitzero"`
 }
 
 // MemberKeys holds one public key per purpose.

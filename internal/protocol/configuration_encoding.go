@@ -81,6 +81,9 @@ func (m Member) WriteFields(w *canonicaljson.Writer) {
 	w.StartField("is_signer").WriteBool(m.IsSigner)
 	w.WriteOptionalString("state", string(m.State))
 	w.StartField("keys").WriteObject(&m.Keys)
+	if w.Version >= Version2 && m.QuotaWeight != 0 {
+		w.StartField("quota_weight").WriteInt(int64(m.QuotaWeight))
+	}
 }
 
 // WriteFields implements canonicaljson.Object.

@@ -19,6 +19,8 @@ type Change struct {
 	Suspend []string `json:"suspend,omitempty"`
 	Remove  []string `json:"remove,omitempty"`
 	Roles   []Roles  `json:"roles,omitempty"`
+	// QuotaWeights needs protocol version 2.
+	QuotaWeights []QuotaWeight `json:"quota_weights,omitempty"`
 	// Updates recover members that lost their administration key.
 	Updates []MemberUpdate `json:"updates,omitempty"`
 	// Currencies adds currencies, or replaces the issuers of existing ones.
@@ -176,6 +178,9 @@ func (c *Change) applyToMembers(members []protocol.Member) error {
 		for _, name := range names {
 			editMember(name, func(member *protocol.Member) { member.State, member.IsProducer, member.IsSigner = state, false, false })
 		}
+	}
+	for _, weight := range c.QuotaWeights {
+		editMember(weight.Member, weight.applyTo)
 	}
 	for _, name := range c.Reinstate {
 		editMember(name, func(member *protocol.Member) { member.State = protocol.MemberActive })

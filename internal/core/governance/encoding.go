@@ -20,6 +20,9 @@ func (c *Change) WriteFields(w *canonicaljson.Writer) {
 	canonicaljson.WriteOptionalList(w, "suspend", c.Suspend, (*canonicaljson.Writer).WriteString)
 	canonicaljson.WriteOptionalList(w, "remove", c.Remove, (*canonicaljson.Writer).WriteString)
 	canonicaljson.WriteOptionalList(w, "roles", c.Roles, canonicaljson.WriteItem)
+	if w.Version >= 2 {
+		canonicaljson.WriteOptionalList(w, "quota_weights", c.QuotaWeights, canonicaljson.WriteItem)
+	}
 	canonicaljson.WriteOptionalList(w, "updates", c.Updates, canonicaljson.WriteItem)
 	canonicaljson.WriteOptionalList(w, "currencies", c.Currencies, canonicaljson.WriteItem)
 	if c.Parameters != nil {

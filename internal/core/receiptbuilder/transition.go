@@ -60,7 +60,7 @@ func compareConfigurations(previous, next *protocol.Configuration) (difference t
 func isSameMember(left, right *protocol.Member) bool {
 	return left.Address == right.Address && left.State == right.State && left.IsProducer == right.IsProducer && left.IsSigner == right.IsSigner &&
 		left.Keys.Identity == right.Keys.Identity && left.Keys.Consensus == right.Keys.Consensus && left.Keys.Payment == right.Keys.Payment &&
-		left.Keys.Administration == right.Keys.Administration && slices.Equal(left.Keys.Memo, right.Keys.Memo)
+		left.Keys.Administration == right.Keys.Administration && left.QuotaWeight == right.QuotaWeight && slices.Equal(left.Keys.Memo, right.Keys.Memo)
 }
 
 // isSameCurrency treats nil and empty issuers alike, as the configuration hash does.

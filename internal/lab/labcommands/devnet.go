@@ -22,6 +22,7 @@ func NewDevnetCommand() *cobra.Command {
 	flags.StringVar(&spec.Network, "network", labnet.NetworkLAN, "`NAME` of the emulated network: lan, wan or harsh")
 	flags.Float64Var(&spec.LossPercent, "loss-percent", 0, "packet loss between regions")
 	flags.Uint32Var(&spec.ProtocolVersion, "protocol-version", protocol.Version, "protocol version in genesis")
+	flags.Uint16Var(&spec.QuotaWeight, "quota-weight", protocol.DefaultQuotaWeight, "quota weight of every member in genesis")
 	flags.Uint64Var(&spec.Seed, "seed", 1, "the seed of all keys and tokens")
 	flags.StringVar(&spec.LogDirectory, "log-dir", "", "write the nodes' logs to `DIR` (default: each member's directory)")
 	flags.BoolVar(&spec.ServesProfiles, "pprof", false, "serve pprof from each node, at the URL in its member's "+profileURLFileName)

@@ -35,6 +35,8 @@ type Spec struct {
 	Parameters *protocol.Parameters
 	// ProtocolVersion is that of genesis.
 	ProtocolVersion uint32
+	// QuotaWeight is that of devnet.Layout.
+	QuotaWeight uint16
 
 	// DisableStallRefusal starts each node with --ignore-stalls.
 	DisableStallRefusal bool
@@ -66,7 +68,7 @@ func (s *Spec) buildOptions() devnet.Options {
 			StartTime: s.StartTime, Timing: s.Timing, Parameters: s.Parameters, BalancesFile: s.BalancesFile, WriteBalances: s.WriteBalances,
 			GetKeys:      func(member int) config.PrivateKeys { return GetKeys(s.Seed, member) },
 			GetToken:     func(member int) string { return getToken(s.Seed, member) },
-			AdjustConfig: s.adjustConfig, ProtocolVersion: s.ProtocolVersion,
+			AdjustConfig: s.adjustConfig, ProtocolVersion: s.ProtocolVersion, QuotaWeight: s.QuotaWeight,
 		},
 		GetNodeArguments: func(directory string) []string {
 			arguments := []string{"--conditions", filepath.Join(directory, conditionsFileName)}

@@ -89,6 +89,9 @@ func (l *Layout) buildGenesis(placements []Placement, keys []config.PrivateKeys,
 			Name: description.Member, Region: description.Region, IsProducer: description.IsProducer, IsSigner: description.IsSigner,
 			Address: placement.PeerAddress, BIC: getBIC(member), Keys: keys[member].GetPublicKeys(),
 		})
+		if configuration.IsVersion2() {
+			configuration.Members[member].QuotaWeight = l.QuotaWeight
+		}
 	}
 	return &protocol.Genesis{
 		FormatVersion: protocol.GenesisFormatVersion, Name: "devnet", StartTime: l.StartTime.UTC().Truncate(time.Millisecond),

@@ -45,6 +45,7 @@ type Layout struct {
 	Timing                                *protocol.Timing
 	Parameters                            *protocol.Parameters
 	ProtocolVersion                       uint32 // Of genesis.
+	QuotaWeight                           uint16 // Of every member in a genesis of protocol version 2. Zero selects the default.
 
 	// BalancesFile is a user's CSV file. WriteBalances writes the canonical file, in USD and EUR,
 	// instead. With neither, each member has the funded accounts "usd" and "eur".

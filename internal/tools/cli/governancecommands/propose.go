@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,7 +20,7 @@ import (
 type changeFlags struct {
 	descriptorFiles, reinstated, suspended, removed, recoveries    []string
 	addedSigners, removedSigners, addedProducers, removedProducers []string
-	currencies, issuers, removedIssuers, parameters                []string
+	currencies, issuers, removedIssuers, parameters, quotaWeights  []string
 	protocolVersion                                                uint32
 }
 
@@ -42,6 +43,7 @@ func (e *environment) newProposeCommand() *cobra.Command {
 	flags.StringArrayVar(&f.issuers, "issuer", nil, "`CODE:MEMBER:CAP` adds an issuer or sets its cap (repeatable)")
 	flags.StringArrayVar(&f.removedIssuers, "remove-issuer", nil, "`CODE:MEMBER` removes an issuer (repeatable)")
 	flags.StringArrayVar(&f.parameters, "parameter", nil, "`NAME=VALUE` sets a parameter (repeatable)")
+	flags.StringSliceVar(&f.quotaWeights, "quota-weight", nil, "`MEMBER=WEIGHT` scales a member's quotas of bytes, entries and memory (repeatable)")
 	flags.Uint32Var(&f.protocolVersion, "protocol-version", 0, "activate protocol `VERSION`; nodes that lack it halt")
 	return e.addSigning(command, func(state *administration.State, _ []string) (governance.Action, error) {
 		change, err := f.buildChange(state.Current)
@@ -53,7 +55,7 @@ func sortNames(names []string) []string { return slices.Compact(slices.Sorted(sl
 
 func (f *changeFlags) buildChange(current *protocol.Configuration) (*governance.Change, error) {
 	change := &governance.Change{Reinstate: sortNames(f.reinstated), Suspend: sortNames(f.suspended), Remove: sortNames(f.removed), ProtocolVersion: f.protocolVersion}
-	for _, addPart := range []func(*governance.Change, *protocol.Configuration) error{f.addAdmissions, f.addRoles, f.addRecoveries, f.addCurrencies, f.addParameters} {
+	for _, addPart := range []func(*governance.Change, *protocol.Configuration) error{f.addAdmissions, f.addRoles, f.addQuotaWeights, f.addRecoveries, f.addCurrencies, f.addParameters} {
 		if err := addPart(change, current); err != nil {
 			return nil, err
 		}
@@ -174,4 +176,21 @@ func (f *changeFlags) addParameters(change *governance.Change, current *protocol
 	}
 	change.Parameters = new(current.Parameters)
 	return ceremony.SetParameters(change.Parameters, f.parameters)
+}
+
+func (f *changeFlags) addQuotaWeights(change *governance.Change, current *protocol.Configuration) error {
+	for _, text := range sortNames(f.quotaWeights) {
+		name, weightText, _ := strings.Cut(text, "=")
+		switch weight, err := strconv.ParseUint(weightText, 10, 16); {
+		case !current.IsVersion2():
+			return fmt.Errorf("--quota-weight needs protocol version 2, and the ledger has version %d", current.ProtocolVersion)
+		case err != nil || weight == 0:
+			return fmt.Errorf("--quota-weight %q: expected MEMBER=WEIGHT with a weight of 1 to %d", text, protocol.MaxQuotaWeight)
+		case slices.ContainsFunc(change.QuotaWeights, func(other governance.QuotaWeight) bool { return other.Member == name }):
+			return fmt.Errorf("--quota-weight %q: member %q has two different weights", text, name)
+		default:
+			change.QuotaWeights = append(change.QuotaWeights, governance.QuotaWeight{Member: name, Weight: uint16(weight)})
+		}
+	}
+	return nil
 }
