@@ -43,6 +43,8 @@ piece of state on disk, the producer's highest slot, became a set of signed slot
   anyone. Hence "overridden".
 - *The peers' median is a safe margin for readiness.* With four signers, one down and one reporting a day ahead, the upper median of
   two was that day. A confirmed node now ignores a far median that is too weak for a step.
+- *A quorum's agreement confirms a clock.* In 4 of 4,000 random seeds (2167, 2217, 2988, 3854), a quorum started with the same time
+  before genesis, confirmed it, ignored the correction as a step, and never produced a block. Such a time is now never confirmed.
 
 ## Results
 

@@ -35,14 +35,15 @@ func TestWrongClocksCostTimeOnlyWhileTheyAreWrong(t *testing.T) {
 		recoveryTime         time.Duration
 		expectedLedgerOffset time.Duration
 	}{
-		"three of four a year ahead":  {faults: []Fault{newClockStep(0, 3, year, 5, 10)}},
-		"three of four a year behind": {faults: []Fault{newClockStep(0, 3, -year, 5, 10)}},
-		"two of four stay ahead":      {faults: []Fault{newClockStep(0, 2, day, 5, 1000)}},
-		"each producer in turn":       {faults: []Fault{newClockStep(0, 1, day, 3, 5), newClockStep(1, 1, day, 6, 8), newClockStep(2, 1, day, 9, 11), newClockStep(3, 1, day, 12, 14)}},
-		"members without a role":      {faults: []Fault{newClockStep(4, 6, time.Hour, 0, 1000)}, plainMemberCount: 6},
-		"start ahead, never repaired": {faults: []Fault{newClockStep(0, 1, day, 5, 1000), newRestart(0, 1, 6)}, recoveryTime: 7 * time.Second},
-		"isolated start ahead":        {faults: []Fault{isolation, newClockStep(0, 1, day, 5, 12), newRestart(0, 1, 7), newRestart(0, 1, 15)}, recoveryTime: 16 * time.Second},
-		"all start behind the ledger": {faults: []Fault{outage, newClockStep(0, 4, -year, 4, 15)}, recoveryTime: 17 * time.Second},
+		"three of four a year ahead":   {faults: []Fault{newClockStep(0, 3, year, 5, 10)}},
+		"three of four a year behind":  {faults: []Fault{newClockStep(0, 3, -year, 5, 10)}},
+		"two of four stay ahead":       {faults: []Fault{newClockStep(0, 2, day, 5, 1000)}},
+		"each producer in turn":        {faults: []Fault{newClockStep(0, 1, day, 3, 5), newClockStep(1, 1, day, 6, 8), newClockStep(2, 1, day, 9, 11), newClockStep(3, 1, day, 12, 14)}},
+		"members without a role":       {faults: []Fault{newClockStep(4, 6, time.Hour, 0, 1000)}, plainMemberCount: 6},
+		"start ahead, never repaired":  {faults: []Fault{newClockStep(0, 1, day, 5, 1000), newRestart(0, 1, 6)}, recoveryTime: 7 * time.Second},
+		"isolated start ahead":         {faults: []Fault{isolation, newClockStep(0, 1, day, 5, 12), newRestart(0, 1, 7), newRestart(0, 1, 15)}, recoveryTime: 16 * time.Second},
+		"quorum starts before genesis": {faults: []Fault{newClockStep(0, 3, -time.Hour, 0, 8)}, recoveryTime: 10 * time.Second},
+		"all start behind the ledger":  {faults: []Fault{outage, newClockStep(0, 4, -year, 4, 15)}, recoveryTime: 17 * time.Second},
 		"start ahead, then another fails": {
 			faults:       []Fault{newClockStep(0, 1, day, 5, 1000), newRestart(0, 1, 6), {Kind: FaultPowerLoss, Members: listMemberRange(1, 1), At: 10 * time.Second, Duration: forever}},
 			recoveryTime: 10 * time.Second,

@@ -166,12 +166,13 @@ func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex
 		// A quorum has certified a later time.
 	case isSlewable(step):
 		c.targetCorrection += observed.computeSlew(step)
-		if observed.isWallClockConfirmed() {
+		// No block is produced before genesis, so holding on to such a time would stall the ledger.
+		if observed.isWallClockConfirmed() && !now.Before(network.StartTime) {
 			c.trust = wallClockConfirmed
 		}
 	default:
 		c.pendingStep = step
-		if !isSlewable(step - observed.wallOffset) {
+		if c.trust == wallClockConfirmed || !isSlewable(step-observed.wallOffset) {
 			c.trust = wallClockOverridden
 		}
 		return fmt.Errorf("%w by %s", ErrStep, step.Round(time.Millisecond))
