@@ -54,6 +54,7 @@ func (t *simulatedTimer) Stop() bool {
 }
 
 func (p *process) EnqueuePeerEvent(event consensus.Event) {
+	p.reportPeerEvent(event)
 	readyAt := p.spendCPU(time.Duration(getBlockBytes(event)) * blockTimePerByte)
 	p.peerEvents = append(p.peerEvents, queuedEvent{event, readyAt})
 	p.setAlarm(&p.eventAlarmAt, readyAt)
@@ -126,7 +127,7 @@ func (p *process) applyCommit(commit consensus.Commit) {
 	// The checker has found the diffs equal to its own, so all disks share those.
 	commit.Diffs = p.checker.chain[commit.Diffs[0].Height-1:][:len(commit.Diffs)]
 	p.disk.commits = append(p.disk.commits, commit)
-	p.client.handleCommit(commit.Diffs)
+	p.reportCommit(commit.Diffs)
 }
 
 func (p *process) HasRecentBlock(hash protocol.Hash) bool { return p.store.blocks[hash] != nil }

@@ -101,6 +101,9 @@ func (n *simulatedNode) beginFault(fault *Fault, backup disk) {
 		if n.disk = backup; fault.Kind != FaultOldDisk {
 			n.disk.voteLog = simulatedLog[voteItem]{}
 		}
+		for _, transfer := range n.transfers {
+			transfer.isAcknowledged = false
+		}
 		n.hasLostVotes = n.hasLostVotes || fault.Kind == FaultOldDisk
 	case FaultPause:
 		n.pausedUntil = max(n.pausedUntil, fault.At+fault.Duration)

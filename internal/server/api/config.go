@@ -14,7 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
-	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 )
 
 // Config connects the API to a node.
@@ -26,7 +26,7 @@ type Config struct {
 	// Certificate is nil for cleartext.
 	Certificate *Certificate
 	Store       *statestore.Store
-	Submissions *outbox.Service
+	Submissions *outboxservice.Service
 	Keyring     *memo.Keyring
 	Node        NodeView
 	// DescribeGovernanceNode, unless nil, returns the node's keys and its ability to sign.

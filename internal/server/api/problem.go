@@ -10,7 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
-	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 const retryAfterSeconds = 1

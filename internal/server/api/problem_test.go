@@ -8,7 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 func TestErrorsMapToProblems(t *testing.T) {

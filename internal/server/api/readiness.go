@@ -8,7 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
-	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 var (

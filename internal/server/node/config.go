@@ -39,7 +39,7 @@ type Config struct {
 	// Collectors are metrics of the process that the node serves with its own.
 	Collectors []prometheus.Collector
 
-	// AcceptsUnverifiableIDs is that of outbox.Config.
+	// AcceptsUnverifiableIDs is that of outbox.Settings.
 	AcceptsUnverifiableIDs bool
 	// StallTimeout, IgnoresStalls and MinimumLead are those of consensus.Config.
 	StallTimeout      time.Duration

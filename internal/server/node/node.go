@@ -32,9 +32,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
-	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 )
 
 // Capacities of the queues between goroutines. A full event queue blocks the peer's connection. A
@@ -65,7 +66,7 @@ type node struct {
 	state       *statestore.Store
 	voteLog     *votelog.Log
 	transport   *transport.Transport
-	submissions *outbox.Service
+	submissions *outboxservice.Service
 	snapshots   *snapshot.Service
 	backfill    *backfill.Service
 	replica     *replica.Replica
@@ -234,10 +235,13 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	}
 	keyring.SealingSecret = n.Keys.Identity
 	paymentSigner := n.Keys.newPaymentSigner()
-	if n.submissions, err = outbox.Open(outbox.Config{
-		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.self, PaymentSigner: paymentSigner,
-		IsReady: func() bool { return n.GetStatus().State == client.NodeReady }, AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs,
-		GetTime: n.clock.GetTime, Keyring: keyring, Store: n.state, Peers: n.transport, Send: n.sendEnvelope, IgnoresStalls: n.IgnoresStalls, Registerer: n.registry, Logger: n.Logger,
+	if n.submissions, err = outboxservice.Open(outboxservice.Config{
+		Settings: outbox.Settings{
+			Network: n.network, Self: n.self, PaymentSigner: paymentSigner, Keyring: keyring, Peers: n.transport, Registerer: n.registry,
+			IsReady: func() bool { return n.GetStatus().State == client.NodeReady }, GetTime: n.clock.GetTime,
+			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls,
+		},
+		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, Store: n.state, Send: n.sendEnvelope, Logger: n.Logger,
 	}); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -24,6 +25,8 @@ type PrunedError struct {
 func (e *PrunedError) Error() string {
 	return fmt.Sprintf("the requested history is pruned; it continues at position %d, slot %d", e.FirstPosition, e.FirstSlot)
 }
+
+func (*PrunedError) Unwrap() error { return ledger.ErrPruned }
 
 // IsPruned reports whether err is a PrunedError.
 func IsPruned(err error) bool {

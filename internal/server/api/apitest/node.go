@@ -19,8 +19,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
-	"github.com/lindqvist-cooperative/ledger/internal/server/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 )
 
 // Node is one member's API on a loopback port.
@@ -32,7 +33,7 @@ type Node struct {
 	Client *client.Client
 
 	store       *statestore.Store
-	submissions *outbox.Service
+	submissions *outboxservice.Service
 	status      atomic.Pointer[api.NodeStatus]
 	unreachable atomic.Pointer[[]protocol.MemberIndex]
 	chain       atomic.Pointer[[]*ledger.Diff]
@@ -52,11 +53,12 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	})
 	l.checkError(err)
 	l.t.Cleanup(func() { l.checkError(node.store.Close()) })
-	node.submissions, err = outbox.Open(outbox.Config{
-		GetTime:   time.Now,
-		Directory: l.t.TempDir(), FS: vfs.Default, Network: l.network, Self: member, PaymentSigner: paymentSigner, Keyring: keyring,
-		IsReady: func() bool { return node.GetStatus().State == client.NodeReady },
-		Store:   node.store, Peers: l, Send: l.receiveBatches, Registerer: registry, Logger: logger,
+	node.submissions, err = outboxservice.Open(outboxservice.Config{
+		Settings: outbox.Settings{
+			Network: l.network, Self: member, PaymentSigner: paymentSigner, Keyring: keyring, Peers: l, Registerer: registry,
+			GetTime: time.Now, IsReady: func() bool { return node.GetStatus().State == client.NodeReady },
+		},
+		Directory: l.t.TempDir(), FS: vfs.Default, Store: node.store, Send: l.receiveBatches, Logger: logger,
 	})
 	l.checkError(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -1,0 +1,71 @@
+package outbox
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// compareContent returns an ErrConflict unless two operations with one key have the same content:
+// the client's fields other than the expiry, with the memo as plaintext.
+func (m *Machine) compareContent(submitted, stored *protocol.Operation) error {
+	if submitted.Hash == stored.Hash {
+		return nil
+	}
+	field := findDifferentField(submitted, stored)
+	if field == "" && !bytes.Equal(submitted.Memo, stored.Memo) {
+		submittedMemo, submittedErr := m.config.Keyring.Open(submitted)
+		storedMemo, storedErr := m.config.Keyring.Open(stored)
+		if (submittedErr != nil || storedErr != nil) && len(submitted.Memo) > 0 && len(stored.Memo) > 0 {
+			return fmt.Errorf("id %s: %w", submitted.ID, ErrUnreadableMemo)
+		}
+		if submittedErr != nil || storedErr != nil || !bytes.Equal(submittedMemo, storedMemo) {
+			field = "memo"
+		}
+	}
+	if field != "" {
+		return fmt.Errorf("id %s: %w: %s differs", submitted.ID, ErrConflict, field)
+	}
+	return nil
+}
+
+// findDifferentField names a field other than the expiry and memo that differs, or returns "".
+func findDifferentField(a, b *protocol.Operation) string {
+	switch {
+	case a.Kind != b.Kind:
+		return "type"
+	case !bytes.Equal(a.DebitAccount, b.DebitAccount):
+		return "debit_account"
+	case a.Creditor != b.Creditor:
+		return "creditor"
+	case !bytes.Equal(a.CreditAccount, b.CreditAccount):
+		return "credit_account"
+	case a.Currency != b.Currency:
+		return "currency"
+	case a.Amount != b.Amount:
+		return "amount"
+	case !bytes.Equal(getPayloadContent(a), getPayloadContent(b)):
+		return "payload"
+	}
+	return ""
+}
+
+// getPayloadContent omits the signature of a counter leg, because it varies with the expiry.
+func getPayloadContent(operation *protocol.Operation) []byte {
+	if operation.Kind == protocol.KindExchange {
+		if leg, err := protocol.DecodeCounterLeg(operation.Payload); err == nil {
+			leg.Key, leg.Signature = protocol.PublicKey{}, protocol.Signature{}
+			return leg.AppendTo(nil)
+		}
+	}
+	return operation.Payload
+}
+
+// matchState returns stored as the answer to submitted, or a conflict.
+func (m *Machine) matchState(submitted *protocol.Operation, stored Result) Result {
+	if err := m.compareContent(submitted, stored.Operation); err != nil {
+		return Result{Err: err}
+	}
+	return stored
+}

@@ -1,0 +1,84 @@
+package outbox
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// An attempt is reported as expired only once its expiry marker is final. A node that has lost its
+// stored expiries thus still refuses to give that ID a default expiry. Only the debtor's node can sign
+// the marker, so another node forwards the batch to it. See journal/expiry-markers.md.
+
+const (
+	// ForwardIntervalMs is the ledger time after which a batch is forwarded again, at most MaxForwardCount times. Its
+	// attempts then end with ErrUnconfirmedExpiry.
+	ForwardIntervalMs = 5000
+	MaxForwardCount   = 120
+	// untilNextEpochMs is the deadline of a marker that the node's key has no authority to sign.
+	untilNextEpochMs = math.MaxInt64
+)
+
+// requestMarker asks for the marker of passed, unless the last request can still succeed. It
+// reports false once no request is left. Requests are not logged: after a restart, the attempt causes another.
+func (m *Machine) requestMarker(passed *record) bool {
+	key, finalTimeMs := passed.operation.GetKey(), m.getFinalTimeMs()
+	switch {
+	case passed.markerDeadlineMs >= finalTimeMs && passed.markerDeadlineMs != untilNextEpochMs:
+	case key.Member == m.config.Self && !ledger.HasAuthority(m.final.Configuration, key.Member, m.getPaymentKey(), protocol.KindExpiryMarker):
+		passed.markerDeadlineMs = untilNextEpochMs
+	case key.Member == m.config.Self:
+		passed.markerDeadlineMs = m.getLedgerTimes().defaultExpiryMs
+		m.effects.Items = append(m.effects.Items, Item{operation: &protocol.Operation{
+			Kind: protocol.KindExpiryMarker, Member: key.Member, Creditor: key.Member, ID: key.ToggleExpiryMarker().ID, ExpiresAtMs: passed.markerDeadlineMs,
+		}})
+	case passed.forwardCount == MaxForwardCount:
+		return false
+	default:
+		passed.forwardCount++
+		passed.markerDeadlineMs = finalTimeMs + ForwardIntervalMs
+		m.forwardBatch(passed.batch)
+	}
+	return true
+}
+
+// handleMarker makes the next sweep check the attempt whose marker is final.
+func (m *Machine) handleMarker(marker *protocol.Operation) {
+	if pending := m.records[marker.GetKey().ToggleExpiryMarker()]; pending != nil {
+		pending.markerDeadlineMs, m.minExpiryMs = 0, 0
+	}
+}
+
+// forwardBatch names a slot that has begun, so that a producer's queue discards the message.
+func (m *Machine) forwardBatch(batch *protocol.Batch) {
+	if !m.forwardedDigests[batch.Digest] {
+		m.forwardedDigests[batch.Digest] = true
+		message := &submission.BatchMessage{Slot: m.config.Network.GetSlotAt(m.config.GetTime()), Batches: []*protocol.Batch{batch}}
+		m.effects.Envelopes = append(m.effects.Envelopes, protocol.NewEnvelope(batch.Member, message))
+	}
+}
+
+// IsForwarded reports whether a peer's verified batch may need expiry markers of the node's member. It
+// is safe for concurrent use.
+func (m *Machine) IsForwarded(batch *protocol.Batch) bool {
+	if batch.Member != m.config.Self {
+		return false
+	}
+	nowMs := m.config.GetTime().UnixMilli()
+	return slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.ExpiresAtMs < nowMs })
+}
+
+// adoptForwarded stores the passed attempts of the forwarded batches.
+func (m *Machine) adoptForwarded(forwarded []*protocol.Batch) {
+	for _, batch := range forwarded {
+		head := m.config.Store.GetHead()
+		results, indexes, _ := m.classifyBatch(batch, head)
+		indexes = slices.DeleteFunc(indexes, func(index int) bool { return !m.isPassed(&batch.Operations[index]) })
+		if len(indexes) > 0 && m.checkBatch(batch, head, indexes, nil) == nil {
+			m.storeBatch(batch, indexes, results)
+		}
+	}
+}

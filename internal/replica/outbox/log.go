@@ -1,0 +1,221 @@
+package outbox
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+const (
+	logFormatVersion = 1
+	// A group is split into log records of about this size.
+	targetRecordSizeBytes = 256 << 10
+)
+
+// Item is either an operation that the node signs, or a client's batch with the indexes of the
+// operations that were new attempts. The log has no item for a resolution: the store and the stored
+// expiries decide what is still pending after a restart.
+type Item struct {
+	operation *protocol.Operation
+	batch     *protocol.Batch
+	indexes   []int
+
+	// These fields are only for the router.
+	isHeld   bool                 // An orderedRequest releases operation later.
+	sequence []protocol.Operation // Released rows that must share a batch.
+}
+
+func (i Item) appendTo(buffer []byte) []byte {
+	if buffer = codec.AppendBool(buffer, i.batch != nil); i.batch == nil {
+		return i.operation.AppendTo(buffer)
+	}
+	return codec.AppendList(i.batch.AppendTo(buffer), i.indexes, func(index int, buffer []byte) []byte { return codec.AppendUint(buffer, index) })
+}
+
+func decodeLogRecord(payload []byte) ([]Item, error) {
+	return codec.Decode(payload, func(reader *codec.Reader) (items []Item) {
+		if version := reader.ReadUint("format version"); version != logFormatVersion {
+			reader.Fail("format version is %d, expected %d", version, logFormatVersion)
+		}
+		for reader.HasMore() {
+			if !reader.ReadBool("batch flag") {
+				operation := protocol.ReadOperation(reader)
+				items = append(items, Item{operation: &operation})
+				continue
+			}
+			batch := protocol.ReadBatch(reader)
+			items = append(items, Item{batch: batch, indexes: codec.ReadList(reader, "index count", len(batch.Operations),
+				func(reader *codec.Reader) int {
+					return int(reader.ReadBounded("index", uint64(len(batch.Operations)-1)))
+				})})
+		}
+		return items
+	})
+}
+
+// Write is one append to the log, which the driver syncs and then reports with Machine.CompleteWrite.
+type Write struct{ items []Item }
+
+// EncodeRecords yields the log records of w. Each is valid until the next, because they share *buffer.
+// It may run concurrently with the machine.
+func (w *Write) EncodeRecords(buffer *[]byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for items := w.items; len(items) > 0; {
+			*buffer = codec.AppendUint((*buffer)[:0], logFormatVersion)
+			for ; len(items) > 0 && len(*buffer) < targetRecordSizeBytes; items = items[1:] {
+				*buffer = items[0].appendTo(*buffer)
+			}
+			if !yield(*buffer) {
+				return
+			}
+		}
+	}
+}
+
+// writeGroup is the items that one fsync makes durable. Groups become durable in order.
+type writeGroup struct {
+	number         uint64
+	items          []Item
+	operationCount int
+	// dueTime is when the deferral of the write ends.
+	dueTime  time.Time
+	isSynced bool
+	synced   Signal
+}
+
+// isDurable is true for nil, the group of restored records.
+func (g *writeGroup) isDurable() bool { return g == nil || g.isSynced }
+
+func newWriteGroup(number uint64) *writeGroup {
+	return &writeGroup{number: number, synced: make(Signal)}
+}
+
+func getLaterGroup(group *writeGroup, candidate *record) *writeGroup {
+	if candidate != nil && candidate.group != nil && (group == nil || candidate.group.number > group.number) {
+		return candidate.group
+	}
+	return group
+}
+
+func (m *Machine) appendItem(item Item) {
+	group := m.openGroup
+	if len(group.items) == 0 {
+		group.dueTime = m.syncSchedule.getDueTime(m.config.GetTime(), m.router.getStatus().sendDeadline)
+	}
+	group.items = append(group.items, item)
+	if item.batch != nil {
+		group.operationCount += len(item.batch.Operations)
+	} else {
+		group.operationCount++
+	}
+	if group.operationCount >= maxDeferredOperationCount {
+		group.dueTime = time.Time{}
+	}
+}
+
+// RequestSync returns the signal after which results may be reported, or nil if they may be now. A
+// waitTimeout above MaxSyncDeferral lets the fsync wait for the router's send deadline.
+func (m *Machine) RequestSync(results []Result, waitTimeout time.Duration) Signal {
+	var group *writeGroup
+	for index := range results {
+		group = getLaterGroup(group, results[index].record)
+	}
+	if group.isDurable() {
+		return nil
+	}
+	if waitTimeout <= MaxSyncDeferral {
+		group.dueTime = time.Time{}
+	}
+	return group.synced
+}
+
+// GetDeadline returns when Advance is next needed without any input, or zero if never.
+func (m *Machine) GetDeadline() time.Time {
+	if m.writtenGroup != nil || len(m.openGroup.items) == 0 {
+		return time.Time{}
+	}
+	return m.syncSchedule.getStartTime(m.openGroup.dueTime)
+}
+
+func (m *Machine) startWriteIfDue() {
+	deadline := m.GetDeadline()
+	if deadline.IsZero() {
+		return
+	}
+	if now := m.config.GetTime(); !now.Before(deadline) {
+		m.syncSchedule.lastStartTime = now
+		m.effects.Write = &Write{m.openGroup.items}
+		m.writtenGroup, m.openGroup = m.openGroup, newWriteGroup(m.openGroup.number+1)
+	}
+}
+
+// CompleteWrite reports that the last Write is durable, and ends in lastSegment of the log. Only this
+// acknowledges its items and releases them to the router.
+func (m *Machine) CompleteWrite(lastSegment uint32) {
+	group := m.writtenGroup
+	group.isSynced, m.writtenGroup, m.lastSegment = true, nil, lastSegment
+	m.effects.Signals = append(m.effects.Signals, group.synced)
+	m.effects.Items = append(m.effects.Items, slices.DeleteFunc(group.items, func(item Item) bool { return item.isHeld })...)
+	group.items = nil
+	m.releaseRows()
+	m.metrics.setBacklog(&m.backlog, &m.blocked)
+	m.metrics.syncSeconds.Observe(m.syncSchedule.recordCompletion(m.config.GetTime()).Seconds())
+}
+
+// GetFirstSegment returns a segment before which the log holds only terminal operations.
+func (m *Machine) GetFirstSegment() uint32 {
+	firstSegment := m.lastSegment
+	for _, pending := range slices.Concat(m.backlog.cohorts, m.blocked.cohorts) {
+		firstSegment = min(firstSegment, pending.firstSegment)
+	}
+	return firstSegment
+}
+
+// restoreRecords releases to the router every logged attempt that is not terminal.
+func (m *Machine) restoreRecords(scanLog LogScanner) error {
+	now, request := m.config.GetTime(), &orderedRequest{}
+	err := scanLog(func(segment uint32, payload []byte) error {
+		items, err := decodeLogRecord(payload)
+		if err != nil {
+			return err
+		}
+		m.lastSegment = segment
+		for _, item := range items {
+			m.restoreItem(now, item, request)
+		}
+		return m.err
+	})
+	if err != nil {
+		return err
+	}
+	if err := m.sweepRecords(true); err != nil {
+		return err
+	}
+	m.startRequest(request)
+	return nil
+}
+
+func (m *Machine) restoreItem(now time.Time, item Item, request *orderedRequest) {
+	if item.batch == nil {
+		logged := &record{operation: item.operation, sizeBytes: item.operation.GetMaxSizeBytes(), holder: request}
+		request.addRow(logged, m.restoreRecord(now, logged))
+	}
+	for _, index := range item.indexes {
+		restored := m.restoreRecord(now, &record{operation: &item.batch.Operations[index], batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes)})
+		if restored != nil {
+			m.effects.Items = append(m.effects.Items, item)
+		}
+	}
+}
+
+// restoreRecord returns nil unless logged is still pending. It leaves a failure in m.err.
+func (m *Machine) restoreRecord(now time.Time, logged *record) *record {
+	stored, _, err := m.findAttempt(logged.operation.GetKey())
+	if err != nil || stored.Status.HasPosition() || (stored.Status == StatusExpired && stored.Operation.ExpiresAtMs >= logged.operation.ExpiresAtMs) {
+		return nil
+	}
+	return m.addRecord(now, logged)
+}

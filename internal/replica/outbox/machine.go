@@ -1,0 +1,167 @@
+// Package outbox holds the replica's two machines for submission. Machine admits operations, decides
+// when they may be acknowledged and sent, and follows each until it is terminal. Router sends them.
+// Neither has a goroutine, clock or file: the node and the simulator both drive them.
+package outbox
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+)
+
+// LedgerReader reads the final ledger. An error that is not a ledger.ErrPruned stops the machine.
+type LedgerReader interface {
+	FindEntry(protocol.OperationKey) (ledger.Entry, bool, error)
+	ConfirmExpiry(*protocol.Operation) error
+	CheckIDCoverage(protocol.MemberIndex) error
+	GetAccount(protocol.MemberIndex, []byte) (ledger.Account, bool)
+	HasChainBlock(protocol.Reference) bool
+}
+
+// Store is the final ledger. It may be ahead of the commits that the machine has applied.
+type Store interface {
+	LedgerReader
+	GetHead() *ledger.Summary
+}
+
+// ExpiryStore keeps expired attempts. Expiries are rare, so its writes are synchronous.
+type ExpiryStore interface {
+	FindExpiry(protocol.OperationKey) (State, bool, error)
+	// StoreExpiries durably and atomically stores that the checkpoint proved the operations expired.
+	StoreExpiries([]*protocol.Operation, protocol.Checkpoint) error
+}
+
+// Settings are the dependencies that do not depend on the driver.
+type Settings struct {
+	Network *protocol.Network
+	Self    protocol.MemberIndex
+	// PaymentSigner is nil on a node that accepts only client-signed batches.
+	PaymentSigner protocol.Signer
+	Keyring       *memo.Keyring
+	Peers         protocol.PeerView
+	// IgnoresStalls turns off the refusal on queueing delay, so that a partitioned node accepts
+	// operations up to the size limits. It is off because accepted operations then have no latency
+	// bound; turn it on to test long partitions. See journal/admission-control.md.
+	IgnoresStalls bool
+	// MaxOperationCount bounds the operations that are not terminal. Zero selects the default.
+	MaxOperationCount int
+	Registerer        prometheus.Registerer
+	// GetTime returns the node's time, which never steps.
+	GetTime func() time.Time
+	// IsReady reports whether the node has caught up and finality advances. It must not call the machine.
+	IsReady func() bool
+	// AcceptsUnverifiableIDs lets the member pay while the store lacks some of its history. It is off because
+	// an ID from that history would be paid again; turn it on if no member has it. See journal/id-life-cycle.md.
+	AcceptsUnverifiableIDs bool
+}
+
+// Config connects the machines to a driver.
+type Config struct {
+	Settings
+	Store    Store
+	Expiries ExpiryStore
+}
+
+// LogScanner passes each durable record of the log to visit, in order.
+type LogScanner func(visit func(segment uint32, payload []byte) error) error
+
+// Signal identifies an event that requests wait for. The machine never uses the channel: it lists the
+// signal in Effects once, and the driver then closes it.
+type Signal chan struct{}
+
+// Effects is the work that the machine has released. Its parts may run at once and in any order.
+type Effects struct {
+	// Write is nil or the only incomplete write.
+	Write *Write
+	// Items are for Router.AddItems.
+	Items     []Item
+	Envelopes []protocol.Envelope
+	Signals   []Signal
+}
+
+// Machine is the state of a node's outbox. The driver serializes its calls unless stated, and follows
+// each group of them with Advance.
+type Machine struct {
+	config  Config
+	metrics *metrics
+	router  *Router // Only its published status is read.
+	effects Effects
+	err     error
+
+	newestSlot     atomic.Uint64 // The highest slot of an accepted block.
+	tentativeChain atomic.Pointer[[]*ledger.Diff]
+	tentative      tentativeIndex
+	final          *ledger.Summary // The last commit applied to records.
+
+	records          map[protocol.OperationKey]*record
+	memberCounts     [protocol.MaxMemberCount]int32 // The number of records of each member.
+	governanceCounts [protocol.MaxMemberCount]int32 // The governance actions among memberCounts.
+	minExpiryMs      int64                          // No record has an earlier check time.
+	backlog          backlog                        // The records that wait for the network.
+	blocked          backlog                        // The other records. Their age says nothing about load.
+	debits           debitSums
+	orderedRequests  []*orderedRequest
+	forwardedDigests map[protocol.Hash]bool // Of the current sweep.
+
+	openGroup, writtenGroup *writeGroup
+	lastSegment             uint32
+	syncSchedule            syncSchedule
+}
+
+// New resumes both machines from the log. Machine.Advance must follow.
+func New(config Config, scanLog LogScanner) (*Machine, *Router, error) {
+	final := config.Store.GetHead()
+	router := newRouter(config.Settings, final.Checkpoint)
+	m := &Machine{
+		config: config, metrics: newMetrics(config.Registerer, router), router: router, final: final,
+		records: map[protocol.OperationKey]*record{}, debits: debitSums{}, forwardedDigests: map[protocol.Hash]bool{},
+		backlog:   backlog{maxCount: cmp.Or(config.MaxOperationCount, maxBacklogCount), maxSizeBytes: maxBacklogSizeBytes},
+		openGroup: newWriteGroup(0),
+	}
+	return m, router, m.restoreRecords(scanLog)
+}
+
+// Advance starts the write that is due, and returns the effects since the last call. After an error the
+// node must stop.
+func (m *Machine) Advance() (Effects, error) {
+	if m.err == nil {
+		m.startWriteIfDue()
+	}
+	effects := m.effects
+	m.effects = Effects{}
+	return effects, m.err
+}
+
+// Stop makes every later request fail with the first err, without a read of the stores.
+func (m *Machine) Stop(err error) { m.err = cmp.Or(m.err, err) }
+
+// CountPending returns the number of accepted operations that are not terminal.
+func (m *Machine) CountPending() int { return len(m.records) }
+
+// ObserveBlock reports a block that the DAG accepted. It may run concurrently with the other methods.
+func (m *Machine) ObserveBlock(block *protocol.Block) {
+	if uint64(block.Slot) > m.newestSlot.Load() {
+		m.newestSlot.Store(uint64(block.Slot))
+	}
+}
+
+// ObserveTentativeChain reports the executed chain above the last commit, in ascending order. The caller
+// must not modify chain afterwards. It may run concurrently with the other methods.
+func (m *Machine) ObserveTentativeChain(chain []*ledger.Diff) { m.tentativeChain.Store(&chain) }
+
+// SelectCounterLegKey returns the key that may sign the counter leg of exchange, or the reason to refuse it.
+func (m *Machine) SelectCounterLegKey(exchange *protocol.Operation) (protocol.PublicKey, error) {
+	if m.err != nil {
+		return protocol.PublicKey{}, fmt.Errorf("%w: %w", ErrInterrupted, m.err)
+	}
+	currentMs := m.getLedgerTimes().currentMs
+	expiryErr := checkExpiry(exchange.ExpiresAtMs, currentMs, currentMs+m.config.Network.Timing.MaxLifetimeMs)
+	return m.getPaymentKey(), cmp.Or(m.checkAuthority(exchange.Kind), expiryErr)
+}

@@ -1,0 +1,88 @@
+package outbox
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// CopyResolutions updates results from index on, up to the first that is unresolved. It returns the
+// index of that result and the signal of its resolution, or nil.
+func (m *Machine) CopyResolutions(results []Result, index int) (int, Signal) {
+	for ; index < len(results); index++ {
+		switch record := results[index].record; {
+		case record == nil:
+		case record.isResolved:
+			results[index] = record.resolution
+		default:
+			if record.resolved == nil {
+				record.resolved = make(Signal)
+			}
+			return index, record.resolved
+		}
+	}
+	return index, nil
+}
+
+// RefreshResults gives each unresolved result its current state. It keeps the previous state,
+// which is not terminal, if the machine has stopped.
+func (m *Machine) RefreshResults(results []Result) {
+	for index := range results {
+		switch result := &results[index]; {
+		case result.record == nil:
+		case result.record.isResolved:
+			*result = result.record.resolution
+		default:
+			if current, _, err := m.FindState(result.Operation.GetKey()); err == nil {
+				*result = m.matchState(result.Operation, current)
+			}
+		}
+	}
+}
+
+// findAttempt returns what is durably known about key, or is being written. It asks the store
+// first, because the store is ahead of the records.
+func (m *Machine) findAttempt(key protocol.OperationKey) (Result, bool, error) {
+	if m.err != nil {
+		return Result{}, false, m.err
+	}
+	entry, isFound, err := m.config.Store.FindEntry(key)
+	if err == nil && isFound {
+		return Result{State: NewFinalState(entry)}, true, nil
+	}
+	if errors.Is(err, ledger.ErrPruned) {
+		return Result{}, false, err
+	}
+	var state State
+	if err == nil {
+		if record := m.records[key]; record != nil {
+			return Result{State: State{Operation: record.operation}, record: record}, true, nil
+		}
+		state, isFound, err = m.config.Expiries.FindExpiry(key)
+	}
+	if err != nil {
+		m.Stop(err)
+		return Result{}, false, err
+	}
+	return Result{State: state}, isFound, nil
+}
+
+// FindState returns the state of any member's operation: from the final ledger, the outbox, the stored
+// expiries or the tentative chain. RequestSync must follow.
+func (m *Machine) FindState(key protocol.OperationKey) (Result, bool, error) {
+	chain := m.tentativeChain.Load() // Before the store, so that a diff being committed is in one of them.
+	hasHistoryGap := m.hasHistoryGap()
+	result, isFound, err := m.findAttempt(key)
+	if err != nil || result.Status.HasPosition() {
+		return result, isFound, err
+	}
+	result, isTentative := m.addTentativeState(chain, key, result)
+	if result.Status == StatusExpired {
+		if err := m.checkExpiryReport(result.State, hasHistoryGap); err != nil {
+			return Result{}, false, fmt.Errorf("id %s: %w", key.ID, err)
+		}
+	}
+	return result, isFound || isTentative, nil
+}

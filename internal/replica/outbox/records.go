@@ -1,0 +1,155 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// record is an accepted attempt.
+type record struct {
+	operation *protocol.Operation
+	sizeBytes int
+	group     *writeGroup // Nil if the record was restored from the log.
+	backlog   *backlog    // Machine.backlog or Machine.blocked.
+	cohort    *cohort
+	batch     *protocol.Batch // Nil if the node signs the operation.
+
+	// holder is the request that has not released the operation to the router yet, or nil.
+	holder *orderedRequest
+
+	// markerDeadlineMs is the ledger time after which the marker is requested again, or 0.
+	markerDeadlineMs int64
+	forwardCount     int
+
+	isResolved bool
+	resolution Result
+	resolved   Signal // Made by the first waiter.
+}
+
+// getCheckTimeMs returns the ledger time after which a sweep must check the record.
+func (r *record) getCheckTimeMs() int64 { return max(r.operation.ExpiresAtMs, r.markerDeadlineMs) }
+
+// addRecord starts the attempt added, or extends the pending one to the later of the two expiries.
+func (m *Machine) addRecord(now time.Time, added *record) *record {
+	key, firstSegment := added.operation.GetKey(), m.lastSegment
+	if existing := m.records[key]; existing != nil {
+		if added.operation.ExpiresAtMs <= existing.operation.ExpiresAtMs {
+			return existing
+		}
+		m.uncountRecord(existing)
+		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
+		existing.sizeBytes += added.sizeBytes
+		added, firstSegment = existing, existing.cohort.firstSegment
+	}
+	m.records[key] = added
+	m.minExpiryMs = min(m.minExpiryMs, added.operation.ExpiresAtMs)
+	added.backlog = m.selectBacklog(added)
+	added.cohort = added.backlog.addOperation(now, added.sizeBytes, firstSegment)
+	m.memberCounts[key.Member]++
+	if added.operation.Kind == protocol.KindGovernance {
+		m.governanceCounts[key.Member]++
+	}
+	if key.Member == m.config.Self {
+		m.debits.addDebit(added.operation)
+	}
+	return added
+}
+
+// uncountRecord removes counted from the totals to which addRecord added it.
+func (m *Machine) uncountRecord(counted *record) {
+	operation := counted.operation
+	counted.backlog.removeOperation(counted.cohort, counted.sizeBytes)
+	m.memberCounts[operation.Member]--
+	if operation.Kind == protocol.KindGovernance {
+		m.governanceCounts[operation.Member]--
+	}
+	if operation.Member == m.config.Self {
+		m.debits.removeDebit(operation)
+	}
+}
+
+// selectBacklog returns m.backlog if only the network's capacity delays pending.
+func (m *Machine) selectBacklog(pending *record) *backlog {
+	key := m.getPaymentKey()
+	if pending.batch != nil {
+		key = pending.batch.Key
+	}
+	operation := pending.operation
+	if pending.holder != nil || m.isPassed(operation) || !ledger.HasAuthority(m.final.Configuration, operation.Member, key, operation.Kind) {
+		return &m.blocked
+	}
+	return &m.backlog
+}
+
+// assignBacklog moves pending to the backlog of its current state, where its age starts at zero.
+func (m *Machine) assignBacklog(now time.Time, pending *record) {
+	if selected := m.selectBacklog(pending); selected != pending.backlog {
+		pending.backlog.removeOperation(pending.cohort, pending.sizeBytes)
+		pending.backlog, pending.cohort = selected, selected.addOperation(now, pending.sizeBytes, pending.cohort.firstSegment)
+	}
+}
+
+// getPaymentKey returns the key with which the node signs, or the zero key if it has none.
+func (m *Machine) getPaymentKey() protocol.PublicKey {
+	if m.config.PaymentSigner == nil {
+		return protocol.PublicKey{}
+	}
+	return protocol.SelectSigner(m.config.PaymentSigner, m.final.Configuration.GetMemberKeys(m.config.Self).Payment).GetPublicKey()
+}
+
+// resolveRecord ends an attempt with the terminal state of its key.
+func (m *Machine) resolveRecord(resolved *record, state State) {
+	m.endRecord(resolved, m.matchState(resolved.operation, Result{State: state}))
+}
+
+func (m *Machine) endRecord(resolved *record, resolution Result) {
+	resolved.isResolved, resolved.resolution = true, resolution
+	if resolved.resolved != nil {
+		m.effects.Signals = append(m.effects.Signals, resolved.resolved)
+	}
+	delete(m.records, resolved.operation.GetKey())
+	m.uncountRecord(resolved)
+}
+
+// ApplyCommit reports diffs that the store has committed. forwarded are the batches that have passed
+// IsForwarded since the last call: their sender may have been one commit ahead.
+func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch) {
+	last, previousCount := diffs[len(diffs)-1], len(m.records)
+	if last.Height <= m.final.Height {
+		return
+	}
+	hasRecords := func(member protocol.MemberIndex) bool { return m.memberCounts[member] > 0 }
+	for _, diff := range diffs {
+		visitEntries(diff, hasRecords, func(entry ledger.Entry) {
+			if pending := m.records[entry.Operation.GetKey()]; pending != nil {
+				m.resolveRecord(pending, NewFinalState(entry))
+			}
+			if entry.Operation.Kind == protocol.KindExpiryMarker {
+				m.handleMarker(entry.Operation)
+			}
+		})
+	}
+	checksAll := diffs[0].Height > m.final.Height+1 || last.Configuration.Number != m.final.Configuration.Number
+	m.final = last.Summary
+	if err := m.sweepRecords(checksAll); err != nil {
+		m.Stop(err)
+		return
+	}
+	m.backlog.recordCommit(m.config.GetTime(), previousCount-len(m.records), m.getTypicalRoundTripTime())
+	m.blocked.deleteEmptyCohorts()
+	m.adoptForwarded(forwarded)
+	m.releaseRows()
+	m.metrics.setBacklog(&m.backlog, &m.blocked)
+	m.tentative = tentativeIndex{} // Releases the committed diffs.
+	if invariant.IsEnabled() && len(m.records) == 0 {
+		totals := [...]int{m.backlog.count, m.backlog.sizeBytes, m.blocked.count, m.blocked.sizeBytes, len(m.debits)}
+		hasRequest := slices.ContainsFunc(m.orderedRequests, func(request *orderedRequest) bool { return request.group.isDurable() })
+		if totals != [len(totals)]int{} || hasRequest {
+			invariant.ReportViolation("an outbox without records has the totals %v and %d ordered requests", totals, len(m.orderedRequests))
+		}
+	}
+}

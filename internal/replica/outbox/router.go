@@ -1,0 +1,56 @@
+package outbox
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Router is the machine around submission.Router. The driver serializes its calls apart from those of
+// Machine, so that neither a request nor a disk can make it miss a send deadline.
+type Router struct {
+	*submission.Router
+	canSign bool
+	status  atomic.Pointer[routerStatus]
+}
+
+// routerStatus is what a Router publishes after each step.
+type routerStatus struct {
+	submission.RouterStatistics
+	sendDeadline  time.Time
+	queueingDelay time.Duration
+}
+
+func newRouter(settings Settings, final protocol.Checkpoint) *Router {
+	r := &Router{canSign: settings.PaymentSigner != nil, Router: submission.NewRouter(submission.RouterConfig{
+		Network: settings.Network, Self: settings.Self, PaymentSigner: settings.PaymentSigner, Peers: settings.Peers,
+	}, settings.GetTime(), final)}
+	r.status.Store(&routerStatus{})
+	return r
+}
+
+// AddItems queues Effects.Items.
+func (r *Router) AddItems(items []Item) {
+	for _, item := range items {
+		switch {
+		case item.batch != nil:
+			r.AddBatch(item.batch)
+		case !r.canSign: // A restored operation waits for its earlier copy or for its expiry.
+		case item.sequence != nil:
+			r.AddSequence(item.sequence)
+		default:
+			r.AddOperation(item.operation)
+		}
+	}
+}
+
+// Advance returns the messages that are due. A recipient may be the node itself.
+func (r *Router) Advance(now time.Time) []protocol.Envelope {
+	envelopes := r.Router.Advance(now)
+	r.status.Store(&routerStatus{r.GetStatistics(), r.GetSendDeadline(), r.GetQueueingDelay()})
+	return envelopes
+}
+
+func (r *Router) getStatus() *routerStatus { return r.status.Load() }

@@ -1,0 +1,106 @@
+package outbox
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// orderedRequest is the rows of a request that depend on each other. The ledger orders only the
+// operations of one batch, so they leave one batch at a time, each once the previous one is terminal.
+// Nothing about it is logged: after a restart, the whole log is one request. See journal/row-order.md.
+type orderedRequest struct {
+	rows  []*record   // In their stated order.
+	group *writeGroup // No row may leave before it is durable. Nil after a restart.
+	// plannedAt is the commit at which rows were last released. Only a later one can release more.
+	plannedAt *ledger.Summary
+}
+
+func iterateOperations(records []*record) iter.Seq[*protocol.Operation] {
+	return func(yield func(*protocol.Operation) bool) {
+		for _, row := range records {
+			if !yield(row.operation) {
+				return
+			}
+		}
+	}
+}
+
+func (m *Machine) getBalance(account string) uint64 {
+	stored, _ := m.config.Store.GetAccount(m.config.Self, []byte(account))
+	return stored.Balance
+}
+
+// releaseRows gives the router the held rows that may leave now.
+func (m *Machine) releaseRows() {
+	for _, request := range m.orderedRequests {
+		if request.plannedAt != m.final && request.group.isDurable() {
+			request.plannedAt = m.final
+			m.effects.Items = m.appendReleasedRows(m.effects.Items, request)
+		}
+	}
+	m.orderedRequests = slices.DeleteFunc(m.orderedRequests, func(request *orderedRequest) bool { return len(request.rows) == 0 })
+}
+
+func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []Item {
+	now := m.config.GetTime()
+	releaseRow := func(row *record) *protocol.Operation {
+		row.holder = nil
+		m.assignBacklog(now, row)
+		return row.operation
+	}
+	request.rows = slices.DeleteFunc(request.rows, func(row *record) bool { return row.isResolved })
+	contended := findContendedAccounts(iterateOperations(request.rows), m.debits, m.getBalance)
+	items = slices.Grow(items, len(request.rows))
+	var dependent, releasable []*record
+	isBlocked, heldCount := false, 0
+	for _, row := range request.rows {
+		isHeld := row.holder == request
+		// An extension of a held row has its own write.
+		isReady := isHeld && row.group.isDurable()
+		isDependent := contended.isUsedBy(row.operation)
+		switch {
+		case !isDependent && !isHeld:
+			continue
+		case !isDependent && isReady:
+			items = append(items, Item{operation: releaseRow(row)})
+			continue
+		case !isReady:
+			isBlocked = true
+		case !isBlocked:
+			releasable = append(releasable, row)
+		}
+		dependent = append(dependent, row)
+		if isHeld {
+			heldCount++
+		}
+	}
+	sequence := make([]protocol.Operation, submission.CountSequenceCapacity(m.config.Network.GetCurrentEpoch(), iterateOperations(releasable)))
+	for index := range sequence {
+		sequence[index] = *releaseRow(releasable[index])
+	}
+	if len(sequence) > 0 {
+		items = append(items, Item{sequence: sequence})
+	}
+	request.rows = dependent
+	if len(sequence) == heldCount {
+		request.rows = nil
+	}
+	return items
+}
+
+// addRow appends row, the record of a submitted attempt or nil, unless it repeats a row that r holds.
+func (r *orderedRequest) addRow(attempt, row *record) {
+	if row == attempt || (row != nil && row.holder != r) {
+		r.rows = append(r.rows, row)
+	}
+}
+
+// startRequest releases the first rows of request if they are durable. Otherwise CompleteWrite does.
+func (m *Machine) startRequest(request *orderedRequest) {
+	m.orderedRequests = append(m.orderedRequests, request)
+	m.releaseRows()
+}

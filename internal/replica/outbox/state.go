@@ -1,0 +1,116 @@
+package outbox
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// The errors in Result.Err. Except for ErrInterrupted, they mean that the call stored and sent
+// nothing for the operation, or that what it sent can never be applied.
+var (
+	// ErrConflict reports an ID that is pending, expired or consumed with other content.
+	ErrConflict = errors.New("the ID was used with other content")
+	// ErrUnreadableMemo is the ErrConflict of two operations that differ only in memo envelopes that
+	// this node cannot open. The debtor's or creditor's node can tell whether they are equal.
+	ErrUnreadableMemo = fmt.Errorf("%w, or with another encryption of the same memo, which this node cannot read", ErrConflict)
+	// ErrOverloaded is a retryable refusal.
+	ErrOverloaded = errors.New("the node is overloaded")
+	// ErrInvalidExpiry reports an expiry that is past, beyond the maximum lifetime, or absent for an
+	// ID whose expiry only the ledger remembers.
+	ErrInvalidExpiry = errors.New("invalid expiry")
+	// ErrUnauthorized reports a key that has no authority for the operation.
+	ErrUnauthorized = errors.New("the key has no authority")
+	// ErrNoPaymentKey is the ErrUnauthorized of Submit on a node without a payment key.
+	ErrNoPaymentKey = fmt.Errorf("%w: this node has no payment key and accepts only client-signed batches", ErrUnauthorized)
+	// ErrUnknownReference reports a batch that does not cite a recent final block of this node.
+	ErrUnknownReference = errors.New("unknown reference block")
+	// ErrReferenceAhead is the retryable ErrUnknownReference of a block that this node has not
+	// finalized yet.
+	ErrReferenceAhead = fmt.Errorf("%w: not final on this node yet", ErrUnknownReference)
+	// ErrInvalidOperation reports an operation that no block could hold.
+	ErrInvalidOperation = errors.New("invalid operation")
+	// ErrBatchRefused reports an acceptable operation in a client-signed batch that cannot be sent
+	// because of another of its operations.
+	ErrBatchRefused = errors.New("the batch is refused")
+	// ErrUndetermined is the retryable refusal of a node that cannot tell the outcome of an ID yet.
+	ErrUndetermined = errors.New("the outcome is undetermined")
+	// ErrNotCurrent is the ErrUndetermined of an expired attempt on a node whose checkpoint is not current.
+	ErrNotCurrent = fmt.Errorf("%w: one attempt expired, but this node's checkpoint is not current, so a later attempt may have been paid", ErrUndetermined)
+	// ErrHistoryGap is the ErrUndetermined of an ID that may be in history which the node lacks.
+	ErrHistoryGap = fmt.Errorf("%w: this node is still recovering its member's history, in which the ID may have been paid; see history.member_gaps in its status", ErrUndetermined)
+	// ErrUnconfirmedExpiry is the ErrUndetermined of another member's attempt without an expiry marker.
+	ErrUnconfirmedExpiry = fmt.Errorf("%w: the attempt can no longer execute, but the debtor's node has not confirmed that; send the batch to that node", ErrUndetermined)
+	// ErrInterrupted reports that the context ended or the service stopped before the fsync. The
+	// operation may or may not be stored, so the client repeats the request.
+	ErrInterrupted = errors.New("the submission was interrupted")
+)
+
+// Status is how far an operation has progressed.
+type Status uint8
+
+// The statuses.
+const (
+	StatusPending Status = iota
+	StatusTentative
+	StatusFinal
+	StatusRejected
+	StatusExpired
+)
+
+func (s Status) String() string {
+	return [...]string{"pending", "tentative", "final", "rejected", "expired"}[s]
+}
+
+// IsTerminal reports whether the status of an attempt can no longer change.
+func (s Status) IsTerminal() bool { return s >= StatusFinal }
+
+// HasPosition reports whether State.Position and State.Outcome are set.
+func (s Status) HasPosition() bool { return s != StatusPending && s != StatusExpired }
+
+// State is what the node knows about one operation.
+type State struct {
+	Operation *protocol.Operation
+	Status    Status
+	Position  uint64
+	Outcome   protocol.Outcome
+	// Slot is that of the executing chain block, or of the checkpoint that proved the expiry.
+	Slot protocol.Slot
+}
+
+// NewFinalState returns the state of an entry of the final ledger.
+func NewFinalState(entry ledger.Entry) State {
+	status := StatusFinal
+	if entry.Outcome != protocol.OutcomeApplied {
+		status = StatusRejected
+	}
+	return State{entry.Operation, status, entry.Position, entry.Outcome, entry.Slot}
+}
+
+// Result is the answer to one submitted operation. State is zero if Err is set.
+type Result struct {
+	State
+	Err error
+
+	record *record // Set while the status is not terminal.
+}
+
+// Expiry is an expired attempt of the node's own member.
+type Expiry struct {
+	State
+	// Sequence increases with each expiry, and is never zero. It is local to the node.
+	Sequence uint64
+	// LedgerSize is that of the checkpoint that proved the expiry.
+	LedgerSize uint64
+}
+
+// InterruptResults replaces the results that wait for an fsync, after the wait has ended with cause.
+func InterruptResults(results []Result, cause error) {
+	for index := range results {
+		if results[index].record != nil {
+			results[index] = Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, cause)}
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package outbox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// MaxStepOperationCount bounds the work of a bulk request in one step of the machine.
+const MaxStepOperationCount = 256
+
+// ledgerTimes are the bounds of a new expiry, in Unix milliseconds. None comes from the clock.
+type ledgerTimes struct {
+	currentMs       int64 // The time of the newest accepted block.
+	defaultExpiryMs int64
+	maxExpiryMs     int64
+}
+
+// SubmitOptions are the conditions of one submission.
+type SubmitOptions struct {
+	// Refusal, if not nil, is the Err of every operation that would be a new attempt. A repeat still gets its state.
+	Refusal error
+	// WaitTimeout is how long to wait for terminal states. With zero, the response follows the fsync.
+	WaitTimeout time.Duration
+}
+
+// Submission is a request for operations of the node's member. Until IsComplete, the driver alternates
+// PrepareRows and Machine.AdmitRows. It then passes Results to Machine.RequestSync.
+type Submission struct {
+	// Results has one result for each operation. The outcomes are those of the operations' order.
+	Results []Result
+
+	machine                      *Machine
+	operations                   []protocol.Operation
+	preparedCount, admittedCount int
+	times                        ledgerTimes
+	refusal                      error
+	request                      *orderedRequest // Nil for a single operation.
+}
+
+// BeginSubmission starts a request for operations, whose memos are sealed. An ExpiresAtMs of 0 selects
+// the default. refusal is SubmitOptions.Refusal.
+func (m *Machine) BeginSubmission(operations []protocol.Operation, refusal error) *Submission {
+	s := &Submission{Results: make([]Result, len(operations)), machine: m, operations: operations, times: m.getLedgerTimes(), refusal: refusal}
+	if s.refusal == nil && s.times.currentMs > s.times.maxExpiryMs {
+		s.refusal = fmt.Errorf("%w: the last checkpoint is older than the maximum lifetime", ErrOverloaded)
+	}
+	if s.refusal == nil {
+		s.refusal = m.checkDelay()
+	}
+	if len(operations) > 1 {
+		s.request = &orderedRequest{rows: make([]*record, 0, len(operations))}
+	}
+	return s
+}
+
+// IsComplete reports whether every operation has its result.
+func (s *Submission) IsComplete() bool { return s.admittedCount == len(s.operations) }
+
+// PrepareRows encodes, hashes and verifies the next operations. It may run concurrently with the machine.
+func (s *Submission) PrepareRows() {
+	for end := min(len(s.operations), s.admittedCount+MaxStepOperationCount); s.preparedCount < end; s.preparedCount++ {
+		result := &s.Results[s.preparedCount]
+		result.Operation, result.Err = s.machine.normalizeOperation(s.operations[s.preparedCount], s.times)
+	}
+}
+
+// AdmitRows stores or refuses the prepared operations of s.
+func (m *Machine) AdmitRows(s *Submission) {
+	now, start := m.config.GetTime(), s.admittedCount
+	for ; s.admittedCount < s.preparedCount; s.admittedCount++ {
+		result := &s.Results[s.admittedCount]
+		if result.Err != nil {
+			continue
+		}
+		attempt := &record{operation: result.Operation, holder: s.request}
+		*result = m.admitOperation(now, attempt, s.operations[s.admittedCount].ExpiresAtMs, s.times, s.refusal)
+		if errors.Is(result.Err, ErrOverloaded) || errors.Is(result.Err, ErrHistoryGap) {
+			s.refusal = result.Err // A later row must not execute before the repeat of this one.
+		}
+		if s.request != nil {
+			s.request.addRow(attempt, result.record)
+			s.request.group = getLaterGroup(s.request.group, result.record)
+		}
+	}
+	m.metrics.countRefusals(s.Results[start:s.admittedCount])
+	if s.IsComplete() && s.request != nil {
+		m.startRequest(s.request)
+	}
+}
+
+func (m *Machine) getLedgerTimes() ledgerTimes {
+	network, finalSlot := m.config.Network, m.final.Checkpoint.Slot
+	times := ledgerTimes{
+		currentMs:   network.GetSlotTimeMs(max(finalSlot, protocol.Slot(m.newestSlot.Load()))),
+		maxExpiryMs: network.GetSlotTimeMs(finalSlot) + network.Timing.MaxLifetimeMs,
+	}
+	times.defaultExpiryMs = min(times.currentMs+m.final.Configuration.Parameters.DefaultLifetimeMs, times.maxExpiryMs)
+	return times
+}
+
+// normalizeOperation returns a copy that has its expiry and hash and shares no memory with the
+// caller. It checks what a producer checks, so that one operation cannot invalidate a whole batch.
+func (m *Machine) normalizeOperation(operation protocol.Operation, times ledgerTimes) (*protocol.Operation, error) {
+	switch {
+	case operation.Member != m.config.Self:
+		return nil, fmt.Errorf("%w: the operation's member is %d, and this node's is %d", ErrUnauthorized, operation.Member, m.config.Self)
+	case operation.ExpiresAtMs < 0:
+		return nil, checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs)
+	case operation.ExpiresAtMs == 0:
+		operation.ExpiresAtMs = times.defaultExpiryMs
+	}
+	normalized, err := codec.Decode(operation.AppendTo(make([]byte, 0, operation.GetMaxSizeBytes())), protocol.ReadOperation)
+	if err == nil && normalized.Kind == protocol.KindExchange {
+		err = m.verifyCounterLeg(&normalized)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidOperation, err)
+	}
+	return &normalized, nil
+}
+
+func (m *Machine) verifyCounterLeg(operation *protocol.Operation) error {
+	leg, err := protocol.DecodeCounterLeg(operation.Payload)
+	if err == nil {
+		checks := protocol.SignatureChecks{Network: m.config.Network}
+		checks.Add(leg.Key, protocol.DomainExchange, protocol.GetExchangeTerms(operation, &leg), leg.Signature)
+		err = checks.Verify()
+	}
+	if err != nil {
+		return fmt.Errorf("counter leg: %w", err)
+	}
+	return nil
+}
+
+func (m *Machine) admitOperation(now time.Time, attempt *record, explicitExpiryMs int64, times ledgerTimes, refusal error) Result {
+	operation := attempt.operation
+	known, isAttempt := m.classifyRequest(operation, explicitExpiryMs)
+	if !isAttempt {
+		return known
+	}
+	attempt.sizeBytes, attempt.group = operation.GetMaxSizeBytes(), m.openGroup
+	err := cmp.Or(m.checkAuthority(operation.Kind), refusal,
+		checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs), m.checkCapacity(1, attempt.sizeBytes))
+	if err != nil {
+		return Result{Err: err}
+	}
+	added := m.addRecord(now, attempt)
+	m.appendItem(Item{operation: operation, isHeld: added.holder != nil})
+	return Result{State: State{Operation: operation}, record: added}
+}
+
+// checkAuthority returns an ErrUnauthorized unless the node can sign an operation of kind.
+func (m *Machine) checkAuthority(kind protocol.OperationKind) error {
+	if m.config.PaymentSigner == nil {
+		return ErrNoPaymentKey
+	}
+	if !ledger.HasAuthority(m.final.Configuration, m.config.Self, m.getPaymentKey(), kind) {
+		return fmt.Errorf("%w: this node's payment key cannot sign an operation of type %s in epoch %d", ErrUnauthorized, kind, m.final.Configuration.Number)
+	}
+	return nil
+}
+
+func checkExpiry(expiresAtMs, minExpiryMs, maxExpiryMs int64) error {
+	formatTime := func(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339Nano) }
+	if expiresAtMs < minExpiryMs {
+		return fmt.Errorf("%w: expires_at %s is before the ledger time %s", ErrInvalidExpiry, formatTime(expiresAtMs), formatTime(minExpiryMs))
+	}
+	if expiresAtMs > maxExpiryMs {
+		return fmt.Errorf("%w: expires_at %s is beyond the maximum lifetime, which ends at %s", ErrInvalidExpiry, formatTime(expiresAtMs), formatTime(maxExpiryMs))
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package outbox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// AdmitBatch stores or refuses a client-signed batch of any member, whose signatures are verified. The
+// batch is sent unchanged or not at all, and the machine retains it. RequestSync must follow.
+func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error) []Result {
+	head := m.config.Store.GetHead()
+	results, newIndexes, obstacle := m.classifyBatch(batch, head)
+	if len(newIndexes) > 0 {
+		if err := cmp.Or(m.checkBatch(batch, head, newIndexes, refusal), obstacle); err != nil {
+			for _, index := range newIndexes {
+				results[index] = Result{Err: err}
+			}
+		} else {
+			m.storeBatch(batch, newIndexes, results)
+		}
+	}
+	m.metrics.countRefusals(results)
+	return results
+}
+
+// storeBatch starts the attempts of batch at indexes, and sets their results.
+func (m *Machine) storeBatch(batch *protocol.Batch, indexes []int, results []Result) {
+	m.appendItem(Item{batch: batch, indexes: indexes})
+	now := m.config.GetTime()
+	for _, index := range indexes {
+		added := m.addRecord(now, &record{operation: &batch.Operations[index], batch: batch, sizeBytes: len(batch.Encoded) / len(indexes), group: m.openGroup})
+		results[index] = Result{State: State{Operation: added.operation}, record: added}
+	}
+}
+
+// classifyBatch answers the repeats and the invalid operations of batch, and returns the
+// indexes of the new attempts. obstacle is set if sending batch could apply an answered operation
+// against its answer.
+func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (results []Result, newIndexes []int, obstacle error) {
+	network := m.config.Network
+	// The final time is the lower bound: until then, a copy sent through another node can still apply.
+	minExpiryMs := m.getFinalTimeMs()
+	maxExpiryMs := network.GetSlotTimeMs(batch.Reference.Slot) + network.Timing.MaxLifetimeMs
+	results = make([]Result, len(batch.Operations))
+	hasAuthority := submission.HasAuthority(head.Configuration, batch)
+	firstAttempts := map[protocol.OperationID]*protocol.Operation{}
+	for index := range batch.Operations {
+		operation := &batch.Operations[index]
+		expiryErr := checkExpiry(operation.ExpiresAtMs, minExpiryMs, maxExpiryMs)
+		result, isAttempt := m.classifyRequest(operation, operation.ExpiresAtMs)
+		// A comparison of plaintexts would let any key confirm a guessed memo. checkBatch refuses the attempt.
+		isCompared := errors.Is(result.Err, ErrConflict) || (result.Operation != nil && result.Operation.Hash != operation.Hash)
+		isAttempt = isAttempt || (isCompared && !hasAuthority)
+		if first := firstAttempts[operation.ID]; first != nil && isAttempt && hasAuthority {
+			result = Result{Err: m.compareContent(operation, first)}
+			isAttempt = result.Err == nil
+		}
+		// The debtor's node adopts an attempt that expired elsewhere, to confirm that with a marker.
+		isAdopted := batch.Member == m.config.Self && operation.ExpiresAtMs < minExpiryMs
+		switch {
+		case isAttempt && (expiryErr == nil || isAdopted):
+			newIndexes, firstAttempts[operation.ID] = append(newIndexes, index), operation
+		case isAttempt:
+			results[index].Err = expiryErr
+		default:
+			results[index] = result
+			if expiryErr == nil && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !m.isLedgerDuplicate(operation) {
+				obstacle = fmt.Errorf("%w: operation %d reuses the id %s; sign a batch without it", ErrBatchRefused, index, operation.ID)
+			}
+		}
+	}
+	return results, newIndexes, obstacle
+}
+
+// isLedgerDuplicate reports whether execution would discard operation as a duplicate at any
+// time up to its expiry.
+func (m *Machine) isLedgerDuplicate(operation *protocol.Operation) bool {
+	stored, _, err := m.findAttempt(operation.GetKey())
+	network := m.config.Network
+	return err == nil && stored.Status.HasPosition() && operation.ExpiresAtMs-network.GetSlotTimeMs(stored.Slot) <= network.Timing.DuplicateWindowMs
+}
+
+// checkBatch returns the reason, if any, to refuse the new attempts of batch.
+func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newIndexes []int, refusal error) error {
+	// A node that is behind cannot judge the key or the reference, so refusal comes first.
+	if refusal != nil {
+		return refusal
+	}
+	if m.err != nil {
+		return fmt.Errorf("%w: %w", ErrInterrupted, m.err)
+	}
+	canExecute := slices.ContainsFunc(newIndexes, func(index int) bool { return !m.isPassed(&batch.Operations[index]) })
+	hasPayment := slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.Kind != protocol.KindGovernance })
+	switch {
+	case batch.Reference.Slot > head.Checkpoint.Slot:
+		return fmt.Errorf("%w: reference slot %d is after this node's final slot %d", ErrReferenceAhead, batch.Reference.Slot, head.Checkpoint.Slot)
+	case !submission.HasAuthority(head.Configuration, batch):
+		return fmt.Errorf("%w: key %s cannot sign these operations of member %d in epoch %d", ErrUnauthorized, batch.Key, batch.Member, head.Configuration.Number)
+	case canExecute && !m.config.Store.HasChainBlock(batch.Reference):
+		return fmt.Errorf("%w: block %s of slot %d is not a final block within the maximum lifetime", ErrUnknownReference, batch.Reference.Block, batch.Reference.Slot)
+	case !hasPayment && int(m.governanceCounts[batch.Member])+len(batch.Operations) <= reservedGovernanceCount:
+		return nil
+	}
+	return cmp.Or(m.checkDelay(), m.checkCapacity(len(batch.Operations), len(batch.Encoded)))
+}

@@ -1,0 +1,109 @@
+package outbox
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+func (m *Machine) getFinalTimeMs() int64 {
+	return m.config.Network.GetSlotTimeMs(m.final.Checkpoint.Slot)
+}
+
+// isPassed reports whether no block after the final checkpoint can execute operation.
+func (m *Machine) isPassed(operation *protocol.Operation) bool {
+	return operation.ExpiresAtMs < m.getFinalTimeMs() || m.isRemoved(operation.Member)
+}
+
+// sweepRecords advances the records that the final checkpoint has passed. If checksAll, as after
+// missed commits or a new epoch, it checks every record against the store.
+func (m *Machine) sweepRecords(checksAll bool) error {
+	finalTimeMs := m.getFinalTimeMs()
+	// During a catch-up, each commit would look up every passed record only to keep it waiting.
+	if !checksAll && (m.minExpiryMs >= finalTimeMs || !m.isCurrent(m.config.Self)) {
+		return nil
+	}
+	now, hasHistoryGap := m.config.GetTime(), m.hasHistoryGap()
+	var expired []*protocol.Operation
+	m.minExpiryMs = math.MaxInt64
+	var due []*record
+	for _, pending := range m.records {
+		if checksAll || pending.getCheckTimeMs() < finalTimeMs {
+			due = append(due, pending)
+		} else {
+			m.minExpiryMs = min(m.minExpiryMs, pending.getCheckTimeMs())
+		}
+	}
+	// The order of the effects must not depend on that of the map.
+	slices.SortFunc(due, func(a, b *record) int {
+		return cmp.Or(bytes.Compare(a.operation.ID[:], b.operation.ID[:]), cmp.Compare(a.operation.Member, b.operation.Member))
+	})
+	clear(m.forwardedDigests)
+	for _, pending := range due {
+		m.assignBacklog(now, pending)
+		isExpired, err := m.checkRecord(pending, hasHistoryGap)
+		if err != nil {
+			return fmt.Errorf("find operation %s of member %d: %w", pending.operation.ID, pending.operation.Member, err)
+		}
+		if isExpired {
+			expired = append(expired, pending.operation)
+		} else if !pending.isResolved {
+			m.minExpiryMs = min(m.minExpiryMs, pending.getCheckTimeMs())
+		}
+	}
+	return m.expireRecords(expired, hasHistoryGap)
+}
+
+// checkRecord resolves pending if the store has its ID, and otherwise reports whether it is expired.
+func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (isExpired bool, _ error) {
+	isPassed := m.isPassed(pending.operation)
+	entry, isFound, err := m.config.Store.FindEntry(pending.operation.GetKey())
+	if err == nil && !isFound && isPassed {
+		err = m.config.Store.ConfirmExpiry(pending.operation)
+	}
+	switch {
+	case errors.Is(err, ledger.ErrPruned):
+		m.endRecord(pending, Result{Err: err})
+	case err != nil:
+		return false, err
+	case isFound:
+		m.resolveRecord(pending, NewFinalState(entry))
+	case isPassed:
+		return m.advanceExpiry(pending, hasHistoryGap)
+	}
+	return false, nil
+}
+
+func (m *Machine) advanceExpiry(passed *record, hasHistoryGap bool) (isExpired bool, _ error) {
+	facts, err := m.collectFacts(passed.operation, State{Operation: passed.operation}, hasHistoryGap)
+	if err != nil {
+		return false, err
+	}
+	step := facts.decideExpiry()
+	if step == stepRequestMarker {
+		isRequested := m.requestMarker(passed)
+		return !isRequested, nil
+	}
+	return step == stepExpire, nil
+}
+
+func (m *Machine) expireRecords(expired []*protocol.Operation, hasHistoryGap bool) error {
+	if err := m.config.Expiries.StoreExpiries(expired, m.final.Checkpoint); err != nil {
+		return err
+	}
+	for _, operation := range expired {
+		resolution := Result{State: State{Operation: operation, Status: StatusExpired, Slot: m.final.Checkpoint.Slot}}
+		if err := m.checkExpiryReport(resolution.State, hasHistoryGap); err != nil {
+			resolution = Result{Err: err}
+		}
+		m.endRecord(m.records[operation.GetKey()], resolution)
+	}
+	m.metrics.expiredOperations.Add(float64(len(expired)))
+	return nil
+}

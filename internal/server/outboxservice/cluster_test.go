@@ -1,0 +1,163 @@
+package outboxservice
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+const (
+	clusterBlockMs          = 500
+	clusterLifetimeMs       = 3 * clusterBlockMs
+	clusterWindowBlockCount = 8
+)
+
+// cluster is the services of members 0 and 1 on one ledger. It needs the virtual time of synctest.
+type cluster struct {
+	t         *testing.T
+	nodes     []*fixture
+	ledger    *fixture // Only its store is used.
+	genesis   *ledger.Summary
+	diffs     []*ledger.Diff
+	inTransit []*protocol.Batch
+}
+
+func newCluster(t *testing.T) *cluster {
+	c := &cluster{t: t}
+	for member := range protocol.MemberIndex(2) {
+		c.nodes = append(c.nodes, newFixture(t, func(config *Config) {
+			config.Network.Configuration.Parameters.DefaultLifetimeMs = clusterLifetimeMs
+			config.Network = protocol.NewNetwork(config.Network.Genesis)
+			config.Self, config.PaymentSigner = member, protocoltest.GetSigner(member, "payment")
+			c.genesis = ledger.NewGenesisSummary(config.Network, nil)
+			config.Store.(*fixture).head = c.genesis
+		}))
+	}
+	c.ledger = &fixture{head: c.genesis, entries: map[protocol.OperationKey]ledger.Entry{}}
+	return c
+}
+
+func (c *cluster) getLedgerTimeMs() int64 {
+	return c.nodes[0].getExpiryMs(c.ledger.head.Checkpoint.Slot)
+}
+
+// collectBatches returns the unexpired batches that were ever sent. Node 0 receives those of node 1.
+func (c *cluster) collectBatches() []*protocol.Batch {
+	synctest.Wait()
+	for index, node := range c.nodes {
+		for len(node.sent) > 0 {
+			batch := <-node.sent
+			if index == 1 {
+				c.nodes[0].HandleBatches([]*protocol.Batch{batch})
+			}
+			if !slices.ContainsFunc(c.inTransit, func(known *protocol.Batch) bool { return known.Digest == batch.Digest }) {
+				c.inTransit = append(c.inTransit, batch)
+			}
+		}
+	}
+	c.inTransit = slices.DeleteFunc(c.inTransit, func(batch *protocol.Batch) bool {
+		return !slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.ExpiresAtMs >= c.getLedgerTimeMs() })
+	})
+	return slices.Clone(c.inTransit)
+}
+
+// commitBlock applies the ledger's expiry and duplicate checks, and tells the nodes that are not syncing.
+func (c *cluster) commitBlock(batches []*protocol.Batch) *ledger.Diff {
+	own, timeMs := c.nodes[0], c.getLedgerTimeMs()+clusterBlockMs
+	time.Sleep(time.Until(time.UnixMilli(timeMs)))
+	diff := c.ledger.buildDiff(own.config.Network.Timing.CountSlots(clusterBlockMs))
+	diff.Blocks[0].Batches = batches
+	isApplied := map[protocol.OperationKey]bool{}
+	for _, batch := range batches {
+		for _, operation := range batch.Operations {
+			key, outcome := operation.GetKey(), protocol.OutcomeApplied
+			switch entry, isFound := c.ledger.entries[key]; {
+			case operation.ExpiresAtMs < timeMs:
+				outcome = protocol.OutcomeExpired
+			case isApplied[key], isFound && timeMs-own.getExpiryMs(entry.Slot) <= clusterWindowBlockCount*clusterBlockMs:
+				outcome = protocol.OutcomeDuplicate
+			default:
+				isApplied[key] = true
+				diff.Checkpoint.LedgerSize++
+			}
+			diff.Outcomes = append(diff.Outcomes, outcome)
+		}
+	}
+	c.diffs = append(c.diffs, c.ledger.storeDiff(diff))
+	for _, node := range c.nodes {
+		if !node.isSyncing.Load() {
+			c.deliverDiffs(node)
+		}
+	}
+	return diff
+}
+
+func (c *cluster) deliverDiffs(node *fixture) {
+	for _, diff := range c.diffs[node.GetHead().Height:] {
+		node.HandleCommit([]*ledger.Diff{node.storeDiff(diff)})
+		synctest.Wait()
+	}
+}
+
+// catchUpNodes makes each syncing node ready. A node that is ready already recovers its missing history.
+func (c *cluster) catchUpNodes() {
+	for _, node := range c.nodes {
+		if !node.isSyncing.Load() {
+			node.entries = maps.Clone(c.ledger.entries)
+			node.hasGap.Store(false)
+		}
+		c.deliverDiffs(node)
+		node.isSyncing.Store(false)
+	}
+}
+
+// nodeImage is the durable state of a node.
+type nodeImage struct {
+	fs      *vfs.MemFS
+	head    *ledger.Summary
+	entries map[protocol.OperationKey]ledger.Entry
+	hasGap  bool
+}
+
+func (f *fixture) captureImage() *nodeImage {
+	return &nodeImage{f.fs.CrashClone(vfs.CrashCloneCfg{}), f.head, maps.Clone(f.entries), f.hasGap.Load()}
+}
+
+// restoreImage restarts the node from image. It is then syncing.
+func (f *fixture) restoreImage(image *nodeImage) {
+	requireError(f.t, nil, f.stopService())
+	f.fs, f.head = image.fs.CrashClone(vfs.CrashCloneCfg{}), image.head
+	clear(f.entries)
+	maps.Copy(f.entries, image.entries)
+	f.config.FS = f.fs
+	f.isSyncing.Store(true)
+	f.hasGap.Store(image.hasGap)
+	f.startService()
+}
+
+// getRefusal returns the SubmitOptions.Refusal that the API sets.
+func (f *fixture) getRefusal() error {
+	if f.isSyncing.Load() {
+		return errors.New("syncing")
+	}
+	return nil
+}
+
+// requireEmpty checks that every attempt is terminal and has left the totals.
+func (f *fixture) requireEmpty() {
+	f.t.Helper()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if actual := f.machine.CountPending(); actual > 0 {
+		f.t.Errorf("node %d: expected an empty outbox, actual %d operations", f.config.Self, actual)
+	}
+}

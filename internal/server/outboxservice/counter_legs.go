@@ -1,0 +1,78 @@
+package outboxservice
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// SignCounterLeg returns leg with the key and signature by which the node's member, the creditor of
+// exchange, agrees to it. The debtor can spend the result until the expiry, so that has the bounds of
+// the member's own payments, and the terms are durable before the signature is returned.
+func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.CounterLeg) (protocol.CounterLeg, error) {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	var err error
+	s.runStep(func() { leg.Key, err = s.machine.SelectCounterLegKey(&exchange) })
+	if err != nil {
+		return protocol.CounterLeg{}, err
+	}
+	message := protocol.BuildSignedMessage(protocol.DomainExchange, s.config.Network.GenesisHash, protocol.GetExchangeTerms(&exchange, &leg))
+	leg.Signature = protocol.SelectSigner(s.config.PaymentSigner, leg.Key).Sign(message)
+	exchange.Memo, exchange.Payload = nil, leg.AppendTo(nil) // The memo is plaintext, and is not signed.
+	if err := s.expiries.storeExchange(&exchange); err != nil {
+		s.stopService(err)
+		return protocol.CounterLeg{}, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
+	}
+	return leg, nil
+}
+
+// ReadSignedExchanges returns up to limit exchanges whose counter leg the node signed, latest expiry
+// first. cursor is empty or a previous nextCursor, which is nil after the last exchange.
+func (s *Service) ReadSignedExchanges(cursor []byte, limit int) (_ []protocol.Operation, nextCursor []byte, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", outbox.ErrInterrupted, s.err)
+	}
+	return s.expiries.readExchanges(cursor, limit)
+}
+
+func (e *expiryStore) storeExchange(exchange *protocol.Operation) error {
+	value := exchange.AppendTo(nil)
+	digest := sha256.Sum256(value)
+	key := append(binary.BigEndian.AppendUint64([]byte{exchangeKeyPrefix}, ^uint64(exchange.ExpiresAtMs)), digest[:]...)
+	batch := e.database.NewBatch()
+	defer batch.Close()
+	if err := batch.Set(key, value, nil); err != nil {
+		return e.describeError(err)
+	}
+	return e.describeError(batch.Commit(pebble.Sync))
+}
+
+func (e *expiryStore) readExchanges(cursor []byte, limit int) (exchanges []protocol.Operation, nextCursor []byte, _ error) {
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: slices.Concat([]byte{exchangeKeyPrefix}, cursor), UpperBound: []byte{exchangeKeyPrefix + 1}})
+	if err != nil {
+		return nil, nil, e.describeError(err)
+	}
+	for iterator.First(); iterator.Valid() && len(exchanges) < limit; iterator.Next() {
+		exchange, err := codec.Decode(bytes.Clone(iterator.Value()), protocol.ReadOperation)
+		if err != nil {
+			return nil, nil, e.describeError(errors.Join(err, iterator.Close()))
+		}
+		exchanges = append(exchanges, exchange)
+	}
+	if iterator.Valid() {
+		nextCursor = bytes.Clone(iterator.Key()[1:])
+	}
+	return exchanges, nextCursor, e.describeError(iterator.Close())
+}

@@ -1,0 +1,113 @@
+package outboxservice
+
+import (
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// runStep gives the machine the inputs of apply, advances it, and starts its effects.
+func (s *Service) runStep(apply func()) {
+	effects := s.runLockedStep(apply)
+	for _, envelope := range effects.Envelopes {
+		s.config.Send(envelope)
+	}
+	// A commit resolves hundreds of requests on a busy node. If all became runnable at once, its votes
+	// and blocks would queue behind their responses.
+	const wakeupGroupSize = 8
+	for index, signal := range effects.Signals {
+		close(signal)
+		if (index+1)%wakeupGroupSize == 0 {
+			runtime.Gosched()
+		}
+	}
+}
+
+// advanceMachine clears the deadline, so that a timer that fired early by the node's clock is set again.
+func (s *Service) advanceMachine() { s.runStep(func() { s.deadline = time.Time{} }) }
+
+// runLockedStep queues the effects whose order matters before it unlocks. None of its sends blocks.
+func (s *Service) runLockedStep(apply func()) outbox.Effects {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	apply()
+	effects, err := s.machine.Advance()
+	if err != nil {
+		if s.err == nil {
+			s.err = err
+			close(s.stopped)
+		}
+		return effects
+	}
+	if effects.Write != nil {
+		s.writes <- effects.Write
+	}
+	if items := effects.Items; len(items) > 0 {
+		select {
+		case queued := <-s.routerItems:
+			items = append(queued, items...)
+		default:
+		}
+		s.routerItems <- items
+	}
+	if deadline := s.machine.GetDeadline(); !deadline.IsZero() && !deadline.Equal(s.deadline) {
+		s.deadline = deadline
+		s.timer.Reset(deadline.Sub(s.config.GetTime()))
+	}
+	return effects
+}
+
+// runWriter makes the machine's writes durable.
+func (s *Service) runWriter() error {
+	var buffer []byte
+	for {
+		select {
+		case <-s.stopped:
+			return nil
+		case write := <-s.writes:
+			location, err := s.syncWrite(write, &buffer)
+			if err != nil {
+				return fmt.Errorf("write the outbox: %w", err)
+			}
+			s.runStep(func() { s.machine.CompleteWrite(location.Segment) })
+		}
+	}
+}
+
+func (s *Service) syncWrite(write *outbox.Write, buffer *[]byte) (location recordlog.Location, err error) {
+	for record := range write.EncodeRecords(buffer) {
+		if location, err = s.log.Append(record); err != nil {
+			return location, err
+		}
+	}
+	return location, s.log.Sync()
+}
+
+// runResolver gives commits to the machine, and deletes the log segments that they make obsolete.
+func (s *Service) runResolver() error {
+	for {
+		var firstSegment uint32
+		select {
+		case <-s.stopped:
+			return nil
+		case diffs := <-s.commits:
+			forwarded := make([]*protocol.Batch, len(s.forwarded))
+			for index := range forwarded {
+				forwarded[index] = <-s.forwarded
+			}
+			s.runStep(func() {
+				s.machine.ApplyCommit(diffs, forwarded)
+				firstSegment = s.machine.GetFirstSegment()
+				close(s.commitSignal)
+				s.commitSignal = make(chan struct{})
+			})
+		}
+		if err := s.log.DeleteBefore(recordlog.Location{Segment: firstSegment}); err != nil {
+			return fmt.Errorf("truncate the outbox: %w", err)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package outboxservice
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// receiveMarker returns the next sent batch that has an expiry marker which can still execute.
+func (f *fixture) receiveMarker() *protocol.Batch {
+	for {
+		batch := receiveValue(f.t, f.sent)
+		if operation := batch.Operations[0]; operation.Kind == protocol.KindExpiryMarker && operation.ExpiresAtMs >= f.getExpiryMs(f.GetHead().Checkpoint.Slot) {
+			return batch
+		}
+	}
+}
+
+func (f *fixture) signMarker(expired protocol.Operation) *protocol.Batch {
+	return f.signBatch(protocol.Operation{Kind: protocol.KindExpiryMarker, Member: expired.Member, ID: expired.GetKey().ToggleExpiryMarker().ID})
+}
+
+// requireNoMarker reads what the router sends for 10 slots.
+func (f *fixture) requireNoMarker() {
+	f.t.Helper()
+	for time.Sleep(10 * f.config.Network.GetSlotDuration()); len(f.sent) > 0; {
+		if (<-f.sent).Operations[0].Kind == protocol.KindExpiryMarker {
+			f.t.Fatal("expected no marker")
+		}
+	}
+}
+
+func TestExpiredIDGetsNoDefaultExpiryAfterLostDisk(t *testing.T) {
+	f := newFixture(t)
+	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
+	f.commitBatches(11)
+	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusPending)
+	f.commitBatches(1, f.receiveMarker())
+	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
+
+	requireError(t, nil, f.stopService())
+	f.config.FS = vfs.NewMem()
+	f.startService()
+	requireResults(t, f.submitOperations(newTransfer(1, 5, 0), newTransfer(1, 5, f.getExpiryMs(10)), newTransfer(2, 5, 0), newTransfer(1, 5, f.getExpiryMs(20))),
+		outbox.ErrInvalidExpiry, outbox.ErrInvalidExpiry, outbox.StatusPending, outbox.StatusPending)
+}
+
+func TestMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry(t *testing.T) {
+	f := newFixture(t)
+	f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
+	f.commitBatches(11)
+	f.receiveMarker()
+	f.restartAfterPowerLoss()
+	f.commitBatches(1)
+	f.receiveMarker()
+	results := f.submitOperations(newTransfer(1, 5, 0))
+	requireResults(t, results, outbox.StatusPending)
+	f.commitBatches(f.config.Network.Timing.CountSlots(f.GetHead().Configuration.Parameters.DefaultLifetimeMs) + 1)
+	f.storeDiff(f.buildDiff(1, f.receiveMarker())) // The service misses this commit.
+	f.commitBatches(1)
+	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
+}
+
+func TestMarkerWaitsForAuthority(t *testing.T) {
+	f := newFixture(t)
+	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
+	f.commitMemberState(protocol.MemberSuspended)
+	f.requireNoMarker()
+	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusPending)
+	f.commitMemberState(protocol.MemberActive)
+	f.commitBatches(1, f.receiveMarker())
+	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
+}
+
+func TestMarkerWaitsForRecentCheckpoint(t *testing.T) {
+	f := newFixture(t, func(config *Config) {
+		config.Network.StartTime = config.Network.StartTime.Add(-time.Hour)
+		config.Network = protocol.NewNetwork(config.Network.Genesis)
+	})
+	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
+	f.commitBatches(11)
+	f.requireNoMarker()
+	f.commitBatches(f.config.Network.GetSlotAt(time.Now()) - 11)
+	f.commitBatches(1, f.receiveMarker())
+	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
+}

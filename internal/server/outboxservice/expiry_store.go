@@ -1,0 +1,141 @@
+package outboxservice
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+const (
+	expiryFormatVersion = 1
+	// The key prefixes: the latest expiry of each operation key, and the member's own by sequence.
+	operationKeyPrefix = 'k'
+	sequenceKeyPrefix  = 's'
+	// exchangeKeyPrefix is that of signed counter legs, by descending expiry. It sorts before the others.
+	exchangeKeyPrefix = 'c'
+	// A sequence starts at the slot shifted by this many bits, so it still increases after a lost disk.
+	sequenceSlotShift = 18
+)
+
+// expiryStore keeps expired attempts forever. The ledger holds at most their markers, which lack
+// the content that a repeat or an event needs. It also keeps the counter legs that the node signed.
+type expiryStore struct {
+	database     *pebbledb.DB
+	directory    string
+	self         protocol.MemberIndex
+	isEmpty      bool
+	lastSequence uint64
+}
+
+func openExpiryStore(config Config) (*expiryStore, error) {
+	store := &expiryStore{directory: config.FS.PathJoin(config.Directory, "expiries"), self: config.Self}
+	var err error
+	if store.database, err = pebbledb.Open(config.FS, store.directory, config.Logger, pebbledb.Options{FlushesOnSync: true}); err != nil {
+		return nil, err
+	}
+	iterator, err := store.database.NewIter(nil)
+	if err == nil {
+		if store.isEmpty = !iterator.Last(); !store.isEmpty && iterator.Key()[0] == sequenceKeyPrefix {
+			store.lastSequence = binary.BigEndian.Uint64(iterator.Key()[1:])
+		}
+		err = iterator.Close()
+	}
+	if err != nil {
+		return nil, errors.Join(store.describeError(err), store.closeDatabase())
+	}
+	return store, nil
+}
+
+func (e *expiryStore) closeDatabase() error { return e.describeError(e.database.Close()) }
+
+func (e *expiryStore) describeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("expiries in %s: %w", e.directory, err)
+}
+
+func encodeOperationKey(key protocol.OperationKey) []byte {
+	return append(binary.BigEndian.AppendUint16([]byte{operationKeyPrefix}, uint16(key.Member)), key.ID[:]...)
+}
+
+func encodeSequenceKey(sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{sequenceKeyPrefix}, sequence)
+}
+
+func decodeExpiry(value []byte) (outbox.Expiry, error) {
+	return codec.Decode(bytes.Clone(value), func(reader *codec.Reader) (expiry outbox.Expiry) {
+		if version := reader.ReadUint("format version"); version != expiryFormatVersion {
+			reader.Fail("format version is %d, expected %d", version, expiryFormatVersion)
+		}
+		expiry.Status, expiry.Slot, expiry.LedgerSize = outbox.StatusExpired, protocol.ReadSlot(reader), reader.ReadUint("ledger size")
+		expiry.Operation = new(protocol.ReadOperation(reader))
+		return expiry
+	})
+}
+
+func (e *expiryStore) StoreExpiries(operations []*protocol.Operation, checkpoint protocol.Checkpoint) error {
+	if len(operations) == 0 {
+		return nil
+	}
+	batch := e.database.NewBatch()
+	defer batch.Close()
+	e.isEmpty, e.lastSequence = false, max(e.lastSequence, uint64(checkpoint.Slot)<<sequenceSlotShift)
+	var value []byte
+	for _, operation := range operations {
+		value = codec.AppendUint(codec.AppendUint(value[:0], expiryFormatVersion), checkpoint.Slot)
+		value = operation.AppendTo(codec.AppendUint(value, checkpoint.LedgerSize))
+		err := batch.Set(encodeOperationKey(operation.GetKey()), value, nil)
+		if err == nil && operation.Member == e.self {
+			e.lastSequence++
+			err = batch.Set(encodeSequenceKey(e.lastSequence), value, nil)
+		}
+		if err != nil {
+			return e.describeError(err)
+		}
+	}
+	return e.describeError(batch.Commit(pebble.Sync))
+}
+
+func (e *expiryStore) FindExpiry(key protocol.OperationKey) (outbox.State, bool, error) {
+	if e.isEmpty {
+		return outbox.State{}, false, nil
+	}
+	value, closer, err := e.database.Get(encodeOperationKey(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return outbox.State{}, false, nil
+	}
+	if err != nil {
+		return outbox.State{}, false, e.describeError(err)
+	}
+	expiry, err := decodeExpiry(value)
+	return expiry.State, true, e.describeError(errors.Join(err, closer.Close()))
+}
+
+func (e *expiryStore) readOwn(afterSequence uint64, limit int) ([]outbox.Expiry, error) {
+	if afterSequence >= e.lastSequence {
+		return nil, nil
+	}
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: encodeSequenceKey(afterSequence + 1)})
+	if err != nil {
+		return nil, e.describeError(err)
+	}
+	var expiries []outbox.Expiry
+	for isValid := iterator.First(); isValid && len(expiries) < limit; isValid = iterator.Next() {
+		expiry, err := decodeExpiry(iterator.Value())
+		if err != nil {
+			return nil, e.describeError(errors.Join(err, iterator.Close()))
+		}
+		expiry.Sequence = binary.BigEndian.Uint64(iterator.Key()[1:])
+		expiries = append(expiries, expiry)
+	}
+	return expiries, e.describeError(iterator.Close())
+}

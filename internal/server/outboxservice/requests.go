@@ -1,0 +1,148 @@
+package outboxservice
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// Submit stores operations of the node's member, whose memos are sealed, and returns after the
+// fsync with one result for each. An ExpiresAtMs of 0 selects the default. The outcomes are those of
+// the order of operations.
+func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions) []outbox.Result {
+	var submission *outbox.Submission
+	s.runStep(func() { submission = s.machine.BeginSubmission(operations, options.Refusal) })
+	var synced outbox.Signal
+	for !submission.IsComplete() {
+		submission.PrepareRows()
+		s.runStep(func() {
+			s.machine.AdmitRows(submission)
+			if submission.IsComplete() {
+				synced = s.machine.RequestSync(submission.Results, options.WaitTimeout)
+			}
+		})
+	}
+	return s.finishSubmission(ctx, submission.Results, synced, options.WaitTimeout)
+}
+
+// SubmitBatch is Submit for a client-signed batch of any member, whose signatures are verified. The
+// batch is sent unchanged or not at all, and the service retains it.
+func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, options outbox.SubmitOptions) []outbox.Result {
+	var results []outbox.Result
+	var synced outbox.Signal
+	s.runStep(func() {
+		results = s.machine.AdmitBatch(batch, options.Refusal)
+		synced = s.machine.RequestSync(results, options.WaitTimeout)
+	})
+	return s.finishSubmission(ctx, results, synced, options.WaitTimeout)
+}
+
+// finishSubmission waits for synced, and then until the results are terminal or waitTimeout has passed.
+func (s *Service) finishSubmission(ctx context.Context, results []outbox.Result, synced outbox.Signal, waitTimeout time.Duration) []outbox.Result {
+	deadline := time.Now().Add(waitTimeout)
+	if err := s.waitForSignal(ctx, synced); err != nil {
+		outbox.InterruptResults(results, err)
+	}
+	if waitTimeout > 0 {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		s.WaitUntilTerminal(ctx, results)
+	}
+	return results
+}
+
+// waitForSignal returns nil once signal, which may be nil, has occurred.
+func (s *Service) waitForSignal(ctx context.Context, signal outbox.Signal) error {
+	if signal == nil {
+		return nil
+	}
+	var err error
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-s.stopped:
+		err = s.err
+	}
+	select {
+	case <-signal:
+		return nil
+	default:
+		return err
+	}
+}
+
+// GetState returns the state of any member's operation: from the final ledger, the outbox, the
+// stored expiries or the tentative chain.
+func (s *Service) GetState(key protocol.OperationKey) (_ outbox.State, isFound bool, err error) {
+	var result outbox.Result
+	var synced outbox.Signal
+	s.runStep(func() {
+		result, isFound, err = s.machine.FindState(key)
+		synced = s.machine.RequestSync([]outbox.Result{result}, 0)
+	})
+	return result.State, isFound, cmp.Or(err, s.waitForSignal(context.Background(), synced))
+}
+
+// WaitForKey is GetState, but it waits until the key is known and terminal, or until ctx ends.
+func (s *Service) WaitForKey(ctx context.Context, key protocol.OperationKey) (outbox.State, bool, error) {
+	for {
+		commitSignal := s.GetCommitSignal()
+		state, isFound, err := s.GetState(key)
+		if (err != nil && !errors.Is(err, outbox.ErrUndetermined)) || state.Status.IsTerminal() || ctx.Err() != nil {
+			return state, isFound, err
+		}
+		select {
+		case <-commitSignal:
+		case <-ctx.Done():
+		case <-s.stopped:
+		}
+	}
+}
+
+// GetCommitSignal returns a channel that closes when the service has applied the next commit,
+// including its expiries.
+func (s *Service) GetCommitSignal() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.commitSignal
+}
+
+// ReadExpiries returns up to limit expiries of the node's member whose Sequence is above
+// afterSequence, in ascending order.
+func (s *Service) ReadExpiries(afterSequence uint64, limit int) ([]outbox.Expiry, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil {
+		return nil, s.err
+	}
+	return s.expiries.readOwn(afterSequence, limit)
+}
+
+// GetLastExpirySequence returns the sequence after which ReadExpiries returns only future expiries.
+func (s *Service) GetLastExpirySequence() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.expiries.lastSequence
+}
+
+// WaitUntilTerminal updates results, which Submit or SubmitBatch returned, until each is terminal
+// or has an error. If ctx ends first, the others have their current state.
+func (s *Service) WaitUntilTerminal(ctx context.Context, results []outbox.Result) {
+	for chunk := range slices.Chunk(results, outbox.MaxStepOperationCount) {
+		for index := 0; index < len(chunk); {
+			var resolved outbox.Signal
+			s.runStep(func() { index, resolved = s.machine.CopyResolutions(chunk, index) })
+			if err := s.waitForSignal(ctx, resolved); err != nil {
+				s.runStep(func() { s.machine.RefreshResults(chunk[index:]) })
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package outboxservice
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+type arrivedBlock struct {
+	block       *protocol.Block
+	arrivalTime time.Time
+}
+
+// runRouter feeds the router and sends its messages. It never takes the mutex or waits for a disk,
+// so neither can make it miss a departure deadline.
+func (s *Service) runRouter() error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	handleBlock := func(arrived arrivedBlock) { s.router.HandleBlock(arrived.arrivalTime, arrived.block) }
+	for {
+		select {
+		case <-s.stopped:
+			return nil
+		case <-timer.C:
+		case arrived := <-s.routerBlocks:
+			handleBlock(arrived)
+		case diffs := <-s.routerCommits:
+			s.router.HandleCommit(s.config.GetTime(), diffs)
+		case items := <-s.routerItems:
+			s.router.AddItems(items)
+		}
+		// A block that waits in the queue must not count as overdue.
+		for range len(s.routerBlocks) {
+			handleBlock(<-s.routerBlocks)
+		}
+		for _, envelope := range s.router.Advance(s.config.GetTime()) {
+			s.config.Send(envelope)
+		}
+		if deadline := s.router.GetDeadline(); !deadline.IsZero() {
+			timer.Reset(deadline.Sub(s.config.GetTime()))
+		}
+	}
+}

@@ -1,0 +1,208 @@
+// Package outboxservice drives the replica's outbox in a node. It adds the goroutines, timers and files,
+// and makes requests wait for the machine's signals. It contains no ordering rule.
+package outboxservice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// Limits of the event queues. On overflow the event is dropped: a lost block or batch costs a resend, and a
+// lost commit is recovered from the store.
+const (
+	maxQueuedBlockCount    = 1024
+	maxQueuedCommitCount   = 64
+	maxForwardedBatchCount = 64
+)
+
+const segmentSizeBytes = 8 << 20
+
+var errStopped = errors.New("the outbox is stopped")
+
+// Store is the final ledger. *statestore.Store implements it.
+type Store interface {
+	outbox.LedgerReader
+	GetHead() statestore.Head
+}
+
+// summaryStore is a Store as an outbox.Store.
+type summaryStore struct{ Store }
+
+func (s summaryStore) GetHead() *ledger.Summary { return s.Store.GetHead().Summary }
+
+// Config connects a Service to a node.
+type Config struct {
+	outbox.Settings
+	Directory string
+	FS        vfs.FS
+	Store     Store
+	// Send must not block for long. The recipients may include Self.
+	Send   func(protocol.Envelope)
+	Logger *slog.Logger
+}
+
+// Service is a node's outbox. Its methods are safe for concurrent use.
+type Service struct {
+	config        Config
+	droppedEvents prometheus.Counter
+	log           *recordlog.Log
+
+	router        *outbox.Router // Owned by runRouter.
+	routerBlocks  chan arrivedBlock
+	routerCommits chan []*ledger.Diff
+	routerItems   chan []outbox.Item // Holds all queued items as one slice. The outbox's limits bound it.
+	commits       chan []*ledger.Diff
+	forwarded     chan *protocol.Batch // From other members' nodes.
+	writes        chan *outbox.Write
+	stopped       chan struct{} // Closed when err is set.
+
+	// closeMutex keeps the files open during a write that must not hold mutex. Lock it first.
+	closeMutex sync.RWMutex
+	// mutex serializes the machine, which runs on its callers' goroutines.
+	mutex        sync.Mutex
+	machine      *outbox.Machine
+	timer        *time.Timer // Runs the machine at deadline.
+	deadline     time.Time
+	err          error
+	expiries     *expiryStore
+	commitSignal chan struct{} // Closed and replaced after each commit.
+}
+
+// Open restores the outbox in config.Directory, and creates it if absent. Run must follow, because
+// it closes the files.
+func Open(config Config) (*Service, error) {
+	s := &Service{
+		config: config,
+		droppedEvents: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "lindqvist_outbox_dropped_events_total", Help: "Blocks, commits and forwarded batches dropped by a full queue.",
+		}),
+		routerBlocks:  make(chan arrivedBlock, maxQueuedBlockCount),
+		routerCommits: make(chan []*ledger.Diff, maxQueuedCommitCount),
+		routerItems:   make(chan []outbox.Item, 1),
+		commits:       make(chan []*ledger.Diff, maxQueuedCommitCount),
+		forwarded:     make(chan *protocol.Batch, maxForwardedBatchCount),
+		writes:        make(chan *outbox.Write, 1),
+		stopped:       make(chan struct{}),
+		commitSignal:  make(chan struct{}),
+	}
+	var err error
+	if s.expiries, err = openExpiryStore(config); err != nil {
+		return nil, err
+	}
+	logDirectory := config.FS.PathJoin(config.Directory, "log")
+	if s.log, err = recordlog.Open(config.FS, logDirectory, recordlog.Options{SegmentSizeBytes: segmentSizeBytes}); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the outbox: %w", err), s.expiries.closeDatabase())
+	}
+	s.machine, s.router, err = outbox.New(outbox.Config{Settings: config.Settings, Store: summaryStore{config.Store}, Expiries: s.expiries}, s.scanLog)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("restore the outbox from %s: %w", logDirectory, err), s.closeFiles())
+	}
+	if count := s.machine.CountPending(); count > 0 {
+		config.Logger.Info("resending the outbox", "operation_count", count)
+	}
+	s.timer = time.AfterFunc(math.MaxInt64, s.advanceMachine)
+	return s, nil
+}
+
+func (s *Service) scanLog(visit func(segment uint32, payload []byte) error) error {
+	return s.log.Scan(recordlog.Location{}, func(location recordlog.Location, payload []byte) error {
+		if err := visit(location.Segment, payload); err != nil {
+			return fmt.Errorf("segment %d, offset %d: %w", location.Segment, location.Offset, err)
+		}
+		return nil
+	})
+}
+
+// Run writes, routes and resolves operations until ctx ends or a disk fails.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.timer.Stop()
+	s.advanceMachine()
+	var group errgroup.Group
+	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver} {
+		group.Go(func() error {
+			if err := run(); err != nil {
+				s.stopService(err)
+			}
+			return nil
+		})
+	}
+	select {
+	case <-ctx.Done():
+		s.stopService(errStopped)
+	case <-s.stopped:
+	}
+	_ = group.Wait() // The first failure is in s.err.
+	if errors.Is(s.err, errStopped) {
+		return s.closeFiles()
+	}
+	return errors.Join(s.err, s.closeFiles())
+}
+
+func (s *Service) closeFiles() error {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	return errors.Join(s.log.Close(), s.expiries.closeDatabase())
+}
+
+func (s *Service) stopService(err error) { s.runStep(func() { s.machine.Stop(err) }) }
+
+// HandleBlock reports a block that the DAG accepted. It does not block.
+func (s *Service) HandleBlock(block *protocol.Block) {
+	s.machine.ObserveBlock(block)
+	offerEvent(s, s.routerBlocks, arrivedBlock{block, s.config.GetTime()})
+}
+
+// HandleTentativeChain reports the executed chain above the last commit, in ascending order. The
+// caller must not modify chain afterwards. It does not block.
+func (s *Service) HandleTentativeChain(chain []*ledger.Diff) { s.machine.ObserveTentativeChain(chain) }
+
+// HandleCommit reports diffs that the store has committed. It does not block.
+func (s *Service) HandleCommit(diffs []*ledger.Diff) {
+	if len(diffs) > 0 {
+		offerEvent(s, s.commits, diffs)
+		offerEvent(s, s.routerCommits, diffs)
+	}
+}
+
+// HandleBatches reports batches from a peer, whose signatures are verified. The service writes the
+// markers of its member's expired attempts among them. It does not block.
+func (s *Service) HandleBatches(batches []*protocol.Batch) {
+	for _, batch := range batches {
+		if s.machine.IsForwarded(batch) {
+			offerEvent(s, s.forwarded, batch)
+		}
+	}
+}
+
+// WaitForResolver returns once few commits are queued. Each holds its blocks in memory, so the caller
+// of HandleCommit must not run far ahead during a long catch-up.
+func (s *Service) WaitForResolver(ctx context.Context) {
+	const maxCommitCount = 2
+	for ctx.Err() == nil && max(len(s.commits), len(s.routerCommits)) >= maxCommitCount {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func offerEvent[T any](s *Service, queue chan<- T, event T) {
+	select {
+	case queue <- event:
+	default:
+		s.droppedEvents.Inc()
+	}
+}
