@@ -23,6 +23,8 @@ type Diff struct {
 	*Summary
 	// Blocks is the mergeset in execution order, then the chain block.
 	Blocks []*protocol.Block
+	// Timeouts are the entries that the ledger generated. They precede those of Blocks.
+	Timeouts []protocol.Operation
 	// Outcomes has one element per operation of Blocks, in order.
 	Outcomes []protocol.Outcome
 	// FirstPosition is the ledger size before the chain block.
@@ -50,14 +52,20 @@ func AppendEntry(buffer []byte, entry Entry) []byte {
 
 // GetEntries returns the entries that the diff appends, in order.
 func (d *Diff) GetEntries() iter.Seq[Entry] {
-	return IterateEntries(d.Blocks, d.Outcomes, d.FirstPosition, d.Checkpoint.Slot)
+	return IterateEntries(d.Timeouts, d.Blocks, d.Outcomes, d.FirstPosition, d.Checkpoint.Slot)
 }
 
-// IterateEntries returns the operations of blocks that have a position. outcomes has one element
-// per operation.
-func IterateEntries(blocks []*protocol.Block, outcomes []protocol.Outcome, firstPosition uint64, slot protocol.Slot) iter.Seq[Entry] {
+// IterateEntries returns timeouts, and then the operations of blocks that have a position. outcomes has one
+// element per operation of blocks.
+func IterateEntries(timeouts []protocol.Operation, blocks []*protocol.Block, outcomes []protocol.Outcome, firstPosition uint64, slot protocol.Slot) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		position, outcomeIndex := firstPosition, 0
+		for index := range timeouts {
+			if !yield(Entry{position, slot, &timeouts[index], protocol.OutcomeApplied}) {
+				return
+			}
+			position++
+		}
 		for _, block := range blocks {
 			for _, batch := range block.Batches {
 				for index := range batch.Operations {

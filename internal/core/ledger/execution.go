@@ -22,6 +22,9 @@ type execution struct {
 
 func executeLayer(network *protocol.Network, branch *branch, target *layer) error {
 	e := execution{network: network, branch: branch, layer: target, timeMs: network.GetSlotTimeMs(target.Checkpoint.Slot)}
+	if err := e.releaseOverdue(); err != nil {
+		return err
+	}
 	for _, block := range target.Blocks {
 		if prefetcher, canPrefetch := branch.state.(accountPrefetcher); canPrefetch {
 			prefetcher.PrefetchAccounts(iterateAccountNames(block))
@@ -33,6 +36,9 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 		}
 	}
 	if len(target.consumptions) > 0 {
+		if target.Configuration.IsVersion2() {
+			e.recordParentLogRoot()
+		}
 		extendLog(target.Diff)
 	}
 	if e.session != nil {
@@ -42,6 +48,11 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 		}
 	}
 	return nil
+}
+
+// getNextPosition returns the position of the operation that is being executed.
+func (e *execution) getNextPosition() uint64 {
+	return e.layer.FirstPosition + uint64(len(e.layer.consumptions))
 }
 
 // iterateAccountNames yields the accounts that block's transfers use. Other operations are rare.
@@ -102,6 +113,10 @@ func (e *execution) executeBatch(batch *protocol.Batch) error {
 }
 
 func (e *execution) executeUnlessDuplicate(operation *protocol.Operation) (protocol.Outcome, error) {
+	// A stall can keep a reservation open for longer than the duplicate window.
+	if e.layer.Records.isReserved(operation.GetKey()) {
+		return protocol.OutcomeDuplicate, nil
+	}
 	consumption, err := e.branch.loadConsumption(operation.GetKey())
 	if err != nil {
 		return 0, fmt.Errorf("find operation %s of member %d: %w", operation.ID, operation.Member, err)

@@ -19,6 +19,13 @@ var kindRules = [protocol.KindCount]func(*execution, *protocol.Operation) protoc
 	protocol.KindExchange:     (*execution).applyExchange,
 	protocol.KindGovernance:   (*execution).applyGovernance,
 	protocol.KindExpiryMarker: (*execution).applyExpiryMarker,
+
+	protocol.KindAccountPolicy: (*execution).setPolicy,
+	protocol.KindAcceptance:    (*execution).applyDecision,
+	protocol.KindRefusal:       (*execution).applyDecision,
+	protocol.KindReturn:        (*execution).applyReturn,
+	protocol.KindRecall:        (*execution).applyNotice,
+	protocol.KindRecallRefusal: (*execution).applyNotice,
 }
 
 // applyOperation runs an authorized first occurrence. A rejection changes no account.
@@ -42,11 +49,12 @@ func (e *execution) applyExpiryMarker(*protocol.Operation) protocol.Outcome {
 }
 
 // applyPostings applies all postings of operation, or none. They name distinct accounts, except in
-// a transfer from an account to itself.
+// a transfer from an account to itself. A transfer that needs acceptance gets only its debit.
 func (e *execution) applyPostings(operation *protocol.Operation) protocol.Outcome {
 	var buffer [maxPostingCount]Posting
 	var accounts [maxPostingCount]loadedAccount
 	postings := AppendPostings(buffer[:0], operation)
+	var policy protocol.AccountPolicy // Of the last credited account.
 	for index := range postings {
 		posting, account := &postings[index], &accounts[index]
 		switch exists := e.branch.loadAccount(account, posting.Member, posting.Account); {
@@ -56,6 +64,12 @@ func (e *execution) applyPostings(operation *protocol.Operation) protocol.Outcom
 			return protocol.OutcomeUnknownCreditAccount
 		case account.Currency != posting.Currency:
 			return protocol.OutcomeCurrencyMismatch
+		case posting.IsDebit || operation.Kind.IsDecision():
+			continue
+		}
+		policy = e.layer.Records.GetPolicy(posting.Member, posting.Account)
+		if policy.Incoming == protocol.IncomingClosed {
+			return protocol.OutcomeAccountClosed
 		}
 	}
 	isSameAccount := operation.Member == operation.Creditor && bytes.Equal(operation.DebitAccount, operation.CreditAccount)
@@ -72,6 +86,9 @@ func (e *execution) applyPostings(operation *protocol.Operation) protocol.Outcom
 		default:
 			account.Balance += posting.Amount
 		}
+	}
+	if operation.Kind == protocol.KindTransfer && policy.Incoming == protocol.IncomingRequireAcceptance {
+		return e.reserveTransfer(operation, &accounts[0], policy)
 	}
 	for index := range postings {
 		e.branch.storeAccount(&accounts[index])
@@ -149,7 +166,7 @@ func (e *execution) applyRedemption(operation *protocol.Operation) protocol.Outc
 	switch {
 	case issuer == nil:
 		return outcome
-	case isOwnAccount && amount > outstanding:
+	case isOwnAccount && amount > outstanding && amount-outstanding > e.getRedeemableFoundingAmount(key.Currency):
 		return protocol.OutcomeIssueLimitExceeded
 	case !isOwnAccount && (int(operation.Creditor) >= len(members) || members[operation.Creditor].State != protocol.MemberRemoved):
 		return protocol.OutcomeInvalidOperation
@@ -158,6 +175,21 @@ func (e *execution) applyRedemption(operation *protocol.Operation) protocol.Outc
 		e.setAmounts(key, supply-amount, outstanding-min(amount, outstanding))
 	}
 	return outcome
+}
+
+// getRedeemableFoundingAmount returns the supply that no issuer has outstanding. In protocol version 1, no
+// issuer can redeem it.
+func (e *execution) getRedeemableFoundingAmount(currency protocol.CurrencyCode) uint64 {
+	if !e.layer.Configuration.IsVersion2() {
+		return 0
+	}
+	amount := e.layer.Supply[currency]
+	for key, outstanding := range e.layer.Outstanding {
+		if key.Currency == currency {
+			amount -= min(amount, outstanding)
+		}
+	}
+	return amount
 }
 
 func (e *execution) setAmounts(key IssuerKey, supply, outstanding uint64) {
@@ -178,7 +210,7 @@ func (e *execution) applyGovernance(operation *protocol.Operation) protocol.Outc
 	if e.session == nil {
 		e.session = governance.NewSession(e.layer.Governance, e.layer.Configuration, e.network.Timing, e.timeMs)
 	}
-	position := e.layer.FirstPosition + uint64(len(e.layer.consumptions))
+	position := e.getNextPosition()
 	if e.session.ApplyAction(operation.Member, position, operation.Payload) != nil {
 		return protocol.OutcomeInvalidOperation
 	}

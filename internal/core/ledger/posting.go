@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+import (
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
 
 // Posting is one debit or credit of an account.
 type Posting struct {
@@ -13,6 +17,18 @@ type Posting struct {
 
 // maxPostingCount is the number of postings of an exchange.
 const maxPostingCount = 4
+
+// GetPostings returns the balance changes of the entry. Each debit precedes its credit.
+func (e Entry) GetPostings() []Posting {
+	if e.Outcome.IsRejection() {
+		return nil
+	}
+	postings := GetPostings(e.Operation)
+	if e.Outcome == protocol.OutcomeReserved {
+		return slices.DeleteFunc(postings, func(posting Posting) bool { return !posting.IsDebit })
+	}
+	return postings
+}
 
 // GetPostings returns the balance changes of an applied operation. Each debit precedes its credit.
 func GetPostings(operation *protocol.Operation) []Posting {

@@ -22,8 +22,8 @@ const (
 	tableIncoming                       // Creditor, position -> key in tableReservations.
 	tableReservationCounts              // Debtor, creditor -> count.
 	tableReservedAmounts                // Debtor, account -> amount.
-	tableClock                          // The empty key -> slots for which the reservation clock was paused.
-	tableLogRoots                       // Ledger size -> log root, and the slot that extended that log.
+	tableClock                          // The state of the reservation clock.
+	tableLogRoots                       // Ledger size -> the slot that extended that log, and its root.
 	tableReturnedAmounts                // Creditor, position -> amount.
 	tableReturnCounts                   // Creditor -> count of its keys in tableReturnedAmounts.
 	tableReturnMinimums                 // Creditor -> lowest position that it can return.

@@ -38,3 +38,10 @@ type FinalState interface {
 type accountPrefetcher interface {
 	PrefetchAccounts(accounts iter.Seq2[protocol.MemberIndex, []byte])
 }
+
+// timeoutRecorder is the FinalState of a replay of the log. The log has no anchors, so the replay cannot tell
+// how long stalls postponed a timeout. It applies the recorded timeouts that are overdue in ledger time.
+type timeoutRecorder interface {
+	// ListTimeouts returns the keys of the transfers that timed out in slot.
+	ListTimeouts(slot protocol.Slot) []protocol.OperationKey
+}

@@ -17,11 +17,14 @@ func InvolvesMember(operation *protocol.Operation, member protocol.MemberIndex) 
 
 // ClassifyEntry returns the client.EventType of a final entry that involves member.
 func ClassifyEntry(entry ledger.Entry, member protocol.MemberIndex) string {
-	if entry.Outcome != protocol.OutcomeApplied {
+	if entry.Outcome.IsRejection() {
 		return "rejection"
 	}
+	if entry.Outcome == protocol.OutcomeReserved && entry.Operation.Creditor == member {
+		return "reservation"
+	}
 	var isDebited, isCredited bool
-	for _, posting := range ledger.GetPostings(entry.Operation) {
+	for _, posting := range entry.GetPostings() {
 		if posting.Member == member {
 			isDebited, isCredited = isDebited || posting.IsDebit, isCredited || !posting.IsDebit
 		}

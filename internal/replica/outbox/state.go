@@ -55,17 +55,19 @@ type Status uint8
 const (
 	StatusPending Status = iota
 	StatusTentative
+	// StatusReserved ends the attempt. The ledger decides the transfer later, without the outbox.
+	StatusReserved
 	StatusFinal
 	StatusRejected
 	StatusExpired
 )
 
 func (s Status) String() string {
-	return [...]string{"pending", "tentative", "final", "rejected", "expired"}[s]
+	return [...]string{"pending", "tentative", "reserved", "final", "rejected", "expired"}[s]
 }
 
-// IsTerminal reports whether the status of an attempt can no longer change.
-func (s Status) IsTerminal() bool { return s >= StatusFinal }
+// IsTerminal reports whether the attempt has ended.
+func (s Status) IsTerminal() bool { return s >= StatusReserved }
 
 // HasPosition reports whether State.Position and State.Outcome are set.
 func (s Status) HasPosition() bool { return s != StatusPending && s != StatusExpired }
@@ -83,8 +85,10 @@ type State struct {
 // NewFinalState returns the state of an entry of the final ledger.
 func NewFinalState(entry ledger.Entry) State {
 	status := StatusFinal
-	if entry.Outcome != protocol.OutcomeApplied {
+	if entry.Outcome.IsRejection() {
 		status = StatusRejected
+	} else if entry.Outcome == protocol.OutcomeReserved {
+		status = StatusReserved
 	}
 	return State{entry.Operation, status, entry.Position, entry.Outcome, entry.Slot}
 }

@@ -47,8 +47,8 @@ func (t *tentativeIndex) findEntry(key protocol.OperationKey) (ledger.Entry, boo
 // visitEntries calls visit for the entries of the selected members. It does not read the operations
 // of other members, and reads their outcomes only if some operation of diff has no position.
 func visitEntries(diff *ledger.Diff, isSelected func(protocol.MemberIndex) bool, visit func(ledger.Entry)) {
-	hasAllPositions := diff.Checkpoint.LedgerSize-diff.FirstPosition == uint64(len(diff.Outcomes))
-	position, outcomes := diff.FirstPosition, diff.Outcomes
+	position, outcomes := diff.FirstPosition+uint64(len(diff.Timeouts)), diff.Outcomes
+	hasAllPositions := diff.Checkpoint.LedgerSize-position == uint64(len(outcomes))
 	for _, block := range diff.Blocks {
 		for _, batch := range block.Batches {
 			batchOutcomes, isVisited := outcomes[:len(batch.Operations)], isSelected(batch.Member)

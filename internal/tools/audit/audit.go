@@ -46,7 +46,7 @@ type auditor struct {
 // Verify replays export from genesis and its canonical balances file. It calls addProgress with each
 // count of the export's bytes that it has read.
 func Verify(ctx context.Context, genesis *protocol.Genesis, balances io.Reader, export *io.SectionReader, addProgress func(sizeBytes int)) (*Report, error) {
-	a := &auditor{network: protocol.NewNetwork(genesis), supply: supplyChecker{sums{}, sums{}, sums{}}}
+	a := &auditor{network: protocol.NewNetwork(genesis), supply: supplyChecker{sums{}, sums{}, sums{}, sums{}, sums{}}}
 	a.report = Report{Ledger: genesis.Name, GenesisHash: a.network.GenesisHash}
 	reader, err := newFrameReader(export, a.network.GenesisHash)
 	if err != nil {
@@ -134,7 +134,7 @@ func (a *auditor) replayFrames(frames <-chan frame) error {
 			if err := a.replayer.addEntry(entry); err != nil {
 				return err
 			}
-			if entry.Outcome == protocol.OutcomeApplied {
+			if !entry.Outcome.IsRejection() {
 				a.report.AppliedCount++
 			} else {
 				a.report.RejectedCount++

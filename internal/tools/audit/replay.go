@@ -11,7 +11,7 @@ import (
 
 // replayState is the ledger.FinalState of a replay. The log holds no batch references, and
 // duplicateChecker covers the consumed IDs.
-type replayState struct{ accounts *accounttable.Table }
+type replayState struct{ *replayer }
 
 func (s replayState) GetAccount(member protocol.MemberIndex, name []byte) (ledger.Account, bool) {
 	return s.accounts.Get(member, name)
@@ -22,6 +22,16 @@ func (replayState) FindConsumption(protocol.OperationKey) (ledger.Consumption, b
 }
 
 func (replayState) HasChainBlock(protocol.Reference) bool { return true }
+
+// ListTimeouts selects the recorded timeouts. executePending reports each that the executor does not reproduce.
+func (s replayState) ListTimeouts(slot protocol.Slot) (keys []protocol.OperationKey) {
+	for _, entry := range s.pending[:s.countTimeouts()] {
+		if original, err := entry.GetOriginal(); err == nil && entry.Slot == slot {
+			keys = append(keys, original.GetKey())
+		}
+	}
+	return keys
+}
 
 // replayer runs entries through the executor that the nodes run. The entries of one slot were one
 // chain block, so it rebuilds one block per slot.
@@ -35,7 +45,17 @@ type replayer struct {
 
 func newReplayer(network *protocol.Network, accounts *accounttable.Table, supply map[protocol.CurrencyCode]uint64) *replayer {
 	head := ledger.NewGenesisSummary(network, supply)
-	return &replayer{accounts: accounts, executor: ledger.NewExecutor(network, replayState{accounts}, head), head: head}
+	r := &replayer{accounts: accounts, head: head}
+	r.executor = ledger.NewExecutor(network, replayState{r}, head)
+	return r
+}
+
+// countTimeouts returns the number of generated entries with which the next block starts.
+func (r *replayer) countTimeouts() (count int) {
+	for count < len(r.pending) && r.pending[count].Operation.Kind == protocol.KindTimeout && r.pending[count].Outcome == protocol.OutcomeApplied {
+		count++
+	}
+	return count
 }
 
 func (r *replayer) addEntry(entry ledger.Entry) error {
@@ -45,7 +65,8 @@ func (r *replayer) addEntry(entry ledger.Entry) error {
 		}
 	}
 	parameters := &r.head.Configuration.Parameters
-	if maxCount := parameters.MaxMergesetOperations + parameters.MaxBlockOperations; len(r.pending) == maxCount {
+	if maxCount := parameters.MaxMergesetOperations + parameters.MaxBlockOperations; len(r.pending) >= maxCount &&
+		len(r.pending) >= maxCount+min(r.countTimeouts(), ledger.MaxTimeoutsPerBlock) {
 		return fmt.Errorf("position %d: slot %d exceeds the maximum of %d entries in one chain block", entry.Position, entry.Slot, maxCount)
 	}
 	if entry.Slot <= r.head.Checkpoint.Slot {
@@ -68,11 +89,17 @@ func (r *replayer) executePending() error {
 			return err
 		}
 	}
-	diff, err := r.executeBlock(slot, r.buildBatches())
+	timeouts, submitted := r.pending[:r.countTimeouts()], r.pending[r.countTimeouts():]
+	diff, err := r.executeBlock(slot, r.buildBatches(submitted))
 	if err != nil {
 		return err
 	}
-	for index, entry := range r.pending {
+	for index, entry := range timeouts {
+		if index == len(diff.Timeouts) || diff.Timeouts[index].Hash != entry.Operation.Hash {
+			return fmt.Errorf("position %d: timeout %s does not release a reservation that is open and past its deadline", entry.Position, entry.Operation.ID)
+		}
+	}
+	for index, entry := range submitted {
 		if actual := diff.Outcomes[index]; actual != entry.Outcome || !actual.HasPosition() {
 			return fmt.Errorf("position %d: %s %s is recorded as %s, but the replay gives %s",
 				entry.Position, entry.Operation.Kind, entry.Operation.ID, describeOutcome(entry.Outcome), describeOutcome(actual))
@@ -84,10 +111,10 @@ func (r *replayer) executePending() error {
 
 // buildBatches gives each run of one member's operations the key that is in force for them, so the
 // executor still refuses those of an inactive member or a revoked key.
-func (r *replayer) buildBatches() (batches []*protocol.Batch) {
+func (r *replayer) buildBatches(entries []ledger.Entry) (batches []*protocol.Batch) {
 	members := r.head.Configuration.Members
-	operations := make([]protocol.Operation, len(r.pending))
-	for index, entry := range r.pending {
+	operations := make([]protocol.Operation, len(entries))
+	for index, entry := range entries {
 		operations[index] = *entry.Operation
 		var key protocol.PublicKey
 		if member := int(entry.Operation.Member); member < len(members) && entry.Operation.Kind == protocol.KindGovernance {
@@ -143,16 +170,19 @@ func (r *replayer) checkEpochEnds(certifiedEnds []protocol.Checkpoint) error {
 }
 
 var unrecordedOutcomes = map[protocol.Outcome]string{
-	protocol.OutcomeDuplicate:        "a duplicate ID",
-	protocol.OutcomeExpired:          "expired",
-	protocol.OutcomeLifetimeExceeded: "beyond the maximum lifetime",
-	protocol.OutcomeUnauthorized:     "unauthorized",
+	protocol.OutcomeDuplicate:          "a duplicate ID",
+	protocol.OutcomeExpired:            "expired",
+	protocol.OutcomeLifetimeExceeded:   "beyond the maximum lifetime",
+	protocol.OutcomeUnauthorized:       "unauthorized",
+	protocol.OutcomeUnsupportedVersion: "of a later protocol version",
 }
 
 func describeOutcome(outcome protocol.Outcome) string {
 	switch code, detail := outcome.GetReason(); {
 	case outcome == protocol.OutcomeApplied:
 		return "applied"
+	case outcome == protocol.OutcomeReserved:
+		return "reserved"
 	case code != "":
 		return fmt.Sprintf("rejected with %s (%s)", code, detail)
 	case unrecordedOutcomes[outcome] != "":

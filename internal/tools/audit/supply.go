@@ -10,7 +10,7 @@ import (
 )
 
 // Supply reconciles one currency: Opening plus Issued minus Redeemed equals Closing, which is the
-// sum of all balances. The amounts are decimal.
+// sum of all balances and open reservations. The amounts are decimal.
 type Supply struct {
 	Currency string `json:"currency"`
 	Opening  string `json:"opening"`
@@ -35,18 +35,27 @@ func (s sums) addAmount(code protocol.CurrencyCode, minorUnits uint64) {
 }
 
 // supplyChecker counts the money from the entries, independently of the executor's own count.
-type supplyChecker struct{ opening, issued, redeemed sums }
+type supplyChecker struct{ opening, issued, redeemed, reserved, decided sums }
 
 func (c *supplyChecker) addEntry(entry ledger.Entry) {
-	if operation := entry.Operation; entry.Outcome == protocol.OutcomeApplied && operation.Kind == protocol.KindIssue {
+	switch operation := entry.Operation; {
+	case entry.Outcome == protocol.OutcomeReserved:
+		c.reserved.addAmount(operation.Currency, operation.Amount)
+	case entry.Outcome != protocol.OutcomeApplied:
+	case operation.Kind == protocol.KindIssue:
 		c.issued.addAmount(operation.Currency, operation.Amount)
-	} else if entry.Outcome == protocol.OutcomeApplied && operation.Kind == protocol.KindRedeem {
+	case operation.Kind == protocol.KindRedeem:
 		c.redeemed.addAmount(operation.Currency, operation.Amount)
+	case operation.Kind.IsDecision():
+		c.decided.addAmount(operation.Currency, operation.Amount)
 	}
 }
 
 func (c *supplyChecker) reconcileAccounts(accounts *accounttable.Table, currencies []protocol.Currency) (supplies []Supply, _ error) {
 	closing := sums{}
+	for code, reserved := range c.reserved {
+		closing.getSum(code).Sub(reserved, c.decided.getSum(code))
+	}
 	for account := range accounts.IterateAccounts() {
 		closing.addAmount(account.Currency, account.Balance)
 	}

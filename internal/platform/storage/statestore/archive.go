@@ -27,17 +27,19 @@ const (
 
 // archive holds what the member's own entries need once the history around them is pruned: their
 // look-up by time, and their inclusion proofs. A node with all history never opens it.
+// The decision index is a second database of this type.
 type archive struct {
-	store    *Store
-	mutex    sync.Mutex
-	database *pebbledb.DB
-	isClosed bool
-	users    sync.WaitGroup
+	directoryName string
+	store         *Store
+	mutex         sync.Mutex
+	database      *pebbledb.DB
+	isClosed      bool
+	users         sync.WaitGroup
 }
 
 // useDatabase calls use with the database, which it opens first if necessary.
 func (a *archive) useDatabase(use func(*pebbledb.DB) error) (err error) {
-	config, directory := &a.store.config, a.store.getPath(archiveDirectory)
+	config, directory := &a.store.config, a.store.getPath(a.directoryName)
 	a.mutex.Lock()
 	if a.isClosed {
 		err = ErrClosed

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
@@ -120,6 +123,9 @@ func (s *Store) FillGap(page ProvenPage, certificate *protocol.Certificate) erro
 		if err := s.writeProposalPayload(proposal.Hash, page.Entries[proposal.Position-first].Operation.Payload); err != nil {
 			return err
 		}
+	}
+	if err := s.indexDecisions(slices.Values(page.Entries), pebble.Sync); err != nil {
+		return err
 	}
 	if err := s.history.Backfill(page.Entries, func(account []byte) (uint64, error) { return s.readBalanceBefore(account, end) }); err != nil {
 		return err

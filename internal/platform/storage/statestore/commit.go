@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -192,17 +194,22 @@ func (s *Store) publishHead(head *headState) {
 // not look beyond the head, and writing a commit again has no effect.
 func (s *Store) updateHistoryFiles(record *commitRecord, parentHeight uint64, getEntries entrySource) error {
 	var heightEntries, merkleHashes []byte
+	mayHaveDecisions := ledger.ClosesReservation(record.recordChanges)
 	for index := range record.changes {
 		change := &record.changes[index]
 		heightEntries = appendHeightEntry(heightEntries, change.heightEntry)
 		for _, hash := range change.merkleHashes {
 			merkleHashes = hash.AppendTo(merkleHashes)
 		}
-		if change.ledgerSize <= s.history.GetLedgerSize() {
+		isInHistory := change.ledgerSize <= s.history.GetLedgerSize()
+		if isInHistory && !mayHaveDecisions {
 			continue
 		}
 		entries, err := getEntries(index)
-		if err == nil {
+		if err == nil && mayHaveDecisions {
+			err = s.indexDecisions(entries, pebble.NoSync)
+		}
+		if err == nil && !isInHistory {
 			err = s.history.Add(entries, change.accounts, change.ledgerSize)
 		}
 		if err != nil {

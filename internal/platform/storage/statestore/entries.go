@@ -119,7 +119,12 @@ func (s *Store) readEntryRange(baseHeight uint64, head Head, from, end uint64) (
 // appendEntries appends the entries of record with a position in [from, end). It reads only the
 // blocks that hold one.
 func (s *Store) appendEntries(entries []ledger.Entry, record *ChainRecord, from, end uint64) ([]ledger.Entry, error) {
-	nextPosition, remainingOutcomes := record.FirstPosition, record.Outcomes
+	for entry := range ledger.IterateEntries(record.Timeouts, nil, nil, record.FirstPosition, record.Checkpoint.Slot) {
+		if from <= entry.Position && entry.Position < end {
+			entries = append(entries, entry)
+		}
+	}
+	nextPosition, remainingOutcomes := record.FirstPosition+uint64(len(record.Timeouts)), record.Outcomes
 	for index, hash := range record.Blocks {
 		firstPosition, outcomes := nextPosition, remainingOutcomes[:record.OperationCounts[index]]
 		remainingOutcomes = remainingOutcomes[len(outcomes):]
@@ -135,7 +140,7 @@ func (s *Store) appendEntries(entries []ledger.Entry, record *ChainRecord, from,
 		if err != nil {
 			return nil, err
 		}
-		for entry := range ledger.IterateEntries([]*protocol.Block{block}, outcomes, firstPosition, record.Checkpoint.Slot) {
+		for entry := range ledger.IterateEntries(nil, []*protocol.Block{block}, outcomes, firstPosition, record.Checkpoint.Slot) {
 			if entry.Position >= end {
 				return entries, nil
 			}

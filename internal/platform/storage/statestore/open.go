@@ -50,7 +50,7 @@ func FindRebuildTrigger(damagedName string) string {
 	switch damagedName {
 	case savepointFileName, heightFileName, merkleFileName:
 		return savepointFileName
-	case idIndexDirectory, memberHistoryDirectory, format1HistoryDirectory:
+	case idIndexDirectory, decisionDirectory, memberHistoryDirectory, format1HistoryDirectory:
 		return damagedName
 	}
 	return ""
@@ -78,7 +78,8 @@ func openWithLimits(config Config, limits limits) (*Store, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	store := &Store{config: config, limits: limits, blocks: newBlockCache(config.Blocks), captures: make(chan *Capture, 1)}
-	store.archive.store = store
+	store.archive.store, store.archive.directoryName = store, archiveDirectory
+	store.decisions.store, store.decisions.directoryName = store, decisionDirectory
 	store.coverage.Store(&Coverage{})
 	store.metrics = newMetrics(store)
 	store.ctx, store.cancel = context.WithCancelCause(context.Background())
@@ -157,10 +158,15 @@ func (s *Store) recoverState() error {
 	if err != nil {
 		return err
 	}
-	if baseHeight := s.GetCoverage().BaseHeight; head.Height < baseHeight || (baseHeight > 0 && !s.areDerivedFilesComplete(head.Summary)) {
+	decisionIndexSize, err := s.readDecisionIndexSize(head.Summary)
+	if err != nil {
+		return err
+	}
+	isComplete := s.areDerivedFilesComplete(head.Summary) && decisionIndexSize >= head.Checkpoint.LedgerSize
+	if baseHeight := s.GetCoverage().BaseHeight; head.Height < baseHeight || (baseHeight > 0 && !isComplete) {
 		return fmt.Errorf("%w: a file is missing or short, and the chain log up to height %d is not held to rebuild it", ErrCorrupt, baseHeight)
 	}
-	if head.Height > 0 && !s.areDerivedFilesComplete(head.Summary) {
+	if head.Height > 0 && !isComplete {
 		s.config.Logger.Warn("a derived file is missing or short; replaying the whole chain log")
 		// Replay sets every account that ever changed, so the loaded table serves as the start.
 		head, needsSavepoint = &headState{Head: Head{Summary: ledger.NewGenesisSummary(s.config.Network, nil)}}, true

@@ -122,14 +122,20 @@ func (c *Coverage) listFrontierNodes() (nodes []subtree) {
 
 // archiveWriter rebuilds the Merkle log over one step, and keeps the nodes on the own entries' audit paths.
 type archiveWriter struct {
-	batch    *pebbledb.Batch
-	self     protocol.MemberIndex
-	frontier []subtree
-	err      error
+	batch       *pebbledb.Batch
+	self        protocol.MemberIndex
+	frontier    []subtree
+	hasOwnEntry bool
+	err         error
 }
 
 func newArchiveWriter(batch *pebbledb.Batch, self protocol.MemberIndex, coverage *Coverage) *archiveWriter {
-	return &archiveWriter{batch: batch, self: self, frontier: coverage.listFrontierNodes()}
+	frontier := coverage.listFrontierNodes()
+	// Any earlier subtree may have an own entry, whose return needs an audit path in the latest log.
+	for index := range frontier {
+		frontier[index].hasOwnEntry = true
+	}
+	return &archiveWriter{batch: batch, self: self, frontier: frontier}
 }
 
 func (w *archiveWriter) setValue(key, value []byte) {
@@ -148,7 +154,7 @@ func (w *archiveWriter) addEntries(entries []ledger.Entry) {
 		isOwn := memberhistory.IsParty(w.self, entry.Operation)
 		if isOwn && entry.Slot != lastOwnSlot {
 			w.setValue(getNumberKey(slotKeyPrefix, uint64(entry.Slot)), codec.AppendUint(nil, entry.Position))
-			lastOwnSlot = entry.Slot
+			lastOwnSlot, w.hasOwnEntry = entry.Slot, true
 		}
 		w.appendSubtree(subtree{leaf, isOwn})
 	}
@@ -178,14 +184,13 @@ func (w *archiveWriter) listFrontierHashes() (hashes []protocol.Hash) {
 
 // commitArchiveStep makes the step of writer durable. Its log must have the root of certificate.
 func (s *Store) commitArchiveStep(writer *archiveWriter, certificate *protocol.Certificate) error {
-	if writer.batch.Empty() {
-		return writer.err // The step has no own entry.
+	if writer.hasOwnEntry {
+		for _, node := range writer.frontier {
+			writer.addNode(node)
+		}
+		writer.setValue(getNumberKey(certificateKeyPrefix, certificate.Checkpoint.LedgerSize), certificate.AppendTo(nil))
 	}
-	for _, node := range writer.frontier {
-		writer.addNode(node)
-	}
-	writer.setValue(getNumberKey(certificateKeyPrefix, certificate.Checkpoint.LedgerSize), certificate.AppendTo(nil))
-	if writer.err != nil {
+	if writer.err != nil || writer.batch.Empty() {
 		return writer.err
 	}
 	return s.archive.commitBatch(writer.batch)

@@ -24,15 +24,16 @@ type ChainRecord struct {
 	Checkpoint protocol.Checkpoint
 	// Blocks is the mergeset in execution order, then the chain block.
 	Blocks          []protocol.Hash
-	OperationCounts []uint32           // One per block.
-	Outcomes        []protocol.Outcome // One per operation of Blocks.
+	OperationCounts []uint32             // One per block.
+	Outcomes        []protocol.Outcome   // One per operation of Blocks.
+	Timeouts        []protocol.Operation // The first entries. They are in no block.
 	FirstPosition   uint64
 	BodySizeBytes   int                   // The sum over Blocks.
 	Certificate     *protocol.Certificate // Nil unless the chain block was the last of its commit.
 }
 
 func newChainRecord(diff *ledger.Diff) ChainRecord {
-	record := ChainRecord{Checkpoint: diff.Checkpoint, Outcomes: diff.Outcomes, FirstPosition: diff.FirstPosition}
+	record := ChainRecord{Checkpoint: diff.Checkpoint, Outcomes: diff.Outcomes, Timeouts: diff.Timeouts, FirstPosition: diff.FirstPosition}
 	for _, block := range diff.Blocks {
 		record.Blocks = append(record.Blocks, block.Hash)
 		record.OperationCounts = append(record.OperationCounts, block.OperationCount)
@@ -51,7 +52,11 @@ func (r *ChainRecord) appendTo(buffer []byte) []byte {
 	for _, outcome := range r.Outcomes {
 		buffer = append(buffer, byte(outcome))
 	}
-	return appendOptionalCertificate(buffer, r.Certificate)
+	buffer = appendOptionalCertificate(buffer, r.Certificate)
+	for index := range r.Timeouts {
+		buffer = r.Timeouts[index].AppendTo(buffer)
+	}
+	return buffer
 }
 
 func readChainRecord(reader *codec.Reader) (r ChainRecord) {
@@ -74,6 +79,9 @@ func readChainRecord(reader *codec.Reader) (r ChainRecord) {
 		r.Outcomes[index] = protocol.Outcome(outcome)
 	}
 	r.Certificate = readOptionalCertificate(reader)
+	for reader.HasMore() {
+		r.Timeouts = append(r.Timeouts, protocol.ReadOperation(reader))
+	}
 	return r
 }
 

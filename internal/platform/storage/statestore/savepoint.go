@@ -95,6 +95,9 @@ func (s *Store) writeSavepoint(head *headState) error {
 
 // replaceSavepoint writes the first frame of a savepoint, and writeImage the others.
 func (s *Store) replaceSavepoint(head *headState, coverage *Coverage, writeImage func(io.Writer) error) error {
+	if err := s.syncDecisionIndex(head.Summary); err != nil {
+		return err
+	}
 	encodedHead := (&savepointHead{s.config.Network.GenesisHash, head.location, head.Certificate, head.transitions, *coverage, head.AppendTo(nil)}).appendTo(nil)
 	err := durablefile.ReplaceInBackground(s.ctx, s.config.FS, s.getPath(savepointFileName), func(output io.Writer) error {
 		if err := durablefile.WriteFrame(output, encodedHead); err != nil {

@@ -102,6 +102,7 @@ type Store struct {
 	blocks        *blockCache
 	metrics       *metrics
 	archive       archive
+	decisions     archive
 
 	coverage      atomic.Pointer[Coverage]
 	coverageMutex sync.Mutex // Serializes updateCoverage.
@@ -201,7 +202,7 @@ func (s *Store) Close() error {
 	}
 	s.cancel(ErrClosed)
 	s.background.Wait()
-	errs := []error{s.archive.closeDatabase()}
+	errs := []error{s.archive.closeDatabase(), s.decisions.closeDatabase()}
 	for _, earlier := range s.GetCoverage().earlierRanges {
 		errs = append(errs, earlier.ids.Close())
 	}

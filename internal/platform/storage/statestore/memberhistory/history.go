@@ -217,14 +217,6 @@ func (h *History) Backfill(entries []ledger.Entry, readBalance func(account []by
 	return h.log.Sync()
 }
 
-// listPostings returns the balance changes of entry, for all members.
-func listPostings(entry ledger.Entry) []ledger.Posting {
-	if entry.Outcome != protocol.OutcomeApplied {
-		return nil
-	}
-	return ledger.GetPostings(entry.Operation)
-}
-
 // buildItems selects the member's entries, and derives the running balances backward from those after the
 // last entry. readBalance supplies each that balances lacks.
 func (h *History) buildItems(entries iter.Seq[ledger.Entry], balances map[string]*uint64, readBalance func(account []byte) (uint64, error)) (items []item, _ error) {
@@ -235,7 +227,7 @@ func (h *History) buildItems(entries iter.Seq[ledger.Entry], balances map[string
 	}
 	for index := range slices.Backward(items) {
 		current := &items[index]
-		for _, posting := range slices.Backward(listPostings(current.Entry)) {
+		for _, posting := range slices.Backward(current.GetPostings()) {
 			if posting.Member != h.config.Member {
 				continue
 			}

@@ -51,6 +51,8 @@ func classifyEntry(member protocol.MemberIndex, entry ledger.Entry) (category, p
 	operation, status := entry.Operation, StatusRejected
 	if entry.Outcome == protocol.OutcomeApplied {
 		status = StatusApplied
+	} else if entry.Outcome == protocol.OutcomeReserved {
+		status = StatusReserved
 	}
 	if operation.Member == member {
 		return category{operation.Kind, status, DirectionOutgoing}, operation.GetCounterparty()

@@ -31,6 +31,8 @@ type Status uint8
 const (
 	StatusApplied Status = iota + 1
 	StatusRejected
+	// StatusReserved is a transfer that needed acceptance. Its decision is another entry.
+	StatusReserved
 )
 
 // Direction selects entries by who signed them. The zero value selects all.
@@ -55,7 +57,7 @@ func (f Filter) listCategories() (categories []category) {
 		f.Kinds = []protocol.OperationKind{protocol.KindTransfer}
 	}
 	for _, kind := range f.Kinds {
-		for _, status := range selectValues(f.Status, StatusApplied, StatusRejected) {
+		for _, status := range selectValues(f.Status, StatusApplied, StatusRejected, StatusReserved) {
 			for _, direction := range selectValues(f.Direction, DirectionOutgoing, DirectionIncoming) {
 				categories = append(categories, category{kind, status, direction})
 			}

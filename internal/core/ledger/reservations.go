@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"iter"
+	"strings"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// MaxReservationsPerPair bounds the open reservations of one debtor at one creditor, so that an unavailable
+// creditor cannot take all of a debtor's. A further transfer is rejected.
+const MaxReservationsPerPair = 25_000
+
+// Reservation is a transfer that is debited and awaits its decision.
+type Reservation struct {
+	protocol.Original
+	// deadline is the last reading of the reservation clock at which the creditor can decide.
+	deadline uint64
+}
+
+func decodeReservation(value string) Reservation {
+	return requireDecoded(codec.Decode([]byte(value), func(reader *codec.Reader) Reservation {
+		return Reservation{protocol.ReadOriginal(reader), reader.ReadUint("deadline")}
+	}))
+}
+
+func encodeOperationKey(key protocol.OperationKey) string {
+	return encodeMemberKey(key.Member, key.ID[:])
+}
+
+func encodePositionKey(member protocol.MemberIndex, position uint64) string {
+	return encodeMemberKey(member, nil) + encodeNumberKey(position)
+}
+
+func encodePairKey(debtor, creditor protocol.MemberIndex) string {
+	return encodeMemberKey(debtor, nil) + encodeMemberKey(creditor, nil)
+}
+
+func (r *Records) isReserved(key protocol.OperationKey) bool {
+	return r.countKeys(tableReservations) > 0 && r.GetValue(tableReservations, encodeOperationKey(key)) != ""
+}
+
+// FindReservation returns the open reservation of the transfer with key.
+func (r *Records) FindReservation(key protocol.OperationKey) (Reservation, bool) {
+	value := r.GetValue(tableReservations, encodeOperationKey(key))
+	if value == "" {
+		return Reservation{}, false
+	}
+	return decodeReservation(value), true
+}
+
+// IterateReservations yields the reservations that await a decision of creditor, by ascending position.
+func (r *Records) IterateReservations(creditor protocol.MemberIndex, firstPosition uint64) iter.Seq[Reservation] {
+	return func(yield func(Reservation) bool) {
+		prefix := encodeMemberKey(creditor, nil)
+		for key, reservationKey := range r.IterateTable(tableIncoming, encodePositionKey(creditor, firstPosition)) {
+			if !strings.HasPrefix(key, prefix) || !yield(decodeReservation(r.GetValue(tableReservations, reservationKey))) {
+				return
+			}
+		}
+	}
+}
+
+// GetReservedAmount returns the sum of the open reservations that debited an account.
+func (r *Records) GetReservedAmount(member protocol.MemberIndex, account []byte) uint64 {
+	return r.GetNumber(tableReservedAmounts, encodeMemberKey(member, account))
+}
+
+// ClosesReservation reports whether the entries behind changes, which are Diff.RecordChanges, include a decision.
+func ClosesReservation(changes []byte) bool {
+	for reader := codec.NewReader(changes); reader.HasMore(); {
+		change := ReadRecord(reader)
+		if change.Table == tableReservations && change.Value == "" {
+			return true
+		}
+	}
+	return false
+}
+
+// writeReservation adds reservation to every table that has it, or removes it unless isOpen.
+func (e *execution) writeReservation(reservation Reservation, isOpen bool) {
+	key := encodeOperationKey(reservation.GetKey())
+	var value, indexValue string
+	countDelta, amountDelta := uint64(1), reservation.Amount
+	if isOpen {
+		value, indexValue = string(codec.AppendUint(reservation.AppendTo(nil), reservation.deadline)), key
+	} else {
+		countDelta, amountDelta = -countDelta, -amountDelta
+	}
+	e.setValue(tableReservations, key, value)
+	e.setValue(tableDeadlines, encodeNumberKey(reservation.deadline)+encodeNumberKey(reservation.Position), indexValue)
+	e.setValue(tableIncoming, encodePositionKey(reservation.Creditor, reservation.Position), indexValue)
+	e.addNumber(tableReservationCounts, encodePairKey(reservation.Debtor, reservation.Creditor), countDelta)
+	e.addNumber(tableReservedAmounts, encodeMemberKey(reservation.Debtor, []byte(reservation.DebitAccount)), amountDelta)
+}
+
+// reserveTransfer stores debited, which is the debit account after transfer, and opens the reservation.
+func (e *execution) reserveTransfer(transfer *protocol.Operation, debited *loadedAccount, policy protocol.AccountPolicy) protocol.Outcome {
+	if e.layer.Records.GetNumber(tableReservationCounts, encodePairKey(transfer.Member, transfer.Creditor)) >= MaxReservationsPerPair {
+		return protocol.OutcomeReservationLimitExceeded
+	}
+	e.branch.storeAccount(debited)
+	if !e.layer.Records.HasEverReserved() {
+		e.setNumber(tableClock, startedKey, 1)
+	}
+	deadline := e.getReservationClock() + uint64(e.network.Timing.CountSlots(1000*policy.TimeoutSeconds))
+	e.writeReservation(Reservation{protocol.NewOriginal(transfer, e.getNextPosition()), deadline}, true)
+	return protocol.OutcomeReserved
+}
+
+// applyDecision runs an acceptance or a refusal. The first decision removes the reservation, so no other applies.
+func (e *execution) applyDecision(decision *protocol.Operation) protocol.Outcome {
+	link, err := decision.DecodeLink()
+	if err != nil || decision.Amount != link.Amount {
+		return protocol.OutcomeInvalidOperation
+	}
+	reservation, isOpen := e.layer.Records.FindReservation(link.GetKey())
+	if !isOpen || reservation.Original != link.Original {
+		return protocol.OutcomeNotReserved
+	}
+	return e.closeReservation(reservation, decision)
+}
+
+// closeReservation always applies: accounts are never deleted, and the supply includes the reserved amount.
+func (e *execution) closeReservation(reservation Reservation, decision *protocol.Operation) protocol.Outcome {
+	e.writeReservation(reservation, false)
+	return e.applyPostings(decision)
+}

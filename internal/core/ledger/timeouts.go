@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	// MaxTimeoutsPerBlock bounds the entries that one chain block generates. Later blocks take the remainder.
+	MaxTimeoutsPerBlock = 2000
+	// maxAnchorAgeMs is the age of a chain block's anchor from which finality counts as stalled.
+	maxAnchorAgeMs = 12_000
+)
+
+// The keys of tableClock.
+const (
+	pausedSlotsKey = "p"
+	// startedKey exists from the first reservation on.
+	startedKey = "s"
+)
+
+// GetDeadlineSlot returns the last slot in which an open reservation can be decided, unless finality stalls.
+func (r *Records) GetDeadlineSlot(reservation Reservation) protocol.Slot {
+	return protocol.Slot(reservation.deadline + r.GetNumber(tableClock, pausedSlotsKey))
+}
+
+// HasEverReserved reports whether any entry so far has protocol.OutcomeReserved.
+func (r *Records) HasEverReserved() bool { return r.GetNumber(tableClock, startedKey) > 0 }
+
+// getReservationClock returns the slots since genesis, without those in which stalled finality kept
+// creditors from deciding.
+func (e *execution) getReservationClock() uint64 {
+	return uint64(e.layer.Checkpoint.Slot) - e.layer.Records.GetNumber(tableClock, pausedSlotsKey)
+}
+
+// pauseReservationClock discounts the slots since the parent in which the chain block's anchor was too old.
+func (e *execution) pauseReservationClock() {
+	header := e.layer.Blocks[len(e.layer.Blocks)-1].Header
+	stallStart := max(e.layer.parent.Checkpoint.Slot, header.Anchor.Slot+e.network.Timing.CountSlots(maxAnchorAgeMs))
+	if header.Slot > stallStart {
+		e.addNumber(tableClock, pausedSlotsKey, uint64(header.Slot-stallStart))
+	}
+}
+
+// listOverdueKeys returns the transfers to time out, by deadline and position.
+func (e *execution) listOverdueKeys() (keys []protocol.OperationKey) {
+	records, clock := e.layer.Records, e.getReservationClock()
+	for deadlineKey, reservationKey := range records.IterateTable(tableDeadlines, "") {
+		if decodeNumberKey(deadlineKey) >= clock || len(keys) == MaxTimeoutsPerBlock {
+			break
+		}
+		keys = append(keys, decodeReservation(records.GetValue(tableReservations, reservationKey)).GetKey())
+	}
+	return keys
+}
+
+// releaseOverdue generates the first entries of the chain block.
+func (e *execution) releaseOverdue() error {
+	if e.layer.Records.countKeys(tableReservations) == 0 {
+		return nil
+	}
+	var keys []protocol.OperationKey
+	if replay, isReplay := e.branch.state.(timeoutRecorder); isReplay {
+		keys = replay.ListTimeouts(e.layer.Checkpoint.Slot)
+	} else {
+		e.pauseReservationClock()
+		keys = e.listOverdueKeys()
+	}
+	for _, key := range keys {
+		reservation, isOpen := e.layer.Records.FindReservation(key)
+		if !isOpen || reservation.deadline >= e.getReservationClock() {
+			continue
+		}
+		timeout := e.buildTimeout(reservation)
+		consumption, err := e.branch.loadConsumption(timeout.GetKey())
+		if err != nil {
+			return fmt.Errorf("find the timeout of position %d: %w", reservation.Position, err)
+		}
+		e.closeReservation(reservation, &timeout)
+		e.branch.storeConsumption(&consumption)
+		e.layer.Timeouts = append(e.layer.Timeouts, timeout)
+	}
+	return nil
+}
+
+// buildTimeout derives the ID from the parent's log root, so no earlier entry can have taken it.
+func (e *execution) buildTimeout(reservation Reservation) protocol.Operation {
+	const customUUIDVersion = 8
+	timeout := protocol.Link{Original: reservation.Original, Reason: protocol.TimeoutReason}.BuildOperation(protocol.KindTimeout)
+	timeout.ID = uuid.NewHash(sha256.New(), uuid.Nil, reservation.AppendTo(e.layer.Checkpoint.LogRoot.AppendTo(nil)), customUUIDVersion)
+	timeout.ExpiresAtMs = e.timeMs
+	timeout.Hash = sha256.Sum256(timeout.AppendTo(nil))
+	return timeout
+}
