@@ -16,7 +16,7 @@ func main() {
 	protocol.EnableLatestVersion()
 	root := &cobra.Command{Use: "lindqvist-lab", Short: "Benchmarks, emulated networks and fault injection for Lindqvist"}
 	root.AddCommand(
-		labcommands.NewBenchCommand(), labcommands.NewHostCommand(), labcommands.NewDevnetCommand(), labcommands.NewNodeCommand(),
+		labcommands.NewBenchCommand(), labcommands.NewHostCommand(), labcommands.NewCampaignCommand(), labcommands.NewDevnetCommand(), labcommands.NewNodeCommand(),
 		labcommands.NewSimulateCommand(), labcommands.NewJoinCommand(), labcommands.NewCheckPromisesCommand(), operatorcommands.NewVersionCommand(),
 	)
 	os.Exit(operatorcommands.Execute(root))

@@ -91,7 +91,7 @@ func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
 	hashErr := decodeHash(&result.OperationHash, entry.OperationHash)
 	decoded, err := decodeTransfer(record.Workload, &entry.Operation)
 	switch err = errors.Join(err, hashErr); {
-	case hashErr == nil && (isExpectedGovernance(record, &entry.Operation) || isExpectedMarker(record.Workload, &entry.Operation)):
+	case hashErr == nil && (isExpectedNonTransfer(record, &entry.Operation) || isExpectedMarker(record.Workload, &entry.Operation)):
 	case err != nil:
 		record.AddViolation(history.RuleUnsentTransfer, "position %d: %v", result.Position, err)
 	case decoded.Outcome != result.Outcome:
@@ -102,8 +102,8 @@ func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
 	return result
 }
 
-func isExpectedGovernance(record *history.Record, operation *client.Operation) bool {
-	return record.HasGovernance && operation.Type == "governance"
+func isExpectedNonTransfer(record *history.Record, operation *client.Operation) bool {
+	return (record.HasGovernance && operation.Type == "governance") || (record.HasNewAccounts && operation.Type == "open_account")
 }
 
 // isExpectedMarker reports whether operation is the expiry marker of one of the workload's IDs.

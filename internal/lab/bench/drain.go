@@ -31,6 +31,8 @@ type ending struct {
 	laggingCount int
 	// silentStreamCount is the senders' nodes whose event stream lacks a final transfer.
 	silentStreamCount int
+	// uncheckedCount is the size of the ledger if the history check did not complete.
+	uncheckedCount int
 }
 
 // resolveAcknowledged waits for the debtor's event of every acknowledged transfer, and looks up the
@@ -47,7 +49,7 @@ func (r *run) resolveAcknowledged(ctx context.Context) (unresolvedCount int) {
 		indexes = slices.DeleteFunc(indexes, func(index uint32) bool { return r.debtorEventTimes[r.getRequest(index).Number].Load() != 0 })
 		return len(indexes) == 0
 	})
-	lookupContext, cancel := context.WithTimeout(ctx, r.drainTimeout+queryTimeout)
+	lookupContext, cancel := context.WithDeadline(ctx, r.getDrainDeadline().Add(queryTimeout))
 	defer cancel()
 	var lookups errgroup.Group
 	lookups.SetLimit(maxConcurrentLookupCount)

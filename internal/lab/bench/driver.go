@@ -34,6 +34,7 @@ const (
 // The causes of failure that are not a node's problem code.
 const (
 	causeUnreachable    = "unreachable"
+	causeAccountRefused = "new_account_refused"
 	causeDriverOverload = "driver_overloaded"
 )
 
@@ -42,10 +43,10 @@ type driver struct {
 	*run
 	signers []*client.Signer // By member; nil if nodes sign.
 	// signedBatches holds the batch of each repeated request number, because a retry resends its bytes.
-	signedBatches sync.Map
-	requests      sync.WaitGroup
-	inFlightCount atomic.Int64
-	requestCount  int
+	signedBatches                      sync.Map
+	requests                           sync.WaitGroup
+	inFlightCount, greedyTransferCount atomic.Int64
+	requestCount                       int
 
 	mutex         sync.Mutex
 	schedulingLag histogram
@@ -77,6 +78,10 @@ func newDriver(ctx context.Context, r *run) (*driver, error) {
 func (d *driver) sendWorkload(ctx context.Context) {
 	requests := d.record.Workload.Requests
 	groups := make([][]uint32, len(d.nodes))
+	var greedyGroup []uint32
+	if d.scenario.hasGreedyMember {
+		d.startAccountOpeners(ctx)
+	}
 	for index := uint32(0); int(index) < len(requests); {
 		if !sleepFor(ctx, requests[index].ScheduledAt+d.coalesceInterval-d.getElapsed()) {
 			return
@@ -88,6 +93,12 @@ func (d *driver) sendWorkload(ctx context.Context) {
 				if payrollFile = append(payrollFile, index); len(payrollFile) == payrollFileSize {
 					d.startRequest(ctx, payrollFile)
 					payrollFile = nil
+				}
+			case request.Kind == workload.KindGreedy:
+				greedyGroup = append(greedyGroup, index)
+				if len(greedyGroup) == greedyBulkCount {
+					d.startGreedyRequest(ctx, greedyGroup)
+					greedyGroup = nil
 				}
 			case d.coalesceInterval == 0:
 				d.startRequest(ctx, []uint32{index})

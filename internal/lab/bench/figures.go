@@ -1,18 +1,20 @@
 package bench
 
 import (
+	"cmp"
 	"slices"
 	"time"
-
-	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 )
 
 // The cost targets of a node.
 var (
 	residentMiBTarget     = Target{2048, 512}
-	cpuMicrosecondsTarget = Target{40, 20}
+	cpuMicrosecondsTarget = Target{20, 12}
 	receivedBytesTarget   = Target{2, 1.5}
 )
+
+// maxStealPercent is the share of its CPU above which a machine should be replaced before further runs.
+const maxStealPercent = 10
 
 // maxTrendRatio is the growth from the second to the last quarter of a soak that counts as a trend.
 const maxTrendRatio = 1.25
@@ -54,6 +56,13 @@ func (r *Report) addFigureIfTargeted(name string, value Number, target Target) {
 	}
 }
 
+// addMinimumFigure adds a figure whose limit is a lower bound, unless that is 0.
+func (r *Report) addMinimumFigure(name string, value Number, minimum float64) {
+	if limit := Number(minimum); limit > 0 {
+		r.Figures = append(r.Figures, Figure{Name: name + " (at least)", Value: value, Limit: &limit, IsMinimum: true, IsLimitMissed: value < limit})
+	}
+}
+
 // addFailureCount adds a count whose limit is 0, if it is above that.
 func (r *Report) addFailureCount(name string, count int) {
 	if count > 0 {
@@ -61,8 +70,8 @@ func (r *Report) addFailureCount(name string, count int) {
 	}
 }
 
-func (d *driver) addFigures(report *Report, phases []phase, ending ending) {
-	scenario := d.scenario
+func (d *driver) addFigures(report *Report, l *latencies, ending ending) {
+	scenario, phases := d.scenario, l.phases
 	for index, phase := range phases {
 		report.addPhaseFigures(phase, report.Phases[index])
 	}
@@ -78,10 +87,17 @@ func (d *driver) addFigures(report *Report, phases []phase, ending ending) {
 		report.addFigure("latency normal, s", recovery.NormalLatency, scenario.normalLatency)
 	}
 	report.addFigureIfTargeted("red blocks, %", 100*computeRatio(report.Consensus.RedBlocks, report.Consensus.Blocks), scenario.redBlockPercent)
-	if minimum := Number(scenario.minReorganizationSize * min(1, scenario.ratePerSecond/peakRatePerSecond)); minimum > 0 {
-		report.Figures = append(report.Figures, Figure{Name: "largest reorganization, entries (at least)", Value: report.LargestReorganization,
-			Limit: &minimum, IsMinimum: true, IsLimitMissed: report.LargestReorganization < minimum})
+	report.addMinimumFigure("largest reorganization, entries", report.LargestReorganization, scenario.minReorganizationSize*min(1, scenario.ratePerSecond/peakRatePerSecond))
+	report.addMinimumFigure("throughput of the main phase, 1/s", Number(float64(l.mainTerminalCount)/scenario.duration.Seconds()), scenario.minThroughputShare*scenario.ratePerSecond)
+	var worstIntervalP99 Number
+	for index := range l.healthySeries {
+		worstIntervalP99 = max(worstIntervalP99, l.healthySeries[index].summarizeLatency().P99)
 	}
+	report.addFigureIfTargeted("p99 of the worst 10 s, s", worstIntervalP99, scenario.worstInterval)
+	if scenario.forbidsRefusals {
+		report.addFailureCount("transfers that a healthy node refused or left open", int(report.Latency.InfiniteCount))
+	}
+	d.addOrderingFigures(report)
 	if scenario.hasTrendLimits {
 		d.addTrendFigures(report)
 	}
@@ -90,6 +106,7 @@ func (d *driver) addFigures(report *Report, phases []phase, ending ending) {
 	report.addFailureCount("transfers without a terminal status", ending.unresolvedCount)
 	report.addFailureCount("nodes that ended behind or not ready", ending.laggingCount)
 	report.addFailureCount("event streams that ended incomplete", ending.silentStreamCount)
+	report.addFailureCount("entries whose check did not complete", ending.uncheckedCount)
 	report.addFailureCount("refusals that were not retryable", d.wrongRefusalCount)
 }
 
@@ -110,7 +127,7 @@ func (r *Report) addPhaseFigures(phase phase, measured PhaseReport) {
 }
 
 // addCostFigures covers the nodes that ran to the end. The CPU and traffic targets are defined at the
-// peak rate, and the CPU target for 16 nodes without emulated delay.
+// peak rate, and the CPU target for the reference setup.
 func (d *driver) addCostFigures(report *Report) {
 	var cpu, memory, received, upload []Number
 	for _, node := range report.Nodes {
@@ -126,11 +143,20 @@ func (d *driver) addCostFigures(report *Report) {
 	memoryTarget, cpuTarget, receivedTarget := Target{Limit: residentMiBTarget.Limit}, Target{}, Target{}
 	if d.scenario.hasCostTargets && d.scenario.ratePerSecond >= peakRatePerSecond && len(d.Spec.Faults) == 0 {
 		memoryTarget, receivedTarget = residentMiBTarget, receivedBytesTarget
-		if d.Spec.NodeCount == defaultNodeCount && d.Spec.Network == labnet.NetworkLAN && len(d.Spec.Hosts) == 0 {
+		if d.Spec.NodeCount == referenceNodeCount && len(d.Spec.Hosts) > 0 {
 			cpuTarget = cpuMicrosecondsTarget
 		}
 	}
-	report.addFigure("CPU per transfer, mean node, µs", computeMean(cpu), cpuTarget)
+	report.addFigure("CPU per transfer, mean node, µs", computeMean(cpu), Target{})
+	report.addFigure("CPU per transfer, median node, µs", computeMedian(cpu), cpuTarget)
+	for _, role := range report.Roles {
+		if role.Role != roleMember {
+			report.addFigureIfTargeted("CPU of the median "+role.Role+", cores", role.LoadedCores, d.scenario.signerCores)
+		}
+	}
+	report.addFigureIfTargeted("CPU per transfer, least busy node, µs", slices.Min(cpu), d.scenario.noPartyMicroseconds)
+	worstSteal := slices.MaxFunc(report.Machines, func(a, b MachineReport) int { return cmp.Compare(a.StealPercent, b.StealPercent) })
+	report.addFigure("CPU steal, worst machine, %", worstSteal.StealPercent, Target{Goal: maxStealPercent})
 	report.addFigure("CPU per transfer, busiest node, µs", slices.Max(cpu), Target{})
 	report.addFigure("peak resident memory, MiB", slices.Max(memory), memoryTarget)
 	report.addFigure("bytes received per payload byte, mean node", computeMean(received), receivedTarget)

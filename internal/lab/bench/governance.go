@@ -98,6 +98,9 @@ func (r *run) applyGovernance(ctx context.Context, fault labnet.Fault) error {
 
 func buildChange(current *protocol.Configuration, fault labnet.Fault) *governance.Change {
 	change := &governance.Change{}
+	if fault.Action == labnet.ActionActivate {
+		change.ProtocolVersion = protocol.LatestVersion
+	}
 	for index, member := range current.Members {
 		switch isListed := slices.Contains(fault.Members, index); {
 		case fault.Action == labnet.ActionRemove && isListed:

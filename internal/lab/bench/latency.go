@@ -19,10 +19,16 @@ const (
 type latencies struct {
 	phases            []phase
 	overall, creditor histogram
-	byPhase           []phaseLatencies
-	byMember          []histogram
-	series            []histogram
-	terminalCounts    []int // By the series interval of the answer.
+	// request has the transfers whose request waited for finality, and eventLag how much later their debtor's event came.
+	request, eventLag histogram
+	// healthySeries has the transfers that the phases have.
+	healthySeries  []histogram
+	byPhase        []phaseLatencies
+	byMember       []histogram
+	series         []histogram
+	terminalCounts []int // By the series interval of the answer.
+	// mainTerminalCount counts the terminal answers during the main phase.
+	mainTerminalCount int
 	// afterRepair is a series that starts when the last outage ends.
 	afterRepair []histogram
 	// payrollFiles has the latency of each file's slowest transfer, by scheduled time.
@@ -58,7 +64,7 @@ func (r *run) measureLatencies() *latencies {
 	unhealthy, repairTime, isApplied, phaseIndex := r.findUnhealthyIntervals(), r.findLastRepair().end, r.findAppliedNumbers(), 0
 	for index := range uint32(len(r.answerTimes)) {
 		request, status := r.getRequest(index), r.record.Answers[index].Status
-		if request.Number != index || (status == history.StatusRefused && r.scenario.allowsRefusals) {
+		if request.Number != index || request.Kind == workload.KindGreedy || (status == history.StatusRefused && r.scenario.allowsRefusals) {
 			continue
 		}
 		endTime := r.answerTimes[index]
@@ -67,6 +73,9 @@ func (r *run) measureLatencies() *latencies {
 		}
 		if endTime != 0 {
 			*getElement(&l.terminalCounts, endTime.getDuration())++
+			if elapsed := endTime.getDuration() - r.scenario.leadIn; elapsed >= 0 && elapsed < r.scenario.duration {
+				l.mainTerminalCount++
+			}
 		}
 		latency := getLatency(request, endTime)
 		if request.Kind == workload.KindPayroll {
@@ -88,8 +97,15 @@ func (r *run) measureLatencies() *latencies {
 			current.excludedCount++
 			continue
 		}
-		for _, h := range [...]*histogram{&l.overall, &current.all, &current.byRegion[int(request.Debtor)%regionCount], &l.byMember[request.Debtor]} {
+		for _, h := range [...]*histogram{&l.overall, &current.all, &current.byRegion[r.Spec.GetRegionIndex(int(request.Debtor))], &l.byMember[request.Debtor]} {
 			h.recordLatency(latency)
+		}
+		if request.ScheduledAt >= r.scenario.leadIn-onsetDuration {
+			getElement(&l.healthySeries, request.ScheduledAt-r.scenario.leadIn+onsetDuration).recordLatency(latency)
+		}
+		if eventTime := timestamp(r.debtorEventTimes[index].Load()); status == history.StatusCommitted && eventTime != 0 {
+			l.request.recordLatency(latency)
+			l.eventLag.recordLatency(eventTime.getDuration() - endTime.getDuration())
 		}
 		if isApplied[index] && !slices.ContainsFunc(unhealthy[request.Creditor], isWithin) {
 			creditorLatency := getLatency(request, timestamp(r.creditorEventTimes[index].Load()))
@@ -114,7 +130,7 @@ func (r *run) findAppliedNumbers() []bool {
 }
 
 // findUnhealthyIntervals extends each outage by its onset and by the node's catch-up. A lying node is
-// not observed, so it is unhealthy throughout.
+// not observed, so it is unhealthy throughout, as is a member that the scenario excludes.
 func (r *run) findUnhealthyIntervals() [][]outage {
 	intervals := make([][]outage, len(r.nodes))
 	for member, outages := range r.outages {
@@ -122,7 +138,7 @@ func (r *run) findUnhealthyIntervals() [][]outage {
 			intervals[member] = append(intervals[member], outage{o.start - onsetDuration, r.nodes[member].findCatchUpTime(o)})
 		}
 	}
-	for _, member := range r.lyingMembers {
+	for _, member := range slices.Concat(r.lyingMembers, r.excludedMembers) {
 		intervals[member] = []outage{{0, never}}
 	}
 	return intervals
@@ -188,7 +204,7 @@ func (r *run) measureRecovery(l *latencies) *Recovery {
 			}
 		}
 	}
-	normalP99 := Number(max(healthyP99Seconds, l.phases[0].p99.Limit))
+	normalP99 := Number(r.getLeadInLimit())
 	for index := len(l.afterRepair) - 1; index >= 0 && l.afterRepair[index].summarizeLatency().P99 <= normalP99; index-- {
 		recovery.NormalLatency = Number(index) * Number(seriesInterval.Seconds())
 	}

@@ -52,7 +52,7 @@ func (r *run) followEvents(ctx context.Context, n *node) {
 }
 
 func (r *run) recordEvent(member int, operation *client.Operation) {
-	if isExpectedGovernance(r.record, operation) {
+	if isExpectedNonTransfer(r.record, operation) {
 		return
 	}
 	load := r.record.Workload

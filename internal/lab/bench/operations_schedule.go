@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
@@ -70,4 +72,25 @@ func listRemovedMembers(faults []labnet.Fault) (members []int) {
 		}
 	}
 	return members
+}
+
+// buildUpgrade replaces the released nodes during two thirds of the time, and then activates the latest protocol
+// version. The order interleaves the roles, so that few signers are down at once.
+func buildUpgrade(spec labnet.Spec, start, end time.Duration) []labnet.Fault {
+	order, fractions := listMemberRange(0, spec.NodeCount), make([]float64, spec.NodeCount)
+	for _, group := range listRoleGroups(spec) {
+		for index, member := range group {
+			fractions[member] = float64(index) / float64(len(group))
+		}
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(fractions[a], fractions[b]) })
+	faults := buildRollingRestart(spec, start, start+(end-start)*2/3)
+	for index := range faults {
+		fault := &faults[index]
+		fault.Members = []int{order[fault.Members[0]]}
+		if fault.Action == labnet.ActionRestart {
+			fault.Action = labnet.ActionUpgrade
+		}
+	}
+	return append(faults, labnet.Fault{AtSeconds: (start + (end-start)*3/4).Seconds(), Action: labnet.ActionActivate})
 }

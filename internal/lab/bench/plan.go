@@ -65,6 +65,8 @@ type phase struct {
 type Plan struct {
 	// Spec describes the cluster and its fault schedule.
 	Spec labnet.Spec
+	// DrainDeadline, unless zero, ends the waits after the load.
+	DrainDeadline time.Time
 
 	options  Options
 	scenario Scenario
@@ -75,6 +77,9 @@ type Plan struct {
 	outages          [][]outage // By member.
 	// senders are the members that are honest and end the run healthy.
 	senders, lyingMembers, wipedMembers []int
+	// excludedMembers send transfers whose latency does not count.
+	excludedMembers []int
+	behaviors       []string
 }
 
 // NewPlan validates options and resolves them against their scenario.
@@ -89,7 +94,7 @@ func NewPlan(options Options) (*Plan, error) {
 	if (len(options.Cluster.Hosts) > 0) == options.LoadStart.IsZero() {
 		return nil, errors.New("--hosts and --load-start must be given together")
 	}
-	if len(options.Behaviors) > 0 && scenario.fault != faultLie {
+	if len(options.Behaviors) > 0 && scenario.fault != faultLie && scenario.fault != faultDelayStep {
 		return nil, fmt.Errorf("--behaviors does not apply to scenario %s, in which no node lies", scenario.Name)
 	}
 	p := &Plan{options: options, scenario: scenario}
@@ -140,6 +145,13 @@ func (p *Plan) resolveCluster() (err error) {
 		return fmt.Errorf("--network %q is not one of %q", spec.Network, labnet.Networks)
 	}
 	spec.LossPercent, spec.DisableStallRefusal = cmp.Or(spec.LossPercent, scenario.lossPercent), scenario.disableStallRefusal
+	if spec.HostNetwork != "" && (len(spec.Hosts) == 0 || !slices.Contains(labnet.Networks[:slices.Index(labnet.Networks, spec.Network)+1], spec.HostNetwork)) {
+		return fmt.Errorf("--host-network %q requires --hosts, and must be one of %q that is no slower than %s", spec.HostNetwork, labnet.Networks, spec.Network)
+	}
+	spec.IsUneven = scenario.isUneven
+	if spec.ReleasedBinary != "" {
+		spec.ProtocolVersion = protocol.Version1
+	}
 	if len(spec.Hosts) > 0 {
 		spec.StartTime = p.options.LoadStart.Add(-genesisLead).Truncate(time.Millisecond)
 	}
@@ -160,12 +172,23 @@ func (p *Plan) resolveCluster() (err error) {
 }
 
 func (p *Plan) resolveFaults() (err error) {
-	behaviors := p.options.Behaviors
-	if len(behaviors) == 0 {
-		behaviors = []string{p.scenario.behavior}
+	scenario := &p.scenario
+	p.behaviors = p.options.Behaviors
+	if len(p.behaviors) == 0 && scenario.behavior != "" {
+		p.behaviors = []string{scenario.behavior}
+	}
+	if !slices.Equal(p.behaviors, []string{scenario.behavior}) {
+		scenario.p99 = cmp.Or(scenario.otherBehaviorP99, scenario.p99)
+	}
+	if scenario.fault == faultGray {
+		p.excludedMembers = selectGrayMembers(p.Spec)
+	}
+	faultStart := scenario.leadIn
+	if scenario.firstHalfP99 != (Target{}) {
+		faultStart += scenario.duration / 2
 	}
 	if p.options.FaultsFile == "" {
-		p.Spec.Faults = buildFaults(p.Spec, p.scenario.fault, behaviors, p.scenario.leadIn, p.scenario.leadIn+p.scenario.duration)
+		p.Spec.Faults = buildFaults(p.Spec, scenario.fault, p.behaviors, faultStart, scenario.leadIn+scenario.duration)
 	} else if p.Spec.Faults, err = labnet.ReadFaults(p.options.FaultsFile); err != nil {
 		return err
 	}
@@ -194,15 +217,17 @@ func (p *Plan) resolveFaults() (err error) {
 
 func (p *Plan) resolveTraffic() error {
 	scenario := p.scenario
-	// The rate rises in steps, because new processes first have to fault in their memory.
-	rampStep, leadInRate := scenario.leadIn/5, scenario.ratePerSecond*cmp.Or(scenario.leadInRateShare, 1)
+	leadInRate := scenario.ratePerSecond
+	if scenario.isStep {
+		leadInRate = min(peakRatePerSecond, scenario.ratePerSecond/2)
+	}
 	p.traffic = workload.Traffic{Senders: p.senders, ExcludedCreditors: listRemovedMembers(p.Spec.Faults), IsMaxSize: scenario.isMaxSize, Segments: []workload.Segment{
-		{Duration: rampStep, RatePerSecond: leadInRate / 4},
-		{Duration: rampStep, RatePerSecond: leadInRate / 2},
-		{Duration: rampStep, RatePerSecond: leadInRate * 3 / 4},
-		{Duration: scenario.leadIn - 3*rampStep, RatePerSecond: leadInRate},
+		{Duration: scenario.leadIn, RatePerSecond: leadInRate},
 		{Duration: scenario.duration + scenario.recovery, RatePerSecond: scenario.ratePerSecond},
 	}}
+	if scenario.hasGreedyMember {
+		p.addGreedyTraffic()
+	}
 	if scenario.hasPayroll {
 		p.traffic.PayrollSize, p.traffic.PayrollInterval = payrollFileSize, min(payrollInterval, scenario.duration)
 	}
@@ -256,30 +281,40 @@ func (p *Plan) buildPhases(loadDuration time.Duration) []phase {
 	phases := []phase{main}
 	appendPhase := func(name string, start time.Duration) {
 		if last := &phases[len(phases)-1]; start <= last.start {
-			last.name, last.p99 = name, main.p99
+			last.name, last.p50, last.p99 = name, main.p50, main.p99
 		} else if start < loadDuration {
 			phases = append(phases, main)
 			phases[len(phases)-1].name, phases[len(phases)-1].start = name, start
 		}
 	}
 	if len(p.Spec.Faults) > 0 || scenario.leadIn > 0 {
-		phases[0].name, phases[0].p99 = "lead-in", Target{Limit: healthyP99Seconds}
-		if p.Spec.Network == labnet.NetworkHarsh || scenario.isMaxSize || scenario.fault == faultNone {
-			phases[0].p99.Limit = max(healthyP99Seconds, scenario.p99.Limit)
+		phases[0].name, phases[0].p50, phases[0].p99 = "lead-in", Target{}, Target{Limit: p.getLeadInLimit()}
+	}
+	switch {
+	case scenario.hasGreedyMember:
+		for index, name := range greedyPhaseNames {
+			appendPhase(name, p.getGreedyPhaseStart(index))
 		}
-	}
-	if len(p.Spec.Faults) == 0 && scenario.leadIn > 0 {
+	case scenario.firstHalfP99 != Target{}:
 		appendPhase(main.name, scenario.leadIn)
+		phases[len(phases)-1].p99 = scenario.firstHalfP99
+	case len(p.Spec.Faults) == 0 && scenario.leadIn > 0:
+		appendPhase(main.name, scenario.leadIn)
+	case scenario.fault == faultUpgrade:
+		appendPhase(labnet.ActionUpgrade, scenario.leadIn-onsetDuration)
 	}
-	for _, fault := range p.Spec.Faults {
-		if scenario.fault == faultLateBranch && (fault.Action == labnet.ActionPause || fault.Action == labnet.ActionResume) {
-			continue // The pauses are part of the attack, which is one phase.
+	// These schedules stop and start nodes as part of one phase.
+	hasEmbeddedOutages := scenario.fault == faultLateBranch || scenario.fault == faultGray || scenario.fault == faultUpgrade
+	for index, fault := range p.Spec.Faults {
+		isSuperseded := fault.Action == labnet.ActionRecover && index+1 < len(p.Spec.Faults) && p.Spec.Faults[index+1].AtSeconds == fault.AtSeconds
+		if isSuperseded || (hasEmbeddedOutages && (fault.StopsNodes() || fault.StartsNodes())) {
+			continue
 		}
 		start := fault.GetOffset()
 		if !isRepair(fault) {
 			start -= onsetDuration
 		}
-		appendPhase(fault.Action, start)
+		appendPhase(cmp.Or(fault.Degradation.Name, fault.Action), start)
 	}
 	for index := range phases {
 		if phases[index].end = loadDuration; index+1 < len(phases) {
@@ -291,3 +326,25 @@ func (p *Plan) buildPhases(loadDuration time.Duration) []phase {
 
 // GetLoadStart returns the start of the load on separate machines, and otherwise the zero time.
 func (p *Plan) GetLoadStart() time.Time { return p.options.LoadStart }
+
+// GetLoadEnd returns the end of the generated load on separate machines.
+func (p *Plan) GetLoadEnd() time.Time {
+	return p.options.LoadStart.Add(p.scenario.leadIn + p.scenario.duration + p.scenario.recovery)
+}
+
+// GetScenarioName returns Options.Scenario.
+func (p *Plan) GetScenarioName() string { return p.scenario.Name }
+
+// EstimateRequestCount returns the size of the generated load.
+func (p *Plan) EstimateRequestCount() float64 {
+	count, _ := p.traffic.EstimateRequestCount() // The run reports a load that is too large.
+	return float64(count)
+}
+
+// getLeadInLimit returns the p99 limit, in seconds, of new nodes that get the full rate at once.
+func (p *Plan) getLeadInLimit() float64 {
+	if p.Spec.Network == labnet.NetworkHarsh || p.scenario.isMaxSize {
+		return slowLeadInP99Seconds
+	}
+	return leadInP99Seconds
+}

@@ -8,22 +8,25 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/lab/history"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 const mebibyte = 1 << 20
 
 // Report is the result of a run.
 type Report struct {
-	Scenario      string `json:"scenario"`
-	Network       string `json:"network"`
-	NodeCount     int    `json:"node_count"`
-	ProducerCount int    `json:"producer_count"`
-	SignerCount   int    `json:"signer_count"`
-	HostCount     int    `json:"host_count"` // 0 for a local cluster.
-	AccountCount  int    `json:"account_count"`
-	Seed          uint64 `json:"seed"`
-	IsBulk        bool   `json:"is_bulk"`
-	Note          string `json:"note,omitempty"`
+	Scenario        string   `json:"scenario"`
+	Network         string   `json:"network"`
+	NodeCount       int      `json:"node_count"`
+	ProducerCount   int      `json:"producer_count"`
+	SignerCount     int      `json:"signer_count"`
+	HostCount       int      `json:"host_count"` // 0 for a local cluster.
+	AccountCount    int      `json:"account_count"`
+	Seed            uint64   `json:"seed"`
+	ProtocolVersion uint32   `json:"protocol_version"` // Of genesis.
+	Behaviors       []string `json:"behaviors,omitempty"`
+	IsBulk          bool     `json:"is_bulk"`
+	Note            string   `json:"note,omitempty"`
 
 	DurationSeconds Number `json:"duration_seconds"`
 	RequestCount    int    `json:"request_count"`
@@ -35,6 +38,8 @@ type Report struct {
 
 	Latency         Latency       `json:"latency"`
 	CreditorLatency Latency       `json:"creditor_latency"`
+	RequestLatency  Latency       `json:"request_latency"`
+	EventLag        Latency       `json:"event_lag"`
 	SchedulingLag   Latency       `json:"scheduling_lag"`
 	WorstMember     string        `json:"worst_member"`
 	WorstMemberP99  Number        `json:"worst_member_p99_seconds"`
@@ -43,7 +48,10 @@ type Report struct {
 	PayrollFiles    []Number      `json:"payroll_file_seconds,omitempty"`
 	Recovery        *Recovery     `json:"recovery,omitempty"`
 
-	Nodes []NodeReport `json:"nodes"` // The honest ones.
+	Nodes    []NodeReport    `json:"nodes"` // The honest ones.
+	Roles    []RoleReport    `json:"roles"`
+	Machines []MachineReport `json:"machines"`
+	Ordering *Ordering       `json:"ordering,omitempty"`
 	// Consensus has the highest count of any node.
 	Consensus ConsensusCounts `json:"consensus"`
 	// LargestReorganization is the most tentative entries that a node undid at once.
@@ -51,9 +59,10 @@ type Report struct {
 	// Counters has the growth of every lindqvist_ counter, summed over the nodes.
 	Counters map[string]Number `json:"counters"`
 
-	History      history.Result `json:"history"`
-	CheckSeconds Number         `json:"check_seconds"`
-	Figures      []Figure       `json:"figures"`
+	History          history.Result `json:"history"`
+	IsHistoryChecked bool           `json:"is_history_checked"`
+	CheckSeconds     Number         `json:"check_seconds"`
+	Figures          []Figure       `json:"figures"`
 }
 
 // PhaseReport has the latency of the transfers scheduled in one phase.
@@ -103,11 +112,14 @@ func (d *driver) buildReport(ending ending, result history.Result, checkDuration
 		ThroughputPerSecond: Number(result.EntryCount) / seconds, NotAccepted: d.failureCounts,
 		MeanTransferBytes: computeRatio(d.ledgerMemoBytes.Load(), int64(result.EntryCount)) + computeRatio(d.sampledOverheadBytes.Load(), d.sampledEntryCount.Load()),
 		Latency:           l.overall.summarizeLatency(), CreditorLatency: l.creditor.summarizeLatency(), SchedulingLag: d.schedulingLag.summarizeLatency(),
+		RequestLatency: l.request.summarizeLatency(), EventLag: l.eventLag.summarizeLatency(), ProtocolVersion: spec.ProtocolVersion, Behaviors: d.behaviors,
+		Roles: d.measureRoles(result.EntryCount), Machines: d.measureMachines(), IsHistoryChecked: ending.uncheckedCount == 0,
 		Recovery: d.measureRecovery(l), History: result, CheckSeconds: Number(checkDuration.Seconds()),
 	}
-	report.addLatencies(l, d.regions)
+	report.addLatencies(l)
 	report.addCosts(d.nodes)
-	d.addFigures(report, l.phases, ending)
+	report.Ordering = d.measureOrdering(report.Counters)
+	d.addFigures(report, l, ending)
 	return report
 }
 
@@ -119,14 +131,14 @@ func computeRatio[T ~int64 | ~uint64 | ~float64](dividend, divisor T) Number {
 	return Number(dividend) / Number(divisor)
 }
 
-func (r *Report) addLatencies(l *latencies, regions []string) {
+func (r *Report) addLatencies(l *latencies) {
 	for index, phase := range l.phases {
 		measured := &l.byPhase[index]
 		report := PhaseReport{phase.name, Number(phase.start.Seconds()), Number(phase.end.Seconds()),
 			measured.all.summarizeLatency(), measured.creditor.summarizeLatency(), map[string]Latency{}, measured.excludedCount}
 		for region := range measured.byRegion {
 			if latency := measured.byRegion[region].summarizeLatency(); latency.Count > 0 {
-				report.Regions[regions[region]] = latency
+				report.Regions[devnet.Regions[region]] = latency
 			}
 		}
 		r.Phases = append(r.Phases, report)

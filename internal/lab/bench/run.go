@@ -42,7 +42,7 @@ type run struct {
 	// drainTimeout bounds each wait after the load: for answers, for nodes and for events.
 	drainTimeout time.Duration
 	nodes        []*node
-	regions      []string // By member.
+	driverUsage  usage
 
 	// answerTimes has the time of each request's terminal answer, and one writer per element.
 	answerTimes []timestamp
@@ -58,18 +58,12 @@ func (r *run) getElapsed() time.Duration { return time.Since(r.loadStart) }
 func (r *run) getTimestamp() timestamp { return timestamp(max(0, r.getElapsed().Milliseconds()) + 1) }
 
 // Run executes a plan. Without hosts it starts and stops a local cluster; with hosts it drives the
-// nodes that `host` processes run there. An error means that there is no verdict.
+// nodes that `host` processes run there. An error means that there is no verdict. It comes
+// with a report if only the history check failed to complete.
 func Run(ctx context.Context, plan *Plan, progress io.Writer) (_ *Report, err error) {
 	r, err := newRun(plan, progress)
 	if err != nil {
 		return nil, err
-	}
-	if len(plan.Spec.Hosts) > 0 {
-		description, err := labnet.Describe(plan.Spec)
-		if err != nil {
-			return nil, err
-		}
-		return r.executePlan(ctx, description.Nodes, description.TLSConfig, func(context.Context, time.Time) error { return nil })
 	}
 	spec := plan.Spec
 	spec.ReportExit = func(err error) {
@@ -77,12 +71,12 @@ func Run(ctx context.Context, plan *Plan, progress io.Writer) (_ *Report, err er
 		fmt.Fprintln(progress, err)
 	}
 	fmt.Fprintf(progress, "starting %d nodes with %d accounts\n", spec.NodeCount, plan.options.AccountCount)
-	cluster, err := labnet.Start(ctx, spec)
+	session, err := labnet.OpenSession(ctx, spec)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, cluster.Stop()) }()
-	return r.executePlan(ctx, cluster.Nodes, nil, cluster.RunFaults)
+	defer func() { err = errors.Join(err, session.Close()) }()
+	return r.executePlan(ctx, session.Nodes, session.TLSConfig, session.RunFaults)
 }
 
 func newRun(plan *Plan, progress io.Writer) (*run, error) {
@@ -90,9 +84,10 @@ func newRun(plan *Plan, progress io.Writer) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	count := len(load.Requests)
+	count, record := len(load.Requests), history.NewRecord(load)
+	record.HasNewAccounts = plan.scenario.hasGreedyMember
 	return &run{
-		Plan: plan, progress: progress, record: history.NewRecord(load), loadDuration: duration, drainTimeout: time.Minute,
+		Plan: plan, progress: progress, record: record, loadDuration: duration, drainTimeout: time.Minute,
 		answerTimes: make([]timestamp, count), debtorEventTimes: make([]atomic.Uint32, count), creditorEventTimes: make([]atomic.Uint32, count),
 	}, nil
 }
@@ -104,7 +99,7 @@ func (r *run) executePlan(ctx context.Context, entries []devnet.Node, tlsConfig 
 			return nil, err
 		}
 		defer n.httpClient.CloseIdleConnections()
-		r.nodes, r.regions = append(r.nodes, n), append(r.regions, entry.Region)
+		r.nodes = append(r.nodes, n)
 	}
 	if err := r.waitUntilReady(ctx); err != nil {
 		return nil, err
@@ -123,9 +118,10 @@ func (r *run) executePlan(ctx context.Context, entries []devnet.Node, tlsConfig 
 	checkStart := time.Now()
 	result, err := history.Check(ctx, r.record, ledgerSize, r.readPage)
 	if err != nil {
-		return nil, err
+		result.EntryCount, ending.uncheckedCount = ledgerSize, max(1, int(ledgerSize))
+		result.Violations = r.record.GetViolations()
 	}
-	return d.buildReport(ending, result, time.Since(checkStart)), nil
+	return d.buildReport(ending, result, time.Since(checkStart)), err
 }
 
 // waitUntilReady returns shortly before the load starts, when every node is ready and connected.
@@ -190,18 +186,20 @@ func (r *run) applyLoad(ctx context.Context, d *driver, runFaults func(context.C
 		if !slices.Contains(r.lyingMembers, n.index) {
 			streams.Go(func() { r.followEvents(ctx, n) })
 			samplers.Go(func() {
-				n.scrapeMetrics(sampleContext, r.getElapsed())
+				r.measureIdleCost(sampleContext, n)
 				r.sampleNode(sampleContext, n)
 			})
 		}
 	}
 	samplers.Go(func() { d.printProgress(sampleContext) })
+	r.driverUsage.addScrape(r.getElapsed(), labnet.ReadHostCPU())
 	var load sync.WaitGroup
 	load.Go(func() { d.sendWorkload(requestContext) })
 	if err := runFaults(ctx, r.loadStart); err != nil {
 		cancel(fmt.Errorf("apply the fault schedule: %w", err))
 	}
 	load.Wait()
+	r.driverUsage.addScrape(r.getElapsed(), labnet.ReadHostCPU())
 	if faults := r.Spec.Faults; len(faults) > 0 {
 		sleepFor(ctx, faults[len(faults)-1].GetOffset()-r.getElapsed())
 	}
@@ -214,12 +212,23 @@ func (r *run) applyLoad(ctx context.Context, d *driver, runFaults func(context.C
 	samplers.Wait()
 	r.takeFinalSamples(ctx)
 	ending.silentStreamCount = r.waitForEvents(ctx)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) && r.getElapsed() > r.loadDuration {
+		return ending, nil // The measurements are complete, and the history check reports the deadline.
+	}
 	return ending, context.Cause(ctx)
+}
+
+// getDrainDeadline returns the end of a wait that starts now.
+func (r *run) getDrainDeadline() time.Time {
+	if deadline := time.Now().Add(r.drainTimeout); r.DrainDeadline.IsZero() || deadline.Before(r.DrainDeadline) {
+		return deadline
+	}
+	return r.DrainDeadline
 }
 
 // waitUntil polls condition for at most the drain timeout.
 func (r *run) waitUntil(ctx context.Context, condition func() bool) {
-	for deadline := time.Now().Add(r.drainTimeout); !condition() && time.Now().Before(deadline); {
+	for deadline := r.getDrainDeadline(); !condition() && time.Now().Before(deadline); {
 		if !sleepFor(ctx, pollInterval) {
 			return
 		}

@@ -26,6 +26,9 @@ const (
 	faultCommitteeChange
 	faultRollingRestart
 	faultKeyRotation
+	faultGray
+	faultDelayStep
+	faultUpgrade
 )
 
 // Scenario is a named combination of traffic, network, faults and targets. Times in targets are
@@ -39,17 +42,28 @@ type Scenario struct {
 	ratePerSecond              float64 // Default peakRatePerSecond.
 	lossPercent                float64
 	leadIn, duration, recovery time.Duration
-	// leadInRateShare is the rate of the lead-in relative to that of the main phase. Default 1.
-	leadInRateShare float64
+	// isStep lowers the rate of the lead-in to the peak rate, or to half that of the main phase.
+	isStep bool
 
-	isMaxSize, isClientSigned, hasPayroll, isWide, disableStallRefusal bool
+	isMaxSize, isClientSigned, hasPayroll, isWide, isUneven, hasGreedyMember, disableStallRefusal bool
+	// forbidsRefusals makes a single refusal at a healthy node a missed limit.
+	forbidsRefusals bool
 	// allowsRefusals leaves retryable refusals out of the latency.
 	allowsRefusals bool
 	fault          faultKind
 	behavior       string
 
-	// p50 and p99 hold in the main phase. The lead-in has the p99 limit of a healthy network.
+	// p50 and p99 hold in the main phase.
 	p50, p99 Target
+	// otherBehaviorP99 replaces p99 if the options replace behavior.
+	otherBehaviorP99 Target
+	// firstHalfP99, if set, holds in the first half of the main phase, after which the fault begins.
+	firstHalfP99 Target
+	// worstInterval bounds the p99 of every 10 s.
+	worstInterval Target
+	// minThroughputShare is the part of the rate that must become final during the main phase.
+	minThroughputShare               float64
+	signerCores, noPartyMicroseconds Target
 	// hasTailLimits bounds each member's p99 and the overall p99.9, and applies p99 to creditors too.
 	hasTailLimits                          bool
 	payrollFile, redBlockPercent           Target
@@ -71,51 +85,67 @@ const (
 	faultLeadIn       = 20 * time.Second
 	partitionDuration = 10 * time.Minute
 	// expectedWaitSeconds is the wait that members expect, even while nodes are down or lying.
-	expectedWaitSeconds = 12
-	// healthyP99Seconds is the p99 limit of a healthy lan or wan.
-	healthyP99Seconds = 3
+	expectedWaitSeconds                    = 12
+	leadInP99Seconds, slowLeadInP99Seconds = 3, 5
+	referenceNodeCount                     = 400
+	grayPhaseCount                         = 7
 )
 
 // Scenarios lists every scenario.
 var Scenarios = []Scenario{
-	{Name: "steady", Summary: "node-signed batches", p50: Target{Goal: 1.1}, p99: Target{3, 1.8}, hasTailLimits: true, hasCostTargets: true},
-	{Name: "steady-client-signed", Summary: "one client signature per transfer", isClientSigned: true, p50: Target{Goal: 1.1}, p99: Target{3, 1.8}, hasTailLimits: true},
-	{Name: "idle", Summary: "10 transfers/s", ratePerSecond: 10, p99: Target{3, 1.8}, hasTailLimits: true},
-	{Name: "max-size", Summary: "every transfer has 2 KB", isMaxSize: true, p99: Target{5, 2.5}, hasTailLimits: true},
-	{Name: "lossy", Summary: "1% packet loss between regions", lossPercent: 1, p99: Target{5, 2.5}, hasTailLimits: true},
-	{Name: "crash", Summary: "a third of the signers and producers lose power", fault: faultCrash, leadIn: faultLeadIn, p99: Target{6, 2.5}, hasTailLimits: true},
-	{Name: "byzantine", Summary: "a third of the signers and producers lie", fault: faultLie, behavior: "mixed", leadIn: faultLeadIn, p99: Target{6, 4}, hasTailLimits: true},
-	{Name: "harsh", Summary: "300 ms one way between regions", network: "harsh", p99: Target{12, 4}},
-	{Name: "harsh-crash", Summary: "crash on the harsh network", network: "harsh", fault: faultCrash, leadIn: faultLeadIn, p99: Target{12, 5}},
-	{Name: "harsh-byzantine", Summary: "byzantine on the harsh network", network: "harsh", fault: faultLie, behavior: "mixed", leadIn: faultLeadIn, p99: Target{12, 8}},
-	{Name: "wide", Summary: "all producers at once, every second, on the harsh network", network: "harsh", nodeCount: 50, isWide: true, p99: Target{12, 5}, redBlockPercent: Target{Limit: 1}},
+	{Name: "steady", Summary: "node-signed batches", p50: Target{0.8, 0.55}, p99: Target{1.2, 0.8}, hasTailLimits: true, hasCostTargets: true},
+	{Name: "steady-client-signed", Summary: "one client signature per transfer", isClientSigned: true, p99: Target{1.8, 1}, hasTailLimits: true},
+	{Name: "idle", Summary: "10 transfers/s", ratePerSecond: 10, p99: Target{1.2, 0.7}, signerCores: Target{0.05, 0.02}, hasTailLimits: true},
+	{Name: "uneven", Summary: "regions of unequal size, clock offsets and jitter", isUneven: true, p99: Target{1.8, 1}, hasTailLimits: true},
+	{Name: "max-size", Summary: "every transfer has 2 KB", isMaxSize: true, p99: Target{2.5, 1.3}, hasTailLimits: true},
+	{Name: "lossy", Summary: "1% packet loss between regions", lossPercent: 1, p99: Target{3, 1.4}, hasTailLimits: true},
+	{Name: "crash", Summary: "a third of the signers and producers lose power", fault: faultCrash, leadIn: faultLeadIn, p99: Target{2, 1.2}, hasTailLimits: true},
+	{Name: "gray", Summary: "30% of the nodes have six degradations in turn, and then two regions lose their link", fault: faultGray,
+		leadIn: faultLeadIn, duration: grayPhaseCount * defaultDuration, p99: Target{3, 1.5}, worstInterval: Target{3, 1.5}, hasTailLimits: true},
+	{Name: "byzantine", Summary: "a third of the signers and producers lie", fault: faultLie, behavior: "mixed", leadIn: faultLeadIn,
+		p99: Target{2.5, 1.6}, otherBehaviorP99: Target{4.5, 2.5}, hasTailLimits: true},
+	{Name: "harsh", Summary: "300 ms one way between regions", network: "harsh", p99: Target{2.8, 1.8}},
+	{Name: "harsh-crash", Summary: "crash on the harsh network", network: "harsh", fault: faultCrash, leadIn: faultLeadIn, p99: Target{3.5, 2.2}},
+	{Name: "harsh-byzantine", Summary: "byzantine on the harsh network", network: "harsh", fault: faultLie, behavior: "mixed", leadIn: faultLeadIn,
+		p99: Target{4.5, 3.2}, otherBehaviorP99: Target{7.2, 4.5}},
+	{Name: "delay-step", Summary: "a third withhold branches, and all round trips double for 45 s", fault: faultDelayStep, behavior: "late-branch",
+		leadIn: faultLeadIn, p99: Target{8, 5}, hasTailLimits: true},
+	{Name: "wide", Summary: "all producers at once, every second, on the harsh network", network: "harsh", nodeCount: 50, isWide: true, p99: Target{4, 3}, redBlockPercent: Target{Limit: 1}},
+	{Name: "wide-byzantine", Summary: "wide while a third lie", network: "harsh", nodeCount: 50, isWide: true, fault: faultLie, behavior: "mixed",
+		leadIn: faultLeadIn, p99: Target{8, 5}, forbidsRefusals: true},
 	{Name: "late-branch", Summary: "a withheld heavier branch reorders tentative transfers", fault: faultLateBranch, behavior: "periodic-late-branch", leadIn: faultLeadIn,
-		minReorganizationSize: 20_000, p99: Target{Limit: 6}, hasTailLimits: true},
-	{Name: "payroll", Summary: "files of 20,000 transfers on top of steady", hasPayroll: true, p99: Target{Limit: 3}, payrollFile: Target{12, 4}, hasTailLimits: true},
+		minReorganizationSize: 20_000, p99: Target{6, 3}, hasTailLimits: true},
+	{Name: "payroll", Summary: "files of 20,000 transfers on top of steady", hasPayroll: true, p99: Target{Limit: 2}, payrollFile: Target{4, 2}, hasTailLimits: true},
+	{Name: "greedy", Summary: "one member sends as much as it can: tiny, 2 KB, rejected, new accounts", hasGreedyMember: true, p99: Target{2, 1.2}, forbidsRefusals: true, hasTailLimits: true},
 	{Name: "burst", Summary: "16,000 transfers/s", ratePerSecond: 16_000, p99: Target{Limit: 3}, hasTailLimits: true},
-	{Name: "burst-40k", Summary: "from 8,000 to 40,000 transfers/s for 90 s", ratePerSecond: 40_000, leadIn: faultLeadIn, leadInRateShare: 0.2, duration: 90 * time.Second, p99: Target{Limit: 12}, hasTailLimits: true},
+	{Name: "burst-40k", Summary: "from 8,000 to 40,000 transfers/s for 90 s", ratePerSecond: 40_000, leadIn: faultLeadIn, isStep: true, duration: 90 * time.Second,
+		p99: Target{3, 1.5}, noPartyMicroseconds: Target{8, 5}, forbidsRefusals: true, hasTailLimits: true},
 	{Name: "burst-60k", Summary: "60,000 transfers/s", ratePerSecond: 60_000, duration: 90 * time.Second, p99: Target{Goal: 3}},
-	{Name: "overload", Summary: "twice the highest sustained rate", ratePerSecond: 120_000, duration: time.Minute, allowsRefusals: true, p99: Target{Limit: 12},
-		note: "set --rate to twice the highest sustained rate; the goal is 90% of that rate as throughput"},
+	{Name: "throughput", Summary: "90,000 transfers/s for 2 minutes on 7 nodes", nodeCount: 7, ratePerSecond: 90_000, duration: 2 * time.Minute, p99: Target{Limit: 3}},
+	{Name: "overload", Summary: "a step to twice the highest sustained rate", ratePerSecond: 120_000, isStep: true, duration: time.Minute, allowsRefusals: true,
+		p99: Target{6, 3}, minThroughputShare: 0.9 / 2, note: "set --rate to twice the highest sustained rate"},
 	{Name: "partition-region", Summary: "one region cut off for 10 minutes", fault: faultPartitionRegion,
-		leadIn: faultLeadIn, duration: partitionDuration, recovery: 200 * time.Second, p99: Target{Limit: 6}, catchUp: Target{180, 45}},
+		leadIn: faultLeadIn, duration: partitionDuration, recovery: 110 * time.Second, p99: Target{Limit: 2.5}, catchUp: Target{90, 30}},
 	{Name: "partition-region-max-size", Summary: "partition-region with 2 KB transfers", fault: faultPartitionRegion, isMaxSize: true,
-		leadIn: faultLeadIn, duration: partitionDuration, recovery: 380 * time.Second, p99: Target{Limit: 6}, catchUp: Target{360, 45}},
+		leadIn: faultLeadIn, duration: partitionDuration, recovery: 260 * time.Second, p99: Target{Limit: 2.5}, catchUp: Target{240, 30}},
 	{Name: "partition-split", Summary: "a 40/60 split for 10 minutes", fault: faultPartitionSplit,
-		leadIn: faultLeadIn, duration: partitionDuration, recovery: 150 * time.Second, finalityResume: Target{15, 3}, normalLatency: Target{120, 60}},
+		leadIn: faultLeadIn, duration: partitionDuration, recovery: 60 * time.Second, finalityResume: Target{5, 2}, normalLatency: Target{30, 10}},
 	{Name: "partition-split-no-refusal", Summary: "partition-split with the stall refusal off", fault: faultPartitionSplit, disableStallRefusal: true,
-		leadIn: faultLeadIn, duration: partitionDuration, recovery: 270 * time.Second, finalityResume: Target{15, 3}, normalLatency: Target{240, 60}},
+		leadIn: faultLeadIn, duration: partitionDuration, recovery: 150 * time.Second, finalityResume: Target{5, 2}, normalLatency: Target{120, 45}},
 	{Name: "partition-split-roles", Summary: "60% of the signers on one side, 80% of the producers on the other", fault: faultPartitionRoles,
-		leadIn: faultLeadIn, duration: partitionDuration, recovery: 150 * time.Second, finalityResume: Target{15, 3}, normalLatency: Target{120, 60}},
+		leadIn: faultLeadIn, duration: partitionDuration, recovery: 60 * time.Second, finalityResume: Target{5, 2}, normalLatency: Target{30, 10}},
 	{Name: "power-loss", Summary: "all nodes stop at once", fault: faultPowerLoss,
-		leadIn: faultLeadIn, duration: 10 * time.Second, recovery: time.Minute, finalityResume: Target{30, 10},
+		leadIn: faultLeadIn, duration: 10 * time.Second, recovery: time.Minute, finalityResume: Target{10, 3},
 		note: "SIGKILL keeps unsynced writes: to drop them, cut the hosts' power from outside"},
 	{Name: "committee-change", Summary: "all signers and producers are replaced, once during a partition, and a member is removed",
 		fault: faultCommitteeChange, leadIn: faultLeadIn, p99: Target{Limit: 12}},
 	{Name: "rolling-restart", Summary: "every node is killed and restarted in turn", fault: faultRollingRestart, leadIn: faultLeadIn, p99: Target{Limit: 6}},
 	{Name: "key-rotation", Summary: "every member replaces its node's keys, most of them at once", fault: faultKeyRotation, leadIn: faultLeadIn, p99: Target{Limit: 12}},
-	{Name: "large", Summary: "1,000 nodes", nodeCount: 1000, p99: Target{12, 3}},
-	{Name: "large-signers", Summary: "400 signers", nodeCount: 400, signerCount: 400, p99: Target{12, 3}},
+	{Name: "upgrade", Summary: "released nodes are replaced one by one, and the members activate the latest protocol version", fault: faultUpgrade,
+		leadIn: faultLeadIn, p99: Target{6, 3}, forbidsRefusals: true},
+	{Name: "large", Summary: "1,000 nodes, healthy and then with a third lying", nodeCount: 1000, fault: faultLie, behavior: "mixed",
+		leadIn: faultLeadIn, duration: 2 * defaultDuration, firstHalfP99: Target{2, 1.2}, p99: Target{3.5, 2}},
+	{Name: "large-signers", Summary: "400 signers", nodeCount: 400, signerCount: 400, p99: Target{2, 1.2}},
 	{Name: "soak", Summary: "one hour", duration: time.Hour, hasTrendLimits: true},
 }
 

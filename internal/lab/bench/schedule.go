@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
@@ -37,15 +38,18 @@ func buildFaults(spec labnet.Spec, kind faultKind, behaviors []string, start, en
 			{AtSeconds: end.Seconds(), Action: labnet.ActionHeal},
 		}
 	}
-	buildForFaultyThird := func(fault labnet.Fault, preferHosts bool) []labnet.Fault {
-		fault.AtSeconds, fault.Members = start.Seconds(), selectFaultyMembers(spec, preferHosts)
-		return []labnet.Fault{fault}
-	}
 	switch kind {
 	case faultCrash:
-		return buildForFaultyThird(labnet.Fault{Action: labnet.ActionKill}, len(spec.Hosts) > 0)
+		return []labnet.Fault{{AtSeconds: start.Seconds(), Action: labnet.ActionKill, Members: selectCrashedMembers(spec)}}
 	case faultLie:
-		return buildForFaultyThird(labnet.Fault{Action: labnet.ActionLie, Behaviors: behaviors}, false)
+		members := byzantine.SelectThird(behaviors, spec.ProducerCount, spec.SignerCount, regionCount)
+		return []labnet.Fault{{AtSeconds: start.Seconds(), Action: labnet.ActionLie, Members: members, Behaviors: behaviors}}
+	case faultDelayStep:
+		return append(buildFaults(spec, faultLie, behaviors, start, end), buildDelayStep(spec, start, end)...)
+	case faultGray:
+		return buildGraySchedule(spec, start, end)
+	case faultUpgrade:
+		return buildUpgrade(spec, start, end)
 	case faultLateBranch:
 		return appendSignerPauses(buildFaults(spec, faultLie, behaviors, start, end), spec, start, end)
 	case faultPartitionRegion:
@@ -70,9 +74,9 @@ func buildFaults(spec labnet.Spec, kind faultKind, behaviors []string, start, en
 	return nil
 }
 
-// selectFaultyMembers returns floor((n - 1) / 3) of the signers and of the producers, even over the
-// regions. With preferHosts it takes whole hosts first, with their plain members.
-func selectFaultyMembers(spec labnet.Spec, preferHosts bool) (faulty []int) {
+// selectCrashedMembers returns floor((n - 1) / 3) of the signers and of the producers, even over the
+// regions. It takes whole hosts first, with their plain members.
+func selectCrashedMembers(spec labnet.Spec) (faulty []int) {
 	producerBudget, signerBudget := (spec.ProducerCount-1)/3, (spec.SignerCount-1)/3
 	addGroup := func(group []int) {
 		producerCount, signerCount := countBelow(group, spec.ProducerCount), countBelow(group, spec.SignerCount)
@@ -81,23 +85,14 @@ func selectFaultyMembers(spec labnet.Spec, preferHosts bool) (faulty []int) {
 		}
 	}
 	roleCount := max(spec.ProducerCount, spec.SignerCount)
-	for member := 0; preferHosts && member < roleCount; member++ {
-		addGroup(listHostMembers(spec, labnet.GetHostIndex(member, len(spec.Hosts))))
+	for member := 0; len(spec.Hosts) > 0 && member < roleCount; member++ {
+		addGroup(spec.ListHostMembers(spec.GetHostIndex(member)))
 	}
 	for member := range roleCount {
 		addGroup([]int{member})
 	}
 	slices.Sort(faulty)
 	return faulty
-}
-
-func listHostMembers(spec labnet.Spec, hostIndex int) (members []int) {
-	for member := range spec.NodeCount {
-		if labnet.GetHostIndex(member, len(spec.Hosts)) == hostIndex {
-			members = append(members, member)
-		}
-	}
-	return members
 }
 
 func countBelow(members []int, limit int) (count int) {
@@ -110,7 +105,7 @@ func countBelow(members []int, limit int) (count int) {
 }
 
 func isRepair(fault labnet.Fault) bool {
-	return fault.Action == labnet.ActionHeal || fault.Action == labnet.ActionRestart || fault.Action == labnet.ActionResume
+	return fault.Action == labnet.ActionHeal || fault.Action == labnet.ActionRecover || fault.StartsNodes()
 }
 
 // findOutages returns each member's outages under faults that are in order of time.
@@ -126,7 +121,7 @@ func findOutages(spec labnet.Spec) [][]outage {
 			switch fault.Action {
 			case labnet.ActionLie:
 				isLying[member] = true
-			case labnet.ActionRotate:
+			case labnet.ActionRotate, labnet.ActionDegrade:
 			case labnet.ActionCommittee:
 				signers = fault.Members
 			default:

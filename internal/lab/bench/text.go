@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 const (
@@ -30,6 +31,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	r.writeLatencies(table)
 	r.writeSeries(table)
 	r.writeCounters(table)
+	r.writeCosts(table)
 	r.writeFigures(table)
 	r.writeVerdict(table)
 	return table.Flush()
@@ -52,6 +54,8 @@ func (r *Report) writeLatencies(table io.Writer) {
 			writeRow("  "+region, phase.Regions[region])
 		}
 	}
+	writeRow("requests that waited", r.RequestLatency)
+	writeRow("event after the response", r.EventLag)
 	writeRow("driver's scheduling lag", r.SchedulingLag)
 }
 
@@ -83,6 +87,18 @@ func (r *Report) writeCounters(output io.Writer) {
 	writeWrapped(output, "counters, all nodes:", counters)
 }
 
+func (r *Report) writeCosts(table io.Writer) {
+	var machines []string
+	for _, machine := range r.Machines {
+		machines = append(machines, fmt.Sprintf("%s=%.0f/%.0f", machine.Host, machine.BusyPercent, machine.StealPercent))
+	}
+	writeWrapped(table, "CPU busy/steal, %:", machines)
+	fmt.Fprintln(table, "\nrole\tnodes\tfixed cores\tloaded cores\tµs per transfer\tmore per own transfer")
+	for _, role := range r.Roles {
+		fmt.Fprintf(table, "%s\t%d\t%.3f\t%.3f\t%.1f\t%.0f\n", role.Role, role.NodeCount, role.FixedCores, role.LoadedCores, role.MarginalMicroseconds, role.OwnTransferMicroseconds)
+	}
+}
+
 func (r *Report) writeFigures(table io.Writer) {
 	formatTarget := func(target *Number) string {
 		if target == nil {
@@ -109,7 +125,9 @@ func (r *Report) writeVerdict(output io.Writer) {
 	result := r.History
 	fmt.Fprintf(output, "\nhistory: %d entries, %d answers, %d events, %d checkpoints and %d balances checked in %v s\n",
 		result.EntryCount, result.AnswerCount, result.EventCount, result.CheckpointCount, result.BalanceCount, r.CheckSeconds)
-	if !r.HasViolation() {
+	if !r.IsHistoryChecked {
+		fmt.Fprintln(output, "THE CHECK DID NOT COMPLETE")
+	} else if !r.HasViolation() {
 		fmt.Fprintln(output, "no violation")
 	}
 	for _, rule := range slices.Sorted(maps.Keys(result.Violations)) {
@@ -144,12 +162,22 @@ func formatCounts(counts map[string]int) string {
 func (p *Plan) WriteSchedule(output io.Writer) {
 	scenario := p.scenario
 	fmt.Fprintf(output, "%s: %d nodes, %d faults, load for %v\n", scenario.Name, p.Spec.NodeCount, len(p.Spec.Faults), scenario.leadIn+scenario.duration+scenario.recovery)
+	hostsByRegion := map[string][]string{}
+	for hostIndex, host := range p.Spec.Hosts {
+		for _, member := range p.Spec.ListHostMembers(hostIndex) {
+			region := devnet.Regions[p.Spec.GetRegionIndex(member)]
+			hostsByRegion[region] = slices.Compact(append(hostsByRegion[region], host))
+		}
+	}
+	for _, region := range slices.Sorted(maps.Keys(hostsByRegion)) {
+		fmt.Fprintf(output, "%s: hosts %s\n", region, strings.Join(hostsByRegion[region], ","))
+	}
 	for _, fault := range p.Spec.Faults {
 		fmt.Fprintf(output, "at %g s", fault.AtSeconds)
 		if start := p.options.LoadStart; !start.IsZero() {
 			fmt.Fprintf(output, " (%s)", start.Add(fault.GetOffset()).UTC().Format("2006-01-02T15:04:05.999Z"))
 		}
-		fmt.Fprintln(output, ":", strings.TrimSpace(fault.Action+" "+strings.Join(fault.Behaviors, ",")))
+		fmt.Fprintln(output, ":", strings.TrimSpace(fault.Action+" "+fault.Degradation.Name+strings.Join(fault.Behaviors, ",")))
 		for _, members := range append([][]int{fault.Members}, fault.Sides...) {
 			if len(members) > 0 {
 				fmt.Fprintln(output, " ", describeMembers(p.Spec, members))
@@ -161,7 +189,7 @@ func (p *Plan) WriteSchedule(output io.Writer) {
 func describeMembers(spec labnet.Spec, members []int) string {
 	var hosts []string
 	for hostIndex, host := range spec.Hosts {
-		hostMembers := listHostMembers(spec, hostIndex)
+		hostMembers := spec.ListHostMembers(hostIndex)
 		if !slices.ContainsFunc(hostMembers, func(member int) bool { return !slices.Contains(members, member) }) {
 			hosts = append(hosts, host)
 			members = slices.DeleteFunc(slices.Clone(members), func(member int) bool { return slices.Contains(hostMembers, member) })

@@ -13,6 +13,7 @@ import (
 // The metrics that the report derives figures from.
 const (
 	counterPrefix            = "lindqvist_"
+	hostPrefix               = "host_"
 	metricCPUSeconds         = "process_cpu_seconds_total"
 	metricStartTime          = "process_start_time_seconds"
 	metricResidentBytes      = "process_resident_memory_bytes"
@@ -29,6 +30,8 @@ type usage struct {
 	memory    []memorySample
 	// peakSentBytesPerSecond is the highest mean between two scrapes.
 	peakSentBytesPerSecond float64
+	// idleCores is the CPU use just before the load.
+	idleCores float64
 }
 
 type memorySample struct {
@@ -55,12 +58,30 @@ func (n *node) scrapeMetrics(ctx context.Context, now time.Duration) {
 		for _, metric := range family.GetMetric() {
 			if name == metricResidentBytes || name == metricStartTime || name == metricReorganizationSize {
 				values[name] = metric.GetGauge().GetValue()
-			} else if metric.Counter != nil && (name == metricCPUSeconds || strings.HasPrefix(name, counterPrefix)) {
+			} else if metric.Counter != nil && (name == metricCPUSeconds || strings.HasPrefix(name, hostPrefix) || strings.HasPrefix(name, counterPrefix)) {
 				values[name] += metric.Counter.GetValue()
 			}
 		}
 	}
 	n.usage.addScrape(now, values)
+}
+
+// measureIdleCost takes a node's first two scrapes, the second at the start of the load.
+func (r *run) measureIdleCost(ctx context.Context, n *node) {
+	n.scrapeMetrics(ctx, r.getElapsed())
+	sleepFor(ctx, -r.getElapsed()-pollInterval)
+	n.scrapeMetrics(ctx, r.getElapsed())
+	if duration := n.usage.getDuration(); duration >= time.Second {
+		n.usage.idleCores = n.usage.increases[metricCPUSeconds] / duration.Seconds()
+	}
+}
+
+// getDuration returns the time from the first scrape to the last.
+func (u *usage) getDuration() time.Duration {
+	if len(u.memory) == 0 {
+		return 0
+	}
+	return u.memory[len(u.memory)-1].at - u.memory[0].at
 }
 
 func (u *usage) addScrape(now time.Duration, values map[string]float64) {

@@ -4,6 +4,7 @@ package history
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 
 	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
@@ -105,8 +106,8 @@ type Record struct {
 	Answers []Answer
 	// Events has each member's event stream from the start of the ledger.
 	Events [][]Event
-	// HasGovernance says that clients also send governance actions, whose entries the replay only hashes.
-	HasGovernance bool
+	// HasGovernance and HasNewAccounts say that clients also send those operations, whose entries the replay only hashes.
+	HasGovernance, HasNewAccounts bool
 
 	mutex       sync.Mutex
 	checkpoints []CheckpointSample
@@ -162,4 +163,11 @@ func (r *Record) AddViolation(rule Rule, format string, arguments ...any) {
 		group.Examples = append(group.Examples, fmt.Sprintf(format, arguments...))
 	}
 	r.violations[rule] = group
+}
+
+// GetViolations returns the violations recorded so far.
+func (r *Record) GetViolations() Violations {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.violations)
 }

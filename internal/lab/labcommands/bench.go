@@ -1,6 +1,7 @@
 package labcommands
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -70,6 +71,8 @@ func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
 	flags.IntVar(&spec.MinimumLead, "minimum-lead", 0, "set consensus.minimum_lead")
 	voteDissemination := flags.String("vote-dissemination", voterelay.ModeAutomatic.String(), "set consensus.vote_dissemination: auto, direct or regional")
 	flags.StringSliceVar(&spec.Hosts, "hosts", nil, "`NAMES` of the machines that run the host command, region by region")
+	flags.StringVar(&spec.HostNetwork, "host-network", "", "`NAME` of the real network between --hosts, which then emulate the rest of the scenario's delay and loss")
+	flags.StringVar(&spec.ReleasedBinary, "released-binary", "", "start the nodes with the lindqvist-lab of release 0.1.0 at `PATH`")
 	loadStart := flags.String("load-start", "", "with --hosts, the RFC 3339 `TIME` at which the load starts")
 	return func() (_ *bench.Plan, err error) {
 		if spec.VoteDissemination, err = voterelay.ParseMode(*voteDissemination); err != nil {
@@ -124,13 +127,17 @@ func runBench(command *cobra.Command, plan *bench.Plan, isJSON bool) error {
 	} else {
 		err = errors.Join(err, report.WriteText(command.OutOrStdout()))
 	}
+	return errors.Join(getVerdict(report), err)
+}
+
+func getVerdict(report *bench.Report) error {
 	switch {
 	case report.HasViolation():
-		return errors.Join(errViolation, err)
+		return errViolation
 	case report.HasMissedLimit():
-		return errors.Join(errMissedLimit, err)
+		return errMissedLimit
 	}
-	return err
+	return nil
 }
 
 func writeJSON(command *cobra.Command, value any) error {
@@ -149,20 +156,26 @@ func NewHostCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ctx, spec := command.Context(), plan.Spec
-		if *hostIndex < 0 || *hostIndex >= len(spec.Hosts) {
-			return fmt.Errorf("--host-index %d is not an index into the %d names of --hosts", *hostIndex, len(spec.Hosts))
-		}
-		spec.ReportExit = operatorcommands.NewExitReporter(command)
-		cluster, err := labnet.StartHost(ctx, spec, *hostIndex)
-		if err != nil {
-			return operatorcommands.IgnoreInterruption(ctx, err)
-		}
-		fmt.Fprintf(command.OutOrStdout(), "Started %d nodes in %s\n", len(cluster.Nodes), cluster.Directory)
-		if err = cluster.RunFaults(ctx, plan.GetLoadStart()); err == nil {
-			<-ctx.Done()
-		}
-		return errors.Join(operatorcommands.IgnoreInterruption(ctx, err), cluster.Stop())
+		return runHost(command.Context(), command, plan, *hostIndex)
 	}
 	return command
+}
+
+// runHost runs one machine's nodes until ctx ends. At a deadline it kills them, because the next run needs their ports.
+func runHost(ctx context.Context, command *cobra.Command, plan *bench.Plan, hostIndex int) error {
+	spec := plan.Spec
+	spec.ReportExit = operatorcommands.NewExitReporter(command)
+	cluster, err := labnet.StartHost(ctx, spec, hostIndex)
+	if err != nil {
+		return operatorcommands.IgnoreInterruption(ctx, err)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Started %d nodes in %s\n", len(cluster.Nodes), cluster.Directory)
+	err = operatorcommands.IgnoreInterruption(ctx, cluster.RunFaults(ctx, plan.GetLoadStart()))
+	if err == nil {
+		<-ctx.Done()
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = errors.Join(err, cluster.KillNodes())
+	}
+	return errors.Join(err, cluster.Stop())
 }

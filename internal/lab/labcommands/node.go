@@ -50,6 +50,8 @@ func NewNodeCommand() *cobra.Command {
 				return err
 			}
 		}
+		config.Hooks.HostClock, config.Hooks.FileSystem, config.Hooks.WrapListener = emulator.NewClock(), emulator.NewFileSystem(), emulator.WrapListener
+		config.Collectors = append(config.Collectors, labnet.NewHostCollectors()...)
 		config.Hooks.Dial, config.IgnoresStalls = emulator.Dial, ignoresStalls
 		return nil
 	})

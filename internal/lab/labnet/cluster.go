@@ -1,6 +1,7 @@
 package labnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type Cluster struct {
 	*devnet.Devnet
 	conditions Conditions
 	startedAt  time.Time
+	// upgradedCommands has each node's command after ActionUpgrade, if the nodes start as Spec.ReleasedBinary.
+	upgradedCommands [][]string
 }
 
 // Start runs every node on loopback, as `node` of this executable, and waits until all are ready.
@@ -30,11 +33,12 @@ func Start(ctx context.Context, spec Spec) (*Cluster, error) {
 	if len(spec.Hosts) > 0 {
 		return nil, fmt.Errorf("a local cluster cannot use hosts %q", spec.Hosts)
 	}
-	return startCluster(ctx, spec.buildOptions(), spec.buildConditions(), func(d *devnet.Devnet) error { return d.StartAndWait(ctx) })
+	return startCluster(ctx, &spec, spec.buildOptions(), func(d *devnet.Devnet) error { return d.StartAndWait(ctx) })
 }
 
-func startCluster(ctx context.Context, options devnet.Options, conditions Conditions, startNodes func(*devnet.Devnet) error) (*Cluster, error) {
-	if err := conditions.validateNetwork(); err != nil {
+func startCluster(ctx context.Context, spec *Spec, options devnet.Options, startNodes func(*devnet.Devnet) error) (*Cluster, error) {
+	conditions := spec.buildConditions()
+	if err := cmp.Or(conditions.validateNetwork(), spec.validateReleasedBinary()); err != nil {
 		return nil, err
 	}
 	d, err := devnet.Open(ctx, options)
@@ -42,6 +46,9 @@ func startCluster(ctx context.Context, options devnet.Options, conditions Condit
 		return nil, err
 	}
 	cluster := &Cluster{Devnet: d, conditions: conditions, startedAt: time.Now()}
+	if spec.ReleasedBinary != "" {
+		cluster.selectReleasedBinary(spec.ReleasedBinary)
+	}
 	if err = ValidateFaults(conditions.Faults, len(d.Genesis.Configuration.Members)); err == nil {
 		err = cluster.writeConditions()
 	}
@@ -55,6 +62,11 @@ func startCluster(ctx context.Context, options devnet.Options, conditions Condit
 }
 
 func (c *Cluster) writeConditions() error {
+	if c.upgradedCommands != nil {
+		if err := c.conditions.convertForRelease().writeFile(filepath.Join(c.Directory, releasedConditionsFileName)); err != nil {
+			return err
+		}
+	}
 	return c.conditions.writeFile(filepath.Join(c.Directory, conditionsFileName))
 }
 
@@ -91,13 +103,13 @@ func collapseFaults(faults []Fault, elapsed time.Duration) []Fault {
 			switch {
 			case fault.Action == ActionKill || fault.Action == ActionCopyDisk || fault.LosesData():
 				actions[member] = ActionKill
-			case fault.Action == ActionRestart || (fault.Action != ActionLie && actions[member] != ActionKill):
+			case fault.restartsNodes() || ((fault.Action == ActionPause || fault.Action == ActionResume) && actions[member] != ActionKill):
 				actions[member] = fault.Action
 			}
 		}
 	}
 	for member, action := range actions {
-		if action == ActionKill || action == ActionPause {
+		if action == ActionKill || action == ActionPause || action == ActionUpgrade {
 			collapsed = slices.Insert(collapsed, 0, Fault{AtSeconds: elapsed.Seconds(), Action: action, Members: []int{member}})
 		}
 	}
@@ -112,7 +124,7 @@ func (c *Cluster) applyFault(fault Fault) error {
 			group.Go(func() error { return c.applyAction(fault.Action, index) })
 		}
 	}
-	if err := group.Wait(); err != nil || fault.Action != ActionRestart {
+	if err := group.Wait(); err != nil || !fault.restartsNodes() {
 		return err
 	}
 	return c.WriteManifest()
@@ -124,7 +136,7 @@ func (c *Cluster) applyAction(action string, index int) error {
 		return c.SignalNode(index, syscall.SIGSTOP)
 	case ActionResume:
 		return c.SignalNode(index, syscall.SIGCONT)
-	case ActionLie:
+	case ActionLie, ActionDegrade:
 		return nil
 	}
 	if err := c.KillNode(index); err != nil {
@@ -138,10 +150,21 @@ func (c *Cluster) applyAction(action string, index int) error {
 		return replaceDirectory(dataDirectory+diskCopySuffix, dataDirectory)
 	case ActionRestoreDisk:
 		return replaceDirectory(dataDirectory, dataDirectory+diskCopySuffix)
+	case ActionUpgrade:
+		c.Nodes[index].Command = c.upgradedCommands[index]
+		return c.StartNode(index)
 	case ActionRestart:
 		return c.StartNode(index)
 	}
 	return nil
+}
+
+// KillNodes ends every node at once, for a ledger that is about to be deleted.
+func (c *Cluster) KillNodes() (err error) {
+	for index := range c.Nodes {
+		err = errors.Join(err, c.SignalNode(index, syscall.SIGKILL))
+	}
+	return err
 }
 
 // replaceDirectory syncs the copy, so that a later power loss leaves it old but not torn.

@@ -19,6 +19,12 @@ var Networks = []string{NetworkLAN, NetworkWAN, NetworkHarsh}
 // DelayStepDuration is how long the scenario delay-step doubles the round trips.
 const DelayStepDuration = 45 * time.Second
 
+// UnevenJitter is the most that the scenario uneven adds to a round trip.
+const UnevenJitter = 20 * time.Millisecond
+
+// regionPeriod is the number of members after which the assignment to regions repeats.
+const regionPeriod = 20
+
 const harshDelay = 300 * time.Millisecond
 
 // wanRoundTripsMs is indexed like devnet.Regions.
@@ -40,8 +46,15 @@ func GetDelay(network string, from, to int) time.Duration {
 
 // GetUnevenRegionIndex splits every 20 consecutive members 40/25/20/10/5% over the regions.
 func GetUnevenRegionIndex(member int) int {
-	pattern := [...]int{0, 1, 2, 3, 4, 0, 1, 0, 2, 0, 1, 0, 2, 0, 1, 3, 0, 2, 1, 0}
+	pattern := [regionPeriod]int{0, 1, 2, 3, 4, 0, 1, 0, 2, 0, 1, 0, 2, 0, 1, 3, 0, 2, 1, 0}
 	return pattern[member%len(pattern)]
+}
+
+func getRegionIndex(isUneven bool, member int) int {
+	if isUneven {
+		return GetUnevenRegionIndex(member)
+	}
+	return devnet.GetRegionIndex(member)
 }
 
 // GetUnevenClockOffset spreads the members' clocks evenly from -50 to 50 ms.

@@ -1,6 +1,7 @@
 package labnet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -29,8 +30,11 @@ type Conditions struct {
 	Network       string  `json:"network"`
 	LossPercent   float64 `json:"loss_percent"`
 	Faults        []Fault `json:"faults"`
-	// KeySeed is Spec.Seed, from which Byzantine members derive the key that they share.
-	KeySeed uint64 `json:"key_seed"`
+	// HostNetwork is the delay that the real network has, and that is not emulated. It is empty on one machine.
+	HostNetwork string `json:"host_network,omitempty"`
+	IsUneven    bool   `json:"is_uneven,omitempty"`
+	// KeySeed is Spec.Seed, from which Byzantine members derive the keys that they share.
+	KeySeed uint64 `json:"key_seed,omitempty"`
 	// LoadStart is the origin of the faults' times. It is absent until Cluster.RunFaults.
 	LoadStart time.Time `json:"load_start,omitzero"`
 }
@@ -38,6 +42,9 @@ type Conditions struct {
 func (c Conditions) validateNetwork() error {
 	if !slices.Contains(Networks, c.Network) {
 		return fmt.Errorf("network %q is not one of %q", c.Network, Networks)
+	}
+	if c.HostNetwork != "" && !slices.Contains(Networks, c.HostNetwork) {
+		return fmt.Errorf("host network %q is not one of %q", c.HostNetwork, Networks)
 	}
 	if !(c.LossPercent >= 0 && c.LossPercent <= maxLossPercent) {
 		return fmt.Errorf("loss percent %g is outside the range 0 to %d", c.LossPercent, maxLossPercent)
@@ -70,6 +77,7 @@ type Emulator struct {
 	conditions Conditions
 	self       int
 	loadStart  atomic.Pointer[time.Time]
+	bandwidth  *bandwidthLimit
 }
 
 // NewEmulator reads the conditions file, and watches it for the start of the load until ctx ends.
@@ -80,6 +88,7 @@ func NewEmulator(ctx context.Context, path string, self protocol.MemberIndex) (*
 	}
 	e := &Emulator{conditions: conditions, self: int(self)}
 	e.loadStart.Store(&conditions.LoadStart)
+	e.bandwidth = e.newBandwidthLimit()
 	if len(conditions.Faults) > 0 {
 		go func() {
 			for e.loadStart.Load().IsZero() && devnet.Sleep(ctx, loadStartPollInterval) == nil {
@@ -134,15 +143,25 @@ func (e *Emulator) Dial(ctx context.Context, peer protocol.MemberIndex, address 
 		wait += 2 * link.delay
 	}
 	conn, err := transport.DialTCP(ctx, address)
-	if err != nil || (link.delay == 0 && link.lossRatio == 0 && len(link.outages) == 0) {
-		return conn, err
+	if err != nil {
+		return nil, err
 	}
-	return newEmulatedConn(conn.(*net.TCPConn), link), nil
+	if link.delay+link.jitter == 0 && link.lossRatio == 0 && len(link.outages)+len(link.degradations) == 0 {
+		return e.configureSocket(conn.(*net.TCPConn))
+	}
+	return e.configureSocket(newEmulatedConn(conn.(*net.TCPConn), link))
 }
 
 func (e *Emulator) newLink(peer int) *link {
-	l := &link{delay: GetDelay(e.conditions.Network, e.self, peer), loadStart: &e.loadStart}
-	if devnet.GetRegionIndex(e.self) != devnet.GetRegionIndex(peer) {
+	conditions := &e.conditions
+	ownRegion, peerRegion := getRegionIndex(conditions.IsUneven, e.self), getRegionIndex(conditions.IsUneven, peer)
+	l := &link{hostDelay: GetRegionDelay(cmp.Or(conditions.HostNetwork, NetworkLAN), ownRegion, peerRegion), loadStart: &e.loadStart}
+	l.delay = max(0, GetRegionDelay(conditions.Network, ownRegion, peerRegion)-l.hostDelay)
+	l.degradations = conditions.listDegradedPeriods(func(d Degradation) bool { return d.DoublesDelay || d.DelayMs > 0 || d.LossPercent > 0 }, e.self, peer)
+	if conditions.IsUneven {
+		l.jitter = UnevenJitter / 2
+	}
+	if ownRegion != peerRegion {
 		l.lossRatio = e.conditions.LossPercent / 100
 	}
 	isSeparated := false
@@ -151,7 +170,7 @@ func (e *Emulator) newLink(peer int) *link {
 			continue
 		}
 		if isSeparated = !isSeparated; isSeparated {
-			l.outages = append(l.outages, outage{start: fault.GetOffset(), end: 2 * maxFaultSeconds * time.Second})
+			l.outages = append(l.outages, outage{start: fault.GetOffset(), end: unboundedOffset})
 		} else {
 			l.outages[len(l.outages)-1].end = fault.GetOffset()
 		}

@@ -32,21 +32,35 @@ const (
 	ActionHeal      = "heal"
 	// ActionLie makes the nodes show Behaviors from then on.
 	ActionLie = "lie"
+	// ActionDegrade applies Degradation to the nodes until the next ActionRecover.
+	ActionDegrade = "degrade"
+	ActionRecover = "recover"
+	// ActionUpgrade is ActionRestart with this executable instead of Spec.ReleasedBinary.
+	ActionUpgrade = "upgrade"
 )
 
-var actions = []string{ActionKill, ActionRestart, ActionPause, ActionResume, ActionWipe, ActionCopyDisk, ActionRestoreDisk, ActionPartition, ActionHeal, ActionLie, ActionCommittee, ActionRemove, ActionRotate}
+var actions = []string{
+	ActionKill, ActionRestart, ActionPause, ActionResume, ActionWipe, ActionCopyDisk, ActionRestoreDisk, ActionPartition, ActionHeal, ActionLie,
+	ActionDegrade, ActionRecover, ActionUpgrade, ActionCommittee, ActionRemove, ActionRotate, ActionActivate,
+}
+
+var actionsWithoutMembers = []string{ActionPartition, ActionHeal, ActionRecover, ActionActivate}
 
 // maxFaultSeconds keeps every offset far from the overflow of time.Duration.
 const maxFaultSeconds = 365 * 24 * 3600
 
+// unboundedOffset ends a fault that the schedule does not repair.
+const unboundedOffset = 2 * maxFaultSeconds * time.Second
+
 // Fault is one step of a schedule. Members are identified by index.
 type Fault struct {
 	// AtSeconds counts from the start of the load.
-	AtSeconds float64  `json:"at_seconds"`
-	Action    string   `json:"action"`
-	Members   []int    `json:"members,omitempty"`
-	Sides     [][]int  `json:"sides,omitempty"`
-	Behaviors []string `json:"behaviors,omitempty"`
+	AtSeconds   float64     `json:"at_seconds"`
+	Action      string      `json:"action"`
+	Members     []int       `json:"members,omitempty"`
+	Sides       [][]int     `json:"sides,omitempty"`
+	Behaviors   []string    `json:"behaviors,omitempty"`
+	Degradation Degradation `json:"degradation,omitzero"`
 }
 
 // GetOffset returns AtSeconds as a duration.
@@ -54,6 +68,16 @@ func (f Fault) GetOffset() time.Duration { return time.Duration(f.AtSeconds * fl
 
 // LosesData reports whether the fault discards what its members' nodes have stored.
 func (f Fault) LosesData() bool { return f.Action == ActionWipe || f.Action == ActionRestoreDisk }
+
+// StopsNodes reports whether the fault leaves its members' nodes down or paused.
+func (f Fault) StopsNodes() bool {
+	return f.Action == ActionKill || f.Action == ActionPause || f.Action == ActionCopyDisk || f.LosesData()
+}
+
+// StartsNodes reports whether the fault starts or resumes its members' nodes.
+func (f Fault) StartsNodes() bool { return f.restartsNodes() || f.Action == ActionResume }
+
+func (f Fault) restartsNodes() bool { return f.Action == ActionRestart || f.Action == ActionUpgrade }
 
 // ReadFaults reads a JSON array of faults, and returns them in order of time.
 func ReadFaults(path string) ([]Fault, error) {
@@ -98,14 +122,16 @@ func (f Fault) validateFields() error {
 		return fmt.Errorf("action %q is not one of %q", f.Action, actions)
 	case !(f.AtSeconds >= 0 && f.AtSeconds <= maxFaultSeconds):
 		return fmt.Errorf("at_seconds %g is outside the range 0 to %d", f.AtSeconds, maxFaultSeconds)
-	case (len(f.Members) == 0) != (isPartition || f.Action == ActionHeal):
-		return errors.New("members is required for every action except partition and heal, which take none")
+	case (len(f.Members) == 0) != slices.Contains(actionsWithoutMembers, f.Action):
+		return fmt.Errorf("members is required for every action except %q, which take none", actionsWithoutMembers)
+	case (f.Degradation != Degradation{}) != (f.Action == ActionDegrade):
+		return errors.New("degradation is only for degrade, which requires it")
 	case (len(f.Sides) > 0) != isPartition || len(f.Sides) == 1:
 		return errors.New("sides is only for partition, which requires two or more")
 	case (len(f.Behaviors) > 0) != (f.Action == ActionLie):
 		return errors.New("behaviors is only for lie, which requires one or more")
 	}
-	return byzantine.ValidateBehaviors(f.Behaviors)
+	return cmp.Or(f.Degradation.validateFields(), byzantine.ValidateBehaviors(f.Behaviors))
 }
 
 func checkMembers(members []int, nodeCount int) error {

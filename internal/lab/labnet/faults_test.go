@@ -68,7 +68,7 @@ func TestNodeLearnsWhenItsLieStarts(t *testing.T) {
 func TestHostsServeOneRegionAndShareRolesEvenly(t *testing.T) {
 	signerCounts := make([]int, 50)
 	for member := range 100 {
-		host := GetHostIndex(member, len(signerCounts))
+		host := (&Spec{Hosts: make([]string, len(signerCounts))}).GetHostIndex(member)
 		if signerCounts[host]++; host/10 != member%5 {
 			t.Errorf("member %d is on host %d of another region", member, host)
 		}

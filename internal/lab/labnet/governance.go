@@ -16,11 +16,13 @@ const (
 	ActionRemove = "remove"
 	// ActionRotate replaces the identity, consensus, payment and memo keys of Members, once.
 	ActionRotate = "rotate"
+	// ActionActivate activates the latest protocol version.
+	ActionActivate = "activate"
 )
 
 // IsGovernance reports whether the fault is a governance action.
 func (f Fault) IsGovernance() bool {
-	return f.Action == ActionCommittee || f.Action == ActionRemove || f.Action == ActionRotate
+	return f.Action == ActionCommittee || f.Action == ActionRemove || f.Action == ActionRotate || f.Action == ActionActivate
 }
 
 // GetRotatedKeys returns the keys to which a member rotates.

@@ -1,6 +1,7 @@
 package labnet
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -21,15 +22,44 @@ const (
 )
 
 // GetHostIndex returns the index in Spec.Hosts of a member's machine. The regions divide the hosts
-// in order, and share them if there are fewer than five. A region's members take its hosts in turn,
+// in order and by their size, and share them if there are fewer than five. A region's members take its hosts in turn,
 // which spreads the producers and signers evenly, since they are the first members.
-func GetHostIndex(member, hostCount int) int {
-	region, regionCount := devnet.GetRegionIndex(member), len(devnet.Regions)
-	first, end := region*hostCount/regionCount, (region+1)*hostCount/regionCount
-	return first + member/regionCount%max(1, end-first)
+func (s *Spec) GetHostIndex(member int) int {
+	var lowerRegionCount, ownRegionCount, predecessorCount int // Within one period.
+	for other := range regionPeriod {
+		switch cmp.Compare(s.GetRegionIndex(other), s.GetRegionIndex(member)) {
+		case -1:
+			lowerRegionCount++
+		case 0:
+			ownRegionCount++
+			if other < member%regionPeriod {
+				predecessorCount++
+			}
+		}
+	}
+	first, end := lowerRegionCount*len(s.Hosts)/regionPeriod, (lowerRegionCount+ownRegionCount)*len(s.Hosts)/regionPeriod
+	return first + (member/regionPeriod*ownRegionCount+predecessorCount)%max(1, end-first)
 }
 
-func (s *Spec) getHost(member int) string { return s.Hosts[GetHostIndex(member, len(s.Hosts))] }
+// ListHostMembers returns the members that run on Hosts[hostIndex].
+func (s *Spec) ListHostMembers(hostIndex int) (members []int) {
+	for member := range cmp.Or(s.NodeCount, devnet.DefaultNodeCount) {
+		if s.GetHostIndex(member) == hostIndex {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// ValidateHost returns why this machine cannot be Hosts[hostIndex].
+func (s *Spec) ValidateHost(hostIndex int) error {
+	if hostIndex >= len(s.Hosts) || len(s.ListHostMembers(hostIndex)) == 0 {
+		return fmt.Errorf("--host-index %d has none of the %d nodes on the %d machines of --hosts", hostIndex, s.NodeCount, len(s.Hosts))
+	}
+	return s.validateReleasedBinary()
+}
+
+func (s *Spec) getHost(member int) string { return s.Hosts[s.GetHostIndex(member)] }
 
 func formatAddresses(host string, member int) (peerAddress, apiAddress string) {
 	port := firstHostPort + 2*member
@@ -52,8 +82,7 @@ func (s *Spec) buildHostOptions() (devnet.Options, error) {
 }
 
 // StartHost starts the members of Spec.Hosts[hostIndex]. Every machine derives the same genesis from
-// the same Spec, without contacting another. The network between them is real, so it adds no delay
-// and no loss. It does not wait for readiness, which depends on the other machines.
+// the same Spec, without contacting another. It does not wait for readiness, which depends on the other machines.
 func StartHost(ctx context.Context, spec Spec, hostIndex int) (*Cluster, error) {
 	options, err := spec.buildHostOptions()
 	if err != nil {
@@ -62,15 +91,10 @@ func StartHost(ctx context.Context, spec Spec, hostIndex int) (*Cluster, error) 
 	if spec.StartTime.IsZero() {
 		return nil, errors.New("the start time is required, since it is part of genesis")
 	}
-	var members []int
-	for member := range options.NodeCount {
-		if GetHostIndex(member, len(spec.Hosts)) == hostIndex {
-			members = append(members, member)
-		}
+	if err := spec.ValidateHost(hostIndex); err != nil {
+		return nil, err
 	}
-	if len(members) == 0 {
-		return nil, fmt.Errorf("host index %d has none of the %d nodes on %d hosts", hostIndex, options.NodeCount, len(spec.Hosts))
-	}
+	members := spec.ListHostMembers(hostIndex)
 	listenHost := "0.0.0.0"
 	if host := spec.Hosts[hostIndex]; net.ParseIP(host).IsLoopback() {
 		listenHost = host
@@ -81,7 +105,7 @@ func StartHost(ctx context.Context, spec Spec, hostIndex int) (*Cluster, error) 
 		placement.PeerListenAddress, placement.APIListenAddress = formatAddresses(listenHost, member)
 		return placement
 	}
-	return startCluster(ctx, options, Conditions{Network: NetworkLAN, Faults: spec.Faults, KeySeed: spec.Seed}, func(d *devnet.Devnet) error {
+	return startCluster(ctx, &spec, options, func(d *devnet.Devnet) error {
 		for index, member := range members {
 			d.Nodes[index].APIURL = spec.getAPIURL(member)
 		}

@@ -25,10 +25,12 @@ type outage struct{ start, end time.Duration }
 
 // link is the emulated path between two members.
 type link struct {
-	delay     time.Duration
-	lossRatio float64
-	outages   []outage // In ascending order.
-	loadStart *atomic.Pointer[time.Time]
+	// delay and a random part of jitter are emulated. The real network adds hostDelay.
+	delay, jitter, hostDelay time.Duration
+	degradations             []degradedPeriod
+	lossRatio                float64
+	outages                  []outage // In ascending order.
+	loadStart                *atomic.Pointer[time.Time]
 }
 
 // getOutageEnd returns the end of the partition that covers instant, or else instant.
@@ -46,14 +48,32 @@ func (l *link) getOutageEnd(instant time.Time) time.Time {
 // retransmission. The last segment costs two, because only a tail loss probe reveals its loss. The
 // congestion window does not shrink, which matches BBR at low loss.
 func (l *link) drawTransitTime(sizeBytes int) time.Duration {
-	switch {
-	case l.lossRatio == 0:
-	case rand.Float64() < l.lossRatio:
-		return 5 * l.delay
-	case rand.Float64() >= math.Pow(1-l.lossRatio, float64((sizeBytes-1)/segmentSizeBytes)):
-		return 3 * l.delay
+	delay, lossRatio := l.getConditions()
+	roundTripTime := 2 * (delay + l.hostDelay)
+	if l.jitter > 0 {
+		delay += rand.N(l.jitter)
 	}
-	return l.delay
+	switch {
+	case lossRatio == 0:
+	case rand.Float64() < lossRatio:
+		return delay + 2*roundTripTime
+	case rand.Float64() >= math.Pow(1-lossRatio, float64((sizeBytes-1)/segmentSizeBytes)):
+		return delay + roundTripTime
+	}
+	return delay
+}
+
+// getConditions returns the emulated delay and loss under the current degradation.
+func (l *link) getConditions() (delay time.Duration, lossRatio float64) {
+	if len(l.degradations) == 0 {
+		return l.delay, l.lossRatio
+	}
+	degradation := findDegradation(l.degradations, l.loadStart.Load())
+	delay = l.delay + time.Duration(degradation.DelayMs)*time.Millisecond
+	if degradation.DoublesDelay {
+		delay += l.delay + l.hostDelay
+	}
+	return delay, max(l.lossRatio, degradation.LossPercent/100)
 }
 
 // chunk is data in flight, or the error that ends the stream.
@@ -122,7 +142,8 @@ func (e *queueEnd) waitUntil(instant time.Time) {
 // putData enqueues a copy of data, once the window has room.
 func (q *delayQueue) putData(data []byte) error {
 	data = bytes.Clone(data)
-	windowSizeBytes := minWindowSizeBytes + int(q.link.delay.Seconds()*maxBytesPerSecond)
+	delay, _ := q.link.getConditions()
+	windowSizeBytes := minWindowSizeBytes + int(delay.Seconds()*maxBytesPerSecond)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for {

@@ -29,6 +29,13 @@ type Spec struct {
 	LogDirectory string
 	// Hosts lists the machines region by region, for StartHost and Describe.
 	Hosts []string
+	// HostNetwork is the one of Networks that exists between Hosts, which emulate the rest of Network, and LossPercent.
+	// If it is empty, the real network has both.
+	HostNetwork string
+	// IsUneven selects GetUnevenRegionIndex, GetUnevenClockOffset and UnevenJitter, and CUBIC between Hosts.
+	IsUneven bool
+	// ReleasedBinary is the lindqvist-lab of release 0.1.0. Each node runs it until its ActionUpgrade.
+	ReleasedBinary string
 	// StartTime is that of genesis. StartHost requires it.
 	StartTime  time.Time
 	Timing     *protocol.Timing
@@ -58,8 +65,15 @@ type Spec struct {
 }
 
 func (s *Spec) buildConditions() Conditions {
-	return Conditions{Network: cmp.Or(s.Network, NetworkLAN), LossPercent: s.LossPercent, Faults: s.Faults, KeySeed: s.Seed}
+	conditions := Conditions{Network: cmp.Or(s.Network, NetworkLAN), HostNetwork: s.HostNetwork, LossPercent: s.LossPercent, IsUneven: s.IsUneven, Faults: s.Faults, KeySeed: s.Seed}
+	if len(s.Hosts) > 0 && s.HostNetwork == "" {
+		conditions.HostNetwork, conditions.LossPercent = conditions.Network, 0
+	}
+	return conditions
 }
+
+// GetRegionIndex returns a member's index in devnet.Regions.
+func (s *Spec) GetRegionIndex(member int) int { return getRegionIndex(s.IsUneven, member) }
 
 func (s *Spec) buildOptions() devnet.Options {
 	return devnet.Options{
@@ -69,6 +83,7 @@ func (s *Spec) buildOptions() devnet.Options {
 			GetKeys:      func(member int) config.PrivateKeys { return GetKeys(s.Seed, member) },
 			GetToken:     func(member int) string { return getToken(s.Seed, member) },
 			AdjustConfig: s.adjustConfig, ProtocolVersion: s.ProtocolVersion, QuotaWeight: s.QuotaWeight,
+			GetRegionIndex: s.GetRegionIndex,
 		},
 		GetNodeArguments: func(directory string) []string {
 			arguments := []string{"--conditions", filepath.Join(directory, conditionsFileName)}

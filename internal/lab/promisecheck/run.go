@@ -67,20 +67,13 @@ func Run(ctx context.Context, options Options) (_ []Verdict, err error) {
 	if err := r.selectAccounts(spec); err != nil {
 		return nil, err
 	}
-	if len(spec.Hosts) > 0 {
-		description, err := labnet.Describe(spec)
-		if err != nil {
-			return nil, err
-		}
-		return r.recordAndCheck(ctx, options, description.Nodes, description.TLSConfig, func(context.Context, time.Time) error { return nil })
-	}
 	spec.ReportExit = func(err error) { appendRecord(r, &r.nodeExits, err) }
-	cluster, err := labnet.Start(ctx, spec)
+	session, err := labnet.OpenSession(ctx, spec)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, cluster.Stop()) }()
-	return r.recordAndCheck(ctx, options, cluster.Nodes, nil, cluster.RunFaults)
+	defer func() { err = errors.Join(err, session.Close()) }()
+	return r.recordAndCheck(ctx, options, session.Nodes, session.TLSConfig, session.RunFaults)
 }
 
 // selectAccounts finds the honest members, and reads their first accounts from the balances file.

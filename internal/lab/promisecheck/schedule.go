@@ -56,8 +56,8 @@ func buildSchedules(r *record) []nodeSchedule {
 			if fault.LosesData() {
 				schedules[member].diskLosses = append(schedules[member].diskLosses, now)
 			}
-			if fault.Action != labnet.ActionLie {
-				schedules[member].isDown = fault.Action != labnet.ActionRestart && fault.Action != labnet.ActionResume
+			if fault.StopsNodes() || fault.StartsNodes() {
+				schedules[member].isDown = fault.StopsNodes()
 			}
 		}
 		isBridged := len(slices.Concat(sides...)) < r.nodeCount // A member on no side relays between them.

@@ -34,7 +34,7 @@ type conditions struct {
 
 var scenarioConditions = map[string]conditions{
 	"steady":           {},
-	"uneven":           {isUneven: true, jitter: 20 * time.Millisecond},
+	"uneven":           {isUneven: true, jitter: labnet.UnevenJitter / 2},
 	"max-size":         {transferSizeBytes: 2048},
 	"crash":            {hasCrash: true},
 	"crash-jitter":     {hasCrash: true, jitter: 300 * time.Millisecond},

@@ -22,8 +22,9 @@ const (
 	emptyMemoPercent   = 10
 	// memoScaleBytes is the scale of the exponential memo size distribution. With the empty memos, the
 	// cap, the encryption envelope and the other fields, the mean encoded transfer has 500 bytes.
-	memoScaleBytes = 462
-	maxAmount      = 1_000_00
+	memoScaleBytes  = 462
+	maxAmount       = 1_000_00
+	overdraftAmount = 1000 * hotBalance
 	// Arrivals per 10,000 of each exceptional kind.
 	retryShare, conflictShare, overdraftShare, doubleSpendShare = 100, 10, 50, 10
 	// maxRepeatDelay bounds the age of a repeated request, so that repeats meet every status.
@@ -46,6 +47,9 @@ type Traffic struct {
 	// A file of PayrollSize transfers is added halfway through every PayrollInterval, unless either is 0.
 	PayrollSize     int
 	PayrollInterval time.Duration
+	// GreedySegments are in order of time.
+	GreedyMember   uint16
+	GreedySegments []GreedySegment
 }
 
 type generator struct {
@@ -53,6 +57,7 @@ type generator struct {
 	traffic            Traffic
 	random             *rand.Rand
 	debtors, creditors zipfMembers
+	nextGreedyAt       time.Duration
 }
 
 // Generate returns the workload that the seed of accounts determines.
@@ -60,7 +65,7 @@ func Generate(accounts Accounts, traffic Traffic) (*Workload, error) {
 	if len(traffic.Senders) == 0 {
 		return nil, errors.New("no member is left to send transfers")
 	}
-	expectedCount, err := traffic.estimateRequestCount()
+	expectedCount, err := traffic.EstimateRequestCount()
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +85,7 @@ func Generate(accounts Accounts, traffic Traffic) (*Workload, error) {
 			for ; traffic.hasPayroll() && nextPayrollAt <= scheduledAt; nextPayrollAt += traffic.PayrollInterval {
 				g.appendPayroll(nextPayrollAt)
 			}
+			g.appendGreedy(scheduledAt)
 			g.appendArrival(scheduledAt, segment.RatePerSecond)
 		}
 		segmentStart += segment.Duration
@@ -89,8 +95,8 @@ func Generate(accounts Accounts, traffic Traffic) (*Workload, error) {
 
 func (t Traffic) hasPayroll() bool { return t.PayrollSize > 0 && t.PayrollInterval > 0 }
 
-// estimateRequestCount returns a capacity that almost surely avoids copying the requests.
-func (t Traffic) estimateRequestCount() (int, error) {
+// EstimateRequestCount returns a capacity that almost surely avoids copying the requests.
+func (t Traffic) EstimateRequestCount() (int, error) {
 	count := 0.0
 	for _, segment := range t.Segments {
 		if !(segment.RatePerSecond > 0) || segment.Duration < 0 {
@@ -100,6 +106,9 @@ func (t Traffic) estimateRequestCount() (int, error) {
 		if t.hasPayroll() {
 			count += float64(t.PayrollSize) * float64(segment.Duration/t.PayrollInterval+1)
 		}
+	}
+	for _, segment := range t.GreedySegments {
+		count += (segment.End - segment.Start).Seconds() * segment.RatePerSecond
 	}
 	if count > MaxRequestCount {
 		return 0, fmt.Errorf("rate and duration give %.0f requests, above the maximum %d", count, MaxRequestCount)
@@ -127,7 +136,7 @@ func (g *generator) appendArrival(scheduledAt time.Duration, ratePerSecond float
 			g.appendTransfer(scheduledAt, KindDoubleSpend, debtor, account, g.GetOpeningBalance(debtor, account)*6/10)
 		}
 	case draw >= 10_000-doubleSpendShare-overdraftShare:
-		g.appendTransfer(scheduledAt, KindOverdraft, debtor, g.drawAccount(), 1000*hotBalance)
+		g.appendTransfer(scheduledAt, KindOverdraft, debtor, g.drawAccount(), overdraftAmount)
 	default:
 		g.appendTransfer(scheduledAt, KindOrdinary, debtor, g.drawAccount(), 1+g.random.Uint64N(maxAmount))
 	}

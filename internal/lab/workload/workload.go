@@ -24,6 +24,8 @@ const (
 	KindDoubleSpend
 	// KindPayroll is part of a file: all payroll requests with one scheduled time.
 	KindPayroll
+	// KindGreedy is sent only if its member's node keeps up.
+	KindGreedy
 	// KindRetry repeats an earlier request exactly.
 	KindRetry
 	// KindConflict reuses an earlier request's ID with other content.

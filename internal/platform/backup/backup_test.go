@@ -86,7 +86,7 @@ func applyRandomChange(t *testing.T, fileSystem *FileSystem, directory string, s
 }
 
 func TestImageIgnoresLaterChanges(t *testing.T) {
-	fileSystem, directory, source := NewFileSystem(), t.TempDir(), rand.NewChaCha8([32]byte{1})
+	fileSystem, directory, source := NewFileSystem(vfs.Default), t.TempDir(), rand.NewChaCha8([32]byte{1})
 	requireNoError(t, errors.Join(os.Mkdir(filepath.Join(directory, "sub"), 0o700), os.WriteFile(filepath.Join(directory, "excluded"), []byte("x"), 0o600)))
 	for round := range 100 {
 		expected := map[string][]byte{}
@@ -110,7 +110,7 @@ func TestImageIgnoresLaterChanges(t *testing.T) {
 }
 
 func TestImageIsOneInstantOfAConcurrentWriter(t *testing.T) {
-	fileSystem, directory := NewFileSystem(), t.TempDir()
+	fileSystem, directory := NewFileSystem(vfs.Default), t.TempDir()
 	var files [2]vfs.File
 	for index := range files {
 		file, err := fileSystem.Create(filepath.Join(directory, fmt.Sprint(index)), category)
@@ -146,7 +146,7 @@ func TestImageIsOneInstantOfAConcurrentWriter(t *testing.T) {
 }
 
 func TestExcessiveOverwritingFailsTheBackupAndNotTheWrite(t *testing.T) {
-	fileSystem, directory := NewFileSystem(), t.TempDir()
+	fileSystem, directory := NewFileSystem(vfs.Default), t.TempDir()
 	file, err := fileSystem.Create(filepath.Join(directory, "file"), category)
 	requireNoError(t, err)
 	defer file.Close()
@@ -165,7 +165,7 @@ func TestExcessiveOverwritingFailsTheBackupAndNotTheWrite(t *testing.T) {
 func TestDamagedArchiveIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "segment"), bytes.Repeat([]byte("payment;"), 200), 0o600))
-	archive, _ := finishBackup(t, captureImage(t, NewFileSystem(), directory))
+	archive, _ := finishBackup(t, captureImage(t, NewFileSystem(vfs.Default), directory))
 	requireDamage := func(description string, damaged []byte) {
 		if _, err := ReadArchive(bytes.NewReader(damaged), nil); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("%s: error %v, expected %v", description, err, ErrDamaged)
@@ -183,7 +183,7 @@ func TestDamagedArchiveIsRefused(t *testing.T) {
 }
 
 func TestRecycledFilesNeedNoPreservedPages(t *testing.T) {
-	fileSystem, directory, content := NewFileSystem(), t.TempDir(), bytes.Repeat([]byte("old "), pageSizeBytes)
+	fileSystem, directory, content := NewFileSystem(vfs.Default), t.TempDir(), bytes.Repeat([]byte("old "), pageSizeBytes)
 	recycleFile := func(oldName, newName string) vfs.File {
 		file, err := fileSystem.ReuseForWrite(filepath.Join(directory, oldName), filepath.Join(directory, newName), category)
 		requireNoError(t, err)
@@ -207,7 +207,7 @@ func TestRecycledFilesNeedNoPreservedPages(t *testing.T) {
 func TestSignatureDetectsAChangeWithMatchingChecksums(t *testing.T) {
 	directory, original, forged := t.TempDir(), []byte("pay 10"), []byte("pay 99")
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "log"), original, 0o600))
-	image := captureImage(t, NewFileSystem(), directory)
+	image := captureImage(t, NewFileSystem(vfs.Default), directory)
 	image.Signers = []protocol.Signer{protocol.NewSigner([32]byte{1})}
 	archive, _ := finishBackup(t, image)
 	if summary, err := ReadArchive(bytes.NewReader(archive), nil); err != nil || !summary.IsSignedBy(image.Signers) {

@@ -25,8 +25,8 @@ type FileSystem struct {
 	recycledFiles sync.Map
 }
 
-// NewFileSystem returns a FileSystem without an image.
-func NewFileSystem() *FileSystem { return &FileSystem{FS: vfs.Default} }
+// NewFileSystem wraps inner, which must store its files in the operating system's file system.
+func NewFileSystem(inner vfs.FS) *FileSystem { return &FileSystem{FS: inner} }
 
 func (f *FileSystem) applyChange(change func() error) error {
 	f.barrier.RLock()

@@ -28,8 +28,10 @@ import (
 type Config struct {
 	Network *protocol.Network
 	// Self may be absent from the current epoch: a new member starts at genesis and catches up.
-	Self          protocol.MemberIndex
-	IdentitySeed  [32]byte
+	Self         protocol.MemberIndex
+	IdentitySeed [32]byte
+	// WrapListener, if set, replaces the listener. The lab emulates a slow machine with it.
+	WrapListener  func(net.Listener) net.Listener
 	ListenAddress string
 	// RotatedIdentitySeeds are further identity keys. The transport presents the registered one.
 	RotatedIdentitySeeds [][32]byte
@@ -101,6 +103,9 @@ func Listen(config Config) (*Transport, error) {
 	}
 	if err := selectCongestionControl(listener.(*net.TCPListener)); err != nil {
 		config.Logger.Warn("BBR is unavailable, so blocks are slower on lossy or idle links: load the kernel module tcp_bbr", "error", err)
+	}
+	if config.WrapListener != nil {
+		listener = config.WrapListener(listener)
 	}
 	t := &Transport{
 		config: config, timing: defaultTiming, listener: listener, tlsConfig: newTLSConfig(config.Network.GenesisHash), identities: identities,

@@ -33,7 +33,7 @@ func addOutboxOperations(t *testing.T, archive io.Reader, operations []protocol.
 		requireNoError(t, err)
 	}
 	requireNoError(t, errors.Join(log.Sync(), log.Close()))
-	image, err := backup.NewFileSystem().CaptureImage(directory, isExcludedFromBackup)
+	image, err := backup.NewFileSystem(vfs.Default).CaptureImage(directory, isExcludedFromBackup)
 	requireNoError(t, err)
 	var altered bytes.Buffer
 	requireNoError(t, errors.Join(image.WriteArchive(&altered), image.Close()))

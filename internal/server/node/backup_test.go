@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -25,7 +27,7 @@ func buildArchive(t *testing.T, config Config, member string, signers ...protoco
 		writeNewFile(filepath.Join(directory, outboxDirectoryName, "log"), strings.NewReader("operations"))); err != nil {
 		t.Fatal(err)
 	}
-	image, err := backup.NewFileSystem().CaptureImage(directory, func(string) bool { return false })
+	image, err := backup.NewFileSystem(vfs.Default).CaptureImage(directory, func(string) bool { return false })
 	if err != nil {
 		t.Fatal(err)
 	}

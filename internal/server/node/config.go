@@ -3,11 +3,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
@@ -68,8 +70,14 @@ type Hooks struct {
 	HostClock clock.Host
 	// Dial opens the connection to a peer, below TLS.
 	Dial func(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error)
+	// WrapListener replaces the listener for peers.
+	WrapListener func(net.Listener) net.Listener
+	// FileSystem replaces the operating system's.
+	FileSystem vfs.FS
 	// WrapMachine replaces the protocol logic that the node drives.
 	WrapMachine func(*consensus.Core, consensus.Config) consensus.Machine
 	// WrapSend replaces the function through which every message leaves the node. It is called concurrently.
 	WrapSend func(send func(protocol.Envelope)) func(protocol.Envelope)
 }
+
+func (h *Hooks) getFileSystem() vfs.FS { return cmp.Or(h.FileSystem, vfs.Default) }

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
@@ -92,7 +91,7 @@ func runUntilRestart(ctx context.Context, config Config, network *protocol.Netwo
 		events: make(chan consensus.Event, eventQueueLength), publications: make(chan *protocol.Block, publicationQueueLength),
 		logWrites: make(chan replica.Write, 1), commits: make(chan consensus.Commit, 1), requests: make(chan peerRequest, requestQueueLength),
 		readErrors:  make(chan error, 1),
-		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()), fileSystem: backup.NewFileSystem(),
+		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()), fileSystem: backup.NewFileSystem(config.Hooks.getFileSystem()),
 	}
 	n.monitor = console.NewMonitor(n.network, n.readGraph)
 	defer func() {
@@ -183,7 +182,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 		return stored, err
 	}
 	n.closers = append(n.closers, n.state)
-	voteLog, votes, err := votelog.Open(vfs.Default, n.getPath(votesDirectoryName))
+	voteLog, votes, err := votelog.Open(n.Hooks.getFileSystem(), n.getPath(votesDirectoryName))
 	if err != nil {
 		return stored, err
 	}
@@ -203,7 +202,7 @@ func (n *node) openNetwork() (err error) {
 	n.transport, err = transport.Listen(transport.Config{
 		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
 		OptionalMessageTypes: optionalMessageTypes,
-		Dial:                 n.Hooks.Dial, Clock: n.clock, Handle: n.handleFrame, HandleRemoved: n.handleRemovedMemberFrame, Registerer: n.registry, Logger: n.Logger,
+		Dial:                 n.Hooks.Dial, WrapListener: n.Hooks.WrapListener, Clock: n.clock, Handle: n.handleFrame, HandleRemoved: n.handleRemovedMemberFrame, Registerer: n.registry, Logger: n.Logger,
 	})
 	return err
 }

@@ -75,8 +75,12 @@ func checkCount(name string, count, minCount, maxCount int) error {
 
 // DescribeMember returns what a new ledger's layout determines about a member, after ApplyDefaults.
 func (l *Layout) DescribeMember(member int) Node {
+	regionIndex := GetRegionIndex(member)
+	if l.GetRegionIndex != nil {
+		regionIndex = l.GetRegionIndex(member)
+	}
 	return Node{
-		Member: GetMemberName(member), Region: Regions[GetRegionIndex(member)],
+		Member: GetMemberName(member), Region: Regions[regionIndex],
 		IsProducer: member < l.ProducerCount, IsSigner: member < l.SignerCount,
 	}
 }

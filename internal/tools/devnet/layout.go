@@ -55,6 +55,8 @@ type Layout struct {
 	// GetKeys and GetToken return a member's secrets. The default is random ones.
 	GetKeys  func(member int) config.PrivateKeys
 	GetToken func(member int) string
+	// GetRegionIndex replaces the function of that name.
+	GetRegionIndex func(member int) int
 	// GetPlacement says where a member runs. The default is this machine, on free loopback ports.
 	GetPlacement func(member int) Placement
 	// PrefersDefaultAPIAddress gives member 0 config.DefaultAPIListenAddress if that is free.
