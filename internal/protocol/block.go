@@ -84,13 +84,13 @@ func (b *Block) CollectSignatures(checks *SignatureChecks) error {
 	if err != nil {
 		return err
 	}
-	signatureCount := 0
+	signatureCount, limits := 0, epoch.GetBlockLimits(checks.Network.Timing)
 	for _, batch := range b.Batches {
 		if !batch.IsValidIn(epoch.Configuration) {
 			return fmt.Errorf("block %s of protocol version %d has batch %s, which needs version 2", b.Hash, epoch.ProtocolVersion, batch.Digest)
 		}
-		if signatureCount += batch.CountSignatures(); signatureCount > epoch.Parameters.MaxBlockSignatures {
-			return fmt.Errorf("block %s exceeds max_block_signatures %d", b.Hash, epoch.Parameters.MaxBlockSignatures)
+		if signatureCount += batch.CountSignatures(); signatureCount > limits.SignatureCount {
+			return fmt.Errorf("block %s exceeds max_block_signatures %d", b.Hash, limits.SignatureCount)
 		}
 		if err := batch.CollectSignatures(checks); err != nil {
 			return err

@@ -101,6 +101,7 @@ func (h *Header) CollectSignatures(checks *SignatureChecks) error {
 	if err != nil {
 		return err
 	}
+	limits := epoch.GetBlockLimits(checks.Network.Timing)
 	switch parameters := &epoch.Parameters; {
 	case epoch.IsVersion2() != (h.PreferredStride > 0):
 		return fmt.Errorf("the header is not in the encoding of protocol version %d", epoch.ProtocolVersion)
@@ -108,10 +109,10 @@ func (h *Header) CollectSignatures(checks *SignatureChecks) error {
 		return fmt.Errorf("producer %d does not own slot %d", h.Producer, h.Slot)
 	case len(h.Parents) == 0 || len(h.Parents) > parameters.MaxParents:
 		return fmt.Errorf("parent count %d is outside 1 to max_parents %d", len(h.Parents), parameters.MaxParents)
-	case int(h.BodySizeBytes) > parameters.MaxBlockBytes:
-		return fmt.Errorf("body size %d exceeds max_block_bytes %d", h.BodySizeBytes, parameters.MaxBlockBytes)
-	case int(h.OperationCount) > parameters.MaxBlockOperations:
-		return fmt.Errorf("operation count %d exceeds max_block_operations %d", h.OperationCount, parameters.MaxBlockOperations)
+	case int(h.BodySizeBytes) > limits.SizeBytes:
+		return fmt.Errorf("body size %d exceeds max_block_bytes %d", h.BodySizeBytes, limits.SizeBytes)
+	case int(h.OperationCount) > limits.OperationCount:
+		return fmt.Errorf("operation count %d exceeds max_block_operations %d", h.OperationCount, limits.OperationCount)
 	}
 	checks.Add(epoch.Members[h.Producer].Keys.Consensus, DomainHeader, h.appendContent(nil), h.Signature)
 	return nil

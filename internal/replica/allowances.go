@@ -43,12 +43,12 @@ func (a *allowances) getAllowance(peer protocol.MemberIndex) *peerAllowance {
 		return previous
 	}
 	// A peer may fill half of each block that this node produces.
-	parameters := &epoch.Parameters
-	batchesPerSecond := parameters.MaxBlockSignatures * parameters.ProducersPerSlot * 1000 / (2 * len(epoch.Producers) * int(a.network.Timing.SlotMs))
+	maxSignatureCount := epoch.GetBlockLimits(a.network.Timing).SignatureCount
+	batchesPerSecond := maxSignatureCount * epoch.Parameters.ProducersPerSlot * 1000 / (2 * len(epoch.Producers) * int(a.network.Timing.SlotMs))
 	allowance := &peerAllowance{
 		epoch: epoch, expectedResponses: &atomic.Int32{},
 		votes:   newSignatureLimiter(votesPerSecond+certificatesPerSecond*epoch.Quorum, 0),
-		batches: newSignatureLimiter(max(batchesPerSecond, minBatchesPerSecond), parameters.MaxBlockSignatures),
+		batches: newSignatureLimiter(max(batchesPerSecond, minBatchesPerSecond), maxSignatureCount),
 	}
 	if previous != nil {
 		allowance.expectedResponses = previous.expectedResponses

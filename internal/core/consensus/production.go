@@ -83,10 +83,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	}
 	var batches []*protocol.Batch
 	if c.config.IgnoresStalls || (!isThrottled && isWithin(c.chain.final, best, maxBacklog)) {
-		parameters := &epoch.Parameters
-		batches = c.queue.TakeBatches(slot, submission.BlockLimits{
-			SizeBytes: parameters.MaxBlockBytes, OperationCount: parameters.MaxBlockOperations, SignatureCount: parameters.MaxBlockSignatures,
-		})
+		batches = c.queue.TakeBatches(slot, submission.BlockLimits(epoch.GetBlockLimits(c.network.Timing)))
 		// The queue may already accept the batches of the next epoch's version. Their senders resend them.
 		batches = slices.DeleteFunc(batches, func(batch *protocol.Batch) bool { return !batch.IsValidIn(epoch.Configuration) })
 	}

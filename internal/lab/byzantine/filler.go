@@ -14,12 +14,12 @@ const largeBatchOperationCount = 50
 
 // buildFiller returns a body with as many operations and signatures as a block may have.
 func (m *machine) buildFiller() (batches []*protocol.Batch) {
-	parameters := &m.getEpoch().Parameters
-	remainingCount, remainingBytes := parameters.MaxBlockOperations, parameters.MaxBlockBytes
+	limits := m.getEpoch().GetBlockLimits(m.node.Network.Timing)
+	remainingCount, remainingBytes := limits.OperationCount, limits.SizeBytes
 	if m.config.MaxFillerCount > 0 {
 		remainingCount = min(remainingCount, m.config.MaxFillerCount)
 	}
-	for batchCount := min(parameters.MaxBlockSignatures, remainingCount); batchCount > 0; batchCount-- {
+	for batchCount := min(limits.SignatureCount, remainingCount); batchCount > 0; batchCount-- {
 		batch := m.signFillerBatch(min(remainingCount/batchCount, protocol.MaxBatchOperationCount))
 		if remainingBytes -= len(batch.Encoded); remainingBytes < 0 {
 			break
@@ -62,10 +62,10 @@ func (m *machine) getLargeBlock() *protocol.Block {
 	if m.producer.largeBlock != nil {
 		return m.producer.largeBlock
 	}
-	parameters, memoSource := &m.getEpoch().Parameters, rand.NewChaCha8([32]byte{})
-	maxCount := min(parameters.MaxBlockOperations, cmp.Or(m.config.MaxLargeFillerCount, m.config.MaxFillerCount, parameters.MaxBlockOperations))
+	limits, memoSource := m.getEpoch().GetBlockLimits(m.node.Network.Timing), rand.NewChaCha8([32]byte{})
+	maxCount := min(limits.OperationCount, cmp.Or(m.config.MaxLargeFillerCount, m.config.MaxFillerCount, limits.OperationCount))
 	var batches []*protocol.Batch
-	remainingBytes := parameters.MaxBlockBytes
+	remainingBytes := limits.SizeBytes
 	for count := 0; count < maxCount; count += largeBatchOperationCount {
 		batch := m.signExpiredTransfers(m.config.Members[0], count+1, min(largeBatchOperationCount, maxCount-count), memoSource)
 		if remainingBytes -= len(batch.Encoded); remainingBytes < 0 {

@@ -1,0 +1,50 @@
+package protocol_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+func TestBlockLimitsScaleWithTheBlockRate(t *testing.T) {
+	full := protocol.BlockLimits{SizeBytes: 5 << 20, OperationCount: 15_000, SignatureCount: 2500}
+	for name, test := range map[string]struct {
+		version          uint32
+		slotMs           int64
+		producersPerSlot int
+		expected         protocol.BlockLimits
+	}{
+		"version 1 at 50 blocks per second": {protocol.Version1, 1000, 50, full},
+		"10 blocks per second":              {protocol.Version2, 200, 2, full},
+		"1 block per second":                {protocol.Version2, 1000, 1, full},
+		"50 blocks per second":              {protocol.Version2, 1000, 50, protocol.BlockLimits{SizeBytes: 1 << 20, OperationCount: 3000, SignatureCount: 500}},
+		"250 blocks per second":             {protocol.Version2, 200, 50, protocol.BlockLimits{SizeBytes: 512 << 10, OperationCount: 2000, SignatureCount: 256}},
+	} {
+		configuration := protocol.Configuration{ProtocolVersion: test.version, Parameters: protocol.Parameters{
+			ProducersPerSlot: test.producersPerSlot, MaxBlockBytes: full.SizeBytes, MaxBlockOperations: full.OperationCount, MaxBlockSignatures: full.SignatureCount,
+		}}
+		if actual := configuration.GetBlockLimits(protocol.Timing{SlotMs: test.slotMs}); actual != test.expected {
+			t.Errorf("%s: the limits are %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestHeaderAboveTheScaledLimitsIsInvalid(t *testing.T) {
+	genesis := protocoltest.NewVersion2Fixture(10, 10, 4).Genesis
+	genesis.Configuration.Parameters.ProducersPerSlot = 10
+	network, parameters := protocol.NewNetwork(genesis), genesis.Configuration.Parameters
+	sizeBytes, operationCount := uint32(parameters.MaxBlockBytes/5), uint32(parameters.MaxBlockOperations/5)
+	for expected, header := range map[string]protocol.Header{
+		"":                     {BodySizeBytes: sizeBytes, OperationCount: operationCount},
+		"max_block_bytes":      {BodySizeBytes: sizeBytes + 1},
+		"max_block_operations": {OperationCount: operationCount + 1},
+	} {
+		header.Slot, header.PreferredStride, header.Parents = 1, 1, []protocol.Hash{network.GenesisHash}
+		err := header.CollectSignatures(&protocol.SignatureChecks{Network: network})
+		if (err == nil) != (expected == "") || (err != nil && !strings.Contains(err.Error(), expected)) {
+			t.Errorf("the error is %v, expected %q", err, expected)
+		}
+	}
+}
