@@ -148,6 +148,10 @@ func (p *Plan) resolveCluster() (err error) {
 	if spec.HostNetwork != "" && (len(spec.Hosts) == 0 || !slices.Contains(labnet.Networks[:slices.Index(labnet.Networks, spec.Network)+1], spec.HostNetwork)) {
 		return fmt.Errorf("--host-network %q requires --hosts, and must be one of %q that is no slower than %s", spec.HostNetwork, labnet.Networks, spec.Network)
 	}
+	if scenario.hasGreedyMember {
+		spec.QuotaWeight = cmp.Or(spec.QuotaWeight, protocol.DefaultQuotaWeight)
+	}
+	spec.QuotaWeight = cmp.Or(spec.QuotaWeight, protocol.MaxQuotaWeight)
 	spec.IsUneven = scenario.isUneven
 	if spec.ReleasedBinary != "" {
 		spec.ProtocolVersion = protocol.Version1

@@ -8,7 +8,7 @@ import (
 // The tactics, which have no name of their own. An attack combines them.
 const (
 	withholdVotes behavior = mixedAll << (iota + 1)
-	// earlySkip casts a skip vote at the start of each view.
+	// earlySkip casts a skip vote at the start of each view, and in version 2 requests the next.
 	earlySkip
 	// flipAnchors completes notarizations in private, and reveals each where it conflicts with the honest chain.
 	flipAnchors
@@ -75,6 +75,13 @@ var attacks = map[string]behavior{
 
 // Attacks lists the names of the combined behaviors, which Config.Behaviors accepts besides Behaviors.
 var Attacks = slices.Sorted(maps.Keys(attacks))
+
+func listAttackTactics() (tactics []behavior) {
+	for _, name := range Attacks {
+		tactics = append(tactics, attacks[name])
+	}
+	return tactics
+}
 
 // SelectThird returns floor((n - 1) / 3) of the producers and of the signers, in a network whose members join regionCount
 // regions in turn and whose first members have the roles. They are even over the regions, unless behaviors need otherwise.

@@ -72,7 +72,7 @@ var (
 
 	mixedChoices    = [][]behavior{mixedProducerChoices, mixedSignerChoices, mixedPeerChoices}
 	mixedAllChoices = [][]behavior{
-		slices.Concat(mixedProducerChoices, []behavior{sponsorEquivocations, inventParents}),
+		slices.Concat(mixedProducerChoices, []behavior{sponsorEquivocations, inventParents}, listAttackTactics()),
 		slices.Concat(mixedSignerChoices, []behavior{withholdCertificates}),
 		mixedPeerChoices,
 	}

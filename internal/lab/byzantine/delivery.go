@@ -24,26 +24,35 @@ const (
 	scheduleSearchSlotCount = 64
 )
 
-func (m *machine) listSlotProducers(slot protocol.Slot) []protocol.MemberIndex {
-	return m.getEpoch().GetSlotProducers(slot)
+// getProductionSlot returns the slot at whose start the blocks of slot are produced.
+func (m *machine) getProductionSlot(slot protocol.Slot) protocol.Slot {
+	return m.core.GetSchedule().GetRound(slot).LastSlot
 }
 
-// findNextHonestProducers returns the first slot after slot that has honest producers, and those in descending priority.
+// listSlotProducers returns who produces at the start of slot, in the order in which their blocks win a tie.
+func (m *machine) listSlotProducers(slot protocol.Slot) (producers []protocol.MemberIndex) {
+	round := m.core.GetSchedule().GetRound(slot)
+	for owned := round.FirstSlot; slot == round.LastSlot && owned <= slot; owned++ {
+		owners := m.getEpoch().GetSlotProducers(owned)
+		slices.SortFunc(owners, func(a, b protocol.MemberIndex) int {
+			return cmp.Compare(m.node.Network.GetBlockPriority(owned, b), m.node.Network.GetBlockPriority(owned, a))
+		})
+		producers = append(owners, producers...)
+	}
+	return producers
+}
+
+// findNextHonestProducers returns the first slot after slot at which honest members produce, and those members.
 func (m *machine) findNextHonestProducers(slot protocol.Slot) (nextSlot protocol.Slot, producers []protocol.MemberIndex) {
 	for nextSlot = slot; len(producers) == 0 && nextSlot < slot+scheduleSearchSlotCount; {
 		nextSlot++
 		producers = m.selectHonest(m.listSlotProducers(nextSlot))
 	}
-	slices.SortFunc(producers, func(a, b protocol.MemberIndex) int {
-		return cmp.Compare(m.node.Network.GetBlockPriority(nextSlot, b), m.node.Network.GetBlockPriority(nextSlot, a))
-	})
 	return nextSlot, producers
 }
 
 func (m *machine) isOutranked(block *protocol.Block) bool {
-	return slices.ContainsFunc(m.listSlotProducers(block.Slot), func(other protocol.MemberIndex) bool {
-		return m.node.Network.GetBlockPriority(block.Slot, other) > m.node.Network.GetBlockPriority(block.Slot, block.Producer)
-	})
+	return m.listSlotProducers(m.getProductionSlot(block.Slot))[0] != block.Producer
 }
 
 // getMaxDelay returns the measured one-way delay to the farthest of members.
@@ -115,6 +124,7 @@ func (m *machine) deliverSelectively(block *protocol.Block) {
 	if m.behaviors.hasAny(inBursts) {
 		releaseSlot += burstSlotCount - 1 - block.Slot%burstSlotCount
 	}
+	releaseSlot = m.getProductionSlot(releaseSlot)
 	recipients, blocks := m.selectRecipients(releaseSlot), []*protocol.Block{block}
 	isSharded, timePerByte := m.behaviors.hasAny(largeBlocks) && m.behaviors.hasAny(regionalDeliveries), directTimePerByte
 	if isSharded {

@@ -80,7 +80,7 @@ func (m *machine) getLargeBlock() *protocol.Block {
 // restoreLargeBlock returns the block for a Byzantine member's announcement of a large block, or nil.
 func (m *machine) restoreLargeBlock(from protocol.MemberIndex, message protocol.Message) *protocol.Block {
 	response, isHeader := message.(*catchup.HeaderResponse)
-	if !isHeader || len(response.Headers) != 1 || !m.configured.hasAny(largeBlocks) || !m.isColluder(from) {
+	if !isHeader || len(response.Headers) != 1 || !m.configured.hasAny(largeBlocks|mixedAll) || !m.isColluder(from) {
 		return nil
 	}
 	if large := m.getLargeBlock(); response.Headers[0].BodyHash == large.BodyHash {

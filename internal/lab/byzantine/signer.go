@@ -5,14 +5,13 @@ import (
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
+	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // retainedViewCount is how many views, or in version 2 slots, back a Byzantine member remembers honest votes.
 const retainedViewCount = 16
-
-// skipPositionMask turns a position of version 2 into the position of its view's skip votes.
-const skipPositionMask = 1<<36 - 1
 
 type signerState struct {
 	// supporters has the honest signers of each recent statement.
@@ -72,6 +71,12 @@ func (m *machine) rewriteVoting(envelopes []protocol.Envelope) (kept []protocol.
 			if m.behaviors.hasAny(voteWithholders) {
 				continue
 			}
+		case *forkchoice.Inventory:
+			if m.behaviors.hasAny(splitInventory) {
+				envelope.Recipients = slices.DeleteFunc(slices.Clone(envelope.Recipients), func(member protocol.MemberIndex) bool { return member%2 == 1 })
+			} else if m.behaviors.hasAny(voteWithholders) && !m.behaviors.hasAny(fullInventory) {
+				continue
+			}
 		case *finality.CertificateMessage:
 			if m.behaviors.hasAny(voteWithholders) {
 				continue
@@ -109,11 +114,12 @@ func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.
 		if statement.Kind == protocol.VoteSkip {
 			return
 		}
-		skip.View.Number |= skipPositionMask
+		skip.View.Number = slotvote.GetSkipPosition(slotvote.GetView(view.Number))
 	}
 	if m.behaviors.hasAny(earlySkip) && skip.View != state.skippedView {
 		state.skippedView = skip.View
 		m.sendMessage(m.selectHonest(m.getEpoch().Signers), m.signVotes(skip))
+		m.requestNextView(view)
 	}
 	if view.Compare(state.view) > 0 {
 		state.view = view
@@ -139,6 +145,15 @@ func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.
 		if m.behaviors.hasAny(lateNotarization) {
 			m.runAfter(m.delayBound, func() { m.completeNotarization(view, honest) })
 		}
+	}
+}
+
+// requestNextView ends a view of version 2 as a recovering signer would. Requests are rate limited, so the members take turns.
+func (m *machine) requestNextView(position protocol.View) {
+	view := slotvote.GetView(position.Number)
+	if m.getEpoch().IsVersion2() && m.config.Members[view%uint64(len(m.config.Members))] == m.config.Self {
+		position.Number = slotvote.PackPosition(view+1, 0)
+		m.sendMessage(m.selectHonest(m.getEpoch().Signers), &finality.ViewRequest{Position: position})
 	}
 }
 

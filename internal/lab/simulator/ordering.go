@@ -36,7 +36,7 @@ type Ordering struct {
 	DisplacedBlocks Ratio
 	// HonestRedBlocks is relative to the final blocks of honest producers.
 	HonestRedBlocks Ratio
-	// UncitedTipBlocks are the honest blocks whose past lacks an earlier block that their producer had accepted.
+	// UncitedTipBlocks are the honest blocks whose past lacks a block of an earlier round that their producer had accepted.
 	UncitedTipBlocks Ratio
 	// ReversedTransfers were tentative at their own node in a chain block that then left the tentative chain.
 	ReversedTransfers Ratio
@@ -64,8 +64,8 @@ func (p *process) measureProgress(progress replica.Progress) {
 	}
 	for _, block := range progress.AcceptedBlocks {
 		if block.Producer == p.member && p.elapsed >= faultStart {
-			graph := p.core.GetDAG()
-			p.result.Ordering.UncitedTipBlocks.addSample(leavesUncited(graph.GetBlock(block.Hash), graph.GetTips()))
+			graph, firstSlot := p.core.GetDAG(), p.core.GetSchedule().GetRound(block.Slot).FirstSlot
+			p.result.Ordering.UncitedTipBlocks.addSample(leavesUncited(graph.GetBlock(block.Hash), firstSlot, graph.GetTips()))
 		}
 	}
 	if progress.HasTentativeChain && p.elapsed >= faultStart {
@@ -73,11 +73,11 @@ func (p *process) measureProgress(progress replica.Progress) {
 	}
 }
 
-// leavesUncited reports whether one of tips, or of their ancestors, has an earlier slot than block and is not in its past.
-func leavesUncited(block *dag.Block, tips []*dag.Block) bool {
+// leavesUncited reports whether one of tips, or of their ancestors, precedes firstSlot and is not in the past of block.
+func leavesUncited(block *dag.Block, firstSlot protocol.Slot, tips []*dag.Block) bool {
 	return slices.ContainsFunc(tips, func(tip *dag.Block) bool {
-		if tip.Slot >= block.Slot {
-			return leavesUncited(block, tip.GetParents())
+		if tip.Slot >= firstSlot {
+			return leavesUncited(block, firstSlot, tip.GetParents())
 		}
 		return !block.HasInPast(tip)
 	})
