@@ -17,25 +17,28 @@ type Governance struct {
 	Checkpoint    Checkpoint      `json:"checkpoint"`
 }
 
-// Proposal is an open proposal. It is enacted once both counts reach what is required.
+// Proposal is an open proposal. It is enacted once all counts reach what is required.
 type Proposal struct {
-	Hash               string          `json:"hash" doc:"The SHA-256 of the change's compact JSON."`
-	Proposer           string          `json:"proposer"`
-	Position           uint64          `json:"position" doc:"The ledger entry that opened it."`
-	ExpiresAt          time.Time       `json:"expires_at"`
-	Change             json.RawMessage `json:"change,omitzero" doc:"Absent if this node does not hold that entry."`
-	Voters             []string        `json:"voters" nullable:"false"`
-	VoteCount          int             `json:"vote_count" doc:"The voters that are active members."`
-	RequiredVoteCount  int             `json:"required_vote_count"`
-	ReadyMembers       []string        `json:"ready_members" nullable:"false"`
-	ReadyCount         int             `json:"ready_count" doc:"The ready members that are signers after the change."`
-	RequiredReadyCount int             `json:"required_ready_count" doc:"0 if the signers stay the same."`
-	Problem            string          `json:"problem,omitzero" doc:"Why the change does not apply to the current configuration."`
+	Hash                       string          `json:"hash" doc:"The SHA-256 of the change's compact JSON."`
+	Proposer                   string          `json:"proposer"`
+	Position                   uint64          `json:"position" doc:"The ledger entry that opened it."`
+	ExpiresAt                  time.Time       `json:"expires_at"`
+	Change                     json.RawMessage `json:"change,omitzero" doc:"Absent if this node does not hold that entry."`
+	Voters                     []string        `json:"voters" nullable:"false"`
+	VoteCount                  int             `json:"vote_count" doc:"The voters that are active members."`
+	RequiredVoteCount          int             `json:"required_vote_count"`
+	ReadyMembers               []string        `json:"ready_members" nullable:"false"`
+	ReadyCount                 int             `json:"ready_count" doc:"The ready members that are signers after the change."`
+	RequiredReadyCount         int             `json:"required_ready_count" doc:"0 if the change needs none."`
+	ReadyProducerCount         int             `json:"ready_producer_count,omitzero" doc:"The ready members that are producers after the change."`
+	RequiredReadyProducerCount int             `json:"required_ready_producer_count,omitzero" doc:"Absent if the change needs none."`
+	Problem                    string          `json:"problem,omitzero" doc:"Why the change does not apply to the current configuration."`
 }
 
 // GovernanceNode says which changes the answering node can follow.
 type GovernanceNode struct {
 	Member          string   `json:"member"`
+	IsSecondary     bool     `json:"is_secondary,omitzero"`
 	ProtocolVersion uint32   `json:"protocol_version" doc:"The highest version that this build implements."`
 	Keys            []string `json:"keys" nullable:"false" doc:"The public halves of the keys that the node has loaded, in hexadecimal."`
 	HasPaymentKey   bool     `json:"has_payment_key"`

@@ -23,9 +23,11 @@ const (
 	MemberSuspended MemberState = "suspended"
 	// MemberRemoved is no peer either.
 	MemberRemoved MemberState = "removed"
+	// MemberSecondary is no member, but a further node of one. Only such an element returns from MemberRemoved.
+	MemberSecondary MemberState = "secondary"
 )
 
-// Member is one institution.
+// Member is one institution with its primary node, or one secondary node.
 type Member struct {
 	Name       string      `json:"name"`
 	Region     string      `json:"region"`

@@ -22,14 +22,18 @@ type duty struct {
 	getRequiredCount func(memberCount int) int
 	// spareCount is how many more must be available, so that one failure is tolerated.
 	spareCount int
+	// minUpgradedPercent is how many must advertise a protocol version before a node accepts a vote for it.
+	minUpgradedPercent int
 }
 
 var duties = []duty{
-	{"signers", "a checkpoint", func(member *protocol.Member) bool { return member.IsSigner }, computeSupermajority, 1},
-	{"producers", "a block", isProducer, func(int) int { return 1 }, 1},
+	{"signers", "a checkpoint", isSigner, computeSupermajority, 1, 90},
+	{"producers", "a block", isProducer, func(int) int { return 1 }, 1, 90},
 	// A member can vote without its node, so an outage needs no spare.
-	{"active members", "a proposal", func(member *protocol.Member) bool { return member.State == protocol.MemberActive }, computeSupermajority, 0},
+	{"active members", "a proposal", func(member *protocol.Member) bool { return member.State == protocol.MemberActive }, computeSupermajority, 0, 0},
 }
+
+func isSigner(member *protocol.Member) bool { return member.IsSigner }
 
 func isProducer(member *protocol.Member) bool { return member.IsProducer }
 
@@ -60,6 +64,9 @@ func CheckAvailability(current, next *protocol.Configuration, isAvailable Availa
 		if err == nil {
 			err = d.checkSpares(next, isUnaffected, min(currentSpareCount, 0))
 		}
+		if err == nil && next.ProtocolVersion != current.ProtocolVersion {
+			err = d.checkUpgrades(next, isAvailableNext)
+		}
 		errs = append(errs, err)
 	}
 	return errors.Join(errs...)
@@ -76,6 +83,12 @@ type dutyTally struct {
 }
 
 func (t dutyTally) getSpareCount() int { return t.Count - t.RequiredCount }
+
+func (t dutyTally) getMemberCount() int { return t.Count + len(t.unavailableNames) }
+
+func (t dutyTally) formatUnavailableNames() string {
+	return strings.Join(t.unavailableNames[:min(len(t.unavailableNames), maxListedMemberCount)], ", ")
+}
 
 func (d duty) countAvailable(configuration *protocol.Configuration, isAvailable func(protocol.MemberIndex) bool) (tally dutyTally) {
 	members := listMembers(configuration, d.includesMember)
@@ -97,7 +110,15 @@ func (d duty) checkSpares(next *protocol.Configuration, isAvailable func(protoco
 	if tally.IsReached() {
 		consequence = ", so one failure would stop the ledger"
 	}
-	names := tally.unavailableNames
 	return fmt.Errorf("%d of %d %s would be available and %s needs %d%s; these are among the unreachable, new, rekeyed or not upgraded: %s",
-		tally.Count, tally.Count+len(names), d.name, d.purpose, tally.RequiredCount, consequence, strings.Join(names[:min(len(names), maxListedMemberCount)], ", "))
+		tally.Count, tally.getMemberCount(), d.name, d.purpose, tally.RequiredCount, consequence, tally.formatUnavailableNames())
+}
+
+func (d duty) checkUpgrades(next *protocol.Configuration, isAvailable func(protocol.MemberIndex) bool) error {
+	tally := d.countAvailable(next, isAvailable)
+	if 100*tally.Count >= d.minUpgradedPercent*tally.getMemberCount() {
+		return nil
+	}
+	return fmt.Errorf("%d of %d %s advertise protocol version %d, expected at least %d%%; these are among the unreachable or not upgraded: %s",
+		tally.Count, tally.getMemberCount(), d.name, next.ProtocolVersion, d.minUpgradedPercent, tally.formatUnavailableNames())
 }

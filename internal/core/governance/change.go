@@ -1,7 +1,6 @@
 package governance
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -38,23 +37,6 @@ type Roles struct {
 	Member     string `json:"member"`
 	IsProducer bool   `json:"is_producer"`
 	IsSigner   bool   `json:"is_signer"`
-}
-
-// Update replaces a member's address and keys. A zero field keeps its value.
-type Update struct {
-	Address           string             `json:"address,omitempty"`
-	IdentityKey       protocol.PublicKey `json:"identity_key,omitzero"`
-	ConsensusKey      protocol.PublicKey `json:"consensus_key,omitzero"`
-	PaymentKey        protocol.PublicKey `json:"payment_key,omitzero"`
-	AdministrationKey protocol.PublicKey `json:"administration_key,omitzero"`
-	// MemoKey becomes the next generation. Earlier generations stay listed.
-	MemoKey protocol.PublicKey `json:"memo_key,omitzero"`
-}
-
-// MemberUpdate is an update of a named member.
-type MemberUpdate struct {
-	Member string `json:"member"`
-	Update
 }
 
 // Encode returns the compact JSON encoding.
@@ -136,7 +118,10 @@ func (c *Change) ApplyUnchecked(current *protocol.Configuration) (*protocol.Conf
 	if index := slices.IndexFunc(c.Admit, func(member protocol.Member) bool { return member.State != protocol.MemberActive }); index >= 0 {
 		return nil, fmt.Errorf("admit: member %q has state %q, expected none", c.Admit[index].Name, c.Admit[index].State)
 	}
-	if err := c.applyToMembers(next.Members); err != nil {
+	if index := slices.IndexFunc(c.Admit, func(member protocol.Member) bool { return member.IsSecondary() }); index >= 0 {
+		return nil, fmt.Errorf("admit: %w", protocol.ValidateName(c.Admit[index].Name))
+	}
+	if err := c.applyToMembers(&next); err != nil {
 		return nil, err
 	}
 	for _, currency := range c.Currencies {
@@ -161,18 +146,17 @@ func (c *Change) ApplyUnchecked(current *protocol.Configuration) (*protocol.Conf
 	return &next, nil
 }
 
-func (c *Change) applyToMembers(members []protocol.Member) error {
+func (c *Change) applyToMembers(next *protocol.Configuration) error {
 	var firstErr error
 	editMember := func(name string, edit func(*protocol.Member)) {
 		if firstErr != nil {
 			return
 		}
-		index := slices.IndexFunc(members, func(member protocol.Member) bool { return member.Name == name })
-		if index < 0 || members[index].State == protocol.MemberRemoved {
-			firstErr = fmt.Errorf("member %q does not exist or is removed", name)
-			return
+		var member *protocol.Member
+		member, firstErr = findMember(next, name)
+		if firstErr == nil {
+			edit(member)
 		}
-		edit(&members[index])
 	}
 	deactivateMembers := func(names []string, state protocol.MemberState) {
 		for _, name := range names {
@@ -190,18 +174,13 @@ func (c *Change) applyToMembers(members []protocol.Member) error {
 	for _, roles := range c.Roles {
 		editMember(roles.Member, func(member *protocol.Member) { member.IsProducer, member.IsSigner = roles.IsProducer, roles.IsSigner })
 	}
-	for _, update := range c.Updates {
-		editMember(update.Member, update.applyTo)
+	for index := range next.Members {
+		if node := &next.Members[index]; node.State == protocol.MemberSecondary && slices.Contains(c.Remove, node.GetOwnerName()) {
+			node.State = protocol.MemberRemoved
+		}
+	}
+	for index := 0; index < len(c.Updates) && firstErr == nil; index++ {
+		firstErr = c.Updates[index].applyTo(next)
 	}
 	return firstErr
-}
-
-func (u Update) applyTo(member *protocol.Member) {
-	keys := &member.Keys
-	member.Address = cmp.Or(u.Address, member.Address)
-	keys.Identity, keys.Consensus = cmp.Or(u.IdentityKey, keys.Identity), cmp.Or(u.ConsensusKey, keys.Consensus)
-	keys.Payment, keys.Administration = cmp.Or(u.PaymentKey, keys.Payment), cmp.Or(u.AdministrationKey, keys.Administration)
-	if u.MemoKey != (protocol.PublicKey{}) {
-		keys.Memo = append(slices.Clip(keys.Memo), u.MemoKey) // Earlier configurations share the array.
-	}
 }

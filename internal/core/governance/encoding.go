@@ -1,6 +1,11 @@
 package governance
 
-import "github.com/lindqvist-cooperative/ledger/internal/protocol/canonicaljson"
+import (
+	"encoding/hex"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/canonicaljson"
+)
 
 // WriteFields implements canonicaljson.Object.
 func (a Action) WriteFields(w *canonicaljson.Writer) {
@@ -49,6 +54,29 @@ func (u Update) WriteFields(w *canonicaljson.Writer) {
 	w.WriteOptionalHex("payment_key", u.PaymentKey)
 	w.WriteOptionalHex("administration_key", u.AdministrationKey)
 	w.WriteOptionalHex("memo_key", u.MemoKey)
+	if w.Version < protocol.Version2 {
+		return
+	}
+	writeNumber := func(name string, number int) {
+		if number != 0 {
+			w.StartField(name).WriteInt(int64(number))
+		}
+	}
+	writeNumber("secondary", u.Secondary)
+	writeNumber("promote_secondary", u.PromoteSecondary)
+	writeNumber("remove_secondary", u.RemoveSecondary)
+	if u.Proofs != (KeyProofs{}) {
+		w.StartField("proofs").WriteObject(u.Proofs)
+	}
+}
+
+// WriteFields implements canonicaljson.Object.
+func (p KeyProofs) WriteFields(w *canonicaljson.Writer) {
+	for _, proven := range (&Update{Proofs: p}).listProvenKeys() {
+		if *proven.proof != (protocol.Signature{}) {
+			w.StartField(proven.purpose).WriteString(hex.EncodeToString(proven.proof[:]))
+		}
+	}
 }
 
 // WriteFields implements canonicaljson.Object.

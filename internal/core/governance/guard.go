@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"unicode"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// The guards in this file are no rules of the ledger: execution never calls them. Nodes apply them
-// before they accept an action, and the commands before they sign one or assemble a genesis. Each refuses
-// only what is worse than before, so that a weak configuration can be repaired in steps.
+// CheckConfiguration and CheckNewKeys are rules of the ledger from protocol version 2 on. In any version, nodes
+// apply them before they accept an action, and the commands before they sign one or assemble a genesis. Each
+// refuses only what is worse than before, so that a weak configuration can be upgraded and repaired in steps.
 
 // Lower limits of a workable configuration.
 const (
@@ -65,11 +66,18 @@ func checkNewIdentifiers(members []protocol.Member, firstNewIndex int) error {
 	owners := map[string]string{}
 	for index := range members {
 		member := &members[index]
+		if member.IsSecondary() {
+			continue
+		}
 		identifiers := []string{member.Name}
 		if member.State != protocol.MemberRemoved {
 			identifiers = append(identifiers, member.BIC, member.ClearingID)
 		}
 		for _, identifier := range identifiers {
+			// The case mapping of other characters depends on the build's Unicode version.
+			if index >= firstNewIndex && strings.ContainsFunc(identifier, func(character rune) bool { return character > unicode.MaxASCII }) {
+				return fmt.Errorf("member %q: %q has a character outside ASCII", member.Name, identifier)
+			}
 			normalized := normalizeIdentifier(identifier)
 			owner, isUsed := owners[normalized]
 			if isUsed && identifier != "" && owner != member.Name && index >= firstNewIndex {
@@ -88,59 +96,4 @@ func normalizeIdentifier(identifier string) string {
 		return institution
 	}
 	return identifier
-}
-
-// CheckNewKeys refuses a key that next adds to current if an epoch of network has listed it. A key
-// that was revoked or replaced may be in other hands.
-func CheckNewKeys(network *protocol.Network, current, next *protocol.Configuration) error {
-	newKeyOwners := map[protocol.PublicKey]string{}
-	for index := range next.Members {
-		var currentKeys []protocol.PublicKey
-		if index < len(current.Members) {
-			currentKeys = listKeys(&current.Members[index].Keys)
-		}
-		for keyIndex, key := range listKeys(&next.Members[index].Keys) {
-			if key != (protocol.PublicKey{}) && (keyIndex >= len(currentKeys) || key != currentKeys[keyIndex]) {
-				newKeyOwners[key] = next.Members[index].Name
-			}
-		}
-	}
-	for number := uint32(0); number <= current.Number && len(newKeyOwners) > 0; number++ {
-		epoch, err := network.GetEpoch(number)
-		if err != nil {
-			return err
-		}
-		for index := range epoch.Members {
-			for _, key := range listKeys(&epoch.Members[index].Keys) {
-				if owner, isNew := newKeyOwners[key]; isNew {
-					return fmt.Errorf("member %q: key %s was already registered in epoch %d and cannot be registered again; generate a new one with 'lindqvist keygen rotate'", owner, key, number)
-				}
-			}
-		}
-	}
-	return nil
-}
-
-// listKeys returns the keys at indexes that depend only on their purpose and memo generation.
-func listKeys(keys *protocol.MemberKeys) []protocol.PublicKey {
-	return append([]protocol.PublicKey{keys.Identity, keys.Consensus, keys.Payment, keys.Administration}, keys.Memo...)
-}
-
-// OmitCurrentValues returns u without the values that member already has. The result of a repeated
-// update is thus zero.
-func (u Update) OmitCurrentValues(member *protocol.Member) Update {
-	keys := &member.Keys
-	clearIfEqual(&u.Address, member.Address)
-	clearIfEqual(&u.IdentityKey, keys.Identity)
-	clearIfEqual(&u.ConsensusKey, keys.Consensus)
-	clearIfEqual(&u.PaymentKey, keys.Payment)
-	clearIfEqual(&u.AdministrationKey, keys.Administration)
-	clearIfEqual(&u.MemoKey, keys.Memo[len(keys.Memo)-1])
-	return u
-}
-
-func clearIfEqual[T comparable](field *T, value T) {
-	if *field == value {
-		*field = *new(T)
-	}
 }

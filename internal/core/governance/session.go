@@ -24,17 +24,17 @@ var ErrRateLimited = errors.New("rate limited")
 type Session struct {
 	state            State
 	initial, current *protocol.Configuration
-	timing           protocol.Timing
+	network          *protocol.Network
 	timeMs           int64
 	validationCount  int
 }
 
 // NewSession starts a chain block at the ledger time timeMs. It modifies none of its arguments, so
-// a node can also use it to try an action before submitting it.
-func NewSession(state State, configuration *protocol.Configuration, timing protocol.Timing, timeMs int64) *Session {
+// a node can also use it to try an action before submitting it. network must know every epoch before configuration.
+func NewSession(state State, configuration *protocol.Configuration, network *protocol.Network, timeMs int64) *Session {
 	return &Session{
 		state:   State{state.GetOpenProposals(timeMs), copyActiveUsage(state.updateUsage, timeMs), copyActiveUsage(state.validationUsage, timeMs)},
-		initial: configuration, current: configuration, timing: timing, timeMs: timeMs,
+		initial: configuration, current: configuration, network: network, timeMs: timeMs,
 	}
 }
 
@@ -104,6 +104,11 @@ func (s *Session) updateMember(member protocol.MemberIndex, change *Change) erro
 	next, err := s.validateChange(member, change)
 	if err != nil {
 		return err
+	}
+	if update := &change.Updates[0]; s.initial.IsVersion2() {
+		if err := update.verifyProofs(s.network, update.Member); err != nil {
+			return err
+		}
 	}
 	s.state.updateUsage = updateLimit.takeToken(s.state.updateUsage, member, s.timeMs)
 	s.setConfiguration(next)
@@ -200,10 +205,11 @@ func (s *Session) isDecided(proposal *Proposal, change *Change) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return proposal.CountReadySigners(s.current, next).IsReached(), nil
+	signers, producers := proposal.countReadyMembers(s.initial.IsVersion2(), s.current, next)
+	return signers.IsReached() && producers.IsReached(), nil
 }
 
-// validateChange is Change.Apply within the limits of the block and of member.
+// validateChange is Change.Apply with the rules of the epoch, within the limits of the block and of member.
 func (s *Session) validateChange(member protocol.MemberIndex, change *Change) (*protocol.Configuration, error) {
 	if s.validationCount == maxValidationsPerBlock {
 		return nil, fmt.Errorf("%w: the chain block used its %d %s", ErrRateLimited, maxValidationsPerBlock, validationLimit.name)
@@ -212,7 +218,11 @@ func (s *Session) validateChange(member protocol.MemberIndex, change *Change) (*
 		return nil, err
 	}
 	s.validationCount++
-	return change.Apply(s.current, s.timing)
+	next, err := change.Apply(s.current, s.network.Timing)
+	if err != nil || !s.initial.IsVersion2() {
+		return next, err
+	}
+	return next, errors.Join(CheckConfiguration(s.current, next), checkNewKeys(s.network, s.initial, s.current, next))
 }
 
 func (s *Session) takeValidationToken(member protocol.MemberIndex) error {

@@ -22,6 +22,7 @@ type harness struct {
 	t             *testing.T
 	state         governance.State
 	configuration *protocol.Configuration
+	network       *protocol.Network
 	timeMs        int64
 }
 
@@ -33,8 +34,11 @@ func newHarness(t *testing.T) *harness {
 func (h *harness) runBlock(applyActions func(*governance.Session)) {
 	h.t.Helper()
 	h.timeMs += 200
+	if h.network == nil {
+		h.network = protocol.NewNetwork(&protocol.Genesis{Timing: protocol.GetDefaultTiming(), Configuration: *h.configuration})
+	}
 	stateBefore, hashBefore := h.state.AppendTo(nil), h.configuration.ComputeHash()
-	session := governance.NewSession(h.state, h.configuration, protocol.GetDefaultTiming(), h.timeMs)
+	session := governance.NewSession(h.state, h.configuration, h.network, h.timeMs)
 	applyActions(session)
 	state, next := session.Finish()
 	if !bytes.Equal(h.state.AppendTo(nil), stateBefore) || h.configuration.ComputeHash() != hashBefore {
@@ -48,7 +52,7 @@ func (h *harness) runBlock(applyActions func(*governance.Session)) {
 		if err := next.Validate(protocol.GetDefaultTiming()); err != nil || next.Number != h.configuration.Number+1 {
 			h.t.Fatalf("epoch %d follows epoch %d; validation error: %v", next.Number, h.configuration.Number, err)
 		}
-		h.configuration = next
+		h.configuration = h.network.AddEpoch(next).Configuration
 	}
 }
 

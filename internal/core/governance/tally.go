@@ -20,15 +20,35 @@ func (p *Proposal) CountVotes(current *protocol.Configuration) Tally {
 	return countMembers(current, p.Voters, current.IsActive)
 }
 
-// CountReadySigners counts the ready members that are signers in next, out of all its signers. It
-// requires none if next has the signers of current.
-func (p *Proposal) CountReadySigners(current, next *protocol.Configuration) Tally {
-	for index := range next.Members {
-		if member := protocol.MemberIndex(index); current.IsSigner(member) != next.IsSigner(member) {
-			return countMembers(next, p.ReadyMembers, next.IsSigner)
+// CountReadyMembers counts the ready members among the signers and among the producers of next. A tally
+// requires none if the change from current does not affect its role.
+func (p *Proposal) CountReadyMembers(current, next *protocol.Configuration) (signers, producers Tally) {
+	return p.countReadyMembers(current.IsVersion2(), current, next)
+}
+
+// countReadyMembers takes the version separately, because an earlier action of the chain block may have raised that of current.
+func (p *Proposal) countReadyMembers(isVersion2 bool, current, next *protocol.Configuration) (signers, producers Tally) {
+	changesVersion := isVersion2 && next.ProtocolVersion != current.ProtocolVersion
+	changesSigners, changesProducers, needsSlack := changesVersion, changesVersion, changesVersion
+	for member := range protocol.MemberIndex(len(next.Members)) {
+		if current.IsSigner(member) != next.IsSigner(member) {
+			changesSigners = true
+			// The removal of unready signers is how a network regains slack, so it cannot require any.
+			needsSlack = needsSlack || next.IsSigner(member) || slices.Contains(p.ReadyMembers, member)
 		}
+		changesProducers = changesProducers || current.IsProducer(member) != next.IsProducer(member)
 	}
-	return Tally{}
+	if changesSigners {
+		signers = countMembers(next, p.ReadyMembers, next.IsSigner)
+	}
+	if isVersion2 && needsSlack {
+		toleratedFailureCount := len(listMembers(next, isSigner)) - signers.RequiredCount
+		signers.RequiredCount += (toleratedFailureCount + 1) / 2
+	}
+	if isVersion2 && changesProducers { // One producer suffices for blocks, so two thirds include the slack.
+		producers = countMembers(next, p.ReadyMembers, next.IsProducer)
+	}
+	return signers, producers
 }
 
 func countMembers(configuration *protocol.Configuration, members []protocol.MemberIndex, isEligible func(protocol.MemberIndex) bool) Tally {

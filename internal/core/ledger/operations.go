@@ -208,7 +208,7 @@ func copyAmounts[K comparable](amounts map[K]uint64) map[K]uint64 {
 
 func (e *execution) applyGovernance(operation *protocol.Operation) protocol.Outcome {
 	if e.session == nil {
-		e.session = governance.NewSession(e.layer.Governance, e.layer.Configuration, e.network.Timing, e.timeMs)
+		e.session = governance.NewSession(e.layer.Governance, e.layer.Configuration, e.network, e.timeMs)
 	}
 	position := e.getNextPosition()
 	if e.session.ApplyAction(operation.Member, position, operation.Payload) != nil {

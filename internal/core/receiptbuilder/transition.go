@@ -88,7 +88,7 @@ func applyTransition(network *protocol.Network, step *transition) (*protocol.Cer
 		next.Currencies = step.Currencies
 	}
 	for _, member := range step.Members {
-		if index, isFound := ended.FindMember(member.Name); isFound {
+		if index, isFound := ended.FindNode(member.Name); isFound {
 			next.Members[index] = member
 		} else {
 			next.Members = append(next.Members, member)

@@ -56,8 +56,9 @@ func (s *server) describeProposal(proposal *governance.Proposal, current *protoc
 	if next, err := change.ApplyUnchecked(current); err != nil {
 		description.Problem = err.Error()
 	} else {
-		ready := proposal.CountReadySigners(current, next)
-		description.ReadyCount, description.RequiredReadyCount = ready.Count, ready.RequiredCount
+		signers, producers := proposal.CountReadyMembers(current, next)
+		description.ReadyCount, description.RequiredReadyCount = signers.Count, signers.RequiredCount
+		description.ReadyProducerCount, description.RequiredReadyProducerCount = producers.Count, producers.RequiredCount
 	}
 	return description
 }

@@ -30,7 +30,7 @@ func (s *server) tryGovernanceAction(batch *protocol.Batch) error {
 	case !ledger.HasAuthority(head.Configuration, batch.Member, batch.Key, protocol.KindGovernance):
 		return nil // The outbox names the key.
 	}
-	session := governance.NewSession(head.Governance, head.Configuration, s.Network.Timing, s.Network.GetSlotTimeMs(head.Checkpoint.Slot))
+	session := governance.NewSession(head.Governance, head.Configuration, s.Network, s.Network.GetSlotTimeMs(head.Checkpoint.Slot))
 	if err := session.ApplyAction(batch.Member, head.Checkpoint.LedgerSize, payloads[0]); err != nil {
 		return fmt.Errorf("%w, because the ledger would reject this action: %w", errRejectedAction, err)
 	}

@@ -1,0 +1,34 @@
+package protocol
+
+// ListKeys returns the keys at indexes that depend only on their purpose and memo generation.
+func (k *MemberKeys) ListKeys() []PublicKey {
+	return append([]PublicKey{k.Identity, k.Consensus, k.Payment, k.Administration}, k.Memo...)
+}
+
+// collectChangedKeys returns the keys of next that previous does not list for the same node and purpose.
+func collectChangedKeys(previous, next *Configuration) map[PublicKey]bool {
+	changedKeys := map[PublicKey]bool{}
+	for index := range next.Members {
+		previousKeys := new(previous.GetMemberKeys(MemberIndex(index))).ListKeys()
+		for keyIndex, key := range next.Members[index].Keys.ListKeys() {
+			if keyIndex >= len(previousKeys) || key != previousKeys[keyIndex] {
+				changedKeys[key] = true
+			}
+		}
+	}
+	return changedKeys
+}
+
+// FindKeyEpoch returns the first epoch before endNumber that lists key. The network must know all those epochs.
+func (n *Network) FindKeyEpoch(key PublicKey, endNumber uint32) (number uint32, isFound bool) {
+	epochs, previous := *n.epochs.Load(), &Configuration{}
+	for number := range endNumber {
+		epoch := epochs[number]
+		epoch.changedKeysOnce.Do(func() { epoch.changedKeys = collectChangedKeys(previous, epoch.Configuration) })
+		if epoch.changedKeys[key] {
+			return number, true
+		}
+		previous = epoch.Configuration
+	}
+	return 0, false
+}
