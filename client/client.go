@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -42,11 +43,25 @@ type Endpoint struct {
 	Token string
 }
 
+func (e Endpoint) validateURL() error {
+	parsed, err := url.Parse(e.URL)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return fmt.Errorf("API URL %q is not of the form http://HOST:PORT or https://HOST:PORT", e.URL)
+	}
+	if host := parsed.Hostname(); parsed.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return fmt.Errorf("API URL %q would send the token and memos in cleartext; a host other than loopback needs https", e.URL)
+	}
+	return nil
+}
+
 // Config configures a Client. Only Node is required.
 type Config struct {
-	// Node is the member's own node. It alone receives the requests that a node signs, and it alone
-	// is asked for the member directory, since a false one would misdirect payments and memos.
+	// Node is the member's own node. Only own nodes receive the requests that a node signs, and only they
+	// are asked for the member directory, since a false one would misdirect payments and memos.
 	Node Endpoint
+	// SecondaryNodes are further nodes of the same member, trusted like Node. Every request and stream moves to
+	// another of them, with its memos, when the one in use fails or falls behind.
+	SecondaryNodes []Endpoint
 	// FailoverNodes receive signed batches, look-ups and event streams from when Node fails until it is
 	// ready again. The client returns only what they prove: see ErrUnverified and docs/api.md.
 	FailoverNodes []Endpoint
@@ -70,6 +85,7 @@ type Config struct {
 // Client calls a node's API. It is safe for concurrent use.
 type Client struct {
 	endpoints       []Endpoint // The member's own node is first.
+	ownNodes        *ownNodes  // Replaces the first endpoint, unless nil.
 	httpClient      *http.Client
 	maxAttemptCount int
 	requestTimeout  time.Duration
@@ -90,15 +106,16 @@ func New(config Config) (*Client, error) {
 		maxAttemptCount:     cmp.Or(config.MaxAttemptCount, defaultMaxAttemptCount),
 		requestTimeout:      cmp.Or(config.RequestTimeout, defaultRequestTimeout),
 	}
-	for index, endpoint := range client.endpoints {
-		parsed, err := url.Parse(endpoint.URL)
-		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return nil, fmt.Errorf("API URL %q is not of the form http://HOST:PORT or https://HOST:PORT", endpoint.URL)
+	for _, endpoint := range slices.Concat(client.endpoints, config.SecondaryNodes) {
+		if err := endpoint.validateURL(); err != nil {
+			return nil, err
 		}
-		if host := parsed.Hostname(); parsed.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-			return nil, fmt.Errorf("API URL %q would send the token and memos in cleartext; a host other than loopback needs https", endpoint.URL)
+	}
+	if len(config.SecondaryNodes) > 0 {
+		client.ownNodes = &ownNodes{sendRequest: client.sendRequest}
+		for _, endpoint := range append([]Endpoint{config.Node}, config.SecondaryNodes...) {
+			client.ownNodes.addNode(endpoint)
 		}
-		client.endpoints[index].URL = strings.TrimRight(endpoint.URL, "/")
 	}
 	if config.Genesis != nil {
 		genesis, err := protocol.ParseGenesis(config.Genesis)
@@ -213,7 +230,14 @@ func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request reque
 
 // openResponse sends one request. An answer other than 2xx becomes a *Problem.
 func (c *Client) openResponse(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
-	method, address := http.MethodGet, endpoint.URL+request.path
+	if c.ownNodes != nil && endpoint == c.endpoints[0] {
+		return c.ownNodes.openResponse(ctx, request)
+	}
+	return c.sendRequest(ctx, endpoint, request)
+}
+
+func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
+	method, address := http.MethodGet, strings.TrimRight(endpoint.URL, "/")+request.path
 	if request.body != nil {
 		method = http.MethodPost
 	}

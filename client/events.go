@@ -48,7 +48,7 @@ func (c *Client) StreamEvents(ctx context.Context, query EventQuery) iter.Seq2[E
 			// Nothing proves which position is the latest.
 			allowsFailover := query.Member != "" && (stream.query.Cursor != CursorLatest || c.trustsFailoverNodes)
 			endpointIndex := c.selectEndpoint(allowsFailover)
-			err := stream.readConnection(ctx, endpointIndex)
+			err := stream.readConnection(ctx, endpointIndex, &heartbeatMonitor{hasFailoverNodes: allowsFailover && len(c.endpoints) > 1})
 			if err == nil || !stream.reverseTentativeEvents() {
 				return
 			}
@@ -60,6 +60,10 @@ func (c *Client) StreamEvents(ctx context.Context, query EventQuery) iter.Seq2[E
 			}
 			if allowsFailover && ctx.Err() == nil {
 				c.advanceEndpoint(endpointIndex)
+			}
+			if errors.Is(err, errStaleNode) { // A stall of the whole network must not end the stream.
+				time.Sleep(initialRetryDelay)
+				continue
 			}
 			if stream.failureCount++; (isRetryable(err) || isNodeBehindCursor(err)) && stream.failureCount < c.maxAttemptCount {
 				err = sleepBeforeRetry(ctx, stream.failureCount, err)
@@ -116,7 +120,7 @@ func (s *eventStream) reverseTentativeEvents() bool {
 }
 
 // readConnection returns nil once the consumer stops.
-func (s *eventStream) readConnection(ctx context.Context, endpointIndex int) error {
+func (s *eventStream) readConnection(ctx context.Context, endpointIndex int, monitor *heartbeatMonitor) error {
 	endpoint := s.client.endpoints[endpointIndex]
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -140,10 +144,18 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int) err
 	var event *Event
 	cursor := s.query.Cursor
 	scanner := bufio.NewScanner(response.Body)
-	for ; scanner.Scan(); idleTimer.Reset(eventIdleTimeout) {
+	for ; scanner.Scan(); idleTimer.Reset(monitor.getIdleTimeout()) {
 		switch field, value, _ := bytes.Cut(scanner.Bytes(), []byte(": ")); {
 		case string(field) == "id":
 			cursor = string(value)
+		case string(field) == "checkpoint":
+			heartbeat, err := decodeJSON[Heartbeat](value)
+			if err == nil {
+				err = monitor.recordHeartbeat(heartbeat, time.Now())
+			}
+			if err != nil {
+				return err
+			}
 		case string(field) == "data":
 			event = &Event{}
 			if err := json.Unmarshal(value, event); err != nil {

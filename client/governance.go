@@ -38,7 +38,7 @@ type Proposal struct {
 // GovernanceNode says which changes the answering node can follow.
 type GovernanceNode struct {
 	Member          string   `json:"member"`
-	IsSecondary     bool     `json:"is_secondary,omitzero"`
+	Secondary       string   `json:"secondary,omitzero" doc:"The name of this node, such as bank/1, if it is a secondary."`
 	ProtocolVersion uint32   `json:"protocol_version" doc:"The highest version that this build implements."`
 	Keys            []string `json:"keys" nullable:"false" doc:"The public halves of the keys that the node has loaded, in hexadecimal."`
 	HasPaymentKey   bool     `json:"has_payment_key"`

@@ -15,14 +15,14 @@ type Network struct {
 	Reference         Checkpoint `json:"reference" doc:"The latest checkpoint. A signed batch cites its block and slot."`
 }
 
-// Member is one institution. Keys are hexadecimal.
+// Member is one institution, or a secondary node named MEMBER/NUMBER, which has no accounts. Keys are hexadecimal.
 type Member struct {
 	Index      int      `json:"index" doc:"Identifies the member in signed batches. It is never reused."`
 	Name       string   `json:"name"`
 	Region     string   `json:"region"`
 	BIC        string   `json:"bic,omitzero"`
 	ClearingID string   `json:"clearing_id,omitzero"`
-	State      string   `json:"state" enum:"active,suspended,removed"`
+	State      string   `json:"state" enum:"active,suspended,removed,secondary"`
 	IsProducer bool     `json:"is_producer"`
 	IsSigner   bool     `json:"is_signer"`
 	PaymentKey string   `json:"payment_key"`
@@ -51,7 +51,7 @@ const (
 	NodeReady NodeState = "ready"
 	// NodeSyncing is starting, or is behind a checkpoint that its peers hold.
 	NodeSyncing NodeState = "syncing"
-	// NodeStalled has seen no new checkpoint for too long.
+	// NodeStalled has seen no new checkpoint for too long, or is cut off from its peers.
 	NodeStalled NodeState = "stalled"
 )
 

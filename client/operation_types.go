@@ -118,7 +118,7 @@ type Operation struct {
 	Currency         string      `json:"currency,omitzero"`
 	CounterLeg       *CounterLeg `json:"counter_leg,omitzero"`
 	Memo             string      `json:"memo,omitzero" doc:"Only where this node's member can decrypt it."`
-	IsMemoUnreadable bool        `json:"is_memo_unreadable,omitzero" doc:"The memo is for this node's member, but the node cannot decrypt it. The payment is unaffected."`
+	IsMemoUnreadable bool        `json:"is_memo_unreadable,omitzero" doc:"There is a memo for this node's member, or for the member of an event stream, but the node cannot decrypt it. The payment is unaffected."`
 	ExpiresAt        time.Time   `json:"expires_at"`
 	Status           Status      `json:"status" enum:"pending,tentative,final,rejected,expired"`
 	Position         *uint64     `json:"position,omitzero" nullable:"false" doc:"The index in the ledger. It can change while tentative."`

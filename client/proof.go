@@ -128,6 +128,8 @@ func (c *Client) adoptBatchGenesis(ctx context.Context, endpoint Endpoint, batch
 type provenEntry struct {
 	*receiptbuilder.Document
 	entry ledger.Entry
+	// isMemoUnreadable is set if the receipt lacks a memo that was requested.
+	isMemoUnreadable bool
 }
 
 // verifyReceipt requires a valid receipt of the operation with the given debtor and ID.
@@ -148,7 +150,7 @@ func (c *Client) verifyReceipt(encoded []byte, debtor, id string) (provenEntry, 
 	if err != nil || idErr != nil || document.Debtor != debtor || operation.ID != parsedID {
 		return provenEntry{}, fmt.Errorf("the receipt is for %s/%s, expected %s/%s", document.Debtor, document.ID, debtor, id)
 	}
-	return provenEntry{document, ledger.Entry{Position: document.Position, Operation: &operation, Outcome: document.Proof.Outcome}}, nil
+	return provenEntry{Document: document, entry: ledger.Entry{Position: document.Position, Operation: &operation, Outcome: document.Proof.Outcome}}, nil
 }
 
 func (c *Client) fetchProvenEntry(ctx context.Context, endpoint Endpoint, debtor, id string, omitMemos bool) (provenEntry, error) {
@@ -156,7 +158,9 @@ func (c *Client) fetchProvenEntry(ctx context.Context, endpoint Endpoint, debtor
 	if err != nil {
 		return provenEntry{}, fmt.Errorf("fetch the receipt of %s/%s: %w", debtor, id, err)
 	}
-	return c.verifyReceipt(encoded, debtor, id)
+	proven, err := c.verifyReceipt(encoded, debtor, id)
+	proven.isMemoUnreadable = err == nil && !omitMemos && len(proven.entry.Operation.Memo) > 0 && proven.Memo == ""
+	return proven, err
 }
 
 // describeOperation has no Time, which a receipt does not prove.
@@ -165,6 +169,7 @@ func (p provenEntry) describeOperation() Operation {
 		Type: p.Type, ID: p.ID, Debtor: p.Debtor, DebitAccount: p.DebitAccount, Creditor: p.Creditor, CreditAccount: p.CreditAccount,
 		Amount: p.Amount, Currency: p.Currency, Memo: p.Memo, ExpiresAt: p.ExpiresAt, Status: Status(p.Status), Position: new(p.Position),
 	}
+	operation.IsMemoUnreadable = p.isMemoUnreadable
 	operation.Reason, operation.ReasonDetail = p.entry.Outcome.GetReason()
 	if p.CounterCurrency != "" {
 		operation.CounterLeg = &CounterLeg{DebitAccount: p.CounterDebitAccount, CreditAccount: p.CounterCreditAccount, Amount: p.CounterAmount, Currency: p.CounterCurrency}

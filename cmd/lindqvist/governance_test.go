@@ -174,10 +174,10 @@ func activateUnknownVersion(t *testing.T, members []*operator) {
 	members[2].waitForProposal(hash)
 	members[2].runScript(0, `lindqvist governance vote --key "$KEY" --force `+hash+" || true") // The node may halt before it answers.
 	halted := members[2]
-	halted.process.WaitForOutput(t, "epoch 10 activates protocol version 2, but this build implements version 1")
+	halted.process.WaitForOutput(t, "epoch 11 activates protocol version 2, but this build implements version 1")
 	halted.process.WaitForExit(t)
 	// Only a committed activation stops the node at its start.
-	devnettest.RequireText(t, halted.runScript(1, halted.findBlock("lindqvist node")), "epoch 10 activates protocol version 2")
+	devnettest.RequireText(t, halted.runScript(1, halted.findBlock("lindqvist node")), "epoch 11 activates protocol version 2")
 }
 
 func TestMembersFollowTheGovernanceManual(t *testing.T) {
@@ -200,6 +200,11 @@ func TestMembersFollowTheGovernanceManual(t *testing.T) {
 	auditOutput := operators[1].runScript(0, "lindqvist audit export --output ledger.export; lindqvist audit --genesis genesis.json ledger.export")
 	devnettest.RequireText(t, auditOutput, "passed for ledger", "Supply JPY")
 	operators[1].process.Stop(t, os.Interrupt)
+	operators[3].runGovernance(0, "revoke-payment-key")
+	devnettest.RequireText(t, operators[2].runGovernance(1, "propose --force --protocol-version 2"), "3 of 4 signers advertise", "member-001")
+	operators[1].process = nil
+	operators[1].startNode()
+	operators[1].waitUntilReady()
 	activateUnknownVersion(t, operators[2:])
 	m.requireAllBlocksRun()
 }

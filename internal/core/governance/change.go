@@ -78,6 +78,11 @@ func (c *Change) ComputeReplacedHash(current *protocol.Configuration) protocol.H
 // Apply returns the valid configuration that results from c, with the epoch number of current. It
 // does not modify current. A client calls it to learn why a proposal would be rejected.
 func (c *Change) Apply(current *protocol.Configuration, timing protocol.Timing) (*protocol.Configuration, error) {
+	return c.applyInVersion(current.ProtocolVersion, current, timing)
+}
+
+// applyInVersion validates the result by the rules of the epoch that executes c, whichever version it activates.
+func (c *Change) applyInVersion(protocolVersion uint32, current *protocol.Configuration, timing protocol.Timing) (*protocol.Configuration, error) {
 	next, err := c.ApplyUnchecked(current)
 	if err != nil {
 		return nil, err
@@ -86,7 +91,7 @@ func (c *Change) Apply(current *protocol.Configuration, timing protocol.Timing) 
 	if next.ComputeHash() == current.ComputeHash() {
 		return nil, errors.New("the change has no effect")
 	}
-	if err := errors.Join(next.Validate(timing), validateNewMemoKeys(current, next)); err != nil {
+	if err := errors.Join(next.ValidateInVersion(protocolVersion, timing), validateNewMemoKeys(current, next)); err != nil {
 		return nil, fmt.Errorf("the resulting configuration is invalid: %w", err)
 	}
 	return next, nil

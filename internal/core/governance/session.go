@@ -218,7 +218,7 @@ func (s *Session) validateChange(member protocol.MemberIndex, change *Change) (*
 		return nil, err
 	}
 	s.validationCount++
-	next, err := change.Apply(s.current, s.network.Timing)
+	next, err := change.applyInVersion(s.initial.ProtocolVersion, s.current, s.network.Timing)
 	if err != nil || !s.initial.IsVersion2() {
 		return next, err
 	}

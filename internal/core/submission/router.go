@@ -17,6 +17,8 @@ const batchOverheadBytes = 144
 type RouterConfig struct {
 	Network *protocol.Network
 	Self    protocol.MemberIndex
+	// IsSecondary is set on a secondary node, for which the producer Self is a peer.
+	IsSecondary bool
 	// PaymentSigner may be nil if AddOperation and AddSequence are never called.
 	PaymentSigner protocol.Signer
 	Peers         protocol.PeerView

@@ -37,7 +37,7 @@ type route struct {
 }
 
 func (r *Router) getOneWayDelay(producer protocol.MemberIndex) (time.Duration, bool) {
-	if producer == r.config.Self {
+	if producer == r.config.Self && !r.config.IsSecondary {
 		return 0, true
 	}
 	roundTripTime, isConnected := r.config.Peers.GetRoundTripTime(producer)

@@ -29,6 +29,7 @@ func (r *run) rotateKeys(ctx context.Context, members []int) error {
 			if _, err := r.waitForState(ctx, r.nodes[member], func(state *administration.State) bool {
 				isRotated := state.Current.Members[member].Keys.Identity == update.IdentityKey
 				if !isRotated {
+					update.AddProofs(state.GetGenesisHash(), state.Current.Members[member].Name, keys.ListSigners()...)
 					actionErr = r.sendAction(ctx, r.nodes[member], state, governance.Action{Type: governance.ActionUpdate, Update: update})
 				}
 				return isRotated

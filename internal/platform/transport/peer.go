@@ -198,12 +198,19 @@ func (p *peer) closePeer() {
 	}
 }
 
+func (p *peer) wasHeardWithinLocked(now, duration time.Duration) bool {
+	for lane := range laneCount {
+		if c := p.links[lane].active; c != nil && now-c.getLastHeardAt(now) < duration {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *peer) updateLivenessLocked(now time.Duration) {
 	var roundTrip time.Duration
-	for lane := range laneCount {
-		if c := p.links[lane].active; c != nil && !p.isRemoved && now-c.getLastHeardAt(now) < p.transport.timing.livenessTimeout {
-			roundTrip = p.samples.roundTrip
-		}
+	if !p.isRemoved && p.wasHeardWithinLocked(now, p.transport.timing.livenessTimeout) {
+		roundTrip = p.samples.roundTrip
 	}
 	p.liveRoundTripNs.Store(int64(roundTrip))
 }

@@ -31,6 +31,17 @@ func (t *Transport) GetRoundTripTime(member protocol.MemberIndex) (time.Duration
 	return roundTrip, roundTrip != 0
 }
 
+// WasHeardWithin reports whether an open connection to member has received anything in the last duration.
+func (t *Transport) WasHeardWithin(member protocol.MemberIndex, duration time.Duration) bool {
+	p, now := t.membership.Load().findPeer(member), t.getUptime()
+	if p == nil {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.wasHeardWithinLocked(now, duration)
+}
+
 // GetCapabilities returns what member advertised in its latest handshake, without taking a lock. It
 // returns false for a peer that has not connected yet. For Self, it returns this build's capabilities.
 func (t *Transport) GetCapabilities(member protocol.MemberIndex) (protocol.Capabilities, bool) {

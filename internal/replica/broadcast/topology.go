@@ -67,6 +67,10 @@ func countRegionRecipients(epoch *protocol.Epoch, region string, producer protoc
 func shuffleRegion(epoch *protocol.Epoch, region string, id blockID) []protocol.MemberIndex {
 	seed := sha256.Sum256(append(codec.AppendUint(codec.AppendUint([]byte(nil), id.producer), id.slot), region...))
 	order := protocol.ShuffleMembers(epoch.GetRegionPeers(region), seed)
+	// Secondary nodes come last, so that registering them does not raise a member's share of the relays.
+	isPrimary := func(node protocol.MemberIndex) bool { return epoch.GetOwner(node) == node }
+	secondaries := slices.DeleteFunc(slices.Clone(order), isPrimary)
+	order = append(slices.DeleteFunc(order, func(node protocol.MemberIndex) bool { return !isPrimary(node) }), secondaries...)
 	return slices.DeleteFunc(order, func(member protocol.MemberIndex) bool { return member == id.producer })
 }
 

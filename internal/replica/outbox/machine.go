@@ -42,6 +42,8 @@ type ExpiryStore interface {
 type Settings struct {
 	Network *protocol.Network
 	Self    protocol.MemberIndex
+	// IsSecondary is that of submission.RouterConfig.
+	IsSecondary bool
 	// PaymentSigner is nil on a node that accepts only client-signed batches.
 	PaymentSigner protocol.Signer
 	Keyring       *memo.Keyring

@@ -25,7 +25,7 @@ type routerStatus struct {
 
 func newRouter(settings Settings, final protocol.Checkpoint) *Router {
 	r := &Router{canSign: settings.PaymentSigner != nil, Router: submission.NewRouter(submission.RouterConfig{
-		Network: settings.Network, Self: settings.Self, PaymentSigner: settings.PaymentSigner, Peers: settings.Peers,
+		Network: settings.Network, Self: settings.Self, IsSecondary: settings.IsSecondary, PaymentSigner: settings.PaymentSigner, Peers: settings.Peers,
 	}, settings.GetTime(), final)}
 	r.status.Store(&routerStatus{})
 	return r

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	heartbeatInterval = 5 * time.Second
+	heartbeatInterval = time.Second
 	// maxLiveLag is the time behind the head after which a stream counts as a history read.
-	maxLiveLag = 2 * heartbeatInterval
+	maxLiveLag = 10 * time.Second
 	// tentativePollInterval is how often a stream with tentative events reads the unfinalized chain.
 	tentativePollInterval = 100 * time.Millisecond
 )
@@ -90,8 +90,7 @@ func (e *eventStream) sendUntilDone(ctx context.Context) error {
 	var nextHeartbeat time.Time
 	for ctx.Err() == nil && e.output.err == nil {
 		if !time.Now().Before(nextHeartbeat) {
-			e.output.WriteString(": heartbeat\nid: " + e.cursor.String() + "\n\n")
-			e.output.flushOutput()
+			e.sendHeartbeat()
 			nextHeartbeat = time.Now().Add(heartbeatInterval)
 		}
 		commitSignal, previousCursor := e.Submissions.GetCommitSignal(), e.cursor
@@ -117,6 +116,16 @@ func (e *eventStream) sendUntilDone(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// sendHeartbeat puts the checkpoint in a field of its own, which clients that expect only operations ignore.
+func (e *eventStream) sendHeartbeat() {
+	isCurrent := e.isCurrent()
+	checkpoint := e.describeCheckpoint(e.Store.GetHead(), isCurrent)
+	e.output.WriteString(": heartbeat\nid: " + e.cursor.String() + "\ncheckpoint: ")
+	e.output.appendJSON(&client.Heartbeat{Time: checkpoint.Time, IsCurrent: checkpoint.IsCurrent})
+	e.output.WriteString("\n\n")
+	e.output.flushOutput()
 }
 
 // sendChanges sends one bounded step. Reversals come first, so that none follows the final or new
@@ -257,6 +266,10 @@ func (e *eventStream) appendFinalChunk(ledgerSize uint64) error {
 
 func (e *eventStream) appendEvent(eventType client.EventType, state outbox.State) {
 	event := client.Event{Event: eventType, Cursor: e.cursor.String(), Operation: e.describeState(state, e.omitMemos)}
+	// The consumer of another member's stream expects that member's memos, so their absence must show too.
+	if operation := state.Operation; !e.omitMemos && len(operation.Memo) > 0 && operation.Member != e.Self && operation.GetCounterparty() != e.Self {
+		event.IsMemoUnreadable = true
+	}
 	e.output.WriteString("id: " + event.Cursor + "\nevent: " + string(eventType) + "\ndata: ")
 	e.output.appendJSON(&event)
 	e.output.WriteString("\n\n")

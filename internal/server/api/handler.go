@@ -21,6 +21,7 @@ type server struct {
 	Config
 	tokenHash [sha256.Size]byte
 	*budget
+	drain          drainState
 	problemCounter *prometheus.CounterVec
 }
 
@@ -31,6 +32,7 @@ type handlerFunc func(writer http.ResponseWriter, request *http.Request) error
 type Handler struct {
 	http.Handler
 	connections *connectionTable
+	drain       *drainState
 }
 
 // NewHandler returns the handler for Serve.
@@ -76,7 +78,7 @@ func NewHandler(config Config) *Handler {
 	mux.Handle("/", server.newRouteHandler(route{class: classHealth, ignoresParameters: true, handle: func(writer http.ResponseWriter, request *http.Request) error {
 		return describeUnroutedRequest(mux, writer, request)
 	}}))
-	return &Handler{mux, server.connections}
+	return &Handler{mux, server.connections, &server.drain}
 }
 
 func (s *server) newRouteHandler(route route) http.HandlerFunc {
@@ -96,6 +98,13 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 		if !s.hasValidToken(request) {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			return newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "the Authorization header must be \"Bearer \" and this node's API token")
+		}
+		if request.Method == http.MethodPost || request.URL.Query().Has("wait") {
+			s.drain.openRequestCount.Add(1)
+			defer s.drain.openRequestCount.Add(-1)
+		}
+		if err := s.drain.checkIsServing(); err != nil {
+			return err
 		}
 		if connection, hasConnection := request.Context().Value(connectionKey{}).(*connection); hasConnection {
 			if err := connection.beginRequest(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -48,6 +49,10 @@ func (s *server) checkReadiness(writer http.ResponseWriter, _ *http.Request) err
 	if status := s.Node.GetStatus(); status.State != client.NodeReady {
 		return describeUnreadiness(&status)
 	}
+	if err := s.drain.checkIsServing(); err != nil {
+		return err
+	}
+	writer.Header().Set(client.CheckpointSlotHeader, strconv.FormatUint(uint64(s.Store.GetHead().Checkpoint.Slot), 10))
 	writeBody(writer, http.StatusOK, textContentType, []byte("ready\n"))
 	return nil
 }

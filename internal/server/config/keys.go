@@ -65,6 +65,16 @@ func (k PrivateKeys) GetPublicKeys() protocol.MemberKeys {
 	}
 }
 
+// ListSigners returns the signer of each Ed25519 key.
+func (k PrivateKeys) ListSigners() (signers []protocol.Signer) {
+	for purpose, seed := range k {
+		if purpose != PurposeMemo {
+			signers = append(signers, protocol.NewSigner(seed))
+		}
+	}
+	return signers
+}
+
 func newMemoKey(seed [32]byte) *ecdh.PrivateKey {
 	key, err := ecdh.X25519().NewPrivateKey(seed[:])
 	if err != nil {

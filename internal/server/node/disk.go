@@ -41,7 +41,7 @@ func (n *node) listStorageWarnings() (warnings []string) {
 	if count := n.state.GetCoverage().CountGapEntries(); count > 0 {
 		warning := fmt.Sprintf("this member's history has a gap of %d ledger entries that a snapshot skipped: "+
 			"until the node has fetched them from another member, its statements and events are incomplete", count)
-		if n.state.CheckIDCoverage(n.self) != nil {
+		if n.state.CheckIDCoverage(n.member) != nil {
 			warning += ", and it cannot tell whether an ID was paid, so by default it refuses new payments"
 		}
 		warnings = append(warnings, warning)

@@ -44,7 +44,11 @@ func (n *node) isAvailable(member protocol.MemberIndex, protocolVersion uint32) 
 
 // describeGovernanceNode tells an administrator whether a rotation or a signer's role is safe for this node.
 func (n *node) describeGovernanceNode() client.GovernanceNode {
-	return client.GovernanceNode{Keys: n.Keys.listPublicKeys(), HasPaymentKey: n.Keys.Payment != nil, SigningProblem: n.findSigningProblem()}
+	description := client.GovernanceNode{Keys: n.Keys.listPublicKeys(), HasPaymentKey: n.Keys.Payment != nil, SigningProblem: n.findSigningProblem()}
+	if n.isSecondary() {
+		description.Secondary = n.network.GetPeerEpoch().GetMemberName(n.self)
+	}
+	return description
 }
 
 // listPublicKeys returns the public half of every loaded key, in hexadecimal.
@@ -64,6 +68,8 @@ func (n *node) findSigningProblem() string {
 	status, key := n.GetStatus(), n.network.GetCurrentEpoch().GetMemberKeys(n.self).Consensus
 	needsRecovery := n.status.Load().core.Voting.NeedsRecovery
 	switch {
+	case n.isSecondary():
+		return "it is a secondary node, and only the member's primary signs"
 	case status.State != client.NodeReady:
 		return fmt.Sprintf("the node is %s: %s", status.State, status.Reason)
 	case protocol.SelectSigner(n.Keys.newConsensusSigner(), key).GetPublicKey() != key:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,15 +12,38 @@ import (
 // node uses the key that the ledger lists, so a rotation takes effect without a restart.
 type RotatedKeys struct{ Identity, Consensus, Payment [][32]byte }
 
+// errRoleChange restarts the components of a node that a promotion has given another index.
+var errRoleChange = errors.New("the node changed between primary and secondary")
+
 // findSelf sets the member's index, which for a member admitted after genesis is in ProvenEpochs.
 func (n *node) findSelf() error {
 	n.network.SetProvenEpochs(n.ProvenEpochs)
 	var isMember bool
-	if n.self, isMember = n.network.GetPeerEpoch().FindMember(n.Member); !isMember {
+	if n.member, isMember = n.network.GetPeerEpoch().FindMember(n.Member); !isMember {
 		return fmt.Errorf("member %q is not in epoch %d: a member admitted later needs an epochs_file that was exported after its admission",
 			n.Member, n.network.GetPeerEpoch().Number)
 	}
 	return nil
+}
+
+// findNodeIndex returns the member's node whose identity key this process holds. Without a match it returns the
+// primary, because the key may be that of an epoch still to be fetched.
+func (n *node) findNodeIndex() protocol.MemberIndex {
+	epoch, loadedKeys := n.network.GetPeerEpoch(), n.Keys.listPublicKeys()
+	nodes := epoch.ListNodes(n.member)
+	return nodes[max(0, slices.IndexFunc(nodes, func(node protocol.MemberIndex) bool {
+		return slices.Contains(loadedKeys, epoch.GetMemberKeys(node).Identity.String())
+	}))]
+}
+
+func (n *node) isSecondary() bool { return n.self != n.member }
+
+// getVoteLogPath keeps the votes of a primary apart from the log that the same node has as a secondary.
+func (n *node) getVoteLogPath() string {
+	if n.isSecondary() {
+		return n.getPath(votesDirectoryName + "-secondary")
+	}
+	return n.getPath(votesDirectoryName)
 }
 
 // checkMembership logs a new epoch. It fails if the ledger contradicts ProvenEpochs or the index from findSelf.
@@ -29,17 +53,21 @@ func (n *node) checkMembership() error {
 			return fmt.Errorf("the stored ledger contradicts epochs_file, so one of them is forged; compare both with other members: %w", err)
 		}
 	}
+	if index := n.findNodeIndex(); index != n.self {
+		n.Logger.Info("restarting in a new role", "node", n.network.GetPeerEpoch().GetMemberName(index))
+		return errRoleChange
+	}
 	epoch := n.network.GetCurrentEpoch()
 	if int(n.self) >= len(epoch.Members) {
 		return nil
 	}
 	member := &epoch.Members[n.self]
-	if member.Name != n.Member {
+	if member.GetOwnerName() != n.Member {
 		return fmt.Errorf("epochs_file gives member %q the index %d, which is %q in epoch %d: export the file again and start with an empty data directory",
 			n.Member, n.self, member.Name, epoch.Number)
 	}
 	n.Logger.Info("entered an epoch", "epoch", epoch.Number, "signer_count", len(epoch.Signers), "producer_count", len(epoch.Producers),
-		"is_signer", member.IsSigner, "is_producer", member.IsProducer, "is_active", epoch.IsActive(n.self))
+		"is_signer", member.IsSigner, "is_producer", member.IsProducer, "is_active", epoch.IsActive(n.member), "is_secondary", n.isSecondary())
 	return nil
 }
 

@@ -48,13 +48,14 @@ const (
 // node holds the components of a running node.
 type node struct {
 	Config
-	network  *protocol.Network
-	clock    *clock.Clock
-	self     protocol.MemberIndex
-	registry *prometheus.Registry
-	metrics  *metrics
-	done     <-chan struct{}
-	closers  []io.Closer // In the order of opening.
+	network *protocol.Network
+	clock   *clock.Clock
+	// self is the index of this node among peers. On a primary, it equals member.
+	self, member protocol.MemberIndex
+	registry     *prometheus.Registry
+	metrics      *metrics
+	done         <-chan struct{}
+	closers      []io.Closer // In the order of opening.
 
 	// fileSystem must carry every write to the data directory except the vote log's, or a backup is inconsistent.
 	fileSystem *backup.FileSystem
@@ -80,19 +81,23 @@ type node struct {
 	inspections  chan func() // Functions that read the core, on its goroutine.
 
 	status         atomic.Pointer[statusSnapshot]
+	apiHandler     atomic.Pointer[api.Handler]
 	tentativeChain atomic.Pointer[[]*ledger.Diff]
 }
 
 // runUntilRestart opens and runs every component, and closes them before it returns.
 func runUntilRestart(ctx context.Context, config Config, network *protocol.Network, nodeClock *clock.Clock) (err error) {
-	group, groupContext := errgroup.WithContext(ctx)
 	n := &node{
-		Config: config, network: network, clock: nodeClock, registry: prometheus.NewRegistry(), done: groupContext.Done(),
+		Config: config, network: network, clock: nodeClock, registry: prometheus.NewRegistry(),
 		events: make(chan consensus.Event, eventQueueLength), publications: make(chan *protocol.Block, publicationQueueLength),
 		logWrites: make(chan replica.Write, 1), commits: make(chan consensus.Commit, 1), requests: make(chan peerRequest, requestQueueLength),
 		readErrors:  make(chan error, 1),
 		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()), fileSystem: backup.NewFileSystem(config.Hooks.getFileSystem()),
 	}
+	ctx, releaseContext := n.newDrainingContext(ctx)
+	defer releaseContext()
+	group, groupContext := errgroup.WithContext(ctx)
+	n.done = groupContext.Done()
 	n.monitor = console.NewMonitor(n.network, n.readGraph)
 	defer func() {
 		for _, closer := range slices.Backward(n.closers) {
@@ -172,7 +177,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	}
 	n.closers = append(n.closers, n.blocks)
 	stateConfig := statestore.Config{
-		Directory: n.getPath(stateDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.self, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
+		Directory: n.getPath(stateDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.member, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
 		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) }, CapturesSnapshots: true,
 	}
 	if err := n.getSnapshotDirectory().InstallPending(stateConfig, n.blocks); err != nil {
@@ -182,12 +187,13 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 		return stored, err
 	}
 	n.closers = append(n.closers, n.state)
-	voteLog, votes, err := votelog.Open(n.Hooks.getFileSystem(), n.getPath(votesDirectoryName))
+	n.self = n.findNodeIndex() // The store has added its epochs.
+	voteLog, votes, err := votelog.Open(n.Hooks.getFileSystem(), n.getVoteLogPath())
 	if err != nil {
 		return stored, err
 	}
 	n.voteLog, n.closers = voteLog, append(n.closers, voteLog)
-	if !votes.IsIntact {
+	if !votes.IsIntact && !n.isSecondary() {
 		n.Logger.Warn("the vote log is missing or corrupt: as a signer, this node recovers from its peers before it votes", "corruption", votes.Corruption)
 	}
 	head := n.state.GetHead()
@@ -228,7 +234,7 @@ func (n *node) openReplica(consensusSigner protocol.Signer, stored consensus.Sto
 }
 
 func (n *node) openAPI() (func(context.Context) error, error) {
-	keyring, err := memo.NewKeyring(n.network, n.self, n.Keys.Memo)
+	keyring, err := memo.NewKeyring(n.network, n.member, n.Keys.Memo)
 	if err != nil {
 		return nil, err
 	}
@@ -236,7 +242,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	paymentSigner := n.Keys.newPaymentSigner()
 	if n.submissions, err = outboxservice.Open(outboxservice.Config{
 		Settings: outbox.Settings{
-			Network: n.network, Self: n.self, PaymentSigner: paymentSigner, Keyring: keyring, Peers: n.transport, Registerer: n.registry,
+			Network: n.network, Self: n.member, IsSecondary: n.isSecondary(), PaymentSigner: paymentSigner, Keyring: keyring, Peers: n.transport, Registerer: n.registry,
 			IsReady: func() bool { return n.GetStatus().State == client.NodeReady }, GetTime: n.clock.GetTime,
 			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls,
 		},
@@ -250,10 +256,11 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	}
 	n.closers = append(n.closers, listener)
 	handler := api.NewHandler(api.Config{
-		Network: n.network, Self: n.self, Token: n.APIToken, Store: n.state, Submissions: n.submissions, Keyring: keyring,
+		Network: n.network, Self: n.member, Token: n.APIToken, Store: n.state, Submissions: n.submissions, Keyring: keyring,
 		Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
 		GetTime: n.clock.GetTime, Certificate: n.APICertificate, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
 	})
+	n.apiHandler.Store(handler)
 	return func(ctx context.Context) error {
 		return api.Serve(ctx, listener, handler, n.APICertificate.GetTLSConfig())
 	}, nil

@@ -21,6 +21,9 @@ type statusSnapshot struct {
 	takenAtUnixMs int64
 	core          consensus.Status
 	report        api.NodeStatus
+	// committedAt is when the ledger was first seen at committedHeight.
+	committedAt     time.Time
+	committedHeight uint64
 	// membershipProblems is computed once for each epoch.
 	epoch              *protocol.Epoch
 	membershipProblems []string
@@ -36,8 +39,15 @@ func (n *node) publishStatus(now time.Time) {
 	snapshot, previous := &statusSnapshot{takenAt: now, takenAtUnixMs: now.UnixMilli(), epoch: n.network.GetCurrentEpoch()}, n.status.Load()
 	if previous != nil && previous.epoch == snapshot.epoch {
 		snapshot.membershipProblems = previous.membershipProblems
-	} else if int(n.self) < len(snapshot.epoch.Members) {
-		snapshot.membershipProblems = listMembershipProblems(&snapshot.epoch.Members[n.self], &n.Keys)
+	} else if int(n.member) < len(snapshot.epoch.Members) {
+		snapshot.membershipProblems = listMembershipProblems(&snapshot.epoch.Members[n.member], &n.Keys)
+	}
+	snapshot.committedAt, snapshot.committedHeight = now, n.state.GetHead().Height
+	if previous != nil && previous.committedHeight == snapshot.committedHeight {
+		snapshot.committedAt = previous.committedAt
+	}
+	if reason := n.diagnoseCutOff(now.Sub(snapshot.committedAt)); reason != "" && status.State != consensus.StateSyncing {
+		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, reason, status.RefusesSubmissions || !n.IgnoresStalls
 	}
 	snapshot.core, snapshot.report = status, n.buildReport(status, n.clock.GetWallClockOffset())
 	if status.State == consensus.StateReady { // A node that is behind may be in an epoch with replaced keys.

@@ -1,6 +1,7 @@
 package administration
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -8,11 +9,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// CheckNode returns why action would stop member's node or misstate its readiness, if it would.
-func (s *State) CheckNode(member protocol.MemberIndex, action governance.Action) error {
+// CheckNode returns why action would stop member's node or misstate its readiness, if it would. otherStates
+// come from the other nodes of member.
+func (s *State) CheckNode(member protocol.MemberIndex, action governance.Action, otherStates ...*State) error {
 	switch action.Type {
 	case governance.ActionUpdate:
-		return s.checkKeys(member, action.Update)
+		return s.checkUpdate(member, action.Update, append([]*State{s}, otherStates...))
 	case governance.ActionPropose, governance.ActionVote:
 		return s.checkVersion(member, action.Change)
 	case governance.ActionReady:
@@ -32,6 +34,14 @@ func (s *State) CheckChange(member protocol.MemberIndex, action governance.Actio
 	change := action.GetChange(s.Current, member)
 	if change == nil {
 		return nil
+	}
+	if update := action.Update; update != nil {
+		if !s.Current.IsVersion2() && cmp.Or(update.Secondary, update.PromoteSecondary, update.RemoveSecondary) != 0 {
+			return fmt.Errorf("secondary nodes need protocol version %d, and the ledger is on version %d", protocol.Version2, s.Current.ProtocolVersion)
+		}
+		if s.Current.IsVersion2() && update.AdministrationKey != (protocol.PublicKey{}) && update.Proofs.Administration == (protocol.Signature{}) {
+			return fmt.Errorf("the administration key %s must sign its proof of possession: pass its file as --new-key", update.AdministrationKey)
+		}
 	}
 	next, err := change.ApplyUnchecked(s.Current)
 	if err != nil {
@@ -57,32 +67,53 @@ func (s *State) checkVersion(member protocol.MemberIndex, change *governance.Cha
 	return s.checkOwner(member)
 }
 
-func (s *State) checkKeys(member protocol.MemberIndex, update *governance.Update) error {
-	keys := []protocol.PublicKey{update.IdentityKey, update.ConsensusKey, update.MemoKey}
-	if s.Node.HasPaymentKey {
-		keys = append(keys, update.PaymentKey)
-	}
-	for _, key := range keys {
-		if key == (protocol.PublicKey{}) {
-			continue
+// checkUpdate requires that each node of member has loaded the new keys that it needs, and that a node to be promoted runs.
+func (s *State) checkUpdate(member protocol.MemberIndex, update *governance.Update, states []*State) error {
+	memberName := s.Current.Members[member].Name
+	for number := range protocol.MaxSecondaryCount + 1 {
+		nodeName := memberName
+		if number > 0 {
+			secondary, err := governance.FindSecondary(s.Current, memberName, number)
+			if err != nil {
+				continue // A node starts only after its registration.
+			}
+			nodeName = secondary.Name
 		}
-		if err := s.checkOwner(member); err != nil {
-			return err
+		keys := []protocol.PublicKey{update.MemoKey}
+		if number == update.Secondary {
+			keys = append(keys, update.IdentityKey, update.ConsensusKey)
 		}
-		if !slices.Contains(s.Node.Keys, key.String()) {
-			return fmt.Errorf("the node has not loaded the new key %s: put it in keys.rotated_directory and restart the node first", key)
+		stateIndex := slices.IndexFunc(states, func(state *State) bool { return state.getNodeName() == nodeName })
+		node := &states[max(0, stateIndex)].Node
+		if node.HasPaymentKey {
+			keys = append(keys, update.PaymentKey)
+		}
+		keys = slices.DeleteFunc(keys, func(key protocol.PublicKey) bool { return key == protocol.PublicKey{} })
+		isPromoted := number > 0 && number == update.PromoteSecondary
+		if stateIndex < 0 && (len(keys) > 0 || isPromoted) {
+			return fmt.Errorf("the node of %q cannot be checked through the node of %q: connect to it, or pass its 'list --json' to 'update' as --other-node-state", nodeName, s.getNodeName())
+		}
+		for _, key := range keys {
+			if !slices.Contains(node.Keys, key.String()) {
+				return fmt.Errorf("the node has not loaded the new key %s: put it in keys.rotated_directory of %q and restart that node first", key, nodeName)
+			}
 		}
 	}
 	return nil
 }
 
+func (s *State) getNodeName() string { return cmp.Or(s.Node.Secondary, s.Node.Member) }
+
 // AwaitsReadiness reports whether change is an open proposal that still lacks member's declaration of
-// readiness, and would count it.
+// readiness, and would count it. That of a departing signer counts too: it shows that the change needs slack.
 func (s *State) AwaitsReadiness(member protocol.MemberIndex, change *governance.Change) bool {
 	proposal := s.FindProposal(change.ComputeHash().String())
-	if proposal == nil || proposal.ReadyCount >= proposal.RequiredReadyCount || slices.Contains(proposal.ReadyMembers, s.Current.Members[member].Name) {
+	next, err := change.ApplyUnchecked(s.Current)
+	if proposal == nil || err != nil || slices.Contains(proposal.ReadyMembers, s.Current.Members[member].Name) {
 		return false
 	}
-	next, err := change.ApplyUnchecked(s.Current)
-	return err == nil && next.IsSigner(member)
+	isDeparting := s.Current.IsVersion2() && s.Current.IsSigner(member) && !next.IsSigner(member)
+	return isDeparting || (next.IsSigner(member) && proposal.ReadyCount < proposal.RequiredReadyCount) ||
+		(s.Current.IsVersion2() && next.IsSigner(member) && proposal.RequiredReadyCount > 0) || // The required count can still rise.
+		(next.IsProducer(member) && proposal.ReadyProducerCount < proposal.RequiredReadyProducerCount)
 }

@@ -38,13 +38,14 @@ func DecodeState(answer client.Governance) (*State, error) {
 		s.genesisHash.UnmarshalText([]byte(answer.GenesisHash)), s.reference.Block.UnmarshalText([]byte(answer.Checkpoint.Block))); err != nil {
 		return nil, fmt.Errorf("invalid governance state: %w", err)
 	}
-	for _, member := range s.Current.Members {
-		if err := member.Validate(); err != nil {
-			return nil, fmt.Errorf("invalid governance state: member %q: %w", member.Name, err)
-		}
+	if err := s.Current.ValidateMembers(); err != nil {
+		return nil, fmt.Errorf("invalid governance state: %w", err)
 	}
 	return s, nil
 }
+
+// GetGenesisHash returns the hash that signatures on this ledger cover.
+func (s *State) GetGenesisHash() protocol.Hash { return s.genesisHash }
 
 // FindProposal returns the open proposal with the given hash, or nil.
 func (s *State) FindProposal(hash string) *client.Proposal {
@@ -91,6 +92,10 @@ func (s *State) SignAction(key protocol.Signer, action governance.Action) (clien
 	member, err := s.FindAdministrator(key.GetPublicKey())
 	if err != nil {
 		return client.SignedBatch{}, err
+	}
+	if action.Update != nil && !s.Current.IsVersion2() {
+		action.Update = new(*action.Update)
+		action.Update.Proofs = governance.KeyProofs{}
 	}
 	if _, err := governance.DecodeAction(action.Encode(), s.Current.ProtocolVersion); err != nil {
 		return client.SignedBatch{}, err

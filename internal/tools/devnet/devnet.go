@@ -79,13 +79,14 @@ func (d *Devnet) openLayout(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	memberCount := countMembers(d.Genesis)
 	for member := range d.Genesis.Configuration.Members {
 		if layout.GetPlacement != nil && layout.GetPlacement(member).IsRemote {
 			continue
 		}
-		node, err := d.loadNode(ctx, member)
+		node, err := d.loadNode(ctx, &d.Genesis.Configuration.Members[member], layout.getNodeDirectory(member, memberCount))
 		if err != nil {
-			return fmt.Errorf("%s: %w", GetMemberName(member), err)
+			return fmt.Errorf("%s: %w", d.Genesis.Configuration.Members[member].Name, err)
 		}
 		d.Nodes = append(d.Nodes, node)
 	}
@@ -111,9 +112,8 @@ func (d *Devnet) lockDirectory() (err error) {
 	return nil
 }
 
-// loadNode describes a member from its files, so that a user's edits to them are respected.
-func (d *Devnet) loadNode(ctx context.Context, memberIndex int) (Node, error) {
-	member, directory := d.Genesis.Configuration.Members[memberIndex], d.options.getMemberDirectory(memberIndex)
+// loadNode describes a node from its files, so that a user's edits to them are respected.
+func (d *Devnet) loadNode(ctx context.Context, member *protocol.Member, directory string) (Node, error) {
 	configPath := filepath.Join(directory, config.FileName)
 	file, err := config.ReadFile(configPath)
 	if err != nil {
@@ -127,7 +127,7 @@ func (d *Devnet) loadNode(ctx context.Context, memberIndex int) (Node, error) {
 		return Node{}, err
 	}
 	node := Node{
-		Member: member.Name, Region: member.Region, IsProducer: member.IsProducer, IsSigner: member.IsSigner,
+		Member: member.GetOwnerName(), Region: member.Region, IsProducer: member.IsProducer, IsSigner: member.IsSigner, IsSecondary: member.IsSecondary(),
 		APIURL: "http://" + file.API.ListenAddress, APIToken: token, DataDirectory: config.ResolvePath(directory, file.DataDirectory),
 		Command: []string{executable, "node", "--config", configPath}, LogFile: filepath.Join(directory, "node.log"),
 	}
@@ -135,7 +135,7 @@ func (d *Devnet) loadNode(ctx context.Context, memberIndex int) (Node, error) {
 		node.APIURL = "https://" + file.API.ListenAddress
 	}
 	if d.options.LogDirectory != "" {
-		node.LogFile = filepath.Join(d.options.LogDirectory, member.Name+".log")
+		node.LogFile = filepath.Join(d.options.LogDirectory, node.GetName()+".log")
 	}
 	if d.options.GetNodeArguments != nil {
 		node.Command = append(node.Command, d.options.GetNodeArguments(d.Directory)...)

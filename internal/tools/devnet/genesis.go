@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -63,6 +64,7 @@ func (l *Layout) ApplyDefaults() error {
 		checkCount("nodes", l.NodeCount, protocol.MinSignerCount, protocol.MaxMemberCount),
 		checkCount("producers", l.ProducerCount, 1, l.NodeCount),
 		checkCount("signers", l.SignerCount, protocol.MinSignerCount, l.NodeCount),
+		checkCount("secondaries", l.SecondaryCount, 0, min(l.NodeCount, protocol.MaxMemberCount-l.NodeCount)),
 	)
 }
 
@@ -87,7 +89,7 @@ func (l *Layout) DescribeMember(member int) Node {
 
 func (l *Layout) buildGenesis(placements []Placement, keys []config.PrivateKeys, currencies []protocol.Currency) *protocol.Genesis {
 	configuration := protocol.Configuration{ProtocolVersion: cmp.Or(l.ProtocolVersion, protocol.Version), Parameters: *l.Parameters, Currencies: currencies}
-	for member, placement := range placements {
+	for member, placement := range placements[:l.NodeCount] {
 		description := l.DescribeMember(member)
 		configuration.Members = append(configuration.Members, protocol.Member{
 			Name: description.Member, Region: description.Region, IsProducer: description.IsProducer, IsSigner: description.IsSigner,
@@ -96,6 +98,10 @@ func (l *Layout) buildGenesis(placements []Placement, keys []config.PrivateKeys,
 		if configuration.IsVersion2() {
 			configuration.Members[member].QuotaWeight = l.QuotaWeight
 		}
+	}
+	for member, placement := range placements[l.NodeCount:] {
+		nodeKeys := keys[l.NodeCount+member].GetPublicKeys()
+		configuration.Members = append(configuration.Members, configuration.Members[member].NewSecondary(1, placement.PeerAddress, nodeKeys.Identity, nodeKeys.Consensus))
 	}
 	return &protocol.Genesis{
 		FormatVersion: protocol.GenesisFormatVersion, Name: "devnet", StartTime: l.StartTime.UTC().Truncate(time.Millisecond),
@@ -134,6 +140,10 @@ func (l *Layout) readBalances(rules ceremony.BalanceRules) (*ceremony.Balances, 
 	return ceremony.ReadBalances(strings.NewReader(strings.Join(rows, "\n")), rules)
 }
 
+func countMembers(genesis *protocol.Genesis) int {
+	return len(slices.DeleteFunc(slices.Clone(genesis.Configuration.Members), func(node protocol.Member) bool { return node.IsSecondary() }))
+}
+
 // checkGenesis compares the fields of l that are set with a stored genesis.
 func (l *Layout) checkGenesis(genesis *protocol.Genesis) error {
 	members, producerCount, signerCount := genesis.Configuration.Members, 0, 0
@@ -145,8 +155,10 @@ func (l *Layout) checkGenesis(genesis *protocol.Genesis) error {
 			signerCount++
 		}
 	}
+	memberCount := countMembers(genesis)
 	if err := cmp.Or(
-		checkStored("number of nodes", l.NodeCount, len(members)),
+		checkStored("number of nodes", l.NodeCount, memberCount),
+		checkStored("number of secondaries", l.SecondaryCount, len(members)-memberCount),
 		checkStored("number of producers", l.ProducerCount, producerCount),
 		checkStored("number of signers", l.SignerCount, signerCount),
 		checkStored("start time", l.StartTime.UTC().Truncate(time.Millisecond), genesis.StartTime.UTC()),
@@ -163,7 +175,7 @@ func (l *Layout) checkGenesis(genesis *protocol.Genesis) error {
 	if l.BalancesFile == "" && l.WriteBalances == nil {
 		return nil
 	}
-	_, writeBalances, err := l.prepareBalances(len(members))
+	_, writeBalances, err := l.prepareBalances(memberCount)
 	if err != nil {
 		return err
 	}

@@ -46,6 +46,9 @@ type Layout struct {
 	Parameters                            *protocol.Parameters
 	ProtocolVersion                       uint32 // Of genesis.
 	QuotaWeight                           uint16 // Of every member in a genesis of protocol version 2. Zero selects the default.
+	// SecondaryCount gives each of the first members a secondary node, beyond NodeCount. To GetKeys and
+	// GetPlacement, the secondary of a member has the index NodeCount + member.
+	SecondaryCount int
 
 	// BalancesFile is a user's CSV file. WriteBalances writes the canonical file, in USD and EUR,
 	// instead. With neither, each member has the funded accounts "usd" and "eur".
@@ -76,12 +79,18 @@ type Placement struct {
 
 func (l *Layout) getPath(name string) string { return filepath.Join(l.Directory, name) }
 
-func (l *Layout) getMemberDirectory(member int) string { return l.getPath(GetMemberName(member)) }
+// getNodeDirectory returns the directory of the node with the given index in a ledger of memberCount members.
+func (l *Layout) getNodeDirectory(index, memberCount int) string {
+	return l.getPath(Node{Member: GetMemberName(index % memberCount), IsSecondary: index >= memberCount}.GetName())
+}
 
 // createLayout writes a new ledger. After an error it leaves the directory as it was.
 func (l *Layout) createLayout(ports *portReservations) (*protocol.Genesis, error) {
 	if err := l.ApplyDefaults(); err != nil {
 		return nil, err
+	}
+	if version := cmp.Or(l.ProtocolVersion, protocol.Version); l.SecondaryCount > 0 && version < protocol.Version2 {
+		return nil, fmt.Errorf("secondary nodes need protocol version %d, and this devnet would start on version %d", protocol.Version2, version)
 	}
 	if err := config.CheckAbsent(l.listPaths(l.NodeCount)...); err != nil {
 		return nil, fmt.Errorf("%s holds no complete devnet, but %w", l.Directory, err)
@@ -103,7 +112,7 @@ func (l *Layout) createLayout(ports *portReservations) (*protocol.Genesis, error
 func (l *Layout) listPaths(nodeCount int) []string {
 	paths := []string{l.getPath(genesisFileName), l.getPath(balancesFileName), l.getPath(environmentFileName), l.getPath(manifestFileName)}
 	for member := range nodeCount {
-		paths = append(paths, l.getMemberDirectory(member))
+		paths = append(paths, l.getNodeDirectory(member, nodeCount), l.getNodeDirectory(nodeCount+member, nodeCount))
 	}
 	return paths
 }
@@ -128,7 +137,7 @@ func (l *Layout) removeIncompleteLayout() error {
 }
 
 func (l *Layout) assignPlacements(ports *portReservations) ([]Placement, error) {
-	placements := make([]Placement, l.NodeCount)
+	placements := make([]Placement, l.NodeCount+l.SecondaryCount)
 	for member := range placements {
 		if l.GetPlacement != nil {
 			placements[member] = l.GetPlacement(member)
@@ -148,9 +157,17 @@ func (l *Layout) assignPlacements(ports *portReservations) ([]Placement, error) 
 }
 
 func (l *Layout) writeFiles(placements []Placement) (*protocol.Genesis, error) {
-	keys := make([]config.PrivateKeys, l.NodeCount)
-	for member := range keys {
-		keys[member] = l.GetKeys(member)
+	var keys []config.PrivateKeys
+	var tokens []string
+	for member := range l.NodeCount {
+		keys, tokens = append(keys, l.GetKeys(member)), append(tokens, l.GetToken(member))
+	}
+	for member := range l.SecondaryCount {
+		nodeKeys := l.GetKeys(l.NodeCount + member)
+		for _, purpose := range []config.Purpose{config.PurposePayment, config.PurposeMemo, config.PurposeAdministration} {
+			nodeKeys[purpose] = keys[member][purpose]
+		}
+		keys, tokens = append(keys, nodeKeys), append(tokens, tokens[member])
 	}
 	currencies, writeBalances, err := l.prepareBalances(l.NodeCount)
 	if err != nil {
@@ -169,9 +186,9 @@ func (l *Layout) writeFiles(placements []Placement) (*protocol.Genesis, error) {
 	genesis.BalancesHash = protocol.Hash(hasher.Sum(nil))
 	var group errgroup.Group
 	group.SetLimit(layoutConcurrency)
-	for member, placement := range placements {
+	for index, placement := range placements {
 		if !placement.IsRemote {
-			group.Go(func() error { return l.writeMember(member, placement, keys[member]) })
+			group.Go(func() error { return l.writeNode(index, placement, keys[index], tokens[index]) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -180,15 +197,15 @@ func (l *Layout) writeFiles(placements []Placement) (*protocol.Genesis, error) {
 	return genesis, config.CreateJSONFile(l.getPath(genesisFileName), genesis)
 }
 
-func (l *Layout) writeMember(member int, placement Placement, keys config.PrivateKeys) error {
-	directory, file := l.getMemberDirectory(member), config.GetDefaultFile()
-	file.Member = GetMemberName(member)
+func (l *Layout) writeNode(index int, placement Placement, keys config.PrivateKeys, token string) error {
+	directory, file := l.getNodeDirectory(index, l.NodeCount), config.GetDefaultFile()
+	file.Member = GetMemberName(index % l.NodeCount)
 	file.GenesisFile, file.BalancesFile = filepath.Join("..", genesisFileName), filepath.Join("..", balancesFileName)
 	file.Peer.ListenAddress, file.API.ListenAddress = placement.PeerListenAddress, placement.APIListenAddress
 	if err := config.WriteKeys(filepath.Join(directory, config.KeyDirectoryName), keys); err != nil {
 		return err
 	}
-	if err := config.WriteToken(filepath.Join(directory, file.API.TokenFile), l.GetToken(member)); err != nil {
+	if err := config.WriteToken(filepath.Join(directory, file.API.TokenFile), token); err != nil {
 		return err
 	}
 	if l.AdjustConfig != nil {

@@ -25,6 +25,7 @@ type Node struct {
 	Region        string `json:"region"`
 	IsProducer    bool   `json:"is_producer"`
 	IsSigner      bool   `json:"is_signer"`
+	IsSecondary   bool   `json:"is_secondary,omitzero"`
 	PID           int    `json:"pid"`
 	APIURL        string `json:"api_url"`
 	APIToken      string `json:"api_token"`
@@ -32,6 +33,14 @@ type Node struct {
 	// Command restarts the node, from any working directory.
 	Command []string `json:"command"`
 	LogFile string   `json:"log_file"`
+}
+
+// GetName returns the name of the node's directory, which also identifies it in messages.
+func (n Node) GetName() string {
+	if n.IsSecondary {
+		return n.Member + "-secondary"
+	}
+	return n.Member
 }
 
 // WriteManifest writes env and then devnet.json, with the current process IDs.

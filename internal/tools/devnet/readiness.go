@@ -48,7 +48,7 @@ func (d *Devnet) waitUntilReady(ctx context.Context) error {
 		if probeErr == nil {
 			nodes = nodes[1:]
 		} else if Sleep(ctx, pollInterval) != nil || time.Now().After(deadline) {
-			return fmt.Errorf("%s did not become ready: %w", nodes[0].Member, probeErr)
+			return fmt.Errorf("%s did not become ready: %w", nodes[0].GetName(), probeErr)
 		}
 	}
 	return nil

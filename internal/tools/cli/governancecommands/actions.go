@@ -47,22 +47,24 @@ func (e *environment) addSigning(command *cobra.Command, build actionBuilder) *c
 		if err != nil {
 			return err
 		}
+		key := protocol.NewSigner(seed)
+		e.member, err = state.FindAdministrator(key.GetPublicKey())
+		if err != nil {
+			return fmt.Errorf("--key: %w", err)
+		}
 		action, err := build(state, arguments)
 		if err != nil {
 			return err
 		}
-		return e.runAction(command, state, protocol.NewSigner(seed), action)
+		return e.runAction(command, state, key, action)
 	}
 	return command
 }
 
 func (e *environment) runAction(command *cobra.Command, state *administration.State, key protocol.Signer, action governance.Action) error {
-	member, err := state.FindAdministrator(key.GetPublicKey())
-	if err != nil {
-		return fmt.Errorf("--key: %w", err)
-	}
+	member := e.member
 	if action.Update != nil {
-		action.Update = new(action.Update.OmitCurrentValues(&state.Current.Members[member]))
+		action.Update = new(action.Update.OmitCurrentValues(state.Current, state.Current.Members[member].Name))
 		if *action.Update == (governance.Update{}) {
 			return e.reportRepeatedUpdate(command, state)
 		}
@@ -70,7 +72,11 @@ func (e *environment) runAction(command *cobra.Command, state *administration.St
 	if err := state.CheckChange(member, action); err != nil {
 		return fmt.Errorf("nothing was signed: %w", err)
 	}
-	if err := state.CheckNode(member, action); err != nil && !e.isForced {
+	otherStates, err := e.readOtherStates()
+	if err != nil {
+		return err
+	}
+	if err := state.CheckNode(member, action, otherStates...); err != nil && !e.isForced {
 		return fmt.Errorf("nothing was signed: %w; --force skips this check", err)
 	}
 	batch, err := state.SignAction(key, action)
@@ -106,7 +112,7 @@ func (e *environment) reportRepeatedUpdate(command *cobra.Command, state *admini
 	return e.printResult(command, actionResult{Epoch: state.Current.Number})
 }
 
-// declareReadiness follows the vote of a future signer. It returns voteResult if the node is not ready.
+// declareReadiness follows the vote of a member whose readiness counts. It returns voteResult if the node is not ready.
 func (e *environment) declareReadiness(command *cobra.Command, state *administration.State, key protocol.Signer,
 	member protocol.MemberIndex, change *governance.Change, voteResult actionResult) (actionResult, error) {
 	action := governance.Action{Type: governance.ActionReady, Change: change}
@@ -168,7 +174,7 @@ func (e *environment) submitAction(command *cobra.Command, batch client.SignedBa
 
 func (e *environment) newProposalCommands() (commands []*cobra.Command) {
 	for actionType, summary := range map[governance.ActionType]string{
-		governance.ActionVote:     "Vote for an open proposal; a future signer with a healthy node also declares readiness",
+		governance.ActionVote:     "Vote for an open proposal; a signer or producer with a healthy node also declares readiness",
 		governance.ActionReady:    "Declare, without voting, that the member's node can sign after a proposal",
 		governance.ActionWithdraw: "Close the member's own proposal",
 	} {
@@ -179,41 +185,4 @@ func (e *environment) newProposalCommands() (commands []*cobra.Command) {
 		}))
 	}
 	return commands
-}
-
-func (e *environment) newUpdateCommand() *cobra.Command {
-	command := &cobra.Command{Use: "update --key FILE [--keys FILE] [--address HOST:PORT]", Short: "Replace the member's own keys or address", Args: cobra.NoArgs}
-	keysFile := command.Flags().String("keys", "", "the `FILE` of new public keys that 'keygen rotate' wrote")
-	address := command.Flags().String("address", "", "the new `HOST:PORT` at which other members reach the node")
-	command.MarkFlagsOneRequired("keys", "address")
-	return e.addSigning(command, func(*administration.State, []string) (governance.Action, error) {
-		update, err := readUpdate(*keysFile, *address)
-		return governance.Action{Type: governance.ActionUpdate, Update: &update}, err
-	})
-}
-
-// readUpdate reads the update at path, unless that is empty, and sets address, unless that is empty.
-func readUpdate(path, address string) (update governance.Update, _ error) {
-	if path != "" {
-		if err := readJSONFile(path, &update); err != nil {
-			return update, err
-		}
-		if update == (governance.Update{}) {
-			return update, fmt.Errorf("%s has no key and no address", path)
-		}
-	}
-	if address != "" {
-		update.Address = address
-	}
-	if update.Address != "" {
-		return update, ceremony.ValidatePeerAddress(update.Address)
-	}
-	return update, nil
-}
-
-func (e *environment) newRevokeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke-payment-key --key FILE", Short: "Stop all of the member's payments until 'update' sets a new key", Args: cobra.NoArgs}
-	return e.addSigning(command, func(*administration.State, []string) (governance.Action, error) {
-		return governance.Action{Type: governance.ActionRevokePaymentKey}, nil
-	})
 }

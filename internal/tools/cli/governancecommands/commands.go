@@ -20,6 +20,9 @@ type environment struct {
 	*clientcommands.Connection
 	isJSON, isForced               bool
 	keyFile, stateFile, outputFile string
+	otherStateFiles                []string
+	// member is the one whose administration key is keyFile.
+	member protocol.MemberIndex
 }
 
 // NewCommand returns the governance command.
@@ -34,6 +37,7 @@ func NewCommand() *cobra.Command {
 	command.PersistentFlags().BoolVar(&e.isJSON, "json", false, "print JSON")
 	command.AddCommand(e.newListCommand(), e.newProposeCommand(), e.newUpdateCommand(), e.newRevokeCommand(), e.newSubmitCommand(), e.newExportCommand())
 	command.AddCommand(e.newProposalCommands()...)
+	command.AddCommand(e.newSecondaryCommands()...)
 	return command
 }
 
@@ -51,13 +55,28 @@ func readJSONFile(path string, destination any) error {
 // loadState reads --state, and otherwise asks the node.
 func (e *environment) loadState(command *cobra.Command) (*administration.State, error) {
 	if e.stateFile != "" {
-		var answer client.Governance
-		if err := readJSONFile(e.stateFile, &answer); err != nil {
-			return nil, fmt.Errorf("--state: %w", err)
-		}
-		return administration.DecodeState(answer)
+		return readState("--state", e.stateFile)
 	}
 	return e.fetchState(command)
+}
+
+func readState(flagName, path string) (*administration.State, error) {
+	var response client.Governance
+	if err := readJSONFile(path, &response); err != nil {
+		return nil, fmt.Errorf("%s: %w", flagName, err)
+	}
+	return administration.DecodeState(response)
+}
+
+func (e *environment) readOtherStates() (states []*administration.State, _ error) {
+	for _, path := range e.otherStateFiles {
+		state, err := readState("--other-node-state", path)
+		if err != nil {
+			return nil, err
+		}
+		states = append(states, state)
+	}
+	return states, nil
 }
 
 func (e *environment) fetchState(command *cobra.Command) (*administration.State, error) {

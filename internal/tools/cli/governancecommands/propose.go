@@ -120,9 +120,8 @@ func (f *changeFlags) addRecoveries(change *governance.Change, current *protocol
 		if err != nil {
 			return fmt.Errorf("--replace-keys %q: %w", text, err)
 		}
-		if index := findMember(current, name); index >= 0 {
-			update = update.OmitCurrentValues(&current.Members[index])
-		}
+		update = update.OmitCurrentValues(current, name)
+		update.Proofs = governance.KeyProofs{} // A vote needs none.
 		change.Updates = append(change.Updates, governance.MemberUpdate{Member: name, Update: update})
 	}
 	return nil

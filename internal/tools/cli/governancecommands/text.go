@@ -44,6 +44,9 @@ func formatProposal(proposal *client.Proposal) string {
 	if proposal.RequiredReadyCount > 0 {
 		fmt.Fprintf(&text, "  Ready signers: %d of %d required (%s)\n", proposal.ReadyCount, proposal.RequiredReadyCount, strings.Join(proposal.ReadyMembers, ", "))
 	}
+	if proposal.RequiredReadyProducerCount > 0 {
+		fmt.Fprintf(&text, "  Ready producers: %d of %d required\n", proposal.ReadyProducerCount, proposal.RequiredReadyProducerCount)
+	}
 	if proposal.Problem != "" {
 		fmt.Fprintf(&text, "  Not applicable: %s\n", proposal.Problem)
 	}

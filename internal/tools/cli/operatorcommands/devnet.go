@@ -27,6 +27,7 @@ func AddDevnetFlags(command *cobra.Command) *DevnetFlags {
 	flags.IntVar(&f.NodeCount, "nodes", 0, fmt.Sprintf("number of nodes (default %d)", devnet.DefaultNodeCount))
 	flags.IntVar(&f.ProducerCount, "producers", 0, fmt.Sprintf("the first `N` members produce blocks (default: up to %d)", devnet.DefaultProducerCount))
 	flags.IntVar(&f.SignerCount, "signers", 0, fmt.Sprintf("the first `N` members sign checkpoints (default: up to %d)", devnet.DefaultSignerCount))
+	flags.IntVar(&f.SecondaryCount, "secondaries", 0, "each of the first `N` members also runs a secondary node")
 	flags.StringVar(&f.Directory, "data-dir", "", "create or resume the ledger in `DIR` (default: a temporary directory, removed on exit)")
 	flags.StringVar(&f.BalancesFile, "balances", "", "CSV `FILE` with the columns member,account,currency,balance (default: funded accounts usd and eur)")
 	flags.BoolVar(&f.RunsDemo, "demo", false, "send transfers and show them becoming final")

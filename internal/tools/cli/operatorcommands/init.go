@@ -28,7 +28,7 @@ func newInitCommand() *cobra.Command {
 	directory := flags.String("directory", ".", "the member's `DIR`")
 	flags.StringVar(&file.Member, "member", "", "the member's `NAME` (default: the one with this identity key)")
 	flags.StringVar(&file.GenesisFile, "genesis", file.GenesisFile, "the genesis `FILE`")
-	flags.StringVar(&file.EpochsFile, "epochs", "", "`FILE` from 'governance export-epochs', for a member admitted after genesis")
+	flags.StringVar(&file.EpochsFile, "epochs", "", "`FILE` from 'governance export-epochs', for a member or secondary node added after genesis")
 	flags.StringVar(&file.BalancesFile, "balances", file.BalancesFile, "the opening balances `FILE` that genesis wrote")
 	flags.StringVar(&file.DataDirectory, "data-dir", file.DataDirectory, "the node's data `DIRECTORY`")
 	flags.StringVar(&file.Peer.ListenAddress, "peer-listen-address", "", "`HOST:PORT` for other members (default: the registered port)")
@@ -83,12 +83,12 @@ func completeFromConfiguration(file *config.File, directory string, configuratio
 		return member.Keys.Identity == identity && member.State != protocol.MemberRemoved
 	})
 	if index < 0 {
-		return fmt.Errorf("no member in epoch %d has the key %s; a member admitted later needs --epochs with a file exported after its admission", configuration.Number, identityPath)
+		return fmt.Errorf("no member in epoch %d has the key %s; a member or secondary node added later needs --epochs with a file exported after its admission", configuration.Number, identityPath)
 	}
-	if file.Member != "" && file.Member != members[index].Name {
-		return fmt.Errorf("--member is %q, but %s belongs to %q", file.Member, identityPath, members[index].Name)
+	if file.Member != "" && file.Member != members[index].GetOwnerName() {
+		return fmt.Errorf("--member is %q, but %s belongs to %q", file.Member, identityPath, members[index].GetOwnerName())
 	}
-	file.Member = members[index].Name
+	file.Member = members[index].GetOwnerName()
 	if file.Peer.ListenAddress == "" {
 		host, port, _ := net.SplitHostPort(members[index].Address) // The configuration is valid.
 		if !config.IsLoopbackHost(host) {

@@ -32,7 +32,7 @@ func newKeygenCommand() *cobra.Command {
 	flags.BoolVar(&member.IsSigner, "signer", true, "offer to sign checkpoints; decline with --signer=false")
 	directory := flags.String("directory", ".", "the member's `DIR`")
 	usage.RequireFlags(command, "member", "region", "address")
-	command.AddCommand(newKeygenRotateCommand())
+	command.AddCommand(newKeygenRotateCommand(), newKeygenSecondaryCommand())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		keys := config.GenerateKeys()
 		descriptor, err := ceremony.NewDescriptor(member, keys)

@@ -26,26 +26,30 @@ func newKeygenRotateCommand() *cobra.Command {
 	outputPath := flags.String("output", "", "the `FILE` for the public keys")
 	usage.RequireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, purposes []string) error {
-		keys := config.GenerateKeys()
-		paths, err := selectRotatedKeyPaths(keys, purposes, *configPath, *administrationPath)
+		if len(purposes) == 0 && *administrationPath == "" {
+			return errors.New("name the keys to replace: identity, consensus, payment or memo, or pass --administration-key")
+		}
+		var owner keyOwner
+		err := config.CheckAbsent(*outputPath, *administrationPath)
+		if err == nil && len(purposes) > 0 { // An administration key alone is generated on a machine without the configuration.
+			owner, err = readKeyOwner(*configPath)
+		}
 		if err != nil {
 			return err
 		}
-		if err := config.CheckAbsent(*outputPath, *administrationPath); err != nil {
+		keys, paths := config.GenerateKeys(), map[config.Purpose]string{config.PurposeAdministration: *administrationPath}
+		for _, name := range purposes {
+			purpose := config.Purpose(name)
+			paths[purpose] = config.GetRotatedKeyPath(owner.rotatedDirectory, purpose, keys.GetPublicKey(purpose))
+		}
+		update, err := writeUpdateKeys(command, keys, paths)
+		if err != nil {
 			return err
 		}
-		publicKeys := map[config.Purpose]protocol.PublicKey{}
-		for _, purpose := range slices.DeleteFunc(slices.Clone(config.Purposes), func(purpose config.Purpose) bool { return paths[purpose] == "" }) {
-			if err := config.WriteKey(paths[purpose], purpose, keys[purpose]); err != nil {
-				return err
-			}
-			publicKeys[purpose] = keys.GetPublicKey(purpose)
-			fmt.Fprintf(command.OutOrStdout(), "New %s key: %s\n", purpose, paths[purpose])
+		if len(purposes) > 0 {
+			update.AddProofs(owner.genesisHash, owner.memberName, keys.ListSigners()...)
 		}
-		if err := config.CreateJSONFile(*outputPath, governance.Update{
-			IdentityKey: publicKeys[config.PurposeIdentity], ConsensusKey: publicKeys[config.PurposeConsensus], PaymentKey: publicKeys[config.PurposePayment],
-			AdministrationKey: publicKeys[config.PurposeAdministration], MemoKey: publicKeys[config.PurposeMemo],
-		}); err != nil {
+		if err := config.CreateJSONFile(*outputPath, update); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "\nBack up the new keys, and restart the node if it has any. Then run:\n\n"+
@@ -55,21 +59,37 @@ func newKeygenRotateCommand() *cobra.Command {
 	return command
 }
 
-func selectRotatedKeyPaths(keys config.PrivateKeys, purposes []string, configPath, administrationPath string) (map[config.Purpose]string, error) {
-	paths := map[config.Purpose]string{config.PurposeAdministration: administrationPath}
-	if len(purposes) == 0 {
-		if administrationPath == "" {
-			return nil, errors.New("name the keys to replace: identity, consensus, payment or memo, or pass --administration-key")
-		}
-		return paths, nil
-	}
+// keyOwner is what a node's configuration determines about its new keys.
+type keyOwner struct {
+	genesisHash                  protocol.Hash
+	memberName, rotatedDirectory string
+}
+
+func readKeyOwner(configPath string) (keyOwner, error) {
 	file, err := config.ReadFile(configPath)
 	if err != nil {
-		return nil, err
+		return keyOwner{}, err
 	}
-	for _, name := range purposes {
-		purpose := config.Purpose(name)
-		paths[purpose] = config.GetRotatedKeyPath(config.ResolvePath(filepath.Dir(configPath), file.Keys.RotatedDirectory), purpose, keys.GetPublicKey(purpose))
+	directory := filepath.Dir(configPath)
+	genesis, err := config.ReadGenesis(config.ResolvePath(directory, file.GenesisFile))
+	if err != nil {
+		return keyOwner{}, fmt.Errorf("%s: genesis_file: %w", configPath, err)
 	}
-	return paths, nil
+	return keyOwner{genesis.ComputeHash(), file.Member, config.ResolvePath(directory, file.Keys.RotatedDirectory)}, nil
+}
+
+// writeUpdateKeys writes each key that has a path, and returns the update that registers those keys.
+func writeUpdateKeys(command *cobra.Command, keys config.PrivateKeys, paths map[config.Purpose]string) (*governance.Update, error) {
+	publicKeys := map[config.Purpose]protocol.PublicKey{}
+	for _, purpose := range slices.DeleteFunc(slices.Clone(config.Purposes), func(purpose config.Purpose) bool { return paths[purpose] == "" }) {
+		if err := config.WriteKey(paths[purpose], purpose, keys[purpose]); err != nil {
+			return nil, err
+		}
+		publicKeys[purpose] = keys.GetPublicKey(purpose)
+		fmt.Fprintf(command.OutOrStdout(), "New %s key: %s\n", purpose, paths[purpose])
+	}
+	return &governance.Update{
+		IdentityKey: publicKeys[config.PurposeIdentity], ConsensusKey: publicKeys[config.PurposeConsensus], PaymentKey: publicKeys[config.PurposePayment],
+		AdministrationKey: publicKeys[config.PurposeAdministration], MemoKey: publicKeys[config.PurposeMemo],
+	}, nil
 }

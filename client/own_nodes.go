@@ -1,0 +1,173 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// CheckpointSlotHeader, in a 200 response of /readyz, holds the slot of the node's latest checkpoint.
+const CheckpointSlotHeader = "Lindqvist-Checkpoint-Slot"
+
+const (
+	ownNodesProbeInterval = 200 * time.Millisecond
+	// maxOwnNodeLag is how long a node may lack a checkpoint that another node of the member has reported.
+	// A comparison needs no clock, and is unaffected by an idle or stalled network.
+	maxOwnNodeLag = 700 * time.Millisecond
+)
+
+// ownNode is one of the member's nodes. ownNodes.mutex guards the fields other than endpoint.
+type ownNode struct {
+	endpoint Endpoint
+	// ctx ends the requests to the node once it lags.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// slot is that of the latest checkpoint that the node reported while it was ready.
+	slot uint64
+	// targetSlot is what the node must reach within maxOwnNodeLag of targetSetAt.
+	targetSlot         uint64
+	targetSetAt        time.Time
+	isReady, isProbing bool
+}
+
+// ownNodes presents a member's primary and secondary nodes as one. Requests stay with the active node until it
+// fails, because only the node that accepted an operation knows it while it is pending.
+type ownNodes struct {
+	sendRequest func(context.Context, Endpoint, request) (*http.Response, error)
+	nodes       []*ownNode
+
+	mutex            sync.Mutex
+	activeIndex      int
+	openRequestCount int
+	isMonitoring     bool
+}
+
+func (g *ownNodes) addNode(endpoint Endpoint) {
+	node := &ownNode{endpoint: endpoint, isReady: true}
+	node.ctx, node.cancel = context.WithCancel(context.Background())
+	g.nodes = append(g.nodes, node)
+}
+
+// openResponse tries each node at most once.
+func (g *ownNodes) openResponse(ctx context.Context, request request) (response *http.Response, err error) {
+	g.mutex.Lock()
+	index := g.activeIndex
+	g.mutex.Unlock()
+	for range g.nodes {
+		attemptCtx, endAttempt := g.beginAttempt(ctx, g.nodes[index])
+		response, err = g.sendRequest(attemptCtx, g.nodes[index].endpoint, request)
+		if err == nil {
+			response.Body = attemptBody{response.Body, endAttempt}
+			return response, nil
+		}
+		endAttempt()
+		problem, isProblem := errors.AsType[*Problem](err)
+		if ctx.Err() != nil || (isProblem && problem.Status < http.StatusInternalServerError) {
+			break
+		}
+		index = g.advanceFrom(index)
+	}
+	return nil, err
+}
+
+func (g *ownNodes) advanceFrom(failedIndex int) (nextIndex int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	nextIndex = (failedIndex + 1) % len(g.nodes)
+	if g.activeIndex == failedIndex {
+		g.activeIndex = nextIndex
+	}
+	return nextIndex
+}
+
+// beginAttempt returns a context that also ends once node lags. The nodes are monitored until endAttempt.
+func (g *ownNodes) beginAttempt(ctx context.Context, node *ownNode) (_ context.Context, endAttempt func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.openRequestCount++
+	if !g.isMonitoring {
+		g.isMonitoring = true
+		go g.monitorNodes()
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	stopWatching := context.AfterFunc(node.ctx, func() {
+		cancel(fmt.Errorf("the node was behind another node of its member for %s", maxOwnNodeLag))
+	})
+	return ctx, sync.OnceFunc(func() {
+		stopWatching()
+		cancel(nil)
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.openRequestCount--
+	})
+}
+
+type attemptBody struct {
+	io.ReadCloser
+	endAttempt func()
+}
+
+func (b attemptBody) Close() error {
+	defer b.endAttempt()
+	return b.ReadCloser.Close()
+}
+
+func (g *ownNodes) monitorNodes() {
+	for isMonitoring := true; isMonitoring; {
+		time.Sleep(ownNodesProbeInterval)
+		isMonitoring = g.checkNodes(time.Now())
+	}
+}
+
+// checkNodes ends the requests to lagging nodes, starts the next probes, and reports whether monitoring continues.
+func (g *ownNodes) checkNodes(now time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	leaderIndex := g.activeIndex
+	for index, node := range g.nodes {
+		if leader := g.nodes[leaderIndex]; node.isReady && (!leader.isReady || node.slot > leader.slot) {
+			leaderIndex = index
+		}
+	}
+	for index, node := range g.nodes {
+		isLagging := node.slot < node.targetSlot && now.Sub(node.targetSetAt) >= maxOwnNodeLag && index != leaderIndex && g.nodes[leaderIndex].isReady
+		if isLagging {
+			node.cancel()
+			node.ctx, node.cancel = context.WithCancel(context.Background())
+		}
+		if index == g.activeIndex && (isLagging || !node.isReady) {
+			g.activeIndex = leaderIndex
+		}
+		if g.openRequestCount == 0 {
+			node.targetSlot = 0 // The time without probes must not count as lag.
+		} else if node.slot >= node.targetSlot {
+			node.targetSlot, node.targetSetAt = g.nodes[leaderIndex].slot, now
+		}
+		if !node.isProbing {
+			node.isProbing = true
+			go g.probeNode(node)
+		}
+	}
+	g.isMonitoring = g.openRequestCount > 0
+	return g.isMonitoring
+}
+
+func (g *ownNodes) probeNode(node *ownNode) {
+	ctx, cancel := context.WithTimeout(context.Background(), failoverResponseTimeout)
+	defer cancel()
+	var slot uint64
+	response, err := g.sendRequest(ctx, node.endpoint, request{path: "/readyz"})
+	if err == nil {
+		defer response.Body.Close()
+		_, _ = io.CopyN(io.Discard, response.Body, maxProblemSizeBytes) // An unread body would close the connection.
+		slot, err = strconv.ParseUint(response.Header.Get(CheckpointSlotHeader), 10, 64)
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	node.isProbing, node.isReady, node.slot = false, err == nil, max(node.slot, slot)
+}
