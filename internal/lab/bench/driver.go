@@ -183,6 +183,9 @@ func (d *driver) postTransfers(ctx context.Context, target *node, indexes []uint
 		query += "&wait=final&timeout=" + waitTimeout.String()
 	}
 	switch {
+	case target.failoverClient != nil:
+		results, err := d.submitWithFailover(ctx, target, indexes)
+		return results, true, err
 	case d.signers != nil:
 		isSent, err = target.postJSON(ctx, "/v1/batches"+query, d.signTransfer(&load.Requests[indexes[0]]), &answer)
 	case len(indexes) == 1:

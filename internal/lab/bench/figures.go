@@ -98,6 +98,9 @@ func (d *driver) addFigures(report *Report, l *latencies, ending ending) {
 		report.addFailureCount("transfers that a healthy node refused or left open", int(report.Latency.InfiniteCount))
 	}
 	d.addOrderingFigures(report)
+	if scenario.fault == faultMemberFailover {
+		d.addFailoverFigures(report)
+	}
 	if scenario.hasTrendLimits {
 		d.addTrendFigures(report)
 	}

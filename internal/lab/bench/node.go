@@ -33,6 +33,8 @@ type node struct {
 	index      int
 	endpoint   client.Endpoint
 	httpClient *http.Client
+	// failoverClient, unless nil, carries the transfers and events of a member that has a secondary node.
+	failoverClient *client.Client
 
 	// These describe the latest status request.
 	isReachable, isReady atomic.Bool
@@ -46,11 +48,11 @@ type node struct {
 	consensusCounts ConsensusCounts
 }
 
-func newNode(index int, endpoint client.Endpoint, tlsConfig *tls.Config) (*node, error) {
+func newHTTPClient(tlsConfig *tls.Config) *http.Client {
 	protocols := &http.Protocols{}
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	httpClient := &http.Client{Transport: &http.Transport{
+	return &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     tlsConfig.Clone(),
 		TLSHandshakeTimeout: queryTimeout,
@@ -60,6 +62,10 @@ func newNode(index int, endpoint client.Endpoint, tlsConfig *tls.Config) (*node,
 		MaxConnsPerHost:     maxConnectionCount,
 		MaxIdleConnsPerHost: maxConnectionCount,
 	}}
+}
+
+func newNode(index int, endpoint client.Endpoint, tlsConfig *tls.Config) (*node, error) {
+	httpClient := newHTTPClient(tlsConfig)
 	// The benchmark decides about every repetition itself, since each one is part of the history.
 	apiClient, err := client.New(client.Config{Node: endpoint, HTTPClient: httpClient, MaxAttemptCount: 1, RequestTimeout: queryTimeout})
 	return &node{Client: apiClient, index: index, endpoint: endpoint, httpClient: httpClient}, err

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -31,7 +32,7 @@ type statusSample struct {
 // followEvents records a member's event stream, resuming it after every interruption.
 func (r *run) followEvents(ctx context.Context, n *node) {
 	for cursor := ""; ; {
-		for event, err := range n.StreamEvents(ctx, client.EventQuery{Cursor: cursor}) {
+		for event, err := range cmp.Or(n.failoverClient, n.Client).StreamEvents(ctx, client.EventQuery{Cursor: cursor}) {
 			if err == nil {
 				cursor = event.Cursor
 				r.recordEvent(n.index, &event.Operation)

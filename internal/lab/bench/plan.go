@@ -39,6 +39,8 @@ type Options struct {
 	Duration, Recovery    time.Duration
 	Behaviors             []string
 	TraceFile, FaultsFile string
+	// LoadBalancerFile is the configuration of a haproxy that carries the traffic of a member with a secondary node.
+	LoadBalancerFile string
 	// SubmitMode is "single" or "bulk". The default depends on the rate.
 	SubmitMode string
 	// Slots overrides the slot duration, the producers per slot and k.
@@ -97,6 +99,9 @@ func NewPlan(options Options) (*Plan, error) {
 	if len(options.Behaviors) > 0 && scenario.fault != faultLie && scenario.fault != faultDelayStep {
 		return nil, fmt.Errorf("--behaviors does not apply to scenario %s, in which no node lies", scenario.Name)
 	}
+	if options.LoadBalancerFile != "" && scenario.fault != faultMemberFailover {
+		return nil, fmt.Errorf("--haproxy does not apply to scenario %s, which has no secondary node", scenario.Name)
+	}
 	p := &Plan{options: options, scenario: scenario}
 	p.resolveTimeline()
 	for _, resolve := range []func() error{p.resolveCluster, p.resolveFaults, p.resolveTraffic} {
@@ -129,6 +134,9 @@ func (p *Plan) resolveCluster() (err error) {
 	layout.SignerCount = cmp.Or(spec.SignerCount, min(layout.NodeCount, cmp.Or(scenario.signerCount, devnet.DefaultSignerCount)))
 	if scenario.fault == faultPartitionRoles {
 		layout.ProducerCount = cmp.Or(spec.ProducerCount, layout.SignerCount/2)
+	}
+	if scenario.fault == faultMemberFailover {
+		spec.SecondaryCount, spec.ProtocolVersion = 1, max(spec.ProtocolVersion, protocol.Version2)
 	}
 	if scenario.fault == faultCommitteeChange {
 		layout.SignerCount = cmp.Or(spec.SignerCount, min(layout.SignerCount, layout.NodeCount/2))
@@ -196,7 +204,7 @@ func (p *Plan) resolveFaults() (err error) {
 	} else if p.Spec.Faults, err = labnet.ReadFaults(p.options.FaultsFile); err != nil {
 		return err
 	}
-	if err := labnet.ValidateFaults(p.Spec.Faults, p.Spec.NodeCount); err != nil {
+	if err := labnet.ValidateFaults(p.Spec.Faults, p.Spec.NodeCount+p.Spec.SecondaryCount); err != nil {
 		return err
 	}
 	for _, fault := range p.Spec.Faults {
@@ -207,7 +215,7 @@ func (p *Plan) resolveFaults() (err error) {
 			p.wipedMembers = append(p.wipedMembers, fault.Members...)
 		}
 	}
-	p.outages = findOutages(p.Spec)
+	p.outages = findMemberOutages(p.Spec)
 	for member, outages := range p.outages {
 		if len(outages) == 0 || outages[len(outages)-1].end != never {
 			p.senders = append(p.senders, member)

@@ -93,7 +93,8 @@ func newRun(plan *Plan, progress io.Writer) (*run, error) {
 }
 
 func (r *run) executePlan(ctx context.Context, entries []devnet.Node, tlsConfig *tls.Config, runFaults func(context.Context, time.Time) error) (*Report, error) {
-	for index, entry := range entries {
+	memberCount := len(entries) - r.Spec.SecondaryCount
+	for index, entry := range entries[:memberCount] {
 		n, err := newNode(index, client.Endpoint{URL: entry.APIURL, Token: entry.APIToken}, tlsConfig)
 		if err != nil {
 			return nil, err
@@ -103,6 +104,13 @@ func (r *run) executePlan(ctx context.Context, entries []devnet.Node, tlsConfig 
 	}
 	if err := r.waitUntilReady(ctx); err != nil {
 		return nil, err
+	}
+	if r.Spec.SecondaryCount > 0 {
+		stopClient, err := r.connectFailoverClient(ctx, entries[memberCount+largestMember], tlsConfig)
+		if err != nil {
+			return nil, err
+		}
+		defer stopClient()
 	}
 	d, err := newDriver(ctx, r)
 	if err != nil {

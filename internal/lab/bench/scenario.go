@@ -26,6 +26,7 @@ const (
 	faultCommitteeChange
 	faultRollingRestart
 	faultKeyRotation
+	faultMemberFailover
 	faultGray
 	faultDelayStep
 	faultUpgrade
@@ -68,6 +69,8 @@ type Scenario struct {
 	hasTailLimits                          bool
 	payrollFile, redBlockPercent           Target
 	finalityResume, catchUp, normalLatency Target
+	// failover bounds the slowest payment and credit of the largest member.
+	failover Target
 	// minReorganizationSize is the number of entries that a run at the peak rate must reorder at once.
 	minReorganizationSize float64
 	// hasCostTargets applies the CPU, traffic and memory goals of a node.
@@ -143,6 +146,8 @@ var Scenarios = []Scenario{
 	{Name: "key-rotation", Summary: "every member replaces its node's keys, most of them at once", fault: faultKeyRotation, leadIn: faultLeadIn, p99: Target{Limit: 12}},
 	{Name: "upgrade", Summary: "released nodes are replaced one by one, and the members activate the latest protocol version", fault: faultUpgrade,
 		leadIn: faultLeadIn, p99: Target{6, 3}, forbidsRefusals: true},
+	{Name: "member-failover", Summary: "each of the largest member's two nodes is killed, paused and cut off in turn", fault: faultMemberFailover,
+		leadIn: faultLeadIn, failover: Target{5, 2.5}},
 	{Name: "large", Summary: "1,000 nodes, healthy and then with a third lying", nodeCount: 1000, fault: faultLie, behavior: "mixed",
 		leadIn: faultLeadIn, duration: 2 * defaultDuration, firstHalfP99: Target{2, 1.2}, p99: Target{3.5, 2}},
 	{Name: "large-signers", Summary: "400 signers", nodeCount: 400, signerCount: 400, p99: Target{2, 1.2}},

@@ -63,6 +63,8 @@ func buildFaults(spec labnet.Spec, kind faultKind, behaviors []string, start, en
 		})
 	case faultCommitteeChange:
 		return buildCommitteeChange(spec, start, end)
+	case faultMemberFailover:
+		return buildMemberFailover(spec, start, end)
 	case faultKeyRotation:
 		return buildKeyRotation(spec, start, end)
 	case faultRollingRestart:

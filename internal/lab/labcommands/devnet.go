@@ -32,6 +32,7 @@ func NewDevnetCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		spec.Directory, spec.BalancesFile = shared.Directory, shared.BalancesFile
 		spec.NodeCount, spec.ProducerCount, spec.SignerCount = shared.NodeCount, shared.ProducerCount, shared.SignerCount
+		spec.SecondaryCount = shared.SecondaryCount
 		if *faultsPath != "" {
 			if spec.Faults, err = labnet.ReadFaults(*faultsPath); err != nil {
 				return err

@@ -37,10 +37,12 @@ func NewNodeCommand() *cobra.Command {
 				return err
 			}
 		}
-		self, isMember := protocol.NewNetwork(config.Genesis).GetCurrentEpoch().FindMember(config.Member)
+		epoch := protocol.NewNetwork(config.Genesis).GetCurrentEpoch()
+		member, isMember := epoch.FindMember(config.Member)
 		if !isMember {
 			return fmt.Errorf("member %q is not in genesis", config.Member)
 		}
+		self := config.Keys.FindNodeIndex(epoch, member)
 		emulator, err := labnet.NewEmulator(command.Context(), conditionsPath, self)
 		if err != nil {
 			return err

@@ -45,6 +45,7 @@ func startCluster(ctx context.Context, spec *Spec, options devnet.Options, start
 	if err != nil {
 		return nil, err
 	}
+	conditions.MemberCount = devnet.CountMembers(d.Genesis)
 	cluster := &Cluster{Devnet: d, conditions: conditions, startedAt: time.Now()}
 	if spec.ReleasedBinary != "" {
 		cluster.selectReleasedBinary(spec.ReleasedBinary)
@@ -119,8 +120,8 @@ func collapseFaults(faults []Fault, elapsed time.Duration) []Fault {
 func (c *Cluster) applyFault(fault Fault) error {
 	var group errgroup.Group
 	for _, member := range fault.Members {
-		name := devnet.GetMemberName(member)
-		if index := slices.IndexFunc(c.Nodes, func(node devnet.Node) bool { return node.Member == name }); index >= 0 {
+		name := devnet.GetNodeName(member, c.conditions.MemberCount)
+		if index := slices.IndexFunc(c.Nodes, func(node devnet.Node) bool { return node.GetName() == name }); index >= 0 {
 			group.Go(func() error { return c.applyAction(fault.Action, index) })
 		}
 	}

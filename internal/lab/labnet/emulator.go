@@ -33,10 +33,20 @@ type Conditions struct {
 	// HostNetwork is the delay that the real network has, and that is not emulated. It is empty on one machine.
 	HostNetwork string `json:"host_network,omitempty"`
 	IsUneven    bool   `json:"is_uneven,omitempty"`
+	// MemberCount is the index of the first secondary node.
+	MemberCount int `json:"member_count,omitzero"`
 	// KeySeed is Spec.Seed, from which Byzantine members derive the keys that they share.
 	KeySeed uint64 `json:"key_seed,omitempty"`
 	// LoadStart is the origin of the faults' times. It is absent until Cluster.RunFaults.
 	LoadStart time.Time `json:"load_start,omitzero"`
+}
+
+// getRegionIndex puts a secondary node in the region of its member.
+func (c Conditions) getRegionIndex(node int) int {
+	if node >= c.MemberCount {
+		node -= c.MemberCount
+	}
+	return getRegionIndex(c.IsUneven, node)
 }
 
 func (c Conditions) validateNetwork() error {
@@ -154,7 +164,7 @@ func (e *Emulator) Dial(ctx context.Context, peer protocol.MemberIndex, address 
 
 func (e *Emulator) newLink(peer int) *link {
 	conditions := &e.conditions
-	ownRegion, peerRegion := getRegionIndex(conditions.IsUneven, e.self), getRegionIndex(conditions.IsUneven, peer)
+	ownRegion, peerRegion := conditions.getRegionIndex(e.self), conditions.getRegionIndex(peer)
 	l := &link{hostDelay: GetRegionDelay(cmp.Or(conditions.HostNetwork, NetworkLAN), ownRegion, peerRegion), loadStart: &e.loadStart}
 	l.delay = max(0, GetRegionDelay(conditions.Network, ownRegion, peerRegion)-l.hostDelay)
 	l.degradations = conditions.listDegradedPeriods(func(d Degradation) bool { return d.DoublesDelay || d.DelayMs > 0 || d.LossPercent > 0 }, e.self, peer)

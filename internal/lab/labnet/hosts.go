@@ -23,8 +23,11 @@ const (
 
 // GetHostIndex returns the index in Spec.Hosts of a member's machine. The regions divide the hosts
 // in order and by their size, and share them if there are fewer than five. A region's members take its hosts in turn,
-// which spreads the producers and signers evenly, since they are the first members.
+// which spreads the producers and signers evenly, since they are the first members. A secondary node is on the host after its primary's.
 func (s *Spec) GetHostIndex(member int) int {
+	if memberCount := cmp.Or(s.NodeCount, devnet.DefaultNodeCount); s.SecondaryCount > 0 && member >= memberCount {
+		return (s.GetHostIndex(member-memberCount) + 1) % len(s.Hosts)
+	}
 	var lowerRegionCount, ownRegionCount, predecessorCount int // Within one period.
 	for other := range regionPeriod {
 		switch cmp.Compare(s.GetRegionIndex(other), s.GetRegionIndex(member)) {
@@ -43,7 +46,7 @@ func (s *Spec) GetHostIndex(member int) int {
 
 // ListHostMembers returns the members that run on Hosts[hostIndex].
 func (s *Spec) ListHostMembers(hostIndex int) (members []int) {
-	for member := range cmp.Or(s.NodeCount, devnet.DefaultNodeCount) {
+	for member := range cmp.Or(s.NodeCount, devnet.DefaultNodeCount) + s.SecondaryCount {
 		if s.GetHostIndex(member) == hostIndex {
 			members = append(members, member)
 		}
@@ -140,6 +143,10 @@ func Describe(spec Spec) (Description, error) {
 	for member := range options.NodeCount {
 		node := options.DescribeMember(member)
 		node.APIURL, node.APIToken = spec.getAPIURL(member), getToken(spec.Seed, member)
+		description.Nodes = append(description.Nodes, node)
+	}
+	for member, node := range description.Nodes[:options.SecondaryCount] {
+		node.APIURL, node.IsSecondary, node.IsProducer, node.IsSigner = spec.getAPIURL(options.NodeCount+member), true, false, false
 		description.Nodes = append(description.Nodes, node)
 	}
 	return description, nil

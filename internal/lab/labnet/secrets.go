@@ -68,7 +68,8 @@ func buildCertificate(spec *Spec) (*x509.Certificate, error) {
 	return x509.ParseCertificate(encoded)
 }
 
-func writeCertificate(spec *Spec, certificatePath, keyPath string) error {
+// WriteCertificate creates the files of the hosts' API certificate and its key.
+func WriteCertificate(spec *Spec, certificatePath, keyPath string) error {
 	certificate, err := buildCertificate(spec)
 	if err != nil {
 		return err

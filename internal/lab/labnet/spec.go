@@ -18,6 +18,8 @@ import (
 // Spec describes a cluster. Zero fields have the defaults of devnet.Layout and of the configuration.
 type Spec struct {
 	NodeCount, ProducerCount, SignerCount int
+	// SecondaryCount is that of devnet.Layout. In a Fault, the secondary of a member has the index NodeCount + member.
+	SecondaryCount int
 	// Network is one of Networks; the default is "lan".
 	Network string
 	// LossPercent is the packet loss between regions.
@@ -78,7 +80,7 @@ func (s *Spec) GetRegionIndex(member int) int { return getRegionIndex(s.IsUneven
 func (s *Spec) buildOptions() devnet.Options {
 	return devnet.Options{
 		Layout: devnet.Layout{
-			Directory: s.Directory, NodeCount: s.NodeCount, ProducerCount: s.ProducerCount, SignerCount: s.SignerCount,
+			Directory: s.Directory, NodeCount: s.NodeCount, ProducerCount: s.ProducerCount, SignerCount: s.SignerCount, SecondaryCount: s.SecondaryCount,
 			StartTime: s.StartTime, Timing: s.Timing, Parameters: s.Parameters, BalancesFile: s.BalancesFile, WriteBalances: s.WriteBalances,
 			GetKeys:      func(member int) config.PrivateKeys { return GetKeys(s.Seed, member) },
 			GetToken:     func(member int) string { return getToken(s.Seed, member) },
@@ -110,5 +112,5 @@ func (s *Spec) adjustConfig(directory string, file *config.File) error {
 		return err
 	}
 	file.API.TLSCertificateFile, file.API.TLSKeyFile = "api.crt", "api.key"
-	return writeCertificate(s, filepath.Join(directory, file.API.TLSCertificateFile), filepath.Join(directory, file.API.TLSKeyFile))
+	return WriteCertificate(s, filepath.Join(directory, file.API.TLSCertificateFile), filepath.Join(directory, file.API.TLSKeyFile))
 }

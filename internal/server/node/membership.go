@@ -26,11 +26,14 @@ func (n *node) findSelf() error {
 	return nil
 }
 
-// findNodeIndex returns the member's node whose identity key this process holds. Without a match it returns the
-// primary, because the key may be that of an epoch still to be fetched.
 func (n *node) findNodeIndex() protocol.MemberIndex {
-	epoch, loadedKeys := n.network.GetPeerEpoch(), n.Keys.listPublicKeys()
-	nodes := epoch.ListNodes(n.member)
+	return n.Keys.FindNodeIndex(n.network.GetPeerEpoch(), n.member)
+}
+
+// FindNodeIndex returns the node of member whose identity key is among k. Without a match it returns the
+// primary, because the key may be that of an epoch still to be fetched.
+func (k *Keys) FindNodeIndex(epoch *protocol.Epoch, member protocol.MemberIndex) protocol.MemberIndex {
+	nodes, loadedKeys := epoch.ListNodes(member), k.listPublicKeys()
 	return nodes[max(0, slices.IndexFunc(nodes, func(node protocol.MemberIndex) bool {
 		return slices.Contains(loadedKeys, epoch.GetMemberKeys(node).Identity.String())
 	}))]

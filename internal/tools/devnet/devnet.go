@@ -79,7 +79,7 @@ func (d *Devnet) openLayout(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	memberCount := countMembers(d.Genesis)
+	memberCount := CountMembers(d.Genesis)
 	for member := range d.Genesis.Configuration.Members {
 		if layout.GetPlacement != nil && layout.GetPlacement(member).IsRemote {
 			continue

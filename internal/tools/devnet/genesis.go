@@ -140,7 +140,8 @@ func (l *Layout) readBalances(rules ceremony.BalanceRules) (*ceremony.Balances, 
 	return ceremony.ReadBalances(strings.NewReader(strings.Join(rows, "\n")), rules)
 }
 
-func countMembers(genesis *protocol.Genesis) int {
+// CountMembers returns the number of a devnet's primary nodes, which precede its secondary ones.
+func CountMembers(genesis *protocol.Genesis) int {
 	return len(slices.DeleteFunc(slices.Clone(genesis.Configuration.Members), func(node protocol.Member) bool { return node.IsSecondary() }))
 }
 
@@ -155,7 +156,7 @@ func (l *Layout) checkGenesis(genesis *protocol.Genesis) error {
 			signerCount++
 		}
 	}
-	memberCount := countMembers(genesis)
+	memberCount := CountMembers(genesis)
 	if err := cmp.Or(
 		checkStored("number of nodes", l.NodeCount, memberCount),
 		checkStored("number of secondaries", l.SecondaryCount, len(members)-memberCount),

@@ -79,9 +79,13 @@ type Placement struct {
 
 func (l *Layout) getPath(name string) string { return filepath.Join(l.Directory, name) }
 
-// getNodeDirectory returns the directory of the node with the given index in a ledger of memberCount members.
+// GetNodeName is Node.GetName for the node with the given index in a ledger of memberCount members.
+func GetNodeName(index, memberCount int) string {
+	return Node{Member: GetMemberName(index % memberCount), IsSecondary: index >= memberCount}.GetName()
+}
+
 func (l *Layout) getNodeDirectory(index, memberCount int) string {
-	return l.getPath(Node{Member: GetMemberName(index % memberCount), IsSecondary: index >= memberCount}.GetName())
+	return l.getPath(GetNodeName(index, memberCount))
 }
 
 // createLayout writes a new ledger. After an error it leaves the directory as it was.
