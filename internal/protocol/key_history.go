@@ -19,10 +19,10 @@ func collectChangedKeys(previous, next *Configuration) map[PublicKey]bool {
 	return changedKeys
 }
 
-// FindKeyEpoch returns the first epoch before endNumber that lists key. The network must know all those epochs.
+// FindKeyEpoch returns the first known epoch before endNumber that lists key.
 func (n *Network) FindKeyEpoch(key PublicKey, endNumber uint32) (number uint32, isFound bool) {
 	epochs, previous := *n.epochs.Load(), &Configuration{}
-	for number := range endNumber {
+	for number := range min(endNumber, uint32(len(epochs))) {
 		epoch := epochs[number]
 		epoch.changedKeysOnce.Do(func() { epoch.changedKeys = collectChangedKeys(previous, epoch.Configuration) })
 		if epoch.changedKeys[key] {

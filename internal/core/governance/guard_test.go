@@ -119,7 +119,7 @@ func TestKeyOfAnEarlierEpochCannotBeRegisteredAgain(t *testing.T) {
 		_, err := applyUpdate(update)
 		assertRefusal(t, name, err, "cannot be registered again")
 	}
-	if actual := rotation.OmitCurrentValues(&rotated.Members[0]); actual != (governance.Update{}) {
+	if actual := rotation.OmitCurrentValues(rotated, rotated.Members[0].Name); actual != (governance.Update{}) {
 		t.Errorf("a repeated update still sets %+v", actual)
 	}
 }

@@ -61,19 +61,17 @@ func (u *Update) verifyProofs(network *protocol.Network, memberName string) erro
 	return nil
 }
 
-// CheckNewKeys refuses a key that next adds to current if current or an earlier epoch of network has listed it.
-// A key that was revoked or replaced may be compromised.
-func CheckNewKeys(network *protocol.Network, current, next *protocol.Configuration) error {
-	return checkNewKeys(network, current, current, next)
-}
-
-// checkNewKeys also refuses the keys of initial, the epoch from which earlier actions of the chain block derived current.
-func checkNewKeys(network *protocol.Network, initial, current, next *protocol.Configuration) error {
+// CheckNewKeys refuses a key that next adds to current if current, an earlier epoch of network or one of
+// tentativeEpochs has listed it. A key that was revoked or replaced may be compromised.
+func CheckNewKeys(network *protocol.Network, current, next *protocol.Configuration, tentativeEpochs ...*protocol.Configuration) error {
+	recentEpochs := append(slices.Clip(tentativeEpochs), current)
 	for index := range next.Members {
 		for _, key := range listNewKeys(current, &next.Members[index], index) {
-			number, isListed := network.FindKeyEpoch(key, initial.Number)
-			if !isListed {
-				number, isListed = initial.Number, hasKey(initial, key) || hasKey(current, key)
+			number, isListed := network.FindKeyEpoch(key, current.Number)
+			for _, epoch := range recentEpochs {
+				if !isListed {
+					number, isListed = epoch.Number, hasKey(epoch, key)
+				}
 			}
 			if isListed {
 				return fmt.Errorf("member %q: key %s was already registered in epoch %d and cannot be registered again; generate a new one with 'lindqvist keygen rotate'",

@@ -30,10 +30,16 @@ type Session struct {
 }
 
 // NewSession starts a chain block at the ledger time timeMs. It modifies none of its arguments, so
-// a node can also use it to try an action before submitting it. network must know every epoch before configuration.
+// a node can also use it to try an action before submitting it. network must know every final epoch.
 func NewSession(state State, configuration *protocol.Configuration, network *protocol.Network, timeMs int64) *Session {
+	var tentativeEpochs []*protocol.Configuration
+	for _, epoch := range state.tentativeEpochs {
+		if epoch.Number > network.GetCurrentEpoch().Number {
+			tentativeEpochs = append(tentativeEpochs, epoch)
+		}
+	}
 	return &Session{
-		state:   State{state.GetOpenProposals(timeMs), copyActiveUsage(state.updateUsage, timeMs), copyActiveUsage(state.validationUsage, timeMs)},
+		state:   State{state.GetOpenProposals(timeMs), copyActiveUsage(state.updateUsage, timeMs), copyActiveUsage(state.validationUsage, timeMs), tentativeEpochs},
 		initial: configuration, current: configuration, network: network, timeMs: timeMs,
 	}
 }
@@ -45,6 +51,9 @@ func (s *Session) Finish() (State, *protocol.Configuration) {
 		return s.state, nil
 	}
 	s.current.Number = s.initial.Number + 1
+	if s.initial.Number > s.network.GetCurrentEpoch().Number {
+		s.state.tentativeEpochs = append(s.state.tentativeEpochs, s.initial)
+	}
 	return s.state, s.current
 }
 
@@ -222,7 +231,7 @@ func (s *Session) validateChange(member protocol.MemberIndex, change *Change) (*
 	if err != nil || !s.initial.IsVersion2() {
 		return next, err
 	}
-	return next, errors.Join(CheckConfiguration(s.current, next), checkNewKeys(s.network, s.initial, s.current, next))
+	return next, errors.Join(CheckConfiguration(s.current, next), CheckNewKeys(s.network, s.current, next, append(slices.Clip(s.state.tentativeEpochs), s.initial)...))
 }
 
 func (s *Session) takeValidationToken(member protocol.MemberIndex) error {

@@ -15,6 +15,8 @@ type State struct {
 
 	updateUsage     []rateUsage
 	validationUsage []rateUsage
+	// tentativeEpochs have ended on this chain before the network knew them. A final state needs none, so they are not encoded.
+	tentativeEpochs []*protocol.Configuration
 }
 
 // Proposal is the tally of an open proposal. The change itself is in the entry at Position and in

@@ -12,7 +12,7 @@ import (
 func TestUnfinishedBatchesAreSignedAgainAfterARotation(t *testing.T) {
 	h, rotatedSeed := newHarness(), [32]byte{2}
 	signer := protocol.NewKeySet(protocoltest.GetSeed(routingMember, "payment"), rotatedSeed)
-	h.router = NewRouter(RouterConfig{h.network, routingMember, signer, h}, h.now, h.network.GetGenesisCheckpoint())
+	h.router = NewRouter(RouterConfig{Network: h.network, Self: routingMember, PaymentSigner: signer, Peers: h}, h.now, h.network.GetGenesisCheckpoint())
 	h.runLoad(10*time.Millisecond, 2*time.Second)
 	next := protocoltest.NewFixture(60, 50, 50).Genesis.Configuration
 	next.Number, next.Members[routingMember].Keys.Payment = 1, protocol.NewSigner(rotatedSeed).GetPublicKey()
@@ -33,7 +33,7 @@ func TestBatchesInFlightAreResentWhenAuthorityReturns(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness()
 			signer := protocol.NewKeySet(protocoltest.GetSeed(routingMember, "payment"), rotatedSeed)
-			h.router = NewRouter(RouterConfig{h.network, routingMember, signer, h}, h.now, h.network.GetGenesisCheckpoint())
+			h.router = NewRouter(RouterConfig{Network: h.network, Self: routingMember, PaymentSigner: signer, Peers: h}, h.now, h.network.GetGenesisCheckpoint())
 			addEpoch := func(change func(*protocol.Member)) {
 				next := protocoltest.NewFixture(60, 50, 50).Genesis.Configuration
 				next.Number = h.network.GetCurrentEpoch().Number + 1

@@ -64,7 +64,7 @@ func newHarness() *harness {
 	}
 	h.now = h.network.GetSlotTime(10)
 	signer := fakeSigner{protocoltest.GetSigner(routingMember, "payment").GetPublicKey()}
-	h.router = NewRouter(RouterConfig{h.network, routingMember, signer, h}, h.now, h.network.GetGenesisCheckpoint())
+	h.router = NewRouter(RouterConfig{Network: h.network, Self: routingMember, PaymentSigner: signer, Peers: h}, h.now, h.network.GetGenesisCheckpoint())
 	for member := range protocol.MemberIndex(len(h.network.Configuration.Members)) {
 		h.queues = append(h.queues, NewQueue(h.network, member))
 	}

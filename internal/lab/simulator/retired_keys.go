@@ -37,7 +37,11 @@ func (g *scenarioGenerator) drawKeyRotation() {
 func (s *simulation) rotateKeys() {
 	for _, node := range s.nodes {
 		node.process.runNow(func(p *process) {
-			p.submitActions(governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{ConsensusKey: getRotatedKey(p.member)}})
+			update := &governance.Update{ConsensusKey: getRotatedKey(p.member)}
+			if epoch := p.network.GetCurrentEpoch(); epoch.IsVersion2() {
+				update.AddProofs(p.network.GenesisHash, epoch.GetMemberName(p.member), hashSigner{update.ConsensusKey})
+			}
+			p.submitActions(governance.Action{Type: governance.ActionUpdate, Update: update})
 		})
 	}
 	s.scheduleForgery()

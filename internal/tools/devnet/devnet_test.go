@@ -78,7 +78,7 @@ func TestResumeKeepsTheLedgerAndRemovesAStaleManifest(t *testing.T) {
 
 func TestOnlyAnInterruptedLayoutIsRemoved(t *testing.T) {
 	layout := Layout{Directory: t.TempDir(), NodeCount: 4}
-	keyPath := filepath.Join(layout.getMemberDirectory(2), "keys", "identity.key")
+	keyPath := filepath.Join(layout.getPath(GetMemberName(2)), "keys", "identity.key")
 	if err := config.CreateFile(keyPath, nil, config.PrivateMode); err != nil {
 		t.Fatal(err)
 	}

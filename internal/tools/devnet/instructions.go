@@ -26,7 +26,7 @@ func (d *Devnet) PrintInstructions(ctx context.Context, output io.Writer, runsDe
 	}
 	fmt.Fprintf(output, "%d nodes are ready. %s lists them.\n\n", len(d.Nodes), filepath.Join(d.Directory, manifestFileName))
 	for _, node := range d.Nodes[:min(len(d.Nodes), maxListedNodeCount)] {
-		fmt.Fprintf(output, "  %s  %-13s  %s  pid %d\n", node.Member, node.Region, node.APIURL, node.PID)
+		fmt.Fprintf(output, "  %s  %-13s  %s  pid %d\n", node.GetName(), node.Region, node.APIURL, node.PID)
 	}
 	fmt.Fprintf(output, "\nTo watch the ledger in a browser:\n\n  %s%s#token=%s\n", d.Nodes[0].APIURL, console.Path, url.QueryEscape(d.Nodes[0].APIToken))
 	fmt.Fprintf(output, "\nTo use the client commands as %s, in another terminal:\n\n  %s\n", d.Nodes[0].Member, formatExports(d.Nodes[0]))

@@ -36,7 +36,7 @@ func (d *Devnet) StartNode(index int) error {
 	defer d.mutex.Unlock()
 	node := d.Nodes[index]
 	if previous := d.processes[index]; d.isStopped || (previous != nil && !previous.hasExited()) {
-		return fmt.Errorf("start %s: it is running, or the devnet has stopped", node.Member)
+		return fmt.Errorf("start %s: it is running, or the devnet has stopped", node.GetName())
 	}
 	if err := os.MkdirAll(filepath.Dir(node.LogFile), 0o700); err != nil {
 		return err
@@ -54,7 +54,7 @@ func (d *Devnet) StartNode(index int) error {
 	started := make(chan error)
 	go d.runProcess(p, node, started)
 	if err := <-started; err != nil {
-		return fmt.Errorf("start %s: %w", node.Member, err)
+		return fmt.Errorf("start %s: %w", node.GetName(), err)
 	}
 	d.processes[index] = p
 	return nil
@@ -69,7 +69,7 @@ func (d *Devnet) runProcess(p *process, node Node, started chan<- error) {
 		return
 	}
 	_ = p.command.Wait() // ProcessState describes every outcome.
-	p.exitErr = fmt.Errorf("%s exited (%s); its log is %s", node.Member, p.command.ProcessState, node.LogFile)
+	p.exitErr = fmt.Errorf("%s exited (%s); its log is %s", node.GetName(), p.command.ProcessState, node.LogFile)
 	if p.command.ProcessState.ExitCode() > 0 {
 		p.exitErr = fmt.Errorf("%w, which ends with:\n%s", p.exitErr, readLogTail(node.LogFile))
 	}
