@@ -163,11 +163,11 @@ func (c *Client) fetchProvenEntry(ctx context.Context, endpoint Endpoint, debtor
 	return proven, err
 }
 
-// describeOperation has no Time, which a receipt does not prove.
+// describeOperation has no Time for an entry of protocol version 1, whose receipt does not prove it.
 func (p provenEntry) describeOperation() Operation {
 	operation := Operation{
 		Type: p.Type, ID: p.ID, Debtor: p.Debtor, DebitAccount: p.DebitAccount, Creditor: p.Creditor, CreditAccount: p.CreditAccount,
-		Amount: p.Amount, Currency: p.Currency, Memo: p.Memo, ExpiresAt: p.ExpiresAt, Status: Status(p.Status), Position: new(p.Position),
+		Amount: p.Amount, Currency: p.Currency, Memo: p.Memo, ExpiresAt: p.ExpiresAt, Status: Status(p.Status), Position: new(p.Position), Time: p.Time,
 	}
 	operation.IsMemoUnreadable = p.isMemoUnreadable
 	operation.Reason, operation.ReasonDetail = p.entry.Outcome.GetReason()

@@ -29,6 +29,8 @@ type eventVerifier struct {
 	cursor   memberevent.Cursor
 	// prefix holds the Merkle nodes of the entries before the cursor. It is nil before the first event.
 	prefix *compact.Range
+	// logFormat is that of the latest receipt.
+	logFormat protocol.LogFormat
 }
 
 // verifyMessage returns the proven event and the cursor after it. A heartbeat has no event and proves
@@ -59,6 +61,7 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 	if !isParty || !memberevent.InvolvesMember(operation, member) || proven.Position < v.cursor.Position {
 		return nil, fmt.Errorf("the entry at position %d is no event of %s from position %d on", proven.Position, v.member, v.cursor.Position)
 	}
+	v.logFormat = proven.GetLogFormat()
 	prefix, err := proven.getLogPrefix()
 	if err == nil && proven.Position > v.cursor.Position {
 		err = v.verifySkippedEntries(ctx, member, prefix)
@@ -68,7 +71,7 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 	}
 	v.prefix, v.cursor.Position, v.cursor.LedgerID = prefix, proven.Position+1, ledgerID
 	event := &Event{Event: EventType(memberevent.ClassifyEntry(proven.entry, member)), Cursor: v.cursor.String(), Operation: proven.describeOperation()}
-	return event, v.appendLeaf(operation, proven.entry.Outcome)
+	return event, v.appendLeaf(operation, proven.entry.Outcome, proven.Proof.Slot)
 }
 
 // getLogPrefix returns the Merkle nodes that cover the earlier entries: the left siblings in the inclusion path.
@@ -83,8 +86,8 @@ func (p provenEntry) getLogPrefix() (*compact.Range, error) {
 	return logRangeFactory.NewRange(0, p.Position, hashes)
 }
 
-func (v *eventVerifier) appendLeaf(operation *protocol.Operation, outcome protocol.Outcome) error {
-	leaf := protocol.HashEntry(v.prefix.End(), sha256.Sum256(operation.AppendTo(nil)), outcome)
+func (v *eventVerifier) appendLeaf(operation *protocol.Operation, outcome protocol.Outcome, slot protocol.Slot) error {
+	leaf := protocol.HashEntry(v.prefix.End(), sha256.Sum256(operation.AppendTo(nil)), outcome, v.logFormat.GetLeafSlot(v.prefix.End(), slot))
 	return v.prefix.Append(leaf[:], nil)
 }
 
@@ -129,9 +132,10 @@ func (v *eventVerifier) appendSkippedPage(ctx context.Context, member protocol.M
 		return err
 	}
 	operations, outcomes := make([]protocol.Operation, entryCount), make([]protocol.Outcome, entryCount)
+	slots := make([]protocol.Slot, entryCount)
 	_, err = codec.Decode(body, func(reader *codec.Reader) (_ struct{}) {
 		for index := range operations {
-			reader.ReadUint("slot")
+			slots[index] = protocol.ReadSlot(reader)
 			outcomes[index], operations[index] = protocol.Outcome(reader.ReadUint("outcome")), protocol.ReadOperation(reader)
 		}
 		return
@@ -140,7 +144,7 @@ func (v *eventVerifier) appendSkippedPage(ctx context.Context, member protocol.M
 		if memberevent.InvolvesMember(&operations[index], member) {
 			return fmt.Errorf("the stream omitted the event at position %d", v.prefix.End())
 		}
-		err = v.appendLeaf(&operations[index], outcomes[index])
+		err = v.appendLeaf(&operations[index], outcomes[index], slots[index])
 	}
 	return err
 }

@@ -2,7 +2,7 @@
 //
 // A receipt proves the content, position and outcome of one operation. It holds a Merkle inclusion
 // path, the certificate with which the signers finalized the log root, and one certificate for each
-// change of configuration since genesis.
+// change of the signers since genesis.
 package receipt
 
 import (
@@ -38,6 +38,8 @@ type Entry struct {
 	Reason       string `json:"reason,omitempty"` // The ISO 20022 code of a rejection.
 	ReasonDetail string `json:"reason_detail,omitempty"`
 	Position     uint64 `json:"position"`
+	// Time is the ledger time of the entry. It is zero for an entry of protocol version 1.
+	Time time.Time `json:"time,omitzero"`
 	// Debtor is the member that signed the operation.
 	Debtor        string `json:"debtor"`
 	DebitAccount  string `json:"debit_account,omitempty"`

@@ -2,6 +2,7 @@ package receipt_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,8 +38,9 @@ type history struct {
 	certificates, transitions []*protocol.Certificate
 }
 
-func newEmptyHistory(t testing.TB) *history {
-	fixture := protocoltest.NewFixture(8, 4, 4)
+func newEmptyHistory(t testing.TB) *history { return startHistory(t, protocoltest.NewFixture(8, 4, 4)) }
+
+func startHistory(t testing.TB, fixture *protocoltest.Fixture) *history {
 	return &history{t: t, chain: chaintest.NewChain(t, fixture), tree: testonly.New(rfc6962.DefaultHasher), genesisJSON: encodeJSON(t, fixture.Genesis)}
 }
 
@@ -96,8 +98,11 @@ func (h *history) commitOperations(operations ...protocol.Operation) {
 	epoch := h.chain.Network.GetCurrentEpoch()
 	diff := h.chain.CommitOperations(operations...)
 	for entry := range diff.GetEntries() {
-		leaf := protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome)
-		h.tree.Append(leaf[:])
+		leaf := append(entry.Operation.Hash.AppendTo(binary.BigEndian.AppendUint64(nil, entry.Position)), byte(entry.Outcome))
+		if epoch.IsVersion2() {
+			leaf = binary.BigEndian.AppendUint64(leaf, uint64(entry.Slot))
+		}
+		h.tree.AppendData(leaf)
 		h.entries = append(h.entries, entry)
 	}
 	certificate := h.signCertificate(protocol.Statement{Kind: protocol.VoteFinalize, View: protocol.View{Epoch: epoch.Number, Number: diff.Height}, Checkpoint: diff.Checkpoint}, epoch.Signers...)
@@ -243,17 +248,21 @@ func visitAlterations(path string, value any, setValue func(any), check func(pat
 func TestAnyAlteredFieldFails(t *testing.T) {
 	h := newHistory(t)
 	for position, certificate := range []*protocol.Certificate{h.getLastCertificate(), h.certificates[0], h.certificates[0], h.certificates[1]} {
-		var document any
-		if err := json.Unmarshal(h.buildReceipt(position, certificate, h.keyring), &document); err != nil {
-			t.Fatal(err)
-		}
-		visitAlterations("", document, func(replacement any) { document = replacement }, func(path string) {
-			if _, err := receipt.Verify(h.genesisJSON, encodeJSON(t, document)); err == nil {
-				t.Errorf("position %d verifies with %s", position, path)
-			}
-		})
-		h.verifyReceipt(append([]byte("\uFEFF"), encodeJSON(t, document)...)) // Reordered and compact.
+		h.requireAlterationsFail(position, certificate)
 	}
+}
+
+func (h *history) requireAlterationsFail(position int, certificate *protocol.Certificate) {
+	var document any // Its numbers are float64, as in JavaScript.
+	if err := json.Unmarshal(h.buildReceipt(position, certificate, h.keyring), &document); err != nil {
+		h.t.Fatal(err)
+	}
+	visitAlterations("", document, func(replacement any) { document = replacement }, func(path string) {
+		if _, err := receipt.Verify(h.genesisJSON, encodeJSON(h.t, document)); err == nil {
+			h.t.Errorf("position %d verifies with %s", position, path)
+		}
+	})
+	h.verifyReceipt(append([]byte("\uFEFF"), encodeJSON(h.t, document)...)) // Reordered and compact.
 }
 
 func TestAmbiguousFieldsFail(t *testing.T) {

@@ -120,6 +120,7 @@ func (o *Operation) DecodeLink() (Link, error) {
 type EntryProof struct {
 	Operation Operation
 	Position  uint64
+	LeafSlot  Slot // As in HashEntry.
 	// InclusionPath is the RFC 6962 audit path in the ledger of LedgerSize entries, which must be recent.
 	LedgerSize    uint64
 	InclusionPath []Hash
@@ -127,13 +128,13 @@ type EntryProof struct {
 
 // AppendTo appends the encoding of p, which is the value of ExtensionEntryProof.
 func (p *EntryProof) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(p.Operation.AppendTo(buffer), p.Position), p.LedgerSize)
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(p.Operation.AppendTo(buffer), p.Position), p.LeafSlot), p.LedgerSize)
 	return codec.AppendList(buffer, p.InclusionPath, Hash.AppendTo)
 }
 
 // DecodeEntryProof decodes the value of ExtensionEntryProof.
 func DecodeEntryProof(value []byte) (EntryProof, error) {
 	return codec.Decode(value, func(reader *codec.Reader) EntryProof {
-		return EntryProof{ReadOperation(reader), reader.ReadUint("position"), reader.ReadUint("ledger size"), codec.ReadList(reader, "path length", 64, ReadHash)}
+		return EntryProof{ReadOperation(reader), reader.ReadUint("position"), ReadSlot(reader), reader.ReadUint("ledger size"), codec.ReadList(reader, "path length", 64, ReadHash)}
 	})
 }

@@ -80,11 +80,25 @@ func (o Outcome) GetReason() (code, detail string) {
 	return reason[0], reason[1]
 }
 
-// HashEntry returns the RFC 6962 leaf hash of a ledger entry.
-func HashEntry(position uint64, operationHash Hash, outcome Outcome) Hash {
-	var leaf [1 + 8 + len(Hash{}) + 1]byte
-	binary.BigEndian.PutUint64(leaf[1:], position)
-	copy(leaf[9:], operationHash[:])
-	leaf[len(leaf)-1] = byte(outcome)
-	return sha256.Sum256(leaf[:])
+// HashEntry returns the RFC 6962 leaf hash of a ledger entry. leafSlot is the result of LogFormat.GetLeafSlot.
+func HashEntry(position uint64, operationHash Hash, outcome Outcome, leafSlot Slot) Hash {
+	var buffer [1 + 8 + len(Hash{}) + 1 + 8]byte
+	leaf := append(operationHash.AppendTo(binary.BigEndian.AppendUint64(buffer[:1], position)), byte(outcome))
+	if leafSlot != 0 {
+		leaf = binary.BigEndian.AppendUint64(leaf, uint64(leafSlot))
+	}
+	return sha256.Sum256(leaf)
+}
+
+// LogFormat says which leaves of a ledger's log include the slot of their entry.
+type LogFormat struct {
+	UntimedEntryCount uint64 // The entries that protocol version 1 executed.
+}
+
+// GetLeafSlot returns slot if the leaf at position includes it, and otherwise 0, which no entry has.
+func (f LogFormat) GetLeafSlot(position uint64, slot Slot) Slot {
+	if position < f.UntimedEntryCount {
+		return 0
+	}
+	return slot
 }

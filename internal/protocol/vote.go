@@ -15,7 +15,20 @@ type Checkpoint struct {
 	// NextConfiguration is the hash of the next epoch's configuration if Block ends an epoch, and
 	// otherwise zero.
 	NextConfiguration Hash `json:"next_configuration,omitzero"`
+	// StateHash chains every value that protocol version 2 has written to the state. It is zero in version 1.
+	StateHash Hash `json:"state_hash,omitzero"`
+	// RosterHash covers what a receipt needs of the configuration. It is zero in version 1.
+	RosterHash Hash `json:"roster_hash,omitzero"`
 }
+
+// The flags that announce the optional fields of a checkpoint.
+const (
+	checkpointEndsEpoch = 1 << iota
+	checkpointIsVersion2
+)
+
+// IsVersion2 reports whether the checkpoint has the fields of protocol version 2.
+func (c Checkpoint) IsVersion2() bool { return c.StateHash != Hash{} || c.RosterHash != Hash{} }
 
 // EndsEpoch reports whether the checkpoint is the last of its epoch.
 func (c Checkpoint) EndsEpoch() bool { return c.NextConfiguration != Hash{} }
@@ -23,8 +36,15 @@ func (c Checkpoint) EndsEpoch() bool { return c.NextConfiguration != Hash{} }
 // AppendTo appends the encoding of c.
 func (c Checkpoint) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(c.Block.AppendTo(buffer), c.Slot), c.LedgerSize)
-	if buffer = codec.AppendBool(c.LogRoot.AppendTo(buffer), c.EndsEpoch()); c.EndsEpoch() {
+	buffer = append(c.LogRoot.AppendTo(buffer), 0)
+	flagsIndex := len(buffer) - 1
+	if c.EndsEpoch() {
+		buffer[flagsIndex] |= checkpointEndsEpoch
 		buffer = c.NextConfiguration.AppendTo(buffer)
+	}
+	if c.IsVersion2() {
+		buffer[flagsIndex] |= checkpointIsVersion2
+		buffer = c.RosterHash.AppendTo(c.StateHash.AppendTo(buffer))
 	}
 	return buffer
 }
@@ -32,9 +52,16 @@ func (c Checkpoint) AppendTo(buffer []byte) []byte {
 // ReadCheckpoint decodes a checkpoint.
 func ReadCheckpoint(reader *codec.Reader) Checkpoint {
 	checkpoint := Checkpoint{Block: ReadHash(reader), Slot: ReadSlot(reader), LedgerSize: reader.ReadUint("ledger size"), LogRoot: ReadHash(reader)}
-	if reader.ReadBool("epoch end flag") {
+	flags := reader.ReadBounded("checkpoint flags", checkpointEndsEpoch|checkpointIsVersion2)
+	if flags&checkpointEndsEpoch != 0 {
 		if checkpoint.NextConfiguration = ReadHash(reader); !checkpoint.EndsEpoch() {
 			reader.Fail("the next configuration hash is zero")
+		}
+	}
+	if flags&checkpointIsVersion2 != 0 {
+		checkpoint.StateHash, checkpoint.RosterHash = ReadHash(reader), ReadHash(reader)
+		if !checkpoint.IsVersion2() {
+			reader.Fail("the state hash and the roster hash are zero")
 		}
 	}
 	return checkpoint
@@ -124,7 +151,11 @@ func ReadVote(reader *codec.Reader) Vote {
 
 // CollectSignatures implements Signed.
 func (v Vote) CollectSignatures(checks *SignatureChecks) error {
-	return collectVoteSignatures(checks, v.Statement, []VoteSignature{v.VoteSignature})
+	epoch, err := checks.Network.GetEpoch(v.View.Epoch)
+	if err != nil {
+		return err
+	}
+	return epoch.Committee.collectVoteSignatures(checks, v.Statement, []VoteSignature{v.VoteSignature})
 }
 
 // Certificate is a quorum of signatures over one statement, in ascending order of signer.
@@ -155,29 +186,33 @@ func (c *Certificate) CollectSignatures(checks *SignatureChecks) error {
 			return err
 		}
 	}
-	if len(c.Signatures) < epoch.Quorum {
-		return fmt.Errorf("%s certificate for view %s has %d signatures, expected a quorum of %d", c.Kind, c.View, len(c.Signatures), epoch.Quorum)
-	}
-	return collectVoteSignatures(checks, c.Statement, c.Signatures)
+	return epoch.Committee.collectQuorum(checks, c)
 }
 
-func collectVoteSignatures(checks *SignatureChecks, statement Statement, signatures []VoteSignature) error {
-	epoch, err := checks.Network.GetEpoch(statement.View.Epoch)
-	if err != nil {
-		return err
+func (c Committee) collectQuorum(checks *SignatureChecks, certificate *Certificate) error {
+	if count := len(certificate.Signatures); count < c.GetQuorum() {
+		return fmt.Errorf("%s certificate for view %s has %d signatures, expected a quorum of %d", certificate.Kind, certificate.View, count, c.GetQuorum())
+	}
+	return c.collectVoteSignatures(checks, certificate.Statement, certificate.Signatures)
+}
+
+func (c Committee) collectVoteSignatures(checks *SignatureChecks, statement Statement, signatures []VoteSignature) error {
+	if statement.Checkpoint.IsVersion2() && c.ProtocolVersion < Version2 {
+		return fmt.Errorf("the checkpoint of view %s is not in the encoding of protocol version %d", statement.View, c.ProtocolVersion)
 	}
 	if statement.View.Number == 0 {
 		return fmt.Errorf("view %s starts its epoch and takes no votes", statement.View)
 	}
 	content := statement.AppendTo(nil)
 	for index, signature := range signatures {
-		if !epoch.IsSigner(signature.Signer) {
-			return fmt.Errorf("member %d is not a signer in epoch %d", signature.Signer, epoch.Number)
+		key, isSigner := c.Keys[signature.Signer]
+		if !isSigner {
+			return fmt.Errorf("member %d is not a signer in epoch %d", signature.Signer, statement.View.Epoch)
 		}
 		if index > 0 && signature.Signer <= signatures[index-1].Signer {
 			return fmt.Errorf("signer %d is repeated or out of order", signature.Signer)
 		}
-		checks.Add(epoch.Members[signature.Signer].Keys.Consensus, DomainVote, content, signature.Signature)
+		checks.Add(key, DomainVote, content, signature.Signature)
 	}
 	return nil
 }

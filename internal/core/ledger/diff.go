@@ -45,6 +45,11 @@ type Entry struct {
 	Outcome   protocol.Outcome
 }
 
+// ComputeLeafHash returns the hash of the entry's leaf in a log of the given format.
+func (e Entry) ComputeLeafHash(format protocol.LogFormat) protocol.Hash {
+	return protocol.HashEntry(e.Position, e.Operation.Hash, e.Outcome, format.GetLeafSlot(e.Position, e.Slot))
+}
+
 // AppendEntry appends the encoding of entry in an export and in the API's binary ledger pages.
 func AppendEntry(buffer []byte, entry Entry) []byte {
 	return entry.Operation.AppendTo(codec.AppendUint(codec.AppendUint(buffer, entry.Slot), entry.Outcome))

@@ -72,6 +72,7 @@ func (e *Executor) Execute(parent protocol.Hash, blocks []*protocol.Block) (*Dif
 		e.branch.revertTip()
 		return nil, fmt.Errorf("execute block %s: %w", header.Hash, err)
 	}
+	completeCheckpoint(base.Summary, executed.Diff)
 	e.layers[header.Hash], e.unfinalized = executed, append(e.unfinalized, executed)
 	return executed.Diff, nil
 }

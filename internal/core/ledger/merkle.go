@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"math"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -31,8 +32,12 @@ func HashChildren(left, right protocol.Hash) protocol.Hash {
 // extendLog appends the entries of diff to the log of its summary, which is still the parent's.
 func extendLog(diff *Diff) {
 	frontier := slices.Clone(diff.Frontier)
+	var format protocol.LogFormat
+	if !diff.Configuration.IsVersion2() {
+		format.UntimedEntryCount = math.MaxUint64
+	}
 	for entry := range diff.GetEntries() {
-		node := MerkleNode{Index: entry.Position, Hash: protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome)}
+		node := MerkleNode{Index: entry.Position, Hash: entry.ComputeLeafHash(format)}
 		for node.Index%2 == 1 { // A right child completes its parent.
 			lastIndex := len(frontier) - 1
 			node = MerkleNode{node.Level + 1, node.Index / 2, HashChildren(frontier[lastIndex], node.Hash)}

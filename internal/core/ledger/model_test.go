@@ -67,7 +67,7 @@ func (m *model) executeBlocks(blocks []*protocol.Block) *model {
 				default:
 					outcome = next.applyOperation(&operation)
 					next.consumedAtMs[operation.GetKey()] = timeMs
-					next.leaves = append(next.leaves, protocol.HashEntry(uint64(len(next.leaves)), operation.Hash, outcome))
+					next.leaves = append(next.leaves, protocol.HashEntry(uint64(len(next.leaves)), operation.Hash, outcome, 0))
 				}
 				next.outcomes = append(next.outcomes, outcome)
 			}

@@ -50,7 +50,7 @@ func (e *execution) findProvenKind(operation *protocol.Operation, original proto
 	for index, hash := range proof.InclusionPath {
 		path[index] = tlog.Hash(hash)
 	}
-	leaf := protocol.HashEntry(proof.Position, proof.Operation.Hash, protocol.OutcomeApplied)
+	leaf := protocol.HashEntry(proof.Position, proof.Operation.Hash, protocol.OutcomeApplied, proof.LeafSlot)
 	if tlog.CheckRecord(path, int64(proof.LedgerSize), root, int64(proof.Position), tlog.Hash(leaf)) != nil {
 		return 0
 	}

@@ -51,6 +51,10 @@ func (s *Summary) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, summaryFormatVersion), s.Height)
 	buffer = codec.AppendUint(s.Checkpoint.AppendTo(buffer), s.Configuration.Number)
 	buffer = codec.AppendList(buffer, s.Frontier, protocol.Hash.AppendTo)
+	return s.appendTotalsAndGovernance(buffer)
+}
+
+func (s *Summary) appendTotalsAndGovernance(buffer []byte) []byte {
 	buffer = appendAmounts(buffer, s.Supply, compareCurrencies, appendCurrency)
 	buffer = appendAmounts(buffer, s.Outstanding, compareIssuers, appendIssuer)
 	return s.Governance.AppendTo(buffer)

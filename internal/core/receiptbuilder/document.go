@@ -17,7 +17,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 )
 
-const formatVersion = 1
+// A receipt has format 2 if its certificate is of protocol version 2, and otherwise format 1.
+const (
+	formatVersion1 = 1
+	formatVersion2 = 2
+)
 
 // Document is the receipt file.
 type Document struct {
@@ -28,9 +32,7 @@ type Document struct {
 	Checkpoint Checkpoint `json:"checkpoint"`
 	Proof      proof      `json:"proof"`
 
-	// Verify sets these: the finalization of each epoch from genesis on, and the epoch of the last.
-	certificates []*protocol.Certificate
-	epoch        *protocol.Epoch
+	chain *chain
 }
 
 // Entry has the layout of receipt.Entry, to which it converts.
@@ -41,6 +43,7 @@ type Entry struct {
 	Reason               string          `json:"reason,omitempty"`
 	ReasonDetail         string          `json:"reason_detail,omitempty"`
 	Position             uint64          `json:"position"`
+	Time                 time.Time       `json:"time,omitzero"`
 	Debtor               string          `json:"debtor"`
 	DebitAccount         string          `json:"debit_account,omitempty"`
 	Creditor             string          `json:"creditor,omitempty"`
@@ -71,10 +74,12 @@ type Checkpoint struct {
 type proof struct {
 	Operation     []byte           `json:"operation"`
 	Outcome       protocol.Outcome `json:"outcome"`
+	Slot          protocol.Slot    `json:"slot,omitzero"` // Of an entry whose leaf includes it.
 	MemoKey       []byte           `json:"memo_key,omitempty"`
 	InclusionPath []protocol.Hash  `json:"inclusion_path,omitempty"`
 	Certificate   []byte           `json:"certificate"`
 	Transitions   []transition     `json:"transitions,omitempty"`
+	Roster        *rosterProof     `json:"roster,omitempty"`
 }
 
 // Evidence is what a node holds about one final entry.
@@ -98,7 +103,11 @@ func Build(network *protocol.Network, evidence Evidence) ([]byte, error) {
 			memoKey = key[:]
 		}
 	}
-	document, err := buildDocument(network, evidence, memoKey)
+	var document *Document
+	certified, err := buildChain(network, evidence)
+	if err == nil {
+		document, err = buildDocument(network, evidence, certified, memoKey)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("build receipt for position %d: %w", evidence.Entry.Position, err)
 	}
@@ -110,25 +119,28 @@ func Build(network *protocol.Network, evidence Evidence) ([]byte, error) {
 	return encoded.Bytes(), err
 }
 
-func buildDocument(network *protocol.Network, evidence Evidence, memoKey []byte) (*Document, error) {
-	entry, checkpoint := evidence.Entry, evidence.Certificate.Checkpoint
-	epoch, err := network.GetEpoch(evidence.Certificate.View.Epoch)
-	if err != nil {
-		return nil, err
-	}
+func buildDocument(network *protocol.Network, evidence Evidence, certified *chain, memoKey []byte) (_ *Document, err error) {
+	entry, last := evidence.Entry, certified.getLast()
+	checkpoint := last.Checkpoint
 	document := &Document{
-		FormatVersion: formatVersion, Ledger: network.Name, GenesisHash: network.GenesisHash,
-		Entry:      describeEntry(epoch.Configuration, entry),
-		Checkpoint: Checkpoint{checkpoint.LedgerSize, checkpoint.LogRoot.String(), network.GetSlotTime(checkpoint.Slot), checkpoint.Block.String(), epoch.Number},
+		FormatVersion: formatVersion1, Ledger: network.Name, GenesisHash: network.GenesisHash, chain: certified,
+		Entry:      describeEntry(certified.names, entry),
+		Checkpoint: Checkpoint{checkpoint.LedgerSize, checkpoint.LogRoot.String(), network.GetSlotTime(checkpoint.Slot), checkpoint.Block.String(), last.View.Epoch},
 		Proof: proof{
-			Operation: entry.Operation.AppendTo(nil), Outcome: entry.Outcome, MemoKey: memoKey,
-			InclusionPath: evidence.InclusionPath, Certificate: encodeQuorum(epoch, evidence.Certificate),
+			Operation: entry.Operation.AppendTo(nil), Outcome: entry.Outcome, Slot: certified.getLogFormat().GetLeafSlot(entry.Position, entry.Slot), MemoKey: memoKey,
+			InclusionPath: evidence.InclusionPath, Certificate: encodeQuorum(last.committee, last.Certificate), Roster: certified.buildRosterProof(),
 		},
+	}
+	if document.Proof.Roster != nil {
+		document.FormatVersion = formatVersion2
+	}
+	if document.Proof.Slot != 0 {
+		document.Time = network.GetSlotTime(document.Proof.Slot)
 	}
 	if err := verifyInclusion(entry.Position, &document.Proof, checkpoint); err != nil {
 		return nil, err
 	}
-	if document.Proof.Transitions, err = buildTransitions(network, evidence.Transitions, epoch.Number); err != nil {
+	if document.Proof.Transitions, err = buildTransitions(network, evidence.Transitions, certified.base.Number); err != nil {
 		return nil, err
 	}
 	if len(memoKey) > 0 {
@@ -140,8 +152,8 @@ func buildDocument(network *protocol.Network, evidence Evidence, memoKey []byte)
 }
 
 // encodeQuorum drops surplus signatures, so that none can be removed from a valid receipt.
-func encodeQuorum(epoch *protocol.Epoch, certificate *protocol.Certificate) []byte {
-	signatures := certificate.Signatures[:min(epoch.Quorum, len(certificate.Signatures))]
+func encodeQuorum(committee protocol.Committee, certificate *protocol.Certificate) []byte {
+	signatures := certificate.Signatures[:min(committee.GetQuorum(), len(certificate.Signatures))]
 	return (&protocol.Certificate{Statement: certificate.Statement, Signatures: signatures}).AppendTo(nil)
 }
 

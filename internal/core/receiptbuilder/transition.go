@@ -32,7 +32,7 @@ func buildTransitions(network *protocol.Network, certificates []*protocol.Certif
 			return nil, err
 		}
 		transitions[number] = compareConfigurations(ended.Configuration, next.Configuration)
-		transitions[number].Certificate = encodeQuorum(ended, certificates[number])
+		transitions[number].Certificate = encodeQuorum(ended.Committee, certificates[number])
 	}
 	return transitions, nil
 }

@@ -6,38 +6,42 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// GetEpochEnds returns, by epoch, the last checkpoints that the certificates of a verified receipt name.
-func (d *Document) GetEpochEnds() (ends []protocol.Checkpoint) {
-	for _, certificate := range d.certificates {
-		if certificate.Checkpoint.EndsEpoch() {
-			ends = append(ends, certificate.Checkpoint)
-		}
+// ListStatements returns what the certificates of a verified receipt finalize, by ascending epoch. The last
+// has the receipt's checkpoint. Epochs of protocol version 2 that end with an unchanged committee are absent.
+func (d *Document) ListStatements() (statements []protocol.Statement) {
+	for _, link := range d.chain.links {
+		statements = append(statements, link.Statement)
 	}
-	return ends
+	return statements
 }
+
+// GetLogFormat returns the format of the log up to the checkpoint of a verified receipt.
+func (d *Document) GetLogFormat() protocol.LogFormat { return d.chain.getLogFormat() }
 
 // CheckEpochs fails unless a verified receipt holds even if an attacker has every consensus key that
 // was retired before the last trusted epoch.
 func (d *Document) CheckEpochs(trusted *protocol.ProvenEpochs) error {
-	ends := d.GetEpochEnds()
-	for number := range min(len(ends), len(trusted.Ends)) {
-		if actual, expected := ends[number], trusted.Ends[number]; actual != expected {
+	for _, link := range d.chain.links {
+		number := link.View.Epoch
+		if int(number) >= len(trusted.Ends) {
+			if link.committee.ComputeHash() != trusted.Last.CommitteeHash {
+				return fmt.Errorf("its certificate of epoch %d depends on retired keys: its signers are not those of the trusted epoch %d", number, trusted.Last.Number)
+			}
+			return nil // The trusted committee certified the rest.
+		}
+		if actual, expected := link.Checkpoint, trusted.Ends[number]; actual.EndsEpoch() && actual != expected {
 			return fmt.Errorf("its epoch %d ends with the checkpoint %+v, but the trusted epochs have %+v", number, actual, expected)
 		}
 	}
-	if int(d.epoch.Number) >= len(trusted.Ends) || len(ends) > int(d.epoch.Number) {
-		return nil // The checkpoint follows the trusted ones, or is one of them.
-	}
-	currentCount := 0
-	for _, signature := range d.certificates[d.epoch.Number].Signatures {
-		signer := signature.Signer
-		if trusted.Last.IsSigner(signer) && trusted.Last.GetMemberKeys(signer).Consensus == d.epoch.GetMemberKeys(signer).Consensus {
+	last, currentCount := d.chain.getLast(), 0
+	for _, signature := range last.Signatures {
+		if key, isSigner := trusted.Last.Committee.Keys[signature.Signer]; isSigner && key == last.committee.Keys[signature.Signer] {
 			currentCount++
 		}
 	}
-	if currentCount < trusted.Last.Quorum {
+	if currentCount < trusted.Last.Quorum && !last.Checkpoint.EndsEpoch() {
 		return fmt.Errorf("its certificate of epoch %d depends on retired keys: %d of its keys still sign in the trusted epoch %d, expected %d",
-			d.epoch.Number, currentCount, trusted.Last.Number, trusted.Last.Quorum)
+			last.View.Epoch, currentCount, trusted.Last.Number, trusted.Last.Quorum)
 	}
 	return nil
 }

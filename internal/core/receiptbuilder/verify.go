@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	merkleproof "github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
@@ -25,17 +24,28 @@ func Verify(genesis *protocol.Genesis, data []byte) (*Document, error) {
 		return nil, fmt.Errorf("decode receipt: %w", err)
 	}
 	network := protocol.NewNetwork(genesis)
-	if claimed.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("format_version is %d, expected %d", claimed.FormatVersion, formatVersion)
+	if claimed.FormatVersion != formatVersion1 && claimed.FormatVersion != formatVersion2 {
+		return nil, fmt.Errorf("format_version is %d, expected %d or %d", claimed.FormatVersion, formatVersion1, formatVersion2)
 	}
 	if claimed.GenesisHash != network.GenesisHash {
 		return nil, fmt.Errorf("genesis_hash is %s, but the genesis file has hash %s", claimed.GenesisHash, network.GenesisHash)
 	}
-	evidence, err := verifyCertificates(network, &claimed)
+	operation, err := codec.Decode(claimed.Proof.Operation, protocol.ReadOperation)
+	if err != nil {
+		return nil, fmt.Errorf("proof.operation: %w", err)
+	}
+	certified, err := verifyChain(network, &claimed.Proof)
 	if err != nil {
 		return nil, err
 	}
-	proven, err := buildDocument(network, evidence, claimed.Proof.MemoKey)
+	evidence := Evidence{
+		Entry:         ledger.Entry{Position: claimed.Position, Slot: claimed.Proof.Slot, Operation: &operation, Outcome: claimed.Proof.Outcome},
+		InclusionPath: claimed.Proof.InclusionPath,
+	}
+	for _, link := range certified.links[:certified.base.Number] {
+		evidence.Transitions = append(evidence.Transitions, link.Certificate)
+	}
+	proven, err := buildDocument(network, evidence, certified, claimed.Proof.MemoKey)
 	if err != nil {
 		return nil, err
 	}
@@ -46,32 +56,31 @@ func Verify(genesis *protocol.Genesis, data []byte) (*Document, error) {
 	if err := compareJSON(expected, data); err != nil {
 		return nil, err
 	}
-	proven.certificates, proven.epoch = slices.Concat(evidence.Transitions, []*protocol.Certificate{evidence.Certificate}), network.GetCurrentEpoch()
 	return proven, nil
 }
 
-// verifyCertificates follows the certificates from genesis to the receipt's checkpoint, adding each
-// epoch to network.
-func verifyCertificates(network *protocol.Network, claimed *Document) (Evidence, error) {
-	operation, err := codec.Decode(claimed.Proof.Operation, protocol.ReadOperation)
-	if err != nil {
-		return Evidence{}, fmt.Errorf("proof.operation: %w", err)
-	}
-	evidence := Evidence{
-		Entry:         ledger.Entry{Position: claimed.Position, Operation: &operation, Outcome: claimed.Proof.Outcome},
-		InclusionPath: claimed.Proof.InclusionPath,
-	}
-	for index := range claimed.Proof.Transitions {
-		certificate, err := applyTransition(network, &claimed.Proof.Transitions[index])
+// verifyChain follows the certificates from genesis to the receipt's checkpoint. It adds the epochs up to
+// the chain's base to network.
+func verifyChain(network *protocol.Network, claimed *proof) (*chain, error) {
+	certified := &chain{base: network.GetCurrentEpoch()}
+	for index := 0; index < len(claimed.Transitions) && !certified.base.IsVersion2(); index++ {
+		certificate, err := applyTransition(network, &claimed.Transitions[index])
 		if err != nil {
-			return Evidence{}, fmt.Errorf("proof.transitions[%d]: %w", index, err)
+			return nil, fmt.Errorf("proof.transitions[%d]: %w", index, err)
 		}
-		evidence.Transitions = append(evidence.Transitions, certificate)
+		certified.links = append(certified.links, link{Certificate: certificate, committee: certified.base.Committee})
+		certified.base = network.GetCurrentEpoch()
 	}
-	if evidence.Certificate, err = verifyFinalization(network, claimed.Proof.Certificate); err != nil {
-		return Evidence{}, fmt.Errorf("proof.certificate: %w", err)
+	if certified.base.IsVersion2() {
+		return certified, certified.verifyRosters(network, claimed)
 	}
-	return evidence, nil
+	certificate, err := verifyFinalization(network, claimed.Certificate)
+	if err != nil {
+		return nil, fmt.Errorf("proof.certificate: %w", err)
+	}
+	certified.links = append(certified.links, link{Certificate: certificate, committee: certified.base.Committee})
+	certified.names = certified.base.Configuration
+	return certified, nil
 }
 
 // verifyFinalization decodes a certificate and requires a finalization by the signers of the
@@ -88,7 +97,7 @@ func verifyFinalization(network *protocol.Network, encoded []byte) (*protocol.Ce
 }
 
 func verifyInclusion(position uint64, claimed *proof, checkpoint protocol.Checkpoint) error {
-	leaf := protocol.HashEntry(position, sha256.Sum256(claimed.Operation), claimed.Outcome)
+	leaf := protocol.HashEntry(position, sha256.Sum256(claimed.Operation), claimed.Outcome, claimed.Slot)
 	path := make([][]byte, len(claimed.InclusionPath))
 	for index := range path {
 		path[index] = claimed.InclusionPath[index][:]

@@ -174,5 +174,5 @@ func (a *auditor) checkReceipt(receipt []byte) error {
 			certified.LedgerSize, epoch, lastEntryTime, certified.Epoch, certified.Time)
 	}
 	a.report.Checkpoint, a.report.receipt = certified, document
-	return a.replayer.checkEpochEnds(document.GetEpochEnds())
+	return a.replayer.checkEpochEnds(document.ListStatements())
 }

@@ -72,7 +72,7 @@ func (h *history) signCertificate(checkpoint protocol.Checkpoint, epoch uint32, 
 func (h *history) certifyEntries(entries []ledger.Entry, epoch uint32, firstSigner protocol.MemberIndex) []byte {
 	tree := testonly.New(rfc6962.DefaultHasher)
 	for position, entry := range entries {
-		leaf := protocol.HashEntry(uint64(position), entry.Operation.Hash, entry.Outcome)
+		leaf := protocol.HashEntry(uint64(position), entry.Operation.Hash, entry.Outcome, 0)
 		tree.Append(leaf[:])
 	}
 	checkpoint := protocol.Checkpoint{Slot: entries[len(entries)-1].Slot, LedgerSize: tree.Size(), LogRoot: protocol.Hash(tree.Hash())}

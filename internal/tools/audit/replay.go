@@ -151,11 +151,15 @@ func (r *replayer) executeBlock(slot protocol.Slot, batches []*protocol.Batch) (
 
 // checkEpochEnds requires that each committee certified the replayed log, and the successor that the
 // log's votes enacted.
-func (r *replayer) checkEpochEnds(certifiedEnds []protocol.Checkpoint) error {
-	if len(certifiedEnds) > len(r.epochEnds) {
-		return fmt.Errorf("the certificates end %d epochs, but the entries end %d", len(certifiedEnds), len(r.epochEnds))
-	}
-	for number, certified := range certifiedEnds {
+func (r *replayer) checkEpochEnds(statements []protocol.Statement) error {
+	for _, statement := range statements {
+		number, certified := int(statement.View.Epoch), statement.Checkpoint
+		if !certified.EndsEpoch() {
+			return checkRoster(statement, r.head.Configuration.ComputeRosterHash(r.head.Configuration))
+		}
+		if number >= len(r.epochEnds) {
+			return fmt.Errorf("the certificates end %d epochs, but the entries end %d", number+1, len(r.epochEnds))
+		}
 		replayed := r.epochEnds[number]
 		if certified.LedgerSize != replayed.LedgerSize || certified.LogRoot != replayed.LogRoot {
 			return fmt.Errorf("the replay ends epoch %d after %d entries with log root %s, but its signers certified %d entries with log root %s",
@@ -165,6 +169,17 @@ func (r *replayer) checkEpochEnds(certifiedEnds []protocol.Checkpoint) error {
 			return fmt.Errorf("the votes before position %d give epoch %d the configuration hash %s, but the certificate has %s",
 				replayed.LedgerSize, number+1, replayed.NextConfiguration, certified.NextConfiguration)
 		}
+		if err := checkRoster(statement, replayed.RosterHash); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRoster keeps a retired committee from certifying the entries after its end.
+func checkRoster(statement protocol.Statement, replayedHash protocol.Hash) error {
+	if certified := statement.Checkpoint; certified.IsVersion2() && certified.RosterHash != replayedHash {
+		return fmt.Errorf("the votes give epoch %d the roster hash %s, but its certificate has %s", statement.View.Epoch, replayedHash, certified.RosterHash)
 	}
 	return nil
 }

@@ -156,7 +156,7 @@ func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate 
 	if len(page.Hashes) != len(before)+len(after) {
 		return fmt.Errorf("%w: it has %d hashes, expected %d", ErrInvalidPage, len(page.Hashes), len(before)+len(after))
 	}
-	writer := newArchiveWriter(database.NewBatch(), s.config.Self, &Coverage{FirstPosition: first, frontier: page.Hashes[:len(before)]})
+	writer := newArchiveWriter(database.NewBatch(), s.config.Self, s.GetLogFormat(), &Coverage{FirstPosition: first, frontier: page.Hashes[:len(before)]})
 	defer writer.batch.Close()
 	writer.addEntries(page.Entries)
 	for index, node := range after {

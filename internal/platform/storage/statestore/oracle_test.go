@@ -163,7 +163,7 @@ func (e *expectedState) compareProofs(t testing.TB, store *Store) error {
 			if hashes, err = store.ProveInclusion(entry.Position, old.LedgerSize); err != nil {
 				return err
 			}
-			leaf := protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome)
+			leaf := protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome, 0)
 			requireNoError(t, proof.VerifyInclusion(rfc6962.DefaultHasher, entry.Position, old.LedgerSize, leaf[:], convertHashes(hashes), old.LogRoot[:]))
 		}
 	}

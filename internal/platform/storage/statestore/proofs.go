@@ -3,6 +3,7 @@ package statestore
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -158,12 +159,25 @@ func (s *Store) readMerkleHash(coverage *Coverage, level int, index uint64) (tlo
 	if err != nil {
 		return tlog.Hash{}, err
 	}
-	return hashPerfectSubtree(entries), nil
+	return hashPerfectSubtree(s.GetLogFormat(), entries), nil
 }
 
-func hashPerfectSubtree(entries []ledger.Entry) tlog.Hash {
-	if len(entries) == 1 {
-		return tlog.Hash(protocol.HashEntry(entries[0].Position, entries[0].Operation.Hash, entries[0].Outcome))
+// GetLogFormat returns the format of the committed log.
+func (s *Store) GetLogFormat() protocol.LogFormat {
+	if s.config.Network.Configuration.IsVersion2() {
+		return protocol.LogFormat{}
 	}
-	return tlog.NodeHash(hashPerfectSubtree(entries[:len(entries)/2]), hashPerfectSubtree(entries[len(entries)/2:]))
+	for _, transition := range s.GetTransitions() {
+		if transition.Configuration.IsVersion2() {
+			return protocol.LogFormat{UntimedEntryCount: transition.Certificate.Checkpoint.LedgerSize}
+		}
+	}
+	return protocol.LogFormat{UntimedEntryCount: math.MaxUint64}
+}
+
+func hashPerfectSubtree(format protocol.LogFormat, entries []ledger.Entry) tlog.Hash {
+	if len(entries) == 1 {
+		return tlog.Hash(entries[0].ComputeLeafHash(format))
+	}
+	return tlog.NodeHash(hashPerfectSubtree(format, entries[:len(entries)/2]), hashPerfectSubtree(format, entries[len(entries)/2:]))
 }

@@ -78,7 +78,7 @@ func (s *Store) archiveStep(previous *Coverage, maxHeight uint64, yield func() e
 	}
 	next = new(*previous)
 	return next, s.archive.useDatabase(func(database *pebbledb.DB) error {
-		writer := newArchiveWriter(database.NewBatch(), s.config.Self, previous)
+		writer := newArchiveWriter(database.NewBatch(), s.config.Self, s.GetLogFormat(), previous)
 		defer writer.batch.Close()
 		var entries []ledger.Entry
 		for height := previous.BaseHeight + 1; ; height++ {
@@ -122,6 +122,7 @@ func (c *Coverage) listFrontierNodes() (nodes []subtree) {
 
 // archiveWriter rebuilds the Merkle log over one step, and keeps the nodes on the own entries' audit paths.
 type archiveWriter struct {
+	format      protocol.LogFormat
 	batch       *pebbledb.Batch
 	self        protocol.MemberIndex
 	frontier    []subtree
@@ -129,13 +130,13 @@ type archiveWriter struct {
 	err         error
 }
 
-func newArchiveWriter(batch *pebbledb.Batch, self protocol.MemberIndex, coverage *Coverage) *archiveWriter {
+func newArchiveWriter(batch *pebbledb.Batch, self protocol.MemberIndex, format protocol.LogFormat, coverage *Coverage) *archiveWriter {
 	frontier := coverage.listFrontierNodes()
 	// Any earlier subtree may have an own entry, whose return needs an audit path in the latest log.
 	for index := range frontier {
 		frontier[index].hasOwnEntry = true
 	}
-	return &archiveWriter{batch: batch, self: self, frontier: frontier}
+	return &archiveWriter{batch: batch, self: self, format: format, frontier: frontier}
 }
 
 func (w *archiveWriter) setValue(key, value []byte) {
@@ -150,7 +151,7 @@ func (w *archiveWriter) addNode(node subtree) {
 func (w *archiveWriter) addEntries(entries []ledger.Entry) {
 	var lastOwnSlot protocol.Slot // No entry has slot 0.
 	for _, entry := range entries {
-		leaf := ledger.MerkleNode{Index: entry.Position, Hash: protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome)}
+		leaf := ledger.MerkleNode{Index: entry.Position, Hash: entry.ComputeLeafHash(w.format)}
 		isOwn := memberhistory.IsParty(w.self, entry.Operation)
 		if isOwn && entry.Slot != lastOwnSlot {
 			w.setValue(getNumberKey(slotKeyPrefix, uint64(entry.Slot)), codec.AppendUint(nil, entry.Position))

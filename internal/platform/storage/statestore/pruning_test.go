@@ -56,7 +56,7 @@ func requireValidProof(t *testing.T, proof EntryProof) {
 	for _, hash := range proof.InclusionPath {
 		path = append(path, tlog.Hash(hash))
 	}
-	leaf := protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome)
+	leaf := protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome, 0)
 	requireNoError(t, tlog.CheckRecord(path, int64(checkpoint.LedgerSize), tlog.Hash(checkpoint.LogRoot), int64(entry.Position), tlog.Hash(leaf)))
 }
 
