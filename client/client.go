@@ -80,6 +80,10 @@ type Config struct {
 	// RequestTimeout limits one attempt, not counting the time for which the node is asked to wait
 	// for finality. The default is 30 s.
 	RequestTimeout time.Duration
+	// DisablesCoalescing gives every SubmitTransfer call its own HTTP request, which carries the values of the call's
+	// context and is never delayed. It is off because that costs the node several times the CPU; turn it on if
+	// HTTPClient needs those values. See journal/request-coalescing.md.
+	DisablesCoalescing bool
 }
 
 // Client calls a node's API. It is safe for concurrent use.
@@ -89,6 +93,7 @@ type Client struct {
 	httpClient      *http.Client
 	maxAttemptCount int
 	requestTimeout  time.Duration
+	coalescers      map[Options]*coalescer
 	// failoverIndex is the endpoint at which requests that allow failover start.
 	failoverIndex atomic.Int64
 	isProbing     atomic.Bool
@@ -127,6 +132,9 @@ func New(config Config) (*Client, error) {
 	if client.httpClient == nil {
 		client.httpClient = NewHTTPClient(nil)
 	}
+	if !config.DisablesCoalescing {
+		client.coalescers = newCoalescers(client)
+	}
 	return client, nil
 }
 
@@ -154,6 +162,7 @@ type request struct {
 	query         url.Values
 	body          []byte // Nil for GET.
 	allowFailover bool
+	coalescer     *coalescer    // Nil unless the request may be merged with others.
 	waitTimeout   time.Duration // How long the node may hold the answer.
 }
 
@@ -171,7 +180,7 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 			responseTimeout = failoverResponseTimeout
 		}
 		endpoint := c.endpoints[endpointIndex]
-		body, err := c.fetchOnce(ctx, endpoint, request, responseTimeout)
+		body, err := request.coalescer.fetchOnce(ctx, request.body, func() ([]byte, error) { return c.fetchOnce(ctx, endpoint, request, responseTimeout) })
 		switch {
 		case err == nil && c.isTrusted(endpointIndex):
 			c.refreshTrustRoot(ctx)

@@ -137,3 +137,10 @@ type Result struct {
 type Results struct {
 	Results []Result `json:"results" nullable:"false"`
 }
+
+// IndexedResult is one line of the response of POST /v1/transfers/concurrent. Either Transfer or Error is set.
+type IndexedResult struct {
+	Index    int        `json:"index" doc:"The index of the item in the request."`
+	Transfer *Operation `json:"transfer,omitzero"`
+	Error    *Problem   `json:"error,omitzero"`
+}

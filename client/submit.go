@@ -75,7 +75,8 @@ func (c *Client) fetchOperation(ctx context.Context, request request, shouldWait
 	}
 }
 
-// SubmitTransfer has the member's node sign and send one transfer.
+// SubmitTransfer has the member's node sign and send one transfer. Concurrent calls share HTTP requests,
+// and each keeps its own result, retries and context.
 func (c *Client) SubmitTransfer(ctx context.Context, transfer TransferRequest, options Options) (Operation, error) {
 	return c.submitOperation(ctx, "/v1/transfers", &transfer, options)
 }
@@ -120,6 +121,9 @@ func encodeBody(value any) ([]byte, error) {
 
 func (c *Client) submitOperation(ctx context.Context, path string, body any, options Options) (_ Operation, err error) {
 	request := c.newOperationRequest(path, false, options)
+	if _, isTransfer := body.(*TransferRequest); isTransfer {
+		request.coalescer = c.coalescers[options]
+	}
 	if request.body, err = encodeBody(body); err != nil {
 		return Operation{}, err
 	}

@@ -26,6 +26,16 @@ func (m *Machine) CopyResolutions(results []Result, index int) (int, Signal) {
 	return index, nil
 }
 
+// IsUnresolved reports whether the machine may still change r.
+func (r *Result) IsUnresolved() bool { return r.record != nil }
+
+// CopyResolution updates result if its attempt has ended.
+func (m *Machine) CopyResolution(result *Result) {
+	if result.IsUnresolved() && result.record.isResolved {
+		*result = result.record.resolution
+	}
+}
+
 // RefreshResults gives each unresolved result its current state. It keeps the previous state,
 // which is not terminal, if the machine has stopped.
 func (m *Machine) RefreshResults(results []Result) {

@@ -40,7 +40,7 @@ type Submission struct {
 	preparedCount, admittedCount int
 	times                        ledgerTimes
 	refusal                      error
-	request                      *orderedRequest // Nil for a single operation.
+	request                      *orderedRequest // Nil if the operations have no order.
 }
 
 // BeginSubmission starts a request for operations, whose memos are sealed. An ExpiresAtMs of 0 selects
@@ -58,6 +58,9 @@ func (m *Machine) BeginSubmission(operations []protocol.Operation, refusal error
 	}
 	return s
 }
+
+// IgnoreRowOrder makes the operations independent of each other. It must precede Machine.AdmitRows.
+func (s *Submission) IgnoreRowOrder() { s.request = nil }
 
 // IsComplete reports whether every operation has its result.
 func (s *Submission) IsComplete() bool { return s.admittedCount == len(s.operations) }

@@ -11,34 +11,44 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// submitTransfers submits nothing until the whole body has been read, so that a truncated or
+// bulkRequest is a decoded list of transfers.
+type bulkRequest struct {
+	options    answerOptions
+	readiness  readiness
+	operations []protocol.Operation
+	itemErrors []error // One per item; nil for those in operations.
+}
+
+// readBulkRequest reads the whole body before anything is submitted, so that a truncated or
 // malformed request consumes no ID.
-func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Request) error {
-	options, err := parseAnswerOptions(request)
-	if err != nil {
-		return err
+func (s *server) readBulkRequest(writer http.ResponseWriter, request *http.Request) (bulk bulkRequest, err error) {
+	if bulk.options, err = parseAnswerOptions(request); err != nil {
+		return bulk, err
 	}
 	readiness := s.getReadiness()
-	var operations []protocol.Operation
-	var itemErrors []error // One per item; nil for those in operations.
 	err = decodeBulk(writer, request, func(transfer client.TransferRequest, err error) {
 		if err == nil {
 			var operation protocol.Operation
 			if operation, err = s.buildOperation(protocol.KindTransfer, operationbuilder.Fields(transfer)); err == nil {
-				operations = append(operations, operation)
+				bulk.operations = append(bulk.operations, operation)
 			}
 		}
-		itemErrors = append(itemErrors, err)
+		bulk.itemErrors = append(bulk.itemErrors, err)
 	})
+	bulk.readiness = readiness.mergeWith(s.getReadiness()) // Reading the body can take a minute.
+	return bulk, err
+}
+
+func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Request) error {
+	bulk, err := s.readBulkRequest(writer, request)
 	if err != nil {
 		return err
 	}
-	readiness = readiness.mergeWith(s.getReadiness()) // Reading the body can take a minute.
-	results := s.Submissions.Submit(request.Context(), operations, s.getSubmitOptions(options, readiness.refusal))
-	if len(results) < len(itemErrors) {
-		results = mergeItemErrors(results, itemErrors)
+	results := s.Submissions.Submit(request.Context(), bulk.operations, s.getSubmitOptions(bulk.options, bulk.readiness.refusal))
+	if len(results) < len(bulk.itemErrors) {
+		results = mergeItemErrors(results, bulk.itemErrors)
 	}
-	return s.writeResults(writer, results, options, readiness)
+	return s.writeResults(writer, results, bulk.options, bulk.readiness)
 }
 
 func mergeItemErrors(submitted []outbox.Result, itemErrors []error) []outbox.Result {

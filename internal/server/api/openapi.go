@@ -71,6 +71,9 @@ func describeRoute(registry huma.Registry, route route) *huma.Operation {
 	if route.eventData != nil {
 		operation.Responses["200"].Content = describeContent(eventContentType[0], route.eventData)
 	}
+	if route.lineData != nil {
+		operation.Responses["200"].Content = describeContent(jsonLinesContentType[0], route.lineData)
+	}
 	if route.request != nil {
 		operation.RequestBody = &huma.RequestBody{Required: true, Content: describeContent("application/json", route.request)}
 	}

@@ -109,7 +109,9 @@ func (s *responseStream) writeChunk() {
 // flushOutput sends everything written so far to the client.
 func (s *responseStream) flushOutput() {
 	if s.writeChunk(); s.err == nil {
-		s.err = http.NewResponseController(s.writer).Flush()
+		controller := http.NewResponseController(s.writer)
+		s.err = controller.Flush()
+		_ = controller.SetWriteDeadline(time.Time{}) // HTTP/2 resets a stream at its deadline even if no write is pending.
 	}
 }
 

@@ -19,9 +19,9 @@ type route struct {
 	ignoresParameters bool
 	// refusesHead is set where a GET has an effect or never ends.
 	refusesHead bool
-	// request, response and eventData are zero values of the JSON types, or nil.
-	request, response, eventData any
-	textMediaType                string // Of an answer that is not JSON.
+	// request, response, eventData and lineData are zero values of the JSON types, or nil.
+	request, response, eventData, lineData any
+	textMediaType                          string // Of an answer that is not JSON.
 }
 
 type queryParameter struct{ name, schemaType, description string }
@@ -49,6 +49,8 @@ func (s *server) listSubmissionRoutes() []route {
 			s.submitTransfer, client.TransferRequest{}, client.Operation{}),
 		newRoute("submitTransfers", "/v1/transfers/bulk", "Submit up to 20,000 independent transfers",
 			s.submitTransfers, client.BulkRequest{}, client.Results{}),
+		{id: "submitConcurrentTransfers", method: http.MethodPost, path: "/v1/transfers/concurrent", summary: "Submit unordered transfers, and stream each result when it is ready",
+			handle: s.submitConcurrentTransfers, parameters: answerParameters, request: client.BulkRequest{}, lineData: client.IndexedResult{}},
 		newRoute("submitBatch", "/v1/batches", "Submit a batch that any member signed",
 			s.submitBatch, client.SignedBatch{}, client.Results{}),
 		newRoute("openAccount", "/v1/accounts", "Open an account",

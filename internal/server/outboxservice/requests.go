@@ -15,8 +15,17 @@ import (
 // fsync with one result for each. An ExpiresAtMs of 0 selects the default. The outcomes are those of
 // the order of operations.
 func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions) []outbox.Result {
+	results, synced := s.admitOperations(operations, options, true)
+	return s.finishSubmission(ctx, results, synced, options.WaitTimeout)
+}
+
+// admitOperations returns the signal of the fsync after which the unresolved results may be reported.
+func (s *Service) admitOperations(operations []protocol.Operation, options outbox.SubmitOptions, isOrdered bool) ([]outbox.Result, outbox.Signal) {
 	var submission *outbox.Submission
 	s.runStep(func() { submission = s.machine.BeginSubmission(operations, options.Refusal) })
+	if !isOrdered {
+		submission.IgnoreRowOrder()
+	}
 	var synced outbox.Signal
 	for !submission.IsComplete() {
 		submission.PrepareRows()
@@ -27,7 +36,7 @@ func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, o
 			}
 		})
 	}
-	return s.finishSubmission(ctx, submission.Results, synced, options.WaitTimeout)
+	return submission.Results, synced
 }
 
 // SubmitBatch is Submit for a client-signed batch of any member, whose signatures are verified. The

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+var jsonLinesContentType = []string{"application/x-ndjson"}
+
+// submitConcurrentTransfers treats each item as a request of its own: the items have no order, and each
+// result is sent as soon as that request would have its response.
+func (s *server) submitConcurrentTransfers(writer http.ResponseWriter, request *http.Request) error {
+	bulk, err := s.readBulkRequest(writer, request)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("X-Accel-Buffering", "no")
+	stream := newResponseStream(writer, jsonLinesContentType)
+	defer stream.finishResponse()
+	var line client.IndexedResult
+	var transfer client.Operation
+	writeResult := func(itemIndex int, result outbox.Result) {
+		line = client.IndexedResult{Index: itemIndex}
+		if result.Err != nil {
+			line.Error = s.recordProblem(bulk.readiness.replaceStaleError(result.Err))
+		} else {
+			transfer = s.describeState(result.State, bulk.options.omitMemos)
+			line.Transfer = &transfer
+		}
+		stream.writeJSON(&line)
+		stream.WriteByte('\n')
+	}
+	itemIndexes := make([]int, 0, len(bulk.operations))
+	for itemIndex, err := range bulk.itemErrors {
+		if err == nil {
+			itemIndexes = append(itemIndexes, itemIndex)
+		} else {
+			writeResult(itemIndex, outbox.Result{Err: err})
+		}
+	}
+	flushResults := func() {
+		if stream.Len() > 0 {
+			stream.flushOutput()
+		}
+	}
+	flushResults()
+	s.Submissions.SubmitConcurrently(request.Context(), bulk.operations, s.getSubmitOptions(bulk.options, bulk.readiness.refusal),
+		func(index int, result outbox.Result) { writeResult(itemIndexes[index], result) }, flushResults)
+	return nil
+}
