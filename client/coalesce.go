@@ -88,7 +88,9 @@ func (g *coalescer) fetchOnce(ctx context.Context, body []byte, fetchAlone func(
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case err := <-call.done:
-		if errors.Is(err, errNotCoalesced) {
+		problem, isProblem := errors.AsType[*Problem](err)
+		canFailOver := isProblem && problem.Status >= http.StatusInternalServerError && g.client.ownNodes != nil
+		if canFailOver || errors.Is(err, errNotCoalesced) {
 			return fetchAlone()
 		}
 		return call.response, err

@@ -188,6 +188,13 @@ func (d *driver) postTransfers(ctx context.Context, target *node, indexes []uint
 		return results, true, err
 	case d.signers != nil:
 		isSent, err = target.postJSON(ctx, "/v1/batches"+query, d.signTransfer(&load.Requests[indexes[0]]), &answer)
+	case len(indexes) == 1 && d.options.SubmitMode == "client":
+		var operation client.Operation
+		operation, err = target.SubmitTransfer(ctx, buildTransferRequest(load, &load.Requests[indexes[0]]), client.Options{Wait: shouldWait, OmitMemos: true})
+		answer.Results, isSent = []client.Result{{Operation: &operation}}, true
+		if operation.Status != "" { // The node acknowledged the transfer before the wait failed.
+			err = nil
+		}
 	case len(indexes) == 1:
 		answer.Results = []client.Result{{Operation: &client.Operation{}}}
 		isSent, err = target.postJSON(ctx, "/v1/transfers"+query, buildTransferRequest(load, &load.Requests[indexes[0]]), answer.Results[0].Operation)

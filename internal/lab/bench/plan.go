@@ -244,10 +244,10 @@ func (p *Plan) resolveTraffic() error {
 		p.traffic.PayrollSize, p.traffic.PayrollInterval = payrollFileSize, min(payrollInterval, scenario.duration)
 	}
 	switch mode := p.options.SubmitMode; {
-	case mode != "" && mode != "single" && mode != "bulk":
-		return fmt.Errorf("--submit %q is not single or bulk", mode)
-	case mode == "bulk" && scenario.isClientSigned:
-		return fmt.Errorf("--submit bulk does not apply to scenario %s, which signs each transfer", scenario.Name)
+	case mode != "" && mode != "single" && mode != "bulk" && mode != "client":
+		return fmt.Errorf("--submit %q is not single, bulk or client", mode)
+	case (mode == "bulk" || mode == "client") && scenario.isClientSigned:
+		return fmt.Errorf("--submit %s does not apply to scenario %s, which signs each transfer", mode, scenario.Name)
 	case mode == "bulk" || (mode == "" && scenario.ratePerSecond > maxSingleRatePerSecond && !scenario.isClientSigned):
 		p.coalesceInterval = defaultCoalesceInterval
 	}

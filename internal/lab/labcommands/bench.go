@@ -60,7 +60,7 @@ func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
 	flags.StringVar(&options.TraceFile, "trace", "", "replay the traffic in CSV `FILE`")
 	flags.StringVar(&options.FaultsFile, "faults", "", "replace the scenario's faults with the schedule in JSON `FILE`")
 	flags.StringVar(&options.LoadBalancerFile, "haproxy", "", "in member-failover, send the largest member's traffic through haproxy with the configuration `FILE`")
-	flags.StringVar(&options.SubmitMode, "submit", "", "`MODE`: single or bulk (default: bulk above 12,000 transfers/s)")
+	flags.StringVar(&options.SubmitMode, "submit", "", "`MODE`: single, bulk, or client for the Go client's coalescing (default: bulk above 12,000 transfers/s)")
 	flags.StringVar(&spec.Directory, "data-dir", "", "keep the nodes' files in `DIR` (default: a temporary directory)")
 	flags.StringVar(&spec.LogDirectory, "log-dir", "", "write the nodes' logs to `DIR` (default: each member's directory)")
 	flags.BoolVar(&spec.ServesProfiles, "pprof", false, "serve pprof from each node, at the URL in its member's "+profileURLFileName)
