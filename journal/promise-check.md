@@ -150,3 +150,10 @@ others took 8, 19 and 27 s, the last with a split starting after 15 s, while a w
 | 53a4b1c: throttling ends after `relaxationTime`, not `saturationHoldTime` | Yes. Both sides of the new boundary are tested, and the models' limits are unchanged. |
 | 347cc9c, 443e47b, ccd011f | Yes. They add cases, and a benchmark's blocks become larger. |
 | The other changes | Additions, renames, formatting and benchmark variants. |
+
+## What the two checkers share
+
+They share the cluster session (`labnet.OpenSession`) and the meaning of each fault action, which had been written twice: a new
+action counted as an outage in both. One record for both was considered and not built. The benchmark keeps about 60 bytes per
+request and no pointer, so that a run at 90,000 transfers/s fits the driver. The promise rules need every response with its node
+and both of its times, tentative events, statements and receipts. A common record would either drop that evidence or that rate.

@@ -39,9 +39,18 @@ func (m *machine) observeVotes(from protocol.MemberIndex, message protocol.Messa
 			m.signer.supporters[vote.Statement], echoed = append(supporters, from), append(echoed, vote.Statement)
 		}
 	}
-	if m.behaviors.hasAny(doubleVote) && len(echoed) > 0 {
-		m.sendMessage([]protocol.MemberIndex{from}, m.signVotes(echoed...))
+	if !m.behaviors.hasAny(doubleVote) || len(echoed) == 0 {
+		return
 	}
+	// Honest signers of version 2 rarely differ at one position, so one side gets votes for another block.
+	if epoch := m.getEpoch(); epoch.IsVersion2() && slices.Contains(m.splitHonest(epoch.Signers)[1], from) {
+		for index, statement := range echoed {
+			if statement.Kind.HasCheckpoint() {
+				echoed[index].Checkpoint.Block[0]++
+			}
+		}
+	}
+	m.sendMessage([]protocol.MemberIndex{from}, m.signVotes(echoed...))
 }
 
 func (m *machine) signVotes(statements ...protocol.Statement) *finality.VoteMessage {

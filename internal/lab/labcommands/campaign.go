@@ -157,6 +157,9 @@ func (c *campaign) executeRuns(command *cobra.Command, runs []campaignRun) error
 // hostRun keeps the ledger in a new directory under --data-dir, and deletes that.
 func (c *campaign) hostRun(ctx context.Context, command *cobra.Command, run campaignRun) (err error) {
 	spec := &run.plan.Spec
+	if len(spec.ListHostMembers(c.hostIndex)) == 0 {
+		return nil
+	}
 	parent := cmp.Or(spec.Directory, os.TempDir())
 	if err := os.MkdirAll(parent, 0o700); err != nil {
 		return err

@@ -147,8 +147,8 @@ func (r simulationRuns) measureLatency(command *cobra.Command, scenario simulato
 
 func printLatency(output io.Writer, label string, result *simulator.Result) {
 	nodeSeconds := result.RunningTime.Seconds()
-	fmt.Fprintf(output, "%s: p50 %.2f s, p99 %.2f s, p99.9 %.2f s, %.1f%% of views skipped; a node receives %.0f messages/s and %.2f MB/s\n", label,
+	fmt.Fprintf(output, "%s: p50 %.2f s, p99 %.2f s, p99.9 %.2f s, %.1f views skipped per minute; a node receives %.0f messages/s and %.2f MB/s\n", label,
 		result.GetScenarioLatency(500).Seconds(), result.GetScenarioLatency(990).Seconds(), result.GetScenarioLatency(999).Seconds(),
-		100*float64(result.SkippedViewCount)/float64(max(1, result.ViewCount)),
+		60*float64(result.SkippedViewCount)/nodeSeconds,
 		float64(result.Costs.MessageCount)/nodeSeconds, float64(result.Costs.SizeBytes)/1e6/nodeSeconds)
 }

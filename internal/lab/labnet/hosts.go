@@ -56,8 +56,8 @@ func (s *Spec) ListHostMembers(hostIndex int) (members []int) {
 
 // ValidateHost returns why this machine cannot be Hosts[hostIndex].
 func (s *Spec) ValidateHost(hostIndex int) error {
-	if hostIndex >= len(s.Hosts) || len(s.ListHostMembers(hostIndex)) == 0 {
-		return fmt.Errorf("--host-index %d has none of the %d nodes on the %d machines of --hosts", hostIndex, s.NodeCount, len(s.Hosts))
+	if hostIndex < 0 || hostIndex >= len(s.Hosts) {
+		return fmt.Errorf("--host-index %d is not an index into the %d names of --hosts", hostIndex, len(s.Hosts))
 	}
 	return s.validateReleasedBinary()
 }
@@ -98,6 +98,9 @@ func StartHost(ctx context.Context, spec Spec, hostIndex int) (*Cluster, error) 
 		return nil, err
 	}
 	members := spec.ListHostMembers(hostIndex)
+	if len(members) == 0 {
+		return nil, fmt.Errorf("host index %d has none of the %d nodes on %d hosts", hostIndex, options.NodeCount, len(spec.Hosts))
+	}
 	listenHost := "0.0.0.0"
 	if host := spec.Hosts[hostIndex]; net.ParseIP(host).IsLoopback() {
 		listenHost = host

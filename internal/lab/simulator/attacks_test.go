@@ -1,0 +1,126 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+)
+
+// attackTrace is what the Byzantine members sent to honest ones during an attack.
+type attackTrace struct {
+	// regionCount is the median number of regions that got one of their blocks from its producer.
+	regionCount                                int
+	hasLargeBlock, hasRevelation, hasEarlySkip bool
+}
+
+func newScenarioConfig(t *testing.T, scenario Scenario, version uint32) Config {
+	t.Helper()
+	scenario.MemberCount, scenario.ProducerCount, scenario.SignerCount, scenario.TransfersPerSecond = 16, 16, 16, 8000
+	config, err := scenario.NewConfig(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.ProtocolVersion = version
+	return config
+}
+
+func traceAttack(t *testing.T, name string) (trace attackTrace) {
+	config := newScenarioConfig(t, Scenario{Name: "byzantine", Behaviors: []string{name}, Duration: 15 * time.Second}, protocol.Version2)
+	newHooks, regions := config.NewHooks, map[protocol.Hash]map[int]bool{}
+	firstSlot := protocol.GetDefaultTiming().CountSlots((faultStart + time.Second).Milliseconds())
+	observe := func(self, recipient protocol.MemberIndex, message protocol.Message) {
+		addBlock := func(producer protocol.MemberIndex, slot protocol.Slot, hash protocol.Hash, sizeBytes int) {
+			if producer != self || slot < firstSlot {
+				return
+			}
+			if regions[hash] == nil {
+				regions[hash] = map[int]bool{}
+			}
+			regions[hash][int(recipient)%len(protocoltest.Regions)] = true
+			trace.hasLargeBlock = trace.hasLargeBlock || sizeBytes > 4_000_000
+		}
+		switch message := message.(type) {
+		case *byzantine.BlockMessage:
+			addBlock(message.Producer, message.Slot, message.Hash, int(message.BodySizeBytes))
+		case *broadcast.BlockMessage:
+			addBlock(message.Producer, message.Slot, message.Hash, int(message.BodySizeBytes))
+		case *finality.CertificateMessage:
+			trace.hasRevelation = trace.hasRevelation || message.Certificates[0].Checkpoint.Slot >= firstSlot
+		case *finality.VoteMessage:
+			trace.hasEarlySkip = trace.hasEarlySkip || message.Votes[0].Kind == protocol.VoteSkip
+		}
+	}
+	config.NewHooks = func(self protocol.MemberIndex, startTime time.Time) Hooks {
+		hooks := newHooks(self, startTime)
+		return Hooks{WrapMachine: hooks.WrapMachine, WrapSend: func(send func(protocol.Envelope)) func(protocol.Envelope) {
+			return hooks.WrapSend(func(envelope protocol.Envelope) {
+				for _, recipient := range envelope.Recipients {
+					if !slices.Contains(config.ByzantineMembers, recipient) {
+						observe(self, recipient, envelope.Message)
+					}
+				}
+				send(envelope)
+			})
+		}}
+	}
+	runOrFail(t, config)
+	var counts []int
+	for _, reached := range regions {
+		counts = append(counts, len(reached))
+	}
+	slices.Sort(counts)
+	trace.regionCount = counts[len(counts)/2]
+	return trace
+}
+
+func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
+	testtier.RequireFull(t)
+	expectedTraces := map[string]attackTrace{
+		"adapted":                  {regionCount: 5, hasEarlySkip: true, hasRevelation: true},
+		"majority":                 {regionCount: 3},
+		"rival":                    {regionCount: 3},
+		"flip-late":                {regionCount: 3, hasRevelation: true},
+		"large":                    {regionCount: 1, hasLargeBlock: true},
+		"timely-outranked":         {regionCount: 5, hasLargeBlock: true},
+		"private-1":                {regionCount: 1},
+		"private-17":               {regionCount: 3},
+		"private-region":           {regionCount: 1},
+		"private-1-large":          {regionCount: 1, hasLargeBlock: true},
+		"private-17-large":         {regionCount: 3, hasLargeBlock: true},
+		"private-region-large":     {regionCount: 1, hasLargeBlock: true},
+		"liar-region":              {regionCount: 1},
+		"rotating-flip":            {regionCount: 1, hasRevelation: true},
+		"split-confirmation-large": {regionCount: 3, hasLargeBlock: true},
+		"boundary":                 {regionCount: 3, hasLargeBlock: true, hasRevelation: true},
+		"boundary-listed":          {regionCount: 3, hasLargeBlock: true, hasRevelation: true},
+	}
+	for _, name := range byzantine.Attacks {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if expected, actual := expectedTraces[name], traceAttack(t, name); actual != expected {
+				t.Errorf("expected %+v, actual %+v", expected, actual)
+			}
+		})
+	}
+}
+
+// Version 1 follows a nominator in every view on harsh, and never on a healthy wan.
+func TestOrderingShowsWhenANominatorDecides(t *testing.T) {
+	t.Parallel()
+	for network, expectedNominator := range map[string]bool{"wan": false, "harsh": true} {
+		actual := runOrFail(t, newScenarioConfig(t, Scenario{Name: "steady", Network: network, Duration: 8 * time.Second}, protocol.Version1)).Ordering
+		if (actual.NominatedViews.GetPercent() > 50) != expectedNominator || (actual.DisplacedBlocks.GetPercent() > 10) != expectedNominator {
+			t.Errorf("%s: %+v, expected many nominated views and displaced blocks: %t", network, actual, expectedNominator)
+		}
+		if actual.UncitedTipBlocks.Total == 0 || actual.UncitedTipBlocks.Count > 0 || actual.ReversedTransfers.Count == 0 {
+			t.Errorf("%s: %+v, expected reversals, and blocks that cite every tip", network, actual)
+		}
+	}
+}
