@@ -35,6 +35,9 @@ type Account struct {
 	Currency         string     `json:"currency"`
 	Balance          string     `json:"balance" doc:"The final balance at the checkpoint."`
 	TentativeBalance string     `json:"tentative_balance" doc:"The balance after the unfinalized order. It can change."`
+	ReservedAmount   string     `json:"reserved_amount,omitzero" doc:"The sum of the account's outgoing reserved transfers. The balance excludes it."`
+	Incoming         string     `json:"incoming,omitzero" enum:"automatic,require_acceptance,closed"`
+	TimeoutSeconds   int64      `json:"timeout_seconds,omitzero" doc:"How long an incoming transfer stays reserved."`
 	Checkpoint       Checkpoint `json:"checkpoint"`
 }
 
@@ -58,6 +61,10 @@ type StatementEntry struct {
 	CounterpartyAccount string    `json:"counterparty_account,omitzero"`
 	Memo                string    `json:"memo,omitzero"`
 	IsMemoUnreadable    bool      `json:"is_memo_unreadable,omitzero"`
+	OriginalDebtor      string    `json:"original_debtor,omitzero" doc:"With original_id, the transfer that the entry decides or returns."`
+	OriginalID          string    `json:"original_id,omitzero" format:"uuid"`
+	Reason              string    `json:"reason,omitzero" doc:"The ISO 20022 code of a refusal, a timeout or a return."`
+	IsReservation       bool      `json:"is_reservation,omitzero" doc:"The transfer needed acceptance. A refusal or a timeout credits it back in a later entry."`
 }
 
 // Statement is one page of an account's history. OpeningBalance plus the page's credits minus its
@@ -94,9 +101,11 @@ const (
 	// EventDebitAndCredit is an exchange, or a transfer between two of the member's accounts.
 	EventDebitAndCredit EventType = "debit_and_credit"
 	// EventApplied is a final operation that moves none of the member's money.
-	EventApplied   EventType = "applied"
-	EventRejection EventType = "rejection"
-	EventExpiry    EventType = "expiry"
+	EventApplied EventType = "applied"
+	// EventReservation is an incoming transfer that awaits the member's decision.
+	EventReservation EventType = "reservation"
+	EventRejection   EventType = "rejection"
+	EventExpiry      EventType = "expiry"
 	// EventTentative and EventReversal are opt-in. A reversal withdraws an earlier tentative event.
 	EventTentative EventType = "tentative"
 	EventReversal  EventType = "reversal"
@@ -104,7 +113,7 @@ const (
 
 // Event is the data of one server-sent event.
 type Event struct {
-	Event  EventType `json:"event" enum:"credit,debit,debit_and_credit,applied,rejection,expiry,tentative,reversal"`
+	Event  EventType `json:"event" enum:"credit,debit,debit_and_credit,applied,reservation,rejection,expiry,tentative,reversal"`
 	Cursor string    `json:"cursor" doc:"Resumes the stream after this event."`
 	Operation
 }

@@ -93,6 +93,8 @@ const (
 	StatusPending Status = "pending"
 	// StatusTentative is in the unfinalized order. Its position and outcome can change.
 	StatusTentative Status = "tentative"
+	// StatusReserved is debited at its position, and awaits the creditor's decision or the timeout.
+	StatusReserved Status = "reserved"
 	// StatusFinal is applied at its position, forever.
 	StatusFinal Status = "final"
 	// StatusRejected is at its position, forever, and moved no money.
@@ -108,7 +110,7 @@ func (s Status) IsTerminal() bool {
 
 // Operation is a transfer or another ledger command, with its state.
 type Operation struct {
-	Type             string      `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance,expiry_marker"`
+	Type             string      `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance,expiry_marker,account_policy,acceptance,refusal,timeout,return,recall,recall_refusal"`
 	ID               string      `json:"id" format:"uuid"`
 	Debtor           string      `json:"debtor" doc:"The member that signed the operation."`
 	DebitAccount     string      `json:"debit_account,omitzero"`
@@ -120,11 +122,14 @@ type Operation struct {
 	Memo             string      `json:"memo,omitzero" doc:"Only where this node's member can decrypt it."`
 	IsMemoUnreadable bool        `json:"is_memo_unreadable,omitzero" doc:"There is a memo for this node's member, or for the member of an event stream, but the node cannot decrypt it. The payment is unaffected."`
 	ExpiresAt        time.Time   `json:"expires_at"`
-	Status           Status      `json:"status" enum:"pending,tentative,final,rejected,expired"`
+	Status           Status      `json:"status" enum:"pending,tentative,reserved,final,rejected,expired"`
 	Position         *uint64     `json:"position,omitzero" nullable:"false" doc:"The index in the ledger. It can change while tentative."`
 	Time             time.Time   `json:"time,omitzero" doc:"The ledger time of execution."`
-	Reason           string      `json:"reason,omitzero" doc:"An ISO 20022 code, such as AM04."`
+	Reason           string      `json:"reason,omitzero" doc:"An ISO 20022 code, such as AM04: why the operation was rejected, or else the reason that it states."`
 	ReasonDetail     string      `json:"reason_detail,omitzero"`
+	Details
+	DecisionDeadline time.Time `json:"decision_deadline,omitzero" doc:"The ledger time after which a reserved transfer is released. A stall postpones it."`
+	ReturnedAmount   string    `json:"returned_amount,omitzero" doc:"The sum of the transfer's final returns."`
 }
 
 // Result is the answer for one item of a bulk request or batch. Exactly one field is not nil.

@@ -18,6 +18,7 @@ const (
 	CodeRequestTimeout   = "request_timeout"
 	CodeIDConflict       = "id_conflict"
 	CodeNotFinal         = "not_final"
+	CodeVersionNotActive = "version_not_active"
 	CodeBatchRefused     = "batch_refused"
 	CodeRequestTooLarge  = "request_too_large"
 	CodeOverloaded       = "overloaded"

@@ -170,7 +170,10 @@ func (p provenEntry) describeOperation() Operation {
 		Amount: p.Amount, Currency: p.Currency, Memo: p.Memo, ExpiresAt: p.ExpiresAt, Status: Status(p.Status), Position: new(p.Position), Time: p.Time,
 	}
 	operation.IsMemoUnreadable = p.isMemoUnreadable
-	operation.Reason, operation.ReasonDetail = p.entry.Outcome.GetReason()
+	operation.Reason, operation.ReasonDetail, operation.Details = p.Reason, p.ReasonDetail, Details(p.Details)
+	if p.entry.Outcome.IsRejection() {
+		operation.Reason, operation.ReasonDetail = p.entry.Outcome.GetReason()
+	}
 	if p.CounterCurrency != "" {
 		operation.CounterLeg = &CounterLeg{DebitAccount: p.CounterDebitAccount, CreditAccount: p.CounterCreditAccount, Amount: p.CounterAmount, Currency: p.CounterCurrency}
 	}

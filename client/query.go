@@ -20,7 +20,7 @@ func formatAccountPath(member, account string) string {
 // GetTransfer looks up the operation with the given debtor and ID. CodeNotFound does not mean that
 // it failed. With options.Wait, it also waits for an operation that the node has not seen yet.
 func (c *Client) GetTransfer(ctx context.Context, debtor, id string, options Options) (Operation, error) {
-	return c.fetchOperation(ctx, c.newOperationRequest(formatTransferPath(debtor, id), true, options), options.Wait,
+	return c.fetchOperation(ctx, c.newOperationRequest(formatTransferPath(debtor, id), true, options), options,
 		func(ctx context.Context, endpoint Endpoint, operation *Operation) error {
 			return c.verifyLookup(ctx, endpoint, operation, debtor, id, options.OmitMemos)
 		})

@@ -30,6 +30,7 @@ type Signer struct {
 	epoch       *protocol.Epoch
 	reference   protocol.Reference
 	sealer      *memo.Sealer
+	timing      protocol.Timing // Has only the duplicate window.
 
 	referenceTime, createdAt     time.Time
 	defaultLifetime, maxLifetime time.Duration
@@ -42,6 +43,7 @@ func NewSigner(network Network, member string, key crypto.Signer) (*Signer, erro
 		key:             key,
 		reference:       protocol.Reference{Slot: protocol.Slot(network.Reference.Slot)},
 		referenceTime:   network.Reference.Time,
+		timing:          protocol.Timing{DuplicateWindowMs: network.DuplicateWindowMs},
 		createdAt:       time.Now(),
 		defaultLifetime: time.Duration(network.DefaultLifetimeMs) * time.Millisecond,
 		maxLifetime:     time.Duration(network.MaxLifetimeMs) * time.Millisecond,
@@ -178,7 +180,12 @@ func (s *Signer) SignRedemption(redemption RedeemRequest) (SignedBatch, error) {
 }
 
 func (s *Signer) signOperation(kind protocol.OperationKind, fields TransferRequest) (SignedBatch, error) {
-	operation, err := s.buildOperation(kind, fields)
+	return s.completeAndSign(operationbuilder.BuildOperation(s.epoch, kind, s.member, operationbuilder.Fields(fields)))
+}
+
+// completeAndSign signs the result of a builder as a batch.
+func (s *Signer) completeAndSign(operation protocol.Operation, buildErr error) (SignedBatch, error) {
+	operation, err := s.completeOperation(operation, buildErr)
 	if err != nil {
 		return SignedBatch{}, err
 	}
@@ -186,7 +193,11 @@ func (s *Signer) signOperation(kind protocol.OperationKind, fields TransferReque
 }
 
 func (s *Signer) buildOperation(kind protocol.OperationKind, transfer TransferRequest) (protocol.Operation, error) {
-	operation, err := operationbuilder.BuildOperation(s.epoch, kind, s.member, operationbuilder.Fields(transfer))
+	return s.completeOperation(operationbuilder.BuildOperation(s.epoch, kind, s.member, operationbuilder.Fields(transfer)))
+}
+
+// completeOperation sets the expiry and encrypts the memo of the result of a builder.
+func (s *Signer) completeOperation(operation protocol.Operation, err error) (protocol.Operation, error) {
 	if err != nil {
 		return operation, err
 	}

@@ -28,14 +28,24 @@ type Options struct {
 	// by repeating itself, so that an ID which other content consumed is reported as a conflict.
 	// If the wait fails, the last known state is returned together with the error.
 	Wait bool
+	// SkipDecisions makes Wait also end at StatusReserved.
+	SkipDecisions bool
 	// OmitMemos leaves memos out of the answer.
 	OmitMemos bool
+}
+
+// isWaiting reports whether a call goes on after a response with status.
+func (o Options) isWaiting(status Status) bool {
+	return o.Wait && !status.IsTerminal() && (!o.SkipDecisions || status != StatusReserved)
 }
 
 func (c *Client) newOperationRequest(path string, allowFailover bool, options Options) request {
 	request := request{path: path, query: url.Values{}, allowFailover: allowFailover}
 	if options.Wait {
 		request.query.Set("wait", "final")
+		if options.SkipDecisions {
+			request.query.Set("wait", "reserved")
+		}
 		if request.waitTimeout = waitTimeout; allowFailover && len(c.endpoints) > 1 {
 			request.waitTimeout = failoverWaitTimeout
 		}
@@ -57,16 +67,16 @@ func sleepBeforeRepeat(ctx context.Context, sentAt time.Time) error {
 	}
 }
 
-// fetchOperation repeats request while shouldWait and the operation is absent or not terminal. With an
+// fetchOperation repeats request while options wait for an absent or open operation. With an
 // error it returns the last known state.
-func (c *Client) fetchOperation(ctx context.Context, request request, shouldWait bool, verify verifier[Operation]) (operation Operation, _ error) {
+func (c *Client) fetchOperation(ctx context.Context, request request, options Options, verify verifier[Operation]) (operation Operation, _ error) {
 	for {
 		sentAt := time.Now()
 		latest, err := fetchResponse(ctx, c, request, decodeJSON[Operation], verify)
 		if err == nil {
 			operation = latest
 		}
-		if !shouldWait || operation.Status.IsTerminal() || (err != nil && !IsAbsent(err)) {
+		if !options.isWaiting(operation.Status) || (err != nil && !IsAbsent(err)) {
 			return operation, err
 		}
 		if err := sleepBeforeRepeat(ctx, sentAt); err != nil {
@@ -127,7 +137,7 @@ func (c *Client) submitOperation(ctx context.Context, path string, body any, opt
 	if request.body, err = encodeBody(body); err != nil {
 		return Operation{}, err
 	}
-	return c.fetchOperation(ctx, request, options.Wait, nil)
+	return c.fetchOperation(ctx, request, options, nil)
 }
 
 // SubmitTransfers has the member's node sign and send any number of transfers, in requests of up to
@@ -223,7 +233,7 @@ func (c *Client) repeatUntilResolved(ctx context.Context, results []Result, opti
 			case results[index].Error != nil && results[index].Error.IsRetryable:
 				refusal, refusedCount = results[index].Error, refusedCount+1
 				unresolved = append(unresolved, index)
-			case results[index].Error == nil && options.Wait && !results[index].Status.IsTerminal():
+			case results[index].Error == nil && options.isWaiting(results[index].Status):
 				unresolved = append(unresolved, index)
 			}
 		}

@@ -57,7 +57,11 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 		return nil, fmt.Errorf("cursor %s belongs to another ledger than %s", v.cursor, ledgerID)
 	}
 	operation := proven.entry.Operation
-	member, isParty := map[string]protocol.MemberIndex{proven.Creditor: operation.Creditor, proven.Debtor: operation.Member}[v.member]
+	counterparty := proven.Creditor
+	if operation.Kind == protocol.KindAcceptance {
+		counterparty = proven.OriginalDebtor
+	}
+	member, isParty := map[string]protocol.MemberIndex{counterparty: operation.Creditor, proven.Debtor: operation.Member}[v.member]
 	if !isParty || !memberevent.InvolvesMember(operation, member) || proven.Position < v.cursor.Position {
 		return nil, fmt.Errorf("the entry at position %d is no event of %s from position %d on", proven.Position, v.member, v.cursor.Position)
 	}
@@ -71,6 +75,9 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 	}
 	v.prefix, v.cursor.Position, v.cursor.LedgerID = prefix, proven.Position+1, ledgerID
 	event := &Event{Event: EventType(memberevent.ClassifyEntry(proven.entry, member)), Cursor: v.cursor.String(), Operation: proven.describeOperation()}
+	if proven.entry.Outcome == protocol.OutcomeReserved { // Its decision is a later event.
+		event.Status, event.Reason, event.ReasonDetail, event.Details = StatusReserved, "", "", Details{}
+	}
 	return event, v.appendLeaf(operation, proven.entry.Outcome, proven.Proof.Slot)
 }
 

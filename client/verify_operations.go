@@ -13,7 +13,9 @@ import (
 // maxConcurrentReceiptCount bounds the receipts that the verification of one batch requests at once.
 const maxConcurrentReceiptCount = 16
 
-func (s Status) hasReceipt() bool { return s == StatusFinal || s == StatusRejected }
+func (s Status) hasReceipt() bool {
+	return s == StatusReserved || s == StatusFinal || s == StatusRejected
+}
 
 // verifyLookup replaces operation by what a receipt proves. Any status without a receipt becomes pending.
 func (c *Client) verifyLookup(ctx context.Context, endpoint Endpoint, operation *Operation, debtor, id string, omitMemos bool) error {

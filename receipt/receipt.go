@@ -18,6 +18,8 @@ import (
 const (
 	StatusFinal    = "final"
 	StatusRejected = "rejected"
+	// StatusReserved proves that a transfer was reserved, and says nothing about its decision.
+	StatusReserved = "reserved"
 )
 
 // Receipt is the proven content of a receipt file. Hashes are hexadecimal.
@@ -30,7 +32,7 @@ type Receipt struct {
 
 // Entry is an operation with its position and outcome. Fields that its type does not use are empty.
 type Entry struct {
-	// Type is transfer, open_account, issue, redeem, exchange, governance or expiry_marker.
+	// Type is transfer, or another type of docs/ledger.md.
 	Type string `json:"type"`
 	ID   string `json:"id"`
 	// Status is StatusFinal if the operation was applied, and StatusRejected if no money moved.
@@ -61,7 +63,13 @@ type Entry struct {
 	HasMemo    bool   `json:"has_memo"`
 	Memo       string `json:"memo,omitempty"`
 	BinaryMemo []byte `json:"binary_memo,omitempty"`
+	Details
 }
+
+// Details holds the Incoming and TimeoutSeconds of an account policy; the OriginalDebtor, OriginalID and
+// OriginalPosition of a decision, return or recall; and the DecisionPosition and DecisionTime of a transfer
+// that was reserved.
+type Details = receiptbuilder.Details
 
 // Checkpoint is a finalized prefix of the ledger.
 type Checkpoint struct {

@@ -147,6 +147,8 @@ func (o *Operation) IsWellFormed() bool {
 		return hasDebit != hasCredit
 	case o.Kind == KindExchange:
 		return o.Creditor != o.Member
+	case o.Kind.IsDecision(): // It has the memo of its transfer.
+		return len(o.Memo) == 0
 	}
 	return true
 }

@@ -116,6 +116,15 @@ func (o *Operation) DecodeLink() (Link, error) {
 	})
 }
 
+// GetOriginal returns the transfer that o, the entry at position, is or is linked to.
+func (o *Operation) GetOriginal(position uint64) (Original, error) {
+	if o.Kind == KindTransfer {
+		return NewOriginal(o, position), nil
+	}
+	link, err := o.DecodeLink()
+	return link.Original, err
+}
+
 // EntryProof shows that an operation was applied, to a node that no longer holds its entry.
 type EntryProof struct {
 	Operation Operation

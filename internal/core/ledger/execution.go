@@ -114,7 +114,7 @@ func (e *execution) executeBatch(batch *protocol.Batch) error {
 
 func (e *execution) executeUnlessDuplicate(operation *protocol.Operation) (protocol.Outcome, error) {
 	// A stall can keep a reservation open for longer than the duplicate window.
-	if e.layer.Records.isReserved(operation.GetKey()) {
+	if e.layer.Records.IsReserved(operation.GetKey()) {
 		return protocol.OutcomeDuplicate, nil
 	}
 	consumption, err := e.branch.loadConsumption(operation.GetKey())

@@ -37,7 +37,8 @@ func encodePairKey(debtor, creditor protocol.MemberIndex) string {
 	return encodeMemberKey(debtor, nil) + encodeMemberKey(creditor, nil)
 }
 
-func (r *Records) isReserved(key protocol.OperationKey) bool {
+// IsReserved reports whether the transfer with key has an open reservation.
+func (r *Records) IsReserved(key protocol.OperationKey) bool {
 	return r.countKeys(tableReservations) > 0 && r.GetValue(tableReservations, encodeOperationKey(key)) != ""
 }
 

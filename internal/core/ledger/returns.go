@@ -54,20 +54,11 @@ func (e *execution) findProvenKind(operation *protocol.Operation, original proto
 	if tlog.CheckRecord(path, int64(proof.LedgerSize), root, int64(proof.Position), tlog.Hash(leaf)) != nil {
 		return 0
 	}
-	proven, err := Entry{Position: proof.Position, Operation: &proof.Operation}.GetOriginal()
+	proven, err := proof.Operation.GetOriginal(proof.Position)
 	if err != nil || proven != original {
 		return 0
 	}
 	return proof.Operation.Kind
-}
-
-// GetOriginal returns the transfer that the entry is, or is linked to.
-func (e Entry) GetOriginal() (protocol.Original, error) {
-	if e.Operation.Kind == protocol.KindTransfer {
-		return protocol.NewOriginal(e.Operation, e.Position), nil
-	}
-	link, err := e.Operation.DecodeLink()
-	return link.Original, err
 }
 
 // checkProof returns the original of a return, a recall or a recall's refusal, and OutcomeApplied if the

@@ -59,6 +59,7 @@ type Entry struct {
 	HasMemo              bool            `json:"has_memo"`
 	Memo                 string          `json:"memo,omitempty"`
 	BinaryMemo           []byte          `json:"binary_memo,omitempty"`
+	Details
 }
 
 // Checkpoint has the layout of receipt.Checkpoint, to which it converts.
@@ -80,6 +81,7 @@ type proof struct {
 	Certificate   []byte           `json:"certificate"`
 	Transitions   []transition     `json:"transitions,omitempty"`
 	Roster        *rosterProof     `json:"roster,omitempty"`
+	Decision      []byte           `json:"decision,omitempty"` // A protocol.EntryProof.
 }
 
 // Evidence is what a node holds about one final entry.
@@ -88,6 +90,8 @@ type Evidence struct {
 	// InclusionPath proves Entry in the checkpoint of Certificate, which is a finalization.
 	InclusionPath []protocol.Hash
 	Certificate   *protocol.Certificate
+	// Decision, if not nil, proves in the same checkpoint how the reservation of Entry ended.
+	Decision *protocol.EntryProof
 	// Transitions are the finalizations that ended the epochs, from epoch 0 on. Those from the epoch of
 	// Certificate on are ignored. The configurations come from the network.
 	Transitions []*protocol.Certificate
@@ -143,6 +147,12 @@ func buildDocument(network *protocol.Network, evidence Evidence, certified *chai
 	if document.Proof.Transitions, err = buildTransitions(network, evidence.Transitions, certified.base.Number); err != nil {
 		return nil, err
 	}
+	if evidence.Decision != nil {
+		if err := document.addDecision(entry, evidence.Decision, checkpoint); err != nil {
+			return nil, fmt.Errorf("proof.decision: %w", err)
+		}
+		document.DecisionTime = network.GetSlotTime(evidence.Decision.LeafSlot)
+	}
 	if len(memoKey) > 0 {
 		if err := document.discloseMemo(entry.Operation, memoKey); err != nil {
 			return nil, err
@@ -179,16 +189,16 @@ func describeEntry(configuration *protocol.Configuration, entry ledger.Entry) En
 	described := Entry{
 		Type: operation.Kind.String(), ID: operation.ID.String(), Status: "final", Position: entry.Position,
 		Debtor: configuration.GetMemberName(operation.Member), Currency: operation.Currency.String(),
-		DebitAccount: string(operation.DebitAccount), CreditAccount: string(operation.CreditAccount),
 		ExpiresAt: time.UnixMilli(operation.ExpiresAtMs).UTC(), HasMemo: len(operation.Memo) > 0,
 	}
-	if entry.Outcome != protocol.OutcomeApplied {
+	described.DebitAccount, described.Creditor, described.CreditAccount = DescribeAccounts(configuration, operation)
+	described.Details, described.Reason = DescribeDetails(configuration, operation)
+	if entry.Outcome == protocol.OutcomeReserved {
+		described.Status = "reserved"
+	} else if entry.Outcome != protocol.OutcomeApplied {
 		described.Status = "rejected"
 		reason := format1Reasons[entry.Outcome]
 		described.Reason, described.ReasonDetail = reason.code, reason.detail
-	}
-	if len(operation.CreditAccount) > 0 {
-		described.Creditor = configuration.GetMemberName(operation.Creditor)
 	}
 	if operation.Kind != protocol.KindOpenAccount {
 		described.Amount = formatAmount(configuration, operation.Amount, operation.Currency)

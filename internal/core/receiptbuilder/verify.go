@@ -42,6 +42,13 @@ func Verify(genesis *protocol.Genesis, data []byte) (*Document, error) {
 		Entry:         ledger.Entry{Position: claimed.Position, Slot: claimed.Proof.Slot, Operation: &operation, Outcome: claimed.Proof.Outcome},
 		InclusionPath: claimed.Proof.InclusionPath,
 	}
+	if len(claimed.Proof.Decision) > 0 {
+		decision, err := protocol.DecodeEntryProof(claimed.Proof.Decision)
+		if err != nil {
+			return nil, fmt.Errorf("proof.decision: %w", err)
+		}
+		evidence.Decision = &decision
+	}
 	for _, link := range certified.links[:certified.base.Number] {
 		evidence.Transitions = append(evidence.Transitions, link.Certificate)
 	}

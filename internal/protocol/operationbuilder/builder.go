@@ -62,7 +62,7 @@ func (p *parser) checkPresence(field, text string) bool {
 // expiry of 0 if none is given. An error is a *FieldError.
 func BuildOperation(epoch *protocol.Epoch, kind protocol.OperationKind, member protocol.MemberIndex, fields Fields) (protocol.Operation, error) {
 	parser := parser{epoch: epoch}
-	operation := protocol.Operation{Kind: kind, Member: member, Creditor: member, ID: parser.parseID(fields.ID)}
+	operation := protocol.Operation{Kind: kind, Member: member, Creditor: member, ID: parser.parseID("id", fields.ID)}
 	// One allocation backs the three byte strings.
 	text := []byte(fields.DebitAccount + fields.CreditAccount + fields.Memo)
 	creditOffset, memoOffset := len(fields.DebitAccount), len(fields.DebitAccount)+len(fields.CreditAccount)
@@ -148,15 +148,15 @@ func BuildCounterLegMessage(genesisHash protocol.Hash, epoch *protocol.Epoch, cr
 // ParseID parses a UUID in its 36-character form. An error is a *FieldError.
 func ParseID(text string) (protocol.OperationID, error) {
 	var parser parser
-	id := parser.parseID(text)
+	id := parser.parseID("id", text)
 	return id, parser.err
 }
 
-func (p *parser) parseID(text string) protocol.OperationID {
+func (p *parser) parseID(field, text string) protocol.OperationID {
 	const hyphenatedLength = 36 // uuid.Parse accepts other forms, one of them without checking it.
 	id, err := uuid.Parse(text)
-	if p.checkPresence("id", text) && (err != nil || len(text) != hyphenatedLength) {
-		p.rejectField("id", "CH16", "%.50q is not a UUID such as 8a562c67-ca16-48ba-b074-65581be6f011", text)
+	if p.checkPresence(field, text) && (err != nil || len(text) != hyphenatedLength) {
+		p.rejectField(field, "CH16", "%.50q is not a UUID such as 8a562c67-ca16-48ba-b074-65581be6f011", text)
 	}
 	return id
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -61,9 +62,11 @@ func (s *server) getAccount(writer http.ResponseWriter, request *http.Request) e
 			break
 		}
 	}
+	policy, reservedAmount := head.Records.GetPolicy(account.member, []byte(account.name)), head.Records.GetReservedAmount(account.member, []byte(account.name))
 	return writeJSON(writer, http.StatusOK, &client.Account{
 		Member: account.memberName, Account: account.name, Currency: final.Currency.String(),
 		Balance: s.formatMoney(final.Balance, final.Currency), TentativeBalance: s.formatMoney(tentative.Balance, final.Currency),
+		ReservedAmount: s.formatMoney(reservedAmount, final.Currency), Incoming: policy.Incoming.String(), TimeoutSeconds: policy.TimeoutSeconds,
 		Checkpoint: s.describeCheckpoint(head, account.isCurrent),
 	})
 }
@@ -187,7 +190,10 @@ func (s *server) describeStatement(account accountRequest, page *statestore.Stat
 			Debtor: s.getMemberName(operation.Member), ID: operation.ID.String(), Direction: client.DirectionCredit,
 			Amount: s.formatMoney(line.Posting.Amount, page.Currency), Balance: s.formatMoney(line.Balance, page.Currency),
 		}
-		entry.Memo, entry.IsMemoUnreadable = s.openMemo(operation)
+		entry.Memo, entry.IsMemoUnreadable = s.openEntryMemo(operation, line.Entry.Outcome)
+		details, reason := receiptbuilder.DescribeDetails(page.Head.Configuration, operation)
+		entry.OriginalDebtor, entry.OriginalID, entry.Reason = details.OriginalDebtor, details.OriginalID, reason
+		entry.IsReservation = line.Entry.Outcome == protocol.OutcomeReserved
 		if line.Posting.IsDebit {
 			entry.Direction = client.DirectionDebit
 		}
@@ -200,8 +206,14 @@ func (s *server) describeStatement(account accountRequest, page *statestore.Stat
 }
 
 // findOppositePosting returns the other side of the leg of an own posting. A member has at most one
-// debit and one credit in an operation, and the postings of a leg are adjacent.
+// debit and one credit in an operation, and the postings of a leg are adjacent. The other side of a
+// decision is the other account of its transfer.
 func (s *server) findOppositePosting(operation *protocol.Operation, own ledger.Posting) (ledger.Posting, bool) {
+	if operation.Kind == protocol.KindAcceptance {
+		return ledger.Posting{Member: operation.Creditor, Account: operation.CreditAccount}, true
+	} else if operation.Kind.IsDecision() {
+		return ledger.Posting{Member: operation.Member, Account: operation.DebitAccount}, true
+	}
 	postings := ledger.GetPostings(operation)
 	for index, posting := range postings {
 		if posting.Member == s.Self && posting.IsDebit == own.IsDebit && index^1 < len(postings) {

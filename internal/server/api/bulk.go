@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -48,7 +49,7 @@ func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Reque
 	if len(results) < len(bulk.itemErrors) {
 		results = mergeItemErrors(results, bulk.itemErrors)
 	}
-	return s.writeResults(writer, results, bulk.options, bulk.readiness)
+	return s.writeResults(request.Context(), writer, results, bulk.options, bulk.readiness)
 }
 
 func mergeItemErrors(submitted []outbox.Result, itemErrors []error) []outbox.Result {
@@ -74,6 +75,11 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return withReason("FF01", newFieldProblem(http.StatusBadRequest, "batch", "%v", err))
 	}
+	if batch.NeedsVersion2 {
+		if err := s.checkVersion2(); err != nil {
+			return err
+		}
+	}
 	if err := s.Network.Verify(batch); err != nil {
 		return newSignatureProblem("batch", err)
 	}
@@ -81,16 +87,17 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	// Every member has the encrypted operation, so repeating it under another key proves no right to its memo.
 	options.omitMemos = options.omitMemos || !submission.HasAuthority(s.Store.GetHead().Configuration, batch)
 	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getSubmitOptions(options, cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), s.tryGovernanceAction(batch))))
-	return s.writeResults(writer, results, options, readiness)
+	return s.writeResults(request.Context(), writer, results, options, readiness)
 }
 
 // writeResults answers with one problem if every item was refused retryably, so that generic HTTP
 // clients back off.
-func (s *server) writeResults(writer http.ResponseWriter, results []outbox.Result, options answerOptions, readiness readiness) error {
+func (s *server) writeResults(ctx context.Context, writer http.ResponseWriter, results []outbox.Result, options answerOptions, readiness readiness) error {
 	var refusal *client.Problem
 	refusedCount := 0
 	for index := range results {
 		if results[index].Err == nil {
+			s.waitForDecision(ctx, results[index].State, options)
 			continue
 		}
 		problem := s.convertToProblem(readiness.replaceStaleError(results[index].Err))
@@ -109,10 +116,13 @@ func (s *server) writeResults(writer http.ResponseWriter, results []outbox.Resul
 	stream.WriteString(`{"results":[`)
 	var operation client.Operation
 	for index := 0; index < len(results) && stream.err == nil; index++ {
-		if result := &results[index]; result.Err != nil {
+		result := &results[index]
+		if result.Err == nil {
+			operation, result.Err = s.describeCurrentState(result.State, options.omitMemos)
+		}
+		if result.Err != nil {
 			stream.writeArrayElement(index, &client.Result{Error: s.recordProblem(result.Err)})
 		} else {
-			operation = s.describeState(result.State, options.omitMemos)
 			stream.writeArrayElement(index, &operation)
 		}
 	}

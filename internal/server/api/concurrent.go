@@ -23,10 +23,12 @@ func (s *server) submitConcurrentTransfers(writer http.ResponseWriter, request *
 	var transfer client.Operation
 	writeResult := func(itemIndex int, result outbox.Result) {
 		line = client.IndexedResult{Index: itemIndex}
+		if result.Err == nil {
+			transfer, result.Err = s.describeCurrentState(result.State, bulk.options.omitMemos)
+		}
 		if result.Err != nil {
 			line.Error = s.recordProblem(bulk.readiness.replaceStaleError(result.Err))
 		} else {
-			transfer = s.describeState(result.State, bulk.options.omitMemos)
 			line.Transfer = &transfer
 		}
 		stream.writeJSON(&line)
@@ -46,7 +48,26 @@ func (s *server) submitConcurrentTransfers(writer http.ResponseWriter, request *
 		}
 	}
 	flushResults()
+	undecided := map[int]outbox.Result{}
+	writeUnlessUndecided := func(index int, result outbox.Result) {
+		if s.isAwaitingDecision(request.Context(), result.State, bulk.options) {
+			undecided[index] = result
+		} else {
+			delete(undecided, index)
+			writeResult(itemIndexes[index], result)
+		}
+	}
 	s.Submissions.SubmitConcurrently(request.Context(), bulk.operations, s.getSubmitOptions(bulk.options, bulk.readiness.refusal),
-		func(index int, result outbox.Result) { writeResult(itemIndexes[index], result) }, flushResults)
+		writeUnlessUndecided, flushResults)
+	s.repeatAfterCommits(request.Context(), bulk.options, func() bool {
+		for index, result := range undecided {
+			writeUnlessUndecided(index, result)
+		}
+		flushResults()
+		return len(undecided) > 0
+	})
+	for index, result := range undecided { // The store has stopped.
+		writeResult(itemIndexes[index], result)
+	}
 	return nil
 }

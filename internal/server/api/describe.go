@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
@@ -52,26 +53,28 @@ func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client
 func (s *server) describeState(state outbox.State, omitMemo bool) client.Operation {
 	operation := state.Operation
 	description := client.Operation{
-		Type:          operation.Kind.String(),
-		ID:            operation.ID.String(),
-		Debtor:        s.getMemberName(operation.Member),
-		DebitAccount:  string(operation.DebitAccount),
-		CreditAccount: string(operation.CreditAccount),
-		Currency:      operation.Currency.String(),
-		ExpiresAt:     time.UnixMilli(operation.ExpiresAtMs).UTC(),
-		Status:        client.Status(state.Status.String()),
+		Type:      operation.Kind.String(),
+		ID:        operation.ID.String(),
+		Debtor:    s.getMemberName(operation.Member),
+		Currency:  operation.Currency.String(),
+		ExpiresAt: time.UnixMilli(operation.ExpiresAtMs).UTC(),
+		Status:    client.Status(state.Status.String()),
 	}
-	if len(operation.CreditAccount) > 0 || operation.Kind == protocol.KindTransfer {
+	configuration := s.Network.GetCurrentEpoch().Configuration
+	description.DebitAccount, description.Creditor, description.CreditAccount = receiptbuilder.DescribeAccounts(configuration, operation)
+	details, statedReason := receiptbuilder.DescribeDetails(configuration, operation)
+	description.Details, description.Reason = client.Details(details), statedReason
+	if operation.Kind == protocol.KindTransfer {
 		description.Creditor = s.getMemberName(operation.Creditor)
 	}
-	if operation.Kind != protocol.KindOpenAccount && operation.Kind != protocol.KindGovernance && operation.Kind != protocol.KindExpiryMarker {
+	if operation.Kind.HasAmount() {
 		description.Amount = s.formatMoney(operation.Amount, operation.Currency)
 	}
 	if operation.Kind == protocol.KindExchange {
 		description.CounterLeg = s.describeCounterLeg(operation.Payload)
 	}
 	if !omitMemo {
-		description.Memo, description.IsMemoUnreadable = s.openMemo(operation)
+		description.Memo, description.IsMemoUnreadable = s.openEntryMemo(operation, state.Outcome)
 	}
 	switch state.Status {
 	case outbox.StatusPending:
@@ -79,7 +82,9 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 		description.Reason, description.ReasonDetail = "AB03", "the expiry passed before the operation had a position"
 	default:
 		description.Position, description.Time = new(state.Position), s.Network.GetSlotTime(state.Slot)
-		description.Reason, description.ReasonDetail = state.Outcome.GetReason()
+		if state.Outcome.IsRejection() {
+			description.Reason, description.ReasonDetail = state.Outcome.GetReason()
+		}
 	}
 	return description
 }

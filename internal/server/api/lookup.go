@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
@@ -75,16 +76,21 @@ func (s *server) lookUpOperation(request *http.Request) (state outbox.State, opt
 	if err != nil {
 		return state, options, err
 	}
-	if state, err = s.findState(key); options.waitTimeout == 0 || !s.canWait() || (err == nil && state.Status.IsTerminal()) {
-		return state, options, err
+	state, err = s.waitForState(request.Context(), key, options.waitTimeout)
+	return state, options, err
+}
+
+// waitForState is findState, after the attempt of key has ended or timeout has passed.
+func (s *server) waitForState(ctx context.Context, key protocol.OperationKey, timeout time.Duration) (outbox.State, error) {
+	if state, err := s.findState(key); timeout == 0 || !s.canWait() || (err == nil && state.Status.IsTerminal()) {
+		return state, err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), options.waitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if state, isFound, err := s.Submissions.WaitForKey(ctx, key); err == nil && isFound {
-		return state, options, nil
+		return state, nil
 	}
-	state, err = s.findState(key)
-	return state, options, err
+	return s.findState(key)
 }
 
 func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) error {
@@ -92,6 +98,7 @@ func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
+	s.waitForDecision(request.Context(), state, options)
 	return s.writeState(writer, http.StatusOK, state, options)
 }
 
@@ -100,16 +107,16 @@ func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	if state.Status != outbox.StatusFinal && state.Status != outbox.StatusRejected {
-		problem := newProblem(http.StatusConflict, client.CodeNotFinal, "operation %s is %s; only a final or rejected one has a receipt", state.Operation.ID, state.Status)
+	s.waitForDecision(request.Context(), state, options)
+	if !state.Status.IsTerminal() || !state.Status.HasPosition() {
+		problem := newProblem(http.StatusConflict, client.CodeNotFinal, "operation %s is %s; only a reserved, final or rejected one has a receipt", state.Operation.ID, state.Status)
 		problem.IsRetryable = !state.Status.IsTerminal()
 		return problem
 	}
-	proof, err := s.Store.ProveEntry(state.Position)
+	evidence, err := s.proveState(state)
 	if err != nil {
 		return err
 	}
-	evidence := receiptbuilder.Evidence{Entry: proof.Entry, InclusionPath: proof.InclusionPath, Certificate: proof.Certificate}
 	for _, transition := range s.Store.GetTransitions() {
 		evidence.Transitions = append(evidence.Transitions, transition.Certificate)
 	}

@@ -118,7 +118,9 @@ func (p *queryParser) parseTime(name string) time.Time {
 // answerOptions are the parameters of submissions and look-ups.
 type answerOptions struct {
 	waitTimeout time.Duration // Zero: answer at once.
-	omitMemos   bool
+	// waitDeadline ends the wait for the decision of a reserved transfer. Zero: do not wait for it.
+	waitDeadline time.Time
+	omitMemos    bool
 }
 
 func parseAnswerOptions(request *http.Request) (answerOptions, error) {
@@ -132,10 +134,12 @@ func parseAnswerOptions(request *http.Request) (answerOptions, error) {
 	}
 	switch query.Get("wait") {
 	case "final":
+		options.waitDeadline = time.Now().Add(options.waitTimeout)
+	case "reserved":
 	case "":
 		options.waitTimeout = 0
 	default:
-		query.rejectParameter("wait", `"final"`)
+		query.rejectParameter("wait", `"final" or "reserved"`)
 	}
 	return options, query.err
 }

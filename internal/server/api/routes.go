@@ -30,36 +30,37 @@ var (
 	omitMemosParameter = queryParameter{"omit_memos", huma.TypeBoolean, "Leaves memos out of the answer."}
 	limitParameter     = queryParameter{"limit", huma.TypeInteger, "Entries per page: 1,000 by default and at most 10,000."}
 	answerParameters   = []queryParameter{
-		{"wait", huma.TypeString, "`final` holds the answer until the status is terminal or the timeout passes."},
+		{"wait", huma.TypeString, "`final` holds the answer until the status is terminal or the timeout passes. `reserved` also ends the wait at that status."},
 		{"timeout", huma.TypeString, "The longest wait: 30s by default and at most 10m."},
 		omitMemosParameter,
 	}
 )
 
 func (s *server) listRoutes() []route {
-	return slices.Concat(s.listSubmissionRoutes(), s.listLedgerRoutes(), s.listGovernanceRoutes(), s.listNodeRoutes(), s.listOperatorRoutes())
+	return slices.Concat(s.listSubmissionRoutes(), s.listAcceptanceRoutes(), s.listLedgerRoutes(), s.listGovernanceRoutes(), s.listNodeRoutes(), s.listOperatorRoutes())
+}
+
+func newSubmissionRoute(id, path, summary string, handle handlerFunc, request, response any) route {
+	return route{id: id, method: http.MethodPost, path: path, summary: summary, handle: handle, parameters: answerParameters, request: request, response: response}
 }
 
 func (s *server) listSubmissionRoutes() []route {
-	newRoute := func(id, path, summary string, handle handlerFunc, request, response any) route {
-		return route{id: id, method: http.MethodPost, path: path, summary: summary, handle: handle, parameters: answerParameters, request: request, response: response}
-	}
 	return []route{
-		newRoute("submitTransfer", "/v1/transfers", "Pay from an account of this node's member",
+		newSubmissionRoute("submitTransfer", "/v1/transfers", "Pay from an account of this node's member",
 			s.submitTransfer, client.TransferRequest{}, client.Operation{}),
-		newRoute("submitTransfers", "/v1/transfers/bulk", "Submit up to 20,000 independent transfers",
+		newSubmissionRoute("submitTransfers", "/v1/transfers/bulk", "Submit up to 20,000 independent transfers",
 			s.submitTransfers, client.BulkRequest{}, client.Results{}),
 		{id: "submitConcurrentTransfers", method: http.MethodPost, path: "/v1/transfers/concurrent", summary: "Submit unordered transfers, and stream each result when it is ready",
 			handle: s.submitConcurrentTransfers, parameters: answerParameters, request: client.BulkRequest{}, lineData: client.IndexedResult{}},
-		newRoute("submitBatch", "/v1/batches", "Submit a batch that any member signed",
+		newSubmissionRoute("submitBatch", "/v1/batches", "Submit a batch that any member signed",
 			s.submitBatch, client.SignedBatch{}, client.Results{}),
-		newRoute("openAccount", "/v1/accounts", "Open an account",
+		newSubmissionRoute("openAccount", "/v1/accounts", "Open an account",
 			s.openAccount, client.OpenAccountRequest{}, client.Operation{}),
-		newRoute("issueMoney", "/v1/issuances", "Issue money within this member's cap",
+		newSubmissionRoute("issueMoney", "/v1/issuances", "Issue money within this member's cap",
 			s.issueMoney, client.IssueRequest{}, client.Operation{}),
-		newRoute("redeemMoney", "/v1/redemptions", "Redeem money as its issuer",
+		newSubmissionRoute("redeemMoney", "/v1/redemptions", "Redeem money as its issuer",
 			s.redeemMoney, client.RedeemRequest{}, client.Operation{}),
-		newRoute("submitExchange", "/v1/exchanges", "Exchange two amounts atomically",
+		newSubmissionRoute("submitExchange", "/v1/exchanges", "Exchange two amounts atomically",
 			s.submitExchange, client.ExchangeRequest{}, client.Operation{}),
 		{id: "signCounterLeg", method: http.MethodPost, path: "/v1/exchanges/counter-legs", summary: "Agree to an exchange as its creditor",
 			handle: s.signCounterLeg, request: client.ExchangeOffer{}, response: client.CounterLeg{}},

@@ -12,7 +12,11 @@ import (
 
 // buildOperation returns an operation of this node's member, with its memo encrypted.
 func (s *server) buildOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (protocol.Operation, error) {
-	operation, err := operationbuilder.BuildOperation(s.Network.GetCurrentEpoch(), kind, s.Self, fields)
+	return s.sealMemo(operationbuilder.BuildOperation(s.Network.GetCurrentEpoch(), kind, s.Self, fields))
+}
+
+// sealMemo encrypts the memo of the result of a builder.
+func (s *server) sealMemo(operation protocol.Operation, err error) (protocol.Operation, error) {
 	if err == nil {
 		if operation.Memo, err = s.Keyring.Seal(&operation, operation.Memo); err != nil {
 			err = fmt.Errorf("%w: %w", errMemoEncryption, err)
@@ -47,15 +51,20 @@ func submitOperation[T any](s *server, writer http.ResponseWriter, request *http
 	if results[0].Err != nil {
 		return readiness.replaceStaleError(results[0].Err)
 	}
-	status := http.StatusAccepted
-	if results[0].Status.IsTerminal() {
-		status = http.StatusOK
-	}
-	return s.writeState(writer, status, results[0].State, options)
+	s.waitForDecision(request.Context(), results[0].State, options)
+	return s.writeState(writer, http.StatusAccepted, results[0].State, options)
 }
 
-func (s *server) writeState(writer http.ResponseWriter, status int, state outbox.State, options answerOptions) error {
-	return writeJSON(writer, status, new(s.describeState(state, options.omitMemos)))
+// writeState responds with 200 if the operation is terminal, and otherwise with openStatus.
+func (s *server) writeState(writer http.ResponseWriter, openStatus int, state outbox.State, options answerOptions) error {
+	description, err := s.describeCurrentState(state, options.omitMemos)
+	if err != nil {
+		return err
+	}
+	if description.Status.IsTerminal() {
+		return writeJSON(writer, http.StatusOK, &description)
+	}
+	return writeJSON(writer, openStatus, &description)
 }
 
 func (s *server) submitTransfer(writer http.ResponseWriter, request *http.Request) error {

@@ -64,7 +64,7 @@ func (f *File) newResult(index int) Result {
 func (r *Result) isOpen() bool { return r.Status != StatusSkipped && !r.Status.IsTerminal() }
 
 func (r *Result) setOperation(operation *client.Operation) {
-	r.ID, r.Status, r.Position, r.Time = operation.ID, operation.Status, operation.Position, operation.Time
+	r.ID, r.Status, r.Position, r.Time = operation.ID, operation.Status, operation.Position, cmp.Or(operation.DecisionTime, operation.Time)
 	r.Reason, r.ReasonDetail = operation.Reason, operation.ReasonDetail
 }
 

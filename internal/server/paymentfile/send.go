@@ -77,7 +77,7 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 			checkedStageEnd = current.stageEnd
 		}
 		if err == nil {
-			err = p.submitChunk(ctx, current.indexes, false)
+			err = p.submitChunk(ctx, current.indexes, client.Options{})
 		}
 		if err != nil {
 			break
@@ -86,7 +86,7 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 		isNeededLater := current != last && (p.dependsOnOrder || current.stageEnd != last.stageEnd)
 		waiters.Go(func() (err error) {
 			if shouldWait || isNeededLater {
-				err = p.submitChunk(ctx, current.indexes, true)
+				err = p.submitChunk(ctx, current.indexes, client.Options{Wait: true, SkipDecisions: true})
 			}
 			if err == nil {
 				addProgress(len(current.indexes))
@@ -94,12 +94,30 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 			return err
 		})
 	}
-	return cmp.Or(err, waiters.Wait())
+	err = cmp.Or(err, waiters.Wait())
+	if err != nil || !shouldWait {
+		return err
+	}
+	return p.waitForDecisions(ctx, chunks)
+}
+
+// waitForDecisions runs once every payment is sent, so that a slow creditor delays no other.
+func (p *Plan) waitForDecisions(ctx context.Context, chunks []*chunk) error {
+	for _, current := range chunks {
+		reserved := slices.DeleteFunc(current.indexes, func(index int) bool { return p.Results[index].Status != client.StatusReserved })
+		if len(reserved) == 0 {
+			continue
+		}
+		if err := p.submitChunk(ctx, reserved, client.Options{Wait: true}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkStageEnd keeps the invariant of stageEnds.
 func (p *Plan) checkStageEnd(stageEnd *Result) error {
-	if stageEnd == nil || stageEnd.Status == client.StatusFinal || stageEnd.Status == client.StatusRejected {
+	if stageEnd == nil || stageEnd.Status == client.StatusFinal || stageEnd.Status == client.StatusReserved || stageEnd.Status == client.StatusRejected {
 		return nil
 	}
 	return fmt.Errorf("the payments after %s are sent only once it is final or rejected, but it is %s", p.file.formatLabel(stageEnd.Number), stageEnd.Status)
@@ -107,7 +125,7 @@ func (p *Plan) checkStageEnd(stageEnd *Result) error {
 
 // submitChunk fails if a payment must be sent again, since later ones must not overtake it, and on a
 // conflict, which means that a concurrent run is sending other content under these IDs.
-func (p *Plan) submitChunk(ctx context.Context, indexes []int, shouldWait bool) error {
+func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Options) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -115,7 +133,8 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, shouldWait bool) 
 	for requestIndex, index := range indexes {
 		requests[requestIndex] = p.requests[index]
 	}
-	responses, err := p.node.SubmitTransfers(ctx, requests, client.Options{Wait: shouldWait, OmitMemos: true})
+	options.OmitMemos = true
+	responses, err := p.node.SubmitTransfers(ctx, requests, options)
 	for responseIndex, response := range responses {
 		p.Results[indexes[responseIndex]].setResponse(response)
 		if err == nil && response.Error != nil && (response.Error.IsRetryable || response.Error.Code == client.CodeIDConflict) {

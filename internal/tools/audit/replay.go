@@ -26,7 +26,7 @@ func (replayState) HasChainBlock(protocol.Reference) bool { return true }
 // ListTimeouts selects the recorded timeouts. executePending reports each that the executor does not reproduce.
 func (s replayState) ListTimeouts(slot protocol.Slot) (keys []protocol.OperationKey) {
 	for _, entry := range s.pending[:s.countTimeouts()] {
-		if original, err := entry.GetOriginal(); err == nil && entry.Slot == slot {
+		if original, err := entry.Operation.DecodeLink(); err == nil && entry.Slot == slot {
 			keys = append(keys, original.GetKey())
 		}
 	}

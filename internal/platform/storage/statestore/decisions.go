@@ -80,7 +80,7 @@ func (s *Store) indexDecisions(entries iter.Seq[ledger.Entry], options *pebble.W
 	}
 	return s.writeDecisionIndex(options, func(batch *pebbledb.Batch) (err error) {
 		for _, decision := range decisions {
-			original, decodeErr := decision.GetOriginal()
+			original, decodeErr := decision.Operation.DecodeLink()
 			err = errors.Join(err, decodeErr, batch.Set(s.getDecisionKey(decision.Operation, original.Position), codec.AppendUint(nil, decision.Position), nil))
 		}
 		return err

@@ -52,6 +52,11 @@ func (s *Store) findUnindexedEntry(key protocol.OperationKey) (ledger.Entry, boo
 	return ledger.Entry{}, false, err
 }
 
+// ReadOwnEntry returns the entry at position, of which the member is a party, or a PrunedError.
+func (s *Store) ReadOwnEntry(position uint64) (ledger.Entry, error) {
+	return s.readOwnEntry(s.GetHead(), position)
+}
+
 // readOwnEntry prefers the member history, which spares a retry the decoding of a whole block.
 func (s *Store) readOwnEntry(head Head, position uint64) (ledger.Entry, error) {
 	entries, err := s.history.ReadEntries(position, position+1, 1)

@@ -64,6 +64,13 @@ func (s *Store) ProveHeldEntry(position, ledgerSize uint64) ([]protocol.Hash, er
 	})
 }
 
+// ProveInHead returns the proof of a held entry in the latest log, as a return carries it.
+func (s *Store) ProveInHead(entry ledger.Entry) (*protocol.EntryProof, error) {
+	ledgerSize, leafSlot := s.GetHead().Checkpoint.LedgerSize, s.GetLogFormat().GetLeafSlot(entry.Position, entry.Slot)
+	path, err := s.ProveHeldEntry(entry.Position, ledgerSize)
+	return &protocol.EntryProof{Operation: *entry.Operation, Position: entry.Position, LeafSlot: leafSlot, LedgerSize: ledgerSize, InclusionPath: path}, err
+}
+
 // buildProof calls prove with the Merkle nodes of the held range in which the ledger of ledgerSize entries ends.
 func (s *Store) buildProof(ledgerSize uint64, prove func(tlog.HashReader) ([]tlog.Hash, error)) ([]protocol.Hash, error) {
 	return readCovered(s, func(coverage *Coverage) ([]protocol.Hash, error) {

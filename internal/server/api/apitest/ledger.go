@@ -50,7 +50,15 @@ func NewLedger(t testing.TB, nodeCount int) *Ledger { return NewLedgerAt(t, node
 
 // NewLedgerAt is NewLedger with a genesis at startTime.
 func NewLedgerAt(t testing.TB, nodeCount int, startTime time.Time) *Ledger {
-	fixture := protocoltest.NewFixture(memberCount, memberCount, memberCount)
+	return newLedger(t, nodeCount, startTime, protocoltest.NewFixture(memberCount, memberCount, memberCount))
+}
+
+// NewVersion2Ledger is NewLedger on protocol version 2.
+func NewVersion2Ledger(t testing.TB, nodeCount int) *Ledger {
+	return newLedger(t, nodeCount, time.Now(), protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount))
+}
+
+func newLedger(t testing.TB, nodeCount int, startTime time.Time, fixture *protocoltest.Fixture) *Ledger {
 	fixture.Genesis.StartTime = startTime.UTC().Truncate(time.Second)
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Ledger{t: t, ctx: ctx, fixture: fixture, network: protocol.NewNetwork(fixture.Genesis), received: map[protocol.Hash]bool{}}
@@ -145,7 +153,7 @@ func (l *Ledger) executeBatches(batches []*protocol.Batch, droppedBlockCount int
 		parent = chain[len(chain)-1].Checkpoint.Block
 	}
 	l.lastSlot = max(l.lastSlot+1, l.network.GetSlotAt(time.Now().Add(l.timeOffset)))
-	header := protocol.Header{Slot: l.lastSlot, Parents: []protocol.Hash{parent}}
+	header := protocol.Header{Slot: l.lastSlot, Anchor: protocol.Anchor{Slot: l.lastSlot - 1}, Parents: []protocol.Hash{parent}}
 	block := protocol.SignBlock(l.network.GenesisHash, protocoltest.GetSigner(0, "consensus"), header, batches)
 	l.blocks.Store(block.Hash, block)
 	diff, err := l.executor.Execute(parent, []*protocol.Block{block})

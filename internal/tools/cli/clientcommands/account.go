@@ -1,6 +1,7 @@
 package clientcommands
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 func newAccountCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "account [MEMBER/]ACCOUNT",
-		Short: "Show or open an account; issue or redeem money",
+		Short: "Show or open an account, or set its policy; issue or redeem money",
 		Example: "  lindqvist account --devnet devnet usd\n" +
 			"  lindqvist account open --devnet devnet payroll --currency USD",
 		Args: usage.RequireArguments(1),
@@ -22,7 +23,7 @@ func newAccountCommand() *cobra.Command {
 	command.RunE = environment.withClient(environment.showAccount)
 	command.AddCommand(
 		&cobra.Command{Use: "show [MEMBER/]ACCOUNT", Short: "Show an account's balances", Args: usage.RequireArguments(1), RunE: command.RunE},
-		newOpenCommand(environment), newIssueCommand(environment), newRedeemCommand(environment))
+		newOpenCommand(environment), newPolicyCommand(environment), newIssueCommand(environment), newRedeemCommand(environment))
 	return command
 }
 
@@ -39,6 +40,8 @@ func (e *environment) showAccount(command *cobra.Command, apiClient *client.Clie
 		{"Account", formatAccount(account.Member, account.Account)},
 		{"Balance", account.Balance + " " + account.Currency},
 		{"Tentative balance", account.TentativeBalance + " " + account.Currency},
+		{"Reserved", cmp.Or(account.ReservedAmount, "0") + " " + account.Currency},
+		{"Incoming", formatPolicy(account.Incoming, account.TimeoutSeconds)},
 		{"Checkpoint", formatCheckpoint(account.Checkpoint)},
 	})
 }

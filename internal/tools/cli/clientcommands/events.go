@@ -58,6 +58,7 @@ func (e *environment) printEvent(output io.Writer, event *client.Event) error {
 	cells := []string{event.Cursor, string(event.Event), event.Type, event.Debtor + "/" + event.ID, strings.TrimSpace(event.Amount + " " + event.Currency)}
 	for _, field := range []field{
 		{"from ", formatAccount(event.Debtor, event.DebitAccount)}, {"to ", formatAccount(event.Creditor, event.CreditAccount)},
+		{"for ", formatAccount(event.OriginalDebtor, event.OriginalID)},
 		{"against ", formatCounterLeg(&event.Operation)}, {"", event.Reason}, {"", formatMemo(event.Memo, event.IsMemoUnreadable)},
 	} {
 		if field.value != "" {

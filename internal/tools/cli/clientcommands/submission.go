@@ -100,6 +100,7 @@ func describeOperation(operation *client.Operation) []field {
 		fields = append(fields, field{"Currency", operation.Currency})
 	}
 	fields = append(fields, field{"Counter leg", formatCounterLeg(operation)}, field{"Memo", formatMemo(operation.Memo, operation.IsMemoUnreadable)})
+	fields = append(fields, describeDetails(operation)...)
 	if operation.Position == nil {
 		return append(fields, field{"Expires at", formatTime(operation.ExpiresAt)})
 	}

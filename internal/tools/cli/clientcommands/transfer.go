@@ -46,7 +46,8 @@ func newTransferCommand() *cobra.Command {
 			return apiClient.SubmitTransfer(ctx, transfer, options)
 		})
 	})
-	command.AddCommand(newTransferShowCommand(environment))
+	command.AddCommand(newTransferShowCommand(environment), newReservedCommand(environment))
+	command.AddCommand(newLinkedCommands(environment)...)
 	return command
 }
 
@@ -58,6 +59,10 @@ func addAccountFlags(command *cobra.Command, debitAccount *string) (destination 
 func addMoneyFlags(command *cobra.Command, amount, currency, memo *string) {
 	command.Flags().StringVar(amount, "amount", "", "decimal `AMOUNT`, such as 1234.50")
 	command.Flags().StringVar(currency, "currency", "", "ISO 4217 `CODE`, such as USD")
+	addMemoFlag(command, memo)
+}
+
+func addMemoFlag(command *cobra.Command, memo *string) {
 	command.Flags().StringVar(memo, "memo", "", "`TEXT` of up to 2,048 bytes that only the two members can read")
 }
 

@@ -179,7 +179,7 @@ func checkFileOutcome(results []paymentfile.Result, skipWait bool, sendErr error
 	for index := range results {
 		switch results[index].Status {
 		case client.StatusFinal:
-		case client.StatusPending, client.StatusTentative:
+		case client.StatusPending, client.StatusTentative, client.StatusReserved:
 			if !skipWait {
 				openCount++
 			}

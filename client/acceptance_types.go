@@ -1,0 +1,80 @@
+package client
+
+import "time"
+
+// The values of AccountPolicyRequest.Incoming.
+const (
+	IncomingAutomatic         = "automatic"
+	IncomingRequireAcceptance = "require_acceptance"
+	IncomingClosed            = "closed"
+)
+
+// AccountPolicyRequest sets how an account of the node's member receives. Open reservations are unaffected.
+type AccountPolicyRequest struct {
+	ID             string    `json:"id" format:"uuid"`
+	Account        string    `json:"account"`
+	Incoming       string    `json:"incoming" enum:"automatic,require_acceptance,closed"`
+	TimeoutSeconds *int64    `json:"timeout_seconds,omitzero" nullable:"false" doc:"With require_acceptance, how long a transfer stays reserved: 600 by default, and at most half the duplicate window."`
+	ExpiresAt      time.Time `json:"expires_at,omitzero"`
+}
+
+// AcceptanceRequest settles a reserved transfer, as its creditor.
+type AcceptanceRequest struct {
+	ID             string    `json:"id" format:"uuid"`
+	OriginalDebtor string    `json:"original_debtor"`
+	OriginalID     string    `json:"original_id" format:"uuid"`
+	ExpiresAt      time.Time `json:"expires_at,omitzero"`
+}
+
+// RefusalRequest releases a reserved transfer, or declines a recall, as the transfer's creditor.
+type RefusalRequest struct {
+	ID             string    `json:"id" format:"uuid"`
+	OriginalDebtor string    `json:"original_debtor"`
+	OriginalID     string    `json:"original_id" format:"uuid" doc:"The ID of a reserved transfer, or of a recall."`
+	Reason         string    `json:"reason" example:"AC04" doc:"An ISO 20022 code. Every member can read it."`
+	ExpiresAt      time.Time `json:"expires_at,omitzero"`
+}
+
+// ReturnRequest pays back all or part of a final transfer, as its creditor.
+type ReturnRequest struct {
+	ID             string    `json:"id" format:"uuid"`
+	OriginalDebtor string    `json:"original_debtor"`
+	OriginalID     string    `json:"original_id" format:"uuid"`
+	Amount         string    `json:"amount" example:"1234.50" doc:"In the transfer's currency. All returns together cannot exceed the transfer."`
+	Reason         string    `json:"reason" example:"AC04" doc:"An ISO 20022 code, such as FOCR after a recall. Every member can read it."`
+	Memo           string    `json:"memo,omitzero"`
+	ExpiresAt      time.Time `json:"expires_at,omitzero"`
+}
+
+// RecallRequest asks the creditor of a final transfer of the node's member to return it.
+type RecallRequest struct {
+	ID         string    `json:"id" format:"uuid"`
+	OriginalID string    `json:"original_id" format:"uuid"`
+	Reason     string    `json:"reason" example:"DUPL" doc:"An ISO 20022 code. Every member can read it."`
+	Memo       string    `json:"memo,omitzero"`
+	ExpiresAt  time.Time `json:"expires_at,omitzero"`
+}
+
+// Details holds the fields of account policies, and those that link an operation to another.
+type Details struct {
+	Incoming         string    `json:"incoming,omitzero" doc:"The rule that an account_policy sets."`
+	TimeoutSeconds   int64     `json:"timeout_seconds,omitzero"`
+	OriginalDebtor   string    `json:"original_debtor,omitzero" doc:"With original_id, the transfer that this operation decides, returns or recalls."`
+	OriginalID       string    `json:"original_id,omitzero" format:"uuid"`
+	OriginalPosition *uint64   `json:"original_position,omitzero" nullable:"false"`
+	DecisionPosition *uint64   `json:"decision_position,omitzero" nullable:"false" doc:"The entry that settled or released this transfer, if it was reserved."`
+	DecisionTime     time.Time `json:"decision_time,omitzero" doc:"The ledger time of the entry at decision_position."`
+}
+
+// ReservationPage is a page of the transfers that await a decision of the node's member, oldest first.
+type ReservationPage struct {
+	Reservations []Operation `json:"reservations" nullable:"false"`
+	NextCursor   string      `json:"next_cursor,omitzero" doc:"Absent on the last page."`
+	Checkpoint   Checkpoint  `json:"checkpoint"`
+}
+
+// OriginalProof is what a Signer needs about the operation that it accepts, refuses, returns or recalls.
+// The ledger accepts it for the maximum lifetime.
+type OriginalProof struct {
+	Encoded []byte `json:"proof" doc:"The binary encoding of the entry and its inclusion path, in base64."`
+}

@@ -1,0 +1,154 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+)
+
+// originalWaitTimeout covers the lag of this node behind one at which the caller saw the original.
+const originalWaitTimeout = time.Second
+
+func (s *server) listAcceptanceRoutes() []route {
+	newRoute := func(id, path, summary string, handle handlerFunc, request any) route {
+		return newSubmissionRoute(id, path, summary, handle, request, client.Operation{})
+	}
+	return []route{
+		newRoute("setAccountPolicy", "/v1/account-policies", "Set how an account receives", s.setAccountPolicy, client.AccountPolicyRequest{}),
+		newRoute("acceptTransfer", "/v1/acceptances", "Settle a reserved transfer", s.acceptTransfer, client.AcceptanceRequest{}),
+		newRoute("refuseTransfer", "/v1/refusals", "Release a reserved transfer, or decline a recall", s.refuseTransfer, client.RefusalRequest{}),
+		newRoute("returnTransfer", "/v1/returns", "Pay back all or part of a final transfer", s.returnTransfer, client.ReturnRequest{}),
+		newRoute("recallTransfer", "/v1/recalls", "Ask for the return of a final transfer", s.recallTransfer, client.RecallRequest{}),
+		{id: "listReservations", method: http.MethodGet, path: "/v1/reservations", summary: "List the transfers that await this member's decision",
+			handle: s.listReservations, class: classHistory, response: client.ReservationPage{}, parameters: []queryParameter{
+				{"cursor", huma.TypeString, "The next_cursor of the previous page."}, limitParameter, omitMemosParameter,
+			}},
+		{id: "getOriginalProof", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/proof",
+			summary: "Get what a client needs to sign an acceptance, refusal, return or recall", handle: s.getOriginalProof, response: client.OriginalProof{}},
+	}
+}
+
+// checkVersion2 refuses what protocol version 1 lacks. A node that is not current may not know of the activation.
+func (s *server) checkVersion2() error {
+	unreadiness, configuration := s.getReadiness().unreadiness, s.Store.GetHead().Configuration
+	if configuration.IsVersion2() {
+		return nil
+	}
+	return cmp.Or[error](unreadiness, newProblem(http.StatusConflict, client.CodeVersionNotActive,
+		"the request needs protocol version 2, but the ledger runs version %d until its members activate it", configuration.ProtocolVersion))
+}
+
+func (s *server) setAccountPolicy(writer http.ResponseWriter, request *http.Request) error {
+	return submitOperation(s, writer, request, func(body *client.AccountPolicyRequest) (protocol.Operation, error) {
+		operation, err := operationbuilder.BuildPolicy(s.Network.Timing, s.Self, operationbuilder.PolicyFields(*body))
+		return operation, cmp.Or(s.checkVersion2(), err)
+	})
+}
+
+func (s *server) acceptTransfer(writer http.ResponseWriter, request *http.Request) error {
+	return submitOperation(s, writer, request, func(body *client.AcceptanceRequest) (protocol.Operation, error) {
+		return s.buildLinked(request.Context(), protocol.KindAcceptance, operationbuilder.AcceptanceFields(*body).ConvertFields())
+	})
+}
+
+func (s *server) refuseTransfer(writer http.ResponseWriter, request *http.Request) error {
+	return submitOperation(s, writer, request, func(body *client.RefusalRequest) (protocol.Operation, error) {
+		return s.buildLinked(request.Context(), protocol.KindRefusal, operationbuilder.RefusalFields(*body).ConvertFields())
+	})
+}
+
+func (s *server) returnTransfer(writer http.ResponseWriter, request *http.Request) error {
+	return submitOperation(s, writer, request, func(body *client.ReturnRequest) (protocol.Operation, error) {
+		return s.buildLinked(request.Context(), protocol.KindReturn, operationbuilder.LinkedFields(*body))
+	})
+}
+
+func (s *server) recallTransfer(writer http.ResponseWriter, request *http.Request) error {
+	return submitOperation(s, writer, request, func(body *client.RecallRequest) (protocol.Operation, error) {
+		return s.buildLinked(request.Context(), protocol.KindRecall, operationbuilder.RecallFields(*body).ConvertFields(s.getMemberName(s.Self)))
+	})
+}
+
+// buildLinked returns an acceptance, refusal, return or recall of this node's member, with its memo encrypted.
+func (s *server) buildLinked(ctx context.Context, kind protocol.OperationKind, fields operationbuilder.LinkedFields) (operation protocol.Operation, _ error) {
+	epoch := s.Network.GetCurrentEpoch()
+	key, err := operationbuilder.ParseOriginalKey(epoch, kind, fields)
+	if err = cmp.Or(s.checkVersion2(), err); err != nil {
+		return operation, err
+	}
+	entry, err := s.findBasis(ctx, key)
+	if err != nil {
+		return operation, err
+	}
+	basis := &protocol.EntryProof{Operation: *entry.Operation, Position: entry.Position}
+	needsProof := !kind.IsDecision() || entry.Operation.Kind == protocol.KindRecall
+	if needsProof && entry.Outcome == protocol.OutcomeReserved {
+		return operation, newOriginalProblem(key, "is reserved or was released, so there is no payment to return")
+	} else if needsProof {
+		basis, err = s.Store.ProveInHead(entry)
+	}
+	if err == nil {
+		operation, err = operationbuilder.BuildLinked(epoch, kind, s.Self, fields, basis)
+	}
+	if err == nil && kind == protocol.KindAcceptance && entry.Outcome == protocol.OutcomeReserved {
+		// The acceptance would let the debtor prove that this member agreed to a memo which it never read.
+		if _, isUnreadable := s.openMemo(entry.Operation); isUnreadable {
+			err = newFieldProblem(http.StatusUnprocessableEntity, "original_id", "this node cannot decrypt the memo of %s; refuse the transfer", key.ID)
+		}
+	}
+	return s.sealMemo(operation, err)
+}
+
+// findBasis returns the entry on which an operation that names key builds: the acceptance of an accepted
+// transfer, and otherwise the entry of key. Its outcome is applied or reserved.
+func (s *server) findBasis(ctx context.Context, key protocol.OperationKey) (ledger.Entry, error) {
+	state, err := s.waitForState(ctx, key, originalWaitTimeout)
+	entry := convertToEntry(state)
+	switch {
+	case err != nil:
+		return entry, err
+	case !state.Status.IsTerminal():
+		problem := newOriginalProblem(key, "is "+state.Status.String()+" on this node")
+		problem.IsRetryable = true
+		return entry, problem
+	case state.Outcome == protocol.OutcomeApplied:
+		return entry, nil
+	case state.Outcome != protocol.OutcomeReserved:
+		return entry, newOriginalProblem(key, "is "+state.Status.String()+", so it moved no money")
+	}
+	reservation, err := s.Store.FindDecision(state.Operation, state.Position)
+	if reservation.Decision != nil && reservation.Decision.Operation.Kind == protocol.KindAcceptance {
+		entry = *reservation.Decision
+	}
+	return entry, err
+}
+
+func newOriginalProblem(key protocol.OperationKey, predicate string) *client.Problem {
+	problem := newProblem(http.StatusConflict, client.CodeNotFinal, "original_id: operation %s %s", key.ID, predicate)
+	problem.Field = "original_id"
+	return withReason("NOOR", problem)
+}
+
+func (s *server) getOriginalProof(writer http.ResponseWriter, request *http.Request) error {
+	key, err := s.parseOperationKey(request)
+	if err != nil {
+		return err
+	}
+	entry, err := s.findBasis(request.Context(), key)
+	if err != nil {
+		return err
+	}
+	proof, err := s.Store.ProveInHead(entry)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, &client.OriginalProof{Encoded: proof.AppendTo(nil)})
+}

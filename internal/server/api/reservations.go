@@ -1,0 +1,147 @@
+package api
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// isAwaitingDecision reports whether state is an open reservation, and the request's wait has not ended.
+func (s *server) isAwaitingDecision(ctx context.Context, state outbox.State, options answerOptions) bool {
+	return state.Status == outbox.StatusReserved && ctx.Err() == nil && time.Now().Before(options.waitDeadline) && s.canWait() &&
+		s.Store.GetHead().Records.IsReserved(state.Operation.GetKey())
+}
+
+// repeatAfterCommits calls step at once, after each commit and at the end of the request's wait, while step returns true.
+func (s *server) repeatAfterCommits(ctx context.Context, options answerOptions, step func() bool) {
+	ctx, cancel := context.WithDeadline(ctx, options.waitDeadline)
+	defer cancel()
+	for waitErr := error(nil); ; {
+		height := s.Store.GetHead().Height
+		shouldRepeat := step()
+		if !shouldRepeat || waitErr != nil {
+			return
+		}
+		waitErr = s.Store.WaitForCommit(ctx, height)
+	}
+}
+
+// waitForDecision returns once isAwaitingDecision is false.
+func (s *server) waitForDecision(ctx context.Context, state outbox.State, options answerOptions) {
+	if state.Status == outbox.StatusReserved {
+		s.repeatAfterCommits(ctx, options, func() bool { return s.isAwaitingDecision(ctx, state, options) })
+	}
+}
+
+// describeCurrentState adds what later entries made of a transfer: its decision and its returns. Ledger pages
+// and events use describeState, whose result never changes.
+func (s *server) describeCurrentState(state outbox.State, omitMemo bool) (client.Operation, error) {
+	description, operation := s.describeState(state, omitMemo), state.Operation
+	if state.Status == outbox.StatusReserved {
+		reservation, err := s.Store.FindDecision(operation, state.Position)
+		if err != nil || reservation.Decision == nil {
+			description.DecisionDeadline = s.Network.GetSlotTime(reservation.DeadlineSlot)
+			return description, err
+		}
+		var status string
+		status, description.Reason, description.ReasonDetail = receiptbuilder.DescribeDecision(reservation.Decision.Operation)
+		description.Status, description.DecisionPosition = client.Status(status), &reservation.Decision.Position
+		description.DecisionTime = s.Network.GetSlotTime(reservation.Decision.Slot)
+	}
+	if description.Status == client.StatusFinal {
+		if amount := s.Store.GetHead().Records.GetReturnedAmount(operation.Creditor, state.Position); amount > 0 {
+			description.ReturnedAmount = s.formatMoney(amount, operation.Currency)
+		}
+	}
+	return description, nil
+}
+
+// openEntryMemo is openMemo, except that an applied decision has the memo of its transfer.
+func (s *server) openEntryMemo(operation *protocol.Operation, outcome protocol.Outcome) (text string, isUnreadable bool) {
+	if !operation.Kind.IsDecision() || outcome != protocol.OutcomeApplied || !memberhistory.IsParty(s.Self, operation) {
+		return s.openMemo(operation)
+	}
+	link, _ := operation.DecodeLink() // Execution decoded it.
+	transfer, err := s.Store.ReadOwnEntry(link.Position)
+	if err != nil {
+		return "", true
+	}
+	return s.openMemo(transfer.Operation)
+}
+
+func (s *server) listReservations(writer http.ResponseWriter, request *http.Request) error {
+	query := newQueryParser(request)
+	cursor, limit, omitMemos := query.parseUint("cursor", 0, math.MaxInt64), query.parsePageSize(), query.parseBool("omit_memos")
+	if query.err != nil {
+		return query.err
+	}
+	isCurrent, err := s.checkSynced()
+	if err != nil {
+		return err
+	}
+	head := s.Store.GetHead()
+	page := client.ReservationPage{Reservations: []client.Operation{}, Checkpoint: s.describeCheckpoint(head, isCurrent)}
+	memory := memoryReservation{budget: s.budget}
+	defer memory.setSize(0)
+	if err := memory.growToSize(int64(limit)*protocol.MaxMemoBytes, historyMemoryLimitBytes); err != nil {
+		return err
+	}
+	err = s.historyWorkers.runStep(request.Context(), func() error {
+		for reservation := range head.Records.IterateReservations(s.Self, cursor) {
+			if len(page.Reservations) == limit {
+				page.NextCursor = strconv.FormatUint(reservation.Position, 10)
+				break
+			}
+			entry, err := s.Store.ReadOwnEntry(reservation.Position)
+			if err != nil {
+				return err
+			}
+			description := s.describeState(outbox.NewFinalState(entry), omitMemos)
+			description.DecisionDeadline = s.Network.GetSlotTime(head.Records.GetDeadlineSlot(reservation))
+			page.Reservations = append(page.Reservations, description)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, &page)
+}
+
+// proveState returns the evidence for the receipt of state, with the decision of a decided transfer.
+func (s *server) proveState(state outbox.State) (evidence receiptbuilder.Evidence, _ error) {
+	lastPosition := state.Position
+	if state.Status == outbox.StatusReserved {
+		reservation, err := s.Store.FindDecision(state.Operation, state.Position)
+		if err != nil {
+			return evidence, err
+		}
+		if reservation.Decision != nil {
+			lastPosition = reservation.Decision.Position
+		}
+	}
+	proof, err := s.Store.ProveEntry(lastPosition)
+	evidence = receiptbuilder.Evidence{Entry: proof.Entry, InclusionPath: proof.InclusionPath, Certificate: proof.Certificate}
+	if err != nil || lastPosition == state.Position {
+		return evidence, err
+	}
+	ledgerSize := proof.Certificate.Checkpoint.LedgerSize
+	evidence.Decision = &protocol.EntryProof{Operation: *proof.Entry.Operation, Position: lastPosition, LeafSlot: proof.Entry.Slot,
+		LedgerSize: ledgerSize, InclusionPath: proof.InclusionPath}
+	evidence.Entry = convertToEntry(state)
+	evidence.InclusionPath, err = s.Store.ProveHeldEntry(state.Position, ledgerSize)
+	return evidence, err
+}
+
+func convertToEntry(state outbox.State) ledger.Entry {
+	return ledger.Entry{Position: state.Position, Slot: state.Slot, Operation: state.Operation, Outcome: state.Outcome}
+}
