@@ -19,7 +19,7 @@ const (
 )
 
 func newLargeChain(b *testing.B, accountsPerMember int) *chaintest.Chain {
-	fixture := protocoltest.NewFixture(benchmarkMemberCount, 50, 100)
+	fixture := protocoltest.NewVersion2Fixture(benchmarkMemberCount, 50, 100)
 	balances := bytes.NewBuffer(fixture.Balances)
 	for index := range benchmarkMemberCount * accountsPerMember {
 		fmt.Fprintf(balances, "member-%03d,account-%d,USD,1000000\n", index%benchmarkMemberCount, index/benchmarkMemberCount)
@@ -30,7 +30,7 @@ func newLargeChain(b *testing.B, accountsPerMember int) *chaintest.Chain {
 
 // buildBranch returns blocks of transfers between uniformly random accounts.
 func buildBranch(chain *chaintest.Chain, random *rand.Rand, accountsPerMember int) (blocks []*protocol.Block) {
-	parent := chain.Network.GenesisHash
+	parent := chain.State.GetHead().Checkpoint.Block
 	for slot := range protocol.Slot(benchmarkBlockCount) {
 		batches := make([]*protocol.Batch, 100)
 		for batchIndex := range batches {
@@ -42,7 +42,7 @@ func buildBranch(chain *chaintest.Chain, random *rand.Rand, accountsPerMember in
 			}
 			batches[batchIndex] = chain.SignBatch(operations...)
 		}
-		blocks = append(blocks, chain.BuildBlock(parent, slot+1, batches...))
+		blocks = append(blocks, chain.BuildBlock(parent, slot+2, batches...))
 		parent = blocks[slot].Hash
 	}
 	return blocks
@@ -51,12 +51,27 @@ func buildBranch(chain *chaintest.Chain, random *rand.Rand, accountsPerMember in
 // BenchmarkReorganization reverts 20,000 tentative transfers and executes 20,000 others.
 func BenchmarkReorganization(b *testing.B) {
 	for _, accountsPerMember := range []int{10, 1000} {
-		b.Run(fmt.Sprintf("accounts=%d", benchmarkMemberCount*accountsPerMember), func(b *testing.B) { runReorganizations(b, accountsPerMember) })
+		b.Run(fmt.Sprintf("accounts=%d", benchmarkMemberCount*accountsPerMember), func(b *testing.B) {
+			runReorganizations(b, newLargeChain(b, accountsPerMember), accountsPerMember)
+		})
 	}
+	// Every member has a policy and 25 open reservations on an account that the transfers do not use.
+	b.Run("reservations=10000", func(b *testing.B) {
+		chain := newLargeChain(b, 10)
+		var operations []protocol.Operation
+		for member := range protocol.MemberIndex(benchmarkMemberCount) {
+			operations = append(operations, protocoltest.NewPolicy(0, member, requireAcceptance(600)))
+			for number := range uint64(25) {
+				operations = append(operations, newTransfer(1+number, (member+1)%benchmarkMemberCount, member, 1))
+			}
+		}
+		chain.CommitOperations(operations...)
+		runReorganizations(b, chain, 10)
+	})
 }
 
-func runReorganizations(b *testing.B, accountsPerMember int) {
-	chain, random := newLargeChain(b, accountsPerMember), rand.New(rand.NewPCG(1, 0))
+func runReorganizations(b *testing.B, chain *chaintest.Chain, accountsPerMember int) {
+	random := rand.New(rand.NewPCG(1, 0))
 	branches := [][]*protocol.Block{buildBranch(chain, random, accountsPerMember), buildBranch(chain, random, accountsPerMember)}
 	for round := 0; b.Loop(); round++ {
 		chain.Executor.Retain(func(protocol.Hash) bool { return false })

@@ -15,7 +15,9 @@ type Chain struct {
 	Network  *protocol.Network
 	State    *ledgertest.State
 	Executor *ledger.Executor
-	test     testing.TB
+	// AnchorSlot is that of the anchor of the next blocks.
+	AnchorSlot protocol.Slot
+	test       testing.TB
 }
 
 // NewChain returns a chain at the genesis of fixture. Its methods fail test on an error.
@@ -26,7 +28,7 @@ func NewChain(test testing.TB, fixture *protocoltest.Fixture) *Chain {
 	if err != nil {
 		test.Fatal(err)
 	}
-	return &Chain{network, state, ledger.NewExecutor(network, state, state.GetHead()), test}
+	return &Chain{Network: network, State: state, Executor: ledger.NewExecutor(network, state, state.GetHead()), test: test}
 }
 
 // SignBatch signs operations with the key that their member and kind need, citing the committed head.
@@ -60,7 +62,7 @@ func (c *Chain) SignBatchWith(signer protocol.Signer, reference protocol.Referen
 
 // BuildBlock returns a block of member 0 that has one parent.
 func (c *Chain) BuildBlock(parent protocol.Hash, slot protocol.Slot, batches ...*protocol.Batch) *protocol.Block {
-	header := protocol.Header{Slot: slot, Parents: []protocol.Hash{parent}}
+	header := protocol.Header{Slot: slot, Anchor: protocol.Anchor{Slot: c.AnchorSlot}, Parents: []protocol.Hash{parent}}
 	return protocol.SignBlock(c.Network.GenesisHash, protocoltest.GetSigner(0, "consensus"), header, batches)
 }
 
