@@ -11,7 +11,7 @@ import (
 
 func TestSequencerReleasesEachEffectAfterItsWrites(t *testing.T) {
 	var s sequencer
-	votes, blocks := []protocol.Envelope{{Recipients: []protocol.MemberIndex{1}}}, []*protocol.Block{{}}
+	votes, blocks := []protocol.Envelope{{Recipients: []protocol.MemberIndex{1}}}, []protocol.Publication{{}}
 	first, second := consensus.Commit{Diffs: make([]*ledger.Diff, 1)}, consensus.Commit{Diffs: make([]*ledger.Diff, 2)}
 	blockSync := Write{Store: BlockLog}
 	for index, step := range []struct{ actual, expected effects }{

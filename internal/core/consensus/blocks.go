@@ -20,7 +20,7 @@ func (h fetcherHost) HasAnchor(anchor protocol.Anchor) bool { return h.anchors.h
 
 func (h fetcherHost) StoreBody(now time.Time, block *protocol.Block) {
 	h.config.Blocks.AddBlock(block)
-	h.selector.RecordArrival(now, block.Header)
+	h.selector.RecordArrival(now, block.Header, h.getForkChoiceState(now).DelayBound)
 }
 
 func (h fetcherHost) AcceptBlock(now time.Time, header *protocol.Header) bool {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -78,8 +79,11 @@ func (c *Core) mayEquivocate(now time.Time, block *dag.Block) bool {
 
 // findBestParent returns the best descendant of the anchor that a block of slot may cite, or nil, and the
 // quota that it leaves for the other parents.
-func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) (best *dag.Block, _ dag.Quota) {
+func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protocol.Slot, availability *forkchoice.Availability) (best *dag.Block, _ dag.Quota) {
 	quotas := map[*dag.Block]dag.Quota{c.chain.anchorBlock: c.newCitationQuota(now, epoch)}
+	if epoch.IsVersion2() {
+		quotas[c.chain.anchorBlock] = limitRareBlocks(quotas[c.chain.anchorBlock], availability)
+	}
 	for _, block := range c.chain.descendants[1:] { // Each follows its selected parent.
 		if parentQuota, isCitable := quotas[block.SelectedParent]; isCitable {
 			if quota, isWithinQuota := parentQuota.SubtractCosts(block.GetMergeset(), []*dag.Block{block}); isWithinQuota {

@@ -74,7 +74,7 @@ type Output struct {
 	// record added to the BlockStore so far are fsynced. A synced message that is addressed to the
 	// node itself comes back as a MessageEvent.
 	SyncedMessages []protocol.Envelope
-	ProducedBlocks []*protocol.Block
+	ProducedBlocks []protocol.Publication
 	Commits        []Commit
 }
 
@@ -145,6 +145,7 @@ type Core struct {
 	tentative  tentativeState
 	production productionState
 	forkChoice forkChoiceState
+	inventory  inventoryState
 	// contested has the accepted blocks that other nodes may refuse, until they are final or abandoned.
 	contested map[*dag.Block]contestReason
 
@@ -174,8 +175,8 @@ func (c *Core) handleMessage(now time.Time, from protocol.MemberIndex, verified 
 	case protocol.FirstFinalityMessageType:
 		if inventory, isInventory := message.(*forkchoice.Inventory); !isInventory {
 			c.voting.HandleMessage(now, from, voterelay.UnwrapMessage(verified))
-		} else if c.chain.epoch.IsSigner(from) {
-			c.selector.AddInventory(from, inventory)
+		} else if c.chain.epoch.IsSigner(from) || c.chain.epoch.IsProducer(from) {
+			c.selector.AddInventory(now, from, inventory)
 		}
 	case protocol.FirstSubmissionMessageType:
 		c.queue.HandleMessage(now, from, verified)
@@ -198,6 +199,7 @@ func (c *Core) Advance(now time.Time) (Output, error) {
 		c.fetcher.Advance(now)
 		c.adoptHighestAnchor()
 		c.produceIfDue(now)
+		c.sendInventoryIfDue(now)
 		c.updateForkChoice(now)
 		c.voting.Advance(now)
 		c.collectVotingOutput(now)
@@ -235,7 +237,7 @@ func (c *Core) collectVotingOutput(now time.Time) {
 // GetDeadline implements Machine.
 func (c *Core) GetDeadline() time.Time {
 	deadline := c.progress.nextPollAt
-	for _, other := range [...]time.Time{c.voting.GetDeadline(), c.voteRouter.GetDeadline(), c.fetcher.GetDeadline(), c.production.dueAt, c.tentative.dueAt, c.chain.retryAt, c.forkChoice.retryAt} {
+	for _, other := range [...]time.Time{c.voting.GetDeadline(), c.voteRouter.GetDeadline(), c.fetcher.GetDeadline(), c.production.dueAt, c.tentative.dueAt, c.chain.retryAt, c.forkChoice.retryAt, c.inventory.dueAt} {
 		if !other.IsZero() && other.Before(deadline) {
 			deadline = other
 		}

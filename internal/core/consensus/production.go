@@ -71,13 +71,15 @@ func (c *Core) getProductionTime(now time.Time, epoch *protocol.Epoch, slot prot
 	if now.Before(startTime) || !epoch.IsVersion2() {
 		return startTime
 	}
-	parent, _ := c.findBestParent(now, epoch, slot)
-	return c.selector.GetProductionTime(c.getForkChoiceState(now), slot, parent)
+	state := c.getForkChoiceState(now)
+	parent, _ := c.findBestParent(now, epoch, slot, c.selector.GetAvailability(state, slot))
+	return c.selector.GetProductionTime(state, slot, parent)
 }
 
 func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) {
 	isThrottled := c.isStalled(now) && !c.config.IgnoresStalls
-	best, quota := c.findBestParent(now, epoch, slot)
+	availability := c.selector.GetAvailability(c.getForkChoiceState(now), slot)
+	best, quota := c.findBestParent(now, epoch, slot, availability)
 	if best == nil || c.chain.isUncertified || c.mayHaveSigned(slot) || c.progress.isFarBehind || (isThrottled && slot%stalledSlotStride != 0) {
 		return
 	}
@@ -105,7 +107,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 		c.recordFatalError(fmt.Errorf("the block produced for slot %d is not valid: %w", slot, err))
 		return
 	}
-	c.output.ProducedBlocks = append(c.output.ProducedBlocks, block)
+	c.publishBlock(block, availability)
 	c.countProducedBlock(c.dag.GetBlock(block.Hash), firstSlot)
 }
 

@@ -11,14 +11,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-const (
-	// maxCandidateCount bounds the votes that a signer casts at once. They are for the highest chain blocks.
-	maxCandidateCount = 8
-	// A signer sends its inventory every inventoryInterval while a block has been above its anchor for
-	// inventoryLagFactor times Δ.
-	inventoryInterval  = 500 * time.Millisecond
-	inventoryLagFactor = 5
-)
+// maxCandidateCount bounds the votes that a signer casts at once. They are for the highest chain blocks.
+const maxCandidateCount = 8
 
 // forkChoiceState caches the fork choice of protocol version 2.
 type forkChoiceState struct {
@@ -29,8 +23,6 @@ type forkChoiceState struct {
 	request          finality.VoteRequest
 	selection        finality.VoteSelection
 	selectionVersion uint64
-
-	nextInventoryAt time.Time
 }
 
 func (c *Core) getForkChoiceState(now time.Time) forkchoice.State {
@@ -48,9 +40,6 @@ func (c *Core) updateForkChoice(now time.Time) {
 	}
 	cache := &c.forkChoice
 	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
-	if !now.Before(cache.nextInventoryAt) {
-		c.exchangeInventories(now)
-	}
 	if cache.chainVersion == c.chain.version && now.Before(cache.retryAt) {
 		return
 	}
@@ -59,21 +48,6 @@ func (c *Core) updateForkChoice(now time.Time) {
 		c.chain.setBest(ready)
 	}
 	cache.chainVersion = c.chain.version
-}
-
-func (c *Core) exchangeInventories(now time.Time) {
-	c.forkChoice.nextInventoryAt = now.Add(inventoryInterval)
-	state := c.getForkChoiceState(now)
-	hasChanged := c.selector.ConfirmBlocks(state)
-	if hasChanged {
-		c.chain.version++
-	}
-	isLagging := slices.ContainsFunc(state.Descendants[1:], func(block *dag.Block) bool {
-		return now.Sub(c.chain.acceptedAt[block]) > inventoryLagFactor*state.DelayBound
-	})
-	if isLagging && state.Epoch.IsSigner(c.config.Self) && !c.isStalled(now) {
-		c.output.Messages = append(c.output.Messages, protocol.Envelope{Recipients: state.Epoch.Signers, Message: forkchoice.BuildInventory(state.Descendants)})
-	}
 }
 
 // Extends implements finality.SlotChain.

@@ -7,7 +7,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// This file has the read-only queries of package voterelay.
+// This file has the read-only queries of the packages voterelay and consensus.
 
 // GetEpoch returns the epoch in which the machine votes.
 func (m *Machine) GetEpoch() *protocol.Epoch { return m.epoch }
@@ -49,4 +49,12 @@ func (m *Machine) ListSplitVotes() []*protocol.Certificate {
 		groups = append(groups, assembleCertificate(&group))
 	}
 	return groups
+}
+
+// FindNotarization returns the held notarization or finalization of view, or nil.
+func (m *Machine) FindNotarization(view protocol.View) *protocol.Certificate {
+	if view.Epoch != m.epoch.Number {
+		return nil
+	}
+	return m.views[view.Number].getNotarization()
 }

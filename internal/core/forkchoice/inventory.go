@@ -1,7 +1,9 @@
 package forkchoice
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -12,10 +14,10 @@ import (
 const TypeInventory = protocol.FirstFinalityMessageType + 14
 
 // maxInventoryBlockCount bounds an inventory, which lists the newest blocks.
-const maxInventoryBlockCount = 16
+const maxInventoryBlockCount = 128
 
-// Inventory lists descendants of its sender's anchor. Signers send it only while the anchor lags, since
-// a notarization confirms the same and more.
+// Inventory lists the block of its sender's anchor, and the accepted blocks outside that block's past. A
+// listed block implies its past. A healthy network sends none.
 type Inventory struct {
 	protocol.Unsigned
 	Blocks []protocol.Hash
@@ -36,55 +38,68 @@ func DecodeInventory(payload []byte) (protocol.Message, error) {
 	})
 }
 
-// BuildInventory returns the inventory of a node whose anchor has descendants.
-func BuildInventory(descendants []*dag.Block) *Inventory {
-	newest := slices.SortedFunc(slices.Values(descendants), func(a, b *dag.Block) int { return int(b.Slot) - int(a.Slot) })
-	inventory := &Inventory{}
-	for _, block := range newest[:min(len(newest), maxInventoryBlockCount)] {
-		inventory.Blocks = append(inventory.Blocks, block.Hash)
+// BuildInventory returns this node's inventory.
+func (s *Selector) BuildInventory(state State) *Inventory {
+	anchorBlock := state.Descendants[0]
+	inventory := &Inventory{Blocks: []protocol.Hash{anchorBlock.Hash}}
+	for _, block := range slices.Backward(s.recentBlocks) {
+		if block != anchorBlock && !anchorBlock.HasInPast(block) {
+			inventory.Blocks = append(inventory.Blocks, block.Hash)
+		}
 	}
 	return inventory
 }
 
-// AddInventory replaces the inventory of signer.
-func (s *Selector) AddInventory(signer protocol.MemberIndex, inventory *Inventory) {
-	s.inventories[signer] = inventory.Blocks
+type receivedInventory struct {
+	blocks []protocol.Hash
+	time   time.Time
 }
 
-// ConfirmBlocks marks the blocks above the anchor that a quorum of the inventories since the last call has
-// listed, themselves or through a descendant. It reports whether there were any.
-func (s *Selector) ConfirmBlocks(state State) (hasChanged bool) {
-	if len(s.inventories) < state.Epoch.Quorum {
-		return false
+// AddInventory replaces the inventory of member.
+func (s *Selector) AddInventory(now time.Time, member protocol.MemberIndex, inventory *Inventory) {
+	s.inventories[member] = receivedInventory{inventory.Blocks, now}
+}
+
+// resolveInventories returns the held blocks of each inventory that arrived after since, in ascending order of member.
+func (s *Selector) resolveInventories(state State, since time.Time) (reports []report) {
+	for _, member := range slices.Sorted(maps.Keys(s.inventories)) {
+		inventory, resolved := s.inventories[member], report{member: member}
+		if !inventory.time.After(since) {
+			continue
+		}
+		for _, hash := range inventory.blocks {
+			if block := state.DAG.GetBlock(hash); block != nil && !resolved.includesBlock(block) {
+				resolved.blocks = append(resolved.blocks, block)
+			}
+		}
+		reports = append(reports, resolved)
 	}
-	anchorBlock, holderCounts := state.Descendants[0], map[*dag.Block]int{}
-	for _, block := range state.Descendants[1:] {
-		for _, other := range append([]*dag.Block{block}, block.GetMergeset()...) {
-			if !s.isConfirmed(anchorBlock, other) {
-				holderCounts[other] = 0
+	return reports
+}
+
+func (r report) includesBlock(block *dag.Block) bool {
+	return slices.ContainsFunc(r.blocks, func(listed *dag.Block) bool { return listed == block || listed.HasInPast(block) })
+}
+
+// ConfirmBlocks marks the blocks above the anchor that the inventories of a quorum of signers include.
+func (s *Selector) ConfirmBlocks(state State) {
+	reports := slices.DeleteFunc(s.resolveInventories(state, time.Time{}), func(r report) bool { return !state.Epoch.IsSigner(r.member) })
+	for _, descendant := range state.Descendants[1:] {
+		for _, block := range append([]*dag.Block{descendant}, descendant.GetMergeset()...) {
+			if s.isConfirmed(state.Descendants[0], block) {
+				continue
+			}
+			holderCount := 0
+			for _, report := range reports {
+				if report.includesBlock(block) {
+					holderCount++
+				}
+			}
+			if holderCount >= state.Epoch.Quorum {
+				s.confirmed[block] = true
 			}
 		}
 	}
-	for _, hashes := range s.inventories {
-		var listed []*dag.Block
-		for _, hash := range hashes {
-			if block := state.DAG.GetBlock(hash); block != nil {
-				listed = append(listed, block)
-			}
-		}
-		for block := range holderCounts {
-			if slices.ContainsFunc(listed, func(other *dag.Block) bool { return other == block || other.HasInPast(block) }) {
-				holderCounts[block]++
-			}
-		}
-	}
-	clear(s.inventories)
-	for block, holderCount := range holderCounts {
-		if holderCount >= state.Epoch.Quorum {
-			s.confirmed[block], hasChanged = true, true
-		}
-	}
-	return hasChanged
 }
 
 func (s *Selector) isConfirmed(anchorBlock, block *dag.Block) bool {

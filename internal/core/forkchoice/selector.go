@@ -33,7 +33,10 @@ type Selector struct {
 	schedule protocol.Schedule
 	// slots has the accepted blocks above the final block.
 	slots       map[protocol.Slot]*slotBlocks
-	inventories map[protocol.MemberIndex][]protocol.Hash
+	inventories map[protocol.MemberIndex]receivedInventory
+	// recentBlocks are the latest accepted blocks, in the order of their arrival.
+	recentBlocks   []*dag.Block
+	reportingUntil time.Time
 	// confirmed has the unfinalized blocks that a quorum of inventories has listed.
 	confirmed map[*dag.Block]bool
 	strides   strideState
@@ -58,8 +61,8 @@ type State struct {
 // NewSelector returns a selector without blocks.
 func NewSelector(config Config) *Selector {
 	return &Selector{
-		Config: config, slots: map[protocol.Slot]*slotBlocks{}, inventories: map[protocol.MemberIndex][]protocol.Hash{},
-		confirmed: map[*dag.Block]bool{}, strides: strideState{delays: map[protocol.MemberIndex]delaySample{}},
+		Config: config, slots: map[protocol.Slot]*slotBlocks{}, inventories: map[protocol.MemberIndex]receivedInventory{},
+		confirmed: map[*dag.Block]bool{}, strides: strideState{samples: map[protocol.MemberIndex]blockSample{}},
 	}
 }
 
@@ -69,6 +72,7 @@ func (s *Selector) AddBlock(now time.Time, block *dag.Block) {
 		s.slots[block.Slot] = &slotBlocks{firstArrivalTime: now}
 	}
 	s.slots[block.Slot].blocks = append(s.slots[block.Slot].blocks, block)
+	s.recentBlocks = append(s.recentBlocks[max(0, len(s.recentBlocks)+2-maxInventoryBlockCount):], block)
 }
 
 // SetFinal forgets the rounds before that of final.

@@ -1,6 +1,7 @@
 package forkchoice
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -22,16 +23,17 @@ const (
 )
 
 type strideState struct {
-	// delays has the latest block of each producer, so a third of them cannot move the median.
-	delays map[protocol.MemberIndex]delaySample
+	// samples has the latest block of each producer, so a third of them cannot move the median.
+	samples map[protocol.MemberIndex]blockSample
 	// final is the block from which the schedule was computed, and isComplete means that no later one changes it.
 	final      *dag.Block
 	isComplete bool
 }
 
-type delaySample struct {
-	slot  protocol.Slot
-	delay time.Duration
+type blockSample struct {
+	slot      protocol.Slot
+	delay     time.Duration
+	sizeBytes uint32
 }
 
 // GetSchedule returns the schedule as of the last UpdateSchedule.
@@ -71,26 +73,25 @@ func computeStride(block *dag.Block, producerCount int) uint8 {
 }
 
 // RecordArrival records that the body of another producer's block has arrived, whether or not its parents have.
-func (s *Selector) RecordArrival(now time.Time, header *protocol.Header) {
-	if header.Slot > s.strides.delays[header.Producer].slot && header.Slot <= s.Network.GetSlotAt(now) {
-		s.strides.delays[header.Producer] = delaySample{header.Slot, now.Sub(s.GetStartTime(header.Slot))}
+func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBound time.Duration) {
+	delay := now.Sub(s.GetStartTime(header.Slot))
+	if delay > deadlineFactor*delayBound {
+		s.RecordMissingBlock(now)
+	}
+	if header.Slot > s.strides.samples[header.Producer].slot && header.Slot <= s.Network.GetSlotAt(now) {
+		s.strides.samples[header.Producer] = blockSample{header.Slot, delay, header.BodySizeBytes}
 	}
 }
 
 // GetPreferredStride returns the stride that the own block of slot asks for.
 func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
-	var delays []time.Duration
-	for _, sample := range s.strides.delays {
-		if sample.slot+s.Network.Timing.CountSlots(maxSampleAge.Milliseconds()) >= slot {
-			delays = append(delays, sample.delay)
-		}
-	}
+	samples := s.listRecentSamples(slot)
 	stride := time.Duration(s.schedule.GetRound(slot).GetStride())
-	if len(delays) == 0 {
+	if len(samples) == 0 {
 		return uint8(stride)
 	}
-	slices.Sort(delays)
-	median, slotDuration := delays[len(delays)/2], s.Network.GetSlotDuration()
+	slices.SortFunc(samples, func(a, b blockSample) int { return cmp.Compare(a.delay, b.delay) })
+	median, slotDuration := samples[len(samples)/2].delay, s.Network.GetSlotDuration()
 	for stride < protocol.MaxStride && median > stride*slotDuration*raisePercent/100 {
 		stride++
 	}
@@ -98,4 +99,10 @@ func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
 		stride--
 	}
 	return uint8(stride)
+}
+
+func (s *Selector) listRecentSamples(slot protocol.Slot) []blockSample {
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.strides.samples)), func(sample blockSample) bool {
+		return sample.slot+s.Network.Timing.CountSlots(maxSampleAge.Milliseconds()) < slot
+	})
 }

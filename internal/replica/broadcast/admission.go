@@ -48,6 +48,8 @@ type slotState struct {
 type blockRecord struct {
 	id   blockID
 	slot *slotState
+	// isRebroadcast means that id names the turn of a producer that cites the block.
+	isRebroadcast bool
 	// isFinished is set once the block is delivered.
 	isFinished bool
 	header     *protocol.Header // Nil until received, and not necessarily verified.
@@ -90,18 +92,18 @@ func (b *Broadcaster) findProducer(id blockID) (*protocol.Epoch, *producerState,
 
 // admitLocked returns the record of id. It verifies proof, the producer's signature over id, only
 // to create a record, and only after the limits have admitted that.
-func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, id blockID, proof protocol.Signed) (record *blockRecord, isNew bool, err error) {
+func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, id blockID, isRebroadcast bool, proof protocol.Signed) (record *blockRecord, isNew bool, err error) {
 	network, now := b.config.Network, b.config.GetTime()
 	slot := state.slots[id.slot]
 	if slot == nil {
 		slot = &slotState{createdAt: now, isTimely: b.config.GetTime().Sub(network.GetSlotTime(id.slot)).Abs() <= clockTolerance}
 	}
 	for _, record := range slot.records {
-		if record.id == id {
+		if record.id == id && record.isRebroadcast == isRebroadcast {
 			return record, false, nil
 		}
 	}
-	if len(slot.records) == maxBlocksPerSlot {
+	if !slot.hasCapacityLocked(epoch, isRebroadcast) {
 		return nil, false, dropEquivocation
 	}
 	blocksPerSecond := float64(epoch.Parameters.ProducersPerSlot) / float64(len(epoch.Producers)) / network.GetSlotDuration().Seconds()
@@ -113,7 +115,7 @@ func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, i
 	if err := network.Verify(proof); err != nil {
 		return nil, false, err
 	}
-	record = &blockRecord{id: id, slot: slot}
+	record = &blockRecord{id: id, slot: slot, isRebroadcast: isRebroadcast}
 	slot.records, state.slots[id.slot] = append(slot.records, record), slot
 	return record, true, nil
 }
@@ -178,11 +180,14 @@ func (r *blockRecord) recordSourceLocked(from protocol.MemberIndex, header *prot
 	}
 }
 
-// reserveForwardLocked reports whether the slot's limit admits one more forwarded message.
-func (s *slotState) reserveForwardLocked() bool {
-	if s.forwardCount == maxForwardCount {
+// reserveForwardLocked reports whether the limit of the slot, or of a rebroadcast, admits one more forwarded shard.
+func (r *blockRecord) reserveForwardLocked() bool {
+	if r.isRebroadcast {
+		return len(r.relayedIndexes) < maxForwardCount
+	}
+	if r.slot.forwardCount == maxForwardCount {
 		return false
 	}
-	s.forwardCount++
+	r.slot.forwardCount++
 	return true
 }

@@ -51,10 +51,11 @@ const pruneInterval = time.Second
 
 // Broadcaster is one member's sender, relay and receiver. Its methods are safe for concurrent use.
 type Broadcaster struct {
-	config    Config
-	metrics   *metrics
-	producers sync.Map // From protocol.MemberIndex to *producerState.
-	published publishedBlocks
+	config     Config
+	metrics    *metrics
+	producers  sync.Map // From protocol.MemberIndex to *producerState.
+	published  publishedBlocks
+	receptions sync.Map // From protocol.Hash to reception.
 }
 
 // New returns a running broadcaster.
@@ -69,6 +70,7 @@ func New(config Config) *Broadcaster {
 func (b *Broadcaster) pruneState() {
 	now := b.config.GetTime()
 	b.published.pruneBlocks(now)
+	b.pruneReceptions(now)
 	for _, state := range b.producers.Range {
 		state.(*producerState).pruneRecords(now)
 	}

@@ -15,6 +15,7 @@ const (
 	TypeAnnounce
 	TypeShard
 	TypeRepairRequest
+	TypeRebroadcastShard
 )
 
 const (
@@ -31,8 +32,10 @@ func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.M
 			return &BlockMessage{IsTreePush: reader.ReadBool("tree flag"), Header: protocol.ReadHeader(reader), Body: reader.ReadRemainder()}
 		case TypeAnnounce:
 			return &AnnounceMessage{Header: protocol.ReadHeader(reader)}
-		case TypeShard:
-			return readShardMessage(reader)
+		case TypeShard, TypeRebroadcastShard:
+			message := readShardMessage(reader)
+			message.IsRebroadcast = messageType == TypeRebroadcastShard
+			return message
 		case TypeRepairRequest:
 			return &RepairRequest{Block: protocol.ReadHash(reader), Index: readShardIndex(reader)}
 		}
@@ -92,12 +95,17 @@ type Commitment struct {
 	DataShardCount int
 	Root           protocol.Hash // Of the RFC 6962 Merkle tree over all shards.
 	Signature      protocol.Signature
+	// IsRebroadcast means that Block is not the block of Producer and Slot, but in its past.
+	IsRebroadcast bool
 }
 
 func (c *Commitment) appendContent(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, c.Epoch), c.Producer), c.Slot)
 	buffer = codec.AppendUint(codec.AppendUint(c.Block.AppendTo(buffer), c.SizeBytes), c.DataShardCount)
-	return c.Root.AppendTo(buffer)
+	if buffer = c.Root.AppendTo(buffer); c.IsRebroadcast {
+		buffer = codec.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 // Sign sets Signature from the other fields.
@@ -110,6 +118,9 @@ func (c *Commitment) CollectSignatures(checks *protocol.SignatureChecks) error {
 	epoch, err := checks.Network.GetEpoch(c.Epoch)
 	if err != nil {
 		return err
+	}
+	if c.IsRebroadcast && !epoch.IsVersion2() {
+		return fmt.Errorf("protocol version %d has no rebroadcast", epoch.ProtocolVersion)
 	}
 	if !slices.Contains(epoch.GetSlotProducers(c.Slot), c.Producer) {
 		return fmt.Errorf("producer %d does not own slot %d", c.Producer, c.Slot)
@@ -138,7 +149,12 @@ type ShardMessage struct {
 }
 
 // GetType implements protocol.Message.
-func (*ShardMessage) GetType() protocol.MessageType { return TypeShard }
+func (m *ShardMessage) GetType() protocol.MessageType {
+	if m.IsRebroadcast {
+		return TypeRebroadcastShard
+	}
+	return TypeShard
+}
 
 // AppendTo implements protocol.Message.
 func (m *ShardMessage) AppendTo(buffer []byte) []byte {

@@ -5,8 +5,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 )
 
 // optionalMessageTypes lists the types that this build handles and release 0.1.0 does not. The
 // transport advertises them; a new type is neither sent to this node nor delivered until it is listed.
-var optionalMessageTypes = []protocol.MessageType{backfill.TypeRequest, backfill.TypeResponse, finality.TypeViewRequest, forkchoice.TypeInventory}
+var optionalMessageTypes = []protocol.MessageType{backfill.TypeRequest, backfill.TypeResponse, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard}

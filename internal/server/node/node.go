@@ -72,7 +72,7 @@ type node struct {
 	replica     *replica.Replica
 
 	events       chan consensus.Event
-	publications chan *protocol.Block
+	publications chan protocol.Publication
 	logWrites    chan replica.Write // The replica starts one at a time, as it does commits.
 	commits      chan consensus.Commit
 	localEvents  localQueue
@@ -89,7 +89,7 @@ type node struct {
 func runUntilRestart(ctx context.Context, config Config, network *protocol.Network, nodeClock *clock.Clock) (err error) {
 	n := &node{
 		Config: config, network: network, clock: nodeClock, registry: prometheus.NewRegistry(),
-		events: make(chan consensus.Event, eventQueueLength), publications: make(chan *protocol.Block, publicationQueueLength),
+		events: make(chan consensus.Event, eventQueueLength), publications: make(chan protocol.Publication, publicationQueueLength),
 		logWrites: make(chan replica.Write, 1), commits: make(chan consensus.Commit, 1), requests: make(chan peerRequest, requestQueueLength),
 		readErrors:  make(chan error, 1),
 		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()), fileSystem: backup.NewFileSystem(config.Hooks.getFileSystem()),
