@@ -84,7 +84,7 @@ func decodeAnswer(operation *client.Operation) (history.Answer, error) {
 // decodeEntry converts a ledger entry. One that the workload cannot have caused is a violation, and
 // gets history.UnknownNumber.
 func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
-	result := history.Entry{Number: history.UnknownNumber, Outcome: history.Outcome(entry.Outcome)}
+	result := history.Entry{Number: history.UnknownNumber, Outcome: history.Outcome(entry.Outcome), LeafSlot: entry.LeafSlot}
 	if entry.Position != nil {
 		result.Position = *entry.Position
 	}

@@ -164,7 +164,7 @@ func (c *fakeCluster) appendEntry(operation client.Operation) client.Operation {
 	hash := sha256.Sum256(encoded)
 	entry := client.Entry{Operation: operation, Outcome: uint8(outcome), OperationHash: hex.EncodeToString(hash[:]), Encoded: encoded}
 	c.entries, c.entriesByID[operation.ID] = append(c.entries, entry), entry
-	c.tree.AppendEntry(hash, outcome)
+	c.tree.AppendEntry(hash, outcome, 0)
 	return operation
 }
 

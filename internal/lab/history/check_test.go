@@ -59,7 +59,7 @@ func newRun(t testing.TB, ratePerSecond float64, accountCount int) *run {
 		for _, member := range []uint16{request.Debtor, request.Creditor} {
 			r.Events[member] = append(r.Events[member], Event{answer, request.Number})
 		}
-		if tree.AppendEntry(entry.OperationHash, entry.Outcome); len(r.order)%500 == 0 {
+		if tree.AppendEntry(entry.OperationHash, entry.Outcome, 0); len(r.order)%500 == 0 {
 			r.AddCheckpoint(CheckpointSample{LedgerSize: tree.size, LogRoot: tree.ComputeRoot()})
 			r.AddEntry(EntrySample{Entry: entry})
 			r.AddBalance(BalanceSample{LedgerSize: tree.size, Member: request.Creditor, Account: request.CreditAccount,
@@ -195,7 +195,7 @@ func TestMerkleTreeMatchesReferenceImplementation(t *testing.T) {
 			t.Fatalf("size %d: expected %x, actual %x", position, reference.Hash(), actual)
 		}
 		hash := sha256.Sum256([]byte{byte(position)})
-		tree.AppendEntry(hash, OutcomeApplied)
+		tree.AppendEntry(hash, OutcomeApplied, 0)
 		reference.AppendData(slices.Concat([]byte{0, 0, 0, 0, 0, 0, 0, byte(position)}, hash[:], []byte{1}))
 	}
 }

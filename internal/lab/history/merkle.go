@@ -12,9 +12,18 @@ type MerkleTree struct {
 }
 
 // AppendEntry adds the leaf for the next position.
-func (t *MerkleTree) AppendEntry(operationHash [32]byte, outcome Outcome) {
-	leaf := binary.BigEndian.AppendUint64(make([]byte, 1, 42), t.size)
-	t.AppendLeafHash(sha256.Sum256(append(append(leaf, operationHash[:]...), byte(outcome))))
+func (t *MerkleTree) AppendEntry(operationHash [32]byte, outcome Outcome, leafSlot uint64) {
+	t.AppendLeafHash(HashLeaf(t.size, operationHash[:], outcome, leafSlot))
+}
+
+// HashLeaf computes a leaf hash as docs/api.md specifies it. A leafSlot of 0 is absent.
+func HashLeaf(position uint64, operationHash []byte, outcome Outcome, leafSlot uint64) [32]byte {
+	leaf := binary.BigEndian.AppendUint64(make([]byte, 1, 50), position)
+	leaf = append(append(leaf, operationHash...), byte(outcome))
+	if leafSlot != 0 {
+		leaf = binary.BigEndian.AppendUint64(leaf, leafSlot)
+	}
+	return sha256.Sum256(leaf)
 }
 
 // AppendLeafHash adds a leaf that the caller has hashed.

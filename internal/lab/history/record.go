@@ -68,6 +68,7 @@ type Entry struct {
 	Number        uint32
 	Outcome       Outcome
 	OperationHash [32]byte
+	LeafSlot      uint64
 }
 
 // CheckpointSample is a checkpoint that an honest node reported.

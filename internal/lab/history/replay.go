@@ -77,7 +77,7 @@ func (r *replay) applyEntry(entry *Entry) {
 			r.checkEvent(entry.Creditor, Event{answer, entry.Number})
 		}
 	}
-	r.tree.AppendEntry(entry.OperationHash, entry.Outcome)
+	r.tree.AppendEntry(entry.OperationHash, entry.Outcome, entry.LeafSlot)
 	r.checkStateSamples()
 }
 

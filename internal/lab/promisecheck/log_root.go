@@ -1,8 +1,6 @@
 package promisecheck
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"slices"
 
@@ -16,8 +14,7 @@ func convertEntry(source *client.Entry) entry {
 	converted := entry{state: convertOperation(&source.Operation), isExpiryMarker: source.Type == "expiry_marker"}
 	operationHash, err := hex.DecodeString(source.OperationHash)
 	if err == nil && (source.Outcome == 1) == (source.Status == client.StatusFinal) {
-		leaf := binary.BigEndian.AppendUint64([]byte{0}, uint64(converted.position))
-		converted.leafHash = sha256.Sum256(append(append(leaf, operationHash...), source.Outcome))
+		converted.leafHash = history.HashLeaf(uint64(converted.position), operationHash, history.Outcome(source.Outcome), source.LeafSlot)
 	}
 	return converted
 }

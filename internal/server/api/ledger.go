@@ -30,6 +30,7 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 	end := min(from+uint64(limit), head.Checkpoint.LedgerSize)
 	stream := newResponseStream(writer, binaryContentType)
 	appendEntry := func(entry ledger.Entry) { stream.Write(ledger.AppendEntry(stream.AvailableBuffer(), entry)) }
+	logFormat := s.Store.GetLogFormat()
 	if !isBinary {
 		writer.Header()["Content-Type"] = jsonContentType
 		stream.WriteString(`{"entries":[`)
@@ -37,6 +38,7 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 		appendEntry = func(entry ledger.Entry) {
 			description.Operation = s.describeState(outbox.NewFinalState(entry), omitMemos)
 			description.Outcome, description.OperationHash = uint8(entry.Outcome), entry.Operation.Hash.String()
+			description.LeafSlot = uint64(logFormat.GetLeafSlot(entry.Position, entry.Slot))
 			if includeEncoding {
 				description.Encoded = entry.Operation.AppendTo(description.Encoded[:0])
 			}
