@@ -32,6 +32,7 @@ const (
 	OutcomeOriginalNotProven
 	OutcomeReturnExceedsOriginal
 	OutcomeOriginalTooOld
+	OutcomeMemoryQuotaExceeded
 )
 
 // Outcomes that take no position and consume nothing.
@@ -42,6 +43,7 @@ const (
 	OutcomeUnauthorized
 	OutcomeUnknownReference
 	OutcomeUnsupportedVersion
+	OutcomeEntryQuotaExceeded
 )
 
 // HasPosition reports whether the occurrence became a ledger entry.
@@ -65,6 +67,7 @@ var rejectionReasons = map[Outcome][2]string{
 	OutcomeIssueLimitExceeded:       {"AM14", "the issuer's outstanding amount would leave the range from zero to its cap"},
 	OutcomeCounterpartyUnauthorized: {"DS0H", "the counter leg is not signed with the creditor's payment key"},
 	OutcomeInvalidOperation:         {"FF01", "the operation's content is not valid"},
+	OutcomeMemoryQuotaExceeded:      {"NARR", "the member has used its quota of accounts or of reserved transfers"},
 	OutcomeAccountClosed:            {"AC04", "the credit account is closed"},
 	OutcomeReservationLimitExceeded: {"AB08", "too many of the debtor's transfers await a decision of the creditor"},
 	OutcomeNotReserved:              {"NOOR", "the original transfer is not reserved: it is already decided, or needed no acceptance"},

@@ -110,3 +110,10 @@ groups:
         annotations:
           summary: Accepted transfers expired.
           description: They moved no money and can be sent again. See "A stalled committee".
+      - alert: LindqvistUnpositionedBytes
+        expr: rate(lindqvist_unpositioned_bytes_total[5m]) > 100000
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Producer {{ $labels.producer }} fills its blocks with operations that take no position.
+          description: Every node stores them. Contact the member, or vote to remove its producer role.

@@ -57,3 +57,12 @@ tests:
         exp_samples:
           - {labels: '{alertname="LindqvistCertificateExpires"}', value: 1}
           - {labels: '{alertname="LindqvistLogRecordsDropped"}', value: 1}
+  - name: only sustained bytes without a position name their producer
+    interval: 1m
+    input_series:
+      - {series: 'lindqvist_unpositioned_bytes_total{producer="honest"}', values: 0+600000x30}
+      - {series: 'lindqvist_unpositioned_bytes_total{producer="byzantine"}', values: 0+60000000x30}
+    promql_expr_test:
+      - expr: count by (producer) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{producer="byzantine"}', value: 1}]

@@ -18,6 +18,9 @@ type execution struct {
 	session *governance.Session
 	// ownsAmounts reports whether the layer's supply maps are copies of the parent's.
 	ownsAmounts bool
+	// entryBuckets is indexed by member. It and poolUsages are loaded on first use.
+	entryBuckets []entryBucket
+	poolUsages   []*poolUsage
 }
 
 func executeLayer(network *protocol.Network, branch *branch, target *layer) error {
@@ -35,6 +38,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 			}
 		}
 	}
+	e.storeEntryBuckets()
 	if len(target.consumptions) > 0 {
 		if target.Configuration.IsVersion2() {
 			e.recordParentLogRoot()
@@ -125,7 +129,9 @@ func (e *execution) executeUnlessDuplicate(operation *protocol.Operation) (proto
 	if consumption.isConsumed && e.timeMs-e.network.GetSlotTimeMs(consumption.slot) <= e.network.Timing.DuplicateWindowMs {
 		return protocol.OutcomeDuplicate, nil
 	}
-	outcome := e.applyOperation(operation)
-	e.branch.storeConsumption(&consumption)
+	outcome := e.applyWithinQuota(operation)
+	if outcome.HasPosition() {
+		e.branch.storeConsumption(&consumption)
+	}
 	return outcome, nil
 }

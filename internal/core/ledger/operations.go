@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 )
 
 // kindRules holds the execution of each kind that a member can submit. A rule receives a well-formed operation.
@@ -40,6 +41,8 @@ func (e *execution) applyOperation(operation *protocol.Operation) protocol.Outco
 		return protocol.OutcomeZeroAmount
 	case needsActiveCreditor && !e.layer.Configuration.IsActive(operation.Creditor):
 		return protocol.OutcomeInactiveCreditor
+	case e.layer.Configuration.IsVersion2() && memo.NamesUnlistedKey(e.layer.Configuration, operation):
+		return protocol.OutcomeInvalidOperation
 	}
 	return kindRules[kind](e, operation)
 }
@@ -103,6 +106,10 @@ func (e *execution) openAccount(operation *protocol.Operation) protocol.Outcome 
 	var account loadedAccount
 	if e.branch.loadAccount(&account, operation.Member, operation.CreditAccount) {
 		return protocol.OutcomeAccountExists
+	}
+	isCharged := !e.layer.Configuration.IsVersion2() || e.chargeMemory(accountPool, operation.Member, accountOverheadBytes+len(account.Name))
+	if !isCharged {
+		return protocol.OutcomeMemoryQuotaExceeded
 	}
 	account.Account = Account{Currency: operation.Currency}
 	e.branch.storeAccount(&account)

@@ -27,6 +27,9 @@ const (
 	tableReturnedAmounts                // Creditor, position -> amount.
 	tableReturnCounts                   // Creditor -> count of its keys in tableReturnedAmounts.
 	tableReturnMinimums                 // Creditor -> lowest position that it can return.
+	tableEntryBuckets                   // Member -> used tokens, and the ledger time of the last charge.
+	tableAccountBytes                   // Member -> its use of accountPool.
+	tableReservationBytes               // Debtor -> its use of reservationPool.
 
 	tableCount
 )

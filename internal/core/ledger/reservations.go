@@ -101,6 +101,10 @@ func (e *execution) reserveTransfer(transfer *protocol.Operation, debited *loade
 	if e.layer.Records.GetNumber(tableReservationCounts, encodePairKey(transfer.Member, transfer.Creditor)) >= MaxReservationsPerPair {
 		return protocol.OutcomeReservationLimitExceeded
 	}
+	isCharged := e.chargeMemory(reservationPool, transfer.Member, reservationSizeBytes)
+	if !isCharged {
+		return protocol.OutcomeMemoryQuotaExceeded
+	}
 	e.branch.storeAccount(debited)
 	if !e.layer.Records.HasEverReserved() {
 		e.setNumber(tableClock, startedKey, 1)
@@ -126,5 +130,6 @@ func (e *execution) applyDecision(decision *protocol.Operation) protocol.Outcome
 // closeReservation always applies: accounts are never deleted, and the supply includes the reserved amount.
 func (e *execution) closeReservation(reservation Reservation, decision *protocol.Operation) protocol.Outcome {
 	e.writeReservation(reservation, false)
+	e.chargeMemory(reservationPool, reservation.Debtor, -reservationSizeBytes)
 	return e.applyPostings(decision)
 }

@@ -18,6 +18,7 @@ var format1Reasons = map[protocol.Outcome]struct{ code, detail string }{
 	protocol.OutcomeIssueLimitExceeded:       {"AM14", "the issuer's outstanding amount would leave the range from zero to its cap"},
 	protocol.OutcomeCounterpartyUnauthorized: {"DS0H", "the counter leg is not signed with the creditor's payment key"},
 	protocol.OutcomeInvalidOperation:         {"FF01", "the operation's content is not valid"},
+	protocol.OutcomeMemoryQuotaExceeded:      {"NARR", "the member has used its quota of accounts or of reserved transfers"},
 	protocol.OutcomeAccountClosed:            {"AC04", "the credit account is closed"},
 	protocol.OutcomeReservationLimitExceeded: {"AB08", "too many of the debtor's transfers await a decision of the creditor"},
 	protocol.OutcomeNotReserved:              {"NOOR", "the original transfer is not reserved: it is already decided, or needed no acceptance"},

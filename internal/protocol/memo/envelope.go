@@ -142,6 +142,19 @@ func OpenWithKey(genesisHash protocol.Hash, operation *protocol.Operation, key K
 	return parsed.decryptWithKey(key)
 }
 
+// NamesUnlistedKey reports whether the envelope of operation names a key generation that configuration does not
+// list. Such a memo would be unreadable when its operation executes, and readable after a later rotation.
+func NamesUnlistedKey(configuration *protocol.Configuration, operation *protocol.Operation) bool {
+	header := operation.Memo
+	if len(header) < headerSizeBytes || (header[0] != formatPairwise && header[0] != formatEphemeral) {
+		return false
+	}
+	isListed := func(member protocol.MemberIndex, generation byte) bool {
+		return int(member) < len(configuration.Members) && int(generation) < len(configuration.Members[member].Keys.Memo)
+	}
+	return !isListed(operation.Member, header[1]) || !isListed(operation.GetCounterparty(), header[2])
+}
+
 func checkPlaintextSize(plaintext []byte) error {
 	if len(plaintext) > protocol.MaxMemoPlaintextBytes {
 		return fmt.Errorf("memo size %d exceeds the maximum %d", len(plaintext), protocol.MaxMemoPlaintextBytes)

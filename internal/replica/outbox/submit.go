@@ -149,7 +149,7 @@ func (m *Machine) admitOperation(now time.Time, attempt *record, explicitExpiryM
 	}
 	attempt.sizeBytes, attempt.group = operation.GetMaxSizeBytes(), m.openGroup
 	err := cmp.Or(m.checkAuthority(operation.Kind), refusal,
-		checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs), m.checkCapacity(1, attempt.sizeBytes))
+		checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs), m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
 	if err != nil {
 		return Result{Err: err}
 	}

@@ -110,5 +110,5 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 	case !hasPayment && int(m.governanceCounts[batch.Member])+len(batch.Operations) <= reservedGovernanceCount:
 		return nil
 	}
-	return cmp.Or(m.checkDelay(), m.checkCapacity(len(batch.Operations), len(batch.Encoded)))
+	return cmp.Or(m.checkDelay(), m.checkCapacity(len(batch.Operations), len(batch.Encoded)), m.checkBatchQuota(batch))
 }

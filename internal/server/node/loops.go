@@ -169,6 +169,9 @@ func (n *node) runCommits(ctx context.Context) error {
 			n.submissions.WaitForResolver(ctx)
 			n.replica.CompleteWrite(replica.FinalState)
 			for _, diff := range commit.Diffs {
+				for producer, sizeBytes := range diff.IterateUnpositionedBytes() {
+					n.metrics.unpositionedBytes.WithLabelValues(diff.Configuration.GetMemberName(producer)).Add(float64(sizeBytes))
+				}
 				n.blocks.Release(diff.Blocks)
 			}
 			n.monitor.RecordCommit(n.clock.GetTime(), commit.Diffs)

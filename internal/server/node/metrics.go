@@ -18,7 +18,7 @@ const metricPrefix = "lindqvist_"
 // published status.
 type metrics struct {
 	stepSeconds, syncSeconds, blockDelaySeconds, checkpointDelaySeconds prometheus.Histogram
-	droppedMessages                                                     *prometheus.CounterVec
+	droppedMessages, unpositionedBytes                                  *prometheus.CounterVec
 }
 
 func newMetrics(n *node) *metrics {
@@ -35,6 +35,8 @@ func newMetrics(n *node) *metrics {
 		syncSeconds:            newHistogram("sync_seconds", "Time to sync the block log or the vote log.", 0.001),
 		blockDelaySeconds:      newHistogram("block_delay_seconds", "Time from a recent block's slot to its acceptance.", 0.025),
 		checkpointDelaySeconds: newHistogram("checkpoint_delay_seconds", "Time from a checkpoint's slot to its commit.", 0.125),
+		unpositionedBytes: factory.NewCounterVec(prometheus.CounterOpts{Name: "unpositioned_bytes_total", Help: "Operations in final blocks that took no position, in bytes."},
+			[]string{"producer"}),
 		droppedMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "dropped_messages_total", Help: "Peer messages that were not processed."},
 			[]string{"reason"}),
 	}

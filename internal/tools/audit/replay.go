@@ -189,6 +189,7 @@ var unrecordedOutcomes = map[protocol.Outcome]string{
 	protocol.OutcomeExpired:            "expired",
 	protocol.OutcomeLifetimeExceeded:   "beyond the maximum lifetime",
 	protocol.OutcomeUnauthorized:       "unauthorized",
+	protocol.OutcomeEntryQuotaExceeded: "beyond the entry quota",
 	protocol.OutcomeUnsupportedVersion: "of a later protocol version",
 }
 

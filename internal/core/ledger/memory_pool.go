@@ -1,0 +1,72 @@
+package ledger
+
+import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+
+// memoryPool bounds one kind of state that members add in protocol version 2 and that every node keeps in memory.
+// A quarter of it is guaranteed to the active members, by weight. Beyond its guarantee a member can grow only
+// while it uses less than is free, so it takes at most half of the free space and no guarantee of another.
+type memoryPool struct {
+	table         Table // Member -> used bytes.
+	capacityBytes int64
+}
+
+// Only tests change the pools.
+var (
+	accountPool     = memoryPool{tableAccountBytes, 512 << 20}
+	reservationPool = memoryPool{tableReservationBytes, 128 << 20}
+)
+
+const (
+	guaranteedShareDivisor = 4
+	accountOverheadBytes   = 19 // An account costs this plus its name.
+	reservationSizeBytes   = 256
+)
+
+// poolUsage holds the totals of a pool during a chain block. They take a pass over all members.
+type poolUsage struct {
+	memoryPool
+	guaranteedBytesPerWeight int64
+	// freeBytes is the capacity minus, for each member, the larger of its use and its guarantee.
+	freeBytes int64
+}
+
+func (e *execution) loadPoolUsage(pool memoryPool) *poolUsage {
+	for _, usage := range e.poolUsages {
+		if usage.memoryPool == pool {
+			return usage
+		}
+	}
+	var totalWeight int64
+	for member := range e.layer.Configuration.Members {
+		totalWeight += e.getActiveWeight(protocol.MemberIndex(member))
+	}
+	usage := &poolUsage{memoryPool: pool, guaranteedBytesPerWeight: pool.capacityBytes / guaranteedShareDivisor / totalWeight}
+	usage.freeBytes = pool.capacityBytes - usage.guaranteedBytesPerWeight*totalWeight
+	for key, value := range e.layer.Records.IterateTable(pool.table, "") {
+		member := protocol.MemberIndex(key[0])<<8 | protocol.MemberIndex(key[1])
+		usage.freeBytes -= max(0, int64(decodeNumber(value))-usage.guaranteedBytesPerWeight*e.getActiveWeight(member))
+	}
+	e.poolUsages = append(e.poolUsages, usage)
+	return usage
+}
+
+func (e *execution) getActiveWeight(member protocol.MemberIndex) int64 {
+	if !e.layer.Configuration.IsActive(member) {
+		return 0
+	}
+	return int64(e.layer.Configuration.Members[member].GetQuotaWeight())
+}
+
+// chargeMemory adds sizeBytes to the use of member, unless its share of pool is exhausted. A negative sizeBytes
+// is a refund, which always succeeds.
+func (e *execution) chargeMemory(pool memoryPool, member protocol.MemberIndex, sizeBytes int) (isCharged bool) {
+	usage, key := e.loadPoolUsage(pool), encodeMemberKey(member, nil)
+	usedBytes, guaranteedBytes := int64(e.layer.Records.GetNumber(pool.table, key)), usage.guaranteedBytesPerWeight*e.getActiveWeight(member)
+	if sizeBytes > 0 && usedBytes >= max(guaranteedBytes, usage.freeBytes) {
+		return false
+	}
+	nextUsedBytes := usedBytes + int64(sizeBytes)
+	usage.freeBytes -= max(nextUsedBytes, guaranteedBytes) - max(usedBytes, guaranteedBytes)
+	e.setNumber(pool.table, key, uint64(nextUsedBytes))
+	return true
+}

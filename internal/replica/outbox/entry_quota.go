@@ -1,0 +1,30 @@
+package outbox
+
+import (
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// minEntryAllowance exceeds maxBacklogCount, so the ledger has a position for every operation that the node has accepted.
+const minEntryAllowance = 300_000
+
+// checkEntryQuota returns an ErrOverloaded if the entry bucket of the operation's member is nearly empty.
+// Decisions and governance actions do not depend on the bucket.
+func (m *Machine) checkEntryQuota(operation *protocol.Operation) error {
+	if operation.Kind.IsDecision() || operation.Kind == protocol.KindGovernance {
+		return nil
+	}
+	if allowance := m.final.GetEntryAllowance(operation.Member, m.getFinalTimeMs()); allowance < minEntryAllowance {
+		return fmt.Errorf("%w: member %q has %d entries of its quota left, expected at least %d; a higher quota_weight refills it faster",
+			ErrOverloaded, m.final.Configuration.GetMemberName(operation.Member), allowance, minEntryAllowance)
+	}
+	return nil
+}
+
+func (m *Machine) checkBatchQuota(batch *protocol.Batch) (err error) {
+	for index := 0; index < len(batch.Operations) && err == nil; index++ {
+		err = m.checkEntryQuota(&batch.Operations[index])
+	}
+	return err
+}
