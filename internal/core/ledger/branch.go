@@ -30,10 +30,14 @@ type branch struct {
 	// seed is random, like that of a Go map, so that no member can choose colliding keys. It affects
 	// no result.
 	seed maphash.Seed
+	// names is the chunk that receives the next name of a changed account.
+	names []byte
+	// prefetchSum keeps the compiler from removing the loads of prefetchOperations.
+	prefetchSum uint32
 }
 
 func newBranch(state FinalState, head *layer) branch {
-	return branch{state, []*layer{head}, newOverlay(), newOverlay(), maphash.MakeSeed()}
+	return branch{state: state, layers: []*layer{head}, accounts: newOverlay(), consumptions: newOverlay(), seed: maphash.MakeSeed()}
 }
 
 // hashKey hashes an account name or an operation ID of member.
@@ -157,5 +161,16 @@ func (b *branch) storeAccount(account *loadedAccount) {
 		return
 	}
 	tip.accountWrites = b.accounts.recordWrite(tip.accountWrites, tip.Height, account.hash, account.latest)
-	tip.Accounts = append(tip.Accounts, account.AccountChange)
+	tip.Accounts = append(tip.Accounts, AccountChange{account.Member, b.copyName(account.Name), account.Account})
+}
+
+// copyName places name after the previous one, so that a commit reads names sequentially instead of
+// taking a cache miss in a block's body for each.
+func (b *branch) copyName(name []byte) []byte {
+	const chunkSizeBytes = 16 << 10
+	if len(name) > cap(b.names)-len(b.names) {
+		b.names = make([]byte, 0, chunkSizeBytes)
+	}
+	b.names = append(b.names, name...)
+	return slices.Clip(b.names[len(b.names)-len(name):])
 }

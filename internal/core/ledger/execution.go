@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"iter"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -21,17 +20,16 @@ type execution struct {
 	// entryBuckets is indexed by member. It and poolUsages are loaded on first use.
 	entryBuckets []entryBucket
 	poolUsages   []*poolUsage
+	cursor       prefetchCursor
 }
 
 func executeLayer(network *protocol.Network, branch *branch, target *layer) error {
 	e := execution{network: network, branch: branch, layer: target, timeMs: network.GetSlotTimeMs(target.Checkpoint.Slot)}
+	e.cursor.blocks = target.Blocks
 	if err := e.releaseOverdue(); err != nil {
 		return err
 	}
 	for _, block := range target.Blocks {
-		if prefetcher, canPrefetch := branch.state.(accountPrefetcher); canPrefetch {
-			prefetcher.PrefetchAccounts(iterateAccountNames(block))
-		}
 		for _, batch := range block.Batches {
 			if err := e.executeBatch(batch); err != nil {
 				return err
@@ -59,20 +57,6 @@ func (e *execution) getNextPosition() uint64 {
 	return e.layer.FirstPosition + uint64(len(e.layer.consumptions))
 }
 
-// iterateAccountNames yields the accounts that block's transfers use. Other operations are rare.
-func iterateAccountNames(block *protocol.Block) iter.Seq2[protocol.MemberIndex, []byte] {
-	return func(yield func(protocol.MemberIndex, []byte) bool) {
-		for _, batch := range block.Batches {
-			for index := range batch.Operations {
-				operation := &batch.Operations[index]
-				if !yield(operation.Member, operation.DebitAccount) || !yield(operation.Creditor, operation.CreditAccount) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // HasAuthority reports whether key may sign operations of the given kind for member: the
 // administration key for governance, the payment key otherwise, and only for an active member.
 func HasAuthority(configuration *protocol.Configuration, member protocol.MemberIndex, key protocol.PublicKey, kind protocol.OperationKind) bool {
@@ -91,6 +75,7 @@ func (e *execution) executeBatch(batch *protocol.Batch) error {
 	maxExpiryMs := e.network.GetSlotTimeMs(batch.Reference.Slot) + e.network.Timing.MaxLifetimeMs
 	isReferenceKnown := batch.Reference.Slot < e.layer.Checkpoint.Slot && e.branch.hasChainBlock(batch.Reference)
 	for index := range batch.Operations {
+		e.cursor.advanceOperation(e.branch)
 		var outcome protocol.Outcome
 		// The final state may forget a reference that is older than the maximum lifetime. The first two
 		// cases cover every operation that cites one, so the outcome does not depend on it.

@@ -38,11 +38,25 @@ func (b bucket) getLocation() location { return location{b.height, b.index} }
 type overlay struct {
 	buckets []bucket // The length is a power of two, and at least twice count.
 	count   int
+	// prefetchSum keeps the compiler from removing the loads of prefetchJournal.
+	prefetchSum uint32
 }
 
 func newOverlay() overlay { return overlay{buckets: make([]bucket, 16)} }
 
 func (o *overlay) getMask() uint32 { return uint32(len(o.buckets) - 1) }
+
+func (o *overlay) getHomeBucket(hash uint32) bucket { return o.buckets[hash&o.getMask()] }
+
+// prefetchJournal loads the home buckets of a window of journal together, if one starts at index.
+func (o *overlay) prefetchJournal(journal []write, index int) {
+	if index%PrefetchWindowSize != 0 {
+		return
+	}
+	for _, record := range journal[index:min(index+PrefetchWindowSize, len(journal))] {
+		o.prefetchSum += o.getHomeBucket(record.hash).hash
+	}
+}
 
 // findWrite returns the write with the given hash for which hasKey is true, or the zero location.
 func (o *overlay) findWrite(hash uint32, hasKey func(location) bool) location {
@@ -110,6 +124,7 @@ func (o *overlay) recordWrite(journal []write, height uint64, hash uint32, previ
 // applyJournal puts the writes of the block at height on top of its parent's.
 func (o *overlay) applyJournal(journal []write, height, committedHeight uint64) {
 	for index, record := range journal {
+		o.prefetchJournal(journal, index)
 		o.replaceWrite(record.hash, record.getPrevious(committedHeight), location{height, uint32(index)})
 	}
 }
@@ -117,6 +132,7 @@ func (o *overlay) applyJournal(journal []write, height, committedHeight uint64) 
 // revertJournal removes the writes of the branch's last block, which is at height.
 func (o *overlay) revertJournal(journal []write, height, committedHeight uint64) {
 	for index, record := range journal {
+		o.prefetchJournal(journal, index)
 		if current, previous := (location{height, uint32(index)}), record.getPrevious(committedHeight); previous.height == 0 {
 			o.deleteWrite(record.hash, current)
 		} else {
@@ -128,6 +144,7 @@ func (o *overlay) revertJournal(journal []write, height, committedHeight uint64)
 // releaseJournal removes the writes of the committed block at height, except those that are shadowed.
 func (o *overlay) releaseJournal(journal []write, height uint64) {
 	for index, record := range journal {
+		o.prefetchJournal(journal, index)
 		o.deleteWrite(record.hash, location{height, uint32(index)})
 	}
 }

@@ -5,8 +5,6 @@
 package ledger
 
 import (
-	"iter"
-
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -32,11 +30,6 @@ type FinalState interface {
 	// HasChainBlock reports whether reference has the hash and slot of genesis or of a committed chain
 	// block. It may omit one that is more than the maximum lifetime older than the committed head.
 	HasChainBlock(reference protocol.Reference) bool
-}
-
-// accountPrefetcher is a FinalState whose look-ups are faster if it learns of them in advance.
-type accountPrefetcher interface {
-	PrefetchAccounts(accounts iter.Seq2[protocol.MemberIndex, []byte])
 }
 
 // timeoutRecorder is the FinalState of a replay of the log. The log has no anchors, so the replay cannot tell

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -126,7 +125,10 @@ type Store struct {
 	background sync.WaitGroup
 }
 
-var _ ledger.FinalState = (*Store)(nil)
+var (
+	_ ledger.FinalState = (*Store)(nil)
+	_ ledger.Prefetcher = (*Store)(nil)
+)
 
 // GetHead returns the latest committed chain block.
 func (s *Store) GetHead() Head { return s.head.Load().Head }
@@ -141,9 +143,10 @@ func (s *Store) GetAccount(member protocol.MemberIndex, name []byte) (ledger.Acc
 	return account, isFound
 }
 
-// PrefetchAccounts makes the next GetAccount of each account faster.
-func (s *Store) PrefetchAccounts(accounts iter.Seq2[protocol.MemberIndex, []byte]) {
-	s.accounts.Prefetch(accounts)
+// PrefetchOperations implements ledger.Prefetcher.
+func (s *Store) PrefetchOperations(operations []*protocol.Operation) {
+	s.accounts.Prefetch(operations)
+	s.ids.Prefetch(operations)
 	runtime.KeepAlive(s)
 }
 

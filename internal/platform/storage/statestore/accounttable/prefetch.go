@@ -1,13 +1,15 @@
 package accounttable
 
 import (
-	"iter"
-
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // prefetchGroupSize is the number of look-ups whose cache misses overlap.
-const prefetchGroupSize = 32
+const prefetchGroupSize = 2 * ledger.PrefetchWindowSize
+
+// prefetchedRecordBytes covers a record with a typical name, which may end in the next cache line.
+const prefetchedRecordBytes = 32
 
 // probe is the part of a look-up that needs no lock.
 type probe struct {
@@ -19,22 +21,16 @@ func (t *Table) newProbe(member protocol.MemberIndex, name []byte) probe {
 	return probe{t.getShard(member, name), t.computeHash(member, name)}
 }
 
-// Prefetch brings accounts into the processor's cache. A look-up alone waits for two cache misses
-// in turn, one for its slot and one for its record.
-func (t *Table) Prefetch(accounts iter.Seq2[protocol.MemberIndex, []byte]) {
+// Prefetch brings the accounts of up to ledger.PrefetchWindowSize operations into the processor's cache.
+// A look-up alone waits for two cache misses in turn, one for its slot and one for its record.
+func (t *Table) Prefetch(operations []*protocol.Operation) {
 	probes := make([]probe, 0, prefetchGroupSize)
-	flushProbes := func() {
-		t.mutex.Lock()
-		t.prefetchGroup(probes)
-		t.mutex.Unlock()
-		probes = probes[:0]
+	for _, operation := range operations {
+		probes = append(probes, t.newProbe(operation.Member, operation.DebitAccount), t.newProbe(operation.Creditor, operation.CreditAccount))
 	}
-	for member, name := range accounts {
-		if probes = append(probes, t.newProbe(member, name)); len(probes) == prefetchGroupSize {
-			flushProbes()
-		}
-	}
-	flushProbes()
+	t.mutex.Lock()
+	t.prefetchGroup(probes)
+	t.mutex.Unlock()
 }
 
 // prefetchGroup loads all slots and then all records. No branch of these two passes depends on a
@@ -52,7 +48,7 @@ func (t *Table) prefetchGroup(probes []probe) {
 	}
 	for _, candidate := range candidates[:len(probes)] {
 		if candidate != nil {
-			sum += uint32(candidate[0]) + uint32(candidate[nameSizeOffset])
+			sum += uint32(candidate[0]) + uint32(candidate[min(prefetchedRecordBytes, len(candidate))-1])
 		}
 	}
 	t.prefetchSum = sum

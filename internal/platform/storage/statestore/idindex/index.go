@@ -63,10 +63,11 @@ type Index struct {
 	changed *sync.Cond
 	// runs and then memtables cover consecutive positions, in order. The last memtable is the active
 	// one, and a flush task runs while there are others.
-	runs       []*run
-	memtables  []*memtable
-	stallCount uint64
-	err        error // The first failure of a task, or os.ErrClosed.
+	runs        []*run
+	memtables   []*memtable
+	stallCount  uint64
+	prefetchSum uint32 // Keeps the compiler from removing the loads that only fill the cache.
+	err         error  // The first failure of a task, or os.ErrClosed.
 }
 
 // FindInWindow returns the latest consumption of key. It may omit one from before the window start.
@@ -145,6 +146,9 @@ func (i *Index) Add(firstPosition uint64, slot protocol.Slot, keys []protocol.Op
 func (i *Index) addEntries(hashes []uint64, entries []entry) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	if i.err == nil {
+		i.prefetchSum += i.getActiveLocked().sumHomeSlots(hashes)
+	}
 	for index, hash := range hashes {
 		for i.err == nil && len(i.getActiveLocked().entries) == i.config.MemtableEntryCount {
 			if !i.freezeMemtableLocked() {

@@ -1,0 +1,42 @@
+package idindex
+
+import (
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Prefetch brings the memtable slots and filter blocks of operations into the processor's cache.
+func (i *Index) Prefetch(operations []*protocol.Operation) {
+	hashes := make([]uint64, 0, ledger.PrefetchWindowSize)
+	for _, operation := range operations {
+		target := newEntry(operation.GetKey(), ledger.Consumption{})
+		hashes = append(hashes, i.hashKey.computeHash(&target))
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.err != nil {
+		return
+	}
+	for _, table := range i.memtables {
+		i.prefetchSum += table.sumHomeSlots(hashes)
+	}
+	for _, current := range i.runs {
+		if current.filter != nil {
+			i.prefetchSum += current.filter.sumBlocks(hashes)
+		}
+	}
+}
+
+func (m *memtable) sumHomeSlots(hashes []uint64) (sum uint32) {
+	for _, hash := range hashes {
+		sum += m.slots[hash>>32&uint64(len(m.slots)-1)]
+	}
+	return sum
+}
+
+func (f filter) sumBlocks(hashes []uint64) (sum uint32) {
+	for _, hash := range hashes {
+		sum += uint32(f.getBlock(hash)[0])
+	}
+	return sum
+}
