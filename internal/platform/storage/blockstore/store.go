@@ -24,6 +24,9 @@ const IndexDirectory = "index"
 
 const (
 	defaultSegmentSizeBytes = 128 << 20
+	// A smaller backlog shares the fsync of the next vote or commit.
+	flushThresholdBytes     = 2 << 20
+	flushThresholdItemCount = 64
 	// maxCachedBytes bounds the decoded blocks that wait for execution. Beyond it the oldest written
 	// ones are dropped, and read again when needed.
 	maxCachedBytes = 128 << 20
@@ -114,11 +117,12 @@ func (s *Store) AddCertificate(certificate *protocol.Certificate) {
 	s.unwritten = append(s.unwritten, item{certificate: certificate})
 }
 
-// GetBacklog returns the body bytes that wait for a Flush, and whether Flush has any work.
+// GetBacklog returns the body bytes that wait for a Flush, and whether the backlog is large enough for
+// one although no vote or commit waits for it.
 func (s *Store) GetBacklog() (unwrittenBytes int, needsFlush bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.unwrittenBytes, s.needsFlush
+	return s.unwrittenBytes, s.needsFlush && (s.unwrittenBytes >= flushThresholdBytes || len(s.unwritten) >= flushThresholdItemCount)
 }
 
 // Flush makes every block and record added before the call durable.

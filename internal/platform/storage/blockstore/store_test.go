@@ -90,3 +90,26 @@ func TestUnflushedBlockIsReadableAndMissingBlockIsCorruption(t *testing.T) {
 		t.Fatalf("reading an unflushed block gives %v and %v", actual, err)
 	}
 }
+
+func TestOnlyALargeBacklogNeedsItsOwnFlush(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	requireFlushNeed := func(expected bool) {
+		t.Helper()
+		if _, actual := store.GetBacklog(); actual != expected {
+			t.Fatalf("needsFlush is %v, expected %v", actual, expected)
+		}
+	}
+	for slot := range protocol.Slot(flushThresholdItemCount) {
+		requireFlushNeed(false)
+		store.AddBlock(newBlock(t, slot))
+	}
+	requireFlushNeed(true)
+	if err := store.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	requireFlushNeed(false)
+	largeBlock := newBlock(t, flushThresholdItemCount)
+	largeBlock.BodySizeBytes = flushThresholdBytes
+	store.AddBlock(largeBlock)
+	requireFlushNeed(true)
+}

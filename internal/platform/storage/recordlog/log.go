@@ -29,6 +29,10 @@ const (
 // per second that it rarely reads again, and reusing those pages is cheaper than faulting in new ones.
 const cachedTailBytes = 4 << 20
 
+// maxJoinedPayloadBytes is the size up to which copying a payload behind its header is cheaper than a
+// second system call.
+const maxJoinedPayloadBytes = 32 << 10
+
 var (
 	// ErrCorrupt reports damage to data that was synced.
 	ErrCorrupt = durablefile.ErrCorrupt
@@ -53,12 +57,14 @@ type Log struct {
 
 	deleteMutex sync.Mutex
 	// syncMutex keeps file open during an fsync. It is taken before mutex.
-	syncMutex sync.Mutex
+	syncMutex        sync.Mutex
+	evictedSizeBytes uint32 // Guarded by syncMutex.
 
 	mutex           sync.Mutex
 	segment         segmentHeader
 	file            vfs.File
 	syncedSizeBytes uint32
+	writeBuffer     []byte
 	isDirty         bool  // A record was appended since the last fsync began.
 	err             error // The first failed write or fsync, or os.ErrClosed.
 }
@@ -111,7 +117,11 @@ func (l *Log) writeRecordLocked(sizeField uint32, payload []byte) (Location, err
 	location := *l.end.Load()
 	location.Size = uint32(len(payload))
 	header := newRecordHeader(l.segment, location.Offset, sizeField, l.syncedSizeBytes, payload)
-	_, err := l.file.WriteAt(header[:], int64(location.Offset))
+	l.writeBuffer = append(l.writeBuffer[:0], header[:]...)
+	if len(payload) <= maxJoinedPayloadBytes {
+		l.writeBuffer, payload = append(l.writeBuffer, payload...), nil
+	}
+	_, err := l.file.WriteAt(l.writeBuffer, int64(location.Offset))
 	if err == nil && len(payload) > 0 {
 		_, err = l.file.WriteAt(payload, int64(location.Offset)+recordHeaderSizeBytes)
 	}
@@ -161,7 +171,7 @@ func (l *Log) activateSegment(header segmentHeader, sizeBytes uint32) error {
 		return err
 	}
 	previousFile := l.file
-	l.segment, l.file, l.syncedSizeBytes = header, file, sizeBytes
+	l.segment, l.file, l.syncedSizeBytes, l.evictedSizeBytes = header, file, sizeBytes, 0
 	l.end.Store(&Location{Segment: header.number, Offset: sizeBytes})
 	if previousFile != nil {
 		return previousFile.Close()
@@ -182,8 +192,9 @@ func (l *Log) Sync() error {
 	sizeBytes := l.end.Load().Offset
 	l.mutex.Unlock()
 	err := l.file.SyncData()
-	if err == nil {
-		evictPages(l.file, int64(sizeBytes)-cachedTailBytes)
+	if err == nil && sizeBytes >= l.evictedSizeBytes+2*cachedTailBytes {
+		l.evictedSizeBytes = sizeBytes - cachedTailBytes
+		evictPages(l.file, int64(l.evictedSizeBytes))
 	}
 	l.mutex.Lock()
 	if err != nil {
