@@ -62,7 +62,8 @@ type encodedResult struct {
 func newCoalescers(client *Client) map[Options]*coalescer {
 	coalescers := map[Options]*coalescer{}
 	for shouldWait, interval := range map[bool]time.Duration{false: requestInterval, true: waitingRequestInterval} {
-		for _, options := range []Options{{Wait: shouldWait}, {Wait: shouldWait, OmitMemos: true}} {
+		for _, options := range []Options{{Wait: shouldWait}, {Wait: shouldWait, OmitMemos: true},
+			{Wait: shouldWait, SkipDecisions: true}, {Wait: shouldWait, SkipDecisions: true, OmitMemos: true}} {
 			coalescers[options] = &coalescer{
 				client: client, request: client.newOperationRequest("/v1/transfers/concurrent", false, options),
 				limiter: rate.NewLimiter(rate.Every(interval), requestBurstCount),

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -99,4 +100,41 @@ func BenchmarkEmptyBlock(b *testing.B) {
 		chain.Executor.Finalize(parent)
 		chain.Executor.MarkCommitted(height)
 	}
+}
+
+// BenchmarkAcceptance reserves 2,000 transfers in one chain block, and accepts them in the next.
+func BenchmarkAcceptance(b *testing.B) {
+	chain := newLargeChain(b, 0)
+	var policies, transfers []protocol.Operation
+	for number := range uint64(transfersPerBlock) {
+		member := protocol.MemberIndex(number % benchmarkMemberCount)
+		policies = append(policies, protocoltest.NewPolicy(0, member, requireAcceptance(600)))
+		transfers = append(transfers, newTransfer(1+number, (member+1)%benchmarkMemberCount, member, 1))
+	}
+	executeBlock := func(parent *ledger.Diff, block *protocol.Block) *ledger.Diff {
+		diff, err := chain.Executor.Execute(parent.Checkpoint.Block, []*protocol.Block{block})
+		if err != nil || diff.Outcomes[0].IsRejection() {
+			b.Fatalf("execution failed: %v", err)
+		}
+		return diff
+	}
+	buildBlock := func(parent *ledger.Diff, operations []protocol.Operation) *protocol.Block {
+		var batches []*protocol.Batch
+		for _, operation := range operations {
+			batches = append(batches, chain.SignBatch(operation))
+		}
+		return chain.BuildBlock(parent.Checkpoint.Block, parent.Checkpoint.Slot+1, batches...)
+	}
+	head := chain.CommitOperations(policies...)
+	reserving := buildBlock(head, transfers)
+	var acceptances []protocol.Operation
+	for entry := range executeBlock(head, reserving).GetEntries() {
+		acceptances = append(acceptances, protocoltest.NewLinked(1<<32+entry.Position, protocol.KindAcceptance, protocol.NewOriginal(entry.Operation, entry.Position), nil))
+	}
+	accepting := buildBlock(executeBlock(head, reserving), acceptances)
+	for b.Loop() {
+		chain.Executor.Retain(func(protocol.Hash) bool { return false })
+		executeBlock(executeBlock(head, reserving), accepting)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transfersPerBlock), "ns/transfer")
 }

@@ -21,6 +21,8 @@ type execution struct {
 	entryBuckets []entryBucket
 	poolUsages   []*poolUsage
 	cursor       prefetchCursor
+	// checksReservedIDs caches hasStaleReservation.
+	checksReservedIDs bool
 }
 
 func executeLayer(network *protocol.Network, branch *branch, target *layer) error {
@@ -29,6 +31,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 	if err := e.releaseOverdue(); err != nil {
 		return err
 	}
+	e.checksReservedIDs = e.hasStaleReservation()
 	for _, block := range target.Blocks {
 		for _, batch := range block.Batches {
 			if err := e.executeBatch(batch); err != nil {
@@ -102,8 +105,7 @@ func (e *execution) executeBatch(batch *protocol.Batch) error {
 }
 
 func (e *execution) executeUnlessDuplicate(operation *protocol.Operation) (protocol.Outcome, error) {
-	// A stall can keep a reservation open for longer than the duplicate window.
-	if e.layer.Records.IsReserved(operation.GetKey()) {
+	if e.checksReservedIDs && e.layer.Records.IsReserved(operation.GetKey()) {
 		return protocol.OutcomeDuplicate, nil
 	}
 	consumption, err := e.branch.loadConsumption(operation.GetKey())

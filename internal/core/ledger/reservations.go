@@ -17,11 +17,12 @@ type Reservation struct {
 	protocol.Original
 	// deadline is the last reading of the reservation clock at which the creditor can decide.
 	deadline uint64
+	slot     protocol.Slot // Of the transfer's entry.
 }
 
 func decodeReservation(value string) Reservation {
 	return requireDecoded(codec.Decode([]byte(value), func(reader *codec.Reader) Reservation {
-		return Reservation{protocol.ReadOriginal(reader), reader.ReadUint("deadline")}
+		return Reservation{protocol.ReadOriginal(reader), reader.ReadUint("deadline"), protocol.ReadSlot(reader)}
 	}))
 }
 
@@ -39,7 +40,7 @@ func encodePairKey(debtor, creditor protocol.MemberIndex) string {
 
 // IsReserved reports whether the transfer with key has an open reservation.
 func (r *Records) IsReserved(key protocol.OperationKey) bool {
-	return r.countKeys(tableReservations) > 0 && r.GetValue(tableReservations, encodeOperationKey(key)) != ""
+	return r.GetValue(tableReservations, encodeOperationKey(key)) != ""
 }
 
 // FindReservation returns the open reservation of the transfer with key.
@@ -85,7 +86,7 @@ func (e *execution) writeReservation(reservation Reservation, isOpen bool) {
 	var value, indexValue string
 	countDelta, amountDelta := uint64(1), reservation.Amount
 	if isOpen {
-		value, indexValue = string(codec.AppendUint(reservation.AppendTo(nil), reservation.deadline)), key
+		value, indexValue = string(codec.AppendUint(codec.AppendUint(reservation.AppendTo(nil), reservation.deadline), reservation.slot)), key
 	} else {
 		countDelta, amountDelta = -countDelta, -amountDelta
 	}
@@ -93,6 +94,7 @@ func (e *execution) writeReservation(reservation Reservation, isOpen bool) {
 	e.setValue(tableDeadlines, encodeNumberKey(reservation.deadline)+encodeNumberKey(reservation.Position), indexValue)
 	e.setValue(tableIncoming, encodePositionKey(reservation.Creditor, reservation.Position), indexValue)
 	e.addNumber(tableReservationCounts, encodePairKey(reservation.Debtor, reservation.Creditor), countDelta)
+	e.addNumber(tableClock, slotCountKeyPrefix+encodeNumberKey(uint64(reservation.slot)), countDelta)
 	e.addNumber(tableReservedAmounts, encodeMemberKey(reservation.Debtor, []byte(reservation.DebitAccount)), amountDelta)
 }
 
@@ -110,7 +112,7 @@ func (e *execution) reserveTransfer(transfer *protocol.Operation, debited *loade
 		e.setNumber(tableClock, startedKey, 1)
 	}
 	deadline := e.getReservationClock() + uint64(e.network.Timing.CountSlots(1000*policy.TimeoutSeconds))
-	e.writeReservation(Reservation{protocol.NewOriginal(transfer, e.getNextPosition()), deadline}, true)
+	e.writeReservation(Reservation{protocol.NewOriginal(transfer, e.getNextPosition()), deadline, e.layer.Checkpoint.Slot}, true)
 	return protocol.OutcomeReserved
 }
 

@@ -21,6 +21,8 @@ const (
 	pausedSlotsKey = "p"
 	// startedKey exists from the first reservation on.
 	startedKey = "s"
+	// slotCountKeyPrefix and a slot map to the count of that slot's open reservations. These keys sort last.
+	slotCountKeyPrefix = "z"
 )
 
 // GetDeadlineSlot returns the last slot in which an open reservation can be decided, unless finality stalls.
@@ -30,6 +32,17 @@ func (r *Records) GetDeadlineSlot(reservation Reservation) protocol.Slot {
 
 // HasEverReserved reports whether any entry so far has protocol.OutcomeReserved.
 func (r *Records) HasEverReserved() bool { return r.GetNumber(tableClock, startedKey) > 0 }
+
+// hasStaleReservation reports whether a stall has kept a reservation open beyond the duplicate window. Only
+// then does the duplicate check have to read the reservations.
+func (e *execution) hasStaleReservation() bool {
+	key, count := e.layer.Records.findFirst(tableClock, slotCountKeyPrefix)
+	if count == "" {
+		return false
+	}
+	oldestSlot := protocol.Slot(decodeNumberKey(key[len(slotCountKeyPrefix):]))
+	return e.timeMs-e.network.GetSlotTimeMs(oldestSlot) > e.network.Timing.DuplicateWindowMs
+}
 
 // getReservationClock returns the slots since genesis, without those in which stalled finality kept
 // creditors from deciding.

@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/audit"
@@ -200,6 +203,44 @@ func TestReservedTransferGetsExactlyOneDecision(t *testing.T) {
 	if expected := []string{"transfer 999700.00 member-001 ", "refusal 999800.00 member-001 " + refused.ID, "timeout 999900.00 member-001 " + ignored.ID}; !slices.Equal(lines, expected) {
 		t.Errorf("statement lines %q, expected %q", lines, expected)
 	}
+}
+
+func TestReceiptCannotBorrowAnotherTransfersAcceptance(t *testing.T) {
+	r := newRemittances(t)
+	accepted, open := r.reserveTransfer(), r.reserveTransfer()
+	r.expectState(client.StatusFinal, "")(r.acceptTransfer(accepted.ID))
+	fetchReceipt := func(id string) (fields map[string]any) {
+		document, err := r.other.GetReceipt(t.Context(), remitter, id, client.Options{})
+		r.checkError(errors.Join(err, json.Unmarshal(document, &fields)))
+		return fields
+	}
+	source, altered := fetchReceipt(accepted.ID), fetchReceipt(open.ID)
+	for _, name := range []string{"status", "decision_position", "decision_time"} {
+		altered[name] = source[name]
+	}
+	altered["proof"].(map[string]any)["decision"] = source["proof"].(map[string]any)["decision"]
+	genesis, fetchErr := r.other.GetGenesis(t.Context())
+	document, err := json.Marshal(altered)
+	r.checkError(errors.Join(fetchErr, err))
+	if _, err := receipt.Verify(genesis, document); err == nil || !strings.Contains(err.Error(), "is no decision of") {
+		t.Errorf("error %v, expected that the decision belongs to another transfer", err)
+	}
+}
+
+func TestTransferWithAnUnreadableMemoCanOnlyBeRefused(t *testing.T) {
+	r := newRemittances(t)
+	genesisJSON, fetchErr := r.debtor.GetGenesis(t.Context())
+	genesis, err := protocol.ParseGenesis(genesisJSON)
+	r.checkError(errors.Join(fetchErr, err))
+	genesisHash, transfer := genesis.ComputeHash(), protocoltest.NewTransfer(1, 0, 1, 5, time.Now().Add(10*time.Minute).UnixMilli())
+	transfer.Memo, err = memo.NewSealer(genesisHash).Seal(&transfer, protocoltest.NewMember(0).Keys.Memo, protocoltest.NewMember(99).Keys.Memo, []byte("for customer 17"))
+	r.checkError(err)
+	batch, err := protocol.SignBatch(genesisHash, protocoltest.GetSigner(0, "payment"), protocol.Reference{Block: genesisHash}, []protocol.Operation{transfer})
+	r.checkError(err)
+	results, err := r.debtor.SubmitBatch(t.Context(), client.SignedBatch{Encoded: batch.Encoded}, client.Options{Wait: true, SkipDecisions: true})
+	r.expectState(client.StatusReserved, "")(*results[0].Operation, err)
+	r.expectProblem(client.CodeInvalidField, "original_id")(r.acceptTransfer(transfer.ID.String()))
+	r.expectState(client.StatusFinal, "FF01")(r.refuseTransfer(transfer.ID.String(), "FF01"))
 }
 
 func TestWaitForFinalLastsUntilTheDecision(t *testing.T) {
