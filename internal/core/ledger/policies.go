@@ -2,13 +2,49 @@ package ledger
 
 import (
 	"fmt"
+	"hash/maphash"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+// policyFilter is an immutable Bloom filter of the accounts that ever had a policy. It spares most plain
+// transfers the look-up, and affects no result (journal/keyed-state.md). Nil is empty.
+type policyFilter [1024]uint64
+
+var policyFilterSeed = maphash.MakeSeed()
+
+func locatePolicyBit(member protocol.MemberIndex, account []byte) (wordIndex, mask uint64) {
+	const goldenRatio = 0x9e3779b9 // Spreads the members that use one name over the filter.
+	hash := maphash.Bytes(policyFilterSeed, account) + uint64(member)*goldenRatio
+	return hash / 64 % uint64(len(policyFilter{})), 1 << (hash % 64)
+}
+
+func (f *policyFilter) mayContain(member protocol.MemberIndex, account []byte) bool {
+	if f == nil {
+		return false
+	}
+	wordIndex, mask := locatePolicyBit(member, account)
+	return f[wordIndex]&mask != 0
+}
+
+// addKey returns f with the account of a key in tablePolicies.
+func (f *policyFilter) addKey(key string) *policyFilter {
+	member, account := protocol.MemberIndex(key[0])<<8|protocol.MemberIndex(key[1]), []byte(key[2:])
+	if f.mayContain(member, account) {
+		return f
+	}
+	added := &policyFilter{}
+	if f != nil {
+		*added = *f
+	}
+	wordIndex, mask := locatePolicyBit(member, account)
+	added[wordIndex] |= mask
+	return added
+}
+
 // GetPolicy returns how an account receives.
 func (r *Records) GetPolicy(member protocol.MemberIndex, account []byte) protocol.AccountPolicy {
-	if r.countKeys(tablePolicies) == 0 {
+	if r == nil || !r.policyFilter.mayContain(member, account) {
 		return protocol.AccountPolicy{}
 	}
 	value := r.GetValue(tablePolicies, encodeMemberKey(member, account))

@@ -43,7 +43,8 @@ type recordTree = btree.Map[string, string]
 // shares its unchanged tree nodes with the records of other blocks, so a reorganization, a snapshot and a
 // query each need only a Summary (journal/keyed-state.md). Nil has no records.
 type Records struct {
-	trees [tableCount]recordTree
+	trees        [tableCount]recordTree
+	policyFilter *policyFilter
 }
 
 // Record is a key with its value. As a change, an empty Value deletes the key.
@@ -153,18 +154,23 @@ func (r *Records) ApplyFrame(frame []byte) (*Records, error) {
 // copyForWriting returns records that copy a shared node before they change it. It does not write to r.
 func (r *Records) copyForWriting() *Records {
 	copied := &Records{}
+	if r != nil {
+		*copied = *r // Copy also writes to its receiver.
+	}
 	for table := range copied.trees {
 		if r == nil {
 			copied.trees[table] = *btree.NewMap[string, string](treeDegree)
 		} else {
-			source := r.trees[table] // Copy also writes to its receiver.
-			copied.trees[table] = *source.Copy()
+			copied.trees[table] = *copied.trees[table].Copy()
 		}
 	}
 	return copied
 }
 
 func (r *Records) applyChange(change Record) {
+	if change.Table == tablePolicies && change.Value != "" {
+		r.policyFilter = r.policyFilter.addKey(change.Key)
+	}
 	if change.Value == "" {
 		r.trees[change.Table].Delete(change.Key)
 	} else {
