@@ -23,7 +23,9 @@ const (
 	pollRetryDelay         = 20 * time.Millisecond
 	// latePollRetryDelay applies once this node asks holders itself.
 	latePollRetryDelay = 100 * time.Millisecond
-	pollTimeout        = 200 * time.Millisecond
+	// A poll is repeated at another member after a round trip, pollMargin, and the block's size at pollBytesPerSecond.
+	pollMargin         = 20 * time.Millisecond
+	pollBytesPerSecond = 20 << 20
 )
 
 // regionalPoll is the state of the polls for one pending block.
@@ -62,12 +64,12 @@ func (f *Fetcher) getHolderDelay(now time.Time, entry *pendingBlock, member prot
 func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) (awaitsSeeds bool) {
 	poll, now := &entry.poll, current.now
 	awaitsSeeds = poll.lastSlot >= f.Network.GetSlotAt(now) && slices.ContainsFunc(entry.holders, func(other holder) bool { return now.Before(other.dueAt) })
-	isLate := f.mayBeRare(now, entry) && (poll.sentCount > 0 || entry.request.attemptCount > 1 || f.isOverdue(now, &entry.request))
+	isLate := f.mayBeRare(now, entry) && (!f.isOld(now, entry) || poll.sentCount > 0 || entry.request.attemptCount > 1 || f.isOverdue(now, &entry.request))
 	isInGracePeriod := entry.request.attemptCount == 0 && now.Before(entry.request.dueAt)
 	if (!awaitsSeeds && !isLate) || isInGracePeriod || now.Before(poll.dueAt) {
 		return awaitsSeeds
 	}
-	poll.dueAt, poll.retryDelay = now.Add(pollTimeout), latePollRetryDelay
+	poll.dueAt, poll.retryDelay = now.Add(latePollRetryDelay), latePollRetryDelay
 	if awaitsSeeds {
 		poll.retryDelay = pollRetryDelay
 	}
@@ -79,7 +81,13 @@ func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) (awaitsSeeds bo
 	} else {
 		return awaitsSeeds
 	}
+	sizeBytes := assumedBlockSizeBytes
+	if entry.header != nil {
+		sizeBytes = int(entry.header.BodySizeBytes)
+	}
+	// The growth limits the copies that slow members send, and the polls for a block that does not exist.
 	poll.sentCount++
+	poll.dueAt = now.Add(f.peers.getRoundTripTime(poll.peer) + time.Duration(min(poll.sentCount, 8))*pollMargin + time.Duration(sizeBytes)*time.Second/pollBytesPerSecond)
 	f.addToRequest(current, entry, requestKey{peer: poll.peer, isCertifiedAncestor: entry.isCertifiedAncestor})
 	f.requestPastHeaders(current, entry, poll.peer)
 	return awaitsSeeds

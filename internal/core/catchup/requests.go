@@ -13,7 +13,7 @@ const (
 	// passInterval is the time between two passes over a small pool.
 	passInterval = 20 * time.Millisecond
 	// broadcastGracePeriod is how long a missing recent item may still arrive without a request.
-	broadcastGracePeriod = 120 * time.Millisecond
+	broadcastGracePeriod = 60 * time.Millisecond
 	// bulkBlockAge is the age from which a block is downloaded within the bulk limits.
 	bulkBlockAge = 3 * time.Second
 	// unneededLifetime is how long a pending block outlives the roots that needed it.

@@ -26,7 +26,8 @@ type anchorEntry struct {
 // anchorRegistry holds the anchors that are known to be notarized, from a certificate or because an
 // accepted block cites them.
 type anchorRegistry struct {
-	entries map[protocol.Anchor]anchorEntry
+	entries     map[protocol.Anchor]anchorEntry
+	highestView protocol.View
 	// unheld lists the certificates above the node's anchor, in ascending view order.
 	unheld []*protocol.Certificate
 }
@@ -36,6 +37,9 @@ func (r *anchorRegistry) addAnchor(anchor protocol.Anchor, usedSlot protocol.Slo
 	entry, isKnown := r.entries[anchor]
 	entry.lastUsedSlot = max(entry.lastUsedSlot, usedSlot)
 	r.entries[anchor] = entry
+	if anchor.View.Compare(r.highestView) > 0 {
+		r.highestView = anchor.View
+	}
 	return !isKnown
 }
 

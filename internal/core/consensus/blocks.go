@@ -16,7 +16,12 @@ type fetcherHost struct{ *Core }
 
 func (h fetcherHost) HasBlock(hash protocol.Hash) bool { return h.dag.GetBlock(hash) != nil }
 
-func (h fetcherHost) HasAnchor(anchor protocol.Anchor) bool { return h.anchors.hasAnchor(anchor) }
+// HasAnchor needs no certificate for an anchor of protocol version 2 below the highest notarization. A false one
+// then affects only its own block's rank in the order, and few nodes may hold the certificate of a true one.
+func (h fetcherHost) HasAnchor(anchor protocol.Anchor) bool {
+	epoch, err := h.network.GetEpoch(anchor.View.Epoch)
+	return h.anchors.hasAnchor(anchor) || (err == nil && epoch.IsVersion2() && anchor.View.Compare(h.anchors.highestView) < 0)
+}
 
 func (h fetcherHost) StoreBody(now time.Time, block *protocol.Block) {
 	h.config.Blocks.AddBlock(block)

@@ -44,7 +44,7 @@ func (c *Core) sendInventoryIfDue(now time.Time) {
 	}
 	var recipients []protocol.MemberIndex
 	nextSlot := c.GetSchedule().GetRound(c.network.GetSlotAt(now.Add(state.DelayBound)) + 1).FirstSlot
-	for slot := max(inventory.reportedSlot+1, c.GetSchedule().GetRound(c.network.GetSlotAt(now)).FirstSlot); slot < nextSlot && c.selector.IsReporting(now); slot++ {
+	for slot := max(inventory.reportedSlot+1, c.GetSchedule().GetRound(c.network.GetSlotAt(now)).FirstSlot); slot < nextSlot; slot++ {
 		recipients = append(recipients, epoch.GetSlotProducers(slot)...)
 	}
 	inventory.reportedSlot, inventory.dueAt = max(nextSlot, 1)-1, c.selector.GetStartTime(nextSlot).Add(-state.DelayBound)
@@ -68,18 +68,19 @@ func (c *Core) isAnchorLagging(state forkchoice.State) bool {
 
 // publishBlock outputs an own block, with whatever the reporting nodes need in order to accept it at once.
 func (c *Core) publishBlock(block *protocol.Block, availability *forkchoice.Availability) {
-	publication := protocol.Publication{Block: block, IsRedundant: availability.IsDegraded()}
-	for _, cited := range availability.SelectRebroadcasts(c.dag.GetBlock(block.Hash), c.chain.final) {
+	degradedMembers := availability.ListDegradedMembers()
+	publication := protocol.Publication{Block: block, IsRedundant: len(degradedMembers) > 0}
+	for _, cited := range c.selector.SelectRebroadcasts(availability, c.dag.GetBlock(block.Hash), c.chain.final) {
 		body, err := c.config.Blocks.ReadBlock(cited.Hash)
 		if err != nil {
 			c.recordFatalError(err)
 			return
 		}
-		publication.Rebroadcasts = append(publication.Rebroadcasts, protocol.Rebroadcast{Block: body, Regions: availability.ListLackingRegions(cited)})
+		publication.Rebroadcasts = append(publication.Rebroadcasts, protocol.Rebroadcast{Block: body, Regions: availability.ListRebroadcastRegions(cited)})
 	}
 	c.output.ProducedBlocks = append(c.output.ProducedBlocks, publication)
-	if certificate := c.voting.FindNotarization(block.Anchor.View); certificate != nil && availability.IsDegraded() {
-		c.output.Messages = append(c.output.Messages, protocol.Envelope{Recipients: availability.ListReporters(), Message: finality.NewCertificateMessage(certificate)})
+	if certificate := c.voting.FindNotarization(block.Anchor.View); certificate != nil && publication.IsRedundant {
+		c.output.Messages = append(c.output.Messages, protocol.Envelope{Recipients: degradedMembers, Message: finality.NewCertificateMessage(certificate)})
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // other regions' forwarders, and to the members of the regions that it serves. A plain member thus
 // receives regionForwarderCount copies, whatever the size of the network.
 func (m *Machine) forwardCertificate(certificate *protocol.Certificate) {
-	forwarders := m.selectRegionalSigners(certificate.View.Number, regionForwarderCount)
+	forwarders := m.GetForwarders(certificate.View.Number)
 	ownRegionIndex := m.committee.regionIndexes[m.config.Self]
 	if !slices.Contains(forwarders[ownRegionIndex], m.config.Self) {
 		return

@@ -47,6 +47,7 @@ const (
 	nominatorCount         = 16
 	regionRelayCount       = 6
 	regionForwarderCount   = 3
+	slotForwarderCount     = 5
 	demotionDuration       = 4 * time.Hour
 
 	requestRetryInterval   = 500 * time.Millisecond

@@ -18,6 +18,9 @@ func (m *Machine) GetDelayBound() time.Duration { return m.delay.getBound() }
 // GetForwarders returns, by region, the live signers that forward the certificates of a view of the
 // current epoch.
 func (m *Machine) GetForwarders(view uint64) [][]protocol.MemberIndex {
+	if m.slotVoter != nil {
+		return m.selectRegionalSigners(view, slotForwarderCount)
+	}
 	return m.selectRegionalSigners(view, regionForwarderCount)
 }
 

@@ -10,109 +10,95 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// A block that cites one which other nodes lack misses its round. So a node that has recently lacked a block
-// reports its inventory to each round's producers. They cite little that is rare, and rebroadcast what they cite.
+// A block that cites one which other nodes lack misses its round. So signers and producers report their
+// inventories to each round's producers, which cite little that is rare, and rebroadcast what they cite.
 const (
-	// reportDuration is how long a node reports after it has lacked a block.
-	reportDuration = 20 * time.Second
+	// degradedDuration is how long a node asks for redundancy after it has lacked a block.
+	degradedDuration = 20 * time.Second
 	// MaxRareBytes bounds the rare blocks that an own block adds to the past of the anchor. A rare block costs
 	// at least minRareCostBytes.
 	MaxRareBytes     = 1 << 20
 	minRareCostBytes = MaxRareBytes / 8
-	// No inventory can list the blocks of the last freshRoundCount rounds yet. They cost only what exceeds
-	// freshSizeFactor times the median block.
+	// The blocks of the last freshRoundCount rounds may have arrived since the inventories left.
 	freshRoundCount = 2
-	freshSizeFactor = 2
 	// maxFreshRebroadcastBytes bounds the rebroadcasts of such blocks, most of which are unnecessary.
 	maxFreshRebroadcastBytes = 2 << 20
+	// A block is oversized if it exceeds twice the median block by oversizeMarginBytes. Rebroadcasting it takes most of
+	// a round, so it is not cited while a region lacks it, for up to oversizedRoundCount rounds.
+	oversizeMarginBytes = 1 << 20
+	oversizedRoundCount = 10
+	// sizeSampleCount producers' latest blocks give the median.
+	sizeSampleCount = 21
 )
 
-// IsReporting reports whether this node has recently lacked a block.
-func (s *Selector) IsReporting(now time.Time) bool { return now.Before(s.reportingUntil) }
+// RecordMissingBlock makes this node ask for redundant broadcasts for a while.
+func (s *Selector) RecordMissingBlock(now time.Time) { s.degradedUntil = now.Add(degradedDuration) }
 
-// RecordMissingBlock starts or extends the reports.
-func (s *Selector) RecordMissingBlock(now time.Time) { s.reportingUntil = now.Add(reportDuration) }
+// updateRegularSize sets the size above which a block is oversized.
+func (s *Selector) updateRegularSize() {
+	samples := slices.SortedFunc(maps.Values(s.strides.samples), func(a, b blockSample) int {
+		return cmp.Or(cmp.Compare(b.slot, a.slot), cmp.Compare(a.sizeBytes, b.sizeBytes))
+	})
+	samples = samples[:min(len(samples), sizeSampleCount)]
+	slices.SortFunc(samples, func(a, b blockSample) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
+	s.medianSizeBytes = samples[len(samples)/2].sizeBytes
+}
+
+func isOversized(block *dag.Block, medianSizeBytes uint32) bool {
+	return block.BodySizeBytes > 2*medianSizeBytes+oversizeMarginBytes
+}
 
 // Availability is what the current inventories say about the blocks of one node's DAG.
 type Availability struct {
 	epoch   *protocol.Epoch
 	reports []report
-	// freshSlot is the first slot of the fresh rounds.
-	freshSlot           protocol.Slot
-	freshAllowanceBytes uint32
-	lacking             map[*dag.Block][]protocol.MemberIndex
+	// freshSlot is the first slot of the fresh rounds, and oversizedSlot that of the rounds whose oversized blocks wait.
+	freshSlot, oversizedSlot protocol.Slot
+	medianSizeBytes          uint32
+	maxRebroadcastBytes      int
+	lacking                  map[*dag.Block][]report
 }
 
 type report struct {
-	member protocol.MemberIndex
-	blocks []*dag.Block
+	member     protocol.MemberIndex
+	blocks     []*dag.Block
+	isDegraded bool
 }
 
 // GetAvailability returns the availability for the own block of slot.
 func (s *Selector) GetAvailability(state State, slot protocol.Slot) *Availability {
 	round := s.schedule.GetRound(slot)
-	a := &Availability{
-		epoch: state.Epoch, reports: s.resolveInventories(state, state.Now.Add(-2*state.DelayBound)), lacking: map[*dag.Block][]protocol.MemberIndex{},
-		freshSlot: round.FirstSlot - min(round.FirstSlot, protocol.Slot(freshRoundCount*round.GetStride())),
+	subtractRounds := func(roundCount int) protocol.Slot {
+		return round.FirstSlot - min(round.FirstSlot, protocol.Slot(roundCount*round.GetStride()))
 	}
-	if sizes := s.listRecentSamples(slot); len(sizes) > 0 {
-		slices.SortFunc(sizes, func(a, b blockSample) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
-		a.freshAllowanceBytes = freshSizeFactor * sizes[len(sizes)/2].sizeBytes
+	return &Availability{
+		epoch: state.Epoch, reports: s.resolveInventories(state, state.Now.Add(-2*state.DelayBound)), lacking: map[*dag.Block][]report{},
+		freshSlot: subtractRounds(freshRoundCount), oversizedSlot: subtractRounds(oversizedRoundCount), medianSizeBytes: s.medianSizeBytes,
+		maxRebroadcastBytes: state.Epoch.GetBlockLimits(s.Network.Timing).SizeBytes,
 	}
-	return a
 }
 
-// ListReporters returns the members whose inventories are current.
-func (a *Availability) ListReporters() (members []protocol.MemberIndex) {
-	for _, report := range a.reports {
+// ListDegradedMembers returns the members that have recently lacked a block, if that applies to a whole region.
+func (a *Availability) ListDegradedMembers() (members []protocol.MemberIndex) {
+	degraded := selectDegraded(a.reports)
+	if len(a.listRegions(degraded)) == 0 {
+		return nil
+	}
+	for _, report := range degraded {
 		members = append(members, report.member)
 	}
 	return members
 }
 
-// IsDegraded reports whether an honest signer is among the reporters.
-func (a *Availability) IsDegraded() bool { return a.includesHonestSigner(a.ListReporters()) }
-
-func (a *Availability) includesHonestSigner(members []protocol.MemberIndex) bool {
-	signerCount := 0
-	for _, member := range members {
-		if a.epoch.IsSigner(member) {
-			signerCount++
-		}
-	}
-	return signerCount > len(a.epoch.Signers)-a.epoch.Quorum
+func selectDegraded(reports []report) []report {
+	return slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.isDegraded })
 }
 
-func (a *Availability) listLackingMembers(block *dag.Block) []protocol.MemberIndex {
-	members, isKnown := a.lacking[block]
-	if isKnown {
-		return members
-	}
-	for _, report := range a.reports {
-		if !report.includesBlock(block) {
-			members = append(members, report.member)
-		}
-	}
-	a.lacking[block] = members
-	return members
-}
-
-// GetCostBytes returns what citing block takes of MaxRareBytes. Byzantine signers alone cannot make a block rare.
-func (a *Availability) GetCostBytes(block *dag.Block) uint64 {
-	switch {
-	case !a.includesHonestSigner(a.listLackingMembers(block)):
-		return 0
-	case block.Slot >= a.freshSlot:
-		return uint64(block.BodySizeBytes - min(block.BodySizeBytes, a.freshAllowanceBytes))
-	}
-	return uint64(max(block.BodySizeBytes, minRareCostBytes))
-}
-
-// ListLackingRegions returns the regions in which a quarter of the signers lack block. Fewer get it from their region.
-func (a *Availability) ListLackingRegions(block *dag.Block) []string {
+// listRegions returns the regions of which reports has a quarter of the signers. Fewer get a block from their region.
+func (a *Availability) listRegions(reports []report) []string {
 	excessCounts := map[string]int{}
-	for _, member := range a.listLackingMembers(block) {
-		excessCounts[a.epoch.Members[member].Region] += 4
+	for _, report := range reports {
+		excessCounts[a.epoch.Members[report.member].Region] += 4
 	}
 	for _, signer := range a.epoch.Signers {
 		excessCounts[a.epoch.Members[signer].Region]--
@@ -121,33 +107,71 @@ func (a *Availability) ListLackingRegions(block *dag.Block) []string {
 	return slices.Sorted(maps.Keys(excessCounts))
 }
 
-// SelectRebroadcasts returns the blocks between final and the own block that some region lacks, within the
-// limits of a protocol.Publication. Those that are certain to be lacking come first, then the selected chain.
-func (a *Availability) SelectRebroadcasts(own, final *dag.Block) (selected []*dag.Block) {
-	if len(a.reports) == 0 {
-		return nil
+func (a *Availability) selectLacking(block *dag.Block) []report {
+	reports, isKnown := a.lacking[block]
+	if !isKnown {
+		reports = slices.DeleteFunc(slices.Clone(a.reports), func(r report) bool { return r.includesBlock(block) })
+		a.lacking[block] = reports
 	}
-	var overdue, fresh []*dag.Block
-	for block := own; block != final && len(overdue) < protocol.MaxRebroadcastCount; block = block.SelectedParent {
-		for _, cited := range append([]*dag.Block{block.SelectedParent}, block.GetMergeset()...) {
-			switch {
-			case len(a.ListLackingRegions(cited)) == 0:
-			case cited.Slot < a.freshSlot:
-				overdue = append(overdue, cited)
-			default:
-				fresh = append(fresh, cited)
+	return reports
+}
+
+// isRare reports whether more signers lack block than can be Byzantine.
+func (a *Availability) isRare(block *dag.Block) bool {
+	signerCount := 0
+	for _, report := range a.selectLacking(block) {
+		if a.epoch.IsSigner(report.member) {
+			signerCount++
+		}
+	}
+	return signerCount > len(a.epoch.Signers)-a.epoch.Quorum
+}
+
+// GetCostBytes returns what citing block takes of MaxRareBytes.
+func (a *Availability) GetCostBytes(block *dag.Block) uint64 {
+	if isOversized(block, a.medianSizeBytes) && (a.isRare(block) || a.awaitsRebroadcast(block)) {
+		return MaxRareBytes + 1
+	}
+	if block.Slot >= a.freshSlot || !a.isRare(block) {
+		return 0
+	}
+	return uint64(min(max(block.BodySizeBytes, minRareCostBytes), MaxRareBytes))
+}
+
+func (a *Availability) awaitsRebroadcast(block *dag.Block) bool {
+	return block.Slot >= a.oversizedSlot && len(a.listRegions(a.selectLacking(block))) > 0
+}
+
+// ListRebroadcastRegions returns the regions that lack block. A fresh block goes only to degraded ones.
+func (a *Availability) ListRebroadcastRegions(block *dag.Block) []string {
+	reports := a.selectLacking(block)
+	if block.Slot >= a.freshSlot {
+		reports = selectDegraded(reports)
+	}
+	return a.listRegions(reports)
+}
+
+// SelectRebroadcasts returns the blocks that accompany the own block, within the limits of a protocol.Publication:
+// its past above final that is certain to be lacking, then the fresh past, then one oversized block for a later round.
+func (s *Selector) SelectRebroadcasts(a *Availability, own, final *dag.Block) (selected []*dag.Block) {
+	var cited []*dag.Block
+	for block := own; block != final && len(a.reports) > 0 && len(cited) < maxInventoryBlockCount; block = block.SelectedParent {
+		cited = append(append(cited, block.SelectedParent), block.GetMergeset()...)
+	}
+	sizeBytes := 0
+	selectBlocks := func(blocks []*dag.Block, isEligible func(*dag.Block) bool) {
+		for _, block := range blocks {
+			if len(selected) < protocol.MaxRebroadcastCount && sizeBytes < a.maxRebroadcastBytes && isEligible(block) && len(a.ListRebroadcastRegions(block)) > 0 {
+				selected, sizeBytes = append(selected, block), sizeBytes+int(block.BodySizeBytes)
 			}
 		}
 	}
-	sizeBytes := 0
-	for _, block := range append(overdue, fresh...) {
-		limitBytes := a.epoch.Parameters.MaxBlockBytes
-		if block.Slot >= a.freshSlot {
-			limitBytes = min(limitBytes, maxFreshRebroadcastBytes)
-		}
-		if len(selected) < protocol.MaxRebroadcastCount && sizeBytes+int(block.BodySizeBytes) <= limitBytes {
-			selected, sizeBytes = append(selected, block), sizeBytes+int(block.BodySizeBytes)
-		}
-	}
+	selectBlocks(cited, func(block *dag.Block) bool { return block.Slot < a.freshSlot })
+	selectBlocks(cited, func(block *dag.Block) bool {
+		return block.Slot >= a.freshSlot && sizeBytes+int(block.BodySizeBytes) <= maxFreshRebroadcastBytes
+	})
+	selectBlocks(s.recentBlocks, func(block *dag.Block) bool {
+		return isOversized(block, a.medianSizeBytes) && block.Slot < a.freshSlot && !own.HasInPast(block) && !a.isRare(block) && a.awaitsRebroadcast(block)
+	})
 	return selected
 }

@@ -17,10 +17,12 @@ const TypeInventory = protocol.FirstFinalityMessageType + 14
 const maxInventoryBlockCount = 128
 
 // Inventory lists the block of its sender's anchor, and the accepted blocks outside that block's past. A
-// listed block implies its past. A healthy network sends none.
+// listed block implies its past.
 type Inventory struct {
 	protocol.Unsigned
 	Blocks []protocol.Hash
+	// IsDegraded means that the sender has recently lacked a block.
+	IsDegraded bool
 }
 
 // GetType implements protocol.Message.
@@ -28,20 +30,20 @@ func (*Inventory) GetType() protocol.MessageType { return TypeInventory }
 
 // AppendTo implements protocol.Message.
 func (i *Inventory) AppendTo(buffer []byte) []byte {
-	return codec.AppendList(buffer, i.Blocks, protocol.Hash.AppendTo)
+	return codec.AppendBool(codec.AppendList(buffer, i.Blocks, protocol.Hash.AppendTo), i.IsDegraded)
 }
 
 // DecodeInventory decodes the payload of an Inventory.
 func DecodeInventory(payload []byte) (protocol.Message, error) {
 	return protocol.DecodeMessage(TypeInventory, payload, func(_ protocol.MessageType, reader *codec.Reader) protocol.Message {
-		return &Inventory{Blocks: codec.ReadList(reader, "block count", maxInventoryBlockCount, protocol.ReadHash)}
+		return &Inventory{Blocks: codec.ReadList(reader, "block count", maxInventoryBlockCount, protocol.ReadHash), IsDegraded: reader.ReadBool("degraded flag")}
 	})
 }
 
 // BuildInventory returns this node's inventory.
 func (s *Selector) BuildInventory(state State) *Inventory {
 	anchorBlock := state.Descendants[0]
-	inventory := &Inventory{Blocks: []protocol.Hash{anchorBlock.Hash}}
+	inventory := &Inventory{Blocks: []protocol.Hash{anchorBlock.Hash}, IsDegraded: state.Now.Before(s.degradedUntil)}
 	for _, block := range slices.Backward(s.recentBlocks) {
 		if block != anchorBlock && !anchorBlock.HasInPast(block) {
 			inventory.Blocks = append(inventory.Blocks, block.Hash)
@@ -51,23 +53,24 @@ func (s *Selector) BuildInventory(state State) *Inventory {
 }
 
 type receivedInventory struct {
-	blocks []protocol.Hash
-	time   time.Time
+	*Inventory
+	time time.Time
 }
 
 // AddInventory replaces the inventory of member.
 func (s *Selector) AddInventory(now time.Time, member protocol.MemberIndex, inventory *Inventory) {
-	s.inventories[member] = receivedInventory{inventory.Blocks, now}
+	s.inventories[member] = receivedInventory{inventory, now}
 }
 
 // resolveInventories returns the held blocks of each inventory that arrived after since, in ascending order of member.
 func (s *Selector) resolveInventories(state State, since time.Time) (reports []report) {
 	for _, member := range slices.Sorted(maps.Keys(s.inventories)) {
-		inventory, resolved := s.inventories[member], report{member: member}
+		inventory := s.inventories[member]
 		if !inventory.time.After(since) {
 			continue
 		}
-		for _, hash := range inventory.blocks {
+		resolved := report{member: member, isDegraded: inventory.IsDegraded}
+		for _, hash := range inventory.Blocks {
 			if block := state.DAG.GetBlock(hash); block != nil && !resolved.includesBlock(block) {
 				resolved.blocks = append(resolved.blocks, block)
 			}

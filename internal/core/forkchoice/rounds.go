@@ -32,6 +32,11 @@ func (s *Selector) getDeadline(state State, round protocol.Round) time.Time {
 	return deadline
 }
 
+// isCandidate excludes a block that the next round's producers will not extend.
+func (s *Selector) isCandidate(state State, block *dag.Block) bool {
+	return block == state.Descendants[0] || !isOversized(block, s.medianSizeBytes)
+}
+
 // isDecided reports whether no missing block of round could replace best.
 func (s *Selector) isDecided(state State, round protocol.Round, best *dag.Block) bool {
 	return !s.lacksBlock(state, round, func(slot protocol.Slot, producer protocol.MemberIndex) bool {
@@ -47,7 +52,9 @@ func (s *Selector) isDecided(state State, round protocol.Round, best *dag.Block)
 func (s *Selector) FindReady(state State, afterSlot protocol.Slot) (ready *dag.Block, retryAt time.Time) {
 	getScore := s.computeConfirmedScores(state)
 	findBestUpTo := func(slot protocol.Slot) *dag.Block {
-		return s.findBest(state, state.Descendants, getScore, func(block *dag.Block) bool { return block.Slot <= slot })
+		return s.findBest(state, state.Descendants, getScore, func(block *dag.Block) bool {
+			return block.Slot <= slot && s.isCandidate(state, block)
+		})
 	}
 	anchorSlot, currentSlot := state.Descendants[0].Slot, s.Network.GetSlotAt(state.Now)
 	recentSlot := s.Network.GetSlotAt(state.Now.Add(-maxBypassedAgeFactor * state.DelayBound))
@@ -90,7 +97,7 @@ func (s *Selector) FindContested(state State, interval protocol.Slot, isUsable f
 			blocks = append(blocks, held.blocks...)
 		}
 	}
-	best = s.findBest(state, blocks, s.computeConfirmedScores(state), isUsable)
+	best = s.findBest(state, blocks, s.computeConfirmedScores(state), func(block *dag.Block) bool { return s.isCandidate(state, block) && isUsable(block) })
 	if deadline := s.getDeadline(state, round); state.Now.Before(deadline) && !s.isDecided(state, round, best) {
 		return nil, true, deadline
 	}

@@ -35,8 +35,9 @@ type Selector struct {
 	slots       map[protocol.Slot]*slotBlocks
 	inventories map[protocol.MemberIndex]receivedInventory
 	// recentBlocks are the latest accepted blocks, in the order of their arrival.
-	recentBlocks   []*dag.Block
-	reportingUntil time.Time
+	recentBlocks    []*dag.Block
+	degradedUntil   time.Time
+	medianSizeBytes uint32
 	// confirmed has the unfinalized blocks that a quorum of inventories has listed.
 	confirmed map[*dag.Block]bool
 	strides   strideState

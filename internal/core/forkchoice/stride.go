@@ -80,6 +80,7 @@ func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBo
 	}
 	if header.Slot > s.strides.samples[header.Producer].slot && header.Slot <= s.Network.GetSlotAt(now) {
 		s.strides.samples[header.Producer] = blockSample{header.Slot, delay, header.BodySizeBytes}
+		s.updateRegularSize()
 	}
 }
 

@@ -103,7 +103,7 @@ func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, i
 			return record, false, nil
 		}
 	}
-	if !slot.hasCapacityLocked(epoch, isRebroadcast) {
+	if !slot.hasCapacityLocked(epoch.GetBlockLimits(network.Timing).SizeBytes, isRebroadcast) {
 		return nil, false, dropEquivocation
 	}
 	blocksPerSecond := float64(epoch.Parameters.ProducersPerSlot) / float64(len(epoch.Producers)) / network.GetSlotDuration().Seconds()

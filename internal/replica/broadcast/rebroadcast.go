@@ -32,7 +32,7 @@ func (b *Broadcaster) pruneReceptions(now time.Time) {
 }
 
 // hasCapacityLocked reports whether the slot admits a record for another block.
-func (s *slotState) hasCapacityLocked(epoch *protocol.Epoch, isRebroadcast bool) bool {
+func (s *slotState) hasCapacityLocked(maxBlockBytes int, isRebroadcast bool) bool {
 	var recordCount, sizeBytes int
 	for _, record := range s.records {
 		if record.isRebroadcast == isRebroadcast {
@@ -45,5 +45,5 @@ func (s *slotState) hasCapacityLocked(epoch *protocol.Epoch, isRebroadcast bool)
 	if !isRebroadcast {
 		return recordCount < maxBlocksPerSlot
 	}
-	return s.isTimely && recordCount < protocol.MaxRebroadcastCount && sizeBytes < epoch.Parameters.MaxBlockBytes
+	return s.isTimely && recordCount < protocol.MaxRebroadcastCount && sizeBytes < maxBlockBytes
 }
