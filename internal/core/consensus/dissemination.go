@@ -30,7 +30,7 @@ type inventoryState struct {
 // sendInventoryIfDue reports to a round's producers Δ before they produce.
 func (c *Core) sendInventoryIfDue(now time.Time) {
 	inventory, epoch := &c.inventory, c.chain.epoch
-	if !epoch.IsVersion2() || (!epoch.IsSigner(c.config.Self) && !epoch.IsProducer(c.config.Self)) {
+	if !epoch.IsVersion2() || c.isIdle(now) || (!epoch.IsSigner(c.config.Self) && !epoch.IsProducer(c.config.Self)) {
 		inventory.dueAt = time.Time{}
 		return
 	}
@@ -58,6 +58,11 @@ func (c *Core) sendInventoryIfDue(now time.Time) {
 		slices.Sort(recipients)
 		c.output.Messages = append(c.output.Messages, protocol.Envelope{Recipients: slices.Compact(recipients), Message: c.selector.BuildInventory(state)})
 	}
+}
+
+// isIdle reports whether the network has neither operations nor a lagging anchor, and so skips most rounds.
+func (c *Core) isIdle(now time.Time) bool {
+	return c.chain.epoch.IsVersion2() && c.selector.IsIdle(c.network.GetSlotAt(now)) && now.Sub(c.progress.finalizedAt) < protocol.IdleInterval+historyPollDelay
 }
 
 func (c *Core) isAnchorLagging(state forkchoice.State) bool {

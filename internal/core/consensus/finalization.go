@@ -232,6 +232,9 @@ func (c *Core) pollHistory(now time.Time) {
 	c.updateFarBehind(now)
 	c.updateLag(now)
 	progress.nextPollAt = progress.finalizedAt.Add(historyPollDelay)
+	if c.isIdle(now) {
+		progress.nextPollAt = progress.nextPollAt.Add(protocol.IdleInterval)
+	}
 	if last != nil || !progress.laggingSince.IsZero() || progress.committed.Checkpoint.Slot < progress.startSlot || !now.Before(progress.nextPollAt) {
 		progress.nextPollAt = c.fetcher.PollHistory(now)
 	}

@@ -89,6 +89,9 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 		// The queue may already accept the batches of the next epoch's version. Their senders resend them.
 		batches = slices.DeleteFunc(batches, func(batch *protocol.Batch) bool { return !batch.IsValidIn(epoch.Configuration) })
 	}
+	if epoch.IsVersion2() && len(batches) == 0 && !c.selector.NeedsEmptyBlock(c.getForkChoiceState(now), slot, best, c.chain.final) {
+		return
+	}
 	firstSlot := c.selector.GetSchedule().GetRound(slot).FirstSlot
 	parents := c.dag.SelectParentsWithin(quota, best, c.chain.anchor, slot, func(tip *dag.Block) bool {
 		return tip.Slot >= firstSlot || c.fetcher.IsEquivocator(now, tip.Producer)

@@ -72,8 +72,6 @@ type peerState struct {
 	// latestVotes has the member's highest notarize, finalize and skip vote, for restart replies.
 	latestVotes      []protocol.Vote
 	latestNomination *Nomination
-	// viewRequestsRepaidAt is when the member may again send a full burst of view requests.
-	viewRequestsRepaidAt time.Duration
 }
 
 // NewMachine restores a machine. final is the latest committed finalization, or nil at genesis; if it

@@ -29,6 +29,9 @@ func (p *pullState) getDeadline() time.Duration {
 func (m *Machine) recordProgress() {
 	m.needsAdvance = true
 	m.pull.silenceDeadline = m.clock.elapsed + m.getRegularTimeout()
+	if m.slotVoter != nil {
+		m.pull.silenceDeadline += protocol.IdleInterval
+	}
 	if m.anchorView > m.finalView {
 		m.pull.finalizationDeadline = min(m.pull.finalizationDeadline, m.clock.elapsed+3*m.delay.getBound())
 	}

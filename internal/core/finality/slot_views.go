@@ -8,12 +8,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// A view change costs the votes in flight, so each signer may cause viewRequestBurst of them at once, and one
-// more per viewRequestInterval.
-const (
-	viewRequestBurst    = 8
-	viewRequestInterval = time.Hour
-)
+// viewChangeInterval spaces the granted requests, because a view change delays the votes in flight. Each grant
+// covers the needs of every signer, so a Byzantine one cannot use it up.
+const viewChangeInterval = 15 * time.Second
 
 // ViewRequest asks the signers of an epoch of protocol version 2 to end the views below that of Position.
 type ViewRequest struct {
@@ -51,16 +48,15 @@ func (m *Machine) handleViewRequest(from protocol.MemberIndex, request *ViewRequ
 		return
 	}
 	view, requestedView := slotvote.GetView(m.view), slotvote.GetView(request.Position.Number)
-	if requestedView <= max(view, m.slotVoter.requestedView) || requestedView > view+slotvote.RecoveryViewMargin {
+	if requestedView <= max(view, m.slotVoter.requestedView) {
 		return
 	}
-	peer := &m.peers[from]
-	if peer.viewRequestsRepaidAt >= m.clock.elapsed+viewRequestBurst*viewRequestInterval {
+	if m.clock.elapsed < m.slotVoter.nextGrantTime {
 		m.statistics.RequestDropCount++
 		return
 	}
-	peer.viewRequestsRepaidAt = max(peer.viewRequestsRepaidAt, m.clock.elapsed) + viewRequestInterval
-	m.slotVoter.requestedView, m.needsAdvance = requestedView, true
+	m.slotVoter.requestedView, m.slotVoter.nextGrantTime = view+slotvote.RecoveryViewMargin, m.clock.elapsed+viewChangeInterval
+	m.needsAdvance = true
 }
 
 // joinSkipVotes ends a view once an honest signer has asked for that. Byzantine signers could otherwise
@@ -69,5 +65,6 @@ func (m *Machine) joinSkipVotes(group *protocol.Certificate) {
 	view := slotvote.GetView(group.View.Number)
 	if group.Kind == protocol.VoteSkip && len(group.Signatures) > len(m.epoch.Signers)-m.epoch.Quorum {
 		m.slotVoter.requestedView, m.needsAdvance = max(m.slotVoter.requestedView, view+1), true
+		m.slotVoter.nextGrantTime = m.clock.elapsed + viewChangeInterval
 	}
 }

@@ -21,7 +21,7 @@ type SlotChain interface {
 // VoteRequest describes the votes that a signer could cast. It is comparable.
 type VoteRequest struct {
 	Anchor protocol.Anchor
-	// AfterSlot is the highest slot of the current view that is used.
+	// AfterSlot is below the slot of every candidate.
 	AfterSlot protocol.Slot
 	// ContestedInterval, unless 0, is the distance between voting slots. A candidate then needs to extend
 	// only its own anchor, if that is from Lock to Anchor.
@@ -57,6 +57,7 @@ type slotVoter struct {
 	checkedAnchor protocol.Anchor
 	// requestedView is the highest view that a signer needs in order to vote again.
 	requestedView uint64
+	nextGrantTime time.Duration
 	turn          nominatorTurn
 	// failedTurnCount counts the nominators' turns since the last finalization.
 	failedTurnCount uint64
@@ -137,6 +138,8 @@ func (m *Machine) buildVoteRequest(contestedInterval protocol.Slot) VoteRequest 
 	request := VoteRequest{Anchor: anchor.GetAnchor(), ContestedInterval: contestedInterval, Lock: m.qualifyView(history.GetLock())}
 	if highest := max(m.anchorView, history.GetLastVote().View.Number); slotvote.GetView(highest) == slotvote.GetView(m.view) {
 		request.AfterSlot = slotvote.GetSlot(highest)
+	} else if last := history.GetLastVote(); last.Checkpoint.Slot > 0 && last.Checkpoint.Slot <= m.config.Network.GetSlotAt(m.clock.now) {
+		request.AfterSlot = last.Checkpoint.Slot - 1 // A vote for an ancestor would bar the finalize vote for that block.
 	}
 	return request
 }
@@ -150,7 +153,7 @@ func (m *Machine) castSelectedVotes(selection VoteSelection, delayBound time.Dur
 	if last.View.Number > m.anchorView && !extends(selection.Candidates[0].Checkpoint.Block, last.Checkpoint.Block) {
 		anchor, _ := m.findNotarized(m.anchorView)
 		switchTime := m.slotVoter.pacer.GetSwitchTime(slotvote.GetSlot(last.View.Number), extends(last.Checkpoint.Block, anchor.Checkpoint.Block), delayBound)
-		if m.clock.now.Before(switchTime) && slotvote.GetView(last.View.Number) == slotvote.GetView(m.view) {
+		if m.clock.now.Before(switchTime) {
 			m.scheduleSlotVoting(switchTime)
 			return
 		}

@@ -129,17 +129,19 @@ func (a *Availability) isRare(block *dag.Block) bool {
 
 // GetCostBytes returns what citing block takes of MaxRareBytes.
 func (a *Availability) GetCostBytes(block *dag.Block) uint64 {
-	if isOversized(block, a.medianSizeBytes) && (a.isRare(block) || a.awaitsRebroadcast(block)) {
+	switch isOversized := isOversized(block, a.medianSizeBytes); {
+	case isOversized && (a.isRare(block) || (a.isLackedByRegion(block) && block.Slot >= a.oversizedSlot)):
 		return MaxRareBytes + 1
-	}
-	if block.Slot >= a.freshSlot || !a.isRare(block) {
+	case isOversized && a.isLackedByRegion(block):
+		return MaxRareBytes
+	case block.Slot >= a.freshSlot || !a.isRare(block):
 		return 0
 	}
 	return uint64(min(max(block.BodySizeBytes, minRareCostBytes), MaxRareBytes))
 }
 
-func (a *Availability) awaitsRebroadcast(block *dag.Block) bool {
-	return block.Slot >= a.oversizedSlot && len(a.listRegions(a.selectLacking(block))) > 0
+func (a *Availability) isLackedByRegion(block *dag.Block) bool {
+	return len(a.listRegions(a.selectLacking(block))) > 0
 }
 
 // ListRebroadcastRegions returns the regions that lack block. A fresh block goes only to degraded ones.
@@ -161,7 +163,7 @@ func (s *Selector) SelectRebroadcasts(a *Availability, own, final *dag.Block) (s
 	sizeBytes := 0
 	selectBlocks := func(blocks []*dag.Block, isEligible func(*dag.Block) bool) {
 		for _, block := range blocks {
-			if len(selected) < protocol.MaxRebroadcastCount && sizeBytes < a.maxRebroadcastBytes && isEligible(block) && len(a.ListRebroadcastRegions(block)) > 0 {
+			if len(selected) < protocol.MaxRebroadcastCount && sizeBytes < a.maxRebroadcastBytes && block != final && isEligible(block) && len(a.ListRebroadcastRegions(block)) > 0 {
 				selected, sizeBytes = append(selected, block), sizeBytes+int(block.BodySizeBytes)
 			}
 		}
@@ -170,8 +172,11 @@ func (s *Selector) SelectRebroadcasts(a *Availability, own, final *dag.Block) (s
 	selectBlocks(cited, func(block *dag.Block) bool {
 		return block.Slot >= a.freshSlot && sizeBytes+int(block.BodySizeBytes) <= maxFreshRebroadcastBytes
 	})
-	selectBlocks(s.recentBlocks, func(block *dag.Block) bool {
-		return isOversized(block, a.medianSizeBytes) && block.Slot < a.freshSlot && !own.HasInPast(block) && !a.isRare(block) && a.awaitsRebroadcast(block)
+	uncited := slices.DeleteFunc(slices.Clone(s.recentBlocks), func(block *dag.Block) bool {
+		return !isOversized(block, a.medianSizeBytes) || block.Slot >= a.freshSlot || own.HasInPast(block) || a.isRare(block) || !a.isLackedByRegion(block)
 	})
+	if len(uncited) > 0 { // Successive producers select different ones.
+		selectBlocks(uncited[int(own.Hash[0])%len(uncited):][:1], func(*dag.Block) bool { return true })
+	}
 	return selected
 }

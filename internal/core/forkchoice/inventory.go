@@ -66,7 +66,8 @@ func (s *Selector) AddInventory(now time.Time, member protocol.MemberIndex, inve
 func (s *Selector) resolveInventories(state State, since time.Time) (reports []report) {
 	for _, member := range slices.Sorted(maps.Keys(s.inventories)) {
 		inventory := s.inventories[member]
-		if !inventory.time.After(since) {
+		// Without the block of its anchor, an inventory says nothing about that block's past.
+		if !inventory.time.After(since) || len(inventory.Blocks) == 0 || state.DAG.GetBlock(inventory.Blocks[0]) == nil {
 			continue
 		}
 		resolved := report{member: member, isDegraded: inventory.IsDegraded}

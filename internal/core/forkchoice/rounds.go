@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// maxOpenAge is the age at which a round is closed whatever its blocks' arrival.
+	maxOpenAge = 8 * time.Second
 	// maxBypassedAgeFactor times Δ is the age up to which a round's best block gets a vote although a later one bypasses it.
 	maxBypassedAgeFactor = 3
 	// A producer waits for the previous round's blocks, in percent of a slot: for any of them, and for one that
@@ -39,7 +41,7 @@ func (s *Selector) isCandidate(state State, block *dag.Block) bool {
 
 // isDecided reports whether no missing block of round could replace best.
 func (s *Selector) isDecided(state State, round protocol.Round, best *dag.Block) bool {
-	return !s.lacksBlock(state, round, func(slot protocol.Slot, producer protocol.MemberIndex) bool {
+	return s.isUnused(round) || !s.lacksBlock(state, round, func(slot protocol.Slot, producer protocol.MemberIndex) bool {
 		return best == nil || s.outranks(slot, producer, best)
 	})
 }
@@ -50,6 +52,9 @@ func (s *Selector) isDecided(state State, round protocol.Round, best *dag.Block)
 // If that block bypasses the best block of a recent round above afterSlot, FindReady returns the earliest
 // such block instead: signers that closed the rounds one by one have voted for it.
 func (s *Selector) FindReady(state State, afterSlot protocol.Slot) (ready *dag.Block, retryAt time.Time) {
+	if len(state.Descendants) == 1 {
+		return state.Descendants[0], state.Now.Add(maxOpenAge)
+	}
 	getScore := s.computeConfirmedScores(state)
 	findBestUpTo := func(slot protocol.Slot) *dag.Block {
 		return s.findBest(state, state.Descendants, getScore, func(block *dag.Block) bool {
@@ -78,9 +83,6 @@ func (s *Selector) FindReady(state State, afterSlot protocol.Slot) (ready *dag.B
 	}
 	return ready, retryAt
 }
-
-// maxOpenAge is the age at which a round is closed whatever its blocks' arrival.
-const maxOpenAge = 8 * time.Second
 
 // FindContested returns the best usable block of the latest round that contains a multiple of interval, or nil
 // while that round is open. The block need not extend the anchor. isImminent reports that this round is open

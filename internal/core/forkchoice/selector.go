@@ -38,6 +38,7 @@ type Selector struct {
 	recentBlocks    []*dag.Block
 	degradedUntil   time.Time
 	medianSizeBytes uint32
+	activity        activity
 	// confirmed has the unfinalized blocks that a quorum of inventories has listed.
 	confirmed map[*dag.Block]bool
 	strides   strideState
@@ -69,6 +70,7 @@ func NewSelector(config Config) *Selector {
 
 // AddBlock records a block that has entered the DAG.
 func (s *Selector) AddBlock(now time.Time, block *dag.Block) {
+	s.recordActivity(now, block)
 	if s.slots[block.Slot] == nil {
 		s.slots[block.Slot] = &slotBlocks{firstArrivalTime: now}
 	}
