@@ -80,7 +80,9 @@ func (s *State) checkUpdate(member protocol.MemberIndex, update *governance.Upda
 			nodeName = secondary.Name
 		}
 		keys := []protocol.PublicKey{update.MemoKey}
-		if number == update.Secondary {
+		// A secondary whose keys are both replaced may be a new machine, which cannot run yet.
+		isReplaced := number > 0 && update.IdentityKey != (protocol.PublicKey{}) && update.ConsensusKey != (protocol.PublicKey{})
+		if number == update.Secondary && !isReplaced {
 			keys = append(keys, update.IdentityKey, update.ConsensusKey)
 		}
 		stateIndex := slices.IndexFunc(states, func(state *State) bool { return state.getNodeName() == nodeName })
