@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// CheckpointSlotHeader, in a 200 response of /readyz, holds the slot of the node's latest checkpoint.
+// CheckpointSlotHeader holds the slot of the node's latest checkpoint, in a 200 response of /readyz.
 const CheckpointSlotHeader = "Lindqvist-Checkpoint-Slot"
 
 const (

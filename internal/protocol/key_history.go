@@ -5,27 +5,33 @@ func (k *MemberKeys) ListKeys() []PublicKey {
 	return append([]PublicKey{k.Identity, k.Consensus, k.Payment, k.Administration}, k.Memo...)
 }
 
+// ownedKey is a key of any node of one member.
+type ownedKey struct {
+	memberName string
+	key        PublicKey
+}
+
 // collectChangedKeys returns the keys of next that previous does not list for the same node and purpose.
-func collectChangedKeys(previous, next *Configuration) map[PublicKey]bool {
-	changedKeys := map[PublicKey]bool{}
+func collectChangedKeys(previous, next *Configuration) map[ownedKey]bool {
+	changedKeys := map[ownedKey]bool{}
 	for index := range next.Members {
 		previousKeys := new(previous.GetMemberKeys(MemberIndex(index))).ListKeys()
 		for keyIndex, key := range next.Members[index].Keys.ListKeys() {
 			if keyIndex >= len(previousKeys) || key != previousKeys[keyIndex] {
-				changedKeys[key] = true
+				changedKeys[ownedKey{next.Members[index].GetOwnerName(), key}] = true
 			}
 		}
 	}
 	return changedKeys
 }
 
-// FindKeyEpoch returns the first known epoch before endNumber that lists key.
-func (n *Network) FindKeyEpoch(key PublicKey, endNumber uint32) (number uint32, isFound bool) {
+// FindKeyEpoch returns the first known epoch before endNumber that lists key for the named member.
+func (n *Network) FindKeyEpoch(memberName string, key PublicKey, endNumber uint32) (number uint32, isFound bool) {
 	epochs, previous := *n.epochs.Load(), &Configuration{}
 	for number := range min(endNumber, uint32(len(epochs))) {
 		epoch := epochs[number]
 		epoch.changedKeysOnce.Do(func() { epoch.changedKeys = collectChangedKeys(previous, epoch.Configuration) })
-		if epoch.changedKeys[key] {
+		if epoch.changedKeys[ownedKey{memberName, key}] {
 			return number, true
 		}
 		previous = epoch.Configuration

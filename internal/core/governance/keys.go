@@ -62,15 +62,17 @@ func (u *Update) verifyProofs(network *protocol.Network, memberName string) erro
 }
 
 // CheckNewKeys refuses a key that next adds to current if current, an earlier epoch of network or one of
-// tentativeEpochs has listed it. A key that was revoked or replaced may be compromised.
+// tentativeEpochs has listed it for the same member. A key that was revoked or replaced may be compromised.
+// Other members do not count: a memo key has no proof, so anyone could list a proposed key as one.
 func CheckNewKeys(network *protocol.Network, current, next *protocol.Configuration, tentativeEpochs ...*protocol.Configuration) error {
 	recentEpochs := append(slices.Clip(tentativeEpochs), current)
 	for index := range next.Members {
+		memberName := next.Members[index].GetOwnerName()
 		for _, key := range listNewKeys(current, &next.Members[index], index) {
-			number, isListed := network.FindKeyEpoch(key, current.Number)
+			number, isListed := network.FindKeyEpoch(memberName, key, current.Number)
 			for _, epoch := range recentEpochs {
 				if !isListed {
-					number, isListed = epoch.Number, hasKey(epoch, key)
+					number, isListed = epoch.Number, hasKey(epoch, memberName, key)
 				}
 			}
 			if isListed {
@@ -82,8 +84,10 @@ func CheckNewKeys(network *protocol.Network, current, next *protocol.Configurati
 	return nil
 }
 
-func hasKey(configuration *protocol.Configuration, key protocol.PublicKey) bool {
-	return slices.ContainsFunc(configuration.Members, func(member protocol.Member) bool { return slices.Contains(member.Keys.ListKeys(), key) })
+func hasKey(configuration *protocol.Configuration, memberName string, key protocol.PublicKey) bool {
+	return slices.ContainsFunc(configuration.Members, func(node protocol.Member) bool {
+		return node.GetOwnerName() == memberName && slices.Contains(node.Keys.ListKeys(), key)
+	})
 }
 
 // listNewKeys returns the keys of node that no node of its member uses for the same purpose in current. A

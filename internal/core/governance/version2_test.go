@@ -39,10 +39,12 @@ func TestCopyingAProposedValueDoesNotBlockEnactment(t *testing.T) {
 		change *governance.Change
 		update governance.Update
 	}{
-		"key of an admission":     {admission, governance.Update{ConsensusKey: candidate.Keys.Payment}},
-		"key of a recovery":       {recovery, governance.Update{ConsensusKey: candidate.Keys.Administration}},
-		"address of an admission": {admission, governance.Update{Address: candidate.Address}},
-		"node of an admission":    {admission, newRegistration(1, 7)},
+		"key of an admission":      {admission, governance.Update{ConsensusKey: candidate.Keys.Payment}},
+		"key of a recovery":        {recovery, governance.Update{ConsensusKey: candidate.Keys.Administration}},
+		"address of an admission":  {admission, governance.Update{Address: candidate.Address}},
+		"memo key of an admission": {admission, governance.Update{MemoKey: candidate.Keys.Memo[0]}},
+		"signing key as memo key":  {admission, governance.Update{MemoKey: candidate.Keys.ListKeys()[slices.IndexFunc(candidate.Keys.ListKeys()[:4], protocol.PublicKey.IsSafeMemoKey)]}},
+		"node of an admission":     {admission, newRegistration(1, 7)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newVersion2Harness(t, 7, 4, 4)
