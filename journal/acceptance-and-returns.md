@@ -62,7 +62,7 @@ at 400 members). At 20,000 returned transfers a day the window is 400 days; if t
 ## Smaller choices
 
 - `closed` is a policy, and deletes nothing. A release thus always finds its account, and closing needs no rule about open
-  reservations. It frees no memory.
+  reservations. It frees no memory, and a policy counts toward its member's account quota.
 - Recalls and their refusals carry the same proof as a return, so no member can show another a recall of an invented payment. A
   recall is refused by its own ID: by the transfer's ID, a late refusal of an accepted transfer would have looked successful.
 - The creditor's node does not accept a transfer whose memo it cannot read, since the acceptance signs the memo's commitment.

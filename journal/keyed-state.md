@@ -27,7 +27,7 @@ The price is that returned totals are in memory, where the design had them on di
 ## What it cost the plain transfer
 
 I guessed 30 ns for a look-up in a small tree. With 400 policies and 10,000 open reservations
-(`BenchmarkReorganization/reservations=10000`), profiles showed about 250 ns for each of two look-ups:
+(`BenchmarkReorganization/reservations=10000`), profiles showed 120 to 280 ns for each of two look-ups:
 
 | Look-up | Share of the benchmark's CPU | Change | Share after it |
 |---|---|---|---|

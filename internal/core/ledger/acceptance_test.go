@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -101,4 +102,30 @@ func TestIssuerRedeemsFoundingBalancesButNotAnotherIssuersMoney(t *testing.T) {
 	if diff.Supply[usd] != 7 {
 		t.Errorf("supply %d, expected 7", diff.Supply[usd])
 	}
+}
+
+func TestPolicyIsChargedOnceAndRefunded(t *testing.T) {
+	chain := newAcceptingChain(t)
+	charged := chain.State.GetHead().Records.GetAccountPoolBytes(2)
+	replaced := chain.CommitOperations(protocoltest.NewPolicy(1, 2, protocol.AccountPolicy{Incoming: protocol.IncomingClosed})).Records.GetAccountPoolBytes(2)
+	removed := chain.CommitOperations(protocoltest.NewPolicy(2, 2, protocol.AccountPolicy{})).Records.GetAccountPoolBytes(2)
+	if charged == 0 || replaced != charged || removed != 0 {
+		t.Errorf("the member uses %d, %d and %d bytes, expected two equal charges and then 0", charged, replaced, removed)
+	}
+}
+
+func TestTransferOfVersion1IsReturnableAfterTheActivation(t *testing.T) {
+	chain, change := newChain(t), governance.Change{ProtocolVersion: protocol.Version2}
+	operations := append([]protocol.Operation{newTransfer(1, 0, 1, 9)}, newVotes(2, change)...)
+	for member := range protocol.MemberIndex(4) {
+		operations = append(operations, governance.Action{Type: governance.ActionReady, Change: &change}.BuildOperation(member, newID(3), 0))
+	}
+	entries := slices.Collect(chain.CommitOperations(operations...).GetEntries())
+	var leaves []protocol.Hash
+	for _, entry := range entries {
+		leaves = append(leaves, protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome, 0))
+	}
+	proof := &protocol.EntryProof{Operation: *entries[0].Operation, LedgerSize: uint64(len(leaves)), InclusionPath: computeAuditPath(leaves, 0)}
+	chain.CommitOperations(newTransfer(4, 0, 1, 9))
+	assertOutcomes(t, chain.CommitOperations(protocoltest.NewLinked(4, protocol.KindReturn, protocol.NewOriginal(entries[0].Operation, 0), proof)), protocol.OutcomeApplied)
 }

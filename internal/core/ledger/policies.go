@@ -62,6 +62,15 @@ func requireDecoded[T any](value T, err error) T {
 	return value
 }
 
+// getPolicySizeBytes returns what a record of tablePolicies takes of accountPool.
+func getPolicySizeBytes(key, value string) int {
+	const recordOverheadBytes = 64
+	if value == "" {
+		return 0
+	}
+	return recordOverheadBytes + len(key)
+}
+
 func (e *execution) setPolicy(operation *protocol.Operation) protocol.Outcome {
 	policy, err := protocol.DecodeAccountPolicy(operation.Payload)
 	if err != nil || policy.TimeoutSeconds > e.network.Timing.GetMaxReservationSeconds() {
@@ -71,10 +80,15 @@ func (e *execution) setPolicy(operation *protocol.Operation) protocol.Outcome {
 	if !exists {
 		return protocol.OutcomeUnknownCreditAccount
 	}
-	value := string(operation.Payload)
+	key, value := encodeMemberKey(operation.Member, operation.CreditAccount), string(operation.Payload)
 	if policy.Incoming == protocol.IncomingAutomatic {
 		value = ""
 	}
-	e.setValue(tablePolicies, encodeMemberKey(operation.Member, operation.CreditAccount), value)
+	addedBytes := getPolicySizeBytes(key, value) - getPolicySizeBytes(key, e.layer.Records.GetValue(tablePolicies, key))
+	isCharged := e.chargeMemory(accountPool, operation.Member, addedBytes)
+	if !isCharged {
+		return protocol.OutcomeMemoryQuotaExceeded
+	}
+	e.setValue(tablePolicies, key, value)
 	return protocol.OutcomeApplied
 }

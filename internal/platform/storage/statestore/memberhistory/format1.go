@@ -93,7 +93,7 @@ func (h *History) readFormat1Item(database *pebbledb.DB, iterator *pebbledb.Iter
 	if err != nil {
 		return result, err
 	}
-	for postingIndex, posting := range result.Entry.GetPostings() {
+	for postingIndex, posting := range result.GetPostings() {
 		if posting.Member != h.config.Member {
 			continue
 		}

@@ -49,9 +49,10 @@ type category struct {
 // classifyEntry returns the category of an entry of member, and its other party.
 func classifyEntry(member protocol.MemberIndex, entry ledger.Entry) (category, protocol.MemberIndex) {
 	operation, status := entry.Operation, StatusRejected
-	if entry.Outcome == protocol.OutcomeApplied {
+	switch entry.Outcome {
+	case protocol.OutcomeApplied:
 		status = StatusApplied
-	} else if entry.Outcome == protocol.OutcomeReserved {
+	case protocol.OutcomeReserved:
 		status = StatusReserved
 	}
 	if operation.Member == member {
