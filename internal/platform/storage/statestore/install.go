@@ -115,7 +115,7 @@ func (c *Coverage) getIDIndexName() string {
 
 func (s *Store) getIDIndexConfig(coverage *Coverage, headSlot protocol.Slot) idindex.Config {
 	return idindex.Config{
-		FS: s.config.FS, Directory: s.getPath(coverage.getIDIndexName()), MemtableEntryCount: s.limits.memtableEntryCount,
+		FS: s.config.FS, Directory: s.getPath(coverage.getIDIndexName()), MemtableEntryCount: s.limits.memtableEntryCount, MaxFilterSizeBytes: s.config.MaxIDFilterSizeBytes,
 		FirstPosition: coverage.FirstIndexedPosition, WindowStart: s.subtractDuration(headSlot, s.config.Network.Timing.DuplicateWindowMs),
 	}
 }

@@ -26,6 +26,7 @@ func newMetrics(store *Store) *metrics {
 		newGauge("id_filter_bytes", "Memory of the ID index's Bloom filters.", func() int { return store.ids.GetStatistics().FilterSizeBytes }),
 		newGauge("member_gap_entries", "Ledger entries among which the member's own are not held.", func() int { return int(store.GetCoverage().CountGapEntries()) }),
 		newCounter("id_page_reads_total", "Pages that ID look-ups read from run files.", func() uint64 { return store.ids.GetStatistics().PageReadCount }),
+		newCounter("id_filter_shrinks_total", "Times that a Bloom filter lost bits to fit the memory limit.", func() uint64 { return store.ids.GetStatistics().ShrinkCount }),
 		newCounter("id_stalls_total", "Commits that waited for a flush of the ID index.", func() uint64 { return store.ids.GetStatistics().StallCount }),
 		newCounter("history_stalls_total", "Commits that waited for the member history's queue.", func() uint64 { return store.history.GetStallCount() }),
 		newCounter("block_cache_misses_total", "Final blocks read and decoded for queries.", store.blocks.getMissCount),

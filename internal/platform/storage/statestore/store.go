@@ -58,6 +58,8 @@ type Config struct {
 	// NewReferences, unless nil, defines the keys of FindByReference. Its Extract must use the given Network,
 	// which has an entry's epoch before the entry is indexed.
 	NewReferences func(*protocol.Network) (memberhistory.References, error)
+	// MaxIDFilterSizeBytes is idindex.Config.MaxFilterSizeBytes.
+	MaxIDFilterSizeBytes int
 	// CapturesSnapshots requires a consumer of GetCaptures.
 	CapturesSnapshots bool
 	Registerer        prometheus.Registerer

@@ -39,7 +39,7 @@ func TestImportedWindowHasSmallFiltersAndStartsNoLargeMerge(t *testing.T) {
 	const windowEntryCount, runEntryCount = 24 * 3600 * 8000, (1 + bulkMergeRatio) * MaxMemtableEntryCount
 	var runs []*run
 	for position := uint64(0); position < windowEntryCount; position += runEntryCount {
-		runs = append(runs, &run{runFooter: runFooter{Positions: positionRange{position, position + runEntryCount}}, filter: filter{}})
+		runs = append(runs, &run{runFooter: runFooter{Positions: positionRange{position, position + runEntryCount}}, filter: &filter{}})
 	}
 	if inputs := selectMergeInputs(runs, mergeRatio); inputs != nil {
 		t.Errorf("expected no merge of the imported runs, actual %d inputs", len(inputs))

@@ -42,6 +42,7 @@ func (i *Index) flushMemtables(oldest *memtable) error {
 		i.changed.Broadcast()
 		i.mutex.Unlock()
 		flushed.releaseMemory()
+		i.limitFilterMemory()
 	}
 	return nil
 }
@@ -88,8 +89,14 @@ func (i *Index) mergeRuns(inputs []*run) error {
 	i.mutex.Lock()
 	first := slices.Index(i.runs, inputs[0])
 	i.runs = slices.Replace(i.runs, first, first+len(inputs), merged)
+	var released []*filter
+	for _, input := range inputs {
+		released, input.filter = append(released, input.filter), nil
+	}
 	i.startMergesLocked()
 	i.mutex.Unlock()
+	i.freeFilters(released)
+	i.limitFilterMemory()
 	// A crash may leave some inputs. Open removes them, because merged covers their positions.
 	for _, input := range inputs {
 		err = errors.Join(err, input.releaseResources(), i.config.FS.Remove(input.path))

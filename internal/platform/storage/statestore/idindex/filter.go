@@ -3,11 +3,15 @@ package idindex
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/offheap"
 )
 
 const (
 	filterBlockSizeBytes = 64 // One cache line.
-	filterWordCount      = filterBlockSizeBytes / 8
+	wordSizeBytes        = 8
+	filterWordCount      = filterBlockSizeBytes / wordSizeBytes
 	// Runs from largeRunEntryCount on are too large to start a merge in the window. They hold nearly all
 	// IDs of a full one, and so decide the memory.
 	largeRunEntryCount = maxWindowRunEntryCount / (1 + mergeRatio)
@@ -18,7 +22,12 @@ const (
 
 // filter is a blocked Bloom filter: a hash sets one bit in each word of one block. Blocks are in
 // hash order, so a run writer fills them sequentially.
-type filter []byte
+type filter struct {
+	data       []byte
+	blockCount int
+	// wordCount is the number of words per block: filterWordCount, unless the filter was shrunk.
+	wordCount int
+}
 
 // filterProbe is the part of a look-up that is the same for every filter.
 type filterProbe struct {
@@ -44,23 +53,51 @@ func (p *filterProbe) setHash(hash uint64) {
 	}
 }
 
-func (f filter) getBlock(hash uint64) *[filterBlockSizeBytes]byte {
-	index, _ := bits.Mul64(hash, uint64(len(f)/filterBlockSizeBytes))
-	return (*[filterBlockSizeBytes]byte)(f[index*filterBlockSizeBytes:])
+// newFilter returns an empty filter with whole blocks, as run files store it.
+func newFilter(sizeBytes int) *filter {
+	return &filter{offheap.Allocate[byte](sizeBytes), sizeBytes / filterBlockSizeBytes, filterWordCount}
 }
 
-func (f filter) addProbe(probe *filterProbe) {
-	block := f.getBlock(probe.hash)
+// getData returns nil for a nil filter.
+func (f *filter) getData() []byte {
+	if f == nil {
+		return nil
+	}
+	return f.data
+}
+
+func (f *filter) releaseMemory() { offheap.Free(f.getData()) }
+
+func (f *filter) getBlock(hash uint64) []byte {
+	index, _ := bits.Mul64(hash, uint64(f.blockCount))
+	blockSizeBytes := f.wordCount * wordSizeBytes
+	return f.data[int(index)*blockSizeBytes:][:blockSizeBytes]
+}
+
+// addProbe requires whole blocks.
+func (f *filter) addProbe(probe *filterProbe) {
+	block := (*[filterBlockSizeBytes]byte)(f.getBlock(probe.hash))
 	for index, mask := range &probe.masks {
-		binary.LittleEndian.PutUint64(block[8*index:], binary.LittleEndian.Uint64(block[8*index:])|mask)
+		word := block[wordSizeBytes*index:]
+		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
 	}
 }
 
 // mayContain has no branch on the data, so the cache misses of several filters overlap.
-func (f filter) mayContain(probe *filterProbe) bool {
-	block, masks, order := f.getBlock(probe.hash), &probe.masks, binary.LittleEndian
-	return masks[0]&^order.Uint64(block[0:])|masks[1]&^order.Uint64(block[8:])|
-		masks[2]&^order.Uint64(block[16:])|masks[3]&^order.Uint64(block[24:])|
-		masks[4]&^order.Uint64(block[32:])|masks[5]&^order.Uint64(block[40:])|
-		masks[6]&^order.Uint64(block[48:])|masks[7]&^order.Uint64(block[56:]) == 0
+func (f *filter) mayContain(probe *filterProbe) bool {
+	block, missingBits := f.getBlock(probe.hash), uint64(0)
+	for index, mask := range probe.masks[:f.wordCount] {
+		missingBits |= mask &^ binary.LittleEndian.Uint64(block[wordSizeBytes*index:])
+	}
+	return missingBits == 0
+}
+
+// copyWithoutLastWord returns a smaller filter that contains every hash of f, and about twice as many others.
+func (f *filter) copyWithoutLastWord() *filter {
+	keptSizeBytes := (f.wordCount - 1) * wordSizeBytes
+	data := offheap.Allocate[byte](f.blockCount * keptSizeBytes)[:0]
+	for block := range slices.Chunk(f.data, f.wordCount*wordSizeBytes) {
+		data = append(data, block[:keptSizeBytes]...)
+	}
+	return &filter{data, f.blockCount, f.wordCount - 1}
 }

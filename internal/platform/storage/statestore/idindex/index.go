@@ -18,7 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/offheap"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -38,6 +37,9 @@ type Config struct {
 	// IsBulkLoad merges runs later, for an index that is filled and closed without look-ups.
 	IsBulkLoad  bool
 	WindowStart protocol.Slot // The initial value for SetWindowStart.
+	// MaxFilterSizeBytes bounds the filters of the finished runs. Above it they get fewer bits per ID, so
+	// that look-ups read more pages. Zero means DefaultMaxFilterSizeBytes.
+	MaxFilterSizeBytes int
 }
 
 // Statistics are the sizes and counters of an Index.
@@ -45,6 +47,7 @@ type Statistics struct {
 	RunCount, FilterSizeBytes int
 	PageReadCount             uint64 // Runs that look-ups searched on disk.
 	StallCount                uint64 // Times that Add waited for a flush.
+	ShrinkCount               uint64 // Times that a filter was shrunk to fit MaxFilterSizeBytes.
 }
 
 // Index is an open index. One goroutine calls Add; any may call the other methods.
@@ -58,6 +61,8 @@ type Index struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
+	// filterMutex is held while a filter is copied or freed. It is taken before mutex.
+	filterMutex sync.Mutex
 	// mutex is never held during I/O.
 	mutex   sync.Mutex
 	changed *sync.Cond
@@ -66,6 +71,7 @@ type Index struct {
 	runs        []*run
 	memtables   []*memtable
 	stallCount  uint64
+	shrinkCount uint64
 	prefetchSum uint32 // Keeps the compiler from removing the loads that only fill the cache.
 	err         error  // The first failure of a task, or os.ErrClosed.
 }
@@ -225,7 +231,7 @@ func (i *Index) isInWindow(slot protocol.Slot) bool { return uint64(slot) >= i.w
 // runs before it.
 func (i *Index) SetWindowStart(slot protocol.Slot) {
 	i.windowStart.Store(uint64(slot))
-	var released []filter
+	var released []*filter
 	i.mutex.Lock()
 	for _, current := range i.runs {
 		if current.filter != nil && !i.isInWindow(current.LastSlot) {
@@ -233,18 +239,16 @@ func (i *Index) SetWindowStart(slot protocol.Slot) {
 		}
 	}
 	i.mutex.Unlock()
-	for _, memory := range released {
-		offheap.Free(memory)
-	}
+	i.freeFilters(released)
 }
 
 // GetStatistics returns the current statistics.
 func (i *Index) GetStatistics() Statistics {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	statistics := Statistics{RunCount: len(i.runs), PageReadCount: i.pageReadCount.Load(), StallCount: i.stallCount}
+	statistics := Statistics{RunCount: len(i.runs), PageReadCount: i.pageReadCount.Load(), StallCount: i.stallCount, ShrinkCount: i.shrinkCount}
 	for _, current := range i.runs {
-		statistics.FilterSizeBytes += len(current.filter)
+		statistics.FilterSizeBytes += len(current.filter.getData())
 	}
 	return statistics
 }

@@ -19,6 +19,7 @@ func Open(config Config) (*Index, error) {
 	if config.MemtableEntryCount < 1 || config.MemtableEntryCount > MaxMemtableEntryCount {
 		return nil, fmt.Errorf("memtable entry count is %d, expected 1 to %d", config.MemtableEntryCount, MaxMemtableEntryCount)
 	}
+	config.MaxFilterSizeBytes = cmp.Or(config.MaxFilterSizeBytes, DefaultMaxFilterSizeBytes)
 	// The global generator of math/rand/v2 is ChaCha8, seeded by the operating system.
 	index := &Index{config: config, hashKey: hashKey{rand.Uint64(), rand.Uint64()}}
 	index.changed = sync.NewCond(&index.mutex)
@@ -49,6 +50,7 @@ func (i *Index) openRuns() (ledgerSize uint64, err error) {
 		if err := i.addStoredRun(positions); err != nil {
 			return 0, err
 		}
+		i.limitFilterMemory()
 		ledgerSize = positions.End
 	}
 	// A removed run must not reappear, since the runs that replace it may have another hash key.

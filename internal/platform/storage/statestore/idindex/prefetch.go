@@ -34,9 +34,11 @@ func (m *memtable) sumHomeSlots(hashes []uint64) (sum uint32) {
 	return sum
 }
 
-func (f filter) sumBlocks(hashes []uint64) (sum uint32) {
+func (f *filter) sumBlocks(hashes []uint64) (sum uint32) {
 	for _, hash := range hashes {
-		sum += uint32(f.getBlock(hash)[0])
+		if block := f.getBlock(hash); len(block) > 0 {
+			sum += uint32(block[0]) + uint32(block[len(block)-1])
+		}
 	}
 	return sum
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/offheap"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -81,7 +80,7 @@ type run struct {
 	readers sync.WaitGroup // Look-ups that read file without the index's mutex.
 
 	// These are guarded by the index's mutex.
-	filter    filter // Nil outside the duplicate window.
+	filter    *filter // Nil outside the duplicate window.
 	isMerging bool
 }
 
@@ -123,11 +122,11 @@ func (r *run) readFooter(positions positionRange) error {
 }
 
 func (r *run) loadFilter() error {
-	r.filter = offheap.Allocate[byte](int(r.FilterSizeBytes))
-	if _, err := r.file.ReadAt(r.filter, int64(r.PageCount*pageSizeBytes)); err != nil {
+	r.filter = newFilter(int(r.FilterSizeBytes))
+	if _, err := r.file.ReadAt(r.filter.data, int64(r.PageCount*pageSizeBytes)); err != nil {
 		return r.describeError(err)
 	}
-	if durablefile.ComputeChecksum(0, r.filter) != r.FilterChecksum {
+	if durablefile.ComputeChecksum(0, r.filter.data) != r.FilterChecksum {
 		return r.describeError(fmt.Errorf("%w: the filter fails its checksum", durablefile.ErrCorrupt))
 	}
 	return nil
@@ -168,7 +167,7 @@ func (r *run) findConsumption(hash uint64, target *entry) (latest ledger.Consump
 
 // releaseResources frees a run that look-ups can no longer reach.
 func (r *run) releaseResources() error {
-	offheap.Free(r.filter)
+	r.filter.releaseMemory()
 	r.readers.Wait()
 	return r.file.Close()
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/offheap"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -16,7 +15,7 @@ const streamPageCount = 32
 type runWriter struct {
 	runFooter // PageCount is the index of the current page.
 	output    io.Writer
-	filter    filter
+	filter    *filter
 	buffer    []byte // The pages that are not written yet. The last is the current one.
 	err       error
 }
@@ -28,7 +27,7 @@ func (i *Index) writeRun(positions positionRange, lastSlot protocol.Slot, produc
 		buffer:    make([]byte, pageSizeBytes, streamPageCount*pageSizeBytes),
 	}
 	if i.isInWindow(lastSlot) {
-		writer.filter = offheap.Allocate[byte](getFilterSize(positions.getCount()))
+		writer.filter = newFilter(getFilterSize(positions.getCount()))
 	}
 	fs, directory := i.config.FS, i.config.Directory
 	err := durablefile.ReplaceInBackground(i.ctx, fs, fs.PathJoin(directory, positions.getFileName()), func(output io.Writer) error {
@@ -43,7 +42,7 @@ func (i *Index) writeRun(positions positionRange, lastSlot protocol.Slot, produc
 		written, err = openRun(fs, directory, positions)
 	}
 	if err != nil {
-		offheap.Free(writer.filter)
+		writer.filter.releaseMemory()
 		return nil, err
 	}
 	written.filter = writer.filter
@@ -94,8 +93,9 @@ func (w *runWriter) finishRun() error {
 		w.startNextPage()
 	}
 	w.writeBytes(w.buffer[:len(w.buffer)-pageSizeBytes])
-	w.FilterSizeBytes, w.FilterChecksum = uint64(len(w.filter)), durablefile.ComputeChecksum(0, w.filter)
-	w.writeBytes(w.filter)
+	filterData := w.filter.getData()
+	w.FilterSizeBytes, w.FilterChecksum = uint64(len(filterData)), durablefile.ComputeChecksum(0, filterData)
+	w.writeBytes(filterData)
 	w.writeBytes(w.encodeFooter())
 	return w.err
 }
