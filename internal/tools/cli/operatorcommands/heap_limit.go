@@ -23,10 +23,11 @@ const (
 	minLiveHeapBytes   = 16 << 20
 )
 
-// computeHeapLimit returns what offHeapBytes leave of the budget. It stays half above liveHeapBytes as far
-// as machineBytes allow, because a limit near the live heap makes the collector run continuously.
-func computeHeapLimit(machineBytes, offHeapBytes, liveHeapBytes int64) int64 {
-	preferredBytes := max(min(usualHeapLimitBytes, memoryBudgetBytes-offHeapBytes), liveHeapBytes*3/2)
+// computeHeapLimit returns what offHeapBytes leave of the budget. As far as machineBytes allow, the heap
+// can grow by a fifth, because a limit near the live heap makes the collector run continuously. The runtime
+// also counts overheadBytes toward the limit.
+func computeHeapLimit(machineBytes, offHeapBytes, liveHeapBytes, overheadBytes int64) int64 {
+	preferredBytes := max(min(usualHeapLimitBytes, memoryBudgetBytes-offHeapBytes), liveHeapBytes*6/5+overheadBytes)
 	return max(minHeapLimitBytes, min(preferredBytes, machineBytes-max(machineBytes/16, otherMemoryBytes)-offHeapBytes))
 }
 
@@ -35,14 +36,26 @@ func computeGCPercent(liveHeapBytes int64) int {
 	return int(max(100, 100*minHeapGrowthBytes/max(liveHeapBytes, minLiveHeapBytes)))
 }
 
+// readHeapUsage returns the live heap, and the size of the runtime's stacks, metadata and fragmentation.
+func readHeapUsage() (liveHeapBytes, overheadBytes int64) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	overheadBytes = int64(samples[1].Value.Uint64())
+	for _, sample := range samples[2:] {
+		overheadBytes -= int64(sample.Value.Uint64())
+	}
+	return int64(samples[0].Value.Uint64()), overheadBytes
+}
+
 // runHeapLimitUpdates lowers the collector's soft limit as the duplicate window's filters grow. The
-// runtime does not count them, and a day at 8,000 transfers/s makes them 1 GB.
+// runtime does not count them.
 func runHeapLimitUpdates(ctx context.Context, machineBytes int64) {
-	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for ticks := time.Tick(heapLimitInterval); ; {
-		metrics.Read(liveHeap)
-		liveHeapBytes := int64(liveHeap[0].Value.Uint64())
-		debug.SetMemoryLimit(computeHeapLimit(machineBytes, offheap.GetMappedBytes(), liveHeapBytes))
+		liveHeapBytes, overheadBytes := readHeapUsage()
+		debug.SetMemoryLimit(computeHeapLimit(machineBytes, offheap.GetMappedBytes(), liveHeapBytes, overheadBytes))
 		debug.SetGCPercent(computeGCPercent(liveHeapBytes))
 		select {
 		case <-ctx.Done():

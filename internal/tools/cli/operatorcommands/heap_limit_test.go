@@ -12,13 +12,13 @@ func TestHeapLimitLeavesRoomForOffHeapArrays(t *testing.T) {
 	for name, test := range map[string]struct{ machineMiB, offHeapMiB, liveHeapMiB, expectedMiB int64 }{
 		"10 million accounts":             {4096, 500, 200, 1200},
 		"full duplicate window":           {4096, 1400, 200, 500},
-		"full window and a large backlog": {4096, 1400, 600, 900},
-		"large heap on a large machine":   {65536, 1400, 4000, 6000},
+		"full window and a large backlog": {4096, 1400, 600, 820},
+		"large heap on a large machine":   {65536, 1400, 4000, 4900},
 		"large heap on a small machine":   {4096, 1400, 2000, 2440},
 		"small container":                 {1024, 100, 100, 776},
 		"arrays above the budget":         {4096, 3000, 100, 256},
 	} {
-		if actualMiB := computeHeapLimit(test.machineMiB<<20, test.offHeapMiB<<20, test.liveHeapMiB<<20) >> 20; actualMiB != test.expectedMiB {
+		if actualMiB := computeHeapLimit(test.machineMiB<<20, test.offHeapMiB<<20, test.liveHeapMiB<<20, 100<<20) >> 20; actualMiB != test.expectedMiB {
 			t.Errorf("%s: expected %d MiB, actual %d MiB", name, test.expectedMiB, actualMiB)
 		}
 	}

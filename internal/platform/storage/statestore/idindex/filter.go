@@ -55,7 +55,13 @@ func (p *filterProbe) setHash(hash uint64) {
 
 // newFilter returns an empty filter with whole blocks, as run files store it.
 func newFilter(sizeBytes int) *filter {
-	return &filter{offheap.Allocate[byte](sizeBytes), sizeBytes / filterBlockSizeBytes, filterWordCount}
+	return allocateFilter(sizeBytes/filterBlockSizeBytes, filterWordCount)
+}
+
+func allocateFilter(blockCount, wordCount int) *filter {
+	data := offheap.Allocate[byte](blockCount * wordCount * wordSizeBytes)
+	offheap.PreferHugePages(data)
+	return &filter{data, blockCount, wordCount}
 }
 
 // getData returns nil for a nil filter.
@@ -94,10 +100,10 @@ func (f *filter) mayContain(probe *filterProbe) bool {
 
 // copyWithoutLastWord returns a smaller filter that contains every hash of f, and about twice as many others.
 func (f *filter) copyWithoutLastWord() *filter {
-	keptSizeBytes := (f.wordCount - 1) * wordSizeBytes
-	data := offheap.Allocate[byte](f.blockCount * keptSizeBytes)[:0]
+	shrunk := allocateFilter(f.blockCount, f.wordCount-1)
+	offset := 0
 	for block := range slices.Chunk(f.data, f.wordCount*wordSizeBytes) {
-		data = append(data, block[:keptSizeBytes]...)
+		offset += copy(shrunk.data[offset:], block[:len(block)-wordSizeBytes])
 	}
-	return &filter{data, f.blockCount, f.wordCount - 1}
+	return shrunk
 }

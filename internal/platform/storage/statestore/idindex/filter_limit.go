@@ -2,7 +2,7 @@ package idindex
 
 // DefaultMaxFilterSizeBytes leaves a node with a full duplicate window room for a backlog within 2 GiB
 // (journal/duplicate-index.md).
-const DefaultMaxFilterSizeBytes = 896 << 20
+const DefaultMaxFilterSizeBytes = 768 << 20
 
 // limitFilterMemory shrinks filters until they fit Config.MaxFilterSizeBytes. Look-ups continue meanwhile.
 func (i *Index) limitFilterMemory() {
