@@ -158,9 +158,10 @@ func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 
 // request is one API call. Every call is idempotent.
 type request struct {
+	method        string // By default GET, or POST with a body.
 	path          string
 	query         url.Values
-	body          []byte // Nil for GET.
+	body          []byte
 	allowFailover bool
 	coalescer     *coalescer    // Nil unless the request may be merged with others.
 	waitTimeout   time.Duration // How long the node may hold the answer.
@@ -246,7 +247,7 @@ func (c *Client) openResponse(ctx context.Context, endpoint Endpoint, request re
 }
 
 func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
-	method, address := http.MethodGet, strings.TrimRight(endpoint.URL, "/")+request.path
+	method, address := cmp.Or(request.method, http.MethodGet), strings.TrimRight(endpoint.URL, "/")+request.path
 	if request.body != nil {
 		method = http.MethodPost
 	}

@@ -114,11 +114,7 @@ func (c *Client) SubmitExchange(ctx context.Context, exchange ExchangeRequest, o
 // SignCounterLeg has the member's node sign, as the creditor, the counter leg of an offer. Until
 // the expiry, the debtor can execute the exchange with the result.
 func (c *Client) SignCounterLeg(ctx context.Context, offer ExchangeOffer) (CounterLeg, error) {
-	body, err := encodeBody(&offer)
-	if err != nil {
-		return CounterLeg{}, err
-	}
-	return fetchJSON[CounterLeg](ctx, c, request{path: "/v1/exchanges/counter-legs", body: body})
+	return postJSON[CounterLeg](ctx, c, "/v1/exchanges/counter-legs", &offer)
 }
 
 func encodeBody(value any) ([]byte, error) {

@@ -1,0 +1,152 @@
+package tokenstore
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const (
+	approvalLifetime = 24 * time.Hour
+	// maxWaitingApprovalCount bounds the undecided approvals of one token. A further payment is refused without one.
+	maxWaitingApprovalCount = 1000
+)
+
+// Decision is the status of an approval. When nodes disagree, the higher value wins.
+type Decision uint8
+
+// The decisions.
+const (
+	Waiting Decision = iota
+	Approved
+	Declined
+)
+
+var decisionNames = []string{client.ApprovalWaiting, client.ApprovalApproved, client.ApprovalDeclined}
+
+func (d Decision) String() string { return decisionNames[min(d, Declined)] }
+
+// Approval is the request of one token to make one payment above its threshold.
+type Approval struct {
+	ID                     protocol.Hash
+	Decision               Decision
+	RequestedBy, DecidedBy string
+	ExpiresAt              time.Time // Ledger time.
+	EncodedOperation       []byte
+}
+
+// computeApprovalID uses a key that no response has, so that an ID confirms no guess of a memo.
+func computeApprovalID(token *Token, payment Payment) protocol.Hash {
+	hasher := hmac.New(sha256.New, token.Hash[:])
+	hasher.Write(payment.EncodeContent(payment.Operation))
+	return protocol.Hash(hasher.Sum(nil))
+}
+
+// requestApprovalLocked returns nil if payment is approved, and otherwise records that it waits.
+func (s *Store) requestApprovalLocked(token *Token, id protocol.Hash, payment Payment) error {
+	approval, isKnown := s.approvals[id]
+	name, bounds := token.GetName(), token.findLimit(payment.Currency)
+	switch {
+	case approval.Decision == Approved:
+		return nil
+	case approval.Decision == Declined:
+		return newDeclinedError(approval)
+	case isKnown:
+	case s.waitingCounts[name] >= maxWaitingApprovalCount:
+		return fmt.Errorf("%w: token %q has the maximum of %d payments that wait for approval", ErrLimitExceeded, name, maxWaitingApprovalCount)
+	default:
+		s.mergeApprovalLocked(Approval{
+			ID: id, RequestedBy: name, ExpiresAt: s.config.GetLedgerTime().Add(approvalLifetime), EncodedOperation: payment.Operation.AppendTo(nil),
+		})
+	}
+	return fmt.Errorf("%w: %s exceeds the threshold %s of token %q; repeat the request after another token has approved %s",
+		ErrApprovalRequired, bounds.formatMoney(payment.Amount), bounds.formatMoney(bounds.ApprovalThreshold), name, id)
+}
+
+func newDeclinedError(approval Approval) error {
+	return fmt.Errorf("%w: token %q declined %s", ErrApprovalDeclined, approval.DecidedBy, approval.ID)
+}
+
+func (s *Store) mergeApprovalLocked(approval Approval) {
+	known, isKnown := s.approvals[approval.ID]
+	if (isKnown && known.Decision >= approval.Decision) || approval.ExpiresAt.Before(s.config.GetLedgerTime()) {
+		return
+	}
+	if isKnown {
+		s.deleteApprovalLocked(known)
+	}
+	if approval.Decision == Waiting {
+		s.waitingCounts[approval.RequestedBy]++
+	}
+	s.approvals[approval.ID] = approval
+	s.stateFile.version.Add(1)
+}
+
+func (s *Store) deleteApprovalLocked(approval Approval) {
+	if approval.Decision == Waiting {
+		s.waitingCounts[approval.RequestedBy]--
+	}
+	delete(s.approvals, approval.ID)
+}
+
+func (s *Store) deleteExpiredApprovalsLocked() {
+	now := s.config.GetLedgerTime()
+	for _, approval := range s.approvals {
+		if approval.ExpiresAt.Before(now) {
+			s.deleteApprovalLocked(approval)
+		}
+	}
+}
+
+// ListApprovals returns the approvals that have not expired, oldest first.
+func (s *Store) ListApprovals() []Approval {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deleteExpiredApprovalsLocked()
+	return slices.SortedFunc(maps.Values(s.approvals), func(left, right Approval) int {
+		return cmp.Or(left.ExpiresAt.Compare(right.ExpiresAt), slices.Compare(left.ID[:], right.ID[:]))
+	})
+}
+
+// CountWaitingApprovals returns the number of approvals without a decision.
+func (s *Store) CountWaitingApprovals() int {
+	return len(slices.DeleteFunc(s.ListApprovals(), func(approval Approval) bool { return approval.Decision != Waiting }))
+}
+
+// DecideApproval durably sets the status of an approval, as in client.ApprovalRequest.
+func (s *Store) DecideApproval(approver *Token, id protocol.Hash, status string) (Approval, error) {
+	index := slices.Index(decisionNames, status)
+	if index <= int(Waiting) {
+		return Approval{}, newFieldError("status", "%.30q is not %s or %s", status, Approved, Declined)
+	}
+	approval, err := s.setDecision(approver, id, Decision(index))
+	if err != nil {
+		return Approval{}, err
+	}
+	return approval, s.syncFiles()
+}
+
+func (s *Store) setDecision(approver *Token, id protocol.Hash, decision Decision) (Approval, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deleteExpiredApprovalsLocked()
+	approval, isKnown := s.approvals[id]
+	switch {
+	case !isKnown:
+		return approval, fmt.Errorf("approval %s: %w", id, ErrNotFound)
+	case decision == Approved && approval.RequestedBy == approver.GetName():
+		return approval, fmt.Errorf("%w: token %q cannot approve its own payment", ErrForbidden, approver.GetName())
+	case decision < approval.Decision:
+		return approval, newDeclinedError(approval)
+	}
+	approval.Decision, approval.DecidedBy = decision, approver.GetName()
+	s.mergeApprovalLocked(approval)
+	return s.approvals[id], nil
+}

@@ -1,0 +1,136 @@
+package tokenstore
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Payment is what one operation takes from the member. The zero value takes nothing.
+type Payment struct {
+	Amount   uint64
+	Currency protocol.CurrencyCode
+	// Operation is shown to approvers and stored, so its memo must be sealed.
+	Operation *protocol.Operation
+	// EncodeContent returns bytes that are equal for a request and its repeats, and for nothing else.
+	EncodeContent func(*protocol.Operation) []byte
+}
+
+// Spending applies the limits of a token to one request.
+//
+// Only the outbox can tell a new attempt from a repeat, and it cannot wait for a disk while it decides.
+// So BeginSpending durably holds the sum of all payments, AuthorizePayments charges the new ones in
+// memory, and ReleaseHolds returns the rest. A crash in between leaves the whole sum charged.
+type Spending struct {
+	store       *Store
+	token       *Token
+	payments    []Payment
+	approvalIDs map[int]protocol.Hash // By index in payments, for those above the threshold.
+	usages      map[protocol.CurrencyCode]*usage
+	nodeCount   uint64
+}
+
+// BeginSpending starts a request of token. Unless it fails, ReleaseHolds must follow.
+func (s *Store) BeginSpending(token *Token, payments []Payment) (*Spending, error) {
+	spending := &Spending{s, token, payments, map[int]protocol.Hash{}, map[protocol.CurrencyCode]*usage{}, uint64(s.config.CountNodes())}
+	sums := map[protocol.CurrencyCode]uint64{}
+	for index, payment := range payments {
+		bounds := token.findLimit(payment.Currency)
+		if bounds == nil || payment.Amount > min(bounds.PerPayment, bounds.Daily) {
+			continue
+		}
+		sums[payment.Currency] = addSaturating(sums[payment.Currency], payment.Amount)
+		if payment.Amount > bounds.ApprovalThreshold {
+			spending.approvalIDs[index] = computeApprovalID(token, payment)
+		}
+	}
+	spending.addHolds(sums)
+	if err := s.usageFile.syncChanges(); err != nil {
+		spending.removeHolds()
+		return nil, err
+	}
+	return spending, nil
+}
+
+func (p *Spending) addHolds(sums map[protocol.CurrencyCode]uint64) {
+	p.store.mutex.Lock()
+	defer p.store.mutex.Unlock()
+	for currency, sum := range sums {
+		found := p.store.findUsageLocked(p.token, currency)
+		if found != nil {
+			p.usages[currency], found.holds[p] = found, sum
+			p.store.usageFile.version.Add(1)
+		}
+	}
+	if len(p.approvalIDs) > 0 {
+		p.store.deleteExpiredApprovalsLocked()
+	}
+}
+
+// AuthorizePayments charges all of the payments at indexes, or none. It does not wait for a disk.
+func (p *Spending) AuthorizePayments(indexes ...int) (err error) {
+	p.store.mutex.Lock()
+	defer p.store.mutex.Unlock()
+	sums := map[protocol.CurrencyCode]uint64{}
+	for _, index := range indexes {
+		payment := p.payments[index]
+		sums[payment.Currency] = addSaturating(sums[payment.Currency], payment.Amount)
+		if err := p.checkLimits(payment, sums[payment.Currency]); err != nil {
+			return err
+		}
+	}
+	for _, index := range indexes {
+		if approvalID, needsApproval := p.approvalIDs[index]; needsApproval {
+			err = cmp.Or(err, p.store.requestApprovalLocked(p.token, approvalID, p.payments[index]))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for currency, charged := range p.usages {
+		charged.spent += sums[currency]
+		charged.holds[p] -= sums[currency]
+	}
+	return nil
+}
+
+// checkLimits checks payment, with which the uncharged payments in its currency total sum.
+func (p *Spending) checkLimits(payment Payment, sum uint64) error {
+	name, bounds, current := p.token.GetName(), p.token.findLimit(payment.Currency), p.usages[payment.Currency]
+	switch {
+	case payment.Amount == 0:
+	case bounds == nil:
+		return fmt.Errorf("%w: the limits of token %q do not list the currency %s", ErrLimitExceeded, name, payment.Currency)
+	case payment.Amount > bounds.PerPayment:
+		return fmt.Errorf("%w: the amount is %s, and token %q can pay at most %s at once",
+			ErrLimitExceeded, bounds.formatMoney(payment.Amount), name, bounds.formatMoney(bounds.PerPayment))
+	case current != nil && addSaturating(current.spent, sum) > bounds.Daily/p.nodeCount:
+		share := bounds.Daily / p.nodeCount
+		return fmt.Errorf("%w: the amount is %s, and token %q has %s left today of this node's %s; its daily limit is %s", ErrLimitExceeded,
+			bounds.formatMoney(sum), name, bounds.formatMoney(share-min(share, current.spent)), bounds.formatMoney(share), bounds.formatMoney(bounds.Daily))
+	}
+	return nil
+}
+
+// ReleaseHolds durably returns what was held and not charged, and stores the requested approvals.
+func (p *Spending) ReleaseHolds() error {
+	hasRemainder := p.removeHolds()
+	if !hasRemainder && len(p.approvalIDs) == 0 {
+		return nil
+	}
+	return p.store.syncFiles()
+}
+
+func (p *Spending) removeHolds() (hasRemainder bool) {
+	p.store.mutex.Lock()
+	defer p.store.mutex.Unlock()
+	for _, held := range p.usages {
+		hasRemainder = hasRemainder || held.holds[p] > 0
+		delete(held.holds, p)
+	}
+	if hasRemainder {
+		p.store.usageFile.version.Add(1)
+	}
+	return hasRemainder
+}

@@ -1,0 +1,88 @@
+// Package tokenstore holds a member's named API tokens, their daily sums and their approvals. Its files
+// are outside the data directory, so neither a lost disk nor a restored backup changes them.
+// journal/token-limits.md has the reasons for the design.
+package tokenstore
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// RootName is the name of the token in the node's token file. It has every scope and no limit.
+const RootName = "root"
+
+// The errors of a Store. Invalid input is an *operationbuilder.FieldError.
+var (
+	ErrNotFound         = errors.New("not found")
+	ErrNameConflict     = errors.New("the name is in use")
+	ErrForbidden        = errors.New("the token lacks the permission")
+	ErrLimitExceeded    = errors.New("limit exceeded")
+	ErrApprovalRequired = errors.New("approval required")
+	ErrApprovalDeclined = errors.New("approval declined")
+)
+
+// Config configures a Store.
+type Config struct {
+	FS vfs.FS
+	// Directory is created by the first write, so a node without named tokens needs no write access to it.
+	Directory  string
+	RootSecret string
+	// GetTime returns the node's time, and GetLedgerTime that of its last checkpoint.
+	GetTime, GetLedgerTime func() time.Time
+	// CountNodes returns the number of nodes that share each daily limit. It must never decrease.
+	CountNodes func() int
+}
+
+// Store is safe for concurrent use. It holds no open file.
+type Store struct {
+	config Config
+	root   *Token
+	// tokensByHash is replaced on each change, so that authentication takes no lock.
+	tokensByHash         atomic.Pointer[map[protocol.Hash]*Token]
+	stateFile, usageFile stateFile
+
+	mutex     sync.Mutex
+	approvals map[protocol.Hash]Approval
+	// waitingCounts is the number of undecided approvals by token name.
+	waitingCounts map[string]int
+	usages        map[usageKey]*usage
+	// startTime is when this store began to record usage. It knows nothing of an older token's earlier payments.
+	startTime time.Time
+}
+
+// Open reads the store in config.Directory, which may be absent.
+func Open(config Config) (*Store, error) {
+	s := &Store{config: config, approvals: map[protocol.Hash]Approval{}, waitingCounts: map[string]int{}, usages: map[usageKey]*usage{}}
+	s.root = newToken(definition{Hash: hashSecret(config.RootSecret), Request: client.TokenRequest{Name: RootName}})
+	s.tokensByHash.Store(&map[protocol.Hash]*Token{})
+	s.stateFile = stateFile{config: &s.config, name: "tokens", capture: func() any { return s.captureState() }}
+	s.usageFile = stateFile{config: &s.config, name: "usage", capture: func() any { return s.captureUsage() }}
+	state, usage := sharedState{}, usageState{StartTime: config.GetTime()}
+	if err := errors.Join(s.stateFile.readValue(&state), s.usageFile.readValue(&usage)); err != nil {
+		return nil, fmt.Errorf("open the tokens in %s: %w", config.Directory, err)
+	}
+	s.restoreUsage(usage)
+	s.mergeState(state)
+	return s, nil
+}
+
+func hashSecret(secret string) protocol.Hash { return sha256.Sum256([]byte(secret)) }
+
+// FindToken returns the token with secret, even if it is revoked, or nil. It compares only hashes, so its
+// duration reveals no secret.
+func (s *Store) FindToken(secret string) *Token {
+	hash := hashSecret(secret)
+	if hash == s.root.Hash && secret != "" {
+		return s.root
+	}
+	return (*s.tokensByHash.Load())[hash]
+}

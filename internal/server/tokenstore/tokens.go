@@ -1,0 +1,223 @@
+package tokenstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+)
+
+const (
+	// maxTokenCount includes revoked tokens, which are kept so that no node revives them. Creation then fails.
+	maxTokenCount = 10_000
+	unlimited     = math.MaxUint64
+)
+
+var allScopes = []client.Scope{client.ScopeRead, client.ScopeReadMemos, client.ScopeSubmit, client.ScopeApprove, client.ScopeOperate}
+
+// limit is a client.TokenLimit in minor units.
+type limit struct {
+	Currency                             protocol.CurrencyCode
+	Exponent                             uint8
+	PerPayment, Daily, ApprovalThreshold uint64
+}
+
+func (l *limit) formatMoney(amount uint64) string {
+	return protocol.FormatAmount(amount, l.Exponent) + " " + l.Currency.String()
+}
+
+// definition is the immutable part of a token.
+type definition struct {
+	Hash      protocol.Hash // Of the secret.
+	Request   client.TokenRequest
+	Limits    []limit
+	CreatedAt time.Time
+	CreatedBy string
+}
+
+// Token is a credential with its permissions.
+type Token struct {
+	definition
+	// Validity ends when the token is revoked.
+	Validity    context.Context
+	endValidity context.CancelFunc
+}
+
+func newToken(defined definition) *Token {
+	token := &Token{definition: defined}
+	token.Validity, token.endValidity = context.WithCancel(context.Background())
+	return token
+}
+
+// GetName returns the name by which logs and approvals refer to t.
+func (t *Token) GetName() string { return t.Request.Name }
+
+// IsRevoked reports whether t must be refused.
+func (t *Token) IsRevoked() bool { return t.Validity.Err() != nil }
+
+// HasScope reports whether t has scope.
+func (t *Token) HasScope(scope client.Scope) bool {
+	return t.GetName() == RootName || slices.Contains(t.Request.Scopes, scope)
+}
+
+// HasLimits reports whether the payments of t need a Spending.
+func (t *Token) HasLimits() bool { return len(t.Limits) > 0 }
+
+func (d *definition) findLimit(currency protocol.CurrencyCode) *limit {
+	index := slices.IndexFunc(d.Limits, func(candidate limit) bool { return candidate.Currency == currency })
+	if index < 0 {
+		return nil
+	}
+	return &d.Limits[index]
+}
+
+func newFieldError(field, format string, arguments ...any) error {
+	return &operationbuilder.FieldError{Field: field, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+// checkScopes refuses a token that could do more than its creator, or could replace its own limits.
+func checkScopes(creator *Token, request client.TokenRequest) error {
+	for _, scope := range request.Scopes {
+		if !slices.Contains(allScopes, scope) {
+			return newFieldError("scopes", "%.30q is not one of %v", scope, allScopes)
+		}
+		if !creator.HasScope(scope) {
+			return fmt.Errorf("%w: token %q cannot grant the scope %s, which it does not have", ErrForbidden, creator.GetName(), scope)
+		}
+	}
+	switch {
+	case len(request.Scopes) == 0:
+		return newFieldError("scopes", "expected at least one of %v", allScopes)
+	case len(request.Limits) > 0 && (slices.Contains(request.Scopes, client.ScopeOperate) || !slices.Contains(request.Scopes, client.ScopeSubmit)):
+		return newFieldError("limits", "a token with limits needs the scope submit, and cannot have operate, which creates tokens without limits")
+	}
+	return nil
+}
+
+func parseLimit(field string, requested client.TokenLimit, currencies []protocol.Currency) (parsed limit, err error) {
+	index := slices.IndexFunc(currencies, func(currency protocol.Currency) bool { return currency.Code.String() == requested.Currency })
+	if index < 0 {
+		return parsed, newFieldError(field+".currency", "%.10q is not a currency of the ledger", requested.Currency)
+	}
+	parsed.Currency, parsed.Exponent = currencies[index].Code, currencies[index].Exponent
+	parseBound := func(name, text string) uint64 {
+		if text == "" {
+			return unlimited
+		}
+		amount, parseErr := protocol.ParseAmount(text, parsed.Exponent)
+		if parseErr != nil {
+			err = newFieldError(field+"."+name, "%v", parseErr)
+		}
+		return amount
+	}
+	parsed.PerPayment = parseBound("per_payment", requested.PerPayment)
+	parsed.Daily = parseBound("daily", requested.Daily)
+	parsed.ApprovalThreshold = parseBound("approval_threshold", requested.ApprovalThreshold)
+	return parsed, err
+}
+
+func parseDefinition(creator *Token, request client.TokenRequest, currencies []protocol.Currency) (definition, error) {
+	request.Scopes = slices.Compact(slices.Sorted(slices.Values(request.Scopes)))
+	defined := definition{Request: request, CreatedBy: creator.GetName()}
+	if err := protocol.ValidateName(request.Name); err != nil {
+		return defined, newFieldError("name", "%v", err)
+	}
+	for index, requested := range request.Limits {
+		field := fmt.Sprintf("limits[%d]", index)
+		parsed, err := parseLimit(field, requested, currencies)
+		if err != nil {
+			return defined, err
+		}
+		if defined.findLimit(parsed.Currency) != nil {
+			return defined, newFieldError(field+".currency", "%s occurs twice", parsed.Currency)
+		}
+		defined.Limits = append(defined.Limits, parsed)
+	}
+	return defined, checkScopes(creator, request)
+}
+
+// CreateToken durably adds a token, and returns it with its secret.
+func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currencies []protocol.Currency) (client.Token, error) {
+	defined, err := parseDefinition(creator, request, currencies)
+	if err != nil {
+		return client.Token{}, err
+	}
+	secret := rand.Text()
+	defined.Hash, defined.CreatedAt = hashSecret(secret), s.config.GetTime().UTC()
+	if err := s.addToken(defined); err != nil {
+		return client.Token{}, err
+	}
+	token := s.FindToken(secret)
+	if err := s.syncFiles(); err != nil {
+		token.endValidity() // Nobody has its secret, and a repeat needs its name.
+		return client.Token{}, err
+	}
+	description := s.describeToken(token)
+	description.Secret = secret
+	return description, nil
+}
+
+func (s *Store) addToken(defined definition) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	name, tokens := defined.Request.Name, s.listTokens()
+	if name == RootName || slices.ContainsFunc(tokens, func(token *Token) bool { return token.GetName() == name && !token.IsRevoked() }) {
+		return fmt.Errorf("%w: token %q exists; choose another name, or revoke it first", ErrNameConflict, name)
+	}
+	if len(tokens) >= maxTokenCount {
+		return fmt.Errorf("%w: the member has the maximum of %d tokens, including revoked ones", ErrLimitExceeded, maxTokenCount)
+	}
+	s.mergeTokensLocked([]tokenRecord{{Definition: defined}})
+	return nil
+}
+
+// RevokeToken durably revokes every token with name, since two nodes can each have created one. It returns the latest.
+func (s *Store) RevokeToken(name string) (client.Token, error) {
+	if name == RootName {
+		return client.Token{}, newFieldError("name", "%q is the token in api.token_file; replace that file and restart the node", name)
+	}
+	var latest *Token
+	for _, token := range s.listTokens() {
+		if token.GetName() == name {
+			token.endValidity()
+			latest = token
+		}
+	}
+	if latest == nil {
+		return client.Token{}, fmt.Errorf("token %.70q: %w", name, ErrNotFound)
+	}
+	s.stateFile.version.Add(1)
+	return s.describeToken(latest), s.syncFiles()
+}
+
+// DescribeTokens returns the named tokens, oldest first.
+func (s *Store) DescribeTokens() (descriptions []client.Token) {
+	for _, token := range s.listTokens() {
+		descriptions = append(descriptions, s.describeToken(token))
+	}
+	return descriptions
+}
+
+// CountTokens returns the number of named tokens, including revoked ones.
+func (s *Store) CountTokens() int { return len(*s.tokensByHash.Load()) }
+
+func (s *Store) listTokens() []*Token {
+	return slices.SortedFunc(maps.Values(*s.tokensByHash.Load()), func(left, right *Token) int {
+		return cmp.Or(left.CreatedAt.Compare(right.CreatedAt), slices.Compare(left.Hash[:], right.Hash[:]))
+	})
+}
+
+func (s *Store) describeToken(token *Token) client.Token {
+	return client.Token{
+		TokenRequest: token.Request, CreatedAt: token.CreatedAt.Truncate(time.Millisecond), CreatedBy: token.CreatedBy,
+		IsRevoked: token.IsRevoked(), SpentToday: s.describeUsage(token),
+	}
+}

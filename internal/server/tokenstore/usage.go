@@ -1,0 +1,99 @@
+package tokenstore
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const secondsPerDay = 24 * 60 * 60
+
+type usageKey struct {
+	Token    protocol.Hash
+	Currency protocol.CurrencyCode
+}
+
+// usage is what one token has spent in one currency through this node.
+type usage struct {
+	day   int64 // Days since 1970. It never decreases, even if the node replays an old ledger.
+	spent uint64
+	// holds are the amounts that requests in progress may still spend. The file counts them as spent.
+	holds map[*Spending]uint64
+}
+
+type usageRecord struct {
+	Key   usageKey
+	Day   int64
+	Spent uint64
+}
+
+// usageState is the content of the usage file.
+type usageState struct {
+	StartTime time.Time
+	Records   []usageRecord
+}
+
+func getDay(instant time.Time) int64 { return instant.Unix() / secondsPerDay }
+
+func addSaturating(left, right uint64) uint64 { return left + min(right, unlimited-left) }
+
+// initializeUsageLocked starts the sums of a token that is new to this store. If the token is older than
+// the store, a lost predecessor or the other nodes may have spent today's share, so none of it is left.
+func (s *Store) initializeUsageLocked(token *Token) {
+	for _, bounds := range token.Limits {
+		key := usageKey{token.Hash, bounds.Currency}
+		if bounds.Daily == unlimited || s.usages[key] != nil {
+			continue
+		}
+		s.usages[key] = &usage{holds: map[*Spending]uint64{}}
+		if token.CreatedAt.Before(s.startTime) {
+			s.usages[key].day, s.usages[key].spent = getDay(s.config.GetTime()), bounds.Daily
+		}
+		s.usageFile.version.Add(1)
+	}
+}
+
+// findUsageLocked returns the usage of the current day, or nil without a daily limit.
+func (s *Store) findUsageLocked(token *Token, currency protocol.CurrencyCode) *usage {
+	found, today := s.usages[usageKey{token.Hash, currency}], getDay(s.config.GetLedgerTime())
+	if found != nil && found.day < today {
+		found.day, found.spent = today, 0
+	}
+	return found
+}
+
+func (s *Store) describeUsage(token *Token) map[string]string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	amounts := map[string]string{}
+	for _, bounds := range token.Limits {
+		found := s.findUsageLocked(token, bounds.Currency)
+		if found != nil && !token.IsRevoked() {
+			amounts[bounds.Currency.String()] = protocol.FormatAmount(found.spent, bounds.Exponent)
+		}
+	}
+	return amounts
+}
+
+func (s *Store) captureUsage() usageState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state, tokens := usageState{StartTime: s.startTime}, *s.tokensByHash.Load()
+	for key, current := range s.usages {
+		record := usageRecord{key, current.day, current.spent}
+		for _, amount := range current.holds {
+			record.Spent = addSaturating(record.Spent, amount)
+		}
+		if token := tokens[key.Token]; token == nil || !token.IsRevoked() {
+			state.Records = append(state.Records, record)
+		}
+	}
+	return state
+}
+
+func (s *Store) restoreUsage(state usageState) {
+	s.startTime = state.StartTime
+	for _, record := range state.Records {
+		s.usages[record.Key] = &usage{record.Day, record.Spent, map[*Spending]uint64{}}
+	}
+}
