@@ -17,6 +17,7 @@ const (
 	FirstBroadcastMessageType  MessageType = 64
 	FirstSnapshotMessageType   MessageType = 80
 	FirstBackfillMessageType   MessageType = 96
+	FirstTokenMessageType      MessageType = 112
 )
 
 // GetRange returns the first message type of t's range.

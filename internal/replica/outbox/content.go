@@ -45,14 +45,14 @@ func findDifferentField(a, b *protocol.Operation) string {
 		return "currency"
 	case a.Amount != b.Amount:
 		return "amount"
-	case !bytes.Equal(getPayloadContent(a), getPayloadContent(b)):
+	case !bytes.Equal(GetPayloadContent(a), GetPayloadContent(b)):
 		return "payload"
 	}
 	return ""
 }
 
-// getPayloadContent omits the signature of a counter leg, because it varies with the expiry.
-func getPayloadContent(operation *protocol.Operation) []byte {
+// GetPayloadContent omits the signature of a counter leg, because it varies with the expiry.
+func GetPayloadContent(operation *protocol.Operation) []byte {
 	if operation.Kind == protocol.KindExchange {
 		if leg, err := protocol.DecodeCounterLeg(operation.Payload); err == nil {
 			leg.Key, leg.Signature = protocol.PublicKey{}, protocol.Signature{}

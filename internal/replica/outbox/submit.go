@@ -21,12 +21,19 @@ type ledgerTimes struct {
 	maxExpiryMs     int64
 }
 
+// Authorizer has the last word on the operations at indexes, which are new attempts that pass every other
+// check: they are stored unless it returns an error. It runs in the machine, so it must not block. Nil permits all.
+type Authorizer func(indexes ...int) error
+
 // SubmitOptions are the conditions of one submission.
 type SubmitOptions struct {
 	// Refusal, if not nil, is the Err of every operation that would be a new attempt. A repeat still gets its state.
 	Refusal error
 	// WaitTimeout is how long to wait for terminal states. With zero, the response follows the fsync.
 	WaitTimeout time.Duration
+	Authorize   Authorizer
+	// EndAdmission, unless nil, is called outside the machine once every operation is stored or refused.
+	EndAdmission func()
 }
 
 // Submission is a request for operations of the node's member. Until IsComplete, the driver alternates
@@ -34,6 +41,8 @@ type SubmitOptions struct {
 type Submission struct {
 	// Results has one result for each operation. The outcomes are those of the operations' order.
 	Results []Result
+	// Authorize may be set before the first Machine.AdmitRows.
+	Authorize Authorizer
 
 	machine                      *Machine
 	operations                   []protocol.Operation
@@ -82,7 +91,7 @@ func (m *Machine) AdmitRows(s *Submission) {
 			continue
 		}
 		attempt := &record{operation: result.Operation, holder: s.request}
-		*result = m.admitOperation(now, attempt, s.operations[s.admittedCount].ExpiresAtMs, s.times, s.refusal)
+		*result = m.admitOperation(now, attempt, s)
 		if errors.Is(result.Err, ErrOverloaded) || errors.Is(result.Err, ErrHistoryGap) {
 			s.refusal = result.Err // A later row must not execute before the repeat of this one.
 		}
@@ -141,8 +150,8 @@ func (m *Machine) verifyCounterLeg(operation *protocol.Operation) error {
 	return nil
 }
 
-func (m *Machine) admitOperation(now time.Time, attempt *record, explicitExpiryMs int64, times ledgerTimes, refusal error) Result {
-	operation := attempt.operation
+func (m *Machine) admitOperation(now time.Time, attempt *record, s *Submission) Result {
+	operation, explicitExpiryMs, times, refusal := attempt.operation, s.operations[s.admittedCount].ExpiresAtMs, s.times, s.refusal
 	known, isAttempt := m.classifyRequest(operation, explicitExpiryMs)
 	if !isAttempt {
 		return known
@@ -150,6 +159,9 @@ func (m *Machine) admitOperation(now time.Time, attempt *record, explicitExpiryM
 	attempt.sizeBytes, attempt.group = operation.GetMaxSizeBytes(), m.openGroup
 	err := cmp.Or(m.checkAuthority(operation.Kind), refusal,
 		checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs), m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
+	if err == nil && s.Authorize != nil && m.records[operation.GetKey()] == nil {
+		err = s.Authorize(s.admittedCount)
+	}
 	if err != nil {
 		return Result{Err: err}
 	}

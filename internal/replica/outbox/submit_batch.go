@@ -13,11 +13,16 @@ import (
 
 // AdmitBatch stores or refuses a client-signed batch of any member, whose signatures are verified. The
 // batch is sent unchanged or not at all, and the machine retains it. RequestSync must follow.
-func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error) []Result {
+func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Authorizer) []Result {
 	head := m.config.Store.GetHead()
 	results, newIndexes, obstacle := m.classifyBatch(batch, head)
 	if len(newIndexes) > 0 {
-		if err := cmp.Or(m.checkBatch(batch, head, newIndexes, refusal), obstacle); err != nil {
+		err := cmp.Or(m.checkBatch(batch, head, newIndexes, refusal), obstacle)
+		if err == nil && authorize != nil {
+			isPending := func(index int) bool { return m.records[batch.Operations[index].GetKey()] != nil }
+			err = authorize(slices.DeleteFunc(slices.Clone(newIndexes), isPending)...)
+		}
+		if err != nil {
 			for _, index := range newIndexes {
 				results[index] = Result{Err: err}
 			}

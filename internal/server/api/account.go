@@ -83,8 +83,8 @@ func (s *server) getFirstSlotFrom(instant time.Time) protocol.Slot {
 // statementQuery is a query with the period and the format as the client stated them.
 type statementQuery struct {
 	statestore.StatementQuery
-	from, to time.Time
-	isCSV    bool
+	from, to         time.Time
+	isCSV, omitMemos bool
 }
 
 func (s *server) parseStatementQuery(request *http.Request) (statementQuery, error) {
@@ -98,7 +98,7 @@ func (s *server) parseStatementQuery(request *http.Request) (statementQuery, err
 		}
 	}
 	isCSV := query.parseFormat("csv")
-	return statementQuery{parsed, from, to, isCSV}, query.err
+	return statementQuery{parsed, from, to, isCSV, query.parseOmitMemos(request)}, query.err
 }
 
 func (s *server) readStatement(writer http.ResponseWriter, request *http.Request) error {
@@ -149,7 +149,7 @@ func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, acc
 	if page.Head.Checkpoint.Slot+1 < query.ToSlot {
 		return describeOpenPeriod(query.to, s.describeCheckpoint(page.Head, account.isCurrent))
 	}
-	statement := s.describeStatement(account, &page)
+	statement := s.describeStatement(account, &page, query.omitMemos)
 	statement.From, statement.To, statement.IsPeriodClosed = query.from.UTC(), query.to.UTC(), query.ToSlot != 0
 	if !query.isCSV {
 		return json.MarshalEncode(jsontext.NewEncoder(document), &statement)
@@ -174,7 +174,7 @@ func describeOpenPeriod(to time.Time, checkpoint client.Checkpoint) error {
 	return problem
 }
 
-func (s *server) describeStatement(account accountRequest, page *statestore.StatementPage) client.Statement {
+func (s *server) describeStatement(account accountRequest, page *statestore.StatementPage, omitMemos bool) client.Statement {
 	statement := client.Statement{
 		Member: account.memberName, Account: account.name, Currency: page.Currency.String(),
 		OpeningBalance: s.formatMoney(page.OpeningBalance, page.Currency), ClosingBalance: s.formatMoney(page.ClosingBalance, page.Currency),
@@ -190,7 +190,9 @@ func (s *server) describeStatement(account accountRequest, page *statestore.Stat
 			Debtor: s.getMemberName(operation.Member), ID: operation.ID.String(), Direction: client.DirectionCredit,
 			Amount: s.formatMoney(line.Posting.Amount, page.Currency), Balance: s.formatMoney(line.Balance, page.Currency),
 		}
-		entry.Memo, entry.IsMemoUnreadable = s.openEntryMemo(operation, line.Entry.Outcome)
+		if !omitMemos {
+			entry.Memo, entry.IsMemoUnreadable = s.openEntryMemo(operation, line.Entry.Outcome)
+		}
 		details, reason := receiptbuilder.DescribeDetails(page.Head.Configuration, operation)
 		entry.OriginalDebtor, entry.OriginalID, entry.Reason = details.OriginalDebtor, details.OriginalID, reason
 		entry.IsReservation = line.Entry.Outcome == protocol.OutcomeReserved

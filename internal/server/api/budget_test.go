@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"net"
@@ -65,7 +64,7 @@ func TestSmallSubmissionsOutrankLargeOnesAndHistory(t *testing.T) {
 // startLimitedServer serves a path /v1/wait that sends its header and then never ends.
 func startLimitedServer(t *testing.T, connectionLimit int) (address string) {
 	s := &server{budget: newBudget(nil, connectionLimit), problemCounter: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "problems"}, []string{"code"})}
-	s.tokenHash = sha256.Sum256([]byte("token"))
+	s.Tokens = openTokenStore(t)
 	handler := s.newRouteHandler(route{handle: func(writer http.ResponseWriter, request *http.Request) error {
 		if request.URL.Path == "/v1/wait" {
 			_ = http.NewResponseController(writer).Flush()

@@ -45,7 +45,7 @@ func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	results := s.Submissions.Submit(request.Context(), bulk.operations, s.getSubmitOptions(bulk.options, bulk.readiness.refusal))
+	results := s.Submissions.Submit(request.Context(), bulk.operations, s.beginSubmission(request, bulk.operations, bulk.options, bulk.readiness.refusal))
 	if len(results) < len(bulk.itemErrors) {
 		results = mergeItemErrors(results, bulk.itemErrors)
 	}
@@ -86,7 +86,8 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	readiness := s.getReadiness()
 	// Every member has the encrypted operation, so repeating it under another key proves no right to its memo.
 	options.omitMemos = options.omitMemos || !submission.HasAuthority(s.Store.GetHead().Configuration, batch)
-	results := s.Submissions.SubmitBatch(request.Context(), batch, s.getSubmitOptions(options, cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), s.tryGovernanceAction(batch))))
+	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), s.tryGovernanceAction(batch))
+	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginSubmission(request, batch.Operations, options, refusal))
 	return s.writeResults(request.Context(), writer, results, options, readiness)
 }
 

@@ -57,7 +57,7 @@ func (s *server) submitConcurrentTransfers(writer http.ResponseWriter, request *
 			writeResult(itemIndexes[index], result)
 		}
 	}
-	s.Submissions.SubmitConcurrently(request.Context(), bulk.operations, s.getSubmitOptions(bulk.options, bulk.readiness.refusal),
+	s.Submissions.SubmitConcurrently(request.Context(), bulk.operations, s.beginSubmission(request, bulk.operations, bulk.options, bulk.readiness.refusal),
 		writeUnlessUndecided, flushResults)
 	s.repeatAfterCommits(request.Context(), bulk.options, func() bool {
 		for index, result := range undecided {

@@ -15,14 +15,15 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
 // Config connects the API to a node.
 type Config struct {
 	Network *protocol.Network
 	Self    protocol.MemberIndex
-	// Token is the bearer token of /v1. If it is empty, every such request is refused.
-	Token string
+	// Tokens are the bearer tokens of /v1.
+	Tokens *tokenstore.Store
 	// Certificate is nil for cleartext.
 	Certificate *Certificate
 	Store       *statestore.Store

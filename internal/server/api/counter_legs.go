@@ -23,7 +23,7 @@ func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Reques
 	if readiness.refusal != nil { // The epoch that selects the key may be outdated.
 		return readiness.refusal
 	}
-	if leg, err = s.Submissions.SignCounterLeg(exchange, leg); err != nil {
+	if leg, err = s.signLimitedCounterLeg(request, exchange, leg); err != nil {
 		return readiness.replaceStaleError(err)
 	}
 	offer.CounterLeg.Key, offer.CounterLeg.Signature = leg.Key.String(), hex.EncodeToString(leg.Signature[:])

@@ -46,7 +46,7 @@ type eventStream struct {
 
 func (s *server) newEventStream(request *http.Request) (*eventStream, error) {
 	query := newQueryParser(request)
-	stream := &eventStream{server: s, includeTentative: query.parseBool("include_tentative"), omitMemos: query.parseBool("omit_memos")}
+	stream := &eventStream{server: s, includeTentative: query.parseBool("include_tentative"), omitMemos: query.parseOmitMemos(request)}
 	member, err := s.findMember("member", cmp.Or(query.Get("member"), s.getMemberName(s.Self)))
 	if err := cmp.Or(query.err, err); err != nil {
 		return nil, err
@@ -72,7 +72,9 @@ func (s *server) streamEvents(writer http.ResponseWriter, request *http.Request)
 	writer.Header().Set("Cache-Control", "no-store")
 	stream.output = newResponseStream(writer, eventContentType)
 	defer stream.output.finishResponse()
-	if err := stream.sendUntilDone(request.Context()); err != nil && request.Context().Err() == nil {
+	ctx, release := newRevocableContext(request)
+	defer release()
+	if err := stream.sendUntilDone(ctx); err != nil && ctx.Err() == nil {
 		stream.output.err = s.recordProblem(err)
 	}
 	return nil

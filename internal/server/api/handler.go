@@ -2,8 +2,6 @@ package api
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"crypto/subtle"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -13,13 +11,14 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 )
 
 type server struct {
 	Config
-	tokenHash [sha256.Size]byte
+	denialLogLimiter *rate.Limiter
 	*budget
 	drain          drainState
 	problemCounter *prometheus.CounterVec
@@ -40,12 +39,12 @@ func NewHandler(config Config) *Handler {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	metrics := promauto.With(config.Registerer)
 	server := &server{
-		Config:    config,
-		tokenHash: sha256.Sum256([]byte(config.Token)),
-		budget:    newBudget(config.Registerer, getConnectionLimit()),
+		Config: config,
+		budget: newBudget(config.Registerer, getConnectionLimit()),
 		problemCounter: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"}),
 	}
+	server.denialLogLimiter = rate.NewLimiter(maxDenialLogsPerSecond, maxDenialLogsPerSecond)
 	if config.Certificate != nil {
 		config.Registerer.MustRegister(config.Certificate.newExpiryGauge())
 	}
@@ -95,15 +94,8 @@ func (s *server) serveRequest(writer http.ResponseWriter, request *http.Request,
 // dispatchRequest applies what every route shares: the token, the parameter names and the budget.
 func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Request, route *route) error {
 	if strings.HasPrefix(request.URL.Path, "/v1") {
-		if !s.hasValidToken(request) {
-			writer.Header().Set("WWW-Authenticate", "Bearer")
-			return newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "the Authorization header must be \"Bearer \" and this node's API token")
-		}
-		if request.Method == http.MethodPost || request.URL.Query().Has("wait") {
-			s.drain.openRequestCount.Add(1)
-			defer s.drain.openRequestCount.Add(-1)
-		}
-		if err := s.drain.checkIsServing(); err != nil {
+		var err error
+		if request, err = s.authorizeRequest(writer, request, route); err != nil {
 			return err
 		}
 		if connection, hasConnection := request.Context().Value(connectionKey{}).(*connection); hasConnection {
@@ -138,16 +130,9 @@ func refuseMethod(writer http.ResponseWriter, request *http.Request, allowedMeth
 	return newProblem(http.StatusMethodNotAllowed, client.CodeMethodNotAllowed, "%.200q takes %s, not %.20s", request.URL.Path, allowedMethod, request.Method)
 }
 
-// hasValidToken compares hashes, so that the time reveals neither the token nor its length.
-func (s *server) hasValidToken(request *http.Request) bool {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	tokenHash := sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(tokenHash[:], s.tokenHash[:]) == 1 && token != "" && strings.EqualFold(scheme, "Bearer")
-}
-
 // describeUnroutedRequest distinguishes an unknown path from a known one with another method.
 func describeUnroutedRequest(mux *http.ServeMux, writer http.ResponseWriter, request *http.Request) error {
-	for _, method := range []string{http.MethodGet, http.MethodPost} {
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodDelete} {
 		if _, pattern := mux.Handler(&http.Request{Method: method, URL: request.URL}); strings.HasPrefix(pattern, method) {
 			return refuseMethod(writer, request, method)
 		}

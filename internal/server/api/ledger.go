@@ -21,7 +21,7 @@ var binaryContentType = []string{"application/octet-stream"}
 func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	from, limit := query.parseUint("from", 0, math.MaxInt64), query.parsePageSize()
-	omitMemos, includeEncoding := query.parseBool("omit_memos"), query.parseBool("include_encoding")
+	omitMemos, includeEncoding := query.parseOmitMemos(request), query.parseBool("include_encoding")
 	isBinary := query.parseFormat("binary")
 	if query.err != nil {
 		return query.err

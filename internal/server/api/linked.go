@@ -27,7 +27,7 @@ func (s *server) listAcceptanceRoutes() []route {
 		newRoute("refuseTransfer", "/v1/refusals", "Release a reserved transfer, or decline a recall", s.refuseTransfer, client.RefusalRequest{}),
 		newRoute("returnTransfer", "/v1/returns", "Pay back all or part of a final transfer", s.returnTransfer, client.ReturnRequest{}),
 		newRoute("recallTransfer", "/v1/recalls", "Ask for the return of a final transfer", s.recallTransfer, client.RecallRequest{}),
-		{id: "listReservations", method: http.MethodGet, path: "/v1/reservations", summary: "List the transfers that await this member's decision",
+		{id: "listReservations", method: http.MethodGet, path: "/v1/reservations", scope: client.ScopeRead, summary: "List the transfers that await this member's decision",
 			handle: s.listReservations, class: classHistory, response: client.ReservationPage{}, parameters: []queryParameter{
 				{"cursor", huma.TypeString, "The next_cursor of the previous page."}, limitParameter, omitMemosParameter,
 			}},

@@ -78,7 +78,7 @@ func describeRoute(registry huma.Registry, route route) *huma.Operation {
 		operation.RequestBody = &huma.RequestBody{Required: true, Content: describeContent("application/json", route.request)}
 	}
 	if strings.HasPrefix(route.path, "/v1") {
-		operation.Security = []map[string][]string{{securitySchemeName: {}}}
+		operation.Security = []map[string][]string{{securitySchemeName: {string(route.scope)}}}
 	}
 	for _, match := range pathParameterPattern.FindAllStringSubmatch(route.path, -1) {
 		operation.Parameters = append(operation.Parameters, &huma.Param{Name: match[1], In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeString}})

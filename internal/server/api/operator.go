@@ -19,11 +19,11 @@ var backupContentType = []string{"application/x-tar"}
 // listOperatorRoutes returns the routes whose dependencies Config has.
 func (s *server) listOperatorRoutes() (routes []route) {
 	if s.Console != nil {
-		routes = append(routes, route{id: "getConsoleSnapshot", method: http.MethodGet, path: "/v1/console",
+		routes = append(routes, route{id: "getConsoleSnapshot", method: http.MethodGet, path: "/v1/console", scope: client.ScopeRead,
 			summary: "Get the recent blocks and checkpoints that the console shows; the format may change", handle: s.getConsoleSnapshot, response: map[string]any{}})
 	}
 	if s.CaptureImage != nil {
-		routes = append(routes, route{id: "downloadBackup", method: http.MethodGet, path: "/v1/backup",
+		routes = append(routes, route{id: "downloadBackup", method: http.MethodGet, path: "/v1/backup", scope: client.ScopeOperate,
 			summary: "Download a backup of the data directory", handle: s.downloadBackup, refusesHead: true, textMediaType: backupContentType[0]})
 	}
 	return routes

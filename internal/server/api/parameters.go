@@ -125,7 +125,7 @@ type answerOptions struct {
 
 func parseAnswerOptions(request *http.Request) (answerOptions, error) {
 	query := newQueryParser(request)
-	options := answerOptions{waitTimeout: defaultWaitTimeout, omitMemos: query.parseBool("omit_memos")}
+	options := answerOptions{waitTimeout: defaultWaitTimeout, omitMemos: query.parseOmitMemos(request)}
 	if text := query.Get("timeout"); text != "" {
 		var err error
 		if options.waitTimeout, err = time.ParseDuration(text); err != nil || options.waitTimeout < 0 || options.waitTimeout > maxWaitTimeout {

@@ -54,6 +54,9 @@ func (s *server) convertToProblem(err error) *client.Problem {
 	if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned {
 		return s.describePruned(pruned)
 	}
+	if problem := describeTokenError(err); problem != nil {
+		return problem
+	}
 	switch {
 	case errors.Is(err, errRejectedAction):
 		return withReason("FF01", newProblem(http.StatusUnprocessableEntity, client.CodeBatchRefused, "%v", err))

@@ -80,7 +80,7 @@ func (s *server) openEntryMemo(operation *protocol.Operation, outcome protocol.O
 
 func (s *server) listReservations(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
-	cursor, limit, omitMemos := query.parseUint("cursor", 0, math.MaxInt64), query.parsePageSize(), query.parseBool("omit_memos")
+	cursor, limit, omitMemos := query.parseUint("cursor", 0, math.MaxInt64), query.parsePageSize(), query.parseOmitMemos(request)
 	if query.err != nil {
 		return query.err
 	}

@@ -14,6 +14,7 @@ type route struct {
 	id, method, path, summary string
 	handle                    handlerFunc
 	class                     requestClass
+	scope                     client.Scope // What a token needs for a path under /v1.
 	// parameters are all that the route accepts, unless ignoresParameters.
 	parameters        []queryParameter
 	ignoresParameters bool
@@ -37,7 +38,15 @@ var (
 )
 
 func (s *server) listRoutes() []route {
-	return slices.Concat(s.listSubmissionRoutes(), s.listAcceptanceRoutes(), s.listLedgerRoutes(), s.listGovernanceRoutes(), s.listNodeRoutes(), s.listOperatorRoutes())
+	return slices.Concat(
+		withScope(client.ScopeSubmit, s.listSubmissionRoutes()...),
+		withScope(client.ScopeSubmit, s.listAcceptanceRoutes()...),
+		withScope(client.ScopeRead, s.listLedgerRoutes()...),
+		withScope(client.ScopeRead, s.listGovernanceRoutes()...),
+		withScope(client.ScopeRead, s.listNodeRoutes()...),
+		s.listOperatorRoutes(),
+		s.listTokenRoutes(),
+	)
 }
 
 func newSubmissionRoute(id, path, summary string, handle handlerFunc, request, response any) route {

@@ -12,7 +12,7 @@ import (
 
 // The configuration has no store, so a request that reached its handler would panic.
 func TestEveryRouteRefusesBeforeItsHandlerRuns(t *testing.T) {
-	config := Config{Token: "token", Console: &console.Monitor{}, CaptureImage: func() (*backup.Image, error) { panic("a backup started") }}
+	config := Config{Tokens: openTokenStore(t), Console: &console.Monitor{}, CaptureImage: func() (*backup.Image, error) { panic("a backup started") }}
 	handler := NewHandler(config)
 	expectRefusal := func(method, target string, expectedStatus int, expectedText string) {
 		request, recorder := httptest.NewRequest(method, pathParameterPattern.ReplaceAllString(target, "name"), nil), httptest.NewRecorder()

@@ -25,13 +25,6 @@ func (s *server) sealMemo(operation protocol.Operation, err error) (protocol.Ope
 	return operation, err
 }
 
-func (s *server) getSubmitOptions(options answerOptions, refusal error) outbox.SubmitOptions {
-	if !s.canWait() {
-		return outbox.SubmitOptions{Refusal: refusal}
-	}
-	return outbox.SubmitOptions{Refusal: refusal, WaitTimeout: options.waitTimeout}
-}
-
 // submitOperation serves a request whose body of type T describes one operation.
 func submitOperation[T any](s *server, writer http.ResponseWriter, request *http.Request, build func(*T) (protocol.Operation, error)) error {
 	options, err := parseAnswerOptions(request)
@@ -47,7 +40,8 @@ func submitOperation[T any](s *server, writer http.ResponseWriter, request *http
 	if err != nil {
 		return readiness.replaceStaleError(err)
 	}
-	results := s.Submissions.Submit(request.Context(), []protocol.Operation{operation}, s.getSubmitOptions(options, readiness.refusal))
+	operations := []protocol.Operation{operation}
+	results := s.Submissions.Submit(request.Context(), operations, s.beginSubmission(request, operations, options, readiness.refusal))
 	if results[0].Err != nil {
 		return readiness.replaceStaleError(results[0].Err)
 	}

@@ -58,6 +58,7 @@ func (f *File) Resolve(directory string, logOutput io.Writer) (node.Config, erro
 		PeerListenAddress: f.Peer.ListenAddress,
 		APIListenAddress:  f.API.ListenAddress,
 		APIToken:          readFileAtKey(r, "api.token_file", f.API.TokenFile, ReadToken),
+		TokensDirectory:   r.resolveRequiredPath("api.tokens_directory", f.API.TokensDirectory),
 		Logger:            r.buildLogger(f, logOutput),
 	}
 	config.APICertificate = r.readCertificate(f, config.Logger)
@@ -137,7 +138,7 @@ func (r *resolver) checkSecretsOutsideData(f *File) {
 		r.recordError("data_directory", err)
 		return absolute
 	}
-	paths := append([]string{f.Keys.IdentityFile, f.Keys.ConsensusFile, f.Keys.PaymentFile, f.Keys.RotatedDirectory, f.API.TokenFile, f.API.TLSKeyFile}, f.Keys.MemoFiles...)
+	paths := append([]string{f.Keys.IdentityFile, f.Keys.ConsensusFile, f.Keys.PaymentFile, f.Keys.RotatedDirectory, f.API.TokenFile, f.API.TokensDirectory, f.API.TLSKeyFile}, f.Keys.MemoFiles...)
 	for _, path := range paths {
 		relative, err := filepath.Rel(getAbsolutePath(f.DataDirectory), getAbsolutePath(path))
 		if path != "" && f.DataDirectory != "" && err == nil && filepath.IsLocal(relative) {

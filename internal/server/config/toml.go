@@ -46,6 +46,7 @@ type File struct {
 	API struct {
 		ListenAddress      string `toml:"listen_address"`
 		TokenFile          string `toml:"token_file"`
+		TokensDirectory    string `toml:"tokens_directory"`
 		TLSCertificateFile string `toml:"tls_certificate_file"`
 		TLSKeyFile         string `toml:"tls_key_file"`
 	} `toml:"api"`
@@ -72,7 +73,7 @@ type File struct {
 func GetDefaultFile() File {
 	file := File{GenesisFile: "genesis.json", BalancesFile: "opening-balances.csv", DataDirectory: "data"}
 	file.SetKeyDirectory(KeyDirectoryName)
-	file.API.ListenAddress, file.API.TokenFile = DefaultAPIListenAddress, "api.token"
+	file.API.ListenAddress, file.API.TokenFile, file.API.TokensDirectory = DefaultAPIListenAddress, "api.token", "tokens"
 	file.Consensus.StallTimeout = consensus.DefaultStallTimeout.String()
 	file.Consensus.MinimumLead = consensus.DefaultMinimumLead
 	file.Consensus.VoteDissemination = voterelay.ModeAutomatic.String()

@@ -73,7 +73,7 @@ func startCluster(t *testing.T, adjustConfig func(protocol.MemberIndex, *Config)
 				Identity: protocoltest.GetSeed(member, "identity"), Consensus: protocoltest.GetSeed(member, "consensus"),
 				Payment: new(protocoltest.GetSeed(member, "payment")), Memo: [][32]byte{protocoltest.GetSeed(member, "memo")},
 			},
-			APIToken: uuid.NewString(), StallTimeout: consensus.DefaultStallTimeout, MinimumLead: consensus.DefaultMinimumLead,
+			APIToken: uuid.NewString(), TokensDirectory: t.TempDir(), StallTimeout: consensus.DefaultStallTimeout, MinimumLead: consensus.DefaultMinimumLead,
 			History: snapshot.Settings{MaxReplayEntryCount: snapshot.DefaultMaxReplayEntryCount},
 			Logger:  slog.New(slog.DiscardHandler), Hooks: Hooks{Dial: c.dialMember},
 		}

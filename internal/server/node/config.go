@@ -36,6 +36,8 @@ type Config struct {
 	PeerListenAddress string
 	APIListenAddress  string
 	APIToken          string
+	// TokensDirectory holds the named tokens. It is outside DataDirectory.
+	TokensDirectory string
 	// APICertificate is nil for cleartext, which only a loopback address may use.
 	APICertificate *api.Certificate
 	// Collectors are metrics of the process that the node serves with its own.

@@ -80,6 +80,8 @@ func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.Messa
 	switch messageType.GetRange() {
 	case protocol.FirstSnapshotMessageType:
 		return n.snapshots.HandleFrame(from, messageType, payload)
+	case protocol.FirstTokenMessageType:
+		return n.handleTokenFrame(from, payload)
 	case protocol.FirstBackfillMessageType:
 		return n.backfill.HandleFrame(from, messageType, payload)
 	}

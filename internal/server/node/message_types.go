@@ -10,4 +10,4 @@ import (
 
 // optionalMessageTypes lists the types that this build handles and release 0.1.0 does not. The
 // transport advertises them; a new type is neither sent to this node nor delivered until it is listed.
-var optionalMessageTypes = []protocol.MessageType{backfill.TypeRequest, backfill.TypeResponse, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard}
+var optionalMessageTypes = []protocol.MessageType{typeTokens, backfill.TypeRequest, backfill.TypeResponse, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard}

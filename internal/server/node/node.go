@@ -35,6 +35,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
 // Capacities of the queues between goroutines. A full event queue blocks the peer's connection. A
@@ -67,6 +68,7 @@ type node struct {
 	voteLog     *votelog.Log
 	transport   *transport.Transport
 	submissions *outboxservice.Service
+	tokens      *tokenstore.Store
 	snapshots   *snapshot.Service
 	backfill    *backfill.Service
 	replica     *replica.Replica
@@ -148,7 +150,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	}
 	return []func(context.Context) error{
 		n.runCore, n.runLogWrites, n.runCommits, n.runServer, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
-		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer,
+		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runTokenReplication,
 	}, nil
 }
 
@@ -250,13 +252,16 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	}); err != nil {
 		return nil, err
 	}
+	if err := n.openTokens(); err != nil {
+		return nil, err
+	}
 	listener, err := net.Listen("tcp", n.APIListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for the API: %w", err)
 	}
 	n.closers = append(n.closers, listener)
 	handler := api.NewHandler(api.Config{
-		Network: n.network, Self: n.member, Token: n.APIToken, Store: n.state, Submissions: n.submissions, Keyring: keyring,
+		Network: n.network, Self: n.member, Tokens: n.tokens, Store: n.state, Submissions: n.submissions, Keyring: keyring,
 		Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
 		GetTime: n.clock.GetTime, Certificate: n.APICertificate, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
 	})

@@ -17,8 +17,9 @@ import (
 
 // SignCounterLeg returns leg with the key and signature by which the node's member, the creditor of
 // exchange, agrees to it. The debtor can spend the result until the expiry, so that has the bounds of
-// the member's own payments, and the terms are durable before the signature is returned.
-func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.CounterLeg) (protocol.CounterLeg, error) {
+// the member's own payments, and the terms are durable before the signature is returned. authorize can refuse
+// terms that the node has not signed before.
+func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.CounterLeg, authorize func() error) (protocol.CounterLeg, error) {
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
 	var err error
@@ -29,7 +30,16 @@ func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.Count
 	message := protocol.BuildSignedMessage(protocol.DomainExchange, s.config.Network.GenesisHash, protocol.GetExchangeTerms(&exchange, &leg))
 	leg.Signature = protocol.SelectSigner(s.config.PaymentSigner, leg.Key).Sign(message)
 	exchange.Memo, exchange.Payload = nil, leg.AppendTo(nil) // The memo is plaintext, and is not signed.
-	if err := s.expiries.storeExchange(&exchange); err != nil {
+	s.expiries.exchangeMutex.Lock()
+	defer s.expiries.exchangeMutex.Unlock()
+	isStored, err := s.expiries.hasExchange(&exchange)
+	if err == nil && !isStored {
+		if err := authorize(); err != nil {
+			return protocol.CounterLeg{}, err
+		}
+		err = s.expiries.storeExchange(&exchange)
+	}
+	if err != nil {
 		s.stopService(err)
 		return protocol.CounterLeg{}, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
 	}
@@ -47,13 +57,26 @@ func (s *Service) ReadSignedExchanges(cursor []byte, limit int) (_ []protocol.Op
 	return s.expiries.readExchanges(cursor, limit)
 }
 
+func getExchangeKey(exchange *protocol.Operation) []byte {
+	digest := sha256.Sum256(exchange.AppendTo(nil))
+	return append(binary.BigEndian.AppendUint64([]byte{exchangeKeyPrefix}, ^uint64(exchange.ExpiresAtMs)), digest[:]...)
+}
+
+func (e *expiryStore) hasExchange(exchange *protocol.Operation) (bool, error) {
+	_, closer, err := e.database.Get(getExchangeKey(exchange))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	}
+	if err != nil {
+		return false, e.describeError(err)
+	}
+	return true, closer.Close()
+}
+
 func (e *expiryStore) storeExchange(exchange *protocol.Operation) error {
-	value := exchange.AppendTo(nil)
-	digest := sha256.Sum256(value)
-	key := append(binary.BigEndian.AppendUint64([]byte{exchangeKeyPrefix}, ^uint64(exchange.ExpiresAtMs)), digest[:]...)
 	batch := e.database.NewBatch()
 	defer batch.Close()
-	if err := batch.Set(key, value, nil); err != nil {
+	if err := batch.Set(getExchangeKey(exchange), exchange.AppendTo(nil), nil); err != nil {
 		return e.describeError(err)
 	}
 	return e.describeError(batch.Commit(pebble.Sync))

@@ -11,7 +11,7 @@ import (
 func TestSignedCounterLegSurvivesPowerLoss(t *testing.T) {
 	f := newFixture(t)
 	exchange := protocol.Operation{Kind: protocol.KindExchange, Member: 1, Memo: []byte("plaintext"), ExpiresAtMs: f.getExpiryMs(10)}
-	leg, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5})
+	leg, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, func() error { return nil })
 	requireError(t, nil, err)
 	f.restartAfterPowerLoss()
 	actual, _, err := f.ReadSignedExchanges(nil, 10)
@@ -19,6 +19,6 @@ func TestSignedCounterLegSurvivesPowerLoss(t *testing.T) {
 		t.Fatalf("expected the signed exchange without its memo, actual %+v and error %v", actual, err)
 	}
 	f.commitMemberState(protocol.MemberSuspended)
-	_, err = f.SignCounterLeg(exchange, leg)
+	_, err = f.SignCounterLeg(exchange, leg, nil)
 	requireError(t, outbox.ErrUnauthorized, err)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -33,6 +34,8 @@ type expiryStore struct {
 	self         protocol.MemberIndex
 	isEmpty      bool
 	lastSequence uint64
+	// exchangeMutex keeps concurrent repeats of an offer from being authorized twice.
+	exchangeMutex sync.Mutex
 }
 
 func openExpiryStore(config Config) (*expiryStore, error) {

@@ -27,6 +27,7 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 		submission.IgnoreRowOrder()
 	}
 	var synced outbox.Signal
+	submission.Authorize = options.Authorize
 	for !submission.IsComplete() {
 		submission.PrepareRows()
 		s.runStep(func() {
@@ -36,6 +37,7 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 			}
 		})
 	}
+	endAdmission(options)
 	return submission.Results, synced
 }
 
@@ -45,10 +47,17 @@ func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, option
 	var results []outbox.Result
 	var synced outbox.Signal
 	s.runStep(func() {
-		results = s.machine.AdmitBatch(batch, options.Refusal)
+		results = s.machine.AdmitBatch(batch, options.Refusal, options.Authorize)
 		synced = s.machine.RequestSync(results, options.WaitTimeout)
 	})
+	endAdmission(options)
 	return s.finishSubmission(ctx, results, synced, options.WaitTimeout)
+}
+
+func endAdmission(options outbox.SubmitOptions) {
+	if options.EndAdmission != nil {
+		options.EndAdmission()
+	}
 }
 
 // finishSubmission waits for synced, and then until the results are terminal or waitTimeout has passed.

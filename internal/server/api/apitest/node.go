@@ -22,6 +22,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
 // Node is one member's API on a loopback port.
@@ -64,9 +65,14 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	l.checkError(err)
 	node.Endpoint = client.Endpoint{URL: "http://" + listener.Addr().String(), Token: "token-of-" + node.Member}
+	tokens, err := tokenstore.Open(tokenstore.Config{
+		FS: vfs.Default, Directory: l.t.TempDir(), RootSecret: node.Token, GetTime: time.Now, CountNodes: func() int { return 1 },
+		GetLedgerTime: func() time.Time { return l.network.GetSlotTime(node.store.GetHead().Checkpoint.Slot) },
+	})
+	l.checkError(err)
 	node.Handler = api.NewHandler(api.Config{
 		GetTime: time.Now,
-		Network: l.network, Self: member, Token: node.Token, Store: node.store, Submissions: node.submissions, Keyring: keyring,
+		Network: l.network, Self: member, Tokens: tokens, Store: node.store, Submissions: node.submissions, Keyring: keyring,
 		Node: node, Gatherer: registry, Registerer: registry, Logger: logger,
 	})
 	node.Client, err = client.New(client.Config{Node: node.Endpoint, MaxAttemptCount: 1})

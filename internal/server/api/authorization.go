@@ -1,0 +1,76 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+)
+
+// maxDenialLogsPerSecond keeps a flood of denied requests from displacing other log records. Any
+// further denial only counts in lindqvist_api_problems_total.
+const maxDenialLogsPerSecond = 100
+
+type tokenKey struct{}
+
+// withScope declares the scope of those routes that do not declare their own.
+// Only the root token can use a route under /v1 that has none.
+func withScope(scope client.Scope, routes ...route) []route {
+	for index := range routes {
+		routes[index].scope = cmp.Or(routes[index].scope, scope)
+	}
+	return routes
+}
+
+// authorizeRequest returns request with its token, if that is valid and has the scope of route.
+func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Request, route *route) (*http.Request, error) {
+	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	token := s.Tokens.FindToken(secret)
+	var problem *client.Problem
+	switch {
+	case token == nil || !strings.EqualFold(scheme, "Bearer"):
+		problem = newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "the Authorization header must be \"Bearer \" and an API token of this node")
+	case token.IsRevoked():
+		problem = newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "token %q is revoked", token.GetName())
+	case route.path != "" && !token.HasScope(route.scope): // Any token gets the 404 of an unknown path.
+		problem = newProblem(http.StatusForbidden, client.CodeMissingScope, "%s %s needs the scope %q, which token %q does not have", route.method, route.path, route.scope, token.GetName())
+	default:
+		return request.WithContext(context.WithValue(request.Context(), tokenKey{}, token)), nil
+	}
+	writer.Header().Set("WWW-Authenticate", "Bearer")
+	s.logDenial(request, token, problem)
+	return nil, problem
+}
+
+func (s *server) logDenial(request *http.Request, token *tokenstore.Token, cause error) {
+	name, isLogged := "", s.denialLogLimiter.Allow()
+	if token != nil {
+		name = token.GetName()
+	}
+	if isLogged {
+		s.Logger.Warn("request denied", "token", name, "route", request.Pattern, "remote_address", request.RemoteAddr, "error", cause)
+	}
+}
+
+// getToken returns the token of a request under /v1.
+func getToken(request *http.Request) *tokenstore.Token {
+	return request.Context().Value(tokenKey{}).(*tokenstore.Token)
+}
+
+// parseOmitMemos reports whether the response to request must have no memo, by its parameter or its token.
+func (p *queryParser) parseOmitMemos(request *http.Request) bool {
+	return p.parseBool("omit_memos") || !getToken(request).HasScope(client.ScopeReadMemos)
+}
+
+// newRevocableContext returns a context of request that also ends when its token is revoked.
+func newRevocableContext(request *http.Request) (_ context.Context, release func()) {
+	ctx, cancel := context.WithCancel(request.Context())
+	stopWatching := context.AfterFunc(getToken(request).Validity, cancel)
+	return ctx, func() {
+		stopWatching()
+		cancel()
+	}
+}

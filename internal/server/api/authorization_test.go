@@ -1,0 +1,60 @@
+package api
+
+import (
+	"bytes"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/server/console"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+)
+
+func openTokenStore(t *testing.T) *tokenstore.Store {
+	store, err := tokenstore.Open(tokenstore.Config{FS: vfs.NewMem(), Directory: "tokens", RootSecret: "token", GetTime: time.Now, GetLedgerTime: time.Now})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return store
+}
+
+// The configuration has no state store, so a request that reached its handler would panic.
+func TestEveryRouteRequiresItsScope(t *testing.T) {
+	var log bytes.Buffer
+	config := Config{
+		Tokens: openTokenStore(t), Console: &console.Monitor{}, Logger: slog.New(slog.NewTextHandler(&log, nil)),
+		CaptureImage: func() (*backup.Image, error) { panic("a backup started") },
+	}
+	handler := NewHandler(config)
+	for _, route := range (&server{Config: config}).listRoutes() {
+		if !strings.HasPrefix(route.path, "/v1") {
+			continue
+		}
+		if route.scope == "" || (route.method != http.MethodGet && route.scope == client.ScopeRead) {
+			t.Errorf("%s %s has the scope %q; declare one with withScope in listRoutes", route.method, route.path, route.scope)
+		}
+		otherScopes := slices.DeleteFunc([]client.Scope{client.ScopeRead, client.ScopeReadMemos, client.ScopeSubmit, client.ScopeApprove, client.ScopeOperate},
+			func(scope client.Scope) bool { return scope == route.scope })
+		token, err := config.Tokens.CreateToken(config.Tokens.FindToken("token"), client.TokenRequest{Name: strings.ToLower(route.id), Scopes: otherScopes}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		request, recorder := httptest.NewRequest(route.method, pathParameterPattern.ReplaceAllString(route.path, "name"), nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+token.Secret)
+		handler.ServeHTTP(recorder, request)
+		if recorder.Code != http.StatusForbidden || !strings.Contains(recorder.Body.String(), client.CodeMissingScope) {
+			t.Errorf("%s %s: status %d and %s, expected 403", route.method, route.path, recorder.Code, recorder.Body)
+		}
+		if !strings.Contains(log.String(), "token="+token.Name) || strings.Contains(log.String(), token.Secret) {
+			t.Errorf("expected the name %s and no secret in the log: %s", token.Name, &log)
+		}
+	}
+}
