@@ -31,7 +31,7 @@ func (s *server) listAcceptanceRoutes() []route {
 			handle: s.listReservations, class: classHistory, response: client.ReservationPage{}, parameters: []queryParameter{
 				{"cursor", huma.TypeString, "The next_cursor of the previous page."}, limitParameter, omitMemosParameter,
 			}},
-		{id: "getOriginalProof", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/proof",
+		{id: "getOriginalProof", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/proof", scope: client.ScopeRead,
 			summary: "Get what a client needs to sign an acceptance, refusal, return or recall", handle: s.getOriginalProof, response: client.OriginalProof{}},
 	}
 }
