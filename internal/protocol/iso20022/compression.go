@@ -32,6 +32,9 @@ func compressMemo(document []byte) ([]byte, error) {
 
 // decompressMemo returns a memo that is not compressed unchanged.
 func decompressMemo(memo []byte) ([]byte, error) {
+	if !bytes.Contains(memo, []byte(`"deflate"`)) {
+		return memo, nil
+	}
 	var compressed compressedMemo
 	if err := json.Unmarshal(memo, &compressed); err != nil || compressed.Stream == nil {
 		return memo, err

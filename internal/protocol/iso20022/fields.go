@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
-
-	"github.com/go-json-experiment/json"
 )
 
 // maxIdentifierLength is that of Max35Text, in characters.
@@ -15,7 +13,7 @@ const maxIdentifierLength = 35
 
 // repeatableNames are the elements that some version of the schemas lets repeat.
 var repeatableNames = strings.Fields(`AddtlInf AddtlRmtInf AdjstmntAmtAndRsn AdrLine ChrgsInf DscntApldAmt Dtls Inf InstrForCdtrAgt InstrForNxtAgt
-	LineDtls Rcrd RfrdDocInf RgltryRptg Rltd RltdRmtInf RmtAmtAndTp RmtLctnDtls SplmtryData Strd SvcLvl TaxAmt Ustrd
+	LineDtls Rcrd RfrdDocInf RgltryRptg Rltd RltdRmtInf RmtAmtAndTp RmtLctnDtls SplmtryData Strd SvcLvl TaxAmt Ustrd Authstn CxlRsnInf RtrRsnInf
 	CtctDtls/Othr LineDtls/Id OrgId/Othr PrvtId/Othr`)
 
 // checkRepeats refuses a second occurrence of an element that has one value, since readers would
@@ -40,13 +38,13 @@ func checkRepeats(element *Element) error {
 }
 
 // checkHeaders accepts nil for an absent header.
-func checkHeaders(businessHeader, groupHeader *Element) error {
+func (t *messageType) checkHeaders(businessHeader, groupHeader *Element) error {
 	for _, header := range []*Element{businessHeader, groupHeader} {
 		if err := checkRepeats(header); err != nil {
 			return fmt.Errorf("%s/%w", header.Name, err)
 		}
 	}
-	return checkIdentifier("GrpHdr/MsgId", groupHeader.GetText("MsgId"), true)
+	return checkIdentifier(t.header+"/"+t.headerID, groupHeader.GetText(t.headerID), true)
 }
 
 // NewAgent reads an element such as CdtrAgt, which may be nil.
@@ -61,14 +59,17 @@ func NewAgent(element *Element) Agent {
 }
 
 // newTransaction requires the elements without which a transaction cannot be listed or reported.
-func newTransaction(element *Element) (transaction Transaction, err error) {
-	transaction = Transaction{
+func (t *messageType) newTransaction(element *Element) (Transaction, error) {
+	if t.name != TypeTransfer {
+		return t.newLinkedTransaction(element)
+	}
+	transaction := Transaction{
 		UETR: element.GetValue("PmtId/UETR"), EndToEndID: element.GetText("PmtId/EndToEndId"),
 		InstructionID: element.GetText("PmtId/InstrId"), TransactionID: element.GetText("PmtId/TxId"),
 		Amount: element.GetValue("IntrBkSttlmAmt"), Currency: element.FindChild("IntrBkSttlmAmt").getCurrency(),
 		DebtorAgent: NewAgent(element.FindChild("DbtrAgt")), CreditorAgent: NewAgent(element.FindChild("CdtrAgt")),
 	}
-	err = cmp.Or(
+	return transaction, cmp.Or(
 		checkRepeats(element),
 		checkPresence("IntrBkSttlmAmt", transaction.Amount),
 		checkPresence("IntrBkSttlmAmt/@Ccy", transaction.Currency),
@@ -78,8 +79,27 @@ func newTransaction(element *Element) (transaction Transaction, err error) {
 		checkIdentifier("PmtId/InstrId", transaction.InstructionID, false),
 		checkIdentifier("PmtId/TxId", transaction.TransactionID, false),
 	)
-	if err == nil {
-		transaction.encoded, err = json.Marshal(element)
+}
+
+// newLinkedTransaction reads a return or a recall. Its InstructionID is its own, and the other identifiers are the original's.
+func (t *messageType) newLinkedTransaction(element *Element) (Transaction, error) {
+	idName := "CxlId"
+	if t.name == TypeReturn {
+		idName = "RtrId"
+	}
+	transaction := Transaction{
+		UETR: element.GetValue("OrgnlUETR"), EndToEndID: element.GetText("OrgnlEndToEndId"),
+		InstructionID: element.GetText(idName), TransactionID: element.GetText("OrgnlTxId"),
+		Amount: element.GetValue(t.amount), Currency: element.FindChild(t.amount).getCurrency(),
+	}
+	err := cmp.Or(
+		checkRepeats(element),
+		checkIdentifier(idName, transaction.InstructionID, false),
+		checkIdentifier("OrgnlEndToEndId", transaction.EndToEndID, false),
+		checkIdentifier("OrgnlTxId", transaction.TransactionID, false),
+	)
+	if t.name == TypeReturn {
+		err = cmp.Or(err, checkPresence(t.amount, transaction.Amount), checkPresence(t.amount+"/@Ccy", transaction.Currency))
 	}
 	return transaction, err
 }

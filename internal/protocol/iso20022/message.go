@@ -1,5 +1,5 @@
-// Package iso20022 reads pacs.008 credit transfers, converts them to and from memos, and writes
-// pacs.002 status reports.
+// Package iso20022 reads credit transfers (pacs.008), returns (pacs.004) and recalls (camt.056), converts
+// them to and from memos, and writes credit transfers, status reports (pacs.002) and statements (camt.053).
 package iso20022
 
 import (
@@ -11,7 +11,7 @@ import (
 	"strings"
 )
 
-// Message is a pacs.008 message. Identifiers hold the file's exact text, and other fields hold it
+// Message is a pacs.008, pacs.004 or camt.056. Identifiers hold the file's exact text, and other fields hold it
 // without surrounding white space.
 type Message struct {
 	ID string
@@ -23,17 +23,20 @@ type Message struct {
 	TotalCurrency    string
 	Transactions     []Transaction
 
+	messageType                 *messageType
 	businessHeader, groupHeader *Element
+	controlData, recallCase     *Element // Only in a camt.056.
 	supplements                 []*Element
 }
 
-// Transaction is the summary of one CdtTrfTxInf element. Message.GetPayment returns all of it.
+// Transaction is the summary of one CdtTrfTxInf or TxInf element. Message.GetPayment returns all of it.
 type Transaction struct {
 	UETR, EndToEndID, InstructionID, TransactionID string
 	Amount, Currency                               string // IntrBkSttlmAmt.
 	DebtorAgent, CreditorAgent                     Agent
 	// encoded is the element as JSON, which takes a fraction of the memory of its tree.
-	encoded []byte
+	encoded       []byte
+	originalGroup *Element
 }
 
 // Agent is a financial institution. ClearingID is unique only within ClearingSystem.
@@ -70,15 +73,22 @@ func ParseDecimal(text string) (*big.Rat, bool) {
 
 // CheckTotals compares the group header's count and sums with all transactions. It returns the defects.
 func (m *Message) CheckTotals() (defects []*Error) {
+	names, section := m.messageType, cmp.Or(m.controlData, m.groupHeader).Name
+	if names.name == TypeRecall && m.controlData == nil {
+		return nil
+	}
 	if count, err := strconv.Atoi(m.TransactionCount); err != nil || count != len(m.Transactions) {
-		defects = append(defects, NewError("AM18", "GrpHdr/NbOfTxs is %.20q, but the message has %d transactions", m.TransactionCount, len(m.Transactions)))
+		defects = append(defects, NewError("AM18", "%s/NbOfTxs is %.20q, but the message has %d transactions", section, m.TransactionCount, len(m.Transactions)))
+	}
+	if names.name == TypeRecall && m.ControlSum == "" {
+		return defects // Its amounts are optional.
 	}
 	sum, decimalCount, otherCurrency := new(big.Rat), 0, ""
 	for index := range m.Transactions {
 		transaction := &m.Transactions[index]
 		amount, isValid := ParseDecimal(transaction.Amount)
 		if !isValid {
-			return append(defects, NewError("AM12", "CdtTrfTxInf[%d]/IntrBkSttlmAmt %.40q is not a decimal number such as 1234.50", index+1, transaction.Amount))
+			return append(defects, NewError("AM12", "%s[%d]/%s %.40q is not a decimal number such as 1234.50", names.transaction, index+1, names.amount, transaction.Amount))
 		}
 		_, fraction, _ := strings.Cut(transaction.Amount, ".")
 		sum, decimalCount = sum.Add(sum, amount), max(decimalCount, len(fraction))
@@ -86,13 +96,13 @@ func (m *Message) CheckTotals() (defects []*Error) {
 			otherCurrency = transaction.Currency
 		}
 	}
-	for _, total := range [][2]string{{"CtrlSum", m.ControlSum}, {"TtlIntrBkSttlmAmt", m.TotalAmount}} {
+	for _, total := range [][2]string{{"CtrlSum", m.ControlSum}, {names.total, m.TotalAmount}} {
 		if stated, isValid := ParseDecimal(total[1]); total[1] != "" && (!isValid || stated.Cmp(sum) != 0) {
-			defects = append(defects, NewError("AM10", "GrpHdr/%s is %.40q, but the transactions add up to %s", total[0], total[1], sum.FloatString(decimalCount)))
+			defects = append(defects, NewError("AM10", "%s/%s is %.40q, but the transactions add up to %s", section, total[0], total[1], sum.FloatString(decimalCount)))
 		}
 	}
 	if m.TotalAmount != "" && otherCurrency != "" {
-		defects = append(defects, NewError("AM10", "GrpHdr/TtlIntrBkSttlmAmt is in %.10q, but a transaction is in %.10q", m.TotalCurrency, otherCurrency))
+		defects = append(defects, NewError("AM10", "GrpHdr/%s is in %.10q, but a transaction is in %.10q", names.total, m.TotalCurrency, otherCurrency))
 	}
 	return defects
 }

@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"strings"
 
+	"github.com/go-json-experiment/json"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -26,22 +26,19 @@ const (
 )
 
 const (
-	messageElement        = "FIToFICstmrCdtTrf"
 	transactionElement    = "CdtTrfTxInf"
-	groupHeaderElement    = "GrpHdr"
 	businessHeaderElement = "AppHdr"
 	supplementElement     = "SplmtryData"
-	unversionedDefinition = "pacs.008"
+	// underlyingElement groups the transactions of a camt.056 by their original message.
+	underlyingElement = "Undrlyg"
 )
-
-var definitionPattern = regexp.MustCompile(`pacs\.008\.\d{3}\.\d{2}`)
 
 // IsXML reports whether data starts with a tag, after any byte order mark and white space.
 func IsXML(data []byte) bool {
 	return bytes.HasPrefix(bytes.TrimLeft(data, "\xef\xbb\xbf\xff\xfe\x00 \t\r\n"), []byte("<"))
 }
 
-// Parse reads the one pacs.008 message in data, whatever its version, prefixes and envelope. It
+// Parse reads the one pacs.008, pacs.004 or camt.056 in data, whatever its version, prefixes and envelope. It
 // does not check the totals. An error is an *Error.
 func Parse(data []byte) (*Message, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
@@ -54,8 +51,8 @@ func Parse(data []byte) (*Message, error) {
 	if err := p.readTokens(); err != nil {
 		return nil, NewError("FF01", "%v", err)
 	}
-	if !p.hasMessage {
-		return nil, NewError("FF01", "the file has no %s element, so it is not a pacs.008 message", messageElement)
+	if p.message.messageType == nil {
+		return nil, NewError("FF01", "the file has no FIToFICstmrCdtTrf, PmtRtr or FIToFIPmtCxlReq element, so it is not a pacs.008 message, nor a pacs.004 or camt.056")
 	}
 	if err := cmp.Or(p.message.readHeaders(), p.transactionErr); err != nil {
 		return nil, NewError("FF01", "%v", err)
@@ -65,13 +62,13 @@ func Parse(data []byte) (*Message, error) {
 
 func (m *Message) readHeaders() error {
 	if len(m.Transactions) == 0 {
-		return fmt.Errorf("the message has no %s", transactionElement)
+		return fmt.Errorf("the message has no %s", m.messageType.transaction)
 	}
-	group := m.groupHeader
-	m.Definition = cmp.Or(m.Definition, definitionPattern.FindString(m.businessHeader.GetText("MsgDefIdr")), unversionedDefinition)
-	m.ID, m.TransactionCount, m.ControlSum = group.GetText("MsgId"), group.GetValue("NbOfTxs"), group.GetValue("CtrlSum")
-	m.TotalAmount, m.TotalCurrency = group.GetValue("TtlIntrBkSttlmAmt"), group.FindChild("TtlIntrBkSttlmAmt").getCurrency()
-	return checkHeaders(m.businessHeader, group)
+	names, totals := m.messageType, cmp.Or(m.controlData, m.groupHeader)
+	m.Definition = cmp.Or(m.Definition, names.findDefinition(m.businessHeader.GetText("MsgDefIdr")), names.name)
+	m.ID, m.TransactionCount, m.ControlSum = m.groupHeader.GetText(names.headerID), totals.GetValue("NbOfTxs"), totals.GetValue("CtrlSum")
+	m.TotalAmount, m.TotalCurrency = totals.GetValue(names.total), totals.FindChild(names.total).getCurrency()
+	return names.checkHeaders(m.businessHeader, m.groupHeader)
 }
 
 // tokenSource stops the decoder within one oversized token, which it would otherwise buffer whole.
@@ -103,16 +100,20 @@ func (s *tokenSource) Read(buffer []byte) (count int, err error) {
 type openElement struct {
 	name xml.Name
 	// element is nil outside the sections, which are AppHdr and the children of the message element.
-	element *Element
-	text    []byte
+	element     *Element
+	text        []byte
+	hasSections bool
 }
 
 type parser struct {
-	source     *tokenSource
-	decoder    *xml.Decoder
-	isDecoded  bool // Whether source is known to be UTF-8.
-	message    Message
-	hasMessage bool
+	source    *tokenSource
+	decoder   *xml.Decoder
+	isDecoded bool // Whether source is known to be UTF-8.
+	message   Message
+	// originalGroup describes the original message of the transactions that follow.
+	originalGroup *Element
+	// underlyingStartCount is the number of transactions before the open Undrlyg element.
+	underlyingStartCount int
 	// transactionErr is the first defect of a transaction. A defect of the file as a whole has precedence.
 	transactionErr error
 	// stack starts with an entry for the file itself.
@@ -166,7 +167,10 @@ func (p *parser) readTokens() error {
 
 func (p *parser) startElement(start xml.StartElement) error {
 	parent, current := p.stack[len(p.stack)-1], openElement{name: start.Name}
+	var startedType *messageType
+	isRecall := p.message.messageType != nil && p.message.GetType() == TypeRecall
 	if parent.element == nil {
+		startedType = findMessageType(func(candidate *messageType) bool { return candidate.root == start.Name.Local })
 		p.sectionStartCount = p.elementCount
 	}
 	switch name := start.Name.Local; {
@@ -177,18 +181,20 @@ func (p *parser) startElement(start xml.StartElement) error {
 	case parent.element != nil:
 		current.element = p.newElement(start, parent.name.Space)
 		parent.element.Children = append(parent.element.Children, current.element)
-	case parent.name.Local == messageElement:
+	case parent.hasSections && isRecall && name == underlyingElement:
+		current.hasSections, p.originalGroup, p.underlyingStartCount = true, nil, len(p.message.Transactions)
+	case parent.hasSections:
 		current.element = p.newElement(start, start.Name.Space)
 	case name == businessHeaderElement:
 		current.element = p.newElement(start, "")
-	case name == messageElement && p.hasMessage:
-		return fmt.Errorf("a second %s starts here; save each message in its own file", messageElement)
-	case name == messageElement:
-		p.hasMessage = true
+	case startedType != nil && p.message.messageType != nil:
+		return fmt.Errorf("a second %s starts here; save each message in its own file", name)
+	case startedType != nil:
+		p.message.messageType, current.hasSections = startedType, true
 	case name == "CpyDplct" || name == "PssblDplct":
 		return fmt.Errorf("%s is outside an %s element", name, businessHeaderElement)
-	case name == transactionElement:
-		return fmt.Errorf("%s is outside a %s element, so it is not part of a pacs.008 message", transactionElement, messageElement)
+	case name == transactionElement || name == "TxInf":
+		return fmt.Errorf("%s is outside a FIToFICstmrCdtTrf, PmtRtr or FIToFIPmtCxlReq element, so it is not part of a pacs.008 message, nor a pacs.004 or camt.056", name)
 	}
 	p.stack = append(p.stack, current)
 	return nil
@@ -213,6 +219,8 @@ func (p *parser) endElement() error {
 	current := p.stack[len(p.stack)-1]
 	p.stack = p.stack[:len(p.stack)-1]
 	switch element, value := current.element, bytes.TrimSpace(current.text); {
+	case current.hasSections && current.name.Local == underlyingElement && len(p.message.Transactions) == p.underlyingStartCount:
+		return fmt.Errorf("%s has no TxInf; list each transaction to recall", underlyingElement)
 	case element == nil:
 		return nil
 	case len(element.Children) > 0 && len(value) > 0:
@@ -229,23 +237,38 @@ func (p *parser) endElement() error {
 }
 
 func (p *parser) addSection(section *Element, namespace string) error {
-	switch message := &p.message; {
-	case section.Name == transactionElement && len(message.Transactions) == MaxTransactionCount:
-		return fmt.Errorf("the message exceeds the maximum of %d transactions", MaxTransactionCount)
-	case section.Name == transactionElement:
-		transaction, err := newTransaction(section)
-		message.Transactions, p.elementCount = append(message.Transactions, transaction), p.sectionStartCount
-		if err != nil && p.transactionErr == nil {
-			p.transactionErr = fmt.Errorf("%s[%d]/%w", transactionElement, len(message.Transactions), err)
-		}
-	case section.Name == groupHeaderElement && message.groupHeader == nil:
-		message.groupHeader, message.Definition = section, definitionPattern.FindString(namespace)
+	switch message, names := &p.message, p.message.messageType; {
 	case section.Name == businessHeaderElement && message.businessHeader == nil:
 		message.businessHeader = section.omitChildren("Sgntr")
+	case section.Name == businessHeaderElement:
+		return fmt.Errorf("%s is repeated", section.Name)
+	case section.Name == names.transaction && len(message.Transactions) == MaxTransactionCount:
+		return fmt.Errorf("the message exceeds the maximum of %d transactions", MaxTransactionCount)
+	case section.Name == names.transaction:
+		transaction, err := names.newTransaction(section)
+		if err == nil {
+			transaction.encoded, err = json.Marshal(section)
+		}
+		transaction.originalGroup = p.originalGroup
+		message.Transactions, p.elementCount = append(message.Transactions, transaction), p.sectionStartCount
+		if err != nil && p.transactionErr == nil {
+			p.transactionErr = fmt.Errorf("%s[%d]/%w", section.Name, len(message.Transactions), err)
+		}
+	case section.Name == names.header && message.groupHeader == nil:
+		message.groupHeader, message.Definition = section, names.findDefinition(namespace)
+	case p.originalGroup == nil && (names.name == TypeReturn && section.Name == "OrgnlGrpInf" || names.name == TypeRecall && section.Name == "OrgnlGrpInfAndCxl"):
+		p.originalGroup = names.omitTotals(section)
+		return checkRepeats(section)
+	case names.name == TypeRecall && section.Name == "CtrlData" && message.controlData == nil:
+		message.controlData = section
+		return checkRepeats(section)
+	case names.name == TypeRecall && section.Name == "Case" && message.recallCase == nil:
+		message.recallCase = section
+		return checkRepeats(section)
 	case section.Name == supplementElement:
 		message.supplements = append(message.supplements, section)
 	default:
-		return fmt.Errorf("%s is repeated or is not a section of a pacs.008 message", section.Name)
+		return fmt.Errorf("%s is repeated or is not a section of a %s message", section.Name, names.name)
 	}
 	return nil
 }

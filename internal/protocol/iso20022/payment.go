@@ -8,6 +8,7 @@ import (
 	"io"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -17,7 +18,9 @@ import (
 const (
 	// memoFormatVersion 1 was a selection of fields.
 	memoFormatVersion = 2
-	namespacePrefix   = "urn:iso:std:iso:20022:tech:xsd:"
+	// MemoPrefix starts the JSON form of every Payment, in every format version.
+	MemoPrefix      = `{"format_version":`
+	namespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
 )
 
 // Payment is one transaction with everything in its message that applies to it: a pacs.008 of one
@@ -27,9 +30,10 @@ type Payment struct {
 	Definition    string `json:"message"`
 	// BusinessHeader is AppHdr without its signature, which covers bytes that are not carried.
 	BusinessHeader *Element `json:"header,omitzero"`
-	// GroupHeader is GrpHdr without the count and the sums, which describe other creditors' payments.
-	GroupHeader *Element `json:"group"`
-	// Transaction is CdtTrfTxInf.
+	// GroupHeader is GrpHdr without the count and the sums, which describe other creditors' payments, or Assgnmt.
+	// The sections on a case or an original message follow its children. It is nil in the memo of a PaymentDetails.
+	GroupHeader *Element `json:"group,omitzero"`
+	// Transaction is CdtTrfTxInf or TxInf.
 	Transaction *Element `json:"payment"`
 	// Supplements holds the SplmtryData elements of the message.
 	Supplements []*Element `json:"supplements,omitzero"`
@@ -39,8 +43,9 @@ type Payment struct {
 func (m *Message) GetPayment(index int) (*Payment, error) {
 	payment := &Payment{
 		Definition: m.Definition, BusinessHeader: m.businessHeader, Supplements: m.supplements,
-		GroupHeader: m.groupHeader.omitChildren("NbOfTxs", "CtrlSum", "TtlIntrBkSttlmAmt"), Transaction: &Element{Name: transactionElement},
+		GroupHeader: m.messageType.omitTotals(m.groupHeader), Transaction: &Element{Name: m.messageType.transaction},
 	}
+	payment.GroupHeader.insertBefore(nil, m.recallCase, m.Transactions[index].originalGroup)
 	return payment, json.Unmarshal(m.Transactions[index].encoded, payment.Transaction)
 }
 
@@ -76,43 +81,74 @@ func DecodeMemo(memo string) (*Payment, error) {
 	if err := json.Unmarshal(document, payment, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("decode the memo as a payment: %w", err)
 	}
+	names := payment.getType()
 	switch {
 	case payment.FormatVersion != memoFormatVersion:
 		return nil, fmt.Errorf("format_version is %d, expected %d", payment.FormatVersion, memoFormatVersion)
-	case payment.Definition != cmp.Or(definitionPattern.FindString(payment.Definition), unversionedDefinition):
-		return nil, fmt.Errorf("message %.40q is not a pacs.008 definition", payment.Definition)
-	case payment.GroupHeader == nil || payment.Transaction == nil || slices.Contains(payment.Supplements, nil):
-		return nil, errors.New("group, payment or an item of supplements is missing")
+	case names == nil || payment.Definition != cmp.Or(names.findDefinition(payment.Definition), names.name):
+		return nil, fmt.Errorf("message %.40q is not a pacs.008 definition, nor one of pacs.004 or camt.056", payment.Definition)
+	case payment.Transaction == nil || slices.Contains(payment.Supplements, nil):
+		return nil, errors.New("payment or an item of supplements is missing")
 	}
-	payment.GroupHeader.Name, payment.Transaction.Name = groupHeaderElement, transactionElement
+	payment.Transaction.Name = names.transaction
 	if payment.BusinessHeader != nil {
 		payment.BusinessHeader.Name = businessHeaderElement
 	}
 	for _, supplement := range payment.Supplements {
 		supplement.Name = supplementElement
 	}
-	_, transactionErr := newTransaction(payment.Transaction)
-	if err := cmp.Or(checkHeaders(payment.BusinessHeader, payment.GroupHeader), transactionErr); err != nil {
+	if payment.GroupHeader == nil {
+		err = cmp.Or(checkRepeats(payment.Transaction), checkIdentifier("PmtId/EndToEndId", payment.Transaction.GetText("PmtId/EndToEndId"), true))
+	} else {
+		payment.GroupHeader.Name = names.header
+		_, err = names.newTransaction(payment.Transaction)
+		err = cmp.Or(names.checkHeaders(payment.BusinessHeader, payment.GroupHeader), err)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return payment, nil
 }
 
+func (p *Payment) getType() *messageType {
+	return findMessageType(func(candidate *messageType) bool { return strings.HasPrefix(p.Definition, candidate.name) })
+}
+
+// FindEndToEndID returns the EndToEndId that memo states, or "". It builds no elements, since it runs during commits.
+func FindEndToEndID(memo []byte) string {
+	var content struct {
+		Transaction struct {
+			Identifiers struct {
+				EndToEndID string `json:"EndToEndId"`
+			} `json:"PmtId"`
+			Format1ID string `json:"end_to_end_id"`
+		} `json:"payment"`
+	}
+	document, err := decompressMemo(memo)
+	if err == nil {
+		err = json.Unmarshal(document, &content)
+	}
+	if err != nil {
+		return ""
+	}
+	return cmp.Or(content.Transaction.Identifiers.EndToEndID, content.Transaction.Format1ID)
+}
+
 // IsSamePayment reports whether two payments differ at most in the message that carried them.
 func (p *Payment) IsSamePayment(other *Payment) bool {
 	getContent := func(payment *Payment) []*Element {
-		return append([]*Element{payment.GroupHeader.omitChildren("MsgId", "CreDtTm"), payment.Transaction}, payment.Supplements...)
+		return append([]*Element{payment.GroupHeader.omitChildren(payment.getType().headerID, "CreDtTm"), payment.Transaction}, payment.Supplements...)
 	}
-	return reflect.DeepEqual(getContent(p), getContent(other))
+	return p.GroupHeader != nil && other.GroupHeader != nil && reflect.DeepEqual(getContent(p), getContent(other))
 }
 
-// WriteXML writes the payment as a pacs.008 Document, in an Envelope if it has a business header.
+// WriteXML writes a pacs.008 transaction that has a group header as a Document, in an Envelope if it has a business header.
 func (p *Payment) WriteXML(output io.Writer) error {
-	group := p.GroupHeader.omitChildren("NbOfTxs")
+	group := p.getType().omitTotals(p.GroupHeader)
 	countIndex := len(group.Children) - len(group.omitChildren("MsgId", "CreDtTm", "XpryDtTm", "BtchBookg").Children)
 	group.Children = slices.Insert(group.Children, countIndex, &Element{Name: "NbOfTxs", Text: "1"})
-	root := &Element{Name: "Document", Children: []*Element{{Name: messageElement, Children: append([]*Element{group, p.Transaction}, p.Supplements...)}}}
-	if p.Definition != unversionedDefinition {
+	root := &Element{Name: "Document", Children: []*Element{{Name: p.getType().root, Children: append([]*Element{group, p.Transaction}, p.Supplements...)}}}
+	if p.Definition != TypeTransfer {
 		root.Attributes = []xml.Attr{newNamespaceAttribute(namespacePrefix + p.Definition)}
 	}
 	if p.BusinessHeader != nil {

@@ -17,9 +17,13 @@ const (
 	StatusAccepted          Status = "ACTC" // Validated and queued.
 	StatusPending           Status = "PDNG"
 	StatusSettled           Status = "ACSC"
+	StatusReceived          Status = "RCVD" // A final recall.
 	StatusRejected          Status = "RJCT"
 	statusPartiallyAccepted Status = "PART"
 )
+
+// ReasonReserved is the proprietary reason of a pending transfer that awaits its creditor's decision.
+const ReasonReserved = "RESERVED"
 
 // maxDetailLength is that of Max105Text, in characters.
 const maxDetailLength = 105
@@ -66,7 +70,7 @@ type groupStatusElement struct {
 
 type transactionStatusElement struct {
 	InstructionID string          `xml:"OrgnlInstrId,omitempty"`
-	EndToEndID    string          `xml:"OrgnlEndToEndId"`
+	EndToEndID    string          `xml:"OrgnlEndToEndId,omitempty"`
 	TransactionID string          `xml:"OrgnlTxId,omitempty"`
 	UETR          string          `xml:"OrgnlUETR,omitempty"`
 	Status        Status          `xml:"TxSts"`
@@ -76,12 +80,16 @@ type transactionStatusElement struct {
 }
 
 type reasonElement struct {
-	Code    string   `xml:"Rsn>Cd"`
-	Details []string `xml:"AddtlInf"`
+	Code        string   `xml:"Rsn>Cd,omitempty"`
+	Proprietary string   `xml:"Rsn>Prtry,omitempty"`
+	Details     []string `xml:"AddtlInf"`
 }
 
 func newReasonElement(code, detail string) reasonElement {
 	element := reasonElement{Code: code}
+	if code == ReasonReserved {
+		element = reasonElement{Proprietary: code}
+	}
 	for characters := range slices.Chunk([]rune(detail), maxDetailLength) {
 		element.Details = append(element.Details, string(characters))
 	}
@@ -107,7 +115,7 @@ func (r *Report) WriteXML(output io.Writer) error {
 func newTransactionStatusElement(original *Transaction, status TransactionStatus) transactionStatusElement {
 	element := transactionStatusElement{
 		InstructionID: original.InstructionID, EndToEndID: original.EndToEndID, TransactionID: original.TransactionID,
-		Status: status.Status, LedgerID: strings.ReplaceAll(status.LedgerID, "-", ""), // With hyphens it exceeds Max35Text.
+		Status: status.Status, LedgerID: FormatClearingReference(status.LedgerID),
 	}
 	if uetr := strings.ToLower(original.UETR); uetrPattern.MatchString(uetr) {
 		element.UETR = uetr

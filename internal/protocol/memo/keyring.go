@@ -3,6 +3,7 @@ package memo
 import (
 	"crypto/ecdh"
 	"crypto/sha256"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"slices"
@@ -91,6 +92,30 @@ func (k *Keyring) Open(operation *protocol.Operation) ([]byte, error) {
 	}
 	_, plaintext, err := k.openEnvelope(operation)
 	return plaintext, err
+}
+
+// HasPrefix reports whether the memo of an operation of the keyring's member, as debtor or creditor, starts with
+// prefix. It decrypts only that much, so the result is not authenticated until Open succeeds.
+func (k *Keyring) HasPrefix(operation *protocol.Operation, prefix string) bool {
+	if len(operation.Memo) < prefixSizeBytes+len(prefix) {
+		return false
+	}
+	parsed, err := parseEnvelope(k.network.GenesisHash, operation)
+	if err != nil || len(parsed.ciphertext) < len(prefix) {
+		return false
+	}
+	key, err := k.recoverKey(&parsed)
+	plaintext := make([]byte, len(prefix))
+	applyKeyStream(key, plaintext, parsed.ciphertext[:len(prefix)])
+	return err == nil && string(plaintext) == prefix
+}
+
+// GetFingerprint identifies the set of keys, and so the memos that the keyring can open. It is not secret.
+func (k *Keyring) GetFingerprint() (fingerprint protocol.Hash) {
+	for publicKey := range k.privateKeys {
+		subtle.XORBytes(fingerprint[:], fingerprint[:], publicKey[:])
+	}
+	return fingerprint
 }
 
 // DiscloseKey returns the key with which anyone can pass the operation to OpenWithKey.

@@ -42,6 +42,9 @@ func (p *Plan) checkCreditors() {
 // checkAccounts looks up the accounts of the payments to send, because the ledger's rejection of a
 // wrong one would consume the payment's ID. Balances change, so they only set dependsOnOrder.
 func (p *Plan) checkAccounts(ctx context.Context) error {
+	if p.file.getKind() != protocol.KindTransfer {
+		return nil // The accounts are those of the original.
+	}
 	var uses []*accountUse
 	usesByKey := map[[3]string]*accountUse{}
 	group, ctx := errgroup.WithContext(ctx)
@@ -77,7 +80,7 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 	return nil
 }
 
-func (u *accountUse) loadAccount(ctx context.Context, node *client.Client) error {
+func (u *accountUse) loadAccount(ctx context.Context, node Node) error {
 	account, err := node.GetAccount(ctx, u.member, u.account)
 	if client.HasCode(err, client.CodeNotFound) {
 		return nil

@@ -1,5 +1,5 @@
-// Package paymentfile sends the transfers of a CSV or pacs.008 file: NewPlan validates it and
-// finds what earlier runs sent, and Plan.Send sends the rest.
+// Package paymentfile sends the transfers of a CSV or pacs.008 file, the returns of a pacs.004 or the recalls of a
+// camt.056: NewPlan validates it and finds what earlier runs sent, and Plan.Send sends the rest.
 package paymentfile
 
 import (
@@ -70,6 +70,7 @@ type Payment struct {
 	ordinal  int
 	deadline timeLimit
 	isCopy   bool
+	link     link
 }
 
 // InvalidFileError lists why nothing of a file was sent.
@@ -88,6 +89,9 @@ type InvalidFileError struct {
 type permanentError struct{ error }
 
 func (e permanentError) Unwrap() error { return e.error }
+
+// IsRejected reports whether no run can send the message, and none has sent any of it.
+func (e *InvalidFileError) IsRejected() bool { return e.isRejected }
 
 func (e *InvalidFileError) Error() string {
 	var text strings.Builder
@@ -137,10 +141,10 @@ func ReadFile(path string) ([]byte, error) {
 }
 
 // parseFile validates a whole file for the member whose node returned network. It tells the formats
-// apart by content. With defects, it also returns what it could read.
-func parseFile(data []byte, network *client.Network, options Options) (*File, *InvalidFileError) {
+// apart by content. With defects, it also returns what it could read. Only returns and recalls need searchTransfers.
+func parseFile(data []byte, network *client.Network, options Options, searchTransfers searchFunc) (*File, *InvalidFileError) {
 	p := &parser{File: &File{network: network, options: options, statedReference: options.Reference}, directory: newDirectory(network), idNumbers: map[string]int{}}
-	p.options.Reference = normalizeReference(options.Reference)
+	p.options.Reference, p.searchTransfers = normalizeReference(options.Reference), searchTransfers
 	if iso20022.IsXML(data) {
 		p.parseMessage(data)
 	} else {
@@ -180,9 +184,10 @@ func (f *File) formatLabel(number int) string {
 
 type parser struct {
 	*File
-	directory *directory
-	invalid   InvalidFileError
-	idNumbers map[string]int // From a stated ID to the number of its payment.
+	directory       *directory
+	searchTransfers searchFunc
+	invalid         InvalidFileError
+	idNumbers       map[string]int // From a stated ID to the number of its payment.
 }
 
 // addPayment adds a payment that was built with the result err, after the checks that both formats share.
@@ -193,7 +198,7 @@ func (p *parser) addPayment(payment Payment, err error) {
 	if err != nil {
 		p.invalid.addDefect(p.formatLabel(payment.Number), err)
 	}
-	if payment.SkipDetail == "" && payment.Transfer.ID == "" {
+	if payment.SkipDetail == "" && payment.Transfer.ID == "" && p.getKind() == protocol.KindTransfer {
 		p.ordinalCount++
 		payment.ordinal = p.ordinalCount
 	}

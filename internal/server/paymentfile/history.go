@@ -28,7 +28,7 @@ func hasAttempt(history []attempts) bool {
 
 // loadHistory returns the attempts of each payment. It fails if the reference has been used for
 // payments that are not at the ordinals of this file.
-func (f *File) loadHistory(ctx context.Context, node *client.Client) ([]attempts, error) {
+func (f *File) loadHistory(ctx context.Context, node Node) ([]attempts, error) {
 	history := make([]attempts, len(f.Payments))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookupConcurrency)
@@ -58,7 +58,7 @@ func (f *File) loadHistory(ctx context.Context, node *client.Client) ([]attempts
 	return history, nil
 }
 
-func (f *File) loadAttempts(ctx context.Context, node *client.Client, ordinal int, earlier *attempts) error {
+func (f *File) loadAttempts(ctx context.Context, node Node, ordinal int, earlier *attempts) error {
 	for rejectionCount := 0; ; rejectionCount++ {
 		earlier.id = f.deriveID(ordinal, rejectionCount)
 		operation, err := f.findOperation(ctx, node, earlier.id)
@@ -72,7 +72,7 @@ func (f *File) loadAttempts(ctx context.Context, node *client.Client, ordinal in
 	}
 }
 
-func (f *File) checkUnusedOrdinal(ctx context.Context, node *client.Client, ordinal int) error {
+func (f *File) checkUnusedOrdinal(ctx context.Context, node Node, ordinal int) error {
 	operation, err := f.findOperation(ctx, node, f.deriveID(ordinal, 0))
 	if operation == nil {
 		return err
@@ -82,7 +82,7 @@ func (f *File) checkUnusedOrdinal(ctx context.Context, node *client.Client, ordi
 
 // checkContentID fails if release 0.1.0 sent the payment under this reference, or within the duplicate
 // window under none. An older one without a reference cannot be told from last month's equal payment.
-func (f *File) checkContentID(ctx context.Context, node *client.Client, index int) error {
+func (f *File) checkContentID(ctx context.Context, node Node, index int) error {
 	windowStart := f.network.Reference.Time.Add(-time.Duration(f.network.DuplicateWindowMs) * time.Millisecond)
 	for _, reference := range []string{f.statedReference, ""} {
 		operation, err := f.findOperation(ctx, node, f.deriveContentID(index, reference))
@@ -98,7 +98,7 @@ func (f *File) checkContentID(ctx context.Context, node *client.Client, index in
 }
 
 // findOperation returns nil for an unused ID, and with an error.
-func (f *File) findOperation(ctx context.Context, node *client.Client, id string) (*client.Operation, error) {
+func (f *File) findOperation(ctx context.Context, node Node, id string) (*client.Operation, error) {
 	operation, err := node.GetTransfer(ctx, f.network.Member, id, client.Options{})
 	if err == nil {
 		return &operation, nil

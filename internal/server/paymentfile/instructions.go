@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -15,7 +16,7 @@ var admittedChildren = []struct {
 	names []string
 }{
 	{"AppHdr", strings.Fields("CharSet Fr To BizMsgIdr MsgDefIdr BizSvc MktPrctc CreDt BizPrcgDt PssblDplct Prty Rltd")},
-	{"GrpHdr", strings.Fields("MsgId CreDtTm XpryDtTm BtchBookg IntrBkSttlmDt SttlmInf PmtTpInf InstgAgt InstdAgt")},
+	{"GrpHdr", strings.Fields("MsgId CreDtTm XpryDtTm BtchBookg IntrBkSttlmDt SttlmInf PmtTpInf InstgAgt InstdAgt Authstn GrpRtr OrgnlGrpInf")},
 	{"GrpHdr/SttlmInf", strings.Fields("SttlmMtd ClrSys")},
 	{"GrpHdr/SttlmInf/ClrSys", strings.Fields("Prtry")},
 	{"CdtTrfTxInf", strings.Fields(`PmtId PmtTpInf IntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmIndctn SttlmTmReq AccptncDtTm PoolgAdjstmntDt
@@ -24,6 +25,13 @@ var admittedChildren = []struct {
 		CdtrAgtAcct Cdtr CdtrAcct UltmtCdtr InstrForCdtrAgt InstrForNxtAgt Purp RgltryRptg Tax RltdRmtInf RmtInf SplmtryData`)},
 	{"CdtTrfTxInf/PmtId", strings.Fields("InstrId EndToEndId TxId UETR ClrSysRef")},
 	{"CdtTrfTxInf/SttlmTmReq", strings.Fields("CLSTm TillTm FrTm RjctTm")},
+	{"Assgnmt", strings.Fields("Id Assgnr Assgne CreDtTm Case OrgnlGrpInfAndCxl")},
+	{"TxInf", strings.Fields(`RtrId CxlId Case OrgnlGrpInf OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR OrgnlClrSysRef OrgnlIntrBkSttlmAmt
+		OrgnlIntrBkSttlmDt PmtTpInf RtrdIntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmIndctn SttlmTmReq RtrdInstdAmt XchgRate AgrdRate CompstnAmt ChrgBr ChrgsInf
+		ClrSysRef InstgAgt InstdAgt Assgnr Assgne RtrChain RtrRsnInf CxlRsnInf OrgnlTxRef SplmtryData`)},
+	{"TxInf/SttlmTmReq", strings.Fields("CLSTm TillTm FrTm RjctTm")},
+	// A return uses the accounts of its original, so DbtrAgtAcct and CdtrAgtAcct could not be honored.
+	{"TxInf/RtrChain", strings.Fields("UltmtDbtr Dbtr DbtrAcct InitgPty DbtrAgt PrvsInstgAgt1 PrvsInstgAgt2 PrvsInstgAgt3 CdtrAgt Cdtr CdtrAcct UltmtCdtr")},
 }
 
 // joinSections returns an element below which paths start with AppHdr, GrpHdr or CdtTrfTxInf.
@@ -40,7 +48,7 @@ func checkInstructions(source *iso20022.Payment, ledgerName string) error {
 	root := joinSections(source)
 	for _, code := range [][2]string{
 		{"GrpHdr/SttlmInf/SttlmMtd", "CLRG"}, {"GrpHdr/SttlmInf/ClrSys/Prtry", ledgerName},
-		{"GrpHdr/PmtTpInf/ClrChanl", "RTGS"}, {"CdtTrfTxInf/PmtTpInf/ClrChanl", "RTGS"},
+		{"GrpHdr/PmtTpInf/ClrChanl", "RTGS"}, {source.Transaction.Name + "/PmtTpInf/ClrChanl", "RTGS"},
 	} {
 		if value := root.GetValue(code[0]); root.FindChild(code[0]) != nil && !strings.EqualFold(value, code[1]) {
 			return iso20022.NewError("AG03", "%s is %.40q, expected %q: the money would also move outside this ledger", code[0], value, code[1])
@@ -57,11 +65,14 @@ func checkInstructions(source *iso20022.Payment, ledgerName string) error {
 			}
 		}
 	}
+	messageType := source.Definition[:len(iso20022.TypeTransfer)]
 	switch definition := root.GetValue("AppHdr/MsgDefIdr"); {
-	case definition != "" && !strings.Contains(definition, "pacs.008"):
-		return iso20022.NewError("FF01", "AppHdr/MsgDefIdr is %.40q, expected a version of pacs.008", definition)
-	case isCopy(source) && root.GetValue("CdtTrfTxInf/PmtId/UETR") == "":
-		return iso20022.NewError("CH21", "AppHdr/PssblDplct is set, but there is no UETR by which to find the original")
+	case definition != "" && !strings.Contains(definition, messageType):
+		return iso20022.NewError("FF01", "AppHdr/MsgDefIdr is %.40q, expected a version of %s", definition, messageType)
+	case isCopy(source) && cmp.Or(root.GetValue("CdtTrfTxInf/PmtId/UETR"), root.GetValue("TxInf/RtrId"), root.GetValue("TxInf/CxlId")) == "":
+		return iso20022.NewError("CH21", "AppHdr/PssblDplct is set, but there is no UETR, RtrId or CxlId by which to find the original")
+	case isTrue(root, "GrpHdr/GrpRtr") || isTrue(root, "Assgnmt/OrgnlGrpInfAndCxl/GrpCxl"):
+		return iso20022.NewError("CH17", "GrpRtr or GrpCxl is true, but the ledger acts on single transfers; list each one in a TxInf")
 	}
 	return nil
 }
@@ -69,5 +80,9 @@ func checkInstructions(source *iso20022.Payment, ledgerName string) error {
 // isCopy reports whether the business header says that another message can have carried the payment.
 func isCopy(source *iso20022.Payment) bool {
 	header := source.BusinessHeader
-	return header.FindChild("CpyDplct") != nil || !slices.Contains([]string{"", "false", "0"}, header.GetValue("PssblDplct"))
+	return header.FindChild("CpyDplct") != nil || isTrue(header, "PssblDplct")
+}
+
+func isTrue(parent *iso20022.Element, path string) bool {
+	return !slices.Contains([]string{"", "false", "0"}, parent.GetValue(path))
 }

@@ -62,7 +62,7 @@ func TestDirectSettlementInstructionsAreAccepted(t *testing.T) {
 		parseText(t, text)
 	}
 	future := addToTransactions(t, "<IntrBkSttlmDt>2030-01-01</IntrBkSttlmDt>")
-	if _, invalid := parseFile([]byte(future), testNetwork, Options{Reference: "a", IgnoresSettlementDate: true}); invalid != nil {
+	if _, invalid := parseFile([]byte(future), testNetwork, Options{Reference: "a", IgnoresSettlementDate: true}, nil); invalid != nil {
 		t.Error(invalid)
 	}
 }

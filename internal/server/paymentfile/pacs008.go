@@ -20,6 +20,10 @@ func (p *parser) parseMessage(data []byte) {
 	for _, defect := range p.Message.CheckTotals() {
 		p.invalid.addDefect("", permanentError{defect})
 	}
+	if p.getKind() != protocol.KindTransfer {
+		p.parseLinkedMessage()
+		return
+	}
 	for index := range p.Message.Transactions {
 		agent, payment := p.Message.Transactions[index].DebtorAgent, Payment{Number: index + 1}
 		debtor, err := p.directory.findAgent("DbtrAgt", agent)
@@ -60,10 +64,13 @@ func (p *parser) convertTransaction(index int, payment *Payment) error {
 	transfer.DebitAccount, debitErr = getAccount(source.Transaction.FindChild("DbtrAgtAcct"), p.options.DebitAccount, summary.Currency)
 	transfer.CreditAccount, creditErr = getAccount(source.Transaction.FindChild("CdtrAgtAcct"), p.options.CreditAccount, summary.Currency)
 	payment.deadline, timeErr = p.checkTimes(source)
-	moneyErr := p.setMoney(transfer, summary.Currency, func(currency protocol.Currency) (uint64, error) {
+	return cmp.Or(p.setStatedMoney(transfer, summary), p.checkRoute(source, creditor.Name), debitErr, creditErr, timeErr)
+}
+
+func (p *parser) setStatedMoney(transfer *client.TransferRequest, summary *iso20022.Transaction) error {
+	return p.setMoney(transfer, summary.Currency, func(currency protocol.Currency) (uint64, error) {
 		return protocol.ParseAmount(strings.TrimPrefix(summary.Amount, "+"), currency.Exponent)
 	})
-	return cmp.Or(moneyErr, p.checkRoute(source, creditor.Name), debitErr, creditErr, timeErr)
 }
 
 // getAccount reads DbtrAgtAcct or CdtrAgtAcct, which may be nil.
@@ -84,7 +91,10 @@ func getAccount(element *iso20022.Element, defaultName, currency string) (string
 // debtor's and the creditor's.
 func (p *parser) checkRoute(source *iso20022.Payment, creditor string) error {
 	for _, section := range []*iso20022.Element{source.GroupHeader, source.Transaction} {
-		for _, role := range [][2]string{{"InstgAgt", p.network.Member}, {"InstdAgt", creditor}} {
+		for _, role := range [][2]string{
+			{"InstgAgt", p.network.Member}, {"InstdAgt", creditor}, {"RtrChain/DbtrAgt", p.network.Member}, {"RtrChain/CdtrAgt", creditor},
+			{"Assgnr/Agt", p.network.Member}, {"Assgne/Agt", creditor},
+		} {
 			element := section.FindChild(role[0])
 			if element == nil {
 				continue

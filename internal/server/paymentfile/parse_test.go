@@ -35,7 +35,7 @@ func readMessage(t testing.TB, replacements ...string) string {
 
 func parseWithNetwork(t *testing.T, text string, network *client.Network) *File {
 	t.Helper()
-	file, invalid := parseFile([]byte(text), network, Options{Reference: "2030-01"})
+	file, invalid := parseFile([]byte(text), network, Options{Reference: "2030-01"}, nil)
 	if invalid != nil {
 		t.Fatal(invalid)
 	}
@@ -49,7 +49,7 @@ func parseText(t *testing.T, text string) *File {
 
 func expectDefects(t *testing.T, text string, expectedTexts ...string) {
 	t.Helper()
-	_, invalid := parseFile([]byte(text), testNetwork, Options{Reference: "2030-01"})
+	_, invalid := parseFile([]byte(text), testNetwork, Options{Reference: "2030-01"}, nil)
 	for _, expected := range expectedTexts {
 		if invalid == nil || !strings.Contains(invalid.Error(), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, invalid)
@@ -70,12 +70,12 @@ func TestDerivedIDIsStable(t *testing.T) {
 	const expected, expectedContentID = "dd6e3f33-74d1-46d9-981f-4521533e3017", "e2d9d0ab-392a-411e-b3a4-54f83b9b915f"
 	data := []byte(csvHeader + "usd,member-001,ada,1234.5,USD,Lön\n")
 	for _, reference := range []string{"lön 2030-01", " LO\u0308N\u00A0 2030-01\r", "\uFEFFLön 2030-01\u200B "} {
-		file, _ := parseFile(data, testNetwork, Options{Reference: reference})
+		file, _ := parseFile(data, testNetwork, Options{Reference: reference}, nil)
 		if actual := file.deriveID(1, 0); actual != expected {
 			t.Errorf("reference %q: expected ID %s, actual %s", reference, expected, actual)
 		}
 	}
-	file, _ := parseFile(data, testNetwork, Options{})
+	file, _ := parseFile(data, testNetwork, Options{}, nil)
 	if actual := file.deriveContentID(0, ""); actual != expectedContentID {
 		t.Errorf("expected the ID %s of release 0.1.0, actual %s", expectedContentID, actual)
 	}
@@ -175,7 +175,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(readMessage(f))
 	f.Add(csvHeader + "usd,member-001,a,1,USD,x\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		if file, invalid := parseFile([]byte(text), testNetwork, Options{Reference: "a"}); invalid == nil && len(file.Payments) == 0 {
+		if file, invalid := parseFile([]byte(text), testNetwork, Options{Reference: "a"}, nil); invalid == nil && len(file.Payments) == 0 {
 			t.Error("accepted a file with nothing to send")
 		}
 	})

@@ -3,11 +3,13 @@ package paymentfile
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
 
@@ -20,7 +22,7 @@ type Plan struct {
 	Results []Result
 
 	file *File
-	node *client.Client
+	node Node
 	// requests is parallel to Results.
 	requests []client.TransferRequest
 	invalid  InvalidFileError
@@ -29,14 +31,26 @@ type Plan struct {
 }
 
 // NewPlan validates the file in data, and looks up its accounts and what earlier runs sent. It sends nothing.
-func NewPlan(ctx context.Context, node *client.Client, data []byte, options Options) (*Plan, error) {
+func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Plan, error) {
 	network, err := node.GetNetwork(ctx)
 	if err != nil {
 		return nil, err
 	}
-	file, invalid := parseFile(data, &network, options)
+	// A failed search says nothing about the file, and ends the other searches.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	file, invalid := parseFile(data, &network, options, func(query client.SearchQuery) (client.SearchPage, error) {
+		page, err := node.SearchTransfers(ctx, query)
+		if err != nil {
+			cancel(fmt.Errorf("nothing was sent, because the search for an original failed: %w", err))
+		}
+		return page, err
+	})
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	if invalid != nil {
-		invalid.isRejected = invalid.isPermanent && file.isWhollyUnpaid(ctx, node)
+		invalid.isRejected = invalid.isPermanent && !file.hasUnidentifiedLink() && file.isWhollyUnpaid(ctx, node)
 		return nil, invalid
 	}
 	history, err := file.loadHistory(ctx, node)
@@ -65,7 +79,7 @@ func NewPlan(ctx context.Context, node *client.Client, data []byte, options Opti
 }
 
 // isWhollyUnpaid reports whether every payment is an original of the member's own and is known to have no attempt.
-func (f *File) isWhollyUnpaid(ctx context.Context, node *client.Client) bool {
+func (f *File) isWhollyUnpaid(ctx context.Context, node Node) bool {
 	history, err := f.loadHistory(ctx, node)
 	return err == nil && !hasAttempt(history) && !slices.ContainsFunc(f.Payments, func(payment Payment) bool { return payment.SkipDetail != "" || payment.isCopy })
 }
@@ -90,10 +104,14 @@ func (p *Plan) planPayment(index int, earlier attempts) {
 
 // findChangedField returns the name of the first field in which transfer differs from attempt, or "".
 func (f *File) findChangedField(transfer *client.TransferRequest, attempt *client.Operation) string {
-	for _, field := range [][3]string{
-		{"type", "transfer", attempt.Type}, {"creditor", transfer.Creditor, attempt.Creditor}, {"amount", transfer.Amount, attempt.Amount}, {"currency", transfer.Currency, attempt.Currency},
+	fields := [][3]string{
+		{"type", f.getKind().String(), attempt.Type}, {"creditor", transfer.Creditor, attempt.Creditor}, {"amount", transfer.Amount, attempt.Amount}, {"currency", transfer.Currency, attempt.Currency},
 		{"debit_account", transfer.DebitAccount, attempt.DebitAccount}, {"credit_account", transfer.CreditAccount, attempt.CreditAccount},
-	} {
+	}
+	if f.getKind() == protocol.KindRecall {
+		fields = fields[:1] // The others follow from the ID.
+	}
+	for _, field := range fields {
 		if field[1] != field[2] {
 			return field[0]
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
 
@@ -91,7 +92,11 @@ func (p *Plan) WriteReport(output io.Writer, now time.Time) error {
 	}
 	report := newReport(p.file.Message, now)
 	for index := range p.Results {
-		report.Statuses = append(report.Statuses, p.Results[index].getTransactionStatus())
+		status := p.Results[index].getTransactionStatus()
+		if status.Status == iso20022.StatusSettled && p.file.getKind() == protocol.KindRecall {
+			status.Status, status.Reason, status.Detail = iso20022.StatusReceived, "NARR", "the recall is final and moved no money; the creditor returns the transfer or refuses"
+		}
+		report.Statuses = append(report.Statuses, status)
 	}
 	return report.WriteXML(output)
 }
@@ -119,6 +124,8 @@ func (r *Result) getTransactionStatus() iso20022.TransactionStatus {
 		status.Status, status.AcceptedAt = iso20022.StatusSettled, r.Time
 	case client.StatusPending:
 		status.Status = iso20022.StatusAccepted
+	case client.StatusReserved:
+		status.Reason, status.Detail = iso20022.ReasonReserved, "debited, but not paid until the creditor accepts; a refusal or a timeout releases it"
 	case StatusSkipped:
 		status.Status = ""
 	case StatusRefused:

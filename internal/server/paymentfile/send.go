@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const (
@@ -129,12 +130,8 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	requests := make([]client.TransferRequest, len(indexes))
-	for requestIndex, index := range indexes {
-		requests[requestIndex] = p.requests[index]
-	}
 	options.OmitMemos = true
-	responses, err := p.node.SubmitTransfers(ctx, requests, options)
+	responses, err := p.submitRequests(ctx, indexes, options)
 	for responseIndex, response := range responses {
 		p.Results[indexes[responseIndex]].setResponse(response)
 		if err == nil && response.Error != nil && (response.Error.IsRetryable || response.Error.Code == client.CodeIDConflict) {
@@ -145,4 +142,15 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 		return fmt.Errorf("first let the proxy in front of the node accept requests of 1 MiB: %w", err)
 	}
 	return err
+}
+
+func (p *Plan) submitRequests(ctx context.Context, indexes []int, options client.Options) ([]client.Result, error) {
+	if p.file.getKind() != protocol.KindTransfer {
+		return p.submitLinked(ctx, indexes, options)
+	}
+	requests := make([]client.TransferRequest, len(indexes))
+	for requestIndex, index := range indexes {
+		requests[requestIndex] = p.requests[index]
+	}
+	return p.node.SubmitTransfers(ctx, requests, options)
 }

@@ -17,9 +17,10 @@ type timeLimit struct {
 
 // timeReader reads the times of one payment and keeps the first error.
 type timeReader struct {
-	root *iso20022.Element
-	now  time.Time
-	err  error
+	root            *iso20022.Element
+	transactionName string
+	now             time.Time
+	err             error
 }
 
 // readTime takes a value without a UTC offset as local time.
@@ -39,7 +40,7 @@ func (r *timeReader) readTime(path, layout string) timeLimit {
 
 // readTimeOfDay returns the time on settlementDate, or without one on the current day in the value's time zone.
 func (r *timeReader) readTimeOfDay(name string, settlementDate timeLimit) timeLimit {
-	limit := r.readTime("CdtTrfTxInf/SttlmTmReq/"+name, time.TimeOnly)
+	limit := r.readTime(r.transactionName+"/SttlmTmReq/"+name, time.TimeOnly)
 	if limit.path != "" {
 		clock := limit.instant
 		year, month, day := cmp.Or(settlementDate.instant, r.now.In(clock.Location())).Date()
@@ -50,8 +51,8 @@ func (r *timeReader) readTimeOfDay(name string, settlementDate timeLimit) timeLi
 
 // checkTimes refuses a payment that must not settle yet, and returns its earliest deadline.
 func (p *parser) checkTimes(source *iso20022.Payment) (deadline timeLimit, _ error) {
-	reader := &timeReader{root: joinSections(source), now: p.network.Reference.Time}
-	groupDate, ownDate := reader.readTime("GrpHdr/IntrBkSttlmDt", time.DateOnly), reader.readTime("CdtTrfTxInf/IntrBkSttlmDt", time.DateOnly)
+	reader := &timeReader{root: joinSections(source), transactionName: source.Transaction.Name, now: p.network.Reference.Time}
+	groupDate, ownDate := reader.readTime("GrpHdr/IntrBkSttlmDt", time.DateOnly), reader.readTime(reader.transactionName+"/IntrBkSttlmDt", time.DateOnly)
 	date := cmp.Or(ownDate, groupDate)
 	for _, start := range []timeLimit{date, reader.readTime("AppHdr/BizPrcgDt", dateTimeLayout), reader.readTimeOfDay("FrTm", date)} {
 		if start.instant.After(reader.now) && !p.options.IgnoresSettlementDate {

@@ -1,0 +1,85 @@
+package iso20022
+
+import (
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Transfer is what the ledger records of a payment.
+type Transfer struct {
+	Money
+	ID, DebitAccount, CreditAccount, Memo string
+	Debtor, Creditor                      Agent
+	Time                                  time.Time
+}
+
+// BuildPayment returns the pacs.008 transaction in the memo. If the memo holds only party data or other text,
+// the rest comes from the ledger.
+func (t *Transfer) BuildPayment() *Payment {
+	stated := decodeTransfer(t.Memo)
+	if stated != nil && stated.GroupHeader != nil {
+		return stated
+	}
+	transaction := newParent(transactionElement, newText("PmtId/EndToEndId", NotProvided), newText("ChrgBr", "SLEV"),
+		newText("Dbtr/Nm", t.Debtor.Name), newText("Cdtr/Nm", t.Creditor.Name), newRemittance(t.Memo))
+	if stated != nil {
+		if validated, defect := stated.getDetails().buildTransaction(); defect == nil && reflect.DeepEqual(validated, stated.Transaction) {
+			transaction = validated
+		}
+	}
+	reference := FormatClearingReference(t.ID)
+	transaction.FindChild("PmtId").insertBefore(nil, newUETR(t.ID), newText("ClrSysRef", reference))
+	transaction.insertBefore([]string{"InstdAmt", "XchgRate", "ChrgBr"},
+		newAmount("IntrBkSttlmAmt", t.Money), newText("IntrBkSttlmDt", t.Time.UTC().Format(time.DateOnly)))
+	transaction.insertBefore([]string{"Cdtr"},
+		t.Debtor.buildElement("DbtrAgt"), newLedgerAccount("DbtrAgtAcct", t.DebitAccount, ""),
+		t.Creditor.buildElement("CdtrAgt"), newLedgerAccount("CdtrAgtAcct", t.CreditAccount, ""))
+	header := newParent("GrpHdr", newText("MsgId", reference), newTime("CreDtTm", t.Time), newText("SttlmInf/SttlmMtd", "CLRG"))
+	return &Payment{Definition: transferDefinition, GroupHeader: header, Transaction: transaction}
+}
+
+// BuildVerifiedPayment is BuildPayment for a reader that books the result. The debtor can write any memo, so
+// it fails if the amount, the UETR or an account contradicts the ledger. Where the stated agents are not the two
+// members, as isMember decides, it names those as InstgAgt and InstdAgt.
+func (t *Transfer) BuildVerifiedPayment(isMember func(agent Agent, name string) bool) (*Payment, error) {
+	payment := t.BuildPayment()
+	if amount := payment.Transaction.FindChild("IntrBkSttlmAmt"); !amount.HasAmount(t.Money) {
+		return nil, fmt.Errorf("IntrBkSttlmAmt is %.40q in %.10q, but the transfer moved %s %s", amount.Text, amount.getCurrency(), t.Amount, t.Currency)
+	}
+	if uetr := payment.Transaction.GetValue("PmtId/UETR"); uetr != "" && !strings.EqualFold(uetr, t.ID) {
+		return nil, fmt.Errorf("PmtId/UETR is %.40q, but the transfer has the ID %s", uetr, t.ID)
+	}
+	for _, side := range []struct {
+		agentName, settlingName, account string
+		member                           Agent
+	}{{"CdtrAgt", "InstdAgt", t.CreditAccount, t.Creditor}, {"DbtrAgt", "InstgAgt", t.DebitAccount, t.Debtor}} {
+		account := payment.Transaction.FindChild(side.agentName + "Acct")
+		id := cmp.Or(account.GetValue("Id/IBAN"), account.GetValue("Id/Othr/Id"))
+		if account != nil && id != side.account && id != newLedgerAccount("Acct", side.account, "").GetText("Id/Othr/Id") {
+			return nil, fmt.Errorf("%s is %.70q, but the transfer has the account %q", account.Name, id, side.account)
+		}
+		agents := []*Element{payment.Transaction.FindChild(side.agentName), payment.Transaction.FindChild(side.settlingName), payment.GroupHeader.FindChild(side.settlingName)}
+		if slices.ContainsFunc(agents, func(agent *Element) bool { return agent != nil && !isMember(NewAgent(agent), side.member.Name) }) {
+			payment.GroupHeader, payment.Transaction = payment.GroupHeader.omitChildren(side.settlingName), payment.Transaction.omitChildren(side.settlingName)
+			payment.Transaction.insertBefore([]string{"InstdAgt", "IntrmyAgt1", "UltmtDbtr", "InitgPty", "Dbtr"}, side.member.buildElement(side.settlingName))
+		}
+	}
+	return payment, nil
+}
+
+// HasAmount reports whether e, which may be nil, is numerically equal to money and has no other currency.
+func (e *Element) HasAmount(money Money) bool {
+	if e.getCurrency() != money.Currency {
+		return false
+	}
+	actual, isActualValid := ParseDecimal(e.Text)
+	expected, isExpectedValid := ParseDecimal(money.Amount)
+	return isActualValid && isExpectedValid && actual.Cmp(expected) == 0 && !slices.ContainsFunc(e.Attributes, func(attribute xml.Attr) bool {
+		return attribute.Name.Local == "Ccy" && strings.TrimSpace(attribute.Value) != money.Currency
+	})
+}

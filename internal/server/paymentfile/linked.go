@@ -1,0 +1,139 @@
+package paymentfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
+)
+
+// linkedIDDomain and the derivation in convertLinked never change: a new ID for an old return would pay it again.
+const linkedIDDomain = "lindqvist linked message 1"
+
+// link makes a payment a return or a recall.
+type link struct{ originalDebtor, originalID, reason string }
+
+// getKind returns the kind of the file's operations.
+func (f *File) getKind() protocol.OperationKind {
+	switch {
+	case f.Message == nil || f.Message.GetType() == iso20022.TypeTransfer:
+		return protocol.KindTransfer
+	case f.Message.GetType() == iso20022.TypeReturn:
+		return protocol.KindReturn
+	default:
+		return protocol.KindRecall
+	}
+}
+
+// parseLinkedMessage converts the transactions of a pacs.004 or camt.056. Each needs a search for its original.
+func (p *parser) parseLinkedMessage() {
+	payments, defects := make([]Payment, len(p.Message.Transactions)), make([]error, len(p.Message.Transactions))
+	var group errgroup.Group
+	group.SetLimit(lookupConcurrency)
+	for index := range payments {
+		group.Go(func() error {
+			payments[index].Number = index + 1
+			defects[index] = p.convertLinked(index, &payments[index])
+			return nil
+		})
+	}
+	_ = group.Wait() // Every error is in defects.
+	for index := range payments {
+		p.addPayment(payments[index], defects[index])
+	}
+}
+
+func (p *parser) convertLinked(index int, payment *Payment) error {
+	summary, transfer := &p.Message.Transactions[index], &payment.Transfer
+	source, err := p.Message.GetPayment(index)
+	if err != nil {
+		return err
+	}
+	original, err := p.findOriginal(source)
+	if err != nil {
+		return err
+	}
+	// The ID does not depend on the amount, so a changed return meets its earlier attempt.
+	transfer.ID = hashID(0, linkedIDDomain, p.network.GenesisHash, p.network.Member, p.Message.GetType(), original.Debtor, original.ID,
+		cmp.Or(strings.TrimSpace(summary.InstructionID), strings.TrimSpace(p.Message.ID)))
+	transfer.ExpiresAt, payment.isCopy = p.options.ExpiresAt, isCopy(source)
+	var memoErr, reasonErr error
+	transfer.Memo, memoErr = source.EncodeMemo()
+	payment.link = link{originalDebtor: original.Debtor, originalID: original.ID}
+	payment.link.reason, reasonErr = findReason(source)
+	if err := cmp.Or(checkInstructions(source, p.network.Name), memoErr, reasonErr); err != nil {
+		return permanentError{err}
+	}
+	payment.deadline, err = p.checkTimes(source)
+	if p.getKind() == protocol.KindRecall {
+		transfer.Creditor, transfer.CreditAccount, transfer.DebitAccount = original.Creditor, original.CreditAccount, original.DebitAccount
+		transfer.Amount, transfer.Currency = original.Amount, original.Currency
+		return cmp.Or(err, p.checkRoute(source, original.Creditor))
+	}
+	transfer.Creditor, transfer.CreditAccount, transfer.DebitAccount = original.Debtor, original.DebitAccount, original.CreditAccount
+	if summary.Currency != original.Currency {
+		return permanentError{iso20022.NewError("AM03", "RtrdIntrBkSttlmAmt is in %.10q, but the original is in %s", summary.Currency, original.Currency)}
+	}
+	return cmp.Or(p.setStatedMoney(transfer, summary), err, p.checkRoute(source, original.Debtor))
+}
+
+// findReason returns the first reason code of the transaction, or else of its original message. The memo has them all.
+func findReason(source *iso20022.Payment) (string, error) {
+	root := joinSections(source)
+	for _, path := range []string{"TxInf/RtrRsnInf/Rsn", "TxInf/CxlRsnInf/Rsn", "GrpHdr/OrgnlGrpInf/RtrRsnInf/Rsn", "Assgnmt/OrgnlGrpInfAndCxl/CxlRsnInf/Rsn"} {
+		reason := root.FindChild(path)
+		if reason == nil {
+			continue
+		}
+		code := cmp.Or(reason.GetValue("Cd"), "NARR") // A proprietary reason stays in the memo.
+		if err := protocol.ValidateReason(code); err != nil {
+			return "", iso20022.NewError("CH16", "%s/Cd: %v", path, err)
+		}
+		return code, nil
+	}
+	return "", iso20022.NewError("CH21", "there is no RtrRsnInf/Rsn or CxlRsnInf/Rsn")
+}
+
+// submitLinked is Node.SubmitTransfers for the returns or recalls with the given indexes. It keeps no order.
+func (p *Plan) submitLinked(ctx context.Context, indexes []int, options client.Options) ([]client.Result, error) {
+	results := make([]client.Result, len(indexes))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lookupConcurrency)
+	for resultIndex, index := range indexes {
+		group.Go(func() error {
+			operation, err := p.submitOneLinked(ctx, &p.requests[index], p.file.Payments[index].link, options)
+			problem, isProblem := errors.AsType[*client.Problem](err)
+			switch {
+			case isProblem && !problem.IsRetryable:
+				results[resultIndex].Error, err = problem, nil
+			case operation.Status != "":
+				results[resultIndex].Operation = &operation
+			}
+			return err
+		})
+	}
+	return results, group.Wait()
+}
+
+func (p *Plan) submitOneLinked(ctx context.Context, request *client.TransferRequest, link link, options client.Options) (client.Operation, error) {
+	if p.file.getKind() == protocol.KindRecall {
+		return p.node.RecallTransfer(ctx, client.RecallRequest{
+			ID: request.ID, OriginalID: link.originalID, Reason: link.reason, Memo: request.Memo, ExpiresAt: request.ExpiresAt,
+		}, options)
+	}
+	return p.node.ReturnTransfer(ctx, client.ReturnRequest{
+		ID: request.ID, OriginalDebtor: link.originalDebtor, OriginalID: link.originalID, Amount: request.Amount, Reason: link.reason, Memo: request.Memo, ExpiresAt: request.ExpiresAt,
+	}, options)
+}
+
+// hasUnidentifiedLink reports whether the original of a return or recall was not found, so that an earlier attempt would not be either.
+func (f *File) hasUnidentifiedLink() bool {
+	return f.getKind() != protocol.KindTransfer && slices.ContainsFunc(f.Payments, func(payment Payment) bool { return payment.Transfer.ID == "" })
+}
