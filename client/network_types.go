@@ -114,6 +114,9 @@ type StatusReport struct {
 	History    History    `json:"history"`
 	Checkpoint Checkpoint `json:"checkpoint"`
 	Time       time.Time  `json:"time" doc:"The node's clock."`
+
+	Signers            SignerHealth `json:"signers"`
+	LowBalanceAccounts []string     `json:"low_balance_accounts,omitzero" doc:"Frequently debited accounts that lost more than half of their balance within minutes, or cannot cover their recent payments."`
 }
 
 // Peer is the state of the connection to one other member.

@@ -130,6 +130,8 @@ type Operation struct {
 	Details
 	DecisionDeadline time.Time `json:"decision_deadline,omitzero" doc:"The ledger time after which a reserved transfer is released. A stall postpones it."`
 	ReturnedAmount   string    `json:"returned_amount,omitzero" doc:"The sum of the transfer's final returns."`
+
+	Timeline *Timeline `json:"timeline,omitzero" doc:"Only in a look-up, at the node that recently accepted the operation."`
 }
 
 // Result is the answer for one item of a bulk request or batch. Exactly one field is not nil.

@@ -18,6 +18,7 @@ const (
 	FirstSnapshotMessageType   MessageType = 80
 	FirstBackfillMessageType   MessageType = 96
 	FirstTokenMessageType      MessageType = 112
+	FirstHealthMessageType     MessageType = 144
 )
 
 // GetRange returns the first message type of t's range.

@@ -52,11 +52,11 @@ groups:
           summary: One checkpoint in 100 takes more than 8 s.
           description: See "A stalled committee".
       - alert: LindqvistQuorumAtRisk
-        expr: lindqvist_reachable_signers < 1.1 * lindqvist_quorum and lindqvist_is_signer == 1
-        for: 5m
+        expr: lindqvist_tolerated_signer_failures < 0.1 * lindqvist_quorum
+        for: 1m
         labels: {severity: warning}
         annotations:
-          summary: The reachable signers exceed the quorum by less than a tenth.
+          summary: The signers that vote without lag exceed the quorum by less than a tenth.
           description: Postpone maintenance. See "A stalled committee".
       - alert: LindqvistSignerNotVoting
         expr: lindqvist_is_voting == 0 and lindqvist_is_signer == 1
@@ -117,3 +117,78 @@ groups:
         annotations:
           summary: Producer {{ $labels.producer }} fills its blocks with operations that take no position.
           description: Every node stores them. Contact the member, or vote to remove its producer role.
+  - name: lindqvist-payments
+    interval: 15s
+    rules:
+      - alert: LindqvistTransfersRejected
+        expr: >-
+          increase(lindqvist_transfer_outcomes_total{status="rejected"}[1m]) >= 3
+          > ignoring (status, reason) group_left 0.1 * sum without (status, reason) (increase(lindqvist_transfer_outcomes_total[1m]))
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The ledger rejects more than a tenth of the transfers with reason {{ $labels.reason }}.
+          description: See "Failing payments".
+      - alert: LindqvistKeyNotAuthorized
+        expr: increase(lindqvist_api_problems_total{code="key_not_authorized"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The node refuses transfers because their payment key has no authority.
+          description: See "Failing payments".
+      - alert: LindqvistTokenRefused
+        expr: increase(lindqvist_api_responses_total{status="401"}[1m]) >= 3
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A client keeps sending an API token that the node does not accept.
+          description: See "Failing payments".
+      - alert: LindqvistRequestsFail
+        expr: >-
+          increase(lindqvist_api_responses_total{status!~"2xx|401|404|409"}[1m]) >= 3
+          > ignoring (status) group_left 0.1 * sum without (status) (increase(lindqvist_api_responses_total[1m]))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: More than a tenth of the API requests get HTTP status {{ $labels.status }}.
+          description: See "Failing payments".
+      - alert: LindqvistInvalidTransfers
+        expr: increase(lindqvist_api_problems_total{code=~"invalid_field|invalid_signature|malformed_request|id_conflict"}[1m]) >= 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node keeps refusing requests or bulk items with code {{ $labels.code }}.
+          description: See "Failing payments".
+      - alert: LindqvistTransferPending
+        expr: lindqvist_oldest_pending_transfer_seconds > 30
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: An accepted transfer has had no outcome for 30 s.
+          description: See "Failing payments".
+      - alert: LindqvistTransfersSlow
+        expr: histogram_quantile(0.99, rate(lindqvist_transfer_finality_seconds_bucket[2m])) > 8
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: One transfer in 100 takes more than 8 s.
+          description: See "Failing payments".
+      - alert: LindqvistLowBalance
+        expr: lindqvist_low_balance_accounts > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: A frequently debited account is nearly empty.
+          description: Run "lindqvist status" for its name. See "Failing payments".
+      - alert: LindqvistNodeRestarts
+        expr: changes(process_start_time_seconds{job="lindqvist"}[15m]) >= 2
+        labels: {severity: critical}
+        annotations:
+          summary: The node restarted at least twice in 15 minutes.
+          description: See "A node that stops or is behind".
+      - alert: LindqvistStatusWarning
+        expr: lindqvist_status_warnings > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node's status has a warning.
+          description: Run "lindqvist status", which says what to repair.

@@ -1,5 +1,6 @@
 # promtool test rules alerts_test.yml
 rule_files: [alerts.yml]
+evaluation_interval: 15s
 tests:
   - name: a healthy signer and a plain member raise no alert
     interval: 1m
@@ -9,11 +10,11 @@ tests:
       - {series: 'lindqvist_disk_available_bytes{instance="signer"}', values: 1e12-3e8x30}
       - {series: 'lindqvist_is_signer{instance="signer"}', values: 1x30}
       - {series: 'lindqvist_is_voting{instance="signer"}', values: 1x30}
-      - {series: 'lindqvist_reachable_signers{instance="signer"}', values: 4x30}
+      - {series: 'lindqvist_tolerated_signer_failures{instance="signer"}', values: 1x30}
       - {series: 'lindqvist_quorum{instance="signer"}', values: 3x30}
       - {series: 'lindqvist_is_signer{instance="plain"}', values: 0x30}
       - {series: 'lindqvist_is_voting{instance="plain"}', values: 0x30}
-      - {series: 'lindqvist_reachable_signers{instance="plain"}', values: 20x30}
+      - {series: 'lindqvist_tolerated_signer_failures{instance="plain"}', values: 33x30}
       - {series: 'lindqvist_quorum{instance="plain"}', values: 67x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
@@ -25,7 +26,7 @@ tests:
       - {series: lindqvist_clock_offset_seconds, values: -2+0x30}
       - {series: lindqvist_is_signer, values: 1x30}
       - {series: lindqvist_is_voting, values: 0x30}
-      - {series: lindqvist_reachable_signers, values: 60x30}
+      - {series: lindqvist_tolerated_signer_failures, values: -7+0x30}
       - {series: lindqvist_quorum, values: 67x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -66,3 +67,85 @@ tests:
       - expr: count by (producer) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{producer="byzantine"}', value: 1}]
+  - name: occasional rejections, one wrong token and one restart raise no alert
+    interval: 15s
+    input_series:
+      - {series: 'lindqvist_transfer_outcomes_total{status="final"}', values: 0+100x60}
+      - {series: 'lindqvist_transfer_outcomes_total{status="rejected", reason="AM04"}', values: 0+2x60}
+      - {series: 'lindqvist_api_responses_total{status="2xx"}', values: 0+100x60}
+      - {series: 'lindqvist_api_responses_total{status="401"}', values: 0x44 1x20}
+      - {series: 'lindqvist_api_responses_total{status="404"}', values: 0+100x60}
+      - {series: 'process_start_time_seconds{job="lindqvist"}', values: 0x40 600x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []
+  # Each of these incidents begins at 10m.
+  - name: an empty account
+    interval: 15s
+    input_series:
+      - {series: 'lindqvist_transfer_outcomes_total{status="final"}', values: 0+100x40 4000x20}
+      - {series: 'lindqvist_transfer_outcomes_total{status="rejected", reason="AM04"}', values: 0x40 100+100x20}
+      - {series: 'lindqvist_low_balance_accounts', values: 0x40 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="LindqvistTransfersRejected"}', value: 1}
+          - {labels: '{alertname="LindqvistLowBalance"}', value: 1}
+  - name: a revoked payment key
+    interval: 15s
+    input_series:
+      - {series: 'lindqvist_api_responses_total{status="2xx"}', values: 0+100x40 4000x20}
+      - {series: 'lindqvist_api_responses_total{status="403"}', values: 0x40 100+100x20}
+      - {series: 'lindqvist_api_problems_total{code="key_not_authorized"}', values: 0x40 100+100x20}
+      - {series: 'lindqvist_status_warnings', values: 0x40 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="LindqvistKeyNotAuthorized"}', value: 1}
+          - {labels: '{alertname="LindqvistRequestsFail"}', value: 1}
+          - {labels: '{alertname="LindqvistStatusWarning"}', value: 1}
+  - name: an outdated token in one of several clients
+    interval: 15s
+    input_series:
+      - {series: 'lindqvist_api_responses_total{status="2xx"}', values: 0+10000x60}
+      - {series: 'lindqvist_api_responses_total{status="401"}', values: 0x40 100+100x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="LindqvistTokenRefused"}', value: 1}
+  - name: a crash every 37 s
+    interval: 15s
+    input_series:
+      - {series: 'process_start_time_seconds{job="lindqvist"}', values: 0x40 601 601 stale 638 675 675 675 712}
+      - {series: 'up{job="lindqvist"}', values: 1x42 0 1x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="LindqvistNodeRestarts"}', value: 1}
+  - name: invalid items in successful bulk requests
+    interval: 15s
+    input_series:
+      - {series: 'lindqvist_api_problems_total{code="invalid_field"}', values: 0x40 100+100x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="LindqvistInvalidTransfers"}', value: 1}
+  - name: slow and pending transfers
+    interval: 15s
+    input_series:
+      - {series: 'lindqvist_oldest_pending_transfer_seconds', values: 0x40 15+15x20}
+      - {series: 'lindqvist_transfer_finality_seconds_bucket{le="8"}', values: 0+100x40 4000x20}
+      - {series: 'lindqvist_transfer_finality_seconds_bucket{le="15"}', values: 0+100x60}
+      - {series: 'lindqvist_transfer_finality_seconds_bucket{le="+Inf"}', values: 0+100x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="LindqvistTransferPending"}', value: 1}
+          - {labels: '{alertname="LindqvistTransfersSlow"}', value: 1}

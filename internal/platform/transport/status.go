@@ -31,6 +31,17 @@ func (t *Transport) GetRoundTripTime(member protocol.MemberIndex) (time.Duration
 	return roundTrip, roundTrip != 0
 }
 
+// IsKeptConnected reports whether a connection to member stays open while it is idle.
+func (t *Transport) IsKeptConnected(member protocol.MemberIndex) bool {
+	p := t.membership.Load().findPeer(member)
+	if p == nil {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.links[LaneControl].isWarm || p.links[LaneBlock].isWarm
+}
+
 // WasHeardWithin reports whether an open connection to member has received anything in the last duration.
 func (t *Transport) WasHeardWithin(member protocol.MemberIndex, duration time.Duration) bool {
 	p, now := t.membership.Load().findPeer(member), t.getUptime()

@@ -69,6 +69,13 @@ type Config struct {
 	Settings
 	Store    Store
 	Expiries ExpiryStore
+	Observer Observer // Optional.
+}
+
+// Observer learns of the start and the end of each attempt. It must not call the machine.
+type Observer interface {
+	ObserveAttempt(now time.Time, operation *protocol.Operation, isRestored bool)
+	ObserveResolution(operation *protocol.Operation, resolution Result)
 }
 
 // LogScanner passes each durable record of the log to visit, in order.

@@ -44,6 +44,8 @@ func (m *Machine) addRecord(now time.Time, added *record) *record {
 		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
 		existing.sizeBytes += added.sizeBytes
 		added, firstSegment = existing, existing.cohort.firstSegment
+	} else if m.config.Observer != nil {
+		m.config.Observer.ObserveAttempt(now, added.operation, added.group == nil)
 	}
 	m.records[key] = added
 	m.minExpiryMs = min(m.minExpiryMs, added.operation.ExpiresAtMs)
@@ -108,6 +110,9 @@ func (m *Machine) resolveRecord(resolved *record, state State) {
 
 func (m *Machine) endRecord(resolved *record, resolution Result) {
 	resolved.isResolved, resolved.resolution = true, resolution
+	if m.config.Observer != nil {
+		m.config.Observer.ObserveResolution(resolved.operation, resolution)
+	}
 	if resolved.resolved != nil {
 		m.effects.Signals = append(m.effects.Signals, resolved.resolved)
 	}

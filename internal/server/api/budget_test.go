@@ -65,6 +65,7 @@ func TestSmallSubmissionsOutrankLargeOnesAndHistory(t *testing.T) {
 func startLimitedServer(t *testing.T, connectionLimit int) (address string) {
 	s := &server{budget: newBudget(nil, connectionLimit), problemCounter: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "problems"}, []string{"code"})}
 	s.Tokens = openTokenStore(t)
+	s.registerMonitoring()
 	handler := s.newRouteHandler(route{handle: func(writer http.ResponseWriter, request *http.Request) error {
 		if request.URL.Path == "/v1/wait" {
 			_ = http.NewResponseController(writer).Flush()

@@ -56,6 +56,7 @@ type NodeView interface {
 	// GetStatus is called for every request, so it must be cheap.
 	GetStatus() NodeStatus
 	GetPeers() []PeerStatus
+	GetSignerHealth() client.SignerHealth
 	// CheckAvailability is governance.CheckAvailability for the nodes that this one reaches. It can take seconds.
 	CheckAvailability(current, next *protocol.Configuration) error
 	// GetTentativeChain returns the executed selected chain in ascending order. It may overlap the

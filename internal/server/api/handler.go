@@ -22,6 +22,8 @@ type server struct {
 	*budget
 	drain          drainState
 	problemCounter *prometheus.CounterVec
+
+	responseCounter *prometheus.CounterVec
 }
 
 // handlerFunc either writes an answer and returns nil, or writes nothing and returns an error.
@@ -48,6 +50,7 @@ func NewHandler(config Config) *Handler {
 	if config.Certificate != nil {
 		config.Registerer.MustRegister(config.Certificate.newExpiryGauge())
 	}
+	server.registerMonitoring()
 	requestCounter := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "lindqvist_api_requests_total", Help: "Requests received, by operation."}, []string{"operation"})
 
@@ -86,9 +89,12 @@ func (s *server) newRouteHandler(route route) http.HandlerFunc {
 
 // serveRequest turns errors into problems.
 func (s *server) serveRequest(writer http.ResponseWriter, request *http.Request, route *route) {
+	var problem *client.Problem
 	if err := s.dispatchRequest(writer, request, route); err != nil {
-		writeProblem(writer, s.recordProblem(err))
+		problem = s.recordProblem(err)
+		writeProblem(writer, problem)
 	}
+	s.countResponse(request, problem)
 }
 
 // dispatchRequest applies what every route shares: the token, the parameter names and the budget.

@@ -99,7 +99,12 @@ func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	s.waitForDecision(request.Context(), state, options)
-	return s.writeState(writer, http.StatusOK, state, options)
+	operation, err := s.describeCurrentState(state, options.omitMemos)
+	if err != nil {
+		return err
+	}
+	operation.Timeline = s.Submissions.FindTimeline(state.Operation.GetKey())
+	return writeJSON(writer, http.StatusOK, &operation)
 }
 
 func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -64,19 +63,15 @@ func (s *server) getMetrics(writer http.ResponseWriter, request *http.Request) e
 }
 
 func (s *server) getStatus(writer http.ResponseWriter, _ *http.Request) error {
-	status := s.Node.GetStatus()
-	if s.Certificate != nil {
-		_, warning := s.Certificate.refreshCertificate()
-		if warning != "" {
-			status.Warnings = append(slices.Clip(status.Warnings), warning)
-		}
-	}
+	status := s.getNodeStatus()
 	return writeJSON(writer, http.StatusOK, &client.StatusReport{
-		Member:     s.getMemberName(s.Self),
-		NodeStatus: status,
-		History:    s.describeHistory(),
-		Checkpoint: s.describeCheckpoint(s.Store.GetHead(), status.State == client.NodeReady),
-		Time:       s.GetTime().UTC().Truncate(time.Millisecond),
+		Member:             s.getMemberName(s.Self),
+		NodeStatus:         status,
+		Signers:            s.Node.GetSignerHealth(),
+		LowBalanceAccounts: s.Submissions.ListLowBalanceAccounts(),
+		History:            s.describeHistory(),
+		Checkpoint:         s.describeCheckpoint(s.Store.GetHead(), status.State == client.NodeReady),
+		Time:               s.GetTime().UTC().Truncate(time.Millisecond),
 	})
 }
 

@@ -78,6 +78,8 @@ func (d driver) CountDrop(reason string) { d.metrics.droppedMessages.WithLabelVa
 // handleFrame processes one frame on its connection's goroutine. An error closes the connection.
 func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
 	switch messageType.GetRange() {
+	case protocol.FirstHealthMessageType:
+		return n.handleSignerReport(from, payload)
 	case protocol.FirstSnapshotMessageType:
 		return n.snapshots.HandleFrame(from, messageType, payload)
 	case protocol.FirstTokenMessageType:

@@ -35,6 +35,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
+	"github.com/lindqvist-cooperative/ledger/internal/server/signerhealth"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
@@ -85,6 +86,8 @@ type node struct {
 	status         atomic.Pointer[statusSnapshot]
 	apiHandler     atomic.Pointer[api.Handler]
 	tentativeChain atomic.Pointer[[]*ledger.Diff]
+
+	signerTracker *signerhealth.Tracker
 }
 
 // runUntilRestart opens and runs every component, and closes them before it returns.
@@ -133,6 +136,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	if err := n.checkMembership(); err != nil {
 		return nil, err
 	}
+	n.signerTracker = n.newSignerTracker()
 	n.metrics = newMetrics(n)
 	consensusSigner := n.Keys.newConsensusSigner()
 	if err := n.openNetwork(); err != nil {
@@ -150,7 +154,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	}
 	return []func(context.Context) error{
 		n.runCore, n.runLogWrites, n.runCommits, n.runServer, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
-		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runTokenReplication,
+		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runTokenReplication, n.runSignerReports,
 	}, nil
 }
 

@@ -16,7 +16,10 @@ type arrivedBlock struct {
 func (s *Service) runRouter() error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	handleBlock := func(arrived arrivedBlock) { s.router.HandleBlock(arrived.arrivalTime, arrived.block) }
+	handleBlock := func(arrived arrivedBlock) {
+		s.router.HandleBlock(arrived.arrivalTime, arrived.block)
+		s.monitor.recordStage(arrived.arrivalTime, stageIncluded, arrived.block.Batches)
+	}
 	for {
 		select {
 		case <-s.stopped:
@@ -34,6 +37,7 @@ func (s *Service) runRouter() error {
 			handleBlock(<-s.routerBlocks)
 		}
 		for _, envelope := range s.router.Advance(s.config.GetTime()) {
+			s.monitor.recordEnvelope(envelope)
 			s.config.Send(envelope)
 		}
 		if deadline := s.router.GetDeadline(); !deadline.IsZero() {

@@ -62,6 +62,7 @@ type Service struct {
 	config        Config
 	droppedEvents prometheus.Counter
 	log           *recordlog.Log
+	monitor       *paymentMonitor
 
 	router        *outbox.Router // Owned by runRouter.
 	routerBlocks  chan arrivedBlock
@@ -101,6 +102,7 @@ func Open(config Config) (*Service, error) {
 		stopped:       make(chan struct{}),
 		commitSignal:  make(chan struct{}),
 	}
+	s.monitor = newPaymentMonitor(&s.config)
 	var err error
 	if s.expiries, err = openExpiryStore(config); err != nil {
 		return nil, err
@@ -109,7 +111,7 @@ func Open(config Config) (*Service, error) {
 	if s.log, err = recordlog.Open(config.FS, logDirectory, recordlog.Options{SegmentSizeBytes: segmentSizeBytes}); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the outbox: %w", err), s.expiries.closeDatabase())
 	}
-	s.machine, s.router, err = outbox.New(outbox.Config{Settings: config.Settings, Store: summaryStore{config.Store}, Expiries: s.expiries}, s.scanLog)
+	s.machine, s.router, err = outbox.New(outbox.Config{Settings: config.Settings, Store: summaryStore{config.Store}, Expiries: s.expiries, Observer: s.monitor}, s.scanLog)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("restore the outbox from %s: %w", logDirectory, err), s.closeFiles())
 	}

@@ -111,3 +111,6 @@ func (n *Node) CheckAvailability(current, next *protocol.Configuration) error {
 
 // GetTentativeChain implements api.NodeView.
 func (n *Node) GetTentativeChain() []*ledger.Diff { return *n.chain.Load() }
+
+// GetSignerHealth implements api.NodeView.
+func (n *Node) GetSignerHealth() client.SignerHealth { return client.SignerHealth{} }

@@ -1,6 +1,7 @@
 package clientcommands
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -55,6 +56,8 @@ func describeStatus(status *client.StatusReport) []field {
 		{"Log root", status.Checkpoint.LogRoot},
 		{"Finality", fmt.Sprintf("epoch %d, view %d; %d skipped and %d tie-break views", finality.Epoch, finality.View, finality.SkippedViewCount, finality.TieBreakViewCount)},
 		{"Signers", signers},
+		{"Failed signers", formatSignerHealth(status.Signers)},
+		{"Low balances", strings.Join(status.LowBalanceAccounts, ", ")},
 		{"This signer", strings.TrimSuffix(finality.SignerState+": "+finality.SignerReason, ": ")},
 		{"DAG", fmt.Sprintf("blue score %d, %d tips, %d of %d blocks red, %d tentative operations", dag.BlueScore, dag.TipCount, dag.RedBlockCount, dag.BlockCount, dag.TentativeOperationCount)},
 		{"Peers", fmt.Sprintf("%d of %d connected", status.Peers.ConnectedCount, status.Peers.TotalCount)},
@@ -86,4 +89,20 @@ func (e *environment) showPeers(command *cobra.Command, apiClient *client.Client
 		rows = append(rows, []string{peer.Member, peer.Region, peer.Address, connection})
 	}
 	return printTable(command.OutOrStdout(), rows)
+}
+
+func formatSignerHealth(health client.SignerHealth) string {
+	var names []string
+	for _, failed := range health.Failed {
+		names = append(names, fmt.Sprintf("%s (%s)", failed.Member, failed.Cause))
+	}
+	text := strings.Join(names, ", ")
+	switch count := health.ToleratedFailureCount; {
+	case count == nil:
+		return strings.TrimPrefix(text+"; the state of some signers is unknown", "; ")
+	case *count < 0:
+		return fmt.Sprintf("%s; finality needs %d of them", text, -*count)
+	default:
+		return fmt.Sprintf("%s; %d more may fail", cmp.Or(text, "none"), *count)
+	}
 }

@@ -101,10 +101,24 @@ func describeOperation(operation *client.Operation) []field {
 	}
 	fields = append(fields, field{"Counter leg", formatCounterLeg(operation)}, field{"Memo", formatMemo(operation.Memo, operation.IsMemoUnreadable)})
 	fields = append(fields, describeDetails(operation)...)
+	fields = append(fields, field{"Timeline", formatTimeline(operation.Timeline)})
 	if operation.Position == nil {
 		return append(fields, field{"Expires at", formatTime(operation.ExpiresAt)})
 	}
 	return append(fields, field{"Position", strconv.FormatUint(*operation.Position, 10)}, field{"Ledger time", formatTime(operation.Time)})
+}
+
+func formatTimeline(timeline *client.Timeline) string {
+	if timeline == nil {
+		return ""
+	}
+	formatStage := func(name string, instant time.Time) string {
+		if instant.IsZero() {
+			return ""
+		}
+		return fmt.Sprintf(", %s after %s", name, instant.Sub(timeline.AcceptedAt))
+	}
+	return "accepted " + formatTime(timeline.AcceptedAt) + formatStage("sent", timeline.SentAt) + formatStage("included", timeline.IncludedAt) + formatStage("final", timeline.FinalAt)
 }
 
 func formatCounterLeg(operation *client.Operation) string {
