@@ -55,14 +55,14 @@ type reservation struct {
 
 // readPayload reads sizeBytes into a buffer that grows as they arrive. Eviction closes source.
 func (b *receiveBudget) readPayload(reader io.Reader, sizeBytes int, source io.Closer) ([]byte, error) {
-	payload := make([]byte, min(sizeBytes, initialPayloadBytes))
+	payload := make([]byte, selectBufferSize(sizeBytes, initialPayloadBytes))
 	if _, err := io.ReadFull(reader, payload); err != nil || len(payload) == sizeBytes {
 		return payload, err
 	}
 	own := &reservation{source: source}
 	defer b.resizeReservation(own, 0)
 	for len(payload) < sizeBytes {
-		grownSizeBytes := min(sizeBytes, payloadGrowthFactor*len(payload))
+		grownSizeBytes := selectBufferSize(sizeBytes, payloadGrowthFactor*len(payload))
 		for _, evicted := range b.resizeReservation(own, grownSizeBytes) {
 			evicted.Close()
 		}
@@ -74,6 +74,15 @@ func (b *receiveBudget) readPayload(reader io.Reader, sizeBytes int, source io.C
 		}
 	}
 	return payload, nil
+}
+
+// selectBufferSize divides sizeBytes by payloadGrowthFactor until it is at most maxSizeBytes. The
+// discarded buffers of a payload thus add up to a third of its size.
+func selectBufferSize(sizeBytes, maxSizeBytes int) int {
+	for sizeBytes > maxSizeBytes {
+		sizeBytes = (sizeBytes + payloadGrowthFactor - 1) / payloadGrowthFactor
+	}
+	return sizeBytes
 }
 
 // resizeReservation sets the size of own, zero releasing it, and returns the sources that must be closed.

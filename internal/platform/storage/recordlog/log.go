@@ -60,6 +60,9 @@ type Log struct {
 	syncMutex        sync.Mutex
 	evictedSizeBytes uint32 // Guarded by syncMutex.
 
+	// fileMutex keeps file open during a Read. It is taken after mutex, to change file or segment.
+	fileMutex sync.RWMutex
+
 	mutex           sync.Mutex
 	segment         segmentHeader
 	file            vfs.File
@@ -171,7 +174,9 @@ func (l *Log) activateSegment(header segmentHeader, sizeBytes uint32) error {
 		return err
 	}
 	previousFile := l.file
+	l.fileMutex.Lock()
 	l.segment, l.file, l.syncedSizeBytes, l.evictedSizeBytes = header, file, sizeBytes, 0
+	l.fileMutex.Unlock()
 	l.end.Store(&Location{Segment: header.number, Offset: sizeBytes})
 	if previousFile != nil {
 		return previousFile.Close()
@@ -230,6 +235,8 @@ func (l *Log) Close() error {
 	defer l.syncMutex.Unlock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.fileMutex.Lock()
+	defer l.fileMutex.Unlock()
 	if l.file != nil {
 		err = errors.Join(err, l.file.Close())
 		l.file, l.err = nil, fmt.Errorf("record log %s: %w", l.directory, os.ErrClosed)

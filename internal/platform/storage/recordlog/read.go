@@ -14,8 +14,8 @@ import (
 
 const scanBufferSizeBytes = 64 << 10
 
-// openSegment opens a segment for one read. An open costs less than checksumming a typical record,
-// so there is no cache of descriptors.
+// openSegment opens a segment for one read. Sealed segments are rarely read, so there is no
+// cache of descriptors.
 func (l *Log) openSegment(number uint32) (vfs.File, error) {
 	file, err := l.fs.Open(l.getSegmentPath(number))
 	if errors.Is(err, os.ErrNotExist) {
@@ -29,13 +29,23 @@ func (l *Log) openSegment(number uint32) (vfs.File, error) {
 
 // Read returns the payload at location in a new buffer, with its checksum verified.
 func (l *Log) Read(location Location) ([]byte, error) {
+	l.fileMutex.RLock()
+	if l.file != nil && l.segment.number == location.Segment {
+		defer l.fileMutex.RUnlock()
+		return l.readPayload(l.file, location)
+	}
+	l.fileMutex.RUnlock()
 	file, err := l.openSegment(location.Segment)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	return l.readPayload(file, location)
+}
+
+func (l *Log) readPayload(file vfs.File, location Location) ([]byte, error) {
 	record := make([]byte, recordHeaderSizeBytes+int(location.Size))
-	_, err = file.ReadAt(record, int64(location.Offset))
+	_, err := file.ReadAt(record, int64(location.Offset))
 	header, payload := (*recordHeader)(record), record[recordHeaderSizeBytes:]
 	if err == nil && (header.isSyncMarker() || !header.matchesPayload(location, payload)) {
 		err = ErrCorrupt
