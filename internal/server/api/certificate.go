@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -78,8 +79,11 @@ func (c *Certificate) refreshCertificate() (_ *tls.Certificate, warning string) 
 }
 
 func (c *Certificate) newExpiryGauge() prometheus.Collector {
-	options := prometheus.GaugeOpts{Name: "lindqvist_api_certificate_expiry_timestamp_seconds", Help: "The end of the API certificate's validity, in Unix time."}
+	options := prometheus.GaugeOpts{Name: "lindqvist_api_certificate_expiry_timestamp_seconds", Help: "The end of the API certificate's validity, in Unix time. Infinite without TLS."}
 	return prometheus.NewGaugeFunc(options, func() float64 {
+		if c == nil {
+			return math.Inf(1)
+		}
 		current, _ := c.refreshCertificate()
 		return float64(current.Leaf.NotAfter.Unix())
 	})

@@ -47,9 +47,6 @@ func NewHandler(config Config) *Handler {
 			Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"}),
 	}
 	server.denialLogLimiter = rate.NewLimiter(maxDenialLogsPerSecond, maxDenialLogsPerSecond)
-	if config.Certificate != nil {
-		config.Registerer.MustRegister(config.Certificate.newExpiryGauge())
-	}
 	server.registerMonitoring()
 	requestCounter := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "lindqvist_api_requests_total", Help: "Requests received, by operation."}, []string{"operation"})

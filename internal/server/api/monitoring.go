@@ -29,7 +29,7 @@ func (s *server) registerMonitoring() {
 		s.problemCounter.WithLabelValues(code)
 	}
 	if s.Registerer != nil {
-		s.Registerer.MustRegister(statusCollector{s})
+		s.Registerer.MustRegister(statusCollector{s}, s.Certificate.newExpiryGauge())
 	}
 }
 
@@ -71,6 +71,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if count := signers.ToleratedFailureCount; count != nil {
 		metrics <- prometheus.MustNewConstMetric(toleratedFailuresMetric, prometheus.GaugeValue, float64(*count))
 	}
+	metrics <- prometheus.MustNewConstMetric(failedSignerMetric, prometheus.GaugeValue, 0, "", "") // Defines the sum without failures.
 	for _, failed := range signers.Failed {
 		metrics <- prometheus.MustNewConstMetric(failedSignerMetric, prometheus.GaugeValue, 1, failed.Member, failed.Cause)
 	}
