@@ -143,8 +143,9 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int, mon
 	defer response.Body.Close()
 	var event *Event
 	cursor := s.query.Cursor
-	scanner := bufio.NewScanner(response.Body)
-	for ; scanner.Scan(); idleTimer.Reset(monitor.getIdleTimeout()) {
+	scanner := bufio.NewScanner(timedReader{response.Body, idleTimer, monitor})
+	scanner.Buffer(make([]byte, bufio.MaxScanTokenSize), bufio.MaxScanTokenSize)
+	for scanner.Scan() {
 		switch field, value, _ := bytes.Cut(scanner.Bytes(), []byte(": ")); {
 		case string(field) == "id":
 			cursor = string(value)
@@ -162,7 +163,6 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int, mon
 				return fmt.Errorf("decode the event after cursor %q: %w", s.query.Cursor, err)
 			}
 		case len(scanner.Bytes()) == 0: // Only a complete message advances the cursor.
-			idleTimer.Stop()
 			if verifier == nil {
 				s.client.refreshTrustRoot(ctx)
 			} else {
@@ -184,4 +184,17 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int, mon
 		}
 	}
 	return fmt.Errorf("read events from %s: %w", endpoint.URL, cmp.Or(scanner.Err(), io.ErrUnexpectedEOF))
+}
+
+// timedReader runs idleTimer only during a read, so that the consumer's time does not count as the node's.
+type timedReader struct {
+	body      io.Reader
+	idleTimer *time.Timer
+	monitor   *heartbeatMonitor
+}
+
+func (r timedReader) Read(buffer []byte) (int, error) {
+	r.idleTimer.Reset(r.monitor.getIdleTimeout())
+	defer r.idleTimer.Stop()
+	return r.body.Read(buffer)
 }

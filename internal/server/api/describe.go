@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
@@ -34,7 +35,11 @@ func (s *server) openMemo(operation *protocol.Operation) (text string, isUnreada
 		return "", false
 	}
 	plaintext, err := s.Keyring.Open(operation)
-	return strings.ToValidUTF8(string(plaintext), "\uFFFD"), errors.Is(err, memo.ErrUnreadable)
+	text = string(plaintext)
+	if !utf8.ValidString(text) { // The check is several times as fast as the conversion.
+		text = strings.ToValidUTF8(text, "\uFFFD")
+	}
+	return text, errors.Is(err, memo.ErrUnreadable)
 }
 
 func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client.Checkpoint {

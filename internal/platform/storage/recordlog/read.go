@@ -29,18 +29,47 @@ func (l *Log) openSegment(number uint32) (vfs.File, error) {
 
 // Read returns the payload at location in a new buffer, with its checksum verified.
 func (l *Log) Read(location Location) ([]byte, error) {
+	reader := l.NewReader()
+	defer reader.Close()
+	return reader.Read(location)
+}
+
+// Reader keeps a segment open between reads. It is for one goroutine.
+type Reader struct {
+	log     *Log
+	file    vfs.File
+	segment uint32
+}
+
+// NewReader returns a reader that the caller must close.
+func (l *Log) NewReader() *Reader { return &Reader{log: l} }
+
+// Close releases the open segment.
+func (r *Reader) Close() {
+	if r.file != nil {
+		_ = r.file.Close() // The file was only read.
+		r.file = nil
+	}
+}
+
+// Read is Log.Read.
+func (r *Reader) Read(location Location) ([]byte, error) {
+	l := r.log
 	l.fileMutex.RLock()
 	if l.file != nil && l.segment.number == location.Segment {
 		defer l.fileMutex.RUnlock()
 		return l.readPayload(l.file, location)
 	}
 	l.fileMutex.RUnlock()
-	file, err := l.openSegment(location.Segment)
-	if err != nil {
-		return nil, err
+	if r.file == nil || r.segment != location.Segment {
+		r.Close()
+		file, err := l.openSegment(location.Segment)
+		if err != nil {
+			return nil, err
+		}
+		r.file, r.segment = file, location.Segment
 	}
-	defer file.Close()
-	return l.readPayload(file, location)
+	return l.readPayload(r.file, location)
 }
 
 func (l *Log) readPayload(file vfs.File, location Location) ([]byte, error) {

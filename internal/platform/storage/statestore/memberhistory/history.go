@@ -100,7 +100,11 @@ func (h *History) readLoggedSize() (uint64, error) {
 }
 
 func (h *History) readRecordAt(location recordlog.Location) (*record, error) {
-	payload, err := h.log.Read(location)
+	return h.readRecordWith(h.log.Read, location)
+}
+
+func (h *History) readRecordWith(readPayload func(recordlog.Location) ([]byte, error), location recordlog.Location) (*record, error) {
+	payload, err := readPayload(location)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	minScanRecordCount = 16
 	maxScanRecordCount = 1024
+	// typicalRecordEntryCount is a low estimate, so that most pages need one query, which scans the index's memtable.
+	typicalRecordEntryCount = 8
 )
 
 // Page selects the first Limit entries with a position in [From, End), or the last if IsDescending.
@@ -77,13 +79,15 @@ func selectValues[T ~uint8](selected T, all ...T) []T {
 // iterateRecords yields the records that may have one of keys within page, or ends with an error.
 func (h *History) iterateRecords(keys []uint64, page Page) iter.Seq2[*record, error] {
 	return func(yield func(*record, error) bool) {
+		reader := h.log.NewReader()
+		defer reader.Close()
 		query, err := h.buildQuery(keys, page)
 		for hasMore := page.From < page.End; hasMore && err == nil; query.Limit = min(2*query.Limit, maxScanRecordCount) {
 			var elements []keyindex.Element
 			elements, err = h.index.Find(query)
 			hasMore = len(elements) == query.Limit
 			for _, element := range elements {
-				stored, err := h.readRecordAt(element.Location)
+				stored, err := h.readRecordWith(reader.Read, element.Location)
 				if !yield(stored, err) || err != nil {
 					return
 				}
@@ -104,7 +108,8 @@ func (h *History) iterateRecords(keys []uint64, page Page) iter.Seq2[*record, er
 }
 
 func (h *History) buildQuery(keys []uint64, page Page) (keyindex.Query, error) {
-	query := keyindex.Query{Keys: keys, LowPosition: page.From, HighPosition: math.MaxUint64, IsDescending: page.IsDescending, Limit: minScanRecordCount}
+	query := keyindex.Query{Keys: keys, LowPosition: page.From, HighPosition: math.MaxUint64, IsDescending: page.IsDescending}
+	query.Limit = min(max(minScanRecordCount, page.Limit/typicalRecordEntryCount), maxScanRecordCount)
 	if !page.IsDescending || page.End >= h.GetLedgerSize() {
 		return query, nil
 	}
