@@ -87,7 +87,8 @@ func (l limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	accepted := &connection{Conn: socket, writeCloser: socket, reader: bufio.NewReader(socket), table: l.table}
+	accepted := &connection{Conn: socket, writeCloser: socket, table: l.table}
+	accepted.reader = bufio.NewReader(&pacedReader{socket: socket, countRequests: accepted.countRequests})
 	evicted := l.table.addConnection(accepted)
 	if evicted != nil {
 		evicted.Close()
@@ -112,6 +113,12 @@ type connection struct {
 }
 
 func (c *connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+func (c *connection) countRequests() int {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	return c.requestCount
+}
 
 func (c *connection) Close() error {
 	c.table.mutex.Lock()
