@@ -85,7 +85,7 @@ func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protoco
 		quotas[c.chain.anchorBlock] = limitRareBlocks(quotas[c.chain.anchorBlock], availability)
 	}
 	for _, block := range c.chain.descendants[1:] { // Each follows its selected parent.
-		if parentQuota, isCitable := quotas[block.SelectedParent]; isCitable {
+		if parentQuota, isCitable := quotas[block.SelectedParent]; isCitable && c.dag.KeepsMergeMargin(block) {
 			if quota, isWithinQuota := parentQuota.SubtractCosts(block.GetMergeset(), []*dag.Block{block}); isWithinQuota {
 				quotas[block] = quota
 			}

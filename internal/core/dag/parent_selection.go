@@ -229,6 +229,10 @@ func (selector *parentSelector) addParent(block *Block, limit Totals) error {
 	if err := selector.addWithPast(block, limit); err != nil {
 		return err
 	}
+	if !selector.config.keepsMergeMargin(selector.selectedParent, selector.members, memberCount) {
+		selector.truncateMembers(memberCount, totals)
+		return errMergeMargin
+	}
 	quota, isWithinQuota := selector.quota.SubtractCosts(selector.members[memberCount:])
 	if !isWithinQuota {
 		selector.truncateMembers(memberCount, totals)
