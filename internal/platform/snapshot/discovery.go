@@ -46,8 +46,9 @@ func (s *Service) requestOffers(ctx context.Context, members []protocol.MemberIn
 // tally is what the signers of the latest verified epoch offer.
 type tally struct {
 	// snapshot is the highest that more than a third of them attest, if attesters is not empty.
-	snapshot  Descriptor
-	attesters []protocol.MemberIndex
+	snapshot     Descriptor
+	attesters    []protocol.MemberIndex
+	attestations map[Descriptor][]protocol.MemberIndex // The attesters of every offered snapshot.
 	// Of validCount offers, prunedCount lack the history after the node's head.
 	validCount, prunedCount int
 	threshold               int // The lowest count that includes an honest signer.
@@ -56,8 +57,8 @@ type tally struct {
 // countOffers ignores offers of an epoch that is not verified, whose signers may be others.
 func (c *epochChain) countOffers(offers map[protocol.MemberIndex]*Offer, headHeight uint64) tally {
 	epoch := c.network.GetCurrentEpoch()
-	result := tally{threshold: len(epoch.Signers)/3 + 1}
 	attesters := map[Descriptor][]protocol.MemberIndex{}
+	result := tally{threshold: len(epoch.Signers)/3 + 1, attestations: attesters}
 	for signer, offer := range offers {
 		checks := protocol.SignatureChecks{Network: c.network}
 		checks.Add(epoch.GetMemberKeys(signer).Consensus, protocol.DomainSnapshot, offer.appendContent(nil), offer.Signature)

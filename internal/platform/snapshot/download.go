@@ -62,6 +62,15 @@ func (s *Service) replaceLostSnapshots(ctx context.Context) error {
 
 // downloadChunks stores the manifest and the chunks of attested that are not stored yet.
 func (s *Service) downloadChunks(ctx context.Context, attested tally) error {
+	d := s.newDownload(attested)
+	content, err := d.fetchManifest(ctx, attested.snapshot)
+	if err != nil {
+		return err
+	}
+	return d.fetchChunks(ctx, content.listChunks())
+}
+
+func (s *Service) newDownload(attested tally) *download {
 	getRoundTripTime := func(peer protocol.MemberIndex) time.Duration {
 		roundTripTime, _ := s.Peers.GetRoundTripTime(peer)
 		return cmp.Or(roundTripTime, unmeasuredRoundTripTime)
@@ -69,15 +78,14 @@ func (s *Service) downloadChunks(ctx context.Context, attested tally) error {
 	peers := slices.SortedFunc(slices.Values(attested.attesters), func(left, right protocol.MemberIndex) int {
 		return cmp.Compare(getRoundTripTime(left), getRoundTripTime(right))
 	})
-	d, descriptor := &download{Service: s, peers: peers[:min(len(peers), max(attested.threshold, minRequestCount))]}, attested.snapshot
+	return &download{Service: s, peers: peers[:min(len(peers), max(attested.threshold, minRequestCount))]}
+}
+
+func (d *download) fetchManifest(ctx context.Context, descriptor Descriptor) (*manifest, error) {
 	if err := d.fetchChunks(ctx, []protocol.Hash{descriptor.Manifest}); err != nil {
-		return err
+		return nil, err
 	}
-	content, err := s.Directory.readManifest(descriptor)
-	if err != nil {
-		return err
-	}
-	return d.fetchChunks(ctx, content.listChunks())
+	return d.Directory.readManifest(descriptor)
 }
 
 func (d *download) fetchChunks(ctx context.Context, hashes []protocol.Hash) error {

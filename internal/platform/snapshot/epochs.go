@@ -48,6 +48,12 @@ func (c *epochChain) addTrustedTransition(transition statestore.Transition) {
 	c.transitions = append(c.transitions, transition)
 }
 
+func (c *epochChain) addStoredTransitions(state *statestore.Store) {
+	for stored := state.GetTransitions(); len(c.transitions) < len(stored); {
+		c.addTrustedTransition(stored[len(c.transitions)])
+	}
+}
+
 func (c *epochChain) getProvenEpochs() *protocol.ProvenEpochs {
 	proven := &protocol.ProvenEpochs{Last: c.network.GetCurrentEpoch()}
 	for _, transition := range c.transitions {
@@ -95,9 +101,7 @@ func (s *Service) confirmLatestEpoch(ctx context.Context, signerOffers map[proto
 // whether it verified any.
 func (s *Service) followEpochs(ctx context.Context, offers map[protocol.MemberIndex]*Offer) bool {
 	chain := &s.epochs
-	for stored := s.State.GetTransitions(); len(chain.transitions) < len(stored); {
-		chain.addTrustedTransition(stored[len(chain.transitions)])
-	}
+	chain.addStoredTransitions(s.State)
 	initialCount, claims := len(chain.transitions), maps.Clone(offers)
 	for fanOut := 1; ctx.Err() == nil; {
 		knownCount := len(chain.transitions)

@@ -75,6 +75,7 @@ type Service struct {
 
 	epochs                       epochChain
 	join                         joinState
+	comparison                   comparisonState
 	scrub                        scrubState
 	isUndecided, isDownloading   atomic.Bool
 	chunkCount, storedChunkCount atomic.Int64 // Of the download.
@@ -111,7 +112,7 @@ func Open(config Config) (*Service, error) {
 // GetSnapshots returns the complete snapshots, oldest first. The caller must not modify them.
 func (s *Service) GetSnapshots() []Descriptor { return *s.snapshots.Load() }
 
-// Run returns nil when ctx ends, or ErrRestart. Other errors are logged: the ledger does not depend on this work.
+// Run returns nil when ctx ends, ErrRestart or an ErrStateDiverged. Other errors are logged: the ledger does not depend on this work.
 func (s *Service) Run(ctx context.Context) error {
 	for timeout := time.Duration(0); ; {
 		var err error
@@ -127,6 +128,10 @@ func (s *Service) Run(ctx context.Context) error {
 		if err = errors.Join(err, s.joinIfBehind(ctx)); errors.Is(err, ErrRestart) {
 			return ErrRestart
 		}
+		err = errors.Join(err, s.compareIfDue(ctx))
+		if errors.Is(err, ErrStateDiverged) {
+			return err
+		}
 		if timeout, err = maintenanceInterval, errors.Join(err, s.scrubKeyChunks(ctx), s.pruneHistory(ctx)); err != nil && ctx.Err() == nil {
 			s.Logger.Error("snapshot or pruning work failed, and is repeated later", "error", err)
 			s.metrics.failures.Inc()
@@ -135,7 +140,10 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 }
 
-type metrics struct{ failures, falseResponses, droppedRequests, servedBytes prometheus.Counter }
+type metrics struct {
+	failures, falseResponses, droppedRequests, servedBytes prometheus.Counter
+	confirmedHeight                                        prometheus.Gauge
+}
 
 func newMetrics(s *Service) metrics {
 	const prefix = "lindqvist_snapshot_"
@@ -154,5 +162,6 @@ func newMetrics(s *Service) metrics {
 		newCounter("false_responses_total", "Chunks and epoch transitions from peers that failed verification."),
 		newCounter("dropped_requests_total", "Peers' requests beyond the serving queue's limits."),
 		newCounter("served_bytes_total", "Snapshot data sent to peers."),
+		factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "confirmed_height", Help: "Chain height of the latest snapshot that equaled the signers'."}),
 	}
 }
