@@ -19,8 +19,6 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
-
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const (
@@ -68,6 +66,9 @@ type Config struct {
 	// Genesis is the genesis file, against which those proofs are verified. By default it comes from
 	// Node, so set it if the client must be able to start reading while Node is down.
 	Genesis []byte
+	// Epochs is an earlier result of GetEpochs, and needs Genesis. Until Node has responded, it tells the client
+	// which keys are retired. Without it, the client relies on one of FailoverNodes to tell.
+	Epochs []byte
 	// TrustsFailoverNodes skips that verification, which saves a receipt per operation and lets balances
 	// and ledger pages fail over too. It is off because another member could then invent payments. Turn
 	// it on only for nodes of the same operator. See journal/failover-verification.md.
@@ -122,12 +123,8 @@ func New(config Config) (*Client, error) {
 			client.ownNodes.addNode(endpoint)
 		}
 	}
-	if config.Genesis != nil {
-		genesis, err := protocol.ParseGenesis(config.Genesis)
-		if err != nil {
-			return nil, fmt.Errorf("invalid Config.Genesis: %w", err)
-		}
-		client.root.genesis.Store(genesis)
+	if err := client.root.loadFiles(config.Genesis, config.Epochs); err != nil {
+		return nil, err
 	}
 	if client.httpClient == nil {
 		client.httpClient = NewHTTPClient(nil)

@@ -53,10 +53,31 @@ func (p *Problem) removeUnprovenFields() {
 type trustRoot struct {
 	genesis atomic.Pointer[protocol.Genesis]
 	// epochs come from the member's own node. With them, retired keys cannot forge a receipt.
-	epochs atomic.Pointer[protocol.ProvenEpochs]
+	epochs         atomic.Pointer[protocol.ProvenEpochs]
+	failoverEpochs failoverEpochs
 
 	refreshMutex sync.Mutex // Lets one request at a time ask the member's own node.
 	refreshedAt  time.Time
+}
+
+func (r *trustRoot) loadFiles(genesisJSON, epochsJSON []byte) error {
+	if genesisJSON == nil && epochsJSON == nil {
+		return nil
+	}
+	genesis, err := protocol.ParseGenesis(genesisJSON)
+	if err != nil {
+		return fmt.Errorf("invalid Config.Genesis: %w", err)
+	}
+	r.genesis.Store(genesis)
+	if epochsJSON == nil {
+		return nil
+	}
+	epochs, err := receiptbuilder.VerifyEpochProof(genesis, epochsJSON)
+	if err != nil {
+		return fmt.Errorf("invalid Config.Epochs: %w", err)
+	}
+	r.epochs.Store(epochs)
+	return nil
 }
 
 const trustRefreshInterval = time.Minute
@@ -89,11 +110,7 @@ func (c *Client) fetchTrustRoot(ctx context.Context) error {
 		}
 		c.root.genesis.Store(genesis)
 	}
-	document, err := c.fetchOnce(ctx, c.endpoints[0], request{path: "/v1/governance/epochs"}, failoverResponseTimeout)
-	if err != nil {
-		return err
-	}
-	epochs, err := receiptbuilder.VerifyEpochProof(c.root.genesis.Load(), document)
+	epochs, err := c.fetchEpochs(ctx, c.endpoints[0])
 	if err == nil {
 		c.root.epochs.Store(epochs)
 	}
@@ -133,14 +150,16 @@ type provenEntry struct {
 }
 
 // verifyReceipt requires a valid receipt of the operation with the given debtor and ID.
-func (c *Client) verifyReceipt(encoded []byte, debtor, id string) (provenEntry, error) {
+func (c *Client) verifyReceipt(ctx context.Context, encoded []byte, debtor, id string) (provenEntry, error) {
 	genesis := c.root.genesis.Load()
 	if genesis == nil {
 		return provenEntry{}, errors.New("the member's own node has never responded to this client, and Config.Genesis is not set")
 	}
 	document, err := receiptbuilder.Verify(genesis, encoded)
-	if epochs := c.root.epochs.Load(); err == nil && epochs != nil {
-		err = document.CheckEpochs(epochs)
+	for _, epochs := range c.listKnownEpochs(ctx) {
+		if err == nil {
+			err = document.CheckEpochs(epochs)
+		}
 	}
 	if err != nil {
 		return provenEntry{}, fmt.Errorf("invalid receipt: %w", err)
@@ -158,7 +177,7 @@ func (c *Client) fetchProvenEntry(ctx context.Context, endpoint Endpoint, debtor
 	if err != nil {
 		return provenEntry{}, fmt.Errorf("fetch the receipt of %s/%s: %w", debtor, id, err)
 	}
-	proven, err := c.verifyReceipt(encoded, debtor, id)
+	proven, err := c.verifyReceipt(ctx, encoded, debtor, id)
 	proven.isMemoUnreadable = err == nil && !omitMemos && len(proven.entry.Operation.Memo) > 0 && proven.Memo == ""
 	return proven, err
 }

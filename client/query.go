@@ -35,7 +35,7 @@ func (c *Client) GetReceipt(ctx context.Context, debtor, id string, options Opti
 		}
 	}
 	return fetchResponse(ctx, c, c.newReceiptRequest(debtor, id, options.OmitMemos), keepBody, func(_ context.Context, _ Endpoint, encoded *[]byte) error {
-		_, err := c.verifyReceipt(*encoded, debtor, id)
+		_, err := c.verifyReceipt(ctx, *encoded, debtor, id)
 		return err
 	})
 }

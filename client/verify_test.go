@@ -180,4 +180,14 @@ func TestFailoverNodeCannotProveWithRetiredKeys(t *testing.T) {
 	must(node.GetEpochs(ctx))
 	_, err := node.GetTransfer(ctx, "member-000", forged.ID, wait)
 	assertUnverified(t, "retired keys", err)
+
+	unreachableNode := startServer(t, failoverNode, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	for _, config := range []client.Config{
+		{FailoverNodes: []client.Endpoint{failoverNode.Endpoint}, Epochs: epochs, MaxAttemptCount: 2},
+		{FailoverNodes: []client.Endpoint{failoverNode.Endpoint, ownNode}, MaxAttemptCount: 2},
+	} {
+		config.Node, config.Genesis = unreachableNode, genesis
+		_, err := must(client.New(config)).GetTransfer(ctx, "member-000", forged.ID, wait)
+		assertUnverified(t, "retired keys", err)
+	}
 }

@@ -28,6 +28,13 @@ func (n *Network) SetProvenEpochs(proven *ProvenEpochs) { n.provenEpochs.Store(p
 // GetProvenEpochs returns the value of SetProvenEpochs, or nil.
 func (n *Network) GetProvenEpochs() *ProvenEpochs { return n.provenEpochs.Load() }
 
+// IsBeforeProvenEpoch reports whether a ledger that has reached only the epoch with the given number may be the
+// work of retired keys. Only the proven end of an epoch authenticates the entries before it.
+func (n *Network) IsBeforeProvenEpoch(number uint32) bool {
+	proven := n.GetProvenEpochs()
+	return proven != nil && number < proven.Last.Number
+}
+
 // GetPeerEpoch returns the later of the current epoch and the last proven one. It selects the peers,
 // with their addresses and identity keys.
 func (n *Network) GetPeerEpoch() *Epoch {

@@ -20,6 +20,11 @@ func (m *Machine) isCurrent(member protocol.MemberIndex) bool {
 	return m.isRemoved(member) || (age <= MaxCurrentAge && m.config.IsReady())
 }
 
+// isLedgerAuthentic reports whether m.final may resolve a record. A false entry would make the log drop an unpaid operation.
+func (m *Machine) isLedgerAuthentic() bool {
+	return !m.config.Network.IsBeforeProvenEpoch(m.final.Configuration.Number)
+}
+
 func (m *Machine) isRemoved(member protocol.MemberIndex) bool {
 	members := m.final.Configuration.Members
 	return int(member) < len(members) && members[member].State == protocol.MemberRemoved

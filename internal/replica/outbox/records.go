@@ -124,7 +124,8 @@ func (m *Machine) endRecord(resolved *record, resolution Result) {
 // IsForwarded since the last call: their sender may have been one commit ahead.
 func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch) {
 	last, previousCount := diffs[len(diffs)-1], len(m.records)
-	if last.Height <= m.final.Height {
+	// The first commit of the proven epoch checks every record against the store.
+	if last.Height <= m.final.Height || m.config.Network.IsBeforeProvenEpoch(last.Configuration.Number) {
 		return
 	}
 	hasRecords := func(member protocol.MemberIndex) bool { return m.memberCounts[member] > 0 }

@@ -24,6 +24,9 @@ func (m *Machine) isPassed(operation *protocol.Operation) bool {
 // sweepRecords advances the records that the final checkpoint has passed. If checksAll, as after
 // missed commits or a new epoch, it checks every record against the store.
 func (m *Machine) sweepRecords(checksAll bool) error {
+	if !m.isLedgerAuthentic() {
+		return nil
+	}
 	finalTimeMs := m.getFinalTimeMs()
 	// During a catch-up, each commit would look up every passed record only to keep it waiting.
 	if !checksAll && (m.minExpiryMs >= finalTimeMs || !m.isCurrent(m.config.Self)) {

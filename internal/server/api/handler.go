@@ -101,6 +101,9 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 		if request, err = s.authorizeRequest(writer, request, route); err != nil {
 			return err
 		}
+		if err := s.checkLedgerIsAuthentic(route); err != nil {
+			return err
+		}
 		if connection, hasConnection := request.Context().Value(connectionKey{}).(*connection); hasConnection {
 			if err := connection.beginRequest(); err != nil {
 				return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -67,4 +68,16 @@ func dependsOnLedgerState(err error) bool {
 		}
 	}
 	return false
+}
+
+// diagnosticRouteIDs lists the routes under /v1 that report no result of the ledger.
+var diagnosticRouteIDs = []string{"getStatus", "getPeers", "getGenesis", "getConsoleSnapshot"}
+
+// checkLedgerIsAuthentic refuses every other route while retired keys could have certified the node's ledger.
+func (s *server) checkLedgerIsAuthentic(route *route) error {
+	number := s.Store.GetHead().Configuration.Number
+	if !s.Network.IsBeforeProvenEpoch(number) || slices.Contains(diagnosticRouteIDs, route.id) {
+		return nil
+	}
+	return newRefusal(http.StatusServiceUnavailable, client.CodeSyncing, "the node is syncing: catching up from epoch %d to epoch %d", number, s.Network.GetPeerEpoch().Number)
 }

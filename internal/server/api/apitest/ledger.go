@@ -196,3 +196,6 @@ func (l *Ledger) StartFinalizing() {
 		}
 	})
 }
+
+// SetProvenEpochs makes every node trust proven, as an epochs file does.
+func (l *Ledger) SetProvenEpochs(proven *protocol.ProvenEpochs) { l.network.SetProvenEpochs(proven) }
