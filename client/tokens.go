@@ -125,3 +125,6 @@ func postJSON[T any](ctx context.Context, c *Client, path string, value any) (re
 	}
 	return fetchJSON[T](ctx, c, request{path: path, body: body})
 }
+
+// GetURL returns the URL of the member's own node.
+func (c *Client) GetURL() string { return c.endpoints[0].URL }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -55,17 +54,11 @@ func (s *server) getAccount(writer http.ResponseWriter, request *http.Request) e
 	if !exists {
 		return s.describeUnknownAccount(account, head)
 	}
-	tentative := final
-	for _, diff := range slices.Backward(trimTentativeChain(chain, head)) {
-		if changed, isChanged := diff.FindAccount(account.member, []byte(account.name)); isChanged {
-			tentative = changed
-			break
-		}
-	}
+	tentativeBalance := findTentativeBalance(trimTentativeChain(chain, head), ledger.AccountChange{Member: account.member, Name: []byte(account.name), Account: final})
 	policy, reservedAmount := head.Records.GetPolicy(account.member, []byte(account.name)), head.Records.GetReservedAmount(account.member, []byte(account.name))
 	return writeJSON(writer, http.StatusOK, &client.Account{
 		Member: account.memberName, Account: account.name, Currency: final.Currency.String(),
-		Balance: s.formatMoney(final.Balance, final.Currency), TentativeBalance: s.formatMoney(tentative.Balance, final.Currency),
+		Balance: s.formatMoney(final.Balance, final.Currency), TentativeBalance: s.formatMoney(tentativeBalance, final.Currency),
 		ReservedAmount: s.formatMoney(reservedAmount, final.Currency), Incoming: policy.Incoming.String(), TimeoutSeconds: policy.TimeoutSeconds,
 		Checkpoint: s.describeCheckpoint(head, account.isCurrent),
 	})

@@ -44,6 +44,7 @@ func (s *server) listRoutes() []route {
 		withScope(client.ScopeRead, s.listLedgerRoutes()...),
 		withScope(client.ScopeRead, s.listGovernanceRoutes()...),
 		withScope(client.ScopeRead, s.listNodeRoutes()...),
+		withScope(client.ScopeRead, s.listListingRoutes()...),
 		s.listOperatorRoutes(),
 		s.listTokenRoutes(),
 	)

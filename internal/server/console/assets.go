@@ -5,6 +5,7 @@ import (
 	"embed"
 	"io/fs"
 	"net/http"
+	"net/url"
 )
 
 // Path is the URL path of the page.
@@ -30,4 +31,9 @@ func NewAssetHandler() http.Handler {
 		header.Set("Cache-Control", "no-cache")
 		fileServer.ServeHTTP(writer, request)
 	})
+}
+
+// FormatLink returns the address that signs in with token, which should be read-only because links get shared.
+func FormatLink(apiURL, token string) string {
+	return apiURL + Path + "#token=" + url.QueryEscape(token)
 }

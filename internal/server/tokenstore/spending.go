@@ -37,7 +37,7 @@ func (s *Store) BeginSpending(token *Token, payments []Payment) (*Spending, erro
 	sums := map[protocol.CurrencyCode]uint64{}
 	for index, payment := range payments {
 		bounds := token.findLimit(payment.Currency)
-		if bounds == nil || payment.Amount > min(bounds.PerPayment, bounds.Daily) {
+		if bounds == nil || payment.Amount > bounds.PerPayment {
 			continue
 		}
 		sums[payment.Currency] = addSaturating(sums[payment.Currency], payment.Amount)

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"path/filepath"
 	"strings"
 
 	"github.com/google/uuid"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 )
 
@@ -24,11 +24,15 @@ func (d *Devnet) PrintInstructions(ctx context.Context, output io.Writer, runsDe
 	if err != nil {
 		return err
 	}
+	consoleLink, err := d.createConsoleLink(ctx)
+	if err != nil {
+		return fmt.Errorf("create the console's token: %w", err)
+	}
 	fmt.Fprintf(output, "%d nodes are ready. %s lists them.\n\n", len(d.Nodes), filepath.Join(d.Directory, manifestFileName))
 	for _, node := range d.Nodes[:min(len(d.Nodes), maxListedNodeCount)] {
 		fmt.Fprintf(output, "  %s  %-13s  %s  pid %d\n", node.GetName(), node.Region, node.APIURL, node.PID)
 	}
-	fmt.Fprintf(output, "\nTo watch the ledger in a browser:\n\n  %s%s#token=%s\n", d.Nodes[0].APIURL, console.Path, url.QueryEscape(d.Nodes[0].APIToken))
+	fmt.Fprintf(output, "\nTo watch the ledger in a browser:\n\n  %s\n", consoleLink)
 	fmt.Fprintf(output, "\nTo use the client commands as %s, in another terminal:\n\n  %s\n", d.Nodes[0].Member, formatExports(d.Nodes[0]))
 	if len(examples) > 0 {
 		fmt.Fprintf(output, "\nTo send a transfer and wait until it is final:\n\n%s\n", d.formatCurlCommand(examples[0]))
@@ -45,6 +49,21 @@ func (d *Devnet) PrintInstructions(ctx context.Context, output io.Writer, runsDe
 		fmt.Fprintln(output, "Its ledger is then deleted; use --data-dir to keep one.")
 	}
 	return nil
+}
+
+// createConsoleLink returns a link with a new read-only token, which replaces that of an earlier run.
+func (d *Devnet) createConsoleLink(ctx context.Context) (string, error) {
+	const tokenName = "devnet-console"
+	apiClient, err := client.New(client.Config{Node: client.Endpoint{URL: d.Nodes[0].APIURL, Token: d.Nodes[0].APIToken}})
+	if err != nil {
+		return "", err
+	}
+	_, err = apiClient.RevokeToken(ctx, tokenName)
+	if err != nil && !client.HasCode(err, client.CodeNotFound) {
+		return "", err
+	}
+	token, err := apiClient.CreateToken(ctx, client.TokenRequest{Name: tokenName, Scopes: []client.Scope{client.ScopeRead, client.ScopeReadMemos}})
+	return console.FormatLink(d.Nodes[0].APIURL, token.Secret), err
 }
 
 func (d *Devnet) formatCurlCommand(example exampleTransfer) string {

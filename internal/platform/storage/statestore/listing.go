@@ -32,6 +32,11 @@ func (s *Store) ListEntries(filter memberhistory.Filter, query PageQuery) (Entry
 	return s.readEntryPage(query, func(page memberhistory.Page) ([]ledger.Entry, error) { return s.history.ListEntries(filter, page) })
 }
 
+// ListOutcomes returns a page of memberhistory.History.ListOutcomes.
+func (s *Store) ListOutcomes(filter memberhistory.Filter, query PageQuery) (EntryPage, error) {
+	return s.readEntryPage(query, func(page memberhistory.Page) ([]ledger.Entry, error) { return s.history.ListOutcomes(filter, page) })
+}
+
 // FindByReference returns a page of the member's own entries for which Config.NewReferences gives reference.
 func (s *Store) FindByReference(reference string, query PageQuery) (EntryPage, error) {
 	return s.readEntryPage(query, func(page memberhistory.Page) ([]ledger.Entry, error) {

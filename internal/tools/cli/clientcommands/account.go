@@ -23,7 +23,7 @@ func newAccountCommand() *cobra.Command {
 	command.RunE = environment.withClient(environment.showAccount)
 	command.AddCommand(
 		&cobra.Command{Use: "show [MEMBER/]ACCOUNT", Short: "Show an account's balances", Args: usage.RequireArguments(1), RunE: command.RunE},
-		newOpenCommand(environment), newPolicyCommand(environment), newIssueCommand(environment), newRedeemCommand(environment))
+		newAccountListCommand(environment), newOpenCommand(environment), newPolicyCommand(environment), newIssueCommand(environment), newRedeemCommand(environment))
 	return command
 }
 

@@ -11,7 +11,7 @@ import (
 func NewCommands() []*cobra.Command {
 	commands := []*cobra.Command{
 		newTransferCommand(), newAccountCommand(), newStatusCommand(), newReceiptCommand(), newStatementCommand(),
-		newEventsCommand(), newExchangeCommand(), newAuditCommand(), newISO20022Command(),
+		newEventsCommand(), newExchangeCommand(), newAuditCommand(), newISO20022Command(), newPositionCommand(), newTokenCommand(),
 	}
 	for _, command := range commands {
 		usage.RejectRepeatedFlags(command)

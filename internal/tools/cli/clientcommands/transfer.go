@@ -46,7 +46,7 @@ func newTransferCommand() *cobra.Command {
 			return apiClient.SubmitTransfer(ctx, transfer, options)
 		})
 	})
-	command.AddCommand(newTransferShowCommand(environment), newReservedCommand(environment))
+	command.AddCommand(newTransferShowCommand(environment), newTransferListCommand(environment), newReservedCommand(environment))
 	command.AddCommand(newLinkedCommands(environment)...)
 	return command
 }

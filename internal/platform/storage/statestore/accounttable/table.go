@@ -27,8 +27,9 @@ type Table struct {
 	seed               maphash.Seed // Random per process, because members choose the names.
 	count, recordBytes atomic.Int64
 
-	mutex  sync.Mutex
-	shards [shardCount]shard
+	mutex       sync.Mutex
+	shards      [shardCount]shard
+	nameIndexes map[protocol.MemberIndex]*nameIndex
 	// prefetchSum keeps the compiler from removing the loads of prefetchGroup.
 	prefetchSum uint32
 }
@@ -120,6 +121,9 @@ func (t *Table) setAccount(shard *shard, hash uint64, change *ledger.AccountChan
 		shard.rebuildIndex(t)
 	} else {
 		shard.setSlot(index, hash, offset)
+	}
+	if index := t.nameIndexes[change.Member]; index != nil {
+		index.names.Insert(string(change.Name))
 	}
 	t.count.Add(1)
 	t.recordBytes.Add(int64(nameOffset + len(change.Name)))

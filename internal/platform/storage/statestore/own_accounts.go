@@ -1,0 +1,42 @@
+package statestore
+
+import (
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// ListAccounts returns up to limit of the member's own accounts at one head, by name from firstName on.
+func (s *Store) ListAccounts(firstName string, limit int) (accounts []ledger.AccountChange, _ Head) {
+	s.accounts.ListNames(s.config.Self, firstName, 1) // Its first scan must not delay a commit.
+	s.applyMutex.RLock()
+	defer s.applyMutex.RUnlock()
+	for _, name := range s.accounts.ListNames(s.config.Self, firstName, limit) {
+		account, _ := s.accounts.Get(s.config.Self, []byte(name))
+		accounts = append(accounts, ledger.AccountChange{Member: s.config.Self, Name: []byte(name), Account: account})
+	}
+	return accounts, s.GetHead()
+}
+
+// ReadOpeningBalances returns the balance before fromSlot of each account that ListAccounts returned with head,
+// or a PrunedError if the history has a gap since then. It reads one record per account.
+func (s *Store) ReadOpeningBalances(accounts []ledger.AccountChange, head Head, fromSlot protocol.Slot) ([]uint64, error) {
+	if _, err := s.findGapAfter(StatementQuery{FromSlot: fromSlot}); err != nil {
+		return nil, err
+	}
+	from, err := s.findFirstPosition(head, fromSlot)
+	if err != nil {
+		return nil, err
+	}
+	balances := make([]uint64, len(accounts))
+	for index, account := range accounts {
+		_, first, err := s.history.ReadLines(account.Name, from, from, 0)
+		if err != nil {
+			return nil, err
+		}
+		balances[index] = account.Balance
+		if first != nil {
+			balances[index] = first.GetBalanceBefore()
+		}
+	}
+	return balances, nil
+}

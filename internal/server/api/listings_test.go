@@ -1,0 +1,92 @@
+package api_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+// listAmounts returns the amount and status of each selected transfer, from pages of one row.
+func listAmounts(t *testing.T, node *client.Client, query client.TransferQuery) string {
+	var rows []string
+	for query.Limit = 1; ; {
+		page := must(node.ListTransfers(t.Context(), query))
+		for _, transfer := range page.Transfers {
+			rows = append(rows, strings.TrimSuffix(transfer.Amount, ".00")+" "+string(transfer.Status))
+		}
+		query.Cursor = page.NextCursor
+		if query.Cursor == "" {
+			return strings.Join(rows, ", ")
+		}
+	}
+}
+
+func TestListingsFollowDecisions(t *testing.T) {
+	ledger, ctx := apitest.NewVersion2Ledger(t, 2), t.Context()
+	ledger.StartFinalizing()
+	own, other := ledger.Nodes[0].Client, ledger.Nodes[1].Client
+	sendTransfer := func(debtor *client.Client, creditor, amount string) client.Operation {
+		transfer, untilReserved := newTransfer(amount), client.Options{Wait: true, SkipDecisions: true}
+		transfer.Creditor = creditor
+		sent := must(debtor.SubmitTransfer(ctx, transfer, untilReserved))
+		return must(other.GetTransfer(ctx, sent.Debtor, sent.ID, untilReserved))
+	}
+	sendTransfer(own, "member-002", "1")
+	sendTransfer(own, "member-001", "2000000")
+	for _, node := range []*client.Client{own, other} {
+		must(node.SetAccountPolicy(ctx, client.AccountPolicyRequest{ID: uuid.NewString(), Account: "usd", Incoming: client.IncomingRequireAcceptance}, wait))
+	}
+	accepted := sendTransfer(own, "member-001", "3")
+	must(other.AcceptTransfer(ctx, client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: "member-000", OriginalID: accepted.ID}, wait))
+	must(own.RefuseTransfer(ctx, client.RefusalRequest{ID: uuid.NewString(), OriginalDebtor: "member-001", OriginalID: sendTransfer(other, "member-000", "4").ID, Reason: "AC04"}, wait))
+	must(own.AcceptTransfer(ctx, client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: "member-000", OriginalID: sendTransfer(own, "member-000", "5").ID}, wait))
+	sendTransfer(own, "member-001", "6")
+	sendTransfer(other, "member-000", "7")
+	for query, expected := range map[client.TransferQuery]string{
+		{}:                                       "7 reserved, 6 reserved, 5 final, 4 rejected, 3 final, 2000000 rejected, 1 final",
+		{Status: "final"}:                        "5 final, 3 final, 1 final",
+		{Status: "final", Direction: "outgoing"}: "5 final, 3 final, 1 final",
+		{Status: "final", Direction: "incoming"}: "",
+		{Status: "final", Counterparty: "member-001"}:    "3 final",
+		{Status: "rejected"}:                             "4 rejected, 2000000 rejected",
+		{Status: "rejected", Direction: "incoming"}:      "4 rejected",
+		{Status: "reserved"}:                             "7 reserved, 6 reserved",
+		{Status: "reserved", Direction: "outgoing"}:      "6 reserved",
+		{Status: "reserved", Counterparty: "member-002"}: "",
+	} {
+		assertEqual(t, fmt.Sprint(query), expected, listAmounts(t, own, query))
+	}
+	for _, query := range []string{"status=paid", "direction=in", "cursor=x", "status=pending&cursor=1", "limit=0"} {
+		assertEqual(t, query, 400, sendRequest(ledger.Nodes[0], "GET", "/v1/transfers?"+query, "").status)
+	}
+
+	assertEqual(t, "cursor", "usd", must(own.ListAccounts(ctx, client.PageQuery{Limit: 1})).NextCursor)
+	must(own.OpenAccount(ctx, client.OpenAccountRequest{ID: uuid.NewString(), Account: "payroll", Currency: "USD"}, wait))
+	assertEqual(t, "positions", "[{{payroll USD 0.00 0.00 0.00} 0.00 0.00} {{usd USD 999990.00 999990.00 6.00} 999999.00 -9.00}]",
+		fmt.Sprint(must(own.ListPositions(ctx, accepted.Time, client.PageQuery{Cursor: "payroll"})).Positions))
+}
+
+func TestListingHasPendingAndExpiredTransfers(t *testing.T) {
+	ledger := apitest.NewLedger(t, 1)
+	node, late := ledger.Nodes[0], newTransfer("2")
+	must(node.Client.SubmitTransfer(t.Context(), newTransfer("1"), client.Options{}))
+	assertEqual(t, "pending", "1 pending", listAmounts(t, node.Client, client.TransferQuery{Status: client.StatusPending}))
+	ledger.ExecuteBlock(1)
+	assertEqual(t, "tentative", "1 tentative", listAmounts(t, node.Client, client.TransferQuery{Status: client.StatusPending}))
+	ledger.Commit()
+	late.ExpiresAt = time.Now().Add(30 * time.Second)
+	must(node.Client.SubmitTransfer(t.Context(), late, client.Options{}))
+	ledger.AdvanceTime(time.Minute)
+	ledger.StartFinalizing()
+	ledger.WaitUntilStatus(node, late.ID, client.StatusExpired)
+	assertEqual(t, "expired", "2 expired", listAmounts(t, node.Client, client.TransferQuery{Status: client.StatusExpired}))
+	late.ExpiresAt = time.Now().Add(3 * time.Minute)
+	must(node.Client.SubmitTransfer(t.Context(), late, wait))
+	assertEqual(t, "expired and then paid", "", listAmounts(t, node.Client, client.TransferQuery{Status: client.StatusExpired}))
+}

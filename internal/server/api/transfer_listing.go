@@ -1,0 +1,254 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// maxExaminedCount bounds the reservations or expiries that one page filters, since no index has their
+// counterparty. The page then ends early, with a cursor.
+const maxExaminedCount = 2 * maxPageSize
+
+// transferListing builds one page of GET /v1/transfers.
+type transferListing struct {
+	*server
+	filter memberhistory.Filter
+	limit  int
+	// The cursor is a position, the sequence of an expiry, or an ID.
+	cursorNumber *uint64
+	cursorID     *protocol.OperationID
+
+	head          statestore.Head
+	states        []outbox.State
+	examinedCount int
+	nextCursor    string
+}
+
+func (s *server) listTransfers(writer http.ResponseWriter, request *http.Request) error {
+	query := newQueryParser(request)
+	listing, omitMemos := &transferListing{server: s, limit: query.parsePageSize()}, query.parseOmitMemos(request)
+	readStates := listing.parseQuery(&query)
+	if name := query.Get("counterparty"); name != "" {
+		counterparty, err := s.findMember("counterparty", name)
+		listing.filter.Counterparty, query.err = &counterparty, cmp.Or(query.err, err)
+	}
+	if query.err != nil {
+		return query.err
+	}
+	return s.writePage(writer, request, listing.limit, func(isCurrent bool) (any, error) {
+		listing.head = s.Store.GetHead()
+		err := readStates()
+		page := client.TransferPage{
+			Transfers: make([]client.Operation, len(listing.states)), NextCursor: listing.nextCursor, Checkpoint: s.describeCheckpoint(listing.head, isCurrent),
+		}
+		for index := 0; index < len(listing.states) && err == nil; index++ {
+			page.Transfers[index], err = s.describeCurrentState(listing.states[index], omitMemos)
+		}
+		return &page, err
+	})
+}
+
+// parseQuery returns the function that reads the source of the requested status.
+func (l *transferListing) parseQuery(query *queryParser) func() error {
+	if id, err := uuid.Parse(query.Get("cursor")); err == nil {
+		l.cursorID = &id
+	} else if query.Get("cursor") != "" {
+		l.cursorNumber = new(query.parseUint("cursor", 0, math.MaxInt64))
+	}
+	switch query.Get("direction") {
+	case "":
+	case client.DirectionOutgoing:
+		l.filter.Direction = memberhistory.DirectionOutgoing
+	case client.DirectionIncoming:
+		l.filter.Direction = memberhistory.DirectionIncoming
+	default:
+		query.rejectParameter("direction", "outgoing or incoming")
+	}
+	read, hasForeignCursor := l.readHistory, l.cursorID != nil
+	switch client.Status(query.Get("status")) {
+	case "":
+	case client.StatusFinal:
+		l.filter.Status = memberhistory.StatusApplied
+	case client.StatusRejected:
+		l.filter.Status = memberhistory.StatusRejected
+	case client.StatusReserved:
+		read, hasForeignCursor = l.readReserved, false
+	case client.StatusPending:
+		read, hasForeignCursor = l.readPending, l.cursorNumber != nil
+	case client.StatusExpired:
+		read = l.readExpired
+	default:
+		query.rejectParameter("status", "final, rejected, reserved, expired or pending, which includes tentative")
+	}
+	if query.Get("id") != "" {
+		id, err := operationbuilder.ParseID(query.Get("id"))
+		if err != nil || query.Get("status")+query.Get("cursor") != "" {
+			query.rejectParameter("id", "a UUID in a query without status and cursor")
+		}
+		return func() error { return l.readID(id) }
+	}
+	if hasForeignCursor {
+		query.rejectParameter("cursor", "the next_cursor of a page with the same status")
+	}
+	return read
+}
+
+func (l *transferListing) isSelected(debtor, creditor protocol.MemberIndex) bool {
+	direction, counterparty := memberhistory.DirectionIncoming, debtor
+	if debtor == l.Self {
+		direction, counterparty = memberhistory.DirectionOutgoing, creditor
+	}
+	return cmp.Or(l.filter.Direction, direction) == direction && (l.filter.Counterparty == nil || *l.filter.Counterparty == counterparty)
+}
+
+func (l *transferListing) isFull() bool {
+	return len(l.states) == l.limit || l.examinedCount == maxExaminedCount
+}
+
+func (l *transferListing) addEntryAt(position uint64) error {
+	entry, err := l.Store.ReadOwnEntry(position)
+	if err == nil {
+		l.states = append(l.states, outbox.NewFinalState(entry))
+	}
+	return err
+}
+
+// readHistory reads the newest first. With a status, a transfer that was reserved is at its decision.
+func (l *transferListing) readHistory() error {
+	page, err := l.Store.ListOutcomes(l.filter, statestore.PageQuery{Cursor: l.cursorNumber, IsDescending: true, Limit: l.limit})
+	if err != nil {
+		return err
+	}
+	l.head = page.Head
+	if page.NextCursor != nil {
+		l.nextCursor = strconv.FormatUint(*page.NextCursor, 10)
+	}
+	for _, entry := range page.Entries {
+		if entry.Operation.Kind.IsDecision() {
+			link, _ := entry.Operation.DecodeLink() // Execution decoded it.
+			err = cmp.Or(err, l.addEntryAt(link.Position))
+		} else {
+			l.states = append(l.states, outbox.NewFinalState(entry))
+		}
+	}
+	return err
+}
+
+// readID looks id up for every debtor, and so finds at most one transfer per member.
+func (l *transferListing) readID(id protocol.OperationID) error {
+	for debtor := range protocol.MemberIndex(len(l.head.Configuration.Members)) {
+		state, isFound, err := l.Submissions.GetState(protocol.OperationKey{Member: debtor, ID: id})
+		if debtor == l.Self && (statestore.IsPruned(err) || errors.Is(err, outbox.ErrUndetermined)) {
+			return err
+		}
+		if err != nil && !statestore.IsPruned(err) && !errors.Is(err, outbox.ErrUndetermined) {
+			return errors.Join(outbox.ErrInterrupted, err)
+		}
+		transfer := state.Operation
+		if isFound && transfer.Kind == protocol.KindTransfer && memberhistory.IsParty(l.Self, transfer) && l.isSelected(debtor, transfer.Creditor) {
+			l.states = append(l.states, state)
+		}
+	}
+	if len(l.states) == 0 {
+		return l.Store.CheckIDCoverage(l.Self)
+	}
+	return nil
+}
+
+// readReserved reads the incoming reservations, oldest first, and then the outgoing ones by ID.
+func (l *transferListing) readReserved() (err error) {
+	if l.cursorID == nil && l.filter.Direction != memberhistory.DirectionOutgoing {
+		for reservation := range l.head.Records.IterateReservations(l.Self, *cmp.Or(l.cursorNumber, new(uint64))) {
+			if l.isFull() || err != nil {
+				l.nextCursor = strconv.FormatUint(reservation.Position, 10)
+				return err
+			}
+			if reservation.Debtor != l.Self {
+				err = l.examineReservation(reservation)
+			}
+		}
+	}
+	if l.filter.Direction == memberhistory.DirectionIncoming {
+		return err
+	}
+	for reservation := range l.head.Records.IterateOutgoingReservations(l.Self, *cmp.Or(l.cursorID, &uuid.Nil)) {
+		if l.isFull() || err != nil {
+			l.nextCursor = reservation.ID.String()
+			break
+		}
+		err = l.examineReservation(reservation)
+	}
+	return err
+}
+
+func (l *transferListing) examineReservation(reservation ledger.Reservation) error {
+	l.examinedCount++
+	if !l.isSelected(reservation.Debtor, reservation.Creditor) {
+		return nil
+	}
+	return l.addEntryAt(reservation.Position)
+}
+
+// readPending reads this node's outbox, by ID.
+func (l *transferListing) readPending() (err error) {
+	transfers := slices.DeleteFunc(l.Submissions.ListPendingTransfers(), func(transfer *protocol.Operation) bool {
+		return !l.isSelected(transfer.Member, transfer.Creditor) || (l.cursorID != nil && bytes.Compare(transfer.ID[:], l.cursorID[:]) < 0)
+	})
+	slices.SortFunc(transfers, func(left, right *protocol.Operation) int { return bytes.Compare(left.ID[:], right.ID[:]) })
+	for _, transfer := range transfers {
+		if l.isFull() || err != nil {
+			l.nextCursor = transfer.ID.String()
+			break
+		}
+		err = l.examineAttempt(transfer, outbox.StatusPending, outbox.StatusTentative)
+	}
+	return err
+}
+
+// readExpired reads the expiries that this node has stored, oldest first.
+func (l *transferListing) readExpired() error {
+	for sequence := *cmp.Or(l.cursorNumber, new(uint64)); ; {
+		expiries, err := l.Submissions.ReadExpiries(sequence, outbox.MaxStepOperationCount)
+		for _, expiry := range expiries {
+			if l.isFull() || err != nil {
+				l.nextCursor = strconv.FormatUint(sequence, 10)
+				return err
+			}
+			sequence, err = expiry.Sequence, l.examineAttempt(expiry.Operation, outbox.StatusExpired)
+		}
+		if len(expiries) == 0 || err != nil {
+			return err
+		}
+	}
+}
+
+// examineAttempt adds attempt if it is the latest of its ID, and a look-up gives one of statuses.
+func (l *transferListing) examineAttempt(attempt *protocol.Operation, statuses ...outbox.Status) error {
+	l.examinedCount++
+	if attempt.Kind != protocol.KindTransfer || !l.isSelected(attempt.Member, attempt.Creditor) {
+		return nil
+	}
+	state, isFound, err := l.Submissions.GetState(attempt.GetKey())
+	if err != nil && !errors.Is(err, outbox.ErrUndetermined) {
+		return errors.Join(outbox.ErrInterrupted, err)
+	}
+	if isFound && slices.Contains(statuses, state.Status) && state.Operation.ExpiresAtMs <= attempt.ExpiresAtMs {
+		l.states = append(l.states, state)
+	}
+	return err
+}

@@ -1,0 +1,28 @@
+package clientcommands_test
+
+import (
+	"regexp"
+	"testing"
+)
+
+func TestTokenApprovalAndListings(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	expectOutput(t, "token create auditor --scopes read", "/console/#token=")
+	expectError(t, "token create payroll --scopes submit --daily 1,000", `--daily "1,000"`)
+	expectError(t, "token create payroll --scopes write", `"write" is not one of`)
+	output := expectOutput(t, "token create payroll --scopes submit,read --daily USD=100 --approval-threshold USD=10", "USD daily 100")
+	payroll := " --token-file " + writeFile(t, "payroll", regexp.MustCompile(`Token: +(\S+)`).FindSubmatch([]byte(output))[1])
+	transfer := "transfer --from usd --to member-001/usd --amount 12.5 --currency USD --id " + transferID + payroll
+	expectError(t, transfer, "approval_required")
+	approvalID := regexp.MustCompile(`[0-9a-f]{64}`).FindString(expectOutput(t, "token approvals", "waiting payroll transfer "+transferID))
+	expectOutput(t, "token approve "+approvalID, "approved")
+	expectOutput(t, transfer, "Status: final")
+	expectOutput(t, "token list", "spent today 12.50")
+	expectOutput(t, "token revoke payroll", "payroll revoked")
+	expectError(t, transfer, `token "payroll" is revoked`)
+
+	expectOutput(t, "account list --cursor usd", "RESERVED usd USD 999987.50")
+	expectOutput(t, "position --from 2001-01-01", "usd USD 1000000.00 -12.50 999987.50")
+	expectOutput(t, "transfer list --status final --counterparty member-001", "final "+transferID+" member-000/usd member-001/usd 12.50 USD")
+	expectError(t, "transfer list --status paid", `status: "paid"`)
+}
