@@ -91,6 +91,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		minimalText + "[keys]\nmemo_files = []":                   "keys.memo_files",
 		minimalText + "[consensus]\nstall_timeout = 30":           "line 5 (stall_timeout = 30)",
 		minimalText + "[consensus]\nstall_timeout = '30'":         "consensus.stall_timeout",
+		minimalText + "[history]\nmax_id_filter_mib = 0":          "history.max_id_filter_mib",
 		minimalText + "[consensus]\nminimum_lead = 0":             "consensus.minimum_lead",
 		minimalText + "[log]\nlevel = 'loud'\nformat = 'xml'":     "log.format",
 		minimalText + "[log]\nlevel = 'info'\nlevel = 'debug'":    "level",

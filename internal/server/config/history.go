@@ -24,3 +24,13 @@ func (r *resolver) resolveHistory(f *File, genesis *protocol.Genesis) snapshot.S
 	}
 	return settings
 }
+
+// resolveIDFilterLimit returns history.max_id_filter_mib in bytes.
+func (r *resolver) resolveIDFilterLimit(f *File) int {
+	const minMiB, maxMiB = 64, 1 << 20
+	limitMiB := f.History.MaxIDFilterMiB
+	if limitMiB < minMiB || limitMiB > maxMiB {
+		r.recordError("history.max_id_filter_mib", fmt.Errorf("%d is outside the range %d to %d", limitMiB, minMiB, maxMiB))
+	}
+	return limitMiB << 20
+}

@@ -184,6 +184,7 @@ func (r *resolver) resolveConsensus(f *File, config *node.Config) {
 	if lead := f.Consensus.MinimumLead; lead < 1 || lead > maxMinimumLead {
 		r.recordError("consensus.minimum_lead", fmt.Errorf("%d is outside the range 1 to %d", lead, maxMinimumLead))
 	}
+	config.MaxIDFilterSizeBytes = r.resolveIDFilterLimit(f)
 	config.AcceptsUnverifiableIDs = f.History.AcceptsUnverifiableIDs
 	config.StallTimeout, config.MinimumLead = stallTimeout, f.Consensus.MinimumLead
 	config.VoteDissemination, err = voterelay.ParseMode(f.Consensus.VoteDissemination)

@@ -18,6 +18,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/idindex"
 )
 
 // Defaults that commands share with the configuration.
@@ -62,6 +63,7 @@ type File struct {
 		Retention              string `toml:"retention"`
 		MaxReplayEntries       uint64 `toml:"max_replay_entries"`
 		AcceptsUnverifiableIDs bool   `toml:"accept_unverifiable_ids"`
+		MaxIDFilterMiB         int    `toml:"max_id_filter_mib"`
 	} `toml:"history"`
 	Log struct {
 		Level  string `toml:"level"`
@@ -78,6 +80,7 @@ func GetDefaultFile() File {
 	file.Consensus.MinimumLead = consensus.DefaultMinimumLead
 	file.Consensus.VoteDissemination = voterelay.ModeAutomatic.String()
 	file.History.Retention, file.History.MaxReplayEntries = RetainAll, snapshot.DefaultMaxReplayEntryCount
+	file.History.MaxIDFilterMiB = idindex.DefaultMaxFilterSizeBytes >> 20
 	file.Log.Level, file.Log.Format = "info", "text"
 	return file
 }
@@ -127,6 +130,7 @@ var fileTemplate = template.Must(template.New(FileName).Funcs(template.FuncMap{
 		encoded, err := json.Marshal(value)
 		return string(encoded), err
 	},
+	"isDefaultIDFilterLimit": func(limitMiB int) bool { return limitMiB<<20 == idindex.DefaultMaxFilterSizeBytes },
 }).Parse(templateText))
 
 // Create writes f with its comments to path, which must not exist.
