@@ -8,9 +8,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// maxNominationAgeFactor times Δ ago, the voter held no heavier chain than an acceptable nomination.
-const maxNominationAgeFactor = 10
-
 // nominatorTurn is the last resort of protocol version 2: one signer selects among the existing chains.
 type nominatorTurn struct {
 	isActive     bool
@@ -32,7 +29,7 @@ func (m *Machine) followNominator(slot protocol.Slot, delayBound time.Duration) 
 	}
 	nomination := m.peers[turn.nominator].latestNomination
 	if nomination != nil && nomination.View == m.qualifyView(turn.position) && m.slotVoter.history.GetLastVote().View.Number < turn.position {
-		m.voteForNomination(nomination, delayBound)
+		m.voteForNomination(nomination)
 	}
 	m.castSlotFinalizeVotes(turn.position)
 }
@@ -68,13 +65,13 @@ func (m *Machine) nominateChain(delayBound time.Duration) {
 	m.sendMessage(slices.Clone(m.epoch.Signers), message)
 }
 
-func (m *Machine) voteForNomination(nomination *Nomination, delayBound time.Duration) {
+// voteForNomination accepts a block of any age: its finalization ends the turns, and regular votes resume.
+func (m *Machine) voteForNomination(nomination *Nomination) {
 	justification, isHeld := m.findNotarized(nomination.AnchorView)
 	if !isHeld {
 		return
 	}
-	heldSince := m.clock.now.Add(-maxNominationAgeFactor * delayBound)
-	checkpoint, verdict := m.config.Chain.EvaluateNomination(m.clock.now, justification.GetAnchor(), nomination.Block, nomination.Nominator, heldSince)
+	checkpoint, verdict := m.config.Chain.EvaluateNomination(m.clock.now, justification.GetAnchor(), nomination.Block, nomination.Nominator, time.Time{})
 	if verdict == VerdictAccepted {
 		m.castSlotNotarizeVote(Candidate{slotvote.GetSlot(nomination.View.Number), checkpoint}, nomination.AnchorView)
 	}

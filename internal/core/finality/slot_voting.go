@@ -82,7 +82,7 @@ func (m *Machine) recordSlotCertificate(certificate *protocol.Certificate) {
 		index, _ := slices.BinarySearch(voter.unfinalized, position)
 		voter.unfinalized = slices.Insert(voter.unfinalized, index, position)
 	case protocol.VoteFinalize:
-		voter.pacer.RecordProgress(m.clock.now)
+		voter.pacer.RecordProgress(m.clock.now, slotvote.GetSlot(position))
 		voter.failedTurnCount = 0
 	}
 	firstIndex, _ := slices.BinarySearch(voter.unfinalized, max(m.finalView+1, m.lowestView))

@@ -23,8 +23,8 @@ const (
 func (s *Selector) getDeadline(state State, round protocol.Round) time.Time {
 	deadline := s.Network.GetSlotTime(round.LastSlot).Add(deadlineFactor * state.DelayBound)
 	var firstArrivalTime time.Time
-	for slot, held := range s.slots {
-		if slot >= round.FirstSlot && (firstArrivalTime.IsZero() || held.firstArrivalTime.Before(firstArrivalTime)) {
+	for slot, currentSlot := round.FirstSlot, s.Network.GetSlotAt(state.Now); slot <= currentSlot; slot++ {
+		if held := s.slots[slot]; held != nil && (firstArrivalTime.IsZero() || held.firstArrivalTime.Before(firstArrivalTime)) {
 			firstArrivalTime = held.firstArrivalTime
 		}
 	}
@@ -65,6 +65,13 @@ func (s *Selector) FindReady(state State, afterSlot protocol.Slot) (ready *dag.B
 	recentSlot := s.Network.GetSlotAt(state.Now.Add(-maxBypassedAgeFactor * state.DelayBound))
 	// The blocks of the anchor's own round do not extend it.
 	closedSlot := s.schedule.GetRound(max(anchorSlot, s.Network.GetSlotAt(state.Now.Add(-maxOpenAge)))).LastSlot
+	for {
+		round := s.schedule.GetRound(closedSlot + 1)
+		if round.LastSlot >= recentSlot || state.Now.Before(s.getDeadline(state, round)) {
+			break
+		}
+		closedSlot = round.LastSlot
+	}
 	bests := []*dag.Block{findBestUpTo(closedSlot)}
 	for {
 		round := s.schedule.GetRound(closedSlot + 1)

@@ -14,10 +14,12 @@ const (
 	// leadPeriodCount is the distance from the blocks that select a stride to its period. Those blocks are
 	// normally final one period ahead, so routers learn the stride in time.
 	leadPeriodCount = 2
-	// A producer asks for longer rounds if the median block takes more than raisePercent of a round, and for
-	// shorter ones if it would take less than lowerPercent of those.
-	raisePercent = 125
-	lowerPercent = 105
+	// A producer asks for longer rounds if blocks take raiseMarginPercent of a slot more than a round, and for
+	// shorter ones if they take less than lowerMarginPercent more than those. Producers wait for late blocks.
+	raiseMarginPercent = 40
+	lowerMarginPercent = 20
+	// spreadPerByte is how much later than at the median node a block arrives at the last one.
+	spreadPerByte = 60 * time.Nanosecond
 	// maxSampleAge is how long a producer's latest delay counts.
 	maxSampleAge = 6 * time.Second
 )
@@ -92,11 +94,11 @@ func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
 		return uint8(stride)
 	}
 	slices.SortFunc(samples, func(a, b blockSample) int { return cmp.Compare(a.delay, b.delay) })
-	median, slotDuration := samples[len(samples)/2].delay, s.Network.GetSlotDuration()
-	for stride < protocol.MaxStride && median > stride*slotDuration*raisePercent/100 {
+	delay, slotDuration := samples[len(samples)/2].delay+time.Duration(s.medianSizeBytes)*spreadPerByte, s.Network.GetSlotDuration()
+	for stride < protocol.MaxStride && delay > stride*slotDuration+slotDuration*raiseMarginPercent/100 {
 		stride++
 	}
-	for stride > 1 && median < (stride-1)*slotDuration*lowerPercent/100 {
+	for stride > 1 && delay < (stride-1)*slotDuration+slotDuration*lowerMarginPercent/100 {
 		stride--
 	}
 	return uint8(stride)

@@ -19,6 +19,7 @@ const (
 	// A nominator's turn covers the delivery of the locks, the nomination, a fetch, the votes and their certificate.
 	nominatorTurnFactor   = 6
 	minNominatorTurnSlots = 2
+	maxProgressDelay      = 4 * time.Second
 )
 
 // Pacer selects the slots at which a signer votes. It has no part in safety.
@@ -35,8 +36,14 @@ func NewPacer(network *protocol.Network, now time.Time) Pacer {
 	return Pacer{network: network, progressTime: now}
 }
 
-// RecordProgress notes a new finalization.
-func (p *Pacer) RecordProgress(now time.Time) { p.progressTime = now }
+// RecordProgress notes a new finalization at slot. One that other signers have had for long, as after a
+// partition, must not end this signer's turns while theirs continue.
+func (p *Pacer) RecordProgress(now time.Time, slot protocol.Slot) {
+	progressTime := now.Add(min(0, p.network.GetSlotTime(slot).Add(maxProgressDelay).Sub(now)))
+	if progressTime.After(p.progressTime) {
+		p.progressTime = progressTime
+	}
+}
 
 // RecordVote notes an own notarize vote.
 func (p *Pacer) RecordVote(now time.Time) { p.lastVoteTime = now }

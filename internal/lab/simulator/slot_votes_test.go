@@ -12,7 +12,7 @@ import (
 
 func newVersion2Config(duration time.Duration, faults ...Fault) Config {
 	config := newWANConfig(10, 10, 10, duration, faults...)
-	config.ProtocolVersion, config.TransfersPerSecond, config.MeasuresOrdering = protocol.Version2, 20, true
+	config.ProtocolVersion, config.TransfersPerSecond = protocol.Version2, 20
 	return config
 }
 

@@ -102,15 +102,20 @@ type Commitment struct {
 func (c *Commitment) appendContent(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, c.Epoch), c.Producer), c.Slot)
 	buffer = codec.AppendUint(codec.AppendUint(c.Block.AppendTo(buffer), c.SizeBytes), c.DataShardCount)
-	if buffer = c.Root.AppendTo(buffer); c.IsRebroadcast {
-		buffer = codec.AppendBool(buffer, true)
+	return c.Root.AppendTo(buffer)
+}
+
+// getSignedContent also covers IsRebroadcast, which only the message type encodes.
+func (c *Commitment) getSignedContent() []byte {
+	if c.IsRebroadcast {
+		return codec.AppendBool(c.appendContent(nil), true)
 	}
-	return buffer
+	return c.appendContent(nil)
 }
 
 // Sign sets Signature from the other fields.
 func (c *Commitment) Sign(genesisHash protocol.Hash, signer protocol.Signer) {
-	c.Signature = signer.Sign(protocol.BuildSignedMessage(protocol.DomainShards, genesisHash, c.appendContent(nil)))
+	c.Signature = signer.Sign(protocol.BuildSignedMessage(protocol.DomainShards, genesisHash, c.getSignedContent()))
 }
 
 // CollectSignatures implements protocol.Signed. It checks slot ownership and the size limit.
@@ -128,7 +133,7 @@ func (c *Commitment) CollectSignatures(checks *protocol.SignatureChecks) error {
 	if maxSizeBytes := epoch.GetBlockLimits(checks.Network.Timing).SizeBytes + maxHeaderSizeBytes; c.SizeBytes > maxSizeBytes {
 		return fmt.Errorf("encoded block size %d exceeds the maximum %d", c.SizeBytes, maxSizeBytes)
 	}
-	checks.Add(epoch.Members[c.Producer].Keys.Consensus, protocol.DomainShards, c.appendContent(nil), c.Signature)
+	checks.Add(epoch.Members[c.Producer].Keys.Consensus, protocol.DomainShards, c.getSignedContent(), c.Signature)
 	return nil
 }
 
