@@ -9,6 +9,7 @@ type Network struct {
 	Member            string     `json:"member" doc:"The member that runs this node."`
 	Members           []Member   `json:"members" nullable:"false"`
 	Currencies        []Currency `json:"currencies" nullable:"false"`
+	ProtocolVersion   uint32     `json:"protocol_version" doc:"The version that the ledger runs."`
 	DefaultLifetimeMs int64      `json:"default_lifetime_ms"`
 	MaxLifetimeMs     int64      `json:"max_lifetime_ms"`
 	DuplicateWindowMs int64      `json:"duplicate_window_ms"`

@@ -71,7 +71,7 @@ func NewSigner(network Network, member string, key crypto.Signer) (*Signer, erro
 
 // buildConfiguration returns the part of a configuration that signing needs.
 func buildConfiguration(network Network) (*protocol.Configuration, error) {
-	configuration := &protocol.Configuration{}
+	configuration := &protocol.Configuration{ProtocolVersion: network.ProtocolVersion}
 	for index, member := range network.Members {
 		if member.Index != index {
 			return nil, fmt.Errorf("member %q has index %d, expected %d", member.Name, member.Index, index)
@@ -136,30 +136,29 @@ func (s *Signer) SignCounterLeg(offer ExchangeOffer) (CounterLeg, error) {
 		return CounterLeg{}, fmt.Errorf("expires_at %s is beyond the maximum lifetime, which ends at %s", offer.ExpiresAt.Format(time.RFC3339), maxExpiry.Format(time.RFC3339))
 	}
 	leg := offer.CounterLeg
-	message, err := operationbuilder.BuildCounterLegMessage(s.genesisHash, s.epoch, s.member, offer.Debtor,
+	terms, err := operationbuilder.BuildOffer(s.genesisHash, s.epoch, s.member, offer.Debtor,
 		operationbuilder.Fields(offer.TransferRequest), operationbuilder.CounterLegFields(leg))
 	if err != nil {
 		return CounterLeg{}, err
 	}
-	signature, err := s.signMessage(message)
+	signature, err := s.signMessage(terms.BuildMessage(s.genesisHash))
 	if err != nil {
 		return CounterLeg{}, err
 	}
-	leg.Key, leg.Signature = s.publicKey.String(), hex.EncodeToString(signature[:])
+	leg.Key, leg.Signature = s.publicKey.String(), terms.FormatSignature(signature)
 	return leg, nil
 }
 
 // SignExchange signs, as its debtor, an exchange whose counter leg the creditor has signed.
 func (s *Signer) SignExchange(exchange ExchangeRequest) (SignedBatch, error) {
-	operation, err := s.buildOperation(protocol.KindExchange, exchange.TransferRequest)
-	if err != nil {
+	operation, isSealed, err := operationbuilder.BuildExchange(s.genesisHash, s.epoch, s.member,
+		operationbuilder.Fields(exchange.TransferRequest), operationbuilder.CounterLegFields(exchange.CounterLeg))
+	if err != nil || !isSealed {
+		return s.completeAndSign(operation, err)
+	}
+	if err := s.checkExpiry(&operation); err != nil {
 		return SignedBatch{}, err
 	}
-	leg, err := operationbuilder.BuildCounterLeg(s.epoch, operationbuilder.CounterLegFields(exchange.CounterLeg), true)
-	if err != nil {
-		return SignedBatch{}, err
-	}
-	operation.Payload = leg.AppendTo(nil)
 	return s.signBatch([]protocol.Operation{operation})
 }
 
@@ -208,13 +207,20 @@ func (s *Signer) completeOperation(operation protocol.Operation, err error) (pro
 			operation.ExpiresAtMs = min(operation.ExpiresAtMs, s.referenceTime.Add(s.maxLifetime).UnixMilli())
 		}
 	}
-	if limit := s.referenceTime.Add(s.maxLifetime); operation.ExpiresAtMs > limit.UnixMilli() {
-		return operation, fmt.Errorf("expires_at %s is after %s, the limit of this signer's reference block: use an earlier expiry or a new signer",
-			time.UnixMilli(operation.ExpiresAtMs).UTC().Format(time.RFC3339), limit.Format(time.RFC3339))
+	if err := s.checkExpiry(&operation); err != nil {
+		return operation, err
 	}
 	members := s.epoch.Members
 	operation.Memo, err = s.sealer.Seal(&operation, members[s.member].Keys.Memo, members[operation.Creditor].Keys.Memo, operation.Memo)
 	return operation, err
+}
+
+func (s *Signer) checkExpiry(operation *protocol.Operation) error {
+	if limit := s.referenceTime.Add(s.maxLifetime); operation.ExpiresAtMs > limit.UnixMilli() {
+		return fmt.Errorf("expires_at %s is after %s, the limit of this signer's reference block: use an earlier expiry or a new signer",
+			time.UnixMilli(operation.ExpiresAtMs).UTC().Format(time.RFC3339), limit.Format(time.RFC3339))
+	}
+	return nil
 }
 
 func (s *Signer) signBatch(operations []protocol.Operation) (SignedBatch, error) {

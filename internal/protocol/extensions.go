@@ -9,6 +9,8 @@ type ExtensionTag uint8
 const (
 	// ExtensionEntryProof holds the EntryProof of a return, a recall or a recall's refusal.
 	ExtensionEntryProof ExtensionTag = iota + 1
+	// ExtensionAgreedMemo, with any value, marks an exchange whose counter leg also signs the memo.
+	ExtensionAgreedMemo
 
 	extensionTagCount
 )

@@ -168,10 +168,16 @@ func DecodeCounterLeg(payload []byte) (CounterLeg, error) {
 	})
 }
 
+// HasAgreedMemo reports whether the counter leg of an exchange signs its memo.
+func (o *Operation) HasAgreedMemo() bool { return o.Extensions.GetValue(ExtensionAgreedMemo) != nil }
+
 // GetExchangeTerms returns the content that the creditor of an exchange signs: the operation
-// without its memo, with the unsigned counter leg as its payload.
+// with the unsigned counter leg as its payload, and with its memo only if HasAgreedMemo.
 func GetExchangeTerms(operation *Operation, leg *CounterLeg) []byte {
 	terms := *operation
-	terms.Memo, terms.Payload = nil, leg.appendTerms(nil)
+	terms.Payload = leg.appendTerms(nil)
+	if !operation.HasAgreedMemo() {
+		terms.Memo = nil
+	}
 	return terms.AppendTo(nil)
 }

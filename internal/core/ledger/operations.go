@@ -123,6 +123,8 @@ func (e *execution) applyExchange(operation *protocol.Operation) protocol.Outcom
 	switch leg, err := protocol.DecodeCounterLeg(operation.Payload); {
 	case err != nil || leg.Currency == operation.Currency:
 		return protocol.OutcomeInvalidOperation
+	case e.layer.Configuration.IsVersion2() && len(operation.Memo) > 0 && !operation.HasAgreedMemo():
+		return protocol.OutcomeInvalidOperation
 	case leg.Amount == 0:
 		return protocol.OutcomeZeroAmount
 	case !HasAuthority(e.layer.Configuration, operation.Creditor, leg.Key, operation.Kind):

@@ -65,6 +65,13 @@ func (s *Sealer) sealWithKey(operation *protocol.Operation, debtorKeys, creditor
 	return binding.buildEnvelope(key, commitment, keyMaterial, plaintext), nil
 }
 
+// sealWithSecret is Sealer.Seal with an ephemeral key and a memo key that secret and plaintext determine.
+func (c *memoContext) sealWithSecret(operation *protocol.Operation, debtorKeys, creditorKeys []protocol.PublicKey, secret Key, plaintext []byte) ([]byte, error) {
+	digest := sha256.Sum256(plaintext)
+	sealer := newSealer(c.genesisHash, c.deriveValue(purposeEphemeralKey, secret, digest))
+	return sealer.sealWithKey(operation, debtorKeys, creditorKeys, c.deriveValue(purposeMemoKey, secret, digest), plaintext)
+}
+
 // maskKey wraps or unwraps key. The commitment depends on key, so no pad wraps two keys, even for
 // two memos with one ID and one secret.
 func (c *memoContext) maskKey(secret, commitment, key Key) Key {

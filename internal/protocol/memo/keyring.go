@@ -63,8 +63,7 @@ func (k *Keyring) Seal(operation *protocol.Operation, plaintext []byte) ([]byte,
 		// A retired key must not open a later memo, so encrypt to the newest public keys as a client does.
 		// The secrets are derived, because the node can compare a repeat only by its envelope.
 		secret := Key(sha256.Sum256(slices.Concat(privateKey.Bytes(), k.SealingSecret[:])))
-		sealer := newSealer(k.network.GenesisHash, binding.deriveValue(purposeEphemeralKey, secret, digest))
-		return sealer.sealWithKey(operation, ownKeys, creditorKeys, binding.deriveValue(purposeMemoKey, secret, digest), plaintext)
+		return binding.sealWithSecret(operation, ownKeys, creditorKeys, secret, plaintext)
 	}
 	binding.debtorGeneration, binding.creditorGeneration = generation, byte(len(creditorKeys)-1)
 	secret, err := k.secrets.getSecret(keyPair{privateKey, creditorKeys[binding.creditorGeneration]})

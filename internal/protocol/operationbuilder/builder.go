@@ -118,8 +118,7 @@ func BuildCounterLeg(epoch *protocol.Epoch, fields CounterLegFields, isSigned bo
 	return leg, parser.err
 }
 
-// BuildOffer validates the terms of an exchange to which creditor is asked to agree.
-func BuildOffer(epoch *protocol.Epoch, creditor protocol.MemberIndex, debtorName string, fields Fields,
+func parseOffer(epoch *protocol.Epoch, creditor protocol.MemberIndex, debtorName string, fields Fields,
 	legFields CounterLegFields) (operation protocol.Operation, leg protocol.CounterLeg, err error) {
 	debtor, isMember := epoch.FindMember(debtorName)
 	if !isMember {
@@ -133,16 +132,6 @@ func BuildOffer(epoch *protocol.Epoch, creditor protocol.MemberIndex, debtorName
 	}
 	leg, err = BuildCounterLeg(epoch, legFields, false)
 	return operation, leg, err
-}
-
-// BuildCounterLegMessage returns the message with which creditor agrees to an exchange.
-func BuildCounterLegMessage(genesisHash protocol.Hash, epoch *protocol.Epoch, creditor protocol.MemberIndex,
-	debtorName string, fields Fields, legFields CounterLegFields) ([]byte, error) {
-	operation, leg, err := BuildOffer(epoch, creditor, debtorName, fields, legFields)
-	if err != nil {
-		return nil, err
-	}
-	return protocol.BuildSignedMessage(protocol.DomainExchange, genesisHash, protocol.GetExchangeTerms(&operation, &leg)), nil
 }
 
 // ParseID parses a UUID in its 36-character form. An error is a *FieldError.

@@ -15,7 +15,7 @@ func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	readiness := s.getReadiness()
-	exchange, leg, err := operationbuilder.BuildOffer(s.Network.GetCurrentEpoch(), s.Self, offer.Debtor,
+	terms, err := operationbuilder.BuildOffer(s.Network.GenesisHash, s.Network.GetCurrentEpoch(), s.Self, offer.Debtor,
 		operationbuilder.Fields(offer.TransferRequest), operationbuilder.CounterLegFields(offer.CounterLeg))
 	if err != nil {
 		return readiness.replaceStaleError(err)
@@ -23,10 +23,11 @@ func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Reques
 	if readiness.refusal != nil { // The epoch that selects the key may be outdated.
 		return readiness.refusal
 	}
-	if leg, err = s.signLimitedCounterLeg(request, exchange, leg); err != nil {
+	leg, err := s.signLimitedCounterLeg(request, terms.Exchange, terms.Leg)
+	if err != nil {
 		return readiness.replaceStaleError(err)
 	}
-	offer.CounterLeg.Key, offer.CounterLeg.Signature = leg.Key.String(), hex.EncodeToString(leg.Signature[:])
+	offer.CounterLeg.Key, offer.CounterLeg.Signature = leg.Key.String(), terms.FormatSignature(leg.Signature)
 	return writeJSON(writer, http.StatusOK, &offer.CounterLeg)
 }
 

@@ -98,6 +98,7 @@ func (s *server) getNetwork(writer http.ResponseWriter, _ *http.Request) error {
 		Name:              s.Network.Name,
 		GenesisHash:       s.Network.GenesisHash.String(),
 		Member:            s.getMemberName(s.Self),
+		ProtocolVersion:   head.Configuration.ProtocolVersion,
 		DefaultLifetimeMs: head.Configuration.Parameters.DefaultLifetimeMs,
 		MaxLifetimeMs:     s.Network.Timing.MaxLifetimeMs,
 		DuplicateWindowMs: s.Network.Timing.DuplicateWindowMs,

@@ -89,12 +89,11 @@ func (s *server) redeemMoney(writer http.ResponseWriter, request *http.Request) 
 
 func (s *server) submitExchange(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.ExchangeRequest) (protocol.Operation, error) {
-		operation, err := s.buildOperation(protocol.KindExchange, operationbuilder.Fields(body.TransferRequest))
-		if err != nil {
+		operation, isSealed, err := operationbuilder.BuildExchange(s.Network.GenesisHash, s.Network.GetCurrentEpoch(), s.Self,
+			operationbuilder.Fields(body.TransferRequest), operationbuilder.CounterLegFields(body.CounterLeg))
+		if isSealed {
 			return operation, err
 		}
-		leg, err := operationbuilder.BuildCounterLeg(s.Network.GetCurrentEpoch(), operationbuilder.CounterLegFields(body.CounterLeg), true)
-		operation.Payload = leg.AppendTo(nil)
-		return operation, err
+		return s.sealMemo(operation, err)
 	})
 }

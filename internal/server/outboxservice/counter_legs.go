@@ -29,7 +29,7 @@ func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.Count
 	}
 	message := protocol.BuildSignedMessage(protocol.DomainExchange, s.config.Network.GenesisHash, protocol.GetExchangeTerms(&exchange, &leg))
 	leg.Signature = protocol.SelectSigner(s.config.PaymentSigner, leg.Key).Sign(message)
-	exchange.Memo, exchange.Payload = nil, leg.AppendTo(nil) // The memo is plaintext, and is not signed.
+	exchange.Memo, exchange.Payload = nil, leg.AppendTo(nil) // The memo is plaintext in protocol version 1.
 	s.expiries.exchangeMutex.Lock()
 	defer s.expiries.exchangeMutex.Unlock()
 	isStored, err := s.expiries.hasExchange(&exchange)
