@@ -184,7 +184,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	n.closers = append(n.closers, n.blocks)
 	stateConfig := statestore.Config{
 		Directory: n.getPath(stateDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.member, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
-		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) }, CapturesSnapshots: true,
+		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) }, CapturesSnapshots: true, MaxIDFilterSizeBytes: n.MaxIDFilterSizeBytes,
 	}
 	if err := n.getSnapshotDirectory().InstallPending(stateConfig, n.blocks); err != nil {
 		return stored, err
