@@ -66,6 +66,10 @@ func TestListingsFollowDecisions(t *testing.T) {
 		assertEqual(t, query, 400, sendRequest(ledger.Nodes[0], "GET", "/v1/transfers?"+query, "").status)
 	}
 
+	found := decodeAnswer[client.TransferPage](sendRequest(ledger.Nodes[1], "GET", "/v1/transfers?id="+accepted.ID, "")).Transfers
+	assertEqual(t, "incoming transfer by ID alone", "member-000 final", found[0].Debtor+" "+string(found[0].Status))
+	assertEqual(t, "status for an unknown ID", 200, sendRequest(ledger.Nodes[1], "GET", "/v1/transfers?id="+uuid.NewString(), "").status)
+
 	assertEqual(t, "cursor", "usd", must(own.ListAccounts(ctx, client.PageQuery{Limit: 1})).NextCursor)
 	must(own.OpenAccount(ctx, client.OpenAccountRequest{ID: uuid.NewString(), Account: "payroll", Currency: "USD"}, wait))
 	assertEqual(t, "positions", "[{{payroll USD 0.00 0.00 0.00} 0.00 0.00} {{usd USD 999990.00 999990.00 6.00} 999999.00 -9.00}]",

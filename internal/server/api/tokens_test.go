@@ -143,7 +143,7 @@ func readResponse(t *testing.T, node *apitest.Node, path string) (text string) {
 
 func TestNoRouteDisclosesAMemoWithoutItsScope(t *testing.T) {
 	const memo = "confidential"
-	ledger, ctx := apitest.NewVersion2Ledger(t, 1), t.Context()
+	ledger, ctx := apitest.NewVersion2Ledger(t, 2), t.Context()
 	ledger.StartFinalizing()
 	root := ledger.Nodes[0]
 	must(root.Client.SetAccountPolicy(ctx, client.AccountPolicyRequest{ID: uuid.NewString(), Account: "usd", Incoming: client.IncomingRequireAcceptance}, wait))
@@ -153,6 +153,7 @@ func TestNoRouteDisclosesAMemoWithoutItsScope(t *testing.T) {
 	transfers := newTransfers(2, memo)
 	transfers[0].Amount, transfers[0].Creditor, transfers[1].Amount = "1", "member-000", "6"
 	assertEqual(t, "memo of a submission", "", must(node.Client.SubmitTransfer(ctx, transfers[0], client.Options{Wait: true, SkipDecisions: true})).Memo)
+	must(ledger.Nodes[1].Client.SubmitTransfer(ctx, transfers[0], client.Options{Wait: true, SkipDecisions: true}))
 	for _, path := range []string{"/v1/transfers/bulk", "/v1/transfers/concurrent"} {
 		body := string(sendRequest(node, "POST", path, encodeJSON(client.BulkRequest{Transfers: transfers})).body)
 		assertEqual(t, path+" "+body, true, !strings.Contains(body, memo) && strings.Contains(body, client.CodeApprovalRequired))
