@@ -64,6 +64,8 @@ type Details struct {
 	OriginalPosition *uint64   `json:"original_position,omitzero" nullable:"false"`
 	DecisionPosition *uint64   `json:"decision_position,omitzero" nullable:"false" doc:"The entry that settled or released this transfer, if it was reserved."`
 	DecisionTime     time.Time `json:"decision_time,omitzero" doc:"The ledger time of the entry at decision_position."`
+	RetryOf          *uint64   `json:"retry_of,omitzero" nullable:"false" doc:"The position of the rejection or expiry marker that this attempt follows."`
+	Label            string    `json:"label,omitzero"`
 }
 
 // ReservationPage is a page of the transfers that await a decision of the node's member, oldest first.

@@ -18,6 +18,8 @@ type TransferRequest struct {
 	Currency      string    `json:"currency" example:"USD"`
 	Memo          string    `json:"memo,omitzero" doc:"Up to 2,048 bytes of UTF-8 that only the debtor and the creditor can read."`
 	ExpiresAt     time.Time `json:"expires_at,omitzero" doc:"The last ledger time at which it can execute. Default: ledger time plus the default lifetime."`
+	RetryOf       *uint64   `json:"retry_of,omitzero" nullable:"false" doc:"Makes one new attempt under the ID: the position of its rejection with AM04, or the marker_position of its expiry."`
+	Label         string    `json:"label,omitzero" doc:"Up to 64 bytes of UTF-8 that every member can read."`
 }
 
 // BulkRequest holds up to MaxBulkTransferCount independent transfers.
@@ -127,6 +129,7 @@ type Operation struct {
 	Time             time.Time   `json:"time,omitzero" doc:"The ledger time of execution."`
 	Reason           string      `json:"reason,omitzero" doc:"An ISO 20022 code, such as AM04: why the operation was rejected, or else the reason that it states."`
 	ReasonDetail     string      `json:"reason_detail,omitzero"`
+	MarkerPosition   *uint64     `json:"marker_position,omitzero" nullable:"false" doc:"The entry that records this attempt's expiry."`
 	Details
 	DecisionDeadline time.Time `json:"decision_deadline,omitzero" doc:"The ledger time after which a reserved transfer is released. A stall postpones it."`
 	ReturnedAmount   string    `json:"returned_amount,omitzero" doc:"The sum of the transfer's final returns."`

@@ -172,13 +172,13 @@ func (c *Client) verifyReceipt(ctx context.Context, encoded []byte, debtor, id s
 	return provenEntry{Document: document, entry: ledger.Entry{Position: document.Position, Operation: &operation, Outcome: document.Proof.Outcome}}, nil
 }
 
-func (c *Client) fetchProvenEntry(ctx context.Context, endpoint Endpoint, debtor, id string, omitMemos bool) (provenEntry, error) {
-	encoded, err := c.fetchOnce(ctx, endpoint, c.newReceiptRequest(debtor, id, omitMemos), failoverResponseTimeout)
+func (c *Client) fetchProvenEntry(ctx context.Context, endpoint Endpoint, debtor, id string, options Options) (provenEntry, error) {
+	encoded, err := c.fetchOnce(ctx, endpoint, c.newReceiptRequest(debtor, id, options), failoverResponseTimeout)
 	if err != nil {
 		return provenEntry{}, fmt.Errorf("fetch the receipt of %s/%s: %w", debtor, id, err)
 	}
 	proven, err := c.verifyReceipt(ctx, encoded, debtor, id)
-	proven.isMemoUnreadable = err == nil && !omitMemos && len(proven.entry.Operation.Memo) > 0 && proven.Memo == ""
+	proven.isMemoUnreadable = err == nil && !options.OmitMemos && len(proven.entry.Operation.Memo) > 0 && proven.Memo == ""
 	return proven, err
 }
 

@@ -34,14 +34,18 @@ func (c *Client) GetReceipt(ctx context.Context, debtor, id string, options Opti
 			return nil, err
 		}
 	}
-	return fetchResponse(ctx, c, c.newReceiptRequest(debtor, id, options.OmitMemos), keepBody, func(_ context.Context, _ Endpoint, encoded *[]byte) error {
+	return fetchResponse(ctx, c, c.newReceiptRequest(debtor, id, options), keepBody, func(_ context.Context, _ Endpoint, encoded *[]byte) error {
 		_, err := c.verifyReceipt(ctx, *encoded, debtor, id)
 		return err
 	})
 }
 
-func (c *Client) newReceiptRequest(debtor, id string, omitMemos bool) request {
-	return c.newOperationRequest(formatTransferPath(debtor, id)+"/receipt", true, Options{OmitMemos: omitMemos})
+func (c *Client) newReceiptRequest(debtor, id string, options Options) request {
+	request := c.newOperationRequest(formatTransferPath(debtor, id)+"/receipt", true, Options{OmitMemos: options.OmitMemos})
+	if options.Position != nil {
+		request.query.Set("position", strconv.FormatUint(*options.Position, 10))
+	}
+	return request
 }
 
 // GetAccount returns any member's account.

@@ -169,7 +169,8 @@ func (s *Signer) SignOpenAccount(account OpenAccountRequest) (SignedBatch, error
 
 // SignIssuance signs an issuance.
 func (s *Signer) SignIssuance(issue IssueRequest) (SignedBatch, error) {
-	return s.signOperation(protocol.KindIssue, TransferRequest{issue.ID, "", issue.Creditor, issue.CreditAccount, issue.Amount, issue.Currency, issue.Memo, issue.ExpiresAt})
+	return s.signOperation(protocol.KindIssue, TransferRequest{ID: issue.ID, Creditor: issue.Creditor, CreditAccount: issue.CreditAccount,
+		Amount: issue.Amount, Currency: issue.Currency, Memo: issue.Memo, ExpiresAt: issue.ExpiresAt})
 }
 
 // SignRedemption signs a redemption.

@@ -32,6 +32,11 @@ type Options struct {
 	SkipDecisions bool
 	// OmitMemos leaves memos out of the answer.
 	OmitMemos bool
+	// Position selects the entry of a receipt if its ID has several. The default is the latest.
+	Position *uint64
+	// NotSentBefore is the caller's assurance to SubmitBatch that no ID of the batch was sent before this time.
+	// Another member's node that lacks older IDs refuses a batch without it, since the ledger could pay one again.
+	NotSentBefore time.Time
 }
 
 // isWaiting reports whether a call goes on after a response with status.
@@ -179,7 +184,11 @@ func (c *Client) SubmitBatch(ctx context.Context, batch SignedBatch, options Opt
 			c.advanceEndpoint(endpointIndex)
 		}
 		endpointIndex = c.selectEndpoint(true)
-		responses, err := c.postItems(ctx, c.newOperationRequest("/v1/batches", true, options), &batch, len(results), verify)
+		request := c.newOperationRequest("/v1/batches", true, options)
+		if !options.NotSentBefore.IsZero() {
+			request.query.Set("not_sent_before", options.NotSentBefore.UTC().Format(time.RFC3339Nano))
+		}
+		responses, err := c.postItems(ctx, request, &batch, len(results), verify)
 		if err != nil {
 			return nil, err
 		}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/google/uuid"
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/rfc6962"
 
@@ -48,7 +50,12 @@ func (v *eventVerifier) verifyMessage(ctx context.Context, claimed *Event, previ
 
 // verifyEvent returns the proven form of claimed, which must be the member's next entry.
 func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event, error) {
-	proven, err := v.client.fetchProvenEntry(ctx, v.endpoint, claimed.Debtor, claimed.ID, false)
+	id, position := claimed.ID, claimed.Position
+	if claimed.Event == EventExpiry {
+		expiredID, _ := uuid.Parse(id) // An invalid ID has no receipt.
+		id, position = protocol.OperationKey{ID: expiredID}.ToggleExpiryMarker().ID.String(), claimed.MarkerPosition
+	}
+	proven, err := v.client.fetchProvenEntry(ctx, v.endpoint, claimed.Debtor, id, Options{Position: position})
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +83,13 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 	v.prefix, v.cursor.Position, v.cursor.LedgerID = prefix, proven.Position+1, ledgerID
 	event := &Event{Event: EventType(memberevent.ClassifyEntry(proven.entry, member)), Cursor: v.cursor.String(), Operation: proven.describeOperation()}
 	if proven.entry.Outcome == protocol.OutcomeReserved { // Its decision is a later event.
-		event.Status, event.Reason, event.ReasonDetail, event.Details = StatusReserved, "", "", Details{}
+		event.Status, event.Reason, event.ReasonDetail, event.Details = StatusReserved, "", "", Details{RetryOf: event.RetryOf, Label: event.Label}
+	}
+	if attempt := operation.DecodeExpiredAttempt(); attempt != nil {
+		event.Operation = Operation{
+			Type: attempt.Kind.String(), ID: attempt.ID.String(), Debtor: proven.Debtor, IsMemoUnreadable: len(attempt.Memo) > 0,
+			ExpiresAt: time.UnixMilli(attempt.ExpiresAtMs).UTC(), Status: StatusExpired, Reason: "AB03", MarkerPosition: event.Position,
+		}
 	}
 	return event, v.appendLeaf(operation, proven.entry.Outcome, proven.Proof.Slot)
 }
@@ -123,7 +136,7 @@ func (v *eventVerifier) fetchCursorPrefix(ctx context.Context) (*compact.Range, 
 	if err != nil || len(page.Entries) != 1 {
 		return nil, fmt.Errorf("the node sent no entry for position %d", v.cursor.Position)
 	}
-	proven, err := v.client.fetchProvenEntry(ctx, v.endpoint, page.Entries[0].Debtor, page.Entries[0].ID, true)
+	proven, err := v.client.fetchProvenEntry(ctx, v.endpoint, page.Entries[0].Debtor, page.Entries[0].ID, Options{OmitMemos: true, Position: &v.cursor.Position})
 	if err != nil {
 		return nil, err
 	}

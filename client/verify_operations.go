@@ -23,7 +23,7 @@ func (c *Client) verifyLookup(ctx context.Context, endpoint Endpoint, operation 
 		*operation = Operation{ID: id, Debtor: debtor, Status: StatusPending}
 		return nil
 	}
-	proven, err := c.fetchProvenEntry(ctx, endpoint, debtor, id, omitMemos)
+	proven, err := c.fetchProvenEntry(ctx, endpoint, debtor, id, Options{OmitMemos: omitMemos})
 	if err == nil {
 		*operation = proven.describeOperation()
 	}
@@ -59,11 +59,15 @@ func (c *Client) verifyBatchResult(ctx context.Context, endpoint Endpoint, resul
 		*result.Operation = Operation{Type: signed.Kind.String(), ID: signed.ID.String(), Status: StatusPending}
 		return nil
 	}
-	proven, err := c.fetchProvenEntry(ctx, endpoint, result.Debtor, signed.ID.String(), omitMemos)
+	proven, err := c.fetchProvenEntry(ctx, endpoint, result.Debtor, signed.ID.String(), Options{OmitMemos: omitMemos})
 	if err != nil {
 		return err
 	}
-	signed.ExpiresAtMs = proven.entry.Operation.ExpiresAtMs // Attempts of one ID differ in their expiry.
+	if signed.IsAfterEntry(proven.entry.Position) {
+		return fmt.Errorf("the entry of %s/%s at position %d precedes the signed attempt", proven.Debtor, proven.ID, proven.entry.Position)
+	}
+	signed.ExpiresAtMs = proven.entry.Operation.ExpiresAtMs // Attempts of one ID differ in their expiry and predecessor.
+	signed.SetPredecessor(proven.entry.Operation.GetPredecessor())
 	if !bytes.Equal(signed.AppendTo(nil), proven.Proof.Operation) {
 		return fmt.Errorf("the entry of %s/%s at position %d differs from the signed operation", proven.Debtor, proven.ID, proven.Position)
 	}

@@ -11,6 +11,12 @@ const (
 	ExtensionEntryProof ExtensionTag = iota + 1
 	// ExtensionAgreedMemo, with any value, marks an exchange whose counter leg also signs the memo.
 	ExtensionAgreedMemo
+	// ExtensionPredecessor holds, as a varint, the position of the marker or rejection that an operation follows.
+	ExtensionPredecessor
+	// ExtensionLabel holds a public label that the debtor chose. No rule reads it.
+	ExtensionLabel
+	// ExtensionExpiredAttempt holds the operation whose expiry a marker records. No rule reads it.
+	ExtensionExpiredAttempt
 
 	extensionTagCount
 )

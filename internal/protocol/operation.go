@@ -179,5 +179,6 @@ func GetExchangeTerms(operation *Operation, leg *CounterLeg) []byte {
 	if !operation.HasAgreedMemo() {
 		terms.Memo = nil
 	}
+	terms.SetPredecessor(NoPredecessor) // The debtor's node adds it after the creditor has signed.
 	return terms.AppendTo(nil)
 }

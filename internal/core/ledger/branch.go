@@ -102,11 +102,11 @@ func (b *branch) hasChainBlock(reference protocol.Reference) bool {
 
 // loadedConsumption is the state of one operation key.
 type loadedConsumption struct {
-	key        protocol.OperationKey
-	isConsumed bool
-	slot       protocol.Slot // The slot of the latest consumption.
-	hash       uint32
-	latest     location
+	Consumption // The latest one.
+	key         protocol.OperationKey
+	isConsumed  bool
+	hash        uint32
+	latest      location
 }
 
 func (b *branch) loadConsumption(key protocol.OperationKey) (loadedConsumption, error) {
@@ -115,11 +115,12 @@ func (b *branch) loadConsumption(key protocol.OperationKey) (loadedConsumption, 
 		return b.getLayer(candidate.height).consumedKeys[candidate.index] == key
 	})
 	if loaded.latest.height != 0 {
-		loaded.slot, loaded.isConsumed = b.getLayer(loaded.latest.height).Checkpoint.Slot, true
+		consumer := b.getLayer(loaded.latest.height)
+		loaded.Consumption, loaded.isConsumed = Consumption{consumer.FirstPosition + uint64(loaded.latest.index), consumer.Checkpoint.Slot}, true
 		return loaded, nil
 	}
 	consumption, isFound, err := b.state.FindConsumption(key)
-	loaded.slot, loaded.isConsumed = consumption.Slot, isFound
+	loaded.Consumption, loaded.isConsumed = consumption, isFound
 	return loaded, err
 }
 

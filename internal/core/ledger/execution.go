@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"fmt"
-
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -23,10 +21,14 @@ type execution struct {
 	cursor       prefetchCursor
 	// checksReservedIDs caches hasStaleReservation.
 	checksReservedIDs bool
+	windowStart       protocol.Slot
+	markerCheck       markerCheck
+	retriableBits     []byte // Indexed by the entries of the layer.
 }
 
 func executeLayer(network *protocol.Network, branch *branch, target *layer) error {
 	e := execution{network: network, branch: branch, layer: target, timeMs: network.GetSlotTimeMs(target.Checkpoint.Slot)}
+	e.windowStart = target.GetWindowStart(network.Timing)
 	e.cursor.blocks = target.Blocks
 	if err := e.releaseOverdue(); err != nil {
 		return err
@@ -43,6 +45,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 	if len(target.consumptions) > 0 {
 		if target.Configuration.IsVersion2() {
 			e.recordParentLogRoot()
+			e.storeAttempts()
 		}
 		extendLog(target.Diff)
 	}
@@ -102,23 +105,4 @@ func (e *execution) executeBatch(batch *protocol.Batch) error {
 		e.layer.Outcomes = append(e.layer.Outcomes, outcome)
 	}
 	return nil
-}
-
-func (e *execution) executeUnlessDuplicate(operation *protocol.Operation) (protocol.Outcome, error) {
-	if e.checksReservedIDs && e.layer.Records.IsReserved(operation.GetKey()) {
-		return protocol.OutcomeDuplicate, nil
-	}
-	consumption, err := e.branch.loadConsumption(operation.GetKey())
-	if err != nil {
-		return 0, fmt.Errorf("find operation %s of member %d: %w", operation.ID, operation.Member, err)
-	}
-	// The bound is inclusive, like the expiry, so a window equal to the maximum lifetime is safe.
-	if consumption.isConsumed && e.timeMs-e.network.GetSlotTimeMs(consumption.slot) <= e.network.Timing.DuplicateWindowMs {
-		return protocol.OutcomeDuplicate, nil
-	}
-	outcome := e.applyWithinQuota(operation)
-	if outcome.HasPosition() {
-		e.branch.storeConsumption(&consumption)
-	}
-	return outcome, nil
 }

@@ -30,6 +30,10 @@ const (
 	tableEntryBuckets                   // Member -> used tokens, and the ledger time of the last charge.
 	tableAccountBytes                   // Member -> its use of accountPool.
 	tableReservationBytes               // Debtor -> its use of reservationPool.
+	tableRetriable                      // Ledger size after a chain block -> its slot, its first position, and a bit per retriable rejection.
+	tableMarkerSlots                    // Member -> the slot of its last expiry marker.
+	tableLastEntrySlot                  // The empty key -> the slot of the last entry.
+	tableWindowPauses                   // First slot -> end slot of a windowPause.
 
 	tableCount
 )

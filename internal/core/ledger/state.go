@@ -24,8 +24,8 @@ type Consumption struct {
 type FinalState interface {
 	// GetAccount returns an account. It does not retain name.
 	GetAccount(member protocol.MemberIndex, name []byte) (Account, bool)
-	// FindConsumption returns the latest consumption of key. It may omit one that is more than the
-	// duplicate window older than the committed head.
+	// FindConsumption returns the latest consumption of key. It may omit one that precedes the
+	// committed head's Summary.GetWindowStart.
 	FindConsumption(key protocol.OperationKey) (Consumption, bool, error)
 	// HasChainBlock reports whether reference has the hash and slot of genesis or of a committed chain
 	// block. It may omit one that is more than the maximum lifetime older than the committed head.

@@ -41,7 +41,7 @@ func (e *execution) hasStaleReservation() bool {
 		return false
 	}
 	oldestSlot := protocol.Slot(decodeNumberKey(key[len(slotCountKeyPrefix):]))
-	return e.timeMs-e.network.GetSlotTimeMs(oldestSlot) > e.network.Timing.DuplicateWindowMs
+	return oldestSlot < e.windowStart
 }
 
 // getReservationClock returns the slots since genesis, without those in which stalled finality kept

@@ -7,16 +7,19 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// InvolvesMember excludes expiry markers, which the expiry event stands for.
+// InvolvesMember excludes the expiry markers of protocol version 1, whose events only the accepting node has.
 func InvolvesMember(operation *protocol.Operation, member protocol.MemberIndex) bool {
 	if operation.Kind == protocol.KindExpiryMarker {
-		return false
+		return operation.Member == member && operation.DecodeExpiredAttempt() != nil
 	}
 	return operation.Member == member || (operation.Creditor == member && len(operation.CreditAccount) > 0)
 }
 
 // ClassifyEntry returns the client.EventType of a final entry that involves member.
 func ClassifyEntry(entry ledger.Entry, member protocol.MemberIndex) string {
+	if entry.Operation.Kind == protocol.KindExpiryMarker {
+		return "expiry"
+	}
 	if entry.Outcome.IsRejection() {
 		return "rejection"
 	}

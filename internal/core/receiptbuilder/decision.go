@@ -2,6 +2,7 @@ package receiptbuilder
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -17,10 +18,14 @@ type Details struct {
 	OriginalPosition *uint64   `json:"original_position,omitzero"`
 	DecisionPosition *uint64   `json:"decision_position,omitzero"`
 	DecisionTime     time.Time `json:"decision_time,omitzero"`
+	RetryOf          *uint64   `json:"retry_of,omitzero"`
+	Label            string    `json:"label,omitzero"`
 }
 
 // DescribeDetails returns the content of the payload of operation, and the reason that a linked operation states.
 func DescribeDetails(configuration *protocol.Configuration, operation *protocol.Operation) (details Details, reason string) {
+	details.RetryOf = operation.GetPredecessor().GetPosition()
+	details.Label = strings.ToValidUTF8(string(operation.Extensions.GetValue(protocol.ExtensionLabel)), "\uFFFD")
 	switch {
 	case operation.Kind == protocol.KindAccountPolicy:
 		if policy, err := protocol.DecodeAccountPolicy(operation.Payload); err == nil {

@@ -18,6 +18,8 @@ import (
 type Fields struct {
 	ID, DebitAccount, Creditor, CreditAccount, Amount, Currency, Memo string
 	ExpiresAt                                                         time.Time
+	RetryOf                                                           *uint64
+	Label                                                             string
 }
 
 // CounterLegFields has the layout of client.CounterLeg, which converts to it.
@@ -86,6 +88,7 @@ func BuildOperation(epoch *protocol.Epoch, kind protocol.OperationKind, member p
 	}
 	operation.Memo = parser.parseMemo(text[memoOffset:])
 	operation.ExpiresAtMs = parser.parseExpiry(fields.ExpiresAt, kind == protocol.KindExchange)
+	parser.addExtensions(&operation, &fields)
 	return operation, cmp.Or(parser.err, CheckIDs(operation))
 }
 
@@ -207,6 +210,20 @@ func (p *parser) parseMemo(memo []byte) []byte {
 		p.rejectField("memo", "FF01", "the text is not valid UTF-8")
 	}
 	return memo
+}
+
+func (p *parser) addExtensions(operation *protocol.Operation, fields *Fields) {
+	const maxLabelBytes = 64
+	if len(fields.Label) > maxLabelBytes || !utf8.ValidString(fields.Label) {
+		p.rejectField("label", "CH16", "%.70q is not UTF-8 of at most %d bytes", fields.Label, maxLabelBytes)
+	} else if fields.Label != "" {
+		operation.Extensions = operation.Extensions.ReplaceValue(protocol.ExtensionLabel, []byte(fields.Label))
+	}
+	if fields.RetryOf != nil && *fields.RetryOf > protocol.MaxPosition {
+		p.rejectField("retry_of", "CH16", "%d is not a ledger position", *fields.RetryOf)
+	} else if fields.RetryOf != nil {
+		operation.SetPredecessor(protocol.NewPredecessor(*fields.RetryOf))
+	}
 }
 
 func (p *parser) parseExpiry(expiresAt time.Time, isRequired bool) int64 {

@@ -18,6 +18,9 @@ func (m *Machine) compareContent(submitted, stored *protocol.Operation) error {
 		submittedMemo, submittedErr := m.config.Keyring.Open(submitted)
 		storedMemo, storedErr := m.config.Keyring.Open(stored)
 		if (submittedErr != nil || storedErr != nil) && len(submitted.Memo) > 0 && len(stored.Memo) > 0 {
+			if stored.Member == m.config.Self && storedErr != nil {
+				return fmt.Errorf("id %s: %w", submitted.ID, ErrMissingMemoKey)
+			}
 			return fmt.Errorf("id %s: %w", submitted.ID, ErrUnreadableMemo)
 		}
 		if submittedErr != nil || storedErr != nil || !bytes.Equal(submittedMemo, storedMemo) {
@@ -47,6 +50,8 @@ func findDifferentField(a, b *protocol.Operation) string {
 		return "amount"
 	case !bytes.Equal(GetPayloadContent(a), GetPayloadContent(b)):
 		return "payload"
+	case !bytes.Equal(a.Extensions.GetValue(protocol.ExtensionLabel), b.Extensions.GetValue(protocol.ExtensionLabel)):
+		return "label"
 	}
 	return ""
 }

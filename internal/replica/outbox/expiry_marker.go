@@ -32,9 +32,7 @@ func (m *Machine) requestMarker(passed *record) bool {
 		passed.markerDeadlineMs = untilNextEpochMs
 	case key.Member == m.config.Self:
 		passed.markerDeadlineMs = m.getLedgerTimes().defaultExpiryMs
-		m.effects.Items = append(m.effects.Items, Item{operation: &protocol.Operation{
-			Kind: protocol.KindExpiryMarker, Member: key.Member, Creditor: key.Member, ID: key.ToggleExpiryMarker().ID, ExpiresAtMs: passed.markerDeadlineMs,
-		}})
+		m.effects.Items = append(m.effects.Items, Item{operation: passed.operation.BuildExpiryMarker(passed.markerDeadlineMs, m.final.Configuration.IsVersion2())})
 	case passed.forwardCount == MaxForwardCount:
 		return false
 	default:
@@ -48,7 +46,7 @@ func (m *Machine) requestMarker(passed *record) bool {
 // handleMarker makes the next sweep check the attempt whose marker is final.
 func (m *Machine) handleMarker(marker *protocol.Operation) {
 	if pending := m.records[marker.GetKey().ToggleExpiryMarker()]; pending != nil {
-		pending.markerDeadlineMs, m.minExpiryMs = 0, 0
+		pending.markerDeadlineMs, pending.isCanceled, m.minExpiryMs = 0, true, 0
 	}
 }
 

@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -36,70 +38,100 @@ func (m *Machine) hasHistoryGap() bool {
 	return !m.config.AcceptsUnverifiableIDs && m.config.Store.CheckIDCoverage(m.config.Self) != nil
 }
 
+// isRetriable reports whether the ledger admits an attempt that names rejection.
+func (m *Machine) isRetriable(rejection ledger.Entry) bool {
+	if !rejection.IsRetriable() || !m.final.Configuration.IsVersion2() {
+		return false
+	}
+	head := m.config.Store.GetHead()
+	return head.Records.IsRetriable(rejection.Position) || rejection.Slot < head.GetWindowStart(m.config.Network.Timing)
+}
+
 // collectFacts returns the facts about the ID of operation, whose known state is stored.
-func (m *Machine) collectFacts(operation *protocol.Operation, stored State, hasHistoryGap bool) (idFacts, error) {
-	var facts idFacts
+func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entries *idEntries, hasHistoryGap bool) (facts idFacts) {
+	if entries.entry.Operation != nil && entries.entry.Outcome.IsRejection() {
+		facts.rejection = convertToPredecessor(entries.entry)
+	}
+	if m.final.Configuration.IsVersion2() {
+		facts.latest = max(facts.rejection, convertToPredecessor(entries.marker))
+	}
 	switch {
 	case stored.Operation == nil:
+	case stored.Status.HasPosition() && m.isRetriable(entries.entry):
+		facts.phase = phaseRetriable
 	case stored.Status.HasPosition():
-		return idFacts{phase: phaseConsumed}, nil
+		facts.phase = phaseConsumed
 	default:
-		facts = idFacts{phase: phasePending, expiresAtMs: stored.Operation.ExpiresAtMs, isCurrent: m.isCurrent(operation.Member)}
+		facts.phase, facts.expiresAtMs, facts.isCurrent = phasePending, stored.Operation.ExpiresAtMs, m.isCurrent(operation.Member)
+		facts.isLatestNamed = stored.Operation.GetPredecessor() == facts.latest
 		if stored.Status == StatusExpired {
 			facts.phase = phaseExpired
 		}
 	}
 	// A governance action pays nothing, and must work without the payment key and the history.
 	if operation.Kind == protocol.KindGovernance {
-		return facts, nil
+		return facts
 	}
 	isOwn := operation.Member == m.config.Self
 	facts.hasHistoryGap = isOwn && hasHistoryGap
 	// The node has stored its member's expiries only after their markers, if it has a key to sign those.
 	needsNoMarker := isOwn && (m.config.PaymentSigner == nil || facts.phase == phaseExpired)
 	facts.requiresMarker = !needsNoMarker && !m.isRemoved(operation.Member)
-	_, hasMarker, err := m.config.Store.FindEntry(operation.GetKey().ToggleExpiryMarker())
-	facts.hasMarker = hasMarker || errors.Is(err, ledger.ErrPruned)
-	if err != nil && !facts.hasMarker {
-		m.Stop(err)
-		return facts, err
-	}
-	return facts, nil
+	facts.hasMarker = entries.isMarkerPruned || isEndedBy(cmp.Or(stored.Operation, operation), entries.marker)
+	return facts
 }
 
-// classifyRequest reports whether operation is an attempt. If so, the result has the record that
-// it extends, if any. Otherwise the result is the response.
-func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryMs int64) (_ Result, isAttempt bool) {
-	hasHistoryGap := m.hasHistoryGap()
-	stored, _, err := m.findAttempt(operation.GetKey())
-	if errors.Is(err, ledger.ErrPruned) {
+// checkPredecessor returns the reason, if any, why the node cannot judge a request that names predecessor.
+func (m *Machine) checkPredecessor(predecessor protocol.Predecessor) error {
+	position := predecessor.GetPosition()
+	if position == nil {
+		return nil
+	}
+	if ledgerSize := m.config.Store.GetHead().Checkpoint.LedgerSize; *position >= ledgerSize {
+		return fmt.Errorf("%w: retry_of %d is beyond this node's ledger size %d", ErrUndetermined, *position, ledgerSize)
+	}
+	return nil
+}
+
+// classifyRequest reports whether operation is an attempt. If so, the result has the record that it extends, if
+// any, and operation names the entry that it must follow. Otherwise the result is the response.
+func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryMs int64, isSigned bool) (_ Result, isAttempt bool) {
+	key, request, hasHistoryGap := operation.GetKey(), idRequest{explicitExpiryMs, operation.GetPredecessor(), isSigned}, m.hasHistoryGap()
+	if err := m.checkPredecessor(request.predecessor); err != nil {
 		return Result{Err: err}, false
 	}
-	var facts idFacts
-	if err == nil {
-		facts, err = m.collectFacts(operation, stored.State, hasHistoryGap)
-	}
-	if err != nil {
+	stored, entries, err := m.findAttempt(key)
+	if errors.Is(err, ledger.ErrPruned) {
+		return Result{Err: err}, false
+	} else if err != nil {
 		return Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, err)}, false
 	}
-	isAttempt, err = facts.decideRequest(explicitExpiryMs)
+	facts := m.collectFacts(operation, stored.State, &entries, hasHistoryGap)
+	isAttempt, err = facts.decideRequest(request)
+	if isAttempt && request.predecessor != facts.latest && !isSigned {
+		operation.SetPredecessor(facts.latest)
+		operation.Hash = sha256.Sum256(operation.AppendTo(nil))
+	}
 	switch {
 	case err != nil:
 		return Result{Err: fmt.Errorf("id %s: %w", operation.ID, err)}, false
 	case isAttempt && stored.record == nil:
+		if ended := m.records[key]; ended != nil && m.isCurrent(key.Member) {
+			m.resolveRecord(ended, stored.State) // The store is ahead of the commits.
+		}
 		return Result{}, true
-	case !stored.Status.HasPosition():
-		stored, _ = m.addTentativeState(m.tentativeChain.Load(), operation.GetKey(), stored)
+	case stored.record != nil:
+		stored.record.explicitExpiryMs = max(stored.record.explicitExpiryMs, explicitExpiryMs)
+	}
+	if facts.phase != phaseConsumed {
+		stored = m.addTentativeState(m.tentativeChain.Load(), key, stored)
 	}
 	result := m.matchState(operation, stored)
 	return result, isAttempt && result.Err == nil
 }
 
-// checkExpiryReport returns the reason, if any, not to report a stored expiry.
-func (m *Machine) checkExpiryReport(expired State, hasHistoryGap bool) error {
-	facts, err := m.collectFacts(expired.Operation, expired, hasHistoryGap)
-	if err == nil {
-		_, err = facts.decideRequest(0)
-	}
+// checkExpiryReport returns the reason, if any, not to report an expiry.
+func (m *Machine) checkExpiryReport(expired State, entries *idEntries, hasHistoryGap bool) error {
+	_, err := m.collectFacts(expired.Operation, expired, entries, hasHistoryGap).decideRequest(idRequest{})
 	return err
 }

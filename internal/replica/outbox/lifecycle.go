@@ -1,6 +1,10 @@
 package outbox
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
 
 // This file decides the life cycle of an ID. It reads no clock and no store.
 //
@@ -11,7 +15,9 @@ import "fmt"
 //	                     expired
 //
 // A report of expired with the expiry E promises that the ID is unpaid, that no attempt that expires by
-// E can pay it, and that no later request without an explicit expiry can. See journal/id-life-cycle.md.
+// E can pay it, and that no later request without an explicit expiry can. From protocol version 2 on,
+// its marker also cancels the attempts at other nodes, and a request that names a rejection for lack of funds is
+// a new attempt. See journal/id-life-cycle.md and journal/attempt-chain.md.
 
 type phase uint8
 
@@ -19,6 +25,7 @@ const (
 	phaseUnknown phase = iota
 	phasePending
 	phaseExpired
+	phaseRetriable // A rejection that an attempt can follow.
 	phaseConsumed
 )
 
@@ -27,6 +34,11 @@ type idFacts struct {
 	phase phase
 	// expiresAtMs is the latest expiry of the pending or expired attempts.
 	expiresAtMs int64
+	// rejection is the ID's last entry, if that is a rejection.
+	rejection protocol.Predecessor
+	// latest is the entry that a new attempt must name, and isLatestNamed is set if the known attempt does.
+	latest        protocol.Predecessor
+	isLatestNamed bool
 	// hasMarker is set if the ledger records that an attempt expired, which outlasts a lost disk.
 	hasMarker bool
 	// requiresMarker is set if a node could give the ID a default expiry unless it finds a marker.
@@ -37,15 +49,32 @@ type idFacts struct {
 	hasHistoryGap bool
 }
 
-// decideRequest reports whether a request is an attempt. Otherwise its response is the error, or the
-// known state. explicitExpiryMs is 0 for a look-up and for a request without an expiry.
-func (f idFacts) decideRequest(explicitExpiryMs int64) (isAttempt bool, _ error) {
-	isLater := explicitExpiryMs > f.expiresAtMs
+// idRequest is what a request states about its attempt. The zero value is a look-up or a plain repeat.
+type idRequest struct {
+	explicitExpiryMs int64
+	predecessor      protocol.Predecessor
+	// isSigned is set if the node cannot change predecessor.
+	isSigned bool
+}
+
+// decideRequest reports whether request is an attempt. Otherwise its response is the error, or the known state.
+func (f idFacts) decideRequest(request idRequest) (isAttempt bool, _ error) {
+	namesLatest := request.predecessor == f.latest
+	isExplicitRetry := namesLatest && f.latest != protocol.NoPredecessor && !f.isLatestNamed
+	isLater := (request.explicitExpiryMs > f.expiresAtMs || isExplicitRetry) && request.predecessor >= f.rejection
 	switch {
-	case f.phase == phaseConsumed, f.phase == phasePending && !isLater:
+	case f.phase == phaseConsumed && f.rejection != protocol.NoPredecessor && request.predecessor == f.rejection:
+		return false, fmt.Errorf("%w: position %d is not a transfer that protocol version 2 rejected for lack of funds, so the payment needs a new ID", ErrInvalidPredecessor, *f.rejection.GetPosition())
+	case f.phase == phaseConsumed:
+		return false, nil
+	case request.predecessor > f.latest && !f.hasHistoryGap:
+		return false, fmt.Errorf("%w: position %d is neither the ID's last rejection nor its last expiry marker", ErrInvalidPredecessor, *request.predecessor.GetPosition())
+	case (f.phase == phasePending || f.phase == phaseRetriable) && !isLater:
 		return false, nil
 	case f.hasHistoryGap:
 		return false, ErrHistoryGap
+	case isLater && request.isSigned && !namesLatest:
+		return false, fmt.Errorf("%w: the ID expired, so this batch can never pay it; to make a new attempt, sign it with retry_of %d", ErrInvalidPredecessor, *f.latest.GetPosition())
 	case isLater:
 		return true, nil
 	case f.phase == phaseUnknown && f.hasMarker:

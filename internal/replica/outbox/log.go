@@ -216,8 +216,9 @@ func (m *Machine) restoreRecord(now time.Time, logged *record) *record {
 	if !m.isLedgerAuthentic() {
 		return m.addRecord(now, logged)
 	}
-	stored, _, err := m.findAttempt(logged.operation.GetKey())
-	if err != nil || stored.Status.HasPosition() || (stored.Status == StatusExpired && stored.Operation.ExpiresAtMs >= logged.operation.ExpiresAtMs) {
+	stored, entries, err := m.findAttempt(logged.operation.GetKey())
+	_, source := entries.getState()
+	if err != nil || isEndedBy(logged.operation, source) || (stored.Status == StatusExpired && !isLaterAttempt(logged.operation, stored.Operation)) {
 		return nil
 	}
 	return m.addRecord(now, logged)

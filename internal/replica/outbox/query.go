@@ -1,10 +1,8 @@
 package outbox
 
 import (
-	"errors"
 	"fmt"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -52,47 +50,20 @@ func (m *Machine) RefreshResults(results []Result) {
 	}
 }
 
-// findAttempt returns what is durably known about key, or is being written. It asks the store
-// first, because the store is ahead of the records.
-func (m *Machine) findAttempt(key protocol.OperationKey) (Result, bool, error) {
-	if m.err != nil {
-		return Result{}, false, m.err
-	}
-	entry, isFound, err := m.config.Store.FindEntry(key)
-	if err == nil && isFound {
-		return Result{State: NewFinalState(entry)}, true, nil
-	}
-	if errors.Is(err, ledger.ErrPruned) {
-		return Result{}, false, err
-	}
-	var state State
-	if err == nil {
-		if record := m.records[key]; record != nil {
-			return Result{State: State{Operation: record.operation}, record: record}, true, nil
-		}
-		state, isFound, err = m.config.Expiries.FindExpiry(key)
-	}
-	if err != nil {
-		m.Stop(err)
-		return Result{}, false, err
-	}
-	return Result{State: state}, isFound, nil
-}
-
 // FindState returns the state of any member's operation: from the final ledger, the outbox, the stored
 // expiries or the tentative chain. RequestSync must follow.
 func (m *Machine) FindState(key protocol.OperationKey) (Result, bool, error) {
 	chain := m.tentativeChain.Load() // Before the store, so that a diff being committed is in one of them.
 	hasHistoryGap := m.hasHistoryGap()
-	result, isFound, err := m.findAttempt(key)
-	if err != nil || result.Status.HasPosition() {
-		return result, isFound, err
+	result, entries, err := m.findAttempt(key)
+	if err != nil || entries.isConsumed() {
+		return result, err == nil, err
 	}
-	result, isTentative := m.addTentativeState(chain, key, result)
+	result = m.addTentativeState(chain, key, result)
 	if result.Status == StatusExpired {
-		if err := m.checkExpiryReport(result.State, hasHistoryGap); err != nil {
+		if err := m.checkExpiryReport(result.State, &entries, hasHistoryGap); err != nil {
 			return Result{}, false, fmt.Errorf("id %s: %w", key.ID, err)
 		}
 	}
-	return result, isFound || isTentative, nil
+	return result, result.Operation != nil, nil
 }

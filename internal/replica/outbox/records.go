@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,6 +25,10 @@ type record struct {
 	// markerDeadlineMs is the ledger time after which the marker is requested again, or 0.
 	markerDeadlineMs int64
 	forwardCount     int
+	// isCanceled is set once a marker may have ended the attempt before its expiry.
+	isCanceled bool
+	// explicitExpiryMs is the latest expiry that a request for the attempt stated since the node started, or 0.
+	explicitExpiryMs int64
 
 	isResolved bool
 	resolution Result
@@ -31,13 +36,18 @@ type record struct {
 }
 
 // getCheckTimeMs returns the ledger time after which a sweep must check the record.
-func (r *record) getCheckTimeMs() int64 { return max(r.operation.ExpiresAtMs, r.markerDeadlineMs) }
+func (r *record) getCheckTimeMs() int64 {
+	if r.isCanceled {
+		return 0
+	}
+	return max(r.operation.ExpiresAtMs, r.markerDeadlineMs)
+}
 
 // addRecord starts the attempt added, or extends the pending one to the later of the two expiries.
 func (m *Machine) addRecord(now time.Time, added *record) *record {
 	key, firstSegment := added.operation.GetKey(), m.lastSegment
 	if existing := m.records[key]; existing != nil {
-		if added.operation.ExpiresAtMs <= existing.operation.ExpiresAtMs {
+		if !isLaterAttempt(added.operation, existing.operation) {
 			return existing
 		}
 		m.uncountRecord(existing)
@@ -105,6 +115,18 @@ func (m *Machine) getPaymentKey() protocol.PublicKey {
 
 // resolveRecord ends an attempt with the terminal state of its key.
 func (m *Machine) resolveRecord(resolved *record, state State) {
+	explicitExpiryMs := resolved.explicitExpiryMs
+	if resolved.batch != nil {
+		explicitExpiryMs = max(explicitExpiryMs, resolved.operation.ExpiresAtMs)
+	}
+	if state.Status == StatusExpired {
+		m.metrics.expiredOperations.Inc()
+	}
+	// A repeat of that request is a new attempt, so it must not get the expiry of an earlier one.
+	if state.Status == StatusExpired && explicitExpiryMs > state.Operation.ExpiresAtMs {
+		m.endRecord(resolved, Result{Err: fmt.Errorf("id %s: %w", resolved.operation.ID, ErrCanceled)})
+		return
+	}
 	m.endRecord(resolved, m.matchState(resolved.operation, Result{State: state}))
 }
 
@@ -131,7 +153,7 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	hasRecords := func(member protocol.MemberIndex) bool { return m.memberCounts[member] > 0 }
 	for _, diff := range diffs {
 		visitEntries(diff, hasRecords, func(entry ledger.Entry) {
-			if pending := m.records[entry.Operation.GetKey()]; pending != nil {
+			if pending := m.records[entry.Operation.GetKey()]; pending != nil && isEndedBy(pending.operation, entry) {
 				m.resolveRecord(pending, NewFinalState(entry))
 			}
 			if entry.Operation.Kind == protocol.KindExpiryMarker {

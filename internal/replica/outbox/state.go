@@ -21,6 +21,8 @@ var (
 	// ErrInvalidExpiry reports an expiry that is past, beyond the maximum lifetime, or absent for an
 	// ID whose expiry only the ledger remembers.
 	ErrInvalidExpiry = errors.New("invalid expiry")
+	// ErrInvalidPredecessor reports a new attempt that does not name the entry which it must follow.
+	ErrInvalidPredecessor = errors.New("invalid retry_of")
 	// ErrUnauthorized reports a key that has no authority for the operation.
 	ErrUnauthorized = errors.New("the key has no authority")
 	// ErrNoPaymentKey is the ErrUnauthorized of Submit on a node without a payment key.
@@ -43,6 +45,10 @@ var (
 	ErrHistoryGap = fmt.Errorf("%w: this node is still recovering its member's history, in which the ID may have been paid; see history.member_gaps in its status", ErrUndetermined)
 	// ErrUnconfirmedExpiry is the ErrUndetermined of another member's attempt without an expiry marker.
 	ErrUnconfirmedExpiry = fmt.Errorf("%w: the attempt can no longer execute, but the debtor's node has not confirmed that; send the batch to that node", ErrUndetermined)
+	// ErrCanceled is the ErrUndetermined of an attempt with an explicit expiry that the marker of an earlier one canceled.
+	ErrCanceled = fmt.Errorf("%w: an attempt with an earlier expires_at expired at another node, which canceled this one; a repeat is a new attempt", ErrUndetermined)
+	// ErrMissingMemoKey is the ErrUndetermined of a repeat whose memo the member's own node cannot compare.
+	ErrMissingMemoKey = fmt.Errorf("%w: this node lacks the memo key of the ID's stored attempt, so it cannot compare the memos; install the key or use another node of the member", ErrUndetermined)
 	// ErrInterrupted reports that the context ended or the service stopped before the fsync. The
 	// operation may or may not be stored, so the client repeats the request.
 	ErrInterrupted = errors.New("the submission was interrupted")
@@ -80,6 +86,8 @@ type State struct {
 	Outcome   protocol.Outcome
 	// Slot is that of the executing chain block, or of the checkpoint that proved the expiry.
 	Slot protocol.Slot
+	// Marker names the expiry marker of an expired attempt, from protocol version 2 on.
+	Marker protocol.Predecessor
 }
 
 // NewFinalState returns the state of an entry of the final ledger.
@@ -90,7 +98,7 @@ func NewFinalState(entry ledger.Entry) State {
 	} else if entry.Outcome == protocol.OutcomeReserved {
 		status = StatusReserved
 	}
-	return State{entry.Operation, status, entry.Position, entry.Outcome, entry.Slot}
+	return State{Operation: entry.Operation, Status: status, Position: entry.Position, Outcome: entry.Outcome, Slot: entry.Slot}
 }
 
 // Result is the answer to one submitted operation. State is zero if Err is set.

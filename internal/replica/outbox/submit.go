@@ -152,11 +152,11 @@ func (m *Machine) verifyCounterLeg(operation *protocol.Operation) error {
 
 func (m *Machine) admitOperation(now time.Time, attempt *record, s *Submission) Result {
 	operation, explicitExpiryMs, times, refusal := attempt.operation, s.operations[s.admittedCount].ExpiresAtMs, s.times, s.refusal
-	known, isAttempt := m.classifyRequest(operation, explicitExpiryMs)
+	known, isAttempt := m.classifyRequest(operation, explicitExpiryMs, false)
 	if !isAttempt {
 		return known
 	}
-	attempt.sizeBytes, attempt.group = operation.GetMaxSizeBytes(), m.openGroup
+	attempt.sizeBytes, attempt.group, attempt.explicitExpiryMs = operation.GetMaxSizeBytes(), m.openGroup, explicitExpiryMs
 	err := cmp.Or(m.checkAuthority(operation.Kind), refusal,
 		checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs), m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
 	if err == nil && s.Authorize != nil && m.records[operation.GetKey()] == nil {

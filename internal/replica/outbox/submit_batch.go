@@ -58,7 +58,7 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
 		expiryErr := checkExpiry(operation.ExpiresAtMs, minExpiryMs, maxExpiryMs)
-		result, isAttempt := m.classifyRequest(operation, operation.ExpiresAtMs)
+		result, isAttempt := m.classifyRequest(operation, operation.ExpiresAtMs, true)
 		// A comparison of plaintexts would let any key confirm a guessed memo. checkBatch refuses the attempt.
 		isCompared := errors.Is(result.Err, ErrConflict) || (result.Operation != nil && result.Operation.Hash != operation.Hash)
 		isAttempt = isAttempt || (isCompared && !hasAuthority)
@@ -86,9 +86,11 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 // isLedgerDuplicate reports whether execution would discard operation as a duplicate at any
 // time up to its expiry.
 func (m *Machine) isLedgerDuplicate(operation *protocol.Operation) bool {
-	stored, _, err := m.findAttempt(operation.GetKey())
+	entries, err := m.readEntries(operation.GetKey())
+	_, source := entries.getState()
+	isAdmissible := !entries.isConsumed() && !isEndedBy(operation, source)
 	network := m.config.Network
-	return err == nil && stored.Status.HasPosition() && operation.ExpiresAtMs-network.GetSlotTimeMs(stored.Slot) <= network.Timing.DuplicateWindowMs
+	return err == nil && !isAdmissible && operation.ExpiresAtMs-network.GetSlotTimeMs(source.Slot) <= network.Timing.DuplicateWindowMs
 }
 
 // checkBatch returns the reason, if any, to refuse the new attempts of batch.

@@ -63,37 +63,32 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 	return m.expireRecords(expired, hasHistoryGap)
 }
 
-// checkRecord resolves pending if the store has its ID, and otherwise reports whether it is expired.
+// checkRecord resolves pending if the ledger has ended it, and otherwise reports whether the node must store its expiry.
 func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (isExpired bool, _ error) {
-	isPassed := m.isPassed(pending.operation)
-	entry, isFound, err := m.config.Store.FindEntry(pending.operation.GetKey())
-	if err == nil && !isFound && isPassed {
-		err = m.config.Store.ConfirmExpiry(pending.operation)
+	operation := pending.operation
+	entries, err := m.readEntries(operation.GetKey())
+	state, source := entries.getState()
+	isEnded, isPassed := isEndedBy(operation, source), m.isPassed(operation)
+	pending.isCanceled = isEnded && state.Status == StatusExpired
+	if err == nil && !isEnded && isPassed {
+		err = m.config.Store.ConfirmExpiry(operation)
 	}
+	step := m.collectFacts(operation, State{Operation: operation}, &entries, hasHistoryGap).decideExpiry()
 	switch {
 	case errors.Is(err, ledger.ErrPruned):
 		m.endRecord(pending, Result{Err: err})
 	case err != nil:
 		return false, err
-	case isFound:
-		m.resolveRecord(pending, NewFinalState(entry))
+	case pending.isCanceled && step == stepWait:
+	case isEnded:
+		m.resolveRecord(pending, state)
+	case isPassed && step == stepRequestMarker:
+		isRequested := m.requestMarker(pending)
+		return !isRequested, nil
 	case isPassed:
-		return m.advanceExpiry(pending, hasHistoryGap)
+		return step == stepExpire, nil
 	}
 	return false, nil
-}
-
-func (m *Machine) advanceExpiry(passed *record, hasHistoryGap bool) (isExpired bool, _ error) {
-	facts, err := m.collectFacts(passed.operation, State{Operation: passed.operation}, hasHistoryGap)
-	if err != nil {
-		return false, err
-	}
-	step := facts.decideExpiry()
-	if step == stepRequestMarker {
-		isRequested := m.requestMarker(passed)
-		return !isRequested, nil
-	}
-	return step == stepExpire, nil
 }
 
 func (m *Machine) expireRecords(expired []*protocol.Operation, hasHistoryGap bool) error {
@@ -101,8 +96,12 @@ func (m *Machine) expireRecords(expired []*protocol.Operation, hasHistoryGap boo
 		return err
 	}
 	for _, operation := range expired {
-		resolution := Result{State: State{Operation: operation, Status: StatusExpired, Slot: m.final.Checkpoint.Slot}}
-		if err := m.checkExpiryReport(resolution.State, hasHistoryGap); err != nil {
+		entries, err := m.readEntries(operation.GetKey())
+		resolution := Result{State: m.addMarker(State{Operation: operation, Status: StatusExpired, Slot: m.final.Checkpoint.Slot}, &entries)}
+		if err == nil {
+			err = m.checkExpiryReport(resolution.State, &entries, hasHistoryGap)
+		}
+		if err != nil {
 			resolution = Result{Err: err}
 		}
 		m.endRecord(m.records[operation.GetKey()], resolution)

@@ -69,17 +69,23 @@ func visitEntries(diff *ledger.Diff, isSelected func(protocol.MemberIndex) bool,
 	}
 }
 
-// addTentativeState returns result with the state of key in chain, if it has one there. A
+// addTentativeState returns result with the state of key in chain, if it has a later one there. A
 // pending operation stays pending while other content holds its ID tentatively.
-func (m *Machine) addTentativeState(chain *[]*ledger.Diff, key protocol.OperationKey, result Result) (Result, bool) {
+func (m *Machine) addTentativeState(chain *[]*ledger.Diff, key protocol.OperationKey, result Result) Result {
 	if chain == nil {
-		return result, false
+		return result
 	}
 	m.tentative.setChain(*chain)
 	entry, isFound := m.tentative.findEntry(key)
-	if !isFound || (result.record != nil && m.compareContent(result.Operation, entry.Operation) != nil) {
-		return result, false
+	switch {
+	case !isFound:
+	// The chain can still hold an entry that is committed.
+	case result.Status.HasPosition() && entry.Position <= result.Position:
+	case result.Operation != nil && !isEndedBy(result.Operation, entry):
+	case result.record != nil && m.compareContent(result.Operation, entry.Operation) != nil:
+	default:
+		result.State = NewFinalState(entry)
+		result.Status = StatusTentative
 	}
-	result.State = State{entry.Operation, StatusTentative, entry.Position, entry.Outcome, entry.Slot}
-	return result, true
+	return result
 }

@@ -67,6 +67,11 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
+	query := newQueryParser(request)
+	notSentBefore := query.parseTime("not_sent_before")
+	if query.err != nil {
+		return query.err
+	}
 	var body client.SignedBatch
 	if err := decodeBody(writer, request, maxItemBodyBytes, &body); err != nil {
 		return err
@@ -86,7 +91,7 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	readiness := s.getReadiness()
 	// Every member has the encrypted operation, so repeating it under another key proves no right to its memo.
 	options.omitMemos = options.omitMemos || !submission.HasAuthority(s.Store.GetHead().Configuration, batch)
-	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), s.tryGovernanceAction(batch))
+	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), s.checkIDHistory(batch, notSentBefore), s.tryGovernanceAction(batch))
 	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginSubmission(request, batch.Operations, options, refusal))
 	return s.writeResults(request.Context(), writer, results, options, readiness)
 }

@@ -85,6 +85,7 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 	case outbox.StatusPending:
 	case outbox.StatusExpired:
 		description.Reason, description.ReasonDetail = "AB03", "the expiry passed before the operation had a position"
+		description.MarkerPosition = state.Marker.GetPosition()
 	default:
 		description.Position, description.Time = new(state.Position), s.Network.GetSlotTime(state.Slot)
 		if state.Outcome.IsRejection() {

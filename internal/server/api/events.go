@@ -207,7 +207,7 @@ func (e *eventStream) sendReversals(ctx context.Context, head statestore.Head, c
 func (e *eventStream) sendTentativeEntries(ctx context.Context, eventType client.EventType, diff *ledger.Diff) {
 	var entries []ledger.Entry
 	for entry := range diff.GetEntries() {
-		if memberevent.InvolvesMember(entry.Operation, e.member) {
+		if entry.Operation.Kind != protocol.KindExpiryMarker && memberevent.InvolvesMember(entry.Operation, e.member) {
 			entries = append(entries, entry)
 		}
 	}
@@ -254,7 +254,7 @@ func (e *eventStream) appendFinalChunk(ledgerSize uint64) error {
 		}
 		e.cursor.Position = entry.Position + 1
 		if memberevent.InvolvesMember(entry.Operation, e.member) {
-			e.appendEvent(client.EventType(memberevent.ClassifyEntry(entry, e.member)), outbox.NewFinalState(entry))
+			e.appendEvent(client.EventType(memberevent.ClassifyEntry(entry, e.member)), outbox.NewEventState(entry))
 		}
 		if e.output.Len() >= stepSizeBytes {
 			return nil

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -107,8 +109,31 @@ func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) 
 	return writeJSON(writer, http.StatusOK, &operation)
 }
 
-func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {
+// lookUpEntry is lookUpOperation, unless the request selects one of the ID's entries by its position.
+func (s *server) lookUpEntry(request *http.Request) (outbox.State, answerOptions, error) {
+	query := newQueryParser(request)
+	position := query.parseUint("position", 0, protocol.MaxPosition)
 	state, options, err := s.lookUpOperation(request)
+	isLatest := state.Status.HasPosition() && state.Position == position
+	if err = cmp.Or(query.err, err); err != nil || query.Get("position") == "" || isLatest {
+		return state, options, err
+	}
+	entries, err := s.Store.ReadEntries(position, 1)
+	if statestore.IsPruned(err) {
+		entries = make([]ledger.Entry, 1)
+		entries[0], err = s.Store.ReadOwnEntry(position)
+	}
+	if err != nil {
+		return state, options, err
+	}
+	if len(entries) == 0 || entries[0].Operation.GetKey() != state.Operation.GetKey() {
+		return state, options, newFieldProblem(http.StatusUnprocessableEntity, "position", "%d is not a final position of operation %s", position, state.Operation.ID)
+	}
+	return outbox.NewFinalState(entries[0]), options, nil
+}
+
+func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {
+	state, options, err := s.lookUpEntry(request)
 	if err != nil {
 		return err
 	}

@@ -76,6 +76,8 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		return withReason("AM05", problem)
 	case errors.Is(err, outbox.ErrInvalidExpiry):
 		return withReason("DT01", newFieldProblem(http.StatusUnprocessableEntity, "expires_at", "%v", err))
+	case errors.Is(err, outbox.ErrInvalidPredecessor):
+		return withReason("CH16", newFieldProblem(http.StatusUnprocessableEntity, "retry_of", "%v", err))
 	case errors.Is(err, outbox.ErrUnauthorized):
 		return withReason("DS0H", newProblem(http.StatusForbidden, client.CodeKeyNotAuthorized, "%v", err))
 	case errors.Is(err, outbox.ErrUndetermined):

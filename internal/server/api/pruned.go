@@ -2,10 +2,12 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // describePruned returns the 410 of a request for history that the node does not hold.
@@ -16,6 +18,23 @@ func (s *server) describePruned(pruned *statestore.PrunedError) *client.Problem 
 	if problem.AvailableFrom, problem.Position = available, pruned.EntryPosition; pruned.EntryPosition != nil {
 		problem.Detail = "the ID has a final position, so do not pay again; " + problem.Detail
 	}
+	return problem
+}
+
+// checkIDHistory returns the reason to refuse the new attempts of another member's batch, if one of their IDs may
+// have been paid in history that this node lacks. Beyond the duplicate window, the ledger would pay it again.
+func (s *server) checkIDHistory(batch *protocol.Batch, notSentBefore time.Time) error {
+	pruned := s.Store.CheckIDCoverage(batch.Member)
+	hasPayment := slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.Kind.HasAmount() })
+	if pruned == nil || batch.Member == s.Self || !hasPayment {
+		return nil
+	}
+	problem := s.convertToProblem(pruned)
+	if !notSentBefore.Before(problem.AvailableFrom.Time) {
+		return nil
+	}
+	problem.Field, problem.Detail = "not_sent_before", "this node knows the member's IDs only from "+problem.AvailableFrom.Time.Format(time.RFC3339Nano)+
+		" on, so it cannot tell whether one was paid; set not_sent_before to when the batch's IDs were first used, or use a node that keeps all history"
 	return problem
 }
 

@@ -62,8 +62,10 @@ func (s *server) listSubmissionRoutes() []route {
 			s.submitTransfers, client.BulkRequest{}, client.Results{}),
 		{id: "submitConcurrentTransfers", method: http.MethodPost, path: "/v1/transfers/concurrent", summary: "Submit unordered transfers, and stream each result when it is ready",
 			handle: s.submitConcurrentTransfers, parameters: answerParameters, request: client.BulkRequest{}, lineData: client.IndexedResult{}},
-		newSubmissionRoute("submitBatch", "/v1/batches", "Submit a batch that any member signed",
-			s.submitBatch, client.SignedBatch{}, client.Results{}),
+		{id: "submitBatch", method: http.MethodPost, path: "/v1/batches", summary: "Submit a batch that any member signed",
+			handle: s.submitBatch, request: client.SignedBatch{}, response: client.Results{}, parameters: append([]queryParameter{
+				{"not_sent_before", huma.TypeString, "An RFC 3339 time before which no ID of the batch was sent. A node that lacks older IDs of the batch's member requires it."},
+			}, answerParameters...)},
 		newSubmissionRoute("openAccount", "/v1/accounts", "Open an account",
 			s.openAccount, client.OpenAccountRequest{}, client.Operation{}),
 		newSubmissionRoute("issueMoney", "/v1/issuances", "Issue money within this member's cap",
@@ -82,7 +84,9 @@ func (s *server) listLedgerRoutes() []route {
 		{id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}", summary: "Look up a transfer or another operation",
 			handle: s.getTransfer, parameters: answerParameters, response: client.Operation{}},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
-			handle: s.getReceipt, parameters: answerParameters, response: map[string]any{}},
+			handle: s.getReceipt, response: map[string]any{}, parameters: append([]queryParameter{
+				{"position", huma.TypeInteger, "Selects the entry if the ID has several. The default is the latest."},
+			}, answerParameters...)},
 		{id: "readAcceptedOffers", method: http.MethodGet, path: "/v1/exchanges/counter-legs", summary: "List the offers whose counter leg this node has signed",
 			handle: s.readAcceptedOffers, class: classHistory, response: client.OfferPage{}, parameters: []queryParameter{
 				{"cursor", huma.TypeString, "The next_cursor of the previous page."}, limitParameter,

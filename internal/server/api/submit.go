@@ -17,6 +17,9 @@ func (s *server) buildOperation(kind protocol.OperationKind, fields operationbui
 
 // sealMemo encrypts the memo of the result of a builder.
 func (s *server) sealMemo(operation protocol.Operation, err error) (protocol.Operation, error) {
+	if err == nil && operation.NeedsVersion2() {
+		err = s.checkVersion2()
+	}
 	if err == nil {
 		if operation.Memo, err = s.Keyring.Seal(&operation, operation.Memo); err != nil {
 			err = fmt.Errorf("%w: %w", errMemoEncryption, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
@@ -21,29 +22,48 @@ const (
 	clusterWindowBlockCount = 8
 )
 
-// cluster is the services of members 0 and 1 on one ledger. It needs the virtual time of synctest.
+// cluster is the services of members 0 and 1, and of any secondary nodes of member 0, on one ledger.
+// It needs the virtual time of synctest.
 type cluster struct {
 	t         *testing.T
 	nodes     []*fixture
 	ledger    *fixture // Only its store is used.
+	chain     *chaintest.Chain
 	genesis   *ledger.Summary
 	diffs     []*ledger.Diff
 	inTransit []*protocol.Batch
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t}
-	for member := range protocol.MemberIndex(2) {
-		c.nodes = append(c.nodes, newFixture(t, func(config *Config) {
-			config.Network.Configuration.Parameters.DefaultLifetimeMs = clusterLifetimeMs
-			config.Network = protocol.NewNetwork(config.Network.Genesis)
-			config.Self, config.PaymentSigner = member, protocoltest.GetSigner(member, "payment")
-			c.genesis = ledger.NewGenesisSummary(config.Network, nil)
-			config.Store.(*fixture).head = c.genesis
-		}))
-	}
+	founding := protocoltest.NewFixture(4, 4, 4)
+	genesis := founding.Genesis
+	genesis.StartTime, genesis.Timing.SlotMs = time.Now().Truncate(time.Second), 20
+	genesis.Timing.DuplicateWindowMs, genesis.Configuration.Parameters.DefaultLifetimeMs = clusterWindowBlockCount*clusterBlockMs, clusterLifetimeMs
+	c := &cluster{t: t, chain: chaintest.NewChain(t, founding)}
+	c.genesis = c.chain.State.GetHead()
 	c.ledger = &fixture{head: c.genesis, entries: map[protocol.OperationKey]ledger.Entry{}}
+	c.addNode(0)
+	c.addNode(1)
 	return c
+}
+
+func (c *cluster) addNode(member protocol.MemberIndex) {
+	c.nodes = append(c.nodes, newFixture(c.t, func(config *Config) {
+		// The router then accepts the encodings of both versions. The outbox follows the version of each commit.
+		genesis := *c.chain.Network.Genesis
+		config.Network = protocol.NewNetwork(&genesis)
+		config.Network.GetCurrentEpoch().ProtocolVersion = protocol.Version2
+		config.Self, config.PaymentSigner = member, protocoltest.GetSigner(member, "payment")
+		config.Store.(*fixture).head = c.genesis
+	}))
+}
+
+// activateVersion2 changes the rules of execution from the next block on.
+func (c *cluster) activateVersion2() {
+	head := *c.chain.State.GetHead()
+	head.Configuration = new(*head.Configuration)
+	head.Configuration.ProtocolVersion = protocol.Version2
+	c.chain.Executor = ledger.NewExecutor(c.chain.Network, c.chain.State, &head)
 }
 
 func (c *cluster) getLedgerTimeMs() int64 {
@@ -70,31 +90,13 @@ func (c *cluster) collectBatches() []*protocol.Batch {
 	return slices.Clone(c.inTransit)
 }
 
-// commitBlock applies the ledger's expiry and duplicate checks, and tells the nodes that are not syncing.
-func (c *cluster) commitBlock(batches []*protocol.Batch) *ledger.Diff {
-	own, timeMs := c.nodes[0], c.getLedgerTimeMs()+clusterBlockMs
-	time.Sleep(time.Until(time.UnixMilli(timeMs)))
-	diff := c.ledger.buildDiff(own.config.Network.Timing.CountSlots(clusterBlockMs))
-	diff.Blocks[0].Batches = batches
-	isApplied := map[protocol.OperationKey]bool{}
-	for _, batch := range batches {
-		for _, operation := range batch.Operations {
-			key, outcome := operation.GetKey(), protocol.OutcomeApplied
-			switch entry, isFound := c.ledger.entries[key]; {
-			case operation.ExpiresAtMs < timeMs:
-				outcome = protocol.OutcomeExpired
-			case isApplied[key], isFound && timeMs-own.getExpiryMs(entry.Slot) <= clusterWindowBlockCount*clusterBlockMs:
-				outcome = protocol.OutcomeDuplicate
-			default:
-				isApplied[key] = true
-				diff.Checkpoint.LedgerSize++
-			}
-			diff.Outcomes = append(diff.Outcomes, outcome)
-		}
-	}
+// commitBlock executes batches, and tells the nodes that are neither syncing nor lagging.
+func (c *cluster) commitBlock(batches []*protocol.Batch, lagging ...*fixture) *ledger.Diff {
+	time.Sleep(time.Until(time.UnixMilli(c.getLedgerTimeMs() + clusterBlockMs)))
+	diff := c.chain.CommitBlock(c.chain.Network.Timing.CountSlots(clusterBlockMs), batches...)
 	c.diffs = append(c.diffs, c.ledger.storeDiff(diff))
 	for _, node := range c.nodes {
-		if !node.isSyncing.Load() {
+		if !node.isSyncing.Load() && !slices.Contains(lagging, node) {
 			c.deliverDiffs(node)
 		}
 	}

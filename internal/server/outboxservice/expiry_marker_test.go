@@ -1,6 +1,7 @@
 package outboxservice
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,12 +11,15 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// receiveMarker returns the next sent batch that has an expiry marker which can still execute.
+// receiveMarker returns the next sent expiry markers that can still execute. It omits their attempts, which
+// a router that has not seen the last commit can put in the same batch.
 func (f *fixture) receiveMarker() *protocol.Batch {
 	for {
-		batch := receiveValue(f.t, f.sent)
-		if operation := batch.Operations[0]; operation.Kind == protocol.KindExpiryMarker && operation.ExpiresAtMs >= f.getExpiryMs(f.GetHead().Checkpoint.Slot) {
-			return batch
+		markers := slices.DeleteFunc(slices.Clone(receiveValue(f.t, f.sent).Operations), func(operation protocol.Operation) bool {
+			return operation.Kind != protocol.KindExpiryMarker || operation.ExpiresAtMs < f.getExpiryMs(f.GetHead().Checkpoint.Slot)
+		})
+		if len(markers) > 0 {
+			return f.signBatch(markers...)
 		}
 	}
 }

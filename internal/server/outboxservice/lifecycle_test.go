@@ -11,60 +11,104 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 // idModel is what a client may conclude about one ID from its requests and their responses.
 type idModel struct {
-	// expiredAtMs is the latest expiry in a response of expired, or 0.
-	expiredAtMs      int64
+	// expiredAtMs is the latest expiry in a response of expired, or 0, and marker the latest marker in one.
+	expiredAtMs int64
+	marker      protocol.Predecessor
+	// rejection is the latest one in a response.
+	rejection        protocol.Predecessor
 	explicitExpiries []int64
+	// namedEntries are those that requests have named in retry_of.
+	namedEntries []protocol.Predecessor
 	// defaultExpiryMs is that of the latest attempt that a request without an expiry started.
 	defaultExpiryMs int64
 	// lostExpiries are those of such attempts that were in transit when the node lost its record of them.
 	// Protocol version 1 cannot cancel them.
 	lostExpiries []int64
 	lastBatch    *protocol.Batch
-	isPaid       bool
+	// paidAtHeight is 0 while the ID is unpaid.
+	paidAtHeight uint64
+	// lastEntry names the ID's last entry on the ledger.
+	lastEntry protocol.Predecessor
 }
 
-func (m *idModel) recordResponse(result outbox.Result, explicitExpiryMs, ledgerTimeMs int64) error {
+// recordResponse checks the result of request at a node whose last commit is head.
+func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operation, head *ledger.Summary, ledgerTimeMs int64) error {
+	isPaid := m.paidAtHeight > 0 && m.paidAtHeight <= head.Height
 	switch {
-	case result.Status == outbox.StatusFinal && !m.isPaid:
+	case result.Status == outbox.StatusFinal && !isPaid:
 		return errors.New("final, but unpaid")
 	case result.Status == outbox.StatusFinal:
-	case result.Operation.ExpiresAtMs < explicitExpiryMs:
+	case result.Status == outbox.StatusRejected && (isPaid || request.IsAfterEntry(result.Position)):
+		return errors.New("rejected, but paid or retried")
+	case result.Status == outbox.StatusRejected:
+		m.rejection = max(m.rejection, protocol.NewPredecessor(result.Position))
+	case result.Operation.ExpiresAtMs < request.ExpiresAtMs || result.Operation.GetPredecessor() < request.GetPredecessor():
 		return fmt.Errorf("%s describes an earlier attempt than the request", result.Status)
-	case result.Status == outbox.StatusExpired && (m.isPaid || result.Operation.ExpiresAtMs >= ledgerTimeMs):
+	case result.Status == outbox.StatusExpired && (isPaid || result.Operation.ExpiresAtMs >= ledgerTimeMs):
 		return errors.New("expired, but paid or still valid")
 	case result.Status == outbox.StatusExpired:
-		m.expiredAtMs = max(m.expiredAtMs, result.Operation.ExpiresAtMs)
+		m.expiredAtMs, m.marker = max(m.expiredAtMs, result.Operation.ExpiresAtMs), max(m.marker, result.Marker)
+	case result.Operation.GetPredecessor() < m.marker && uint64(m.marker) <= head.Checkpoint.LedgerSize:
+		return errors.New("pending after another node reported expired")
 	case !slices.Contains(m.explicitExpiries, result.Operation.ExpiresAtMs):
 		m.defaultExpiryMs = result.Operation.ExpiresAtMs
 	}
 	return nil
 }
 
-func (m *idModel) recordPayment(expiresAtMs int64) error {
-	isPermitted := slices.Contains(m.explicitExpiries, expiresAtMs) || slices.Contains(m.lostExpiries, expiresAtMs)
+func (m *idModel) recordEntry(entry ledger.Entry, diff *ledger.Diff) error {
+	expiresAtMs, predecessor := entry.Operation.ExpiresAtMs, entry.Operation.GetPredecessor()
+	isNamed := slices.Contains(m.namedEntries, predecessor)
+	isLost := !diff.Configuration.IsVersion2() && slices.Contains(m.lostExpiries, expiresAtMs)
+	isPermitted := slices.Contains(m.explicitExpiries, expiresAtMs) || isNamed || isLost
 	switch {
-	case m.isPaid:
-		return errors.New("paid twice")
-	case m.expiredAtMs > 0 && (expiresAtMs <= m.expiredAtMs || !isPermitted):
-		return errors.New("paid after expired without a later explicit attempt")
+	case m.paidAtHeight > 0:
+		return errors.New("executed after its payment")
+	case m.lastEntry != protocol.NoPredecessor && (!isNamed || predecessor < m.lastEntry):
+		return errors.New("executed after a rejection without a request that names it")
+	case m.expiredAtMs > 0 && (expiresAtMs <= m.expiredAtMs || !isPermitted || predecessor < m.marker):
+		return errors.New("executed after expired without a later explicit attempt")
 	}
-	m.isPaid = true
+	m.lastEntry = protocol.NewPredecessor(entry.Position)
+	if entry.Outcome == protocol.OutcomeApplied {
+		m.paidAtHeight = diff.Height
+	}
 	return nil
 }
 
-// lifeCycleRun sends random requests for member 0 to its node and to that of member 1, between faults.
+// lifeCycleRun sends random requests for member 0 to its nodes and to that of member 1, between faults.
 type lifeCycleRun struct {
 	*cluster
-	random *rand.Rand
-	models map[protocol.OperationID]*idModel
-	backup *nodeImage
+	random    *rand.Rand
+	models    map[protocol.OperationID]*idModel
+	backup    *nodeImage
+	isDrained bool
+}
+
+func (r *lifeCycleRun) pickNode() *fixture { return r.nodes[r.random.IntN(len(r.nodes))] }
+
+// getRequiredHead returns the commit that the responses of node must reflect. Only a ready node may lag.
+func (r *lifeCycleRun) getRequiredHead(node *fixture, result outbox.Result) *ledger.Summary {
+	if node.isSyncing.Load() && result.Status == outbox.StatusExpired {
+		return r.ledger.head
+	}
+	return node.GetHead().Summary
+}
+
+func (r *lifeCycleRun) pickOwnNode() *fixture {
+	if node := r.pickNode(); node.config.Self == 0 {
+		return node
+	}
+	return r.nodes[0]
 }
 
 func (r *lifeCycleRun) getModel(id protocol.OperationID) *idModel {
@@ -81,10 +125,11 @@ var requestKinds = [][]string{
 	{"repeat", "look-up", "signed if expired"},
 	{"resend", "look-up", "plain if expired"},
 	{"plain", "look-up", "repeat", "explicit", "signed", "resend"},
+	{"plain", "look-up", "retry"},
 }
 
 func (r *lifeCycleRun) sendRequest(number int) {
-	transfer, node := newTransfer(uint64(number), 5, 0), r.nodes[r.random.IntN(2)]
+	transfer, node := newTransfer(uint64(number), 5, 0), r.pickNode()
 	kinds := requestKinds[number%len(requestKinds)]
 	model, kind := r.getModel(transfer.ID), kinds[r.random.IntN(len(kinds))]
 	kind, requiresExpiry := strings.CutSuffix(kind, " if expired")
@@ -106,31 +151,37 @@ func (r *lifeCycleRun) sendRequest(number int) {
 		transfer = model.lastBatch.Operations[0]
 		result = node.SubmitBatch(r.t.Context(), model.lastBatch, outbox.SubmitOptions{Refusal: node.getRefusal()})[0]
 	default:
-		if node = r.nodes[0]; kind != "plain" {
+		node = r.pickOwnNode()
+		if named := max(model.marker, model.rejection); kind == "retry" && named != protocol.NoPredecessor {
+			transfer.SetPredecessor(named)
+			model.namedEntries = append(model.namedEntries, named)
+		} else if kind != "plain" && kind != "retry" {
 			transfer.ExpiresAtMs = slices.Max(model.explicitExpiries)
 		}
 		result = node.Submit(r.t.Context(), []protocol.Operation{transfer}, outbox.SubmitOptions{Refusal: node.getRefusal()})[0]
 	}
 	if result.Operation != nil {
 		r.t.Logf("%s of %s at node %d: %s", kind, transfer.ID, node.config.Self, result.Status)
-		requireError(r.t, nil, model.recordResponse(result, transfer.ExpiresAtMs, r.getLedgerTimeMs()))
+		requireError(r.t, nil, model.recordResponse(result, &transfer, r.getRequiredHead(node, result), r.getLedgerTimeMs()))
 	}
 }
 
 func (r *lifeCycleRun) lookUpAll() {
 	for id, model := range r.models {
-		if result := r.nodes[0].lookUpOperation(protocol.Operation{ID: id})[0]; result.Operation != nil {
-			requireError(r.t, nil, model.recordResponse(result, 0, r.getLedgerTimeMs()))
+		for _, node := range r.nodes {
+			if result := node.lookUpOperation(protocol.Operation{ID: id})[0]; result.Operation != nil {
+				requireError(r.t, nil, model.recordResponse(result, &protocol.Operation{}, r.getRequiredHead(node, result), r.getLedgerTimeMs()))
+			}
 		}
 	}
 }
 
 func (r *lifeCycleRun) injectFault() {
-	own, fault := r.nodes[0], []string{"power loss", "backup", "backup", "restore", "restore", "lost disk", "lost history"}[r.random.IntN(7)]
+	own, fault := r.pickOwnNode(), []string{"power loss", "backup", "backup", "restore", "restore", "lost disk", "lost history"}[r.random.IntN(7)]
 	r.t.Log(fault)
 	switch fault {
 	case "power loss":
-		node := r.nodes[r.random.IntN(2)]
+		node := r.pickNode()
 		node.restoreImage(node.captureImage())
 		return
 	case "backup":
@@ -157,26 +208,56 @@ func (r *lifeCycleRun) commitRandomBlock(probability float64) {
 	included := slices.DeleteFunc(r.collectBatches(), func(batch *protocol.Batch) bool {
 		return batch.Operations[0].Kind != protocol.KindExpiryMarker && r.random.Float64() >= probability
 	})
-	for entry := range r.commitBlock(included).GetEntries() {
-		if entry.Operation.Kind == protocol.KindTransfer {
-			r.t.Log("paid", entry.Operation.ID)
-			requireError(r.t, nil, r.getModel(entry.Operation.ID).recordPayment(entry.Operation.ExpiresAtMs))
+	if r.random.IntN(10) == 0 || (r.isDrained && r.random.IntN(4) == 0) {
+		included = slices.Insert(included, 0, r.toggleFunds())
+	}
+	var lagging []*fixture
+	if len(r.nodes) > 2 && r.ledger.head.Height%2 == 0 {
+		lagging = append(lagging, r.pickNode())
+	}
+	diff := r.commitBlock(included, lagging...)
+	for entry := range diff.GetEntries() {
+		if model := r.models[entry.Operation.ID]; model != nil {
+			r.t.Log("executed", entry.Operation.ID)
+			requireError(r.t, nil, model.recordEntry(entry, diff))
 		}
 	}
 }
 
+// toggleFunds returns a batch that empties or refills the debit account.
+func (r *lifeCycleRun) toggleFunds() *protocol.Batch {
+	number := 1_000_000 + r.ledger.head.Height
+	transfer := protocoltest.NewTransfer(number, 1, 0, 100_000, 0)
+	r.isDrained = !r.isDrained
+	if r.isDrained {
+		account, _ := r.chain.State.GetAccount(0, transfer.CreditAccount)
+		transfer = newTransfer(number, account.Balance, 0)
+	}
+	return r.chain.SignBatch(transfer)
+}
+
 func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
 	const stepCount, activeIDCount = 250, 24
-	seedCount := 4
+	seedCount := 6
 	if testtier.IsFull() {
-		seedCount = 60
+		seedCount = 90
 	}
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := &lifeCycleRun{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 0)), models: map[protocol.OperationID]*idModel{}}
 				r.backup = r.nodes[0].captureImage()
+				// A third of the runs stay on version 1, which has no secondary nodes.
+				activationStep := []int{stepCount, 0, stepCount / 3}[seed%3]
 				for step := range stepCount {
+					if step == activationStep {
+						r.activateVersion2()
+						r.commitRandomBlock(0.15)
+						for range 2 {
+							r.addNode(0)
+							r.nodes[len(r.nodes)-1].isSyncing.Store(true)
+						}
+					}
 					for range 8 {
 						r.sendRequest(step + r.random.IntN(activeIDCount))
 					}

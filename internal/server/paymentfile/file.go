@@ -67,10 +67,12 @@ type Payment struct {
 	// SkipDetail is not empty for a transaction whose debtor agent is not the node's member.
 	SkipDetail string
 	// ordinal counts the payments without a stated ID from 1. It is 0 for the others.
-	ordinal  int
-	deadline timeLimit
-	isCopy   bool
-	link     link
+	ordinal int
+	// isStageEnd is set if later payments leave only once this one has a position.
+	isStageEnd bool
+	deadline   timeLimit
+	isCopy     bool
+	link       link
 }
 
 // InvalidFileError lists why nothing of a file was sent.

@@ -1,15 +1,18 @@
 package paymentfile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const lookupConcurrency = 16
@@ -26,42 +29,78 @@ func hasAttempt(history []attempts) bool {
 	return slices.ContainsFunc(history, func(earlier attempts) bool { return earlier.last != nil })
 }
 
-// loadHistory returns the attempts of each payment. It fails if the reference has been used for
+// lookUpRange calls lookUp concurrently with each number from first up to end, exclusive, until one call fails.
+func lookUpRange(ctx context.Context, first, end int, lookUp func(ctx context.Context, number int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(lookupConcurrency)
+	for number := first; number < end && groupContext.Err() == nil; number++ {
+		group.Go(func() error { return lookUp(groupContext, number) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// loadHistory returns the attempts of each payment, and plans the stages. It fails if the reference has been used for
 // payments that are not at the ordinals of this file.
 func (f *File) loadHistory(ctx context.Context, node Node) ([]attempts, error) {
 	history := make([]attempts, len(f.Payments))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(lookupConcurrency)
-	hasDerivedIDs := f.ordinalCount > 0 && f.options.Reference != ""
-	for index := range f.Payments {
-		switch payment, earlier := &f.Payments[index], &history[index]; {
-		case payment.Transfer.ID != "":
-			earlier.id = payment.Transfer.ID
-			group.Go(func() (err error) {
-				earlier.last, err = f.findOperation(ctx, node, earlier.id)
-				return err
-			})
-		case payment.ordinal > 0 && hasDerivedIDs:
-			group.Go(func() error { return f.loadAttempts(ctx, node, payment.ordinal, earlier) })
-			// Release 0.1.0 sent in file order, so the first stage shows whether it started the file.
-			if payment.ordinal <= stageEnds[0] {
-				group.Go(func() error { return f.checkContentID(ctx, node, index) })
-			}
+	err := lookUpRange(ctx, 0, len(history), func(ctx context.Context, index int) (err error) {
+		if payment := &f.Payments[index]; payment.Transfer.ID != "" {
+			history[index].id = payment.Transfer.ID
+			history[index].last, err = f.findAttempt(ctx, node, payment, payment.Transfer.ID)
 		}
+		return err
+	})
+	if err == nil && f.ordinalCount > 0 && f.options.Reference != "" {
+		err = f.loadDerivedHistory(ctx, node, history)
 	}
-	for ordinal := f.ordinalCount + 1; hasDerivedIDs && ordinal <= getSearchEnd(f.ordinalCount); ordinal++ {
-		group.Go(func() error { return f.checkUnusedOrdinal(ctx, node, ordinal) })
-	}
-	if err := group.Wait(); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
 	return history, nil
 }
 
-func (f *File) loadAttempts(ctx context.Context, node Node, ordinal int, earlier *attempts) error {
+// loadDerivedHistory is loadHistory for the payments without an ID.
+func (f *File) loadDerivedHistory(ctx context.Context, node Node, history []attempts) error {
+	indexes := f.listDerivedIndexes()
+	for offset, index := range indexes {
+		history[index].id = f.deriveID(offset+1, 0)
+	}
+	loadPayment := func(ctx context.Context, offset int) error {
+		return f.loadAttempts(ctx, node, &f.Payments[indexes[offset]], &history[indexes[offset]])
+	}
+	// Release 0.1.0 sent in file order, so the first stage also shows whether it started the file.
+	firstCount := min(len(indexes), firstStageLength)
+	err := lookUpRange(ctx, 0, firstCount, func(ctx context.Context, offset int) error {
+		return cmp.Or(loadPayment(ctx, offset), f.checkContentID(ctx, node, indexes[offset]))
+	})
+	isStarted := slices.ContainsFunc(indexes[:firstCount], func(index int) bool { return history[index].last != nil })
+	if err == nil && isStarted {
+		err = lookUpRange(ctx, firstCount, len(indexes), loadPayment)
+	}
+	if err != nil {
+		return err
+	}
+	isLabeled, err := f.planSegments(history)
+	if err != nil {
+		return err
+	}
+	lastOrdinal := len(indexes) + firstStageLength
+	if isLabeled {
+		lastOrdinal = len(indexes) + 1
+	} else if firstCount == firstStageLength {
+		f.Payments[indexes[firstCount-1]].isStageEnd = true
+		maySend := f.options.RetriesRejected || slices.ContainsFunc(indexes, func(index int) bool { return history[index].last == nil })
+		if isStarted && maySend {
+			lastOrdinal = MaxPaymentCount
+		}
+	}
+	return lookUpRange(ctx, len(indexes)+1, lastOrdinal+1, func(ctx context.Context, ordinal int) error { return f.checkUnusedOrdinal(ctx, node, ordinal) })
+}
+
+func (f *File) loadAttempts(ctx context.Context, node Node, payment *Payment, earlier *attempts) error {
 	for rejectionCount := 0; ; rejectionCount++ {
-		earlier.id = f.deriveID(ordinal, rejectionCount)
-		operation, err := f.findOperation(ctx, node, earlier.id)
+		earlier.id = f.deriveID(payment.ordinal, rejectionCount)
+		operation, err := f.findAttempt(ctx, node, payment, earlier.id)
 		if operation == nil {
 			return err
 		}
@@ -77,6 +116,10 @@ func (f *File) checkUnusedOrdinal(ctx context.Context, node Node, ordinal int) e
 	if operation == nil {
 		return err
 	}
+	return f.newLongerFileError()
+}
+
+func (f *File) newLongerFileError() error {
 	return fmt.Errorf("--reference %q belongs to a file with more than this file's %d payments without an ID. %s", f.statedReference, f.ordinalCount, changedFileAdvice)
 }
 
@@ -95,6 +138,28 @@ func (f *File) checkContentID(ctx context.Context, node Node, index int) error {
 		}
 	}
 	return nil
+}
+
+// findAttempt is findOperation for payment. If the node has lost an expired attempt of protocol version 1, only the
+// marker shows it, and a request with the payment's own expiry would be a new attempt.
+func (f *File) findAttempt(ctx context.Context, node Node, payment *Payment, id string) (*client.Operation, error) {
+	operation, err := f.findOperation(ctx, node, id)
+	transfer := &payment.Transfer
+	if operation != nil || err != nil || (payment.deadline.path == "" && transfer.ExpiresAt.IsZero()) {
+		return operation, err
+	}
+	parsedID, err := uuid.Parse(id)
+	if err != nil {
+		return nil, err
+	}
+	marker, err := f.findOperation(ctx, node, protocol.OperationKey{ID: parsedID}.ToggleExpiryMarker().ID.String())
+	if marker == nil {
+		return nil, err
+	}
+	return &client.Operation{
+		Type: f.getKind().String(), ID: id, Status: client.StatusExpired, Reason: "AB03", DebitAccount: transfer.DebitAccount, Creditor: transfer.Creditor,
+		CreditAccount: transfer.CreditAccount, Amount: transfer.Amount, Currency: transfer.Currency, Memo: transfer.Memo,
+	}, nil
 }
 
 // findOperation returns nil for an unused ID, and with an error.

@@ -2,7 +2,6 @@ package paymentfile
 
 import (
 	"crypto/sha256"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -15,23 +14,16 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
 
-// The domains, the stage ends and the derivation never change: a new ID for an old payment would pay it again.
+// The domains, firstStageLength and the derivation never change: a new ID for an old payment would pay it again.
 const (
 	idDomain = "lindqvist payment file 2"
 	// contentIDDomain is that of release 0.1.0, which derived IDs from the content.
 	contentIDDomain = "lindqvist payment file 1"
 )
 
-// stageEnds divides the ordinals into stages. A stage is sent only once the last payment of the one
-// before it is on the ledger. So if an earlier file with the same reference was longer, look-ups up to
-// the next stage end find it, whichever pending payments a node has lost.
-var stageEnds = []int{128, 1024, 8192, 32768, MaxPaymentCount}
-
-// getSearchEnd returns the last ordinal to look up for a file with ordinalCount payments without an ID.
-func getSearchEnd(ordinalCount int) int {
-	index, _ := slices.BinarySearch(stageEnds, min(ordinalCount+1, MaxPaymentCount))
-	return stageEnds[index]
-}
+// firstStageLength is the ordinal after which a file without labels continues only once that payment is on the
+// ledger. So the look-ups up to it show whether any run has sent a later one, whatever a node has lost.
+const firstStageLength = 128
 
 // normalizeReference removes the differences that a person does not see or mean.
 func normalizeReference(reference string) string {

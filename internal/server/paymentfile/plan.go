@@ -86,9 +86,16 @@ func (f *File) isWhollyUnpaid(ctx context.Context, node Node) bool {
 
 func (p *Plan) planPayment(index int, earlier attempts) {
 	last, request := earlier.last, &p.requests[index]
-	// A rejection consumes a stated ID.
-	canRetry := last != nil && (last.Status == client.StatusExpired || last.ID != earlier.id)
+	// Any other rejection consumes a stated ID.
+	lackedFunds := last != nil && last.ID == earlier.id && last.Status == client.StatusRejected && last.Reason == "AM04" &&
+		last.DecisionPosition == nil && p.file.getKind() == protocol.KindTransfer && p.file.network.ProtocolVersion >= protocol.Version2
+	canRetry := last != nil && (last.Status == client.StatusExpired || last.ID != earlier.id || lackedFunds)
 	if last == nil || (canRetry && p.file.options.RetriesRejected) {
+		if lackedFunds {
+			request.RetryOf = last.Position
+		} else if last != nil {
+			request.RetryOf = last.MarkerPosition
+		}
 		p.prepareRequest(index, earlier.id)
 		return
 	}
@@ -97,7 +104,7 @@ func (p *Plan) planPayment(index int, earlier attempts) {
 		return
 	}
 	// The request repeats the attempt exactly, so the node only reports its state.
-	request.ID, request.Memo, request.ExpiresAt = last.ID, last.Memo, time.Time{}
+	request.ID, request.Memo, request.Label, request.RetryOf, request.ExpiresAt = last.ID, last.Memo, last.Label, last.RetryOf, time.Time{}
 	p.Results[index].IsRepeat = true
 	p.Results[index].setOperation(last)
 }

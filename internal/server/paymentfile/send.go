@@ -48,7 +48,7 @@ func (p *Plan) splitIntoChunks() (chunks []*chunk, _ error) {
 			}
 			current.indexes, current.sizeBytes = append(current.indexes, index), current.sizeBytes+len(encoded)
 		}
-		if slices.Contains(stageEnds, p.file.Payments[index].ordinal) {
+		if p.file.Payments[index].isStageEnd {
 			current, stageEnd = nil, &p.Results[index]
 		}
 	}
@@ -116,7 +116,7 @@ func (p *Plan) waitForDecisions(ctx context.Context, chunks []*chunk) error {
 	return nil
 }
 
-// checkStageEnd keeps the invariant of stageEnds.
+// checkStageEnd keeps the invariant of Payment.isStageEnd.
 func (p *Plan) checkStageEnd(stageEnd *Result) error {
 	if stageEnd == nil || stageEnd.Status == client.StatusFinal || stageEnd.Status == client.StatusReserved || stageEnd.Status == client.StatusRejected {
 		return nil

@@ -74,7 +74,7 @@ func Verify(ctx context.Context, genesis *protocol.Genesis, balances io.Reader, 
 	if certifiedCount := a.report.Checkpoint.LedgerSize; certifiedCount == 0 || certifiedCount != reader.entryCount {
 		return nil, fmt.Errorf("the export is incomplete: a certificate covers %d of its %d entries; run audit export again to finish it", certifiedCount, reader.entryCount)
 	}
-	if err := a.duplicates.checkPartitions(genesis.Timing); err != nil {
+	if err := a.duplicates.checkPartitions(); err != nil {
 		return nil, err
 	}
 	if a.report.Supplies, err = a.supply.reconcileAccounts(accounts, a.replayer.head.Configuration.Currencies); err != nil {
@@ -115,9 +115,6 @@ func (a *auditor) readFrames(ctx context.Context, reader *frameReader, frames ch
 		}
 		for _, entry := range current.entries {
 			a.supply.addEntry(entry)
-			if err := a.duplicates.addEntry(entry); err != nil {
-				return err
-			}
 		}
 		select {
 		case frames <- current:
@@ -132,6 +129,9 @@ func (a *auditor) replayFrames(frames <-chan frame) error {
 	for current := range frames {
 		for _, entry := range current.entries {
 			if err := a.replayer.addEntry(entry); err != nil {
+				return err
+			}
+			if err := a.duplicates.addEntry(entry, a.replayer.head, a.network.Timing); err != nil {
 				return err
 			}
 			if !entry.Outcome.IsRejection() {

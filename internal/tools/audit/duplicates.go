@@ -19,12 +19,19 @@ const (
 	// maxPartitionCount keeps the open files within common limits. Beyond it, partitions grow.
 	maxPartitionCount = 4096
 
-	// A record is a member index, an ID, a position and a slot.
+	// A record is a member index, an ID, a position, a slot, the window's first slot, a predecessor and flags.
 	keySizeBytes    = 2 + len(protocol.OperationID{})
-	recordSizeBytes = keySizeBytes + 8 + 8
+	recordSizeBytes = keySizeBytes + 4*8 + 1
 )
 
-// duplicateChecker finds an ID that was executed twice within the duplicate window. A day's IDs do
+// The flags of a record.
+const (
+	flagVersion2 = 1 << iota
+	flagMarker
+	flagRetriable
+)
+
+// duplicateChecker finds an entry that the duplicate window should have refused. A day's IDs do
 // not fit in memory, so it partitions them by hash over temporary files and checks one at a time.
 type duplicateChecker struct {
 	seed    maphash.Seed
@@ -54,16 +61,66 @@ func (c *duplicateChecker) closeFiles() (err error) {
 	return err
 }
 
-func (c *duplicateChecker) addEntry(entry ledger.Entry) error {
+// addEntry receives the state before the chain block of entry as parent.
+func (c *duplicateChecker) addEntry(entry ledger.Entry, parent *ledger.Summary, timing protocol.Timing) error {
 	key := entry.Operation.GetKey()
-	writer := c.writers[maphash.Comparable(c.seed, key)%uint64(len(c.writers))]
+	// An ID shares its partition with its marker.
+	hash := maphash.Comparable(c.seed, key) + maphash.Comparable(c.seed, key.ToggleExpiryMarker())
+	writer := c.writers[hash%uint64(len(c.writers))]
 	record := append(binary.BigEndian.AppendUint16(writer.AvailableBuffer(), uint16(key.Member)), key.ID[:]...)
-	_, err := writer.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(record, entry.Position), uint64(entry.Slot)))
+	windowStart := parent.Records.GetWindowStart(timing, entry.Slot)
+	for _, number := range [...]uint64{entry.Position, uint64(entry.Slot), uint64(windowStart), uint64(entry.Operation.GetPredecessor())} {
+		record = binary.BigEndian.AppendUint64(record, number)
+	}
+	var flags byte
+	switch {
+	case !parent.Configuration.IsVersion2():
+	case entry.Operation.Kind == protocol.KindExpiryMarker:
+		flags = flagVersion2 | flagMarker
+	case entry.IsRetriable():
+		flags = flagVersion2 | flagRetriable
+	default:
+		flags = flagVersion2
+	}
+	_, err := writer.Write(append(record, flags))
 	return err
 }
 
-func (c *duplicateChecker) checkPartitions(timing protocol.Timing) error {
-	latest := map[[keySizeBytes]byte]ledger.Consumption{}
+type latestEntry struct {
+	ledger.Consumption
+	isRetriable bool
+}
+
+// checkRecord applies the ledger's duplicate rule to record, and adds it to latest.
+func checkRecord(record []byte, latest map[protocol.OperationKey]latestEntry) error {
+	readNumber := func(index int) uint64 { return binary.BigEndian.Uint64(record[keySizeBytes+8*index:]) }
+	position, slot, windowStart, predecessor := readNumber(0), protocol.Slot(readNumber(1)), protocol.Slot(readNumber(2)), protocol.Predecessor(readNumber(3))
+	key, flags := protocol.OperationKey{Member: protocol.MemberIndex(binary.BigEndian.Uint16(record)), ID: protocol.OperationID(record[2:])}, record[recordSizeBytes-1]
+	findLatest := func(key protocol.OperationKey) protocol.Predecessor {
+		if previous, isFound := latest[key]; isFound && previous.Slot >= windowStart {
+			return protocol.NewPredecessor(previous.Position)
+		}
+		return protocol.NoPredecessor
+	}
+	previous := findLatest(key)
+	isAdmitted := previous == protocol.NoPredecessor
+	if flags&flagVersion2 != 0 {
+		attemptKey := key
+		if flags&flagMarker != 0 {
+			attemptKey = key.ToggleExpiryMarker()
+		}
+		history := ledger.IDHistory{LastEntry: findLatest(attemptKey), LastMarker: findLatest(attemptKey.ToggleExpiryMarker()), IsRetriable: latest[attemptKey].isRetriable}
+		previous, isAdmitted = max(history.LastEntry, history.LastMarker), history.IsAdmitted(predecessor)
+	}
+	if !isAdmitted {
+		return fmt.Errorf("position %d: ID %s was already executed at position %d, within the duplicate window", position, key.ID, *previous.GetPosition())
+	}
+	latest[key] = latestEntry{ledger.Consumption{Position: position, Slot: slot}, flags&flagRetriable != 0}
+	return nil
+}
+
+func (c *duplicateChecker) checkPartitions() error {
+	latest := map[protocol.OperationKey]latestEntry{}
 	record := make([]byte, recordSizeBytes)
 	for index, file := range c.files {
 		clear(latest)
@@ -77,12 +134,9 @@ func (c *duplicateChecker) checkPartitions(timing protocol.Timing) error {
 			} else if err != nil {
 				return err
 			}
-			key := [keySizeBytes]byte(record)
-			current := ledger.Consumption{Position: binary.BigEndian.Uint64(record[keySizeBytes:]), Slot: protocol.Slot(binary.BigEndian.Uint64(record[keySizeBytes+8:]))}
-			if previous, isRepeated := latest[key]; isRepeated && int64(current.Slot-previous.Slot)*timing.SlotMs <= timing.DuplicateWindowMs {
-				return fmt.Errorf("position %d: ID %s was already executed at position %d, within the duplicate window", current.Position, protocol.OperationID(key[2:]), previous.Position)
+			if err := checkRecord(record, latest); err != nil {
+				return err
 			}
-			latest[key] = current
 		}
 	}
 	return nil

@@ -86,7 +86,7 @@ func (s *State) FindConsumption(key protocol.OperationKey) (ledger.Consumption, 
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	consumption, isFound := s.consumptions[key]
-	return consumption, isFound && s.getAgeMs(consumption.Slot) <= s.network.Timing.DuplicateWindowMs, nil
+	return consumption, isFound && consumption.Slot >= s.head.GetWindowStart(s.network.Timing), nil
 }
 
 // HasChainBlock implements ledger.FinalState. It omits what the interface allows it to omit.

@@ -72,7 +72,7 @@ func (c *Capture) ReadReferences() ([]protocol.Reference, error) {
 
 // GetWindowStart returns the first slot of the duplicate window.
 func (c *Capture) GetWindowStart() protocol.Slot {
-	return c.store.subtractDuration(c.Checkpoint.Slot, c.store.config.Network.Timing.DuplicateWindowMs)
+	return c.Summary.GetWindowStart(c.store.config.Network.Timing)
 }
 
 // FindPointBeforeWindow returns the height of the last snapshot point before the duplicate window, or 0.

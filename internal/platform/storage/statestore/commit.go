@@ -187,7 +187,7 @@ func (s *Store) applyCommit(record *commitRecord, location recordlog.Location, h
 
 func (s *Store) publishHead(head *headState) {
 	s.head.Store(head)
-	s.ids.SetWindowStart(s.subtractDuration(head.Checkpoint.Slot, s.config.Network.Timing.DuplicateWindowMs))
+	s.ids.SetWindowStart(head.GetWindowStart(s.config.Network.Timing))
 }
 
 // updateHistoryFiles extends the height file, the Merkle file and the member history. Readers do

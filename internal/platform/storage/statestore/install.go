@@ -63,7 +63,7 @@ func (s *Store) prepareInstallation(head *headState, snapshot Snapshot) (coverag
 	summary, checkpoint := snapshot.Summary, snapshot.Summary.Checkpoint
 	coverage = &Coverage{
 		BaseHeight: summary.Height, BaseSlot: checkpoint.Slot, FirstPosition: checkpoint.LedgerSize, Gaps: coverage.Gaps,
-		FirstIndexedPosition: snapshot.FirstKeyPosition, FirstIndexedSlot: s.subtractDuration(checkpoint.Slot, s.config.Network.Timing.DuplicateWindowMs),
+		FirstIndexedPosition: snapshot.FirstKeyPosition, FirstIndexedSlot: summary.GetWindowStart(s.config.Network.Timing),
 		frontier: summary.Frontier, snapshotHeight: summary.Height,
 	}
 	if checkpoint.LedgerSize > head.Checkpoint.LedgerSize {
@@ -90,7 +90,7 @@ func appendGap(gaps []Gap, added Gap) []Gap {
 }
 
 func (s *Store) buildIDIndex(coverage *Coverage, snapshot Snapshot) error {
-	config := s.getIDIndexConfig(coverage, coverage.BaseSlot)
+	config := s.getIDIndexConfig(coverage, coverage.FirstIndexedSlot)
 	config.IsBulkLoad, config.MemtableEntryCount = true, min(4*config.MemtableEntryCount, idindex.MaxMemtableEntryCount)
 	index, err := idindex.Open(config)
 	if err != nil {
@@ -113,10 +113,10 @@ func (c *Coverage) getIDIndexName() string {
 	return fmt.Sprintf("%s.%d", idIndexDirectory, c.snapshotHeight)
 }
 
-func (s *Store) getIDIndexConfig(coverage *Coverage, headSlot protocol.Slot) idindex.Config {
+func (s *Store) getIDIndexConfig(coverage *Coverage, windowStart protocol.Slot) idindex.Config {
 	return idindex.Config{
 		FS: s.config.FS, Directory: s.getPath(coverage.getIDIndexName()), MemtableEntryCount: s.limits.memtableEntryCount, MaxFilterSizeBytes: s.config.MaxIDFilterSizeBytes,
-		FirstPosition: coverage.FirstIndexedPosition, WindowStart: s.subtractDuration(headSlot, s.config.Network.Timing.DuplicateWindowMs),
+		FirstPosition: coverage.FirstIndexedPosition, WindowStart: windowStart,
 	}
 }
 

@@ -150,7 +150,7 @@ func (s *Store) recoverState() error {
 		err = s.openEarlierRanges()
 	}
 	if err == nil {
-		s.ids, err = idindex.Open(s.getIDIndexConfig(s.GetCoverage(), head.Checkpoint.Slot))
+		s.ids, err = idindex.Open(s.getIDIndexConfig(s.GetCoverage(), head.GetWindowStart(s.config.Network.Timing)))
 	}
 	if err == nil {
 		err = s.finishInstallation()

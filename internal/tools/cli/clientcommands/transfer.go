@@ -26,7 +26,13 @@ func newTransferCommand() *cobra.Command {
 	destination := addAccountFlags(command, &transfer.DebitAccount)
 	addMoneyFlags(command, &transfer.Amount, &transfer.Currency, &transfer.Memo)
 	file := addFileFlags(command)
+	retryOf := command.Flags().Uint64("retry-of", 0, "with --id, make one new attempt after the rejection for lack of funds at this position")
+	command.MarkFlagsMutuallyExclusive("file", "retry-of")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("retry-of") {
+			transfer.RetryOf = retryOf
+			usage.RequireFlags(command, "id")
+		}
 		if !command.Flags().Changed("file") {
 			usage.RequireFlags(command, "from", "to", "amount", "currency")
 		}

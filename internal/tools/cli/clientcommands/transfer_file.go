@@ -36,7 +36,7 @@ func addFileFlags(command *cobra.Command) *fileFlags {
 	flags.StringVar(&file.decimalSeparator, "decimal-separator", "", "with a CSV file, the `CHARACTER` before the decimals: . or , (default: inferred where unambiguous)")
 	flags.StringVar(&file.notSentBefore, "not-sent-before", "", "with --file, state that none of the payments was sent before `TIME`, for a node that lacks older history")
 	flags.StringVar(&file.controlSum, "control-sum", "", "with --file, send nothing unless all amounts add up to `SUM`")
-	flags.BoolVar(&file.options.RetriesRejected, "retry-rejected", false, "with --file, send again the payments that expired, and the rejected ones without an ID")
+	flags.BoolVar(&file.options.RetriesRejected, "retry-rejected", false, "with --file, send again the payments that expired or lacked funds, and the other rejected ones without an ID")
 	flags.BoolVar(&file.options.IgnoresSettlementDate, "ignore-settlement-date", false, "with a pacs.008 file, also pay now the transactions whose settlement date or time is in the future")
 	flags.BoolVar(&file.isDryRun, "dry-run", false, "with --file, validate and show what would be sent")
 	for _, name := range []string{
@@ -169,7 +169,7 @@ func printFileSummary(command *cobra.Command, results []paymentfile.Result) {
 		command.PrintErrf("%d of %d were already sent by an earlier run, and were NOT paid again.\n", repeatCount, len(results))
 	}
 	if counts[client.StatusExpired]+counts[client.StatusRejected] > 0 {
-		command.PrintErrln("Expired and rejected payments stay unpaid unless a run has --retry-rejected. A rejected payment with a stated ID needs a new ID.")
+		command.PrintErrln("Expired and rejected payments stay unpaid unless a run has --retry-rejected. A rejected payment with a stated ID needs a new ID, unless it lacked funds.")
 	}
 }
 

@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// From protocol version 2 on, the entries of an ID and its expiry markers form a chain: each names the previous
+// one, and only a marker or a retriable rejection can have a successor. So a marker cancels every attempt that was
+// signed without knowledge of it. See journal/attempt-chain.md.
+
+// IDHistory is what the duplicate window holds about one ID.
+type IDHistory struct {
+	// LastEntry and LastMarker are protocol.NoPredecessor if the window has none.
+	LastEntry, LastMarker protocol.Predecessor
+	// IsRetriable is set if LastEntry is a retriable rejection of protocol version 2.
+	IsRetriable bool
+}
+
+// IsAdmitted reports whether, in protocol version 2, an attempt or marker that names predecessor gets a position.
+func (h IDHistory) IsAdmitted(predecessor protocol.Predecessor) bool {
+	if h.LastEntry != protocol.NoPredecessor && !h.IsRetriable {
+		return false
+	}
+	latest := max(h.LastEntry, h.LastMarker)
+	return latest == protocol.NoPredecessor || latest == predecessor
+}
+
+// IsRetriable reports whether e is a transfer that was rejected for lack of funds.
+func (e Entry) IsRetriable() bool {
+	return e.Outcome == protocol.OutcomeInsufficientFunds && e.Operation.Kind == protocol.KindTransfer
+}
+
+func (e *execution) executeUnlessDuplicate(operation *protocol.Operation) (protocol.Outcome, error) {
+	consumption, err := e.branch.loadConsumption(operation.GetKey())
+	var isDuplicate bool
+	if err == nil {
+		isDuplicate, err = e.isDuplicate(operation, e.selectWithinWindow(&consumption))
+	}
+	if err != nil {
+		return 0, fmt.Errorf("find operation %s of member %d: %w", operation.ID, operation.Member, err)
+	}
+	if isDuplicate {
+		return protocol.OutcomeDuplicate, nil
+	}
+	outcome := e.applyWithinQuota(operation)
+	if outcome.HasPosition() {
+		e.recordAttempt(Entry{Operation: operation, Outcome: outcome})
+		e.branch.storeConsumption(&consumption)
+	}
+	return outcome, nil
+}
+
+// selectWithinWindow includes the window's first slot, like an expiry its last, so a window equal to the maximum
+// lifetime is safe.
+func (e *execution) selectWithinWindow(consumption *loadedConsumption) protocol.Predecessor {
+	if !consumption.isConsumed || consumption.Slot < e.windowStart {
+		return protocol.NoPredecessor
+	}
+	return protocol.NewPredecessor(consumption.Position)
+}
+
+// isDuplicate receives the last entry with the key of operation.
+func (e *execution) isDuplicate(operation *protocol.Operation, sameKeyEntry protocol.Predecessor) (bool, error) {
+	if !e.layer.Configuration.IsVersion2() {
+		return sameKeyEntry != protocol.NoPredecessor, nil
+	}
+	key, isMarker := operation.GetKey(), operation.Kind == protocol.KindExpiryMarker
+	history := IDHistory{LastEntry: sameKeyEntry}
+	if isMarker || e.mayHaveMarker(key.Member) {
+		toggled, err := e.branch.loadConsumption(key.ToggleExpiryMarker())
+		if err != nil {
+			return false, err
+		}
+		history.LastMarker = e.selectWithinWindow(&toggled)
+	}
+	if isMarker {
+		key, history.LastEntry, history.LastMarker = key.ToggleExpiryMarker(), history.LastMarker, history.LastEntry
+	}
+	if e.checksReservedIDs && e.layer.Records.IsReserved(key) {
+		return true, nil
+	}
+	if history == (IDHistory{}) {
+		return false, nil
+	}
+	if position := history.LastEntry.GetPosition(); position != nil {
+		history.IsRetriable = e.layer.Records.IsRetriable(*position)
+	}
+	return !history.IsAdmitted(operation.GetPredecessor()), nil
+}
+
+// allMembersKey stands in tableMarkerSlots for the markers of protocol version 1, which recorded none.
+const allMembersKey = ""
+
+// mayHaveMarker spares the members without a marker in the window a second read of the ID index.
+func (e *execution) mayHaveMarker(member protocol.MemberIndex) bool {
+	if !e.markerCheck.isValid || e.markerCheck.member != member {
+		records := e.layer.Records
+		slot := max(records.GetNumber(tableMarkerSlots, allMembersKey), records.GetNumber(tableMarkerSlots, encodeMemberKey(member, nil)))
+		e.markerCheck = markerCheck{member, true, e.isAfterVersion1Entry() || (slot > 0 && protocol.Slot(slot) >= e.windowStart)}
+	}
+	return e.markerCheck.mayHaveMarker
+}
+
+// markerCheck caches the last result of mayHaveMarker, since a batch has one member.
+type markerCheck struct {
+	member                 protocol.MemberIndex
+	isValid, mayHaveMarker bool
+}
+
+// isAfterVersion1Entry reports whether protocol version 1 executed the last entry before this chain block.
+func (e *execution) isAfterVersion1Entry() bool {
+	return e.layer.FirstPosition > 0 && e.layer.Records.getLastEntrySlot() == 0
+}
+
+// recordAttempt notes what later attempts must know about entry, which takes the next position.
+func (e *execution) recordAttempt(entry Entry) {
+	switch {
+	case !e.layer.Configuration.IsVersion2():
+	case entry.Operation.Kind == protocol.KindExpiryMarker:
+		e.setNumber(tableMarkerSlots, encodeMemberKey(entry.Operation.Member, nil), uint64(e.layer.Checkpoint.Slot))
+		e.markerCheck.isValid = false
+	case entry.IsRetriable():
+		index := len(e.layer.consumptions)
+		e.retriableBits = append(e.retriableBits, make([]byte, index/8+1-len(e.retriableBits))...)
+		e.retriableBits[index/8] |= 1 << (index % 8)
+	}
+}
+
+// IsRetriable reports whether protocol version 2 executed a retriable rejection at position, which must be
+// within the duplicate window.
+func (r *Records) IsRetriable(position uint64) bool {
+	const firstPositionOffset, bitsOffset = 8, 16
+	_, value := r.findFirst(tableRetriable, encodeNumberKey(position+1))
+	if value == "" {
+		return false
+	}
+	// A position before the chain block wraps around to an index beyond its bits.
+	index, bits := position-decodeNumberKey(value[firstPositionOffset:bitsOffset]), value[bitsOffset:]
+	return index/8 < uint64(len(bits)) && bits[index/8]&(1<<(index%8)) != 0
+}
+
+// storeAttempts ends a chain block of protocol version 2 that has entries.
+func (e *execution) storeAttempts() {
+	slot := uint64(e.layer.Checkpoint.Slot)
+	if e.isAfterVersion1Entry() {
+		e.setNumber(tableMarkerSlots, allMembersKey, slot)
+	}
+	if len(e.retriableBits) > 0 {
+		e.setValue(tableRetriable, encodeNumberKey(e.getNextPosition()), encodeNumberKey(slot)+encodeNumberKey(e.layer.FirstPosition)+string(e.retriableBits))
+	}
+	e.deleteBeforeWindow(tableRetriable)
+	e.advanceWindow()
+}
