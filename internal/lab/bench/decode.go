@@ -88,6 +88,9 @@ func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
 	if entry.Position != nil {
 		result.Position = *entry.Position
 	}
+	if entry.RetryOf != nil {
+		result.Predecessor = *entry.RetryOf + 1
+	}
 	hashErr := decodeHash(&result.OperationHash, entry.OperationHash)
 	decoded, err := decodeTransfer(record.Workload, &entry.Operation)
 	switch err = errors.Join(err, hashErr); {

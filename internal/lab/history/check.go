@@ -143,6 +143,9 @@ func (r *replay) checkAbsence(number uint32) {
 func (r *replay) checkAnswer(index uint32, expiredNumbers []bool) {
 	request, answer := &r.Workload.Requests[index], r.Answers[index]
 	entry := r.consumptions[request.Number]
+	for entry.previous != nil && answer.Position < entry.Position {
+		entry = *entry.previous
+	}
 	isPresent := entry.Status == StatusCommitted
 	hasContent := entry.isAccepted && r.Workload.Requests[entry.requestIndex].Content == request.Content
 	switch answer.Status {

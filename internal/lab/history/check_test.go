@@ -107,6 +107,14 @@ func (r *run) dropLastEntry() uint32 {
 	return last.Number
 }
 
+// repeatEntry appends a copy of an entry that names the original, and returns the copy.
+func (r *run) repeatEntry(kind workload.Kind, outcome Outcome) *Entry {
+	entry := *r.findUnrepeated(kind, outcome)
+	entry.Position, entry.Predecessor = uint64(len(r.order)), entry.Position+1
+	r.order = append(r.order, entry)
+	return &r.order[entry.Position]
+}
+
 func (r *run) getOrdinaryAnswer() *Answer {
 	return &r.Answers[r.findUnrepeated(workload.KindOrdinary, OutcomeApplied).Number]
 }
@@ -136,11 +144,10 @@ var plantedDefects = []struct {
 	}, []Rule{RuleDivergence, RuleWrongAnswer, RuleWrongEvent}},
 	{"lost final transfer", func(r *run) { r.dropLastEntry() }, []Rule{RuleLostTransfer}},
 	{"lost acknowledged transfer", func(r *run) { r.Answers[r.dropLastEntry()] = Answer{Status: StatusAcknowledged} }, []Rule{RuleLostTransfer}},
-	{"retry paid twice", func(r *run) {
-		entry := *r.findUnrepeated(workload.KindOrdinary, OutcomeApplied)
-		entry.Position = uint64(len(r.order))
-		r.order = append(r.order, entry)
-	}, []Rule{RuleDuplicateID}},
+	{"retry paid twice", func(r *run) { r.repeatEntry(workload.KindOrdinary, OutcomeApplied).Predecessor = 0 }, []Rule{RuleDuplicateID}},
+	{"retry that names a payment", func(r *run) { r.repeatEntry(workload.KindOrdinary, OutcomeApplied) }, []Rule{RuleDuplicateID}},
+	{"retry that names a rejection", func(r *run) { r.repeatEntry(workload.KindDoubleSpend, OutcomeInsufficientFunds) }, nil},
+	{"rejected twice", func(r *run) { r.repeatEntry(workload.KindDoubleSpend, OutcomeInsufficientFunds).Predecessor = 0 }, []Rule{RuleDuplicateID}},
 	{"refused but applied", func(r *run) { *r.getOrdinaryAnswer() = Answer{Status: StatusRefused} }, []Rule{RuleUnsentTransfer}},
 	{"conflict but applied", func(r *run) { *r.getOrdinaryAnswer() = Answer{Status: StatusConflict} }, []Rule{RuleUnsentTransfer, RuleWrongAnswer}},
 	{"changed amount", func(r *run) { r.order[len(r.order)-1].Amount-- }, []Rule{RuleUnsentTransfer, RuleWrongAnswer}},

@@ -69,6 +69,8 @@ type Entry struct {
 	Outcome       Outcome
 	OperationHash [32]byte
 	LeafSlot      uint64
+	// Predecessor is retry_of plus one, or 0.
+	Predecessor uint64
 }
 
 // CheckpointSample is a checkpoint that an honest node reported.

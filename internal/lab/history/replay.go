@@ -13,6 +13,8 @@ type consumption struct {
 	// requestIndex is the first accepted request with the entry's content, if isAccepted.
 	requestIndex uint32
 	isAccepted   bool
+	// previous is the rejection that the entry retries, or nil.
+	previous *consumption
 }
 
 // replay is the checker's state after a prefix of the final order.
@@ -81,9 +83,12 @@ func (r *replay) applyEntry(entry *Entry) {
 	r.checkStateSamples()
 }
 
-// consumeID checks that the entry is the first with its ID, and that a node may have accepted it.
+// consumeID checks that the entry is the first with its ID or names its rejection, and that a node may have accepted it.
 func (r *replay) consumeID(entry *Entry, answer Answer) {
-	if earlier := r.consumptions[entry.Number]; earlier.Status == StatusCommitted {
+	var previous *consumption
+	if earlier := r.consumptions[entry.Number]; earlier.Outcome == OutcomeInsufficientFunds && entry.Predecessor == uint64(earlier.Position)+1 {
+		previous = new(earlier)
+	} else if earlier.Status == StatusCommitted {
 		r.AddViolation(RuleDuplicateID, "%s has positions %d and %d", r.Workload.GetID(entry.Number), earlier.Position, answer.Position)
 		return
 	}
@@ -95,7 +100,7 @@ func (r *replay) consumeID(entry *Entry, answer Answer) {
 		r.AddViolation(RuleUnsentTransfer, "position %d holds %s with %+v, which was never sent or only refused",
 			answer.Position, r.Workload.GetID(entry.Number), entry.Content)
 	}
-	r.consumptions[entry.Number] = consumption{answer, requestIndex, isAccepted}
+	r.consumptions[entry.Number] = consumption{answer, requestIndex, isAccepted, previous}
 }
 
 // findRequest returns the first matching request with a number, or else the number.

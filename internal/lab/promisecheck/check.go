@@ -62,7 +62,7 @@ func newChecker(r *record) *checker {
 	for index := range r.ledger {
 		if item := &r.ledger[index]; item.isExpiryMarker {
 			c.markersByID[item.getMarkedID()] = item
-		} else if c.isHonestDebtor(item.content) && c.entriesByID[item.id] == nil {
+		} else if c.isHonestDebtor(item.content) && (c.entriesByID[item.id] == nil || item.isAfterEntry(c.entriesByID[item.id])) {
 			c.entriesByID[item.id] = item
 		}
 	}

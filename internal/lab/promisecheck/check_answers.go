@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
@@ -30,10 +32,12 @@ func (c *checker) isRememberedBy(a, later *origin) bool {
 // expiry, unless the node has lost its disk since or stays down.
 func (c *checker) findUnresolvedAnswers() (unresolved []answer) {
 	for id, answers := range c.answersByID {
-		if c.entriesByID[id] != nil {
-			continue
-		}
+		executed, marker := c.entriesByID[id], c.markersByID[id]
 		index := slices.IndexFunc(answers, func(item *answer) bool {
+			isCanceled := marker != nil && marker.isVersion2 && !item.state.isAfterEntry(marker) && marker.executedAtMs <= item.state.expiresAtMs
+			if isCanceled || (executed != nil && !item.state.isAfterEntry(executed)) {
+				return false
+			}
 			schedule := &c.schedules[item.node]
 			return item.isAcknowledged() && !schedule.isDown && !schedule.losesDisk(item.sentAt, c.loadStart.Add(maxDuration)) &&
 				!slices.ContainsFunc(answers, func(other *answer) bool {
@@ -62,17 +66,33 @@ func (c *checker) checkAcknowledgements() {
 	}
 }
 
+// idChain is the last entries of one ID, each of which may be nil.
+type idChain struct{ attempt, marker, latest *entry }
+
+// isAdmitted reports whether item may be the next entry. sameKind is the last one of its kind.
+func (c idChain) isAdmitted(item, sameKind *entry) bool {
+	if !item.isVersion2 || c.latest == nil {
+		return sameKind == nil
+	}
+	return item.predecessor == c.latest.position+1 && (c.attempt == nil || c.attempt.reason == "AM04")
+}
+
 func (c *checker) checkIDs() {
+	chains := map[uuid.UUID]idChain{}
 	for index := range c.ledger {
 		if item := &c.ledger[index]; item.isExpiryMarker {
-			c.assertTrue(c.markersByID[item.getMarkedID()] == item, nil, "the expiry marker %v is repeated", item)
+			chain := chains[item.getMarkedID()]
+			c.assertTrue(chain.isAdmitted(item, chain.marker), nil, "the expiry marker %v is repeated, or follows %v", item, chain.attempt)
+			chains[item.getMarkedID()] = idChain{chain.attempt, item, item}
 			c.assertTrue(slices.ContainsFunc(c.answersByID[item.getMarkedID()], func(sent *answer) bool {
 				return !sent.isLookup && sent.request.getDebtor() == item.getDebtor() && !sent.isRefused()
 			}), nil, "the expiry marker %v belongs to no accepted transfer", item)
 		} else if c.isHonestDebtor(item.content) {
-			c.assertTrue(c.entriesByID[item.id] == item, nil, "%v repeats the ID of %v", item, c.entriesByID[item.id])
+			chain := chains[item.id]
+			c.assertTrue(chain.isAdmitted(item, chain.attempt), nil, "%v repeats the ID of %v", item, chain.latest)
+			chains[item.id] = idChain{item, chain.marker, item}
 			c.assertTrue(slices.ContainsFunc(c.answersByID[item.id], func(sent *answer) bool {
-				return !sent.isLookup && sent.request == item.content && !sent.isRefused()
+				return !sent.isLookup && sent.request == item.content && !sent.isRefused() && (chain.attempt == nil || !item.isVersion2 || sent.isRetry)
 			}), nil, "%v was never sent, or always refused", item)
 		}
 	}
@@ -86,7 +106,7 @@ func (c *checker) checkIDs() {
 			case item.hasCode(client.CodeIDConflict):
 				c.assertTrue(slices.ContainsFunc(answers, func(other *answer) bool { return other.request != item.request }),
 					item.origin, "ID %s has a conflict, but was sent with one content only: %s", item.request.id, item.problem.Detail)
-			case !item.isLookup && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded):
+			case !item.isLookup && !item.isRetry && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded):
 				c.assertTrue(!slices.ContainsFunc(answers, func(earlier *answer) bool {
 					return earlier.state.hasFinalPosition() && earlier.state.content == item.request && c.isRememberedBy(earlier.origin, item.origin)
 				}), item.origin, "a repeat of the final transfer %s was refused: %s", item.request.id, item.problem.Detail)
@@ -105,7 +125,7 @@ func (c *checker) checkExpiries() {
 		}
 		c.assertTrue(source.receivedAt.IsZero() || source.receivedAt.Add(clockError).After(time.UnixMilli(expired.expiresAtMs)), source, "%v precedes its expiry", expired)
 		item := c.entriesByID[expired.id]
-		c.assertTrue(item == nil || item.content != expired.content || (item.expiresAtMs > expired.expiresAtMs &&
+		c.assertTrue(item == nil || item.content != expired.content || expired.isAfterEntry(item) || (item.expiresAtMs > expired.expiresAtMs &&
 			slices.ContainsFunc(c.answersByID[item.id], func(sent *answer) bool { return sent.requestedExpiryMs == item.expiresAtMs })),
 			source, "reported %v, but the ledger has %v without a later explicit expiry", expired, item)
 		c.assertTrue(c.markersByID[expired.id] != nil || slices.ContainsFunc(c.answersByID[expired.id], func(sent *answer) bool { return sent.isClientSigned }),
@@ -122,7 +142,7 @@ func (c *checker) checkMarker(marker, executed *entry, answers []*answer) {
 	c.assertTrue(slices.ContainsFunc(answers, func(sent *answer) bool {
 		// The default expiry of a submission without a response is unknown, and counts as 0.
 		expiresAtMs := cmp.Or(sent.requestedExpiryMs, sent.state.expiresAtMs)
-		return !sent.isLookup && !sent.isRefused() && expiresAtMs < marker.executedAtMs && (executed == nil || expiresAtMs < executed.expiresAtMs)
+		return !sent.isLookup && !sent.isRefused() && expiresAtMs < marker.executedAtMs && (executed == nil || marker.isAfterEntry(executed) || expiresAtMs < executed.expiresAtMs)
 	}), nil, "the expiry marker %v follows no expired attempt; the ID's entry is %v", marker, executed)
 }
 

@@ -36,7 +36,7 @@ func newCorrectRecord() *record {
 	debit, credit := unique.Make(accountName{"member-000", "a", "USD"}), unique.Make(accountName{"member-001", "a", "USD"})
 	newState := func(id byte, status client.Status, reason string, position int64) state {
 		transfer := content{uuid.UUID{id}, debit, credit, 60}
-		return state{transfer, status, reason, position, getTime(5).UnixMilli(), getTime(1).UnixMilli(), computeChecksum(transfer.getMemo())}
+		return state{transfer, status, reason, position, getTime(5).UnixMilli(), getTime(1).UnixMilli(), computeChecksum(transfer.getMemo()), 0}
 	}
 	paid, rejected := newState(1, client.StatusFinal, "", 0), newState(2, client.StatusRejected, "AM04", 1)
 	expired, tentative := newState(3, client.StatusExpired, "", -1), newState(2, client.StatusTentative, "", 0)
@@ -45,7 +45,7 @@ func newCorrectRecord() *record {
 		loadStart: testStart, loadEnd: getTime(90), refusesInStall: true, nodeCount: 4, signerCount: 4, honestNodes: []int{0, 1, 2, 3},
 		faults:          []labnet.Fault{{AtSeconds: 20, Action: labnet.ActionKill, Members: []int{2, 3}}, {AtSeconds: 80, Action: labnet.ActionRestart, Members: []int{2, 3}}},
 		openingBalances: map[account]int64{debit: 100, credit: 0},
-		ledger:          []entry{{paid, [32]byte{1}, false}, {rejected, [32]byte{2}, false}}, settledSize: 2,
+		ledger:          []entry{{paid, [32]byte{1}, false, false}, {rejected, [32]byte{2}, false, false}}, settledSize: 2,
 		answers: []answer{
 			paidAnswer:     {origin: newOrigin(0, 2), request: paid.content, state: paid},
 			rejectedAnswer: {origin: newOrigin(0, 2), request: rejected.content, state: rejected},

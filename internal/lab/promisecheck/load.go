@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
@@ -143,7 +144,7 @@ func (s session) sendSignedBatch(ctx context.Context) {
 	s.submitUntilResolved(ctx, unsigned, s.getOwnNode)
 }
 
-// spendTwice spends 60% of one balance at each of three nodes.
+// spendTwice spends 60% of one balance at each of three nodes, and retries a rejected one at two nodes.
 func (s session) spendTwice(ctx context.Context) {
 	debitIndex := firstSmallAccount + s.random.IntN(accountsPerMember-firstSmallAccount)
 	amount := 1 + max(0, s.readBalance(ctx, s.pickAnyNode(), s.accounts[s.member][debitIndex]))*3/5
@@ -152,7 +153,15 @@ func (s session) spendTwice(ctx context.Context) {
 		transfer.amount = amount
 		return submission{transfers: []content{transfer}}
 	}
-	s.submitConcurrently(ctx, buildSpend(), s.signSubmission(buildSpend()), s.signSubmission(buildSpend()))
+	own := buildSpend()
+	s.submitConcurrently(ctx, own, s.signSubmission(buildSpend()), s.signSubmission(buildSpend()))
+	if !s.isVersion2 {
+		return
+	}
+	if actual := s.lookUpTransfer(ctx, s.member, own.transfers[0], ""); actual.status == client.StatusRejected {
+		own.retryOf = new(uint64(actual.position))
+		s.submitConcurrently(ctx, own, s.signSubmission(own))
+	}
 }
 
 // reuseID sends one ID with two amounts to different nodes at once, and then with a third amount.
@@ -190,7 +199,7 @@ func (s session) repeatLater(ctx context.Context) {
 	sent := s.buildSubmission(1)
 	sent.expiresAt = time.UnixMilli(time.Now().UnixMilli() + s.random.Int64N(1500))
 	s.submitUntilResolved(ctx, sent, s.getOwnNode)
-	if !s.lookUpTransfer(ctx, s.member, sent.transfers[0], "").IsTerminal() {
+	if !s.lookUpTransfer(ctx, s.member, sent.transfers[0], "").status.IsTerminal() {
 		return
 	}
 	sent.expiresAt = time.Time{}

@@ -48,11 +48,16 @@ type state struct {
 	position                  int64
 	expiresAtMs, executedAtMs int64
 	memoChecksum              uint32
+	// predecessor is retry_of plus one, or 0.
+	predecessor int64
 }
 
 func (s state) String() string {
 	return fmt.Sprintf("%s/%s (amount %d, status %s, reason %q, position %d)", s.getDebtor(), s.id, s.amount, s.status, s.reason, s.position)
 }
+
+// isAfterEntry reports whether s names item or a later entry.
+func (s state) isAfterEntry(item *entry) bool { return s.predecessor > item.position }
 
 func (s state) hasFinalPosition() bool {
 	return s.status == client.StatusFinal || s.status == client.StatusRejected
@@ -70,10 +75,10 @@ type answer struct {
 	*origin
 	request content
 	// requestedExpiryMs is 0 unless a submission stated an expiry.
-	requestedExpiryMs                     int64
-	isLookup, isMalformed, isClientSigned bool
-	state                                 state
-	problem                               *client.Problem
+	requestedExpiryMs                              int64
+	isLookup, isMalformed, isClientSigned, isRetry bool
+	state                                          state
+	problem                                        *client.Problem
 }
 
 type entry struct {
@@ -81,6 +86,7 @@ type entry struct {
 	leafHash [32]byte
 	// isExpiryMarker is set if the entry is no transfer, and stands for the expiry of getMarkedID.
 	isExpiryMarker bool
+	isVersion2     bool
 }
 
 // expiryMarkerMask is the value of docs/ledger.md.
@@ -214,6 +220,9 @@ func convertOperation(operation *client.Operation) state {
 		},
 		status: operation.Status, reason: operation.Reason, position: -1, expiresAtMs: operation.ExpiresAt.UnixMilli(),
 		executedAtMs: operation.Time.UnixMilli(), memoChecksum: computeChecksum(operation.Memo),
+	}
+	if operation.RetryOf != nil {
+		converted.predecessor = int64(*operation.RetryOf) + 1
 	}
 	if operation.Position != nil {
 		converted.position = int64(*operation.Position)

@@ -25,6 +25,7 @@ type recorder struct {
 	nodes      []devnet.Node
 	httpClient *http.Client
 	genesis    []byte
+	isVersion2 bool
 	signers    map[int]*client.Signer
 	accounts   map[int][]account // By honest member. Even indexes hold one currency, odd ones the other.
 
@@ -101,6 +102,7 @@ func (r *recorder) recordCheckpoint(source *origin, checkpoint client.Checkpoint
 type submission struct {
 	transfers []content
 	expiresAt time.Time
+	retryOf   *uint64
 	batch     *client.SignedBatch
 	// isMalformed gives each amount a third decimal digit.
 	isMalformed bool
@@ -112,7 +114,7 @@ func (s submission) buildRequests() []client.TransferRequest {
 		debit, credit := transfer.debit.Value(), transfer.credit.Value()
 		requests[index] = client.TransferRequest{
 			ID: transfer.id.String(), DebitAccount: debit.name, Creditor: credit.member, CreditAccount: credit.name, Currency: debit.currency,
-			Amount: fmt.Sprintf("%d.%02d", transfer.amount/100, transfer.amount%100), Memo: transfer.getMemo(), ExpiresAt: s.expiresAt,
+			Amount: fmt.Sprintf("%d.%02d", transfer.amount/100, transfer.amount%100), Memo: transfer.getMemo(), ExpiresAt: s.expiresAt, RetryOf: s.retryOf,
 		}
 		if s.isMalformed {
 			requests[index].Amount += "1"
@@ -141,7 +143,7 @@ func (r *recorder) submitTransfers(ctx context.Context, node int, sent submissio
 	}
 	answers, isResolved := make([]answer, len(sent.transfers)), true
 	for index, transfer := range sent.transfers {
-		item := answer{origin: source, request: transfer, requestedExpiryMs: max(0, sent.expiresAt.UnixMilli()), isMalformed: sent.isMalformed, isClientSigned: sent.batch != nil}
+		item := answer{origin: source, request: transfer, requestedExpiryMs: max(0, sent.expiresAt.UnixMilli()), isMalformed: sent.isMalformed, isClientSigned: sent.batch != nil, isRetry: sent.retryOf != nil}
 		if err != nil {
 			item.problem, _ = errors.AsType[*client.Problem](err)
 		} else if result := results.Results[index]; result.Operation != nil {
@@ -161,7 +163,7 @@ func getTransferPath(transfer content) string {
 }
 
 // lookUpTransfer returns an empty status if the node gives none.
-func (r *recorder) lookUpTransfer(ctx context.Context, node int, transfer content, query string) client.Status {
+func (r *recorder) lookUpTransfer(ctx context.Context, node int, transfer content, query string) state {
 	var operation client.Operation
 	source, err := r.sendRequest(ctx, node, getTransferPath(transfer)+query, nil, &operation)
 	item := answer{origin: source, request: transfer, isLookup: true}
@@ -169,5 +171,5 @@ func (r *recorder) lookUpTransfer(ctx context.Context, node int, transfer conten
 		item.state = convertOperation(&operation)
 	}
 	appendRecord(r, &r.answers, item)
-	return item.state.status
+	return item.state
 }

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,9 +37,8 @@ const remitter = "member-000"
 var untilTerminal = client.Options{Wait: true}
 
 func newRemittances(t *testing.T) remittances {
-	ledger := apitest.NewVersion2Ledger(t, 3)
-	ledger.StartFinalizing()
-	r := remittances{ledger, t, ledger.Nodes[0].Client, ledger.Nodes[1].Client, ledger.Nodes[2].Client}
+	r := newPlainRemittances(t)
+	r.StartFinalizing()
 	r.setPolicy(client.IncomingRequireAcceptance)
 	return r
 }
@@ -261,12 +258,7 @@ func TestFailoverNodeProvesDecisions(t *testing.T) {
 	r := newRemittances(t)
 	transfer := r.reserveTransfer()
 	r.expectState(client.StatusFinal, "")(r.acceptTransfer(transfer.ID))
-	unavailable := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) }))
-	defer unavailable.Close()
-	genesis, err := r.other.GetGenesis(t.Context())
-	r.checkError(err)
-	failover, err := client.New(client.Config{Node: client.Endpoint{URL: unavailable.URL, Token: "token"}, FailoverNodes: []client.Endpoint{r.Nodes[2].Endpoint}, Genesis: genesis})
-	r.checkError(err)
+	failover := r.newFailoverClient()
 	r.expectState(client.StatusFinal, "")(failover.GetTransfer(t.Context(), remitter, transfer.ID, client.Options{}))
 	r.assertEvents(failover, client.EventQuery{Member: remitter}, "debit transfer reserved []", "applied acceptance final []")
 }

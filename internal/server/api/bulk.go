@@ -91,7 +91,8 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	readiness := s.getReadiness()
 	// Every member has the encrypted operation, so repeating it under another key proves no right to its memo.
 	options.omitMemos = options.omitMemos || !submission.HasAuthority(s.Store.GetHead().Configuration, batch)
-	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), s.checkIDHistory(batch, notSentBefore), s.tryGovernanceAction(batch))
+	historyErr := s.checkIDHistory(batch, notSentBefore, s.Store.CheckIDCoverage(batch.Member))
+	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), historyErr, s.tryGovernanceAction(batch))
 	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginSubmission(request, batch.Operations, options, refusal))
 	return s.writeResults(request.Context(), writer, results, options, readiness)
 }

@@ -23,8 +23,8 @@ func (s *server) describePruned(pruned *statestore.PrunedError) *client.Problem 
 
 // checkIDHistory returns the reason to refuse the new attempts of another member's batch, if one of their IDs may
 // have been paid in history that this node lacks. Beyond the duplicate window, the ledger would pay it again.
-func (s *server) checkIDHistory(batch *protocol.Batch, notSentBefore time.Time) error {
-	pruned := s.Store.CheckIDCoverage(batch.Member)
+// pruned is the result of CheckIDCoverage.
+func (s *server) checkIDHistory(batch *protocol.Batch, notSentBefore time.Time, pruned error) error {
 	hasPayment := slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.Kind.HasAmount() })
 	if pruned == nil || batch.Member == s.Self || !hasPayment {
 		return nil

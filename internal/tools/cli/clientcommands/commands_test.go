@@ -65,7 +65,11 @@ func writeFile(t *testing.T, name string, content []byte) string {
 }
 
 func startLedger(t *testing.T, nodeCount int) *apitest.Ledger {
-	ledger := apitest.NewLedger(t, nodeCount)
+	return connectLedger(t, apitest.NewLedger(t, nodeCount))
+}
+
+// connectLedger points the commands to the first node of ledger.
+func connectLedger(t *testing.T, ledger *apitest.Ledger) *apitest.Ledger {
 	startProxy(t, ledger.Nodes[0].Handler.ServeHTTP) // The node's own server waits at shutdown for connections that a command left unused.
 	t.Setenv("LINDQVIST_API_TOKEN", ledger.Nodes[0].Token)
 	return ledger
