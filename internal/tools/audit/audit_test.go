@@ -30,8 +30,10 @@ type history struct {
 	transitions []*protocol.Certificate
 }
 
-func newHistory(t testing.TB) *history {
-	h := &history{t: t, fixture: protocoltest.NewFixture(8, 4, 4)}
+func newHistory(t testing.TB) *history { return buildHistory(t, protocoltest.NewFixture(8, 4, 4)) }
+
+func buildHistory(t testing.TB, fixture *protocoltest.Fixture) *history {
+	h := &history{t: t, fixture: fixture}
 	h.chain = chaintest.NewChain(t, h.fixture)
 	issue, redemption := protocoltest.NewTransfer(3, 0, 0, 700, 0), protocoltest.NewTransfer(4, 0, 0, 200, 0)
 	issue.Kind, issue.DebitAccount, redemption.Kind, redemption.CreditAccount = protocol.KindIssue, nil, protocol.KindRedeem, nil
@@ -71,11 +73,19 @@ func (h *history) signCertificate(checkpoint protocol.Checkpoint, epoch uint32, 
 // certifyEntries returns a receipt in which the four signers from firstSigner certify entries, valid or not.
 func (h *history) certifyEntries(entries []ledger.Entry, epoch uint32, firstSigner protocol.MemberIndex) []byte {
 	tree := testonly.New(rfc6962.DefaultHasher)
+	certifying, err := h.chain.Network.GetEpoch(epoch)
+	h.checkError(err)
 	for position, entry := range entries {
-		leaf := protocol.HashEntry(uint64(position), entry.Operation.Hash, entry.Outcome, 0)
+		if !certifying.IsVersion2() {
+			entry.Slot = 0
+		}
+		leaf := protocol.HashEntry(uint64(position), entry.Operation.Hash, entry.Outcome, entry.Slot)
 		tree.Append(leaf[:])
 	}
 	checkpoint := protocol.Checkpoint{Slot: entries[len(entries)-1].Slot, LedgerSize: tree.Size(), LogRoot: protocol.Hash(tree.Hash())}
+	if certifying.IsVersion2() {
+		checkpoint.RosterHash = certifying.ComputeRosterHash(certifying.Configuration)
+	}
 	evidence := receiptbuilder.Evidence{Entry: entries[0], Certificate: h.signCertificate(checkpoint, epoch, firstSigner), Transitions: h.transitions}
 	path, err := tree.InclusionProof(0, tree.Size())
 	h.checkError(err)

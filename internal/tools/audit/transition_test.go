@@ -2,10 +2,12 @@ package audit
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 // The signers of epoch 1 certify another first entry. The export keeps the genuine certificate that ended
@@ -47,5 +49,20 @@ func TestTrustedEpochsRefuseALedgerOfRetiredKeys(t *testing.T) {
 	h.checkError(err)
 	if forged.CheckEpochs(trusted) == nil {
 		t.Error("the audit passed, expected an error for the retired keys of epoch 0")
+	}
+}
+
+// The retired signers omit their own end from the receipt, and certify the whole log.
+func TestCertificateMustBeOfTheCommitteeThatTheVotesSelect(t *testing.T) {
+	h := buildHistory(t, protocoltest.NewVersion2Fixture(8, 4, 4))
+	_, err := verifyBytes(t, h.fixture.Genesis, h.fixture.Balances, h.encodeExport(h.entries, h.certifyEntries(h.entries, 1, 4)))
+	h.checkError(err)
+	unvoted := h.fixture.Genesis.Configuration
+	unvoted.Number = 1
+	h.chain.Network = protocol.NewNetwork(h.fixture.Genesis)
+	h.chain.Network.AddEpoch(&unvoted)
+	_, err = verifyBytes(t, h.fixture.Genesis, h.fixture.Balances, h.encodeExport(h.entries, h.certifyEntries(h.entries, 1, 0)))
+	if err == nil || !strings.Contains(err.Error(), "roster hash") {
+		t.Errorf("error is %v, expected one for the roster hash of epoch 1", err)
 	}
 }
