@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -44,7 +45,9 @@ type Header struct {
 	// PreferredStride is the number of slots per round that the producer asks for, from 1 to MaxStride.
 	// It is 0 in version 1, whose encoding omits it.
 	PreferredStride uint8
-	Signature       Signature
+	// QueueDelayMs is the producer's report of how long work waits in its node. Version 1 omits it.
+	QueueDelayMs uint16
+	Signature    Signature
 
 	// Hash identifies the block. It covers the signature, so that a header which is vouched for by
 	// a certificate cannot be stored with another, invalid signature.
@@ -54,6 +57,7 @@ type Header struct {
 func (h *Header) appendContent(buffer []byte) []byte {
 	if h.PreferredStride > 0 {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, strideMarker), h.PreferredStride-1)
+		buffer = codec.AppendUint(buffer, h.QueueDelayMs)
 	}
 	buffer = h.Anchor.AppendTo(codec.AppendUint(codec.AppendUint(buffer, h.Producer), h.Slot))
 	buffer = h.BodyHash.AppendTo(codec.AppendList(buffer, h.Parents, Hash.AppendTo))
@@ -75,13 +79,16 @@ func (h *Header) Sign(genesisHash Hash, signer Signer) {
 func ReadHeader(reader *codec.Reader) *Header {
 	startOffset := reader.GetOffset()
 	var preferredStride uint8
+	var queueDelayMs uint16
 	producer := MemberIndex(reader.ReadBounded("member", strideMarker))
 	if producer == strideMarker {
 		preferredStride = 1 + uint8(reader.ReadBounded("preferred stride less one", MaxStride-1))
+		queueDelayMs = uint16(reader.ReadBounded("queue delay", math.MaxUint16))
 		producer = ReadMemberIndex(reader)
 	}
 	header := &Header{
 		PreferredStride: preferredStride,
+		QueueDelayMs:    queueDelayMs,
 		Producer:        producer,
 		Slot:            ReadSlot(reader),
 		Anchor:          ReadAnchor(reader),

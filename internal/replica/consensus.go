@@ -5,6 +5,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -30,6 +31,9 @@ type Consensus struct {
 	advancedAt    time.Time
 	// resumedAt is the start, or the end of the latest pause. Only a later checkpoint is sure to be current.
 	resumedAt time.Time
+
+	queueMeter   queueMeter
+	quotaNotices []submission.QuotaNotice // Since the last Advance.
 }
 
 func newConsensus(replica *Replica, config Config, stored consensus.StoredState) (*Consensus, error) {
@@ -50,8 +54,17 @@ func newConsensus(replica *Replica, config Config, stored consensus.StoredState)
 
 // ApplyEvent processes an event that the replica gave to the driver. Advance must follow.
 func (c *Consensus) ApplyEvent(now time.Time, event consensus.Event) {
-	if commit, isCommit := event.(consensus.CommitEvent); isCommit {
-		c.committedSlot = commit.Certificate.Checkpoint.Slot
+	switch event := event.(type) {
+	case consensus.CommitEvent:
+		c.committedSlot = event.Certificate.Checkpoint.Slot
+		c.queueMeter.finishCommit(now)
+	case consensus.MessageEvent:
+		if !event.ReceivedAt.IsZero() {
+			c.queueMeter.recordWait(event.ReceivedAt, now)
+		}
+		if message, isQuota := event.Message.GetMessage().(*submission.QuotaMessage); isQuota {
+			c.quotaNotices = append(c.quotaNotices, submission.QuotaNotice{Producer: event.From, QuotaMessage: *message})
+		}
 	}
 	c.machine.ApplyEvent(now, event)
 }
@@ -63,6 +76,8 @@ type Progress struct {
 	// TentativeChain, if HasTentativeChain, is the executed chain above the last commit.
 	TentativeChain    []*ledger.Diff
 	HasTentativeChain bool
+	Conditions        submission.Conditions
+	QuotaNotices      []submission.QuotaNotice
 }
 
 // Advance runs what is due, and starts the resulting writes and sends. After an error the node must stop.
@@ -73,6 +88,7 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 	if err != nil {
 		return Progress{}, err
 	}
+	c.queueMeter.startCommits(now, len(output.Commits))
 	r := c.replica
 	if output.NeedsSync() {
 		r.applyEffects(r.sequencer.addOutput(output))
@@ -85,7 +101,11 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 		c.epoch = epoch
 		r.peers.scheduleReplay()
 	}
-	return Progress{output.AcceptedBlocks, output.TentativeChain, output.HasTentativeChain}, nil
+	conditions := submission.Conditions{Schedule: c.core.GetSchedule(), QueueDelay: c.queueMeter.getDelay(now)}
+	c.core.SetQueueDelay(conditions.QueueDelay)
+	progress := Progress{output.AcceptedBlocks, output.TentativeChain, output.HasTentativeChain, conditions, c.quotaNotices}
+	c.quotaNotices = nil
+	return progress, nil
 }
 
 // GetDeadline returns when Advance is next needed without any event.

@@ -90,7 +90,7 @@ func (h *peerHandler) handleMessage(from protocol.MemberIndex, message protocol.
 	case protocol.FirstFinalityMessageType:
 		return h.verifyWithinLimit(from, message, h.allowances.getAllowance(from).votes)
 	case protocol.FirstSubmissionMessageType:
-		if !message.(*submission.BatchMessage).IsRelevantTo(h.network.GetCurrentEpoch(), h.self) {
+		if batches, hasBatches := message.(*submission.BatchMessage); hasBatches && !batches.IsRelevantTo(h.network.GetCurrentEpoch(), h.self) {
 			return nil
 		}
 		return h.verifyWithinLimit(from, message, h.allowances.getAllowance(from).batches)
@@ -144,6 +144,7 @@ func (h *peerHandler) verifyAndDeliver(from protocol.MemberIndex, message protoc
 
 // deliverBlock verifies a block whose header is verified. An invalid one is its producer's fault.
 func (h *peerHandler) deliverBlock(from protocol.MemberIndex, block *protocol.Block) {
+	receivedAt := h.driver.GetTime()
 	if h.driver.HasRecentBlock(block.Hash) {
 		h.driver.CountDrop(dropDuplicateBlock)
 	} else if err := h.network.Verify(block); err != nil {
@@ -151,7 +152,7 @@ func (h *peerHandler) deliverBlock(from protocol.MemberIndex, block *protocol.Bl
 		h.driver.EnqueuePeerEvent(consensus.InvalidBlockEvent{Hash: block.Hash})
 		return
 	}
-	h.deliverMessage(from, &catchup.BlockResponse{Block: block})
+	h.driver.EnqueuePeerEvent(consensus.MessageEvent{From: from, Message: protocol.AssumeVerified(&catchup.BlockResponse{Block: block}), ReceivedAt: receivedAt})
 }
 
 func (h *peerHandler) announceBlock(from protocol.MemberIndex, header *protocol.Header) {
@@ -159,5 +160,5 @@ func (h *peerHandler) announceBlock(from protocol.MemberIndex, header *protocol.
 }
 
 func (h *peerHandler) deliverMessage(from protocol.MemberIndex, verified protocol.Message) {
-	h.driver.EnqueuePeerEvent(consensus.MessageEvent{From: from, Message: protocol.AssumeVerified(verified)})
+	h.driver.EnqueuePeerEvent(consensus.MessageEvent{From: from, Message: protocol.AssumeVerified(verified), ReceivedAt: h.driver.GetTime()})
 }

@@ -36,6 +36,8 @@ type Event interface{ isEvent() }
 type MessageEvent struct {
 	From    protocol.MemberIndex
 	Message protocol.VerifiedMessage
+	// ReceivedAt is when a peer's message began to wait for this node. It is zero for an own message.
+	ReceivedAt time.Time
 }
 
 // InvalidBlockEvent reports a block whose body matches its header but fails the stateless checks.
@@ -179,7 +181,7 @@ func (c *Core) handleMessage(now time.Time, from protocol.MemberIndex, verified 
 			c.selector.AddInventory(now, from, inventory)
 		}
 	case protocol.FirstSubmissionMessageType:
-		c.queue.HandleMessage(now, from, verified)
+		c.output.Messages = append(c.output.Messages, c.queue.HandleMessage(now, from, verified)...)
 	case protocol.FirstFetchMessageType:
 		if response, isAnchor := message.(*catchup.AnchorResponse); !isAnchor {
 			c.fetcher.HandleMessage(now, from, verified)

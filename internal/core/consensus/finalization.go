@@ -204,6 +204,7 @@ func sumBodyBytes(diffs []*ledger.Diff) (sizeBytes uint64) {
 func (c *Core) handleCommit(now time.Time, commit Commit) {
 	head := commit.Diffs[len(commit.Diffs)-1].Summary
 	c.executor.MarkCommitted(head.Height)
+	c.queue.HandleCommit(now, commit.Diffs)
 	c.progress.committed = head
 	c.progress.uncommittedBytes -= sumBodyBytes(commit.Diffs)
 	c.tentative.uncommitted = slices.Delete(c.tentative.uncommitted, 0, len(commit.Diffs))

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,13 @@ type productionState struct {
 	// hasLostBlocks is true if the disk may lack blocks that were produced before startedAt.
 	hasLostBlocks bool
 	startedAt     time.Time
+	queueDelayMs  uint16
+}
+
+// SetQueueDelay sets what the node's next blocks report to the members' admission control.
+func (c *Core) SetQueueDelay(delay time.Duration) {
+	c.production.queueDelayMs = uint16(min(delay.Milliseconds(), math.MaxUint16))
+	c.queue.SetQueueDelay(delay)
 }
 
 // DelegateProduction offers each block to delegate before it is signed. If delegate returns true, the
@@ -99,6 +107,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
 	if epoch.IsVersion2() {
 		header.PreferredStride = c.selector.GetPreferredStride(slot)
+		header.QueueDelayMs = c.production.queueDelayMs
 	}
 	if delegate := c.production.delegate; delegate != nil && delegate(header, batches) {
 		return

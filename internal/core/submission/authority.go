@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -17,6 +18,9 @@ func (r *Router) adoptEpoch() {
 		return
 	}
 	r.epoch = epoch
+	for _, state := range r.history.states { // The member's quota weight may have changed.
+		state.lowQuotaUntil = time.Time{}
+	}
 	r.paymentSigner = protocol.SelectSigner(r.config.PaymentSigner, epoch.GetMemberKeys(r.config.Self).Payment)
 	for _, digest := range slices.SortedFunc(maps.Keys(r.tracked), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) }) {
 		tracked := r.tracked[digest]

@@ -57,9 +57,15 @@ type harness struct {
 	latencies []time.Duration
 }
 
-func newHarness() *harness {
+func newHarness() *harness { return newHarnessFrom(protocoltest.NewFixture(60, 50, 50).Genesis) }
+
+func newVersion2Harness() *harness {
+	return newHarnessFrom(protocoltest.NewVersion2Fixture(60, 50, 50).Genesis)
+}
+
+func newHarnessFrom(genesis *protocol.Genesis) *harness {
 	h := &harness{
-		network: protocol.NewNetwork(protocoltest.NewFixture(60, 50, 50).Genesis), random: rand.New(rand.NewPCG(1, 2)),
+		network: protocol.NewNetwork(genesis), random: rand.New(rand.NewPCG(1, 2)),
 		faults: map[protocol.MemberIndex]producerFault{}, submitTimes: map[protocol.OperationID]time.Time{},
 	}
 	h.now = h.network.GetSlotTime(10)
@@ -105,7 +111,7 @@ func (h *harness) scheduleSlot(slot protocol.Slot) {
 }
 
 func (h *harness) produceBlock(slot protocol.Slot, producer protocol.MemberIndex) {
-	batches := h.queues[producer].TakeBatches(slot, getBlockLimits(h.network.GetCurrentEpoch()))
+	batches := h.queues[producer].TakeBatches(slot, getBlockLimits(h.network))
 	if h.faults[producer] == faultCensoring {
 		batches = nil
 	}
@@ -132,12 +138,17 @@ func (h *harness) produceBlock(slot protocol.Slot, producer protocol.MemberIndex
 	}
 }
 
-func (h *harness) finalizeBlocks(slot protocol.Slot) {
-	diff := &ledger.Diff{Summary: &ledger.Summary{Checkpoint: protocol.Checkpoint{Slot: slot}}, Blocks: h.unfinalized}
+func newAppliedDiff(slot protocol.Slot, blocks []*protocol.Block) *ledger.Diff {
+	diff := &ledger.Diff{Summary: &ledger.Summary{Checkpoint: protocol.Checkpoint{Slot: slot}}, Blocks: blocks}
 	binary.BigEndian.PutUint64(diff.Checkpoint.Block[:], uint64(slot))
 	for _, block := range diff.Blocks {
 		diff.Outcomes = append(diff.Outcomes, slices.Repeat([]protocol.Outcome{protocol.OutcomeApplied}, int(block.OperationCount))...)
 	}
+	return diff
+}
+
+func (h *harness) finalizeBlocks(slot protocol.Slot) {
+	diff := newAppliedDiff(slot, h.unfinalized)
 	h.unfinalized = nil
 	h.scheduleEvent(h.now.Add(finalityDelay), func() { h.router.HandleCommit(h.getLocalTime(), []*ledger.Diff{diff}) })
 }
@@ -169,7 +180,11 @@ func (h *harness) runFor(duration time.Duration) {
 		for _, envelope := range h.router.Advance(h.getLocalTime()) {
 			producer := envelope.Recipients[0]
 			h.scheduleEvent(h.now.Add(h.drawDelay(producer)), func() {
-				h.queues[producer].HandleMessage(h.now, routingMember, protocol.AssumeVerified(envelope.Message))
+				for _, response := range h.queues[producer].HandleMessage(h.now, routingMember, protocol.AssumeVerified(envelope.Message)) {
+					h.scheduleEvent(h.now.Add(h.drawDelay(producer)), func() {
+						h.router.HandleQuotaNotice(h.getLocalTime(), QuotaNotice{producer, *response.Message.(*QuotaMessage)})
+					})
+				}
 			})
 		}
 		event, wakeTime := h.events[0], endTime

@@ -13,8 +13,12 @@ type BlockLimits struct{ SizeBytes, OperationCount, SignatureCount int }
 // usage is the block capacity that some batches take.
 type usage = BlockLimits
 
-func getBlockLimits(epoch *protocol.Epoch) BlockLimits {
-	return BlockLimits{epoch.Parameters.MaxBlockBytes, epoch.Parameters.MaxBlockOperations, epoch.Parameters.MaxBlockSignatures}
+func getBlockLimits(network *protocol.Network) BlockLimits {
+	return BlockLimits(network.GetCurrentEpoch().GetBlockLimits(network.Timing))
+}
+
+func measureBlock(block *protocol.Block) usage {
+	return usage{int(block.BodySizeBytes), int(block.OperationCount), len(block.Batches)}
 }
 
 func measureBatch(batch *protocol.Batch) usage {
@@ -47,11 +51,13 @@ func (l BlockLimits) clampLimits(limits BlockLimits) BlockLimits {
 
 func (l BlockLimits) isWithin(limits BlockLimits) bool { return l.clampLimits(limits) == l }
 
-// getShare returns the largest fraction of limits that l takes, in millionths.
+// wholeShare is the share that uses up a limit.
+const wholeShare = 1_000_000
+
+// getShare returns the largest fraction of limits that l takes, times wholeShare.
 func (l BlockLimits) getShare(limits BlockLimits) int {
-	const scale = 1_000_000
-	return max(l.SizeBytes*scale/max(1, limits.SizeBytes), l.OperationCount*scale/max(1, limits.OperationCount),
-		l.SignatureCount*scale/max(1, limits.SignatureCount))
+	return max(l.SizeBytes*wholeShare/max(1, limits.SizeBytes), l.OperationCount*wholeShare/max(1, limits.OperationCount),
+		l.SignatureCount*wholeShare/max(1, limits.SignatureCount))
 }
 
 // HasAuthority reports whether the key of batch may sign every one of its operations in this protocol version.
@@ -66,8 +72,8 @@ func HasAuthority(configuration *protocol.Configuration, batch *protocol.Batch) 
 }
 
 // CountSequenceCapacity returns how many of the first operations one call of Router.AddSequence can take.
-func CountSequenceCapacity(epoch *protocol.Epoch, operations iter.Seq[*protocol.Operation]) int {
-	return countBatchCapacity(operations, getDispatchLimits(epoch))
+func CountSequenceCapacity(network *protocol.Network, operations iter.Seq[*protocol.Operation]) int {
+	return countBatchCapacity(operations, getDispatchLimits(network))
 }
 
 // countBatchCapacity returns how many of the first operations fit limits and one batch. The first always counts.

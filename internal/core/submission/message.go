@@ -11,8 +11,13 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-// BatchMessageType is the type of a BatchMessage.
-const BatchMessageType = protocol.FirstSubmissionMessageType
+// The message types. Only the first exists in protocol version 1.
+const (
+	BatchMessageType = protocol.FirstSubmissionMessageType + iota
+	// StandbyMessageType is that of a BatchMessage with IsStandby.
+	StandbyMessageType
+	QuotaMessageType
+)
 
 // maxMessageBatchCount bounds the signature checks that one message can demand.
 const maxMessageBatchCount = 1024
@@ -22,6 +27,8 @@ const maxMessageBatchCount = 1024
 type BatchMessage struct {
 	Slot    protocol.Slot
 	Batches []*protocol.Batch
+	// IsStandby is set if the producer of an earlier block has the same batches.
+	IsStandby bool
 }
 
 // IsRelevantTo reports whether the node of member has a use for the message.
@@ -30,7 +37,12 @@ func (m *BatchMessage) IsRelevantTo(epoch *protocol.Epoch, member protocol.Membe
 }
 
 // GetType implements protocol.Message.
-func (*BatchMessage) GetType() protocol.MessageType { return BatchMessageType }
+func (m *BatchMessage) GetType() protocol.MessageType {
+	if m.IsStandby {
+		return StandbyMessageType
+	}
+	return BatchMessageType
+}
 
 // AppendTo implements protocol.Message.
 func (m *BatchMessage) AppendTo(buffer []byte) []byte {
@@ -49,10 +61,13 @@ func (m *BatchMessage) CollectSignatures(checks *protocol.SignatureChecks) error
 
 // DecodeMessage decodes a message of this package. The result aliases payload.
 func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.Message, error) {
-	if messageType != BatchMessageType {
+	if messageType == QuotaMessageType {
+		return codec.Decode(payload, readQuotaMessage)
+	}
+	if messageType != BatchMessageType && messageType != StandbyMessageType {
 		return nil, fmt.Errorf("unknown submission message type %d", messageType)
 	}
 	return codec.Decode(payload, func(reader *codec.Reader) protocol.Message {
-		return &BatchMessage{protocol.ReadSlot(reader), codec.ReadList(reader, "batch count", maxMessageBatchCount, protocol.ReadBatch)}
+		return &BatchMessage{protocol.ReadSlot(reader), codec.ReadList(reader, "batch count", maxMessageBatchCount, protocol.ReadBatch), messageType == StandbyMessageType}
 	})
 }

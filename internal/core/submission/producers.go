@@ -17,8 +17,6 @@ const (
 	systemicOmissionCount = 8
 
 	marginIncrement = 10 * time.Millisecond
-	// maxIsolatedMargin bounds what isolated omissions, which a lying producer can cause, add.
-	maxIsolatedMargin = 100 * time.Millisecond
 	// The learned margin loses 1 / marginDecayDivisor in each slot.
 	marginDecayDivisor = 256
 
@@ -26,9 +24,8 @@ const (
 	baseBlockTimeout = 150 * time.Millisecond
 	maxBlockTimeout  = 5 * time.Second
 	delaySampleCount = 31
-
-	// A median extra delay beyond this is queueing in the nodes or links.
-	maxIdleExtraDelay = 200 * time.Millisecond
+	// The median of the last recentSampleCount counts if it is higher, so that the timeout follows a step of the load.
+	recentSampleCount = 7
 )
 
 type producerState struct {
@@ -36,19 +33,19 @@ type producerState struct {
 	lastOverdueSlot, lastTimelySlot protocol.Slot
 	omissionLevel                   int
 	avoidedUntil                    time.Time
-	hasIncluded                     bool
+	// The producer has reported a low quota until lowQuotaUntil, and gets nothing until refusedUntil.
+	lowQuotaUntil, refusedUntil time.Time
 }
 
 // producerHistory is what a router has learned about the producers and about its own timing.
 type producerHistory struct {
-	network *protocol.Network
-	states  map[protocol.MemberIndex]*producerState
+	network  *protocol.Network
+	schedule protocol.Schedule
+	states   map[protocol.MemberIndex]*producerState
 	// extraDelays holds, for recent blocks, the time from slot to arrival less the one-way delay.
 	extraDelays    [delaySampleCount]time.Duration
 	nextDelayIndex int
 	blockTimeout   time.Duration
-	// queueingDelay is the part of the median extra delay beyond maxIdleExtraDelay.
-	queueingDelay time.Duration
 	// nextSlot is the first slot whose blocks are not overdue yet.
 	nextSlot       protocol.Slot
 	omissionStreak int
@@ -62,8 +59,12 @@ func newProducerHistory(network *protocol.Network, now time.Time) *producerHisto
 		history.extraDelays[index] = 2 * baseBlockTimeout
 	}
 	history.updateBlockTimeout()
-	history.queueingDelay = 0
 	return history
+}
+
+// getStartTime returns when the blocks of slot are produced.
+func (h *producerHistory) getStartTime(slot protocol.Slot) time.Time {
+	return h.network.GetSlotTime(h.schedule.GetRound(slot).LastSlot)
 }
 
 func (h *producerHistory) getState(producer protocol.MemberIndex) *producerState {
@@ -80,12 +81,16 @@ func (h *producerHistory) getState(producer protocol.MemberIndex) *producerState
 func (h *producerHistory) updateBlockTimeout() {
 	sorted := h.extraDelays
 	slices.Sort(sorted[:])
-	medianDelay := max(0, sorted[delaySampleCount/2])
-	h.blockTimeout, h.queueingDelay = min(maxBlockTimeout, baseBlockTimeout+2*medianDelay), max(0, medianDelay-maxIdleExtraDelay)
+	var recent [recentSampleCount]time.Duration
+	for index := range recent {
+		recent[index] = h.extraDelays[(h.nextDelayIndex+delaySampleCount-1-index)%delaySampleCount]
+	}
+	slices.Sort(recent[:])
+	h.blockTimeout = min(maxBlockTimeout, baseBlockTimeout+2*max(0, recent[recentSampleCount/2], sorted[delaySampleCount/2]))
 }
 
 func (h *producerHistory) recordBlock(now time.Time, header *protocol.Header, oneWayDelay time.Duration) {
-	extraDelay := now.Sub(h.network.GetSlotTime(header.Slot)) - oneWayDelay
+	extraDelay := now.Sub(h.getStartTime(header.Slot)) - oneWayDelay
 	if extraDelay > 2*maxBlockTimeout {
 		return // Catch-up or a late branch, which says nothing about current delays.
 	}
@@ -99,7 +104,7 @@ func (h *producerHistory) recordBlock(now time.Time, header *protocol.Header, on
 // recordOverdueSlots records the slots that have become overdue, whether or not this node sent anything for them.
 func (h *producerHistory) recordOverdueSlots(now time.Time) {
 	const maxSlotCount = 1024 // Bounds the work after a pause.
-	epoch, endSlot := h.network.GetCurrentEpoch(), h.network.GetSlotAt(now.Add(-2*h.blockTimeout))
+	epoch, endSlot := h.network.GetCurrentEpoch(), h.schedule.GetRound(h.network.GetSlotAt(now.Add(-2*h.blockTimeout))).FirstSlot
 	for h.nextSlot = max(h.nextSlot, endSlot-min(endSlot, maxSlotCount)); h.nextSlot < endSlot; h.nextSlot++ {
 		for _, producer := range epoch.GetSlotProducers(h.nextSlot) {
 			h.recordOverdue(producer, h.nextSlot)
@@ -117,23 +122,20 @@ func (h *producerHistory) recordOverdue(producer protocol.MemberIndex, slot prot
 // receives includes batches too.
 func (h *producerHistory) recordFinalInclusion(producer protocol.MemberIndex) {
 	state := h.getState(producer)
-	state.hasIncluded, state.omissionLevel = true, max(0, state.omissionLevel-1)
+	state.omissionLevel = max(0, state.omissionLevel-1)
 }
 
 // recordOmission reacts to both possible causes: the producer censors, or the batch arrived late.
-// Only a first attempt measures the margin, because a resend does not wait for its departure time.
+// Only a first attempt measures the margin, because a resend does not wait for its send deadline.
 func (h *producerHistory) recordOmission(now time.Time, producer protocol.MemberIndex, isFirstAttempt bool) {
+	h.avoidProducer(now, producer)
 	if !isFirstAttempt {
-		h.avoidProducer(now, producer)
 		return
 	}
-	state, increasedMargin := h.getState(producer), h.learnedMargin*3/2+marginIncrement
-	if h.omissionStreak++; h.omissionStreak > lateOmissionCount {
-		h.learnedMargin = min(increasedMargin, skewedArrivalDelay)
-	} else if state.hasIncluded && state.omissionLevel == 0 {
-		h.learnedMargin = max(h.learnedMargin, min(increasedMargin, maxIsolatedMargin))
+	h.omissionStreak++
+	if h.omissionStreak > lateOmissionCount {
+		h.learnedMargin = min(h.learnedMargin*3/2+marginIncrement, skewedArrivalDelay)
 	}
-	h.avoidProducer(now, producer)
 	if h.omissionStreak >= systemicOmissionCount {
 		for _, state := range h.states {
 			state.omissionLevel, state.avoidedUntil = 0, time.Time{}
@@ -157,5 +159,5 @@ func (h *producerHistory) recordBypass(now time.Time, producer protocol.MemberIn
 
 func (h *producerHistory) isSuspect(now time.Time, producer protocol.MemberIndex) bool {
 	state := h.getState(producer)
-	return state.lastOverdueSlot > state.lastTimelySlot || now.Before(state.avoidedUntil)
+	return state.lastOverdueSlot > state.lastTimelySlot || now.Before(state.avoidedUntil) || now.Before(state.lowQuotaUntil)
 }

@@ -25,16 +25,17 @@ const (
 
 // QueueStatistics holds the size of a Queue and its counters, all in batches except SizeBytes.
 type QueueStatistics struct {
-	BatchCount, SizeBytes                                                    int
-	TakenCount, DuplicateCount, UnauthorizedCount, StaleCount, OverflowCount uint64
+	BatchCount, SizeBytes                                                                    int
+	TakenCount, DuplicateCount, UnauthorizedCount, StaleCount, OverflowCount, OverQuotaCount uint64
 }
 
 type queuedBatch struct {
 	batch  *protocol.Batch
 	usage  usage
 	sender *senderQueue
-	// lastSlot is the last slot whose block may hold the batch. After it, the sender resends.
-	lastSlot protocol.Slot
+	// Only the blocks from firstSlot to lastSlot may hold the batch. After them, the sender resends.
+	firstSlot, lastSlot protocol.Slot
+	isStandby           bool
 }
 
 type senderQueue struct {
@@ -56,31 +57,48 @@ type Queue struct {
 	// included holds the digests in recent blocks: the current generation, then the previous one.
 	included       [2]map[protocol.Hash]struct{}
 	generationSlot protocol.Slot
+	quotas         byteQuotas
+	queueDelay     time.Duration
 	statistics     QueueStatistics
 }
 
 // NewQueue returns the empty queue of self.
 func NewQueue(network *protocol.Network, self protocol.MemberIndex) *Queue {
-	return &Queue{network: network, self: self, entries: map[protocol.Hash][]*queuedBatch{}, included: [2]map[protocol.Hash]struct{}{{}, {}}}
+	return &Queue{
+		network: network, self: self, entries: map[protocol.Hash][]*queuedBatch{}, included: [2]map[protocol.Hash]struct{}{{}, {}},
+		quotas: byteQuotas{network, map[protocol.MemberIndex]*quotaBucket{}, map[includedBatch]protocol.MemberIndex{}},
+	}
 }
 
-// HandleMessage queues the batches of a BatchMessage.
-func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified protocol.VerifiedMessage) {
+// HandleMessage queues the batches of a BatchMessage, and returns the response, if any.
+func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified protocol.VerifiedMessage) []protocol.Envelope {
 	message, isBatchMessage := verified.GetMessage().(*BatchMessage)
 	epoch := q.network.GetCurrentEpoch()
 	if !isBatchMessage || !epoch.IsProducer(q.self) {
-		return
+		return nil
 	}
 	q.advanceGeneration(q.network.GetSlotAt(now))
 	lastSlot := q.network.GetSlotAt(now.Add(maxQueueTime))
 	if message.Slot >= q.network.GetSlotAt(now.Add(-skewedArrivalDelay)) {
 		lastSlot = min(lastSlot, message.Slot)
 	}
-	limits := getBlockLimits(epoch).scaleLimits(maxQueueBlockCount, 1)
-	for _, batch := range message.Batches {
+	limits := getBlockLimits(q.network).scaleLimits(maxQueueBlockCount, 1)
+	var firstSlot protocol.Slot
+	if epoch.IsVersion2() && lastSlot == message.Slot { // An earlier block would duplicate a standby copy.
+		firstSlot = message.Slot
+	}
+	var queuedBytes int
+	if index, isFound := q.findSender(from); isFound {
+		queuedBytes = q.senders[index].usage.SizeBytes
+	}
+	batches, responses := q.quotas.limitMessage(now, from, queuedBytes, message)
+	q.statistics.OverQuotaCount += uint64(len(message.Batches) - len(batches))
+	for _, batch := range batches {
 		copies := q.entries[batch.Digest]
 		switch index := slices.IndexFunc(copies, func(entry *queuedBatch) bool { return entry.sender.member == from }); {
 		case index >= 0:
+			copies[index].isStandby = copies[index].isStandby && message.IsStandby
+			copies[index].firstSlot = min(copies[index].firstSlot, firstSlot)
 			copies[index].lastSlot = max(copies[index].lastSlot, lastSlot)
 			q.statistics.DuplicateCount++
 		case q.isIncluded(batch.Digest):
@@ -88,25 +106,30 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 		case !HasAuthority(epoch.Configuration, batch):
 			q.statistics.UnauthorizedCount++
 		default:
-			q.addBatch(from, batch, lastSlot)
+			q.addEntry(from, &queuedBatch{batch: batch, usage: measureBatch(batch), firstSlot: firstSlot, lastSlot: lastSlot, isStandby: message.IsStandby})
 			for !q.usage.isWithin(limits) {
 				q.evictBatch(limits)
 			}
 		}
 	}
+	return responses
 }
 
-func (q *Queue) addBatch(from protocol.MemberIndex, batch *protocol.Batch, lastSlot protocol.Slot) {
-	index, isFound := slices.BinarySearchFunc(q.senders, from, func(sender *senderQueue, member protocol.MemberIndex) int {
+func (q *Queue) findSender(node protocol.MemberIndex) (index int, isFound bool) {
+	return slices.BinarySearchFunc(q.senders, node, func(sender *senderQueue, member protocol.MemberIndex) int {
 		return cmp.Compare(sender.member, member)
 	})
+}
+
+func (q *Queue) addEntry(from protocol.MemberIndex, entry *queuedBatch) {
+	index, isFound := q.findSender(from)
 	if !isFound {
 		q.senders = slices.Insert(q.senders, index, &senderQueue{member: from})
 	}
 	sender := q.senders[index]
-	entry := &queuedBatch{batch: batch, usage: measureBatch(batch), sender: sender, lastSlot: lastSlot}
+	entry.sender = sender
 	sender.entries, sender.usage = append(sender.entries, entry), sender.usage.addLimits(entry.usage)
-	q.entries[batch.Digest], q.usage = append(q.entries[batch.Digest], entry), q.usage.addLimits(entry.usage)
+	q.entries[entry.batch.Digest], q.usage = append(q.entries[entry.batch.Digest], entry), q.usage.addLimits(entry.usage)
 }
 
 func (q *Queue) removeEntry(entry *queuedBatch) {
@@ -127,6 +150,9 @@ func (q *Queue) evictBatch(limits BlockLimits) {
 		q.statistics.OverflowCount++
 	}
 }
+
+// SetQueueDelay reports how long messages and commits wait for this node.
+func (q *Queue) SetQueueDelay(delay time.Duration) { q.queueDelay = delay }
 
 // HandleBlock drops the batches that block includes, and those that are stale by its slot.
 func (q *Queue) HandleBlock(block *protocol.Block) {
@@ -152,6 +178,9 @@ func (q *Queue) TakeBatches(slot protocol.Slot, limits BlockLimits) []*protocol.
 	for offset := range q.senders {
 		var senderUsage usage // The first sender rotates, so that ties favor nobody.
 		for _, entry := range q.senders[(offset+int(slot))%len(q.senders)].entries {
+			if slot < entry.firstSlot || (entry.isStandby && q.queueDelay > busyQueueDelay) {
+				continue
+			}
 			senderUsage = senderUsage.addLimits(entry.usage)
 			candidates = append(candidates, candidate{entry, senderUsage.getShare(limits)})
 		}
@@ -162,6 +191,7 @@ func (q *Queue) TakeBatches(slot protocol.Slot, limits BlockLimits) []*protocol.
 		if entry := candidate.entry; entry.batch != nil && entry.usage.isWithin(limits) {
 			batches, limits = append(batches, entry.batch), limits.subtractLimits(entry.usage)
 			q.statistics.DuplicateCount += uint64(len(q.entries[entry.batch.Digest]) - 1)
+			q.quotas.chargeInclusion(slot, entry.sender.member, entry.batch)
 			q.markIncluded(entry.batch.Digest)
 		}
 	}

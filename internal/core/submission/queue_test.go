@@ -27,7 +27,7 @@ type queueFixture struct {
 
 func newQueueFixture(t testing.TB) *queueFixture {
 	network := protocol.NewNetwork(protocoltest.NewFixture(8, 4, 4).Genesis)
-	return &queueFixture{Queue: NewQueue(network, 0), t: t, limits: getBlockLimits(network.GetCurrentEpoch())}
+	return &queueFixture{Queue: NewQueue(network, 0), t: t, limits: getBlockLimits(network)}
 }
 
 func (f *queueFixture) newBatch(member, keyOwner protocol.MemberIndex, operationCount int) *protocol.Batch {
@@ -40,7 +40,7 @@ func (f *queueFixture) newBatch(member, keyOwner protocol.MemberIndex, operation
 }
 
 func (f *queueFixture) deliverBatches(arrivalSlot, slot protocol.Slot, from protocol.MemberIndex, batches ...*protocol.Batch) {
-	f.HandleMessage(f.network.GetSlotTime(arrivalSlot).Add(time.Millisecond), from, protocol.AssumeVerified(&BatchMessage{slot, batches}))
+	f.HandleMessage(f.network.GetSlotTime(arrivalSlot).Add(time.Millisecond), from, protocol.AssumeVerified(&BatchMessage{Slot: slot, Batches: batches}))
 }
 
 func TestFloodingSenderLosesOnlyItsOwnBatches(t *testing.T) {
@@ -90,7 +90,7 @@ func TestQueueFiltersBatches(t *testing.T) {
 
 func FuzzDecodeMessage(f *testing.F) {
 	fixture := newQueueFixture(f)
-	f.Add((&BatchMessage{7, []*protocol.Batch{fixture.newBatch(4, 4, 2), fixture.newBatch(5, 5, 1)}}).AppendTo(nil))
+	f.Add((&BatchMessage{Slot: 7, Batches: []*protocol.Batch{fixture.newBatch(4, 4, 2), fixture.newBatch(5, 5, 1)}}).AppendTo(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if message, err := DecodeMessage(BatchMessageType, payload); err == nil && !bytes.Equal(message.AppendTo(nil), payload) {
 			t.Fatal("the encoding is not canonical")

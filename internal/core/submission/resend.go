@@ -8,18 +8,13 @@ import (
 )
 
 const (
-	// A resend goes to 2, 4, then at most maxFanOut producers, while the extra copies stay within
-	// maxExtraCopyBytes for each failure. Large messages thus duplicate little.
-	maxFanOut         = 8
-	maxExtraCopyBytes = 256 << 10
+	// After a failure, a message of at most maxCopiedSizeBytes is resent to two producers.
+	maxCopiedSizeBytes = 256 << 10
 	// maxFailureCount is the number of failed rounds after which a dispatch is rate-limited.
 	maxFailureCount = 8
 
-	// stallThreshold is the finality lag beyond which producers may send empty blocks on purpose.
-	stallThreshold = 10 * time.Second
-	// An included batch is resent once the final time is this far, plus two slots, beyond the arrival
-	// of its block.
-	bypassDelayMs = 2000
+	// queueDelayFactor is the number of queue delays that a block may take beyond the block timeout.
+	queueDelayFactor = 8
 
 	// The rates of deferred resends. The lower one also applies to the batches of an old branch, which
 	// every member has after a partition and which is usually being merged anyway. A message costs at least minDeferredCostBytes.
@@ -43,12 +38,17 @@ type dispatch struct {
 	failureCount int
 	// hasFailed is set if a producer of the latest round failed for a reason other than a full block.
 	hasFailed bool
+	// lacksRoom is set if full blocks have delayed the batches, which the router took at createdAt.
+	lacksRoom bool
+	createdAt time.Time
 }
 
 type attempt struct {
 	target
 	// delay is the expected time from the slot until the block arrives, without the block timeout.
 	delay time.Duration
+	// isFirst is set if the message left at its send deadline, so that its result measures the margin.
+	isFirst bool
 }
 
 // inclusion is a tracked batch in an accepted block that is not final.
@@ -99,62 +99,82 @@ func (r *Router) pruneDispatch(pruned *dispatch) bool {
 
 func (r *Router) sendAttempt(sent *dispatch, destination target) {
 	message := &BatchMessage{Slot: destination.slot, Batches: make([]*protocol.Batch, len(sent.handles))}
+	message.IsStandby = sent.roundCount == 0 && len(sent.attempts) > 0
 	for index, handle := range sent.handles {
 		message.Batches[index] = handle.batch
 	}
 	r.envelopes = append(r.envelopes, protocol.NewEnvelope(destination.producer, message))
 	r.reservations[destination] = r.reservations[destination].addLimits(sent.usage)
 	delay, _ := r.getOneWayDelay(destination.producer)
-	sent.attempts = append(sent.attempts, attempt{destination, delay + 2*getTransferTime(sent.usage.SizeBytes, delay)})
+	sent.attempts = append(sent.attempts, attempt{destination, delay + 2*getTransferTime(sent.usage.SizeBytes, delay), sent.roundCount == 0 && len(sent.attempts) == 0})
 	if r.statistics.SentBytes += uint64(sent.usage.SizeBytes); sent.roundCount > 0 {
 		r.statistics.ResentBytes += uint64(sent.usage.SizeBytes)
 	}
 }
 
 func (r *Router) getOverdueTime(pending attempt) time.Time {
-	return r.config.Network.GetSlotTime(pending.slot).Add(pending.delay + r.history.blockTimeout)
+	return r.history.getStartTime(pending.slot).Add(pending.delay + r.getBlockTimeout())
+}
+
+// getBlockTimeout grows with the load, because a needless resend is a duplicate that every node must process.
+func (r *Router) getBlockTimeout() time.Duration {
+	return min(maxBlockTimeout, r.history.blockTimeout+queueDelayFactor*r.allowance.QueueDelay)
 }
 
 func (r *Router) isStalled(now time.Time) bool {
-	network := r.config.Network
-	return now.Sub(r.lastCommitTime) > stallThreshold || network.GetSlotTime(r.newestSlot).Sub(network.GetSlotTime(r.final.Slot)) > stallThreshold
+	return r.config.Network.IsFinalityBehind(now, r.final.Slot)
 }
 
 // HandleBlock reports a block that the DAG accepted at now.
 func (r *Router) HandleBlock(now time.Time, block *protocol.Block) {
 	delay, _ := r.getOneWayDelay(block.Producer)
 	r.history.recordBlock(now, block.Header, delay)
+	r.load.recordBlock(r.config.Network, block)
+	freeShare := max(0, wholeShare-measureBlock(block).getShare(getBlockLimits(r.config.Network)))
+	r.roomShare = min(maxRoomShare, r.roomShare+freeShare/roomGrowthDivisor)
 	if r.newestSlot = max(r.newestSlot, block.Slot); len(r.tracked) == 0 {
 		return
 	}
-	holdsTrackedBatch := false
+	var included usage
 	for _, batch := range block.Batches {
 		if tracked := r.tracked[batch.Digest]; tracked != nil {
-			if holdsTrackedBatch = true; !tracked.isIncluded {
+			included = included.addLimits(tracked.usage)
+			if !tracked.isIncluded {
 				tracked.isIncluded, tracked.round = true, tracked.round+1
 				r.inclusions = append(r.inclusions, inclusion{tracked, block.Producer, r.newestSlot})
 			}
 		}
 	}
-	r.finishAttempts(now, block, holdsTrackedBatch)
+	r.finishAttempts(now, block, included)
 }
 
-// finishAttempts ends the attempts that await block, and learns from their results.
-func (r *Router) finishAttempts(now time.Time, block *protocol.Block, holdsTrackedBatch bool) {
-	isAtFault, isFirstAttempt := false, false
+// finishAttempts ends the attempts that await block, which holds included of the router's batches, and
+// learns from their results.
+func (r *Router) finishAttempts(now time.Time, block *protocol.Block, included usage) {
+	isAtFault, isFirstAttempt, isFull := false, false, false
 	for _, awaited := range r.dispatches {
 		index := slices.IndexFunc(awaited.attempts, func(pending attempt) bool { return pending.target == target{block.Slot, block.Producer} })
 		if index < 0 {
 			continue
 		}
-		if awaited.attempts = slices.Delete(awaited.attempts, index, index+1); r.pruneDispatch(awaited) {
-			r.statistics.OmissionCount++
-			if !r.isCongested(block, awaited.usage, holdsTrackedBatch) {
-				awaited.hasFailed, isAtFault, isFirstAttempt = true, true, isFirstAttempt || awaited.roundCount == 0
+		isFirst := awaited.attempts[index].isFirst
+		awaited.attempts = slices.Delete(awaited.attempts, index, index+1)
+		isOmitted := r.pruneDispatch(awaited)
+		if !isOmitted {
+			if isFirst {
+				r.history.omissionStreak = 0
 			}
-		} else if awaited.roundCount == 0 {
-			r.history.omissionStreak = 0
+			continue
 		}
+		r.statistics.OmissionCount++
+		if r.isCongested(block, awaited.usage, included) {
+			awaited.lacksRoom, isFull = true, true
+		} else {
+			awaited.hasFailed, isAtFault, isFirstAttempt = true, true, isFirstAttempt || isFirst
+		}
+	}
+	if isFull {
+		r.roomShare = max(minRoomShare, r.roomShare*7/8)
 	}
 	if isAtFault && !r.isStalled(now) {
 		r.history.recordOmission(now, block.Producer, isFirstAttempt)
@@ -163,10 +183,9 @@ func (r *Router) finishAttempts(now time.Time, block *protocol.Block, holdsTrack
 
 // isCongested reports whether an honest producer may have had no room for omitted: the block is
 // full, and this node either got a share of it or asked for more than an equal one.
-func (r *Router) isCongested(block *protocol.Block, omitted usage, holdsTrackedBatch bool) bool {
-	epoch := r.config.Network.GetCurrentEpoch()
-	limits, blockUsage := getBlockLimits(epoch), usage{int(block.BodySizeBytes), int(block.OperationCount), len(block.Batches)}
-	return !blockUsage.addLimits(omitted).isWithin(limits) && (holdsTrackedBatch || !omitted.scaleLimits(len(epoch.Peers), 1).isWithin(limits))
+func (r *Router) isCongested(block *protocol.Block, omitted, included usage) bool {
+	limits := getBlockLimits(r.config.Network)
+	return !measureBlock(block).addLimits(omitted).isWithin(limits) && (included != usage{} || !omitted.scaleLimits(len(r.epoch.Peers), 1).isWithin(limits))
 }
 
 // expireAttempts ends the attempts whose block is overdue, and the rounds without attempts.
@@ -224,7 +243,10 @@ func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) boo
 func (r *Router) sendResends(now time.Time) {
 	for ; len(r.resends) > 0; r.resends[0], r.resends = nil, r.resends[1:] {
 		if failed := r.resends[0]; r.pruneDispatch(failed) {
-			fanOut := min(1<<failed.failureCount, maxFanOut, 1+failed.failureCount*maxExtraCopyBytes/failed.usage.SizeBytes)
+			fanOut := 1
+			if failed.failureCount > 0 && failed.usage.SizeBytes <= maxCopiedSizeBytes && !r.isBusy() {
+				fanOut = 2
+			}
 			if !r.resendDispatch(now, failed, fanOut) {
 				return
 			}
@@ -256,7 +278,9 @@ func (r *Router) sendDeferred(now time.Time, queue *deferredQueue, bytesPerSecon
 // block was shown to few nodes, or is on a branch that was abandoned or is still being merged.
 func (r *Router) collectBypassedBatches(now time.Time) {
 	network := r.config.Network
-	limits, bypassSlotCount := getDispatchLimits(network.GetCurrentEpoch()), network.Timing.CountSlots(bypassDelayMs)+2
+	limits := getDispatchLimits(network)
+	// A timely block is cited within two rounds.
+	bypassSlotCount := protocol.Slot(int(r.getBlockTimeout()/network.GetSlotDuration()) + 2*r.history.schedule.GetRound(r.final.Slot).GetStride())
 	var collected *dispatch
 	for ; len(r.inclusions) > 0; r.inclusions[0], r.inclusions = (inclusion{}), r.inclusions[1:] {
 		included := r.inclusions[0]
@@ -267,13 +291,13 @@ func (r *Router) collectBypassedBatches(now time.Time) {
 			return
 		}
 		// After a partition there are many old inclusions, and their producers are not at fault.
-		isRecent := network.GetSlotTime(r.final.Slot).Sub(network.GetSlotTime(included.arrivalSlot)) < stallThreshold
+		isRecent := network.GetSlotTime(r.final.Slot).Sub(network.GetSlotTime(included.arrivalSlot)) < protocol.MaxFinalityLag
 		if isRecent {
 			r.history.recordBypass(now, included.producer)
 		}
 		if collected == nil || !collected.hasRoom(included.usage, limits) {
-			// Two failures, because each further bypass would cost seconds.
-			if collected = (&dispatch{roundCount: 1, failureCount: 2}); isRecent && !r.isStalled(now) {
+			collected = &dispatch{roundCount: 1, failureCount: 1, createdAt: now}
+			if isRecent && !r.isStalled(now) {
 				r.resends = append(r.resends, collected)
 			} else {
 				r.bypassed.dispatches = append(r.bypassed.dispatches, collected)

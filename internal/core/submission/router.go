@@ -26,8 +26,8 @@ type RouterConfig struct {
 
 // RouterStatistics holds the counters of a Router.
 type RouterStatistics struct {
-	SignedBatchCount, SentBytes, ResentBytes        uint64
-	OmissionCount, OverdueCount, BypassedBatchCount uint64
+	SignedBatchCount, SentBytes, ResentBytes, StandbyBytes uint64
+	OmissionCount, OverdueCount, BypassedBatchCount        uint64
 	// TrackedBatchCount is the number of batches that are neither final nor expired.
 	TrackedBatchCount int
 	LearnedMargin     time.Duration
@@ -56,18 +56,22 @@ type Router struct {
 	paymentSigner protocol.Signer
 	epoch         *protocol.Epoch
 
-	final           protocol.Reference
-	lastCommitTime  time.Time
-	newestSlot      protocol.Slot
-	lastAdvanceSlot protocol.Slot
+	final      protocol.Reference
+	newestSlot protocol.Slot
+
+	load       loadMeter
+	queueDelay time.Duration
+	allowance  Allowance
+	// roomShare is the share of a block that the router expects a producer to have room for.
+	roomShare int
 
 	operations []*protocol.Operation // Not signed yet, oldest first.
 	unsent     []batchHandle         // Signed batches that were never sent, oldest first.
 	newUsage   usage                 // Of operations and unsent.
-	// closedSlot is the last slot whose departure deadline was used.
+	// closedSlot is the last slot whose send deadline was used.
 	closedSlot protocol.Slot
 	// timerDelay is a decaying maximum of how long after sendDeadline Advance ran. Without it, a busy
-	// node would miss one departure after another.
+	// node would miss one send deadline after another.
 	sendDeadline time.Time
 	timerDelay   time.Duration
 
@@ -89,11 +93,23 @@ type Router struct {
 func NewRouter(config RouterConfig, now time.Time, final protocol.Checkpoint) *Router {
 	r := &Router{
 		config: config, history: newProducerHistory(config.Network, now),
-		final: protocol.Reference{Slot: final.Slot, Block: final.Block}, lastCommitTime: now,
+		final: protocol.Reference{Slot: final.Slot, Block: final.Block}, roomShare: maxRoomShare,
 		tracked: map[protocol.Hash]*trackedBatch{}, reservations: map[target]usage{}, paymentSigner: config.PaymentSigner,
 	}
 	r.adoptEpoch()
 	return r
+}
+
+// Conditions is what consensus knows for the router. It is comparable.
+type Conditions struct {
+	Schedule protocol.Schedule
+	// QueueDelay is how long messages and commits wait for this node.
+	QueueDelay time.Duration
+}
+
+// SetConditions replaces the conditions.
+func (r *Router) SetConditions(conditions Conditions) {
+	r.history.schedule, r.queueDelay = conditions.Schedule, conditions.QueueDelay
 }
 
 // AddOperation queues an operation of the node's member. It must be encodable and have its expiry.
@@ -143,24 +159,23 @@ func (r *Router) HandleCommit(now time.Time, diffs []*ledger.Diff) {
 	r.adoptEpoch()
 	for _, diff := range diffs {
 		if diff.Checkpoint.Slot > r.final.Slot {
-			r.final, r.lastCommitTime = protocol.Reference{Slot: diff.Checkpoint.Slot, Block: diff.Checkpoint.Block}, now
+			r.final = protocol.Reference{Slot: diff.Checkpoint.Slot, Block: diff.Checkpoint.Block}
 		}
 		if len(r.tracked) == 0 {
 			continue
 		}
-		outcomes := diff.Outcomes
-		for _, block := range diff.Blocks {
-			trackedCount := len(r.tracked)
-			for _, batch := range block.Batches {
-				if tracked := r.tracked[batch.Digest]; tracked != nil {
-					r.finishBatch(tracked, outcomes[:len(batch.Operations)])
-				}
-				outcomes = outcomes[len(batch.Operations):]
+		var credited *protocol.Block
+		visitBatches(diff, func(block *protocol.Block, batch *protocol.Batch, outcomes []protocol.Outcome) {
+			tracked := r.tracked[batch.Digest]
+			if tracked == nil {
+				return
 			}
-			if len(r.tracked) < trackedCount {
+			r.finishBatch(tracked, outcomes)
+			if block != credited {
+				credited = block
 				r.history.recordFinalInclusion(block.Producer)
 			}
-		}
+		})
 	}
 	r.pruneUnauthorized()
 	r.collectBypassedBatches(now)
@@ -181,12 +196,11 @@ func (r *Router) finishBatch(tracked *trackedBatch, outcomes []protocol.Outcome)
 func (r *Router) Advance(now time.Time) []protocol.Envelope {
 	r.deadline, r.envelopes = time.Time{}, nil
 	currentSlot := r.config.Network.GetSlotAt(now)
-	if currentSlot+1 < r.lastAdvanceSlot {
-		r.resetTiming(now)
-	}
-	r.lastAdvanceSlot = currentSlot
+	r.updateAllowance(now)
 	r.history.recordOverdueSlots(now)
-	maps.DeleteFunc(r.reservations, func(booked target, _ usage) bool { return booked.slot <= currentSlot })
+	maps.DeleteFunc(r.reservations, func(booked target, _ usage) bool {
+		return r.history.schedule.GetRound(booked.slot).LastSlot <= currentSlot
+	})
 	r.expireAttempts(now)
 	r.sendResends(now)
 	r.sendNewBatches(now)
@@ -200,17 +214,6 @@ func (r *Router) Advance(now time.Time) []protocol.Envelope {
 	return r.envelopes
 }
 
-// resetTiming drops everything that refers to a future which the clock has stepped back from. The
-// router would otherwise wait for the length of the step.
-func (r *Router) resetTiming(now time.Time) {
-	r.history, r.closedSlot, r.lastCommitTime = newProducerHistory(r.config.Network, now), 0, now
-	r.deferred.lastSendTime, r.bypassed.lastSendTime = time.Time{}, time.Time{}
-	clear(r.reservations)
-	for _, awaited := range r.dispatches {
-		awaited.attempts = nil
-	}
-}
-
 // GetDeadline returns when Advance is next needed without any event, or zero if never. It is valid
 // after Advance.
 func (r *Router) GetDeadline() time.Time { return r.deadline }
@@ -219,9 +222,8 @@ func (r *Router) GetDeadline() time.Time { return r.deadline }
 // is valid after Advance.
 func (r *Router) GetSendDeadline() time.Time { return r.sendDeadline }
 
-// GetQueueingDelay returns how much later than on idle nodes most recent blocks were accepted. A third
-// of late producers cannot raise it.
-func (r *Router) GetQueueingDelay() time.Duration { return r.history.queueingDelay }
+// GetAllowance returns what the node may admit. It is valid after Advance.
+func (r *Router) GetAllowance() Allowance { return r.allowance }
 
 func (r *Router) lowerDeadline(deadline time.Time) {
 	if r.deadline.IsZero() || deadline.Before(r.deadline) {
@@ -236,14 +238,14 @@ func (r *Router) GetStatistics() RouterStatistics {
 	return statistics
 }
 
-// sendNewBatches sends more than one message at once, and less at the departure deadline of the
+// sendNewBatches sends more than one message at once, and less at the send deadline of the
 // earliest reachable slot. Waiting until then costs no latency and saves signatures.
 func (r *Router) sendNewBatches(now time.Time) {
 	if !r.sendDeadline.IsZero() && !now.Before(r.sendDeadline) {
 		r.timerDelay = min(max(r.timerDelay*7/8, now.Sub(r.sendDeadline)), maxTimerDelay)
 	}
 	r.sendDeadline = time.Time{}
-	limits := getDispatchLimits(r.config.Network.GetCurrentEpoch())
+	limits := r.getRoom()
 	// The end of a large file leaves with the rest of it, or later transfers would share its distant slot.
 	isLarge := !r.newUsage.isWithin(limits)
 	for len(r.operations) > 0 || len(r.unsent) > 0 {
@@ -258,10 +260,14 @@ func (r *Router) sendNewBatches(now time.Time) {
 				r.lowerDeadline(found.sendDeadline)
 				return
 			}
-			r.closedSlot = found.slot
+			r.closedSlot = r.history.schedule.GetRound(found.slot).LastSlot
 		}
 		if taken := r.takeDispatch(limits); len(taken.handles) > 0 {
+			taken.createdAt, taken.lacksRoom = now, found.lacksRoom
 			r.sendAttempt(taken, found.target)
+			if !isLarge {
+				r.sendStandbyCopies(now, taken)
+			}
 			r.dispatches = append(r.dispatches, taken)
 		}
 	}
@@ -282,8 +288,9 @@ func (r *Router) takeDispatch(limits usage) *dispatch {
 		}
 	}
 	takeClientBatches(limits.scaleLimits(1, 2))
+	batchLimits := getBlockLimits(r.config.Network).scaleLimits(1, minBlockBatchCount)
 	for len(r.operations) > 0 && taken.hasRoom(measureOperation(r.operations[0]).addLimits(usage{batchOverheadBytes, 0, 1}), limits) {
-		batch := r.signBatch(r.takeOperations(limits.subtractLimits(taken.usage)))
+		batch := r.signBatch(r.takeOperations(limits.subtractLimits(taken.usage).clampLimits(batchLimits)))
 		if batch == nil || r.tracked[batch.Digest] != nil {
 			continue
 		}

@@ -22,6 +22,18 @@ const (
 	routingHorizon = 4 * time.Second
 	// maxAvoidanceDelay is the most latency spent on passing over suspect producers.
 	maxAvoidanceDelay = 600 * time.Millisecond
+
+	// A router's room in a block is at most half, which leaves the rest to the other members. It loses an eighth when a
+	// full block omits a batch, and gains 1 / roomGrowthDivisor of the free part of each block.
+	maxRoomShare      = wholeShare / 2
+	minRoomShare      = wholeShare / 64
+	roomGrowthDivisor = 64
+	// The router's batches are so small that minBlockBatchCount fit a block, which they then fill tightly.
+	minBlockBatchCount = 8
+
+	// With one standby copy for this many producers, the copies add at most an eighth to what a producer receives.
+	producersPerStandbyCopy = 8
+	maxStandbyCount         = 2
 )
 
 // target is one future block.
@@ -34,6 +46,8 @@ type target struct {
 type route struct {
 	target
 	sendDeadline time.Time
+	// lacksRoom is set if the router has used up its room in an earlier block.
+	lacksRoom bool
 }
 
 func (r *Router) getOneWayDelay(producer protocol.MemberIndex) (time.Duration, bool) {
@@ -48,49 +62,80 @@ func getTransferTime(sizeBytes int, oneWayDelay time.Duration) time.Duration {
 	return time.Duration(sizeBytes)*time.Second/linkBytesPerSecond + time.Duration(sizeBytes)*2*oneWayDelay/windowSizeBytes
 }
 
-// getDispatchLimits returns the most that one message carries. Half a block leaves the rest to the
-// other members, and one maximal batch always fits.
-func getDispatchLimits(epoch *protocol.Epoch) usage {
-	limits := getBlockLimits(epoch).scaleLimits(1, 2)
+// getDispatchLimits returns the most that one message carries.
+func getDispatchLimits(network *protocol.Network) usage {
+	limits := getBlockLimits(network).scaleLimits(maxRoomShare, wholeShare)
 	limits.SignatureCount = min(limits.SignatureCount, maxMessageBatchCount)
 	return limits
 }
 
-// findRoute returns the earliest block from minSlot on that load can still reach, preferring the
-// nearest producer of a slot and passing over suspect ones.
+// getRoom returns what the router sends for one block.
+func (r *Router) getRoom() usage {
+	return getDispatchLimits(r.config.Network).scaleLimits(r.roomShare, maxRoomShare)
+}
+
+// findRoute returns a block of the earliest round from minSlot on that load can still reach, preferring the
+// nearest producer and passing over suspect ones.
 func (r *Router) findRoute(now time.Time, load usage, minSlot protocol.Slot, excluded []protocol.MemberIndex) (route, bool) {
 	network := r.config.Network
 	epoch := network.GetCurrentEpoch()
-	// The extra eighth lets ordinary traffic pass a large file that has booked the next blocks.
-	budget := getDispatchLimits(epoch).scaleLimits(9, 8)
-	margin := baseMargin + r.history.learnedMargin + r.timerDelay
-	var fallback route
-	firstSlot := max(minSlot, network.GetSlotAt(now)+1)
+	// The extra eighth lets ordinary traffic pass a large file that has reserved the next blocks.
+	budget := r.getRoom().scaleLimits(9, 8)
+	margin := baseMargin + r.history.learnedMargin + r.timerDelay + 2*r.allowance.QueueDelay
+	var best, fallback route
+	lacksRoom := false
+	firstSlot := max(minSlot, r.history.schedule.GetRound(network.GetSlotAt(now)+1).FirstSlot)
 	for slot := firstSlot; slot <= firstSlot+network.Timing.CountSlots(routingHorizon.Milliseconds()); slot++ {
-		slotTime := network.GetSlotTime(slot)
-		if fallback.slot != 0 && slotTime.Sub(network.GetSlotTime(fallback.slot)) > maxAvoidanceDelay {
+		startTime := r.history.getStartTime(slot)
+		if best.slot != 0 && startTime.After(r.history.getStartTime(best.slot)) {
 			break
 		}
-		var best route
+		if fallback.slot != 0 && startTime.Sub(r.history.getStartTime(fallback.slot)) > maxAvoidanceDelay {
+			break
+		}
 		for _, producer := range epoch.GetSlotProducers(slot) {
 			delay, isConnected := r.getOneWayDelay(producer)
-			candidate := route{target{slot, producer}, slotTime.Add(
-				-delay - delay/jitterDivisor - getTransferTime(load.SizeBytes, delay) - margin)}
-			booked, isBooked := r.reservations[candidate.target]
+			sendDeadline := startTime.Add(-delay - delay/jitterDivisor - getTransferTime(load.SizeBytes, delay) - margin)
+			candidate := route{target{slot, producer}, sendDeadline, lacksRoom}
+			reserved, isReserved := r.reservations[candidate.target]
 			switch {
-			case !isConnected, now.Sub(candidate.sendDeadline) > sendDeadlineTolerance+r.timerDelay, slices.Contains(excluded, producer),
-				isBooked && !booked.addLimits(load).isWithin(budget):
+			case !isConnected, now.Sub(sendDeadline) > sendDeadlineTolerance+r.timerDelay, slices.Contains(excluded, producer),
+				now.Before(r.history.getState(producer).refusedUntil):
+			case isReserved && !reserved.addLimits(load).isWithin(budget):
+				lacksRoom = true
 			case r.history.isSuspect(now, producer):
 				if fallback.slot == 0 {
 					fallback = candidate
 				}
-			case best.slot == 0 || candidate.sendDeadline.After(best.sendDeadline):
+			case best.slot == 0 || sendDeadline.After(best.sendDeadline):
 				best = candidate
 			}
 		}
-		if best.slot != 0 {
-			return best, true
-		}
+	}
+	if best.slot != 0 {
+		return best, true
 	}
 	return fallback, fallback.slot != 0
+}
+
+// sendStandbyCopies also sends a new dispatch to producers of later rounds. Each drops its copy once it
+// accepts a block that holds it, so a failure of the first producer costs no round trip to the router.
+func (r *Router) sendStandbyCopies(now time.Time, sent *dispatch) {
+	schedule, first := r.history.schedule, sent.attempts[0]
+	round := schedule.GetRound(first.slot)
+	roundDuration := time.Duration(round.GetStride()) * r.config.Network.GetSlotDuration()
+	areBlocksLate := r.history.blockTimeout > baseBlockTimeout+2*roundDuration
+	if !r.epoch.IsVersion2() || areBlocksLate || r.isBusy() {
+		return
+	}
+	recipients := []protocol.MemberIndex{first.producer}
+	round = schedule.GetRound(round.LastSlot + 1) // The producers of this round often lack the first block.
+	for range min(maxStandbyCount, len(r.epoch.Producers)/producersPerStandbyCopy) {
+		round = schedule.GetRound(round.LastSlot + 1)
+		if found, isFound := r.findRoute(now, sent.usage, round.FirstSlot, recipients); isFound {
+			r.sendAttempt(sent, found.target)
+			r.statistics.StandbyBytes += uint64(sent.usage.SizeBytes)
+			recipients = append(recipients, found.producer)
+		}
+	}
 }

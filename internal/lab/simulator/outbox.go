@@ -114,11 +114,15 @@ func (p *process) advanceRouter() {
 }
 
 func (p *process) reportProgress(now time.Time, progress replica.Progress) {
+	p.router.ObserveConditions(progress.Conditions)
+	for _, notice := range progress.QuotaNotices {
+		p.router.HandleQuotaNotice(now, notice)
+	}
 	for _, block := range progress.AcceptedBlocks {
 		p.outbox.ObserveBlock(block)
 		p.router.HandleBlock(now, block)
 	}
-	if len(progress.AcceptedBlocks) > 0 {
+	if len(progress.AcceptedBlocks)+len(progress.QuotaNotices) > 0 {
 		p.advanceRouter()
 	}
 }

@@ -5,21 +5,16 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// MaxCurrentAge bounds the age of a current checkpoint. A node that is cut off stays ready until its
-// stall timeout, and cannot tell whether the others finalize without it.
-const MaxCurrentAge = 12 * time.Second
-
 // isCurrent reports whether the absence of an entry at m.final may be reported. The ledger of a
 // removed member has ended.
 func (m *Machine) isCurrent(member protocol.MemberIndex) bool {
-	age := m.config.GetTime().Sub(m.config.Network.GetSlotTime(m.final.Checkpoint.Slot))
-	return m.isRemoved(member) || (age <= MaxCurrentAge && m.config.IsReady())
+	// A node that is cut off stays ready until its stall timeout.
+	return m.isRemoved(member) || (!m.config.Network.IsFinalityBehind(m.config.GetTime(), m.final.Checkpoint.Slot) && m.config.IsReady())
 }
 
 // isLedgerAuthentic reports whether m.final may resolve a record. A false entry would make the log drop an unpaid operation.

@@ -168,15 +168,15 @@ func (m *Machine) CompleteWrite(lastSegment uint32) {
 // GetFirstSegment returns a segment before which the log holds only terminal operations.
 func (m *Machine) GetFirstSegment() uint32 {
 	firstSegment := m.lastSegment
-	for _, pending := range slices.Concat(m.backlog.cohorts, m.blocked.cohorts) {
-		firstSegment = min(firstSegment, pending.firstSegment)
+	for segment := range m.segmentCounts {
+		firstSegment = min(firstSegment, segment)
 	}
 	return firstSegment
 }
 
 // restoreRecords releases to the router every logged attempt that is not terminal.
 func (m *Machine) restoreRecords(scanLog LogScanner) error {
-	now, request := m.config.GetTime(), &orderedRequest{}
+	request := &orderedRequest{}
 	err := scanLog(func(segment uint32, payload []byte) error {
 		items, err := decodeLogRecord(payload)
 		if err != nil {
@@ -184,7 +184,7 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 		}
 		m.lastSegment = segment
 		for _, item := range items {
-			m.restoreItem(now, item, request)
+			m.restoreItem(item, request)
 		}
 		return m.err
 	})
@@ -198,13 +198,13 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 	return nil
 }
 
-func (m *Machine) restoreItem(now time.Time, item Item, request *orderedRequest) {
+func (m *Machine) restoreItem(item Item, request *orderedRequest) {
 	if item.batch == nil {
 		logged := &record{operation: item.operation, sizeBytes: item.operation.GetMaxSizeBytes(), holder: request}
-		request.addRow(logged, m.restoreRecord(now, logged))
+		request.addRow(logged, m.restoreRecord(logged))
 	}
 	for _, index := range item.indexes {
-		restored := m.restoreRecord(now, &record{operation: &item.batch.Operations[index], batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes)})
+		restored := m.restoreRecord(&record{operation: &item.batch.Operations[index], batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes)})
 		if restored != nil {
 			m.effects.Items = append(m.effects.Items, item)
 		}
@@ -212,14 +212,14 @@ func (m *Machine) restoreItem(now time.Time, item Item, request *orderedRequest)
 }
 
 // restoreRecord returns nil unless logged is still pending. It leaves a failure in m.err.
-func (m *Machine) restoreRecord(now time.Time, logged *record) *record {
+func (m *Machine) restoreRecord(logged *record) *record {
 	if !m.isLedgerAuthentic() {
-		return m.addRecord(now, logged)
+		return m.addRecord(logged)
 	}
 	stored, entries, err := m.findAttempt(logged.operation.GetKey())
 	_, source := entries.getState()
 	if err != nil || isEndedBy(logged.operation, source) || (stored.Status == StatusExpired && !isLaterAttempt(logged.operation, stored.Operation)) {
 		return nil
 	}
-	return m.addRecord(now, logged)
+	return m.addRecord(logged)
 }

@@ -48,7 +48,7 @@ type Settings struct {
 	PaymentSigner protocol.Signer
 	Keyring       *memo.Keyring
 	Peers         protocol.PeerView
-	// IgnoresStalls turns off the refusal on queueing delay, so that a partitioned node accepts
+	// IgnoresStalls turns off the refusal while finality is behind, so that a partitioned node accepts
 	// operations up to the size limits. It is off because accepted operations then have no latency
 	// bound; turn it on to test long partitions. See journal/admission-control.md.
 	IgnoresStalls bool
@@ -114,13 +114,15 @@ type Machine struct {
 	governanceCounts [protocol.MaxMemberCount]int32 // The governance actions among memberCounts.
 	minExpiryMs      int64                          // No record has an earlier check time.
 	backlog          backlog                        // The records that wait for the network.
-	blocked          backlog                        // The other records. Their age says nothing about load.
+	blocked          backlog                        // The other records. They say nothing about load.
+	admitted         leakyBucket
 	debits           debitSums
 	orderedRequests  []*orderedRequest
 	forwardedDigests map[protocol.Hash]bool // Of the current sweep.
 
 	openGroup, writtenGroup *writeGroup
 	lastSegment             uint32
+	segmentCounts           map[uint32]int // The number of records by their firstSegment.
 	syncSchedule            syncSchedule
 }
 
@@ -131,8 +133,7 @@ func New(config Config, scanLog LogScanner) (*Machine, *Router, error) {
 	m := &Machine{
 		config: config, metrics: newMetrics(config.Registerer, router), router: router, final: final,
 		records: map[protocol.OperationKey]*record{}, debits: debitSums{}, forwardedDigests: map[protocol.Hash]bool{},
-		backlog:   backlog{maxCount: cmp.Or(config.MaxOperationCount, maxBacklogCount), maxSizeBytes: maxBacklogSizeBytes},
-		openGroup: newWriteGroup(0),
+		segmentCounts: map[uint32]int{}, openGroup: newWriteGroup(0),
 	}
 	return m, router, m.restoreRecords(scanLog)
 }

@@ -3,7 +3,6 @@ package outbox
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -12,12 +11,12 @@ import (
 
 // record is an accepted attempt.
 type record struct {
-	operation *protocol.Operation
-	sizeBytes int
-	group     *writeGroup // Nil if the record was restored from the log.
-	backlog   *backlog    // Machine.backlog or Machine.blocked.
-	cohort    *cohort
-	batch     *protocol.Batch // Nil if the node signs the operation.
+	operation    *protocol.Operation
+	sizeBytes    int
+	group        *writeGroup     // Nil if the record was restored from the log.
+	backlog      *backlog        // Machine.backlog or Machine.blocked.
+	firstSegment uint32          // No earlier segment of the log holds an attempt of the record.
+	batch        *protocol.Batch // Nil if the node signs the operation.
 
 	// holder is the request that has not released the operation to the router yet, or nil.
 	holder *orderedRequest
@@ -44,8 +43,9 @@ func (r *record) getCheckTimeMs() int64 {
 }
 
 // addRecord starts the attempt added, or extends the pending one to the later of the two expiries.
-func (m *Machine) addRecord(now time.Time, added *record) *record {
-	key, firstSegment := added.operation.GetKey(), m.lastSegment
+func (m *Machine) addRecord(added *record) *record {
+	key := added.operation.GetKey()
+	added.firstSegment = m.lastSegment
 	if existing := m.records[key]; existing != nil {
 		if !isLaterAttempt(added.operation, existing.operation) {
 			return existing
@@ -53,14 +53,14 @@ func (m *Machine) addRecord(now time.Time, added *record) *record {
 		m.uncountRecord(existing)
 		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
 		existing.sizeBytes += added.sizeBytes
-		added, firstSegment = existing, existing.cohort.firstSegment
+		added = existing
 	} else if m.config.Observer != nil {
-		m.config.Observer.ObserveAttempt(now, added.operation, added.group == nil)
+		m.config.Observer.ObserveAttempt(m.config.GetTime(), added.operation, added.group == nil)
 	}
 	m.records[key] = added
 	m.minExpiryMs = min(m.minExpiryMs, added.operation.ExpiresAtMs)
-	added.backlog = m.selectBacklog(added)
-	added.cohort = added.backlog.addOperation(now, added.sizeBytes, firstSegment)
+	m.selectBacklog(added).addRecord(added)
+	m.segmentCounts[added.firstSegment]++
 	m.memberCounts[key.Member]++
 	if added.operation.Kind == protocol.KindGovernance {
 		m.governanceCounts[key.Member]++
@@ -74,7 +74,11 @@ func (m *Machine) addRecord(now time.Time, added *record) *record {
 // uncountRecord removes counted from the totals to which addRecord added it.
 func (m *Machine) uncountRecord(counted *record) {
 	operation := counted.operation
-	counted.backlog.removeOperation(counted.cohort, counted.sizeBytes)
+	counted.backlog.removeRecord(counted)
+	m.segmentCounts[counted.firstSegment]--
+	if m.segmentCounts[counted.firstSegment] == 0 {
+		delete(m.segmentCounts, counted.firstSegment)
+	}
 	m.memberCounts[operation.Member]--
 	if operation.Kind == protocol.KindGovernance {
 		m.governanceCounts[operation.Member]--
@@ -97,12 +101,10 @@ func (m *Machine) selectBacklog(pending *record) *backlog {
 	return &m.backlog
 }
 
-// assignBacklog moves pending to the backlog of its current state, where its age starts at zero.
-func (m *Machine) assignBacklog(now time.Time, pending *record) {
-	if selected := m.selectBacklog(pending); selected != pending.backlog {
-		pending.backlog.removeOperation(pending.cohort, pending.sizeBytes)
-		pending.backlog, pending.cohort = selected, selected.addOperation(now, pending.sizeBytes, pending.cohort.firstSegment)
-	}
+// assignBacklog moves pending to the backlog of its current state.
+func (m *Machine) assignBacklog(pending *record) {
+	pending.backlog.removeRecord(pending)
+	m.selectBacklog(pending).addRecord(pending)
 }
 
 // getPaymentKey returns the key with which the node signs, or the zero key if it has none.
@@ -145,7 +147,7 @@ func (m *Machine) endRecord(resolved *record, resolution Result) {
 // ApplyCommit reports diffs that the store has committed. forwarded are the batches that have passed
 // IsForwarded since the last call: their sender may have been one commit ahead.
 func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch) {
-	last, previousCount := diffs[len(diffs)-1], len(m.records)
+	last := diffs[len(diffs)-1]
 	// The first commit of the proven epoch checks every record against the store.
 	if last.Height <= m.final.Height || m.config.Network.IsBeforeProvenEpoch(last.Configuration.Number) {
 		return
@@ -167,14 +169,12 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 		m.Stop(err)
 		return
 	}
-	m.backlog.recordCommit(m.config.GetTime(), previousCount-len(m.records), m.getTypicalRoundTripTime())
-	m.blocked.deleteEmptyCohorts()
 	m.adoptForwarded(forwarded)
 	m.releaseRows()
 	m.metrics.setBacklog(&m.backlog, &m.blocked)
 	m.tentative = tentativeIndex{} // Releases the committed diffs.
 	if invariant.IsEnabled() && len(m.records) == 0 {
-		totals := [...]int{m.backlog.count, m.backlog.sizeBytes, m.blocked.count, m.blocked.sizeBytes, len(m.debits)}
+		totals := [...]int{m.backlog.count, m.backlog.sizeBytes, m.blocked.count, m.blocked.sizeBytes, len(m.debits), len(m.segmentCounts)}
 		hasRequest := slices.ContainsFunc(m.orderedRequests, func(request *orderedRequest) bool { return request.group.isDurable() })
 		if totals != [len(totals)]int{} || hasRequest {
 			invariant.ReportViolation("an outbox without records has the totals %v and %d ordered requests", totals, len(m.orderedRequests))

@@ -12,15 +12,16 @@ import (
 // Machine, so that neither a request nor a disk can make it miss a send deadline.
 type Router struct {
 	*submission.Router
-	canSign bool
-	status  atomic.Pointer[routerStatus]
+	canSign    bool
+	conditions atomic.Pointer[submission.Conditions]
+	status     atomic.Pointer[routerStatus]
 }
 
 // routerStatus is what a Router publishes after each step.
 type routerStatus struct {
 	submission.RouterStatistics
-	sendDeadline  time.Time
-	queueingDelay time.Duration
+	sendDeadline time.Time
+	allowance    submission.Allowance
 }
 
 func newRouter(settings Settings, final protocol.Checkpoint) *Router {
@@ -28,7 +29,15 @@ func newRouter(settings Settings, final protocol.Checkpoint) *Router {
 		Network: settings.Network, Self: settings.Self, IsSecondary: settings.IsSecondary, PaymentSigner: settings.PaymentSigner, Peers: settings.Peers,
 	}, settings.GetTime(), final)}
 	r.status.Store(&routerStatus{})
+	r.conditions.Store(&submission.Conditions{})
 	return r
+}
+
+// ObserveConditions reports the latest conditions. It may run concurrently with the other methods.
+func (r *Router) ObserveConditions(conditions submission.Conditions) {
+	if *r.conditions.Load() != conditions {
+		r.conditions.Store(new(conditions))
+	}
 }
 
 // AddItems queues Effects.Items.
@@ -48,8 +57,9 @@ func (r *Router) AddItems(items []Item) {
 
 // Advance returns the messages that are due. A recipient may be the node itself.
 func (r *Router) Advance(now time.Time) []protocol.Envelope {
+	r.SetConditions(*r.conditions.Load())
 	envelopes := r.Router.Advance(now)
-	r.status.Store(&routerStatus{r.GetStatistics(), r.GetSendDeadline(), r.GetQueueingDelay()})
+	r.status.Store(&routerStatus{r.GetStatistics(), r.GetSendDeadline(), r.GetAllowance()})
 	return envelopes
 }
 

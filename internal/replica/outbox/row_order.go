@@ -46,10 +46,9 @@ func (m *Machine) releaseRows() {
 }
 
 func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []Item {
-	now := m.config.GetTime()
 	releaseRow := func(row *record) *protocol.Operation {
 		row.holder = nil
-		m.assignBacklog(now, row)
+		m.assignBacklog(row)
 		return row.operation
 	}
 	request.rows = slices.DeleteFunc(request.rows, func(row *record) bool { return row.isResolved })
@@ -78,7 +77,7 @@ func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []It
 			heldCount++
 		}
 	}
-	sequence := make([]protocol.Operation, submission.CountSequenceCapacity(m.config.Network.GetCurrentEpoch(), iterateOperations(releasable)))
+	sequence := make([]protocol.Operation, submission.CountSequenceCapacity(m.config.Network, iterateOperations(releasable)))
 	for index := range sequence {
 		sequence[index] = *releaseRow(releasable[index])
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
@@ -60,7 +61,7 @@ func (m *Machine) BeginSubmission(operations []protocol.Operation, refusal error
 		s.refusal = fmt.Errorf("%w: the last checkpoint is older than the maximum lifetime", ErrOverloaded)
 	}
 	if s.refusal == nil {
-		s.refusal = m.checkDelay()
+		s.refusal = m.checkLoad()
 	}
 	if len(operations) > 1 {
 		s.request = &orderedRequest{rows: make([]*record, 0, len(operations))}
@@ -84,14 +85,14 @@ func (s *Submission) PrepareRows() {
 
 // AdmitRows stores or refuses the prepared operations of s.
 func (m *Machine) AdmitRows(s *Submission) {
-	now, start := m.config.GetTime(), s.admittedCount
+	start := s.admittedCount
 	for ; s.admittedCount < s.preparedCount; s.admittedCount++ {
 		result := &s.Results[s.admittedCount]
 		if result.Err != nil {
 			continue
 		}
 		attempt := &record{operation: result.Operation, holder: s.request}
-		*result = m.admitOperation(now, attempt, s)
+		*result = m.admitOperation(attempt, s)
 		if errors.Is(result.Err, ErrOverloaded) || errors.Is(result.Err, ErrHistoryGap) {
 			s.refusal = result.Err // A later row must not execute before the repeat of this one.
 		}
@@ -150,7 +151,7 @@ func (m *Machine) verifyCounterLeg(operation *protocol.Operation) error {
 	return nil
 }
 
-func (m *Machine) admitOperation(now time.Time, attempt *record, s *Submission) Result {
+func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	operation, explicitExpiryMs, times, refusal := attempt.operation, s.operations[s.admittedCount].ExpiresAtMs, s.times, s.refusal
 	known, isAttempt := m.classifyRequest(operation, explicitExpiryMs, false)
 	if !isAttempt {
@@ -165,7 +166,8 @@ func (m *Machine) admitOperation(now time.Time, attempt *record, s *Submission) 
 	if err != nil {
 		return Result{Err: err}
 	}
-	added := m.addRecord(now, attempt)
+	m.admitted.cost += float64(submission.GetCost(1, attempt.sizeBytes))
+	added := m.addRecord(attempt)
 	m.appendItem(Item{operation: operation, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation}, record: added}
 }

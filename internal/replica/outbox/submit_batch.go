@@ -37,9 +37,9 @@ func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Aut
 // storeBatch starts the attempts of batch at indexes, and sets their results.
 func (m *Machine) storeBatch(batch *protocol.Batch, indexes []int, results []Result) {
 	m.appendItem(Item{batch: batch, indexes: indexes})
-	now := m.config.GetTime()
+	m.admitted.cost += float64(submission.GetCost(len(batch.Operations), len(batch.Encoded)))
 	for _, index := range indexes {
-		added := m.addRecord(now, &record{operation: &batch.Operations[index], batch: batch, sizeBytes: len(batch.Encoded) / len(indexes), group: m.openGroup})
+		added := m.addRecord(&record{operation: &batch.Operations[index], batch: batch, sizeBytes: len(batch.Encoded) / len(indexes), group: m.openGroup})
 		results[index] = Result{State: State{Operation: added.operation}, record: added}
 	}
 }
@@ -117,5 +117,5 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 	case !hasPayment && int(m.governanceCounts[batch.Member])+len(batch.Operations) <= reservedGovernanceCount:
 		return nil
 	}
-	return cmp.Or(m.checkDelay(), m.checkCapacity(len(batch.Operations), len(batch.Encoded)), m.checkBatchQuota(batch))
+	return cmp.Or(m.checkLoad(), m.checkCapacity(len(batch.Operations), len(batch.Encoded)), m.checkBatchQuota(batch))
 }

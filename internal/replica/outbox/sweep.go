@@ -32,7 +32,7 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 	if !checksAll && (m.minExpiryMs >= finalTimeMs || !m.isCurrent(m.config.Self)) {
 		return nil
 	}
-	now, hasHistoryGap := m.config.GetTime(), m.hasHistoryGap()
+	hasHistoryGap := m.hasHistoryGap()
 	var expired []*protocol.Operation
 	m.minExpiryMs = math.MaxInt64
 	var due []*record
@@ -49,7 +49,7 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 	})
 	clear(m.forwardedDigests)
 	for _, pending := range due {
-		m.assignBacklog(now, pending)
+		m.assignBacklog(pending)
 		isExpired, err := m.checkRecord(pending, hasHistoryGap)
 		if err != nil {
 			return fmt.Errorf("find operation %s of member %d: %w", pending.operation.ID, pending.operation.Member, err)

@@ -51,7 +51,7 @@ func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client
 		Slot:       uint64(head.Checkpoint.Slot),
 		Height:     head.Height,
 		Epoch:      head.Configuration.Number,
-		IsCurrent:  isCurrent && s.GetTime().Sub(s.Network.GetSlotTime(head.Checkpoint.Slot)) <= outbox.MaxCurrentAge,
+		IsCurrent:  isCurrent && !s.Network.IsFinalityBehind(s.GetTime(), head.Checkpoint.Slot),
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
@@ -29,7 +30,7 @@ type readiness struct {
 func (s *server) getReadiness() (result readiness) {
 	status := s.Node.GetStatus()
 	if status.State == client.NodeReady && !status.IsRefusingSubmissions {
-		if age := s.GetTime().Sub(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)); age > outbox.MaxCurrentAge {
+		if age := s.GetTime().Sub(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)); age > protocol.MaxFinalityLag {
 			result.unreadiness = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
 				"the node cannot check the request against a checkpoint that is %s old", age.Round(time.Second))
 		}

@@ -13,8 +13,6 @@ import (
 const (
 	// maxTolerableClockOffset is the offset from the peers' clocks beyond which the status reports it.
 	maxTolerableClockOffset = time.Second
-	// maxTolerableTipAge is the time without a new block that the status names as a cause of a stall.
-	maxTolerableTipAge = 10 * time.Second
 	// maxListedSignerCount keeps a reason to a few lines.
 	maxListedSignerCount = 5
 )
@@ -62,7 +60,7 @@ func diagnoseConnections(report *client.NodeStatus, observed observations) strin
 		return describeSigners("so finality stalls if one more fails")
 	case report.State != client.NodeStalled:
 		return ""
-	case observed.tipAge > maxTolerableTipAge:
+	case observed.tipAge > protocol.MaxFinalityLag:
 		return fmt.Sprintf("the newest block is %s old, so no producer is running or reachable", observed.tipAge.Round(time.Second))
 	case observed.isSigner:
 		return "blocks arrive and enough signers are reachable, so too few of them vote: ask their operators for their status"

@@ -84,6 +84,7 @@ func (n *node) runCore(ctx context.Context) error {
 }
 
 func (n *node) reportProgress(progress replica.Progress) {
+	n.submissions.HandleConditions(progress.Conditions, progress.QuotaNotices)
 	for _, block := range progress.AcceptedBlocks {
 		n.submissions.HandleBlock(block)
 		n.metrics.blockDelaySeconds.Observe(n.getSlotAge(block.Slot).Seconds())

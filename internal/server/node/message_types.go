@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
@@ -11,4 +12,7 @@ import (
 
 // optionalMessageTypes lists the types that this build handles and release 0.1.0 does not. The
 // transport advertises them; a new type is neither sent to this node nor delivered until it is listed.
-var optionalMessageTypes = []protocol.MessageType{typeTokens, signerhealth.TypeReport, backfill.TypeRequest, backfill.TypeResponse, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard}
+var optionalMessageTypes = []protocol.MessageType{
+	typeTokens, signerhealth.TypeReport, backfill.TypeRequest, backfill.TypeResponse, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard,
+	submission.StandbyMessageType, submission.QuotaMessageType,
+}

@@ -42,7 +42,7 @@ func TestGovernanceIsNotRefusedBehindPayments(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, func(config *Config) { config.MaxOperationCount = 100 })
 		f.submitOperations(newTransfers(1, 100, 0)...)
-		time.Sleep(8 * time.Second)
+		time.Sleep(2 * protocol.MaxFinalityLag)
 		requireResults(t, f.submitOperations(newTransfer(200, 5, 0)), outbox.ErrOverloaded)
 		for number := range byte(reservedGovernanceCount) {
 			requireResults(t, f.submitGovernance(number), outbox.StatusPending)
@@ -56,9 +56,11 @@ func TestAttemptsWithoutAuthorityBlockNoOthers(t *testing.T) {
 		f := newFixture(t)
 		f.submitOperations(newTransfers(1, 100, 0)...)
 		f.commitMemberState(protocol.MemberSuspended)
-		time.Sleep(8 * time.Second)
+		time.Sleep(2 * protocol.MaxFinalityLag)
 		requireResults(t, f.submitSigned(protocoltest.NewTransfer(1, 2, 1, 5, f.getExpiryMs(9999))), outbox.StatusPending)
 		f.commitMemberState(protocol.MemberActive)
+		requireResults(t, f.submitOperations(newTransfer(200, 5, 0)), outbox.ErrOverloaded)
+		f.commitBatches(f.config.Network.GetSlotAt(time.Now()) - f.GetHead().Checkpoint.Slot)
 		requireResults(t, f.submitOperations(newTransfer(200, 5, 0)), outbox.StatusPending)
 	})
 }

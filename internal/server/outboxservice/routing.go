@@ -29,6 +29,8 @@ func (s *Service) runRouter() error {
 			handleBlock(arrived)
 		case diffs := <-s.routerCommits:
 			s.router.HandleCommit(s.config.GetTime(), diffs)
+		case notice := <-s.quotaNotices:
+			s.router.HandleQuotaNotice(s.config.GetTime(), notice)
 		case items := <-s.routerItems:
 			s.router.AddItems(items)
 		}

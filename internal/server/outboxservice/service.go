@@ -17,16 +17,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// Limits of the event queues. On overflow the event is dropped: a lost block or batch costs a resend, and a
+// Limits of the event queues. On overflow the event is dropped: a lost block, notice or batch costs a resend, and a
 // lost commit is recovered from the store.
 const (
 	maxQueuedBlockCount    = 1024
+	maxQueuedNoticeCount   = 256
 	maxQueuedCommitCount   = 64
 	maxForwardedBatchCount = 64
 )
@@ -68,6 +70,7 @@ type Service struct {
 	routerBlocks  chan arrivedBlock
 	routerCommits chan []*ledger.Diff
 	routerItems   chan []outbox.Item // Holds all queued items as one slice. The outbox's limits bound it.
+	quotaNotices  chan submission.QuotaNotice
 	commits       chan []*ledger.Diff
 	forwarded     chan *protocol.Batch // From other members' nodes.
 	writes        chan *outbox.Write
@@ -91,11 +94,12 @@ func Open(config Config) (*Service, error) {
 	s := &Service{
 		config: config,
 		droppedEvents: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
-			Name: "lindqvist_outbox_dropped_events_total", Help: "Blocks, commits and forwarded batches dropped by a full queue.",
+			Name: "lindqvist_outbox_dropped_events_total", Help: "Blocks, commits, quota notices and forwarded batches dropped by a full queue.",
 		}),
 		routerBlocks:  make(chan arrivedBlock, maxQueuedBlockCount),
 		routerCommits: make(chan []*ledger.Diff, maxQueuedCommitCount),
 		routerItems:   make(chan []outbox.Item, 1),
+		quotaNotices:  make(chan submission.QuotaNotice, maxQueuedNoticeCount),
 		commits:       make(chan []*ledger.Diff, maxQueuedCommitCount),
 		forwarded:     make(chan *protocol.Batch, maxForwardedBatchCount),
 		writes:        make(chan *outbox.Write, 1),
@@ -168,6 +172,14 @@ func (s *Service) stopService(err error) { s.runStep(func() { s.machine.Stop(err
 func (s *Service) HandleBlock(block *protocol.Block) {
 	s.machine.ObserveBlock(block)
 	offerEvent(s, s.routerBlocks, arrivedBlock{block, s.config.GetTime()})
+}
+
+// HandleConditions reports what a step of consensus has learned for the router. It does not block.
+func (s *Service) HandleConditions(conditions submission.Conditions, notices []submission.QuotaNotice) {
+	s.router.ObserveConditions(conditions)
+	for _, notice := range notices {
+		offerEvent(s, s.quotaNotices, notice)
+	}
 }
 
 // HandleTentativeChain reports the executed chain above the last commit, in ascending order. The

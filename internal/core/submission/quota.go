@@ -1,0 +1,194 @@
+package submission
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// The byte quota of protocol version 2. Each producer applies it alone. See journal/byte-quota.md.
+const (
+	quotaBurstBytes = 64 << 20
+	// quotaBytesPerSecond is the refill for each unit of weight, which the producers share.
+	quotaBytesPerSecond = 200 << 10
+	// Below quotaReserveBytes a producer notifies the sender. The reserve carries what that has
+	// already accepted, and its governance actions.
+	quotaReserveBytes = 8 << 20
+	// rejectionCostFactor multiplies the cost of an operation that the ledger rejects.
+	rejectionCostFactor = 8
+	maxQuotaDelay       = time.Hour
+	// refusalDelay is how long a router sends nothing to a producer that has refused it.
+	refusalDelay = 5 * time.Second
+)
+
+// QuotaMessage is a producer's response to a BatchMessage whose sender has little quota left.
+type QuotaMessage struct {
+	Slot protocol.Slot
+	// IsRefused is set if the producer dropped batches of the message.
+	IsRefused bool
+	// Delay is the time until the sender's quota exceeds the reserve again.
+	Delay time.Duration
+}
+
+// QuotaNotice is a received QuotaMessage.
+type QuotaNotice struct {
+	Producer protocol.MemberIndex
+	QuotaMessage
+}
+
+// GetType implements protocol.Message.
+func (*QuotaMessage) GetType() protocol.MessageType { return QuotaMessageType }
+
+// AppendTo implements protocol.Message.
+func (m *QuotaMessage) AppendTo(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendBool(codec.AppendUint(buffer, m.Slot), m.IsRefused), uint64(m.Delay.Milliseconds()))
+}
+
+// CollectSignatures implements protocol.Signed. The connection authenticates the producer.
+func (*QuotaMessage) CollectSignatures(*protocol.SignatureChecks) error { return nil }
+
+func readQuotaMessage(reader *codec.Reader) protocol.Message {
+	return &QuotaMessage{
+		Slot: protocol.ReadSlot(reader), IsRefused: reader.ReadBool("refusal flag"),
+		Delay: time.Duration(reader.ReadBounded("delay", uint64(maxQuotaDelay.Milliseconds()))) * time.Millisecond,
+	}
+}
+
+// byteQuotas holds a producer's token bucket for each sending member, across its nodes.
+type byteQuotas struct {
+	network *protocol.Network
+	buckets map[protocol.MemberIndex]*quotaBucket
+	// senders holds the batches of the own blocks that are not final. The limit on unfinalized work bounds it.
+	senders map[includedBatch]protocol.MemberIndex
+}
+
+type quotaBucket struct {
+	usedBytes float64
+	updatedAt time.Time
+}
+
+type includedBatch struct {
+	slot   protocol.Slot
+	digest protocol.Hash
+}
+
+// refillBucket returns the current bucket of the member that runs node, and its rate.
+func (q *byteQuotas) refillBucket(now time.Time, node protocol.MemberIndex) (_ *quotaBucket, bytesPerSecond float64) {
+	epoch := q.network.GetCurrentEpoch()
+	member, weight := epoch.GetOwner(node), protocol.DefaultQuotaWeight
+	if int(member) < len(epoch.Members) { // The transport may already know the next epoch.
+		weight = epoch.Members[member].GetQuotaWeight()
+	}
+	bytesPerSecond = float64(weight) * quotaBytesPerSecond / float64(len(epoch.Producers))
+	if q.buckets[member] == nil {
+		q.buckets[member] = &quotaBucket{updatedAt: now}
+	}
+	bucket := q.buckets[member]
+	if elapsed := now.Sub(bucket.updatedAt); elapsed > 0 {
+		bucket.usedBytes, bucket.updatedAt = max(0, bucket.usedBytes-elapsed.Seconds()*bytesPerSecond), now
+	}
+	return bucket, bytesPerSecond
+}
+
+func (q *byteQuotas) chargeBytes(now time.Time, node protocol.MemberIndex, sizeBytes int) {
+	bucket, _ := q.refillBucket(now, node)
+	bucket.usedBytes += float64(sizeBytes)
+}
+
+// chargeInclusion charges sender for batch in the own block of slot.
+func (q *byteQuotas) chargeInclusion(slot protocol.Slot, sender protocol.MemberIndex, batch *protocol.Batch) {
+	if q.network.GetCurrentEpoch().IsVersion2() {
+		q.chargeBytes(q.network.GetSlotTime(slot), sender, len(batch.Encoded))
+		q.senders[includedBatch{slot, batch.Digest}] = sender
+	}
+}
+
+// limitMessage returns the batches of message that sender's quota covers besides its queuedBytes, and the notice that is due.
+func (q *byteQuotas) limitMessage(now time.Time, sender protocol.MemberIndex, queuedBytes int, message *BatchMessage) ([]*protocol.Batch, []protocol.Envelope) {
+	bucket, bytesPerSecond := q.refillBucket(now, sender)
+	availableBytes, count := quotaBurstBytes-int(bucket.usedBytes)-queuedBytes, 0
+	for ; count < len(message.Batches) && len(message.Batches[count].Encoded) <= availableBytes; count++ {
+		availableBytes -= len(message.Batches[count].Encoded)
+	}
+	if availableBytes >= quotaReserveBytes || !q.network.GetCurrentEpoch().IsVersion2() {
+		return message.Batches, nil
+	}
+	delaySeconds := min(float64(quotaReserveBytes-availableBytes)/bytesPerSecond, maxQuotaDelay.Seconds())
+	notice := &QuotaMessage{Slot: message.Slot, IsRefused: count < len(message.Batches), Delay: time.Duration(delaySeconds * float64(time.Second))}
+	return message.Batches[:count], []protocol.Envelope{protocol.NewEnvelope(sender, notice)}
+}
+
+// HandleCommit charges the senders of the operations that final own blocks hold and the ledger rejected.
+func (q *Queue) HandleCommit(now time.Time, diffs []*ledger.Diff) {
+	if len(q.quotas.senders) == 0 {
+		return
+	}
+	for _, diff := range diffs {
+		visitBatches(diff, func(block *protocol.Block, batch *protocol.Batch, outcomes []protocol.Outcome) {
+			if block.Producer != q.self {
+				return
+			}
+			if sender, isKnown := q.quotas.senders[includedBatch{block.Slot, batch.Digest}]; isKnown {
+				q.quotas.chargeBytes(now, sender, (rejectionCostFactor-1)*countRejectedBytes(batch, outcomes))
+			}
+		})
+	}
+	finalTime := q.network.GetSlotTime(diffs[len(diffs)-1].Checkpoint.Slot)
+	maps.DeleteFunc(q.quotas.senders, func(included includedBatch, _ protocol.MemberIndex) bool {
+		return finalTime.Sub(q.network.GetSlotTime(included.slot)) > protocol.MaxFinalityLag
+	})
+}
+
+// countRejectedBytes divides the encoded size of batch among its operations in proportion to their sizes.
+func countRejectedBytes(batch *protocol.Batch, outcomes []protocol.Outcome) int {
+	rejectedBytes, totalBytes := 0, 0
+	for index, outcome := range outcomes {
+		sizeBytes := batch.Operations[index].GetMaxSizeBytes()
+		totalBytes += sizeBytes
+		if outcome.IsRejection() {
+			rejectedBytes += sizeBytes
+		}
+	}
+	return len(batch.Encoded) * rejectedBytes / max(1, totalBytes)
+}
+
+// visitBatches calls visit for each batch of diff, with the outcomes of its operations.
+func visitBatches(diff *ledger.Diff, visit func(*protocol.Block, *protocol.Batch, []protocol.Outcome)) {
+	outcomes := diff.Outcomes
+	for _, block := range diff.Blocks {
+		for _, batch := range block.Batches {
+			visit(block, batch, outcomes[:len(batch.Operations)])
+			outcomes = outcomes[len(batch.Operations):]
+		}
+	}
+}
+
+// HandleQuotaNotice makes the router prefer other producers. It resends refused batches without more copies.
+func (r *Router) HandleQuotaNotice(now time.Time, notice QuotaNotice) {
+	if !r.epoch.IsProducer(notice.Producer) {
+		return
+	}
+	state := r.history.getState(notice.Producer)
+	state.lowQuotaUntil = now.Add(notice.Delay)
+	if !notice.IsRefused {
+		return
+	}
+	state.refusedUntil = now.Add(refusalDelay)
+	for _, awaited := range r.dispatches {
+		awaited.attempts = slices.DeleteFunc(awaited.attempts, func(pending attempt) bool { return pending.target == target{notice.Slot, notice.Producer} })
+	}
+}
+
+// getQuotaEndTime returns until when most producers have reported that the member's quota is low.
+func (r *Router) getQuotaEndTime() time.Time {
+	times := make([]time.Time, len(r.epoch.Producers))
+	for index, producer := range r.epoch.Producers {
+		times[index] = r.history.getState(producer).lowQuotaUntil
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[(len(times)-1)/2]
+}

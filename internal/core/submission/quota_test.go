@@ -1,0 +1,92 @@
+package submission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+// secondaryNode is a node of member 5 in newVersion2QueueFixture.
+const secondaryNode = 8
+
+func newVersion2QueueFixture(t testing.TB) *queueFixture {
+	genesis := protocoltest.NewVersion2Fixture(8, 4, 4).Genesis
+	members := &genesis.Configuration.Members
+	(*members)[5].QuotaWeight = 1
+	*members = append(*members, (*members)[5].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
+	network := protocol.NewNetwork(genesis)
+	return &queueFixture{Queue: NewQueue(network, 0), t: t, limits: getBlockLimits(network)}
+}
+
+// offerBatch returns the decoded response to a batch for slot 100, or nil.
+func (f *queueFixture) offerBatch(from protocol.MemberIndex, batch *protocol.Batch) *QuotaMessage {
+	responses := f.HandleMessage(f.network.GetSlotTime(100), from, protocol.AssumeVerified(&BatchMessage{Slot: 100, Batches: []*protocol.Batch{batch}}))
+	if len(responses) == 0 {
+		return nil
+	}
+	decoded, err := DecodeMessage(responses[0].Message.GetType(), responses[0].Message.AppendTo(nil))
+	if err != nil || responses[0].Recipients[0] != from {
+		f.t.Fatalf("expected a response to node %d, actual %+v and the error %v", from, responses, err)
+	}
+	return decoded.(*QuotaMessage)
+}
+
+func TestQuotaAppliesToTheSendingMemberAcrossItsNodes(t *testing.T) {
+	f := newVersion2QueueFixture(t)
+	first, second := f.newBatch(6, 6, 100), f.newBatch(6, 6, 100)
+	f.quotas.chargeBytes(f.network.GetSlotTime(100), 5, quotaBurstBytes-len(first.Encoded))
+	expected := QuotaMessage{Slot: 100, Delay: quotaReserveBytes * time.Second / (quotaBytesPerSecond / 4)}
+	if actual := f.offerBatch(5, first); actual == nil || *actual != expected || len(f.TakeBatches(100, f.limits)) != 1 {
+		t.Fatalf("expected an included batch and %+v, actual %+v", expected, actual)
+	}
+	expected.IsRefused = true
+	if actual := f.offerBatch(secondaryNode, second); actual == nil || *actual != expected || f.GetStatistics().BatchCount != 0 {
+		t.Fatalf("expected no queued batch and %+v, actual %+v", expected, actual)
+	}
+	if actual := f.offerBatch(6, second); actual != nil || f.GetStatistics().BatchCount != 1 {
+		t.Errorf("expected the signer's own quota to be unused, actual %+v", actual)
+	}
+}
+
+func TestVersion1HasNoQuota(t *testing.T) {
+	f := newQueueFixture(t)
+	f.quotas.chargeBytes(f.network.GetSlotTime(100), 5, quotaBurstBytes)
+	if actual := f.offerBatch(5, f.newBatch(5, 5, 1)); actual != nil || f.GetStatistics().BatchCount != 1 {
+		t.Errorf("expected a queued batch and no response, actual %+v", actual)
+	}
+}
+
+func TestRejectedOperationsCostEightTimesTheirBytes(t *testing.T) {
+	for outcome, expectedFactor := range map[protocol.Outcome]int{protocol.OutcomeApplied: 1, protocol.OutcomeDuplicate: 1, protocol.OutcomeZeroAmount: 8} {
+		f := newVersion2QueueFixture(t)
+		batch := f.newBatch(6, 6, 100)
+		f.offerBatch(secondaryNode, batch)
+		diff := newAppliedDiff(100, []*protocol.Block{protocol.SignBlock(f.network.GenesisHash, fakeSigner{}, protocol.Header{Slot: 100}, f.TakeBatches(100, f.limits))})
+		diff.Outcomes = slices.Repeat([]protocol.Outcome{outcome}, 100)
+		f.HandleCommit(f.network.GetSlotTime(100), []*ledger.Diff{diff})
+		if expected, actual := expectedFactor*len(batch.Encoded), int(f.quotas.buckets[5].usedBytes); actual != expected {
+			t.Errorf("outcome %d: expected a charge of %d bytes, actual %d", outcome, expected, actual)
+		}
+	}
+}
+
+func TestRouterAvoidsProducersThatRefuseIt(t *testing.T) {
+	for exhaustedCount, expected := range map[protocol.MemberIndex]bool{16: false, 40: true} {
+		h := newVersion2Harness()
+		for producer := range exhaustedCount {
+			h.queues[producer].quotas.chargeBytes(h.now, routingMember, 2*quotaBurstBytes)
+		}
+		h.runLoad(20*time.Millisecond, 20*time.Second)
+		if actual := h.now.Before(h.router.GetAllowance().OverQuotaUntil); actual != expected {
+			t.Errorf("%d exhausted buckets: expected over quota = %t, actual %t", exhaustedCount, expected, actual)
+		}
+		requireDrained(t, h)
+		if h.includedCount*100 > h.operationCount*105 {
+			t.Errorf("%d exhausted buckets: %d operations have %d copies in blocks", exhaustedCount, h.operationCount, h.includedCount)
+		}
+	}
+}
