@@ -4,7 +4,7 @@ import "time"
 
 const (
 	waitInterval      = 200 * time.Millisecond
-	waitIntervalCount = 5
+	waitIntervalCount = 3
 	// commitAllowance covers the fsyncs of one commit on a slow disk, which less load would not shorten.
 	commitAllowance = time.Second
 )

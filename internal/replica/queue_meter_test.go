@@ -16,11 +16,11 @@ func TestQueueMeterAveragesTheOldestWait(t *testing.T) {
 	}
 	meter.recordWait(getTime(0), getTime(500))
 	meter.recordWait(getTime(490), getTime(500))
-	requireDelay(500, (200+400+500)/5)
+	requireDelay(500, (200+400+500)/3)
 	requireDelay(1400, 0)
 	meter.startCommits(getTime(2000), 2)
 	meter.finishCommit(getTime(2900))
 	requireDelay(2900, 0)
 	meter.finishCommit(getTime(3100))
-	requireDelay(3100, 100/5)
+	requireDelay(3100, 100/3)
 }

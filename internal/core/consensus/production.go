@@ -41,7 +41,6 @@ type productionState struct {
 // SetQueueDelay sets what the node's next blocks report to the members' admission control.
 func (c *Core) SetQueueDelay(delay time.Duration) {
 	c.production.queueDelayMs = uint16(min(delay.Milliseconds(), math.MaxUint16))
-	c.queue.SetQueueDelay(delay)
 }
 
 // DelegateProduction offers each block to delegate before it is signed. If delegate returns true, the

@@ -11,11 +11,11 @@ import (
 // journal/queue-delay-admission.md has the reasons for these values.
 const (
 	// Above busyQueueDelay, late blocks are probably due to load, and further copies would become duplicates.
-	busyQueueDelay = 40 * time.Millisecond
+	busyQueueDelay = 30 * time.Millisecond
 	// Above targetQueueDelay, the load must fall.
-	targetQueueDelay = 100 * time.Millisecond
+	targetQueueDelay = 75 * time.Millisecond
 	// The limit is the observed load times 1 + (targetQueueDelay - delay) / correctionTime, and at least times minLoadFactor.
-	correctionTime = 400 * time.Millisecond
+	correctionTime = 300 * time.Millisecond
 	minLoadFactor  = 0.25
 	// limitHoldTime is how long the limit outlasts the last excess.
 	limitHoldTime = 3 * time.Second

@@ -14,8 +14,6 @@ import (
 // The message types. Only the first exists in protocol version 1.
 const (
 	BatchMessageType = protocol.FirstSubmissionMessageType + iota
-	// StandbyMessageType is that of a BatchMessage with IsStandby.
-	StandbyMessageType
 	QuotaMessageType
 )
 
@@ -27,8 +25,6 @@ const maxMessageBatchCount = 1024
 type BatchMessage struct {
 	Slot    protocol.Slot
 	Batches []*protocol.Batch
-	// IsStandby is set if the producer of an earlier block has the same batches.
-	IsStandby bool
 }
 
 // IsRelevantTo reports whether the node of member has a use for the message.
@@ -37,12 +33,7 @@ func (m *BatchMessage) IsRelevantTo(epoch *protocol.Epoch, member protocol.Membe
 }
 
 // GetType implements protocol.Message.
-func (m *BatchMessage) GetType() protocol.MessageType {
-	if m.IsStandby {
-		return StandbyMessageType
-	}
-	return BatchMessageType
-}
+func (*BatchMessage) GetType() protocol.MessageType { return BatchMessageType }
 
 // AppendTo implements protocol.Message.
 func (m *BatchMessage) AppendTo(buffer []byte) []byte {
@@ -64,10 +55,10 @@ func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.M
 	if messageType == QuotaMessageType {
 		return codec.Decode(payload, readQuotaMessage)
 	}
-	if messageType != BatchMessageType && messageType != StandbyMessageType {
+	if messageType != BatchMessageType {
 		return nil, fmt.Errorf("unknown submission message type %d", messageType)
 	}
 	return codec.Decode(payload, func(reader *codec.Reader) protocol.Message {
-		return &BatchMessage{protocol.ReadSlot(reader), codec.ReadList(reader, "batch count", maxMessageBatchCount, protocol.ReadBatch), messageType == StandbyMessageType}
+		return &BatchMessage{protocol.ReadSlot(reader), codec.ReadList(reader, "batch count", maxMessageBatchCount, protocol.ReadBatch)}
 	})
 }

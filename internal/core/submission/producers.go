@@ -47,9 +47,11 @@ type producerHistory struct {
 	nextDelayIndex int
 	blockTimeout   time.Duration
 	// nextSlot is the first slot whose blocks are not overdue yet.
-	nextSlot       protocol.Slot
-	omissionStreak int
-	learnedMargin  time.Duration
+	nextSlot protocol.Slot
+	// Producers make empty blocks from activeSlot until before idleSlot. In version 1, they always do.
+	activeSlot, idleSlot protocol.Slot
+	omissionStreak       int
+	learnedMargin        time.Duration
 }
 
 func newProducerHistory(network *protocol.Network, now time.Time) *producerHistory {
@@ -94,6 +96,12 @@ func (h *producerHistory) recordBlock(now time.Time, header *protocol.Header, on
 	if extraDelay > 2*maxBlockTimeout {
 		return // Catch-up or a late branch, which says nothing about current delays.
 	}
+	if header.OperationCount > 0 {
+		if header.Slot >= h.idleSlot {
+			h.activeSlot = h.network.GetSlotAt(now.Add(2*h.blockTimeout)) + 1
+		}
+		h.idleSlot = max(h.idleSlot, header.Slot+h.network.Timing.CountSlots(protocol.IdleInterval.Milliseconds()))
+	}
 	if state := h.getState(header.Producer); extraDelay <= 2*h.blockTimeout {
 		state.lastTimelySlot = max(state.lastTimelySlot, header.Slot)
 	}
@@ -106,8 +114,10 @@ func (h *producerHistory) recordOverdueSlots(now time.Time) {
 	const maxSlotCount = 1024 // Bounds the work after a pause.
 	epoch, endSlot := h.network.GetCurrentEpoch(), h.schedule.GetRound(h.network.GetSlotAt(now.Add(-2*h.blockTimeout))).FirstSlot
 	for h.nextSlot = max(h.nextSlot, endSlot-min(endSlot, maxSlotCount)); h.nextSlot < endSlot; h.nextSlot++ {
-		for _, producer := range epoch.GetSlotProducers(h.nextSlot) {
-			h.recordOverdue(producer, h.nextSlot)
+		if !epoch.IsVersion2() || (h.nextSlot >= h.activeSlot && h.nextSlot < h.idleSlot) {
+			for _, producer := range epoch.GetSlotProducers(h.nextSlot) {
+				h.recordOverdue(producer, h.nextSlot)
+			}
 		}
 		h.learnedMargin -= h.learnedMargin / marginDecayDivisor
 	}

@@ -33,9 +33,8 @@ type queuedBatch struct {
 	batch  *protocol.Batch
 	usage  usage
 	sender *senderQueue
-	// Only the blocks from firstSlot to lastSlot may hold the batch. After them, the sender resends.
-	firstSlot, lastSlot protocol.Slot
-	isStandby           bool
+	// lastSlot is the last slot whose block may hold the batch. After it, the sender resends.
+	lastSlot protocol.Slot
 }
 
 type senderQueue struct {
@@ -58,7 +57,6 @@ type Queue struct {
 	included       [2]map[protocol.Hash]struct{}
 	generationSlot protocol.Slot
 	quotas         byteQuotas
-	queueDelay     time.Duration
 	statistics     QueueStatistics
 }
 
@@ -83,10 +81,6 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 		lastSlot = min(lastSlot, message.Slot)
 	}
 	limits := getBlockLimits(q.network).scaleLimits(maxQueueBlockCount, 1)
-	var firstSlot protocol.Slot
-	if epoch.IsVersion2() && lastSlot == message.Slot { // An earlier block would duplicate a standby copy.
-		firstSlot = message.Slot
-	}
 	var queuedBytes int
 	if index, isFound := q.findSender(from); isFound {
 		queuedBytes = q.senders[index].usage.SizeBytes
@@ -97,8 +91,6 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 		copies := q.entries[batch.Digest]
 		switch index := slices.IndexFunc(copies, func(entry *queuedBatch) bool { return entry.sender.member == from }); {
 		case index >= 0:
-			copies[index].isStandby = copies[index].isStandby && message.IsStandby
-			copies[index].firstSlot = min(copies[index].firstSlot, firstSlot)
 			copies[index].lastSlot = max(copies[index].lastSlot, lastSlot)
 			q.statistics.DuplicateCount++
 		case q.isIncluded(batch.Digest):
@@ -106,7 +98,7 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 		case !HasAuthority(epoch.Configuration, batch):
 			q.statistics.UnauthorizedCount++
 		default:
-			q.addEntry(from, &queuedBatch{batch: batch, usage: measureBatch(batch), firstSlot: firstSlot, lastSlot: lastSlot, isStandby: message.IsStandby})
+			q.addEntry(from, &queuedBatch{batch: batch, usage: measureBatch(batch), lastSlot: lastSlot})
 			for !q.usage.isWithin(limits) {
 				q.evictBatch(limits)
 			}
@@ -151,9 +143,6 @@ func (q *Queue) evictBatch(limits BlockLimits) {
 	}
 }
 
-// SetQueueDelay reports how long messages and commits wait for this node.
-func (q *Queue) SetQueueDelay(delay time.Duration) { q.queueDelay = delay }
-
 // HandleBlock drops the batches that block includes, and those that are stale by its slot.
 func (q *Queue) HandleBlock(block *protocol.Block) {
 	if len(q.senders) == 0 && !q.network.GetCurrentEpoch().IsProducer(q.self) {
@@ -178,9 +167,6 @@ func (q *Queue) TakeBatches(slot protocol.Slot, limits BlockLimits) []*protocol.
 	for offset := range q.senders {
 		var senderUsage usage // The first sender rotates, so that ties favor nobody.
 		for _, entry := range q.senders[(offset+int(slot))%len(q.senders)].entries {
-			if slot < entry.firstSlot || (entry.isStandby && q.queueDelay > busyQueueDelay) {
-				continue
-			}
 			senderUsage = senderUsage.addLimits(entry.usage)
 			candidates = append(candidates, candidate{entry, senderUsage.getShare(limits)})
 		}

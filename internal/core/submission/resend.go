@@ -47,8 +47,6 @@ type attempt struct {
 	target
 	// delay is the expected time from the slot until the block arrives, without the block timeout.
 	delay time.Duration
-	// isFirst is set if the message left at its send deadline, so that its result measures the margin.
-	isFirst bool
 }
 
 // inclusion is a tracked batch in an accepted block that is not final.
@@ -99,14 +97,13 @@ func (r *Router) pruneDispatch(pruned *dispatch) bool {
 
 func (r *Router) sendAttempt(sent *dispatch, destination target) {
 	message := &BatchMessage{Slot: destination.slot, Batches: make([]*protocol.Batch, len(sent.handles))}
-	message.IsStandby = sent.roundCount == 0 && len(sent.attempts) > 0
 	for index, handle := range sent.handles {
 		message.Batches[index] = handle.batch
 	}
 	r.envelopes = append(r.envelopes, protocol.NewEnvelope(destination.producer, message))
 	r.reservations[destination] = r.reservations[destination].addLimits(sent.usage)
 	delay, _ := r.getOneWayDelay(destination.producer)
-	sent.attempts = append(sent.attempts, attempt{destination, delay + 2*getTransferTime(sent.usage.SizeBytes, delay), sent.roundCount == 0 && len(sent.attempts) == 0})
+	sent.attempts = append(sent.attempts, attempt{destination, delay + 2*getTransferTime(sent.usage.SizeBytes, delay)})
 	if r.statistics.SentBytes += uint64(sent.usage.SizeBytes); sent.roundCount > 0 {
 		r.statistics.ResentBytes += uint64(sent.usage.SizeBytes)
 	}
@@ -157,7 +154,7 @@ func (r *Router) finishAttempts(now time.Time, block *protocol.Block, included u
 		if index < 0 {
 			continue
 		}
-		isFirst := awaited.attempts[index].isFirst
+		isFirst := awaited.roundCount == 0
 		awaited.attempts = slices.Delete(awaited.attempts, index, index+1)
 		isOmitted := r.pruneDispatch(awaited)
 		if !isOmitted {
@@ -225,7 +222,7 @@ func (r *Router) scheduleResend(now time.Time, failed *dispatch) {
 func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) bool {
 	var recipients []protocol.MemberIndex
 	for range fanOut {
-		found, isFound := r.findRoute(now, failed.usage, 0, recipients)
+		found, isFound := r.findRoute(now, failed.usage, r.getRoom(), 0, recipients)
 		if !isFound {
 			break
 		}

@@ -26,8 +26,8 @@ type RouterConfig struct {
 
 // RouterStatistics holds the counters of a Router.
 type RouterStatistics struct {
-	SignedBatchCount, SentBytes, ResentBytes, StandbyBytes uint64
-	OmissionCount, OverdueCount, BypassedBatchCount        uint64
+	SignedBatchCount, SentBytes, ResentBytes        uint64
+	OmissionCount, OverdueCount, BypassedBatchCount uint64
 	// TrackedBatchCount is the number of batches that are neither final nor expired.
 	TrackedBatchCount int
 	LearnedMargin     time.Duration
@@ -245,11 +245,14 @@ func (r *Router) sendNewBatches(now time.Time) {
 		r.timerDelay = min(max(r.timerDelay*7/8, now.Sub(r.sendDeadline)), maxTimerDelay)
 	}
 	r.sendDeadline = time.Time{}
-	limits := r.getRoom()
+	limits := r.getMessageLimits()
 	// The end of a large file leaves with the rest of it, or later transfers would share its distant slot.
 	isLarge := !r.newUsage.isWithin(limits)
+	if !isLarge {
+		limits = r.getRoom()
+	}
 	for len(r.operations) > 0 || len(r.unsent) > 0 {
-		found, isFound := r.findRoute(now, r.newUsage.clampLimits(limits), r.closedSlot+1, nil)
+		found, isFound := r.findRoute(now, r.newUsage.clampLimits(limits), limits, r.closedSlot+1, nil)
 		if !isFound {
 			r.lowerDeadline(now.Add(r.config.Network.GetSlotDuration()))
 			return
@@ -265,9 +268,6 @@ func (r *Router) sendNewBatches(now time.Time) {
 		if taken := r.takeDispatch(limits); len(taken.handles) > 0 {
 			taken.createdAt, taken.lacksRoom = now, found.lacksRoom
 			r.sendAttempt(taken, found.target)
-			if !isLarge {
-				r.sendStandbyCopies(now, taken)
-			}
 			r.dispatches = append(r.dispatches, taken)
 		}
 	}

@@ -30,10 +30,6 @@ const (
 	roomGrowthDivisor = 64
 	// The router's batches are so small that minBlockBatchCount fit a block, which they then fill tightly.
 	minBlockBatchCount = 8
-
-	// With one standby copy for this many producers, the copies add at most an eighth to what a producer receives.
-	producersPerStandbyCopy = 8
-	maxStandbyCount         = 2
 )
 
 // target is one future block.
@@ -69,18 +65,31 @@ func getDispatchLimits(network *protocol.Network) usage {
 	return limits
 }
 
-// getRoom returns what the router sends for one block.
+// getMessageLimits returns the size of the messages for the new work. In version 2, a block that is much
+// larger than the others becomes final later, so a file is spread thinly unless that takes longer than spreadTime.
+func (r *Router) getMessageLimits() usage {
+	const extraShare, spreadTime = wholeShare * 3 / 16, 2 * time.Second
+	if !r.epoch.IsVersion2() {
+		return r.getRoom()
+	}
+	limits := getBlockLimits(r.config.Network)
+	blockCount := int(r.config.Network.Timing.CountSlots(spreadTime.Milliseconds())) * r.epoch.Parameters.ProducersPerSlot
+	share := max(r.load.meanShare+extraShare, r.newUsage.getShare(limits)/max(1, blockCount))
+	return limits.scaleLimits(share, wholeShare).clampLimits(r.getRoom())
+}
+
+// getRoom returns the most that the router sends for one block.
 func (r *Router) getRoom() usage {
 	return getDispatchLimits(r.config.Network).scaleLimits(r.roomShare, maxRoomShare)
 }
 
 // findRoute returns a block of the earliest round from minSlot on that load can still reach, preferring the
 // nearest producer and passing over suspect ones.
-func (r *Router) findRoute(now time.Time, load usage, minSlot protocol.Slot, excluded []protocol.MemberIndex) (route, bool) {
+func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slot, excluded []protocol.MemberIndex) (route, bool) {
 	network := r.config.Network
 	epoch := network.GetCurrentEpoch()
 	// The extra eighth lets ordinary traffic pass a large file that has reserved the next blocks.
-	budget := r.getRoom().scaleLimits(9, 8)
+	budget := room.scaleLimits(9, 8)
 	margin := baseMargin + r.history.learnedMargin + r.timerDelay + 2*r.allowance.QueueDelay
 	var best, fallback route
 	lacksRoom := false
@@ -116,26 +125,4 @@ func (r *Router) findRoute(now time.Time, load usage, minSlot protocol.Slot, exc
 		return best, true
 	}
 	return fallback, fallback.slot != 0
-}
-
-// sendStandbyCopies also sends a new dispatch to producers of later rounds. Each drops its copy once it
-// accepts a block that holds it, so a failure of the first producer costs no round trip to the router.
-func (r *Router) sendStandbyCopies(now time.Time, sent *dispatch) {
-	schedule, first := r.history.schedule, sent.attempts[0]
-	round := schedule.GetRound(first.slot)
-	roundDuration := time.Duration(round.GetStride()) * r.config.Network.GetSlotDuration()
-	areBlocksLate := r.history.blockTimeout > baseBlockTimeout+2*roundDuration
-	if !r.epoch.IsVersion2() || areBlocksLate || r.isBusy() {
-		return
-	}
-	recipients := []protocol.MemberIndex{first.producer}
-	round = schedule.GetRound(round.LastSlot + 1) // The producers of this round often lack the first block.
-	for range min(maxStandbyCount, len(r.epoch.Producers)/producersPerStandbyCopy) {
-		round = schedule.GetRound(round.LastSlot + 1)
-		if found, isFound := r.findRoute(now, sent.usage, round.FirstSlot, recipients); isFound {
-			r.sendAttempt(sent, found.target)
-			r.statistics.StandbyBytes += uint64(sent.usage.SizeBytes)
-			recipients = append(recipients, found.producer)
-		}
-	}
 }

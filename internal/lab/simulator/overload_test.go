@@ -13,6 +13,9 @@ import (
 // overloadCapacity is the transfers per second that a slow node of newOverloadConfig executes.
 const overloadCapacity = 200
 
+// startupTime covers the first checkpoint, before which nodes refuse transfers.
+const startupTime = 4 * time.Second
+
 // newOverloadConfig has 16 signers and producers. For 30 s, the four other members raise the load to twice the capacity.
 func newOverloadConfig(slowCount int) Config {
 	return Config{
@@ -50,7 +53,7 @@ func TestOverloadIsRefusedAtItsSource(t *testing.T) {
 			}
 			const pipelineTime = 2 * time.Second
 			throughputPercent := 100 * countBetween(finalTimes, start+pipelineTime, end+pipelineTime) / (overloadCapacity * int(config.Overload.Duration/time.Second))
-			startupCount := countBetween(result.RefusalTimes, 0, pipelineTime)
+			startupCount := countBetween(result.RefusalTimes, 0, startupTime)
 			otherCount := len(slices.DeleteFunc(result.RefusedMembers[startupCount:], func(member protocol.MemberIndex) bool { return member >= 16 }))
 			firstRefusal, lastRefusal := result.RefusalTimes[startupCount]-start, slices.Max(result.RefusalTimes)-end
 			p99, laterP99 := result.GetLatency(990, start, end), result.GetLatency(990, end+3*time.Second, forever)
@@ -67,7 +70,7 @@ func TestSaturatedThirdCausesNoRefusalElsewhere(t *testing.T) {
 	t.Parallel()
 	const slowCount = 5
 	config := newOverloadConfig(slowCount)
-	config.Duration, config.Overload.At, config.Overload.Duration = 12*time.Second, 3*time.Second, 8*time.Second
+	config.Duration, config.Overload.At, config.Overload.Duration = 12*time.Second, startupTime, 8*time.Second
 	result, err := Run(config)
 	refused := result.RefusedMembers[countBetween(result.RefusalTimes, 0, config.Overload.At):]
 	if err != nil || slices.ContainsFunc(refused, func(member protocol.MemberIndex) bool { return member >= slowCount }) {

@@ -34,7 +34,6 @@ func newMetrics(registerer prometheus.Registerer, router *Router) *metrics {
 	addRouterCounter("signed_batches_total", "Batches that the node signed.", func() uint64 { return router.getStatus().SignedBatchCount })
 	addRouterCounter("sent_bytes_total", "Batch bytes sent to producers, including resends.", func() uint64 { return router.getStatus().SentBytes })
 	addRouterCounter("resent_bytes_total", "Batch bytes resent to producers.", func() uint64 { return router.getStatus().ResentBytes })
-	addRouterCounter("standby_bytes_total", "Batch bytes sent as standby copies.", func() uint64 { return router.getStatus().StandbyBytes })
 	addRouterCounter("omissions_total", "Blocks that omitted batches sent for them.", func() uint64 { return router.getStatus().OmissionCount })
 	addRouterCounter("overdue_blocks_total", "Awaited blocks that did not arrive in time.", func() uint64 { return router.getStatus().OverdueCount })
 	addRouterCounter("bypassed_batches_total", "Included batches that finality bypassed.", func() uint64 { return router.getStatus().BypassedBatchCount })

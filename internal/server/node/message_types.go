@@ -14,5 +14,5 @@ import (
 // transport advertises them; a new type is neither sent to this node nor delivered until it is listed.
 var optionalMessageTypes = []protocol.MessageType{
 	typeTokens, signerhealth.TypeReport, backfill.TypeRequest, backfill.TypeResponse, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard,
-	submission.StandbyMessageType, submission.QuotaMessageType,
+	submission.QuotaMessageType,
 }
