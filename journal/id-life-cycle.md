@@ -57,4 +57,4 @@ record, so most runs had no second segment. With more data it is 10 of 10.
 A marker informs nodes, but cancels nothing. An attempt with a later expiry than the reported one can still pay. Usually
 the client sent it explicitly. The exception needs two overlapping attempts: one with a default expiry that the node then
 loses with its disk, and one with an earlier explicit expiry, which is reported. The model permits exactly that case.
-Closing it needs a ledger rule that makes an attempt name the latest marker.
+Version 2 closes it with a [ledger rule](attempt-chain.md).

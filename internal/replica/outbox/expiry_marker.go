@@ -17,7 +17,8 @@ const (
 	// ForwardIntervalMs is the ledger time after which a batch is forwarded again, at most MaxForwardCount times. Its
 	// attempts then end with ErrUnconfirmedExpiry.
 	ForwardIntervalMs = 5000
-	MaxForwardCount   = 120
+	// MaxForwardCount bounds the forwards of one attempt.
+	MaxForwardCount = 120
 	// untilNextEpochMs is the deadline of a marker that the node's key has no authority to sign.
 	untilNextEpochMs = math.MaxInt64
 )

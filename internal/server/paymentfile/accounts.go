@@ -3,6 +3,7 @@ package paymentfile
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/big"
 	"slices"
 
@@ -19,8 +20,8 @@ type accountUse struct {
 	absenceReason             string
 	paymentIndex              int
 	actualCurrency            string // Empty if the account does not exist.
-	// balance is the lesser of the final and the tentative balance, and debitSum the total of the open payments from the account.
-	balance, debitSum big.Rat
+	// balance is the lesser of the final and the tentative balance, minus the payments sent since.
+	balance big.Rat
 }
 
 // checkCreditors refuses the payments to send whose creditor cannot be paid, because the ledger's
@@ -40,12 +41,13 @@ func (p *Plan) checkCreditors() {
 }
 
 // checkAccounts looks up the accounts of the payments to send, because the ledger's rejection of a
-// wrong one would consume the payment's ID. Balances change, so they only set dependsOnOrder.
+// wrong one would consume the payment's ID. Balances change, so they only decide where Send waits.
 func (p *Plan) checkAccounts(ctx context.Context) error {
 	if p.file.getKind() != protocol.KindTransfer {
 		return nil // The accounts are those of the original.
 	}
 	var uses []*accountUse
+	p.debitAccounts = map[string]*accountUse{}
 	usesByKey := map[[3]string]*accountUse{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookupConcurrency)
@@ -60,9 +62,7 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 	}
 	for index := range p.Results {
 		if result := &p.Results[index]; result.isOpen() {
-			debit := addUse(index, p.file.network.Member, result.DebitAccount, "AC02")
-			amount, _ := iso20022.ParseDecimal(result.Amount) // setMoney formatted it.
-			debit.debitSum.Add(&debit.debitSum, amount)
+			p.debitAccounts[result.DebitAccount] = addUse(index, p.file.network.Member, result.DebitAccount, "AC02")
 			addUse(index, result.Creditor, result.CreditAccount, "AC03")
 		}
 	}
@@ -70,7 +70,6 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 		return fmt.Errorf("nothing was sent, because the lookup of the accounts failed: %w", err)
 	}
 	for _, use := range uses {
-		p.dependsOnOrder = p.dependsOnOrder || use.debitSum.Cmp(&use.balance) > 0
 		if use.actualCurrency == "" {
 			p.addDefect(use.paymentIndex, iso20022.NewError(use.absenceReason, "account %s/%s does not exist", use.member, use.account))
 		} else if use.actualCurrency != use.currency {
@@ -78,6 +77,26 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// subtractDebits subtracts the payments at indexes from those of accounts that they debit, and returns the overdrawn ones.
+func (p *Plan) subtractDebits(indexes []int, accounts map[string]*accountUse) map[string]*accountUse {
+	overdrawn := map[string]*accountUse{}
+	for _, index := range indexes {
+		if use := accounts[p.Results[index].DebitAccount]; use != nil {
+			amount, _ := iso20022.ParseDecimal(p.Results[index].Amount) // setMoney formatted it.
+			use.balance.Sub(&use.balance, amount)
+			if use.balance.Sign() < 0 {
+				overdrawn[use.account] = use
+			}
+		}
+	}
+	return overdrawn
+}
+
+func (p *Plan) reloadBalances(ctx context.Context, accounts map[string]*accountUse) error {
+	uses := slices.Collect(maps.Values(accounts))
+	return lookUpRange(ctx, 0, len(uses), func(ctx context.Context, index int) error { return uses[index].loadAccount(ctx, p.node) })
 }
 
 func (u *accountUse) loadAccount(ctx context.Context, node Node) error {

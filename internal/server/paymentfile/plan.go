@@ -26,8 +26,8 @@ type Plan struct {
 	// requests is parallel to Results.
 	requests []client.TransferRequest
 	invalid  InvalidFileError
-	// dependsOnOrder means that the balance of a debit account does not cover all of its payments.
-	dependsOnOrder bool
+	// debitAccounts holds the accounts that the open transfers debit, by name.
+	debitAccounts map[string]*accountUse
 }
 
 // NewPlan validates the file in data, and looks up its accounts and what earlier runs sent. It sends nothing.

@@ -67,15 +67,29 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 	addProgress(closedCount)
 	var waiters errgroup.Group
 	waiters.SetLimit(maxWaitingChunkCount)
+	var unawaited []*chunk
+	startWaiting := func() {
+		for _, sent := range unawaited {
+			waiters.Go(func() error {
+				err := p.submitChunk(ctx, sent.indexes, client.Options{Wait: true, SkipDecisions: true})
+				if err == nil {
+					addProgress(len(sent.indexes))
+				}
+				return err
+			})
+		}
+		unawaited = nil
+	}
 	var checkedStageEnd *Result
+	var overdrawn map[string]*accountUse
 	for _, current := range chunks {
-		// The node keeps the order only within one request.
-		if p.dependsOnOrder || current.stageEnd != checkedStageEnd {
-			err = waiters.Wait()
-			if err == nil {
-				err = p.checkStageEnd(current.stageEnd)
-			}
-			checkedStageEnd = current.stageEnd
+		// The node keeps the order only within one request. It changes no outcome while the balances cover every payment in transit.
+		wasOverdrawn := len(overdrawn) > 0
+		overdrawn = p.subtractDebits(current.indexes, p.debitAccounts)
+		if wasOverdrawn || len(overdrawn) > 0 || current.stageEnd != checkedStageEnd {
+			startWaiting()
+			err = cmp.Or(waiters.Wait(), p.checkStageEnd(current.stageEnd), p.reloadBalances(ctx, overdrawn))
+			checkedStageEnd, overdrawn = current.stageEnd, p.subtractDebits(current.indexes, overdrawn)
 		}
 		if err == nil {
 			err = p.submitChunk(ctx, current.indexes, client.Options{})
@@ -83,17 +97,13 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 		if err != nil {
 			break
 		}
-		last := chunks[len(chunks)-1]
-		isNeededLater := current != last && (p.dependsOnOrder || current.stageEnd != last.stageEnd)
-		waiters.Go(func() (err error) {
-			if shouldWait || isNeededLater {
-				err = p.submitChunk(ctx, current.indexes, client.Options{Wait: true, SkipDecisions: true})
-			}
-			if err == nil {
-				addProgress(len(current.indexes))
-			}
-			return err
-		})
+		unawaited = append(unawaited, current)
+		if shouldWait {
+			startWaiting()
+		}
+	}
+	for _, sent := range unawaited {
+		addProgress(len(sent.indexes))
 	}
 	err = cmp.Or(err, waiters.Wait())
 	if err != nil || !shouldWait {
