@@ -2,12 +2,14 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/google/uuid"
 
@@ -38,21 +40,24 @@ func buildTransferRequest(load *workload.Workload, request *workload.Request) cl
 
 // decodeTransfer fails if the workload cannot have caused operation.
 func decodeTransfer(load *workload.Workload, operation *client.Operation) (decoded transfer, _ error) {
-	id, err := uuid.Parse(operation.ID)
+	id, err := uuid.Parse(cmp.Or(operation.OriginalID, operation.ID))
 	number, isKnown := load.FindNumber(id)
-	if err != nil || !isKnown || operation.Type != "transfer" {
+	link := slices.Index(history.LinkTypes, operation.Type)
+	if err != nil || !isKnown || link < 0 {
 		return decoded, fmt.Errorf("%s %q is not in the workload", operation.Type, operation.ID)
 	}
 	var errs [7]error
 	decoded.number = number
 	decoded.Debtor, errs[0] = load.ParseMember(operation.Debtor)
 	decoded.Creditor, errs[1] = load.ParseMember(operation.Creditor)
-	decoded.DebitAccount, errs[2] = load.ParseAccount(operation.DebitAccount)
+	if !history.Link(link).IsDecision() {
+		decoded.DebitAccount, errs[2] = load.ParseAccount(operation.DebitAccount)
+	}
 	decoded.CreditAccount, errs[3] = load.ParseAccount(operation.CreditAccount)
 	decoded.Amount, errs[4] = workload.ParseAmount(operation.Amount)
-	decoded.Answer, errs[5] = decodeAnswer(operation)
-	if operation.Currency != workload.GetCurrency(decoded.DebitAccount) {
-		errs[6] = fmt.Errorf("currency %q is not that of the debit account", operation.Currency)
+	decoded.Answer, errs[5] = decodeAnswer(operation, history.Link(link))
+	if operation.Currency != workload.GetCurrency(decoded.CreditAccount) {
+		errs[6] = fmt.Errorf("currency %q is not that of the credit account", operation.Currency)
 	}
 	if err := errors.Join(errs[:]...); err != nil {
 		return decoded, fmt.Errorf("transfer %s: %w", operation.ID, err)
@@ -60,17 +65,47 @@ func decodeTransfer(load *workload.Workload, operation *client.Operation) (decod
 	return decoded, nil
 }
 
-func decodeAnswer(operation *client.Operation) (history.Answer, error) {
-	answer := history.Answer{Status: history.StatusCommitted}
+// decodeResponse is decodeTransfer for the response about a transfer, in which an open reservation is not terminal.
+func decodeResponse(load *workload.Workload, operation *client.Operation) (transfer, error) {
+	decoded, err := decodeTransfer(load, operation)
+	if operation.Status == client.StatusReserved {
+		decoded.Answer = history.Answer{Status: history.StatusAcknowledged}
+	}
+	return decoded, err
+}
+
+type statusAndReason struct {
+	status client.Status
+	reason string
+}
+
+var (
+	decisionsByResult = map[statusAndReason]history.Link{
+		{client.StatusFinal, ""}: history.LinkAcceptance, {client.StatusRejected, statedReason}: history.LinkRefusal, {client.StatusRejected, timeoutReason}: history.LinkTimeout,
+	}
+	outcomesByResult = map[statusAndReason]history.Outcome{
+		{client.StatusReserved, ""}: history.OutcomeReserved, {client.StatusRejected, "AM04"}: history.OutcomeInsufficientFunds,
+		{client.StatusRejected, "NOOR"}: history.OutcomeNotReserved, {client.StatusRejected, "AM09"}: history.OutcomeReturnExceedsOriginal,
+	}
+	appliedReasons = [...]string{
+		history.LinkRefusal: statedReason, history.LinkTimeout: timeoutReason, history.LinkReturn: statedReason, history.LinkRecall: statedReason, history.LinkRecallRefusal: statedReason,
+	}
+)
+
+func decodeAnswer(operation *client.Operation, link history.Link) (history.Answer, error) {
+	answer := history.Answer{Status: history.StatusCommitted, Link: link}
+	result := statusAndReason{operation.Status, operation.Reason}
 	switch {
 	case operation.Status == client.StatusPending || operation.Status == client.StatusTentative:
 		return history.Answer{Status: history.StatusAcknowledged}, nil
 	case operation.Status == client.StatusExpired:
 		return history.Answer{Status: history.StatusExpired}, nil
-	case operation.Status == client.StatusFinal && operation.Reason == "":
+	case operation.DecisionPosition != nil && decisionsByResult[result] != history.LinkNone:
+		answer.Outcome, answer.Link = history.OutcomeReserved, decisionsByResult[result]
+	case operation.Status == client.StatusFinal && operation.Reason == appliedReasons[link]:
 		answer.Outcome = history.OutcomeApplied
-	case operation.Status == client.StatusRejected && operation.Reason == "AM04":
-		answer.Outcome = history.OutcomeInsufficientFunds
+	case outcomesByResult[result] != 0:
+		answer.Outcome = outcomesByResult[result]
 	default:
 		return answer, fmt.Errorf("status %q with reason %q is impossible for this workload", operation.Status, operation.Reason)
 	}
@@ -100,13 +135,14 @@ func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
 	case decoded.Outcome != result.Outcome:
 		record.AddViolation(history.RuleWrongAnswer, "position %d has status %s and outcome byte %d", result.Position, entry.Status, entry.Outcome)
 	default:
-		result.Number, result.Content = decoded.number, decoded.Content
+		result.Number, result.Content, result.Link = decoded.number, decoded.Content, decoded.Link
 	}
 	return result
 }
 
 func isExpectedNonTransfer(record *history.Record, operation *client.Operation) bool {
-	return (record.HasGovernance && operation.Type == "governance") || (record.HasNewAccounts && operation.Type == "open_account")
+	return (record.HasGovernance && operation.Type == "governance") || (record.HasNewAccounts && operation.Type == "open_account") ||
+		(record.HasPolicies && operation.Type == "account_policy")
 }
 
 // isExpectedMarker reports whether operation is the expiry marker of one of the workload's IDs.

@@ -84,7 +84,7 @@ func (r *run) lookUpTransfer(ctx context.Context, index uint32) (isExcused bool)
 		return false
 	}
 	r.record.Answers[index].Status = history.StatusUnknown
-	if decoded, err := decodeTransfer(r.record.Workload, &operation); err == nil && decoded.Status != history.StatusAcknowledged {
+	if decoded, err := decodeResponse(r.record.Workload, &operation); err == nil && decoded.Status != history.StatusAcknowledged {
 		if r.record.Answers[index], r.answerTimes[index] = decoded.Answer, r.getTimestamp(); decoded.Content != request.Content {
 			r.record.Answers[index] = history.Answer{Status: history.StatusConflict}
 		}
@@ -140,7 +140,7 @@ func (r *run) waitForEvents(ctx context.Context) (silentStreamCount int) {
 	r.waitUntil(ctx, func() bool {
 		isSilent := make([]bool, len(r.nodes))
 		for index, answer := range r.record.Answers {
-			if request := r.getRequest(uint32(index)); answer.Outcome == history.OutcomeApplied {
+			if request := r.getRequest(uint32(index)); answer.IsPaid() {
 				isSilent[request.Debtor] = isSilent[request.Debtor] || (r.debtorEventTimes[request.Number].Load() == 0 && !r.record.IsInEventGap(request.Debtor, answer.Position))
 				isSilent[request.Creditor] = isSilent[request.Creditor] || (r.creditorEventTimes[request.Number].Load() == 0 && !r.record.IsInEventGap(request.Creditor, answer.Position))
 			}
@@ -166,7 +166,7 @@ func (r *run) readPage(ctx context.Context, from uint64, count int) ([]history.E
 		memoSizeBytes := int64(0)
 		for index := range page.Entries {
 			entry := decodeEntry(r.record, &page.Entries[index])
-			if entries = append(entries, entry); entry.Number != history.UnknownNumber {
+			if entries = append(entries, entry); entry.Number != history.UnknownNumber && entry.Link == history.LinkNone {
 				memoSizeBytes += int64(r.getRequest(entry.Number).MemoSizeBytes)
 			}
 		}

@@ -248,7 +248,7 @@ func (d *driver) recordProblem(index uint32, problem *client.Problem) {
 
 func (d *driver) recordOperation(index uint32, operation *client.Operation) {
 	request := &d.record.Workload.Requests[index]
-	decoded, err := decodeTransfer(d.record.Workload, operation)
+	decoded, err := decodeResponse(d.record.Workload, operation)
 	if err != nil || decoded.number != request.Number || decoded.Content != request.Content {
 		d.record.AddViolation(history.RuleWrongAnswer, "request %d with %+v was answered with %+v (%v)", index, request.Content, *operation, err)
 		decoded.Answer = history.Answer{Status: history.StatusAcknowledged}

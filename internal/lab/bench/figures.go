@@ -101,6 +101,9 @@ func (d *driver) addFigures(report *Report, l *latencies, ending ending) {
 	if scenario.fault == faultMemberFailover {
 		d.addFailoverFigures(report)
 	}
+	if scenario.requiresAcceptance {
+		d.addAcceptanceFigures(report)
+	}
 	if scenario.hasTrendLimits {
 		d.addTrendFigures(report)
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/history"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
@@ -43,18 +44,30 @@ func (r *run) addGovernance(runFaults func(context.Context, time.Time) error) fu
 	return func(ctx context.Context, loadStart time.Time) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return runFaults(ctx, loadStart) })
-		group.Go(func() error {
-			for _, fault := range r.Spec.Faults {
-				if fault.IsGovernance() && sleepFor(ctx, fault.GetOffset()-r.getElapsed()) {
-					if err := r.applyGovernance(ctx, fault); err != nil {
-						return fmt.Errorf("fault %q at %g s: %w", fault.Action, fault.AtSeconds, err)
-					}
-				}
-			}
-			return nil
-		})
+		group.Go(func() error { return r.applyGovernanceSchedule(ctx) })
 		return group.Wait()
 	}
+}
+
+// RunGovernance sends the schedule's governance actions to cluster on time, for a load other than the benchmark's.
+func (p *Plan) RunGovernance(ctx context.Context, cluster labnet.Description, loadStart time.Time, progress io.Writer) error {
+	r := &run{Plan: p, progress: progress, record: &history.Record{}, loadStart: loadStart, drainTimeout: defaultDrainTimeout}
+	defer r.closeConnections()
+	if err := r.connectNodes(cluster.Nodes, cluster.TLSConfig); err != nil {
+		return err
+	}
+	return r.applyGovernanceSchedule(ctx)
+}
+
+func (r *run) applyGovernanceSchedule(ctx context.Context) error {
+	for _, fault := range r.Spec.Faults {
+		if fault.IsGovernance() && sleepFor(ctx, fault.GetOffset()-r.getElapsed()) {
+			if err := r.applyGovernance(ctx, fault); err != nil {
+				return fmt.Errorf("fault %q at %g s: %w", fault.Action, fault.AtSeconds, err)
+			}
+		}
+	}
+	return nil
 }
 
 // applyGovernance has every member without an outage vote for the fault's change, and waits until
@@ -62,8 +75,8 @@ func (r *run) addGovernance(runFaults func(context.Context, time.Time) error) fu
 func (r *run) applyGovernance(ctx context.Context, fault labnet.Fault) error {
 	ctx, cancel := context.WithTimeout(ctx, r.drainTimeout)
 	defer cancel()
-	if fault.Action == labnet.ActionRotate {
-		return r.rotateKeys(ctx, fault.Members)
+	if fault.Action == labnet.ActionRotate || fault.Action == labnet.ActionRevoke {
+		return r.changeKeys(ctx, fault)
 	}
 	voters := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool {
 		return slices.ContainsFunc(r.outages[n.index], func(o outage) bool { return o.start <= fault.GetOffset() && fault.GetOffset() < o.end })
@@ -145,7 +158,15 @@ func (r *run) waitForState(ctx context.Context, n *node, isExpected func(*admini
 }
 
 func (r *run) sendAction(ctx context.Context, n *node, state *administration.State, action governance.Action) error {
-	if err := state.CheckNode(protocol.MemberIndex(n.index), action); err != nil {
+	var otherStates []*administration.State
+	if action.Type == governance.ActionUpdate && n.index < len(r.secondaryNodes) {
+		otherState, err := administration.FetchState(ctx, r.secondaryNodes[n.index].Client)
+		if err != nil {
+			return err
+		}
+		otherStates = append(otherStates, otherState)
+	}
+	if err := state.CheckNode(protocol.MemberIndex(n.index), action, otherStates...); err != nil {
 		return err
 	}
 	batch, err := state.SignAction(protocol.NewSigner(labnet.GetKeys(r.Spec.Seed, n.index)[config.PurposeAdministration]), action)

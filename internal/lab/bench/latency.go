@@ -56,6 +56,14 @@ func getLatency(request *workload.Request, endTime timestamp) time.Duration {
 	return endTime.getDuration() - request.ScheduledAt
 }
 
+// getEndTime returns when the debtor learned the terminal status of a request.
+func (r *run) getEndTime(index uint32) timestamp {
+	if r.record.Answers[index].Status == history.StatusAcknowledged {
+		return timestamp(r.debtorEventTimes[index].Load())
+	}
+	return r.answerTimes[index]
+}
+
 // measureLatencies covers the first request with each ID. Repeats are answered at once, and would only
 // improve the figures.
 func (r *run) measureLatencies() *latencies {
@@ -64,13 +72,10 @@ func (r *run) measureLatencies() *latencies {
 	unhealthy, repairTime, isApplied, phaseIndex := r.findUnhealthyIntervals(), r.findLastRepair().end, r.findAppliedNumbers(), 0
 	for index := range uint32(len(r.answerTimes)) {
 		request, status := r.getRequest(index), r.record.Answers[index].Status
-		if request.Number != index || request.Kind == workload.KindGreedy || (status == history.StatusRefused && r.scenario.allowsRefusals) {
+		if request.Number != index || request.Kind == workload.KindGreedy || r.isLeftUndecided(request) || (status == history.StatusRefused && r.scenario.allowsRefusals) {
 			continue
 		}
-		endTime := r.answerTimes[index]
-		if status == history.StatusAcknowledged {
-			endTime = timestamp(r.debtorEventTimes[index].Load())
-		}
+		endTime := r.getEndTime(index)
 		if endTime != 0 {
 			*getElement(&l.terminalCounts, endTime.getDuration())++
 			if elapsed := endTime.getDuration() - r.scenario.leadIn; elapsed >= 0 && elapsed < r.scenario.duration {
@@ -119,11 +124,11 @@ func (r *run) measureLatencies() *latencies {
 func (r *run) findAppliedNumbers() []bool {
 	isApplied := make([]bool, len(r.answerTimes))
 	for index, answer := range r.record.Answers {
-		isApplied[index] = answer.Outcome == history.OutcomeApplied
+		isApplied[index] = answer.IsPaid()
 	}
 	for _, events := range r.record.Events {
 		for _, event := range events {
-			isApplied[event.Number] = isApplied[event.Number] || event.Outcome == history.OutcomeApplied
+			isApplied[event.Number] = isApplied[event.Number] || event.IsPaid()
 		}
 	}
 	return isApplied

@@ -35,7 +35,7 @@ func (r *run) followEvents(ctx context.Context, n *node) {
 		for event, err := range cmp.Or(n.failoverClient, n.Client).StreamEvents(ctx, client.EventQuery{Cursor: cursor}) {
 			if err == nil {
 				cursor = event.Cursor
-				r.recordEvent(n.index, &event.Operation)
+				r.recordEvent(ctx, n, &event)
 			} else if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.AvailableFrom != nil {
 				diskLossAt, isExplained := r.checkPrunedAnswer(n, problem)
 				if !isExplained {
@@ -52,7 +52,8 @@ func (r *run) followEvents(ctx context.Context, n *node) {
 	}
 }
 
-func (r *run) recordEvent(member int, operation *client.Operation) {
+func (r *run) recordEvent(ctx context.Context, n *node, event *client.Event) {
+	member, operation := n.index, &event.Operation
 	if isExpectedNonTransfer(r.record, operation) {
 		return
 	}
@@ -63,14 +64,21 @@ func (r *run) recordEvent(member int, operation *client.Operation) {
 		return
 	}
 	request := &load.Requests[decoded.number]
-	if (decoded.Content != request.Content && !request.IsRepeated) || operation.Memo != load.GetMemo(request) {
+	isTransfer, isDecision := decoded.Link == history.LinkNone, decoded.Link.IsDecision() && decoded.Outcome == history.OutcomeApplied
+	if (isTransfer && decoded.Content != request.Content && !request.IsRepeated) || ((isTransfer || isDecision) && operation.Memo != load.GetMemo(request)) {
 		r.record.AddViolation(history.RuleWrongEvent, "member %d has an event for %s with other fields or another memo than were sent", member, operation.ID)
 	}
 	r.record.Events[member] = append(r.record.Events[member], history.Event{Answer: decoded.Answer, Number: decoded.number})
-	if int(decoded.Debtor) == member {
+	if r.record.HasPolicies {
+		r.sendFollowUp(ctx, n, event, decoded)
+	}
+	if !isDecision && (!isTransfer || decoded.Outcome == history.OutcomeReserved) {
+		return
+	}
+	if int(request.Debtor) == member {
 		r.debtorEventTimes[decoded.number].CompareAndSwap(0, uint32(r.getTimestamp()))
 	}
-	if int(decoded.Creditor) == member {
+	if int(request.Creditor) == member {
 		r.creditorEventTimes[decoded.number].CompareAndSwap(0, uint32(r.getTimestamp()))
 	}
 }
@@ -122,7 +130,7 @@ func (r *run) sampleState(ctx context.Context, n *node, ledgerSize uint64) {
 	for index := range page.Entries {
 		source := &page.Entries[index]
 		entry := decodeEntry(r.record, source)
-		if r.record.AddEntry(history.EntrySample{Node: n.index, Entry: entry}); entry.Number == history.UnknownNumber {
+		if r.record.AddEntry(history.EntrySample{Node: n.index, Entry: entry}); entry.Number == history.UnknownNumber || entry.Link != history.LinkNone {
 			continue
 		}
 		if !isBoundToHash(load, source, entry) {

@@ -136,7 +136,7 @@ func (p *Plan) resolveCluster() (err error) {
 		layout.ProducerCount = cmp.Or(spec.ProducerCount, layout.SignerCount/2)
 	}
 	if scenario.fault == faultMemberFailover {
-		spec.SecondaryCount, spec.ProtocolVersion = 1, max(spec.ProtocolVersion, protocol.Version2)
+		spec.SecondaryCount = 1
 	}
 	if scenario.fault == faultCommitteeChange {
 		layout.SignerCount = cmp.Or(spec.SignerCount, min(layout.SignerCount, layout.NodeCount/2))
@@ -161,8 +161,12 @@ func (p *Plan) resolveCluster() (err error) {
 	}
 	spec.QuotaWeight = cmp.Or(spec.QuotaWeight, protocol.MaxQuotaWeight)
 	spec.IsUneven = scenario.isUneven
+	spec.ProtocolVersion = cmp.Or(scenario.protocolVersion, spec.ProtocolVersion)
 	if spec.ReleasedBinary != "" {
 		spec.ProtocolVersion = protocol.Version1
+	}
+	if scenario.fault == faultMixed {
+		p.resolveMixedCluster()
 	}
 	if len(spec.Hosts) > 0 {
 		spec.StartTime = p.options.LoadStart.Add(-genesisLead).Truncate(time.Millisecond)
@@ -208,10 +212,10 @@ func (p *Plan) resolveFaults() (err error) {
 		return err
 	}
 	for _, fault := range p.Spec.Faults {
-		switch fault.Action {
-		case labnet.ActionLie:
+		switch {
+		case fault.Action == labnet.ActionLie:
 			p.lyingMembers = append(p.lyingMembers, fault.Members...)
-		case labnet.ActionWipe, labnet.ActionRestoreDisk:
+		case fault.LosesData():
 			p.wipedMembers = append(p.wipedMembers, fault.Members...)
 		}
 	}
@@ -343,6 +347,9 @@ func (p *Plan) GetLoadStart() time.Time { return p.options.LoadStart }
 func (p *Plan) GetLoadEnd() time.Time {
 	return p.options.LoadStart.Add(p.scenario.leadIn + p.scenario.duration + p.scenario.recovery)
 }
+
+// GetOptions returns the options of NewPlan.
+func (p *Plan) GetOptions() Options { return p.options }
 
 // GetScenarioName returns Options.Scenario.
 func (p *Plan) GetScenarioName() string { return p.scenario.Name }

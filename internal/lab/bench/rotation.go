@@ -8,40 +8,53 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/administration"
 )
 
-// rotateKeys has members replace their node's keys at the same time, and waits until each has.
-func (r *run) rotateKeys(ctx context.Context, members []int) error {
+// changeKeys has the members of fault revoke or rotate their keys at the same time, and waits until each has.
+func (r *run) changeKeys(ctx context.Context, fault labnet.Fault) error {
 	var group errgroup.Group
 	startedAt := time.Now()
-	for _, member := range members {
-		keys := labnet.GetRotatedKeys(r.Spec.Seed, member)
-		update := &governance.Update{
-			IdentityKey: keys.GetPublicKey(config.PurposeIdentity), ConsensusKey: keys.GetPublicKey(config.PurposeConsensus),
-			PaymentKey: keys.GetPublicKey(config.PurposePayment), MemoKey: keys.GetPublicKey(config.PurposeMemo),
-		}
-		group.Go(func() error {
-			var actionErr error // A chain block rejects updates beyond its limit, so they are repeated.
-			if _, err := r.waitForState(ctx, r.nodes[member], func(state *administration.State) bool {
-				isRotated := state.Current.Members[member].Keys.Identity == update.IdentityKey
-				if !isRotated {
-					update.AddProofs(state.GetGenesisHash(), state.Current.Members[member].Name, keys.ListSigners()...)
-					actionErr = r.sendAction(ctx, r.nodes[member], state, governance.Action{Type: governance.ActionUpdate, Update: update})
-				}
-				return isRotated
-			}); err != nil {
-				return errors.Join(err, actionErr)
-			}
-			return nil
-		})
+	for _, member := range fault.Members {
+		group.Go(func() error { return r.changeMemberKeys(ctx, member, fault.Action == labnet.ActionRotate) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	fmt.Fprintf(r.progress, "rotate %v: final after %.1f s\n", members, time.Since(startedAt).Seconds())
+	fmt.Fprintf(r.progress, "%s %v: final after %.1f s\n", fault.Action, fault.Members, time.Since(startedAt).Seconds())
+	return nil
+}
+
+// changeMemberKeys repeats its action, because a chain block rejects updates beyond its limit. It fails if the
+// node refuses the action as overloaded, from which governance is exempt.
+func (r *run) changeMemberKeys(ctx context.Context, member int, isRotation bool) error {
+	keys := labnet.GetRotatedKeys(r.Spec.Seed, member)
+	action, expectedKey := governance.Action{Type: governance.ActionRevokePaymentKey}, protocol.PublicKey{}
+	if isRotation {
+		expectedKey = keys.GetPublicKey(config.PurposePayment)
+		action = governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{
+			IdentityKey: keys.GetPublicKey(config.PurposeIdentity), ConsensusKey: keys.GetPublicKey(config.PurposeConsensus),
+			PaymentKey: expectedKey, MemoKey: keys.GetPublicKey(config.PurposeMemo),
+		}}
+	}
+	var actionErr error
+	_, err := r.waitForState(ctx, r.nodes[member], func(state *administration.State) bool {
+		if state.Current.Members[member].Keys.Payment == expectedKey {
+			return true
+		}
+		if isRotation {
+			action.Update.AddProofs(state.GetGenesisHash(), state.Current.Members[member].Name, keys.ListSigners()...)
+		}
+		actionErr = r.sendAction(ctx, r.nodes[member], state, action)
+		return client.HasCode(actionErr, client.CodeOverloaded)
+	})
+	if err != nil || client.HasCode(actionErr, client.CodeOverloaded) {
+		return errors.Join(err, actionErr)
+	}
 	return nil
 }

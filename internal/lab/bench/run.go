@@ -22,9 +22,10 @@ import (
 
 const (
 	// settleDuration separates the readiness of a local cluster from the load.
-	settleDuration   = 2 * time.Second
-	progressInterval = 10 * time.Second
-	pollInterval     = 200 * time.Millisecond
+	settleDuration      = 2 * time.Second
+	defaultDrainTimeout = time.Minute
+	progressInterval    = 10 * time.Second
+	pollInterval        = 200 * time.Millisecond
 )
 
 // timestamp is the milliseconds since the start of the load, plus 1. Zero means never.
@@ -40,9 +41,9 @@ type run struct {
 	loadDuration time.Duration
 	loadStart    time.Time
 	// drainTimeout bounds each wait after the load: for answers, for nodes and for events.
-	drainTimeout time.Duration
-	nodes        []*node
-	driverUsage  usage
+	drainTimeout          time.Duration
+	nodes, secondaryNodes []*node // By member.
+	driverUsage           usage
 
 	// answerTimes has the time of each request's terminal answer, and one writer per element.
 	answerTimes []timestamp
@@ -51,6 +52,9 @@ type run struct {
 	// The sampled entries give the mean size of a transfer's encoding without its plaintext memo.
 	sampledEntryCount, sampledOverheadBytes atomic.Int64
 	ledgerMemoBytes, pageCount, exitCount   atomic.Int64
+	// followUps are the requests of sendFollowUp.
+	followUps           sync.WaitGroup
+	failedFollowUpCount atomic.Int64
 }
 
 func (r *run) getElapsed() time.Duration { return time.Since(r.loadStart) }
@@ -85,22 +89,39 @@ func newRun(plan *Plan, progress io.Writer) (*run, error) {
 		return nil, err
 	}
 	count, record := len(load.Requests), history.NewRecord(load)
-	record.HasNewAccounts = plan.scenario.hasGreedyMember
+	record.HasNewAccounts, record.HasPolicies = plan.scenario.hasGreedyMember, plan.scenario.requiresAcceptance
 	return &run{
-		Plan: plan, progress: progress, record: record, loadDuration: duration, drainTimeout: time.Minute,
+		Plan: plan, progress: progress, record: record, loadDuration: duration, drainTimeout: defaultDrainTimeout,
 		answerTimes: make([]timestamp, count), debtorEventTimes: make([]atomic.Uint32, count), creditorEventTimes: make([]atomic.Uint32, count),
 	}, nil
 }
 
-func (r *run) executePlan(ctx context.Context, entries []devnet.Node, tlsConfig *tls.Config, runFaults func(context.Context, time.Time) error) (*Report, error) {
-	memberCount := len(entries) - r.Spec.SecondaryCount
-	for index, entry := range entries[:memberCount] {
+func (r *run) connectNodes(entries []devnet.Node, tlsConfig *tls.Config) error {
+	for index, entry := range entries {
 		n, err := newNode(index, client.Endpoint{URL: entry.APIURL, Token: entry.APIToken}, tlsConfig)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		defer n.httpClient.CloseIdleConnections()
-		r.nodes = append(r.nodes, n)
+		if entry.IsSecondary {
+			r.secondaryNodes = append(r.secondaryNodes, n)
+		} else {
+			r.nodes = append(r.nodes, n)
+		}
+	}
+	return nil
+}
+
+func (r *run) closeConnections() {
+	for _, n := range slices.Concat(r.nodes, r.secondaryNodes) {
+		n.httpClient.CloseIdleConnections()
+	}
+}
+
+func (r *run) executePlan(ctx context.Context, entries []devnet.Node, tlsConfig *tls.Config, runFaults func(context.Context, time.Time) error) (*Report, error) {
+	memberCount := len(entries) - r.Spec.SecondaryCount
+	defer r.closeConnections()
+	if err := r.connectNodes(entries, tlsConfig); err != nil {
+		return nil, err
 	}
 	if err := r.waitUntilReady(ctx); err != nil {
 		return nil, err
@@ -150,6 +171,11 @@ func (r *run) waitUntilReady(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if r.scenario.requiresAcceptance {
+		if err := r.requireAcceptance(readyContext); err != nil {
+			return err
+		}
+	}
 	if r.loadStart.IsZero() {
 		r.loadStart = time.Now().Add(settleDuration)
 	}
@@ -189,6 +215,7 @@ func (r *run) applyLoad(ctx context.Context, d *driver, runFaults func(context.C
 		d.requests.Wait()
 		samplers.Wait()
 		streams.Wait()
+		r.followUps.Wait()
 	}()
 	for _, n := range r.nodes {
 		if !slices.Contains(r.lyingMembers, n.index) {

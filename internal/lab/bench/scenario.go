@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // Target is the limit that a figure must not exceed and the goal to optimize toward. Zero is none.
@@ -30,6 +32,7 @@ const (
 	faultGray
 	faultDelayStep
 	faultUpgrade
+	faultMixed
 )
 
 // Scenario is a named combination of traffic, network, faults and targets. Times in targets are
@@ -41,12 +44,15 @@ type Scenario struct {
 	network                    string  // Default wan.
 	nodeCount, signerCount     int     // Defaults: defaultNodeCount, and at most 100.
 	ratePerSecond              float64 // Default peakRatePerSecond.
+	protocolVersion            uint32  // Of genesis. The default is that of the options.
 	lossPercent                float64
 	leadIn, duration, recovery time.Duration
 	// isStep lowers the rate of the lead-in to the peak rate, or to half that of the main phase.
 	isStep bool
 
 	isMaxSize, isClientSigned, hasPayroll, isWide, isUneven, hasGreedyMember, disableStallRefusal bool
+	// requiresAcceptance gives the hot accounts that policy, and each member an automatic acceptor.
+	requiresAcceptance bool
 	// forbidsRefusals makes a single refusal at a healthy node a missed limit.
 	forbidsRefusals bool
 	// allowsRefusals leaves retryable refusals out of the latency.
@@ -96,8 +102,10 @@ const (
 
 // Scenarios lists every scenario.
 var Scenarios = []Scenario{
-	{Name: "steady", Summary: "node-signed batches", p50: Target{0.8, 0.55}, p99: Target{1.2, 0.8}, hasTailLimits: true, hasCostTargets: true},
+	{Name: "steady", Summary: "node-signed batches", p50: Target{0.8, 0.55}, p99: Target{steadyP99Limit, steadyP99Goal}, hasTailLimits: true, hasCostTargets: true},
 	{Name: "steady-client-signed", Summary: "one client signature per transfer", isClientSigned: true, p99: Target{1.8, 1}, hasTailLimits: true},
+	{Name: "acceptance", Summary: "the hot accounts require acceptance, which their members give automatically", protocolVersion: protocol.Version2, requiresAcceptance: true,
+		p99: Target{acceptanceFactor * steadyP99Limit, acceptanceFactor * steadyP99Goal}, hasTailLimits: true},
 	{Name: "idle", Summary: "10 transfers/s", ratePerSecond: 10, p99: Target{1.2, 0.7}, signerCores: Target{0.05, 0.02}, hasTailLimits: true},
 	{Name: "uneven", Summary: "regions of unequal size, clock offsets and jitter", isUneven: true, p99: Target{1.8, 1}, hasTailLimits: true},
 	{Name: "max-size", Summary: "every transfer has 2 KB", isMaxSize: true, p99: Target{2.5, 1.3}, hasTailLimits: true},
@@ -147,7 +155,11 @@ var Scenarios = []Scenario{
 	{Name: "upgrade", Summary: "released nodes are replaced one by one, and the members activate the latest protocol version", fault: faultUpgrade,
 		leadIn: faultLeadIn, p99: Target{6, 3}, forbidsRefusals: true},
 	{Name: "member-failover", Summary: "each of the largest member's two nodes is killed, paused and cut off in turn", fault: faultMemberFailover,
-		leadIn: faultLeadIn, failover: Target{5, 2.5}},
+		protocolVersion: protocol.Version2, leadIn: faultLeadIn, failover: Target{5, 2.5}},
+	{Name: "mixed-faults", Summary: "for check-promises: lost disks, restores, key changes, clock steps and partitions, with secondary nodes", fault: faultMixed,
+		protocolVersion: protocol.Version2, nodeCount: 7, leadIn: 5 * time.Second, duration: mixedDuration, recovery: 20 * time.Second},
+	{Name: "mixed-faults-activation", Summary: "mixed-faults across the activation of protocol version 2, without secondary nodes", fault: faultMixed,
+		protocolVersion: protocol.Version1, nodeCount: 7, leadIn: 5 * time.Second, duration: mixedDuration, recovery: 20 * time.Second},
 	{Name: "large", Summary: "1,000 nodes, healthy and then with a third lying", nodeCount: 1000, fault: faultLie, behavior: "mixed",
 		leadIn: faultLeadIn, duration: 2 * defaultDuration, firstHalfP99: Target{2, 1.2}, p99: Target{3.5, 2}},
 	{Name: "large-signers", Summary: "400 signers", nodeCount: 400, signerCount: 400, p99: Target{2, 1.2}},

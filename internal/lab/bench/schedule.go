@@ -46,6 +46,8 @@ func buildFaults(spec labnet.Spec, kind faultKind, behaviors []string, start, en
 		return []labnet.Fault{{AtSeconds: start.Seconds(), Action: labnet.ActionLie, Members: members, Behaviors: behaviors}}
 	case faultDelayStep:
 		return append(buildFaults(spec, faultLie, behaviors, start, end), buildDelayStep(spec, start, end)...)
+	case faultMixed:
+		return buildMixedSchedule(spec, start, end)
 	case faultGray:
 		return buildGraySchedule(spec, start, end)
 	case faultUpgrade:
@@ -123,7 +125,7 @@ func findOutages(spec labnet.Spec) [][]outage {
 			switch fault.Action {
 			case labnet.ActionLie:
 				isLying[member] = true
-			case labnet.ActionRotate, labnet.ActionDegrade:
+			case labnet.ActionBackup, labnet.ActionRevoke, labnet.ActionRotate, labnet.ActionDegrade:
 			case labnet.ActionCommittee:
 				signers = fault.Members
 			default:

@@ -15,15 +15,23 @@ type Outcome uint8
 
 // The outcomes that a workload can cause.
 const (
-	OutcomeApplied           Outcome = 1
-	OutcomeInsufficientFunds Outcome = 2
+	OutcomeApplied               Outcome = 1
+	OutcomeInsufficientFunds     Outcome = 2
+	OutcomeReserved              Outcome = 14
+	OutcomeNotReserved           Outcome = 17
+	OutcomeOriginalNotProven     Outcome = 18
+	OutcomeReturnExceedsOriginal Outcome = 19
 )
 
 func (o Outcome) String() string {
-	if o == OutcomeApplied {
+	switch o {
+	case OutcomeApplied:
 		return "final"
+	case OutcomeReserved:
+		return "reserved"
+	default:
+		return "rejected"
 	}
-	return "rejected"
 }
 
 // Status is what a client knows about one request.
@@ -53,9 +61,11 @@ type Answer struct {
 	Position uint32
 	Status   Status
 	Outcome  Outcome
+	// Link is the decision in a response with OutcomeReserved, and the type of the entry in an event.
+	Link Link
 }
 
-// Event is a committed or expired transfer in a member's event stream.
+// Event is a committed or expired transfer, or an operation linked to one, in a member's event stream.
 type Event struct {
 	Answer
 	Number uint32
@@ -67,6 +77,7 @@ type Entry struct {
 	Position      uint64
 	Number        uint32
 	Outcome       Outcome
+	Link          Link // Unless LinkNone, Number is that of the original transfer.
 	OperationHash [32]byte
 	LeafSlot      uint64
 	// Predecessor is retry_of plus one, or 0.
@@ -111,6 +122,8 @@ type Record struct {
 	Events [][]Event
 	// HasGovernance and HasNewAccounts say that clients also send those operations, whose entries the replay only hashes.
 	HasGovernance, HasNewAccounts bool
+	// HasPolicies says that the hot accounts require acceptance from before the first transfer.
+	HasPolicies bool
 
 	mutex       sync.Mutex
 	checkpoints []CheckpointSample
@@ -124,6 +137,11 @@ type Record struct {
 // NewRecord returns the record of a run in which nothing has been sent yet.
 func NewRecord(load *workload.Workload) *Record {
 	return &Record{Workload: load, Answers: make([]Answer, len(load.Requests)), Events: make([][]Event, load.MemberCount)}
+}
+
+// RequiresAcceptance reports whether transfers to the account with that index are reserved.
+func (r *Record) RequiresAcceptance(account uint32) bool {
+	return r.HasPolicies && account < workload.HotAccountCount
 }
 
 // AddCheckpoint records a sample.

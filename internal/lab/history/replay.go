@@ -20,10 +20,11 @@ type consumption struct {
 // replay is the checker's state after a prefix of the final order.
 type replay struct {
 	*Record
-	tree         MerkleTree
-	accounts     []uint64
-	consumptions []consumption       // By request number.
-	repeats      map[uint32][]uint32 // The indexes of the later requests with each repeated number.
+	tree            MerkleTree
+	accounts        []uint64
+	consumptions    []consumption       // By request number.
+	repeats         map[uint32][]uint32 // The indexes of the later requests with each repeated number.
+	returnedAmounts map[uint32]uint64   // By request number.
 	// The samples and events that the prefix has not reached. Expiry events have no position.
 	nextCheckpoints []CheckpointSample
 	nextBalances    []BalanceSample
@@ -37,7 +38,7 @@ func newReplay(record *Record) *replay {
 		Record: record, accounts: make([]uint64, 0, load.MemberCount*load.AccountsPerMember),
 		consumptions: make([]consumption, len(load.Requests)), repeats: map[uint32][]uint32{},
 		nextCheckpoints: record.checkpoints, nextBalances: record.balances, nextEntries: record.entries,
-		nextEvents: slices.Clone(record.Events),
+		nextEvents: slices.Clone(record.Events), returnedAmounts: map[uint32]uint64{},
 	}
 	for member := range uint16(load.MemberCount) {
 		for account := range uint32(load.AccountsPerMember) {
@@ -70,14 +71,15 @@ func (r *replay) applyEntry(entry *Entry) {
 			r.AddViolation(RuleDivergence, "node %d has entry %+v, expected %+v", sample.Node, sample.Entry, *entry)
 		}
 	}
-	if entry.Number != UnknownNumber {
-		answer := Answer{Position: uint32(r.tree.size), Status: StatusCommitted, Outcome: entry.Outcome}
-		r.consumeID(entry, answer)
+	event := Event{Answer{Position: uint32(r.tree.size), Status: StatusCommitted, Outcome: entry.Outcome, Link: entry.Link}, entry.Number}
+	switch {
+	case entry.Number == UnknownNumber:
+	case entry.Link != LinkNone:
+		r.applyLinked(entry, event)
+	default:
+		r.consumeID(entry, event.Answer)
 		r.moveMoney(entry)
-		r.checkEvent(entry.Debtor, Event{answer, entry.Number})
-		if entry.Creditor != entry.Debtor {
-			r.checkEvent(entry.Creditor, Event{answer, entry.Number})
-		}
+		r.checkEvents(entry.Content, event)
 	}
 	r.tree.AppendEntry(entry.OperationHash, entry.Outcome, entry.LeafSlot)
 	r.checkStateSamples()
@@ -117,18 +119,29 @@ func (r *replay) findRequest(number uint32, isMatch func(index uint32) bool) (ui
 // moveMoney follows the checker's own decision, so that one wrong outcome is not hidden by the next.
 func (r *replay) moveMoney(entry *Entry) {
 	debit := r.getBalance(entry.Debtor, entry.DebitAccount)
-	isCovered := *debit >= entry.Amount
-	if isApplied := entry.Outcome == OutcomeApplied; isApplied != isCovered {
+	isCovered, isReserved := *debit >= entry.Amount, r.RequiresAcceptance(entry.CreditAccount)
+	if isApplied := entry.Outcome == OutcomeApplied || entry.Outcome == OutcomeReserved; isApplied != isCovered {
 		rule := RuleWrongRejection
 		if isApplied {
 			rule = RuleDoubleSpend
 		}
 		r.AddViolation(rule, "position %d is %v with amount %s and debit balance %s",
 			entry.Position, entry.Outcome, workload.FormatAmount(entry.Amount), workload.FormatAmount(*debit))
+	} else if isApplied && isReserved != (entry.Outcome == OutcomeReserved) {
+		r.AddViolation(RuleWrongDecision, "position %d is %v, against the policy of credit account %d", entry.Position, entry.Outcome, entry.CreditAccount)
 	}
 	if isCovered {
 		*debit -= entry.Amount
+	}
+	if isCovered && !isReserved {
 		*r.getBalance(entry.Creditor, entry.CreditAccount) += entry.Amount
+	}
+}
+
+func (r *replay) checkEvents(transfer workload.Content, expected Event) {
+	r.checkEvent(transfer.Debtor, expected)
+	if transfer.Creditor != transfer.Debtor {
+		r.checkEvent(transfer.Creditor, expected)
 	}
 }
 

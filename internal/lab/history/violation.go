@@ -9,6 +9,10 @@ const (
 	RuleDoubleSpend Rule = "double-spend"
 	// RuleWrongRejection is a rejected transfer that the debit account covered.
 	RuleWrongRejection Rule = "wrong-rejection"
+	// RuleWrongDecision is a transfer that ignores its account's policy, or a decision other than the first that applies.
+	RuleWrongDecision Rule = "wrong-decision"
+	// RuleWrongReturn is a return or recall whose outcome does not follow from what remains paid of its transfer.
+	RuleWrongReturn Rule = "wrong-return"
 	// RuleDuplicateID is an ID with two positions.
 	RuleDuplicateID Rule = "duplicate-id"
 	// RuleUnsentTransfer is an entry that nobody sent, or that was only ever refused.

@@ -3,6 +3,7 @@ package labnet
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -23,6 +24,7 @@ type Cluster struct {
 	*devnet.Devnet
 	conditions Conditions
 	startedAt  time.Time
+	tlsConfig  *tls.Config // Of the nodes' API on Spec.Hosts.
 	// upgradedCommands has each node's command after ActionUpgrade, if the nodes start as Spec.ReleasedBinary.
 	upgradedCommands [][]string
 }
@@ -84,7 +86,7 @@ func (c *Cluster) RunFaults(ctx context.Context, loadStart time.Time) error {
 		if err := devnet.Sleep(ctx, time.Until(loadStart.Add(fault.GetOffset()))); err != nil {
 			return err
 		}
-		if err := c.applyFault(fault); err != nil {
+		if err := c.applyFault(ctx, fault); err != nil {
 			return fmt.Errorf("fault %q at %g s: %w", fault.Action, fault.AtSeconds, err)
 		}
 	}
@@ -117,12 +119,12 @@ func collapseFaults(faults []Fault, elapsed time.Duration) []Fault {
 	return collapsed
 }
 
-func (c *Cluster) applyFault(fault Fault) error {
+func (c *Cluster) applyFault(ctx context.Context, fault Fault) error {
 	var group errgroup.Group
 	for _, member := range fault.Members {
 		name := devnet.GetNodeName(member, c.conditions.MemberCount)
 		if index := slices.IndexFunc(c.Nodes, func(node devnet.Node) bool { return node.GetName() == name }); index >= 0 {
-			group.Go(func() error { return c.applyAction(fault.Action, index) })
+			group.Go(func() error { return c.applyAction(ctx, fault.Action, index) })
 		}
 	}
 	if err := group.Wait(); err != nil || !fault.restartsNodes() {
@@ -131,12 +133,14 @@ func (c *Cluster) applyFault(fault Fault) error {
 	return c.WriteManifest()
 }
 
-func (c *Cluster) applyAction(action string, index int) error {
+func (c *Cluster) applyAction(ctx context.Context, action string, index int) error {
 	switch action {
 	case ActionPause:
 		return c.SignalNode(index, syscall.SIGSTOP)
 	case ActionResume:
 		return c.SignalNode(index, syscall.SIGCONT)
+	case ActionBackup:
+		return c.downloadBackup(ctx, c.Nodes[index])
 	case ActionLie, ActionDegrade:
 		return nil
 	}
@@ -151,6 +155,8 @@ func (c *Cluster) applyAction(action string, index int) error {
 		return replaceDirectory(dataDirectory+diskCopySuffix, dataDirectory)
 	case ActionRestoreDisk:
 		return replaceDirectory(dataDirectory, dataDirectory+diskCopySuffix)
+	case ActionRestoreBackup:
+		return restoreBackup(c.Nodes[index])
 	case ActionUpgrade:
 		c.Nodes[index].Command = c.upgradedCommands[index]
 		return c.StartNode(index)

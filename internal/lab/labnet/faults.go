@@ -26,6 +26,10 @@ const (
 	// them and replaces the directories with those copies. They stay down until a restart.
 	ActionCopyDisk    = "copy-disk"
 	ActionRestoreDisk = "restore-disk"
+	// ActionBackup downloads a backup from the running nodes, and ActionRestoreBackup kills them and restores
+	// their last one. They stay down until a restart.
+	ActionBackup        = "backup"
+	ActionRestoreBackup = "restore-backup"
 	// ActionPartition separates Sides from each other, and replaces any earlier partition. A member
 	// on no side reaches all.
 	ActionPartition = "partition"
@@ -41,7 +45,7 @@ const (
 
 var actions = []string{
 	ActionKill, ActionRestart, ActionPause, ActionResume, ActionWipe, ActionCopyDisk, ActionRestoreDisk, ActionPartition, ActionHeal, ActionLie,
-	ActionDegrade, ActionRecover, ActionUpgrade, ActionCommittee, ActionRemove, ActionRotate, ActionActivate,
+	ActionBackup, ActionRestoreBackup, ActionDegrade, ActionRecover, ActionUpgrade, ActionCommittee, ActionRemove, ActionRevoke, ActionRotate, ActionActivate,
 }
 
 var actionsWithoutMembers = []string{ActionPartition, ActionHeal, ActionRecover, ActionActivate}
@@ -67,7 +71,9 @@ type Fault struct {
 func (f Fault) GetOffset() time.Duration { return time.Duration(f.AtSeconds * float64(time.Second)) }
 
 // LosesData reports whether the fault discards what its members' nodes have stored.
-func (f Fault) LosesData() bool { return f.Action == ActionWipe || f.Action == ActionRestoreDisk }
+func (f Fault) LosesData() bool {
+	return f.Action == ActionWipe || f.Action == ActionRestoreDisk || f.Action == ActionRestoreBackup
+}
 
 // StopsNodes reports whether the fault leaves its members' nodes down or paused.
 func (f Fault) StopsNodes() bool {

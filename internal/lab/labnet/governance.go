@@ -1,6 +1,7 @@
 package labnet
 
 import (
+	"path/filepath"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
@@ -14,6 +15,8 @@ const (
 	ActionCommittee = "committee"
 	// ActionRemove removes Members from the ledger. Their nodes keep running.
 	ActionRemove = "remove"
+	// ActionRevoke revokes the payment keys of Members, until their ActionRotate.
+	ActionRevoke = "revoke"
 	// ActionRotate replaces the identity, consensus, payment and memo keys of Members, once.
 	ActionRotate = "rotate"
 	// ActionActivate activates the latest protocol version.
@@ -22,7 +25,7 @@ const (
 
 // IsGovernance reports whether the fault is a governance action.
 func (f Fault) IsGovernance() bool {
-	return f.Action == ActionCommittee || f.Action == ActionRemove || f.Action == ActionRotate || f.Action == ActionActivate
+	return slices.Contains([]string{ActionCommittee, ActionRemove, ActionRevoke, ActionRotate, ActionActivate}, f.Action)
 }
 
 // GetRotatedKeys returns the keys to which a member rotates.
@@ -44,6 +47,10 @@ func (s *Spec) writeRotatedKeys(directory string, file *config.File) error {
 			continue
 		}
 		keys := GetRotatedKeys(s.Seed, fault.Members[index])
+		if filepath.Base(directory) != file.Member { // A secondary node keeps its own.
+			delete(keys, config.PurposeIdentity)
+			delete(keys, config.PurposeConsensus)
+		}
 		for purpose, seed := range keys {
 			path := config.GetRotatedKeyPath(config.ResolvePath(directory, file.Keys.RotatedDirectory), purpose, keys.GetPublicKey(purpose))
 			if err := config.WriteKey(path, purpose, seed); err != nil {

@@ -111,12 +111,20 @@ func StartHost(ctx context.Context, spec Spec, hostIndex int) (*Cluster, error) 
 		placement.PeerListenAddress, placement.APIListenAddress = formatAddresses(listenHost, member)
 		return placement
 	}
-	return startCluster(ctx, &spec, options, func(d *devnet.Devnet) error {
+	description, err := Describe(spec)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := startCluster(ctx, &spec, options, func(d *devnet.Devnet) error {
 		for index, member := range members {
 			d.Nodes[index].APIURL = spec.getAPIURL(member)
 		}
 		return d.StartNodes()
 	})
+	if err == nil {
+		cluster.tlsConfig = description.TLSConfig
+	}
+	return cluster, err
 }
 
 func (s *Spec) getAPIURL(member int) string {

@@ -9,11 +9,11 @@ import (
 )
 
 // MinAccountsPerMember leaves every member hot and cold accounts in both currencies.
-const MinAccountsPerMember = 2 * hotAccountCount
+const MinAccountsPerMember = 2 * HotAccountCount
 
 const (
-	// hotAccountCount is the number of each member's first accounts that take hotPercent of its traffic.
-	hotAccountCount = 8
+	// HotAccountCount is the number of each member's first accounts that take hotPercent of its traffic.
+	HotAccountCount = 8
 	// hotBalance is large enough that ordinary traffic never exhausts a hot account.
 	hotBalance     = 100_000_000_000_00
 	minColdBalance = 1_000_000_00
@@ -39,7 +39,7 @@ func NewAccounts(seed uint64, memberCount, accountCount int) (Accounts, error) {
 
 // GetOpeningBalance returns an account's balance at genesis in minor units.
 func (a Accounts) GetOpeningBalance(member uint16, account uint32) uint64 {
-	if account < hotAccountCount {
+	if account < HotAccountCount {
 		return hotBalance
 	}
 	return minColdBalance + mixBits(a.Seed^mixBits(uint64(member)<<32|uint64(account)))%minColdBalance

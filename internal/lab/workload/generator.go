@@ -131,7 +131,7 @@ func (g *generator) appendArrival(scheduledAt time.Duration, ratePerSecond float
 	debtor := g.debtors.drawMember(g.random)
 	switch {
 	case draw >= 10_000-doubleSpendShare:
-		account := uint32(hotAccountCount + g.random.IntN(g.AccountsPerMember-hotAccountCount))
+		account := uint32(HotAccountCount + g.random.IntN(g.AccountsPerMember-HotAccountCount))
 		for range 2 {
 			g.appendTransfer(scheduledAt, KindDoubleSpend, debtor, account, g.GetOpeningBalance(debtor, account)*6/10)
 		}
@@ -166,7 +166,7 @@ func (g *generator) appendTransfer(scheduledAt time.Duration, kind Kind, debtor 
 
 func (g *generator) drawAccount() uint32 {
 	if g.random.IntN(100) < hotPercent {
-		return g.random.Uint32N(hotAccountCount)
+		return g.random.Uint32N(HotAccountCount)
 	}
 	return g.random.Uint32N(uint32(g.AccountsPerMember))
 }
