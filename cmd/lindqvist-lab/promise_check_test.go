@@ -17,7 +17,7 @@ func TestPromisesHoldWithAnOldDisk(t *testing.T) {
 	for index, action := range []string{labnet.ActionCopyDisk, labnet.ActionRestart, labnet.ActionRestoreDisk, labnet.ActionRestart} {
 		plan.Spec.Faults = append(plan.Spec.Faults, labnet.Fault{AtSeconds: []float64{1, 1.1, 3, 3.1}[index], Action: action, Members: []int{3}})
 	}
-	verdicts, err := promisecheck.Run(t.Context(), promisecheck.Options{Spec: plan.Spec, RatePerSecond: 100, Duration: 4 * time.Second, Progress: t.Output()})
+	verdicts, err := promisecheck.Run(t.Context(), promisecheck.Options{Spec: plan.Spec, RatePerSecond: 100, Duration: 4 * time.Second, RunGovernance: plan.RunGovernance, Progress: t.Output()})
 	devnettest.RequireNoError(t, err)
 	for _, verdict := range verdicts {
 		if verdict.ViolationCount > 0 || (verdict.Name == "finality" && verdict.CheckCount == 0) {

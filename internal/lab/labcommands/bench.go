@@ -111,6 +111,8 @@ func NewBenchCommand() *cobra.Command {
 		case *printsSchedule:
 			plan.WriteSchedule(command.OutOrStdout())
 			return nil
+		case plan.IsPromiseCheck():
+			return fmt.Errorf("--scenario %s has no latency limits: run it with check-promises", plan.GetScenarioName())
 		}
 		return runBench(command, plan, *isJSON)
 	}

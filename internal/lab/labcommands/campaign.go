@@ -1,6 +1,7 @@
 package labcommands
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -23,6 +24,9 @@ import (
 
 // teardownDuration is the time after the end of a run within which its nodes no longer respond.
 const teardownDuration = 2 * time.Second
+
+// A promise check waits for the longest expiry of its load, and then reads the whole ledger sequentially.
+const promiseDrainDuration, promiseReadDuration = 75 * time.Second, 15 * time.Second
 
 // campaign is a list of benchmark runs on a timetable that every machine derives from the same flags.
 type campaign struct {
@@ -100,6 +104,9 @@ func (c *campaign) buildTimetable(sharedFlags []string) (runs []campaignRun, _ e
 		}
 		plan.DrainDeadline = plan.GetLoadEnd().Add(c.drainDuration)
 		checkDuration := time.Duration(plan.EstimateRequestCount()/c.checkRatePerSecond+2) * time.Second
+		if plan.IsPromiseCheck() {
+			plan.DrainDeadline, checkDuration = plan.DrainDeadline.Add(promiseDrainDuration), promiseReadDuration
+		}
 		runs = append(runs, campaignRun{fmt.Sprintf("%02d-%s", index+1, plan.GetScenarioName()), plan, start, plan.DrainDeadline.Add(checkDuration).Truncate(time.Second)})
 		start = runs[index].end
 	}
@@ -178,12 +185,17 @@ func (c *campaign) driveRun(ctx context.Context, command *cobra.Command, run cam
 	if err := devnet.Sleep(ctx, time.Until(run.start.Add(teardownDuration))); err != nil {
 		return err
 	}
+	path := filepath.Join(c.outputDirectory, run.name)
+	if run.plan.IsPromiseCheck() {
+		var verdicts bytes.Buffer
+		err := checkPromises(ctx, run.plan, io.MultiWriter(&verdicts, command.OutOrStdout()), command.ErrOrStderr())
+		return errors.Join(err, os.WriteFile(path+".txt", verdicts.Bytes(), config.PrivateMode))
+	}
 	report, err := bench.Run(ctx, run.plan, command.ErrOrStderr())
 	if report == nil {
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s: p50 %v s, p99 %v s\n", run.name, report.Latency.P50, report.Latency.P99)
-	path := filepath.Join(c.outputDirectory, run.name)
 	jsonErr := devnet.ReplaceFile(path+".json", func(file io.Writer) error { return config.WriteJSON(file, report) })
 	return errors.Join(getVerdict(report), err, jsonErr, devnet.ReplaceFile(path+".txt", report.WriteText))
 }

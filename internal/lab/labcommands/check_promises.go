@@ -1,12 +1,14 @@
 package labcommands
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/promisecheck"
 )
 
@@ -22,17 +24,21 @@ func NewCheckPromisesCommand() *cobra.Command {
 	buildPlan := AddScenarioFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		plan, err := buildPlan()
-		rate, rateErr := command.Flags().GetFloat64("rate")
-		duration, durationErr := command.Flags().GetDuration("duration")
-		if err = errors.Join(err, rateErr, durationErr); err != nil {
+		if err != nil {
 			return err
 		}
-		verdicts, err := promisecheck.Run(command.Context(), promisecheck.Options{
-			Spec: plan.Spec, LoadStart: plan.GetLoadStart(), RatePerSecond: rate, Duration: duration, Progress: command.ErrOrStderr(),
-		})
-		return errors.Join(writeVerdicts(command.OutOrStdout(), verdicts), err)
+		return checkPromises(command.Context(), plan, command.OutOrStdout(), command.ErrOrStderr())
 	}
 	return command
+}
+
+func checkPromises(ctx context.Context, plan *bench.Plan, output, progress io.Writer) error {
+	options := plan.GetOptions()
+	verdicts, err := promisecheck.Run(ctx, promisecheck.Options{
+		Spec: plan.Spec, LoadStart: options.LoadStart, RatePerSecond: options.RatePerSecond, Duration: options.Duration,
+		SettleDeadline: plan.DrainDeadline, RunGovernance: plan.RunGovernance, Progress: progress,
+	})
+	return errors.Join(writeVerdicts(output, verdicts), err)
 }
 
 // writeVerdicts returns errViolation if a promise was violated.

@@ -1,7 +1,10 @@
 package promisecheck
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -32,10 +35,16 @@ var promises = []promise{
 	{"stall", "Without a quorum nothing is finalized, and new transfers are refused", (*checker).checkStalls},
 	{"acknowledged", "An acknowledged transfer becomes terminal with no further submission", (*checker).checkAcknowledgements},
 	{"exactly-once", "A repeat never pays twice, and a refusal consumes no ID", (*checker).checkIDs},
-	{"expiry", "An expired attempt never executes, and has a marker if the node signed it", (*checker).checkExpiries},
+	{"expiry", "An attempt executes only until its expiry, and expires only with a marker", (*checker).checkExpiries},
+	{"attempts", "An ID that was reported expired is unpaid, until an explicit new attempt", (*checker).checkAttempts},
+	{"decisions", "Exactly one acceptance, refusal or timely timeout ends a reservation", (*checker).checkDecisions},
+	{"returns", "Only a paid transfer is returned or recalled, and never above its amount", (*checker).checkReturns},
+	{"conservation", "Balances and reservations sum to the opening balances", (*checker).checkConservation},
 	{"freshness", "No stale checkpoint is marked current, and a 404 is true of its checkpoint", (*checker).checkFreshness},
 	{"balances", "Balances and statements are those of their checkpoint", (*checker).checkBalances},
 	{"events", "Final events arrive in order, once and without gaps, across nodes", (*checker).checkEvents},
+	{"cursors", "A cursor that could hide events is refused, and latest yields one to resume from", (*checker).checkCursors},
+	{"history", "After a lost disk, a node serves all events, memos and statements of its member", (*checker).checkHistories},
 	{"receipts", "Receipts and consistency proofs verify offline", (*checker).checkProofs},
 	{"memos", "Only the debtor's and the creditor's nodes show a memo, unchanged", (*checker).checkMemos},
 	{"errors", "Errors are well-formed, invalid input is refused, and no node exits", (*checker).checkErrors},
@@ -45,30 +54,49 @@ var promises = []promise{
 // checker indexes a record. IDs are random, so they are unique across debtors.
 type checker struct {
 	*record
-	schedules     []nodeSchedule
-	entriesByID   map[uuid.UUID]*entry
-	markersByID   map[uuid.UUID]*entry // By the ID of the expired transfer.
-	answersByID   map[uuid.UUID][]*answer
-	honestMembers map[string]bool
-	verdict       Verdict
+	replay
+	schedules        []nodeSchedule
+	entriesByID      map[uuid.UUID]*entry
+	firstEntriesByID map[uuid.UUID]*entry   // They differ from entriesByID after a retry.
+	markersByID      map[uuid.UUID][]*entry // By the ID of the expired transfer.
+	responsesByID    map[uuid.UUID][]*response
+	memberIndexes    map[string]int // Of the honest members.
+	// checkpointsByNode are in order of arrival, like record.checkpoints after newChecker.
+	checkpointsByNode [][]checkpointReport
+	// version1Size counts the entries of protocol version 1.
+	version1Size int64
+	// sizesBefore caches the results of getSizeBefore.
+	sizesBefore map[time.Time]int64
+	verdict     Verdict
 }
 
 func newChecker(r *record) *checker {
-	c := &checker{record: r, schedules: buildSchedules(r), entriesByID: map[uuid.UUID]*entry{}, markersByID: map[uuid.UUID]*entry{}, answersByID: map[uuid.UUID][]*answer{}}
-	c.honestMembers = map[string]bool{}
-	for _, node := range r.honestNodes {
-		c.honestMembers[devnet.GetMemberName(node)] = true
+	c := &checker{
+		record: r, replay: replayLedger(r), schedules: buildSchedules(r), entriesByID: map[uuid.UUID]*entry{}, markersByID: map[uuid.UUID][]*entry{},
+		firstEntriesByID: map[uuid.UUID]*entry{},
+		responsesByID:    map[uuid.UUID][]*response{}, memberIndexes: map[string]int{}, checkpointsByNode: make([][]checkpointReport, r.nodeCount), sizesBefore: map[time.Time]int64{},
+	}
+	for _, member := range r.honestMembers {
+		c.memberIndexes[devnet.GetMemberName(member)] = member
+	}
+	slices.SortStableFunc(r.checkpoints, func(a, b checkpointReport) int { return a.receivedAt.Compare(b.receivedAt) })
+	for _, item := range r.checkpoints {
+		c.checkpointsByNode[item.node] = append(c.checkpointsByNode[item.node], item)
 	}
 	for index := range r.ledger {
-		if item := &r.ledger[index]; item.isExpiryMarker {
-			c.markersByID[item.getMarkedID()] = item
+		item := &r.ledger[index]
+		if !item.isVersion2 {
+			c.version1Size++
+		}
+		if item.isExpiryMarker {
+			c.markersByID[item.getMarkedID()] = append(c.markersByID[item.getMarkedID()], item)
 		} else if c.isHonestDebtor(item.content) && (c.entriesByID[item.id] == nil || item.isAfterEntry(c.entriesByID[item.id])) {
-			c.entriesByID[item.id] = item
+			c.entriesByID[item.id], c.firstEntriesByID[item.id] = item, cmp.Or(c.firstEntriesByID[item.id], item)
 		}
 	}
-	for index := range r.answers {
-		item := &r.answers[index]
-		c.answersByID[item.request.id] = append(c.answersByID[item.request.id], item)
+	for index := range r.responses {
+		item := &r.responses[index]
+		c.responsesByID[item.request.id] = append(c.responsesByID[item.request.id], item)
 	}
 	return c
 }
@@ -87,7 +115,8 @@ func (c *checker) runCheck(item promise) Verdict {
 	return c.verdict
 }
 
-// assertTrue counts one check, and a violation unless condition holds. source may be nil.
+// assertTrue counts one check, and a violation unless condition holds. source may be nil, and the first operation
+// among arguments must not be.
 func (c *checker) assertTrue(condition bool, source *origin, format string, arguments ...any) {
 	if c.verdict.CheckCount++; condition {
 		return
@@ -97,23 +126,52 @@ func (c *checker) assertTrue(condition bool, source *origin, format string, argu
 		if source != nil {
 			example = fmt.Sprintf("node %d, request at %v: %s", source.node, c.getOffset(source.sentAt), example)
 		}
+		for _, argument := range arguments {
+			if operation, isOperation := argument.(interface{ getID() uuid.UUID }); isOperation {
+				example += c.describeResponses(operation.getID())
+				break
+			}
+		}
 		c.verdict.Examples = append(c.verdict.Examples, example)
 	}
+}
+
+// describeResponses lists the requests about id, one per line, without those that repeat a node's earlier response.
+func (c *checker) describeResponses(id uuid.UUID) string {
+	var lines strings.Builder
+	isListed := map[string]bool{}
+	for _, item := range c.responsesByID[id] {
+		text := fmt.Sprintf("node %d, lookup %t, stated expiry %t, retiring key %t: ", item.node, item.isLookup, item.requestedExpiryMs != 0, item.hasRetiringKey)
+		switch {
+		case item.problem != nil:
+			text += item.problem.Code
+		case item.state.status != "":
+			text += fmt.Sprintf("%s, amount %d, expiry %v, retry_of %d", item.state.status, item.state.amount, c.getOffset(time.UnixMilli(item.state.expiresAtMs)), item.state.predecessor-1)
+		default:
+			text += "no response"
+		}
+		if !isListed[text] {
+			isListed[text] = true
+			fmt.Fprintf(&lines, "\n        %v to %v, %s", c.getOffset(item.sentAt), c.getOffset(item.receivedAt), text)
+		}
+	}
+	return lines.String()
 }
 
 func (c *checker) getOffset(instant time.Time) time.Duration {
 	return instant.Sub(c.loadStart).Round(time.Millisecond)
 }
 
-// isHonestDebtor excludes the operations with which lying producers fill their blocks.
+// isHonestDebtor excludes the operations with which byzantine producers fill their blocks.
 func (c *checker) isHonestDebtor(transfer content) bool {
-	return c.honestMembers[transfer.getDebtor()]
+	_, isHonest := c.memberIndexes[transfer.getDebtor()]
+	return isHonest
 }
 
 // visitStates calls visit for every description of a transfer that a node gave.
 func (c *checker) visitStates(visit func(*origin, *state)) {
-	for index := range c.answers {
-		if item := &c.answers[index]; item.state.status != "" {
+	for index := range c.responses {
+		if item := &c.responses[index]; item.state.status != "" {
 			visit(item.origin, &item.state)
 		}
 	}
@@ -121,8 +179,15 @@ func (c *checker) visitStates(visit func(*origin, *state)) {
 		visit(c.reports[index].origin, &c.reports[index].state)
 	}
 	for _, item := range c.streams {
-		for index := range item.events {
-			visit(item.events[index].origin, &item.events[index].state)
-		}
+		item.visitStates(visit)
+	}
+	for _, item := range c.histories {
+		item.visitStates(visit)
+	}
+}
+
+func (s *stream) visitStates(visit func(*origin, *state)) {
+	for index := range s.events {
+		visit(s.events[index].origin, &s.events[index].state)
 	}
 }

@@ -2,18 +2,22 @@ package promisecheck
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 func classifyEntry(item *entry, member string) client.EventType {
 	switch {
 	case item.status == client.StatusRejected:
 		return client.EventRejection
-	case item.getDebtor() != member:
+	case item.status == client.StatusReserved && item.getCreditor() == member:
+		return client.EventReservation
+	case !item.movesMoney() || (item.isDecision() && item.getCreditor() != member):
+		return client.EventApplied
+	case item.getDebtor() != member || item.isDecision():
 		return client.EventCredit
 	case item.getCreditor() != member:
 		return client.EventDebit
@@ -22,32 +26,56 @@ func classifyEntry(item *entry, member string) client.EventType {
 }
 
 func (c *checker) checkEvents() {
-	for node, received := range c.streams {
-		member := devnet.GetMemberName(node)
-		var expected []*entry
-		for index := range min(received.position, int64(len(c.ledger))) {
-			if item := &c.ledger[index]; item.involvesMember(member) && c.isHonestDebtor(item.content) && !item.isExpiryMarker {
-				expected = append(expected, item)
-			}
+	for member, received := range c.streams {
+		c.checkStream(c.getMemberName(member), received)
+	}
+}
+
+func (c *checker) checkStream(member string, received *stream) {
+	var expected []*entry
+	for index := range min(received.position, int64(len(c.ledger))) {
+		if item := &c.ledger[index]; item.involvesMember(member) && c.isHonestDebtor(item.content) && !item.isExpiryMarker {
+			expected = append(expected, item)
 		}
-		for index := range received.events {
-			actual := &received.events[index]
-			if actual.kind == client.EventTentative || actual.kind == client.EventReversal || actual.kind == client.EventExpiry || !c.isHonestDebtor(actual.content) {
-				continue
-			}
-			isNext := len(expected) > 0 && actual.position == expected[0].position && actual.kind == classifyEntry(expected[0], member)
-			c.assertTrue(isNext, actual.origin, "%s received %s for %v, which is not its next entry", member, actual.kind, actual)
-			for len(expected) > 0 && expected[0].position <= actual.position {
-				expected = expected[1:]
-			}
+	}
+	for index := range received.events {
+		actual := &received.events[index]
+		if actual.kind == client.EventTentative || actual.kind == client.EventReversal || actual.kind == client.EventExpiry || !c.isHonestDebtor(actual.content) {
+			continue
 		}
-		c.assertTrue(len(expected) == 0, nil, "%s lacks %d events before its cursor %d", member, len(expected), received.position)
+		isNext := len(expected) > 0 && actual.position == expected[0].position && actual.kind == classifyEntry(expected[0], member)
+		c.assertTrue(isNext, actual.origin, "%s received %s for %v, which is not its next entry", member, actual.kind, actual)
+		for len(expected) > 0 && expected[0].position <= actual.position {
+			expected = expected[1:]
+		}
+	}
+	c.assertTrue(len(expected) == 0, nil, "%s lacks %d events before its cursor %d", member, len(expected), received.position)
+}
+
+func (c *checker) checkHistories() {
+	for node, received := range c.histories {
+		c.assertTrue(received.position >= c.settledSize, nil, "the events of node %d from position 0 ended at position %d of %d", node, received.position, c.settledSize)
+		c.assertTrue(received.statementErr == nil, nil, "node %d: %v", node, received.statementErr)
+		c.checkStream(c.getMemberName(node), &received.stream)
+		received.visitStates(c.checkMemo)
+	}
+	for _, item := range c.problems {
+		if item.Code == client.CodeHistoryPruned {
+			c.assertTrue(c.schedules[item.node].losesDisk(c.loadStart, item.receivedAt), item.origin, "the node has lost no disk, but responded: %v", &item.Problem)
+		}
+	}
+}
+
+func (c *checker) checkCursors() {
+	for _, probe := range c.cursors {
+		isResumable := probe.cursor == client.CursorLatest && strings.HasPrefix(probe.firstMessage, "id:") && strings.Contains(probe.firstMessage, "\ndata:")
+		c.assertTrue(!probe.isAccepted || isResumable, probe.origin, "cursor %s opened a stream with the message %q", probe.cursor, probe.firstMessage)
 	}
 }
 
 func (c *checker) checkTentativeStates() {
-	for index := range c.answers {
-		if item := &c.answers[index]; item.state.status != "" {
+	for index := range c.responses {
+		if item := &c.responses[index]; item.state.status != "" {
 			c.assertTrue((item.state.position >= 0) == (item.state.status == client.StatusTentative || item.state.hasFinalPosition()),
 				item.origin, "the position of %v does not fit its status", &item.state)
 		}
@@ -90,9 +118,9 @@ func (c *checker) checkExpiryEvents() {
 			}
 		}
 	}
-	for index := range c.answers {
-		item := &c.answers[index]
-		if schedule := &c.schedules[item.node]; item.state.status == client.StatusExpired && item.request.getDebtor() == devnet.GetMemberName(item.node) &&
+	for index := range c.responses {
+		item := &c.responses[index]
+		if schedule := &c.schedules[item.node]; item.state.status == client.StatusExpired && item.request.getDebtor() == c.getMemberName(item.node) &&
 			!schedule.isDown && !schedule.losesDisk(item.sentAt, c.loadStart.Add(maxDuration)) {
 			c.assertTrue(hasEvent[item.request.id], item.origin, "%v has no expiry event", &item.state)
 		}

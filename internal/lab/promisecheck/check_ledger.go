@@ -1,7 +1,6 @@
 package promisecheck
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -16,8 +15,14 @@ func (c *checker) checkFinality() {
 			c.assertTrue(false, source, "%v is outside the ledger of %d entries", actual, len(c.ledger))
 			return
 		}
-		expected := &c.ledger[actual.position]
-		c.assertTrue(actual.content == expected.content && actual.status == expected.status && actual.reason == expected.reason,
+		expected := c.ledger[actual.position].state
+		if decision := c.decisions[actual.id]; decision != nil && actual.decisionPosition == decision.position {
+			expected.status, expected.reason, expected.decisionPosition = client.StatusRejected, decision.reason, decision.position
+			if decision.getKind() == kindAcceptance {
+				expected.status = client.StatusFinal
+			}
+		}
+		c.assertTrue(actual.content == expected.content && actual.status == expected.status && actual.reason == expected.reason && actual.decisionPosition == expected.decisionPosition,
 			source, "reported %v, but the ledger has %v", actual, expected)
 	})
 }
@@ -37,58 +42,51 @@ func (c *checker) checkPrefixes() {
 	}
 }
 
+// listRejectionReasons returns every reason of docs/ledger.md that applies to item.
+func (c *checker) listRejectionReasons(item *entry) (reasons []string) {
+	fields := item.getDetails()
+	original, isPayment := c.entriesByID[fields.originalID], item.isTransfer() || fields.kind == kindReturn
+	if isPayment && c.postings[item.debit].getBalance(item.position) < item.amount {
+		reasons = append(reasons, "AM04")
+	}
+	if isPayment && c.policies[item.id].incoming == client.IncomingClosed {
+		reasons = append(reasons, "AC04")
+	}
+	switch {
+	case fields.originalDebtor == "":
+	case item.isDecision() && !c.isOpen(original, item.position), !item.isDecision() && !c.isSettled(original, item.position):
+		reasons = append(reasons, "NOOR")
+	case fields.kind == kindReturn && c.returnedAmounts[original.id].getBalance(item.position)+item.amount > original.amount:
+		reasons = append(reasons, "AM09")
+	}
+	return reasons
+}
+
 func (c *checker) checkOutcomes() {
-	c.replayLedger(func(item *entry, debitBalance int64) {
-		expectedStatus, expectedReason := client.StatusFinal, ""
-		if debitBalance < item.amount {
-			expectedStatus, expectedReason = client.StatusRejected, "AM04"
-		}
-		c.assertTrue(item.status == expectedStatus && item.reason == expectedReason, nil, "%v with a debit balance of %d", item, debitBalance)
-	})
-}
-
-// accountHistory is an account's postings, after one at position -1 with its opening balance.
-type accountHistory []posting
-
-// findFrom returns the index of the first posting at or after position.
-func (h accountHistory) findFrom(position int64) int {
-	index, _ := slices.BinarySearchFunc(h, position, func(item posting, position int64) int { return cmp.Compare(item.position, position) })
-	return index
-}
-
-// replayLedger applies the final entries to the load's accounts, and calls visit before each entry that debits one.
-func (c *checker) replayLedger(visit func(item *entry, debitBalance int64)) map[account]accountHistory {
-	histories := map[account]accountHistory{}
-	for target, balance := range c.openingBalances {
-		histories[target] = accountHistory{{position: -1, balance: balance}}
-	}
-	addPosting := func(target account, position, change int64) {
-		if history := histories[target]; history != nil {
-			histories[target] = append(history, posting{position, change, history[len(history)-1].balance + change})
-		}
-	}
 	for index := range c.ledger {
 		item := &c.ledger[index]
-		if history := histories[item.debit]; history != nil {
-			visit(item, history[len(history)-1].balance)
+		if !c.isHonestDebtor(item.content) || item.isExpiryMarker || item.getKind() == kindGovernance {
+			continue
 		}
-		if item.status == client.StatusFinal {
-			addPosting(item.debit, int64(index), -item.amount)
-			addPosting(item.credit, int64(index), item.amount)
+		expectedStatus, expectedReasons := client.StatusRejected, c.listRejectionReasons(item)
+		if len(expectedReasons) == 0 {
+			expectedStatus, expectedReasons = client.StatusFinal, []string{statedReasons[item.getKind()]}
+			if item.isTransfer() && c.policies[item.id].incoming == client.IncomingRequireAcceptance {
+				expectedStatus = client.StatusReserved
+			}
 		}
+		c.assertTrue(item.status == expectedStatus && slices.Contains(expectedReasons, item.reason), nil, "the ledger has %v, expected status %s and a reason of %q", item, expectedStatus, expectedReasons)
 	}
-	return histories
 }
 
 func (c *checker) checkBalances() {
-	histories := c.replayLedger(func(*entry, int64) {})
 	for _, item := range c.balances {
-		history := histories[item.account]
-		expected := history[history.findFrom(item.ledgerSize)-1].balance
-		c.assertTrue(item.balance == expected, item.origin, "%v has balance %d at size %d, expected %d", item.account.Value(), item.balance, item.ledgerSize, expected)
+		actual := [2]int64{item.balance, item.reservedAmount}
+		expected := [2]int64{c.postings[item.account].getBalance(item.ledgerSize), c.reservedAmounts[item.account].getBalance(item.ledgerSize)}
+		c.assertTrue(actual == expected, item.origin, "%v has the balance and reserved amount %d at size %d, expected %d", item.account.Value(), actual, item.ledgerSize, expected)
 	}
 	for _, page := range c.statements {
-		history := histories[page.account]
+		history := c.postings[page.account]
 		end := history.findFrom(page.ledgerSize)
 		start := min(end, history.findFrom(page.fromPosition))
 		if !page.isLastPage {

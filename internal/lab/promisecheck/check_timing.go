@@ -14,30 +14,59 @@ const (
 	stallTimeout  = 30 * time.Second
 )
 
-func (c *checker) checkRollbacks() {
-	// By node, the checkpoints in order of arrival. A node's status is polled sequentially, so the
-	// last one that arrived before a request is enough to compare with.
-	received := make([][]checkpointReport, c.nodeCount)
-	for _, item := range c.checkpoints {
-		received[item.node] = append(received[item.node], item)
+// getKnownSize returns the ledger size that the node of source reported last before that request, or 0 if it has lost its
+// disk since. A node's status is polled sequentially, so the last report is enough to compare with.
+func (c *checker) getKnownSize(source *origin) int64 {
+	items := c.checkpointsByNode[source.node]
+	index, _ := slices.BinarySearchFunc(items, source.sentAt, func(other checkpointReport, instant time.Time) int { return other.receivedAt.Compare(instant) })
+	if index == 0 || !c.isRememberedBy(items[index-1].origin, source) {
+		return 0
 	}
-	for _, items := range received {
-		slices.SortFunc(items, func(a, b checkpointReport) int { return a.receivedAt.Compare(b.receivedAt) })
-		for _, item := range items {
-			index, _ := slices.BinarySearchFunc(items, item.sentAt, func(other checkpointReport, instant time.Time) int { return other.receivedAt.Compare(instant) })
-			if index > 0 && c.isRememberedBy(items[index-1].origin, item.origin) {
-				c.assertTrue(item.LedgerSize >= items[index-1].LedgerSize, item.origin, "ledger_size fell from %d to %d", items[index-1].LedgerSize, item.LedgerSize)
-			}
+	return int64(items[index-1].LedgerSize)
+}
+
+// getSizeBefore returns the largest size that any node had reported before instant.
+func (c *checker) getSizeBefore(instant time.Time) int64 {
+	size, isCached := c.sizesBefore[instant]
+	if isCached {
+		return size
+	}
+	for _, item := range c.checkpoints {
+		if item.receivedAt.Before(instant) {
+			size = max(size, int64(item.LedgerSize))
 		}
 	}
-	for _, answers := range c.answersByID {
-		for _, earlier := range answers {
-			for _, later := range answers {
-				if !earlier.state.status.IsTerminal() || !c.isRememberedBy(earlier.origin, later.origin) || (later.state.status == "" && !later.hasCode(client.CodeNotFound)) {
+	c.sizesBefore[instant] = size
+	return size
+}
+
+// getMinCurrentSize returns the size that was final before the node of source last started, or resumed from a long pause.
+func (c *checker) getMinCurrentSize(source *origin) (size int64) {
+	schedule := &c.schedules[source.node]
+	for _, downtime := range schedule.downtimes {
+		isNoticed := downtime.end.Sub(downtime.start) > maxPause+faultDelay || slices.ContainsFunc(schedule.starts, downtime.end.Equal)
+		if isNoticed && source.sentAt.After(downtime.start.Add(faultDelay)) && source.receivedAt.After(downtime.end) {
+			size = c.getSizeBefore(downtime.end.Add(-clockError))
+		}
+	}
+	return size
+}
+
+func (c *checker) checkRollbacks() {
+	for _, item := range c.checkpoints {
+		knownSize := c.getKnownSize(item.origin)
+		c.assertTrue(int64(item.LedgerSize) >= knownSize, item.origin, "ledger_size fell from %d to %d", knownSize, item.LedgerSize)
+	}
+	for _, responses := range c.responsesByID {
+		for _, earlier := range responses {
+			for _, later := range responses {
+				isReserved := earlier.state.status == client.StatusReserved
+				if (!earlier.state.status.IsTerminal() && !isReserved) || !c.isRememberedBy(earlier.origin, later.origin) || (later.state.status == "" && !later.isAbsent()) {
 					continue
 				}
-				isNewAttempt := earlier.state.status == client.StatusExpired && later.state.expiresAtMs > earlier.state.expiresAtMs
-				c.assertTrue(later.state.status == earlier.state.status || isNewAttempt, later.origin, "reported %v, and later status %q", &earlier.state, later.state.status)
+				isNewAttempt := (earlier.state.status == client.StatusExpired && later.state.expiresAtMs > earlier.state.expiresAtMs) ||
+					(earlier.state.reason == "AM04" && later.state.predecessor > earlier.state.position)
+				c.assertTrue(later.state.status == earlier.state.status || isNewAttempt || (isReserved && later.state.hasFinalPosition()), later.origin, "reported %v, and later status %q", &earlier.state, later.state.status)
 			}
 		}
 	}
@@ -57,8 +86,8 @@ func (c *checker) checkStalls() {
 			c.assertTrue(item.Time.Before(stall.start.Add(faultDelay)), item.origin, "a checkpoint has time %v, without a quorum since %v", c.getOffset(item.Time), c.getOffset(stall.start))
 		}
 	}
-	for _, answers := range c.answersByID {
-		first := slices.MinFunc(answers, func(a, b *answer) int { return a.sentAt.Compare(b.sentAt) })
+	for _, responses := range c.responsesByID {
+		first := slices.MinFunc(responses, func(a, b *response) int { return a.sentAt.Compare(b.sentAt) })
 		if stall, isStalled := findStall(first.origin, stallTimeout); isStalled && c.refusesInStall {
 			c.assertTrue(!first.isAcknowledged(), first.origin, "accepted %s, without a quorum since %v", first.request.id, c.getOffset(stall.start))
 		}
@@ -66,34 +95,17 @@ func (c *checker) checkStalls() {
 }
 
 func (c *checker) checkFreshness() {
-	// finalSizes caches the largest size that any node had reported before an instant.
-	finalSizes := map[time.Time]uint64{}
-	getSizeBefore := func(instant time.Time) uint64 {
-		if _, isCached := finalSizes[instant]; !isCached {
-			finalSizes[instant] = 0
-			for _, item := range c.checkpoints {
-				if item.receivedAt.Before(instant) {
-					finalSizes[instant] = max(finalSizes[instant], item.LedgerSize)
-				}
-			}
-		}
-		return finalSizes[instant]
-	}
 	for _, item := range c.checkpoints {
 		if !item.IsCurrent {
 			continue
 		}
 		c.assertTrue(item.sentAt.Sub(item.Time) <= maxCurrentAge+clockError, item.origin, "a checkpoint of age %v is marked current", item.sentAt.Sub(item.Time))
-		for _, downtime := range c.schedules[item.node].downtimes {
-			if downtime.end.Sub(downtime.start) > maxPause+faultDelay && item.sentAt.After(downtime.start.Add(faultDelay)) && item.receivedAt.After(downtime.end) {
-				expected := getSizeBefore(downtime.end.Add(-clockError))
-				c.assertTrue(item.LedgerSize >= expected, item.origin, "size %d is marked current, but %d was final before the node returned at %v", item.LedgerSize, expected, c.getOffset(downtime.end))
-			}
-		}
+		expected := c.getMinCurrentSize(item.origin)
+		c.assertTrue(int64(item.LedgerSize) >= expected, item.origin, "size %d is marked current, but %d was final before the node returned", item.LedgerSize, expected)
 	}
-	for index := range c.answers {
-		if item := &c.answers[index]; item.hasCode(client.CodeNotFound) {
-			found := c.entriesByID[item.request.id]
+	for index := range c.responses {
+		if item := &c.responses[index]; item.isAbsent() {
+			found := c.firstEntriesByID[item.request.id]
 			c.assertTrue(item.problem.Checkpoint != nil && (found == nil || found.position >= int64(item.problem.Checkpoint.LedgerSize)),
 				item.origin, "404 at checkpoint %+v for %v", item.problem.Checkpoint, found)
 		}
@@ -114,7 +126,12 @@ func (c *checker) checkCompletion() {
 			c.assertTrue(int64(item.LedgerSize) >= c.settledSize && item.Time.After(c.loadEnd), item.origin,
 				"node %d ended at size %d and time %v, expected size %d and a time after %v", node, item.LedgerSize, c.getOffset(item.Time), c.settledSize, c.getOffset(c.loadEnd))
 		}
-		c.assertTrue(c.streams[node].position >= c.settledSize, nil, "the events of member %d ended at position %d of %d", node, c.streams[node].position, c.settledSize)
+	}
+	for member, received := range c.streams {
+		c.assertTrue(received.position >= c.settledSize, nil, "the events of member %d ended at position %d of %d", member, received.position, c.settledSize)
+	}
+	for _, transfer := range c.reserved {
+		c.assertTrue(c.decisions[transfer.id] != nil || transfer.position >= c.settledSize, nil, "%v was never decided", transfer)
 	}
 	c.checkExpiryEvents()
 }

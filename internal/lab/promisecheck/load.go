@@ -4,17 +4,23 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 const (
-	// Every tick starts one bulk request, one repeatLater and two of the other client behaviors.
-	tickInterval    = 20 * time.Millisecond
-	maxAttemptCount = 4
+	// Every tick starts one bulk request, one repeatLater, two of behaviors and one of longBehaviors.
+	tickInterval          = 20 * time.Millisecond
+	maxAttemptCount       = 4
+	sessionsPerCopy       = 10
+	secondAttemptLifetime = time.Minute
 	// firstSmallAccount is the index from which a member's accounts hold little enough to run empty.
 	firstSmallAccount = 8
 )
@@ -31,10 +37,31 @@ var behaviors = []func(session, context.Context){
 	session.sendWithShortExpiry, session.sendMalformedAmount, session.readAccount, session.readPages,
 }
 
+var longBehaviors = []func(session, context.Context){
+	session.changePolicy, session.sendRemittance, session.expireAndRepeat, session.sendRemittance, session.openStream, session.sendRemittance, session.expireAndRepeat,
+}
+
+// startCopySessions starts the clients of repeatAfterStarts for each backup and disk copy of the schedule.
+func (r *recorder) startCopySessions(ctx context.Context, seed uint64, sessions *sync.WaitGroup) {
+	seeds := rand.New(rand.NewPCG(^seed, ^seed))
+	for _, fault := range r.faults {
+		for _, node := range fault.Members {
+			if (fault.Action != labnet.ActionBackup && fault.Action != labnet.ActionCopyDisk) || !slices.Contains(r.honestNodes, node) {
+				continue
+			}
+			for range sessionsPerCopy {
+				s := session{r, rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())), r.getMember(node)}
+				sessions.Go(func() { s.repeatAfterStarts(ctx, node, r.loadStart.Add(fault.GetOffset())) })
+			}
+		}
+	}
+}
+
 // applyLoad is open loop. It returns when all sessions that started within duration have ended.
 func (r *recorder) applyLoad(ctx context.Context, seed uint64, ratePerSecond float64, duration time.Duration) {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
+	r.startCopySessions(ctx, seed, &sessions)
 	bulkSize := max(1, int(ratePerSecond*tickInterval.Seconds()))
 	sendBulk := func(s session, ctx context.Context) { s.sendBulk(ctx, bulkSize) }
 	for tick := range int(duration / tickInterval) {
@@ -44,8 +71,10 @@ func (r *recorder) applyLoad(ctx context.Context, seed uint64, ratePerSecond flo
 		selected := []func(session, context.Context){sendBulk, session.repeatLater, behaviors[2*tick%len(behaviors)], behaviors[(2*tick+1)%len(behaviors)]}
 		for index, behavior := range selected {
 			random := rand.New(rand.NewPCG(seed, uint64(len(selected)*tick+index)))
-			sessions.Go(func() { behavior(session{r, random, r.pickNode(random)}, ctx) })
+			sessions.Go(func() { behavior(session{r, random, r.pickMember(random)}, ctx) })
 		}
+		random := rand.New(rand.NewPCG(seed, ^uint64(tick)))
+		sessions.Go(func() { longBehaviors[tick%len(longBehaviors)](session{r, random, r.pickMember(random)}, ctx) })
 	}
 }
 
@@ -54,16 +83,37 @@ func (r *recorder) pickNode(random *rand.Rand) int {
 }
 
 func (s session) pickAnyNode() int { return s.pickNode(s.random) }
-func (s session) getOwnNode() int  { return s.member }
+
+// pickOwnNode spreads a member's requests, and so its repeats, over its primary and secondary nodes.
+func (s session) pickOwnNode() int {
+	nodes := s.listNodes(s.member)
+	if len(nodes) == 1 {
+		return nodes[0]
+	}
+	return nodes[s.random.IntN(len(nodes))]
+}
+
+func (r *recorder) pickMember(random *rand.Rand) int {
+	return r.honestMembers[random.IntN(len(r.honestMembers))]
+}
+
+func (s session) generateID() (id uuid.UUID) {
+	binary.BigEndian.PutUint64(id[:], s.random.Uint64())
+	binary.BigEndian.PutUint64(id[8:], s.random.Uint64())
+	id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80
+	return id
+}
+
+func computeExpiry(lifetime time.Duration) time.Time {
+	return time.Now().Add(lifetime).Truncate(time.Millisecond)
+}
 
 // buildTransfer makes a tenth of the transfers between small accounts large enough to depend on the order.
 func (s session) buildTransfer(debitIndex int) content {
 	transfer := content{debit: s.accounts[s.member][debitIndex], amount: 1 + s.random.Int64N(100_00)}
-	binary.BigEndian.PutUint64(transfer.id[:], s.random.Uint64())
-	binary.BigEndian.PutUint64(transfer.id[8:], s.random.Uint64())
-	transfer.id[6], transfer.id[8] = transfer.id[6]&0x0f|0x40, transfer.id[8]&0x3f|0x80
+	transfer.id = s.generateID()
 	creditIndex := debitIndex ^ (2 + 2*s.random.IntN(3)) // Another account of the same size and currency.
-	transfer.credit = s.accounts[s.pickAnyNode()][creditIndex]
+	transfer.credit = s.accounts[s.pickMember(s.random)][creditIndex]
 	if debitIndex >= firstSmallAccount && s.random.IntN(10) == 0 {
 		transfer.amount = 1 + s.random.Int64N(1_500_000_00)
 	}
@@ -77,15 +127,6 @@ func (s session) buildSubmission(count int) (built submission) {
 	return built
 }
 
-func (s session) signSubmission(unsigned submission) submission {
-	batches, err := s.signers[s.member].SignTransfers(unsigned.buildRequests()...)
-	if err != nil {
-		panic(err) // The requests are valid by construction.
-	}
-	unsigned.batch = &batches[0]
-	return unsigned
-}
-
 func (s session) submitUntilResolved(ctx context.Context, sent submission, selectNode func() int) {
 	for range maxAttemptCount {
 		if s.submitTransfers(ctx, selectNode(), sent, waitQuery) || devnet.Sleep(ctx, time.Second) != nil {
@@ -97,9 +138,9 @@ func (s session) submitUntilResolved(ctx context.Context, sent submission, selec
 // sendBulk sends half of the requests once and without a wait: the node alone must complete those.
 func (s session) sendBulk(ctx context.Context, count int) {
 	if sent := s.buildSubmission(count); s.random.IntN(2) == 0 {
-		s.submitTransfers(ctx, s.member, sent, "")
+		s.submitTransfers(ctx, s.pickOwnNode(), sent, "")
 	} else {
-		s.submitUntilResolved(ctx, sent, s.getOwnNode)
+		s.submitUntilResolved(ctx, sent, s.pickOwnNode)
 	}
 }
 
@@ -107,15 +148,15 @@ func (s session) sendBulk(ctx context.Context, count int) {
 func (s session) sendAndVerify(ctx context.Context) {
 	sent := s.buildSubmission(1)
 	transfer := sent.transfers[0]
-	s.submitTransfers(ctx, s.member, sent, "")
+	s.submitTransfers(ctx, s.pickOwnNode(), sent, "")
 	s.sleepUpTo(ctx, time.Second)
-	s.lookUpTransfer(ctx, s.member, transfer, "")
+	s.lookUpTransfer(ctx, s.pickOwnNode(), transfer, "")
 	s.lookUpTransfer(ctx, s.pickAnyNode(), transfer, waitQuery)
-	s.submitUntilResolved(ctx, sent, s.getOwnNode)
+	s.submitUntilResolved(ctx, sent, s.pickOwnNode)
 	s.lookUpTransfer(ctx, s.pickAnyNode(), transfer, "")
 	s.sleepUpTo(ctx, 8*time.Second)
-	s.lookUpTransfer(ctx, s.member, transfer, "")
-	s.submitTransfers(ctx, s.member, sent, "")
+	s.lookUpTransfer(ctx, s.pickOwnNode(), transfer, "")
+	s.submitTransfers(ctx, s.pickOwnNode(), sent, "")
 	s.verifyReceipt(ctx, s.pickAnyNode(), transfer)
 }
 
@@ -123,10 +164,14 @@ func (s session) sleepUpTo(ctx context.Context, limit time.Duration) {
 	_ = devnet.Sleep(ctx, time.Duration(s.random.Int64N(int64(limit)))) // The next request fails if ctx has ended.
 }
 
+func (s session) sleepWithinLoad(ctx context.Context) {
+	s.sleepUpTo(ctx, max(time.Millisecond, time.Until(s.loadEnd)))
+}
+
 // submitConcurrently sends the first submission to the own node, and the others to random ones.
 func (s session) submitConcurrently(ctx context.Context, submissions ...submission) {
 	var requests sync.WaitGroup
-	node := s.member
+	node := s.pickOwnNode()
 	for _, sent := range submissions {
 		target := node
 		requests.Go(func() { s.submitUntilResolved(ctx, sent, func() int { return target }) })
@@ -141,7 +186,7 @@ func (s session) sendSignedBatch(ctx context.Context) {
 	signed := s.signSubmission(unsigned)
 	s.submitTransfers(ctx, s.pickAnyNode(), signed, "")
 	s.submitUntilResolved(ctx, signed, s.pickAnyNode)
-	s.submitUntilResolved(ctx, unsigned, s.getOwnNode)
+	s.submitUntilResolved(ctx, unsigned, s.pickOwnNode)
 }
 
 // spendTwice spends 60% of one balance at each of three nodes, and retries a rejected one at two nodes.
@@ -155,10 +200,11 @@ func (s session) spendTwice(ctx context.Context) {
 	}
 	own := buildSpend()
 	s.submitConcurrently(ctx, own, s.signSubmission(buildSpend()), s.signSubmission(buildSpend()))
-	if !s.isVersion2 {
+	if !s.isVersion2.Load() {
 		return
 	}
-	if actual := s.lookUpTransfer(ctx, s.member, own.transfers[0], ""); actual.status == client.StatusRejected {
+	actual := s.lookUpTransfer(ctx, s.pickOwnNode(), own.transfers[0], "")
+	if actual.status == client.StatusRejected {
 		own.retryOf = new(uint64(actual.position))
 		s.submitConcurrently(ctx, own, s.signSubmission(own))
 	}
@@ -173,7 +219,7 @@ func (s session) reuseID(ctx context.Context) {
 		return submission{transfers: []content{transfer}}
 	}
 	s.submitConcurrently(ctx, original, s.signSubmission(changeAmount(1)))
-	s.submitUntilResolved(ctx, changeAmount(2), s.getOwnNode)
+	s.submitUntilResolved(ctx, changeAmount(2), s.pickOwnNode)
 }
 
 // sendWithShortExpiry races an expiry with execution, and sometimes makes a second attempt.
@@ -181,15 +227,15 @@ func (s session) sendWithShortExpiry(ctx context.Context) {
 	sent := s.buildSubmission(1 + s.random.IntN(3))
 	sent.expiresAt = time.UnixMilli(time.Now().UnixMilli() + s.random.Int64N(1500))
 	if s.random.IntN(2) == 0 {
-		s.submitUntilResolved(ctx, sent, s.getOwnNode)
+		s.submitUntilResolved(ctx, sent, s.pickOwnNode)
 	} else {
 		signed := s.signSubmission(sent)
 		s.submitConcurrently(ctx, signed, signed)
 	}
-	s.submitTransfers(ctx, s.member, sent, "")
+	s.submitTransfers(ctx, s.pickOwnNode(), sent, "")
 	if s.random.IntN(3) == 0 {
-		sent.expiresAt = time.UnixMilli(time.Now().UnixMilli() + 60_000)
-		s.submitUntilResolved(ctx, sent, s.getOwnNode)
+		sent.expiresAt = computeExpiry(secondAttemptLifetime)
+		s.submitUntilResolved(ctx, sent, s.pickOwnNode)
 	}
 }
 
@@ -198,26 +244,30 @@ func (s session) sendWithShortExpiry(ctx context.Context) {
 func (s session) repeatLater(ctx context.Context) {
 	sent := s.buildSubmission(1)
 	sent.expiresAt = time.UnixMilli(time.Now().UnixMilli() + s.random.Int64N(1500))
-	s.submitUntilResolved(ctx, sent, s.getOwnNode)
-	if !s.lookUpTransfer(ctx, s.member, sent.transfers[0], "").status.IsTerminal() {
+	s.submitUntilResolved(ctx, sent, s.pickOwnNode)
+	if !s.lookUpTransfer(ctx, s.pickOwnNode(), sent.transfers[0], "").status.IsTerminal() {
 		return
 	}
 	sent.expiresAt = time.Time{}
-	s.submitTransfers(ctx, s.member, sent, "")
-	s.sleepUpTo(ctx, max(time.Millisecond, time.Until(s.loadEnd)))
-	s.submitUntilResolved(ctx, sent, s.getOwnNode)
+	s.submitTransfers(ctx, s.pickOwnNode(), sent, "")
+	s.sleepWithinLoad(ctx)
+	s.submitUntilResolved(ctx, sent, s.pickOwnNode)
 }
 
 func (s session) sendMalformedAmount(ctx context.Context) {
 	sent := s.buildSubmission(1 + s.random.IntN(2))
 	sent.isMalformed = true
-	s.submitTransfers(ctx, s.member, sent, "")
+	s.submitTransfers(ctx, s.pickOwnNode(), sent, "")
 }
 
 func (s session) readAccount(ctx context.Context) {
-	target := s.accounts[s.member][s.random.IntN(accountsPerMember)]
+	target := s.accounts[s.member][s.random.IntN(policyAccount+1)]
 	s.readBalance(ctx, s.pickAnyNode(), target)
-	s.readStatement(ctx, s.member, target, s.random)
+	node := s.pickOwnNode()
+	from := s.random.Int64N(int64(s.readStatus(ctx, node).Checkpoint.LedgerSize) + 1)
+	_ = s.readStatement(ctx, node, target, from) // The node may be down.
 }
 
-func (s session) readPages(ctx context.Context) { s.samplePages(ctx, s.member, s.random) }
+func (s session) openStream(ctx context.Context) { s.probeCursor(ctx, s.pickOwnNode(), s.random) }
+
+func (s session) readPages(ctx context.Context) { s.samplePages(ctx, s.pickOwnNode(), s.random) }

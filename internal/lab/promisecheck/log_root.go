@@ -11,7 +11,7 @@ import (
 // convertEntry computes the leaf hash as docs/api.md specifies it. The outcome byte must agree with
 // the status, so that the root also certifies the status.
 func convertEntry(source *client.Entry) entry {
-	converted := entry{state: convertOperation(&source.Operation), isExpiryMarker: source.Type == "expiry_marker", isVersion2: source.LeafSlot != 0}
+	converted := entry{state: convertOperation(&source.Operation), isExpiryMarker: source.Type == kindExpiryMarker, isVersion2: source.LeafSlot != 0}
 	operationHash, err := hex.DecodeString(source.OperationHash)
 	if err == nil && (source.Outcome == 1) == (source.Status == client.StatusFinal) {
 		converted.leafHash = history.HashLeaf(uint64(converted.position), operationHash, history.Outcome(source.Outcome), source.LeafSlot)

@@ -2,6 +2,7 @@ package promisecheck
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/receipt"
 )
 
-// readStatus returns the zero value if the node does not answer.
+// readStatus returns the zero value if the node does not respond.
 func (r *recorder) readStatus(ctx context.Context, node int) (status client.StatusReport) {
 	if source, err := r.sendRequest(ctx, node, "/v1/status", nil, &status); err == nil {
 		r.recordCheckpoint(source, status.Checkpoint)
@@ -53,18 +54,17 @@ func (r *recorder) readBalance(ctx context.Context, node int, target account) in
 		return 0
 	}
 	r.recordCheckpoint(source, result.Checkpoint)
-	appendRecord(r, &r.balances, balanceReport{source, target, parseAmount(result.Balance), int64(result.Checkpoint.LedgerSize)})
+	appendRecord(r, &r.balances, balanceReport{source, target, parseAmount(result.Balance), int64(result.Checkpoint.LedgerSize), parseAmount(cmp.Or(result.ReservedAmount, "0.00"))})
 	return parseAmount(result.Balance)
 }
 
-// readStatement reads up to three consecutive pages from a random position on.
-func (r *recorder) readStatement(ctx context.Context, node int, target account, random *rand.Rand) {
-	from := random.Int64N(int64(r.readStatus(ctx, node).Checkpoint.LedgerSize) + 1)
+// readStatement reads up to three consecutive pages from a position on.
+func (r *recorder) readStatement(ctx context.Context, node int, target account, from int64) error {
 	for range 3 {
 		var page client.Statement
 		source, err := r.sendRequest(ctx, node, fmt.Sprintf("%s/statement?limit=100&cursor=%d", getAccountPath(target), from), nil, &page)
 		if err != nil {
-			return
+			return err
 		}
 		item := statementReport{
 			origin: source, account: target, fromPosition: from, ledgerSize: int64(page.Checkpoint.LedgerSize),
@@ -80,9 +80,10 @@ func (r *recorder) readStatement(ctx context.Context, node int, target account, 
 		r.recordCheckpoint(source, page.Checkpoint)
 		appendRecord(r, &r.statements, item)
 		if from, err = strconv.ParseInt(page.NextCursor, 10, 64); err != nil {
-			return
+			break
 		}
 	}
+	return nil
 }
 
 // verifyReceipt verifies a node's receipt offline, and then its proof that the log has only grown since.
@@ -100,8 +101,9 @@ func (r *recorder) verifyReceipt(ctx context.Context, node int, transfer content
 		return
 	}
 	appendRecord(r, &r.reports, report{source, entry{state: convertOperation(&client.Operation{
-		ID: proven.ID, Debtor: proven.Debtor, DebitAccount: proven.DebitAccount, Creditor: proven.Creditor, CreditAccount: proven.CreditAccount,
+		Type: proven.Type, ID: proven.ID, Debtor: proven.Debtor, DebitAccount: proven.DebitAccount, Creditor: proven.Creditor, CreditAccount: proven.CreditAccount,
 		Amount: proven.Amount, Currency: proven.Currency, Memo: proven.Memo, Status: client.Status(proven.Status), Reason: proven.Reason, Position: &proven.Position,
+		Details: client.Details(proven.Details),
 	})}})
 	if devnet.Sleep(ctx, time.Second) != nil {
 		return
@@ -122,12 +124,12 @@ func (r *recorder) verifyReceipt(ctx context.Context, node int, transfer content
 // with the last ID that it received.
 func (r *recorder) followEvents(ctx context.Context, member int, random *rand.Rand) {
 	for cursor := ""; devnet.Sleep(ctx, 200*time.Millisecond) == nil; {
-		cursor = r.readEvents(ctx, member, member, cursor, 6*time.Second)
-		cursor = r.readEvents(ctx, r.pickNode(random), member, cursor, 2*time.Second)
+		cursor = r.readEvents(ctx, session{r, random, member}.pickOwnNode(), member, r.streams[member], cursor, 6*time.Second)
+		cursor = r.readEvents(ctx, r.pickNode(random), member, r.streams[member], cursor, 2*time.Second)
 	}
 }
 
-func (r *recorder) readEvents(ctx context.Context, node, member int, cursor string, duration time.Duration) (lastCursor string) {
+func (r *recorder) readEvents(ctx context.Context, node, member int, target *stream, cursor string, duration time.Duration) (lastCursor string) {
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	source := &origin{node: node, sentAt: time.Now()}
@@ -147,14 +149,13 @@ func (r *recorder) readEvents(ctx context.Context, node, member int, cursor stri
 			continue
 		}
 		cursor = fields["id"]
-		r.recordEvent(source, member, cursor, fields["data"])
+		r.recordEvent(source, target, cursor, fields["data"])
 		clear(fields)
 	}
 	return cursor
 }
 
-func (r *recorder) recordEvent(source *origin, member int, cursor, data string) {
-	target := r.streams[member]
+func (r *recorder) recordEvent(source *origin, target *stream, cursor, data string) {
 	if data != "" {
 		var decoded client.Event
 		if err := json.Unmarshal([]byte(data), &decoded); err != nil {

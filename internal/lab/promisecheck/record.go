@@ -17,6 +17,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 type accountName struct{ member, name, currency string }
@@ -24,22 +25,24 @@ type accountName struct{ member, name, currency string }
 // account is interned, because a record holds millions of them.
 type account = unique.Handle[accountName]
 
-// content is what a transfer moves, in minor units. The ID determines the memo.
+// content is what an operation moves, in minor units. The ID determines the memo.
 type content struct {
 	id            uuid.UUID
 	debit, credit account
 	amount        int64
+	details       unique.Handle[details] // Zero for a transfer.
 }
 
+func (c content) getID() uuid.UUID    { return c.id }
 func (c content) getDebtor() string   { return c.debit.Value().member }
 func (c content) getCreditor() string { return c.credit.Value().member }
 func (c content) getMemo() string     { return "Invoice \"å\" " + c.id.String() }
 
 func (c content) involvesMember(member string) bool {
-	return c.getDebtor() == member || c.getCreditor() == member
+	return c.getDebtor() == member || c.getCreditor() == member || c.getDetails().originalDebtor == member
 }
 
-// state is a transfer as a node described it. position is -1 if there was none, and memoChecksum
+// state is an operation as a node described it. position is -1 if there was none, and memoChecksum
 // is 0 without a memo.
 type state struct {
 	content
@@ -48,19 +51,21 @@ type state struct {
 	position                  int64
 	expiresAtMs, executedAtMs int64
 	memoChecksum              uint32
+	// decisionPosition and returnedAmount are 0 if there was none.
+	decisionPosition, returnedAmount int64
 	// predecessor is retry_of plus one, or 0.
 	predecessor int64
 }
 
 func (s state) String() string {
-	return fmt.Sprintf("%s/%s (amount %d, status %s, reason %q, position %d)", s.getDebtor(), s.id, s.amount, s.status, s.reason, s.position)
+	return fmt.Sprintf("%s %s/%s (amount %d, status %s, reason %q, position %d)", s.getKind(), s.getDebtor(), s.id, s.amount, s.status, s.reason, s.position)
 }
 
 // isAfterEntry reports whether s names item or a later entry.
 func (s state) isAfterEntry(item *entry) bool { return s.predecessor > item.position }
 
 func (s state) hasFinalPosition() bool {
-	return s.status == client.StatusFinal || s.status == client.StatusRejected
+	return s.status == client.StatusFinal || s.status == client.StatusRejected || s.status == client.StatusReserved
 }
 
 // origin is the node that a request went to, and the times at which it started and ended.
@@ -69,16 +74,18 @@ type origin struct {
 	sentAt, receivedAt time.Time
 }
 
-// answer is the result for one transfer of a submission or a lookup. If the request failed without
+// response is the result for one transfer of a submission or a lookup. If the request failed without
 // a response, state.status is empty and problem is nil.
-type answer struct {
+type response struct {
 	*origin
 	request content
 	// requestedExpiryMs is 0 unless a submission stated an expiry.
-	requestedExpiryMs                              int64
-	isLookup, isMalformed, isClientSigned, isRetry bool
-	state                                          state
-	problem                                        *client.Problem
+	requestedExpiryMs              int64
+	isLookup, isMalformed, isRetry bool
+	// hasRetiringKey is set if the client signed with a key that the schedule revokes or replaces.
+	hasRetiringKey bool
+	state          state
+	problem        *client.Problem
 }
 
 type entry struct {
@@ -111,8 +118,28 @@ type checkpointReport struct {
 
 type balanceReport struct {
 	*origin
-	account             account
-	balance, ledgerSize int64
+	account                             account
+	balance, ledgerSize, reservedAmount int64
+}
+
+// reservationReport lists the transfers that await a decision of the node's member.
+type reservationReport struct {
+	*origin
+	ledgerSize int64
+	positions  []int64
+}
+
+// cursorReport is the result of opening an event stream at cursor.
+type cursorReport struct {
+	*origin
+	cursor, firstMessage string
+	isAccepted           bool
+}
+
+// historyReport is what one node serves of its member's history from position 0, after the load.
+type historyReport struct {
+	stream
+	statementErr error
 }
 
 // posting is one line of a statement. change is negative for a debit.
@@ -153,23 +180,31 @@ type stream struct {
 	position int64
 }
 
-// record is everything that the checks read. Nodes that lie are never asked.
+// record is everything that the checks read. Byzantine nodes are never asked.
 type record struct {
-	loadStart, loadEnd     time.Time
-	refusesInStall         bool
-	faults                 []labnet.Fault
-	nodeCount, signerCount int
-	honestNodes            []int
-	openingBalances        map[account]int64
+	loadStart, loadEnd time.Time
+	refusesInStall     bool
+	faults             []labnet.Fault
+	// nodeCount includes the secondary nodes, whose index is memberCount plus that of their member.
+	nodeCount, memberCount, signerCount int
+	honestNodes, honestMembers          []int
+	openingBalances                     map[account]int64
 
-	answers     []answer
-	reports     []report
-	checkpoints []checkpointReport
-	balances    []balanceReport
-	statements  []statementReport
-	proofs      []proofReport
-	problems    []problemReport
-	streams     map[int]*stream
+	responses    []response
+	reports      []report
+	checkpoints  []checkpointReport
+	balances     []balanceReport
+	statements   []statementReport
+	proofs       []proofReport
+	problems     []problemReport
+	reservations []reservationReport
+	cursors      []cursorReport
+	streams      map[int]*stream        // By member.
+	histories    map[int]*historyReport // By node.
+	// rotationSizes has, by member, a ledger size at which its rotated payment key had authority.
+	rotationSizes map[int]int64
+	// closingBalanceIndex is that of the first of the balances that were read after the load.
+	closingBalanceIndex int
 	// nodeExits are the local processes that ended without a signal from the schedule.
 	nodeExits []error
 
@@ -178,27 +213,42 @@ type record struct {
 	settledSize int64
 }
 
+func (r *record) getMember(node int) int { return node % r.memberCount }
+
+func (r *record) getMemberName(node int) string { return devnet.GetMemberName(r.getMember(node)) }
+
+// listNodes returns the primary of member, and its secondary if it has one.
+func (r *record) listNodes(member int) (nodes []int) {
+	for node := member; node < r.nodeCount; node += r.memberCount {
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
 // getReportedSize returns the size of the shortest ledger that contains all that nodes reported as final.
 func (r *record) getReportedSize() (size int64) {
 	for _, checkpoint := range r.checkpoints {
 		size = max(size, int64(checkpoint.LedgerSize))
 	}
-	for _, item := range r.answers {
+	for _, item := range r.responses {
 		if item.state.hasFinalPosition() {
-			size = max(size, item.state.position+1)
+			size = max(size, item.state.position+1, item.state.decisionPosition+1)
 		}
 	}
 	for _, item := range r.streams {
 		size = max(size, item.position)
 	}
+	for _, item := range r.histories {
+		size = max(size, item.position)
+	}
 	return size
 }
 
-// countResults counts the answers by status or error, which shows what a run has exercised.
+// countResults counts the responses by status or error, which shows what a run has exercised.
 func (r *record) countResults() map[string]int {
 	counts := map[string]int{}
-	for index := range r.answers {
-		switch item := &r.answers[index]; {
+	for index := range r.responses {
+		switch item := &r.responses[index]; {
 		case item.problem == nil:
 			counts[cmp.Or(string(item.state.status), "no_response")]++
 		case item.problem.Reason == "DT01" && item.requestedExpiryMs == 0:
@@ -206,6 +256,20 @@ func (r *record) countResults() map[string]int {
 		default:
 			counts[item.problem.Code]++
 		}
+	}
+	return counts
+}
+
+// countEntries counts the ledger's entries by type and outcome.
+func (r *record) countEntries() map[string]int {
+	counts := map[string]int{}
+	for index := range r.ledger {
+		item := &r.ledger[index]
+		outcome := string(item.status)
+		if item.status == client.StatusRejected {
+			outcome = item.reason
+		}
+		counts[item.getKind()+"/"+outcome]++
 	}
 	return counts
 }
@@ -219,7 +283,14 @@ func convertOperation(operation *client.Operation) state {
 			credit: unique.Make(accountName{operation.Creditor, operation.CreditAccount, operation.Currency}),
 		},
 		status: operation.Status, reason: operation.Reason, position: -1, expiresAtMs: operation.ExpiresAt.UnixMilli(),
-		executedAtMs: operation.Time.UnixMilli(), memoChecksum: computeChecksum(operation.Memo),
+		executedAtMs: operation.Time.UnixMilli(), memoChecksum: computeChecksum(operation.Memo), returnedAmount: parseAmount(cmp.Or(operation.ReturnedAmount, "0.00")),
+	}
+	if operation.Type != kindTransfer {
+		originalID, _ := uuid.Parse(operation.OriginalID)
+		converted.details = unique.Make(details{operation.Type, operation.OriginalDebtor, originalID, operation.Incoming, operation.TimeoutSeconds})
+	}
+	if operation.DecisionPosition != nil {
+		converted.decisionPosition = int64(*operation.DecisionPosition)
 	}
 	if operation.RetryOf != nil {
 		converted.predecessor = int64(*operation.RetryOf) + 1

@@ -9,7 +9,10 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
@@ -20,16 +23,16 @@ const (
 	waitQuery      = "?wait=final&timeout=8s"
 )
 
-// recorder sends each request exactly once, so that no answer is hidden by a retry.
+// recorder sends each request exactly once, so that no response is hidden by a retry.
 type recorder struct {
 	nodes      []devnet.Node
 	httpClient *http.Client
+	isVersion2 atomic.Bool // Set once an account policy is final.
 	genesis    []byte
-	isVersion2 bool
-	signers    map[int]*client.Signer
 	accounts   map[int][]account // By honest member. Even indexes hold one currency, odd ones the other.
 
-	mutex sync.Mutex
+	mutex   sync.Mutex
+	signers map[int]*client.Signer
 	record
 }
 
@@ -105,7 +108,10 @@ type submission struct {
 	retryOf   *uint64
 	batch     *client.SignedBatch
 	// isMalformed gives each amount a third decimal digit.
-	isMalformed bool
+	isMalformed    bool
+	hasRetiringKey bool
+	// recallID is the recall that a refusal declines.
+	recallID uuid.UUID
 }
 
 func (s submission) buildRequests() []client.TransferRequest {
@@ -114,7 +120,7 @@ func (s submission) buildRequests() []client.TransferRequest {
 		debit, credit := transfer.debit.Value(), transfer.credit.Value()
 		requests[index] = client.TransferRequest{
 			ID: transfer.id.String(), DebitAccount: debit.name, Creditor: credit.member, CreditAccount: credit.name, Currency: debit.currency,
-			Amount: fmt.Sprintf("%d.%02d", transfer.amount/100, transfer.amount%100), Memo: transfer.getMemo(), ExpiresAt: s.expiresAt, RetryOf: s.retryOf,
+			Amount: formatAmount(transfer.amount), Memo: transfer.getMemo(), ExpiresAt: s.expiresAt, RetryOf: s.retryOf,
 		}
 		if s.isMalformed {
 			requests[index].Amount += "1"
@@ -135,15 +141,19 @@ func (r *recorder) submitTransfers(ctx context.Context, node int, sent submissio
 		source, err = r.sendRequest(ctx, node, "/v1/transfers/bulk"+query, client.BulkRequest{Transfers: sent.buildRequests()}, &results)
 	default:
 		results.Results = []client.Result{{Operation: &client.Operation{}}}
-		source, err = r.sendRequest(ctx, node, "/v1/transfers"+query, sent.buildRequests()[0], results.Results[0].Operation)
+		path, body := sent.buildSingleRequest()
+		source, err = r.sendRequest(ctx, node, path+query, body, results.Results[0].Operation)
 	}
 	if err == nil && len(results.Results) != len(sent.transfers) {
 		err = fmt.Errorf("%d results for %d transfers", len(results.Results), len(sent.transfers))
 		appendRecord(r, &r.problems, problemReport{origin: source, Problem: client.Problem{Detail: err.Error()}})
 	}
-	answers, isResolved := make([]answer, len(sent.transfers)), true
+	responses, isResolved := make([]response, len(sent.transfers)), true
 	for index, transfer := range sent.transfers {
-		item := answer{origin: source, request: transfer, requestedExpiryMs: max(0, sent.expiresAt.UnixMilli()), isMalformed: sent.isMalformed, isClientSigned: sent.batch != nil, isRetry: sent.retryOf != nil}
+		item := response{
+			origin: source, request: transfer, requestedExpiryMs: max(0, sent.expiresAt.UnixMilli()),
+			isMalformed: sent.isMalformed, isRetry: sent.retryOf != nil, hasRetiringKey: sent.hasRetiringKey,
+		}
 		if err != nil {
 			item.problem, _ = errors.AsType[*client.Problem](err)
 		} else if result := results.Results[index]; result.Operation != nil {
@@ -151,10 +161,10 @@ func (r *recorder) submitTransfers(ctx context.Context, node int, sent submissio
 		} else {
 			item.problem = result.Error
 		}
-		answers[index] = item
+		responses[index] = item
 		isResolved = isResolved && (item.state.status.IsTerminal() || (item.problem != nil && !item.problem.IsRetryable))
 	}
-	appendRecord(r, &r.answers, answers...)
+	appendRecord(r, &r.responses, responses...)
 	return isResolved
 }
 
@@ -166,10 +176,10 @@ func getTransferPath(transfer content) string {
 func (r *recorder) lookUpTransfer(ctx context.Context, node int, transfer content, query string) state {
 	var operation client.Operation
 	source, err := r.sendRequest(ctx, node, getTransferPath(transfer)+query, nil, &operation)
-	item := answer{origin: source, request: transfer, isLookup: true}
+	item := response{origin: source, request: transfer, isLookup: true}
 	if item.problem, _ = errors.AsType[*client.Problem](err); err == nil {
 		item.state = convertOperation(&operation)
 	}
-	appendRecord(r, &r.answers, item)
+	appendRecord(r, &r.responses, item)
 	return item.state
 }

@@ -3,8 +3,6 @@ package promisecheck
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
-	"crypto/tls"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -25,12 +23,15 @@ import (
 
 const (
 	// accountsPerMember is how many of each member's first accounts the load uses.
-	accountsPerMember    = 16
+	accountsPerMember = 16
+	// policyAccount is the index of one more account, which has the first currency and a changing policy.
+	policyAccount        = accountsPerMember
 	defaultRatePerSecond = 3000
 	// minRecovery is the default length of the load after the last fault.
-	minRecovery    = 20 * time.Second
-	maxDuration    = 30 * time.Minute // Within the lifetime of one client.Signer.
-	statusInterval = 250 * time.Millisecond
+	minRecovery      = 20 * time.Second
+	maxDuration      = 30 * time.Minute // Within the lifetime of one client.Signer.
+	progressInterval = 10 * time.Second
+	statusInterval   = 250 * time.Millisecond
 	// settleTimeout limits the wait for transfers, nodes and event streams after the load.
 	settleTimeout = 3 * time.Minute
 )
@@ -40,11 +41,15 @@ type Options struct {
 	// Spec has the counts, the opening balances and the faults. With hosts, LoadStart is required.
 	Spec      labnet.Spec
 	LoadStart time.Time
-	// RatePerSecond counts the transfers in bulk requests. The other behaviors add about 250.
+	// RatePerSecond counts the transfers in bulk requests. The other behaviors add about 350.
 	RatePerSecond float64
 	// Duration is that of the load, which by default ends 20 s after the last fault.
 	Duration time.Duration
-	Progress io.Writer
+	// SettleDeadline, unless zero, replaces the end of the wait after the load.
+	SettleDeadline time.Time
+	// RunGovernance sends the governance actions of Spec.Faults on time.
+	RunGovernance func(ctx context.Context, cluster labnet.Description, loadStart time.Time, progress io.Writer) error
+	Progress      io.Writer
 }
 
 // Run applies the load and returns one verdict per promise. Without hosts it starts and stops a
@@ -53,7 +58,8 @@ func Run(ctx context.Context, options Options) (_ []Verdict, err error) {
 	spec := options.Spec
 	var lastFault time.Duration
 	for _, fault := range spec.Faults {
-		if lastFault = max(lastFault, fault.GetOffset()); fault.IsGovernance() {
+		lastFault = max(lastFault, fault.GetOffset())
+		if fault.Action == labnet.ActionCommittee || fault.Action == labnet.ActionRemove {
 			return nil, fmt.Errorf("action %q is not supported: the check assumes one committee", fault.Action)
 		}
 	}
@@ -63,7 +69,10 @@ func Run(ctx context.Context, options Options) (_ []Verdict, err error) {
 	if options.Duration > maxDuration {
 		return nil, fmt.Errorf("the load lasts %v, above the maximum %v", options.Duration, maxDuration)
 	}
-	r := &recorder{record: record{loadStart: options.LoadStart, faults: spec.Faults, nodeCount: spec.NodeCount, signerCount: spec.SignerCount, refusesInStall: !spec.DisableStallRefusal}}
+	r := &recorder{record: record{
+		loadStart: options.LoadStart, faults: spec.Faults, nodeCount: spec.NodeCount + spec.SecondaryCount, memberCount: spec.NodeCount, signerCount: spec.SignerCount,
+		refusesInStall: !spec.DisableStallRefusal, histories: map[int]*historyReport{}, rotationSizes: map[int]int64{},
+	}}
 	if err := r.selectAccounts(spec); err != nil {
 		return nil, err
 	}
@@ -73,7 +82,7 @@ func Run(ctx context.Context, options Options) (_ []Verdict, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, session.Close()) }()
-	return r.recordAndCheck(ctx, options, session.Nodes, session.TLSConfig, session.RunFaults)
+	return r.recordAndCheck(ctx, options, session)
 }
 
 // selectAccounts finds the honest members, and reads their first accounts from the balances file.
@@ -82,11 +91,12 @@ func (r *recorder) selectAccounts(spec labnet.Spec) error {
 	members := map[string]int{}
 	for member := range spec.NodeCount {
 		if !slices.ContainsFunc(spec.Faults, func(f labnet.Fault) bool { return f.Action == labnet.ActionLie && slices.Contains(f.Members, member) }) {
-			r.honestNodes, r.streams[member], members[devnet.GetMemberName(member)] = append(r.honestNodes, member), &stream{}, member
+			r.honestMembers, r.streams[member], members[devnet.GetMemberName(member)] = append(r.honestMembers, member), &stream{}, member
+			r.honestNodes = append(r.honestNodes, r.listNodes(member)...)
 		}
 	}
 	if len(r.honestNodes) == 0 {
-		return errors.New("every node lies under the fault schedule")
+		return errors.New("every node is byzantine under the fault schedule")
 	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
@@ -94,20 +104,24 @@ func (r *recorder) selectAccounts(spec labnet.Spec) error {
 	for rows := csv.NewReader(reader); ; {
 		row, err := rows.Read()
 		if errors.Is(err, io.EOF) {
-			return nil
+			break
 		} else if err != nil {
 			return fmt.Errorf("read the opening balances: %w", err)
 		}
-		if member, isHonest := members[row[0]]; isHonest && len(r.accounts[member]) < accountsPerMember {
+		if member, isHonest := members[row[0]]; isHonest && len(r.accounts[member]) <= policyAccount {
 			selected := unique.Make(accountName{row[0], row[1], row[2]})
 			r.accounts[member], r.openingBalances[selected] = append(r.accounts[member], selected), parseAmount(row[3])
 		}
 	}
+	if len(r.openingBalances) < len(r.honestMembers)*(policyAccount+1) {
+		return fmt.Errorf("the check needs %d accounts per member: raise --accounts", policyAccount+1)
+	}
+	return nil
 }
 
-func (r *recorder) recordAndCheck(ctx context.Context, options Options, nodes []devnet.Node, tlsConfig *tls.Config, runFaults func(context.Context, time.Time) error) ([]Verdict, error) {
+func (r *recorder) recordAndCheck(ctx context.Context, options Options, cluster labnet.Session) ([]Verdict, error) {
 	// HTTP/1.1 closes a connection after a timeout, so none outlives a host's power loss.
-	r.nodes, r.httpClient = nodes, &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 64, IdleConnTimeout: 5 * time.Second}}
+	r.nodes, r.httpClient = cluster.Nodes, &http.Client{Transport: &http.Transport{TLSClientConfig: cluster.TLSConfig.Clone(), MaxIdleConnsPerHost: 64, IdleConnTimeout: 5 * time.Second}}
 	defer r.httpClient.CloseIdleConnections()
 	if err := r.prepareClients(ctx, options.Spec.Seed); err != nil {
 		return nil, err
@@ -121,8 +135,21 @@ func (r *recorder) recordAndCheck(ctx context.Context, options Options, nodes []
 	fmt.Fprintf(options.Progress, "the load starts at %s and lasts %v\n", r.loadStart.UTC().Format(time.RFC3339), options.Duration)
 	observerContext, stopObservers := context.WithCancel(ctx)
 	var observers sync.WaitGroup
+	for _, fault := range r.faults {
+		for _, member := range fault.Members {
+			if fault.Action == labnet.ActionRotate {
+				observers.Go(func() {
+					r.replaceSigner(observerContext, member, options.Spec.Seed, r.loadStart.Add(fault.GetOffset()))
+				})
+			}
+		}
+	}
+	for _, member := range r.honestMembers {
+		observers.Go(func() {
+			r.followEvents(observerContext, member, rand.New(rand.NewPCG(^options.Spec.Seed, uint64(member))))
+		})
+	}
 	for _, node := range r.honestNodes {
-		observers.Go(func() { r.followEvents(observerContext, node, rand.New(rand.NewPCG(^options.Spec.Seed, uint64(node)))) })
 		observers.Go(func() {
 			for devnet.Sleep(observerContext, statusInterval) == nil {
 				r.readStatus(observerContext, node)
@@ -130,21 +157,28 @@ func (r *recorder) recordAndCheck(ctx context.Context, options Options, nodes []
 		})
 	}
 	faults, loadContext := errgroup.WithContext(ctx)
-	faults.Go(func() error { return runFaults(loadContext, r.loadStart) })
+	faults.Go(func() error { return cluster.RunFaults(loadContext, r.loadStart) })
+	faults.Go(func() error {
+		return options.RunGovernance(loadContext, cluster.Description, r.loadStart, options.Progress)
+	})
 	r.applyLoad(loadContext, options.Spec.Seed, cmp.Or(options.RatePerSecond, defaultRatePerSecond), options.Duration)
 	err := faults.Wait()
+	deadline := cmp.Or(options.SettleDeadline, time.Now().Add(settleTimeout))
 	if err == nil {
-		r.waitUntilSettled(ctx, options.Progress)
+		r.waitUntilSettled(ctx, deadline, options.Progress)
 	}
 	stopObservers()
-	if observers.Wait(); err == nil {
+	observers.Wait()
+	if err == nil {
+		r.readFinalState(ctx, deadline)
 		err = cmp.Or(r.extendLedger(ctx), ctx.Err())
 	}
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(options.Progress, "checking %d answers against %d entries\n", len(r.answers), len(r.ledger))
-	fmt.Fprintf(options.Progress, "answers by result: %v\n", r.countResults())
+	fmt.Fprintf(options.Progress, "checking %d responses against %d entries\n", len(r.responses), len(r.ledger))
+	fmt.Fprintf(options.Progress, "responses by result: %v\n", r.countResults())
+	fmt.Fprintf(options.Progress, "entries by outcome: %v\n", r.countEntries())
 	return checkRecord(&r.record), nil
 }
 
@@ -161,11 +195,10 @@ func (r *recorder) prepareClients(ctx context.Context, seed uint64) error {
 	var network client.Network
 	_, networkErr := r.sendRequest(ctx, r.honestNodes[0], "/v1/network", nil, &network)
 	_, err := r.sendRequest(ctx, r.honestNodes[0], "/v1/genesis", nil, &r.genesis)
-	r.isVersion2 = network.ProtocolVersion >= 2
 	err, r.signers = cmp.Or(networkErr, err), map[int]*client.Signer{}
-	for _, member := range r.honestNodes {
-		if key := labnet.GetPaymentSeed(seed, member); err == nil {
-			r.signers[member], err = client.NewSigner(network, devnet.GetMemberName(member), ed25519.NewKeyFromSeed(key[:]))
+	for _, member := range r.honestMembers {
+		if err == nil {
+			r.signers[member], err = newSigner(network, member, labnet.GetPaymentSeed(seed, member))
 		}
 	}
 	return err
@@ -196,19 +229,23 @@ func (r *recorder) extendLedger(ctx context.Context) error {
 }
 
 // waitUntilSettled only reads: an acknowledged transfer must complete with no further submission.
-func (r *recorder) waitUntilSettled(ctx context.Context, progress io.Writer) {
-	for deadline := time.Now().Add(settleTimeout); time.Now().Before(deadline) && devnet.Sleep(ctx, time.Second) == nil && r.extendLedger(ctx) == nil; {
+func (r *recorder) waitUntilSettled(ctx context.Context, deadline time.Time, progress io.Writer) {
+	var reportedAt time.Time
+	for time.Now().Before(deadline) && devnet.Sleep(ctx, time.Second) == nil && r.extendLedger(ctx) == nil {
 		r.mutex.Lock()
 		if r.settledSize == 0 {
 			r.settledSize = int64(len(r.ledger))
 		}
 		c := newChecker(&r.record)
-		unresolved, completion := c.findUnresolvedAnswers(), c.runCheck(promise{check: (*checker).checkCompletion})
+		unresolved, completion := c.findUnresolvedResponses(), c.runCheck(promise{check: (*checker).checkCompletion})
 		r.mutex.Unlock()
 		if len(unresolved) == 0 && completion.ViolationCount == 0 {
 			return
 		}
-		fmt.Fprintf(progress, "waiting for %d acknowledged transfers, and %d nodes, streams or expiry events\n", len(unresolved), completion.ViolationCount)
+		if time.Since(reportedAt) > progressInterval {
+			reportedAt = time.Now()
+			fmt.Fprintf(progress, "waiting for %d acknowledged transfers, and %d nodes, streams, reservations or expiry events\n", len(unresolved), completion.ViolationCount)
+		}
 		var lookups errgroup.Group
 		lookups.SetLimit(32)
 		lookupContext, cancel := context.WithDeadline(ctx, deadline)

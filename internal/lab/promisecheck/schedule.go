@@ -22,9 +22,9 @@ type nodeSchedule struct {
 	// withoutQuorum are the intervals in which the node reaches fewer than a quorum of signers.
 	withoutQuorum []interval
 	// downtimes are the intervals in which its process is killed or paused.
-	downtimes  []interval
-	diskLosses []time.Time
-	isDown     bool
+	downtimes          []interval
+	diskLosses, starts []time.Time
+	isDown             bool
 }
 
 // losesDisk reports whether the node's disk was wiped or rolled back between start and end.
@@ -32,6 +32,16 @@ func (s *nodeSchedule) losesDisk(start, end time.Time) bool {
 	return slices.ContainsFunc(s.diskLosses, func(loss time.Time) bool {
 		return start.Before(loss.Add(faultDelay)) && end.After(loss.Add(-clockError))
 	})
+}
+
+// findKeyChange returns when the schedule first revokes or replaces the payment key of member, or the zero time.
+func (r *record) findKeyChange(member int) time.Time {
+	for _, fault := range r.faults {
+		if (fault.Action == labnet.ActionRevoke || fault.Action == labnet.ActionRotate) && slices.Contains(fault.Members, member) {
+			return r.loadStart.Add(fault.GetOffset())
+		}
+	}
+	return time.Time{}
 }
 
 // updateIntervals opens or closes the last of intervals. An open interval has a zero end.
@@ -55,6 +65,9 @@ func buildSchedules(r *record) []nodeSchedule {
 		for _, member := range fault.Members {
 			if fault.LosesData() {
 				schedules[member].diskLosses = append(schedules[member].diskLosses, now)
+			}
+			if fault.Action == labnet.ActionRestart {
+				schedules[member].starts = append(schedules[member].starts, now)
 			}
 			if fault.StopsNodes() || fault.StartsNodes() {
 				schedules[member].isDown = fault.StopsNodes()
