@@ -86,7 +86,7 @@ func TestSignedBatchesFailOverAndPayOnce(t *testing.T) {
 		SubmitTransfer(t.Context(), newTransfer(""), wait)
 	assertEqual(t, "a node-signed transfer stays at its own node", true, client.HasCode(err, client.CodeUnavailable))
 	batches[0].Encoded[len(batches[0].Encoded)-40] ^= 1
-	_, err = ledger.Nodes[0].Client.SubmitBatch(t.Context(), batches[0], wait)
+	_, err = must(client.New(client.Config{Node: ledger.Nodes[0].Endpoint, FailoverNodes: []client.Endpoint{ledger.Nodes[2].Endpoint}})).SubmitBatch(t.Context(), batches[0], wait)
 	assertEqual(t, "an altered signature is refused", true, client.HasCode(err, client.CodeInvalidSignature))
 }
 

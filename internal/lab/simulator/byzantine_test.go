@@ -167,6 +167,8 @@ func TestTieBreakWindowsFollowFastSplitViews(t *testing.T) {
 	if result := runOrFail(t, config); result.ViewCount < 5*2048 {
 		t.Errorf("five signers started %d views, expected each to pass two windows of 1,024", result.ViewCount)
 	}
+	config.BypassesVoteLimits = false // A node's limits slow the views down, and must not stop finality.
+	runOrFail(t, config)
 }
 
 // The Byzantine members are a third of both committees, and attack while each replaces the other.
