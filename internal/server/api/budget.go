@@ -61,10 +61,11 @@ func newBudget(registerer prometheus.Registerer, connectionLimit int) *budget {
 	metrics := promauto.With(registerer)
 	workSeconds := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "lindqvist_api_worker_seconds_total", Help: "Time spent reading and encoding history and events."}, []string{"pool"})
+	meter := &cpuMeter{coreCount: runtime.GOMAXPROCS(0)}
 	b := &budget{
 		connections:    newConnectionTable(metrics, connectionLimit),
-		historyWorkers: newWorkerPool(runtime.GOMAXPROCS(0), workSeconds.WithLabelValues("history")),
-		liveWorkers:    newWorkerPool(runtime.GOMAXPROCS(0), workSeconds.WithLabelValues("live")),
+		historyWorkers: newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("history")),
+		liveWorkers:    newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("live")),
 	}
 	addGauge := func(name, help string, value *atomic.Int64) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) })
@@ -123,21 +124,24 @@ func (r *memoryReservation) setSize(sizeBytes int64) {
 const (
 	// coresPerWorker gives each pool a quarter of the CPU, which leaves half to everything else.
 	coresPerWorker = 4
+	// reservedCoreCount is the idle CPU that work beyond a pool's share must leave. A node with one core rarely has it.
+	reservedCoreCount = 0.7
 	// maxWorkerDelay keeps a suspension of the process from counting as work.
 	maxWorkerDelay = 500 * time.Millisecond
 )
 
-// workerPool runs steps in arrival order within a share of the CPU.
+// workerPool runs steps in arrival order within a share of the CPU, which applies while the process is busy.
 type workerPool struct {
 	busyWorkers chan struct{}
 	// delayRatio is a worker's idle time per unit of work. It is positive if the share is no whole number of cores.
-	delayRatio  float64
-	workSeconds prometheus.Counter
+	delayRatio       float64
+	measureIdleCores func() float64
+	workSeconds      prometheus.Counter
 }
 
-func newWorkerPool(coreCount int, workSeconds prometheus.Counter) *workerPool {
+func newWorkerPool(coreCount int, measureIdleCores func() float64, workSeconds prometheus.Counter) *workerPool {
 	workerCount := (coreCount + coresPerWorker - 1) / coresPerWorker
-	return &workerPool{make(chan struct{}, workerCount), float64(workerCount*coresPerWorker)/float64(coreCount) - 1, workSeconds}
+	return &workerPool{make(chan struct{}, workerCount), float64(workerCount*coresPerWorker)/float64(coreCount) - 1, measureIdleCores, workSeconds}
 }
 
 // runStep calls step on the caller's goroutine once a worker is free. step must not wait for the client.
@@ -154,5 +158,9 @@ func (p *workerPool) runStep(ctx context.Context, step func() error) error {
 func (p *workerPool) releaseWorker(startTime time.Time) {
 	duration := time.Since(startTime)
 	p.workSeconds.Add(duration.Seconds())
+	if p.measureIdleCores() >= reservedCoreCount {
+		<-p.busyWorkers
+		return
+	}
 	time.AfterFunc(min(time.Duration(float64(duration)*p.delayRatio), maxWorkerDelay), func() { <-p.busyWorkers })
 }

@@ -24,7 +24,7 @@ func TestWorkerPoolTakesAQuarterOfTheCores(t *testing.T) {
 	for _, coreCount := range []int{1, 2, 4, 6, 32} {
 		synctest.Test(t, func(t *testing.T) {
 			const stepCount, stepDuration = 960, 10 * time.Millisecond
-			pool, startTime := newWorkerPool(coreCount, prometheus.NewCounter(prometheus.CounterOpts{})), time.Now()
+			pool, startTime := newWorkerPool(coreCount, func() float64 { return 0 }, prometheus.NewCounter(prometheus.CounterOpts{})), time.Now()
 			var group sync.WaitGroup
 			for range stepCount {
 				group.Go(func() { _ = pool.runStep(t.Context(), func() error { time.Sleep(stepDuration); return nil }) })
@@ -35,6 +35,18 @@ func TestWorkerPoolTakesAQuarterOfTheCores(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWorkerPoolUsesAnIdleCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, startTime := newWorkerPool(2, func() float64 { return 1 }, prometheus.NewCounter(prometheus.CounterOpts{})), time.Now()
+		for range 100 {
+			_ = pool.runStep(t.Context(), func() error { time.Sleep(10 * time.Millisecond); return nil })
+		}
+		if actual := time.Since(startTime); actual != time.Second {
+			t.Errorf("the steps took %s, expected 1s", actual)
+		}
+	})
 }
 
 func TestSmallSubmissionsOutrankLargeOnesAndHistory(t *testing.T) {

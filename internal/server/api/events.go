@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -21,6 +22,8 @@ const (
 	heartbeatInterval = time.Second
 	// maxLiveLag is the time behind the head after which a stream counts as a history read.
 	maxLiveLag = 10 * time.Second
+	// minSplitEntryCount makes half of a step take several times as long as the wakeup of a thread.
+	minSplitEntryCount = 128
 	// tentativePollInterval is how often a stream with tentative events reads the unfinalized chain.
 	tentativePollInterval = 100 * time.Millisecond
 )
@@ -36,6 +39,8 @@ type eventStream struct {
 	includeTentative, omitMemos bool
 	startsAtLatest              bool
 	cursor                      memberevent.Cursor
+	// readLimit follows the number of entries that fit in a step, because the others would be read again.
+	readLimit int
 	// reachedHeadAt selects the worker pool.
 	reachedHeadAt time.Time
 	// expiries were read and wait for position to reach their ledger size.
@@ -243,27 +248,57 @@ func (e *eventStream) appendFinalChunk(ledgerSize uint64) error {
 	if e.member == e.Self {
 		readEntries = e.Store.ReadMemberEntries
 	}
-	entries, err := readEntries(e.cursor.Position, readChunkSize)
+	limit := cmp.Or(e.readLimit, readChunkSize)
+	entries, err := readEntries(e.cursor.Position, limit)
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
-		if entry.Position >= ledgerSize {
-			e.cursor.Position = ledgerSize
-			break
-		}
+	entries = slices.DeleteFunc(entries, func(entry ledger.Entry) bool { return entry.Position >= ledgerSize })
+	appendEntries := e.appendEntries
+	if len(entries) >= minSplitEntryCount && e.liveWorkers.measureIdleCores() >= 1+reservedCoreCount {
+		appendEntries = e.appendEntriesInParallel
+	}
+	consumedCount := appendEntries(entries)
+	switch {
+	case consumedCount < len(entries):
+		e.readLimit = consumedCount
+	case consumedCount < limit:
+		e.cursor.Position = ledgerSize
+	default:
+		e.readLimit = min(limit+limit/8+1, readChunkSize)
+	}
+	return nil
+}
+
+// appendEntries stops at the end of the step, and returns the number of entries that the cursor has passed.
+func (e *eventStream) appendEntries(entries []ledger.Entry) int {
+	for index, entry := range entries {
 		e.cursor.Position = entry.Position + 1
 		if memberevent.InvolvesMember(entry.Operation, e.member) {
 			e.appendEvent(client.EventType(memberevent.ClassifyEntry(entry, e.member)), outbox.NewEventState(entry))
 		}
 		if e.output.Len() >= stepSizeBytes {
-			return nil
+			return index + 1
 		}
 	}
-	if len(entries) < readChunkSize {
-		e.cursor.Position = ledgerSize
+	return len(entries)
+}
+
+// appendEntriesInParallel is appendEntries with a second goroutine for the second half.
+func (e *eventStream) appendEntriesInParallel(entries []ledger.Entry) int {
+	second, middleIndex, secondCount := *e, len(entries)/2, 0
+	second.output = &responseStream{Buffer: acquireBuffer()}
+	defer releaseBuffer(second.output.Buffer)
+	var group sync.WaitGroup
+	group.Go(func() { secondCount = second.appendEntries(entries[middleIndex:]) })
+	firstCount := e.appendEntries(entries[:middleIndex])
+	group.Wait()
+	if firstCount < middleIndex {
+		return firstCount
 	}
-	return nil
+	e.output.Write(second.output.Bytes())
+	e.cursor, e.output.err = second.cursor, cmp.Or(e.output.err, second.output.err)
+	return firstCount + secondCount
 }
 
 func (e *eventStream) appendEvent(eventType client.EventType, state outbox.State) {
