@@ -8,9 +8,9 @@ import (
 
 const (
 	// minPacedRequestCount is the number of requests in progress from which the reads of a connection are paced. Only
-	// requests that wait for finality accumulate to it, and they take a hundred times readInterval.
+	// requests that wait for finality accumulate to it, and they take fifty times readInterval.
 	minPacedRequestCount = 64
-	readInterval         = 5 * time.Millisecond
+	readInterval         = 10 * time.Millisecond
 	// pacedLowWatermarkBytes exceeds what single requests send in one readInterval.
 	pacedLowWatermarkBytes = 64 << 10
 )

@@ -60,16 +60,16 @@ func endAdmission(options outbox.SubmitOptions) {
 	}
 }
 
-// finishSubmission waits for synced, and then until the results are terminal or waitTimeout has passed.
+// finishSubmission waits until the results are terminal or waitTimeout has passed, and then for synced. In this
+// order a request wakes once.
 func (s *Service) finishSubmission(ctx context.Context, results []outbox.Result, synced outbox.Signal, waitTimeout time.Duration) []outbox.Result {
-	deadline := time.Now().Add(waitTimeout)
-	if err := s.waitForSignal(ctx, synced); err != nil {
-		outbox.InterruptResults(results, err)
-	}
 	if waitTimeout > 0 {
-		ctx, cancel := context.WithDeadline(ctx, deadline)
+		ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 		defer cancel()
 		s.WaitUntilTerminal(ctx, results)
+	}
+	if err := s.waitForSignal(ctx, synced); err != nil {
+		outbox.InterruptResults(results, err)
 	}
 	return results
 }

@@ -11,6 +11,8 @@ import (
 const (
 	maxQueuedLogRecordCount = 4096
 	logFlushTimeout         = 2 * time.Second
+	// logWriteInterval lets the records of many requests share one wakeup and one system call.
+	logWriteInterval = 20 * time.Millisecond
 )
 
 // logQueue is a writer that never blocks, so that a log reader that has stopped cannot stop consensus.
@@ -19,6 +21,7 @@ type logQueue struct {
 	tasks          chan func()
 	output         io.Writer
 	droppedRecords prometheus.Counter
+	batch          [][]byte // Owned by the queue's goroutine.
 }
 
 // newLogQueue starts a goroutine that lasts as long as the process, because libraries log until its exit.
@@ -28,6 +31,11 @@ func newLogQueue(output io.Writer) *logQueue {
 	go func() {
 		for runTask := range q.tasks {
 			runTask()
+			for range len(q.tasks) {
+				(<-q.tasks)()
+			}
+			q.writeBatch()
+			time.Sleep(logWriteInterval)
 		}
 	}()
 	return q
@@ -36,17 +44,21 @@ func newLogQueue(output io.Writer) *logQueue {
 func (q *logQueue) Write(record []byte) (int, error) {
 	record = bytes.Clone(record)
 	select {
-	case q.tasks <- func() { q.writeRecord(record) }:
+	case q.tasks <- func() { q.batch = append(q.batch, record) }:
 	default:
 		q.droppedRecords.Inc()
 	}
 	return len(record), nil
 }
 
-func (q *logQueue) writeRecord(record []byte) {
-	if _, err := q.output.Write(record); err != nil {
-		q.droppedRecords.Inc()
+func (q *logQueue) writeBatch() {
+	if len(q.batch) == 0 {
+		return
 	}
+	if _, err := q.output.Write(bytes.Join(q.batch, nil)); err != nil {
+		q.droppedRecords.Add(float64(len(q.batch)))
+	}
+	q.batch = nil
 }
 
 // flushRecords waits for the queued records, and reports whether the output took them within timeout.
@@ -54,7 +66,7 @@ func (q *logQueue) flushRecords(timeout time.Duration) bool {
 	flushed, timedOut := make(chan struct{}), time.After(timeout)
 	for tasks := q.tasks; ; tasks = nil {
 		select {
-		case tasks <- func() { close(flushed) }:
+		case tasks <- func() { q.writeBatch(); close(flushed) }:
 		case <-flushed:
 			return true
 		case <-timedOut:
