@@ -1,5 +1,7 @@
 # Admission control and the outbox
 
+queue-delay-admission.md has replaced these admission rules.
+
 ## Problem
 
 At twice the sustainable rate, accepted transfers must still finish within 12 s, at 90% of the peak throughput. A healthy

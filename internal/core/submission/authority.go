@@ -21,6 +21,7 @@ func (r *Router) adoptEpoch() {
 	for _, state := range r.history.states { // The member's quota weight may have changed.
 		state.lowQuotaUntil = time.Time{}
 	}
+	r.allowance.OverQuotaUntil = time.Time{}
 	r.paymentSigner = protocol.SelectSigner(r.config.PaymentSigner, epoch.GetMemberKeys(r.config.Self).Payment)
 	for _, digest := range slices.SortedFunc(maps.Keys(r.tracked), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) }) {
 		tracked := r.tracked[digest]

@@ -76,8 +76,8 @@ func TestFullBlocksLimitAdmissionOnlyBeyondTheirCapacity(t *testing.T) {
 
 func TestFairShareCutsTheHighestLoadsFirst(t *testing.T) {
 	loads := []float64{100, 0, 600, 300}
-	for factor, expected := range map[float64]float64{1.25: 750, 1: 600, 0.75: 350, 0.5: 200, 0.15: 50} {
-		if actual := computeFairShare(loads, factor); actual != expected {
+	for factor, expected := range map[float64]float64{1.25: 750, 1: 600, 0.75: 350, 0.5: 200, 0.125: 137.5} {
+		if actual := computeFairShare(loads, factor, 375); actual != expected {
 			t.Errorf("factor %v: expected a share of %v, actual %v", factor, expected, actual)
 		}
 	}

@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -23,6 +24,9 @@ const (
 	loadTimeConstant = 2 * time.Second
 	// operationCost is the work of one operation besides its bytes, in bytes.
 	operationCost = 500
+	// defaultMinCapacity is about 10,000 transfers per second. Every supported machine carries that, so a
+	// queue at a lower load has a cause that refusals do not remove, such as a pause.
+	defaultMinCapacity = 10_000_000
 	// minCostPerSecond is the load that every member may always add.
 	minCostPerSecond   = 10_000
 	loadUpdateInterval = 50 * time.Millisecond
@@ -115,23 +119,27 @@ func (r *Router) updateAllowance(now time.Time) {
 		r.load.memberLoads[member] = math.Floor(r.load.memberLoads[member] * decay)
 	}
 	delay := max(r.queueDelay, r.getReportedDelay(now), r.getFullBlockDelay())
-	r.allowance.QueueDelay, r.allowance.OverQuotaUntil = delay, r.getQuotaEndTime()
+	r.allowance.QueueDelay = delay
 	if delay > targetQueueDelay {
 		r.allowance.LimitedUntil = now.Add(limitHoldTime)
 	}
 	if now.Before(r.allowance.LimitedUntil) {
 		factor := max(minLoadFactor, 1+(targetQueueDelay-delay).Seconds()/correctionTime.Seconds())
-		r.allowance.CostPerSecond = max(minCostPerSecond, computeFairShare(r.load.memberLoads, factor))
+		r.allowance.CostPerSecond = max(minCostPerSecond, computeFairShare(r.load.memberLoads, factor, cmp.Or(r.config.MinCapacity, defaultMinCapacity)))
 	}
 }
 
-// computeFairShare returns the limit per member that multiplies the sum of loads by factor, at the expense
-// of the highest ones. With a factor above 1, it lets the highest load grow by that factor.
-func computeFairShare(loads []float64, factor float64) float64 {
+// computeFairShare returns the limit per member that multiplies the sum of loads by factor, but leaves at least
+// minTotal, at the expense of the highest ones. With a factor above 1, it lets the highest load grow by that factor.
+func computeFairShare(loads []float64, factor, minTotal float64) float64 {
 	var total, highest float64
 	for _, load := range loads {
 		total, highest = total+load, max(highest, load)
 	}
+	if total == 0 {
+		return minTotal
+	}
+	factor = max(factor, minTotal/total)
 	remaining := total * factor
 	for index, load := range slices.Sorted(slices.Values(loads)) {
 		if share := remaining / float64(len(loads)-index); share < load {

@@ -174,6 +174,7 @@ func (r *Router) HandleQuotaNotice(now time.Time, notice QuotaNotice) {
 	}
 	state := r.history.getState(notice.Producer)
 	state.lowQuotaUntil = now.Add(notice.Delay)
+	r.allowance.OverQuotaUntil = r.getQuotaEndTime()
 	if !notice.IsRefused {
 		return
 	}

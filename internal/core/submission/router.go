@@ -22,6 +22,8 @@ type RouterConfig struct {
 	// PaymentSigner may be nil if AddOperation and AddSequence are never called.
 	PaymentSigner protocol.Signer
 	Peers         protocol.PeerView
+	// MinCapacity is the total cost per second below which the load is never limited. Zero selects the default.
+	MinCapacity float64
 }
 
 // RouterStatistics holds the counters of a Router.
