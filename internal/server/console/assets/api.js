@@ -8,6 +8,9 @@
  * @property {string[]} [warnings]
  * @property {string} time
  * @property {number} clock_offset_ms
+ * @property {boolean} is_refusing_submissions
+ * @property {{failed?: {member: string, cause: "unreachable" | "not_voting" | "lagging"}[], tolerated_failure_count?: number}} signers
+ * @property {{member: string}[]} evidence
  * @property {{ledger_size: number, time: string, slot: number}} checkpoint
  * @property {{tip_count: number, block_count: number, red_block_count: number, tentative_operation_count: number}} dag
  * @property {{epoch: number, view: number, signer_state: string, signer_count: number, reachable_signer_count: number, quorum: number}} finality
@@ -34,6 +37,7 @@
 
 /**
  * @typedef {object} Operation
+ * @property {string} id
  * @property {string} type
  * @property {string} status
  * @property {string} debtor
@@ -48,12 +52,18 @@
  * @property {string} [time]
  * @property {string} [reason]
  * @property {string} [reason_detail]
+ * @property {boolean} [is_memo_unreadable]
+ * @property {string} [decision_deadline]
+ * @property {string} [returned_amount]
  */
+
+/** @typedef {Record<"account" | "currency" | "balance" | "tentative_balance" | "reserved_amount" | "opening_balance" | "net_change", string>} Position */
+/** @typedef {{approval_id: string, status: string, requested_by: string, operation: Operation}} Approval */
 
 const tokenKey = "lindqvist-token";
 const requestTimeoutMs = 5000;
 
-/** An answer other than 200. */
+/** A response other than 200. */
 export class ProblemError extends Error {
   /** @param {number} status @param {string} detail */
   constructor(status, detail) {
@@ -78,10 +88,14 @@ export async function fetchJSON(path) {
     cache: "no-store",
     signal: AbortSignal.timeout(requestTimeoutMs),
   });
-  const body = await response.json();
-  if (!response.ok) throw new ProblemError(response.status, body.detail);
-  return body;
+  if (response.ok) return response.json();
+  const problem = await response.json().catch(() => undefined); // A proxy's error page is not JSON.
+  throw new ProblemError(response.status, problem?.detail ?? `The node or a proxy responded with HTTP status ${response.status}.`);
 }
 
 /** @param {unknown} error */
-export const describeError = (error) => (error instanceof ProblemError ? error.message : `The node does not answer (${error}).`);
+export function describeError(error) {
+  if (error instanceof ProblemError) return error.message;
+  if (error instanceof DOMException) return `The node did not respond within ${requestTimeoutMs / 1000} s.`;
+  return error instanceof SyntaxError ? "The response is not from a Lindqvist node." : "This browser cannot reach the node.";
+}

@@ -23,15 +23,33 @@ export const createHTML = makeElementFactory("http://www.w3.org/1999/xhtml");
 export const createSVG = makeElementFactory("http://www.w3.org/2000/svg");
 
 /**
- * Replaces the children only if they differ, which keeps text selections and tooltips.
+ * Sets the children, and keeps those that are unchanged, with their focus, text selection and tooltip.
  * @param {Element} parent
  * @param {Element[]} children
  */
 export function updateChildren(parent, children) {
-  if (parent.children.length !== children.length || children.some((child, index) => !child.isEqualNode(parent.children.item(index)))) {
-    parent.replaceChildren(...children);
+  let current = parent.firstElementChild;
+  for (const child of children) {
+    let equal = current;
+    while (equal && !equal.isEqualNode(child)) equal = equal.nextElementSibling;
+    if (equal) {
+      while (current !== equal && current?.parentNode) equal.previousElementSibling?.remove();
+      current = equal.nextElementSibling;
+    } else {
+      parent.insertBefore(child, current);
+    }
   }
+  while (parent.children.length > children.length) parent.lastElementChild?.remove();
 }
+
+/**
+ * Groups the digits of a decimal string, which a Number would round.
+ * @param {string} amount
+ */
+export const formatAmount = (amount) => amount.replace(/\d+/, (digits) => BigInt(digits).toLocaleString("en-US"));
+
+/** @param {string | undefined} time In RFC 3339 and UTC. */
+export const formatTime = (time) => time?.slice(0, 19).replace("T", " ") ?? "";
 
 /** @param {number} count */
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");

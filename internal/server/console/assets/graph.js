@@ -1,8 +1,8 @@
 // Draws the DAG, with time on the horizontal axis and one row for each region that has producers.
 
-/** @import {Block, Snapshot} from "./api.js" */
+/** @import {Block, Member, Snapshot} from "./api.js" */
 
-import { createSVG, formatCount, getElement } from "./dom.js";
+import { createHTML, createSVG, formatCount, getElement, updateChildren } from "./dom.js";
 
 const labelWidth = 104;
 const rightMargin = 40;
@@ -12,6 +12,9 @@ const maxScrollSlotCount = 10;
 const roleNames = { chain: "selected chain", blue: "blue", red: "red", unmerged: "not merged yet" };
 
 let previousNewestSlot = 0;
+let selectedHash = "";
+/** @type {Snapshot | undefined} */
+let shownSnapshot;
 
 /** @typedef {{x: number, y: number}} Point */
 
@@ -53,22 +56,28 @@ function drawEdges(blocks, points) {
   return Object.entries(paths).map(([name, d]) => createSVG("path", { class: name, d }));
 }
 
+/** @param {Block} block @param {Member[]} members */
+function selectBlock(block, members) {
+  selectedHash = block.hash;
+  for (const circle of document.querySelectorAll("#graph .block")) circle.classList.toggle("selected", circle.getAttribute("data-hash") === block.hash);
+  const text = [
+    `Slot ${formatCount(block.slot)} by ${members[block.producer].name}`,
+    `${roleNames[block.role]}, ${block.is_final ? "final" : "not final"}`,
+    `${formatCount(block.operation_count)} operations`,
+    `blue score ${formatCount(block.blue_score)}`,
+    block.hash,
+  ].join(" · ");
+  updateChildren(getElement("block-detail"), [createHTML("span", {}, text)]);
+}
+
 /** @param {Snapshot} snapshot @param {Point[]} points */
 function drawBlocks({ blocks, commits, members }, points) {
   const checkpoints = new Set(commits.map((commit) => commit.block));
   return blocks.flatMap((block, index) => {
     const center = { cx: points[index].x, cy: points[index].y };
     const radius = 4.5 + Math.log10(1 + block.operation_count);
-    const circle = createSVG("circle", { class: `block ${block.role}`, ...center, r: radius });
-    circle.addEventListener("pointerenter", () => {
-      getElement("block-detail").textContent = [
-        `Slot ${formatCount(block.slot)} by ${members[block.producer].name}`,
-        `${roleNames[block.role]}, ${block.is_final ? "final" : "not final"}`,
-        `${formatCount(block.operation_count)} operations`,
-        `blue score ${formatCount(block.blue_score)}`,
-        block.hash,
-      ].join(" · ");
-    });
+    const circle = createSVG("circle", { class: `block ${block.role}${block.is_final ? "" : " not-final"}`, "data-hash": block.hash, ...center, r: radius });
+    circle.addEventListener("pointerenter", () => selectBlock(block, members));
     return checkpoints.has(block.hash) ? [createSVG("circle", { class: "checkpoint", ...center, r: radius + 2.5 }), circle] : [circle];
   });
 }
@@ -78,13 +87,12 @@ function drawFinalBoundary(x, height) {
   return [
     createSVG("rect", { class: "final-area", x: -10_000, y: topMargin, width: x + 10_000, height }),
     createSVG("line", { class: "final-line", x1: x, x2: x, y1: 0, y2: height }),
-    createSVG("text", { class: "final-label", x: x - 8, y: 13, "text-anchor": "end" }, "final"),
-    createSVG("text", { x: x + 8, y: 13 }, "tentative"),
+    createSVG("text", { class: "final-label", x: x - 8, y: 13, "text-anchor": "end" }, "all final"),
   ];
 }
 
 /** @param {Snapshot} snapshot @param {number} scrollDurationMs */
-export function renderGraph(snapshot, scrollDurationMs) {
+function renderGraph(snapshot, scrollDurationMs) {
   const svg = getElement("graph");
   const { clientWidth: width, clientHeight: height } = svg;
   const { blocks, members } = snapshot;
@@ -93,10 +101,11 @@ export function renderGraph(snapshot, scrollDurationMs) {
   const rowHeight = (height - topMargin) / regions.length;
   const newestSlot = Math.max(0, ...blocks.map((block) => block.slot));
   const finalSlot = Math.max(0, ...blocks.filter((block) => block.is_final).map((block) => block.slot));
+  const firstOpenSlot = Math.min(finalSlot + 1, ...blocks.filter((block) => !block.is_final).map((block) => block.slot));
   const getX = (/** @type {number} */ slot) => width - rightMargin - (newestSlot - slot) * slotWidth;
   const points = computePoints(snapshot, regions, rowHeight, getX);
 
-  const boundary = drawFinalBoundary(Math.max(labelWidth, getX(finalSlot + 0.5)), height);
+  const boundary = drawFinalBoundary(Math.max(0, getX(firstOpenSlot - 0.5)), height);
   const content = createSVG("g", {}, ...boundary, ...drawEdges(blocks, points), ...drawBlocks(snapshot, points));
   const getRowTop = (/** @type {number} */ row) => topMargin + row * rowHeight;
   svg.replaceChildren(
@@ -112,3 +121,31 @@ export function renderGraph(snapshot, scrollDurationMs) {
     content.animate({ transform: [`translateX(${slotCount * slotWidth}px)`, "none"] }, scrollDurationMs);
   }
 }
+
+/** Draws snapshot, unless the graph is paused. @param {Snapshot} snapshot @param {number} scrollDurationMs */
+export function updateGraph(snapshot, scrollDurationMs) {
+  if (getElement("pause").ariaPressed === "true") return;
+  shownSnapshot = snapshot;
+  renderGraph(snapshot, scrollDurationMs);
+  const selected = snapshot.blocks.find((block) => block.hash === selectedHash);
+  if (selected) selectBlock(selected, snapshot.members);
+}
+
+/** @param {boolean} isPaused */
+function setPaused(isPaused) {
+  Object.assign(getElement("pause"), { ariaPressed: String(isPaused), textContent: isPaused ? "Graph paused" : "Pause graph" });
+}
+
+/** @param {number} step */
+function selectAdjacentBlock(step) {
+  if (!shownSnapshot) return;
+  setPaused(true);
+  const blocks = shownSnapshot.blocks.toSorted((a, b) => a.slot - b.slot || a.producer - b.producer);
+  const index = blocks.findIndex((block) => block.hash === selectedHash);
+  const next = index < 0 ? blocks.at(-1) : blocks[index + step];
+  if (next) selectBlock(next, shownSnapshot.members);
+}
+
+getElement("pause").addEventListener("click", () => setPaused(getElement("pause").ariaPressed !== "true"));
+getElement("earlier-block").addEventListener("click", () => selectAdjacentBlock(-1));
+getElement("later-block").addEventListener("click", () => selectAdjacentBlock(1));

@@ -1,13 +1,17 @@
-// Looks up one transfer.
+// Looks up one transfer, and follows it until its status is terminal.
 
 /** @import {Operation} from "./api.js" */
 
 import { describeError, fetchJSON } from "./api.js";
-import { createHTML, getElement, getInput } from "./dom.js";
+import { createHTML, formatAmount, getElement, getInput, updateChildren } from "./dom.js";
 
 /** @typedef {[label: string, value: Element | string | undefined]} Field */
 
-let lookupCount = 0;
+/** @type {{debtor: string, id: string} | undefined} */
+let followed;
+
+/** @param {Operation} operation */
+export const drawStatus = ({ status }) => createHTML("span", { class: `badge ${status}` }, status);
 
 /** @param {(string | undefined)[]} parts @param {string} separator */
 const joinParts = (parts, separator) => parts.filter(Boolean).join(separator);
@@ -16,37 +20,79 @@ const joinParts = (parts, separator) => parts.filter(Boolean).join(separator);
 function listFields(operation) {
   const isTentative = operation.status === "tentative";
   return [
-    ["Status", createHTML("span", { class: `badge ${operation.status}` }, operation.status)],
+    ["Status", drawStatus(operation)],
     ["Type", operation.type],
-    ["Amount", joinParts([operation.amount, operation.currency], " ")],
+    ["Amount", joinParts([formatAmount(operation.amount ?? ""), operation.currency], " ")],
     ["In exchange for", joinParts([operation.counter_leg?.amount, operation.counter_leg?.currency], " ")],
     ["From", joinParts([operation.debtor, operation.debit_account], " / ")],
     ["To", joinParts([operation.creditor, operation.credit_account], " / ")],
     [isTentative ? "Position (can change)" : "Position", operation.position?.toString()],
     ["Ledger time", operation.time],
     [isTentative ? "Reason (can change)" : "Reason", joinParts([operation.reason, operation.reason_detail], ": ")],
-    ["Memo", operation.memo],
+    ["Decide by", operation.decision_deadline],
+    ["Returned", operation.returned_amount],
+    ["Memo", operation.is_memo_unreadable ? "This node cannot decrypt the memo." : operation.memo],
   ];
 }
 
 /** @param {Field[]} fields */
 function renderFields(fields) {
-  getElement("transfer").replaceChildren(
-    ...fields.flatMap(([label, value]) => (value ? [createHTML("div", {}, createHTML("dt", {}, label), createHTML("dd", { class: "value" }, value))] : [])),
+  updateChildren(
+    getElement("transfer"),
+    fields.flatMap(([label, value]) => (value ? [createHTML("div", {}, createHTML("dt", {}, label), createHTML("dd", { class: "value" }, value))] : [])),
   );
 }
 
-/** Removes the result, and discards the answer of a lookup in progress. */
+/** Removes the result, and discards the response to a lookup in progress. */
 export function clearLookup() {
-  lookupCount++;
+  followed = undefined;
   renderFields([]);
 }
 
-export async function lookUpTransfer() {
-  clearLookup();
-  const lookupNumber = lookupCount;
-  const segments = ["debtor", "transfer-id"].map((id) => encodeURIComponent(getInput(id).value.trim()));
-  /** @type {Field[]} */
-  const fields = await fetchJSON(`transfers/${segments.join("/")}`).then(listFields, (error) => [["No result", describeError(error)]]);
-  if (lookupNumber === lookupCount) renderFields(fields);
+/** @param {{debtor: string, id: string}} query @returns {Promise<Operation[]>} */
+async function fetchOperations({ debtor, id }) {
+  if (debtor) return [await fetchJSON(`transfers/${encodeURIComponent(debtor)}/${encodeURIComponent(id)}`)];
+  /** @type {{transfers: Operation[]}} */
+  const page = await fetchJSON(`transfers?${new URLSearchParams({ id })}`);
+  return page.transfers;
 }
+
+/** @param {Operation[]} operations @returns {Field[]} */
+function describeMatches(operations) {
+  if (operations.length === 1) return listFields(operations[0]);
+  if (operations.length === 0) return [["No result", "This node knows no transfer from or to its member with this ID. That does not mean that it failed."]];
+  return [["Several debtors used this ID; enter one", operations.map((operation) => operation.debtor).join(", ")]];
+}
+
+export async function refreshLookup() {
+  const query = followed;
+  if (!query) return;
+  try {
+    const operations = await fetchOperations(query);
+    if (query !== followed) return;
+    renderFields(describeMatches(operations));
+    if (["final", "rejected"].includes(operations[0]?.status)) followed = undefined; // An expired ID can have a new attempt.
+  } catch (error) {
+    if (query === followed) renderFields([["No result", describeError(error)]]);
+  }
+}
+
+function startLookup() {
+  clearLookup();
+  followed = { debtor: getInput("debtor").value.trim(), id: getInput("transfer-id").value.trim() };
+  void refreshLookup();
+}
+
+/** @param {Operation} transfer */
+export function showTransfer(transfer) {
+  getInput("debtor").value = "";
+  getInput("transfer-id").value = transfer.id;
+  getInput("transfer-id").focus();
+  followed = transfer;
+  renderFields(listFields(transfer));
+}
+
+getElement("lookup").addEventListener("submit", (event) => {
+  event.preventDefault();
+  startLookup();
+});

@@ -1,16 +1,24 @@
-// Signs in, and polls the node while the page is visible and not paused.
+// Signs in, and polls the node while the page is visible. Each part has its own loop, so a slow one delays no other.
 
 /** @import {Peer, Snapshot, Status} from "./api.js" */
 
 import { describeError, fetchJSON, getToken, ProblemError, setToken } from "./api.js";
-import { getElement, getInput } from "./dom.js";
-import { renderGraph } from "./graph.js";
+import { createHTML, getElement, getInput, updateChildren } from "./dom.js";
+import { updateGraph } from "./graph.js";
+import { renderHealth, renderOutage } from "./health.js";
 import { renderLatency } from "./latency.js";
-import { clearLookup, lookUpTransfer } from "./lookup.js";
-import { renderFigures, renderRegions, renderState } from "./overview.js";
+import { clearLookup, refreshLookup } from "./lookup.js";
+import { renderFigures, renderRegions } from "./overview.js";
+import { refreshTables, resetTables } from "./tables.js";
 
 const pollIntervalMs = 600;
+const tablePollIntervalMs = 2000;
+// An older status is not shown as the node's state, even while a request for the next one is open.
+const maxStatusAgeMs = 3000;
 const refusedTokenMessage = "The node refused this token.";
+
+/** @type {{status?: Status, snapshot?: Snapshot, peers?: Peer[], requestedAtMs?: number, error?: unknown}} */
+let session = {};
 
 /** @param {boolean} isSignedIn */
 function showDashboard(isSignedIn) {
@@ -18,10 +26,17 @@ function showDashboard(isSignedIn) {
   getElement("sign-in").hidden = isSignedIn;
 }
 
+/** @param {string} token */
+function startSession(token) {
+  setToken(token);
+  session = {};
+  clearLookup();
+  resetTables();
+}
+
 /** @param {string} message */
 function signOut(message) {
-  setToken("");
-  clearLookup();
+  startSession("");
   showDashboard(false);
   getElement("sign-in-error").textContent = message;
 }
@@ -29,9 +44,8 @@ function signOut(message) {
 /** @param {string} token */
 function signIn(token) {
   // A header cannot carry other characters, and no token has them.
-  if (!/^[!-~]+$/.test(token)) return signOut(refusedTokenMessage);
-  setToken(token);
-  getElement("pause").ariaPressed = "false";
+  if (/^[!-~]+$/.test(token)) startSession(token);
+  else signOut(refusedTokenMessage);
 }
 
 /** A link carries the token in its fragment, which a browser does not send. */
@@ -42,36 +56,58 @@ function takeTokenFromAddress() {
   signIn(token);
 }
 
-/** @param {Status} status @param {Snapshot} snapshot @param {Peer[]} peers */
-function renderDashboard(status, snapshot, peers) {
+function renderStatus() {
+  const { status, snapshot, peers = [], requestedAtMs = 0, error } = session;
+  if (!status && !error) return;
   showDashboard(true);
+  if (!status || error) return renderOutage(describeError(error));
+  if (Date.now() - requestedAtMs > maxStatusAgeMs) return renderOutage("The node is slow to respond, so its state is unknown.");
   document.title = `${status.member} · Lindqvist`;
-  getElement("identity").textContent = `${snapshot.ledger} · ${status.member}`;
-  getInput("debtor").defaultValue = status.member;
-  renderState(status.state, [...(status.reason ? [status.reason] : []), ...(status.warnings ?? [])]);
-  renderFigures(status, snapshot);
-  renderGraph(snapshot, pollIntervalMs);
-  renderLatency(snapshot.commits, Date.parse(status.time));
-  renderRegions(snapshot.members, peers, status.member);
+  getElement("identity").textContent = [snapshot?.ledger, status.member].filter(Boolean).join(" · ");
+  renderHealth(status, peers);
+  renderFigures(status, snapshot?.commits ?? []);
 }
 
-async function refreshDashboard() {
-  const token = getToken();
+async function refreshStatus() {
+  const [current, requestedAtMs] = [session, Date.now()];
   try {
-    /** @type {[Status, Snapshot, {peers: Peer[]}]} */
-    const [status, snapshot, { peers }] = await Promise.all([fetchJSON("status"), fetchJSON("console"), fetchJSON("peers")]);
-    if (token === getToken()) renderDashboard(status, snapshot, peers);
+    Object.assign(current, { status: await fetchJSON("status"), requestedAtMs, error: undefined });
   } catch (error) {
-    if (token !== getToken()) return;
-    if (error instanceof ProblemError && error.status === 401) return signOut(refusedTokenMessage);
-    showDashboard(true);
-    renderState("offline", [describeError(error), "The figures below are not current."]);
+    current.error = error;
   }
+  if (session.error instanceof ProblemError && [401, 403].includes(session.error.status)) signOut(`${refusedTokenMessage} (${session.error.message})`);
+  renderStatus();
 }
 
-async function pollNode() {
-  if (getToken() && !document.hidden && getElement("pause").ariaPressed !== "true") await refreshDashboard();
-  setTimeout(pollNode, pollIntervalMs);
+async function refreshNetwork() {
+  const current = session;
+  try {
+    /** @type {[Snapshot, {peers: Peer[]}]} */
+    const [snapshot, { peers }] = await Promise.all([fetchJSON("console"), fetchJSON("peers")]);
+    Object.assign(current, { snapshot, peers });
+    getElement("network-error").textContent = "";
+  } catch (error) {
+    current.peers = undefined;
+    getElement("network-error").textContent = `The charts and the peers are not current. ${describeError(error)}`;
+  }
+  const { status, snapshot, peers } = session;
+  if (!status || !snapshot || !peers) return;
+  updateGraph(snapshot, pollIntervalMs);
+  renderLatency(snapshot.commits, Date.parse(status.time));
+  renderRegions(snapshot.members, peers, status);
+  updateChildren(
+    getElement("member-names"),
+    snapshot.members.map((member) => createHTML("option", { value: member.name })),
+  );
+}
+
+/** @param {() => unknown} refresh @param {number} intervalMs */
+async function runPolling(refresh, intervalMs) {
+  try {
+    if (getToken() && !document.hidden) await refresh();
+  } finally {
+    setTimeout(() => runPolling(refresh, intervalMs), intervalMs);
+  }
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
@@ -79,18 +115,11 @@ getElement("sign-in").addEventListener("submit", (event) => {
   signIn(getInput("token").value.trim());
   getInput("token").value = "";
 });
-getElement("lookup").addEventListener("submit", (event) => {
-  event.preventDefault();
-  void lookUpTransfer();
-});
 getElement("sign-out").addEventListener("click", () => signOut(""));
-getElement("pause").addEventListener("click", () => {
-  const button = getElement("pause");
-  button.ariaPressed = String(button.ariaPressed !== "true");
-  if (button.ariaPressed === "true") renderState("paused", []);
-});
 addEventListener("hashchange", takeTokenFromAddress);
+document.addEventListener("visibilitychange", renderStatus);
 
 takeTokenFromAddress();
 if (!getToken()) showDashboard(false);
-void pollNode();
+for (const refresh of [refreshStatus, renderStatus, refreshNetwork]) void runPolling(refresh, pollIntervalMs);
+for (const refresh of [refreshTables, refreshLookup]) void runPolling(refresh, tablePollIntervalMs);

@@ -1,19 +1,10 @@
-// Shows the node's state, its main figures, and the members by region.
+// Shows the node's main figures, and the members by region.
 
-/** @import {Commit, Member, Peer, Snapshot, Status} from "./api.js" */
+/** @import {Commit, Member, Peer, Status} from "./api.js" */
 
 import { createHTML, formatCount, formatDuration, getElement, getQuantile, updateChildren } from "./dom.js";
 
 const rateWindowMs = 10_000;
-
-/** @param {string} state @param {string[]} notices */
-export function renderState(state, notices) {
-  Object.assign(getElement("state"), { className: `badge ${state}`, textContent: state });
-  updateChildren(
-    getElement("notices"),
-    notices.map((notice) => createHTML("li", {}, notice)),
-  );
-}
 
 /**
  * Returns the final operations per second over the last rateWindowMs.
@@ -26,8 +17,8 @@ function computeRate(commits, nowMs) {
   return (1000 * (commits[commits.length - 1].ledger_size - first.ledger_size)) / Math.max(1000, nowMs - first.committed_at_ms);
 }
 
-/** @param {Status} status @param {Snapshot} snapshot */
-export function renderFigures({ checkpoint, dag, finality, peers, time, clock_offset_ms }, { commits }) {
+/** @param {Status} status @param {Commit[]} commits */
+export function renderFigures({ checkpoint, dag, finality, peers, time, clock_offset_ms }, commits) {
   const nowMs = Date.parse(time);
   const latencies = commits.map((commit) => commit.latency_ms);
   const signerNote = finality.signer_state === "observing" ? "; only a signer dials all" : "";
@@ -47,18 +38,20 @@ export function renderFigures({ checkpoint, dag, finality, peers, time, clock_of
   );
 }
 
-/** @param {Member} member @param {Peer | undefined} peer @param {boolean} isSelf */
-function drawMember(member, peer, isSelf) {
+/** @param {Member} member @param {Peer | undefined} peer @param {boolean} isSelf @param {string | undefined} failure */
+function drawMember(member, peer, isSelf, failure) {
   let [state, description] = ["idle", "this node needs no connection to it"];
   if (isSelf) [state, description] = ["connected self", "this node"];
+  else if (failure) [state, description] = ["unreachable", failure.replace("_", " ")];
   else if (peer?.is_connected) [state, description] = ["connected", "connected"];
   else if (peer) [state, description] = ["unreachable", `unreachable ${peer.last_error ?? ""}`];
   const roles = [member.is_signer && "signer", member.is_producer && "producer"].filter(Boolean).join(", ") || "member";
   return createHTML("i", { class: `member ${state}${member.is_signer ? " signer" : ""}`, title: `${member.name} (${roles}): ${description}` });
 }
 
-/** @param {Member[]} members @param {Peer[]} peerList @param {string} selfName */
-export function renderRegions(members, peerList, selfName) {
+/** @param {Member[]} members @param {Peer[]} peerList @param {Status} status */
+export function renderRegions(members, peerList, { member: selfName, signers: { failed = [] } }) {
+  const failures = new Map(failed.map(({ member, cause }) => [member, cause]));
   const peers = new Map(peerList.map((peer) => [peer.member, peer]));
   const isConnected = (/** @type {Member} */ member) => peers.get(member.name)?.is_connected;
   const regions = Map.groupBy(
@@ -71,7 +64,7 @@ export function renderRegions(members, peerList, selfName) {
     const roundTripTimes = regionMembers.filter(isConnected).map((member) => peers.get(member.name)?.round_trip_time_ms ?? 0);
     const cells = [
       [region],
-      regionMembers.map((member) => drawMember(member, peers.get(member.name), member.name === selfName)),
+      regionMembers.map((member) => drawMember(member, peers.get(member.name), member.name === selfName, failures.get(member.name))),
       [`${signers.filter((member) => member.name === selfName || isConnected(member)).length} of ${signers.length}`],
       [formatDuration(getQuantile(roundTripTimes, 0.5))],
     ];

@@ -1,0 +1,144 @@
+// The paged tables of the payments desk: balances, payments, and what waits for a decision.
+
+/** @import {Approval, Operation, Position} from "./api.js" */
+
+import { describeError, fetchJSON, getToken } from "./api.js";
+import { createHTML, formatAmount, formatTime, getElement, getInput, updateChildren } from "./dom.js";
+import { drawStatus, showTransfer } from "./lookup.js";
+
+/** @typedef {(Node | string)[]} Row */
+/** @typedef {{next_cursor?: string, checkpoint?: {is_current: boolean, time: string}}} Page */
+
+const pageSize = 10;
+
+/**
+ * Keeps the section with the given ID on one page of a listing.
+ * @template T
+ * @param {string} id
+ * @param {string} emptyText
+ * @param {(paging: Record<string, string>) => string} getPath
+ * @param {(page: T) => Row[]} listRows
+ */
+function createTable(id, emptyText, getPath, listRows) {
+  const section = getElement(id);
+  const [body, note] = [createHTML("tbody"), createHTML("span", { class: "muted" })];
+  const [previous, next] = ["Previous", "Next"].map((label) => createHTML("button", { type: "button", hidden: "" }, label));
+  const labels = [...section.querySelectorAll("th")];
+  section.querySelector("table")?.append(body);
+  section.append(createHTML("footer", {}, note, previous, next));
+  /** @type {string[]} */
+  let cursors = [];
+  let nextCursor = "";
+  let requestCount = 0;
+
+  /** @param {Node | string} cell @param {number} index */
+  const drawCell = (cell, index) => createHTML("td", { class: labels[index].className, "data-label": labels[index].textContent }, cell);
+
+  /** @param {Row[]} rows @param {string} text */
+  function renderRows(rows, text) {
+    updateChildren(
+      body,
+      rows.map((row) => createHTML("tr", {}, ...row.map(drawCell))),
+    );
+    note.textContent = text;
+    previous.toggleAttribute("hidden", cursors.length === 0);
+    next.toggleAttribute("hidden", !nextCursor);
+  }
+
+  async function refreshTable() {
+    const requestNumber = ++requestCount;
+    try {
+      /** @type {T & Page} */
+      const page = await fetchJSON(getPath({ limit: String(pageSize), cursor: cursors.at(-1) ?? "" }));
+      if (requestNumber !== requestCount) return;
+      const rows = listRows(page);
+      nextCursor = page.next_cursor ?? "";
+      if (page.checkpoint?.is_current === false) renderRows(rows, `As of ${formatTime(page.checkpoint.time)} UTC, which is not current.`);
+      else renderRows(rows, rows.length === 0 && !nextCursor ? emptyText : "");
+    } catch (error) {
+      if (requestNumber === requestCount) note.textContent = `Not current. ${describeError(error)}`;
+    }
+  }
+
+  /** @param {string[]} newCursors */
+  function selectPage(newCursors) {
+    [cursors, nextCursor] = [newCursors, ""];
+    requestCount++;
+    if (getToken()) void refreshTable();
+  }
+
+  function resetTable() {
+    selectPage([]);
+    renderRows([], "");
+  }
+
+  previous.addEventListener("click", () => selectPage(cursors.slice(0, -1)));
+  next.addEventListener("click", () => selectPage(nextCursor ? [...cursors, nextCursor] : cursors));
+  return { refreshTable, resetTable };
+}
+
+/** @param {Operation} transfer */
+function drawLink(transfer) {
+  const link = createHTML("button", { type: "button", class: "link", title: `Show ${transfer.id}` }, `${transfer.id.slice(0, 8)}…`);
+  link.addEventListener("click", () => showTransfer(transfer));
+  return link;
+}
+
+/** @param {Operation} operation @returns {Row} */
+const listPaymentCells = (operation) => [
+  [operation.debtor, operation.debit_account].filter(Boolean).join(" / "),
+  [operation.creditor, operation.credit_account].filter(Boolean).join(" / "),
+  [operation, operation.counter_leg].flatMap((leg) => (leg?.amount ? [`${formatAmount(leg.amount)} ${leg.currency}`] : [])).join(" for "),
+  operation.is_memo_unreadable ? "(unreadable)" : (operation.memo ?? ""),
+];
+
+const payments = createTable(
+  "payments",
+  "No such payment.",
+  (paging) => {
+    const filters = ["status", "direction", "counterparty"].map((name) => [name, getInput(name).value.trim()]);
+    return `transfers?${new URLSearchParams([...Object.entries(paging), ...filters])}`;
+  },
+  (/** @type {{transfers: Operation[]}} */ page) =>
+    page.transfers.map((transfer) => [drawLink(transfer), formatTime(transfer.time), drawStatus(transfer), ...listPaymentCells(transfer)]),
+);
+
+const tables = [
+  payments,
+  createTable(
+    "balances",
+    "This member has no account.",
+    (paging) => `positions?${new URLSearchParams(paging)}`,
+    (/** @type {{positions: Position[]}} */ page) =>
+      page.positions.map((position) => [
+        position.account,
+        position.currency,
+        ...[position.opening_balance, position.net_change, position.reserved_amount, position.tentative_balance, position.balance].map(formatAmount),
+      ]),
+  ),
+  createTable(
+    "reservations",
+    "No incoming payment waits for a decision.",
+    (paging) => `reservations?${new URLSearchParams(paging)}`,
+    (/** @type {{reservations: Operation[]}} */ page) =>
+      page.reservations.map((transfer) => [drawLink(transfer), formatTime(transfer.decision_deadline), ...listPaymentCells(transfer)]),
+  ),
+  createTable(
+    "approvals",
+    "No payment waits for approval.",
+    () => "approvals",
+    (/** @type {{approvals: Approval[]}} */ page) =>
+      page.approvals
+        .filter((approval) => approval.status === "waiting")
+        .map((approval) => [approval.approval_id, approval.requested_by, ...listPaymentCells(approval.operation)]),
+  ),
+];
+
+export const refreshTables = () => Promise.all(tables.map((table) => table.refreshTable()));
+
+/** Removes every row, and loads the first pages if there is a token. */
+export function resetTables() {
+  for (const table of tables) table.resetTable();
+}
+
+getElement("filters").addEventListener("change", payments.resetTable);

@@ -1,0 +1,128 @@
+package console_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+	"github.com/go-json-experiment/json"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/console"
+	"github.com/lindqvist-cooperative/ledger/internal/server/console/consoletest"
+)
+
+const transferID = "8a562c67-ca16-48ba-b074-65581be6f011"
+
+// fakeNode is the API of a member without a role among 400. While mutex is held, it does not respond.
+type fakeNode struct {
+	mutex    sync.Mutex
+	status   client.StatusReport
+	snapshot console.Snapshot
+	transfer client.Operation
+}
+
+func newFakeNode() *fakeNode {
+	now := time.Now().UTC()
+	node := &fakeNode{
+		status: client.StatusReport{Member: "member-399", Time: now, Checkpoint: client.Checkpoint{Time: now, IsCurrent: true}},
+		transfer: client.Operation{
+			ID: transferID, Status: client.StatusTentative, Debtor: "member-123", Creditor: "member-399", Amount: "90071992547409.93", Currency: "USD", DecisionDeadline: now,
+		},
+	}
+	node.status.State, node.status.Peers.ConnectedCount, node.status.Signers.ToleratedFailureCount = client.NodeReady, 20, new(33)
+	node.status.Finality = client.FinalityStatus{SignerState: "observing", SignerCount: 100, Quorum: 67}
+	for index := range 400 {
+		node.snapshot.Members = append(node.snapshot.Members,
+			console.MemberSummary{Name: fmt.Sprintf("member-%03d", index), Region: fmt.Sprint("region-", index%5), IsProducer: index < 50, IsSigner: index < 100})
+	}
+	for index := range 20 { // One block is not final although later ones are.
+		node.snapshot.Blocks = append(node.snapshot.Blocks, console.GraphBlock{
+			Hash: protocol.Hash{byte(index)}, Slot: protocol.Slot(100 + index), Producer: protocol.MemberIndex(index), Role: console.RoleBlue, IsFinal: index < 12 && index != 8,
+		})
+	}
+	return node
+}
+
+func (n *fakeNode) applyChange(change func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change()
+}
+
+func (n *fakeNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	time.Sleep(150 * time.Millisecond)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	transfers, checkpoint := []client.Operation{n.transfer}, n.status.Checkpoint
+	position := client.Position{AccountBalance: client.AccountBalance{Account: "usd" + request.URL.Query().Get("cursor")}}
+	_ = json.MarshalWrite(writer, map[string]any{
+		"/v1/status": n.status, "/v1/console": n.snapshot, "/v1/peers": client.PeerList{}, "/v1/approvals": client.ApprovalList{},
+		"/v1/positions":    client.PositionPage{Positions: []client.Position{position}, NextCursor: "-second", Checkpoint: checkpoint},
+		"/v1/transfers":    client.TransferPage{Transfers: transfers, Checkpoint: checkpoint},
+		"/v1/reservations": client.ReservationPage{Reservations: transfers, Checkpoint: checkpoint},
+	}[request.URL.Path])
+}
+
+func openConsole(t *testing.T) (consoletest.Browser, *fakeNode, *httptest.Server) {
+	page, node, mux := consoletest.StartBrowser(t), newFakeNode(), http.NewServeMux()
+	mux.Handle(console.Path, console.NewAssetHandler())
+	mux.Handle("/v1/", node)
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	page.RunSteps(chromedp.Navigate(console.FormatLink(server.URL, "token")))
+	page.WaitForText("even if 33 more signers fail", "#state .ready", "#graph .block")
+	return page, node, server
+}
+
+func TestPausedConsoleShowsALostQuorumASlowPollAndAnOutage(t *testing.T) {
+	t.Parallel()
+	page, node, server := openConsole(t)
+	page.RequireCondition(`[...document.querySelectorAll("#graph .not-final")].filter((block) =>
+		block.getBoundingClientRect().left > document.querySelector(".final-area").getBoundingClientRect().right).length === 9`)
+	page.RunSteps(chromedp.Focus(chromedp.CSS("#earlier-block")), chromedp.KeyEvent(kb.Enter+kb.Enter))
+	page.WaitForText("Slot 118 by member-018", "#pause[aria-pressed=true]", "#graph .selected")
+
+	var names []string
+	node.applyChange(func() {
+		for _, member := range node.snapshot.Members[:34] {
+			names = append(names, member.Name)
+			node.status.Signers.Failed = append(node.status.Signers.Failed, client.FailedSigner{Member: member.Name, Cause: "unreachable"})
+		}
+		node.status.Signers.ToleratedFailureCount, node.status.Evidence, node.snapshot.Blocks = new(-1), []client.Equivocation{{Member: "member-077"}}, nil
+	})
+	page.WaitForText("The network cannot finalize payments: this node sees 66 of 100 signers", "#state .stalled")
+	page.WaitForText("Down or unreachable: " + strings.Join(names, ", "))
+	page.WaitForText("Caught equivocating: member-077")
+	page.CheckLayout("dark", 1400)
+	page.CheckLayout("light", 360)
+
+	node.applyChange(func() {
+		page.WaitForText("slow to respond", "#state .offline")
+		page.WaitForText("did not respond within 5 s")
+		node.status.Signers, node.status.Time = client.SignerHealth{UnknownCount: 80}, node.status.Time.Add(10*time.Second)
+	})
+	page.WaitForText("last checkpoint here is 10 s old", "#state .stalled", "#graph .selected")
+	server.Close()
+	page.WaitForText("This browser cannot reach the node.", "#state .offline")
+	page.RequireCondition(`!document.body.innerText.includes("Error")`)
+}
+
+func TestClerkFollowsAnIncomingPaymentAndPagesBalances(t *testing.T) {
+	t.Parallel()
+	page, node, _ := openConsole(t)
+	page.WaitForText("90,071,992,547,409.93 USD", "#reservations td", "#payments td", "#balances td")
+	page.SubmitField("#transfer-id", transferID)
+	page.WaitForText("member-123", "#transfer .tentative")
+	node.applyChange(func() { node.transfer.Status = client.StatusFinal })
+	page.WaitForText("member-123", "#transfer .final", "#payments .final")
+	page.RunSteps(chromedp.Click(chromedp.CSS("#balances button:last-child")))
+	page.WaitForText("usd-second")
+}
