@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -14,11 +15,12 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
-func openTokenStore(t *testing.T) *tokenstore.Store {
+func openTokenStore(t testing.TB) *tokenstore.Store {
 	store, err := tokenstore.Open(tokenstore.Config{FS: vfs.NewMem(), Directory: "tokens", RootSecret: "token", GetTime: time.Now, GetLedgerTime: time.Now})
 	if err != nil {
 		t.Fatal(err)
@@ -56,5 +58,15 @@ func TestEveryRouteRequiresItsScope(t *testing.T) {
 		if !strings.Contains(log.String(), "token="+token.Name) || strings.Contains(log.String(), token.Secret) {
 			t.Errorf("expected the name %s and no secret in the log: %s", token.Name, &log)
 		}
+	}
+}
+
+func BenchmarkAuthorizeAndLog(b *testing.B) {
+	s := &server{Config: Config{Tokens: openTokenStore(b), Logger: slog.New(slog.NewTextHandler(io.Discard, nil))}}
+	request, operations := httptest.NewRequest(http.MethodPost, "/v1/transfers", nil), make([]protocol.Operation, 1)
+	request.Header.Set("Authorization", "Bearer token")
+	for b.Loop() {
+		authorized, _ := s.authorizeRequest(nil, request, &route{})
+		s.logSubmission(authorized, operations)
 	}
 }

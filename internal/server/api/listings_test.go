@@ -34,6 +34,9 @@ func TestListingsFollowDecisions(t *testing.T) {
 	sendTransfer := func(debtor *client.Client, creditor, amount string) client.Operation {
 		transfer, untilReserved := newTransfer(amount), client.Options{Wait: true, SkipDecisions: true}
 		transfer.Creditor = creditor
+		if debtor == own && creditor == "member-000" {
+			transfer.CreditAccount = "cash"
+		}
 		sent := must(debtor.SubmitTransfer(ctx, transfer, untilReserved))
 		return must(other.GetTransfer(ctx, sent.Debtor, sent.ID, untilReserved))
 	}
@@ -42,6 +45,8 @@ func TestListingsFollowDecisions(t *testing.T) {
 	for _, node := range []*client.Client{own, other} {
 		must(node.SetAccountPolicy(ctx, client.AccountPolicyRequest{ID: uuid.NewString(), Account: "usd", Incoming: client.IncomingRequireAcceptance}, wait))
 	}
+	must(own.OpenAccount(ctx, client.OpenAccountRequest{ID: uuid.NewString(), Account: "cash", Currency: "USD"}, wait))
+	must(own.SetAccountPolicy(ctx, client.AccountPolicyRequest{ID: uuid.NewString(), Account: "cash", Incoming: client.IncomingRequireAcceptance}, wait))
 	accepted := sendTransfer(own, "member-001", "3")
 	must(other.AcceptTransfer(ctx, client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: "member-000", OriginalID: accepted.ID}, wait))
 	must(own.RefuseTransfer(ctx, client.RefusalRequest{ID: uuid.NewString(), OriginalDebtor: "member-001", OriginalID: sendTransfer(other, "member-000", "4").ID, Reason: "AC04"}, wait))
@@ -70,9 +75,9 @@ func TestListingsFollowDecisions(t *testing.T) {
 	assertEqual(t, "incoming transfer by ID alone", "member-000 final", found[0].Debtor+" "+string(found[0].Status))
 	assertEqual(t, "status for an unknown ID", 200, sendRequest(ledger.Nodes[1], "GET", "/v1/transfers?id="+uuid.NewString(), "").status)
 
-	assertEqual(t, "cursor", "usd", must(own.ListAccounts(ctx, client.PageQuery{Limit: 1})).NextCursor)
+	assertEqual(t, "cursor", "eur", must(own.ListAccounts(ctx, client.PageQuery{Limit: 1})).NextCursor)
 	must(own.OpenAccount(ctx, client.OpenAccountRequest{ID: uuid.NewString(), Account: "payroll", Currency: "USD"}, wait))
-	assertEqual(t, "positions", "[{{payroll USD 0.00 0.00 0.00} 0.00 0.00} {{usd USD 999990.00 999990.00 6.00} 999999.00 -9.00}]",
+	assertEqual(t, "positions", "[{{payroll USD 0.00 0.00 0.00} 0.00 0.00} {{usd USD 999985.00 999985.00 6.00} 999999.00 -14.00}]",
 		fmt.Sprint(must(own.ListPositions(ctx, accepted.Time, client.PageQuery{Cursor: "payroll"})).Positions))
 }
 

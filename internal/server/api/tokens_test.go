@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -182,4 +183,22 @@ func TestNoRouteDisclosesAMemoWithoutItsScope(t *testing.T) {
 	time.AfterFunc(100*time.Millisecond, func() { _, _ = root.Client.RevokeToken(ctx, "clerk") })
 	readResponse(t, node, "/v1/events?member=member-003") // It has no event, so only the revocation ends it.
 	assertEqual(t, "status after the revocation", 401, sendRequest(node, "GET", "/v1/status", "").status)
+}
+
+// BenchmarkDailyLimit submits one transfer at a time, and 1,000 at a time, without waiting for finality.
+func BenchmarkDailyLimit(b *testing.B) {
+	ledger := apitest.NewLedger(b, 1)
+	ledger.StartFinalizing()
+	payers := map[string]*client.Client{"root": ledger.Nodes[0].Client, "limited": connectWithLimit(b, ledger.Nodes[0], client.TokenLimit{Daily: "1000000000000"})}
+	for _, transferCount := range []int{1, 1000} {
+		for name, payer := range payers {
+			b.Run(fmt.Sprint(name, transferCount), func(b *testing.B) {
+				startCPUTime := getCPUTime()
+				for b.Loop() {
+					assertEqual(b, "error", nil, getFirstError(payer.SubmitTransfers(b.Context(), newTransfers(transferCount, ""), client.Options{})))
+				}
+				b.ReportMetric(float64((getCPUTime()-startCPUTime).Microseconds())/float64(b.N*transferCount), "cpu-µs/transfer")
+			})
+		}
+	}
 }

@@ -34,7 +34,7 @@ function assessNetwork(status) {
 
 /** @param {Status} status @param {Verdict} network @returns {Verdict} */
 function assessNode(status, [networkLevel]) {
-  const submissions = status.is_refusing_submissions ? "refuses new ones" : "holds new ones until they expire";
+  const submissions = status.is_refusing_submissions ? "refuses new ones" : "queues new ones";
   if (status.state === "syncing") return ["failed", "This node cannot finalize payments until it has caught up."];
   if (status.state !== "ready" || networkLevel !== "healthy") return ["failed", `This node cannot finalize payments now, and ${submissions}.`];
   return status.is_refusing_submissions ? ["failed", "This node refuses new payments for now."] : ["healthy", "This node can finalize payments."];

@@ -38,20 +38,19 @@ export function renderFigures({ checkpoint, dag, finality, peers, time, clock_of
   );
 }
 
-/** @param {Member} member @param {Peer | undefined} peer @param {boolean} isSelf @param {string | undefined} failure */
-function drawMember(member, peer, isSelf, failure) {
+/** @param {Member} member @param {Peer | undefined} peer @param {boolean} isSelf @param {boolean} isReportedDown */
+function drawMember(member, peer, isSelf, isReportedDown) {
   let [state, description] = ["idle", "this node needs no connection to it"];
   if (isSelf) [state, description] = ["connected self", "this node"];
-  else if (failure) [state, description] = ["unreachable", failure.replace("_", " ")];
   else if (peer?.is_connected) [state, description] = ["connected", "connected"];
-  else if (peer) [state, description] = ["unreachable", `unreachable ${peer.last_error ?? ""}`];
+  else if (peer || isReportedDown) [state, description] = ["unreachable", `unreachable ${peer?.last_error ?? ""}`];
   const roles = [member.is_signer && "signer", member.is_producer && "producer"].filter(Boolean).join(", ") || "member";
   return createHTML("i", { class: `member ${state}${member.is_signer ? " signer" : ""}`, title: `${member.name} (${roles}): ${description}` });
 }
 
 /** @param {Member[]} members @param {Peer[]} peerList @param {Status} status */
 export function renderRegions(members, peerList, { member: selfName, signers: { failed = [] } }) {
-  const failures = new Map(failed.map(({ member, cause }) => [member, cause]));
+  const downNames = new Set(failed.filter((signer) => signer.cause === "unreachable").map((signer) => signer.member));
   const peers = new Map(peerList.map((peer) => [peer.member, peer]));
   const isConnected = (/** @type {Member} */ member) => peers.get(member.name)?.is_connected;
   const regions = Map.groupBy(
@@ -64,7 +63,7 @@ export function renderRegions(members, peerList, { member: selfName, signers: { 
     const roundTripTimes = regionMembers.filter(isConnected).map((member) => peers.get(member.name)?.round_trip_time_ms ?? 0);
     const cells = [
       [region],
-      regionMembers.map((member) => drawMember(member, peers.get(member.name), member.name === selfName, failures.get(member.name))),
+      regionMembers.map((member) => drawMember(member, peers.get(member.name), member.name === selfName, downNames.has(member.name))),
       [`${signers.filter((member) => member.name === selfName || isConnected(member)).length} of ${signers.length}`],
       [formatDuration(getQuantile(roundTripTimes, 0.5))],
     ];

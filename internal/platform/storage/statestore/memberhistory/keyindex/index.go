@@ -195,30 +195,19 @@ func (i *Index) Find(query Query) (matches []Element, err error) {
 	if err := context.Cause(i.ctx); err != nil {
 		return nil, err
 	}
-	for _, current := range slices.Backward(i.runs) {
-		matches = query.keepFirstMatches(matches)
+	for _, current := range i.runs {
 		for _, key := range query.Keys {
 			if matches, err = current.appendMatches(matches, &current.root, key, &query, len(matches)+query.Limit); err != nil {
 				return nil, err
 			}
 		}
 	}
-	return query.keepFirstMatches(matches), nil
-}
-
-// keepFirstMatches sorts and truncates matches. If they fill q, it narrows q to the positions that could displace one.
-func (q *Query) keepFirstMatches(matches []Element) []Element {
 	slices.SortFunc(matches, func(left, right Element) int { return cmp.Compare(left.Position, right.Position) })
 	matches = slices.CompactFunc(matches, func(left, right Element) bool { return left.Position == right.Position })
-	farBound := &q.HighPosition
-	if q.IsDescending {
+	if query.IsDescending {
 		slices.Reverse(matches)
-		farBound = &q.LowPosition
 	}
-	if len(matches) >= q.Limit {
-		matches, *farBound = matches[:q.Limit], matches[q.Limit-1].Position
-	}
-	return matches
+	return matches[:min(len(matches), query.Limit)], nil
 }
 
 // Close abandons the memtables and the merges in progress. It must not overlap with Add.

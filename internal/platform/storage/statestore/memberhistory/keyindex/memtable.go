@@ -11,8 +11,6 @@ type memtable struct {
 	// A link is an index into elements plus one, or zero at the end of a list.
 	heads map[uint64]int32
 	links []int32
-	// isUnordered is set unless every list descends by position. Only a backfill sets it.
-	isUnordered bool
 }
 
 func newMemtable() *memtable { return &memtable{heads: map[uint64]int32{}} }
@@ -23,29 +21,17 @@ func (m *memtable) addElement(element Element) {
 	if head != 0 && m.elements[head-1] == element {
 		return
 	}
-	m.isUnordered = m.isUnordered || (head != 0 && element.Position < m.elements[head-1].Position)
 	m.elements, m.links = append(m.elements, element), append(m.links, head)
 	m.heads[element.Key] = int32(len(m.elements))
 }
 
-// appendMatches appends at least the elements that query selects, in any order.
+// appendMatches appends every element within the keys and positions of query, in any order.
 func (m *memtable) appendMatches(matches []Element, query *Query) []Element {
 	for _, key := range query.Keys {
-		start, count := len(matches), 0
 		for link := m.heads[key]; link != 0; link = m.links[link-1] {
-			element := m.elements[link-1]
-			if !m.isUnordered && (element.Position < query.LowPosition || (query.IsDescending && count == query.Limit)) {
-				break
-			}
-			if element.Position < query.LowPosition || query.HighPosition < element.Position {
-				continue
-			}
-			if m.isUnordered || count < query.Limit {
+			if element := m.elements[link-1]; query.LowPosition <= element.Position && element.Position <= query.HighPosition {
 				matches = append(matches, element)
-			} else {
-				matches[start+count%query.Limit] = element // It replaces the highest position.
 			}
-			count++
 		}
 	}
 	return matches
