@@ -34,7 +34,7 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 	case token == nil || !strings.EqualFold(scheme, "Bearer"):
 		problem = newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "the Authorization header must be \"Bearer \" and an API token of this node")
 	case token.IsRevoked():
-		problem = newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "token %q is revoked", token.GetName())
+		problem = describeRevocation(token)
 	case route.path != "" && !token.HasScope(route.scope): // Any token gets the 404 of an unknown path.
 		problem = newProblem(http.StatusForbidden, client.CodeMissingScope, "%s %s needs the scope %q, which token %q does not have", route.method, route.path, route.scope, token.GetName())
 	default:
@@ -43,6 +43,10 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 	writer.Header().Set("WWW-Authenticate", "Bearer")
 	s.logDenial(request, token, problem)
 	return nil, problem
+}
+
+func describeRevocation(token *tokenstore.Token) *client.Problem {
+	return newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "token %q is revoked", token.GetName())
 }
 
 func (s *server) logDenial(request *http.Request, token *tokenstore.Token, cause error) {

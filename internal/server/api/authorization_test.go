@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -58,6 +59,21 @@ func TestEveryRouteRequiresItsScope(t *testing.T) {
 		if !strings.Contains(log.String(), "token="+token.Name) || strings.Contains(log.String(), token.Secret) {
 			t.Errorf("expected the name %s and no secret in the log: %s", token.Name, &log)
 		}
+	}
+}
+
+func TestRevocationEndsAnUpload(t *testing.T) {
+	s := &server{Config: Config{Tokens: openTokenStore(t)}, budget: newBudget(nil, 1)}
+	token, createErr := s.Tokens.CreateToken(s.Tokens.FindToken("token"), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit}}, nil)
+	request, recorder := httptest.NewRequest(http.MethodPost, "/v1/transfers", strings.NewReader("{}")), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+token.Secret)
+	request, authorizeErr := s.authorizeRequest(recorder, request, &route{})
+	_, revokeErr := s.Tokens.RevokeToken("clerk")
+	if err := errors.Join(createErr, authorizeErr, revokeErr); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := io.ReadAll(s.meterBody(recorder, request)); !client.HasCode(err, client.CodeUnauthenticated) {
+		t.Errorf("error %v, expected %s", err, client.CodeUnauthenticated)
 	}
 }
 

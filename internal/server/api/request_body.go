@@ -4,6 +4,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
 // bodyIdleTimeout ends a large upload that has stopped, so that it releases its memory.
@@ -16,12 +18,15 @@ type meteredBody struct {
 	// controller is nil for a small body, for which a deadline per read would cost more than it saves.
 	controller *http.ResponseController
 	deadline   time.Time
+	// token is nil outside /v1. A slow upload must not outlast its revocation.
+	token *tokenstore.Token
 	// err is permanent. A deadline that was set after the end of the body would cancel the request's wait.
 	err error
 }
 
 func (b *budget) meterBody(writer http.ResponseWriter, request *http.Request) *meteredBody {
 	body := &meteredBody{ReadCloser: request.Body, memoryReservation: memoryReservation{budget: b}}
+	body.token, _ = request.Context().Value(tokenKey{}).(*tokenstore.Token)
 	if request.ContentLength < 0 || request.ContentLength > maxOperationBodyBytes {
 		body.controller, body.deadline = http.NewResponseController(writer), time.Now().Add(readTimeout)
 	}
@@ -43,6 +48,9 @@ func (b *meteredBody) Read(buffer []byte) (sizeBytes int, _ error) {
 	}
 	if err := b.growToSize(heldBytes, limitBytes); err != nil {
 		sizeBytes, b.err = 0, err
+	}
+	if b.token != nil && b.token.IsRevoked() {
+		sizeBytes, b.err = 0, describeRevocation(b.token)
 	}
 	return sizeBytes, b.err
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
@@ -24,9 +23,6 @@ func (s *server) beginSubmission(request *http.Request, operations []protocol.Op
 		submitOptions.WaitTimeout = options.waitTimeout
 	}
 	s.logSubmission(request, operations)
-	if token.IsRevoked() { // Reading the body can take a minute.
-		submitOptions.Refusal = newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "token %q was revoked during the request", token.GetName())
-	}
 	if !token.HasLimits() || submitOptions.Refusal != nil {
 		return submitOptions
 	}

@@ -1,0 +1,24 @@
+# Listings whose cost does not grow with the ledger
+
+**Problem.** A clerk could not list accounts, payments or today's position without reading every statement.
+
+- **Accounts.** The account table is a hash table of all members. A scan per page grows with the ledger, and an index built at each
+  start delays every node. The first listing scans once and keeps the member's own names in a B-tree.
+- **Position.** Gross debits and credits need the day's entries, or running totals in a new record format. The opening balance is in the
+  day's first posting, which is one index look-up. So a position is the net change per account.
+- **Status.** The index has an entry's outcome, but a reserved transfer changes its status later. Filtering reserved entries by their
+  decisions gives unbounded runs of empty pages for `rejected`. The listing selects the decisions instead, and shows each one's transfer.
+
+A page of 10 rows, in ms, at 100 and at 10 million of the member's own transfers (`BenchmarkListings`; one run each on a heavily loaded
+machine; the command runs in the same process, and the member has two accounts):
+
+| | Handler | Client | Command |
+|---|---|---|---|
+| Accounts | 0.11, 0.04 | 0.33, 0.27 | 2.1, 2.1 |
+| Positions | 0.30, 0.27 | 0.47, 0.87 | 2.0, 2.9 |
+| Transfers by status and counterparty | 0.49, 0.69 | 0.68, 1.54 | 3.2, 3.2 |
+
+**A wrong guess.** A rare status or counterparty costs more: 20 rows took 2.8 and 4.2 ms at 20,000 entries, and 5.5 and 5.9 ms at 10
+million. We blamed the index, which walks a key's whole memtable list and asks every run for a full page. Stopping early and narrowing
+the range from run to run gave 3.9 and 2.5 ms, and 9.4 and 5.9 ms: no gain above the noise, so it was reverted. A profile at 20,000
+entries has 92% of the time in reading and decoding one 8 KB record per row. Smaller records would cut that, and enlarge the index.

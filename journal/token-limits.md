@@ -1,0 +1,50 @@
+# Token limits that hold for a member with several nodes
+
+**Problem.** An auditor and the console needed the one token that can move a whole balance. Named tokens need daily limits and
+approvals that hold under repeats, crashes and lost disks, and for up to three nodes of a member together.
+
+## One bound for several nodes
+
+These options were compared by reasoning; only the last was built.
+
+| Option | Bound | Cost |
+|---|---|---|
+| Each node counts to the whole limit | Three times the limit | |
+| Nodes exchange their sums | None in a partition | |
+| The primary counts | Exact | Limited tokens stop with the primary, which is what secondaries are for. |
+| The ledger counts | Exact | A rule of the protocol, and every bank's internal limits on 400 replicas. Not in version 1. |
+| **Equal shares** | Holds in any partition | One node cannot use the others' shares. |
+
+Shares break if their number changes within a day: a node spends the whole limit, a secondary is added, and it spends half again.
+So the count includes removed nodes and never falls, and a store that is younger than a token has no share of it until the next day.
+That also covers a replaced machine. It assumes that the nodes' clocks order those two events correctly, and that nobody restores an old tokens directory.
+
+Tokens and approvals only grow (valid, then revoked; waiting, approved, declined), so nodes send each other their whole state and merge it.
+Installing each token on each node by command needs no peer message, but a revocation would then miss a node that is down, for good.
+
+## Charging a payment once
+
+Only the outbox knows whether a request is a new attempt. Looking the ID up first races with concurrent repeats and with expiry.
+Charging everything and refunding repeats refuses the new rows of a repeated file. A table of charged IDs duplicates the outbox.
+So the outbox calls an `Authorizer` as its last check. That cannot wait for a disk, so the request's whole sum is written first as a
+hold, and the unused part is released afterwards. A crash in between overcharges, and never undercharges.
+
+The test that tries nine ways to pay against each limit found a real fault: a single payment above the whole daily limit got no
+hold, and the check took a missing hold for a missing limit.
+
+## Approving does not pay
+
+Sending the payment upon approval would save a request. But the submitter has received a refusal by then, and may have refunded its
+customer. So an approval only lets the repeat pass, which works alike for batches and counter legs.
+
+## Cost
+
+Three runs each, on a shared AMD EPYC at a load of over three processes per core. CPU includes the client and the ledger.
+
+| | Root token | With a daily limit |
+|---|---|---|
+| One transfer at a time | 10.6 to 10.9 ms; 2.6 to 2.7 ms of CPU | 11.5 to 12.4 ms; 3.8 to 4.8 ms of CPU |
+| 1,000 per request, CPU per transfer | 30 to 38 µs | 30 to 33 µs |
+
+The difference is one file replacement, which concurrent requests share. Holding ahead in steps would avoid it, but a crash would then
+cost an idle token part of its limit. Authentication and formatting the log record take 3.3 to 3.8 µs per request, without the write.
