@@ -30,7 +30,7 @@ func newMetrics(n *node) *metrics {
 	}
 	registerCounters(n, factory)
 	registerGauges(n, factory)
-	return &metrics{
+	m := &metrics{
 		stepSeconds:            newHistogram("consensus_step_seconds", "Time of one step of the protocol logic, execution included.", 0.001),
 		syncSeconds:            newHistogram("sync_seconds", "Time to sync the block log or the vote log.", 0.001),
 		blockDelaySeconds:      newHistogram("block_delay_seconds", "Time from a recent block's slot to its acceptance.", 0.025),
@@ -40,6 +40,11 @@ func newMetrics(n *node) *metrics {
 		droppedMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "dropped_messages_total", Help: "Peer messages that were not processed."},
 			[]string{"reason"}),
 	}
+	epoch := n.network.GetCurrentEpoch()
+	for _, producer := range epoch.Producers { // Prometheus sees no increase in a first sample.
+		m.unpositionedBytes.WithLabelValues(epoch.GetMemberName(producer))
+	}
+	return m
 }
 
 func registerCounters(n *node, factory promauto.Factory) {
