@@ -2,7 +2,6 @@ package outboxservice
 
 import (
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
@@ -16,15 +15,7 @@ func (s *Service) runStep(apply func()) {
 	for _, envelope := range effects.Envelopes {
 		s.config.Send(envelope)
 	}
-	// A commit resolves hundreds of requests on a busy node. If all became runnable at once, its votes
-	// and blocks would queue behind their responses.
-	const wakeupGroupSize = 8
-	for index, signal := range effects.Signals {
-		close(signal)
-		if (index+1)%wakeupGroupSize == 0 {
-			runtime.Gosched()
-		}
-	}
+	closeSignals(effects.Signals)
 }
 
 // advanceMachine clears the deadline, so that a timer that fired early by the node's clock is set again.
@@ -46,13 +37,12 @@ func (s *Service) runLockedStep(apply func()) outbox.Effects {
 	if effects.Write != nil {
 		s.writes <- effects.Write
 	}
-	if items := effects.Items; len(items) > 0 {
-		select {
-		case queued := <-s.routerItems:
-			items = append(queued, items...)
-		default:
-		}
-		s.routerItems <- items
+	if len(effects.Items) > 0 {
+		appendToQueue(s.routerItems, effects.Items)
+	}
+	if len(effects.Signals) > minWakeupGroupSize {
+		appendToQueue(s.wakeups, effects.Signals)
+		effects.Signals = nil
 	}
 	if deadline := s.machine.GetDeadline(); !deadline.IsZero() && !deadline.Equal(s.deadline) {
 		s.deadline = deadline

@@ -74,7 +74,8 @@ type Service struct {
 	commits       chan []*ledger.Diff
 	forwarded     chan *protocol.Batch // From other members' nodes.
 	writes        chan *outbox.Write
-	stopped       chan struct{} // Closed when err is set.
+	wakeups       chan []outbox.Signal // Like routerItems. The waiting requests bound it.
+	stopped       chan struct{}        // Closed when err is set.
 
 	// closeMutex keeps the files open during a write that must not hold mutex. Lock it first.
 	closeMutex sync.RWMutex
@@ -102,6 +103,7 @@ func Open(config Config) (*Service, error) {
 		quotaNotices:  make(chan submission.QuotaNotice, maxQueuedNoticeCount),
 		commits:       make(chan []*ledger.Diff, maxQueuedCommitCount),
 		forwarded:     make(chan *protocol.Batch, maxForwardedBatchCount),
+		wakeups:       make(chan []outbox.Signal, 1),
 		writes:        make(chan *outbox.Write, 1),
 		stopped:       make(chan struct{}),
 		commitSignal:  make(chan struct{}),
@@ -140,7 +142,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.timer.Stop()
 	s.advanceMachine()
 	var group errgroup.Group
-	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver} {
+	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver, s.runWakeups} {
 		group.Go(func() error {
 			if err := run(); err != nil {
 				s.stopService(err)
