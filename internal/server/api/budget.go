@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 )
@@ -126,22 +127,24 @@ const (
 	coresPerWorker = 4
 	// reservedCoreCount is the idle CPU that work beyond a pool's share must leave. A node with one core rarely has it.
 	reservedCoreCount = 0.7
-	// maxWorkerDelay keeps a suspension of the process from counting as work.
-	maxWorkerDelay = 500 * time.Millisecond
+	// workerBurst is the work that a pool may do without a delay. It also bounds the charge for one step, so that a
+	// suspension of the process does not count as work.
+	workerBurst = 125 * time.Millisecond
 )
 
 // workerPool runs steps in arrival order within a share of the CPU, which applies while the process is busy.
 type workerPool struct {
 	busyWorkers chan struct{}
-	// delayRatio is a worker's idle time per unit of work. It is positive if the share is no whole number of cores.
-	delayRatio       float64
+	// limiter has one token for each nanosecond of work.
+	limiter          *rate.Limiter
 	measureIdleCores func() float64
 	workSeconds      prometheus.Counter
 }
 
 func newWorkerPool(coreCount int, measureIdleCores func() float64, workSeconds prometheus.Counter) *workerPool {
 	workerCount := (coreCount + coresPerWorker - 1) / coresPerWorker
-	return &workerPool{make(chan struct{}, workerCount), float64(workerCount*coresPerWorker)/float64(coreCount) - 1, measureIdleCores, workSeconds}
+	limiter := rate.NewLimiter(rate.Limit(time.Second)*rate.Limit(coreCount)/coresPerWorker, int(workerBurst))
+	return &workerPool{make(chan struct{}, workerCount), limiter, measureIdleCores, workSeconds}
 }
 
 // runStep calls step on the caller's goroutine once a worker is free. step must not wait for the client.
@@ -158,9 +161,13 @@ func (p *workerPool) runStep(ctx context.Context, step func() error) error {
 func (p *workerPool) releaseWorker(startTime time.Time) {
 	duration := time.Since(startTime)
 	p.workSeconds.Add(duration.Seconds())
-	if p.measureIdleCores() >= reservedCoreCount {
+	var delay time.Duration
+	if p.measureIdleCores() < reservedCoreCount {
+		delay = p.limiter.ReserveN(time.Now(), int(min(duration, workerBurst))).Delay()
+	}
+	if delay == 0 {
 		<-p.busyWorkers
 		return
 	}
-	time.AfterFunc(min(time.Duration(float64(duration)*p.delayRatio), maxWorkerDelay), func() { <-p.busyWorkers })
+	time.AfterFunc(delay, func() { <-p.busyWorkers })
 }
