@@ -34,8 +34,10 @@ func newLogQueue(output io.Writer) *logQueue {
 			for range len(q.tasks) {
 				(<-q.tasks)()
 			}
-			q.writeBatch()
-			time.Sleep(logWriteInterval)
+			if len(q.batch) > 0 {
+				q.writeBatch()
+				time.Sleep(logWriteInterval)
+			}
 		}
 	}()
 	return q
