@@ -159,6 +159,7 @@ type request struct {
 	path          string
 	query         url.Values
 	body          []byte
+	contentType   string // Of body; JSON by default.
 	allowFailover bool
 	coalescer     *coalescer    // Nil unless the request may be merged with others.
 	waitTimeout   time.Duration // How long the node may hold the answer.
@@ -257,7 +258,7 @@ func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request req
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+endpoint.Token)
 	if request.body != nil {
-		httpRequest.Header.Set("Content-Type", "application/json")
+		httpRequest.Header.Set("Content-Type", cmp.Or(request.contentType, "application/json"))
 	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil || response.StatusCode/100 == 2 {

@@ -10,16 +10,17 @@ const (
 
 // TransferRequest asks the member's node to pay from one of the member's accounts.
 type TransferRequest struct {
-	ID            string    `json:"id" format:"uuid" doc:"Chosen by the debtor, for example the UETR. A repeat with the same ID never pays twice."`
-	DebitAccount  string    `json:"debit_account"`
-	Creditor      string    `json:"creditor" doc:"The name of the member that is paid."`
-	CreditAccount string    `json:"credit_account"`
-	Amount        string    `json:"amount" example:"1234.50" doc:"A positive decimal, exact to the currency's exponent."`
-	Currency      string    `json:"currency" example:"USD"`
-	Memo          string    `json:"memo,omitzero" doc:"Up to 2,048 bytes of UTF-8 that only the debtor and the creditor can read."`
-	ExpiresAt     time.Time `json:"expires_at,omitzero" doc:"The last ledger time at which it can execute. Default: ledger time plus the default lifetime."`
-	RetryOf       *uint64   `json:"retry_of,omitzero" nullable:"false" doc:"Makes one new attempt under the ID: the position of its rejection with AM04, or the marker_position of its expiry."`
-	Label         string    `json:"label,omitzero" doc:"Up to 64 bytes of UTF-8 that every member can read."`
+	ID            string          `json:"id" format:"uuid" doc:"Chosen by the debtor, for example the UETR. A repeat with the same ID never pays twice."`
+	DebitAccount  string          `json:"debit_account"`
+	Creditor      string          `json:"creditor" doc:"The name of the member that is paid."`
+	CreditAccount string          `json:"credit_account"`
+	Amount        string          `json:"amount" example:"1234.50" doc:"A positive decimal, exact to the currency's exponent."`
+	Currency      string          `json:"currency" example:"USD"`
+	Memo          string          `json:"memo,omitzero" doc:"Up to 2,048 bytes of UTF-8 that only the debtor and the creditor can read."`
+	Payment       *PaymentDetails `json:"payment,omitzero" doc:"Party data, sent as the encrypted memo. It excludes memo."`
+	ExpiresAt     time.Time       `json:"expires_at,omitzero" doc:"The last ledger time at which it can execute. Default: ledger time plus the default lifetime."`
+	RetryOf       *uint64         `json:"retry_of,omitzero" nullable:"false" doc:"Makes one new attempt under the ID: the position of its rejection with AM04, or the marker_position of its expiry."`
+	Label         string          `json:"label,omitzero" doc:"Up to 64 bytes of UTF-8 that every member can read."`
 }
 
 // BulkRequest holds up to MaxBulkTransferCount independent transfers.
@@ -112,24 +113,25 @@ func (s Status) IsTerminal() bool {
 
 // Operation is a transfer or another ledger command, with its state.
 type Operation struct {
-	Type             string      `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance,expiry_marker,account_policy,acceptance,refusal,timeout,return,recall,recall_refusal"`
-	ID               string      `json:"id" format:"uuid"`
-	Debtor           string      `json:"debtor" doc:"The member that signed the operation."`
-	DebitAccount     string      `json:"debit_account,omitzero"`
-	Creditor         string      `json:"creditor,omitzero"`
-	CreditAccount    string      `json:"credit_account,omitzero"`
-	Amount           string      `json:"amount,omitzero"`
-	Currency         string      `json:"currency,omitzero"`
-	CounterLeg       *CounterLeg `json:"counter_leg,omitzero"`
-	Memo             string      `json:"memo,omitzero" doc:"Only where this node's member can decrypt it."`
-	IsMemoUnreadable bool        `json:"is_memo_unreadable,omitzero" doc:"There is a memo for this node's member, or for the member of an event stream, but the node cannot decrypt it. The payment is unaffected."`
-	ExpiresAt        time.Time   `json:"expires_at"`
-	Status           Status      `json:"status" enum:"pending,tentative,reserved,final,rejected,expired"`
-	Position         *uint64     `json:"position,omitzero" nullable:"false" doc:"The index in the ledger. It can change while tentative."`
-	Time             time.Time   `json:"time,omitzero" doc:"The ledger time of execution."`
-	Reason           string      `json:"reason,omitzero" doc:"An ISO 20022 code, such as AM04: why the operation was rejected, or else the reason that it states."`
-	ReasonDetail     string      `json:"reason_detail,omitzero"`
-	MarkerPosition   *uint64     `json:"marker_position,omitzero" nullable:"false" doc:"The entry that records this attempt's expiry."`
+	Type             string          `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance,expiry_marker,account_policy,acceptance,refusal,timeout,return,recall,recall_refusal"`
+	ID               string          `json:"id" format:"uuid"`
+	Debtor           string          `json:"debtor" doc:"The member that signed the operation."`
+	DebitAccount     string          `json:"debit_account,omitzero"`
+	Creditor         string          `json:"creditor,omitzero"`
+	CreditAccount    string          `json:"credit_account,omitzero"`
+	Amount           string          `json:"amount,omitzero"`
+	Currency         string          `json:"currency,omitzero"`
+	CounterLeg       *CounterLeg     `json:"counter_leg,omitzero"`
+	Memo             string          `json:"memo,omitzero" doc:"Only where this node's member can decrypt it."`
+	Payment          *PaymentDetails `json:"payment,omitzero" doc:"The party data in the memo, as the debtor stated them."`
+	IsMemoUnreadable bool            `json:"is_memo_unreadable,omitzero" doc:"There is a memo for this node's member, or for the member of an event stream, but the node cannot decrypt it. The payment is unaffected."`
+	ExpiresAt        time.Time       `json:"expires_at"`
+	Status           Status          `json:"status" enum:"pending,tentative,reserved,final,rejected,expired"`
+	Position         *uint64         `json:"position,omitzero" nullable:"false" doc:"The index in the ledger. It can change while tentative."`
+	Time             time.Time       `json:"time,omitzero" doc:"The ledger time of execution."`
+	Reason           string          `json:"reason,omitzero" doc:"An ISO 20022 code, such as AM04: why the operation was rejected, or else the reason that it states."`
+	ReasonDetail     string          `json:"reason_detail,omitzero"`
+	MarkerPosition   *uint64         `json:"marker_position,omitzero" nullable:"false" doc:"The entry that records this attempt's expiry."`
 	Details
 	DecisionDeadline time.Time `json:"decision_deadline,omitzero" doc:"The ledger time after which a reserved transfer is released. A stall postpones it."`
 	ReturnedAmount   string    `json:"returned_amount,omitzero" doc:"The sum of the transfer's final returns."`

@@ -12,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 )
 
@@ -188,7 +189,7 @@ func (p provenEntry) describeOperation() Operation {
 		Type: p.Type, ID: p.ID, Debtor: p.Debtor, DebitAccount: p.DebitAccount, Creditor: p.Creditor, CreditAccount: p.CreditAccount,
 		Amount: p.Amount, Currency: p.Currency, Memo: p.Memo, ExpiresAt: p.ExpiresAt, Status: Status(p.Status), Position: new(p.Position), Time: p.Time,
 	}
-	operation.IsMemoUnreadable = p.isMemoUnreadable
+	operation.IsMemoUnreadable, operation.Payment = p.isMemoUnreadable, iso20022.DecodeDetails(p.Memo)
 	operation.Reason, operation.ReasonDetail, operation.Details = p.Reason, p.ReasonDetail, Details(p.Details)
 	if p.entry.Outcome.IsRejection() {
 		operation.Reason, operation.ReasonDetail = p.entry.Outcome.GetReason()

@@ -127,11 +127,8 @@ type StatementQuery struct {
 // ReadStatement returns one page of a statement.
 func (c *Client) ReadStatement(ctx context.Context, query StatementQuery) (Statement, error) {
 	values := url.Values{}
-	for name, instant := range map[string]time.Time{"from": query.From, "to": query.To} {
-		if !instant.IsZero() {
-			values.Set(name, instant.Format(time.RFC3339Nano))
-		}
-	}
+	setTimeParameter(values, "from", query.From)
+	setTimeParameter(values, "to", query.To)
 	if query.Cursor != "" {
 		values.Set("cursor", query.Cursor)
 	}

@@ -2,12 +2,11 @@ package iso20022
 
 import (
 	"bytes"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022/schematest"
 )
 
 func TestReportsValidateAgainstTheSchema(t *testing.T) {
@@ -31,15 +30,7 @@ func TestReportsValidateAgainstTheSchema(t *testing.T) {
 			if err := report.WriteXML(&document); err != nil || !strings.Contains(document.String(), "<GrpSts>"+expected+"<") {
 				t.Fatalf("expected group status %s, actual %s and error %v", expected, &document, err)
 			}
-			schemaPath := filepath.Join(sharedDirectory, "pacs.002.001.10.xsd")
-			command := exec.CommandContext(t.Context(), "xmllint", "--noout", "--nonet", "--schema", schemaPath, "-")
-			if _, err := os.Stat(schemaPath); err != nil || command.Err != nil {
-				t.Skip("schema validation needs xmllint and ../shared")
-			}
-			command.Stdin = &document
-			if output, err := command.CombinedOutput(); err != nil {
-				t.Errorf("%v: %s", err, output)
-			}
+			schematest.AssertValid(t, "pacs.002.001.10", document.Bytes())
 		})
 	}
 }

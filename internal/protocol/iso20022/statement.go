@@ -31,6 +31,7 @@ type StatementEntry struct {
 	// those of that transfer.
 	OriginalID, Memo string
 	Debtor, Creditor Agent
+	IsMemoUnreadable bool
 }
 
 // StatementWriter writes one camt.053.001.08 in constant memory.
@@ -102,12 +103,15 @@ func (e *StatementEntry) buildDetails() *Element {
 		source = newParent(transactionElement, newRemittance(e.Memo))
 	}
 	copyParty := func(name string) *Element { return copyElement(name+"/Pty", source.FindChild(name)) }
-	transferID := cmp.Or(e.OriginalID, e.ID)
+	transferID, note := cmp.Or(e.OriginalID, e.ID), ""
+	if e.IsMemoUnreadable {
+		note = "This node cannot read the memo, so the identifiers and parties are missing."
+	}
 	return newParent("NtryDtls/TxDtls",
 		newParent("Refs", source.FindChild("PmtId/InstrId"), source.FindChild("PmtId/EndToEndId"), newUETR(transferID), source.FindChild("PmtId/TxId"),
 			newText("ClrSysRef", FormatClearingReference(transferID)), newText("AcctSvcrTxId", FormatClearingReference(e.ID))),
 		copyElement("AmtDtls/InstdAmt/Amt", source.FindChild("InstdAmt")),
 		newParent("RltdPties", copyParty("Dbtr"), source.FindChild("DbtrAcct"), copyParty("UltmtDbtr"), copyParty("Cdtr"), source.FindChild("CdtrAcct"), copyParty("UltmtCdtr")),
 		newParent("RltdAgts", e.Debtor.buildElement("DbtrAgt"), e.Creditor.buildElement("CdtrAgt")),
-		source.FindChild("Purp"), source.FindChild("RmtInf"), newText("RtrInf/Rsn/Cd", e.Reason))
+		source.FindChild("Purp"), source.FindChild("RmtInf"), newText("RtrInf/Rsn/Cd", e.Reason), newText("AddtlTxInf", note))
 }

@@ -12,11 +12,13 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
 
 // Fields has the layout of client.TransferRequest, which converts to it.
 type Fields struct {
 	ID, DebitAccount, Creditor, CreditAccount, Amount, Currency, Memo string
+	Payment                                                           *iso20022.PaymentDetails
 	ExpiresAt                                                         time.Time
 	RetryOf                                                           *uint64
 	Label                                                             string
@@ -65,6 +67,9 @@ func (p *parser) checkPresence(field, text string) bool {
 func BuildOperation(epoch *protocol.Epoch, kind protocol.OperationKind, member protocol.MemberIndex, fields Fields) (protocol.Operation, error) {
 	parser := parser{epoch: epoch}
 	operation := protocol.Operation{Kind: kind, Member: member, Creditor: member, ID: parser.parseID("id", fields.ID)}
+	if fields.Payment != nil {
+		fields.Memo = parser.encodePayment(kind, fields)
+	}
 	// One allocation backs the three byte strings.
 	text := []byte(fields.DebitAccount + fields.CreditAccount + fields.Memo)
 	creditOffset, memoOffset := len(fields.DebitAccount), len(fields.DebitAccount)+len(fields.CreditAccount)
@@ -198,6 +203,20 @@ func (p *parser) parseMoney(amountField, amountText, currencyField, currencyText
 		p.rejectField(amountField, "AM01", "the amount must be greater than zero")
 	}
 	return amount, code
+}
+
+// encodePayment returns the memo that carries fields.Payment.
+func (p *parser) encodePayment(kind protocol.OperationKind, fields Fields) string {
+	memo, defect := fields.Payment.EncodeMemo()
+	switch {
+	case kind != protocol.KindTransfer:
+		p.rejectField("payment", "CH17", "the field needs the type transfer, but the type is %s", kind)
+	case fields.Memo != "":
+		p.rejectField("memo", "CH17", "the field excludes payment; put the text in payment.remittance_lines")
+	case defect != nil:
+		p.rejectField("payment"+defect.Path, "CH16", "%s", defect.Detail)
+	}
+	return memo
 }
 
 func (p *parser) parseMemo(memo []byte) []byte {

@@ -27,8 +27,12 @@ type accountRequest struct {
 	isCurrent        bool
 }
 
-func (s *server) parseAccountRequest(request *http.Request) (account accountRequest, err error) {
-	account.memberName, account.name = request.PathValue("member"), request.PathValue("account")
+func (s *server) parseAccountRequest(request *http.Request) (accountRequest, error) {
+	return s.findAccount(request.PathValue("member"), request.PathValue("account"))
+}
+
+func (s *server) findAccount(memberName, name string) (account accountRequest, err error) {
+	account.memberName, account.name = memberName, name
 	if err := protocol.ValidateName(account.name); err != nil {
 		return account, newFieldProblem(http.StatusBadRequest, "account", "%v", err)
 	}
@@ -49,19 +53,27 @@ func (s *server) getAccount(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
+	description, err := s.describeAccount(account)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, &description)
+}
+
+func (s *server) describeAccount(account accountRequest) (client.Account, error) {
 	chain := s.Node.GetTentativeChain()
 	final, exists, head := s.Store.ReadAccount(account.member, []byte(account.name))
 	if !exists {
-		return s.describeUnknownAccount(account, head)
+		return client.Account{}, s.describeUnknownAccount(account, head)
 	}
 	tentativeBalance := findTentativeBalance(trimTentativeChain(chain, head), ledger.AccountChange{Member: account.member, Name: []byte(account.name), Account: final})
 	policy, reservedAmount := head.Records.GetPolicy(account.member, []byte(account.name)), head.Records.GetReservedAmount(account.member, []byte(account.name))
-	return writeJSON(writer, http.StatusOK, &client.Account{
+	return client.Account{
 		Member: account.memberName, Account: account.name, Currency: final.Currency.String(),
 		Balance: s.formatMoney(final.Balance, final.Currency), TentativeBalance: s.formatMoney(tentativeBalance, final.Currency),
 		ReservedAmount: s.formatMoney(reservedAmount, final.Currency), Incoming: policy.Incoming.String(), TimeoutSeconds: policy.TimeoutSeconds,
 		Checkpoint: s.describeCheckpoint(head, account.isCurrent),
-	})
+	}, nil
 }
 
 // getFirstSlotFrom returns the first slot whose ledger time is not before instant.
@@ -76,8 +88,9 @@ func (s *server) getFirstSlotFrom(instant time.Time) protocol.Slot {
 // statementQuery is a query with the period and the format as the client stated them.
 type statementQuery struct {
 	statestore.StatementQuery
-	from, to         time.Time
-	isCSV, omitMemos bool
+	from, to  time.Time
+	format    string
+	omitMemos bool
 }
 
 func (s *server) parseStatementQuery(request *http.Request) (statementQuery, error) {
@@ -90,8 +103,13 @@ func (s *server) parseStatementQuery(request *http.Request) (statementQuery, err
 			query.rejectParameter("to", "at or after the parameter from")
 		}
 	}
-	isCSV := query.parseFormat("csv")
-	return statementQuery{parsed, from, to, isCSV, query.parseOmitMemos(request)}, query.err
+	format := query.parseFormat("csv", statementMessageFormat)
+	for _, name := range []string{"cursor", "limit"} {
+		if format == statementMessageFormat && query.Get(name) != "" {
+			query.rejectParameter(name, "valid with format=camt.053, which streams the whole period")
+		}
+	}
+	return statementQuery{parsed, from, to, format, query.parseOmitMemos(request)}, query.err
 }
 
 func (s *server) readStatement(writer http.ResponseWriter, request *http.Request) error {
@@ -105,6 +123,9 @@ func (s *server) readStatement(writer http.ResponseWriter, request *http.Request
 	}
 	if account.member != s.Self {
 		return newFieldProblem(http.StatusUnprocessableEntity, "member", "this node keeps statements only for its own member %s", s.getMemberName(s.Self))
+	}
+	if query.format == statementMessageFormat {
+		return s.streamStatementMessage(request, writer, account, query)
 	}
 	var document bytes.Buffer
 	reservation := memoryReservation{budget: s.budget}
@@ -121,30 +142,35 @@ func (s *server) readStatement(writer http.ResponseWriter, request *http.Request
 	}
 	reservation.setSize(int64(document.Cap()))
 	contentType := jsonContentType
-	if query.isCSV {
+	if query.format == "csv" {
 		contentType = csvContentType
 	}
 	writeBody(writer, http.StatusOK, contentType, document.Bytes())
 	return nil
 }
 
-// encodeStatement writes one page to document, and the fields that CSV lacks to header.
-func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, account accountRequest, query statementQuery) error {
+func (s *server) readStatementPage(account accountRequest, query statementQuery) (statestore.StatementPage, error) {
 	query.Account = []byte(account.name)
 	page, err := s.Store.ReadStatement(query.StatementQuery)
 	if errors.Is(err, statestore.ErrUnknownAccount) {
-		return s.describeUnknownAccount(account, s.Store.GetHead())
+		return page, s.describeUnknownAccount(account, s.Store.GetHead())
 	}
+	// Later chain blocks have higher slots than the checkpoint.
+	if err == nil && page.Head.Checkpoint.Slot+1 < query.ToSlot {
+		return page, describeOpenPeriod(query.to, s.describeCheckpoint(page.Head, account.isCurrent))
+	}
+	return page, err
+}
+
+// encodeStatement writes one page to document, and the fields that CSV lacks to header.
+func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, account accountRequest, query statementQuery) error {
+	page, err := s.readStatementPage(account, query)
 	if err != nil {
 		return err
 	}
-	// Later chain blocks have higher slots than the checkpoint.
-	if page.Head.Checkpoint.Slot+1 < query.ToSlot {
-		return describeOpenPeriod(query.to, s.describeCheckpoint(page.Head, account.isCurrent))
-	}
 	statement := s.describeStatement(account, &page, query.omitMemos)
 	statement.From, statement.To, statement.IsPeriodClosed = query.from.UTC(), query.to.UTC(), query.ToSlot != 0
-	if !query.isCSV {
+	if query.format != "csv" {
 		return json.MarshalEncode(jsontext.NewEncoder(document), &statement)
 	}
 	if err := statement.WriteCSV(document, true, true); err != nil {

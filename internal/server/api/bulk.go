@@ -28,13 +28,11 @@ func (s *server) readBulkRequest(writer http.ResponseWriter, request *http.Reque
 	}
 	readiness := s.getReadiness()
 	err = decodeBulk(writer, request, func(transfer client.TransferRequest, err error) {
+		var operation protocol.Operation
 		if err == nil {
-			var operation protocol.Operation
-			if operation, err = s.buildOperation(protocol.KindTransfer, operationbuilder.Fields(transfer)); err == nil {
-				bulk.operations = append(bulk.operations, operation)
-			}
+			operation, err = s.buildOperation(protocol.KindTransfer, operationbuilder.Fields(transfer))
 		}
-		bulk.itemErrors = append(bulk.itemErrors, err)
+		bulk.addItem(operation, err)
 	})
 	bulk.readiness = readiness.mergeWith(s.getReadiness()) // Reading the body can take a minute.
 	return bulk, err
@@ -45,11 +43,24 @@ func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
+	return s.writeResults(request.Context(), writer, s.submitBulk(request, &bulk), bulk.options, bulk.readiness)
+}
+
+// addItem adds the result of a builder.
+func (b *bulkRequest) addItem(operation protocol.Operation, err error) {
+	if err == nil {
+		b.operations = append(b.operations, operation)
+	}
+	b.itemErrors = append(b.itemErrors, err)
+}
+
+// submitBulk returns one result per item.
+func (s *server) submitBulk(request *http.Request, bulk *bulkRequest) []outbox.Result {
 	results := s.Submissions.Submit(request.Context(), bulk.operations, s.beginSubmission(request, bulk.operations, bulk.options, bulk.readiness.refusal))
 	if len(results) < len(bulk.itemErrors) {
-		results = mergeItemErrors(results, bulk.itemErrors)
+		return mergeItemErrors(results, bulk.itemErrors)
 	}
-	return s.writeResults(request.Context(), writer, results, bulk.options, bulk.readiness)
+	return results
 }
 
 func mergeItemErrors(submitted []outbox.Result, itemErrors []error) []outbox.Result {

@@ -11,6 +11,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
@@ -80,6 +81,7 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 	}
 	if !omitMemo {
 		description.Memo, description.IsMemoUnreadable = s.openEntryMemo(operation, state.Outcome)
+		description.Payment = iso20022.DecodeDetails(description.Memo)
 	}
 	switch state.Status {
 	case outbox.StatusPending:

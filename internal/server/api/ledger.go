@@ -22,7 +22,7 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 	query := newQueryParser(request)
 	from, limit := query.parseUint("from", 0, math.MaxInt64), query.parsePageSize()
 	omitMemos, includeEncoding := query.parseOmitMemos(request), query.parseBool("include_encoding")
-	isBinary := query.parseFormat("binary")
+	isBinary := query.parseFormat("binary") != ""
 	if query.err != nil {
 		return query.err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
@@ -31,9 +32,19 @@ func (s *server) findMember(field, name string) (protocol.MemberIndex, error) {
 	return 0, problem
 }
 
-func (s *server) parseOperationKey(request *http.Request) (key protocol.OperationKey, err error) {
-	if key.ID, err = operationbuilder.ParseID(request.PathValue("id")); err == nil {
-		key.Member, err = s.findMember("debtor", request.PathValue("debtor"))
+func (s *server) parseOperationKey(request *http.Request) (protocol.OperationKey, error) {
+	return s.findOperationKey(request.PathValue("debtor"), request.PathValue("id"))
+}
+
+// findOperationKey also takes a BIC or clearing ID as debtor, and a ClrSysRef as id.
+func (s *server) findOperationKey(debtor, id string) (key protocol.OperationKey, err error) {
+	if parsed, isID := parseIDReference(id); isID {
+		key.ID = parsed
+	} else {
+		key.ID, err = operationbuilder.ParseID(id)
+	}
+	if err == nil {
+		key.Member, err = s.resolveMember("debtor", debtor)
 	}
 	return key, err
 }
@@ -96,11 +107,19 @@ func (s *server) waitForState(ctx context.Context, key protocol.OperationKey, ti
 }
 
 func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) error {
+	query := newQueryParser(request)
+	isMessage := query.parseFormat(iso20022.TypeTransfer) != ""
+	if query.err != nil {
+		return query.err
+	}
 	state, options, err := s.lookUpOperation(request)
 	if err != nil {
 		return err
 	}
 	s.waitForDecision(request.Context(), state, options)
+	if isMessage {
+		return s.writeTransferMessage(writer, request, state, options)
+	}
 	operation, err := s.describeCurrentState(state, options.omitMemos)
 	if err != nil {
 		return err

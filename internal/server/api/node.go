@@ -89,9 +89,17 @@ func (s *server) getGenesis(writer http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) getNetwork(writer http.ResponseWriter, _ *http.Request) error {
-	isCurrent, err := s.checkSynced()
+	network, err := s.describeNetwork()
 	if err != nil {
 		return err
+	}
+	return writeJSON(writer, http.StatusOK, &network)
+}
+
+func (s *server) describeNetwork() (client.Network, error) {
+	isCurrent, err := s.checkSynced()
+	if err != nil {
+		return client.Network{}, err
 	}
 	head := s.Store.GetHead()
 	network := client.Network{
@@ -114,7 +122,7 @@ func (s *server) getNetwork(writer http.ResponseWriter, _ *http.Request) error {
 		}
 		network.Currencies = append(network.Currencies, description)
 	}
-	return writeJSON(writer, http.StatusOK, &network)
+	return network, nil
 }
 
 func describeMember(index int, member protocol.Member) client.Member {

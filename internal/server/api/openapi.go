@@ -65,7 +65,7 @@ func describeRoute(registry huma.Registry, route route) *huma.Operation {
 			"default": {Description: "An RFC 9457 problem.", Content: describeContent(problemContentType[0], client.Problem{})},
 		},
 	}
-	if _, isOperation := route.response.(client.Operation); isOperation && route.method == http.MethodPost {
+	if _, isOperation := route.response.(client.Operation); (isOperation || route.textMediaType != "") && route.method == http.MethodPost {
 		operation.Responses["202"] = &huma.Response{Description: "Accepted, and not terminal yet.", Content: content}
 	}
 	if route.eventData != nil {
@@ -76,6 +76,8 @@ func describeRoute(registry huma.Registry, route route) *huma.Operation {
 	}
 	if route.request != nil {
 		operation.RequestBody = &huma.RequestBody{Required: true, Content: describeContent("application/json", route.request)}
+	} else if route.method == http.MethodPost && route.textMediaType != "" {
+		operation.RequestBody = &huma.RequestBody{Required: true, Content: content}
 	}
 	if strings.HasPrefix(route.path, "/v1") {
 		operation.Security = []map[string][]string{{securitySchemeName: {string(route.scope)}}}

@@ -94,13 +94,16 @@ func (p *queryParser) parseBool(name string) bool {
 	return value == "true"
 }
 
-// parseFormat reports whether the parameter format selects alternative instead of JSON.
-func (p *queryParser) parseFormat(alternative string) bool {
+// parseFormat returns the one of alternatives that the parameter format selects, or "" for JSON.
+func (p *queryParser) parseFormat(alternatives ...string) string {
 	format := p.Get("format")
-	if format != "" && format != "json" && format != alternative {
-		p.rejectParameter("format", "json or "+alternative)
+	if slices.Contains(alternatives, format) {
+		return format
 	}
-	return format == alternative
+	if format != "" && format != "json" {
+		p.rejectParameter("format", "json or "+strings.Join(alternatives, " or "))
+	}
+	return ""
 }
 
 // parseTime returns the zero time for an absent parameter.

@@ -45,6 +45,7 @@ func (s *server) listRoutes() []route {
 		withScope(client.ScopeRead, s.listGovernanceRoutes()...),
 		withScope(client.ScopeRead, s.listNodeRoutes()...),
 		withScope(client.ScopeRead, s.listListingRoutes()...),
+		s.listMessageRoutes(),
 		s.listOperatorRoutes(),
 		s.listTokenRoutes(),
 	)
@@ -82,7 +83,8 @@ func (s *server) listSubmissionRoutes() []route {
 func (s *server) listLedgerRoutes() []route {
 	return []route{
 		{id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}", summary: "Look up a transfer or another operation",
-			handle: s.getTransfer, parameters: answerParameters, response: client.Operation{}},
+			handle: s.getTransfer, response: client.Operation{}, textMediaType: xmlContentType[0],
+			parameters: append([]queryParameter{{"format", huma.TypeString, "`json`, or `pacs.008` for a final or reserved transfer."}}, answerParameters...)},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
 			handle: s.getReceipt, response: map[string]any{}, parameters: append([]queryParameter{
 				{"position", huma.TypeInteger, "Selects the entry if the ID has several. The default is the latest."},
@@ -109,7 +111,7 @@ func (s *server) listLedgerRoutes() []route {
 				{"from", huma.TypeString, "The first ledger time, in RFC 3339."},
 				{"to", huma.TypeString, "The ledger time before which the statement ends."},
 				{"cursor", huma.TypeString, "The previous page's next_cursor."}, limitParameter,
-				{"format", huma.TypeString, "`json` or `csv`. With CSV, the Next-Cursor header holds the cursor."},
+				{"format", huma.TypeString, "`json`, `csv` or `camt.053`. With CSV, the Next-Cursor header holds the cursor. A camt.053 is XML and has the whole period."},
 			}},
 		{id: "streamEvents", method: http.MethodGet, path: "/v1/events", summary: "Stream a member's events as server-sent events",
 			handle: s.streamEvents, class: classEvents, refusesHead: true, eventData: client.Event{}, parameters: []queryParameter{

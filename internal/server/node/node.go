@@ -185,6 +185,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	stateConfig := statestore.Config{
 		Directory: n.getPath(stateDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.member, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
 		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) }, CapturesSnapshots: true, MaxIDFilterSizeBytes: n.MaxIDFilterSizeBytes,
+		NewReferences: api.NewReferenceFactory(n.member, n.Keys.Memo),
 	}
 	if err := n.getSnapshotDirectory().InstallPending(stateConfig, n.blocks); err != nil {
 		return stored, err

@@ -50,7 +50,8 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	l.checkError(err)
 	node.store, err = statestore.Open(statestore.Config{
 		Directory: l.t.TempDir(), FS: vfs.Default, Network: l.network, Self: member, Blocks: l, Registerer: registry, Logger: logger,
-		OpenBalances: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(l.fixture.Balances)), nil },
+		NewReferences: api.NewReferenceFactory(member, [][32]byte{protocoltest.GetSeed(member, "memo")}),
+		OpenBalances:  func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(l.fixture.Balances)), nil },
 	})
 	l.checkError(err)
 	l.t.Cleanup(func() { l.checkError(node.store.Close()) })

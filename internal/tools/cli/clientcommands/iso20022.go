@@ -1,11 +1,13 @@
 package clientcommands
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
@@ -24,8 +26,8 @@ type inspectedTransaction struct {
 func newISO20022Command() *cobra.Command {
 	inspect := &cobra.Command{
 		Use:   "inspect FILE",
-		Short: "List the transactions of a pacs.008 file, offline",
-		Long:  "List the transactions of a pacs.008 file, offline. A wrong count or control sum, for which transfer --file would refuse the file, is a warning on standard error.",
+		Short: "List the transactions of a pacs.008, pacs.004 or camt.056 file, offline",
+		Long:  "List the transactions of a pacs.008, pacs.004 or camt.056 file, offline. A wrong count or control sum, for which transfer --file would refuse the file, is a warning on standard error.",
 		Args:  usage.RequireArguments(1),
 	}
 	isJSON := inspect.Flags().Bool("json", false, "print JSON")
@@ -74,4 +76,30 @@ func printTransactions(command *cobra.Command, transactions []iso20022.Transacti
 		return printJSON(command.OutOrStdout(), inspected)
 	}
 	return printTable(command.OutOrStdout(), rows)
+}
+
+// addFormatFlag defines --format, whose only value is the name of an ISO 20022 message.
+func addFormatFlag(command *cobra.Command, messageName, content string) (isSet *bool) {
+	isSet = new(bool)
+	format := command.Flags().String("format", "", "`"+messageName+"` prints "+content+" as that ISO 20022 message")
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		*isSet = command.Flags().Changed("format")
+		if *isSet && (*format != messageName || command.Flags().Changed("json")) {
+			return fmt.Errorf("--format is %q, expected %s without --json", *format, messageName)
+		}
+		return nil
+	}
+	return isSet
+}
+
+func printTransferMessage(ctx context.Context, command *cobra.Command, apiClient *client.Client, transfer *client.Operation) error {
+	message, err := apiClient.GetTransferMessage(ctx, transfer.Debtor, transfer.ID)
+	if err != nil {
+		return err
+	}
+	if transfer.Status != client.StatusFinal {
+		command.PrintErrf("The transfer is %s, not final: do not credit the customer yet.\n", transfer.Status)
+	}
+	_, err = command.OutOrStdout().Write(message)
+	return err
 }

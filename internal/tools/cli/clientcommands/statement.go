@@ -23,7 +23,8 @@ func newStatementCommand() *cobra.Command {
 	from := command.Flags().String("from", "", "first ledger `TIME`: a UTC date or RFC 3339 (default: genesis)")
 	to := command.Flags().String("to", "", "final ledger `TIME` before which the statement ends (default: the latest checkpoint)")
 	isCSV := command.Flags().Bool("csv", false, "print CSV, which takes constant memory for any number of entries")
-	command.MarkFlagsMutuallyExclusive("csv", "json")
+	isMessage := addFormatFlag(command, "camt.053", "the statement, in constant memory for any number of entries,")
+	command.MarkFlagsMutuallyExclusive("csv", "json", "format")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 		query := client.StatementQuery{Limit: statementPageSize}
 		var fromErr, toErr, err error
@@ -34,6 +35,9 @@ func newStatementCommand() *cobra.Command {
 		}
 		if query.Member, query.Account, err = resolveName(command.Context(), apiClient, arguments[0]); err != nil {
 			return err
+		}
+		if *isMessage {
+			return apiClient.WriteStatementMessage(command.Context(), command.OutOrStdout(), query)
 		}
 		if *isCSV {
 			return printStatementCSV(command, apiClient, query)

@@ -99,7 +99,8 @@ func describeOperation(operation *client.Operation) []field {
 	} else {
 		fields = append(fields, field{"Currency", operation.Currency})
 	}
-	fields = append(fields, field{"Counter leg", formatCounterLeg(operation)}, field{"Memo", formatMemo(operation.Memo, operation.IsMemoUnreadable)})
+	fields = append(fields, field{"Counter leg", formatCounterLeg(operation)})
+	fields = append(fields, describeMemo(operation)...)
 	fields = append(fields, describeDetails(operation)...)
 	fields = append(fields, field{"Timeline", formatTimeline(operation.Timeline)})
 	if operation.Position == nil {

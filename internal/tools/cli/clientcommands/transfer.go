@@ -14,8 +14,8 @@ import (
 func newTransferCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "transfer (--from ACCOUNT --to MEMBER/ACCOUNT --amount AMOUNT --currency CODE | --file FILE)",
-		Short: "Send a transfer, or a CSV or pacs.008 file, and wait for finality",
-		Long:  "Send a transfer, or a CSV or pacs.008 file, and wait for finality. The exit status is non-zero if a transfer is rejected, expires or is not final within --timeout.",
+		Short: "Send a transfer, or a CSV, pacs.008, pacs.004 or camt.056 file, and wait for finality",
+		Long:  "Send a transfer, or a CSV, pacs.008, pacs.004 or camt.056 file, and wait for finality. The exit status is non-zero if a transfer is rejected, expires or is not final within --timeout.",
 		Example: "  lindqvist transfer --devnet devnet --from usd --to member-001/usd --amount 12.50 --currency USD --memo 'Invoice 17'\n" +
 			"  lindqvist transfer --devnet devnet --file payroll.csv --reference 2030-01 --report results.csv\n" +
 			"  lindqvist transfer show --devnet devnet member-000/8a562c67-ca16-48ba-b074-65581be6f011",
@@ -28,6 +28,9 @@ func newTransferCommand() *cobra.Command {
 	file := addFileFlags(command)
 	retryOf := command.Flags().Uint64("retry-of", 0, "with --id, make one new attempt after the rejection for lack of funds at this position")
 	command.MarkFlagsMutuallyExclusive("file", "retry-of")
+	paymentPath := command.Flags().String("payment", "", "JSON `FILE` with the parties, identifiers, charges and purpose, which only the two members can read")
+	command.MarkFlagsMutuallyExclusive("payment", "memo")
+	command.MarkFlagsMutuallyExclusive("payment", "file")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("retry-of") {
 			transfer.RetryOf = retryOf
@@ -47,12 +50,16 @@ func newTransferCommand() *cobra.Command {
 		if transfer.Creditor, transfer.CreditAccount, err = parseDestination(*destination); err != nil {
 			return err
 		}
+		transfer.Payment, err = readPaymentDetails(*paymentPath)
+		if err != nil {
+			return fmt.Errorf("--payment: %w", err)
+		}
 		return environment.submitOperation(command, flags, func(ctx context.Context, id string, expiresAt time.Time, options client.Options) (client.Operation, error) {
 			transfer.ID, transfer.ExpiresAt = id, expiresAt
 			return apiClient.SubmitTransfer(ctx, transfer, options)
 		})
 	})
-	command.AddCommand(newTransferShowCommand(environment), newTransferListCommand(environment), newReservedCommand(environment))
+	command.AddCommand(newTransferShowCommand(environment), newTransferListCommand(environment), newFindCommand(environment), newReservedCommand(environment))
 	command.AddCommand(newLinkedCommands(environment)...)
 	return command
 }
@@ -81,6 +88,7 @@ func newTransferShowCommand(environment *environment) *cobra.Command {
 	}
 	shouldWait := command.Flags().Bool("wait", false, "wait until the status is terminal")
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait")
+	isMessage := addFormatFlag(command, "pacs.008", "a final or reserved transfer with everything that its debtor sent")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
@@ -94,6 +102,9 @@ func newTransferShowCommand(environment *environment) *cobra.Command {
 		}
 		if err != nil {
 			return err
+		}
+		if *isMessage {
+			return printTransferMessage(ctx, command, apiClient, &operation)
 		}
 		if err := environment.printResult(command, &operation, describeOperation(&operation)); err != nil {
 			return err

@@ -29,8 +29,8 @@ type fileFlags struct {
 
 func addFileFlags(command *cobra.Command) *fileFlags {
 	file, flags := &fileFlags{}, command.Flags()
-	flags.StringVar(&file.path, "file", "", "send the transfers of a CSV or pacs.008 `FILE`; --from is then the default debit account")
-	flags.StringVar(&file.reportPath, "report", "", "with --file, write the results to `FILE`: CSV for CSV, pacs.002 for pacs.008")
+	flags.StringVar(&file.path, "file", "", "send the transfers of a CSV or pacs.008 `FILE`, the returns of a pacs.004 or the recalls of a camt.056; --from is then the default debit account")
+	flags.StringVar(&file.reportPath, "report", "", "with --file, write the results to `FILE`: CSV for CSV, pacs.002 for XML")
 	flags.StringVar(&file.options.Reference, "reference", "", "with --file, the `NAME` of this file in every run of it, such as payroll-2030-01; required unless every payment has an ID")
 	flags.StringVar(&file.options.CreditAccount, "credit-account", "", "with a pacs.008 file, the creditor agents' `ACCOUNT` (default: the currency in lower case)")
 	flags.StringVar(&file.decimalSeparator, "decimal-separator", "", "with a CSV file, the `CHARACTER` before the decimals: . or , (default: inferred where unambiguous)")

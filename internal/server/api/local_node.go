@@ -1,0 +1,120 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+var errWaitEnded = errors.New("the timeout passed before the earlier transactions had an outcome")
+
+// localNode implements paymentfile.Node for one request. Its submissions have the limits of the request's token.
+type localNode struct {
+	*server
+	request *http.Request
+	// deadline ends every wait.
+	deadline          time.Time
+	waitsForDecisions bool
+	// refusal is the first problem of a submitted operation.
+	refusal atomic.Pointer[client.Problem]
+}
+
+// convertError returns err as a client would receive it.
+func (n *localNode) convertError(err error) error {
+	if err == nil {
+		return nil
+	} else if errors.Is(err, context.Canceled) {
+		err = outbox.ErrInterrupted
+	}
+	return n.convertToProblem(err)
+}
+
+func (n *localNode) GetNetwork(context.Context) (client.Network, error) { return n.describeNetwork() }
+
+func (n *localNode) GetAccount(_ context.Context, member, name string) (client.Account, error) {
+	account, err := n.findAccount(member, name)
+	if err != nil {
+		return client.Account{}, err
+	}
+	return n.describeAccount(account)
+}
+
+func (n *localNode) GetTransfer(ctx context.Context, debtor, id string, options client.Options) (operation client.Operation, _ error) {
+	var state outbox.State
+	key, err := n.findOperationKey(debtor, id)
+	if err = cmp.Or(ctx.Err(), err); err == nil {
+		state, err = n.findState(key)
+	}
+	if err == nil {
+		operation, err = n.describeCurrentState(state, options.OmitMemos)
+	}
+	return operation, n.convertError(err)
+}
+
+// SearchTransfers returns the first page.
+func (n *localNode) SearchTransfers(ctx context.Context, query client.SearchQuery) (client.SearchPage, error) {
+	page, err := n.readSearchPage(ctx, query, nil, false)
+	return page, n.convertError(err)
+}
+
+func (n *localNode) SubmitTransfers(ctx context.Context, transfers []client.TransferRequest, options client.Options) ([]client.Result, error) {
+	return n.submitItems(ctx, len(transfers), options, func(index int) (protocol.Operation, error) {
+		return n.buildOperation(protocol.KindTransfer, operationbuilder.Fields(transfers[index]))
+	})
+}
+
+func (n *localNode) ReturnTransfer(ctx context.Context, request client.ReturnRequest, options client.Options) (client.Operation, error) {
+	return n.submitLinked(ctx, protocol.KindReturn, operationbuilder.LinkedFields(request), options)
+}
+
+func (n *localNode) RecallTransfer(ctx context.Context, request client.RecallRequest, options client.Options) (client.Operation, error) {
+	return n.submitLinked(ctx, protocol.KindRecall, operationbuilder.RecallFields(request).ConvertFields(n.getMemberName(n.Self)), options)
+}
+
+func (n *localNode) submitLinked(ctx context.Context, kind protocol.OperationKind, fields operationbuilder.LinkedFields, options client.Options) (client.Operation, error) {
+	results, err := n.submitItems(ctx, 1, options, func(int) (protocol.Operation, error) { return n.buildLinked(ctx, kind, fields) })
+	if results[0].Error != nil {
+		return client.Operation{}, results[0].Error
+	}
+	return *results[0].Operation, err
+}
+
+// submitItems returns one result per item, with errWaitEnded if options wait for one that is still open.
+func (n *localNode) submitItems(ctx context.Context, itemCount int, options client.Options, build func(index int) (protocol.Operation, error)) (_ []client.Result, waitErr error) {
+	bulk := bulkRequest{readiness: n.getReadiness()}
+	for index := range itemCount {
+		bulk.addItem(build(index))
+	}
+	if options.Wait {
+		bulk.options.waitTimeout = max(0, time.Until(n.deadline))
+	}
+	if options.Wait && !options.SkipDecisions && n.waitsForDecisions {
+		bulk.options.waitDeadline = n.deadline
+	}
+	results := make([]client.Result, itemCount)
+	for index, result := range n.submitBulk(n.request, &bulk) {
+		var operation client.Operation
+		if result.Err == nil {
+			n.waitForDecision(ctx, result.State, bulk.options)
+			operation, result.Err = n.describeCurrentState(result.State, options.OmitMemos)
+		}
+		if result.Err != nil {
+			results[index].Error = n.convertToProblem(bulk.readiness.replaceStaleError(result.Err))
+			n.refusal.CompareAndSwap(nil, results[index].Error)
+			continue
+		}
+		results[index].Operation = &operation
+		if options.Wait && !result.Status.IsTerminal() {
+			waitErr = errWaitEnded
+		}
+	}
+	return results, waitErr
+}

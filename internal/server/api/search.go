@@ -1,0 +1,176 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
+)
+
+// referenceSchemeVersion must rise with every change to the result of listReferences.
+const referenceSchemeVersion = "1"
+
+// NewReferenceFactory returns the statestore.Config.NewReferences that searches need. A change of memoKeys
+// rebuilds the index, since a new key can open memos that were unreadable.
+func NewReferenceFactory(self protocol.MemberIndex, memoKeys [][32]byte) func(*protocol.Network) (memberhistory.References, error) {
+	return func(network *protocol.Network) (memberhistory.References, error) {
+		keyring, err := memo.NewKeyring(network, self, memoKeys)
+		if err != nil {
+			return memberhistory.References{}, err
+		}
+		return memberhistory.References{
+			Version: referenceSchemeVersion + " " + keyring.GetFingerprint().String(),
+			Extract: func(entry ledger.Entry) []string { return listReferences(keyring, entry.Operation) },
+		}, nil
+	}
+}
+
+func listReferences(keyring *memo.Keyring, operation *protocol.Operation) []string {
+	references := []string{formatIDReference(operation.ID)}
+	if !keyring.HasPrefix(operation, iso20022.MemoPrefix) {
+		return references
+	}
+	plaintext, _ := keyring.Open(operation) // An unreadable memo has no EndToEndId.
+	if reference := normalizeReference(iso20022.FindEndToEndID(plaintext)); reference != "" && reference != iso20022.NotProvided {
+		references = append(references, reference)
+	}
+	return references
+}
+
+// formatIDReference starts with a byte that no UTF-8 text has.
+func formatIDReference(id protocol.OperationID) string { return "\xff" + string(id[:]) }
+
+// normalizeReference gives a UETR and its ClrSysRef one key, and ignores case and surrounding white space.
+func normalizeReference(text string) string {
+	if id, isID := parseIDReference(text); isID {
+		return formatIDReference(id)
+	}
+	return strings.ToUpper(strings.TrimSpace(text))
+}
+
+func parseIDReference(text string) (protocol.OperationID, bool) {
+	const maxLength = 36 // uuid.Parse does not check the ends of a longer form.
+	text = strings.TrimSpace(text)
+	id, err := uuid.Parse(text)
+	return id, err == nil && len(text) <= maxLength
+}
+
+func (s *server) searchTransfers(writer http.ResponseWriter, request *http.Request) error {
+	parser := newQueryParser(request)
+	query := client.SearchQuery{Reference: parser.Get("reference"), Debtor: parser.Get("debtor"), Limit: statestore.DefaultListingEntryCount}
+	var cursor *uint64
+	if parser.Get("cursor") != "" {
+		cursor = new(parser.parseUint("cursor", 0, math.MaxInt64))
+	}
+	if parser.Get("limit") != "" {
+		query.Limit = parser.parsePageSize()
+	}
+	if normalizeReference(query.Reference) == "" {
+		parser.rejectParameter("reference", "an EndToEndId, a UETR or a ClrSysRef")
+	}
+	omitMemos := parser.parseOmitMemos(request)
+	if parser.err != nil {
+		return parser.err
+	}
+	id, isID := parseIDReference(query.Reference)
+	scopeErr := checkMemoScope(request, "a search by EndToEndId")
+	if scopeErr != nil && !isID {
+		return scopeErr
+	}
+	memory := memoryReservation{budget: s.budget}
+	defer memory.setSize(0)
+	var page client.SearchPage
+	err := s.historyWorkers.runStep(request.Context(), func() (err error) {
+		if err = memory.growToSize(int64(query.Limit)*protocol.MaxMemoBytes, historyMemoryLimitBytes); err == nil {
+			page, err = s.readSearchPage(request.Context(), query, cursor, omitMemos)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if scopeErr != nil { // An EndToEndId can have the form of an ID.
+		page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return transfer.ID != id.String() })
+	}
+	return writeJSON(writer, http.StatusOK, &page)
+}
+
+// checkMemoScope refuses feature, which discloses the content of memos, unless the request's token may read them.
+func checkMemoScope(request *http.Request, feature string) error {
+	if token := getToken(request); !token.HasScope(client.ScopeReadMemos) {
+		return newProblem(http.StatusForbidden, client.CodeMissingScope, "%s needs the scope %q, which token %q does not have", feature, client.ScopeReadMemos, token.GetName())
+	}
+	return nil
+}
+
+// resolveMember is findMember for a name, a BIC or a clearing ID.
+func (s *server) resolveMember(field, identifier string) (protocol.MemberIndex, error) {
+	if index, isName := s.Network.GetCurrentEpoch().FindMember(identifier); isName {
+		return index, nil
+	}
+	network, err := s.describeNetwork()
+	if err != nil {
+		return 0, err
+	}
+	member, err := paymentfile.FindMember(&network, field, identifier)
+	if err != nil {
+		return 0, newFieldProblem(http.StatusUnprocessableEntity, field, "%v", err)
+	} else if member != nil {
+		identifier = member.Name
+	}
+	return s.findMember(field, identifier)
+}
+
+// readSearchPage examines at most query.Limit entries, so a page for one debtor can be short and have a next one.
+func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, cursor *uint64, omitMemos bool) (page client.SearchPage, err error) {
+	isCurrent, err := s.checkSynced()
+	debtor := s.Self
+	if err == nil && query.Debtor != "" {
+		debtor, err = s.resolveMember("debtor", query.Debtor)
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return page, err
+	}
+	var states []outbox.State
+	// The index has only final entries. The outbox is read first, so that an operation which becomes final meanwhile is found.
+	if id, isID := parseIDReference(query.Reference); isID && cursor == nil && debtor == s.Self {
+		if state, err := s.findState(protocol.OperationKey{Member: s.Self, ID: id}); err == nil && (!state.Status.IsTerminal() || state.Status == outbox.StatusExpired) {
+			states = append(states, state)
+		}
+	}
+	found, err := s.Store.FindByReference(normalizeReference(query.Reference), statestore.PageQuery{Cursor: cursor, IsDescending: true, Limit: query.Limit})
+	if err != nil {
+		return page, err
+	}
+	states = slices.DeleteFunc(states, func(open outbox.State) bool {
+		return slices.ContainsFunc(found.Entries, func(entry ledger.Entry) bool { return entry.Operation.GetKey() == open.Operation.GetKey() })
+	})
+	for _, entry := range found.Entries {
+		if query.Debtor == "" || entry.Operation.Member == debtor {
+			states = append(states, outbox.NewFinalState(entry))
+		}
+	}
+	page = client.SearchPage{Transfers: make([]client.Operation, len(states)), Checkpoint: s.describeCheckpoint(found.Head, isCurrent)}
+	if found.NextCursor != nil {
+		page.NextCursor = strconv.FormatUint(*found.NextCursor, 10)
+	}
+	for index := 0; index < len(states) && err == nil; index++ {
+		page.Transfers[index], err = s.describeCurrentState(states[index], omitMemos)
+	}
+	return page, err
+}
