@@ -9,13 +9,20 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 const runningText = "Press Ctrl-C"
 
-func TestMain(m *testing.M) { devnettest.RunMain(m, main) }
+func TestMain(m *testing.M) {
+	// TestIntegrationGuide runs its processes on the version that is not frozen yet.
+	if os.Getenv("LINDQVIST_TEST_LATEST_VERSION") != "" {
+		protocol.EnableLatestVersion()
+	}
+	devnettest.RunMain(m, main)
+}
 
 func isAnyRunning(nodes []devnet.Node) bool {
 	return slices.ContainsFunc(nodes, func(node devnet.Node) bool { return devnettest.IsRunning(node.PID) })

@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"cmp"
 	"encoding/xml"
 	"slices"
 	"strings"
@@ -65,9 +66,10 @@ func newNamespaceAttribute(namespace string) xml.Attr {
 
 // MarshalXML implements xml.Marshaler.
 func (e *Element) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
-	content := struct {
-		Text     string `xml:",chardata"`
-		Children []*Element
-	}{e.Text, e.Children}
-	return encoder.EncodeElement(content, xml.StartElement{Name: xml.Name{Local: e.Name}, Attr: e.Attributes})
+	start := xml.StartElement{Name: xml.Name{Local: e.Name}, Attr: e.Attributes}
+	err := cmp.Or(encoder.EncodeToken(start), encoder.EncodeToken(xml.CharData(e.Text)))
+	for _, child := range e.Children {
+		err = cmp.Or(err, child.MarshalXML(encoder, start))
+	}
+	return cmp.Or(err, encoder.EncodeToken(start.End()))
 }

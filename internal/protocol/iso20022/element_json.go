@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -90,6 +91,10 @@ func (e *Element) decodeMember(decoder *jsontext.Decoder) error {
 		return err
 	}
 	key := token.String()
+	// keyPattern took half of the time to decode a memo, and nearly every key consists of letters.
+	if key != "" && strings.TrimFunc(key, unicode.IsLetter) == "" {
+		return e.decodeChildren(decoder, key)
+	}
 	parts := keyPattern.FindStringSubmatch(key)
 	if parts == nil && key != textKey {
 		return fmt.Errorf("key %.40q is not an XML name", key)

@@ -106,3 +106,28 @@ func TestSearchFindsAnOwnPendingTransferByID(t *testing.T) {
 	must(node.SubmitTransfer(t.Context(), transfer, client.Options{}))
 	assertContains(t, encodeJSON(must(node.SearchTransfers(t.Context(), client.SearchQuery{Reference: transfer.ID}))), `"status":"pending"`)
 }
+
+func TestMessagesAndSearchesObeyTheToken(t *testing.T) {
+	r := newMessageLedger(t)
+	newClient := func(request client.TokenRequest) *client.Client {
+		token := must(r.debtor.CreateToken(t.Context(), request))
+		return must(client.New(client.Config{Node: client.Endpoint{URL: r.Nodes[0].URL, Token: token.Secret}, MaxAttemptCount: 1}))
+	}
+	payer := newClient(client.TokenRequest{Name: "payer", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{{Currency: "USD", PerPayment: "10"}}})
+	excessive := strings.Replace(apitest.FormatCreditTransfer(2), "10.00", "10.01", 1)
+	r.expectReport(payer, apitest.FormatTransferMessage(excessive), client.CodeLimitExceeded)
+	r.expectReport(payer, apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1), excessive), "PDNG: ACSC/ PDNG/AM")
+	r.assertBalance(remitter, "999990.00", "0.00")
+
+	reader := newClient(client.TokenRequest{Name: "reader", Scopes: []client.Scope{client.ScopeRead}})
+	_, err := reader.GetTransferMessage(t.Context(), remitter, apitest.FormatUETR(1))
+	assertCode(t, client.CodeMissingScope, err)
+	_, err = reader.SearchTransfers(t.Context(), client.SearchQuery{Reference: "E2E-1"})
+	assertCode(t, client.CodeMissingScope, err)
+	var statement strings.Builder
+	r.checkError(reader.WriteStatementMessage(t.Context(), &statement, client.StatementQuery{Member: remitter, Account: "usd"}))
+	for _, response := range []string{statement.String(), encodeJSON(must(reader.SearchTransfers(t.Context(), client.SearchQuery{Reference: apitest.FormatUETR(1)})))} {
+		assertContains(t, response, apitest.FormatUETR(1))
+		assertEqual(t, "presence of party data", false, strings.Contains(response, "Berg"))
+	}
+}

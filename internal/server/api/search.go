@@ -158,7 +158,10 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 		return page, err
 	}
 	states = slices.DeleteFunc(states, func(open outbox.State) bool {
-		return slices.ContainsFunc(found.Entries, func(entry ledger.Entry) bool { return entry.Operation.GetKey() == open.Operation.GetKey() })
+		return slices.ContainsFunc(found.Entries, func(entry ledger.Entry) bool {
+			// A rejection can belong to an earlier attempt.
+			return entry.Operation.GetKey() == open.Operation.GetKey() && !entry.Outcome.IsRejection()
+		})
 	})
 	for _, entry := range found.Entries {
 		if query.Debtor == "" || entry.Operation.Member == debtor {

@@ -86,7 +86,7 @@ func newTransferShowCommand(environment *environment) *cobra.Command {
 		Long:  "Look up a transfer or another operation. The exit status is non-zero if it is unknown, rejected or expired.",
 		Args:  usage.RequireArguments(1),
 	}
-	shouldWait := command.Flags().Bool("wait", false, "wait until the status is terminal")
+	shouldWait := command.Flags().Bool("wait", false, "wait until the status is terminal, or with --format also reserved")
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait")
 	isMessage := addFormatFlag(command, "pacs.008", "a final or reserved transfer with everything that its debtor sent")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
@@ -96,7 +96,7 @@ func newTransferShowCommand(environment *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		operation, err := apiClient.GetTransfer(ctx, debtor, id, client.Options{Wait: *shouldWait})
+		operation, err := apiClient.GetTransfer(ctx, debtor, id, client.Options{Wait: *shouldWait, SkipDecisions: *isMessage})
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("no terminal status of %s/%s within --timeout %s, which does not mean that it failed: %w", debtor, id, *timeout, err)
 		}
