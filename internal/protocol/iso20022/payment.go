@@ -158,9 +158,8 @@ func (p *Payment) WriteXML(output io.Writer) error {
 }
 
 func writeDocument(output io.Writer, root any) error {
-	encoded, err := xml.MarshalIndent(root, "", "  ")
-	if err == nil {
-		_, err = output.Write(slices.Concat([]byte(xml.Header), encoded, []byte("\n")))
-	}
-	return err
+	_, err := io.WriteString(output, xml.Header)
+	encoder := xml.NewEncoder(output)
+	encoder.Indent("", "  ")
+	return cmp.Or(err, encoder.Encode(root), encoder.EncodeToken(xml.CharData("\n")), encoder.Close())
 }
