@@ -159,3 +159,16 @@ func TestMalformedMemosAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestEndToEndIDIsFoundInEveryMemoFormat(t *testing.T) {
+	const plain = `{"format_version":2,"payment":{"PmtId":{"EndToEndId":"E1"}}}`
+	compressed, err := compressMemo([]byte(plain))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, memo := range []string{plain, string(compressed), `{"format_version":1,"payment":{"end_to_end_id":"E1"}}`} {
+		if actual := FindEndToEndID([]byte(memo)); actual != "E1" || !strings.HasPrefix(memo, MemoPrefix) {
+			t.Errorf("%s: expected MemoPrefix and the EndToEndId E1, actual %q", memo, actual)
+		}
+	}
+}
