@@ -30,14 +30,17 @@ of the CPU's limit, which is higher than any rate with a tolerable latency.
 | And the mean wait of all messages, and resend timeouts that follow it | 2.0 to 3.2 | 9 to 13 | 80 to 95% | 0 |
 | Target 100 ms, correction in 400 ms | 1.2 to 1.6 | 4.6 to 5.5 | 87 to 90% | 0 |
 | Target 75 ms, correction in 300 ms (later code) | 0.8 to 1.8 | 4.9 to 6.3 | 80 to 81% | 0 |
-| **And a mean over 0.6 s, not 1 s** | 0.5 to 1.1 | 3.4 to 6.0 | 76 to 80% | 0 |
+| And a mean over 0.6 s, not 1 s | 0.5 to 1.1 | 3.4 to 6.0 | 76 to 80% | 0 |
+| **And a start only at 110 ms** | 0.8 to 1.1 | 3.9 to 5.3 | 78 to 81% | 0 |
+
+The last row has a separate start because `max-size`, which is sustainable, reached 72 ms. `delay-step` and `full-blocks` stayed below 50 ms.
 
 My first version was no better than the old rules, and I suspected the controller. A trace showed blocks of five times the offered
 size. Late blocks had caused resends, every copy entered a block, and the duplicates made blocks later. **Admission cannot
 work while the router multiplies the admitted load.** Measuring only blocks also missed long steps of the core, which the waiting votes reveal.
 
-With senders faster than the signers, only the reports act. The old rules had a p99 of 25 to 32 s at 0 to 42%. With a target of 70 ms it was 6 to 11 s at 80 to 83%, and the first
-refusal came after 1.8 to 3.1 s. Discounting reports by four, for fear of oscillation, gave 17 to 21 s instead of 12 to 14 s at the target of 150 ms.
+With senders faster than the signers, only the reports act. The old rules had a p99 of 25 to 32 s at 0 to 42%. With the last row but one it was 6.8 to 9.4 s at 80 to 88%, and the first
+refusal came after 2.1 to 2.9 s. Discounting reports by four, for fear of oscillation, gave 17 to 21 s instead of 12 to 14 s at the target of 150 ms.
 
 ## Real nodes
 

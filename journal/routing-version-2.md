@@ -32,7 +32,7 @@ doubles the size of the block that every signer waits for.
 |---|---|---|
 | `crash` | 1.63 (1.67) | 1.63 (1.80) |
 | `byzantine` | 2.46 (2.61) | 2.40 (3.00) |
-| `censor` | 1.43 | 1.53; 1.50 with three |
+| `censor` (with the earlier resends) | 1.43 | 1.53; 1.50 with three |
 | `late-branch` | 1.93 | 1.91 |
 
 A resend after an omission reaches round +2 as well, and the router soon avoids crashed producers. What the copies had gained was

@@ -13,7 +13,8 @@ import (
 const (
 	// Above busyQueueDelay, late blocks are probably due to load, and further copies would become duplicates.
 	busyQueueDelay = 30 * time.Millisecond
-	// Above targetQueueDelay, the load must fall.
+	// A limit begins above startQueueDelay, which large blocks alone do not reach. It then aims at targetQueueDelay.
+	startQueueDelay  = 110 * time.Millisecond
 	targetQueueDelay = 75 * time.Millisecond
 	// The limit is the observed load times 1 + (targetQueueDelay - delay) / correctionTime, and at least times minLoadFactor.
 	correctionTime = 300 * time.Millisecond
@@ -120,7 +121,7 @@ func (r *Router) updateAllowance(now time.Time) {
 	}
 	delay := max(r.queueDelay, r.getReportedDelay(now), r.getFullBlockDelay())
 	r.allowance.QueueDelay = delay
-	if delay > targetQueueDelay {
+	if delay > startQueueDelay || (delay > targetQueueDelay && now.Before(r.allowance.LimitedUntil)) {
 		r.allowance.LimitedUntil = now.Add(limitHoldTime)
 	}
 	if now.Before(r.allowance.LimitedUntil) {
