@@ -94,7 +94,7 @@ func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protoco
 	firstSlot := c.selector.GetSchedule().GetRound(slot).FirstSlot
 	isUsable := func(block *dag.Block) bool {
 		_, isCitable := quotas[block]
-		return isCitable && block.Slot < firstSlot && block.Anchor.View.Compare(c.chain.anchor.View) <= 0
+		return isCitable && block.Slot < firstSlot && dag.CanFollowAnchor(c.chain.anchor, block.Anchor)
 	}
 	if epoch.IsVersion2() {
 		best = c.selector.FindParent(c.getForkChoiceState(now), isUsable)

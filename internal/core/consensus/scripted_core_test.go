@@ -33,8 +33,11 @@ type scriptedCore struct {
 }
 
 func newScriptedCore(t *testing.T) *scriptedCore {
+	return newScriptedCoreFromFixture(t, protocoltest.NewFixture(5, 5, 4))
+}
+
+func newScriptedCoreFromFixture(t *testing.T, fixture *protocoltest.Fixture) *scriptedCore {
 	const self = 4
-	fixture := protocoltest.NewFixture(5, 5, 4)
 	c := &scriptedCore{t: t, network: protocol.NewNetwork(fixture.Genesis), reference: chaintest.NewChain(t, fixture)}
 	c.now = c.network.GetSlotTime(20)
 	var err error

@@ -81,7 +81,7 @@ func (dag *DAG) resolveParents(header *protocol.Header) ([]*Block, error) {
 			return nil, fmt.Errorf("%w: parent %x is listed twice", ErrInvalid, hash[:])
 		case parent.Slot >= header.Slot:
 			return nil, fmt.Errorf("%w: parent slot %d is not below slot %d", ErrInvalid, parent.Slot, header.Slot)
-		case !canFollowAnchor(header.Anchor, parent.Anchor):
+		case !CanFollowAnchor(header.Anchor, parent.Anchor):
 			return nil, fmt.Errorf("%w: anchor (view %v) neither equals nor follows the anchor (view %v) of parent %x",
 				ErrInvalid, header.Anchor.View, parent.Anchor.View, hash[:])
 		}
@@ -91,8 +91,9 @@ func (dag *DAG) resolveParents(header *protocol.Header) ([]*Block, error) {
 	return parents, nil
 }
 
-// canFollowAnchor rejects two anchors in one view, which would make the execution order non-topological.
-func canFollowAnchor(anchor, parentAnchor protocol.Anchor) bool {
+// CanFollowAnchor reports whether a block with anchor may have a parent with parentAnchor. Two anchors in one
+// view would make the execution order non-topological.
+func CanFollowAnchor(anchor, parentAnchor protocol.Anchor) bool {
 	return anchor == parentAnchor || anchor.View.Compare(parentAnchor.View) > 0
 }
 

@@ -249,7 +249,7 @@ func (selector *parentSelector) hasParentCapacity() bool {
 
 // canBeParent applies the rules for a parent that do not depend on the rest of the mergeset.
 func (selector *parentSelector) canBeParent(block *Block) bool {
-	if block.Slot >= selector.slot || !canFollowAnchor(selector.anchor, block.Anchor) {
+	if block.Slot >= selector.slot || !CanFollowAnchor(selector.anchor, block.Anchor) {
 		return false
 	}
 	replacesSelectedParent := CompareScore(block, selector.selectedParent) > 0 &&
