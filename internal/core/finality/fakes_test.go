@@ -94,3 +94,26 @@ func (c *fakeChain) EvaluateNomination(_ time.Time, anchor protocol.Anchor, bloc
 	}
 	return checkpoint, VerdictAccepted
 }
+
+// fakeSlotChain offers the candidate of fakeChain at every slot.
+type fakeSlotChain struct {
+	*fakeChain
+	network *protocol.Network
+}
+
+func (c fakeSlotChain) SelectVotes(now time.Time, request VoteRequest) VoteSelection {
+	slot := c.network.GetSlotAt(now)
+	selection := VoteSelection{Justification: request.Anchor.View, RetryAt: c.network.GetSlotTime(slot + 1)}
+	if checkpoint, isSelected := c.SelectCandidate(now, request.Anchor); isSelected {
+		selection.Candidates = []Candidate{{slot, checkpoint}}
+	}
+	return selection
+}
+
+func (c fakeSlotChain) Extends(block, ancestor protocol.Hash) bool {
+	return !c.isBlocked && c.tree.isOnChain(ancestor, block)
+}
+
+func (fakeSlotChain) GetBlockDelayBound(_ time.Time, networkDelayBound time.Duration) time.Duration {
+	return networkDelayBound
+}

@@ -81,7 +81,7 @@ func (m *Machine) tryResume() bool {
 	case trustRecovering:
 		// If the epoch may have ended, the next one may be at any view, and its signers must be asked.
 		// Otherwise this signer has cast no vote in a later epoch.
-		if justified, isJustified := m.findJustifiedAnchor(m.anchorView); !isJustified || justified.epochEnd != nil {
+		if m.mayEpochHaveEnded() {
 			return false
 		}
 		m.log.firstVotingView = selectLaterView(m.log.firstVotingView, firstSafeView)
@@ -95,6 +95,17 @@ func (m *Machine) tryResume() bool {
 	m.isResumed, m.query.firstSafeView = m.isSigner, firstSafeView
 	m.voter = voterState{retransmissionDeadline: m.clock.elapsed, hasNewNotarization: true}
 	return true
+}
+
+// mayEpochHaveEnded applies to the certificates of a quorum of reliable replies. In protocol version 2, a reply's
+// sender may have forgotten a finalize vote of any earlier view, so only an anchor in the current view excludes it.
+func (m *Machine) mayEpochHaveEnded() bool {
+	if m.slotVoter != nil {
+		anchor, _ := m.findNotarized(m.anchorView)
+		return anchor.Checkpoint.EndsEpoch() || slotvote.GetView(m.anchorView) < slotvote.GetView(m.view)
+	}
+	justified, isJustified := m.findJustifiedAnchor(m.anchorView)
+	return !isJustified || justified.epochEnd != nil
 }
 
 func selectLaterView(a, b protocol.View) protocol.View {

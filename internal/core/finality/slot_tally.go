@@ -14,6 +14,8 @@ const (
 	maxVoteLead = 2 * time.Second
 )
 
+const tallyPruningInterval = time.Second
+
 // isSlotTallyOpen reports whether votes at position are counted.
 func (m *Machine) isSlotTallyOpen(position uint64) bool {
 	view, currentView := slotvote.GetView(position), slotvote.GetView(m.view)
@@ -29,6 +31,7 @@ func (m *Machine) isSlotTallyOpen(position uint64) bool {
 
 // admitSlotVote reports whether vote is counted, and notes a certificate that it reveals.
 func (m *Machine) admitSlotVote(from protocol.MemberIndex, vote protocol.Vote) bool {
+	m.pruneSlotTallies()
 	position := vote.View.Number
 	if slotvote.GetView(position) > slotvote.GetView(m.view) || (vote.Kind == protocol.VoteFinalize && position > m.anchorView) {
 		m.recordLag(from)
@@ -40,8 +43,13 @@ func (m *Machine) admitSlotVote(from protocol.MemberIndex, vote protocol.Vote) b
 	return isOpen
 }
 
-// pruneSlotTallies bounds the tallies while no certificate does.
+// pruneSlotTallies bounds the tallies while no certificate does. Votes trigger it, because a signer also counts
+// them while it casts none.
 func (m *Machine) pruneSlotTallies() {
+	if m.clock.elapsed < m.slotVoter.nextPruningTime {
+		return
+	}
+	m.slotVoter.nextPruningTime = m.clock.elapsed + tallyPruningInterval
 	maps.DeleteFunc(m.views, func(position uint64, _ *viewState) bool {
 		return position != m.view-1 && !m.isSlotTallyOpen(position)
 	})

@@ -65,6 +65,5 @@ func (m *Machine) joinSkipVotes(group *protocol.Certificate) {
 	view := slotvote.GetView(group.View.Number)
 	if group.Kind == protocol.VoteSkip && len(group.Signatures) > len(m.epoch.Signers)-m.epoch.Quorum {
 		m.slotVoter.requestedView, m.needsAdvance = max(m.slotVoter.requestedView, view+1), true
-		m.slotVoter.nextGrantTime = m.clock.elapsed + viewChangeInterval
 	}
 }

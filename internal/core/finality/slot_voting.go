@@ -57,12 +57,15 @@ type slotVoter struct {
 	checkedAnchor protocol.Anchor
 	// requestedView is the highest view that a signer needs in order to vote again.
 	requestedView uint64
+	// nextGrantTime follows the last grant, and the entry into enteredView, by viewChangeInterval.
 	nextGrantTime time.Duration
+	enteredView   uint64
 	turn          nominatorTurn
 	// failedTurnCount counts the nominators' turns since the last finalization.
 	failedTurnCount uint64
 	// deadline is the next timer, and maintenanceDeadline the next periodic work.
 	deadline, maintenanceDeadline time.Duration
+	nextPruningTime               time.Duration
 }
 
 func (m *Machine) newSlotVoter() *slotVoter {
@@ -85,6 +88,9 @@ func (m *Machine) recordSlotCertificate(certificate *protocol.Certificate) {
 		voter.pacer.RecordProgress(m.clock.now, slotvote.GetSlot(position))
 		voter.failedTurnCount = 0
 	}
+	if view := slotvote.GetView(m.view); view > voter.enteredView {
+		voter.enteredView, voter.nextGrantTime = view, m.clock.elapsed+viewChangeInterval
+	}
 	firstIndex, _ := slices.BinarySearch(voter.unfinalized, max(m.finalView+1, m.lowestView))
 	voter.unfinalized = slices.Delete(voter.unfinalized, 0, firstIndex)
 	voter.history.ForgetVotesBelow(m.lowestView)
@@ -96,7 +102,6 @@ func (m *Machine) advanceSlotVoting() {
 		voter.maintenanceDeadline = m.clock.elapsed + retransmissionInterval
 		m.retransmitSlotVotes()
 		m.requestViewIfBlocked()
-		m.pruneSlotTallies()
 	}
 	voter.deadline = voter.maintenanceDeadline
 	if !m.log.isViewOpen(m.qualifyView(m.view)) {
