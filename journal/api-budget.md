@@ -55,6 +55,6 @@ of 3,800 connections during the burst. The nodes were not pinned to cores, so th
 
 ## Costs and remaining limits
 
-A single reader, such as an export, gets at most a quarter of the cores even on an idle node with fewer than four. Look-ups,
+A single reader, such as an export, at first got at most a quarter of the cores even on an idle node; request-coalescing.md lifts that. Look-ups,
 receipts and submissions have a count but no CPU share. Refusals themselves cost CPU, so a client that ignores `Retry-After` or
 floods TLS handshakes needs a firewall or a proxy.
