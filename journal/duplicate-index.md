@@ -78,10 +78,41 @@ The first row doubles to over 2 GiB for a day; that was not run. The second sett
 not measured apart. It costs about 670 page reads per second at the peak rate, until the imported runs leave the window.
 A node that does not import has the same filters under both settings, in a second run of 30 hours.
 
-A full window together with a large backlog still exceeds 2 GiB. None of these was built:
+A full window together with a large backlog exceeded 2 GiB. These were considered first:
 
 | Option | Verdict |
 |---|---|
 | A ribbon filter | Saves about 30% by calculation. The backlog needs 70%. |
 | Half the bits | About one page read per transfer, by calculation. |
 | Drop filters under memory pressure, and read their blocks from the run | Needs a checksum per block, since a flipped bit could hide a duplicate. It also slows a node most when it is behind. |
+
+## A limit on the filters
+
+The filters had no bound. A block of a filter has eight words, and an ID sets one bit in each, so each word is a filter of its
+own. Dropping the last word of every block frees an eighth, doubles the false positives and can hide no ID. That works on
+stored runs, needs no new format and costs nothing below the limit. Fewer bits at write time would not bound the total, since the
+day's rate is not known then. Folding a filter in half has only one step, from 0.4% to about 10% of false positives, by calculation.
+
+These runs are of real nodes with 10 million accounts and a **synthetic window**: 11 filters of 96 MiB with random bits, which
+look-ups probe like real ones. Their false positives read empty pages from the page cache, so a real disk costs more.
+
+| A node that is no party, at 40,000/s | Peak resident, MiB | µs per transfer |
+|---|---|---|
+| Empty window | 414 | 7.2 |
+| Full window, no limit | 1,471 | 9.2 |
+| Limit of 768 MiB | 1,230 | 10.1, 10.0 |
+| The same without huge pages for the filters | 1,230 | 10.9 |
+
+The limit raises page reads from 0.05 to 0.2 per fresh ID, by calculation.
+
+| Five members in a split, with the stall refusal off | Limit, MiB | Peak during the split | Peak after it |
+|---|---|---|---|
+| 30,000/s for 43 s, heap limit at least 1.5 times the live heap | 896 | 1,903 in its first 20 s | 2,791 |
+| 16,000/s for 83 s, 1.2 times the live heap plus the runtime's overhead | 768 | 1,929 in its first 60 s | 2,290 |
+
+**A member with a full outbox thus still exceeds 2 GiB.** Its live heap reached 1 GB, of which over half was the outbox: it
+holds each operation in its record, in its signed batch and in the waiting request. Smaller filters would pay for that with a disk
+read on most transfers, so the copies are what to remove.
+
+The old heap limit had a fault that only these runs showed. The runtime counts fragmentation and stacks toward the limit, so
+after the backlog a live heap of 410 MiB got a target of 450 MiB, and the collector ran three times per second.
