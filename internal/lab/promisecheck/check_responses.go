@@ -181,6 +181,8 @@ func (c *checker) checkMemo(source *origin, actual *state) {
 	var expected string
 	switch fields := actual.getDetails(); {
 	case len(c.markersByID[actual.getMarkedID()]) > 0 || !actual.involvesMember(c.getMemberName(source.node)):
+	case actual.memoChecksum == 0 && source.hasRetiringKey && source.receivedAt.After(c.findKeyChange(c.memberIndexes[actual.getDebtor()])):
+		// The response to a key without authority has no memos.
 	case actual.isTransfer() || fields.kind == kindReturn || fields.kind == kindRecall:
 		expected = actual.getMemo()
 	case actual.isDecision() && (actual.status == client.StatusFinal || actual.memoChecksum != 0):

@@ -18,7 +18,7 @@ var testStart = time.Unix(1_800_000_000, 0)
 func getTime(seconds int) time.Time { return testStart.Add(time.Duration(seconds) * time.Second) }
 
 func newOrigin(node, seconds int) *origin {
-	return &origin{node, getTime(seconds), getTime(seconds).Add(time.Millisecond)}
+	return &origin{node: node, sentAt: getTime(seconds), receivedAt: getTime(seconds).Add(time.Millisecond)}
 }
 
 // Indexes into the responses of newCorrectRecord.

@@ -82,12 +82,14 @@ func (r *recorder) readFinalState(ctx context.Context, deadline time.Time) {
 	readers.Wait()
 }
 
-// readHistory repeats its requests until deadline, because the node fills a gap in the background.
+// readHistory repeats requests without progress until deadline, because the node fills a gap in the background.
 func (r *recorder) readHistory(ctx context.Context, node int, replay *historyReport, deadline time.Time) {
 	member, cursor := r.getMember(node), ""
 	for {
+		previousPosition := replay.position
 		cursor = r.readEvents(ctx, node, member, &replay.stream, cursor, 2*time.Second)
-		if replay.position >= r.settledSize || time.Now().After(deadline) || devnet.Sleep(ctx, statusInterval) != nil {
+		isOverdue := replay.position == previousPosition && time.Now().After(deadline)
+		if replay.position >= r.settledSize || isOverdue || devnet.Sleep(ctx, statusInterval) != nil {
 			break
 		}
 	}

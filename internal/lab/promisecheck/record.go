@@ -72,6 +72,8 @@ func (s state) hasFinalPosition() bool {
 type origin struct {
 	node               int
 	sentAt, receivedAt time.Time
+	// hasRetiringKey is set if the client signed with a key that the schedule revokes or replaces.
+	hasRetiringKey bool
 }
 
 // response is the result for one transfer of a submission or a lookup. If the request failed without
@@ -82,10 +84,8 @@ type response struct {
 	// requestedExpiryMs is 0 unless a submission stated an expiry.
 	requestedExpiryMs              int64
 	isLookup, isMalformed, isRetry bool
-	// hasRetiringKey is set if the client signed with a key that the schedule revokes or replaces.
-	hasRetiringKey bool
-	state          state
-	problem        *client.Problem
+	state                          state
+	problem                        *client.Problem
 }
 
 type entry struct {

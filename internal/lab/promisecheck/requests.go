@@ -148,11 +148,12 @@ func (r *recorder) submitTransfers(ctx context.Context, node int, sent submissio
 		err = fmt.Errorf("%d results for %d transfers", len(results.Results), len(sent.transfers))
 		appendRecord(r, &r.problems, problemReport{origin: source, Problem: client.Problem{Detail: err.Error()}})
 	}
+	source.hasRetiringKey = sent.hasRetiringKey
 	responses, isResolved := make([]response, len(sent.transfers)), true
 	for index, transfer := range sent.transfers {
 		item := response{
 			origin: source, request: transfer, requestedExpiryMs: max(0, sent.expiresAt.UnixMilli()),
-			isMalformed: sent.isMalformed, isRetry: sent.retryOf != nil, hasRetiringKey: sent.hasRetiringKey,
+			isMalformed: sent.isMalformed, isRetry: sent.retryOf != nil,
 		}
 		if err != nil {
 			item.problem, _ = errors.AsType[*client.Problem](err)
