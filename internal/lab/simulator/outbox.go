@@ -172,6 +172,11 @@ func (s outboxStore) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, e
 	return entry, isFound && entry.Position < s.GetHead().Checkpoint.LedgerSize, nil
 }
 
+func (s outboxStore) GetEpochEndSlot(number uint32) protocol.Slot {
+	chain := s.process.checker.chain
+	return chain[slices.IndexFunc(chain, func(diff *ledger.Diff) bool { return diff.Configuration.Number > number })].Checkpoint.Slot
+}
+
 func (outboxStore) ConfirmExpiry(*protocol.Operation) error { return nil }
 
 func (outboxStore) CheckIDCoverage(protocol.MemberIndex) error { return nil }

@@ -72,12 +72,18 @@ func (m *Machine) IsForwarded(batch *protocol.Batch) bool {
 
 // adoptForwarded stores the passed attempts of the forwarded batches.
 func (m *Machine) adoptForwarded(forwarded []*protocol.Batch) {
+	var retired []*protocol.Batch
 	for _, batch := range forwarded {
 		head := m.config.Store.GetHead()
+		if batch.Key != head.Configuration.GetMemberKeys(batch.Member).Payment && m.hadAuthority(batch) {
+			retired = append(retired, batch)
+			continue
+		}
 		results, indexes, _ := m.classifyBatch(batch, head)
 		indexes = slices.DeleteFunc(indexes, func(index int) bool { return !m.isPassed(&batch.Operations[index]) })
 		if len(indexes) > 0 && m.checkBatch(batch, head, indexes, nil) == nil {
 			m.storeBatch(batch, indexes, results)
 		}
 	}
+	m.adoptRetired(retired)
 }

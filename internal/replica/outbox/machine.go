@@ -23,6 +23,7 @@ type LedgerReader interface {
 	CheckIDCoverage(protocol.MemberIndex) error
 	GetAccount(protocol.MemberIndex, []byte) (ledger.Account, bool)
 	HasChainBlock(protocol.Reference) bool
+	GetEpochEndSlot(number uint32) protocol.Slot
 }
 
 // Store is the final ledger. It may be ahead of the commits that the machine has applied.

@@ -138,6 +138,11 @@ func (s *Store) GetHead() Head { return s.head.Load().Head }
 // GetTransitions returns one transition per finished epoch. The caller must not modify them.
 func (s *Store) GetTransitions() []Transition { return s.head.Load().transitions }
 
+// GetEpochEndSlot returns the slot of the last checkpoint of an epoch that has ended.
+func (s *Store) GetEpochEndSlot(number uint32) protocol.Slot {
+	return s.GetTransitions()[number].Certificate.Checkpoint.Slot
+}
+
 // GetAccount implements ledger.FinalState. During a commit it returns the old or the new value.
 func (s *Store) GetAccount(member protocol.MemberIndex, name []byte) (ledger.Account, bool) {
 	account, isFound := s.accounts.Get(member, name)

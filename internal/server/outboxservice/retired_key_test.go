@@ -1,0 +1,87 @@
+package outboxservice
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+const rotationSlot = 11
+
+func (f *fixture) GetEpochEndSlot(uint32) protocol.Slot { return rotationSlot }
+
+// newRotatedFixture returns a node whose payment key has replaced that of signBatch at rotationSlot.
+func newRotatedFixture(t *testing.T) *fixture {
+	signer := protocoltest.GetSigner(0, "rotated payment")
+	f := newFixture(t, func(config *Config) { config.PaymentSigner = signer })
+	diff := f.buildDiff(rotationSlot)
+	diff.Configuration = new(*diff.Configuration)
+	diff.Configuration.Number, diff.Configuration.Members = 1, slices.Clone(diff.Configuration.Members)
+	diff.Configuration.Members[0].Keys.Payment = signer.GetPublicKey()
+	f.config.Network.AddEpoch(diff.Configuration)
+	f.HandleCommit([]*ledger.Diff{f.storeDiff(diff)})
+	time.Sleep(rotationSlot * f.config.Network.GetSlotDuration())
+	return f
+}
+
+// countAdopted forwards batch to the node, and returns how many of its operations the node then knows.
+func (f *fixture) countAdopted(batch *protocol.Batch) (count int) {
+	f.HandleBatches([]*protocol.Batch{batch})
+	f.commitBatches(1)
+	for index := range batch.Operations {
+		_, isFound, err := f.GetState(batch.Operations[index].GetKey())
+		requireError(f.t, nil, err)
+		if isFound {
+			count++
+		}
+	}
+	return count
+}
+
+func TestForwardedBatchOfAReplacedKeyGetsItsMarker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRotatedFixture(t)
+		transfer := newTransfer(1, 5, f.getExpiryMs(rotationSlot-1))
+		actual := f.countAdopted(f.signBatch(transfer))
+		if actual != 1 {
+			t.Fatalf("the node adopted %d attempts, expected 1", actual)
+		}
+		f.commitBatches(1)
+		f.commitBatches(1, f.receiveMarker())
+		requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusExpired)
+	})
+}
+
+func TestReplacedKeyGetsABoundedNumberOfMarkersForABoundedTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		keyPurpose        string
+		expirySlot, delay protocol.Slot
+		expected          int
+	}{
+		"expired":             {"payment", 1, 1, 256},
+		"not expired":         {"payment", 100, 1, 0},
+		"unregistered key":    {"other", 1, 1, 0},
+		"long after rotation": {"payment", 1, 1 << 20, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newRotatedFixture(t)
+			f.commitBatches(test.delay)
+			var transfers []protocol.Operation
+			for number := range uint64(300) {
+				transfers = append(transfers, newTransfer(number+1, 5, f.getExpiryMs(test.expirySlot)))
+			}
+			batch, err := protocol.SignBatch(f.config.Network.GenesisHash, protocoltest.GetSigner(0, test.keyPurpose), protocol.Reference{}, transfers)
+			requireError(t, nil, err)
+			actual := f.countAdopted(batch)
+			if actual != test.expected {
+				t.Errorf("%s: the node adopted %d attempts, expected %d", name, actual, test.expected)
+			}
+		})
+	}
+}
