@@ -107,3 +107,19 @@ others were paid whole, in 3.6 to 4.0 s.
 
 Of 67 resaved forms of a CSV file and 20 of a pacs.008, none was misread. Two more ordinary forms are now refused on
 purpose: an extra column with values, and a missing final line ending, which is all that tells `12` from a truncated `1250.00`.
+
+## Third design: a label on the first row
+
+The stages cost three waits and 33,000 look-ups for 20,000 rows, and still could not see rows in transit. Secondary nodes made that
+case ordinary. Protocol version 2 has the ledger entry with the file's digest that was rejected above: the first row carries it as a
+label, and the others leave once that row has a position. Appended rows start another segment in the same way. The digest is public,
+so it omits memos; exchanging two rows in transit that differ only in their memo is therefore not detected before it is sent.
+Version 1 keeps one stage of 128 rows. In both, a file whose first 128 ordinals are unused needs no further look-up.
+
+| 20,000 rows without IDs, alternating, 4 new nodes, load average above 100 on 32 cores | 0.1.0 command | New command |
+|---|---|---|
+| Version 1 | 3.9, 4.0, 4.0 s | 2.4, 2.0, 2.2 s |
+| Version 2 | 4.6, 6.6, 5.5 s | 3.8, 3.1, 2.0 s |
+
+With stated IDs, one look-up per row took the same file to 6.5, 5.2 and 4.9 s. Filtering 1,000 IDs per request gives 3.4, 3.0 and 2.5 s.
+The request then became a GET of 150 IDs, which a read-only token can make.

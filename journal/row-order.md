@@ -42,3 +42,19 @@ reverse order, between restarts. It fails for all 20 seeds without the hold.
 
 Separate requests and client-signed batches have no order. A concurrent request can drain an account after rows have left
 as independent, and which of them then fail is arbitrary.
+
+## No ledger rule for the order of batches
+
+The plan for protocol version 2 let a batch name an earlier one. Files of 20,000 rows on four nodes, with a load average above
+100 on 32 cores, alternating:
+
+| File | The command waits after every request | It waits only while an account is overdrawn |
+|---|---|---|
+| Independent rows, which never wait | 3.8, 3.1, 2.0 s | 2.4, 1.6, 2.7 s |
+| The first row funds all others | 8.0, 5.9, 4.5 s | 2.5, 2.1, 2.5 s |
+| It funds all but 602 | 6.7, 6.6, 3.7 s | 1.8, 3.6, 2.8 s |
+
+The guess was that the node's hold made dependent files slow. It was the command, which decided once, from the opening balance,
+to wait between all ten requests. It now subtracts what it sends and reads the balance again at each wait. The remaining gap is
+within the noise, so the rule was not built. It would need state for batches in snapshots and the audit, and new signatures
+whenever a predecessor is signed again. Only an account that stays underfunded through many requests would gain.

@@ -85,6 +85,8 @@ func (s *server) listLedgerRoutes() []route {
 		{id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}", summary: "Look up a transfer or another operation",
 			handle: s.getTransfer, response: client.Operation{}, textMediaType: xmlContentType[0],
 			parameters: append([]queryParameter{{"format", huma.TypeString, "`json`, or `pacs.008` for a final or reserved transfer."}}, answerParameters...)},
+		{id: "filterKnownIDs", method: http.MethodGet, path: "/v1/transfers/known", summary: "Remove from a list of the member's IDs those whose look-up gives 404",
+			handle: s.filterKnownIDs, parameters: []queryParameter{{"ids", huma.TypeString, "Up to 150 IDs, separated by commas."}}, response: client.IDList{}},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
 			handle: s.getReceipt, response: map[string]any{}, parameters: append([]queryParameter{
 				{"position", huma.TypeInteger, "Selects the entry if the ID has several. The default is the latest."},

@@ -36,8 +36,8 @@ type idModel struct {
 	lastBatch    *protocol.Batch
 	// paidAtHeight is 0 while the ID is unpaid.
 	paidAtHeight uint64
-	// lastEntry names the ID's last entry on the ledger.
-	lastEntry protocol.Predecessor
+	// lastEntry names the ID's last entry on the ledger, and lastMarker its last marker of protocol version 2.
+	lastEntry, lastMarker protocol.Predecessor
 }
 
 // recordResponse checks the result of request at a node whose last commit is head.
@@ -57,8 +57,8 @@ func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operati
 		return errors.New("expired, but paid or still valid")
 	case result.Status == outbox.StatusExpired:
 		m.expiredAtMs, m.marker = max(m.expiredAtMs, result.Operation.ExpiresAtMs), max(m.marker, result.Marker)
-	case result.Operation.GetPredecessor() < m.marker && uint64(m.marker) <= head.Checkpoint.LedgerSize:
-		return errors.New("pending after another node reported expired")
+	case result.Operation.GetPredecessor() < m.lastMarker && uint64(m.lastMarker) <= head.Checkpoint.LedgerSize:
+		return errors.New("pending, but a marker canceled it")
 	case !slices.Contains(m.explicitExpiries, result.Operation.ExpiresAtMs):
 		m.defaultExpiryMs = result.Operation.ExpiresAtMs
 	}
@@ -217,6 +217,9 @@ func (r *lifeCycleRun) commitRandomBlock(probability float64) {
 	}
 	diff := r.commitBlock(included, lagging...)
 	for entry := range diff.GetEntries() {
+		if attempt := entry.Operation.DecodeExpiredAttempt(); attempt != nil {
+			r.getModel(attempt.ID).lastMarker = protocol.NewPredecessor(entry.Position)
+		}
 		if model := r.models[entry.Operation.ID]; model != nil {
 			r.t.Log("executed", entry.Operation.ID)
 			requireError(r.t, nil, model.recordEntry(entry, diff))

@@ -43,13 +43,7 @@ func lookUpRange(ctx context.Context, first, end int, lookUp func(ctx context.Co
 // payments that are not at the ordinals of this file.
 func (f *File) loadHistory(ctx context.Context, node Node) ([]attempts, error) {
 	history := make([]attempts, len(f.Payments))
-	err := lookUpRange(ctx, 0, len(history), func(ctx context.Context, index int) (err error) {
-		if payment := &f.Payments[index]; payment.Transfer.ID != "" {
-			history[index].id = payment.Transfer.ID
-			history[index].last, err = f.findAttempt(ctx, node, payment, payment.Transfer.ID)
-		}
-		return err
-	})
+	err := f.loadStatedHistory(ctx, node, history)
 	if err == nil && f.ordinalCount > 0 && f.options.Reference != "" {
 		err = f.loadDerivedHistory(ctx, node, history)
 	}
@@ -57,6 +51,50 @@ func (f *File) loadHistory(ctx context.Context, node Node) ([]attempts, error) {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
 	return history, nil
+}
+
+// loadStatedHistory is loadHistory for the payments with an ID.
+func (f *File) loadStatedHistory(ctx context.Context, node Node, history []attempts) error {
+	var ids []string
+	indexesByID := map[string]int{}
+	for index := range f.Payments {
+		if payment := &f.Payments[index]; payment.Transfer.ID != "" {
+			history[index].id = payment.Transfer.ID
+			for _, id := range payment.listLookupIDs(payment.Transfer.ID) {
+				ids, indexesByID[id] = append(ids, id), index
+			}
+		}
+	}
+	pages := slices.Collect(slices.Chunk(ids, client.MaxIDListLength))
+	// A node of release 0.1.0 states no version, and cannot filter.
+	if f.network.ProtocolVersion > 0 {
+		err := lookUpRange(ctx, 0, len(pages), func(ctx context.Context, pageIndex int) (err error) {
+			pages[pageIndex], err = node.FilterKnownIDs(ctx, pages[pageIndex])
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("the search for earlier payments failed: %w", err)
+		}
+	}
+	var indexes []int
+	for _, id := range slices.Concat(pages...) {
+		indexes = append(indexes, indexesByID[id])
+	}
+	indexes = slices.Compact(indexes)
+	return lookUpRange(ctx, 0, len(indexes), func(ctx context.Context, offset int) (err error) {
+		earlier := &history[indexes[offset]]
+		earlier.last, err = f.findAttempt(ctx, node, &f.Payments[indexes[offset]], earlier.id)
+		return err
+	})
+}
+
+// listLookupIDs returns id, and then the ID of its expiry marker if p has its own expiry.
+func (p *Payment) listLookupIDs(id string) []string {
+	parsedID, err := uuid.Parse(id)
+	if err != nil || (p.deadline.path == "" && p.Transfer.ExpiresAt.IsZero()) {
+		return []string{id}
+	}
+	return []string{id, protocol.OperationKey{ID: parsedID}.ToggleExpiryMarker().ID.String()}
 }
 
 // loadDerivedHistory is loadHistory for the payments without an ID.
@@ -144,15 +182,11 @@ func (f *File) checkContentID(ctx context.Context, node Node, index int) error {
 // marker shows it, and a request with the payment's own expiry would be a new attempt.
 func (f *File) findAttempt(ctx context.Context, node Node, payment *Payment, id string) (*client.Operation, error) {
 	operation, err := f.findOperation(ctx, node, id)
-	transfer := &payment.Transfer
-	if operation != nil || err != nil || (payment.deadline.path == "" && transfer.ExpiresAt.IsZero()) {
+	transfer, ids := &payment.Transfer, payment.listLookupIDs(id)
+	if operation != nil || err != nil || len(ids) == 1 {
 		return operation, err
 	}
-	parsedID, err := uuid.Parse(id)
-	if err != nil {
-		return nil, err
-	}
-	marker, err := f.findOperation(ctx, node, protocol.OperationKey{ID: parsedID}.ToggleExpiryMarker().ID.String())
+	marker, err := f.findOperation(ctx, node, ids[1])
 	if marker == nil {
 		return nil, err
 	}

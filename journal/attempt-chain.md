@@ -1,0 +1,48 @@
+# The chain of an ID's attempts
+
+## Problem
+
+In protocol version 1 an [expiry marker](expiry-markers.md) informs nodes but cancels nothing. With two nodes of one member,
+a request and its repeat get different default expiries. The first node reports `expired`, the bank refunds, and the second
+node's attempt pays. The [life-cycle model](id-life-cycle.md) had to exempt the same case after a lost disk.
+
+Three more faults were in the same duplicate check. Ten seconds without funds consumed 16,000 UETRs at the largest member. A jump
+of ledger time emptied the window. Beyond the window, another member's pruned node accepted a paid ID.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Which attempts does a marker cancel? | Those with a default expiry, by a flag | Needs no position. But an attempt with a long explicit expiry pays after its repeat without one has expired elsewhere. |
+| | All that do not name it | Chosen. A marker names its predecessor too, so two nodes cannot both add one, and a late marker cannot cancel the next attempt. |
+| How does the ledger know that an entry lacked funds? | An outcome in the ID index | Changes the index, the commit log and snapshots. |
+| | A Merkle proof in the retry | No state, but about 1 KB per retry, and a client that signs must fetch it. |
+| | One bit per entry, in one record per chain block with such a rejection | Chosen. The filters already take 14 bits per ID. Rejections of version 1 have no bit. |
+| What does a node without the attempt report? | 404 or 422 | A failover gets no terminal status, and its stream misses the event. |
+| | `expired` without content | Every reader needs a case for an operation without fields. |
+| | The copy that the marker holds | Chosen. An expiry stores as many bytes as the payment would have, and is as public as a rejection. |
+| A canceled attempt with a later explicit expiry | Sign it again, naming the marker | That is the original fault. |
+| | Report `expired` | A node that lags accepts attempt 2 without naming the marker. It would report `expired` while the same request pays at another node. |
+| | A retryable error | Chosen. The repeat is a new attempt at every node. |
+| The window after a jump | Let its start advance at a bounded speed | After a jump of years it never catches up, and the index grows without bound. |
+| | Do not count gaps between entries beyond a 24th of the window | Chosen. At most 25 gaps are stored, and the audit derives them from the log. |
+| A pruned node of another member | Ask the debtor's node | It is down during a failover. |
+| | Refuse unless the client states `not_sent_before` | Chosen. Only the client knows the age of an ID. |
+
+The marker's key needs a second read of the ID index. The ledger stores each member's last marker slot, so only members with an
+expiry in the window pay for it, and all members for one window after the activation. That cost was not measured.
+
+## What remains
+
+A new attempt is known only to its node until it is on the ledger. A look-up at another node meanwhile shows the previous attempt,
+with that attempt's `expires_at` and `retry_of`. Avoiding that would take a ledger entry per look-up.
+
+A debtor's node without a payment key writes no marker, so a client that signs an expired ID again makes a new attempt.
+
+## The model test
+
+It now uses the real executor, three nodes of one member of which one lags, and an account that runs empty. A third of its runs
+activate version 2 midway. One of its new assertions was wrong: it forbade `pending` behind any marker, and 2 of 90 seeds showed a
+restored node with a second attempt behind a marker of version 1, which cancels nothing there.
