@@ -46,3 +46,7 @@ A debtor's node without a payment key writes no marker, so a client that signs a
 It now uses the real executor, three nodes of one member of which one lags, and an account that runs empty. A third of its runs
 activate version 2 midway. One of its new assertions was wrong: it forbade `pending` behind any marker, and 2 of 90 seeds showed a
 restored node with a second attempt behind a marker of version 1, which cancels nothing there.
+With a ledger that ignores markers, all four quick seeds on version 2 fail.
+
+`check-promises` now retries a rejection at two nodes at once, node-signed and client-signed. Its first run found 15 false
+conflicts: a third member's node cannot compare two encryptions of one memo, and responded with 409. That is now a 503.

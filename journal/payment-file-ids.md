@@ -122,4 +122,4 @@ Version 1 keeps one stage of 128 rows. In both, a file whose first 128 ordinals 
 | Version 2 | 4.6, 6.6, 5.5 s | 3.8, 3.1, 2.0 s |
 
 With stated IDs, one look-up per row took the same file to 6.5, 5.2 and 4.9 s. Filtering 1,000 IDs per request gives 3.4, 3.0 and 2.5 s.
-The request then became a GET of 150 IDs, which a read-only token can make.
+The request then became a GET of 150 IDs, which a read-only token can make: 1.9, 2.1 and 2.0 s against 4.4, 4.5 and 4.2 s.

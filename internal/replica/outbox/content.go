@@ -18,9 +18,6 @@ func (m *Machine) compareContent(submitted, stored *protocol.Operation) error {
 		submittedMemo, submittedErr := m.config.Keyring.Open(submitted)
 		storedMemo, storedErr := m.config.Keyring.Open(stored)
 		if (submittedErr != nil || storedErr != nil) && len(submitted.Memo) > 0 && len(stored.Memo) > 0 {
-			if stored.Member == m.config.Self && storedErr != nil {
-				return fmt.Errorf("id %s: %w", submitted.ID, ErrMissingMemoKey)
-			}
 			return fmt.Errorf("id %s: %w", submitted.ID, ErrUnreadableMemo)
 		}
 		if submittedErr != nil || storedErr != nil || !bytes.Equal(submittedMemo, storedMemo) {

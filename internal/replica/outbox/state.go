@@ -13,9 +13,6 @@ import (
 var (
 	// ErrConflict reports an ID that is pending, expired or consumed with other content.
 	ErrConflict = errors.New("the ID was used with other content")
-	// ErrUnreadableMemo is the ErrConflict of two operations that differ only in memo envelopes that
-	// this node cannot open. The debtor's or creditor's node can tell whether they are equal.
-	ErrUnreadableMemo = fmt.Errorf("%w, or with another encryption of the same memo, which this node cannot read", ErrConflict)
 	// ErrOverloaded is a retryable refusal.
 	ErrOverloaded = errors.New("the node is overloaded")
 	// ErrInvalidExpiry reports an expiry that is past, beyond the maximum lifetime, or absent for an
@@ -47,8 +44,8 @@ var (
 	ErrUnconfirmedExpiry = fmt.Errorf("%w: the attempt can no longer execute, but the debtor's node has not confirmed that; send the batch to that node", ErrUndetermined)
 	// ErrCanceled is the ErrUndetermined of an attempt with an explicit expiry that the marker of an earlier one canceled.
 	ErrCanceled = fmt.Errorf("%w: an attempt with an earlier expires_at expired at another node, which canceled this one; a repeat is a new attempt", ErrUndetermined)
-	// ErrMissingMemoKey is the ErrUndetermined of a repeat whose memo the member's own node cannot compare.
-	ErrMissingMemoKey = fmt.Errorf("%w: this node lacks the memo key of the ID's stored attempt, so it cannot compare the memos; install the key or use another node of the member", ErrUndetermined)
+	// ErrUnreadableMemo is the ErrUndetermined of two operations that differ only in memo envelopes that this node cannot open.
+	ErrUnreadableMemo = fmt.Errorf("%w: the ID has an attempt that differs at most in its memo, which this node cannot read; look the ID up, or repeat the request at a node of the debtor that has the memo key", ErrUndetermined)
 	// ErrInterrupted reports that the context ended or the service stopped before the fsync. The
 	// operation may or may not be stored, so the client repeats the request.
 	ErrInterrupted = errors.New("the submission was interrupted")

@@ -51,6 +51,9 @@ func TestRejectionForLackOfFundsAdmitsOneNamedAttempt(t *testing.T) {
 	for _, position := range []*uint64{second.Position, second.Position, first.Position, nil} {
 		expectPayment(submitRetry(position))
 	}
+	// The events also wait until the other node has committed the payment.
+	r.assertEvents(r.newFailoverClient(), client.EventQuery{Member: remitter},
+		"rejection transfer rejected []", "rejection transfer rejected []", "credit transfer final []", "debit transfer final []")
 	r.assertBalance(remitter, "99.00", "0.00")
 
 	for position, expected := range map[*uint64]string{nil: "final", first.Position: "rejected", second.Position: "rejected"} {
@@ -61,8 +64,6 @@ func TestRejectionForLackOfFundsAdmitsOneNamedAttempt(t *testing.T) {
 	}
 	_, err := r.other.GetReceipt(ctx, remitter, original.ID, client.Options{Position: funded.Position})
 	r.expectProblem(client.CodeInvalidField, "position")(client.Operation{}, err)
-	r.assertEvents(r.newFailoverClient(), client.EventQuery{Member: remitter},
-		"rejection transfer rejected []", "rejection transfer rejected []", "credit transfer final []", "debit transfer final []")
 	r.assertAuditPasses()
 
 	original = newRemittance()

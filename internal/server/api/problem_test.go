@@ -15,7 +15,7 @@ func TestErrorsMapToProblems(t *testing.T) {
 	s := &server{Config: Config{Logger: slog.New(slog.DiscardHandler)}}
 	for err, expected := range map[error]string{
 		outbox.ErrConflict:         "409 id_conflict false",
-		outbox.ErrUnreadableMemo:   "409 id_conflict false",
+		outbox.ErrUnreadableMemo:   "503 unavailable true",
 		outbox.ErrOverloaded:       "429 overloaded true",
 		outbox.ErrInvalidExpiry:    "422 invalid_field false",
 		outbox.ErrUnauthorized:     "403 key_not_authorized false",
