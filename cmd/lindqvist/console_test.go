@@ -57,6 +57,8 @@ func TestConsoleInABrowser(t *testing.T) {
 	page.RequireCondition(`!document.getElementById("markup")`)
 	page.SubmitField("#transfer-id", uuid.NewString())
 	page.WaitForText("does not mean that it failed")
+	page.SubmitField("#transfer-id", strings.ReplaceAll(transfer.ID, "-", "")) // The ClrSysRef.
+	page.WaitForText(transfer.ID, "#transfer .badge.final")
 
 	page.RequireCondition(`performance.getEntriesByType("resource").every((entry) => entry.name.startsWith(location.origin))`)
 	// The content security policy refuses markup from strings.

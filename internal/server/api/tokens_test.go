@@ -129,7 +129,7 @@ func TestApprovalCoversOnlyItsContentAndDailyLimitIsExactUnderConcurrency(t *tes
 
 // readResponse returns the body of a GET, or an event stream up to its first event.
 func readResponse(t *testing.T, node *apitest.Node, path string) (text string) {
-	request := must(http.NewRequestWithContext(t.Context(), "GET", node.URL+path, nil))
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+path, nil))
 	request.Header.Set("Authorization", "Bearer "+node.Token)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
@@ -164,8 +164,8 @@ func TestNoRouteDisclosesAMemoWithoutItsScope(t *testing.T) {
 	for path := range decodeAnswer[struct{ Paths map[string]any }](sendRequest(root, "GET", "/openapi.json", "")).Paths {
 		paths = append(paths, placeholders.Replace(path))
 	}
-	for event := range root.Client.StreamEvents(ctx, client.EventQuery{}) {
-		paths = append(paths, "/v1/events?cursor="+event.Cursor)
+	for event, err := range root.Client.StreamEvents(ctx, client.EventQuery{}) {
+		paths = append(paths, "/v1/events?cursor="+must(event, err).Cursor)
 		break
 	}
 	var disclosingPaths []string

@@ -52,6 +52,7 @@
  * @property {string} [time]
  * @property {string} [reason]
  * @property {string} [reason_detail]
+ * @property {{end_to_end_id?: string, debtor?: {name?: string}, creditor?: {name?: string}, remittance_lines?: string[]}} [payment]
  * @property {boolean} [is_memo_unreadable]
  * @property {string} [decision_deadline]
  * @property {string} [returned_amount]

@@ -7,6 +7,8 @@ import { createHTML, formatAmount, getElement, getInput, updateChildren } from "
 
 /** @typedef {[label: string, value: Element | string | undefined]} Field */
 
+const idPattern = /^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i;
+
 /** @type {{debtor: string, id: string} | undefined} */
 let followed;
 
@@ -15,6 +17,12 @@ export const drawStatus = ({ status }) => createHTML("span", { class: `badge ${s
 
 /** @param {(string | undefined)[]} parts @param {string} separator */
 const joinParts = (parts, separator) => parts.filter(Boolean).join(separator);
+
+/** @param {Operation} operation */
+export function describeMemo({ memo = "", is_memo_unreadable, payment }) {
+  if (!payment) return is_memo_unreadable ? "(This node cannot decrypt the memo.)" : memo;
+  return joinParts([payment.end_to_end_id, joinParts([payment.debtor?.name, payment.creditor?.name], " to "), ...(payment.remittance_lines ?? [])], " · ");
+}
 
 /** @param {Operation} operation @returns {Field[]} */
 function listFields(operation) {
@@ -31,7 +39,8 @@ function listFields(operation) {
     [isTentative ? "Reason (can change)" : "Reason", joinParts([operation.reason, operation.reason_detail], ": ")],
     ["Decide by", operation.decision_deadline],
     ["Returned", operation.returned_amount],
-    ["Memo", operation.is_memo_unreadable ? "This node cannot decrypt the memo." : operation.memo],
+    ["ID", operation.id],
+    ["Memo", describeMemo(operation)],
   ];
 }
 
@@ -51,17 +60,21 @@ export function clearLookup() {
 
 /** @param {{debtor: string, id: string}} query @returns {Promise<Operation[]>} */
 async function fetchOperations({ debtor, id }) {
-  if (debtor) return [await fetchJSON(`transfers/${encodeURIComponent(debtor)}/${encodeURIComponent(id)}`)];
+  const isID = idPattern.test(id);
+  if (isID && debtor) return [await fetchJSON(`transfers/${encodeURIComponent(debtor)}/${id}`)];
   /** @type {{transfers: Operation[]}} */
-  const page = await fetchJSON(`transfers?${new URLSearchParams({ id })}`);
+  const page = await fetchJSON(isID ? `transfers?id=${id}` : `transfers/search?${new URLSearchParams({ reference: id, debtor })}`);
   return page.transfers;
 }
 
 /** @param {Operation[]} operations @returns {Field[]} */
 function describeMatches(operations) {
   if (operations.length === 1) return listFields(operations[0]);
-  if (operations.length === 0) return [["No result", "This node knows no transfer from or to its member with this ID. That does not mean that it failed."]];
-  return [["Several debtors used this ID; enter one", operations.map((operation) => operation.debtor).join(", ")]];
+  if (operations.length === 0)
+    return [["No result", "This node knows no transfer from or to its member with this reference. That does not mean that it failed."]];
+  return [
+    ["Several matches; enter a debtor and an ID", operations.map(({ debtor, id, amount, currency }) => `${debtor}  ${id}  ${amount} ${currency}`).join("\n")],
+  ];
 }
 
 export async function refreshLookup() {

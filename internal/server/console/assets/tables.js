@@ -4,7 +4,7 @@
 
 import { describeError, fetchJSON, getToken } from "./api.js";
 import { createHTML, formatAmount, formatTime, getElement, getInput, updateChildren } from "./dom.js";
-import { drawStatus, showTransfer } from "./lookup.js";
+import { describeMemo, drawStatus, showTransfer } from "./lookup.js";
 
 /** @typedef {(Node | string)[]} Row */
 /** @typedef {{next_cursor?: string, checkpoint?: {is_current: boolean, time: string}}} Page */
@@ -89,7 +89,7 @@ const listPaymentCells = (operation) => [
   [operation.debtor, operation.debit_account].filter(Boolean).join(" / "),
   [operation.creditor, operation.credit_account].filter(Boolean).join(" / "),
   [operation, operation.counter_leg].flatMap((leg) => (leg?.amount ? [`${formatAmount(leg.amount)} ${leg.currency}`] : [])).join(" for "),
-  operation.is_memo_unreadable ? "(unreadable)" : (operation.memo ?? ""),
+  describeMemo(operation),
 ];
 
 const payments = createTable(
