@@ -83,6 +83,7 @@ func TestLimitsApplyToEveryPaymentMethod(t *testing.T) {
 		must(root.RevokeToken(ctx, "clerk"))
 	}
 	payer := connectWithLimit(t, ledger.Nodes[0], client.TokenLimit{Daily: "90", ApprovalThreshold: "9.99"})
+	spentAmount := 0
 	for name, pay := range listPaymentMethods(t, ledger, payer) {
 		assertCode(t, client.CodeApprovalRequired, pay())
 		for _, approval := range must(root.ListApprovals(ctx)) {
@@ -92,8 +93,9 @@ func TestLimitsApplyToEveryPaymentMethod(t *testing.T) {
 			}
 		}
 		assertEqual(t, name+" and its repeat", nil, errors.Join(pay(), pay()))
+		spentAmount += 10
+		assertEqual(t, "spent after "+name, fmt.Sprintf("%d.00", spentAmount), must(root.ListTokens(ctx))[2].SpentToday["USD"])
 	}
-	assertEqual(t, "spent today", "90.00", must(root.ListTokens(ctx))[2].SpentToday["USD"])
 	assertCode(t, client.CodeLimitExceeded, getError(payer.SubmitTransfer(ctx, newTransfer("0.01"), wait)))
 	euros := client.TransferRequest{ID: uuid.NewString(), DebitAccount: "eur", Creditor: "member-001", CreditAccount: "eur", Amount: "1", Currency: "EUR"}
 	assertCode(t, client.CodeLimitExceeded, getError(payer.SubmitTransfer(ctx, euros, wait)))

@@ -37,6 +37,8 @@ func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.Count
 		if err := authorize(); err != nil {
 			return protocol.CounterLeg{}, err
 		}
+	}
+	if err == nil {
 		err = s.expiries.storeExchange(&exchange)
 	}
 	if err != nil {
@@ -57,8 +59,11 @@ func (s *Service) ReadSignedExchanges(cursor []byte, limit int) (_ []protocol.Op
 	return s.expiries.readExchanges(cursor, limit)
 }
 
+// getExchangeKey leaves out the signature, which varies with the memo's encryption. One ID pays once with any of them.
 func getExchangeKey(exchange *protocol.Operation) []byte {
-	digest := sha256.Sum256(exchange.AppendTo(nil))
+	terms := *exchange
+	terms.Payload = outbox.GetPayloadContent(exchange)
+	digest := sha256.Sum256(terms.AppendTo(nil))
 	return append(binary.BigEndian.AppendUint64([]byte{exchangeKeyPrefix}, ^uint64(exchange.ExpiresAtMs)), digest[:]...)
 }
 
