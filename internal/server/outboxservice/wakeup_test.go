@@ -28,7 +28,7 @@ func BenchmarkCommitOnABusyCore(b *testing.B) {
 		var isDone atomic.Bool
 		go func() {
 			for !isDone.Load() {
-				time.Now()
+				_ = time.Now()
 			}
 		}()
 		startTime := time.Now()
