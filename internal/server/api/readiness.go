@@ -76,8 +76,11 @@ var diagnosticRouteIDs = []string{"getStatus", "getPeers", "getGenesis", "getCon
 
 // checkLedgerIsAuthentic refuses every other route while retired keys could have certified the node's ledger.
 func (s *server) checkLedgerIsAuthentic(route *route) error {
+	if s.Network.GetProvenEpochs() == nil || slices.Contains(diagnosticRouteIDs, route.id) {
+		return nil
+	}
 	number := s.Store.GetHead().Configuration.Number
-	if !s.Network.IsBeforeProvenEpoch(number) || slices.Contains(diagnosticRouteIDs, route.id) {
+	if !s.Network.IsBeforeProvenEpoch(number) {
 		return nil
 	}
 	return newRefusal(http.StatusServiceUnavailable, client.CodeSyncing, "the node is syncing: catching up from epoch %d to epoch %d", number, s.Network.GetPeerEpoch().Number)

@@ -8,11 +8,14 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 // The configuration has no store, so a request that reached its handler would panic.
 func TestEveryRouteRefusesBeforeItsHandlerRuns(t *testing.T) {
-	config := Config{Tokens: openTokenStore(t), Console: &console.Monitor{}, CaptureImage: func() (*backup.Image, error) { panic("a backup started") }}
+	config := Config{Network: protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), Tokens: openTokenStore(t), Console: &console.Monitor{}, CaptureImage: func() (*backup.Image, error) { panic("a backup started") }}
 	handler := NewHandler(config)
 	expectRefusal := func(method, target string, expectedStatus int, expectedText string) {
 		request, recorder := httptest.NewRequest(method, pathParameterPattern.ReplaceAllString(target, "name"), nil), httptest.NewRecorder()

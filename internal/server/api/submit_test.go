@@ -188,7 +188,7 @@ func TestInvalidRequestsSubmitNothing(t *testing.T) {
 		{"POST", "/v1/transfers/bulk", `{"transfers":[]}`, 200},
 		{"POST", "/v1/batches", `{"batch":"AAAA"}`, 400},
 		{"POST", "/v1/batches", `{"batch":"*"}`, 400},
-		{"GET", "/v1/transfers", "", 405},
+		{"GET", "/v1/transfers/bulk", "", 405},
 		{"GET", "/v1/absent", "", 404},
 		{"GET", "/v1/ledger?limit=0", "", 400},
 		{"GET", "/v1/ledger?from=-1", "", 400},
