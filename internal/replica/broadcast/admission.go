@@ -121,18 +121,24 @@ func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, i
 }
 
 // startAssemblyLocked lets record hold shards. At the limit, it evicts the oldest assembly,
-// preferring an untimely one, and reports that.
+// preferring an untimely one, and reports that. Rebroadcasts have their own limit, which admits a whole turn.
 func (s *producerState) startAssemblyLocked(record *blockRecord, commitment Commitment) (hasEvicted bool) {
 	record.commitment = &commitment
 	if record.isFinished {
 		return false
 	}
 	record.shards, record.isRepairDue = make([][]byte, commitment.getShardCount()), true
-	if s.assemblies = append(s.assemblies, record); len(s.assemblies) <= s.maxAssemblyCount {
+	s.assemblies = append(s.assemblies, record)
+	maxCount := s.maxAssemblyCount
+	if record.isRebroadcast {
+		maxCount = protocol.MaxRebroadcastCount
+	}
+	competing := slices.DeleteFunc(slices.Clone(s.assemblies), func(other *blockRecord) bool { return other.isRebroadcast != record.isRebroadcast })
+	if len(competing) <= maxCount {
 		return false
 	}
-	untimelyIndex := slices.IndexFunc(s.assemblies, func(other *blockRecord) bool { return !other.slot.isTimely })
-	s.releaseShardsLocked(s.assemblies[max(0, untimelyIndex)])
+	untimelyIndex := slices.IndexFunc(competing, func(other *blockRecord) bool { return !other.slot.isTimely })
+	s.releaseShardsLocked(competing[max(0, untimelyIndex)])
 	return true
 }
 

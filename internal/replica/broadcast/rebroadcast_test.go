@@ -56,3 +56,16 @@ func TestRebroadcastsOfOneTurnAreLimited(t *testing.T) {
 		}
 	})
 }
+
+// Different relays forward the blocks of one turn, so their shards interleave.
+func TestRebroadcastsEvictNoBlockOfTheirTurn(t *testing.T) {
+	state, slot := &producerState{maxAssemblyCount: spareAssemblyCount}, &slotState{isTimely: true}
+	own := &blockRecord{slot: slot}
+	state.startAssemblyLocked(own, Commitment{DataShardCount: 2})
+	for index := range protocol.MaxRebroadcastCount + 1 {
+		actual := state.startAssemblyLocked(&blockRecord{slot: slot, isRebroadcast: true}, Commitment{DataShardCount: 2})
+		if expected := index == protocol.MaxRebroadcastCount; actual != expected || own.shards == nil {
+			t.Fatalf("rebroadcast %d: eviction is %t, expected %t; the producer's block is evicted: %t", index, actual, expected, own.shards == nil)
+		}
+	}
+}
