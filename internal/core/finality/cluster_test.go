@@ -80,12 +80,15 @@ type testNode struct {
 }
 
 func newCluster(t testing.TB, seed uint64, memberCount, signerCount int) *cluster {
-	genesis := protocoltest.NewFixture(memberCount, 1, signerCount).Genesis
+	return newClusterFromGenesis(t, seed, protocoltest.NewFixture(memberCount, 1, signerCount).Genesis)
+}
+
+func newClusterFromGenesis(t testing.TB, seed uint64, genesis *protocol.Genesis) *cluster {
 	c := &cluster{
 		t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), genesis: genesis, tree: newBlockTree(),
 		configurations: []*protocol.Configuration{&genesis.Configuration}, maxDelay: 150 * time.Millisecond,
 	}
-	for index := range memberCount {
+	for index := range genesis.Configuration.Members {
 		c.nodes = append(c.nodes, &testNode{index: protocol.MemberIndex(index), chain: &fakeChain{tree: c.tree}, log: GetInitialLog()})
 		c.syncedVotes = append(c.syncedVotes, map[voteKey]protocol.Vote{})
 	}
@@ -177,7 +180,7 @@ func (c *cluster) startNode(node *testNode) {
 	}
 	config := Config{
 		Network: network, Self: node.index, Signer: fakeSigner{c.genesis.Configuration.Members[node.index].Keys.Consensus},
-		Chain: node.chain, CompactionRecordCount: 24,
+		Chain: node.chain, SlotChain: fakeSlotChain{node.chain, network}, CompactionRecordCount: 24,
 		Peers: peerViewFunc(func(member protocol.MemberIndex) (time.Duration, bool) {
 			peer := c.nodes[member]
 			return 300 * time.Millisecond, peer.isByzantine || (peer.machine != nil && peer.side == node.side)
