@@ -85,8 +85,9 @@ type DAGStatus struct {
 // FinalityStatus describes checkpoint voting. Totals count from the start of the process.
 type FinalityStatus struct {
 	Epoch                uint32 `json:"epoch"`
-	View                 uint64 `json:"view"`
-	TieBreakViewCount    uint64 `json:"tie_break_view_count"`
+	View                 uint64 `json:"view" doc:"From protocol version 2 on, it changes only when a signer needs a new view, and does not measure progress."`
+	NotarizedSlot        uint64 `json:"notarized_slot" doc:"The slot of the block with the highest notarization."`
+	TieBreakViewCount    uint64 `json:"tie_break_view_count" doc:"Views or turns in which this signer followed a nominator."`
 	SkippedViewCount     uint64 `json:"skipped_view_count"`
 	SignerState          string `json:"signer_state" doc:"Whether this node votes."`
 	SignerReason         string `json:"signer_reason,omitzero" doc:"Why a signer does not vote."`

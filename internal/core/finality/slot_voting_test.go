@@ -56,3 +56,24 @@ func TestRecoveryWaitsForANotarizationInTheCurrentView(t *testing.T) {
 	d.deliverCertificate(newStatement(protocol.VoteNotarize, slotvote.PackPosition(2, 95), 2))
 	expectEqual(t, "first voting position", slotvote.PackPosition(4, 0), d.GetStatus().FirstVotingView.Number)
 }
+
+func TestStatusFollowsRecoveryWithoutPackedPositions(t *testing.T) {
+	d := newSlotDriver(t, nil)
+	d.deliverCertificate(newStatement(protocol.VoteNotarize, slotvote.PackPosition(1, 90), 1))
+	d.respondToQuery(RestartReply{})
+	status := d.GetStatus()
+	expectEqual(t, "view", 1, status.ViewNumber)
+	expectEqual(t, "slot of the notarized block", 1, status.NotarizedSlot)
+	expectEqual(t, "reason", "the current view 0.1 is below the first voting view 0.3", status.Reason)
+	d.deliverCertificate(newSkipStatement(2))
+	expectEqual(t, "mode with a lock above the anchor", ModeRecovering, d.GetStatus().Mode)
+	d.deliverCertificate(newStatement(protocol.VoteNotarize, slotvote.PackPosition(3, 95), 2))
+	expectEqual(t, "mode", ModeVoting, d.GetStatus().Mode)
+}
+
+func TestRecoveredSignerExtendsNoNotarizationOfAClosedView(t *testing.T) {
+	d := newSlotDriver(t, nil)
+	d.chain.isBlocked = false
+	d.respondToQuery(RestartReply{})
+	expectVotes(t, "", d.deliverCertificate(newSkipStatement(1)))
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -51,9 +52,13 @@ type Statistics struct {
 
 // Status is a snapshot of a Machine for operators. It shares no mutable memory with the machine.
 type Status struct {
+	// In protocol version 2, these are packed positions.
 	View, AnchorView, FinalView, FirstVotingView protocol.View
-	IsTieBreakView                               bool
-	Mode                                         Mode
+	// ViewNumber is the current view without a slot. NotarizedSlot is the slot of the anchor's block.
+	ViewNumber     uint64
+	NotarizedSlot  protocol.Slot
+	IsTieBreakView bool
+	Mode           Mode
 	// Reason says why a signer does not vote. It is empty if it votes, and for other members.
 	Reason string
 	// NeedsRecovery means that the vote log is not trusted, whether or not this node is a signer.
@@ -80,6 +85,8 @@ func (m *Machine) GetStatus() Status {
 		DelayBound: m.delay.getBound(), SignerCount: len(m.epoch.Signers), Quorum: m.epoch.Quorum,
 		Evidence: slices.Clone(m.evidence), Statistics: m.statistics, NeedsRecovery: m.log.trust == trustRecovering,
 	}
+	anchor, _ := m.findNotarized(m.anchorView)
+	status.ViewNumber, status.NotarizedSlot = m.removeSlot(status.View).Number, anchor.Checkpoint.Slot
 	if m.slotVoter != nil {
 		status.IsTieBreakView = m.slotVoter.turn.isActive
 	}
@@ -93,6 +100,14 @@ func (m *Machine) GetStatus() Status {
 		status.DemotedSigners = append(status.DemotedSigners, entry.member)
 	}
 	return status
+}
+
+// removeSlot returns the view of a position of protocol version 2, and a view of version 1 unchanged.
+func (m *Machine) removeSlot(view protocol.View) protocol.View {
+	if m.slotVoter != nil {
+		view.Number = slotvote.GetView(view.Number)
+	}
+	return view
 }
 
 func (m *Machine) describeMode() (Mode, string) {
@@ -114,7 +129,9 @@ func (m *Machine) describeMode() (Mode, string) {
 		return ModeQuerying, fmt.Sprintf("the restart query needs replies from %d other signers, and has %d", requiredCount, len(counted))
 	case !m.log.isViewOpen(m.qualifyView(m.view)):
 		return ModeRecovering, fmt.Sprintf("the current view %s is below the first voting view %s",
-			m.qualifyView(m.view), selectLaterView(m.log.firstVotingView, m.log.truncationView))
+			m.removeSlot(m.qualifyView(m.view)), m.removeSlot(selectLaterView(m.log.firstVotingView, m.log.truncationView)))
+	case m.slotVoter != nil && m.anchorView < m.log.getLowestLock(m.epoch.Number):
+		return ModeRecovering, "recovery waits for a notarization by the other signers; if too few remain, only an operator override resumes voting"
 	case m.isEpochEnded():
 		return ModeVoting, fmt.Sprintf("epoch %d has ended and its last block is not yet executed", m.epoch.Number)
 	}

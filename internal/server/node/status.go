@@ -70,7 +70,7 @@ func (n *node) buildReport(status consensus.Status, clockOffset time.Duration) a
 			ReorganizationCount: status.Statistics.ReorganizationCount, TentativeOperationCount: status.Unfinalized.Operations,
 		},
 		Finality: client.FinalityStatus{
-			Epoch: voting.View.Epoch, View: voting.View.Number, TieBreakViewCount: voting.Statistics.TieBreakViewCount,
+			Epoch: voting.View.Epoch, View: voting.ViewNumber, NotarizedSlot: uint64(voting.NotarizedSlot), TieBreakViewCount: voting.Statistics.TieBreakViewCount,
 			SkippedViewCount: voting.Statistics.SkippedViewCount, SignerState: voting.Mode.String(), SignerReason: voting.Reason,
 			SignerCount: voting.SignerCount, ReachableSignerCount: n.countReachable(epoch.Signers), Quorum: voting.Quorum,
 		},
