@@ -33,7 +33,8 @@ of the CPU's limit, which is higher than any rate with a tolerable latency.
 | And a mean over 0.6 s, not 1 s | 0.5 to 1.1 | 3.4 to 6.0 | 76 to 80% | 0 |
 | **And a start only at 110 ms** | 0.8 to 1.1 | 3.9 to 5.3 | 78 to 81% | 0 |
 
-The last row has a separate start because `max-size`, which is sustainable, reached 72 ms. `delay-step` and `full-blocks` stayed below 50 ms.
+The last row has a separate start because `max-size`, which is sustainable, reached 72 ms. `delay-step` and `full-blocks` stayed below 50 ms
+at the two nodes that were traced, and `wide-byzantine` at every honest node (one seed each, no refusal).
 
 My first version was no better than the old rules, and I suspected the controller. A trace showed blocks of five times the offered
 size. Late blocks had caused resends, every copy entered a block, and the duplicates made blocks later. **Admission cannot

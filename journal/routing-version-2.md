@@ -71,3 +71,5 @@ the next full one. Resent bytes, and in parentheses the share included when the 
 The window there lost a quarter at each omission. It now loses an eighth, which included 95% instead of 87% at 95% load in a variant with smaller batches. Its
 cost is that the last 5 to 10% of the block space stay unused. On real nodes, most resends had another cause: a batch waited in a busy producer
 until its slot had passed. With twice the queue delay in the margin, 2% of the sent bytes were resends; other runs without it had 18 to 24%.
+
+With all the chosen rules, two seeds of 25 s gave a p50/p99 of 0.69/0.99 s for `steady` and 0.78/1.61 s for `crash`.
