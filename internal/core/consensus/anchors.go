@@ -28,6 +28,7 @@ type anchorEntry struct {
 type anchorRegistry struct {
 	entries     map[protocol.Anchor]anchorEntry
 	highestView protocol.View
+	highestSlot protocol.Slot
 	// unheld lists the certificates above the node's anchor, in ascending view order.
 	unheld []*protocol.Certificate
 }
@@ -37,6 +38,7 @@ func (r *anchorRegistry) addAnchor(anchor protocol.Anchor, usedSlot protocol.Slo
 	entry, isKnown := r.entries[anchor]
 	entry.lastUsedSlot = max(entry.lastUsedSlot, usedSlot)
 	r.entries[anchor] = entry
+	r.highestSlot = max(r.highestSlot, anchor.Slot)
 	if anchor.View.Compare(r.highestView) > 0 {
 		r.highestView = anchor.View
 	}

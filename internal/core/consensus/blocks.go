@@ -16,11 +16,13 @@ type fetcherHost struct{ *Core }
 
 func (h fetcherHost) HasBlock(hash protocol.Hash) bool { return h.dag.GetBlock(hash) != nil }
 
-// HasAnchor needs no certificate for an anchor of protocol version 2 below the highest notarization. A false one
-// then affects only its own block's rank in the order, and few nodes may hold the certificate of a true one.
+// HasAnchor needs no certificate for an anchor of protocol version 2 below the highest notarization, because few
+// nodes may hold it. A false anchor then selects only its own block's chain and rank in the order. The limit on
+// its slot keeps it from advancing the ledger's reservation clock during a stall.
 func (h fetcherHost) HasAnchor(anchor protocol.Anchor) bool {
 	epoch, err := h.network.GetEpoch(anchor.View.Epoch)
-	return h.anchors.hasAnchor(anchor) || (err == nil && epoch.IsVersion2() && anchor.View.Compare(h.anchors.highestView) < 0)
+	isSuperseded := anchor.View.Compare(h.anchors.highestView) < 0 && anchor.Slot <= h.anchors.highestSlot
+	return h.anchors.hasAnchor(anchor) || (err == nil && epoch.IsVersion2() && isSuperseded)
 }
 
 func (h fetcherHost) StoreBody(now time.Time, block *protocol.Block) {

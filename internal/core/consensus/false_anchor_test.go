@@ -29,3 +29,22 @@ func TestProducerDoesNotExtendFalseAnchorAtItsOwnPosition(t *testing.T) {
 		t.Fatalf("the own block has parents %v, expected only %s", own.Parents, second.Hash)
 	}
 }
+
+// The reservation clock stops while the chain's anchors are old, so a false anchor must not look more recent.
+func TestAnchorAfterEveryNotarizedSlotNeedsItsCertificate(t *testing.T) {
+	c := newScriptedCoreFromFixture(t, protocoltest.NewVersion2Fixture(5, 5, 4))
+	first, checkpoint := c.deliverFirstBlock()
+	c.deliverMessages(finality.NewCertificateMessage(newCertificate(protocol.VoteNotarize, protocol.View{Number: 4}, checkpoint)))
+
+	second := c.signBlock(protocol.Header{Slot: 2, Producer: 1, Anchor: first.Anchor, Parents: []protocol.Hash{first.Hash}})
+	notarization := newCertificate(protocol.VoteNotarize, protocol.View{Number: 2}, protocol.Checkpoint{Block: second.Hash, Slot: second.Slot})
+	third := c.signBlock(protocol.Header{Slot: 3, Producer: 2, Anchor: notarization.GetAnchor(), Parents: []protocol.Hash{second.Hash}})
+	c.deliverMessages(&catchup.BlockResponse{Block: second}, &catchup.BlockResponse{Block: third})
+	if c.hasBlock(third) {
+		t.Fatal("a block with an anchor in slot 2 was accepted, although only slot 1 is notarized")
+	}
+	c.deliverMessages(&catchup.AnchorResponse{Certificate: notarization})
+	if !c.hasBlock(third) {
+		t.Fatal("the block was not accepted with its anchor's certificate")
+	}
+}
