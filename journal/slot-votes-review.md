@@ -53,7 +53,8 @@ change. Removing it would have been the safety bug. Working through two lost log
 3,634,213 states without a violation with the rule, and a counterexample after 264,817 without it.
 
 For the reservation clock, bounding the anchor's slot by its position's slot was rejected. A false position in an earlier
-view can have any slot, and a Byzantine signer can request a view change.
+view can have any slot, and a Byzantine signer can request a view change. The chosen limit left
+`simulate --scenario byzantine --behaviors adapted --nodes 31 --seeds 4 --duration 40s` at a p99 of 1.63 s.
 
 ## A block signed twice in the simulator
 
@@ -75,6 +76,7 @@ to be lost between the two blocks, and not at any time.
   no history after a restart. It misses a recovery margin of 1 and a missing recovery lock, so unit tests fix those values.
 - `TestRandomFaultsWithSlotVotes` has partitions, power losses, lost logs, changing committees and the switch from version 1,
   and requires finality afterward. 60 seeds pass.
+- With the fixes, seeds 5000 to 5199 of the simulator's `random` and `adversary` scenarios pass in version 2.
 - Determinism, by reading: a header's validity uses its epoch's rotation and limits, and neither the stride nor a clock. The
   order uses only headers. Local knowledge of anchors decides when a block is accepted, but never that it is invalid. The entry
   quota, the memory pools and the attempt rules use only the ledger time and ordered tables. The state store was not reviewed.
