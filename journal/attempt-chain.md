@@ -39,7 +39,17 @@ expiry in the window pay for it, and all members for one window after the activa
 A new attempt is known only to its node until it is on the ledger. A look-up at another node meanwhile shows the previous attempt,
 with that attempt's `expires_at` and `retry_of`. Avoiding that would take a ledger entry per look-up.
 
-A debtor's node without a payment key writes no marker, so a client that signs an expired ID again makes a new attempt.
+## Nodes without a payment key
+
+Such a node first wrote no marker. It reported `expired`, and the same transfer then paid if its client had signed it again, as one
+does after a timeout. Other members' nodes could never confirm its expiries either.
+
+| Who signs the marker | Verdict |
+|---|---|
+| The client, in advance | Doubles every client's signatures, and changes the documented batch format. |
+| The client, on request | The transfer is not terminal without a further request. |
+| Any member that shows the expired batch | The ledger would verify and store a whole batch per marker. |
+| The node's identity key | Chosen. Its thief can cancel attempts, use up IDs and spend the member's quota until the key is replaced, but moves no money. |
 
 ## The model test
 

@@ -25,10 +25,13 @@ func CombineSigners(first Signer, others ...Signer) *KeySet {
 	return set
 }
 
-// SelectSigner returns the signer for key if signer is a KeySet that holds it, and otherwise signer.
-func SelectSigner(signer Signer, key PublicKey) Signer {
-	if set, isSet := signer.(*KeySet); isSet && set.signers[key] != nil {
-		return set.signers[key]
+// SelectSigner returns the signer for one of keys if signer is a KeySet that holds one, and otherwise signer.
+func SelectSigner(signer Signer, keys ...PublicKey) Signer {
+	set, isSet := signer.(*KeySet)
+	for _, key := range keys {
+		if isSet && set.signers[key] != nil {
+			return set.signers[key]
+		}
 	}
 	return signer
 }

@@ -58,6 +58,16 @@ func (c *Epoch) ListNodes(member MemberIndex) []MemberIndex {
 	return nodes
 }
 
+// ListIdentityKeys returns the identity keys of those nodes of member that are not removed.
+func (c *Configuration) ListIdentityKeys(member MemberIndex) (keys []PublicKey) {
+	for index := int(member); index < len(c.Members); index++ {
+		if node := &c.Members[index]; node.State != MemberRemoved && node.GetOwnerName() == c.Members[member].Name {
+			keys = append(keys, node.Keys.Identity)
+		}
+	}
+	return keys
+}
+
 // validateSecondary checks m against the elements that precede it.
 func (m *Member) validateSecondary(preceding []Member) error {
 	ownerName, numberText, _ := strings.Cut(m.Name, secondarySeparator)

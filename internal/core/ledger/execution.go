@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -65,6 +67,7 @@ func (e *execution) getNextPosition() uint64 {
 
 // HasAuthority reports whether key may sign operations of the given kind for member: the
 // administration key for governance, the payment key otherwise, and only for an active member.
+// From protocol version 2 on, the identity key of each of the member's nodes may also sign expiry markers.
 func HasAuthority(configuration *protocol.Configuration, member protocol.MemberIndex, key protocol.PublicKey, kind protocol.OperationKind) bool {
 	if !configuration.IsActive(member) {
 		return false
@@ -74,7 +77,10 @@ func HasAuthority(configuration *protocol.Configuration, member protocol.MemberI
 		return key == keys.Administration
 	}
 	// A revoked payment key is the zero key, which has small order: anyone can sign for it.
-	return key == keys.Payment && key != protocol.PublicKey{}
+	if key == keys.Payment {
+		return key != protocol.PublicKey{}
+	}
+	return kind == protocol.KindExpiryMarker && configuration.IsVersion2() && slices.Contains(configuration.ListIdentityKeys(member), key)
 }
 
 func (e *execution) executeBatch(batch *protocol.Batch) error {

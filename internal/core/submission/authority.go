@@ -9,6 +9,14 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+// SelectSigner returns the key with which a node of member signs its batches: that of paymentSigner, unless it is nil.
+func SelectSigner(configuration *protocol.Configuration, member protocol.MemberIndex, paymentSigner, identitySigner protocol.Signer) protocol.Signer {
+	if paymentSigner == nil {
+		return protocol.SelectSigner(identitySigner, configuration.ListIdentityKeys(member)...)
+	}
+	return protocol.SelectSigner(paymentSigner, configuration.GetMemberKeys(member).Payment)
+}
+
 // adoptEpoch follows final changes of keys and member states. The node's batches under a replaced key
 // are signed again; operations that have just executed become duplicates, which have no effect. A batch
 // without authority is not sent until it regains it, because its omission is no fault of a producer.
@@ -22,10 +30,10 @@ func (r *Router) adoptEpoch() {
 		state.lowQuotaUntil = time.Time{}
 	}
 	r.allowance.OverQuotaUntil = time.Time{}
-	r.paymentSigner = protocol.SelectSigner(r.config.PaymentSigner, epoch.GetMemberKeys(r.config.Self).Payment)
+	r.signer = SelectSigner(epoch.Configuration, r.config.Self, r.config.PaymentSigner, r.config.IdentitySigner)
 	for _, digest := range slices.SortedFunc(maps.Keys(r.tracked), func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) }) {
 		tracked := r.tracked[digest]
-		hasReplacedKey := tracked.isOwn && tracked.batch.Key != r.paymentSigner.GetPublicKey()
+		hasReplacedKey := tracked.isOwn && tracked.batch.Key != r.signer.GetPublicKey()
 		if hasReplacedKey || tracked.hasAuthority != HasAuthority(epoch.Configuration, tracked.batch) {
 			r.requeueBatch(tracked)
 		}

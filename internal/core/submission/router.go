@@ -19,9 +19,9 @@ type RouterConfig struct {
 	Self    protocol.MemberIndex
 	// IsSecondary is set on a secondary node, for which the producer Self is a peer.
 	IsSecondary bool
-	// PaymentSigner may be nil if AddOperation and AddSequence are never called.
-	PaymentSigner protocol.Signer
-	Peers         protocol.PeerView
+	// IdentitySigner signs the node's operations if PaymentSigner is nil. They must then be expiry markers.
+	PaymentSigner, IdentitySigner protocol.Signer
+	Peers                         protocol.PeerView
 	// MinCapacity is the total cost per second below which the load is never limited. Zero selects the default.
 	MinCapacity float64
 }
@@ -54,9 +54,9 @@ type trackedBatch struct {
 type Router struct {
 	config  RouterConfig
 	history *producerHistory
-	// paymentSigner is the key of config.PaymentSigner that epoch lists.
-	paymentSigner protocol.Signer
-	epoch         *protocol.Epoch
+	// signer is the result of SelectSigner for epoch.
+	signer protocol.Signer
+	epoch  *protocol.Epoch
 
 	final      protocol.Reference
 	newestSlot protocol.Slot
@@ -96,7 +96,7 @@ func NewRouter(config RouterConfig, now time.Time, final protocol.Checkpoint) *R
 	r := &Router{
 		config: config, history: newProducerHistory(config.Network, now),
 		final: protocol.Reference{Slot: final.Slot, Block: final.Block}, roomShare: maxRoomShare,
-		tracked: map[protocol.Hash]*trackedBatch{}, reservations: map[target]usage{}, paymentSigner: config.PaymentSigner,
+		tracked: map[protocol.Hash]*trackedBatch{}, reservations: map[target]usage{},
 	}
 	r.adoptEpoch()
 	return r
@@ -323,7 +323,7 @@ func (r *Router) signBatch(operations []protocol.Operation) *protocol.Batch {
 	if len(operations) == 0 {
 		return nil
 	}
-	batch, err := protocol.SignBatch(r.config.Network.GenesisHash, r.paymentSigner, r.final, operations)
+	batch, err := protocol.SignBatch(r.config.Network.GenesisHash, r.signer, r.final, operations)
 	if err != nil {
 		panic(fmt.Errorf("the router received operations that cannot be encoded as one batch: %w", err))
 	}

@@ -29,7 +29,7 @@ func (m *Machine) requestMarker(passed *record) bool {
 	key, finalTimeMs := passed.operation.GetKey(), m.getFinalTimeMs()
 	switch {
 	case passed.markerDeadlineMs >= finalTimeMs && passed.markerDeadlineMs != untilNextEpochMs:
-	case key.Member == m.config.Self && !ledger.HasAuthority(m.final.Configuration, key.Member, m.getPaymentKey(), protocol.KindExpiryMarker):
+	case key.Member == m.config.Self && !ledger.HasAuthority(m.final.Configuration, key.Member, m.getSigningKey(), protocol.KindExpiryMarker):
 		passed.markerDeadlineMs = untilNextEpochMs
 	case key.Member == m.config.Self:
 		passed.markerDeadlineMs = m.getLedgerTimes().defaultExpiryMs

@@ -70,7 +70,8 @@ func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entr
 	isOwn := operation.Member == m.config.Self
 	facts.hasHistoryGap = isOwn && hasHistoryGap
 	// The node has stored its member's expiries only after their markers, if it has a key to sign those.
-	needsNoMarker := isOwn && (m.config.PaymentSigner == nil || facts.phase == phaseExpired)
+	canSignMarker := m.config.PaymentSigner != nil || m.final.Configuration.IsVersion2()
+	needsNoMarker := isOwn && (!canSignMarker || facts.phase == phaseExpired)
 	facts.requiresMarker = !needsNoMarker && !m.isRemoved(operation.Member)
 	facts.hasMarker = entries.isMarkerPruned || isEndedBy(cmp.Or(stored.Operation, operation), entries.marker)
 	return facts

@@ -47,8 +47,10 @@ type Settings struct {
 	IsSecondary bool
 	// PaymentSigner is nil on a node that accepts only client-signed batches.
 	PaymentSigner protocol.Signer
-	Keyring       *memo.Keyring
-	Peers         protocol.PeerView
+	// IdentitySigner signs the expiry markers of such a node, which requires it.
+	IdentitySigner protocol.Signer
+	Keyring        *memo.Keyring
+	Peers          protocol.PeerView
 	// IgnoresStalls turns off the refusal while finality is behind, so that a partitioned node accepts
 	// operations up to the size limits. It is off because accepted operations then have no latency
 	// bound; turn it on to test long partitions. See journal/admission-control.md.
@@ -176,5 +178,5 @@ func (m *Machine) SelectCounterLegKey(exchange *protocol.Operation) (protocol.Pu
 	}
 	currentMs := m.getLedgerTimes().currentMs
 	expiryErr := checkExpiry(exchange.ExpiresAtMs, currentMs, currentMs+m.config.Network.Timing.MaxLifetimeMs)
-	return m.getPaymentKey(), cmp.Or(m.checkAuthority(exchange.Kind), expiryErr)
+	return m.getSigningKey(), cmp.Or(m.checkAuthority(exchange.Kind), expiryErr)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -90,9 +91,11 @@ func (m *Machine) uncountRecord(counted *record) {
 
 // selectBacklog returns m.backlog if only the network's capacity delays pending.
 func (m *Machine) selectBacklog(pending *record) *backlog {
-	key := m.getPaymentKey()
+	var key protocol.PublicKey
 	if pending.batch != nil {
 		key = pending.batch.Key
+	} else {
+		key = m.getSigningKey()
 	}
 	operation := pending.operation
 	if pending.holder != nil || m.isPassed(operation) || !ledger.HasAuthority(m.final.Configuration, operation.Member, key, operation.Kind) {
@@ -107,12 +110,9 @@ func (m *Machine) assignBacklog(pending *record) {
 	m.selectBacklog(pending).addRecord(pending)
 }
 
-// getPaymentKey returns the key with which the node signs, or the zero key if it has none.
-func (m *Machine) getPaymentKey() protocol.PublicKey {
-	if m.config.PaymentSigner == nil {
-		return protocol.PublicKey{}
-	}
-	return protocol.SelectSigner(m.config.PaymentSigner, m.final.Configuration.GetMemberKeys(m.config.Self).Payment).GetPublicKey()
+// getSigningKey returns the key with which the node signs its batches.
+func (m *Machine) getSigningKey() protocol.PublicKey {
+	return submission.SelectSigner(m.final.Configuration, m.config.Self, m.config.PaymentSigner, m.config.IdentitySigner).GetPublicKey()
 }
 
 // resolveRecord ends an attempt with the terminal state of its key.

@@ -12,9 +12,9 @@ import (
 // Machine, so that neither a request nor a disk can make it miss a send deadline.
 type Router struct {
 	*submission.Router
-	canSign    bool
-	conditions atomic.Pointer[submission.Conditions]
-	status     atomic.Pointer[routerStatus]
+	hasPaymentKey bool
+	conditions    atomic.Pointer[submission.Conditions]
+	status        atomic.Pointer[routerStatus]
 }
 
 // routerStatus is what a Router publishes after each step.
@@ -25,9 +25,9 @@ type routerStatus struct {
 }
 
 func newRouter(settings Settings, final protocol.Checkpoint) *Router {
-	r := &Router{canSign: settings.PaymentSigner != nil, Router: submission.NewRouter(submission.RouterConfig{
+	r := &Router{hasPaymentKey: settings.PaymentSigner != nil, Router: submission.NewRouter(submission.RouterConfig{
 		Network: settings.Network, Self: settings.Self, IsSecondary: settings.IsSecondary, PaymentSigner: settings.PaymentSigner, Peers: settings.Peers,
-		MinCapacity: settings.MinCapacity,
+		IdentitySigner: settings.IdentitySigner, MinCapacity: settings.MinCapacity,
 	}, settings.GetTime(), final)}
 	r.status.Store(&routerStatus{})
 	r.conditions.Store(&submission.Conditions{})
@@ -47,7 +47,8 @@ func (r *Router) AddItems(items []Item) {
 		switch {
 		case item.batch != nil:
 			r.AddBatch(item.batch)
-		case !r.canSign: // A restored operation waits for its earlier copy or for its expiry.
+		case !r.hasPaymentKey && (item.sequence != nil || item.operation.Kind != protocol.KindExpiryMarker):
+			// A restored operation waits for its earlier copy or for its expiry.
 		case item.sequence != nil:
 			r.AddSequence(item.sequence)
 		default:

@@ -177,7 +177,7 @@ func (m *Machine) checkAuthority(kind protocol.OperationKind) error {
 	if m.config.PaymentSigner == nil {
 		return ErrNoPaymentKey
 	}
-	if !ledger.HasAuthority(m.final.Configuration, m.config.Self, m.getPaymentKey(), kind) {
+	if !ledger.HasAuthority(m.final.Configuration, m.config.Self, m.getSigningKey(), kind) {
 		return fmt.Errorf("%w: this node's payment key cannot sign an operation of type %s in epoch %d", ErrUnauthorized, kind, m.final.Configuration.Number)
 	}
 	return nil

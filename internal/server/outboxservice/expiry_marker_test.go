@@ -3,11 +3,13 @@ package outboxservice
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -91,4 +93,34 @@ func TestMarkerWaitsForRecentCheckpoint(t *testing.T) {
 	f.commitBatches(f.config.Network.GetSlotAt(time.Now()) - 11)
 	f.commitBatches(1, f.receiveMarker())
 	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
+}
+
+// A client that fails over signs its transfer again, with a later expiry. The bank refunds on the first node's report.
+func TestExpiryAtANodeWithoutPaymentKeyCancelsAnAttemptThatWasSignedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		own, other := c.nodes[0], c.nodes[1]
+		own.config.PaymentSigner = nil
+		own.config.IdentitySigner = protocol.CombineSigners(protocoltest.GetSigner(0, "retired identity"), own.config.IdentitySigner)
+		own.restoreImage(own.captureImage())
+		c.activateVersion2()
+		c.commitBlock(nil)
+		c.catchUpNodes()
+		signedAgain := newTransfer(1, 5, c.getLedgerTimeMs()+7*clusterBlockMs)
+		results := own.submitSigned(newTransfer(1, 5, c.getLedgerTimeMs()+clusterBlockMs))
+		otherResults := other.submitSigned(newTransfer(2, 5, c.getLedgerTimeMs()+clusterBlockMs))
+		for range 3 {
+			c.commitBlock(nil)
+		}
+		for range 3 {
+			c.commitBlock(c.collectBatches())
+		}
+		requireResults(t, own.waitForResults(results), outbox.StatusExpired)
+		requireResults(t, own.submitSigned(signedAgain), outbox.ErrInvalidPredecessor)
+		requireResults(t, other.waitForResults(otherResults), outbox.StatusExpired)
+		diff := c.commitBlock([]*protocol.Batch{own.signBatch(signedAgain)})
+		if actual := diff.Outcomes[0]; actual != protocol.OutcomeDuplicate {
+			t.Errorf("expected the outcome %v, actual %v", protocol.OutcomeDuplicate, actual)
+		}
+	})
 }

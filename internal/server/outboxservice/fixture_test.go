@@ -56,7 +56,7 @@ func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {
 	f.config = Config{
 		Settings: outbox.Settings{
 			GetTime: time.Now, IsReady: func() bool { return !f.isSyncing.Load() },
-			Network: network, PaymentSigner: protocoltest.GetSigner(0, "payment"), Keyring: keyring, Peers: f,
+			Network: network, PaymentSigner: protocoltest.GetSigner(0, "payment"), IdentitySigner: protocoltest.GetSigner(0, "identity"), Keyring: keyring, Peers: f,
 		},
 		Directory: "outbox", FS: f.fs, Store: f, Logger: slog.New(slog.DiscardHandler),
 	}
