@@ -65,3 +65,9 @@ fewer: ordering a memo's commitment instead of the memo, or fewer redundant shar
 | `GOMAXPROCS=1` | 7% less at 8,000/s and 15% at 10/s, but no second core for a burst. |
 | Members without a role skip notarizations | Not built: 0.75 µs at 8,000/s, by calculation. `final` would still rest on a verified finalization, but any peer could then steer the node's anchor, and with it `tentative` and the blocks that it accepts. |
 | Members without a role skip batch signatures | Not built: 3.5 µs. A quorum of signers could then forge a payment without any member noticing. |
+
+## An idle signer
+
+With 40 signers in version 2, which skips idle rounds, a signer used 0.035 and 0.041 cores in two runs. Its directory grew by 0.44 and
+0.52 GB per day, of which 40% was the vote log. Half of the CPU is wakeups, for heartbeats and four timers of 100 ms. Certificates and
+heartbeats grow with the signers, and 100 were not measured.
