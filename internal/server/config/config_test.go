@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -104,9 +105,16 @@ func TestErrorsNameTheKey(t *testing.T) {
 func TestSecretsMustBePrivate(t *testing.T) {
 	for name, key := range map[string]string{"keys/identity.key": "keys.identity_file", "api.token": "api.token_file"} {
 		directory, _ := createMemberDirectory(t)
-		requireNoError(t, os.Chmod(filepath.Join(directory, name), 0o640))
-		_, err := Load(writeConfig(t, directory, minimalText), io.Discard)
-		requireError(t, err, key+": "+filepath.Join(directory, name)+" has mode 0640")
+		path := filepath.Join(directory, name)
+		for mode, isAccepted := range map[os.FileMode]bool{0o600: true, 0o400: true, 0o440: true, 0o640: false, 0o460: false, 0o444: false, 0o604: false} {
+			requireNoError(t, os.Chmod(path, mode))
+			_, err := Load(writeConfig(t, directory, minimalText), io.Discard)
+			if isAccepted {
+				requireNoError(t, err)
+			} else {
+				requireError(t, err, fmt.Sprintf("%s: %s has mode %04o", key, path, mode))
+			}
+		}
 	}
 }
 

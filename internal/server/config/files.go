@@ -18,6 +18,10 @@ const (
 	PublicMode  fs.FileMode = 0o644
 )
 
+// secretMountMode is the mode of a secret that Kubernetes (fsGroup) or systemd (LoadCredential) shares with a
+// service. Unlike 0640, no common umask produces it by accident.
+const secretMountMode fs.FileMode = 0o440
+
 const (
 	maxPrivateFileSizeBytes = 64 << 10
 	minTokenLength          = 16
@@ -42,7 +46,7 @@ func CheckAbsent(paths ...string) error {
 	return nil
 }
 
-// readPrivateFile reads a secret, unless users other than its owner have access to it.
+// readPrivateFile reads a secret that only its owner can access, or that has secretMountMode.
 func readPrivateFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -53,8 +57,8 @@ func readPrivateFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && !info.IsDir() {
-		return nil, fmt.Errorf("%s has mode %04o, which gives other users access; run: chmod 600 %[1]s", path, mode)
+	if mode := info.Mode().Perm(); mode&0o077 != 0 && mode != secretMountMode && !info.IsDir() {
+		return nil, fmt.Errorf("%s has mode %04o, which gives other users access; mount it with mode %04o, or run: chmod 600 %[1]s", path, mode, secretMountMode)
 	}
 	return io.ReadAll(io.LimitReader(file, maxPrivateFileSizeBytes))
 }
