@@ -43,8 +43,8 @@ func (s *server) listMessageRoutes() []route {
 				{"ignore_settlement_date", huma.TypeBoolean, "Also settles now the transactions whose settlement date is in the future."},
 			}, slices.DeleteFunc(slices.Clone(answerParameters), func(parameter queryParameter) bool { return parameter == omitMemosParameter })...)},
 		{id: "searchTransfers", method: http.MethodGet, path: "/v1/transfers/search", summary: "Find this member's transfers by a reference",
-			handle: s.searchTransfers, scope: client.ScopeRead, class: classHistory, response: client.SearchPage{}, parameters: []queryParameter{
-				{"reference", huma.TypeString, "An EndToEndId, a UETR or other ID, or the ClrSysRef of a pacs.002. Required."},
+			handle: s.searchTransfers, requiredParameter: "reference", scope: client.ScopeRead, class: classHistory, response: client.SearchPage{}, parameters: []queryParameter{
+				{"reference", huma.TypeString, "An EndToEndId, a UETR or other ID, or the ClrSysRef of a pacs.002."},
 				{"debtor", huma.TypeString, "The name, BIC or clearing ID of the member that sent it."},
 				{"cursor", huma.TypeString, "The next_cursor of the previous page."},
 				{"limit", huma.TypeInteger, "Entries per page: 100 by default and at most 10,000."}, omitMemosParameter,

@@ -10,11 +10,41 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const securitySchemeName = "token"
 
 var pathParameterPattern = regexp.MustCompile(`\{(\w+)\}`)
+
+var problemHeaders = []headerField{
+	{"Retry-After", huma.TypeInteger, "The seconds after which to repeat a retryable request."},
+	{"WWW-Authenticate", huma.TypeString, "With status 401: `Bearer`."},
+}
+
+// getSchemaName qualifies the types outside package client, some of which have the name of a type in it.
+func getSchemaName(schemaType reflect.Type, hint string) string {
+	name := huma.DefaultSchemaNamer(schemaType, hint)
+	if schemaType.Kind() == reflect.Pointer {
+		schemaType = schemaType.Elem()
+	}
+	switch schemaType.PkgPath() {
+	case reflect.TypeFor[receiptbuilder.Document]().PkgPath():
+		return "Receipt" + name
+	case reflect.TypeFor[protocol.Member]().PkgPath():
+		return "Protocol" + name
+	}
+	return name
+}
+
+func describeHeaders(fields []headerField) map[string]*huma.Header {
+	headers := map[string]*huma.Header{}
+	for _, field := range fields {
+		headers[field.name] = &huma.Header{Description: field.description, Schema: &huma.Schema{Type: field.schemaType}}
+	}
+	return headers
+}
 
 func newOpenAPIConfig() huma.Config {
 	return huma.Config{Formats: huma.DefaultFormats, OpenAPI: &huma.OpenAPI{
@@ -25,7 +55,7 @@ func newOpenAPIConfig() huma.Config {
 			Description: "Amounts are decimal strings. Repeating a request never pays twice. An error never means that a payment failed.",
 		},
 		Components: &huma.Components{
-			Schemas:         huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer),
+			Schemas:         huma.NewMapRegistry("#/components/schemas/", getSchemaName),
 			SecuritySchemes: map[string]*huma.SecurityScheme{securitySchemeName: {Type: "http", Scheme: "bearer"}},
 		},
 	}}
@@ -61,8 +91,8 @@ func describeRoute(registry huma.Registry, route route) *huma.Operation {
 	operation := &huma.Operation{
 		OperationID: route.id, Method: route.method, Path: route.path, Summary: route.summary,
 		Responses: map[string]*huma.Response{
-			"200":     {Description: http.StatusText(http.StatusOK), Content: content},
-			"default": {Description: "An RFC 9457 problem.", Content: describeContent(problemContentType[0], client.Problem{})},
+			"200":     {Description: http.StatusText(http.StatusOK), Headers: describeHeaders(route.responseHeaders), Content: content},
+			"default": {Description: "An RFC 9457 problem.", Headers: describeHeaders(problemHeaders), Content: describeContent(problemContentType[0], client.Problem{})},
 		},
 	}
 	if _, isOperation := route.response.(client.Operation); (isOperation || route.textMediaType != "") && route.method == http.MethodPost {
@@ -86,8 +116,12 @@ func describeRoute(registry huma.Registry, route route) *huma.Operation {
 		operation.Parameters = append(operation.Parameters, &huma.Param{Name: match[1], In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeString}})
 	}
 	for _, parameter := range route.parameters {
+		operation.Parameters = append(operation.Parameters, &huma.Param{Name: parameter.name, In: "query",
+			Required: parameter.name == route.requiredParameter, Description: parameter.description, Schema: &huma.Schema{Type: parameter.schemaType}})
+	}
+	for _, field := range route.requestHeaders {
 		operation.Parameters = append(operation.Parameters,
-			&huma.Param{Name: parameter.name, In: "query", Description: parameter.description, Schema: &huma.Schema{Type: parameter.schemaType}})
+			&huma.Param{Name: field.name, In: "header", Description: field.description, Schema: &huma.Schema{Type: field.schemaType}})
 	}
 	return operation
 }

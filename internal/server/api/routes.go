@@ -7,6 +7,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 )
 
 // route is one operation of the API with its OpenAPI description.
@@ -18,6 +19,9 @@ type route struct {
 	// parameters are all that the route accepts, unless ignoresParameters.
 	parameters        []queryParameter
 	ignoresParameters bool
+	// requiredParameter and the headers are for the OpenAPI document. The handler checks, reads and sets them.
+	requiredParameter               string
+	requestHeaders, responseHeaders []headerField
 	// refusesHead is set where a GET has an effect or never ends.
 	refusesHead bool
 	// request, response, eventData and lineData are zero values of the JSON types, or nil.
@@ -26,6 +30,8 @@ type route struct {
 }
 
 type queryParameter struct{ name, schemaType, description string }
+
+type headerField queryParameter
 
 var (
 	omitMemosParameter = queryParameter{"omit_memos", huma.TypeBoolean, "Leaves memos out of the answer."}
@@ -83,12 +89,13 @@ func (s *server) listSubmissionRoutes() []route {
 func (s *server) listLedgerRoutes() []route {
 	return []route{
 		{id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}", summary: "Look up a transfer or another operation",
-			handle: s.getTransfer, response: client.Operation{}, textMediaType: xmlContentType[0],
+			responseHeaders: []headerField{{"Transfer-Status", huma.TypeString, "With format=pacs.008: `final` or `reserved`."}},
+			handle:          s.getTransfer, response: client.Operation{}, textMediaType: xmlContentType[0],
 			parameters: append([]queryParameter{{"format", huma.TypeString, "`json`, or `pacs.008` for a final or reserved transfer."}}, answerParameters...)},
 		{id: "filterKnownIDs", method: http.MethodGet, path: "/v1/transfers/known", summary: "Remove from a list of the member's IDs those whose look-up gives 404",
-			handle: s.filterKnownIDs, parameters: []queryParameter{{"ids", huma.TypeString, "Up to 150 IDs, separated by commas."}}, response: client.IDList{}},
+			handle: s.filterKnownIDs, requiredParameter: "ids", parameters: []queryParameter{{"ids", huma.TypeString, "Up to 150 IDs, separated by commas."}}, response: client.IDList{}},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
-			handle: s.getReceipt, response: map[string]any{}, parameters: append([]queryParameter{
+			handle: s.getReceipt, response: receiptbuilder.Document{}, parameters: append([]queryParameter{
 				{"position", huma.TypeInteger, "Selects the entry if the ID has several. The default is the latest."},
 			}, answerParameters...)},
 		{id: "readAcceptedOffers", method: http.MethodGet, path: "/v1/exchanges/counter-legs", summary: "List the offers whose counter leg this node has signed",
@@ -102,13 +109,19 @@ func (s *server) listLedgerRoutes() []route {
 				{"format", huma.TypeString, "`json`, or `binary` for the entries alone, encoded as in an audit export."},
 			}},
 		{id: "getConsistencyProof", method: http.MethodGet, path: "/v1/ledger/consistency", summary: "Prove that one final prefix extends another",
-			handle: s.getConsistencyProof, class: classHistory, response: client.ConsistencyProof{}, parameters: []queryParameter{
+			handle: s.getConsistencyProof, requiredParameter: "old_size", class: classHistory, response: client.ConsistencyProof{}, parameters: []queryParameter{
 				{"old_size", huma.TypeInteger, "The earlier ledger size."},
 				{"new_size", huma.TypeInteger, "The later ledger size; the latest by default."},
 			}},
 		{id: "getAccount", method: http.MethodGet, path: "/v1/accounts/{member}/{account}", summary: "Get an account's balances",
 			handle: s.getAccount, response: client.Account{}},
 		{id: "readStatement", method: http.MethodGet, path: "/v1/accounts/{member}/{account}/statement", summary: "Read a statement of an account of this node's member",
+			responseHeaders: []headerField{
+				{"Next-Cursor", huma.TypeString, "With format=csv: the cursor of the next page, if there is one."},
+				{"Checkpoint-Ledger-Size", huma.TypeInteger, "With format=csv: the ledger size of the statement's checkpoint."},
+				{"Checkpoint-Is-Current", huma.TypeBoolean, "With format=csv: whether that checkpoint is current."},
+				{"Period-Is-Closed", huma.TypeBoolean, "With format=csv: whether the period can gain no more entries."},
+			},
 			handle: s.readStatement, class: classHistory, response: client.Statement{}, textMediaType: "text/csv", parameters: []queryParameter{
 				{"from", huma.TypeString, "The first ledger time, in RFC 3339."},
 				{"to", huma.TypeString, "The ledger time before which the statement ends."},
@@ -116,7 +129,8 @@ func (s *server) listLedgerRoutes() []route {
 				{"format", huma.TypeString, "`json`, `csv` or `camt.053`. With CSV, the Next-Cursor header holds the cursor. A camt.053 is XML and has the whole period."},
 			}},
 		{id: "streamEvents", method: http.MethodGet, path: "/v1/events", summary: "Stream a member's events as server-sent events",
-			handle: s.streamEvents, class: classEvents, refusesHead: true, eventData: client.Event{}, parameters: []queryParameter{
+			requestHeaders: []headerField{{"Last-Event-ID", huma.TypeString, "The ID of the event after which the stream resumes."}},
+			handle:         s.streamEvents, class: classEvents, refusesHead: true, eventData: client.Event{}, parameters: []queryParameter{
 				{"cursor", huma.TypeString, "An event ID, or `latest`. The Last-Event-ID header overrides it. By default the stream starts at position 0."},
 				{"member", huma.TypeString, "This node's member by default."},
 				{"include_tentative", huma.TypeBoolean, "Adds tentative events and their reversals."}, omitMemosParameter,
@@ -131,7 +145,8 @@ func (s *server) listNodeRoutes() []route {
 		{id: "getNetwork", method: http.MethodGet, path: "/v1/network", summary: "Get the members, currencies and signing reference", handle: s.getNetwork, response: client.Network{}},
 		{id: "getGenesis", method: http.MethodGet, path: "/v1/genesis", summary: "Get the genesis file", handle: s.getGenesis, response: map[string]any{}},
 		{id: "checkLiveness", method: http.MethodGet, path: "/healthz", summary: "Check that the process runs", handle: checkLiveness, class: classHealth, textMediaType: "text/plain"},
-		{id: "checkReadiness", method: http.MethodGet, path: "/readyz", summary: "Check that the node is ready", handle: s.checkReadiness, class: classHealth, textMediaType: "text/plain"},
+		{id: "checkReadiness", method: http.MethodGet, path: "/readyz", summary: "Check that the node is ready", handle: s.checkReadiness, class: classHealth, textMediaType: "text/plain",
+			responseHeaders: []headerField{{client.CheckpointSlotHeader, huma.TypeInteger, "The slot of the node's last final checkpoint."}}},
 		{id: "getMetrics", method: http.MethodGet, path: "/metrics", summary: "Get Prometheus metrics", handle: s.getMetrics, class: classDocument, textMediaType: "text/plain"},
 	}
 }
