@@ -5,7 +5,7 @@
 The largest member sends 1,600 to 12,000 transfers/s through its own node, which has about one core and also executes
 everyone else's transfers. That leaves 625 to 83 µs per transfer for everything. Most arrive as one waiting POST each.
 
-All figures are from a shared 32-core AMD EPYC virtual machine. The same benchmark varied by up to 60% between sessions,
+All figures are from a shared 32-core AMD EPYC virtual machine. The same benchmark varied by up to 60% between runs,
 so compare only within a table.
 
 ## Request binding
