@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 // newDegradedEmulator returns the emulator of member 0, which is degraded from 1 s to 11 s.
@@ -25,7 +26,7 @@ func (discardingSocket) Write(data []byte) (int, error) { return io.Discard.Writ
 func measureDuration(t *testing.T, count int, operation func() error) time.Duration {
 	start := time.Now()
 	for range count {
-		requireNoError(t, operation())
+		require.NoError(t, operation())
 	}
 	return time.Since(start).Round(100 * time.Millisecond)
 }
@@ -53,7 +54,7 @@ func TestDegradationsLastUntilTheRecovery(t *testing.T) {
 		}},
 		"disk": {degradation: Degradation{DiskOperationsPerSecond: 4}, expectedDegraded: time.Second, measure: func(t *testing.T, e *Emulator) time.Duration {
 			file, err := e.NewFileSystem().Create(filepath.Join(t.TempDir(), "file"), vfs.WriteCategoryUnspecified)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer file.Close()
 			return measureDuration(t, 3, file.SyncData)
 		}},

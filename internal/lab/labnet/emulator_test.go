@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -22,22 +24,15 @@ func newTestEmulator(conditions Conditions) *Emulator {
 	return emulator
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // connectPeer returns both ends of a connection that member 0 dialed.
 func connectPeer(t testing.TB, emulator *Emulator, peer protocol.MemberIndex) (dialed, accepted net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	dialed, err = emulator.Dial(t.Context(), peer, listener.Addr().String())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	accepted, err = listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
 	return dialed, accepted
 }
@@ -82,12 +77,12 @@ func TestConnectionDelaysSetupAndBothDirections(t *testing.T) {
 
 func TestCloseFollowsTheDataInFlight(t *testing.T) {
 	dialed, accepted := connectPeer(t, newTestEmulator(Conditions{Network: NetworkWAN}), 5)
-	requireNoError(t, dialed.SetReadDeadline(time.Now().Add(time.Millisecond)))
+	require.NoError(t, dialed.SetReadDeadline(time.Now().Add(time.Millisecond)))
 	if _, err := dialed.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("error %v, expected a timeout", err)
 	}
 	_, err := io.WriteString(dialed, "last")
-	requireNoError(t, errors.Join(err, dialed.Close()))
+	require.NoError(t, errors.Join(err, dialed.Close()))
 	if actual, err := io.ReadAll(accepted); err != nil || string(actual) != "last" {
 		t.Errorf("received %q, error %v", actual, err)
 	}
@@ -112,7 +107,7 @@ func TestPartitionHoldsDataAndDialsUntilItHeals(t *testing.T) {
 		}
 		for index, expected := range []time.Duration{4300e6, 4600e6, 60_300e6} {
 			queue := newDelayQueue(emulator.newLink(3 - index))
-			requireNoError(t, queue.putData([]byte{1}))
+			require.NoError(t, queue.putData([]byte{1}))
 			if _, err := queue.takeData(1); err != nil || time.Since(loadStart) != expected {
 				t.Errorf("member %d received data at %v, error %v; expected %v", 3-index, time.Since(loadStart), err, expected)
 			}
@@ -152,5 +147,5 @@ func BenchmarkHarshLink(b *testing.B) {
 		}
 	}()
 	_, err := io.CopyN(io.Discard, accepted, int64(b.N*len(data)))
-	requireNoError(b, err)
+	require.NoError(b, err)
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestReadFaultsNamesTheInvalidFault(t *testing.T) {
@@ -24,7 +26,7 @@ func TestReadFaultsNamesTheInvalidFault(t *testing.T) {
 		`{"action": "lie", "members": [1]}`:                          "fault 2: behaviors",
 		`{"action": "lie", "members": [0], "behaviors": ["silent"]}`: "fault 2: member 0 is repeated",
 	} {
-		requireNoError(t, os.WriteFile(path, []byte(`[{"action": "lie", "members": [0], "behaviors": ["censor"]}, `+fault+"]"), 0o600))
+		require.NoError(t, os.WriteFile(path, []byte(`[{"action": "lie", "members": [0], "behaviors": ["censor"]}, `+fault+"]"), 0o600))
 		if _, err := ReadFaults(path); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error %v, expected %q in it", fault, err, expected)
 		}
@@ -48,16 +50,16 @@ func TestPastFaultsLeaveOnlyTheirEffect(t *testing.T) {
 func TestNodeLearnsWhenItsLieStarts(t *testing.T) {
 	path := filepath.Join(t.TempDir(), conditionsFileName)
 	conditions := Conditions{Network: NetworkLAN, Faults: []Fault{{AtSeconds: 2, Action: ActionLie, Members: []int{3}, Behaviors: []string{"one"}}}}
-	requireNoError(t, conditions.writeFile(path))
+	require.NoError(t, conditions.writeFile(path))
 	synctest.Test(t, func(t *testing.T) {
 		emulator, err := NewEmulator(t.Context(), path, 3)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		lie, _ := emulator.FindLie()
 		if _, isKnown := lie.GetStartTime(); isKnown {
 			t.Error("the start time is known before the load is scheduled")
 		}
 		conditions.LoadStart = time.Now()
-		requireNoError(t, conditions.writeFile(path))
+		require.NoError(t, conditions.writeFile(path))
 		time.Sleep(2 * loadStartPollInterval)
 		if actual, _ := lie.GetStartTime(); !actual.Equal(conditions.LoadStart.Add(2 * time.Second)) {
 			t.Errorf("start time %v, expected 2 s after %v", actual, conditions.LoadStart)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
@@ -50,7 +51,7 @@ func listDecisions(t *testing.T, node *testNode, reserved []ledger.Entry) (posit
 	t.Helper()
 	for _, entry := range reserved {
 		state, err := node.State.FindDecision(entry.Operation, entry.Position)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if state.Decision != nil {
 			positions = append(positions, state.Decision.Position)
 		}
@@ -84,7 +85,7 @@ func TestReservationsAndReturnsSurviveJoinPruningAndRestart(t *testing.T) {
 			cluster.commitUpTo(creditor, len(cluster.diffs))
 			time.Sleep(time.Minute) // The savepoint that Prune requested completes.
 			_, err := creditor.State.Prune(creditor.State.GetHead().Checkpoint.Slot-12*testBlockSlots, func() error { return nil })
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		creditor = cluster.restartNode(creditor)
 		cluster.requireRecords(creditor)
@@ -96,9 +97,9 @@ func TestReservationsAndReturnsSurviveJoinPruningAndRestart(t *testing.T) {
 
 		for index := 0; index < len(reserved)-1; index += 2 {
 			acceptance, err := creditor.State.ReadOwnEntry(decisions[index])
-			requireNoError(t, err)
+			require.NoError(t, err)
 			proof, err := creditor.State.ProveInHead(acceptance)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			original := protocol.NewOriginal(reserved[index].Operation, reserved[index].Position)
 			entries := cluster.commitOperations(protocoltest.NewLinked(uint64(100+index), protocol.KindReturn, original, proof),
 				protocoltest.NewLinked(uint64(101+index), protocol.KindReturn, original, proof))
@@ -107,9 +108,9 @@ func TestReservationsAndReturnsSurviveJoinPruningAndRestart(t *testing.T) {
 
 			// A receipt proves the transfer in the checkpoint of its archived decision.
 			archived, err := creditor.State.ProveEntry(decisions[index])
-			requireNoError(t, err)
+			require.NoError(t, err)
 			_, err = creditor.State.ProveHeldEntry(original.Position, archived.Certificate.Checkpoint.LedgerSize)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	})
 }
@@ -122,7 +123,7 @@ func TestLostDecisionIndexIsRebuilt(t *testing.T) {
 	// The start without a savepoint writes one at the head, so the next start replays nothing by itself.
 	for _, path := range []string{"/state/savepoint", "/state/decisions"} {
 		node.stop()
-		requireNoError(t, node.fs.RemoveAll(path))
+		require.NoError(t, node.fs.RemoveAll(path))
 		node = cluster.startNode(0, node.fs)
 		cluster.requireRecords(node)
 		requireEqual(t, "decisions", expected, listDecisions(t, node, reserved))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
@@ -37,15 +38,15 @@ func runBackfill(t *testing.T, nodes []*testNode, alterPage func(*statestore.Pro
 			}
 			for _, recipient := range envelope.Recipients {
 				if service := services[recipient]; service != nil {
-					requireNoError(t, service.HandleFrame(node.Self, envelope.Message.GetType(), envelope.Message.AppendTo(nil)))
+					require.NoError(t, service.HandleFrame(node.Self, envelope.Message.GetType(), envelope.Message.AppendTo(nil)))
 				}
 			}
 		}})
 	}
 	for _, service := range services {
-		servers.Go(func() { requireNoError(t, service.RunServer(ctx)) })
+		servers.Go(func() { require.NoError(t, service.RunServer(ctx)) })
 	}
-	requireNoError(t, services[nodes[0].Self].Run(ctx))
+	require.NoError(t, services[nodes[0].Self].Run(ctx))
 }
 
 func TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder(t *testing.T) {
@@ -62,7 +63,7 @@ func TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder(t *testing.T) {
 				cluster.commitUpTo(joiner, len(cluster.diffs))
 				query := statestore.StatementQuery{Account: []byte("usd")}
 				expected, err := joiner.State.ReadStatement(query)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				joiner.stop()
 				joiner = cluster.startNode(testJoiner, vfs.NewMem())
 				requireDownload(t, joiner)
@@ -80,7 +81,7 @@ func TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder(t *testing.T) {
 
 				runBackfill(t, append(nodes[:1], signers[:3]...), alterPage)
 				actual, err := joiner.State.ReadStatement(query)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				requireEqual(t, "statement", expected.Lines, actual.Lines)
 			})
 		})
@@ -94,7 +95,7 @@ func TestBackfillServerRespondsToEveryRange(t *testing.T) {
 		node, responses := cluster.startNode(0, vfs.NewMem()), make(chan *backfill.Response)
 		cluster.commitUpTo(node, 6)
 		service := backfill.NewService(backfill.Config{State: node.State, Send: func(envelope protocol.Envelope) { responses <- envelope.Message.(*backfill.Response) }})
-		go func() { requireNoError(t, service.RunServer(t.Context())) }()
+		go func() { require.NoError(t, service.RunServer(t.Context())) }()
 		size := node.State.GetHead().Checkpoint.LedgerSize
 		positions := []uint64{0, 1, size - 1, size, size + 1, math.MaxUint64 - 1, math.MaxUint64}
 		for index := range len(positions) * len(positions) * len(positions) {

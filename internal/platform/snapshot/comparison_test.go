@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
@@ -37,7 +38,7 @@ func TestComparisonFindsAnUnusedWrongBalance(t *testing.T) {
 			offer.Sign(cluster.chain.Network.GenesisHash, protocoltest.GetSigner(signer, "consensus"))
 			return offer
 		})
-		requireNoError(t, signers[3-signer].compareLatestSnapshot(t.Context()))
+		require.NoError(t, signers[3-signer].compareLatestSnapshot(t.Context()))
 	}
 	requireEqual(t, "confirmed height with one false attester", 12, signers[3].comparison.confirmedHeight)
 	requireEqual(t, "confirmed height with two false attesters", 0, signers[2].comparison.confirmedHeight)

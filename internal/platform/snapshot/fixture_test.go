@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -28,13 +29,6 @@ const (
 	// A snapshot point is every fourth block, and the duplicate window has ten.
 	testBlockSlots = 50
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireEqual[T any](t *testing.T, name string, expected, actual T) {
 	t.Helper()
@@ -104,20 +98,20 @@ func (c *testCluster) startNode(member protocol.MemberIndex, fs *vfs.MemFS) *tes
 	t, logger, network := c.t, slog.New(slog.DiscardHandler), protocol.NewNetwork(c.fixture.Genesis)
 	t.Helper()
 	blocks, err := blockstore.Open(fs, "/blocks", logger)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	directory, stateConfig := Directory{fs, "/snapshots"}, statestore.Config{
 		Directory: "/state", FS: fs, Network: network, Self: member, Blocks: blocks, CapturesSnapshots: true, Logger: logger,
 		OpenBalances: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.fixture.Balances)), nil },
 	}
-	requireNoError(t, directory.InstallPending(stateConfig, blocks))
+	require.NoError(t, directory.InstallPending(stateConfig, blocks))
 	state, err := statestore.Open(stateConfig)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	service, err := Open(Config{
 		GetTime: time.Now, GetEarliestTime: time.Now,
 		Directory: directory, Network: network, Self: member, Signer: protocoltest.GetSigner(member, "consensus"), State: state, Blocks: blocks,
 		Peers: c, Send: func(envelope protocol.Envelope) { c.deliverEnvelope(member, envelope) }, Logger: logger,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.services.Store(member, service)
 	ctx, cancel := context.WithCancel(t.Context())
 	var server sync.WaitGroup
@@ -125,8 +119,8 @@ func (c *testCluster) startNode(member protocol.MemberIndex, fs *vfs.MemFS) *tes
 	node := &testNode{service, fs, sync.OnceFunc(func() {
 		cancel()
 		server.Wait()
-		requireNoError(t, state.Close())
-		requireNoError(t, blocks.Close())
+		require.NoError(t, state.Close())
+		require.NoError(t, blocks.Close())
 	})}
 	t.Cleanup(node.stop)
 	return node
@@ -165,10 +159,10 @@ func (c *testCluster) commitUpTo(node *testNode, height int) {
 		node.Blocks.AddRecord(block.Header, []byte{byte(diff.Height)})
 		// A block outside the final past, which only this node has.
 		node.Blocks.AddRecord(c.chain.BuildBlock(protocol.Hash{byte(node.Self)}, block.Slot).Header, []byte{0})
-		requireNoError(c.t, node.Blocks.Flush())
-		requireNoError(c.t, node.State.Commit([]*ledger.Diff{diff}, c.signCertificate(diff)))
+		require.NoError(c.t, node.Blocks.Flush())
+		require.NoError(c.t, node.State.Commit([]*ledger.Diff{diff}, c.signCertificate(diff)))
 		if len(node.State.GetCaptures()) > 0 {
-			requireNoError(c.t, node.takeSnapshot(c.t.Context(), <-node.State.GetCaptures()))
+			require.NoError(c.t, node.takeSnapshot(c.t.Context(), <-node.State.GetCaptures()))
 		}
 	}
 }

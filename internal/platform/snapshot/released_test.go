@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -16,22 +17,22 @@ import (
 
 func TestReleasedSnapshotInstalls(t *testing.T) {
 	directory, cluster := t.TempDir(), newTestCluster(t)
-	requireNoError(t, exec.Command("tar", "-xzf", "../../lab/compatibility/testdata/release-0.1.0/ledger.tar.gz", "-C", directory).Run())
+	require.NoError(t, exec.Command("tar", "-xzf", "../../lab/compatibility/testdata/release-0.1.0/ledger.tar.gz", "-C", directory).Run())
 	genesisJSON, err := os.ReadFile(filepath.Join(directory, "genesis.json"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster.fixture.Genesis, err = protocol.ParseGenesis(genesisJSON)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster.fixture.Balances, err = os.ReadFile(filepath.Join(directory, "opening-balances.csv"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	copyDirectory := func(path string) *vfs.MemFS {
 		fs := vfs.NewMem()
 		_, err := vfs.Clone(vfs.Default, fs, filepath.Join(directory, "member-001/data", path), path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return fs
 	}
 	source, joiner := cluster.startNode(1, copyDirectory("/")), cluster.startNode(testJoiner, copyDirectory("/snapshots"))
 	descriptor := source.GetSnapshots()[1]
-	requireNoError(t, joiner.Directory.writeRecord(installFileName, codec.AppendList(descriptor.appendTo(nil), source.State.GetTransitions(), statestore.Transition.AppendTo)))
+	require.NoError(t, joiner.Directory.writeRecord(installFileName, codec.AppendList(descriptor.appendTo(nil), source.State.GetTransitions(), statestore.Transition.AppendTo)))
 	joiner = cluster.restartNode(joiner)
 
 	requireEqual(t, "checkpoint", descriptor.Checkpoint, joiner.State.GetHead().Checkpoint)
@@ -39,6 +40,6 @@ func TestReleasedSnapshotInstalls(t *testing.T) {
 	account, _ := joiner.State.GetAccount(1, []byte("usd"))
 	requireEqual(t, "balance", 70550, account.Balance)
 	consumption, _, err := joiner.State.FindConsumption(protocol.OperationKey{Member: 1, ID: uuid.MustParse("00000000-0000-4000-8000-000000000003")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "position of a paid ID", 2, consumption.Position)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 func TestNodeThatKeepsAllHistoryWaitsForTheOnlyMemberThatHasIt(t *testing.T) {
@@ -15,7 +16,7 @@ func TestNodeThatKeepsAllHistoryWaitsForTheOnlyMemberThatHasIt(t *testing.T) {
 	cluster.commitUpTo(signers[0], len(cluster.diffs))
 	node.isUndecided.Store(true) // Every signer is asked.
 	node.join = joinState{headHeight: 3, advancedAt: time.Now().Add(-2 * contestedPrunedTimeout), undecidedSince: time.Now()}
-	requireNoError(t, node.joinIfBehind(t.Context()))
+	require.NoError(t, node.joinIfBehind(t.Context()))
 	// A claim that brings no progress does not stop the node forever.
 	node.join.advancedAt = time.Now().Add(-claimedHistoryTimeout)
 	requireDownload(t, node)

@@ -3,6 +3,8 @@ package snapshot
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestLedgerTimeAheadOfTheClockPrunesNothing(t *testing.T) {
@@ -16,7 +18,7 @@ func TestLedgerTimeAheadOfTheClockPrunesNothing(t *testing.T) {
 	for height := len(cluster.diffs) - 16; height <= len(cluster.diffs); height++ {
 		cluster.commitUpTo(signer, height)
 		time.Sleep(5 * time.Millisecond)
-		requireNoError(t, signer.pruneHistory(t.Context()))
+		require.NoError(t, signer.pruneHistory(t.Context()))
 	}
 	requireEqual(t, "base slot", expected, signer.State.GetCoverage().BaseSlot)
 }

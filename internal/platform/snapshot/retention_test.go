@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
@@ -28,10 +29,10 @@ func (c *testCluster) commitAndPrune(signers []*testNode, blockCount int) {
 		// Pruning ends at the savepoint, which the first call requests and the next commit starts.
 		c.commitUpTo(signer, len(c.diffs)-1)
 		baseHeight := signer.State.GetCoverage().BaseHeight
-		requireNoError(c.t, signer.pruneHistory(c.t.Context()))
+		require.NoError(c.t, signer.pruneHistory(c.t.Context()))
 		c.commitUpTo(signer, len(c.diffs))
 		for deadline := time.Now().Add(time.Minute); signer.State.GetCoverage().BaseHeight == baseHeight; time.Sleep(time.Millisecond) {
-			requireNoError(c.t, signer.pruneHistory(c.t.Context()))
+			require.NoError(c.t, signer.pruneHistory(c.t.Context()))
 			requireEqual(c.t, "pruning is within its timeout", true, time.Now().Before(deadline))
 		}
 	}

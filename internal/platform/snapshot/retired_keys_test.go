@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -19,14 +20,14 @@ import (
 // storeFalseSnapshot stores a copy of node's latest snapshot in which every opening balance is doubled.
 func storeFalseSnapshot(t *testing.T, node *testNode) Descriptor {
 	storeChunk := func(data []byte) protocol.Hash {
-		requireNoError(t, node.Directory.writeChunk(t.Context(), sha256.Sum256(data), data))
+		require.NoError(t, node.Directory.writeChunk(t.Context(), sha256.Sum256(data), data))
 		return sha256.Sum256(data)
 	}
 	descriptor := node.GetSnapshots()[1]
 	content, err := node.Directory.readManifest(descriptor)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	accounts, err := node.Directory.readChunk(content.accounts[0])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content.accounts[0] = storeChunk(bytes.ReplaceAll(accounts,
 		binary.LittleEndian.AppendUint64(nil, protocoltest.OpeningBalance), binary.LittleEndian.AppendUint64(nil, 2*protocoltest.OpeningBalance)))
 	descriptor.Manifest = storeChunk(content.appendTo(nil))
@@ -91,7 +92,7 @@ func TestJoinWaitsWhileOnlyRetiredKeysRespond(t *testing.T) {
 	t.Parallel()
 	cluster := startRetiredAttesters(t)
 	cluster.services.Delete(protocol.MemberIndex(2))
-	requireNoError(t, cluster.startNode(3, vfs.NewMem()).joinIfBehind(t.Context()))
+	require.NoError(t, cluster.startNode(3, vfs.NewMem()).joinIfBehind(t.Context()))
 }
 
 func TestJoinFollowsAnEpochThatOnlyANonSignerProves(t *testing.T) {
@@ -100,7 +101,7 @@ func TestJoinFollowsAnEpochThatOnlyANonSignerProves(t *testing.T) {
 	cluster.commitUpTo(cluster.startNode(testJoiner, vfs.NewMem()), len(cluster.diffs))
 	cluster.services.Delete(protocol.MemberIndex(2))
 	joiner := cluster.startNode(3, vfs.NewMem())
-	requireNoError(t, joiner.joinIfBehind(t.Context()))
+	require.NoError(t, joiner.joinIfBehind(t.Context()))
 	requireEqual(t, "proven epoch", 2, joiner.Network.GetPeerEpoch().Number)
 }
 
@@ -114,12 +115,12 @@ func TestJoinRefusesAForkBeforeTheTrustedCheckpoint(t *testing.T) {
 	fork.startSigners(22)
 	joiner := fork.startNode(testJoiner, vfs.NewMem())
 	joiner.Network.SetProvenEpochs(source.epochs.getProvenEpochs())
-	requireNoError(t, joiner.joinIfBehind(t.Context()))
+	require.NoError(t, joiner.joinIfBehind(t.Context()))
 	requireEqual(t, "epochs taken from the fork", 0, len(joiner.epochs.transitions))
 
 	// A replay verifies certificates with the same network.
 	for _, diff := range genuine.diffs {
-		requireNoError(t, joiner.Network.Verify(genuine.signCertificate(diff)))
+		require.NoError(t, joiner.Network.Verify(genuine.signCertificate(diff)))
 	}
 	for _, diff := range []*ledger.Diff{fork.diffs[8], newTestCluster(t).chain.CommitBlock(10 * testBlockSlots)} {
 		if err := joiner.Network.Verify(fork.signCertificate(diff)); err == nil || !strings.Contains(err.Error(), "proven to end") {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -24,10 +25,10 @@ func TestDamagedKeyChunksAreReplacedBesideALiar(t *testing.T) {
 	node := signers[0]
 	for _, height := range []int{24, 28} { // Each pass finds new damage.
 		content, err := node.Directory.readManifest(node.GetSnapshots()[1])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		altered, missing := content.keys[len(content.keys)-1].hash, content.keys[len(content.keys)-2].hash
-		requireNoError(t, durablefile.Replace(node.fs, node.Directory.getChunkPath(altered), func(vfs.File) error { return nil }))
-		requireNoError(t, node.fs.Remove(node.Directory.getChunkPath(missing)))
+		require.NoError(t, durablefile.Replace(node.fs, node.Directory.getChunkPath(altered), func(vfs.File) error { return nil }))
+		require.NoError(t, node.fs.Remove(node.Directory.getChunkPath(missing)))
 		cluster.extendChain(4)
 		for _, signer := range signers {
 			cluster.commitUpTo(signer, height)
@@ -44,7 +45,7 @@ func TestDamagedKeyChunksAreReplacedBesideALiar(t *testing.T) {
 		service.Wait()
 		requireEqual(t, "both chunks are intact", true, isRepaired())
 		for len(node.scrub.remaining) > 0 {
-			requireNoError(t, node.scrubKeyChunks(t.Context()))
+			require.NoError(t, node.scrubKeyChunks(t.Context()))
 		}
 	}
 }

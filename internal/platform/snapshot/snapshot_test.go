@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -35,7 +36,7 @@ func TestSnapshotsAreEqualWhateverTheNodeHolds(t *testing.T) {
 	requireEqual(t, "installed summary", cluster.diffs[19].AppendTo(nil), joiner.State.GetHead().AppendTo(nil))
 	signers[1] = cluster.restartNode(signers[1])
 	signers[2].stop()
-	requireNoError(t, signers[2].fs.RemoveAll("/snapshots"))
+	require.NoError(t, signers[2].fs.RemoveAll("/snapshots"))
 	signers[2] = cluster.startNode(2, signers[2].fs)
 	cluster.extendChain(14)
 	for _, height := range []int{24, 32, 36} { // Height 36 also ends an epoch.
@@ -120,14 +121,14 @@ func TestNodeReplaysAShortHistoryAndNeverSkipsAnAvailableOne(t *testing.T) {
 	joiner := cluster.startNode(testJoiner, vfs.NewMem())
 	joiner.MaxReplayEntryCount = DefaultMaxReplayEntryCount
 	requireEqual(t, "the replay is suspended", true, joiner.GetActivity() != "")
-	requireNoError(t, joiner.joinIfBehind(t.Context()))
+	require.NoError(t, joiner.joinIfBehind(t.Context()))
 	requireEqual(t, "activity after the decision", "", joiner.GetActivity())
 
 	cluster.commitUpTo(joiner, 2)
-	requireNoError(t, joiner.Directory.removeFile(joiningFileName))
+	require.NoError(t, joiner.Directory.removeFile(joiningFileName))
 	joiner = cluster.restartNode(joiner)
 	joiner.join.advancedAt = joiner.join.advancedAt.Add(-contestedPrunedTimeout)
-	requireNoError(t, joiner.joinIfBehind(t.Context()))
+	require.NoError(t, joiner.joinIfBehind(t.Context()))
 }
 
 func TestInterruptedDownloadResumesAndDamagedOneIsDiscarded(t *testing.T) {
@@ -151,11 +152,11 @@ func TestInterruptedDownloadResumesAndDamagedOneIsDiscarded(t *testing.T) {
 	joiner = cluster.restartNode(joiner)
 	requireEqual(t, "height after an interrupted download", 2, joiner.State.GetHead().Height)
 	content, err := signers[0].Directory.readManifest(signers[0].GetSnapshots()[1])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	remainingCount.Store(int64(1 + len(content.listChunks()) - 3)) // Only the missing chunks are served.
 	requireDownload(t, joiner)
 
-	requireNoError(t, joiner.fs.Remove(joiner.Directory.getChunkPath(content.accounts[0])))
+	require.NoError(t, joiner.fs.Remove(joiner.Directory.getChunkPath(content.accounts[0])))
 	joiner = cluster.restartNode(joiner)
 	requireEqual(t, "summary after a damaged download", cluster.diffs[1].AppendTo(nil), joiner.State.GetHead().AppendTo(nil))
 	cluster.commitUpTo(joiner, 22)

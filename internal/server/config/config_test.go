@@ -9,45 +9,33 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 const minimalText = "member = \"member-000\"\n[peer]\nlisten_address = \":7400\"\n"
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error %v, expected %q in it", err, expected)
-	}
-}
-
 // createMemberDirectory writes the files that the default configuration names.
 func createMemberDirectory(t *testing.T) (string, PrivateKeys) {
 	directory, keys := t.TempDir(), GenerateKeys()
-	requireNoError(t, WriteKeys(filepath.Join(directory, KeyDirectoryName), keys))
-	requireNoError(t, WriteToken(filepath.Join(directory, "api.token"), GenerateToken()))
-	requireNoError(t, CreateJSONFile(filepath.Join(directory, "genesis.json"), protocoltest.NewFixture(4, 4, 4).Genesis))
+	require.NoError(t, WriteKeys(filepath.Join(directory, KeyDirectoryName), keys))
+	require.NoError(t, WriteToken(filepath.Join(directory, "api.token"), GenerateToken()))
+	require.NoError(t, CreateJSONFile(filepath.Join(directory, "genesis.json"), protocoltest.NewFixture(4, 4, 4).Genesis))
 	return directory, keys
 }
 
 func writeConfig(t *testing.T, directory, text string) string {
 	path := filepath.Join(directory, FileName)
-	requireNoError(t, os.WriteFile(path, []byte(text), PublicMode))
+	require.NoError(t, os.WriteFile(path, []byte(text), PublicMode))
 	return path
 }
 
 func TestLoadAppliesDefaultsRelativeToTheFile(t *testing.T) {
 	directory, keys := createMemberDirectory(t)
 	actual, err := Load(writeConfig(t, directory, "\uFEFF"+strings.ReplaceAll(minimalText, "\n", "\r\n")), io.Discard)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual.DataDirectory != filepath.Join(directory, "data") || actual.APIListenAddress != DefaultAPIListenAddress || actual.APICertificate != nil ||
 		actual.StallTimeout != consensus.DefaultStallTimeout || actual.MinimumLead != consensus.DefaultMinimumLead || actual.IgnoresStalls {
 		t.Errorf("unexpected defaults: %+v", actual)
@@ -68,8 +56,8 @@ func TestCreatedFileReadsBackAndIsNeverOverwritten(t *testing.T) {
 	expected.Keys.MemoFiles = []string{"old.key", "new.key"}
 	expected.API.TLSCertificateFile, expected.API.TLSKeyFile = "api.crt", "api.key"
 	expected.Consensus.MinimumLead = 5
-	requireNoError(t, expected.Create(path))
-	requireError(t, new(GetDefaultFile()).Create(path), "exists")
+	require.NoError(t, expected.Create(path))
+	require.ErrorContains(t, new(GetDefaultFile()).Create(path), "exists")
 	if actual, err := ReadFile(path); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("read %+v, error %v; expected %+v", actual, err, expected)
 	}
@@ -98,7 +86,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		minimalText + "[log]\nlevel = 'info'\nlevel = 'debug'":    "level",
 	} {
 		_, err := Load(writeConfig(t, directory, text), io.Discard)
-		requireError(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }
 
@@ -107,12 +95,12 @@ func TestSecretsMustBePrivate(t *testing.T) {
 		directory, _ := createMemberDirectory(t)
 		path := filepath.Join(directory, name)
 		for mode, isAccepted := range map[os.FileMode]bool{0o600: true, 0o400: true, 0o440: true, 0o640: false, 0o460: false, 0o444: false, 0o604: false} {
-			requireNoError(t, os.Chmod(path, mode))
+			require.NoError(t, os.Chmod(path, mode))
 			_, err := Load(writeConfig(t, directory, minimalText), io.Discard)
 			if isAccepted {
-				requireNoError(t, err)
+				require.NoError(t, err)
 			} else {
-				requireError(t, err, fmt.Sprintf("%s: %s has mode %04o", key, path, mode))
+				require.ErrorContains(t, err, fmt.Sprintf("%s: %s has mode %04o", key, path, mode))
 			}
 		}
 	}
@@ -120,8 +108,8 @@ func TestSecretsMustBePrivate(t *testing.T) {
 
 func TestWriteKeysChangesNothingIfOneExists(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, WriteKey(GetKeyPath(directory, PurposeMemo), PurposeMemo, [32]byte{1}))
-	requireError(t, WriteKeys(directory, GenerateKeys()), "memo.key already exists")
+	require.NoError(t, WriteKey(GetKeyPath(directory, PurposeMemo), PurposeMemo, [32]byte{1}))
+	require.ErrorContains(t, WriteKeys(directory, GenerateKeys()), "memo.key already exists")
 	entries, _ := os.ReadDir(directory)
 	if key, err := ReadMemoKey(GetKeyPath(directory, PurposeMemo)); err != nil || key != [32]byte{1} || len(entries) != 1 {
 		t.Errorf("key %x, error %v, %d files; expected only the original key", key, err, len(entries))

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -25,13 +26,6 @@ func convertBalances(text string) (string, error) {
 	var canonical bytes.Buffer
 	err = balances.WriteCanonical(&canonical)
 	return canonical.String(), err
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error %v, expected %q in it", err, expected)
-	}
 }
 
 func TestSavedFormsGiveOneCanonicalFile(t *testing.T) {
@@ -68,7 +62,7 @@ func TestBalanceErrorsNameTheRow(t *testing.T) {
 		header + "a,x,JPY,1\nb,x,JPY,18446744073709551615": "row 3: the balances in JPY add up",
 	} {
 		_, err := convertBalances(text)
-		requireError(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }
 
@@ -99,7 +93,7 @@ func createDescriptors(t *testing.T, regions ...string) (descriptors []*Descript
 func TestDescriptorProvesPossessionOfEveryKey(t *testing.T) {
 	descriptors := createDescriptors(t, "europe", "europe")
 	descriptors[0].Member.Address = "127.0.0.1:1"
-	requireError(t, descriptors[0].Verify(), "administration key is missing or invalid")
+	require.ErrorContains(t, descriptors[0].Verify(), "administration key is missing or invalid")
 
 	keys := config.GenerateKeys()
 	claim := &Descriptor{FormatVersion: 1, Member: descriptors[1].Member, Signatures: map[config.Purpose]protocol.Signature{}}
@@ -108,7 +102,7 @@ func TestDescriptorProvesPossessionOfEveryKey(t *testing.T) {
 	for _, signing := range claim.listSigningKeys() {
 		claim.Signatures[signing.purpose] = protocol.NewSigner(keys[signing.purpose]).Sign(claim.buildSignedMessage())
 	}
-	requireError(t, claim.Verify(), "consensus key is missing or invalid")
+	require.ErrorContains(t, claim.Verify(), "consensus key is missing or invalid")
 }
 
 func getTerms() Terms {
@@ -120,7 +114,7 @@ func getTerms() Terms {
 
 func TestISOCurrencyKeepsItsExponent(t *testing.T) {
 	_, err := ParseCurrency("JPY:2")
-	requireError(t, err, "differs from the ISO 4217 exponent 0")
+	require.ErrorContains(t, err, "differs from the ISO 4217 exponent 0")
 	for _, text := range []string{"JPY:0", "XAU:4"} {
 		if _, err := ParseCurrency(text); err != nil {
 			t.Errorf("%s: %v", text, err)
@@ -156,10 +150,10 @@ func TestAssemblyExplainsWhatIsUnsafe(t *testing.T) {
 		t.Errorf("warnings %q, expected one about region a", warnings)
 	}
 	_, _, err = Assemble(terms, descriptors[:3])
-	requireError(t, err, "fewer than 4 signers")
+	require.ErrorContains(t, err, "fewer than 4 signers")
 	_, _, err = Assemble(terms, append(descriptors, descriptors[0]))
-	requireError(t, err, "name bank-0 is already used")
+	require.ErrorContains(t, err, "name bank-0 is already used")
 	terms.Timing.DuplicateWindowMs = 1000
 	_, _, err = Assemble(terms, descriptors)
-	requireError(t, err, "paid twice")
+	require.ErrorContains(t, err, "paid twice")
 }

@@ -16,18 +16,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 )
 
 const testDirectory = "/data/index"
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // appendKeys opens the database, and commits keys from the first absent one up to keyCount. It
 // returns how many it found, and fails if those have a gap.
@@ -81,7 +75,7 @@ func TestPowerLossBeforeEveryWriteKeepsSyncedCommits(t *testing.T) {
 	var mutex sync.Mutex
 	var committedCount atomic.Int64
 	crashes := map[*vfs.MemFS]int64{}
-	requireNoError(t, runWorkload(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	require.NoError(t, runWorkload(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for attempt := 0; attempt < 6 && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite; attempt++ {
@@ -109,7 +103,7 @@ func TestFullDiskAtEveryWriteIsAnError(t *testing.T) {
 			return nil
 		})), &committedCount)
 		if writeCount.Load() <= allowedCount {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return
 		}
 		if !errors.Is(err, syscall.ENOSPC) || errors.Is(err, durablefile.ErrCorrupt) || !strings.Contains(err.Error(), testDirectory) {
@@ -124,22 +118,22 @@ func TestDamagedOrMissingFileNeverLosesAKeySilently(t *testing.T) {
 	const keyCount, damageCount = 3, 24
 	fs := vfs.NewCrashableMem()
 	_, err := appendKeys(fs, keyCount, Options{FlushesOnSync: true}, new(atomic.Int64))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	names, err := fs.List(testDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range names {
 		for damage := range damageCount + 2 {
 			damaged, path := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}), fs.PathJoin(testDirectory, name)
 			var data []byte
-			requireNoError(t, readFile(damaged, path, func(file vfs.File) (err error) { data, err = io.ReadAll(file); return err }))
-			requireNoError(t, damaged.Remove(path))
+			require.NoError(t, readFile(damaged, path, func(file vfs.File) (err error) { data, err = io.ReadAll(file); return err }))
+			require.NoError(t, damaged.Remove(path))
 			if damage == damageCount {
 				data = data[:len(data)/2]
 			} else if damage < damageCount && len(data) > 0 {
 				data[len(data)*damage/damageCount] ^= 1
 			}
 			if damage <= damageCount {
-				requireNoError(t, durablefile.Replace(damaged, path, func(file vfs.File) error { _, err := file.Write(data); return err }))
+				require.NoError(t, durablefile.Replace(damaged, path, func(file vfs.File) error { _, err := file.Write(data); return err }))
 			}
 			foundCount, err := appendKeys(damaged, keyCount, Options{}, new(atomic.Int64))
 			if (err == nil && foundCount != keyCount) || (err != nil && !errors.Is(err, durablefile.ErrCorrupt)) {

@@ -11,34 +11,28 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 const testDirectory = "/data/log"
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openLog(t testing.TB, fs vfs.FS, segmentSizeBytes int) *Log {
 	t.Helper()
 	log, err := Open(fs, testDirectory, Options{SegmentSizeBytes: segmentSizeBytes})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return log
 }
 
 func appendSynced(t testing.TB, log *Log, payload string) Location {
 	t.Helper()
 	location, err := log.Append([]byte(payload))
-	requireNoError(t, errors.Join(err, log.Sync()))
+	require.NoError(t, errors.Join(err, log.Sync()))
 	return location
 }
 
 func scanPayloads(t testing.TB, log *Log, after Location) (payloads []string) {
 	t.Helper()
-	requireNoError(t, log.Scan(after, func(location Location, payload []byte) error {
+	require.NoError(t, log.Scan(after, func(location Location, payload []byte) error {
 		if actual, err := log.Read(location); err != nil || !bytes.Equal(actual, payload) {
 			t.Fatalf("Read(%v) differs from Scan: %v", location, err)
 		}
@@ -50,19 +44,19 @@ func scanPayloads(t testing.TB, log *Log, after Location) (payloads []string) {
 
 func readFirstSegment(t testing.TB, log *Log) []byte {
 	file, err := log.fs.Open(log.getSegmentPath(1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	data, err := io.ReadAll(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
 func openSegmentData(t testing.TB, data []byte) (*Log, error) {
 	fs := vfs.NewMem()
-	requireNoError(t, fs.MkdirAll(testDirectory, 0o700))
+	require.NoError(t, fs.MkdirAll(testDirectory, 0o700))
 	file, err := fs.Create(fs.PathJoin(testDirectory, getSegmentName(1)), vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt(data, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return Open(fs, testDirectory, Options{})
 }
 
@@ -82,9 +76,9 @@ func TestCrashKeepsSyncedPrefix(t *testing.T) {
 			for range random.IntN(12) {
 				payload := bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(4)*random.IntN(3000))
 				_, err := log.Append(payload)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if expected = append(expected, string(payload)); random.IntN(5) == 0 {
-					requireNoError(t, log.Sync())
+					require.NoError(t, log.Sync())
 					syncedCount = len(expected)
 				}
 			}
@@ -100,7 +94,7 @@ func TestTruncationAtEveryOffset(t *testing.T) {
 	data := readFirstSegment(t, log)
 	for size := last.Offset; size < last.getEndOffset(); size++ {
 		log, err := openSegmentData(t, data[:size])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		appendSynced(t, log, "new")
 		if actual := scanPayloads(t, openLog(t, log.fs, 0), Location{}); !slices.Equal(actual, []string{"first", "new"}) {
 			t.Fatalf("size %d: recovered %q", size, actual)
@@ -120,7 +114,7 @@ func TestDamageToSyncedDataIsCorruption(t *testing.T) {
 		}
 	}
 	_, err := log.file.WriteAt([]byte{0}, int64(last.getEndOffset()-1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, readErr := log.Read(last)
 	scanErr := log.Scan(Location{}, func(Location, []byte) error { return nil })
 	if !errors.Is(readErr, ErrCorrupt) || !errors.Is(scanErr, ErrCorrupt) {
@@ -134,7 +128,7 @@ func TestDeleteBefore(t *testing.T) {
 	first, second := appendSynced(t, log, "a"), appendSynced(t, log, "b")
 	third := appendSynced(t, log, "c")
 	appendSynced(t, log, "d")
-	requireNoError(t, log.DeleteBefore(second))
+	require.NoError(t, log.DeleteBefore(second))
 	log = openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}), 1)
 	if _, err := log.Read(first); !errors.Is(err, ErrDeleted) {
 		t.Fatalf("expected ErrDeleted, actual %v", err)
@@ -142,7 +136,7 @@ func TestDeleteBefore(t *testing.T) {
 	if all, tail := scanPayloads(t, log, Location{}), scanPayloads(t, log, second); len(all) != 3 || !slices.Equal(tail, []string{"c", "d"}) {
 		t.Fatalf("scanned %q and %q", all, tail)
 	}
-	requireNoError(t, fs.Remove(log.getSegmentPath(third.Segment)))
+	require.NoError(t, fs.Remove(log.getSegmentPath(third.Segment)))
 	if _, err := Open(fs, testDirectory, Options{}); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("missing segment: expected ErrCorrupt, actual %v", err)
 	}
@@ -152,7 +146,7 @@ func TestSyncFailureIsPermanent(t *testing.T) {
 	toggle := &errorfs.Toggle{Injector: errorfs.ErrInjected}
 	log := openLog(t, errorfs.Wrap(vfs.NewMem(), toggle), 0)
 	_, err := log.Append([]byte("a"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	toggle.On()
 	firstErr := log.Sync()
 	toggle.Off()
@@ -173,7 +167,7 @@ func TestConcurrentAppendSyncAndScan(t *testing.T) {
 		})
 	}
 	group.Wait()
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	if actual := len(scanPayloads(t, openLog(t, log.fs, 500), Location{})); actual != 200 {
 		t.Fatalf("expected 200 records, actual %d", actual)
 	}

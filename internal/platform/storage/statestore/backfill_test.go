@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
@@ -30,8 +31,8 @@ func newGapFixture(t *testing.T) *gapFixture {
 		f.chain.commits = allCommits[:commitCounts[0]]
 		f.chain.commitRemainder(t, store)
 		f.chain.commits = allCommits
-		requireNoError(t, store.Close())
-		requireNoError(t, f.chain.openStore(t, f.fs).Install(snapshot))
+		require.NoError(t, store.Close())
+		require.NoError(t, f.chain.openStore(t, f.fs).Install(snapshot))
 	}
 	f.fs = f.fs.CrashClone(vfs.CrashCloneCfg{})
 	f.store = f.chain.openStore(t, f.fs)
@@ -46,7 +47,7 @@ func (f *gapFixture) readPage(t *testing.T, store *Store, entryCount uint64) Pro
 	gap := gaps[len(gaps)-1]
 	first := gap.EndPosition - min(entryCount, gap.EndPosition-gap.FirstPosition)
 	page, err := f.complete.ReadProvenPage(first, gap.EndPosition, store.GetHead().Checkpoint.LedgerSize, 4<<10)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	slotHash, err := f.complete.ReadSlotHash(page.Entries[0].Position, gap.EndPosition)
 	requireEqual(t, "slot hash", []any{HashSlots(page.Entries), nil}, []any{slotHash, err})
 	return page
@@ -54,7 +55,7 @@ func (f *gapFixture) readPage(t *testing.T, store *Store, entryCount uint64) Pro
 
 func (f *gapFixture) fillGaps(t *testing.T, store *Store) {
 	for random := rand.New(rand.NewPCG(3, 0)); len(store.GetCoverage().Gaps) > 0; {
-		requireNoError(t, store.FillGap(f.readPage(t, store, 1+random.Uint64N(90)), store.GetHead().Certificate))
+		require.NoError(t, store.FillGap(f.readPage(t, store, 1+random.Uint64N(90)), store.GetHead().Certificate))
 	}
 }
 
@@ -72,7 +73,7 @@ func TestInstallationKeepsEveryEntryThatTheStoreServed(t *testing.T) {
 	comparePartialStore(t, f.chain, f.complete, f.store)
 	for expectedCount, commitIndex := range slices.Backward([]int{55, 10, 2}) {
 		pruneUpTo(t, f.store, f.chain.commits[commitIndex].certificate.Checkpoint.Slot)
-		requireNoError(t, f.store.Close())
+		require.NoError(t, f.store.Close())
 		f.store = f.chain.openStore(t, f.fs)
 		requireEqual(t, "earlier ranges within the retention", expectedCount, len(f.store.GetCoverage().earlierRanges))
 		comparePartialStore(t, f.chain, f.complete, f.store)
@@ -85,26 +86,26 @@ func TestBackfillRestoresTheMemberHistoryAcrossPowerLossAndPruning(t *testing.T)
 	pruneUpTo(t, f.store, f.chain.commits[50].certificate.Checkpoint.Slot)
 	unknown := protocol.Operation{ID: protocol.OperationID{2}}
 	requireEqual(t, "the expiry is unconfirmed", true, IsPruned(f.store.ConfirmExpiry(&unknown)))
-	requireNoError(t, f.store.Close())
+	require.NoError(t, f.store.Close())
 	var points []*vfs.MemFS
 	store := f.chain.openStore(t, recordCrashPoints(f.fs, 70, &points))
 	f.fillGaps(t, store)
 	afterPowerLoss := f.fs.CrashClone(vfs.CrashCloneCfg{})
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	requireEqual(t, "has crash points", true, len(points) > 2)
 	for _, point := range points {
 		recovered := f.chain.openStore(t, point)
 		comparePartialStore(t, f.chain, f.complete, recovered)
 		f.fillGaps(t, recovered)
 		comparePartialStore(t, f.chain, f.complete, recovered)
-		requireNoError(t, recovered.Close())
+		require.NoError(t, recovered.Close())
 	}
 	store = f.chain.openStore(t, afterPowerLoss)
 	pruneUpTo(t, store, f.chain.commits[56].certificate.Checkpoint.Slot)
 	comparePartialStore(t, f.chain, f.complete, store)
 	expected := f.chain.buildExpectedState(t, len(f.chain.commits))
 	_, _, lookupErr := store.FindEntry(unknown.GetKey())
-	requireNoError(t, errors.Join(lookupErr, store.CheckIDCoverage(testSelf), expected.compareMemberEntries(t, store), expected.compareStatements(t, store)))
+	require.NoError(t, errors.Join(lookupErr, store.CheckIDCoverage(testSelf), expected.compareMemberEntries(t, store), expected.compareStatements(t, store)))
 }
 
 func TestBackfillRefusesAnAlteredOrIncompletePage(t *testing.T) {
@@ -138,11 +139,11 @@ func TestGapStartsAtTheAdmissionOfTheMember(t *testing.T) {
 	admission, lastGap := &store.head.Load().transitions[2], store.GetCoverage().Gaps[1]
 	admission.Configuration = &protocol.Configuration{Members: make([]protocol.Member, testMemberCount+1)}
 	store.config.Self = testMemberCount
-	requireNoError(t, store.shortenGaps())
+	require.NoError(t, store.shortenGaps())
 	lastGap.FirstPosition, lastGap.FirstSlot = admission.Certificate.Checkpoint.LedgerSize, admission.Certificate.Checkpoint.Slot+1
 	requireEqual(t, "gaps", []Gap{lastGap}, store.GetCoverage().Gaps)
 	store.config.Self++
-	requireNoError(t, errors.Join(store.shortenGaps(), store.CheckIDCoverage(store.config.Self)))
+	require.NoError(t, errors.Join(store.shortenGaps(), store.CheckIDCoverage(store.config.Self)))
 	requireEqual(t, "gaps before a later admission", 0, len(store.GetCoverage().Gaps))
 }
 
@@ -150,7 +151,7 @@ func TestStatementTakesNoBalanceFromAGapThatIsBeingFilled(t *testing.T) {
 	t.Parallel()
 	f := newGapFixture(t)
 	earlierCoverage := f.store.GetCoverage()
-	requireNoError(t, f.store.FillGap(f.readPage(t, f.store, 60), f.store.GetHead().Certificate))
+	require.NoError(t, f.store.FillGap(f.readPage(t, f.store, 60), f.store.GetHead().Certificate))
 	f.store.coverage.Store(earlierCoverage) // As a query sees it that started before the page was added.
 	firstSlot := earlierCoverage.Gaps[1].FirstSlot
 	_, err := f.store.ReadStatement(StatementQuery{Account: []byte("usd"), FromSlot: firstSlot, ToSlot: firstSlot})

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sys/unix"
 
@@ -107,7 +108,7 @@ func newWorkload(b *testing.B, ownAccountCount int) *workload {
 	w := &workload{ownAccountCount: ownAccountCount}
 	genesis, hasher := protocoltest.NewFixture(benchmarkMemberCount, 50, 100).Genesis, sha256.New()
 	balances, err := w.openBalances()
-	requireNoError(b, errors.Join(err, getError(io.Copy(hasher, balances))))
+	require.NoError(b, errors.Join(err, getError(io.Copy(hasher, balances))))
 	hasher.Sum(genesis.BalancesHash[:0])
 	w.network = protocol.NewNetwork(genesis)
 	w.head = ledger.NewGenesisSummary(w.network, nil)
@@ -174,7 +175,7 @@ func (w *workload) runCommit(b *testing.B, state benchmarkState) (lookupDuration
 	diff := w.buildDiff()
 	certificate := newCertificate(diff.Summary)
 	certificate.Signatures = make([]protocol.VoteSignature, 67)
-	return lookupDuration, measureDuration(func() { requireNoError(b, state.Commit([]*ledger.Diff{diff}, certificate)) })
+	return lookupDuration, measureDuration(func() { require.NoError(b, state.Commit([]*ledger.Diff{diff}, certificate)) })
 }
 
 func measureDuration(action func()) time.Duration {
@@ -184,7 +185,7 @@ func measureDuration(action func()) time.Duration {
 }
 
 func getUsage(b *testing.B) (usage unix.Rusage) {
-	requireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	return usage
 }
 
@@ -215,7 +216,7 @@ func (w *workload) runTransfers(b *testing.B, state benchmarkState) {
 // evictFiles removes the files under directory from the page cache, as a power loss does.
 func evictFiles(b *testing.B, directory string) {
 	var sizeBytes int64
-	requireNoError(b, filepath.Walk(directory, func(path string, information fs.FileInfo, err error) error {
+	require.NoError(b, filepath.Walk(directory, func(path string, information fs.FileInfo, err error) error {
 		if err != nil || information.IsDir() {
 			return err
 		}
@@ -259,7 +260,7 @@ func runStoreBenchmark(b *testing.B, w *workload) {
 	openStore := func() {
 		var err error
 		store, err = Open(config)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	b.ReportMetric(measureDuration(openStore).Seconds(), "genesis-s")
 	w.runTransfers(b, store)
@@ -268,12 +269,12 @@ func runStoreBenchmark(b *testing.B, w *workload) {
 	for store.bytesSinceLastSavepoint < store.getSavepointInterval()*95/100 {
 		w.runCommit(b, store)
 	}
-	requireNoError(b, store.Close())
+	require.NoError(b, store.Close())
 	evictFiles(b, config.Directory)
 	b.ReportMetric(measureDuration(openStore).Seconds(), "cold-restart-s")
 	requireEqual(b, "checkpoint", w.head.Checkpoint, store.GetHead().Checkpoint)
 	w.measureQueries(b, store)
-	requireNoError(b, store.Close())
+	require.NoError(b, store.Close())
 }
 
 func (w *workload) measureQueries(b *testing.B, store *Store) {
@@ -297,7 +298,7 @@ func (w *workload) measureQueries(b *testing.B, store *Store) {
 	} {
 		var durations []time.Duration
 		for index := range uint64(200) {
-			durations = append(durations, measureDuration(func() { requireNoError(b, runQuery(index)) }))
+			durations = append(durations, measureDuration(func() { require.NoError(b, runQuery(index)) }))
 		}
 		reportDurations(b, name, durations)
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -28,13 +29,6 @@ var (
 	testLimits       = limits{segmentSizeBytes: 16 << 10, memtableEntryCount: 16, minSavepointIntervalBytes: 24 << 10, historyMemtableElementCount: 64}
 	testAccountNames = []string{"usd", "usd2", "usd.3"}
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireEqual[T any](t testing.TB, name string, expected, actual T) {
 	t.Helper()
@@ -82,14 +76,14 @@ func newTestChain(t testing.TB, seed uint64, commitCount int) *testChain {
 	chain.fixture.Genesis.Timing.DuplicateWindowMs = 2 * chain.fixture.Genesis.Timing.MaxLifetimeMs
 	chain.network = protocol.NewNetwork(chain.fixture.Genesis)
 	state, err := ledgertest.NewState(chain.network, chain.fixture.Balances)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	chain.head = state.GetHead()
 	executor := ledger.NewExecutor(chain.network, state, chain.head)
 	for commitIndex := range commitCount {
 		for remainingCount := 1 + chain.random.IntN(3); remainingCount > 0; remainingCount-- {
 			endsEpoch := remainingCount == 1 && commitIndex%16 == 5
 			diff, err := executor.Execute(chain.head.Checkpoint.Block, chain.buildBlocks(t, endsEpoch))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			chain.head = diff.Summary
 		}
 		diffs := executor.Finalize(chain.head.Checkpoint.Block)
@@ -113,7 +107,7 @@ func (c *testChain) buildBlocks(t testing.TB, endsEpoch bool) (blocks []*protoco
 	expiresAtMs := c.network.GetSlotTimeMs(slot)
 	signBatch := func(key protocol.PublicKey, operations ...protocol.Operation) *protocol.Batch {
 		batch, err := protocol.SignBatch(c.network.GenesisHash, unverifiedSigner(key), protocol.Reference{Slot: parent.Slot, Block: parent.Block}, operations)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return batch
 	}
 	for producer := range protocol.MemberIndex(1 + c.random.IntN(3)) {
@@ -175,7 +169,7 @@ func (c *testChain) getConfig(fs vfs.FS) Config {
 func (c *testChain) openStore(t testing.TB, fs vfs.FS) *Store {
 	t.Helper()
 	store, err := openWithLimits(c.getConfig(fs), testLimits)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	return store
 }
@@ -196,6 +190,6 @@ func (c *testChain) countCommits(t testing.TB, store *Store) int {
 func (c *testChain) commitUpTo(t testing.TB, store *Store, commitCount int) {
 	t.Helper()
 	for _, commit := range c.commits[c.countCommits(t, store):commitCount] {
-		requireNoError(t, store.Commit(commit.diffs, commit.certificate))
+		require.NoError(t, store.Commit(commit.diffs, commit.certificate))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
@@ -60,7 +61,7 @@ func TestStatementIncludesItsLastSlot(t *testing.T) {
 	pruneUpTo(t, store, chain.commits[8].certificate.Checkpoint.Slot)
 	for _, diff := range expected.diffs {
 		query := StatementQuery{Account: []byte("usd"), FromSlot: diff.Checkpoint.Slot, ToSlot: diff.Checkpoint.Slot + 1}
-		requireNoError(t, expected.compareStatement(t, store, query, protocoltest.OpeningBalance))
+		require.NoError(t, expected.compareStatement(t, store, query, protocoltest.OpeningBalance))
 	}
 }
 
@@ -71,17 +72,17 @@ func TestReferencesThatAreDefinedLaterFindPrunedEntries(t *testing.T) {
 	chain.commitUpTo(t, store, len(chain.commits))
 	pruneUpTo(t, store, chain.commits[14].certificate.Checkpoint.Slot)
 	ownEntries, err := store.ReadMemberEntries(0, math.MaxInt)
-	requireNoError(t, errors.Join(err, store.Close()))
+	require.NoError(t, errors.Join(err, store.Close()))
 	config := chain.getConfig(fs)
 	config.NewReferences = func(*protocol.Network) (memberhistory.References, error) {
 		return memberhistory.References{Version: "hash", Extract: func(entry ledger.Entry) []string { return []string{entry.Operation.Hash.String()} }}, nil
 	}
 	store, err = openWithLimits(config, testLimits)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer store.Close()
 	for _, entry := range ownEntries {
 		page, err := store.FindByReference(entry.Operation.Hash.String(), PageQuery{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualEntries(t, []ledger.Entry{entry}, page.Entries)
 	}
 }

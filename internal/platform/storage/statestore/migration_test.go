@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/diskformat"
@@ -23,11 +24,11 @@ import (
 // writeFormat1History replaces the member history on fs by that of disk format 1.
 func writeFormat1History(t *testing.T, fs vfs.FS, entries []ledger.Entry) {
 	database, err := pebbledb.Open(fs, fs.PathJoin(testDirectory, format1HistoryDirectory), slog.New(slog.DiscardHandler), pebbledb.Options{})
-	requireNoError(t, errors.Join(err, durablefile.RemoveDirectory(fs, fs.PathJoin(testDirectory, memberHistoryDirectory))))
+	require.NoError(t, errors.Join(err, durablefile.RemoveDirectory(fs, fs.PathJoin(testDirectory, memberHistoryDirectory))))
 	batch, balances := database.NewBatch(), map[string]uint64{"usd": protocoltest.OpeningBalance, "eur": protocoltest.OpeningBalance}
 	for _, entry := range entries {
 		if memberhistory.IsParty(testSelf, entry.Operation) {
-			requireNoError(t, batch.Set(binary.BigEndian.AppendUint64([]byte("e"), entry.Position), ledger.AppendEntry(nil, entry), nil))
+			require.NoError(t, batch.Set(binary.BigEndian.AppendUint64([]byte("e"), entry.Position), ledger.AppendEntry(nil, entry), nil))
 		}
 		for index, posting := range ledger.GetPostings(entry.Operation) {
 			if posting.Member != testSelf || entry.Outcome != protocol.OutcomeApplied {
@@ -39,10 +40,10 @@ func writeFormat1History(t *testing.T, fs vfs.FS, entries []ledger.Entry) {
 			}
 			balances[name] += change
 			key := append(binary.BigEndian.AppendUint64([]byte("a"+name+"\x00"), entry.Position), byte(index))
-			requireNoError(t, batch.Set(key, codec.AppendUint(nil, balances[name]), nil))
+			require.NoError(t, batch.Set(key, codec.AppendUint(nil, balances[name]), nil))
 		}
 	}
-	requireNoError(t, errors.Join(batch.Set([]byte("p"), appendUints(nil, 1, testSelf, uint64(len(entries))), nil), batch.Commit(pebble.Sync), database.Close()))
+	require.NoError(t, errors.Join(batch.Set([]byte("p"), appendUints(nil, 1, testSelf, uint64(len(entries))), nil), batch.Commit(pebble.Sync), database.Close()))
 }
 
 // The store is pruned, so Open cannot hide a loss by a rebuild. It has no identity file at first.
@@ -53,25 +54,25 @@ func TestMigrationKeepsThePrunedHistoryAcrossPowerLoss(t *testing.T) {
 	chain.commitUpTo(t, complete, len(chain.commits))
 	chain.commitUpTo(t, store, len(chain.commits))
 	pruneUpTo(t, store, chain.commits[7].certificate.Checkpoint.Slot)
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	writeFormat1History(t, fs, chain.buildExpectedState(t, len(chain.commits)).entries)
 	describeDirectory := func(fs vfs.FS) diskformat.Directory {
 		return diskformat.Directory{FS: fs, Path: fs.PathDir(testDirectory), Migrations: []diskformat.Migration{NewFormat2Migration(fs, testDirectory, slog.New(slog.DiscardHandler))}}
 	}
 	var points []*vfs.MemFS
-	requireNoError(t, describeDirectory(recordCrashPoints(fs, 1, &points)).Migrate())
+	require.NoError(t, describeDirectory(recordCrashPoints(fs, 1, &points)).Migrate())
 	requireEqual(t, "has crash points", true, len(points) > 20)
 	for _, point := range append(points, fs.CrashClone(vfs.CrashCloneCfg{})) {
 		directory, sourcePath := describeDirectory(point), fs.PathJoin(testDirectory, format1HistoryDirectory)
 		version, err := directory.ReadVersion()
 		_, sourceErr := point.Stat(sourcePath)
 		requireEqual(t, "the directory is of format 2 or has its old history", true, version == 2 || sourceErr == nil)
-		requireNoError(t, errors.Join(err, directory.Migrate()))
+		require.NoError(t, errors.Join(err, directory.Migrate()))
 		_, sourceErr = point.Stat(sourcePath)
 		requireEqual(t, "the old history is removed", true, errors.Is(sourceErr, os.ErrNotExist))
-		requireNoError(t, errors.Join(point.Remove(fs.PathJoin(directory.Path, diskformat.IdentityFileName)), directory.Migrate()))
+		require.NoError(t, errors.Join(point.Remove(fs.PathJoin(directory.Path, diskformat.IdentityFileName)), directory.Migrate()))
 		migrated := chain.openStore(t, point)
 		comparePartialStore(t, chain, complete, migrated)
-		requireNoError(t, migrated.Close())
+		require.NoError(t, migrated.Close())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 
@@ -23,7 +24,7 @@ type expectedState struct {
 
 func (c *testChain) buildExpectedState(t testing.TB, commitCount int) *expectedState {
 	state, err := ledgertest.NewState(protocol.NewNetwork(c.fixture.Genesis), c.fixture.Balances)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := &expectedState{State: state, commits: c.commits[:commitCount]}
 	for _, commit := range expected.commits {
 		state.Commit(commit.diffs)
@@ -158,13 +159,13 @@ func (e *expectedState) compareProofs(t testing.TB, store *Store) error {
 		if err != nil {
 			return err
 		}
-		requireNoError(t, proof.VerifyConsistency(rfc6962.DefaultHasher, old.LedgerSize, head.LedgerSize, convertHashes(hashes), old.LogRoot[:], head.LogRoot[:]))
+		require.NoError(t, proof.VerifyConsistency(rfc6962.DefaultHasher, old.LedgerSize, head.LedgerSize, convertHashes(hashes), old.LogRoot[:], head.LogRoot[:]))
 		for _, entry := range []ledger.Entry{e.entries[diff.FirstPosition], e.entries[diff.FirstPosition/2]} {
 			if hashes, err = store.ProveInclusion(entry.Position, old.LedgerSize); err != nil {
 				return err
 			}
 			leaf := protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome, 0)
-			requireNoError(t, proof.VerifyInclusion(rfc6962.DefaultHasher, entry.Position, old.LedgerSize, leaf[:], convertHashes(hashes), old.LogRoot[:]))
+			require.NoError(t, proof.VerifyInclusion(rfc6962.DefaultHasher, entry.Position, old.LedgerSize, leaf[:], convertHashes(hashes), old.LogRoot[:]))
 		}
 	}
 	return nil

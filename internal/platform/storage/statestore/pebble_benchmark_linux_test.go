@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -30,7 +31,7 @@ func openPebbleState(b *testing.B, directory string) *pebbleState {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	database, err := pebble.Open(directory, options)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return &pebbleState{database: database}
 }
 
@@ -116,7 +117,7 @@ func (s *pebbleState) preloadKeys(b *testing.B, w *workload) {
 			commitIfFull(s.setConsumption(batch, key, index, 0))
 		}
 	}
-	requireNoError(b, errors.Join(batch.Commit(pebble.Sync), s.database.Compact(b.Context(), []byte{0}, []byte{0xff}, false)))
+	require.NoError(b, errors.Join(batch.Commit(pebble.Sync), s.database.Compact(b.Context(), []byte{0}, []byte{0xff}, false)))
 }
 
 func BenchmarkPebble(b *testing.B) {
@@ -124,8 +125,8 @@ func BenchmarkPebble(b *testing.B) {
 	state := openPebbleState(b, directory)
 	state.preloadKeys(b, w)
 	w.runTransfers(b, state)
-	requireNoError(b, state.database.Close())
+	require.NoError(b, state.database.Close())
 	evictFiles(b, directory)
 	b.ReportMetric(measureDuration(func() { state = openPebbleState(b, directory) }).Seconds(), "cold-restart-s")
-	requireNoError(b, state.database.Close())
+	require.NoError(b, state.database.Close())
 }

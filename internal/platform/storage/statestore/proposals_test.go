@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -19,12 +20,12 @@ func TestOpenProposalOutlivesTheRetention(t *testing.T) {
 		action := governance.Action{Type: actionType, Change: expected}
 		diff := executed.CommitOperations(action.BuildOperation((testSelf+memberOffset)%testMemberCount, protocol.OperationID{actionType[0]}, 0))
 		chain.blocks.Store(diff.Blocks[0].Hash, diff.Blocks[0])
-		requireNoError(t, store.Commit([]*ledger.Diff{diff}, newCertificate(diff.Summary)))
+		require.NoError(t, store.Commit([]*ledger.Diff{diff}, newCertificate(diff.Summary)))
 	}
 	requireChange := func() {
 		t.Helper()
 		actual, err := store.ReadProposedChange(&store.GetHead().Governance.Proposals[0])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "change", expected, actual)
 	}
 	commitAction(1, governance.ActionPropose)
@@ -35,7 +36,7 @@ func TestOpenProposalOutlivesTheRetention(t *testing.T) {
 	requireChange()
 
 	// A store that started from a snapshot has no copy until the next vote.
-	requireNoError(t, fs.RemoveAll(store.getPath(proposalDirectory)))
+	require.NoError(t, fs.RemoveAll(store.getPath(proposalDirectory)))
 	_, err := store.ReadProposedChange(&store.GetHead().Governance.Proposals[0])
 	requireEqual(t, "the change is pruned", true, IsPruned(err))
 	commitAction(2, governance.ActionVote)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -34,7 +35,7 @@ func comparePartialStore(t *testing.T, chain *testChain, complete, store *Store)
 		isHeld := isInLedger || (memberhistory.IsParty(testSelf, entry.Operation) && !isInGap)
 		proof, err := store.ProveEntry(entry.Position)
 		if requireEqual(t, "the proof is pruned", !isHeld, IsPruned(err)); isHeld {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqualEntries(t, []ledger.Entry{entry}, []ledger.Entry{proof.Entry})
 			requireValidProof(t, proof)
 		}
@@ -57,7 +58,7 @@ func requireValidProof(t *testing.T, proof EntryProof) {
 		path = append(path, tlog.Hash(hash))
 	}
 	leaf := protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome, 0)
-	requireNoError(t, tlog.CheckRecord(path, int64(checkpoint.LedgerSize), tlog.Hash(checkpoint.LogRoot), int64(entry.Position), tlog.Hash(leaf)))
+	require.NoError(t, tlog.CheckRecord(path, int64(checkpoint.LedgerSize), tlog.Hash(checkpoint.LogRoot), int64(entry.Position), tlog.Hash(leaf)))
 }
 
 func compareLookup(t *testing.T, expected *expectedState, store *Store, entry ledger.Entry, isHeld bool) {
@@ -92,12 +93,12 @@ func compareStatements(t *testing.T, expected *expectedState, complete, store *S
 			query.ToSlot = toSlot
 		}
 		expectedPage, err := complete.ReadStatement(query)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual, err := store.ReadStatement(query)
 		if IsPruned(err) && len(gaps) > 0 && query.FromSlot < gaps[len(gaps)-1].EndSlot {
 			continue
 		}
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expectedPage.Head = actual.Head
 		requireEqual(t, "statement", expectedPage, actual)
 	}
@@ -120,11 +121,11 @@ func recordCrashPoints(fs *vfs.MemFS, interval int, points *[]*vfs.MemFS) vfs.FS
 func pruneUpTo(t *testing.T, store *Store, lastSlot protocol.Slot) {
 	t.Helper()
 	store.background.Wait()
-	requireNoError(t, store.writeSavepoint(store.head.Load()))
+	require.NoError(t, store.writeSavepoint(store.head.Load()))
 	for hasPruned := true; hasPruned; {
 		var err error
 		hasPruned, err = store.Prune(lastSlot, func() error { return nil })
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -144,12 +145,12 @@ func TestPruningKeepsOwnEntriesAcrossPowerLoss(t *testing.T) {
 	requireEqual(t, "the ID index is pruned", true, coverage.FirstIndexedPosition > 0)
 	requireEqual(t, "the first log segment remains", false, slices.Contains(listFiles(t, fs, testDirectory), testDirectory+"/chain/0000000001.log"))
 	comparePartialStore(t, chain, complete, store)
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	for _, point := range append(points, fs) {
 		recovered := chain.openStore(t, point)
 		chain.commitUpTo(t, recovered, len(chain.commits))
 		comparePartialStore(t, chain, complete, recovered)
-		requireNoError(t, recovered.Close())
+		require.NoError(t, recovered.Close())
 	}
 }
 
@@ -170,7 +171,7 @@ func captureSnapshot(t *testing.T, chain *testChain, commitCount int) (*Store, S
 	var blocks []ConsumedKeys
 	afterHeight, windowErr := capture.FindPointBeforeWindow()
 	references, err := capture.ReadReferences()
-	requireNoError(t, errors.Join(err, windowErr, capture.ScanKeys(afterHeight, func(block ConsumedKeys, _ bool) error {
+	require.NoError(t, errors.Join(err, windowErr, capture.ScanKeys(afterHeight, func(block ConsumedKeys, _ bool) error {
 		blocks = append(blocks, block)
 		return nil
 	})))
@@ -195,7 +196,7 @@ func (c *testChain) commitRemainder(t *testing.T, store *Store) {
 	for _, commit := range c.commits {
 		height := store.GetHead().Height
 		if diffs := slices.DeleteFunc(slices.Clone(commit.diffs), func(diff *ledger.Diff) bool { return diff.Height <= height }); len(diffs) > 0 {
-			requireNoError(t, store.Commit(diffs, commit.certificate))
+			require.NoError(t, store.Commit(diffs, commit.certificate))
 		}
 	}
 }
@@ -209,15 +210,15 @@ func TestInterruptedInstallationLeavesTheOldOrTheNewState(t *testing.T) {
 		store := chain.openStore(t, fs)
 		chain.commitUpTo(t, store, commitCount)
 		previousHeight := store.GetHead().Height
-		requireNoError(t, store.Close())
+		require.NoError(t, store.Close())
 		var points []*vfs.MemFS
-		requireNoError(t, chain.openStore(t, recordCrashPoints(fs, 6, &points)).Install(snapshot))
+		require.NoError(t, chain.openStore(t, recordCrashPoints(fs, 6, &points)).Install(snapshot))
 		requireEqual(t, "has crash points", true, len(points) > 2)
 		for index, point := range append(points, fs) {
 			recovered := chain.openStore(t, point)
 			if recovered.GetHead().Height == previousHeight && point != fs {
-				if requireNoError(t, chain.compareStore(t, recovered)); index%2 == 0 {
-					requireNoError(t, recovered.Install(snapshot))
+				if require.NoError(t, chain.compareStore(t, recovered)); index%2 == 0 {
+					require.NoError(t, recovered.Install(snapshot))
 					recovered = chain.openStore(t, point)
 				}
 			} else {
@@ -225,7 +226,7 @@ func TestInterruptedInstallationLeavesTheOldOrTheNewState(t *testing.T) {
 			}
 			chain.commitRemainder(t, recovered)
 			comparePartialStore(t, chain, complete, recovered)
-			requireNoError(t, recovered.Close())
+			require.NoError(t, recovered.Close())
 		}
 	}
 }
@@ -233,13 +234,13 @@ func TestInterruptedInstallationLeavesTheOldOrTheNewState(t *testing.T) {
 func TestExpiryNeedsAnIndexOverTheWholeLifetime(t *testing.T) {
 	chain, fs := newTestChain(t, 12, 60), vfs.NewMem()
 	_, snapshot := captureSnapshot(t, chain, 45)
-	requireNoError(t, chain.openStore(t, fs).Install(snapshot))
+	require.NoError(t, chain.openStore(t, fs).Install(snapshot))
 	store := chain.openStore(t, fs)
 	firstCoveredMs := chain.network.GetSlotTimeMs(store.GetCoverage().FirstIndexedSlot) + chain.network.Timing.MaxLifetimeMs
 	covered, uncovered := protocol.Operation{ID: protocol.OperationID{1}, ExpiresAtMs: firstCoveredMs}, protocol.Operation{ID: protocol.OperationID{2}, ExpiresAtMs: firstCoveredMs - 1}
-	requireNoError(t, store.ConfirmExpiry(&covered))
+	require.NoError(t, store.ConfirmExpiry(&covered))
 	requireEqual(t, "the expiry is unconfirmed", true, IsPruned(store.ConfirmExpiry(&uncovered)))
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	_, _, err := chain.openStore(t, fs).FindEntry(uncovered.GetKey())
 	requireEqual(t, "the ID stays refused after a restart", true, IsPruned(err))
 }
@@ -249,10 +250,10 @@ func TestPrunedStoreRefusesToOpenWithoutAFileThatItCannotRebuild(t *testing.T) {
 	store := chain.openStore(t, fs)
 	chain.commitUpTo(t, store, len(chain.commits))
 	pruneUpTo(t, store, chain.commits[15].certificate.Checkpoint.Slot)
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	for _, name := range []string{archiveDirectory, memberHistoryDirectory, idIndexDirectory, heightFileName, savepointFileName} {
 		damaged := cloneFiles(fs)
-		requireNoError(t, damaged.RemoveAll(damaged.PathJoin(testDirectory, name)))
+		require.NoError(t, damaged.RemoveAll(damaged.PathJoin(testDirectory, name)))
 		_, err := openWithLimits(chain.getConfig(damaged), testLimits)
 		requireEqual(t, "ErrCorrupt without "+name, true, errors.Is(err, ErrCorrupt))
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 func cloneFiles(fs *vfs.MemFS) *vfs.MemFS {
@@ -20,24 +21,24 @@ func cloneFiles(fs *vfs.MemFS) *vfs.MemFS {
 
 func rewriteFile(t *testing.T, fs vfs.FS, path string, change func([]byte) []byte) {
 	file, err := fs.Open(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	data, err := io.ReadAll(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file, err = fs.Create(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt(change(data), 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 // listFiles returns the sorted paths of the files under directory.
 func listFiles(t *testing.T, fs vfs.FS, directory string) (paths []string) {
 	names, err := fs.List(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	slices.Sort(names)
 	for _, name := range names {
 		path := fs.PathJoin(directory, name)
 		information, err := fs.Stat(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if information.IsDir() {
 			paths = append(paths, listFiles(t, fs, path)...)
 		} else if information.Size() > 0 {
@@ -53,10 +54,10 @@ func buildFiles(t *testing.T, chain *testChain) *vfs.MemFS {
 	store := chain.openStore(t, fs)
 	chain.commitUpTo(t, store, len(chain.commits)-2)
 	store.background.Wait()
-	requireNoError(t, store.writeSavepoint(store.head.Load()))
+	require.NoError(t, store.writeSavepoint(store.head.Load()))
 	store.bytesSinceLastSavepoint = 0
 	chain.commitUpTo(t, store, len(chain.commits))
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	return fs
 }
 
@@ -86,12 +87,12 @@ func collectCrashPoints(t *testing.T, chain *testChain, start crashPoint, random
 		t.Fatalf("recovered %d commits, expected %d or one more", recoveredCount, start.committedCount)
 	}
 	committedCount.Store(int64(recoveredCount))
-	requireNoError(t, chain.compareStore(t, store))
+	require.NoError(t, chain.compareStore(t, store))
 	for count := recoveredCount + 1; count <= len(chain.commits); count++ {
 		chain.commitUpTo(t, store, count)
 		committedCount.Store(int64(count))
 	}
-	requireNoError(t, errors.Join(chain.compareStore(t, store), store.Close()))
+	require.NoError(t, errors.Join(chain.compareStore(t, store), store.Close()))
 	return points
 }
 
@@ -124,7 +125,7 @@ func TestTornCommitAtEveryOffset(t *testing.T) {
 		store := chain.openStore(t, torn)
 		requireEqual(t, "commit count", 1, chain.countCommits(t, store))
 		chain.commitUpTo(t, store, 2)
-		requireNoError(t, errors.Join(chain.compareStore(t, store), store.Close()))
+		require.NoError(t, errors.Join(chain.compareStore(t, store), store.Close()))
 	}
 }
 
@@ -165,11 +166,11 @@ func TestDeletedDerivedFilesAreRebuilt(t *testing.T) {
 	runPaths := listFiles(t, fs, fs.PathJoin(testDirectory, idIndexDirectory))
 	for _, name := range []string{savepointFileName, heightFileName, merkleFileName, idIndexDirectory, memberHistoryDirectory, strings.TrimPrefix(runPaths[0], testDirectory)} {
 		damaged := cloneFiles(fs)
-		requireNoError(t, damaged.RemoveAll(fs.PathJoin(testDirectory, name)))
+		require.NoError(t, damaged.RemoveAll(fs.PathJoin(testDirectory, name)))
 		for range 2 {
 			store := chain.openStore(t, damaged)
 			requireEqual(t, "commit count", len(chain.commits), chain.countCommits(t, store))
-			requireNoError(t, errors.Join(chain.compareStore(t, store), store.Close()))
+			require.NoError(t, errors.Join(chain.compareStore(t, store), store.Close()))
 		}
 	}
 }
@@ -182,7 +183,7 @@ func TestLostChainLogIsCorruption(t *testing.T) {
 	for _, paths := range [][]string{segmentPaths, segmentPaths[len(segmentPaths)-1:], append(segmentPaths, fs.PathJoin(testDirectory, heightFileName))} {
 		damaged := cloneFiles(fs)
 		for _, path := range paths {
-			requireNoError(t, damaged.Remove(path))
+			require.NoError(t, damaged.Remove(path))
 		}
 		if _, err := openWithLimits(chain.getConfig(damaged), testLimits); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("without %v: expected ErrCorrupt, actual %v", paths, err)

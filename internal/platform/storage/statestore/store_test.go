@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -28,12 +29,12 @@ func TestQueriesMatchExecutionAcrossRestarts(t *testing.T) {
 		for _, commitCount := range []int{0, 1, 6, 7, 30, 60} {
 			config.Network, config.Registerer = protocol.NewNetwork(chain.fixture.Genesis), prometheus.NewRegistry()
 			store, err := openWithLimits(config, testLimits)
-			requireNoError(t, err)
-			requireNoError(t, chain.compareStore(t, store))
+			require.NoError(t, err)
+			require.NoError(t, chain.compareStore(t, store))
 			chain.commitUpTo(t, store, commitCount)
-			requireNoError(t, chain.compareStore(t, store))
+			require.NoError(t, chain.compareStore(t, store))
 			_, err = config.Registerer.(prometheus.Gatherer).Gather()
-			requireNoError(t, errors.Join(err, store.Close()))
+			require.NoError(t, errors.Join(err, store.Close()))
 			config.OpenBalances = nil
 		}
 		requireEqual(t, "epoch", 4, chain.head.Configuration.Number)
@@ -63,14 +64,14 @@ func TestReadersSeeWholeCommits(t *testing.T) {
 	})
 	readers.Go(func() {
 		for height := uint64(0); height < chain.head.Height; {
-			requireNoError(t, store.WaitForCommit(t.Context(), height))
+			require.NoError(t, store.WaitForCommit(t.Context(), height))
 			page, err := store.ReadStatement(StatementQuery{Account: []byte("usd"), Limit: math.MaxInt})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			height = page.Head.Height
 			requireEqual(t, "closing balance", balances[height], page.ClosingBalance)
 			for _, entry := range expected.entries[:min(20, page.Head.Checkpoint.LedgerSize)] {
 				_, isFound, err := store.FindEntry(entry.Operation.GetKey())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				requireEqual(t, "entry is found", true, isFound)
 			}
 		}
@@ -106,12 +107,12 @@ func TestInvalidCallsChangeNothing(t *testing.T) {
 	}
 	requireEqual(t, "unknown account", true, errors.Is(getError(store.ReadStatement(StatementQuery{Account: []byte("absent")})), ErrUnknownAccount))
 	chain.commitUpTo(t, store, 7)
-	requireNoError(t, chain.compareStore(t, store))
+	require.NoError(t, chain.compareStore(t, store))
 
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	requireEqual(t, "canceled wait", context.Canceled, store.WaitForCommit(ctx, math.MaxUint64))
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	requireEqual(t, "wait after Close", ErrClosed, store.WaitForCommit(t.Context(), math.MaxUint64))
 	requireEqual(t, "commit after Close", ErrClosed, store.Commit(chain.commits[7].diffs, chain.commits[7].certificate))
 	_, _, err := store.FindConsumption(protocol.OperationKey{})
@@ -147,7 +148,7 @@ func TestOpenRefusesForeignDirectory(t *testing.T) {
 	store := chain.openStore(t, fs)
 	chain.commitUpTo(t, store, 10)
 	requireOpenFailure(t, chain.getConfig(fs), "another process")
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 
 	config := chain.getConfig(fs)
 	config.Self++
@@ -160,7 +161,7 @@ func FuzzDecodeRecords(f *testing.F) {
 	chain := newTestChain(f, 7, 6)
 	store := chain.openStore(f, vfs.NewMem())
 	chain.commitUpTo(f, store, 6)
-	requireNoError(f, store.log.Scan(recordlog.Location{}, func(_ recordlog.Location, payload []byte) error {
+	require.NoError(f, store.log.Scan(recordlog.Location{}, func(_ recordlog.Location, payload []byte) error {
 		f.Add(payload)
 		return nil
 	}))

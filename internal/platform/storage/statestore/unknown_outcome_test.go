@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -11,7 +12,7 @@ import (
 func TestUnknownOutcomeSurvivesPowerLoss(t *testing.T) {
 	chain, fs := newTestChain(t, 12, 60), vfs.NewCrashableMem()
 	_, snapshot := captureSnapshot(t, chain, 45)
-	requireNoError(t, chain.openStore(t, fs).Install(snapshot))
+	require.NoError(t, chain.openStore(t, fs).Install(snapshot))
 	uncovered := protocol.Operation{ID: protocol.OperationID{2}, ExpiresAtMs: chain.network.GetSlotTimeMs(1)}
 	requireEqual(t, "the expiry is unconfirmed", true, IsPruned(chain.openStore(t, fs).ConfirmExpiry(&uncovered)))
 	_, _, err := chain.openStore(t, fs.CrashClone(vfs.CrashCloneCfg{})).FindEntry(uncovered.GetKey())

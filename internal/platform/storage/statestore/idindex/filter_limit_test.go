@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -11,7 +12,7 @@ import (
 func openWithFilterLimit(t *testing.T, fs vfs.FS, maxSizeBytes int) *Index {
 	t.Helper()
 	index, err := Open(Config{FS: fs, Directory: "/ids", MemtableEntryCount: 3000, MaxFilterSizeBytes: maxSizeBytes})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return index
 }
 
@@ -29,7 +30,7 @@ func TestStoredFiltersShrinkToTheLimitAndHideNoID(t *testing.T) {
 	index := openWithFilterLimit(t, fs, 0)
 	addSlots(t, index, 0, slotCount)
 	waitForCompaction(t, index)
-	requireNoError(t, index.Close())
+	require.NoError(t, index.Close())
 	for maxSizeBytes, maxFalsePositiveRate := range map[int]float64{fullSizeBytes * 3 / 4: 0.01, fullSizeBytes / 2: 0.06, 1: 1} {
 		index := openWithFilterLimit(t, fs, maxSizeBytes)
 		requireShrunkFilters(t, index, maxSizeBytes)
@@ -46,14 +47,14 @@ func TestStoredFiltersShrinkToTheLimitAndHideNoID(t *testing.T) {
 		if actual := float64(index.GetStatistics().PageReadCount-before.PageReadCount) / keyCount / float64(before.RunCount); actual > maxFalsePositiveRate {
 			t.Errorf("with %d bytes the false positive rate is %.4f, expected at most %v", maxSizeBytes, actual, maxFalsePositiveRate)
 		}
-		requireNoError(t, index.Close())
+		require.NoError(t, index.Close())
 	}
 }
 
 func TestFiltersShrinkWhileRunsMergeAndLeaveTheWindow(t *testing.T) {
 	const slotCount, windowSlotCount, maxSizeBytes = 200, 60, 40_000
 	index := openWithFilterLimit(t, vfs.NewMem(), maxSizeBytes)
-	defer func() { requireNoError(t, index.Close()) }()
+	defer func() { require.NoError(t, index.Close()) }()
 	for slot := range uint64(slotCount) {
 		addSlots(t, index, slot, slot+1)
 		windowStart := slot - min(slot, windowSlotCount)

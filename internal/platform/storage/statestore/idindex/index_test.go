@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
@@ -19,18 +20,11 @@ import (
 
 const keysPerSlot = 500
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openIndex(t testing.TB, fs vfs.FS, memtableEntryCount int) *Index {
 	t.Helper()
 	index, err := Open(Config{FS: fs, Directory: "/ids", MemtableEntryCount: memtableEntryCount})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, index.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, index.Close()) })
 	return index
 }
 
@@ -48,7 +42,7 @@ func addSlots(t testing.TB, index *Index, first, end uint64) {
 		for offset := range keys {
 			keys[offset] = getKey(slot*keysPerSlot + uint64(offset))
 		}
-		requireNoError(t, index.Add(slot*keysPerSlot, protocol.Slot(slot), keys))
+		require.NoError(t, index.Add(slot*keysPerSlot, protocol.Slot(slot), keys))
 	}
 }
 
@@ -60,7 +54,7 @@ func requireConsumption(t *testing.T, find func(protocol.OperationKey) (ledger.C
 }
 
 func waitForCompaction(t testing.TB, index *Index) {
-	requireNoError(t, index.Flush())
+	require.NoError(t, index.Flush())
 	index.tasks.Wait()
 }
 
@@ -98,7 +92,7 @@ func TestLookupsDuringCompaction(t *testing.T) {
 func TestLatestConsumptionWinsAcrossOverflowPages(t *testing.T) {
 	index := openIndex(t, vfs.NewMem(), 300)
 	for position := range uint64(2000) {
-		requireNoError(t, index.Add(position, protocol.Slot(position/keysPerSlot), []protocol.OperationKey{getKey(7)}))
+		require.NoError(t, index.Add(position, protocol.Slot(position/keysPerSlot), []protocol.OperationKey{getKey(7)}))
 		if requireConsumption(t, index.FindInWindow, 7, position); position%170 == 0 {
 			waitForCompaction(t, index)
 			requireConsumption(t, index.FindInWindow, 7, position)
@@ -156,7 +150,7 @@ func FuzzDamagedRunIsNeverAbsent(f *testing.F) {
 	waitForCompaction(f, original)
 	path := original.runs[0].path
 	data, err := io.ReadAll(original.runs[0].file)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	for offset := 0; offset < len(data); offset += 1 + (len(data)-offset)/20 {
 		f.Add(uint(offset), byte(offset))
 	}
@@ -167,7 +161,7 @@ func FuzzDamagedRunIsNeverAbsent(f *testing.F) {
 		} else {
 			damaged[offset] ^= difference
 		}
-		requireNoError(t, durablefile.Replace(fs, path, func(file vfs.File) error { _, err := file.Write(damaged); return err }))
+		require.NoError(t, durablefile.Replace(fs, path, func(file vfs.File) error { _, err := file.Write(damaged); return err }))
 		index, err := Open(original.config)
 		if err == nil {
 			defer index.Close()

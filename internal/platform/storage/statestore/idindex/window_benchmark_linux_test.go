@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -33,7 +34,7 @@ func logMemoryAndLookups(b *testing.B, index *Index, slotCount uint64) {
 	}
 	lookupDuration := time.Since(startTime) / lookupCount
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.Logf("hour %d: %d runs, filters %d MiB, peak resident %d MiB; a fresh ID takes %s and %.3f page reads", slotCount/hourSlotCount, before.RunCount,
 		before.FilterSizeBytes>>20, usage.Maxrss>>10, lookupDuration, float64(index.GetStatistics().PageReadCount-before.PageReadCount)/lookupCount)
 }
@@ -42,21 +43,21 @@ func logMemoryAndLookups(b *testing.B, index *Index, slotCount uint64) {
 func BenchmarkWindowOfRunningNode(b *testing.B) {
 	for b.Loop() {
 		index, err := Open(Config{FS: vfs.Default, Directory: b.TempDir(), MemtableEntryCount: nodeMemtableEntryCount})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		for slot := uint64(1); slot <= uint64(trafficDuration.Hours()*hourSlotCount); slot++ {
 			addSlots(b, index, slot-1, slot)
 			if slot%savepointSlotCount == 0 {
-				requireNoError(b, index.Flush())
+				require.NoError(b, index.Flush())
 			}
 			index.tasks.Wait()
 			index.SetWindowStart(protocol.Slot(max(slot, windowSlotCount) - windowSlotCount))
 			if slot%hourSlotCount == 0 {
 				position, _ := index.FindDeletablePrefix(index.GetLedgerSize())
-				requireNoError(b, index.DeleteBefore(position))
+				require.NoError(b, index.DeleteBefore(position))
 				logMemoryAndLookups(b, index, slot)
 			}
 		}
-		requireNoError(b, index.Close())
+		require.NoError(b, index.Close())
 	}
 }
 
@@ -65,14 +66,14 @@ func BenchmarkWindowFromSnapshot(b *testing.B) {
 	for b.Loop() {
 		directory, slotCount := b.TempDir(), uint64(trafficDuration.Hours()*hourSlotCount)
 		index, err := Open(Config{FS: vfs.Default, Directory: directory, MemtableEntryCount: MaxMemtableEntryCount, IsBulkLoad: true})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		addSlots(b, index, 0, slotCount)
-		requireNoError(b, errors.Join(index.Flush(), index.Close()))
+		require.NoError(b, errors.Join(index.Flush(), index.Close()))
 		index, err = Open(Config{FS: vfs.Default, Directory: directory, MemtableEntryCount: nodeMemtableEntryCount})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		addSlots(b, index, slotCount, slotCount+1)
 		waitForCompaction(b, index)
 		logMemoryAndLookups(b, index, slotCount)
-		requireNoError(b, index.Close())
+		require.NoError(b, index.Close())
 	}
 }

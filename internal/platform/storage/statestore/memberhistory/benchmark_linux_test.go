@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -25,7 +26,7 @@ var (
 // fillHistory adds transfers with 400 counterparties, of which 1% are rejected, and logs the cost.
 func fillHistory(b *testing.B, history *History) {
 	var before, after syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	random, memo, block := rand.New(rand.NewPCG(1, 0)), make([]byte, *memoSizeFlag), make([]ledger.Entry, 100)
 	for position := uint64(0); position < *entryCountFlag; {
 		for index := range block {
@@ -36,10 +37,10 @@ func fillHistory(b *testing.B, history *History) {
 			position++
 		}
 		block[0].Outcome++
-		requireNoError(b, history.Add(slices.Values(block), testAccounts, position))
+		require.NoError(b, history.Add(slices.Values(block), testAccounts, position))
 	}
-	requireNoError(b, history.Close())
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	require.NoError(b, history.Close())
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
 	count := int64(*entryCountFlag)
 	b.Logf("per entry: %s of CPU, %d B written; peak resident memory %d MiB",
 		time.Duration((after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/count), 512*(after.Oublock-before.Oublock)/count, after.Maxrss>>10)
@@ -74,7 +75,7 @@ func BenchmarkHistory(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				_, err := query(end/2 + rand.Uint64N(end/2))
-				requireNoError(b, err)
+				require.NoError(b, err)
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -15,17 +16,10 @@ import (
 
 var testAccounts = []ledger.AccountChange{{Name: []byte("usd"), Account: ledger.Account{Balance: 1 << 40}}}
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openHistory(t testing.TB, config Config) *History {
 	history, err := Open(config)
-	requireNoError(t, err)
-	requireNoError(t, history.StartIndexing())
+	require.NoError(t, err)
+	require.NoError(t, history.StartIndexing())
 	return history
 }
 
@@ -74,7 +68,7 @@ func compareRandomQueries(t *testing.T, random *rand.Rand, history *History, ent
 		filter.Counterparty = new(protocol.MemberIndex(random.IntN(5)))
 	}
 	actual, err := history.ListEntries(filter, page)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requirePage(t, entries, page, func(entry ledger.Entry) bool {
 		operation := entry.Operation
 		return (operation.Kind == protocol.KindTransfer || len(filter.Kinds) == 2) &&
@@ -85,12 +79,12 @@ func compareRandomQueries(t *testing.T, random *rand.Rand, history *History, ent
 
 	reference := random.Uint64N(modulus)
 	actual, err = history.FindByReference(fmt.Sprint(reference), page)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requirePage(t, entries, page, func(entry ledger.Entry) bool { return entry.Operation.Amount%modulus == reference }, actual)
 
 	key := entries[random.IntN(len(entries))].Operation.GetKey()
 	latest, isFound, err := history.FindEntry(key, page.End)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual = nil
 	if isFound {
 		actual = append(actual, latest)
@@ -107,13 +101,13 @@ func TestQueriesMatchAScanAcrossPowerLossAndNewReferences(t *testing.T) {
 		entries := allEntries[:(round+1)*roundEntryCount]
 		history := openHistory(t, Config{FS: fs, Directory: "/history", References: newAmountReferences(modulus), MemtableElementCount: 100})
 		for first := history.GetLedgerSize() / blockEntryCount * blockEntryCount; first < uint64(len(entries)); first += blockEntryCount {
-			requireNoError(t, history.Add(slices.Values(entries[first:first+blockEntryCount]), testAccounts, first+blockEntryCount))
+			require.NoError(t, history.Add(slices.Values(entries[first:first+blockEntryCount]), testAccounts, first+blockEntryCount))
 		}
 		for range 40 {
 			compareRandomQueries(t, random, history, entries, modulus)
 		}
 		fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 80, RNG: random})
-		requireNoError(t, history.Close())
+		require.NoError(t, history.Close())
 	}
 }
 
@@ -126,10 +120,10 @@ func TestRestartIndexesOnlyTheTailOfTheLog(t *testing.T) {
 		return nil
 	}
 	history := openHistory(t, config)
-	requireNoError(t, history.Add(slices.Values(entries), testAccounts, uint64(len(entries))))
-	requireNoError(t, history.Close())
+	require.NoError(t, history.Add(slices.Values(entries), testAccounts, uint64(len(entries))))
+	require.NoError(t, history.Close())
 	extractionCount = 0
-	requireNoError(t, openHistory(t, config).Close())
+	require.NoError(t, openHistory(t, config).Close())
 	if extractionCount > 2*memtableElementCount {
 		t.Fatalf("expected at most %d entries to be indexed again, actual %d", 2*memtableElementCount, extractionCount)
 	}
