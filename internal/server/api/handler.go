@@ -101,6 +101,13 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 		if request, err = s.authorizeRequest(writer, request, route); err != nil {
 			return err
 		}
+		if request.Method == http.MethodPost || request.URL.Query().Has("wait") {
+			s.drain.openRequestCount.Add(1)
+			defer s.drain.openRequestCount.Add(-1)
+		}
+		if err := s.drain.checkIsServing(); err != nil {
+			return err
+		}
 		if err := s.checkLedgerIsAuthentic(route); err != nil {
 			return err
 		}
