@@ -55,6 +55,8 @@ func TestTrustedEpochsRefuseALedgerOfRetiredKeys(t *testing.T) {
 // The retired signers omit their own end from the receipt, and certify the whole log.
 func TestCertificateMustBeOfTheCommitteeThatTheVotesSelect(t *testing.T) {
 	h := buildHistory(t, protocoltest.NewVersion2Fixture(8, 4, 4))
+	// In version 2 a jump of ledger time does not end the duplicate window, so an entry of epoch 1 needs a new ID.
+	h.addDiff(h.chain.CommitOperations(protocoltest.NewTransfer(5, 1, 2, 5, 0)))
 	_, err := verifyBytes(t, h.fixture.Genesis, h.fixture.Balances, h.encodeExport(h.entries, h.certifyEntries(h.entries, 1, 4)))
 	h.checkError(err)
 	unvoted := h.fixture.Genesis.Configuration
