@@ -7,10 +7,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/promisecheck"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 func TestPromisesHoldWithAnOldDisk(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	plan, err := bench.NewPlan(bench.Options{Scenario: "steady", AccountCount: 100, Cluster: labnet.Spec{NodeCount: 4, Network: "lan", Seed: 1}})
 	devnettest.RequireNoError(t, err)

@@ -17,6 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/receipt"
@@ -107,6 +108,7 @@ func waitForLastingGap(t *testing.T, cluster *labnet.Cluster) client.HistoryGap 
 }
 
 func TestNodeStartsFromASnapshotUnderLoadWhileAPeerLies(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	timing := protocol.GetDefaultTiming()
 	timing.SlotMs, timing.MergeDepthMs, timing.EpochGraceMs = 125, 2500, 2500

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
@@ -35,6 +36,7 @@ func (o *operator) waitUntilVoting(epoch uint32) {
 
 // Two of the four new signers lost their disks, so the other two are no quorum for declarations or for a recovery.
 func TestMembersWithLostVoteLogsBecomeSigners(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	c := startCooperative(t, "--nodes", "6", "--signers", "4", "--producers", "4")
 	for _, o := range c[4:] {

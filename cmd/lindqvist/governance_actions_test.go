@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
@@ -165,6 +166,7 @@ func startCooperative(t *testing.T, flags ...string) cooperative {
 
 // TestEachGovernanceActionTakesEffect shares one devnet, so each check starts from the ledger of the previous one.
 func TestEachGovernanceActionTakesEffect(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	c := startCooperative(t, "--nodes", "5")
 	c.checkWithdrawal(t)

@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
@@ -181,6 +182,7 @@ func activateUnknownVersion(t *testing.T, members []*operator) {
 }
 
 func TestMembersFollowTheGovernanceManual(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	m := readManual(t, "governance.md")
 	operators, spareAddress := newOperators(t, m)

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 func TestAdmittedMemberStartsFromASnapshotOfALaterEpoch(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	m := readManual(t, "governance.md")
 	genesisBlock := m.findBlock("genesis --name")

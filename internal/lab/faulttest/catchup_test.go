@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
@@ -31,6 +32,7 @@ func (c *cluster) requireNoStaleAnswer(t *testing.T, index int, latest client.Op
 }
 
 func TestNodeThatIsBehindGivesNoStaleAnswerAsCurrent(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	const pausedIndex, restartedIndex = 4, 3
 	c := startCluster(t, devnet.Layout{NodeCount: 5})

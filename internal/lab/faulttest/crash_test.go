@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
@@ -133,6 +134,7 @@ func TestWithoutQuorumSubmissionsAreRefusedUntilSignersReturn(t *testing.T) {
 }
 
 func TestErasedSignerThatTheQuorumNeedsResumesAfterOverride(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	c := startCluster(t, devnet.Layout{NodeCount: 4, AdjustConfig: withStallTimeout("2s")})
 	first := c.sendTransfer(t, 0, 1)

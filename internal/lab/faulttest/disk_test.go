@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
@@ -60,6 +61,7 @@ func (c *cluster) requireStopAndRecovery(t *testing.T, index int, errno syscall.
 }
 
 func TestFullDiskOrFailedFsyncStopsTheNodeAndLosesNothing(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	const firstFaultyIndex = signerCount - 1
 	faultsByNode := [][]diskFault{

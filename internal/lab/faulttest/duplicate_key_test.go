@@ -7,12 +7,14 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
 func TestTwoLiveNodesWithOneKeyKeepOneLedger(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	// The duplicate takes the API address and token of a spare member, which does not run meanwhile.
 	const duplicatedIndex, spareIndex = 3, 4

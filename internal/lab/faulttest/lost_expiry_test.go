@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 func TestRepeatOfExpiredTransferDoesNotPayAfterLostDisk(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	const debtorIndex = 4
 	c, ctx := startCluster(t, devnet.Layout{NodeCount: 5, ProducerCount: 4, SignerCount: 4}), newContext(t)

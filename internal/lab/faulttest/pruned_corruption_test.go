@@ -12,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
@@ -64,6 +65,7 @@ func (c *cluster) listChunks(t *testing.T, index int) (paths []string, damagedCo
 }
 
 func TestCorruptFileOfAPrunedNodeIsNeverServed(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	const index, transferCount = signerCount, 20
 	timing := protocol.GetDefaultTiming()
