@@ -46,4 +46,6 @@ At that stage, `boundary` stopped finality for over 10 s on 7 real nodes, and th
 - `double-vote` echoed each signer's own vote. Without splits at one position that is honest voting: p99 was 1.0 s. One side now
   gets votes for another block.
 - `late-notarization` and `late-branch` waited for a skip vote, which version 2 does not cast at a timeout. They now use timers.
+  A fixed 2Δ stopped working as the protocol improved: in `adapted` on 16 members, 47 of 353 hidden notarizations were still above the anchor
+  after Δ/2, 4 after Δ and none after 2Δ. The delay now varies over that range.
 - Skip votes of a third end no view, but a recovering signer's view request does. In `adapted`, the members take turns sending one.

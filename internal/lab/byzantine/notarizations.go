@@ -3,6 +3,7 @@ package byzantine
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -53,10 +54,12 @@ func (m *machine) collectHiddenVote(vote protocol.Vote) {
 	slices.SortFunc(hidden.Signatures, func(a, b protocol.VoteSignature) int { return cmp.Compare(a.Signer, b.Signer) })
 	hidden.isComplete = true
 	m.lockOneSigner()
-	// In version 2 no view change marks the end of a failed vote, so late-notarization waits for 2Δ instead.
+	// In version 2 no view change marks the end of a failed vote, so late-notarization waits for Δ/2 to 2Δ,
+	// by position. After the longer delays, a higher notarization usually exists already.
 	if m.behaviors.hasAny(lateNotarization) && epoch.IsVersion2() {
 		signers := m.selectHonest(epoch.Signers)
-		m.runAfter(2*m.delayBound, func() { m.revealNotarization(hidden, signers[vote.View.Number%uint64(len(signers))]) })
+		delay := time.Duration(1+vote.View.Number%4) * m.delayBound / 2
+		m.runAfter(delay, func() { m.revealNotarization(hidden, signers[vote.View.Number%uint64(len(signers))]) })
 	}
 }
 
