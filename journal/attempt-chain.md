@@ -56,6 +56,9 @@ does after a timeout. Other members' nodes could never confirm its expiries eith
 It now uses the real executor, three nodes of one member of which one lags, and an account that runs empty. A third of its runs
 activate version 2 midway. One of its new assertions was wrong: it forbade `pending` behind any marker, and 2 of 90 seeds showed a
 restored node with a second attempt behind a marker of version 1, which cancels nothing there.
+The exemption now covers only attempts that were requested before the activation.
+The model also let a syncing node report any rejection, as in version 1, where one is permanent. Without that exemption, 1 of 20 seeds
+showed `rejected` for an ID whose retry was paid. Such a report now needs what `expired` needs: a current checkpoint and no history gap.
 With a ledger that ignores markers, all four quick seeds on version 2 fail.
 
 `check-promises` now retries a rejection at two nodes at once, node-signed and client-signed. Its first run found 15 false

@@ -53,7 +53,7 @@ func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entr
 	switch {
 	case stored.Operation == nil:
 	case stored.Status.HasPosition() && m.isRetriable(entries.entry):
-		facts.phase = phaseRetriable
+		facts.phase, facts.isCurrent = phaseRetriable, m.isCurrent(operation.Member)
 	case stored.Status.HasPosition():
 		facts.phase = phaseConsumed
 	default:
@@ -118,6 +118,7 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryM
 		return Result{}, true
 	case stored.record != nil:
 		stored.record.explicitExpiryMs = max(stored.record.explicitExpiryMs, explicitExpiryMs)
+		stored.record.isRepeatedWhileBehind = stored.record.isRepeatedWhileBehind || !facts.isCurrent
 	}
 	if facts.phase != phaseConsumed {
 		stored = m.addTentativeState(m.tentativeChain.Load(), key, stored)
@@ -126,8 +127,8 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryM
 	return result, isAttempt && result.Err == nil
 }
 
-// checkExpiryReport returns the reason, if any, not to report an expiry.
-func (m *Machine) checkExpiryReport(expired State, entries *idEntries, hasHistoryGap bool) error {
-	_, err := m.collectFacts(expired.Operation, expired, entries, hasHistoryGap).decideRequest(idRequest{})
+// checkUnpaidReport returns the reason, if any, not to report an expiry or a rejection, which an attempt may have followed.
+func (m *Machine) checkUnpaidReport(unpaid State, entries *idEntries, hasHistoryGap bool) error {
+	_, err := m.collectFacts(unpaid.Operation, unpaid, entries, hasHistoryGap).decideRequest(idRequest{})
 	return err
 }

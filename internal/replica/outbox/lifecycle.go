@@ -69,7 +69,7 @@ func (f idFacts) decideRequest(request idRequest) (isAttempt bool, _ error) {
 		return false, nil
 	case request.predecessor > f.latest && !f.hasHistoryGap:
 		return false, fmt.Errorf("%w: position %d is neither the ID's last rejection nor its last expiry marker", ErrInvalidPredecessor, *request.predecessor.GetPosition())
-	case (f.phase == phasePending || f.phase == phaseRetriable) && !isLater:
+	case f.phase == phasePending && !isLater:
 		return false, nil
 	case f.hasHistoryGap:
 		return false, ErrHistoryGap
@@ -84,7 +84,7 @@ func (f idFacts) decideRequest(request idRequest) (isAttempt bool, _ error) {
 		return true, nil
 	case !f.isCurrent:
 		return false, ErrNotCurrent
-	case f.requiresMarker && !f.hasMarker:
+	case f.phase == phaseExpired && f.requiresMarker && !f.hasMarker:
 		return false, ErrUnconfirmedExpiry
 	}
 	return false, nil

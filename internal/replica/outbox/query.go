@@ -60,8 +60,8 @@ func (m *Machine) FindState(key protocol.OperationKey) (Result, bool, error) {
 		return result, err == nil, err
 	}
 	result = m.addTentativeState(chain, key, result)
-	if result.Status == StatusExpired {
-		if err := m.checkExpiryReport(result.State, &entries, hasHistoryGap); err != nil {
+	if result.Status == StatusExpired || result.Status == StatusRejected {
+		if err := m.checkUnpaidReport(result.State, &entries, hasHistoryGap); err != nil {
 			return Result{}, false, fmt.Errorf("id %s: %w", key.ID, err)
 		}
 	}

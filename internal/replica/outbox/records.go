@@ -33,6 +33,8 @@ type record struct {
 	isResolved bool
 	resolution Result
 	resolved   Signal // Made by the first waiter.
+	// isRepeatedWhileBehind is set once a request has repeated the attempt while the node's checkpoint was not current.
+	isRepeatedWhileBehind bool
 }
 
 // getCheckTimeMs returns the ledger time after which a sweep must check the record.
@@ -127,6 +129,12 @@ func (m *Machine) resolveRecord(resolved *record, state State) {
 	// A repeat of that request is a new attempt, so it must not get the expiry of an earlier one.
 	if state.Status == StatusExpired && explicitExpiryMs > state.Operation.ExpiresAtMs {
 		m.endRecord(resolved, Result{Err: fmt.Errorf("id %s: %w", resolved.operation.ID, ErrCanceled)})
+		return
+	}
+	// That repeat may have started after a later attempt was paid.
+	entry := ledger.Entry{Operation: state.Operation, Outcome: state.Outcome, Position: state.Position, Slot: state.Slot}
+	if resolved.isRepeatedWhileBehind && m.isRetriable(entry) && !m.isCurrent(state.Operation.Member) {
+		m.endRecord(resolved, Result{Err: fmt.Errorf("id %s: %w", resolved.operation.ID, ErrNotCurrent)})
 		return
 	}
 	m.endRecord(resolved, m.matchState(resolved.operation, Result{State: state}))

@@ -36,8 +36,8 @@ var (
 	ErrBatchRefused = errors.New("the batch is refused")
 	// ErrUndetermined is the retryable refusal of a node that cannot tell the outcome of an ID yet.
 	ErrUndetermined = errors.New("the outcome is undetermined")
-	// ErrNotCurrent is the ErrUndetermined of an expired attempt on a node whose checkpoint is not current.
-	ErrNotCurrent = fmt.Errorf("%w: one attempt expired, but this node's checkpoint is not current, so a later attempt may have been paid", ErrUndetermined)
+	// ErrNotCurrent is the ErrUndetermined of an expired attempt or a retriable rejection on a node whose checkpoint is not current.
+	ErrNotCurrent = fmt.Errorf("%w: one attempt expired or lacked funds, but this node's checkpoint is not current, so a later attempt may have been paid", ErrUndetermined)
 	// ErrHistoryGap is the ErrUndetermined of an ID that may be in history which the node lacks.
 	ErrHistoryGap = fmt.Errorf("%w: this node is still recovering its member's history, in which the ID may have been paid; see history.member_gaps in its status", ErrUndetermined)
 	// ErrUnconfirmedExpiry is the ErrUndetermined of another member's attempt without an expiry marker.

@@ -99,7 +99,7 @@ func (m *Machine) expireRecords(expired []*protocol.Operation, hasHistoryGap boo
 		entries, err := m.readEntries(operation.GetKey())
 		resolution := Result{State: m.addMarker(State{Operation: operation, Status: StatusExpired, Slot: m.final.Checkpoint.Slot}, &entries)}
 		if err == nil {
-			err = m.checkExpiryReport(resolution.State, &entries, hasHistoryGap)
+			err = m.checkUnpaidReport(resolution.State, &entries, hasHistoryGap)
 		}
 		if err != nil {
 			resolution = Result{Err: err}

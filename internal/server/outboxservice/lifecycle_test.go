@@ -33,7 +33,10 @@ type idModel struct {
 	// lostExpiries are those of such attempts that were in transit when the node lost its record of them.
 	// Protocol version 1 cannot cancel them.
 	lostExpiries []int64
-	lastBatch    *protocol.Batch
+	// version1Expiries are the explicitExpiries from before the activation. Such an attempt could not name a marker,
+	// so it stays pending behind one until its own expiry.
+	version1Expiries []int64
+	lastBatch        *protocol.Batch
 	// paidAtHeight is 0 while the ID is unpaid.
 	paidAtHeight uint64
 	// lastEntry names the ID's last entry on the ledger, and lastMarker its last marker of protocol version 2.
@@ -59,6 +62,8 @@ func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operati
 		m.expiredAtMs, m.marker = max(m.expiredAtMs, result.Operation.ExpiresAtMs), max(m.marker, result.Marker)
 	case result.Operation.GetPredecessor() < m.lastMarker && uint64(m.lastMarker) <= head.Checkpoint.LedgerSize:
 		return errors.New("pending, but a marker canceled it")
+	case !slices.Contains(m.version1Expiries, result.Operation.ExpiresAtMs) && result.Operation.GetPredecessor() < m.marker && uint64(m.marker) <= head.Checkpoint.LedgerSize:
+		return errors.New("pending after another node reported expired")
 	case !slices.Contains(m.explicitExpiries, result.Operation.ExpiresAtMs):
 		m.defaultExpiryMs = result.Operation.ExpiresAtMs
 	}
@@ -98,7 +103,7 @@ func (r *lifeCycleRun) pickNode() *fixture { return r.nodes[r.random.IntN(len(r.
 
 // getRequiredHead returns the commit that the responses of node must reflect. Only a ready node may lag.
 func (r *lifeCycleRun) getRequiredHead(node *fixture, result outbox.Result) *ledger.Summary {
-	if node.isSyncing.Load() && result.Status == outbox.StatusExpired {
+	if node.isSyncing.Load() && (result.Status == outbox.StatusExpired || result.Status == outbox.StatusRejected) {
 		return r.ledger.head
 	}
 	return node.GetHead().Summary
@@ -255,6 +260,9 @@ func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
 				for step := range stepCount {
 					if step == activationStep {
 						r.activateVersion2()
+						for _, model := range r.models {
+							model.version1Expiries = slices.Clone(model.explicitExpiries)
+						}
 						r.commitRandomBlock(0.15)
 						for range 2 {
 							r.addNode(0)
