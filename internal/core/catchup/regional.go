@@ -23,6 +23,9 @@ const (
 	pollRetryDelay         = 20 * time.Millisecond
 	// latePollRetryDelay applies once this node asks holders itself.
 	latePollRetryDelay = 100 * time.Millisecond
+	// One in remotePollInterval of those polls goes to any signer: the whole region may lack the block, but
+	// finality waits for it only if many honest signers have it.
+	remotePollInterval = 2
 	// A poll is repeated at another member after a round trip, pollMargin, and the block's size at pollBytesPerSecond.
 	pollMargin         = 20 * time.Millisecond
 	pollBytesPerSecond = 20 << 20
@@ -76,6 +79,8 @@ func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) (awaitsSeeds bo
 	// Every second poll ignores the order, because the seeds may be Byzantine or the last to obtain the block.
 	if awaitsSeeds && poll.sentCount%2 == 0 {
 		poll.peer = poll.predecessors[f.peers.random.IntN(max(seedCount, len(poll.predecessors)/pollFanOut))]
+	} else if !awaitsSeeds && poll.sentCount%remotePollInterval == 1 {
+		poll.peer = f.peers.chooseLive(f.Network.GetPeerEpoch().Signers)
 	} else if peer, isFound := f.peers.chooseRegionPeer(); isFound {
 		poll.peer = peer
 	} else {

@@ -78,9 +78,7 @@ func (c *Core) getProductionTime(now time.Time, epoch *protocol.Epoch, slot prot
 	if now.Before(startTime) || !epoch.IsVersion2() {
 		return startTime
 	}
-	state := c.getForkChoiceState(now)
-	parent, _ := c.findBestParent(now, epoch, slot, c.selector.GetAvailability(state, slot))
-	return c.selector.GetProductionTime(state, slot, parent)
+	return c.selector.GetProductionTime(c.getForkChoiceState(now), slot)
 }
 
 func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) {

@@ -23,12 +23,13 @@ const (
 	freshRoundCount = 2
 	// maxFreshRebroadcastBytes bounds the rebroadcasts of such blocks, most of which are unnecessary.
 	maxFreshRebroadcastBytes = 2 << 20
-	// A block is oversized if it exceeds twice the median block by oversizeMarginBytes. Rebroadcasting it takes most of
+	// A block is oversized if it exceeds oversizeFactor times the median block by oversizeMarginBytes. Rebroadcasting it takes most of
 	// a round, so it is not cited while a region lacks it, for up to oversizedRoundCount rounds.
+	oversizeFactor      = 3
 	oversizeMarginBytes = 1 << 20
 	oversizedRoundCount = 10
 	// sizeSampleCount producers' latest blocks give the median.
-	sizeSampleCount = 21
+	sizeSampleCount = 35
 )
 
 // RecordMissingBlock makes this node ask for redundant broadcasts for a while.
@@ -36,16 +37,13 @@ func (s *Selector) RecordMissingBlock(now time.Time) { s.degradedUntil = now.Add
 
 // updateRegularSize sets the size above which a block is oversized.
 func (s *Selector) updateRegularSize() {
-	samples := slices.SortedFunc(maps.Values(s.strides.samples), func(a, b blockSample) int {
-		return cmp.Or(cmp.Compare(b.slot, a.slot), cmp.Compare(a.sizeBytes, b.sizeBytes))
-	})
-	samples = samples[:min(len(samples), sizeSampleCount)]
+	samples := s.listLatestSamples(sizeSampleCount)
 	slices.SortFunc(samples, func(a, b blockSample) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
 	s.medianSizeBytes = samples[len(samples)/2].sizeBytes
 }
 
 func isOversized(block *dag.Block, medianSizeBytes uint32) bool {
-	return block.BodySizeBytes > 2*medianSizeBytes+oversizeMarginBytes
+	return block.BodySizeBytes > oversizeFactor*medianSizeBytes+oversizeMarginBytes
 }
 
 // Availability is what the current inventories say about the blocks of one node's DAG.

@@ -11,21 +11,26 @@ import (
 const idleLagFactor = 5
 
 // activity is the latest run of slots in which every producer makes its block.
-type activity struct{ firstSlot, lastSlot protocol.Slot }
+type activity struct {
+	firstSlot, lastSlot protocol.Slot
+	// unfinalizedSlot is that of the latest block with operations, until a later round is final, and then 0.
+	unfinalizedSlot protocol.Slot
+}
 
 func (s *Selector) recordActivity(now time.Time, block *dag.Block) {
 	if block.OperationCount == 0 {
 		return
 	}
-	if block.Slot > s.activity.lastSlot {
+	if block.Slot > s.activity.lastSlot && s.activity.unfinalizedSlot == 0 {
 		s.activity.firstSlot = block.Slot
 	}
+	s.activity.unfinalizedSlot = max(s.activity.unfinalizedSlot, s.schedule.GetRound(block.Slot).LastSlot)
 	s.activity.lastSlot = s.Network.GetSlotAt(now.Add(protocol.IdleInterval)) + 1
 }
 
-// IsIdle reports whether no block with operations arrived shortly before slot.
+// IsIdle reports whether no block with operations arrived shortly before slot, or awaits finality.
 func (s *Selector) IsIdle(slot protocol.Slot) bool {
-	return slot < s.activity.firstSlot || slot > s.activity.lastSlot
+	return slot < s.activity.firstSlot || (slot > s.activity.lastSlot && s.activity.unfinalizedSlot == 0)
 }
 
 // NeedsEmptyBlock reports whether a producer without operations makes its block of slot on parent. An idle

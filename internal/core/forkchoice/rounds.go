@@ -12,10 +12,8 @@ const (
 	maxOpenAge = 8 * time.Second
 	// maxBypassedAgeFactor times Δ is the age up to which a round's best block gets a vote although a later one bypasses it.
 	maxBypassedAgeFactor = 3
-	// A producer waits for the previous round's blocks, in percent of a slot: for any of them, and for one that
-	// would be its selected parent.
-	mergeWaitPercent  = 30
-	parentWaitPercent = 30
+	// maxProductionWait is how long a producer waits for the previous round's blocks, unless that exceeds a third of a slot.
+	maxProductionWait = 60 * time.Millisecond
 )
 
 // getDeadline returns when round closes without its missing blocks. Δ after its first block is a lower
@@ -117,14 +115,12 @@ func (s *Selector) FindContested(state State, interval protocol.Slot, isUsable f
 	return best, true, nextStartTime
 }
 
-// GetProductionTime returns when the own block of slot is due, given its present best parent. The wait for
-// the previous round keeps the round's blocks on one chain, with equal blue scores.
-func (s *Selector) GetProductionTime(state State, slot protocol.Slot, parent *dag.Block) time.Time {
-	previous, waitPercent := s.schedule.GetRound(max(s.schedule.GetRound(slot).FirstSlot, 1)-1), time.Duration(0)
-	if !s.isDecided(state, previous, parent) {
-		waitPercent = parentWaitPercent
-	} else if !s.isDecided(state, previous, nil) {
-		waitPercent = mergeWaitPercent
+// GetProductionTime returns when the own block of slot is due. The wait for the previous round keeps the
+// round's blocks on one chain, with equal blue scores.
+func (s *Selector) GetProductionTime(state State, slot protocol.Slot) time.Time {
+	previous := s.schedule.GetRound(max(s.schedule.GetRound(slot).FirstSlot, 1) - 1)
+	if s.isDecided(state, previous, nil) {
+		return s.GetStartTime(slot)
 	}
-	return s.GetStartTime(slot).Add(s.Network.GetSlotDuration() * waitPercent / 100)
+	return s.GetStartTime(slot).Add(min(maxProductionWait, s.Network.GetSlotDuration()/3))
 }

@@ -80,6 +80,9 @@ func (s *Selector) AddBlock(now time.Time, block *dag.Block) {
 
 // SetFinal forgets the rounds before that of final.
 func (s *Selector) SetFinal(final *dag.Block) {
+	if final.Slot > s.activity.unfinalizedSlot {
+		s.activity.unfinalizedSlot = 0
+	}
 	maps.DeleteFunc(s.slots, func(slot protocol.Slot, _ *slotBlocks) bool { return slot+protocol.MaxStride <= final.Slot })
 	maps.DeleteFunc(s.confirmed, func(block *dag.Block, _ bool) bool { return block.Slot <= final.Slot })
 }

@@ -20,8 +20,8 @@ const (
 	lowerMarginPercent = 20
 	// spreadPerByte is how much later than at the median node a block arrives at the last one.
 	spreadPerByte = 60 * time.Nanosecond
-	// maxSampleAge is how long a producer's latest delay counts.
-	maxSampleAge = 6 * time.Second
+	// delaySampleCount producers' latest blocks give the median delay.
+	delaySampleCount = 21
 )
 
 type strideState struct {
@@ -88,7 +88,7 @@ func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBo
 
 // GetPreferredStride returns the stride that the own block of slot asks for.
 func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
-	samples := s.listRecentSamples(slot)
+	samples := s.listLatestSamples(delaySampleCount)
 	stride := time.Duration(s.schedule.GetRound(slot).GetStride())
 	if len(samples) == 0 {
 		return uint8(stride)
@@ -104,8 +104,9 @@ func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
 	return uint8(stride)
 }
 
-func (s *Selector) listRecentSamples(slot protocol.Slot) []blockSample {
-	return slices.DeleteFunc(slices.Collect(maps.Values(s.strides.samples)), func(sample blockSample) bool {
-		return sample.slot+s.Network.Timing.CountSlots(maxSampleAge.Milliseconds()) < slot
+func (s *Selector) listLatestSamples(sampleCount int) []blockSample {
+	samples := slices.SortedFunc(maps.Values(s.strides.samples), func(a, b blockSample) int {
+		return cmp.Or(cmp.Compare(b.slot, a.slot), cmp.Compare(a.sizeBytes, b.sizeBytes), cmp.Compare(a.delay, b.delay))
 	})
+	return samples[:min(len(samples), sampleCount)]
 }
