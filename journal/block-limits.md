@@ -25,9 +25,16 @@ signatures of a batch of exchanges, which would undo the scaling of signatures; 
 
 We had nearly chosen 6 MiB from the run with 50 nodes. With 100, latency rises steeply above 5 MiB. The cause was not isolated.
 
-So 5 MiB is the only candidate. One run of seven nodes with two cores, at 90,000/s on `wan` with 6 MiB blocks, finalized only
-64,000/s: the busiest node used 1.75 cores, on a machine shared with other work. A third of that was the API, and its
-operations were executed 1.3 times each. That run preceded admission by queue delay.
+So 5 MiB is the only candidate. Seven nodes with two cores each were offered 90,000/s on `wan` for 30 s. **No run sustained it.**
+Other work shared their cores, so the runs do not show where the limit lies.
 
-The default stays 4 MiB until CPU is no longer the first limit, since a larger block would cost latency under attack and gain nothing.
+| Block | Files | The machine's idle time | Final per second | Cores of the busiest node |
+|---|---|---|---|---|
+| 6 MiB, before admission by queue delay | On disk | Not recorded | 64,000 | 1.75 |
+| 5 MiB | On disk | 30% | 61,000 | 1.48 |
+| 5 MiB | In memory | 4% | 44,000 | 1.21 |
+
+In each run, 25 to 64% of the tentative transfers were reversed, and 10 to 14% of the sent bytes were resends.
+
+The default stays 4 MiB until such nodes reach its cap, since a larger block costs latency under attack.
 A network with larger machines can vote for 5 MiB and 12,500 operations.

@@ -109,6 +109,7 @@ The limit raises page reads from 0.05 to 0.2 per fresh ID, by calculation.
 |---|---|---|---|
 | 30,000/s for 43 s, heap limit at least 1.5 times the live heap | 896 | 1,903 in its first 20 s | 2,791 |
 | 16,000/s for 83 s, 1.2 times the live heap plus the runtime's overhead | 768 | 1,929 in its first 60 s | 2,290 |
+| 16,000/s for 43 s, the same, with admission by queue delay | 768 | | 2,024 within 25 s |
 
 **A member with a full outbox thus still exceeds 2 GiB.** Its live heap reached 1 GB, of which over half was the outbox: it
 holds each operation in its record, in its signed batch and in the waiting request. Smaller filters would pay for that with a disk
