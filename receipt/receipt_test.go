@@ -126,14 +126,24 @@ func (h *history) getLastCertificate() *protocol.Certificate {
 
 func (h *history) buildReceipt(position int, certificate *protocol.Certificate, keyring *memo.Keyring) []byte {
 	h.t.Helper()
-	path, err := h.tree.InclusionProof(uint64(position), certificate.Checkpoint.LedgerSize)
+	return h.encodeEvidence(receiptbuilder.Evidence{Entry: h.entries[position], Certificate: certificate, Keyring: keyring})
+}
+
+func (h *history) computeInclusionPath(position, ledgerSize uint64) (hashes []protocol.Hash) {
+	path, err := h.tree.InclusionProof(position, ledgerSize)
 	if err != nil {
 		h.t.Fatal(err)
 	}
-	evidence := receiptbuilder.Evidence{Entry: h.entries[position], Certificate: certificate, Transitions: h.transitions, Keyring: keyring}
 	for _, hash := range path {
-		evidence.InclusionPath = append(evidence.InclusionPath, protocol.Hash(hash))
+		hashes = append(hashes, protocol.Hash(hash))
 	}
+	return hashes
+}
+
+// encodeEvidence adds the inclusion path and the transitions to evidence, and returns its receipt.
+func (h *history) encodeEvidence(evidence receiptbuilder.Evidence) []byte {
+	h.t.Helper()
+	evidence.InclusionPath, evidence.Transitions = h.computeInclusionPath(evidence.Entry.Position, evidence.Certificate.Checkpoint.LedgerSize), h.transitions
 	data, err := receiptbuilder.Build(h.chain.Network, evidence)
 	if err != nil {
 		h.t.Fatal(err)

@@ -107,3 +107,14 @@ func TestPermittedVotesNeverFork(t *testing.T) {
 		t.Errorf("%d finalizations followed a conflicting notarization, expected at least 100", conflictCount)
 	}
 }
+
+// A forgotten vote may be a finalize vote.
+func TestForgottenVotesKeepTheirLock(t *testing.T) {
+	history := NewHistory(extendsPath)
+	history.ForgetVotesBelow(5)
+	for position, expected := range map[uint64]bool{4: false, 5: true} {
+		if actual := history.PermitsNotarize(newNotarize(8, "aa"), newNotarize(position, "a")); actual != expected {
+			t.Errorf("justification at %d: PermitsNotarize is %t, expected %t", position, actual, expected)
+		}
+	}
+}

@@ -85,7 +85,11 @@ func (c *testCluster) signCertificate(diff *ledger.Diff) *protocol.Certificate {
 	if diff.Checkpoint.EndsEpoch() {
 		view.Epoch--
 	}
-	certificate := &protocol.Certificate{Statement: protocol.Statement{Kind: protocol.VoteFinalize, View: view, Checkpoint: diff.Checkpoint}}
+	return c.signStatement(protocol.Statement{Kind: protocol.VoteFinalize, View: view, Checkpoint: diff.Checkpoint})
+}
+
+func (c *testCluster) signStatement(statement protocol.Statement) *protocol.Certificate {
+	certificate := &protocol.Certificate{Statement: statement}
 	for signer := range protocol.MemberIndex(testSignerCount - 1) {
 		vote := protocol.SignVote(c.chain.Network.GenesisHash, signer, protocoltest.GetSigner(signer, "consensus"), certificate.Statement)
 		certificate.Signatures = append(certificate.Signatures, vote.VoteSignature)

@@ -84,6 +84,7 @@ func TestChangedFileSendsNothing(t *testing.T) {
 		second:                 "belongs to a file with more",
 		first + strings.Replace(second, "300", "301", 1) + third: "another amount",
 		first + strings.Replace(second, "001", "002", 1):         "another creditor",
+		first + strings.Replace(second, "001,usd", "001,eur", 1): "another credit_account",
 	} {
 		expectError(t, newFileCommand(t, payrollHeader+rows)+" --retry-rejected", expected)
 	}

@@ -1,0 +1,53 @@
+package consensus_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// deliverSibling delivers a block in slot 2 that conflicts with that of deliverFirstBlock.
+func (c *scriptedCore) deliverSibling() protocol.Checkpoint {
+	genesis := protocol.Anchor{Block: c.network.GenesisHash}
+	block := c.signBlock(protocol.Header{Producer: 1, Slot: 2, Anchor: genesis, Parents: []protocol.Hash{genesis.Block}})
+	diff, err := c.reference.Executor.Execute(genesis.Block, []*protocol.Block{block})
+	c.requireNoError(err)
+	c.deliverMessages(&catchup.BlockResponse{Block: block})
+	return diff.Checkpoint
+}
+
+func TestConflictingFinalizationStopsTheNode(t *testing.T) {
+	for _, hasSameSlot := range []bool{true, false} {
+		c := newScriptedCore(t)
+		_, final := c.deliverFirstBlock()
+		conflicting := c.deliverSibling()
+		if hasSameSlot {
+			conflicting.Slot = final.Slot
+		}
+		c.deliverMessages(finality.NewCertificateMessage(newCertificate(protocol.VoteFinalize, protocol.View{Number: 2}, final)))
+		err := c.tryDeliver(finality.NewCertificateMessage(newCertificate(protocol.VoteFinalize, protocol.View{Number: 1}, conflicting)))
+		if !errors.Is(err, consensus.ErrSafetyViolation) || len(c.commits) != 1 {
+			t.Errorf("same slot %t: %d commits and the error %v, expected 1 and a safety violation", hasSameSlot, len(c.commits), err)
+		}
+	}
+}
+
+func TestNominationMustExtendItsAnchor(t *testing.T) {
+	c := newScriptedCore(t)
+	block, first := c.deliverFirstBlock()
+	sibling := c.deliverSibling()
+	for anchor, expected := range map[protocol.Anchor]finality.Verdict{
+		block.Anchor: finality.VerdictAccepted,
+		{View: protocol.View{Number: 1}, Block: first.Block, Slot: first.Slot}: finality.VerdictRejected,
+	} {
+		_, actual := c.GetVotingChain().EvaluateNomination(c.now, anchor, sibling.Block, 1, time.Time{})
+		if actual != expected {
+			t.Errorf("anchor of view %s: verdict %d, expected %d", anchor.View, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package tokenstore
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+)
+
+// newApprovedPayment returns a store in which the token with secret may pay 6.
+func newApprovedPayment(t *testing.T) (m *member, store *Store, secret string) {
+	m = newMember(t, 1)
+	store = m.openStore(vfs.NewCrashableMem())
+	secret = m.createToken(store, client.TokenLimit{ApprovalThreshold: "5"})
+	m.requireError(ErrApprovalRequired, m.payAmount(store, secret, 6))
+	m.decidePayment(store, client.ApprovalApproved)
+	return m, store, secret
+}
+
+func (m *member) decidePayment(store *Store, status string) {
+	_, err := store.DecideApproval(store.root, store.ListApprovals()[0].ID, status)
+	m.requireError(nil, err)
+}
+
+func TestDecisionSurvivesPowerLoss(t *testing.T) {
+	m, store, secret := newApprovedPayment(t)
+	m.decidePayment(store, client.ApprovalDeclined)
+	m.requireError(ErrApprovalDeclined, m.payAmount(m.restartAfterPowerLoss(store), secret, 6))
+}
+
+func TestApprovalCoversOnlyItsToken(t *testing.T) {
+	m, store, _ := newApprovedPayment(t)
+	_, err := store.RevokeToken("clerk")
+	m.requireError(nil, err)
+	m.requireError(ErrApprovalRequired, m.payAmount(store, m.createToken(store, client.TokenLimit{ApprovalThreshold: "5"}), 6))
+}
+
+func TestTokenWithLimitsCannotCreateTokens(t *testing.T) {
+	store := newMember(t, 1).openStore(vfs.NewCrashableMem())
+	_, err := store.CreateToken(store.root, client.TokenRequest{
+		Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit, client.ScopeOperate}, Limits: []client.TokenLimit{{Currency: "JPY", Daily: "1"}},
+	}, currencies)
+	if fieldErr, _ := errors.AsType[*operationbuilder.FieldError](err); fieldErr == nil || fieldErr.Field != "limits" {
+		t.Fatalf("error %v, expected one for the field limits", err)
+	}
+}
