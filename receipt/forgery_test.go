@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
@@ -63,6 +65,8 @@ func TestDecisionMustBeAnEntryThatDecidesTheTransfer(t *testing.T) {
 	h.commitOperations(protocoltest.NewTransfer(1, 1, 2, 5, 0), protocoltest.NewTransfer(2, 1, 2, 5, 0))
 	h.commitOperations(h.buildLinked(protocol.KindRefusal, 1, nil))
 	h.commitOperations(h.buildLinked(protocol.KindAcceptance, 2, nil))
+	h.commitOperations(h.buildLinked(protocol.KindRecall, 2, h.proveEntry(4)))
+	h.requireRefusal(h.buildDecidedReceipt(2, 4), "decision", h.proveEntry(5).AppendTo(nil), "is no decision of the entry at position 2")
 	refused := h.buildDecidedReceipt(1, 3)
 	h.requireRefusal(refused, "decision", h.proveEntry(4).AppendTo(nil), "is no decision of the entry at position 1")
 	invented := h.proveEntry(3)
@@ -92,4 +96,28 @@ func TestReceiptDisclosesOnlyAMemoThatTheCreditorCanRead(t *testing.T) {
 	if undecided.Status != receipt.StatusReserved || refused.Status != receipt.StatusRejected {
 		t.Errorf("the receipts are %s and %s, expected reserved and rejected", undecided.Status, refused.Status)
 	}
+}
+
+func TestFormat2NeedsAFinalizationAfterTheLastCommitteeChange(t *testing.T) {
+	h := newAcceptingHistory(t)
+	h.enactChange(selectSigners(1))
+	h.commitOperations()
+	notarized, backdated := h.getLastCertificate().Statement, h.getLastCertificate().Statement
+	notarized.Kind, backdated.View.Epoch = protocol.VoteNotarize, 0
+	for _, statement := range []protocol.Statement{notarized, backdated} {
+		h.requireRefusal(h.buildReceipt(0, h.getLastCertificate(), nil), "certificate", h.signCertificate(statement, 1, 2, 3).AppendTo(nil), "expected a finalize certificate of a later epoch")
+	}
+}
+
+func TestReceiptOfAnEndedEpochNeedsAQuorumOfTrustedKeys(t *testing.T) {
+	h := newAcceptingHistory(t)
+	h.enactChange(selectSigners(1))
+	epochs, err := receiptbuilder.BuildEpochProof(h.chain.Network, h.transitions)
+	require.NoError(t, err)
+	verifySignedBy := func(signers ...protocol.MemberIndex) error {
+		_, err := receipt.VerifyWithEpochs(h.genesisJSON, epochs, h.buildReceipt(0, h.signCertificate(h.certificates[0].Statement, signers...), nil))
+		return err
+	}
+	require.NoError(t, verifySignedBy(1, 2, 3))
+	require.ErrorContains(t, verifySignedBy(0, 1, 2), "retired keys")
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
@@ -50,4 +52,19 @@ func TestNominationMustExtendItsAnchor(t *testing.T) {
 			t.Errorf("anchor of view %s: verdict %d, expected %d", anchor.View, actual, expected)
 		}
 	}
+}
+
+func TestNominationOfAFutureSlotIsPending(t *testing.T) {
+	c := newScriptedCore(t)
+	future := c.deliverSibling()
+	_, actual := c.GetVotingChain().EvaluateNomination(c.network.GetSlotTime(future.Slot-1), protocol.Anchor{Block: c.network.GenesisHash}, future.Block, 1, time.Time{})
+	require.Equal(t, finality.VerdictPending, actual)
+}
+
+func TestBlockExtendsItsParentAndNotItsSibling(t *testing.T) {
+	c := newScriptedCore(t)
+	first, _ := c.deliverFirstBlock()
+	sibling := c.deliverSibling()
+	require.True(t, c.GetVotingChain().Extends(sibling.Block, c.network.GenesisHash))
+	require.False(t, c.GetVotingChain().Extends(sibling.Block, first.Hash))
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -44,5 +45,13 @@ func TestSignatureDoesNotCoverAnAppendedFile(t *testing.T) {
 	requireNoError(t, err)
 	if len(summary.SigningKeys) > 0 {
 		t.Fatalf("signing keys %v, expected none", summary.SigningKeys)
+	}
+}
+
+func TestEntryOutsideTheDataDirectoryIsRefused(t *testing.T) {
+	archive, _ := finishBackup(t, captureImage(t, NewFileSystem(vfs.Default), t.TempDir()))
+	for _, name := range []string{"../keys", "/keys", "state/../../keys"} {
+		_, err := ReadArchive(appendEntry(t, archive, name), nil)
+		require.ErrorIs(t, err, ErrDamaged, name)
 	}
 }

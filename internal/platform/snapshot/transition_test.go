@@ -3,6 +3,8 @@ package snapshot
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -15,7 +17,7 @@ func TestOnlyTheLastFinalizationOfAnEpochProvesTheNext(t *testing.T) {
 	addTransition := func(certificate *protocol.Certificate, next *protocol.Configuration) error {
 		return chain.addTransition(statestore.Transition{Certificate: certificate, Configuration: next}, chain.network.GetProvenEpochs())
 	}
-	requireNoError(t, addTransition(cluster.signCertificate(firstEnd), firstEnd.Configuration))
+	require.NoError(t, addTransition(cluster.signCertificate(firstEnd), firstEnd.Configuration))
 	notarized, retired, unsigned := genuine.Statement, genuine.Statement, cluster.signCertificate(secondEnd)
 	notarized.Kind, retired.View.Epoch = protocol.VoteNotarize, 0
 	unsigned.Signatures[0].Signature[0]++
@@ -25,5 +27,5 @@ func TestOnlyTheLastFinalizationOfAnEpochProvesTheNext(t *testing.T) {
 		err := addTransition(certificate, secondEnd.Configuration)
 		requireEqual(t, name+" is refused", true, err != nil)
 	}
-	requireNoError(t, addTransition(genuine, secondEnd.Configuration))
+	require.NoError(t, addTransition(genuine, secondEnd.Configuration))
 }

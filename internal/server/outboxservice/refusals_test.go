@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
@@ -48,4 +49,49 @@ func TestReplacedKeyCannotAttachAnUnexpiredAttempt(t *testing.T) {
 			t.Fatalf("the node adopted %d attempts, expected 1", actual)
 		}
 	})
+}
+
+func TestRetryOfTheNextPositionIsUndetermined(t *testing.T) {
+	retry := newTransfer(1, 5, 0)
+	retry.SetPredecessor(protocol.NewPredecessor(0))
+	requireResults(t, newFixture(t).submitOperations(retry), outbox.ErrUndetermined)
+}
+
+// storeWithPrunedEntry knows that prunedKey has an entry, but not its content.
+type storeWithPrunedEntry struct {
+	*fixture
+	prunedKey protocol.OperationKey
+}
+
+func (s storeWithPrunedEntry) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
+	if key == s.prunedKey {
+		return ledger.Entry{}, false, ledger.ErrPruned
+	}
+	return s.fixture.FindEntry(key)
+}
+
+func TestPrunedMarkerStillRefusesAPlainRepeat(t *testing.T) {
+	repeat := newTransfer(1, 5, 0)
+	f := newFixture(t, func(config *Config) {
+		config.Store = storeWithPrunedEntry{config.Store.(*fixture), repeat.GetKey().ToggleExpiryMarker()}
+	})
+	requireResults(t, f.submitOperations(repeat), outbox.ErrInvalidExpiry)
+}
+
+func TestRejectionOfALaterAttemptReplacesAStoredExpiry(t *testing.T) {
+	f := newFixture(t)
+	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
+	f.commitBatches(11)
+	f.commitBatches(1, f.receiveMarker())
+	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
+	rejection := f.buildDiff(1, f.signBatch(newTransfer(1, 5, f.getExpiryMs(50))))
+	rejection.Outcomes[0] = protocol.OutcomeInsufficientFunds
+	f.storeDiff(rejection)
+	requireResults(t, f.lookUpOperation(newTransfer(1, 5, 0)), outbox.StatusRejected)
+}
+
+func TestNoRowIsAdmittedAfterAnOverloadedOne(t *testing.T) {
+	rowErrors := []error{nil, outbox.ErrOverloaded, nil}
+	options := outbox.SubmitOptions{Authorize: func(indexes ...int) error { return rowErrors[indexes[0]] }}
+	requireResults(t, newFixture(t).Submit(t.Context(), newTransfers(1, 3, 0), options), outbox.StatusPending, outbox.ErrOverloaded, outbox.ErrOverloaded)
 }

@@ -47,3 +47,11 @@ func TestTokenWithLimitsCannotCreateTokens(t *testing.T) {
 		t.Fatalf("error %v, expected one for the field limits", err)
 	}
 }
+
+func TestDailyLimitAppliesToTheSumOfABatch(t *testing.T) {
+	m, payment := newMember(t, 1), Payment{Amount: 60, Currency: currencies[0].Code}
+	store := m.openStore(vfs.NewCrashableMem())
+	spending, err := store.BeginSpending(store.FindToken(m.createToken(store, client.TokenLimit{Daily: "100"})), []Payment{payment, payment})
+	m.requireError(nil, err)
+	m.requireError(ErrLimitExceeded, spending.AuthorizePayments(0, 1))
+}

@@ -1,0 +1,30 @@
+package outbox
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+func TestRetryIsTheLaterAttemptEvenWithAnEarlierExpiry(t *testing.T) {
+	first, retry := protocoltest.NewTransfer(1, 0, 1, 5, 900), protocoltest.NewTransfer(1, 0, 1, 5, 100)
+	retry.SetPredecessor(protocol.NewPredecessor(0))
+	require.True(t, isLaterAttempt(&retry, &first))
+	require.False(t, isLaterAttempt(&first, &retry))
+}
+
+type discardedExpiries struct{ ExpiryStore }
+
+func (discardedExpiries) StoreExpiries([]*protocol.Operation, protocol.Checkpoint) error { return nil }
+
+func TestRestoredLogWithoutPendingOperationsNeedsOnlyItsLastSegment(t *testing.T) {
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
+	m := &Machine{config: Config{Settings: Settings{Network: network, AcceptsUnverifiableIDs: true}, Expiries: discardedExpiries{}}, final: ledger.NewGenesisSummary(network, nil)}
+	m.metrics = newMetrics(nil, &Router{})
+	require.NoError(t, m.restoreRecords(func(visit func(uint32, []byte) error) error { return visit(7, []byte{logFormatVersion}) }))
+	require.EqualValues(t, 7, m.GetFirstSegment())
+}
