@@ -107,6 +107,7 @@ func (c *cluster) deliverDiffs(node *fixture) {
 	for _, diff := range c.diffs[node.GetHead().Height:] {
 		node.HandleCommit([]*ledger.Diff{node.storeDiff(diff)})
 		synctest.Wait()
+		node.canReportExpiries = !node.isSyncing.Load() && !node.hasGap.Load()
 	}
 }
 
@@ -140,7 +141,7 @@ func (f *fixture) restoreImage(image *nodeImage) {
 	f.fs, f.head = image.fs.CrashClone(vfs.CrashCloneCfg{}), image.head
 	clear(f.entries)
 	maps.Copy(f.entries, image.entries)
-	f.config.FS = f.fs
+	f.config.FS, f.canReportExpiries = f.fs, false
 	f.isSyncing.Store(true)
 	f.hasGap.Store(image.hasGap)
 	f.startService()

@@ -41,6 +41,8 @@ type fixture struct {
 	balances   map[string]uint64 // An absent account has unlimited funds.
 	head       *ledger.Summary
 	entries    map[protocol.OperationKey]ledger.Entry
+	// canReportExpiries is set once the node has applied a commit of a cluster while ready and without a history gap.
+	canReportExpiries bool
 }
 
 func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {

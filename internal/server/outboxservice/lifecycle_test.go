@@ -44,7 +44,7 @@ type idModel struct {
 }
 
 // recordResponse checks the result of request at a node whose last commit is head.
-func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operation, head *ledger.Summary, ledgerTimeMs int64) error {
+func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operation, head *ledger.Summary, ledgerTimeMs int64, canReportExpiries bool) error {
 	isPaid := m.paidAtHeight > 0 && m.paidAtHeight <= head.Height
 	switch {
 	case result.Status == outbox.StatusFinal && !isPaid:
@@ -62,7 +62,8 @@ func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operati
 		m.expiredAtMs, m.marker = max(m.expiredAtMs, result.Operation.ExpiresAtMs), max(m.marker, result.Marker)
 	case result.Operation.GetPredecessor() < m.lastMarker && uint64(m.lastMarker) <= head.Checkpoint.LedgerSize:
 		return errors.New("pending, but a marker canceled it")
-	case !slices.Contains(m.version1Expiries, result.Operation.ExpiresAtMs) && result.Operation.GetPredecessor() < m.marker && uint64(m.marker) <= head.Checkpoint.LedgerSize:
+	// A marker of version 1 holds no attempt, so a restored one stays pending until its node can report an expiry.
+	case canReportExpiries && !slices.Contains(m.version1Expiries, result.Operation.ExpiresAtMs) && result.Operation.GetPredecessor() < m.marker && uint64(m.marker) <= head.Checkpoint.LedgerSize:
 		return errors.New("pending after another node reported expired")
 	case !slices.Contains(m.explicitExpiries, result.Operation.ExpiresAtMs):
 		m.defaultExpiryMs = result.Operation.ExpiresAtMs
@@ -167,7 +168,7 @@ func (r *lifeCycleRun) sendRequest(number int) {
 	}
 	if result.Operation != nil {
 		r.t.Logf("%s of %s at node %d: %s", kind, transfer.ID, node.config.Self, result.Status)
-		requireError(r.t, nil, model.recordResponse(result, &transfer, r.getRequiredHead(node, result), r.getLedgerTimeMs()))
+		requireError(r.t, nil, model.recordResponse(result, &transfer, r.getRequiredHead(node, result), r.getLedgerTimeMs(), node.canReportExpiries))
 	}
 }
 
@@ -175,7 +176,7 @@ func (r *lifeCycleRun) lookUpAll() {
 	for id, model := range r.models {
 		for _, node := range r.nodes {
 			if result := node.lookUpOperation(protocol.Operation{ID: id})[0]; result.Operation != nil {
-				requireError(r.t, nil, model.recordResponse(result, &protocol.Operation{}, r.getRequiredHead(node, result), r.getLedgerTimeMs()))
+				requireError(r.t, nil, model.recordResponse(result, &protocol.Operation{}, r.getRequiredHead(node, result), r.getLedgerTimeMs(), node.canReportExpiries))
 			}
 		}
 	}
