@@ -101,6 +101,7 @@ type Client struct {
 
 	trustsFailoverNodes bool
 	root                trustRoot
+	attempts            attemptTracker
 }
 
 // New returns a client. It does not connect.
@@ -108,6 +109,7 @@ func New(config Config) (*Client, error) {
 	client := &Client{
 		endpoints:           append([]Endpoint{config.Node}, config.FailoverNodes...),
 		httpClient:          config.HTTPClient,
+		attempts:            attemptTracker{deadlines: map[uint64]time.Time{}},
 		trustsFailoverNodes: config.TrustsFailoverNodes,
 		maxAttemptCount:     cmp.Or(config.MaxAttemptCount, defaultMaxAttemptCount),
 		requestTimeout:      cmp.Or(config.RequestTimeout, defaultRequestTimeout),

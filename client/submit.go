@@ -79,6 +79,7 @@ func (c *Client) fetchOperation(ctx context.Context, request request, options Op
 		sentAt := time.Now()
 		latest, err := fetchResponse(ctx, c, request, decodeJSON[Operation], verify)
 		if err == nil {
+			c.attempts.reconcileOperation(&latest)
 			operation = latest
 		}
 		if !options.isWaiting(operation.Status) || (err != nil && !IsAbsent(err)) {
@@ -234,6 +235,7 @@ func (c *Client) repeatUntilResolved(ctx context.Context, results []Result, opti
 		var refusal *Problem
 		unresolved, refusedCount := indexes[:0], 0
 		for responseIndex, index := range indexes {
+			c.attempts.reconcileOperation(responses[responseIndex].Operation)
 			switch results[index] = responses[responseIndex]; {
 			case results[index].Error != nil && results[index].Error.IsRetryable:
 				refusal, refusedCount = results[index].Error, refusedCount+1

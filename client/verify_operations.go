@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,17 +18,22 @@ func (s Status) hasReceipt() bool {
 	return s == StatusReserved || s == StatusFinal || s == StatusRejected
 }
 
-// verifyLookup replaces operation by what a receipt proves. Any status without a receipt becomes pending.
+// verifyLookup replaces operation by what a receipt proves. Any status without a receipt becomes pending. So
+// does a lack of funds in protocol version 2, because no receipt proves that it was the ID's last attempt.
 func (c *Client) verifyLookup(ctx context.Context, endpoint Endpoint, operation *Operation, debtor, id string, omitMemos bool) error {
-	if !operation.Status.hasReceipt() {
-		*operation = Operation{ID: id, Debtor: debtor, Status: StatusPending}
+	hasReceipt := operation.Status.hasReceipt()
+	*operation = Operation{ID: id, Debtor: debtor, Status: StatusPending}
+	if !hasReceipt {
 		return nil
 	}
 	proven, err := c.fetchProvenEntry(ctx, endpoint, debtor, id, Options{OmitMemos: omitMemos})
-	if err == nil {
+	if err != nil {
+		return err
+	}
+	if isVersion2 := !proven.Time.IsZero(); !isVersion2 || !proven.entry.IsRetriable() {
 		*operation = proven.describeOperation()
 	}
-	return err
+	return nil
 }
 
 // verifyBatchResults is verifyLookup for each result, and also requires the content that was signed.
@@ -57,6 +63,9 @@ func (c *Client) verifyBatchResult(ctx context.Context, endpoint Endpoint, resul
 		return nil //nolint:nilerr // A retryable refusal stays the item's result.
 	case !result.Status.hasReceipt():
 		*result.Operation = Operation{Type: signed.Kind.String(), ID: signed.ID.String(), Status: StatusPending}
+		if position := signed.GetPredecessor().GetPosition(); position != nil {
+			result.RetryOf, result.ExpiresAt = position, time.UnixMilli(signed.ExpiresAtMs).UTC()
+		}
 		return nil
 	}
 	proven, err := c.fetchProvenEntry(ctx, endpoint, result.Debtor, signed.ID.String(), Options{OmitMemos: omitMemos})
