@@ -16,6 +16,7 @@ func TestNodeReportsNothingFinalBeforeItsTrustedEpoch(t *testing.T) {
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0].Client
 	must(node.SubmitTransfer(ctx, transfer, wait))
+	must(node.CreateToken(ctx, client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit}}))
 	trusted := must(protocol.ParseGenesis(must(node.GetGenesis(ctx)))).Configuration
 	trusted.Number = 1
 	ledger.SetProvenEpochs(&protocol.ProvenEpochs{Last: protocol.NewEpoch(protocol.Hash{}, &trusted)})
@@ -29,4 +30,6 @@ func TestNodeReportsNothingFinalBeforeItsTrustedEpoch(t *testing.T) {
 		}
 	}
 	must(node.GetStatus(ctx))
+	must(node.ListTokens(ctx))
+	must(node.RevokeToken(ctx, "clerk"))
 }

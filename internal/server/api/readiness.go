@@ -72,7 +72,7 @@ func dependsOnLedgerState(err error) bool {
 }
 
 // diagnosticRouteIDs lists the routes under /v1 that report no result of the ledger.
-var diagnosticRouteIDs = []string{"getStatus", "getPeers", "getGenesis", "getConsoleSnapshot"}
+var diagnosticRouteIDs = []string{"getStatus", "getPeers", "getGenesis", "getConsoleSnapshot", "listTokens", "revokeToken"}
 
 // checkLedgerIsAuthentic refuses every other route while retired keys could have certified the node's ledger.
 func (s *server) checkLedgerIsAuthentic(route *route) error {
