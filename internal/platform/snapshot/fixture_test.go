@@ -171,11 +171,11 @@ func (c *testCluster) commitUpTo(node *testNode, height int) {
 	}
 }
 
-func (c *testCluster) startSigners(height int) (signers []*testNode) {
-	c.extendChain(height)
+func (c *testCluster) startSigners(addedBlockCount int) (signers []*testNode) {
+	c.extendChain(addedBlockCount)
 	for member := range protocol.MemberIndex(testSignerCount) {
 		signers = append(signers, c.startNode(member, vfs.NewMem()))
-		c.commitUpTo(signers[member], height)
+		c.commitUpTo(signers[member], len(c.diffs))
 	}
 	return signers
 }

@@ -170,9 +170,31 @@ func TestSecondaryNodeIsRegisteredPromotedAndRemoved(t *testing.T) {
 	checkGenesisSecondary(t, genesis, nodes[0], nodes[4])
 }
 
+// checkRetries requires that both nodes share the chain of one ID's attempts.
+func checkRetries(t *testing.T, primary, secondary *runningNode) {
+	transfer := client.TransferRequest{ID: uuid.NewString(), DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Currency: "USD"}
+	for _, attempt := range []struct {
+		amount         string
+		expectedStatus client.Status
+	}{{"9000000000000", client.StatusRejected}, {"9000000000000", client.StatusRejected}, {"1", client.StatusFinal}} {
+		transfer.Amount = attempt.amount
+		_, err := secondary.SubmitTransfer(t.Context(), transfer, client.Options{})
+		devnettest.RequireNoError(t, err)
+		first, err := primary.SubmitTransfer(t.Context(), transfer, client.Options{Wait: true})
+		devnettest.RequireNoError(t, err)
+		second, err := secondary.SubmitTransfer(t.Context(), transfer, client.Options{Wait: true})
+		devnettest.RequireNoError(t, err)
+		if first.Status != attempt.expectedStatus || *first.Position != *second.Position || (transfer.RetryOf != nil && *first.Position <= *transfer.RetryOf) {
+			t.Fatalf("states %+v and %+v, expected one new position with the status %s", first, second, attempt.expectedStatus)
+		}
+		transfer.RetryOf = first.Position
+	}
+}
+
 func checkGenesisSecondary(t *testing.T, genesis []byte, primary, secondary *runningNode) {
 	secondary.selectInRole("member-000/1")
 	requirePayment(t, genesis, secondary, primary)
+	checkRetries(t, primary, secondary)
 	primary.selectInRole("")
 	newKeyPath, keysPath := filepath.Join(t.TempDir(), "administration.key"), filepath.Join(t.TempDir(), "keys.json")
 	requireCommand(t, "keygen", "rotate", "--administration-key", newKeyPath, "--output", keysPath)
