@@ -133,12 +133,12 @@ func (h *History) StartIndexing() error {
 		if err != nil {
 			return err
 		}
-		return h.indexRecordLocked(stored, location)
+		return h.indexRecordLocked(stored, h.config.References.listRecordKeys(stored), location)
 	})
 }
 
-func (h *History) indexRecordLocked(stored *record, location recordlog.Location) error {
-	h.keys = h.appendKeys(h.keys[:0], stored)
+func (h *History) indexRecordLocked(stored *record, references []string, location recordlog.Location) error {
+	h.keys = h.appendKeys(h.keys[:0], stored, references)
 	return h.index.Add(h.keys, stored.EndPosition-1, location)
 }
 
@@ -180,15 +180,20 @@ func (h *History) addItems(items []item, ledgerSize uint64) (err error) {
 }
 
 func (h *History) extendLogLocked(items []item, ledgerSize uint64) error {
-	for _, next := range splitRecords(items, Range{FirstPosition: h.loggedSize, EndPosition: ledgerSize}) {
-		if err := h.appendRecordLocked(next, forwardRecordType); err != nil {
+	var indexed References
+	if h.isIndexing {
+		indexed = h.config.References
+	}
+	records := splitRecords(items, Range{FirstPosition: h.loggedSize, EndPosition: ledgerSize})
+	for index, references := range indexed.listAllKeys(records, len(items)) {
+		if err := h.appendRecordLocked(records[index], references, forwardRecordType); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (h *History) appendRecordLocked(next *record, recordType uint8) error {
+func (h *History) appendRecordLocked(next *record, references []string, recordType uint8) error {
 	next.recordType, next.member, next.ledgerSize = recordType, h.config.Member, max(h.loggedSize, next.EndPosition)
 	h.buffer = next.appendTo(h.buffer[:0])
 	location, err := h.log.Append(h.buffer)
@@ -199,7 +204,7 @@ func (h *History) appendRecordLocked(next *record, recordType uint8) error {
 	if !h.isIndexing {
 		return nil
 	}
-	return h.indexRecordLocked(next, location)
+	return h.indexRecordLocked(next, references, location)
 }
 
 // Backfill durably adds the member's part of entries, which are consecutive and end where a gap does.
@@ -211,8 +216,9 @@ func (h *History) Backfill(entries []ledger.Entry, readBalance func(account []by
 	}
 	covered := Range{entries[0].Position, entries[0].Position + uint64(len(entries)), entries[0].Slot}
 	for _, next := range slices.Backward(splitRecords(items, covered)) {
+		references := h.config.References.listRecordKeys(next)
 		h.writeMutex.Lock()
-		err := h.appendRecordLocked(next, backfillRecordType)
+		err := h.appendRecordLocked(next, references, backfillRecordType)
 		h.writeMutex.Unlock()
 		if err != nil {
 			return err

@@ -2,6 +2,8 @@ package memberhistory
 
 import (
 	"encoding/binary"
+	"runtime"
+	"sync"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -37,6 +39,33 @@ func (r References) listKeys(entry ledger.Entry) []string {
 		return nil
 	}
 	return r.Extract(entry)
+}
+
+// minParallelItemCount is the number of items per goroutine from which listAllKeys is worth its start.
+const minParallelItemCount = 256
+
+// listAllKeys returns the keys of each record. A debtor can make each Extract cost a key agreement, so a large commit uses every core.
+func (r References) listAllKeys(records []*record, itemCount int) [][]string {
+	keys, workerCount := make([][]string, len(records)), min(runtime.GOMAXPROCS(0), 1+itemCount/minParallelItemCount)
+	extractShare := func(firstIndex int) {
+		for index := firstIndex; index < len(records); index += workerCount {
+			keys[index] = r.listRecordKeys(records[index])
+		}
+	}
+	var workers sync.WaitGroup
+	for firstIndex := 1; firstIndex < workerCount; firstIndex++ {
+		workers.Go(func() { extractShare(firstIndex) })
+	}
+	extractShare(0)
+	workers.Wait()
+	return keys
+}
+
+func (r References) listRecordKeys(stored *record) (keys []string) {
+	for _, current := range stored.items {
+		keys = append(keys, r.listKeys(current.Entry)...)
+	}
+	return keys
 }
 
 // category is what a listing can select besides the counterparty. An entry has exactly one.
@@ -84,7 +113,7 @@ func (h *History) hashCategory(c category, counterparty *protocol.MemberIndex) u
 }
 
 // appendKeys appends the hash of each key of stored, with repeats.
-func (h *History) appendKeys(keys []uint64, stored *record) []uint64 {
+func (h *History) appendKeys(keys []uint64, stored *record, references []string) []uint64 {
 	if stored.recordType == backfillRecordType {
 		keys = append(keys, h.hashPrefix(backfillKeyPrefix))
 	}
@@ -97,9 +126,9 @@ func (h *History) appendKeys(keys []uint64, stored *record) []uint64 {
 		for index := range current.lines {
 			keys = append(keys, hashName(h, accountKeyPrefix, current.lines[index].Posting.Account))
 		}
-		for _, reference := range h.config.References.listKeys(current.Entry) {
-			keys = append(keys, hashName(h, referenceKeyPrefix, reference))
-		}
+	}
+	for _, reference := range references {
+		keys = append(keys, hashName(h, referenceKeyPrefix, reference))
 	}
 	return keys
 }
