@@ -113,7 +113,9 @@ purpose: an extra column with values, and a missing final line ending, which is 
 The stages cost three waits and 33,000 look-ups for 20,000 rows, and still could not see rows in transit. Secondary nodes made that
 case ordinary. Protocol version 2 has the ledger entry with the file's digest that was rejected above: the first row carries it as a
 label, and the others leave once that row has a position. Appended rows start another segment in the same way. The digest is public,
-so it omits memos; exchanging two rows in transit that differ only in their memo is therefore not detected before it is sent.
+so it first omitted memos. Exchanging two rows in transit that differ only in their memo could then pay one beneficiary twice and
+the other not at all. Hashing only the order of such memos would need no key, but confirms a guess of twenty of them as well as their hash
+does. So the node keys their digest with the oldest memo key. Unlike a keyed ID, a label under a lost key only refuses the file.
 Version 1 keeps one stage of 128 rows. In both, a file whose first 128 ordinals are unused needs no further look-up.
 
 | 20,000 rows without IDs, alternating, 4 new nodes, load average above 100 on 32 cores | 0.1.0 command | New command |
@@ -123,3 +125,6 @@ Version 1 keeps one stage of 128 rows. In both, a file whose first 128 ordinals 
 
 With stated IDs, one look-up per row took the same file to 6.5, 5.2 and 4.9 s. Filtering 1,000 IDs per request gives 3.4, 3.0 and 2.5 s.
 The request then became a GET of 150 IDs, which a read-only token can make: 1.9, 2.1 and 2.0 s against 4.4, 4.5 and 4.2 s.
+
+A file that release 0.1.0 sent without a reference was first refused only for the duplicate window, to spare next month's equal payroll
+a flag. A rerun after a weekend then paid it twice. It is now refused at any age, unless `--not-sent-before` states that it is newer.

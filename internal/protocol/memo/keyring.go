@@ -2,6 +2,7 @@ package memo
 
 import (
 	"crypto/ecdh"
+	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -56,7 +57,7 @@ func (k *Keyring) Seal(operation *protocol.Operation, plaintext []byte) ([]byte,
 	}
 	privateKey, generation := k.findNewestKey()
 	if privateKey == nil {
-		return nil, fmt.Errorf("the keyring holds none of the memo keys that the ledger lists for member %d", k.self)
+		return nil, k.newMissingKeysError()
 	}
 	digest := sha256.Sum256(plaintext)
 	if ownKeys := k.getMemberKeys(k.self); int(generation) < len(ownKeys)-1 {
@@ -115,6 +116,22 @@ func (k *Keyring) GetFingerprint() (fingerprint protocol.Hash) {
 		subtle.XORBytes(fingerprint[:], fingerprint[:], publicKey[:])
 	}
 	return fingerprint
+}
+
+// ComputeKeyedDigest returns the HMAC of digest under the oldest memo key, which all nodes of the member keep.
+func (k *Keyring) ComputeKeyedDigest(digest protocol.Hash) (protocol.Hash, error) {
+	for _, publicKey := range k.getMemberKeys(k.self) {
+		if privateKey := k.privateKeys[publicKey]; privateKey != nil {
+			hasher := hmac.New(sha256.New, privateKey.Bytes())
+			hasher.Write(digest.AppendTo([]byte("lindqvist/label")))
+			return protocol.Hash(hasher.Sum(nil)), nil
+		}
+	}
+	return protocol.Hash{}, k.newMissingKeysError()
+}
+
+func (k *Keyring) newMissingKeysError() error {
+	return fmt.Errorf("the keyring holds none of the memo keys that the ledger lists for member %d", k.self)
 }
 
 // DiscloseKey returns the key with which anyone can pass the operation to OpenWithKey.

@@ -51,6 +51,7 @@ func (s *server) listRoutes() []route {
 		withScope(client.ScopeRead, s.listGovernanceRoutes()...),
 		withScope(client.ScopeRead, s.listNodeRoutes()...),
 		withScope(client.ScopeRead, s.listListingRoutes()...),
+		withScope(client.ScopeRead, s.newKeyedDigestRoute()),
 		s.listMessageRoutes(),
 		s.listOperatorRoutes(),
 		s.listTokenRoutes(),

@@ -57,6 +57,8 @@ type File struct {
 	options         Options
 	statedReference string
 	ordinalCount    int
+	// newSegment has the indexes of the payments that no earlier run has labeled.
+	newSegment []int
 }
 
 // Payment is one CSV row or pacs.008 transaction.

@@ -118,7 +118,7 @@ func (f *File) loadDerivedHistory(ctx context.Context, node Node, history []atte
 	if err != nil {
 		return err
 	}
-	isLabeled, err := f.planSegments(history)
+	isLabeled, err := f.planSegments(ctx, node, history)
 	if err != nil {
 		return err
 	}
@@ -161,18 +161,24 @@ func (f *File) newLongerFileError() error {
 	return fmt.Errorf("--reference %q belongs to a file with more than this file's %d payments without an ID. %s", f.statedReference, f.ordinalCount, changedFileAdvice)
 }
 
-// checkContentID fails if release 0.1.0 sent the payment under this reference, or within the duplicate
-// window under none. An older one without a reference cannot be told from last month's equal payment.
+// checkContentID fails if release 0.1.0 sent the payment under this reference or under none. Only the user can
+// tell the latter from last month's equal payment.
 func (f *File) checkContentID(ctx context.Context, node Node, index int) error {
-	windowStart := f.network.Reference.Time.Add(-time.Duration(f.network.DuplicateWindowMs) * time.Millisecond)
 	for _, reference := range []string{f.statedReference, ""} {
 		operation, err := f.findOperation(ctx, node, f.deriveContentID(index, reference))
 		if err != nil {
 			return err
 		}
-		if operation != nil && (reference != "" || operation.ExpiresAt.After(windowStart)) {
-			return fmt.Errorf("release 0.1.0 sent a payment equal to %s under the reference %q, as transfer %s; finish the file with that release, or if it holds new payments, state their IDs",
-				f.formatLabel(f.Payments[index].Number), reference, operation.ID)
+		if operation == nil {
+			continue
+		}
+		sentAt, advice := cmp.Or(operation.Time, operation.ExpiresAt), "give it its own --reference"
+		if reference == "" {
+			advice = "add --not-sent-before with a time after that release's last file"
+		}
+		if reference != "" || !f.options.NotSentBefore.After(sentAt) {
+			return fmt.Errorf("release 0.1.0 sent a payment equal to %s under the reference %q, as transfer %s of %s; finish the file with that release, or if it holds new payments, %s",
+				f.formatLabel(f.Payments[index].Number), reference, operation.ID, sentAt.Format(time.RFC3339), advice)
 		}
 	}
 	return nil

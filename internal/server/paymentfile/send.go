@@ -59,6 +59,9 @@ func (p *Plan) splitIntoChunks() (chunks []*chunk, _ error) {
 // for one. It always waits for a request on whose outcome the next depends. It calls addProgress,
 // possibly concurrently, with each count of payments that it finishes. Results is valid after an error too.
 func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count int)) error {
+	if err := p.completeLabel(ctx); err != nil {
+		return err
+	}
 	chunks, err := p.splitIntoChunks()
 	closedCount := len(p.Results)
 	for _, current := range chunks {
