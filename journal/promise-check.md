@@ -157,3 +157,50 @@ They share the cluster session (`labnet.OpenSession`) and the meaning of each fa
 action counted as an outage in both. One record for both was considered and not built. The benchmark keeps about 60 bytes per
 request and no pointer, so that a run at 90,000 transfers/s fits the driver. The promise rules need every response with its node
 and both of its times, tentative events, statements and receipts. A common record would either drop that evidence or that rate.
+
+## Extension for release 0.2.0
+
+The check of release 0.1.0 held in every run, and yet reviewers then found wrong `expired` responses, transfers that stayed
+pending after a revocation, and lost history. Its clients never reached those states: no schedule restored a backup or changed a
+key, no client repeated an attempt that had expired at another member's node, and nobody read a wiped node's history from the start.
+
+| Verdict | Added promise | Source |
+|---|---|---|
+| `attempts` | An ID that was reported `expired` is paid only by an explicit attempt that a node accepted. No node responds `expired` once every checkpoint that it may call current has the payment. | Design, submission |
+| `expiry` | Every expiry has a marker. Client-signed attempts were exempt. | Submission |
+| `acknowledged` | It also holds across a revocation and replacement of the payment key. A key change that is refused as overloaded ends the run with an error. | Submission |
+| `decisions` | Exactly the first decision applies, with the transfer's accounts and amount. A timeout is neither early nor, without a stall, late. The list of reservations is complete. | Ledger |
+| `returns` | Only a paid transfer is returned or recalled, the returns never exceed it, and `returned_amount` is their total. | Ledger |
+| `conservation` | The balances and reserved amounts that the nodes report after the load sum to the opening balances. | Ledger |
+| `history` | A node that lost a disk serves every event and memo of its member from position 0, and its statements. No other node responds with 410. | Snapshots |
+| `cursors` | A cursor beyond the ledger or of another ledger is refused, and `latest` starts with an ID and data. | API |
+| `freshness` | It now applies after every start, not only after a downtime of 8 s. | Guarantees |
+| `errors` | `key_not_authorized`, `version_not_active` and `not_final` each need a cause in the record. | API |
+
+Decisions, returns, recalls and policies are recorded like transfers, so every older verdict covers them too. A separate record for
+them would have been less work, and would have left out `acknowledged` and `exactly-once`.
+
+Promised and still not covered here: latency, exchanges, issuance, payment files, tokens, listings, quotas, the order of a bulk
+request's rows, the Go client's verification of failover nodes, retention, disk errors, membership changes, and repeats beyond the
+duplicate window. Secondary nodes need a genesis of version 2, so no run has both them and the activation.
+
+### Review of the fault tests changed since release 0.1.0
+
+Every test function of the release was compared by name with its successor, which found changes that their authors had not listed.
+
+| Change | As strict as before? |
+|---|---|
+| The simulator's `mustExtend`: in version 2, only the signers of a finalization must extend it | **No.** The exemption is right, since a signer without the lock may vote for another branch. But it also freed signers that were locked and not in the certificate, and nothing checked the conclusion, that every later notarization extends the checkpoint. Both are checked now, and pass. |
+| `TestTieBreakWindowsFollowFastSplitViews` sets `BypassesVoteLimits` | Yes: the release's simulator had no signature allowance either. It now also runs with the allowance, which a real node has. |
+| `TestSignedBatchesFailOverAndPayOnce` | **No.** Balances no longer fail over, by design. But the altered signature went to a client without failover nodes, so the test no longer showed that the own node's permanent error is returned. Restored. |
+| `TestRandomFaultsKeepPromises` and two others run 4 to 40 seeds, and eight simulations need the full tier | Only in CI, which runs the former 12 to 300 seeds and all of them. A plain `go test` is weaker. |
+| `TestLyingSignerIsReplaced` has one honest attester | Yes. The Byzantine signer gets a larger share of the chunks, and the assertions are equal. |
+| `TestNodeStartsFromASnapshotUnderLoadWhileAPeerLies` waits until the peers have pruned the gap | Yes. A gap that can be filled no longer lasts, and the assertions on the remaining one are equal. |
+| `TestAdmittedMemberStartsFromASnapshotOfALaterEpoch`, `TestCorruptFileStopsTheNodeAndItsRecoveryStepWorks`, `TestCorruptionIsNeverServed` | Stricter: a whole statement instead of a 410, a rebuilt index instead of an exit, and one exemption fewer. |
+| `TestLogIsTruncatedOnlyBehindPendingOperations` stops cleanly instead of losing power | Yes. A power loss could undo the wrong deletion that it looks for. It also restarts once more. |
+| `TestSlotClockConvergesWithinItsBoundAndNeverRunsBackward` was deleted with its clock; `TestSampleFilterIgnoresQueueingAndFollowsRouteChanges` has another offset | The bound that it tested no longer exists. The new clock has its own tests of steps and wrong starts. |
+| The broadcast tests lost the tree mode, and an unknown epoch is deferred instead of dropped | Yes for the mode that remains. |
+| `TestLargeBatchEndsTheDeferral` | Yes. It is a row of `TestSyncIsDeferredUntilShortlyBeforeTheSendDeadline`. |
+| `TestMarkerWaitsForAuthority`, `TestPauseIsDetectedByEitherClock`, `TestRestoreKeepsNoVoteLogAndNoPartialResult`, `TestMembersFollowTheGovernanceManual`, and the finality, catch-up and backup tests | Yes. They have renames, fixtures or more steps. |
+| The promise check's rules for `retry_of` | **No** in one respect: a 404 was compared with an ID's last entry, which hid one that denied its first. It is compared with the first again. |
+| The tests of payment files and statement periods | They are no fault tests, and follow changed behavior. They were not reviewed. |
