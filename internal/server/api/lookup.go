@@ -54,8 +54,9 @@ func (s *server) findOperationKey(debtor, id string) (key protocol.OperationKey,
 func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 	isCurrent, syncErr := s.checkSynced()
 	head := s.Store.GetHead()
-	// A final entry is read from its block, which must not happen under the outbox's mutex.
-	if entry, isFound, err := s.Store.FindEntry(key); err == nil && isFound {
+	// A final entry is read from its block, which must not happen under the outbox's mutex. Only
+	// the outbox knows whether an attempt follows a retriable one.
+	if entry, isFound, err := s.Store.FindEntry(key); err == nil && isFound && !entry.IsRetriable() {
 		return outbox.NewFinalState(entry), nil
 	}
 	state, isFound, err := s.Submissions.GetState(key)
