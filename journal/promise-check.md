@@ -184,6 +184,29 @@ Promised and still not covered here: latency, exchanges, issuance, payment files
 request's rows, the Go client's verification of failover nodes, retention, disk errors, membership changes, and repeats beyond the
 duplicate window. Secondary nodes need a genesis of version 2, so no run has both them and the activation.
 
+### What it found
+
+`mixed-faults` and `mixed-faults-activation` ran with 7 members, 300 transfers/s in bulk and seed 1, on 32 shared cores with a load
+average of up to 245. Each run had 185 s of load, about 280,000 responses and 95,000 entries.
+
+| Finding | Violations per run | Resolution |
+|---|---|---|
+| A client-signed transfer that was pending at another member's node when its key was revoked stayed pending. The debtor's node refused the forwarded batch, so it never got a marker. | 9 to 19 | Fixed, see below. |
+| A look-up reported the earlier `rejected` while its retry was pending and could still pay. The API read the store before the outbox. | 1, seen in the responses of the previous finding | Fixed. `acknowledged` now has a rule and a client for it. |
+| Before markers canceled attempts, members with a secondary node had `expired` IDs paid, and lacked expiry events. | 103; 999 | Gone with that rule of version 2. The run shows that the check detects both. |
+| A node that is no party responds with a conflict to a retry that the debtor's node also signed. The response to a revoked key has no memo. | 181 to 430; 20 to 28 | Both are documented. The check accepts only those cases. |
+| `history` failed whenever settling had used up the deadline. | 4 to 6 | A fault of the check: it now reads while it makes progress. |
+| A ledger seemed to shrink without a lost disk. | 1 | A fault of the lab: a restore took 13 s, which delayed another node's wipe by 4 s. Raising `faultDelay` would have weakened every rule, so each node now follows the schedule on its own. |
+
+| Option for a batch under a retired key | |
+|---|---|
+| The other node reports `expired` without a marker | A plain repeat at the debtor's node would then pay. |
+| The debtor's node adopts any batch of a former key | A stolen key could fill its outbox and use its quota forever. |
+| It adopts 256 attempts at a time, while a batch from that key's epoch can still be forwarded | Chosen. For about 70 minutes, a member that holds the stolen key can cause markers and expiry events for unused IDs. It moves no money. |
+
+After the fixes, all 22 verdicts were exercised and held in both scenarios, with the same seed. An earlier run as a campaign on two
+`host` processes, with 10 members, one of them Byzantine, and seed 2, had only the documented conflicts.
+
 ### Review of the fault tests changed since release 0.1.0
 
 Every test function of the release was compared by name with its successor, which found changes that their authors had not listed.

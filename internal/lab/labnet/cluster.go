@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -25,6 +26,8 @@ type Cluster struct {
 	conditions Conditions
 	startedAt  time.Time
 	tlsConfig  *tls.Config // Of the nodes' API on Spec.Hosts.
+	// manifestMutex is shared by the writers of single elements of Nodes, and exclusive for the reader of all.
+	manifestMutex sync.RWMutex
 	// upgradedCommands has each node's command after ActionUpgrade, if the nodes start as Spec.ReleasedBinary.
 	upgradedCommands [][]string
 }
@@ -82,15 +85,13 @@ func (c *Cluster) RunFaults(ctx context.Context, loadStart time.Time) error {
 	if err := c.writeConditions(); err != nil {
 		return err
 	}
-	for _, fault := range collapseFaults(c.conditions.Faults, c.startedAt.Sub(loadStart)) {
-		if err := devnet.Sleep(ctx, time.Until(loadStart.Add(fault.GetOffset()))); err != nil {
-			return err
-		}
-		if err := c.applyFault(ctx, fault); err != nil {
-			return fmt.Errorf("fault %q at %g s: %w", fault.Action, fault.AtSeconds, err)
-		}
+	// Each node follows the schedule on its own, so that a slow restore delays no fault of another node.
+	faults := collapseFaults(c.conditions.Faults, c.startedAt.Sub(loadStart))
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range c.Nodes {
+		group.Go(func() error { return c.runNodeFaults(ctx, index, faults, loadStart) })
 	}
-	return nil
+	return group.Wait()
 }
 
 // collapseFaults returns faults in order of time, with those before elapsed replaced by their effect.
@@ -119,18 +120,32 @@ func collapseFaults(faults []Fault, elapsed time.Duration) []Fault {
 	return collapsed
 }
 
-func (c *Cluster) applyFault(ctx context.Context, fault Fault) error {
-	var group errgroup.Group
-	for _, member := range fault.Members {
-		name := devnet.GetNodeName(member, c.conditions.MemberCount)
-		if index := slices.IndexFunc(c.Nodes, func(node devnet.Node) bool { return node.GetName() == name }); index >= 0 {
-			group.Go(func() error { return c.applyAction(ctx, fault.Action, index) })
+func (c *Cluster) runNodeFaults(ctx context.Context, index int, faults []Fault, loadStart time.Time) error {
+	name := c.Nodes[index].GetName()
+	for _, fault := range faults {
+		err := devnet.Sleep(ctx, time.Until(loadStart.Add(fault.GetOffset())))
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(fault.Members, func(member int) bool { return devnet.GetNodeName(member, c.conditions.MemberCount) == name }) {
+			err = c.applyAction(ctx, fault.Action, index)
+		}
+		if err != nil {
+			return fmt.Errorf("fault %q at %g s: %w", fault.Action, fault.AtSeconds, err)
 		}
 	}
-	if err := group.Wait(); err != nil || !fault.restartsNodes() {
-		return err
-	}
-	return c.WriteManifest()
+	return nil
+}
+
+// restartNode starts a killed node with command, and records its process in the manifest.
+func (c *Cluster) restartNode(index int, command []string) error {
+	c.manifestMutex.RLock()
+	c.Nodes[index].Command = command
+	err := c.StartNode(index)
+	c.manifestMutex.RUnlock()
+	c.manifestMutex.Lock()
+	defer c.manifestMutex.Unlock()
+	return errors.Join(err, c.WriteManifest())
 }
 
 func (c *Cluster) applyAction(ctx context.Context, action string, index int) error {
@@ -158,10 +173,9 @@ func (c *Cluster) applyAction(ctx context.Context, action string, index int) err
 	case ActionRestoreBackup:
 		return restoreBackup(c.Nodes[index])
 	case ActionUpgrade:
-		c.Nodes[index].Command = c.upgradedCommands[index]
-		return c.StartNode(index)
+		return c.restartNode(index, c.upgradedCommands[index])
 	case ActionRestart:
-		return c.StartNode(index)
+		return c.restartNode(index, c.Nodes[index].Command)
 	}
 	return nil
 }

@@ -65,8 +65,9 @@ func (c *checker) checkAcknowledgements() {
 		for _, item := range responses {
 			if item.isAcknowledged() {
 				c.assertTrue(!slices.ContainsFunc(responses, func(later *response) bool {
-					return later.isAbsent() && c.isRememberedBy(item.origin, later.origin)
-				}), item.origin, "acknowledged %v, and later responded with 404", &item.state)
+					isSuperseded := later.state.hasFinalPosition() && later.state.position < item.state.predecessor
+					return (later.isAbsent() || isSuperseded) && c.isRememberedBy(item.origin, later.origin)
+				}), item.origin, "acknowledged %v, and later responded with 404 or an earlier attempt", &item.state)
 			}
 		}
 	}
@@ -111,7 +112,11 @@ func (c *checker) checkIDs() {
 			case item.state.status != "":
 				c.assertTrue(item.state.id == item.request.id, item.origin, "a lookup of %s got the response %v", item.request.id, &item.state)
 			case item.hasCode(client.CodeIDConflict):
-				c.assertTrue(slices.ContainsFunc(responses, func(other *response) bool { return other.request != item.request }),
+				// A node that is no party cannot compare the client's encryption of a memo with that of the debtor's node.
+				isParty := item.request.involvesMember(c.getMemberName(item.node))
+				c.assertTrue(slices.ContainsFunc(responses, func(other *response) bool {
+					return other.request != item.request || (!isParty && item.isRetry && other.isRetry && other.node != item.node && !other.isRefused())
+				}),
 					item.origin, "ID %s has a conflict, but was sent with one content only: %s", item.request.id, item.problem.Detail)
 			case !item.isLookup && !item.isRetry && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded):
 				c.assertTrue(!slices.ContainsFunc(responses, func(earlier *response) bool {

@@ -184,7 +184,12 @@ var plantedFaults = map[string]map[string]func(*record){
 	},
 	"acknowledged": {
 		"never terminal": func(r *record) { r.responses[expiredResponse].state.status = client.StatusPending },
-		"forgotten":      func(r *record) { replaceWithProblem(appendRepeat(r, paidResponse), client.CodeNotFound) },
+		"retry hidden by its rejection": func(r *record) {
+			retry := appendRepeat(r, rejectedResponse)
+			retry.origin, retry.state.predecessor, retry.state.status = newOrigin(0, 3), 2, client.StatusExpired
+			appendRepeat(r, rejectedResponse)
+		},
+		"forgotten": func(r *record) { replaceWithProblem(appendRepeat(r, paidResponse), client.CodeNotFound) },
 	},
 	"exactly-once": {
 		"paid twice":              func(r *record) { r.ledger = append(r.ledger, r.ledger[0]) },

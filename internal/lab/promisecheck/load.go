@@ -206,6 +206,11 @@ func (s session) spendTwice(ctx context.Context) {
 	actual := s.lookUpTransfer(ctx, s.pickOwnNode(), own.transfers[0], "")
 	if actual.status == client.StatusRejected {
 		own.retryOf = new(uint64(actual.position))
+		if s.random.IntN(2) == 0 {
+			node := s.pickOwnNode()
+			s.submitTransfers(ctx, node, own, "")
+			s.lookUpTransfer(ctx, node, own.transfers[0], "")
+		}
 		s.submitConcurrently(ctx, own, s.signSubmission(own))
 	}
 }

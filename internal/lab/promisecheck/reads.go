@@ -79,8 +79,12 @@ func (r *recorder) readStatement(ctx context.Context, node int, target account, 
 		}
 		r.recordCheckpoint(source, page.Checkpoint)
 		appendRecord(r, &r.statements, item)
-		if from, err = strconv.ParseInt(page.NextCursor, 10, 64); err != nil {
+		if item.isLastPage {
 			break
+		}
+		from, err = strconv.ParseInt(page.NextCursor, 10, 64)
+		if err != nil {
+			return err
 		}
 	}
 	return nil
