@@ -21,6 +21,8 @@ type attackRecord struct {
 	// oldNominationCount counts own nominations over three slots below the best block, and lateVoteCount the
 	// notarize votes that go to one signer alone.
 	oldNominationCount, lateVoteCount, historyResponseCount, wrappedCertificateCount uint64
+	// splitNominationCount counts own nominations of another block than the previous one of the same view.
+	splitNominationCount uint64
 }
 
 // runAttack runs ten nodes of which three have fault. For the behaviors that need it, every regular
@@ -47,12 +49,19 @@ func runAttack(t *testing.T, seed uint64, fault, setting string) attackRecord {
 
 func (r *attackRecord) observeHooks(self protocol.MemberIndex, hooks Hooks) Hooks {
 	var core *consensus.Core
+	var lastNomination finality.Nomination
 	observe := func(envelope protocol.Envelope) {
 		switch message := envelope.Message.(type) {
 		case *finality.NominationMessage:
 			_, _, best := core.GetForkChoice()
 			if block := core.GetDAG().GetBlock(message.Nomination.Block); message.Nomination.Nominator == self && block.Slot+3 < best.Slot {
 				r.oldNominationCount++
+			}
+			if nomination := message.Nomination; nomination.Nominator == self {
+				if nomination.View == lastNomination.View && nomination.Block != lastNomination.Block {
+					r.splitNominationCount++
+				}
+				lastNomination = nomination
 			}
 		case *finality.VoteMessage:
 			if len(envelope.Recipients) == 1 && envelope.Recipients[0] != self && message.Votes[0].Kind == protocol.VoteNotarize {
@@ -104,7 +113,7 @@ var attackEffects = map[string]attackEffect{
 	"double-vote":          {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
 	// With the Byzantine members' votes in, one dissenting honest signer ends a view early instead of at its timeout.
 	"invalid-vote":          {"split views", "silent", func(r attackRecord) int64 { return int64(r.EarlySkipCount) }},
-	"split-nomination":      {"split views", "balance", func(r attackRecord) int64 { return int64(r.DemotionCount) }},
+	"split-nomination":      {"split views", "balance", func(r attackRecord) int64 { return int64(min(r.splitNominationCount, r.DemotionCount)) }},
 	"stale-nomination":      {"split views", "split-nomination", func(r attackRecord) int64 { return int64(r.oldNominationCount) }},
 	"late-notarization":     {"split views", "balance", func(r attackRecord) int64 { return int64(r.lateVoteCount) }},
 	"late-vote":             {"", "healthy", func(r attackRecord) int64 { return -int64(r.ViewCount / 20) }},
