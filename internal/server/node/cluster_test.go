@@ -15,6 +15,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/loopback"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -52,11 +53,12 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func reserveFreeAddress(t *testing.T) string {
+	ports := loopback.NewPortReservations()
+	t.Cleanup(ports.ReleaseAll)
+	address, err := ports.ReserveFreeAddress()
 	requireNoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	return address
 }
 
 // startCluster calls adjustConfig, unless nil, for each member, and returns once every node is ready.
@@ -96,7 +98,7 @@ func (c *testCluster) dialMember(ctx context.Context, peer protocol.MemberIndex,
 }
 
 func (c *testCluster) startNode(member protocol.MemberIndex, config Config) *testNode {
-	config.PeerListenAddress, config.APIListenAddress = findFreeAddress(c.t), findFreeAddress(c.t)
+	config.PeerListenAddress, config.APIListenAddress = reserveFreeAddress(c.t), reserveFreeAddress(c.t)
 	apiClient, err := client.New(client.Config{Node: client.Endpoint{URL: "http://" + config.APIListenAddress, Token: config.APIToken}, MaxAttemptCount: 1})
 	requireNoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())

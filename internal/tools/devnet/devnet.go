@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/loopback"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
@@ -42,7 +43,7 @@ type Devnet struct {
 	options     Options
 	isTemporary bool
 	lock        io.Closer
-	ports       *portReservations
+	ports       *loopback.PortReservations
 	// isStarting is set while StartAndWait returns an exit as its error, instead of ReportExit.
 	isStarting atomic.Bool
 
@@ -54,7 +55,7 @@ type Devnet struct {
 // Open locks the directory, creates or resumes its ledger, and reserves its ports. It starts no
 // process. The caller must call Stop.
 func Open(ctx context.Context, options Options) (*Devnet, error) {
-	d := &Devnet{options: options, isTemporary: options.Directory == "", ports: newPortReservations()}
+	d := &Devnet{options: options, isTemporary: options.Directory == "", ports: loopback.NewPortReservations()}
 	if err := d.openLayout(ctx); err != nil {
 		return nil, errors.Join(err, d.releaseResources())
 	}
@@ -122,7 +123,7 @@ func (d *Devnet) loadNode(ctx context.Context, member *protocol.Member, director
 	token, tokenErr := config.ReadToken(config.ResolvePath(directory, file.API.TokenFile))
 	executable, executableErr := os.Executable()
 	if err := cmp.Or(tokenErr, executableErr,
-		d.ports.reserveStoredAddress(ctx, file.Peer.ListenAddress), d.ports.reserveStoredAddress(ctx, file.API.ListenAddress),
+		d.ports.ReserveStoredAddress(ctx, file.Peer.ListenAddress), d.ports.ReserveStoredAddress(ctx, file.API.ListenAddress),
 	); err != nil {
 		return Node{}, err
 	}
@@ -174,7 +175,7 @@ func (d *Devnet) Stop() error {
 }
 
 func (d *Devnet) releaseResources() (err error) {
-	d.ports.releaseAll()
+	d.ports.ReleaseAll()
 	if d.lock != nil {
 		err = d.lock.Close()
 	}

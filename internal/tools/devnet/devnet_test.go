@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/loopback"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 )
 
@@ -40,10 +41,10 @@ func TestDefaultRolesAndRegions(t *testing.T) {
 }
 
 func TestPortsStayReservedWhileNoNodeListens(t *testing.T) {
-	d, other := openDevnet(t, Layout{NodeCount: 4, ProducerCount: 1}), newPortReservations()
-	defer other.releaseAll()
+	d, other := openDevnet(t, Layout{NodeCount: 4, ProducerCount: 1}), loopback.NewPortReservations()
+	defer other.ReleaseAll()
 	address := d.Genesis.Configuration.Members[0].Address
-	if other.reserveAddress(address) == nil {
+	if other.ReserveAddress(address) == nil {
 		t.Errorf("a second devnet reserved %s", address)
 	}
 	listener, err := net.Listen("tcp", address)

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/loopback"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
@@ -89,7 +90,7 @@ func (l *Layout) getNodeDirectory(index, memberCount int) string {
 }
 
 // createLayout writes a new ledger. After an error it leaves the directory as it was.
-func (l *Layout) createLayout(ports *portReservations) (*protocol.Genesis, error) {
+func (l *Layout) createLayout(ports *loopback.PortReservations) (*protocol.Genesis, error) {
 	if err := l.ApplyDefaults(); err != nil {
 		return nil, err
 	}
@@ -140,19 +141,19 @@ func (l *Layout) removeIncompleteLayout() error {
 	return removeDurably(l.getPath(incompleteFileName))
 }
 
-func (l *Layout) assignPlacements(ports *portReservations) ([]Placement, error) {
+func (l *Layout) assignPlacements(ports *loopback.PortReservations) ([]Placement, error) {
 	placements := make([]Placement, l.NodeCount+l.SecondaryCount)
 	for member := range placements {
 		if l.GetPlacement != nil {
 			placements[member] = l.GetPlacement(member)
 			continue
 		}
-		peerAddress, peerErr := ports.reserveFreeAddress()
-		apiAddress, apiErr := ports.reserveFreeAddress()
+		peerAddress, peerErr := ports.ReserveFreeAddress()
+		apiAddress, apiErr := ports.ReserveFreeAddress()
 		if err := cmp.Or(peerErr, apiErr); err != nil {
 			return nil, err
 		}
-		if member == 0 && l.PrefersDefaultAPIAddress && ports.reserveAddress(config.DefaultAPIListenAddress) == nil {
+		if member == 0 && l.PrefersDefaultAPIAddress && ports.ReserveAddress(config.DefaultAPIListenAddress) == nil {
 			apiAddress = config.DefaultAPIListenAddress
 		}
 		placements[member] = Placement{PeerAddress: peerAddress, PeerListenAddress: peerAddress, APIListenAddress: apiAddress}

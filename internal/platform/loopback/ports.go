@@ -1,4 +1,5 @@
-package devnet
+// Package loopback reserves TCP ports for the nodes of devnets and tests.
+package loopback
 
 import (
 	"context"
@@ -20,17 +21,19 @@ const (
 	minPortCount = 4096
 	// portReleaseTimeout lets the nodes of a killed supervisor exit before their ports count as taken.
 	portReleaseTimeout = 3 * time.Second
+	pollInterval       = 20 * time.Millisecond
 )
 
-// portReservations keeps other devnets off TCP ports, whether or not a node listens on them. The
+// PortReservations keeps other devnets off TCP ports, whether or not a node listens on them. The
 // lock on a port is the UDP socket with the same number, which the kernel releases with the process.
-type portReservations struct {
+type PortReservations struct {
 	locks map[string]net.PacketConn
 	// candidates starts at a random port, so that a stopped devnet's ports are unlikely to be taken.
 	candidates []int
 }
 
-func newPortReservations() *portReservations {
+// NewPortReservations returns an empty set.
+func NewPortReservations() *PortReservations {
 	firstEphemeralPort := defaultFirstEphemeralPort
 	if data, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
 		_, _ = fmt.Sscan(string(data), &firstEphemeralPort) // The default stays if the file is malformed.
@@ -40,22 +43,24 @@ func newPortReservations() *portReservations {
 	for index := range candidates {
 		candidates[index] = firstPort + (start+index)%portCount
 	}
-	return &portReservations{locks: map[string]net.PacketConn{}, candidates: candidates}
+	return &PortReservations{locks: map[string]net.PacketConn{}, candidates: candidates}
 }
 
-func (r *portReservations) reserveFreeAddress() (string, error) {
+// ReserveFreeAddress reserves any free port of 127.0.0.1.
+func (r *PortReservations) ReserveFreeAddress() (string, error) {
 	err := errors.New("all are reserved")
 	for len(r.candidates) > 0 {
 		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(r.candidates[0]))
 		r.candidates = r.candidates[1:]
-		if err = r.reserveAddress(address); err == nil {
+		if err = r.ReserveAddress(address); err == nil {
 			return address, nil
 		}
 	}
 	return "", fmt.Errorf("no loopback port from %d up is free: %w", firstPort, err)
 }
 
-func (r *portReservations) reserveAddress(address string) error {
+// ReserveAddress fails if address is reserved or has a listener.
+func (r *PortReservations) ReserveAddress(address string) error {
 	lock, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return err
@@ -68,17 +73,23 @@ func (r *portReservations) reserveAddress(address string) error {
 	return listener.Close()
 }
 
-// reserveStoredAddress reserves an address that a configuration file fixes.
-func (r *portReservations) reserveStoredAddress(ctx context.Context, address string) error {
+// ReserveStoredAddress reserves an address that a configuration file fixes.
+func (r *PortReservations) ReserveStoredAddress(ctx context.Context, address string) error {
 	for deadline := time.Now().Add(portReleaseTimeout); r.locks[address] == nil; {
-		if err := r.reserveAddress(address); err != nil && (time.Now().After(deadline) || Sleep(ctx, pollInterval) != nil) {
+		err := r.ReserveAddress(address)
+		if err == nil {
+			break
+		}
+		if time.Now().After(deadline) || ctx.Err() != nil {
 			return fmt.Errorf("address %s is in use; stop the process that holds it: %w", address, err)
 		}
+		time.Sleep(pollInterval)
 	}
 	return nil
 }
 
-func (r *portReservations) releaseAll() {
+// ReleaseAll ends every reservation.
+func (r *PortReservations) ReleaseAll() {
 	for _, lock := range r.locks {
 		lock.Close()
 	}
