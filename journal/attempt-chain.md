@@ -37,7 +37,8 @@ expiry in the window pay for it, and all members for one window after the activa
 ## What remains
 
 A new attempt is known only to its node until it is on the ledger. A look-up at another node meanwhile shows the previous attempt,
-with that attempt's `expires_at` and `retry_of`. Avoiding that would take a ledger entry per look-up.
+with that attempt's `expires_at` and `retry_of`. Avoiding that would take a ledger entry per look-up. The Go client,
+which changes nodes unasked, remembers the positions that its attempts name, and reports those entries as `pending`.
 
 ## Nodes without a payment key
 

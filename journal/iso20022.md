@@ -44,7 +44,9 @@ Each entry has its ID as a key, so a `ClrSysRef` needs no probe per member, and 
 
 So a text memo is not free. What remains is its key derivation; only a public flag could avoid that, and it would need a new envelope format.
 A response pays 12 ns to see that a memo is text. A debtor that uses a new ephemeral key per memo forces a key agreement per entry
-into the creditor's commit. That is not measured or budgeted.
+into the creditor's commit. `BenchmarkCommitOfEphemeralMemos` gives 46 µs per entry on one core of a loaded machine, and 22 to 24 µs now
+that a large commit uses four. At the default entry quota that is a tenth of a core per member, but a burst can make a small node lag.
+A budget was rejected: a search would then miss the payments beyond it.
 
 ## Speed
 

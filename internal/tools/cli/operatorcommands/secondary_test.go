@@ -3,10 +3,12 @@ package operatorcommands_test
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
@@ -49,10 +51,13 @@ type runningNode struct {
 	stopNode              func()
 }
 
-func startNode(t *testing.T, directory string) *runningNode {
+func startNode(t *testing.T, directory string, edits ...func(*node.Config)) *runningNode {
 	n := &runningNode{t: t, directory: directory, configPath: filepath.Join(directory, config.FileName)}
 	nodeConfig, err := config.Load(n.configPath, t.Output())
 	devnettest.RequireNoError(t, err)
+	for _, edit := range edits {
+		edit(&nodeConfig)
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -168,6 +173,7 @@ func TestSecondaryNodeIsRegisteredPromotedAndRemoved(t *testing.T) {
 	first.selectInRole("")
 	requirePayment(t, genesis, second, first)
 	checkGenesisSecondary(t, genesis, nodes[0], nodes[4])
+	checkExpiryWithoutPaymentKey(t, nodes[3].directory, nodes[1])
 }
 
 // checkRetries requires that both nodes share the chain of one ID's attempts.
@@ -205,4 +211,34 @@ func checkGenesisSecondary(t *testing.T, genesis []byte, primary, secondary *run
 		return err == nil && status.State != client.NodeReady
 	})
 	requirePayment(t, genesis, primary)
+}
+
+// checkExpiryWithoutPaymentKey starts member-003 from directory with its payment key only in a client.
+func checkExpiryWithoutPaymentKey(t *testing.T, directory string, other *runningNode) {
+	var seed *[32]byte
+	own := startNode(t, directory, func(config *node.Config) { seed, config.Keys.Payment = config.Keys.Payment, nil })
+	own.selectInRole("")
+	network, err := own.GetNetwork(t.Context())
+	devnettest.RequireNoError(t, err)
+	signer, err := client.NewSigner(network, "member-003", ed25519.NewKeyFromSeed(seed[:]))
+	devnettest.RequireNoError(t, err)
+	transfer := client.TransferRequest{ID: uuid.NewString(), DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: "1", Currency: "USD"}
+	submitAttempt := func(n *runningNode, lifetime time.Duration) client.Result {
+		transfer.ExpiresAt = network.Reference.Time.Add(lifetime)
+		batches, err := signer.SignTransfers(transfer)
+		devnettest.RequireNoError(t, err)
+		results, err := n.SubmitBatch(t.Context(), batches[0], client.Options{Wait: true})
+		devnettest.RequireNoError(t, err)
+		return results[0]
+	}
+	if actual := submitAttempt(own, time.Millisecond); actual.Error != nil || actual.MarkerPosition == nil {
+		t.Fatalf("result %+v with the error %v, expected an expiry with a marker", actual.Operation, actual.Error)
+	}
+	_, err = other.GetTransfer(t.Context(), "member-003", transfer.ID, client.Options{Wait: true})
+	devnettest.RequireNoError(t, err)
+	for _, n := range []*runningNode{own, other} {
+		if actual := submitAttempt(n, time.Minute); actual.Error == nil || actual.Error.Field != "retry_of" {
+			t.Errorf("result %+v with the error %v, expected a refusal that names retry_of", actual.Operation, actual.Error)
+		}
+	}
 }
