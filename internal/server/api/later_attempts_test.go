@@ -32,6 +32,9 @@ func TestClientReportsNoRejectionThatARetryMayHaveFollowed(t *testing.T) {
 	must(payer.SubmitTransfer(ctx, transfer, client.Options{}))
 	assertEqual(t, "status at a node without the retry", client.StatusPending, lookUpStatus(payer, client.Options{}))
 	assertEqual(t, "status from another member's node", client.StatusPending, lookUpStatus(r.newFailoverClient(), client.Options{}))
+	r.Nodes[1].SetState(client.NodeSyncing)
+	assertEqual(t, "HTTP status at a syncing node", http.StatusServiceUnavailable, sendRequest(r.Nodes[1], "GET", "/v1/transfers/"+remitter+"/"+transfer.ID, "").status)
+	r.Nodes[1].SetState(client.NodeReady)
 	r.StartFinalizing()
 	assertEqual(t, "status after the wait", client.StatusFinal, lookUpStatus(payer, untilTerminal))
 }
