@@ -69,6 +69,11 @@ func (c *Consensus) ApplyEvent(now time.Time, event consensus.Event) {
 	c.machine.ApplyEvent(now, event)
 }
 
+// RecordFrameWait adds to the queue delay that a frame has just waited for CPU time before Replica.HandleFrame.
+func (c *Consensus) RecordFrameWait(now time.Time, wait time.Duration) {
+	c.queueMeter.recordWait(now.Add(-wait), now)
+}
+
 // Progress is what one step of Consensus tells the outbox.
 type Progress struct {
 	// AcceptedBlocks are the recent blocks that entered the DAG.

@@ -110,6 +110,9 @@ type Fetcher struct {
 	epochNumber   uint32        // The lowest epoch whose end is not final.
 	highestSlot   protocol.Slot // Of an accepted block.
 
+	// requestDelay postpones every request and timeout, since the item may be in this node's own queues.
+	requestDelay time.Duration
+
 	passNumber        uint64
 	nextPassAt        time.Time
 	bulkInFlightBytes int

@@ -68,8 +68,8 @@ func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) (awaitsSeeds bo
 	poll, now := &entry.poll, current.now
 	awaitsSeeds = poll.lastSlot >= f.Network.GetSlotAt(now) && slices.ContainsFunc(entry.holders, func(other holder) bool { return now.Before(other.dueAt) })
 	isLate := f.mayBeRare(now, entry) && (!f.isOld(now, entry) || poll.sentCount > 0 || entry.request.attemptCount > 1 || f.isOverdue(now, &entry.request))
-	isInGracePeriod := entry.request.attemptCount == 0 && now.Before(entry.request.dueAt)
-	if (!awaitsSeeds && !isLate) || isInGracePeriod || now.Before(poll.dueAt) {
+	isInGracePeriod := entry.request.attemptCount == 0 && now.Before(entry.request.dueAt.Add(f.requestDelay))
+	if (!awaitsSeeds && !isLate) || isInGracePeriod || now.Before(poll.dueAt.Add(f.requestDelay)) {
 		return awaitsSeeds
 	}
 	poll.dueAt, poll.retryDelay = now.Add(latePollRetryDelay), latePollRetryDelay

@@ -31,6 +31,9 @@ const (
 	assumedBytesPerSecond = 1 << 20
 	assumedBlockSizeBytes = 256 << 10
 	maxRetryDelay         = 4 * time.Second
+	// A block passes about queueCount queues of a saturated node: the socket, one wait per shard, and the core's.
+	queueCount      = 8
+	maxRequestDelay = 2 * time.Second
 )
 
 // request is the retry state of one missing item.
@@ -56,6 +59,11 @@ type requestKey struct {
 	peer                                  protocol.MemberIndex
 	isHeader, isCertifiedAncestor, isBulk bool
 	minSlot                               protocol.Slot
+}
+
+// SetExcessQueueDelay sets by how much the node's queue delay exceeds that of a node with spare CPU time.
+func (f *Fetcher) SetExcessQueueDelay(delay time.Duration) {
+	f.requestDelay = min(queueCount*delay, maxRequestDelay)
 }
 
 // GetDeadline returns when Advance is next needed, or zero.
@@ -160,7 +168,7 @@ func (f *Fetcher) requestIfDue(current *pass, entry *pendingBlock) {
 		return
 	}
 	if next != nil {
-		f.preemptRequest(current.now, &entry.request, next)
+		f.preemptRequest(current.now.Add(-f.requestDelay), &entry.request, next)
 	}
 	if !f.isRequestDue(current.now, &entry.request) {
 		return
@@ -195,6 +203,7 @@ func (f *Fetcher) requestPastHeaders(current *pass, entry *pendingBlock, peer pr
 
 // isRequestDue times out an overdue request, and reports whether a new one may be sent.
 func (f *Fetcher) isRequestDue(now time.Time, state *request) bool {
+	now = now.Add(-f.requestDelay)
 	if state.isInFlight && !now.Before(state.dueAt) {
 		f.statistics.RequestTimeoutCount++
 		f.peers.getState(state.peer).recordMiss()

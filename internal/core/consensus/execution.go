@@ -24,6 +24,8 @@ type tentativeState struct {
 	dueAt        time.Time
 	// cachedBytes is the body size executed since off-chain diffs were last dropped.
 	cachedBytes uint64
+	// stopsAtAnchor is set while the node has no CPU time for blocks that may be reversed.
+	stopsAtAnchor bool
 }
 
 // isExecutable reports whether the diffs from the final block up to block fit in memory. Two
@@ -101,6 +103,9 @@ func (c *Core) executeTentatively(now time.Time) {
 	executed, target := chain.final, chain.getHighestWithin(chain.final, executionWindow)
 	if len(state.diffs) > 0 {
 		executed = chain.blocks[len(state.diffs)-1]
+	}
+	if state.stopsAtAnchor && chain.anchorBlock.Height < target.Height {
+		target = chain.anchorBlock
 	}
 	if step := chain.getHighestWithin(executed, tentativeStepLimit); step.Height < target.Height {
 		target, state.dueAt = step, now

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -36,11 +35,6 @@ type productionState struct {
 	hasLostBlocks bool
 	startedAt     time.Time
 	queueDelayMs  uint16
-}
-
-// SetQueueDelay sets what the node's next blocks report to the members' admission control.
-func (c *Core) SetQueueDelay(delay time.Duration) {
-	c.production.queueDelayMs = uint16(min(delay.Milliseconds(), math.MaxUint16))
 }
 
 // DelegateProduction offers each block to delegate before it is signed. If delegate returns true, the

@@ -57,16 +57,26 @@ func (m *Machine) checkCapacity(count, sizeBytes int) error {
 	return nil
 }
 
+// CheckFairShare returns an ErrOverloaded while the nodes are saturated and the member has used its share.
+func (m *Machine) CheckFairShare() error {
+	allowance := m.router.getStatus().allowance
+	m.admitted.drainCost(m.config.GetTime(), allowance)
+	if m.admitted.cost > allowance.CostPerSecond*maxAdmissionLead.Seconds() {
+		return fmt.Errorf("%w: the nodes are saturated, and this member exceeds its fair share", ErrOverloaded)
+	}
+	return nil
+}
+
 // checkLoad returns the reason, if any, to refuse the new attempts of a request. The latency of earlier
 // operations is none, because a refusal would not shorten it.
 func (m *Machine) checkLoad() error {
 	now, allowance := m.config.GetTime(), m.router.getStatus().allowance
-	m.admitted.drainCost(now, allowance)
+	shareErr := m.CheckFairShare()
 	switch {
 	case now.Before(allowance.OverQuotaUntil):
 		return fmt.Errorf("%w: its member has used up its byte quota for the next %s; see the member's quota_weight", ErrOverloaded, allowance.OverQuotaUntil.Sub(now).Round(time.Second))
-	case m.admitted.cost > allowance.CostPerSecond*maxAdmissionLead.Seconds():
-		return fmt.Errorf("%w: the nodes are saturated, and this member exceeds its fair share", ErrOverloaded)
+	case shareErr != nil:
+		return shareErr
 	case !m.config.IgnoresStalls && m.backlog.count >= maxLaggingCount && m.config.Network.IsFinalityBehind(now, m.final.Checkpoint.Slot):
 		return fmt.Errorf("%w: %d operations are waiting, and its last checkpoint is older than %s", ErrOverloaded, m.backlog.count, protocol.MaxFinalityLag)
 	}

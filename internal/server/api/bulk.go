@@ -27,6 +27,9 @@ func (s *server) readBulkRequest(writer http.ResponseWriter, request *http.Reque
 		return bulk, err
 	}
 	readiness := s.getReadiness()
+	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), server: s}
+	defer body.permit.Release()
+	request.Body = body
 	err = decodeBulk(writer, request, func(transfer client.TransferRequest, err error) {
 		var operation protocol.Operation
 		if err == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
@@ -30,6 +31,8 @@ type Config struct {
 	Submissions *outboxservice.Service
 	Keyring     *memo.Keyring
 	Node        NodeView
+	// Scheduler shares the CPU between bulk requests and the rest of the node. Nil selects one for the API alone.
+	Scheduler *cpuscheduler.Scheduler
 	// DescribeGovernanceNode, unless nil, returns the node's keys and its ability to sign.
 	DescribeGovernanceNode func() client.GovernanceNode
 	Gatherer               prometheus.Gatherer

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
 )
 
 type server struct {
@@ -39,6 +41,7 @@ type Handler struct {
 // NewHandler returns the handler for Serve.
 func NewHandler(config Config) *Handler {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Scheduler = cmp.Or(config.Scheduler, cpuscheduler.New(runtime.GOMAXPROCS(0)))
 	metrics := promauto.With(config.Registerer)
 	server := &server{
 		Config: config,

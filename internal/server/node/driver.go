@@ -1,10 +1,13 @@
 package node
 
 import (
+	"context"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -86,6 +89,11 @@ func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.Messa
 		return n.handleTokenFrame(from, payload)
 	case protocol.FirstBackfillMessageType:
 		return n.backfill.HandleFrame(from, messageType, payload)
+	}
+	if messageType.GetRange() != protocol.FirstFinalityMessageType && !catchup.IsRequest(messageType) {
+		// The wait needs no cancellation, because every holder returns when the node stops.
+		permit, _ := n.scheduler.AcquirePermit(context.Background(), cpuscheduler.PeerWork)
+		defer permit.Release()
 	}
 	return n.replica.HandleFrame(from, replica.EncodedFrame{Type: messageType, Payload: payload})
 }

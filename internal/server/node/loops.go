@@ -69,6 +69,8 @@ func (n *node) runCore(ctx context.Context) error {
 			}
 		}
 		now := time.Now()
+		n.scheduler.SetCoreReserved(true)
+		machine.RecordFrameWait(n.clock.GetTime(), n.scheduler.TakeMaxPeerWait())
 		progress, err := machine.Advance(n.clock.GetTime())
 		if err != nil {
 			return err
@@ -79,6 +81,7 @@ func (n *node) runCore(ctx context.Context) error {
 			n.publishStatus(now)
 		}
 		timer.Reset(min(machine.GetDeadline().Sub(n.clock.GetTime()), statusInterval))
+		n.scheduler.SetCoreReserved(len(n.events) > 0)
 		n.waitForDisk(ctx)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/diskmonitor"
@@ -73,6 +75,7 @@ type node struct {
 	snapshots   *snapshot.Service
 	backfill    *backfill.Service
 	replica     *replica.Replica
+	scheduler   *cpuscheduler.Scheduler
 
 	events       chan consensus.Event
 	publications chan protocol.Publication
@@ -93,7 +96,7 @@ type node struct {
 // runUntilRestart opens and runs every component, and closes them before it returns.
 func runUntilRestart(ctx context.Context, config Config, network *protocol.Network, nodeClock *clock.Clock) (err error) {
 	n := &node{
-		Config: config, network: network, clock: nodeClock, registry: prometheus.NewRegistry(),
+		Config: config, network: network, clock: nodeClock, registry: prometheus.NewRegistry(), scheduler: cpuscheduler.New(runtime.GOMAXPROCS(0)),
 		events: make(chan consensus.Event, eventQueueLength), publications: make(chan protocol.Publication, publicationQueueLength),
 		logWrites: make(chan replica.Write, 1), commits: make(chan consensus.Commit, 1), requests: make(chan peerRequest, requestQueueLength),
 		readErrors:  make(chan error, 1),
@@ -267,7 +270,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 	}
 	n.closers = append(n.closers, listener)
 	handler := api.NewHandler(api.Config{
-		Network: n.network, Self: n.member, Tokens: n.tokens, Store: n.state, Submissions: n.submissions, Keyring: keyring,
+		Network: n.network, Self: n.member, Tokens: n.tokens, Store: n.state, Submissions: n.submissions, Keyring: keyring, Scheduler: n.scheduler,
 		Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
 		GetTime: n.clock.GetTime, Certificate: n.APICertificate, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
 	})

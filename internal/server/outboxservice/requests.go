@@ -19,6 +19,12 @@ func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, o
 	return s.finishSubmission(ctx, results, synced, options.WaitTimeout)
 }
 
+// CheckFairShare is that of outbox.Machine. It lets a caller refuse a request before decoding it.
+func (s *Service) CheckFairShare() (err error) {
+	s.runStep(func() { err = s.machine.CheckFairShare() })
+	return err
+}
+
 // admitOperations returns the signal of the fsync after which the unresolved results may be reported.
 func (s *Service) admitOperations(operations []protocol.Operation, options outbox.SubmitOptions, isOrdered bool) ([]outbox.Result, outbox.Signal) {
 	var submission *outbox.Submission

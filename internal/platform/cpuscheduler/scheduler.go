@@ -1,0 +1,147 @@
+// Package cpuscheduler bounds the bulk work that runs concurrently. Go gives each runnable goroutine the same
+// share of the CPU, so hundreds of decoders would starve the few loops that consume their results.
+package cpuscheduler
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+)
+
+// Class is a kind of bulk work.
+type Class uint8
+
+// The classes.
+const (
+	PeerWork Class = iota // Decoding and verifying peers' blocks and batches.
+	APIWork               // Decoding and encrypting clients' bulk requests.
+	classCount
+)
+
+const (
+	// peerWeight is the ratio of PeerWork's time to APIWork's while both wait. With a strict priority, one
+	// Byzantine peer could starve the API.
+	peerWeight = 2
+	// maxCredit bounds how long one class runs ahead of the other, for example after a pause of the process.
+	maxCredit = 50 * time.Millisecond
+)
+
+// Scheduler grants one permit per core, in arrival order within a class. Its queues hold one entry per blocked
+// goroutine, so the limits on connections and requests bound them. It is safe for concurrent use.
+type Scheduler struct {
+	coreCount int
+
+	mutex          sync.Mutex
+	permitCount    int
+	isCoreReserved bool
+	queues         [classCount]list.List // Of chan struct{}, which a grant closes.
+	// apiCredit is the time that APIWork may use before waiting PeerWork.
+	apiCredit   time.Duration
+	maxPeerWait time.Duration
+}
+
+// New returns a scheduler for coreCount cores.
+func New(coreCount int) *Scheduler { return &Scheduler{coreCount: coreCount} }
+
+// Permit is the right to use one core. Its holder must not wait for a peer or a client.
+type Permit struct {
+	scheduler *Scheduler
+	class     Class
+	grantedAt time.Time
+}
+
+// AcquirePermit blocks until a core is free for class. It returns ctx.Err() if ctx ends first.
+func (s *Scheduler) AcquirePermit(ctx context.Context, class Class) (Permit, error) {
+	return s.waitForPermit(ctx, class, s.queues[class].PushBack)
+}
+
+// ReacquirePermit is AcquirePermit for work that has already begun, which precedes the new work of its class.
+func (s *Scheduler) ReacquirePermit(ctx context.Context, class Class) (Permit, error) {
+	return s.waitForPermit(ctx, class, s.queues[class].PushFront)
+}
+
+func (s *Scheduler) waitForPermit(ctx context.Context, class Class, enqueue func(any) *list.Element) (Permit, error) {
+	startTime := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hasFreeCoreLocked() {
+		s.permitCount++
+		return Permit{s, class, startTime}, nil
+	}
+	granted := make(chan struct{})
+	element := enqueue(granted)
+	s.mutex.Unlock()
+	select {
+	case <-granted:
+	case <-ctx.Done():
+	}
+	s.mutex.Lock()
+	select {
+	case <-granted:
+	default:
+		s.queues[class].Remove(element)
+		return Permit{}, ctx.Err()
+	}
+	if class == PeerWork {
+		s.maxPeerWait = max(s.maxPeerWait, time.Since(startTime))
+	}
+	return Permit{s, class, time.Now()}, nil
+}
+
+// Release frees the core. It does nothing on a zero or released Permit.
+func (p *Permit) Release() {
+	s := p.scheduler
+	if s == nil {
+		return
+	}
+	p.scheduler = nil
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case p.class == PeerWork && s.queues[APIWork].Len() > 0:
+		s.apiCredit = min(maxCredit, s.apiCredit+time.Since(p.grantedAt)/peerWeight)
+	case p.class == APIWork && s.queues[PeerWork].Len() > 0:
+		s.apiCredit = max(-maxCredit, s.apiCredit-time.Since(p.grantedAt))
+	}
+	s.permitCount--
+	s.grantPermitsLocked()
+}
+
+// SetCoreReserved keeps one core from bulk work, or returns it. It never blocks, and one permit always remains.
+func (s *Scheduler) SetCoreReserved(isReserved bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isCoreReserved = isReserved
+	s.grantPermitsLocked()
+}
+
+// TakeMaxPeerWait returns the longest wait of PeerWork that has ended since the last call.
+func (s *Scheduler) TakeMaxPeerWait() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wait := s.maxPeerWait
+	s.maxPeerWait = 0
+	return wait
+}
+
+func (s *Scheduler) hasFreeCoreLocked() bool {
+	if s.isCoreReserved {
+		return s.permitCount < max(1, s.coreCount-1)
+	}
+	return s.permitCount < s.coreCount
+}
+
+func (s *Scheduler) grantPermitsLocked() {
+	for s.hasFreeCoreLocked() {
+		queue := &s.queues[PeerWork]
+		if queue.Len() == 0 || (s.apiCredit > 0 && s.queues[APIWork].Len() > 0) {
+			queue = &s.queues[APIWork]
+		}
+		if queue.Len() == 0 {
+			return
+		}
+		s.permitCount++
+		close(queue.Remove(queue.Front()).(chan struct{}))
+	}
+}

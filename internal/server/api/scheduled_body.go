@@ -1,0 +1,66 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// permitTimeout is how long a bulk request waits for its first permit before it is refused.
+const permitTimeout = 2 * time.Second
+
+// scheduledBody is a request body whose consumer holds a CPU permit between reads, and none while it waits for
+// the client. On a saturated node the first read fails, so a refused request is never decoded.
+type scheduledBody struct {
+	io.ReadCloser
+	ctx        context.Context
+	server     *server
+	permit     cpuscheduler.Permit
+	isAdmitted bool
+	err        error // Permanent.
+}
+
+func (b *scheduledBody) Read(buffer []byte) (sizeBytes int, err error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	b.permit.Release()
+	sizeBytes, b.err = b.ReadCloser.Read(buffer)
+	if sizeBytes == 0 {
+		return 0, b.err
+	}
+	err = b.acquirePermit()
+	if err != nil {
+		b.permit.Release()
+		// An HTTP/1.1 client that is still sending would get a connection reset instead of the response.
+		_, _ = io.CopyN(io.Discard, b.ReadCloser, maxBulkBodyBytes)
+		sizeBytes, b.err = 0, b.server.convertToProblem(err)
+	}
+	return sizeBytes, b.err
+}
+
+func (b *scheduledBody) acquirePermit() (err error) {
+	if b.isAdmitted {
+		b.permit, err = b.server.Scheduler.ReacquirePermit(b.ctx, cpuscheduler.APIWork)
+		if err != nil {
+			return fmt.Errorf("%w: the request ended while it waited for CPU time", outbox.ErrOverloaded)
+		}
+		return nil
+	}
+	// A refusal must not wait: unread bodies fill the HTTP/2 window, which moves the queue into the client.
+	if err := b.server.Submissions.CheckFairShare(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, permitTimeout)
+	defer cancel()
+	b.permit, err = b.server.Scheduler.AcquirePermit(ctx, cpuscheduler.APIWork)
+	if err != nil {
+		return fmt.Errorf("%w: the request got no CPU time within %s", outbox.ErrOverloaded, permitTimeout)
+	}
+	b.isAdmitted = true
+	return b.server.Submissions.CheckFairShare()
+}
