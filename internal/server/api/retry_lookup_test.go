@@ -22,5 +22,6 @@ func TestLookUpReportsAPendingRetryInsteadOfItsRejection(t *testing.T) {
 	r.Commit()
 	transfer.RetryOf = r.expectState(client.StatusRejected, "AM04")(r.debtor.GetTransfer(ctx, remitter, transfer.ID, untilTerminal)).Position
 	requirePending(r.debtor.SubmitTransfer(ctx, transfer, client.Options{}))
-	requirePending(r.debtor.GetTransfer(ctx, remitter, transfer.ID, client.Options{}))
+	otherClient := must(client.New(client.Config{Node: r.Nodes[0].Endpoint})) // It has not seen the retry.
+	requirePending(otherClient.GetTransfer(ctx, remitter, transfer.ID, client.Options{}))
 }
