@@ -207,6 +207,10 @@ average of up to 245. Each run had 185 s of load, about 280,000 responses and 95
 After the fixes, all 22 verdicts were exercised and held in both scenarios, with the same seed. An earlier run as a campaign on two
 `host` processes, with 10 members, one of them Byzantine, and seed 2, had only the documented conflicts.
 
+With seed 3, the activation held, and `mixed-faults` had one violation of `tentative`: the event of a retry, 0.7 s after its rejection was
+final elsewhere. The rule allowed one tentative event per ID, but a node that lags can hold both entries as tentative. It now allows an event
+that names the earlier one. That cause is inferred, because the record was gone; the message now lists the contradicted events.
+
 ### Review of the fault tests changed since release 0.1.0
 
 Every test function of the release was compared by name with its successor, which found changes that their authors had not listed.

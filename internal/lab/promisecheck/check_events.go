@@ -88,11 +88,13 @@ func (c *checker) checkTentativeStates() {
 			if actual.origin != connection {
 				connection, announced = actual.origin, nil
 			}
-			match := slices.IndexFunc(announced, func(other *event) bool { return other.id == actual.id && other.getDebtor() == actual.getDebtor() })
+			match := slices.IndexFunc(announced, func(other *event) bool { // A rejection and its retry can both be tentative.
+				return other.id == actual.id && other.getDebtor() == actual.getDebtor() && actual.predecessor != other.position+1
+			})
 			switch {
 			case actual.kind == client.EventTentative:
 				c.assertTrue(match < 0 && actual.status == client.StatusTentative && (len(announced) == 0 || announced[len(announced)-1].position < actual.position),
-					connection, "the tentative event %v contradicts one that was not reversed", actual)
+					connection, "the tentative event %v contradicts one that was not reversed: %v", actual, announced[max(0, match):])
 				announced = append(announced, actual)
 			case actual.kind == client.EventReversal:
 				if c.assertTrue(match >= 0, connection, "%v was reversed without a tentative event", actual); match >= 0 {
