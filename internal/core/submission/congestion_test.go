@@ -100,3 +100,24 @@ func TestReportsOfAThirdCauseNoLimit(t *testing.T) {
 		t.Error("expected a limit after the reports of 17 producers")
 	}
 }
+
+func TestOnlyPersistentQueueDelayLimitsTheRequiredPeak(t *testing.T) {
+	h := newHarness()
+	holdQueueDelay := func(delay, duration time.Duration) (costPerSecond float64) {
+		h.router.SetConditions(Conditions{QueueDelay: delay})
+		for endTime := h.now.Add(duration); h.now.Before(endTime); h.now = h.now.Add(loadUpdateInterval) {
+			h.router.Advance(h.now)
+		}
+		return h.router.GetAllowance().CostPerSecond
+	}
+	peakCost := float64(40_000 * GetCost(1, 500))
+	for range 5 {
+		if actual := holdQueueDelay(time.Second, 800*time.Millisecond); actual < peakCost {
+			t.Fatalf("after one pause: expected an allowance of at least %v, actual %v", peakCost, actual)
+		}
+		holdQueueDelay(0, 3*time.Second)
+	}
+	if actual := holdQueueDelay(time.Second, 3*time.Second); actual != defaultMinCapacity {
+		t.Errorf("with a persistent delay: expected an allowance of %v, actual %v", defaultMinCapacity, actual)
+	}
+}

@@ -28,6 +28,13 @@ const (
 	// defaultMinCapacity is about 10,000 transfers per second. Every supported machine carries that, so a
 	// queue at a lower load has a cause that refusals do not remove, such as a pause.
 	defaultMinCapacity = 10_000_000
+	// A load of up to peakLoadFactor times that, the required peak, is limited only by a persistent queue. The factor
+	// falls to 1 between toleratedExcessTime, which one pause or long merge causes, and maxExcessTime.
+	peakLoadFactor      = 4.5
+	toleratedExcessTime = time.Second
+	maxExcessTime       = 2 * time.Second
+	// The excess time shrinks excessDecayDivisor times slower than it grows.
+	excessDecayDivisor = 3
 	// minCostPerSecond is the load that every member may always add.
 	minCostPerSecond   = 10_000
 	loadUpdateInterval = 50 * time.Millisecond
@@ -52,6 +59,8 @@ type loadMeter struct {
 	// memberLoads has the cost per second of each member, as of updatedAt.
 	memberLoads []float64
 	updatedAt   time.Time
+	// excessTime is how long the queue delay has recently been above startQueueDelay.
+	excessTime time.Duration
 	// meanShare is a moving average of the share of their limits that blocks use.
 	meanShare int
 	// reports has the latest header of each of the most recent producers, oldest first.
@@ -70,6 +79,21 @@ func (m *loadMeter) recordBlock(network *protocol.Network, block *protocol.Block
 	m.meanShare += (measureBlock(block).getShare(getBlockLimits(network)) - m.meanShare) / averagedBlockCount
 	m.reports = append(slices.DeleteFunc(m.reports, func(report *protocol.Header) bool { return report.Producer == block.Producer }), block.Header)
 	m.reports = m.reports[max(0, len(m.reports)-2*countFaultyProducers(epoch)-1):]
+}
+
+// recordQueueDelay records that the queue delay has been delay for duration.
+func (m *loadMeter) recordQueueDelay(delay, duration time.Duration) {
+	if delay > startQueueDelay {
+		m.excessTime = min(maxExcessTime, m.excessTime+duration)
+	} else {
+		m.excessTime = max(0, m.excessTime-duration/excessDecayDivisor)
+	}
+}
+
+// getMinCapacity returns the total cost per second that is currently allowed at any queue delay.
+func (r *Router) getMinCapacity() float64 {
+	tolerance := min(1, (maxExcessTime-r.load.excessTime).Seconds()/(maxExcessTime-toleratedExcessTime).Seconds())
+	return cmp.Or(r.config.MinCapacity, defaultMinCapacity) * max(1, peakLoadFactor*tolerance)
 }
 
 // areBlocksFilling reports whether recent blocks are more than half full. A third of the producers cannot cause that.
@@ -115,6 +139,7 @@ func (r *Router) updateAllowance(now time.Time) {
 		return
 	}
 	r.load.updatedAt = now
+	r.load.recordQueueDelay(r.allowance.QueueDelay, elapsed)
 	decay := math.Exp(-elapsed.Seconds() / loadTimeConstant.Seconds())
 	for member := range r.load.memberLoads {
 		r.load.memberLoads[member] = math.Floor(r.load.memberLoads[member] * decay)
@@ -126,7 +151,7 @@ func (r *Router) updateAllowance(now time.Time) {
 	}
 	if now.Before(r.allowance.LimitedUntil) {
 		factor := max(minLoadFactor, 1+(targetQueueDelay-delay).Seconds()/correctionTime.Seconds())
-		r.allowance.CostPerSecond = max(minCostPerSecond, computeFairShare(r.load.memberLoads, factor, cmp.Or(r.config.MinCapacity, defaultMinCapacity)))
+		r.allowance.CostPerSecond = max(minCostPerSecond, computeFairShare(r.load.memberLoads, factor, r.getMinCapacity()))
 	}
 }
 
