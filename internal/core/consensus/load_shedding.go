@@ -5,14 +5,22 @@ import (
 	"time"
 )
 
-// sheddingQueueDelay is the queue delay above which the node sheds speculative work. One full block causes less.
-const sheddingQueueDelay = 50 * time.Millisecond
+const (
+	// sheddingQueueDelay is the queue delay above which the node sheds speculative work. One full block causes less.
+	sheddingQueueDelay = 50 * time.Millisecond
+	// The fork choice adds roundExtensionFactor times the excess queue delay to Δ, up to maxRoundExtension. Signers that
+	// close a round while its best block is in their queues would split their votes, and execute both chains.
+	roundExtensionFactor = 3
+	maxRoundExtension    = 500 * time.Millisecond
+)
 
 // SetQueueDelay sets how long messages wait for this node. Its next blocks report that to the members' admission
-// control. Above sheddingQueueDelay, it postpones block requests and executes only notarized blocks tentatively.
+// control. Above sheddingQueueDelay, it waits longer for blocks and executes only notarized ones tentatively.
 func (c *Core) SetQueueDelay(delay time.Duration) {
 	c.production.queueDelayMs = uint16(min(delay.Milliseconds(), math.MaxUint16))
 	// A signer would save nothing, because it executes the same blocks for its votes.
 	c.tentative.stopsAtAnchor = delay > sheddingQueueDelay && !c.chain.epoch.IsSigner(c.config.Self)
-	c.fetcher.SetExcessQueueDelay(max(0, delay-sheddingQueueDelay))
+	excessDelay := max(0, delay-sheddingQueueDelay)
+	c.fetcher.SetExcessQueueDelay(excessDelay)
+	c.forkChoice.roundExtension = min(roundExtensionFactor*excessDelay, maxRoundExtension)
 }

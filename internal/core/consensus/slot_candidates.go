@@ -23,11 +23,13 @@ type forkChoiceState struct {
 	request          finality.VoteRequest
 	selection        finality.VoteSelection
 	selectionVersion uint64
+	// roundExtension is added to Δ while blocks wait in this node's own queues.
+	roundExtension time.Duration
 }
 
 func (c *Core) getForkChoiceState(now time.Time) forkchoice.State {
 	return forkchoice.State{
-		Now: now, DelayBound: votingChain{c}.GetBlockDelayBound(now, c.voting.GetDelayBound()),
+		Now: now, DelayBound: votingChain{c}.GetBlockDelayBound(now, c.voting.GetDelayBound()) + c.forkChoice.roundExtension,
 		Epoch: c.chain.epoch, DAG: c.dag, Descendants: c.chain.descendants,
 	}
 }
