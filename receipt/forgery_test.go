@@ -69,7 +69,9 @@ func TestDecisionMustBeAnEntryThatDecidesTheTransfer(t *testing.T) {
 	h.requireRefusal(h.buildDecidedReceipt(2, 4), "decision", h.proveEntry(5).AppendTo(nil), "is no decision of the entry at position 2")
 	refused := h.buildDecidedReceipt(1, 3)
 	h.requireRefusal(refused, "decision", h.proveEntry(4).AppendTo(nil), "is no decision of the entry at position 1")
-	invented := h.proveEntry(3)
+	resized, invented := h.proveEntry(3), h.proveEntry(3)
+	resized.LedgerSize++
+	h.requireRefusal(refused, "decision", resized.AppendTo(nil), "its ledger size is")
 	invented.Operation = h.buildLinked(protocol.KindAcceptance, 1, nil)
 	h.requireRefusal(refused, "decision", invented.AppendTo(nil), "the inclusion path does not prove")
 }

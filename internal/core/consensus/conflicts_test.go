@@ -10,7 +10,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 // deliverSibling delivers a block in slot 2 that conflicts with that of deliverFirstBlock.
@@ -67,4 +69,32 @@ func TestBlockExtendsItsParentAndNotItsSibling(t *testing.T) {
 	sibling := c.deliverSibling()
 	require.True(t, c.GetVotingChain().Extends(sibling.Block, c.network.GenesisHash))
 	require.False(t, c.GetVotingChain().Extends(sibling.Block, first.Hash))
+}
+
+// evaluateDescendant delivers a chain of blockCount blocks above parent, and evaluates a nomination of the last.
+func (c *scriptedCore) evaluateDescendant(parent *protocol.Block, blockCount int) finality.Verdict {
+	for range blockCount {
+		c.now = c.now.Add(c.network.GetSlotDuration())
+		parent = c.signBlock(protocol.Header{Slot: parent.Slot + 1, Anchor: parent.Anchor, Parents: []protocol.Hash{parent.Hash}})
+		c.deliverMessages(&catchup.BlockResponse{Block: parent})
+	}
+	_, verdict := c.GetVotingChain().EvaluateNomination(c.now, parent.Anchor, parent.Hash, 1, time.Time{})
+	return verdict
+}
+
+func TestNominationStaysWithinTheEpochAndTheStepLimit(t *testing.T) {
+	transfer := protocoltest.NewTransfer(1, 1, 2, 5, 0)
+	for name, testCase := range map[string]struct {
+		firstOperation  protocol.Operation
+		descendantCount int
+		expected        finality.Verdict
+	}{
+		"at the step limit":      {transfer, 511, finality.VerdictAccepted},
+		"beyond the step limit":  {transfer, 512, finality.VerdictRejected},
+		"beyond the epoch's end": {governance.Action{Type: governance.ActionRevokePaymentKey}.BuildOperation(1, transfer.ID, 0), 1, finality.VerdictRejected},
+	} {
+		c := newScriptedCore(t)
+		first, _ := c.deliverFirstBlock(testCase.firstOperation)
+		require.Equal(t, testCase.expected, c.evaluateDescendant(first, testCase.descendantCount), name)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -106,4 +107,40 @@ func TestPartialReturnsAccumulateAndUseTheEntryQuota(t *testing.T) {
 	assertOutcomes(t, diff, protocol.OutcomeApplied, protocol.OutcomeApplied, protocol.OutcomeReturnExceedsOriginal, protocol.OutcomeApplied)
 	timeMs := chain.Network.GetSlotTimeMs(diff.Checkpoint.Slot)
 	require.Equal(t, diff.GetEntryAllowance(2, timeMs)-4*20, diff.GetEntryAllowance(1, timeMs))
+}
+
+func TestStateHashCoversBalancesOfEarlierBlocks(t *testing.T) {
+	chain := chaintest.NewChain(t, protocoltest.NewVersion2Fixture(4, 4, 4))
+	computeStateHash := func(state ledger.FinalState) protocol.Hash {
+		executor, head := ledger.NewExecutor(chain.Network, state, chain.State.GetHead()), chain.State.GetHead().Checkpoint
+		for _, operation := range []protocol.Operation{newTransfer(1, 1, 2, 5), newOpening(2, 1, "new", usd)} {
+			diff, err := executor.Execute(head.Block, []*protocol.Block{chain.BuildBlock(head.Block, head.Slot+1, chain.SignBatch(operation))})
+			require.NoError(t, err)
+			head = diff.Checkpoint
+		}
+		return head.StateHash
+	}
+	require.NotEqual(t, computeStateHash(chain.State), computeStateHash(doubledBalances{chain.State}))
+}
+
+// claimedTimeout is the state of a replay whose export has a timeout of key in every block.
+type claimedTimeout struct {
+	ledger.FinalState
+	key protocol.OperationKey
+}
+
+func (s claimedTimeout) ListTimeouts(protocol.Slot) []protocol.OperationKey {
+	return []protocol.OperationKey{s.key}
+}
+
+func TestReplayTakesATimeoutOnlyAfterItsDeadline(t *testing.T) {
+	chain, transfer := newAcceptingChain(t), newTransfer(1, 1, 2, 5)
+	head := chain.CommitOperations(transfer).Checkpoint
+	executor := ledger.NewExecutor(chain.Network, claimedTimeout{chain.State, transfer.GetKey()}, chain.State.GetHead())
+	deadline := head.Slot + chain.Network.Timing.CountSlots(1000)
+	for slot, expectedCount := range map[protocol.Slot]int{deadline: 0, deadline + 1: 1} {
+		diff, err := executor.Execute(head.Block, []*protocol.Block{chain.BuildBlock(head.Block, slot)})
+		require.NoError(t, err)
+		require.Len(t, diff.Timeouts, expectedCount)
+	}
 }

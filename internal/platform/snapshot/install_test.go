@@ -5,6 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 func TestInstalledRecordsSurvivePowerLoss(t *testing.T) {
@@ -16,6 +18,10 @@ func TestInstalledRecordsSurvivePowerLoss(t *testing.T) {
 	joiner = cluster.restartNode(joiner)
 	joiner.fs = joiner.fs.CrashClone(vfs.CrashCloneCfg{})
 	joiner = cluster.restartNode(joiner)
-	_, err := joiner.Blocks.ReadHeader(joiner.State.GetHead().Checkpoint.Block)
-	require.NoError(t, err)
+	var hashes []protocol.Hash
+	require.NoError(t, joiner.Blocks.ScanRecords(0, func(header *protocol.Header, _ []byte) error {
+		hashes = append(hashes, header.Hash)
+		return nil
+	}))
+	require.Contains(t, hashes, joiner.State.GetHead().Checkpoint.Block)
 }

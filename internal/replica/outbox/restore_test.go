@@ -28,3 +28,8 @@ func TestRestoredLogWithoutPendingOperationsNeedsOnlyItsLastSegment(t *testing.T
 	require.NoError(t, m.restoreRecords(func(visit func(uint32, []byte) error) error { return visit(7, []byte{logFormatVersion}) }))
 	require.EqualValues(t, 7, m.GetFirstSegment())
 }
+
+func TestLogRecordOfALaterFormatIsRefused(t *testing.T) {
+	_, err := decodeLogRecord([]byte{logFormatVersion + 1})
+	require.ErrorContains(t, err, "format version")
+}

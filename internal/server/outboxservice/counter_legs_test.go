@@ -2,7 +2,10 @@ package outboxservice
 
 import (
 	"bytes"
+	"errors"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -21,4 +24,17 @@ func TestSignedCounterLegSurvivesPowerLoss(t *testing.T) {
 	f.commitMemberState(protocol.MemberSuspended)
 	_, err = f.SignCounterLeg(exchange, leg, nil)
 	requireError(t, outbox.ErrUnauthorized, err)
+}
+
+func TestCursorReachesEverySignedExchange(t *testing.T) {
+	f := newFixture(t)
+	for number := range byte(3) {
+		exchange := protocol.Operation{Kind: protocol.KindExchange, Member: 1, ID: protocol.OperationID{number}, ExpiresAtMs: f.getExpiryMs(10)}
+		_, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, func() error { return nil })
+		require.NoError(t, err)
+	}
+	firstPage, cursor, firstErr := f.ReadSignedExchanges(nil, 2)
+	secondPage, cursor, secondErr := f.ReadSignedExchanges(cursor, 2)
+	require.NoError(t, errors.Join(firstErr, secondErr))
+	require.Equal(t, []int{2, 1, 0}, []int{len(firstPage), len(secondPage), len(cursor)})
 }

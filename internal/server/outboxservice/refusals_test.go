@@ -2,8 +2,11 @@ package outboxservice
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -78,12 +81,16 @@ func TestPrunedMarkerStillRefusesAPlainRepeat(t *testing.T) {
 	requireResults(t, f.submitOperations(repeat), outbox.ErrInvalidExpiry)
 }
 
-func TestRejectionOfALaterAttemptReplacesAStoredExpiry(t *testing.T) {
-	f := newFixture(t)
+func (f *fixture) expireFirstTransfer() {
 	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
 	f.commitBatches(11)
 	f.commitBatches(1, f.receiveMarker())
-	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
+	requireResults(f.t, f.waitForResults(results), outbox.StatusExpired)
+}
+
+func TestRejectionOfALaterAttemptReplacesAStoredExpiry(t *testing.T) {
+	f := newFixture(t)
+	f.expireFirstTransfer()
 	rejection := f.buildDiff(1, f.signBatch(newTransfer(1, 5, f.getExpiryMs(50))))
 	rejection.Outcomes[0] = protocol.OutcomeInsufficientFunds
 	f.storeDiff(rejection)
@@ -94,4 +101,26 @@ func TestNoRowIsAdmittedAfterAnOverloadedOne(t *testing.T) {
 	rowErrors := []error{nil, outbox.ErrOverloaded, nil}
 	options := outbox.SubmitOptions{Authorize: func(indexes ...int) error { return rowErrors[indexes[0]] }}
 	requireResults(t, newFixture(t).Submit(t.Context(), newTransfers(1, 3, 0), options), outbox.StatusPending, outbox.ErrOverloaded, outbox.ErrOverloaded)
+}
+
+// Its reference may have left the maximum lifetime, and the attempt still needs its marker.
+func TestOnlyAnExpiredBatchNeedsNoKnownReference(t *testing.T) {
+	f := newFixture(t)
+	f.commitBatches(11)
+	for _, testCase := range []struct {
+		expirySlot protocol.Slot
+		expected   any
+	}{{11, outbox.ErrUnknownReference}, {10, outbox.StatusPending}} {
+		batch := f.signBatch(newTransfer(1, 5, f.getExpiryMs(testCase.expirySlot)))
+		batch.Reference.Block = protocol.Hash{1}
+		requireResults(t, f.SubmitBatch(t.Context(), batch, outbox.SubmitOptions{}), testCase.expected)
+	}
+}
+
+func TestNoExpiryFollowsTheHighestSequence(t *testing.T) {
+	f := newFixture(t)
+	f.expireFirstTransfer()
+	expiries, err := f.ReadExpiries(math.MaxUint64, 10)
+	require.NoError(t, err)
+	require.Empty(t, expiries)
 }

@@ -2,9 +2,12 @@ package tokenstore
 
 import (
 	"errors"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
@@ -54,4 +57,28 @@ func TestDailyLimitAppliesToTheSumOfABatch(t *testing.T) {
 	spending, err := store.BeginSpending(store.FindToken(m.createToken(store, client.TokenLimit{Daily: "100"})), []Payment{payment, payment})
 	m.requireError(nil, err)
 	m.requireError(ErrLimitExceeded, spending.AuthorizePayments(0, 1))
+}
+
+func TestRevocationSurvivesPowerLoss(t *testing.T) {
+	m, store, secret := newApprovedPayment(t)
+	_, err := store.RevokeToken("clerk")
+	m.requireError(nil, err)
+	require.True(t, m.restartAfterPowerLoss(store).FindToken(secret).IsRevoked())
+}
+
+func TestNewTokenPaysAfterTheClockIsSetBack(t *testing.T) {
+	m := newMember(t, 1)
+	store := m.openStore(vfs.NewCrashableMem())
+	m.now = m.now.Add(-time.Hour)
+	m.requireError(nil, m.payAmount(store, m.createToken(store, client.TokenLimit{Daily: "100"}), 100))
+}
+
+func TestTokenCountIsBounded(t *testing.T) {
+	store, records := newMember(t, 1).openStore(vfs.NewCrashableMem()), make([]tokenRecord, maxTokenCount)
+	for index := range records {
+		records[index].Definition.Hash = hashSecret(strconv.Itoa(index))
+	}
+	store.mergeState(sharedState{Tokens: records})
+	_, err := store.CreateToken(store.root, client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeRead}}, nil)
+	require.ErrorIs(t, err, ErrLimitExceeded)
 }
