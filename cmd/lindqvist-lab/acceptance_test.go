@@ -9,7 +9,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
@@ -17,10 +16,9 @@ import (
 func TestRemittancesSurviveTheLossOfTheCreditorsNode(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	protocol.EnableLatestVersion()
 	ctx, cancel := context.WithTimeout(t.Context(), devnettest.Timeout)
 	defer cancel()
-	cluster, err := labnet.Start(ctx, labnet.Spec{NodeCount: 5, SignerCount: 4, ProtocolVersion: protocol.Version2, Faults: []labnet.Fault{
+	cluster, err := labnet.Start(ctx, labnet.Spec{NodeCount: 5, SignerCount: 4, Faults: []labnet.Fault{
 		{AtSeconds: 0, Action: "wipe", Members: []int{4}}, {AtSeconds: 5, Action: "restart", Members: []int{4}},
 	}})
 	devnettest.RequireNoError(t, err)

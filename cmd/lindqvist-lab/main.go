@@ -8,12 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labcommands"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/operatorcommands"
 )
 
 func main() {
-	protocol.EnableLatestVersion()
 	root := &cobra.Command{Use: "lindqvist-lab", Short: "Benchmarks, emulated networks and fault injection for Lindqvist"}
 	root.AddCommand(
 		labcommands.NewBenchCommand(), labcommands.NewHostCommand(), labcommands.NewCampaignCommand(), labcommands.NewDevnetCommand(), labcommands.NewNodeCommand(),

@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
@@ -17,10 +16,6 @@ import (
 const runningText = "Press Ctrl-C"
 
 func TestMain(m *testing.M) {
-	// TestIntegrationGuide runs its processes on the version that is not frozen yet.
-	if os.Getenv("LINDQVIST_TEST_LATEST_VERSION") != "" {
-		protocol.EnableLatestVersion()
-	}
 	devnettest.RunMain(m, main)
 }
 

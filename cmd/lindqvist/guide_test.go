@@ -2,7 +2,6 @@ package main_test
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,8 +10,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
@@ -58,11 +55,7 @@ func TestIntegrationGuide(t *testing.T) {
 	if len(expectedOutputs) == 0 {
 		t.Fatal("the guide has no text block")
 	}
-	// Acceptances and returns need protocol version 2, so the guide resumes a devnet that has it in its genesis.
-	created := must(devnet.Open(t.Context(), devnet.Options{Layout: devnet.Layout{Directory: t.TempDir(), NodeCount: 4, ProtocolVersion: protocol.Version2}}))
-	devnettest.RequireNoError(t, created.Stop())
-	setup := fmt.Sprintf("export LINDQVIST_TEST_LATEST_VERSION=1; ln -s %q devnet\n", created.Directory)
-	outputs := strings.Split(runScript(t, setup+strings.Join(scripts, "echo "+separator+"\n")), separator)
+	outputs := strings.Split(runScript(t, strings.Join(scripts, "echo "+separator+"\n")), separator)
 	for index, expected := range expectedOutputs {
 		pattern := regexp.MustCompile(`\s*\\\.\\\.\\\.\s*`).ReplaceAllLiteralString(regexp.QuoteMeta(expected), `(?s:.*)`)
 		if !regexp.MustCompile(pattern).MatchString(outputs[index]) {

@@ -131,9 +131,9 @@ func (c *Core) restoreAnchors(final *dag.Block, stored StoredState) {
 }
 
 func checkProtocolVersion(epoch *protocol.Epoch) error {
-	if epoch.ProtocolVersion > protocol.GetMaxVersion() {
+	if epoch.ProtocolVersion > protocol.LatestVersion {
 		return fmt.Errorf("epoch %d activates protocol version %d, but this build implements version %d: upgrade lindqvist and start it again",
-			epoch.Number, epoch.ProtocolVersion, protocol.GetMaxVersion())
+			epoch.Number, epoch.ProtocolVersion, protocol.LatestVersion)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 // Execution stops there, but the node keeps voting: a reorganization can still undo the activation,
 // and its finalization needs this node's votes. handleCommit stops the node once it is final.
 func isLastExecutable(summary *ledger.Summary) bool {
-	return summary.Configuration.ProtocolVersion > protocol.GetMaxVersion()
+	return summary.Configuration.ProtocolVersion > protocol.LatestVersion
 }
 
 // GetEpochNumber returns the epoch whose messages the Core processes.

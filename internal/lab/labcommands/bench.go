@@ -51,7 +51,7 @@ func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
 	flags.Float64Var(&options.RatePerSecond, "rate", 0, "transfers per second (default: the scenario's)")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of the main phase, during which the fault lasts (default: the scenario's)")
 	flags.DurationVar(&options.Recovery, "recovery", 0, "length of the load after the main phase (default: the scenario's)")
-	flags.Uint32Var(&spec.ProtocolVersion, "protocol-version", protocol.Version, "protocol version in genesis")
+	flags.Uint32Var(&spec.ProtocolVersion, "protocol-version", protocol.LatestVersion, "protocol version in genesis")
 	flags.Uint16Var(&spec.QuotaWeight, "quota-weight", 0, "quota weight of every member in genesis (default: the maximum, but the usual one in greedy)")
 	flags.Uint64Var(&spec.Seed, "seed", 1, "the seed of the traffic, balances, keys and tokens")
 	flags.StringVar(&spec.Network, "network", "", "`NAME` of the network: lan, wan or harsh (default: the scenario's)")

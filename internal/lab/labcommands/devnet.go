@@ -21,7 +21,7 @@ func NewDevnetCommand() *cobra.Command {
 	spec := labnet.Spec{ReportExit: operatorcommands.NewExitReporter(command)}
 	flags.StringVar(&spec.Network, "network", labnet.NetworkLAN, "`NAME` of the emulated network: lan, wan or harsh")
 	flags.Float64Var(&spec.LossPercent, "loss-percent", 0, "packet loss between regions")
-	flags.Uint32Var(&spec.ProtocolVersion, "protocol-version", protocol.Version, "protocol version in genesis")
+	flags.Uint32Var(&spec.ProtocolVersion, "protocol-version", protocol.LatestVersion, "protocol version in genesis")
 	flags.Uint16Var(&spec.QuotaWeight, "quota-weight", protocol.DefaultQuotaWeight, "quota weight of every member in genesis")
 	flags.Uint64Var(&spec.Seed, "seed", 1, "the seed of all keys and tokens")
 	flags.StringVar(&spec.LogDirectory, "log-dir", "", "write the nodes' logs to `DIR` (default: each member's directory)")

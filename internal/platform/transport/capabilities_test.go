@@ -33,7 +33,7 @@ func TestOptionalMessageReachesOnlyPeersThatAdvertiseIt(t *testing.T) {
 		t.Errorf("%v unsupported messages were dropped, expected 1", actual)
 	}
 	for member, expected := range map[protocol.MemberIndex]protocol.Capabilities{
-		1: protocol.NewCapabilities(7, optionalMessageType), 2: protocol.NewCapabilities(protocol.Version),
+		1: protocol.NewCapabilities(7, optionalMessageType), 2: protocol.NewCapabilities(protocol.LatestVersion),
 	} {
 		if actual, _ := sender.GetCapabilities(member); actual != expected {
 			t.Errorf("member %d has capabilities %+v, expected %+v", member, actual, expected)

@@ -14,7 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// The wire versions cover the handshake and the frames. They are independent of protocol.Version, because
+// The wire versions cover the handshake and the frames. They are independent of protocol.LatestVersion, because
 // a build with a later protocol version must connect to earlier builds until that version is activated.
 const (
 	baseWireVersion = 1

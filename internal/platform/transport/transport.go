@@ -35,7 +35,7 @@ type Config struct {
 	ListenAddress string
 	// RotatedIdentitySeeds are further identity keys. The transport presents the registered one.
 	RotatedIdentitySeeds [][32]byte
-	// ProtocolVersion is the highest version that the handshake advertises, and zero selects protocol.GetMaxVersion.
+	// ProtocolVersion is the highest version that the handshake advertises, and zero selects protocol.LatestVersion.
 	ProtocolVersion uint32
 	// OptionalMessageTypes are the types that Handle accepts besides the required ones. Any other type is ignored.
 	OptionalMessageTypes []protocol.MessageType
@@ -109,7 +109,7 @@ func Listen(config Config) (*Transport, error) {
 	}
 	t := &Transport{
 		config: config, timing: defaultTiming, listener: listener, tlsConfig: newTLSConfig(config.Network.GenesisHash), identities: identities,
-		capabilities: protocol.NewCapabilities(cmp.Or(config.ProtocolVersion, protocol.GetMaxVersion()), config.OptionalMessageTypes...),
+		capabilities: protocol.NewCapabilities(cmp.Or(config.ProtocolVersion, protocol.LatestVersion), config.OptionalMessageTypes...),
 		resolver:     resolver, startTime: time.Now(), incarnation: rand.Uint64(),
 		receiveBudget: receiveBudget{limitBytes: maxIncompleteFrameBytes},
 	}

@@ -58,7 +58,6 @@ func NewFixture(memberCount, producerCount, signerCount int) *Fixture {
 
 // NewVersion2Fixture is NewFixture for a network that starts on protocol version 2.
 func NewVersion2Fixture(memberCount, producerCount, signerCount int) *Fixture {
-	protocol.EnableLatestVersion()
 	fixture := NewFixture(memberCount, producerCount, signerCount)
 	fixture.Genesis.Configuration.ProtocolVersion = protocol.Version2
 	return fixture

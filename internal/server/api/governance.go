@@ -33,7 +33,7 @@ func (s *server) getGovernance(writer http.ResponseWriter, _ *http.Request) erro
 	if s.DescribeGovernanceNode != nil {
 		answer.Node = s.DescribeGovernanceNode()
 	}
-	answer.Node.Member, answer.Node.ProtocolVersion = s.getMemberName(s.Self), protocol.GetMaxVersion()
+	answer.Node.Member, answer.Node.ProtocolVersion = s.getMemberName(s.Self), protocol.LatestVersion
 	for _, proposal := range head.Governance.GetOpenProposals(s.Network.GetSlotTimeMs(head.Checkpoint.Slot)) {
 		answer.Proposals = append(answer.Proposals, s.describeProposal(&proposal, head.Configuration))
 	}

@@ -20,8 +20,8 @@ const (
 // CheckAvailability implements api.NodeView. A node keeps connections to only some members, so it dials
 // the others before it refuses.
 func (n *node) CheckAvailability(current, next *protocol.Configuration) error {
-	if maxVersion := protocol.GetMaxVersion(); next.ProtocolVersion > maxVersion+1 {
-		return fmt.Errorf("protocol_version is %d, but this node implements version %d: upgrade it first", next.ProtocolVersion, maxVersion)
+	if next.ProtocolVersion > protocol.LatestVersion+1 {
+		return fmt.Errorf("protocol_version is %d, but this node implements version %d: upgrade it first", next.ProtocolVersion, protocol.LatestVersion)
 	}
 	deadline := time.Now().Add(reachabilityTimeout)
 	for {
@@ -39,7 +39,7 @@ func (n *node) CheckAvailability(current, next *protocol.Configuration) error {
 func (n *node) isAvailable(member protocol.MemberIndex, protocolVersion uint32) bool {
 	capabilities, _ := n.transport.GetCapabilities(member)
 	_, isLive := n.transport.GetRoundTripTime(member)
-	return member == n.self || (isLive && capabilities.ProtocolVersion >= min(protocolVersion, protocol.GetMaxVersion()))
+	return member == n.self || (isLive && capabilities.ProtocolVersion >= min(protocolVersion, protocol.LatestVersion))
 }
 
 // describeGovernanceNode tells an administrator whether a rotation or a signer's role is safe for this node.

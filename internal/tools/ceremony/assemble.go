@@ -30,7 +30,7 @@ func Assemble(terms Terms, descriptors []*Descriptor) (*protocol.Genesis, *Balan
 	if err := protocol.ValidateName(terms.Name); err != nil {
 		return nil, nil, fmt.Errorf("ledger %w", err)
 	}
-	configuration := protocol.Configuration{ProtocolVersion: protocol.Version, Parameters: terms.Parameters}
+	configuration := protocol.Configuration{ProtocolVersion: protocol.LatestVersion, Parameters: terms.Parameters}
 	for _, descriptor := range descriptors {
 		configuration.Members = append(configuration.Members, descriptor.Member)
 	}

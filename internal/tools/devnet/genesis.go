@@ -88,7 +88,7 @@ func (l *Layout) DescribeMember(member int) Node {
 }
 
 func (l *Layout) buildGenesis(placements []Placement, keys []config.PrivateKeys, currencies []protocol.Currency) *protocol.Genesis {
-	configuration := protocol.Configuration{ProtocolVersion: cmp.Or(l.ProtocolVersion, protocol.Version), Parameters: *l.Parameters, Currencies: currencies}
+	configuration := protocol.Configuration{ProtocolVersion: cmp.Or(l.ProtocolVersion, protocol.LatestVersion), Parameters: *l.Parameters, Currencies: currencies}
 	for member, placement := range placements[:l.NodeCount] {
 		description := l.DescribeMember(member)
 		configuration.Members = append(configuration.Members, protocol.Member{

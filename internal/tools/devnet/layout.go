@@ -94,7 +94,7 @@ func (l *Layout) createLayout(ports *loopback.PortReservations) (*protocol.Genes
 	if err := l.ApplyDefaults(); err != nil {
 		return nil, err
 	}
-	if version := cmp.Or(l.ProtocolVersion, protocol.Version); l.SecondaryCount > 0 && version < protocol.Version2 {
+	if version := cmp.Or(l.ProtocolVersion, protocol.LatestVersion); l.SecondaryCount > 0 && version < protocol.Version2 {
 		return nil, fmt.Errorf("secondary nodes need protocol version %d, and this devnet would start on version %d", protocol.Version2, version)
 	}
 	if err := config.CheckAbsent(l.listPaths(l.NodeCount)...); err != nil {

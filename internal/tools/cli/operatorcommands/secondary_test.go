@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/server/node"
@@ -130,8 +129,7 @@ func registerSecondary(t *testing.T, primary *runningNode, genesisPath, keyFlag 
 
 func TestSecondaryNodeIsRegisteredPromotedAndRemoved(t *testing.T) {
 	testtier.RequireFull(t)
-	protocol.EnableLatestVersion()
-	ledger, err := devnet.Open(t.Context(), devnet.Options{Layout: devnet.Layout{NodeCount: 4, SecondaryCount: 1, ProtocolVersion: protocol.Version2}})
+	ledger, err := devnet.Open(t.Context(), devnet.Options{Layout: devnet.Layout{NodeCount: 4, SecondaryCount: 1}})
 	devnettest.RequireNoError(t, err)
 	t.Cleanup(func() { devnettest.RequireNoError(t, ledger.Stop()) })
 	genesis, err := os.ReadFile(ledger.GenesisFile)

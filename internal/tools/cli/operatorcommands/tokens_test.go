@@ -8,7 +8,6 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
@@ -16,8 +15,7 @@ import (
 
 func TestTokenAppliesToAllNodesOfAMemberAndSurvivesALostDisk(t *testing.T) {
 	testtier.RequireFull(t)
-	protocol.EnableLatestVersion()
-	ledger, err := devnet.Open(t.Context(), devnet.Options{Layout: devnet.Layout{NodeCount: 4, SecondaryCount: 1, ProtocolVersion: protocol.Version2}})
+	ledger, err := devnet.Open(t.Context(), devnet.Options{Layout: devnet.Layout{NodeCount: 4, SecondaryCount: 1}})
 	devnettest.RequireNoError(t, err)
 	t.Cleanup(func() { devnettest.RequireNoError(t, ledger.Stop()) })
 	var nodes []*runningNode

@@ -27,7 +27,7 @@ func NewVersionCommand() *cobra.Command {
 		Use: "version", Short: "Print the version of this program and of its formats", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			_, err := fmt.Fprintf(command.OutOrStdout(), "%s %s\nprotocol version %d, disk format %d, %s %s/%s\n", command.Root().Name(),
-				getVersion(), protocol.GetMaxVersion(), node.DiskFormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+				getVersion(), protocol.LatestVersion, node.DiskFormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}
