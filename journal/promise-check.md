@@ -210,6 +210,17 @@ After the fixes, all 22 verdicts were exercised and held in both scenarios, with
 With seed 3, the activation held, and `mixed-faults` had one violation of `tentative`: the event of a retry, 0.7 s after its rejection was
 final elsewhere. The rule allowed one tentative event per ID, but a node that lags can hold both entries as tentative. It now allows an event
 that names the earlier one. That cause is inferred, because the record was gone; the message now lists the contradicted events.
+The same seed then held.
+
+### The cost of acceptance
+
+The scenario `acceptance` has the hot accounts require acceptance, which is half of the traffic; a policy for each of 10 million accounts
+would outlast the run. So it reports the p99 of those transfers alone. Each row is one run of 7 nodes on one loaded machine, on `wan`.
+
+| Rate, load | p99 with acceptance | Over the limit of `steady` | Over the run's other transfers |
+|---|---|---|---|
+| 1,000/s, 45 s | 1.95 s | 1.62 | 1.82 |
+| 2,000/s, 60 s, on a later build | 1.59 s | 1.32 | 1.88 |
 
 ### Review of the fault tests changed since release 0.1.0
 
