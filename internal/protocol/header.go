@@ -47,17 +47,24 @@ type Header struct {
 	PreferredStride uint8
 	// QueueDelayMs is the producer's report of how long work waits in its node. Version 1 omits it.
 	QueueDelayMs uint16
-	Signature    Signature
+	// LateProducers are those whose recent blocks this producer accepted late. Version 1 omits them.
+	LateProducers []MemberIndex
+	Signature     Signature
 
 	// Hash identifies the block. It covers the signature, so that a header which is vouched for by
 	// a certificate cannot be stored with another, invalid signature.
 	Hash Hash
 }
 
+// MaxLateProducerCount bounds Header.LateProducers.
+const MaxLateProducerCount = 64
+
 func (h *Header) appendContent(buffer []byte) []byte {
 	if h.PreferredStride > 0 {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, strideMarker), h.PreferredStride-1)
-		buffer = codec.AppendUint(buffer, h.QueueDelayMs)
+		buffer = codec.AppendList(codec.AppendUint(buffer, h.QueueDelayMs), h.LateProducers, func(member MemberIndex, buffer []byte) []byte {
+			return codec.AppendUint(buffer, member)
+		})
 	}
 	buffer = h.Anchor.AppendTo(codec.AppendUint(codec.AppendUint(buffer, h.Producer), h.Slot))
 	buffer = h.BodyHash.AppendTo(codec.AppendList(buffer, h.Parents, Hash.AppendTo))
@@ -80,15 +87,18 @@ func ReadHeader(reader *codec.Reader) *Header {
 	startOffset := reader.GetOffset()
 	var preferredStride uint8
 	var queueDelayMs uint16
+	var lateProducers []MemberIndex
 	producer := MemberIndex(reader.ReadBounded("member", strideMarker))
 	if producer == strideMarker {
 		preferredStride = 1 + uint8(reader.ReadBounded("preferred stride less one", MaxStride-1))
 		queueDelayMs = uint16(reader.ReadBounded("queue delay", math.MaxUint16))
+		lateProducers = codec.ReadList(reader, "late producer count", MaxLateProducerCount, ReadMemberIndex)
 		producer = ReadMemberIndex(reader)
 	}
 	header := &Header{
 		PreferredStride: preferredStride,
 		QueueDelayMs:    queueDelayMs,
+		LateProducers:   lateProducers,
 		Producer:        producer,
 		Slot:            ReadSlot(reader),
 		Anchor:          ReadAnchor(reader),

@@ -117,6 +117,8 @@ type Fetcher struct {
 	nextPassAt        time.Time
 	bulkInFlightBytes int
 	backfillBudget    memberBudget
+	unrequestedBudget memberBudget
+	unclaimed         []unclaimedBlock // Oldest first.
 	statistics        Statistics
 }
 
@@ -128,13 +130,14 @@ func NewFetcher(config Config) *Fetcher {
 			network: config.Network, self: config.Self, view: config.Peers,
 			random: rand.New(rand.NewPCG(uint64(config.Self), 0)), states: map[protocol.MemberIndex]*peerState{},
 		},
-		pending:          map[protocol.Hash]*pendingBlock{},
-		slots:            newSlotRegistry(),
-		history:          history{isQueued: map[protocol.Hash]bool{}},
-		memberRoots:      map[protocol.MemberIndex][]root{},
-		unresolvedCounts: map[protocol.MemberIndex]int{},
-		anchorRequests:   map[protocol.View]*request{},
-		backfillBudget:   newMemberBudget(backfillBytesPerSecond, time.Second),
+		pending:           map[protocol.Hash]*pendingBlock{},
+		slots:             newSlotRegistry(),
+		history:           history{isQueued: map[protocol.Hash]bool{}},
+		memberRoots:       map[protocol.MemberIndex][]root{},
+		unresolvedCounts:  map[protocol.MemberIndex]int{},
+		anchorRequests:    map[protocol.View]*request{},
+		backfillBudget:    newMemberBudget(backfillBytesPerSecond, time.Second),
+		unrequestedBudget: newMemberBudget(unrequestedBytesPerSecond, unrequestedBurst),
 	}
 }
 
@@ -142,9 +145,7 @@ func NewFetcher(config Config) *Fetcher {
 func (f *Fetcher) HandleMessage(now time.Time, from protocol.MemberIndex, message protocol.VerifiedMessage) {
 	switch message := message.GetMessage().(type) {
 	case *BlockResponse:
-		if entry := f.admitHeader(now, from, message.Header); entry != nil {
-			f.addBody(now, from, entry, message.Block)
-		}
+		f.handleBlock(now, from, message.Block)
 	case *CertifiedBlockResponse:
 		if entry := f.pending[message.Block.Hash]; entry != nil && entry.isCertifiedAncestor {
 			f.setHeader(now, entry, message.Block.Header)
@@ -299,8 +300,11 @@ func (f *Fetcher) addBody(now time.Time, from protocol.MemberIndex, entry *pendi
 		return
 	}
 	if entry.request.attemptCount == 0 && !entry.isCertifiedAncestor && !f.isLive(now, entry.header) {
-		f.statistics.DroppedBlockCount++ // Unrequested backfill would bypass its budget.
-		return
+		isBudgeted := f.unrequestedBudget.trySpend(now, entry.chargedPeer, max(int(entry.header.BodySizeBytes), minBulkCostBytes))
+		if !isBudgeted {
+			f.statistics.DroppedBlockCount++
+			return
+		}
 	}
 	if entry.request.bulkBytes > 0 && entry.request.peer == from {
 		f.peers.getState(from).recordDelivery(entry.request.bulkBytes)

@@ -98,6 +98,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
 	if epoch.IsVersion2() {
 		header.PreferredStride = c.selector.GetPreferredStride(slot)
+		header.LateProducers = c.selector.ListLateProducers(epoch, slot)
 		header.QueueDelayMs = c.production.queueDelayMs
 	}
 	if delegate := c.production.delegate; delegate != nil && delegate(header, batches) {

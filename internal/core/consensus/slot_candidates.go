@@ -42,6 +42,9 @@ func (c *Core) updateForkChoice(now time.Time) {
 	}
 	cache := &c.forkChoice
 	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
+	if !c.isStalled(now) {
+		c.selector.RecordLateBlocks(c.getForkChoiceState(now))
+	}
 	if cache.chainVersion == c.chain.version && now.Before(cache.retryAt) {
 		return
 	}
@@ -62,7 +65,7 @@ func (c votingChain) Extends(hash, ancestorHash protocol.Hash) bool {
 // longer than a round of one slot less.
 func (c votingChain) GetBlockDelayBound(now time.Time, networkDelayBound time.Duration) time.Duration {
 	stride := c.selector.GetSchedule().GetRound(c.network.GetSlotAt(now)).GetStride()
-	return max(networkDelayBound, time.Duration(stride-1)*c.network.GetSlotDuration()*3/2)
+	return max(networkDelayBound, time.Duration(min(stride, 2*stride-2))*c.network.GetSlotDuration()*3/4)
 }
 
 // SelectVotes implements finality.SlotChain.

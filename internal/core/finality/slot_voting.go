@@ -157,7 +157,7 @@ func (m *Machine) castSelectedVotes(selection VoteSelection, delayBound time.Dur
 	extends, last := m.config.SlotChain.Extends, m.slotVoter.history.GetLastVote()
 	if last.View.Number > m.anchorView && !extends(selection.Candidates[0].Checkpoint.Block, last.Checkpoint.Block) {
 		anchor, _ := m.findNotarized(m.anchorView)
-		switchTime := m.slotVoter.pacer.GetSwitchTime(slotvote.GetSlot(last.View.Number), extends(last.Checkpoint.Block, anchor.Checkpoint.Block), delayBound)
+		switchTime := m.slotVoter.pacer.GetSwitchTime(extends(last.Checkpoint.Block, anchor.Checkpoint.Block), delayBound)
 		if m.clock.now.Before(switchTime) {
 			m.scheduleSlotVoting(switchTime)
 			return

@@ -40,7 +40,10 @@ func (s *Selector) isCandidate(state State, block *dag.Block) bool {
 // isDecided reports whether no missing block of round could replace best.
 func (s *Selector) isDecided(state State, round protocol.Round, best *dag.Block) bool {
 	return s.isUnused(round) || !s.lacksBlock(state, round, func(slot protocol.Slot, producer protocol.MemberIndex) bool {
-		return best == nil || s.outranks(slot, producer, best)
+		if best == nil {
+			return !s.isLateProducer(slot, producer)
+		}
+		return s.outranks(slot, producer, best)
 	})
 }
 

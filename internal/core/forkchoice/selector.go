@@ -31,6 +31,7 @@ type Config struct {
 type Selector struct {
 	Config
 	schedule protocol.Schedule
+	lateness latenessState
 	// slots has the accepted blocks above the final block.
 	slots       map[protocol.Slot]*slotBlocks
 	inventories map[protocol.MemberIndex]receivedInventory
@@ -65,6 +66,7 @@ func NewSelector(config Config) *Selector {
 	return &Selector{
 		Config: config, slots: map[protocol.Slot]*slotBlocks{}, inventories: map[protocol.MemberIndex]receivedInventory{},
 		confirmed: map[*dag.Block]bool{}, strides: strideState{samples: map[protocol.MemberIndex]blockSample{}},
+		lateness: latenessState{reportedUntil: map[protocol.MemberIndex]protocol.Slot{}},
 	}
 }
 
@@ -92,8 +94,8 @@ func (s *Selector) FindParent(state State, isUsable func(*dag.Block) bool) *dag.
 	return s.findBest(state, state.Descendants, func(block *dag.Block) uint64 { return block.BlueScore }, isUsable)
 }
 
-// findBest returns the usable block with the highest score, or nil. Ties go to the later round, and then to the
-// higher rank. It passes over the blocks of known equivocators, unless one is the anchor's.
+// findBest returns the usable block with the highest score, or nil. Ties go to a timely producer, the later round,
+// and then the higher rank. It passes over the blocks of known equivocators, unless one is the anchor's.
 func (s *Selector) findBest(state State, blocks []*dag.Block, getScore func(*dag.Block) uint64, isUsable func(*dag.Block) bool) (best *dag.Block) {
 	var eligible []*dag.Block
 	var highestScore uint64
@@ -116,7 +118,9 @@ func (s *Selector) findBest(state State, blocks []*dag.Block, getScore func(*dag
 // outranks reports whether the block of producer in slot wins a tie with other. Within a round, the rank is
 // GHOSTDAG's own tie-break: the earlier slot, then the higher priority.
 func (s *Selector) outranks(slot protocol.Slot, producer protocol.MemberIndex, other *dag.Block) bool {
-	switch {
+	switch isLate := s.isLateProducer(slot, producer); {
+	case isLate != s.isLateProducer(other.Slot, other.Producer):
+		return !isLate
 	case slot == other.Slot:
 		return s.Network.GetBlockPriority(slot, producer) > s.Network.GetBlockPriority(slot, other.Producer)
 	case s.schedule.GetRound(slot) == s.schedule.GetRound(other.Slot):
@@ -137,7 +141,7 @@ func (s *Selector) lacksBlock(state State, round protocol.Round, isRelevant func
 			if s.hasBlock(slot, producer) || s.IsEquivocator(state.Now, producer) {
 				continue
 			}
-			if _, isLive := s.Peers.GetRoundTripTime(producer); (isLive || producer == s.Self) && isRelevant(slot, producer) {
+			if s.isLive(producer) && isRelevant(slot, producer) {
 				return true
 			}
 		}
@@ -154,4 +158,9 @@ func (s *Selector) hasBlock(slot protocol.Slot, producer protocol.MemberIndex) b
 		}
 	}
 	return false
+}
+
+func (s *Selector) isLive(producer protocol.MemberIndex) bool {
+	_, isLive := s.Peers.GetRoundTripTime(producer)
+	return isLive || producer == s.Self
 }

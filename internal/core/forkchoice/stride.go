@@ -12,12 +12,16 @@ import (
 
 const (
 	// leadPeriodCount is the distance from the blocks that select a stride to its period. Those blocks are
-	// normally final one period ahead, so routers learn the stride in time.
-	leadPeriodCount = 2
+	// normally final before routers need the stride.
+	leadPeriodCount = 1
 	// A producer asks for longer rounds if blocks take raiseMarginPercent of a slot more than a round, and for
 	// shorter ones if they take less than lowerMarginPercent more than those. Producers wait for late blocks.
 	raiseMarginPercent = 40
 	lowerMarginPercent = 20
+	// While over 1 / lateProducerDivisor of the producers are late, a quorum may need every other signer. Rounds then
+	// have lateProducerMargin to spare, because a block that bypasses its predecessor costs a finalization.
+	lateProducerDivisor = 8
+	lateProducerMargin  = 120 * time.Millisecond
 	// spreadPerByte is how much later than at the median node a block arrives at the last one.
 	spreadPerByte = 60 * time.Nanosecond
 	// delaySampleCount producers' latest blocks give the median delay.
@@ -55,23 +59,30 @@ func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *d
 		for block.Slot > cutoffSlot && block.SelectedParent != nil {
 			block = block.SelectedParent
 		}
-		s.schedule.Strides[index] = computeStride(block, len(epoch.Producers))
+		blocks := listLatestBlocks(block, len(epoch.Producers))
+		s.schedule.Strides[index], s.lateness.producers[index] = computeStride(blocks), computeLateProducers(epoch, blocks)
 		s.strides.isComplete = final.Slot >= cutoffSlot
 	}
 }
 
-// computeStride returns the median of the producers' latest preferences in the last rotation up to block.
-func computeStride(block *dag.Block, producerCount int) uint8 {
-	preferences := map[protocol.MemberIndex]uint8{}
+// listLatestBlocks returns each producer's latest block in the last rotation up to block.
+func listLatestBlocks(block *dag.Block, producerCount int) (blocks []*dag.Block) {
+	isListed := map[protocol.MemberIndex]bool{}
 	for visitedCount := 0; block != nil && visitedCount < producerCount; block = block.SelectedParent {
 		for _, other := range slices.Backward(append(slices.Clone(block.GetMergeset()), block)) {
-			if _, isKnown := preferences[other.Producer]; !isKnown {
-				preferences[other.Producer] = max(1, other.PreferredStride)
+			if !isListed[other.Producer] {
+				isListed[other.Producer], blocks = true, append(blocks, other)
 			}
 			visitedCount++
 		}
 	}
-	return slices.Sorted(maps.Values(preferences))[len(preferences)/2]
+	return blocks
+}
+
+// computeStride returns the median of the preferences in blocks.
+func computeStride(blocks []*dag.Block) uint8 {
+	slices.SortFunc(blocks, func(a, b *dag.Block) int { return cmp.Compare(a.PreferredStride, b.PreferredStride) })
+	return max(1, blocks[len(blocks)/2].PreferredStride)
 }
 
 // RecordArrival records that the body of another producer's block has arrived, whether or not its parents have.
@@ -95,6 +106,9 @@ func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
 	}
 	slices.SortFunc(samples, func(a, b blockSample) int { return cmp.Compare(a.delay, b.delay) })
 	delay, slotDuration := samples[len(samples)/2].delay+time.Duration(s.medianSizeBytes)*spreadPerByte, s.Network.GetSlotDuration()
+	if len(s.getLateProducers(slot))*lateProducerDivisor > len(s.strides.samples) {
+		delay += lateProducerMargin
+	}
 	for stride < protocol.MaxStride && delay > stride*slotDuration+slotDuration*raiseMarginPercent/100 {
 		stride++
 	}

@@ -10,6 +10,8 @@ import (
 const (
 	// switchDelayFactor lets the last vote be notarized and finalized before a conflicting one prevents that.
 	switchDelayFactor = 3
+	// contestedIntervalPercent of Δ separates the voting slots after a conflict.
+	contestedIntervalPercent = 250
 	// contestedDurationFactor is how long two conflicting notarizations slow the votes down.
 	contestedDurationFactor = 48
 	minContestedInterval    = 3
@@ -59,16 +61,16 @@ func (p *Pacer) GetContestedInterval(now time.Time, delayBound time.Duration) pr
 	if !now.Before(p.contestedUntil) {
 		return 0
 	}
-	return p.computeInterval(minContestedInterval, switchDelayFactor*delayBound)
+	return p.computeInterval(minContestedInterval, delayBound*contestedIntervalPercent/100)
 }
 
-// GetSwitchTime returns when a vote may conflict with the last one, which was for lastSlot.
-func (p *Pacer) GetSwitchTime(lastSlot protocol.Slot, extendsAnchor bool, delayBound time.Duration) time.Time {
-	switchTime := p.lastVoteTime.Add(delayBound)
-	if timeout := p.network.GetSlotTime(lastSlot).Add(switchDelayFactor * delayBound); extendsAnchor && timeout.After(switchTime) {
-		return timeout
+// GetSwitchTime returns when a vote may conflict with the last one. That vote's notarization needs the
+// slowest honest signer, which may have to fetch the block first.
+func (p *Pacer) GetSwitchTime(extendsAnchor bool, delayBound time.Duration) time.Time {
+	if extendsAnchor {
+		return p.lastVoteTime.Add(switchDelayFactor * delayBound)
 	}
-	return switchTime
+	return p.lastVoteTime.Add(delayBound)
 }
 
 // GetNominatorTurn returns the first slot of the current and of the next turn, and whether the signer

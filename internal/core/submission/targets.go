@@ -9,10 +9,10 @@ import (
 
 const (
 	// The margin before a slot is baseMargin + the one-way delay / jitterDivisor + the learned margin.
-	baseMargin    = 20 * time.Millisecond
+	baseMargin    = 25 * time.Millisecond
 	jitterDivisor = 16
 	// sendDeadlineTolerance is the part of the margin that a late timer may use.
-	sendDeadlineTolerance = baseMargin / 2
+	sendDeadlineTolerance = baseMargin / 3
 	// maxTimerDelay bounds how much earlier the router wakes because its timer has been late.
 	maxTimerDelay = 100 * time.Millisecond
 	// A message is assumed to move at linkBytesPerSecond, and at windowSizeBytes per round trip.

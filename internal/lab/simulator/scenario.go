@@ -40,6 +40,7 @@ var scenarioConditions = map[string]conditions{
 	"crash-jitter":     {hasCrash: true, jitter: 300 * time.Millisecond},
 	"crash-late-clock": {hasCrash: true, clockLag: 900 * time.Millisecond},
 	"byzantine":        {behavior: "mixed"},
+	"byzantine-jitter": {behavior: "mixed", jitter: 50 * time.Millisecond},
 	"delay-step":       {behavior: "late-branch", hasDelayStep: true},
 	"wide":             {network: labnet.NetworkHarsh, isWide: true},
 	"wide-byzantine":   {network: labnet.NetworkHarsh, isWide: true, behavior: "mixed"},
