@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
@@ -32,6 +33,8 @@ type Node struct {
 	Handler *api.Handler
 	// Client makes one attempt per request.
 	Client *client.Client
+	// Scheduler has one permit.
+	Scheduler *cpuscheduler.Scheduler
 
 	store       *statestore.Store
 	submissions *outboxservice.Service
@@ -41,7 +44,7 @@ type Node struct {
 }
 
 func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
-	node := &Node{Member: l.network.Configuration.Members[member].Name}
+	node := &Node{Member: l.network.Configuration.Members[member].Name, Scheduler: cpuscheduler.New(1)}
 	node.SetState(client.NodeReady)
 	node.chain.Store(new([]*ledger.Diff))
 	registry, logger := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(l.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
@@ -74,7 +77,7 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	node.Handler = api.NewHandler(api.Config{
 		GetTime: time.Now,
 		Network: l.network, Self: member, Tokens: tokens, Store: node.store, Submissions: node.submissions, Keyring: keyring,
-		Node: node, Gatherer: registry, Registerer: registry, Logger: logger,
+		Node: node, Scheduler: node.Scheduler, Gatherer: registry, Registerer: registry, Logger: logger,
 	})
 	node.Client, err = client.New(client.Config{Node: node.Endpoint, MaxAttemptCount: 1})
 	l.checkError(err)
