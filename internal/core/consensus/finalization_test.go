@@ -4,7 +4,10 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
@@ -32,4 +35,18 @@ func TestNodeFinalizesOnlyItsOwnExecutionResult(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestMissingBlockWaitsOnceAndHistoryRaisesTheTarget(t *testing.T) {
+	c := newScriptedCore(t)
+	for view := range uint64(2) {
+		c.deliverMessages(finality.NewCertificateMessage(newCertificate(protocol.VoteFinalize, protocol.View{Number: 1 + view}, protocol.Checkpoint{Block: protocol.Hash{1}, Slot: 5})))
+	}
+	waitingCount, _ := c.DescribeFinalizations()
+	require.Equal(t, 1, waitingCount)
+	later := c.signVariant(protocol.Header{Slot: 9, Anchor: protocol.Anchor{Block: c.network.GenesisHash}, Parents: []protocol.Hash{c.network.GenesisHash}}, 0)
+	certificate := newCertificate(protocol.VoteFinalize, protocol.View{Number: 3}, protocol.Checkpoint{Block: later.Hash, Slot: later.Slot})
+	c.deliverMessages(certificateCarriers["history response"](certificate, later.Header))
+	_, highestSlot := c.DescribeFinalizations()
+	require.Equal(t, later.Slot, highestSlot)
 }

@@ -124,3 +124,14 @@ func TestNoExpiryFollowsTheHighestSequence(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, expiries)
 }
+
+func TestNewAttemptAtASyncingNodeReportsNoExpiryOfTheEarlierOne(t *testing.T) {
+	f := newFixture(t)
+	first, second := newTransfer(1, 5, f.getExpiryMs(10)), newTransfer(1, 5, f.getExpiryMs(50))
+	results := f.submitOperations(first)
+	f.isSyncing.Store(true)
+	f.storeDiff(f.buildDiff(11, f.signBatch(*first.BuildExpiryMarker(f.getExpiryMs(20), true))))
+	requireResults(t, f.submitOperations(second), outbox.StatusPending)
+	f.commitBatches(1, f.signBatch(second))
+	requireResults(t, f.waitForResults(results), outbox.StatusFinal)
+}

@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -17,9 +19,12 @@ const rotationSlot = 11
 func (f *fixture) GetEpochEndSlot(uint32) protocol.Slot { return rotationSlot }
 
 // newRotatedFixture returns a node whose payment key has replaced that of signBatch at rotationSlot.
-func newRotatedFixture(t *testing.T) *fixture {
+func newRotatedFixture(t *testing.T, pending ...protocol.Operation) *fixture {
 	signer := protocoltest.GetSigner(0, "rotated payment")
 	f := newFixture(t, func(config *Config) { config.PaymentSigner = signer })
+	if len(pending) > 0 {
+		requireError(t, nil, f.submitSigned(pending...)[0].Err)
+	}
 	diff := f.buildDiff(rotationSlot)
 	diff.Configuration = new(*diff.Configuration)
 	diff.Configuration.Number, diff.Configuration.Members = 1, slices.Clone(diff.Configuration.Members)
@@ -84,4 +89,15 @@ func TestReplacedKeyGetsABoundedNumberOfMarkersForABoundedTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUnexpiredAttemptsOfAReplacedKeyDoNotCountTowardItsMarkerLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pending := newTransfers(2, 256, 0)
+		for index := range pending {
+			pending[index].ExpiresAtMs = time.Now().Add(time.Minute).UnixMilli()
+		}
+		f := newRotatedFixture(t, pending...)
+		require.Equal(t, 1, f.countAdopted(f.signBatch(newTransfer(1, 5, f.getExpiryMs(1)))))
+	})
 }
