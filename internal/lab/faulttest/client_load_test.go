@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
@@ -79,7 +80,7 @@ func readRepeatedly(path string) func(context.Context, devnet.Node) {
 // the p99 of a light user. With LINDQVIST_RELEASED_BINARY, it measures that executable instead.
 func BenchmarkClientLoad(b *testing.B) {
 	b.Setenv("GOMAXPROCS", "2")
-	network, err := devnet.Open(b.Context(), devnet.Options{Layout: devnet.Layout{NodeCount: signerCount}})
+	network, err := devnet.Open(b.Context(), devnet.Options{Layout: devnet.Layout{NodeCount: signerCount, ProtocolVersion: protocol.Version1}})
 	requireNoError(b, err)
 	defer func() { requireNoError(b, network.Stop()) }()
 	if releasedBinary := os.Getenv("LINDQVIST_RELEASED_BINARY"); releasedBinary != "" {

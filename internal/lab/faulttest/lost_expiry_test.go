@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
@@ -14,8 +15,13 @@ import (
 func TestRepeatOfExpiredTransferDoesNotPayAfterLostDisk(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
+	t.Run("version 1", func(t *testing.T) { checkRepeatAfterLostDisk(t, protocol.Version1) })
+	t.Run("version 2", func(t *testing.T) { checkRepeatAfterLostDisk(t, protocol.Version2) })
+}
+
+func checkRepeatAfterLostDisk(t *testing.T, version uint32) {
 	const debtorIndex = 4
-	c, ctx := startCluster(t, devnet.Layout{NodeCount: 5, ProducerCount: 4, SignerCount: 4}), newContext(t)
+	c, ctx := startCluster(t, devnet.Layout{NodeCount: 5, ProducerCount: 4, SignerCount: 4, ProtocolVersion: version}), newContext(t)
 	debtor, transfer, wait := c.retryingClients[debtorIndex], newTransfer(0), client.Options{Wait: true}
 	c.killNodes(t, 0, 1, 2, 3)
 	transfer.ExpiresAt = time.Now().Add(time.Second)
@@ -32,7 +38,13 @@ func TestRepeatOfExpiredTransferDoesNotPayAfterLostDisk(t *testing.T) {
 	c.startNodes(t, debtorIndex)
 	transfer.ExpiresAt = time.Time{}
 	repeat, err := debtor.SubmitTransfer(ctx, transfer, wait)
-	if problem, _ := errors.AsType[*client.Problem](err); problem == nil || problem.Field != "expires_at" {
+	problem, _ := errors.AsType[*client.Problem](err)
+	if version == protocol.Version2 {
+		// The marker holds the attempt, so the node can report it without its own record.
+		if err != nil || repeat.Status != client.StatusExpired || repeat.MarkerPosition == nil {
+			t.Fatalf("repeat %+v with error %v, expected status expired with a marker_position", repeat, err)
+		}
+	} else if problem == nil || problem.Field != "expires_at" {
 		t.Fatalf("repeat %+v with error %v, expected a problem with the field expires_at", repeat, err)
 	}
 

@@ -4,6 +4,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
@@ -13,7 +14,7 @@ func TestReleasedAndCurrentNodesFinalizeTogether(t *testing.T) {
 	if releasedBinary == "" {
 		t.Skip("set LINDQVIST_RELEASED_BINARY to the previous release's lindqvist executable")
 	}
-	c := openCluster(t, devnet.Layout{NodeCount: signerCount})
+	c := openCluster(t, devnet.Layout{NodeCount: signerCount, ProtocolVersion: protocol.Version1})
 	c.Nodes[0].Command[0], c.Nodes[2].Command[0] = releasedBinary, releasedBinary
 	requireNoError(t, c.StartAndWait(newContext(t)))
 	// A restarted node dials at once, so each build is the dialer in one round.
