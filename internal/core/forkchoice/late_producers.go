@@ -32,22 +32,23 @@ type latenessState struct {
 
 // RecordLateBlocks checks the slots that have become overdue, if every producer knew the network to be active then.
 func (s *Selector) RecordLateBlocks(state State) {
-	countSlots := func(duration time.Duration) protocol.Slot {
-		return s.Network.Timing.CountSlots(duration.Milliseconds())
-	}
 	lateness, timeout, currentSlot := &s.lateness, deadlineFactor*state.DelayBound, s.Network.GetSlotAt(state.Now)
-	lateness.checkedSlot = max(lateness.checkedSlot, currentSlot-min(currentSlot, countSlots(maxOpenAge)))
+	lateness.checkedSlot = max(lateness.checkedSlot, currentSlot-min(currentSlot, s.countSlots(maxOpenAge)))
 	for slot := lateness.checkedSlot + 1; state.Now.Sub(s.GetStartTime(slot)) > timeout; slot++ {
 		lateness.checkedSlot = slot
-		if slot < s.activity.firstSlot+countSlots(timeout) || slot+countSlots(timeout) > s.activity.lastSlot {
+		if slot < s.activity.arrivalSlot+s.countSlots(timeout) || slot+s.countSlots(timeout) > s.activity.lastSlot {
 			continue
 		}
 		for _, producer := range state.Epoch.GetSlotProducers(slot) {
 			if !s.hasBlock(slot, producer) && s.isLive(producer) {
-				lateness.reportedUntil[producer] = min(max(lateness.reportedUntil[producer], slot)+countSlots(reportDuration), slot+countSlots(maxReportDuration))
+				lateness.reportedUntil[producer] = min(max(lateness.reportedUntil[producer], slot)+s.countSlots(reportDuration), slot+s.countSlots(maxReportDuration))
 			}
 		}
 	}
+}
+
+func (s *Selector) countSlots(duration time.Duration) protocol.Slot {
+	return s.Network.Timing.CountSlots(duration.Milliseconds())
 }
 
 // ListLateProducers returns what the own block of slot reports.

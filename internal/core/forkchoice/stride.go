@@ -65,15 +65,18 @@ func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *d
 	}
 }
 
-// listLatestBlocks returns each producer's latest block in the last rotation up to block.
+// listLatestBlocks returns each producer's latest block in the last rotation up to block. A producer's further
+// merged blocks do not count toward the rotation, or a withheld branch would displace the honest producers.
 func listLatestBlocks(block *dag.Block, producerCount int) (blocks []*dag.Block) {
 	isListed := map[protocol.MemberIndex]bool{}
 	for visitedCount := 0; block != nil && visitedCount < producerCount; block = block.SelectedParent {
 		for _, other := range slices.Backward(append(slices.Clone(block.GetMergeset()), block)) {
+			if other == block || !isListed[other.Producer] {
+				visitedCount++
+			}
 			if !isListed[other.Producer] {
 				isListed[other.Producer], blocks = true, append(blocks, other)
 			}
-			visitedCount++
 		}
 	}
 	return blocks

@@ -1,0 +1,104 @@
+package forkchoice
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// runSlots delivers at the start of each slot the blocks of the producers that satisfy isTimely.
+func (f *fixture) runSlots(firstSlot, lastSlot protocol.Slot, isTimely func(protocol.MemberIndex) bool) {
+	for slot := firstSlot; slot <= lastSlot; slot++ {
+		f.state.Now = f.Network.GetSlotTime(slot)
+		for _, producer := range f.state.Epoch.GetSlotProducers(slot) {
+			if isTimely(producer) {
+				f.AddBlock(f.state.Now, &dag.Block{Slot: slot, Producer: producer, OperationCount: 1})
+			}
+		}
+		f.RecordLateBlocks(f.state)
+	}
+}
+
+func TestOnlyConnectedLateProducersAreReportedForALimitedTime(t *testing.T) {
+	const late, disconnected, lastSlot = 3, 4, 1000
+	f := newFixture(t)
+	f.isDown[disconnected] = true
+	f.runSlots(1, lastSlot, func(producer protocol.MemberIndex) bool { return producer != late && producer != disconnected })
+	clear(f.isDown)
+	require.Equal(t, []protocol.MemberIndex{late}, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(maxReportDuration-reportDuration)))
+	require.Empty(t, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(maxReportDuration)))
+}
+
+func TestAtMostAThirdOfTheProducersAreReported(t *testing.T) {
+	f := newFixture(t)
+	f.runSlots(1, 100, func(producer protocol.MemberIndex) bool { return producer%2 == 0 })
+	require.Len(t, f.ListLateProducers(f.state.Epoch, 100), (signerCount-1)/3)
+}
+
+func TestWithheldBlockDoesNotMakeIdleProducersLate(t *testing.T) {
+	const arrivalSlot = 50
+	for name, withheldSlot := range map[string]protocol.Slot{"active slot": 5, "idle slot": 35} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.runSlots(1, 20, func(protocol.MemberIndex) bool { return true })
+			f.activity.lastSlot = 20 // The blocks of the last protocol.IdleInterval were empty.
+			f.SetFinal(&dag.Block{Slot: 21})
+			f.runSlots(21, arrivalSlot, func(protocol.MemberIndex) bool { return false })
+			f.AddBlock(f.state.Now, &dag.Block{Slot: withheldSlot, Producer: f.getProducer(withheldSlot, 0), OperationCount: 1})
+			f.runSlots(arrivalSlot+1, arrivalSlot+10, func(protocol.MemberIndex) bool { return true })
+			require.Empty(t, f.ListLateProducers(f.state.Epoch, arrivalSlot+10))
+		})
+	}
+}
+
+func TestLateProducerNeedsMoreReportersThanCanBeByzantine(t *testing.T) {
+	const reported = 19
+	epoch := newFixture(t).state.Epoch
+	var blocks []*dag.Block
+	for producer := range protocol.MemberIndex(signerCount * minReporterPercent / 100) {
+		require.Empty(t, computeLateProducers(epoch, blocks), "%d reporters", len(blocks))
+		blocks = append(blocks, &dag.Block{Producer: producer, LateProducers: []protocol.MemberIndex{reported, producer, reported}})
+	}
+	require.Greater(t, 3*len(blocks), signerCount)
+	require.Equal(t, []protocol.MemberIndex{reported}, computeLateProducers(epoch, blocks))
+}
+
+func TestLateProducerLosesTiesAndIsNotAwaited(t *testing.T) {
+	f := newFixture(t)
+	f.lateness.producers[0] = []protocol.MemberIndex{f.getProducer(1, 0)}
+	timely := f.addBlock(1, 1, 0, f.genesis)
+	f.expectReady("the late producer's block is missing", timely)
+	f.addBlock(1, 0, 0, f.genesis)
+	f.expectReady("the late producer's block has arrived", timely)
+}
+
+func TestMergedBranchOfOneProducerDoesNotSelectTheSchedule(t *testing.T) {
+	const byzantine, honestStride, lastSlot = 0, 2, 3 * protocol.StridePeriodSlots
+	f := newFixture(t)
+	insertBlock := func(producer protocol.MemberIndex, slot protocol.Slot, parents ...protocol.Hash) *dag.Block {
+		header := &protocol.Header{
+			Hash: protocol.Hash{byte(slot), byte(producer)}, Producer: producer, Slot: slot, Anchor: f.genesis.Anchor, Parents: parents,
+			PreferredStride: protocol.MaxStride,
+		}
+		if producer != byzantine {
+			header.PreferredStride, header.LateProducers = honestStride, []protocol.MemberIndex{byzantine}
+		}
+		block, err := f.state.DAG.Insert(header)
+		require.NoError(t, err)
+		return block
+	}
+	honestTip, withheldTip := f.genesis, f.genesis
+	for slot := protocol.Slot(1); slot < lastSlot; slot++ {
+		honestTip = insertBlock(1+protocol.MemberIndex(slot%(signerCount-1)), slot, honestTip.Hash)
+		if slot <= signerCount {
+			withheldTip = insertBlock(byzantine, slot, withheldTip.Hash)
+		}
+	}
+	final := insertBlock(1, lastSlot, honestTip.Hash, withheldTip.Hash)
+	f.UpdateSchedule(f.Network.GetSlotTime(lastSlot), f.state.Epoch, final)
+	require.Equal(t, honestStride, f.GetSchedule().GetRound(lastSlot+protocol.StridePeriodSlots).GetStride())
+	require.True(t, f.isLateProducer(lastSlot+protocol.StridePeriodSlots, byzantine))
+}
