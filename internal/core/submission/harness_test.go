@@ -30,6 +30,7 @@ const (
 	faultSilent                  // Connected, but makes no blocks.
 	faultCensoring               // Makes empty blocks.
 	faultPrivate                 // Shows its blocks only to the router, so they never become final.
+	faultRefusing                // Makes empty blocks, and just before claims that the sender had no quota.
 )
 
 type timedEvent struct {
@@ -112,7 +113,12 @@ func (h *harness) scheduleSlot(slot protocol.Slot) {
 
 func (h *harness) produceBlock(slot protocol.Slot, producer protocol.MemberIndex) {
 	batches := h.queues[producer].TakeBatches(slot, getBlockLimits(h.network))
-	if h.faults[producer] == faultCensoring {
+	if h.faults[producer] == faultRefusing && len(batches) > 0 {
+		h.scheduleEvent(h.now.Add(h.drawDelay(producer)), func() {
+			h.router.HandleQuotaNotice(h.getLocalTime(), QuotaNotice{producer, QuotaMessage{Slot: slot, IsRefused: true}})
+		})
+	}
+	if h.faults[producer] == faultCensoring || h.faults[producer] == faultRefusing {
 		batches = nil
 	}
 	block := protocol.SignBlock(h.network.GenesisHash, fakeSigner{}, protocol.Header{Producer: producer, Slot: slot}, batches)

@@ -179,6 +179,9 @@ func (r *Router) HandleQuotaNotice(now time.Time, notice QuotaNotice) {
 		return
 	}
 	state.refusedUntil = now.Add(refusalDelay)
+	if !now.Before(state.avoidedUntil) { // Otherwise a refusal without a Delay would censor at no cost.
+		r.history.avoidProducer(now, notice.Producer)
+	}
 	for _, awaited := range r.dispatches {
 		awaited.attempts = slices.DeleteFunc(awaited.attempts, func(pending attempt) bool { return pending.target == target{notice.Slot, notice.Producer} })
 	}

@@ -90,3 +90,17 @@ func TestRouterAvoidsProducersThatRefuseIt(t *testing.T) {
 		}
 	}
 }
+
+func TestFalseRefusalsDelayNoMoreThanOmissions(t *testing.T) {
+	measureLatency := func(fault producerFault) time.Duration {
+		h := newVersion2Harness()
+		h.setFaults(fault)
+		h.runLoad(50*time.Millisecond, 3*time.Minute)
+		requireDrained(t, h)
+		t.Logf("fault %d: p90 %v, p99 %v", fault, h.getLatency(90), h.getLatency(99))
+		return h.getLatency(99)
+	}
+	if expected, actual := measureLatency(faultCensoring), measureLatency(faultRefusing); actual > expected*11/10 {
+		t.Errorf("expected a p99 within a tenth above %v, actual %v", expected, actual)
+	}
+}
