@@ -8,7 +8,7 @@ import (
 )
 
 // An old block, or an equivocator's, is accepted only as a dependency. A producer that cites one rebroadcasts it,
-// and it may overtake the block that needs it. Refused bodies are therefore kept briefly, and the oldest is evicted.
+// and it may overtake the block that needs it. Refused bodies are therefore kept briefly.
 const (
 	unclaimedLifetime = 2 * time.Second
 	maxUnclaimedCount = 64
@@ -42,14 +42,26 @@ func (f *Fetcher) handleBlock(now time.Time, from protocol.MemberIndex, block *p
 	}
 }
 
+// addUnclaimed evicts the oldest blocks of the producer that holds the most, so that a flood displaces no other's.
 func (f *Fetcher) addUnclaimed(block unclaimedBlock) {
+	if slices.ContainsFunc(f.unclaimed, func(other unclaimedBlock) bool { return other.Hash == block.Hash }) {
+		return
+	}
 	f.unclaimed = append(f.unclaimed, block)
-	sizeBytes := 0
-	for index, other := range slices.Backward(f.unclaimed) {
-		sizeBytes += int(other.BodySizeBytes)
-		if sizeBytes > maxUnclaimedBytes || len(f.unclaimed)-index > maxUnclaimedCount {
-			f.unclaimed = slices.Delete(f.unclaimed, 0, index+1)
+	for {
+		totalBytes, largest, bytesByProducer := 0, block.Producer, map[protocol.MemberIndex]int{}
+		for _, other := range f.unclaimed {
+			sizeBytes := max(int(other.BodySizeBytes), maxUnclaimedBytes/maxUnclaimedCount)
+			totalBytes += sizeBytes
+			bytesByProducer[other.Producer] += sizeBytes
+			if bytesByProducer[other.Producer] > bytesByProducer[largest] {
+				largest = other.Producer
+			}
+		}
+		if totalBytes <= maxUnclaimedBytes {
 			return
 		}
+		index := slices.IndexFunc(f.unclaimed, func(other unclaimedBlock) bool { return other.Producer == largest })
+		f.unclaimed = slices.Delete(f.unclaimed, index, index+1)
 	}
 }
