@@ -16,11 +16,14 @@ type Class uint8
 const (
 	PeerWork Class = iota // Decoding and verifying peers' blocks and batches.
 	APIWork               // Decoding and encrypting clients' bulk requests.
+	// MemberWork is PeerWork from members without a role. Any number of them may be Byzantine, so blocks must not
+	// queue behind it, and its wait is no sign of overload.
+	MemberWork
 	classCount
 )
 
 const (
-	// peerWeight is the ratio of PeerWork's time to APIWork's while both wait. With a strict priority, one
+	// peerWeight is the ratio of PeerWork's time to another class's while both wait. With a strict priority, one
 	// Byzantine peer could starve the API.
 	peerWeight = 2
 	// maxCredit bounds how long one class runs ahead of the other, for example after a pause of the process.
@@ -36,8 +39,8 @@ type Scheduler struct {
 	permitCount    int
 	isCoreReserved bool
 	queues         [classCount]list.List // Of chan struct{}, which a grant closes.
-	// apiCredit is the time that APIWork may use before waiting PeerWork.
-	apiCredit   time.Duration
+	// usedTimes has the weighted time that each class has used while another one waited. The lowest is served next.
+	usedTimes   [classCount]time.Duration
 	maxPeerWait time.Duration
 }
 
@@ -98,14 +101,26 @@ func (p *Permit) Release() {
 	p.scheduler = nil
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
-	case p.class == PeerWork && s.queues[APIWork].Len() > 0:
-		s.apiCredit = min(maxCredit, s.apiCredit+time.Since(p.grantedAt)/peerWeight)
-	case p.class == APIWork && s.queues[PeerWork].Len() > 0:
-		s.apiCredit = max(-maxCredit, s.apiCredit-time.Since(p.grantedAt))
-	}
+	s.chargeTimeLocked(p.class, time.Since(p.grantedAt))
 	s.permitCount--
 	s.grantPermitsLocked()
+}
+
+func (s *Scheduler) chargeTimeLocked(class Class, duration time.Duration) {
+	isContended := false
+	for other := range classCount {
+		isContended = isContended || (other != class && s.queues[other].Len() > 0)
+	}
+	if !isContended {
+		return
+	}
+	if class == PeerWork {
+		duration /= peerWeight
+	}
+	s.usedTimes[class] += duration
+	for other := range classCount {
+		s.usedTimes[other] = max(s.usedTimes[other], s.usedTimes[class]-maxCredit)
+	}
 }
 
 // SetCoreReserved keeps one core from bulk work, or returns it. It never blocks, and one permit always remains.
@@ -134,13 +149,16 @@ func (s *Scheduler) hasFreeCoreLocked() bool {
 
 func (s *Scheduler) grantPermitsLocked() {
 	for s.hasFreeCoreLocked() {
-		queue := &s.queues[PeerWork]
-		if queue.Len() == 0 || (s.apiCredit > 0 && s.queues[APIWork].Len() > 0) {
-			queue = &s.queues[APIWork]
+		next := classCount
+		for class := range classCount {
+			if s.queues[class].Len() > 0 && (next == classCount || s.usedTimes[class] < s.usedTimes[next]) {
+				next = class
+			}
 		}
-		if queue.Len() == 0 {
+		if next == classCount {
 			return
 		}
+		queue := &s.queues[next]
 		s.permitCount++
 		close(queue.Remove(queue.Front()).(chan struct{}))
 	}

@@ -50,6 +50,7 @@ func TestCPUTimeIsSharedByClassNotByGoroutine(t *testing.T) {
 		"the only core is never reserved":  {1, true, [classCount]int{PeerWork: 50}, [classCount]int{PeerWork: 1000}},
 		"many clients do not starve peers": {1, false, [classCount]int{3, 200}, [classCount]int{667, 333}},
 		"many peers do not starve clients": {1, false, [classCount]int{200, 3}, [classCount]int{667, 333}},
+		"many members starve nobody":       {1, false, [classCount]int{3, 3, 350}, [classCount]int{500, 250, 250}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

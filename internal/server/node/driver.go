@@ -92,10 +92,20 @@ func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.Messa
 	}
 	if messageType.GetRange() != protocol.FirstFinalityMessageType && !catchup.IsRequest(messageType) {
 		// The wait needs no cancellation, because every holder returns when the node stops.
-		permit, _ := n.scheduler.AcquirePermit(context.Background(), cpuscheduler.PeerWork)
+		permit, _ := n.scheduler.AcquirePermit(context.Background(), selectWorkClass(n.network.GetCurrentEpoch(), n.self, from, messageType))
 		defer permit.Release()
 	}
 	return n.replica.HandleFrame(from, replica.EncodedFrame{Type: messageType, Payload: payload})
+}
+
+// selectWorkClass keeps the frames of members without a role apart from blocks. Only a node without a role
+// depends on blocks from such members.
+func selectWorkClass(epoch *protocol.Epoch, self, from protocol.MemberIndex, messageType protocol.MessageType) cpuscheduler.Class {
+	hasRole := func(member protocol.MemberIndex) bool { return epoch.IsSigner(member) || epoch.IsProducer(member) }
+	if !hasRole(from) && (hasRole(self) || messageType.GetRange() == protocol.FirstSubmissionMessageType) {
+		return cpuscheduler.MemberWork
+	}
+	return cpuscheduler.PeerWork
 }
 
 func (n *node) sendEnvelope(envelope protocol.Envelope) { n.replica.SendEnvelope(envelope) }

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+func TestBlocksDoNotQueueBehindTheBatchesOfMembersWithoutARole(t *testing.T) {
+	const memberCount, signerCount, frameDuration = 100, 4, 30 * time.Millisecond
+	epoch := protocol.NewNetwork(protocoltest.NewVersion2Fixture(memberCount, signerCount, signerCount).Genesis).GetCurrentEpoch()
+	for self, blockSender := range map[protocol.MemberIndex]protocol.MemberIndex{0: 1, signerCount: signerCount + 1} {
+		synctest.Test(t, func(t *testing.T) {
+			scheduler := cpuscheduler.New(2)
+			processFrame := func(from protocol.MemberIndex, messageType protocol.MessageType) {
+				permit, _ := scheduler.AcquirePermit(t.Context(), selectWorkClass(epoch, self, from, messageType))
+				time.Sleep(frameDuration)
+				permit.Release()
+			}
+			for member := protocol.MemberIndex(signerCount + 1); member < memberCount; member++ {
+				go processFrame(member, submission.BatchMessageType)
+			}
+			synctest.Wait()
+			go processFrame(blockSender, protocol.FirstBroadcastMessageType)
+			time.Sleep(memberCount * frameDuration)
+			require.Equal(t, frameDuration, scheduler.TakeMaxPeerWait(), "node %d", self)
+		})
+	}
+}
