@@ -1,0 +1,116 @@
+# Journal
+
+One entry per design decision: the problem, each option with its measurements, what failed, and the reason for the choice. An entry
+describes the code of its time. The [manual](../README.md#documentation) describes the present.
+
+## Ordering and finality
+
+- [One deterministic core, and the baseline](consensus-core.md)
+- [Slot length, producers per slot, k and the vote lead](parameters.md)
+- [Vote rules](vote-rules.md)
+- [Review of the slot votes before version 2 is frozen](slot-votes-review.md)
+- [Vote dissemination](vote-dissemination.md)
+- [Signer restart](signer-restart.md)
+- [Certificates of ended epochs](ended-epochs.md)
+- [Latency while a third lies](byzantine-latency.md)
+- [State that an adversary can make differ](asymmetric-state.md)
+- [Reachability and coloring cost](reachability.md)
+- [Merge depth, pruning and parent selection](merge-depth-and-pruning.md)
+- [A margin above the merge root](merge-margin.md)
+- [Block limits](block-limits.md)
+- [The node's clock](node-clock.md)
+- [One replica for the node and the simulator](replica.md)
+
+## Network
+
+- [Peer transport](transport.md)
+- [Capabilities, idle connections and DNS in the peer handshake](peer-handshake.md)
+- [Block broadcast](broadcast.md)
+- [Catching up](catch-up.md)
+
+## Submission
+
+- [Routing batches to producers](routing.md)
+- [Routing in version 2](routing-version-2.md)
+- [The outbox as a machine](outbox-machine.md)
+- [The life cycle of an ID](id-life-cycle.md)
+- [The chain of an ID's attempts](attempt-chain.md)
+- [Expiry markers](expiry-markers.md)
+- [Order of a request's rows](row-order.md)
+- [Admission control and the outbox](admission-control.md)
+- [Admission by queue delay](queue-delay-admission.md)
+- [The byte quota](byte-quota.md)
+
+## Ledger
+
+- [Tentative execution: one overlay with journals](tentative-execution.md)
+- [Keyed state and optional fields in protocol version 2](keyed-state.md)
+- [What a checkpoint commits to](state-commitment.md)
+- [Acceptance, returns and recalls](acceptance-and-returns.md)
+- [Quotas of entries and memory](ledger-quotas.md)
+- [Memo envelope](memo-envelope.md)
+- [Memos are not padded](memo-padding.md)
+- [Receipt format](receipt-format.md)
+- [Replaying the log without blocks](audit-replay.md)
+- [Trusted checkpoints, and joins beside retired keys](trusted-checkpoints.md)
+
+## Governance
+
+- [Governance: tallies by hash, and bounded validation](governance-state.md)
+- [Governance rules of protocol version 2](governance-rules.md)
+- [Guards on governance](governance-guards.md)
+- [Epoch changes in a running node](governance-epoch-changes.md)
+- [Versioned JSON](canonical-json.md)
+
+## Storage
+
+- [The account store](account-store.md)
+- [The duplicate index](duplicate-index.md)
+- [The member history as a log with one index](member-history.md)
+- [Snapshots and retention](snapshots.md)
+- [Recovering the member's history after a snapshot](backfill.md)
+- [Backing up a running node](backup.md)
+- [Authenticating backups](backup-authentication.md)
+- [Disk errors](disk-errors.md)
+
+## API and clients
+
+- [One budget for the API](api-budget.md)
+- [The API's CPU cost per transfer](api-cost.md)
+- [The cost of a submitted transfer and of an event](request-coalescing.md)
+- [Waking the requests that a commit resolves](request-wakeups.md)
+- [Listings whose cost does not grow with the ledger](listings.md)
+- [Token limits that hold for a member with several nodes](token-limits.md)
+- [Client failover](client-failover.md)
+- [Verifying another member's node](failover-verification.md)
+- [Secondary nodes and failover within a member](secondary-nodes.md)
+- [IDs for payments that state none](payment-file-ids.md)
+- [A whole pacs.008 in a memo](pacs008-memo.md)
+- [ISO 20022 over HTTP, party data and searches](iso20022.md)
+
+## Monitoring
+
+- [The console's data](console.md)
+- [A console that cannot show an old state as current](console-truth.md)
+- [Alerts for failing payments and signers](payment-monitoring.md)
+
+## Performance
+
+- [From one machine to 400 nodes](cluster-runs.md)
+- [CPU per transfer on 16 nodes](cpu-per-transfer.md)
+- [The cost of a node that is no party](node-cost.md)
+- [Comparison with CometBFT and with the baseline commit](cometbft.md)
+- [Degradations and campaigns on separate machines](campaigns.md)
+
+## Testing and reviews
+
+- [Devnets and network emulation](devnet.md)
+- [The simulator](simulator.md)
+- [CPU and bandwidth in the simulator](simulator-costs.md)
+- [Adversaries that also run on real nodes](adversaries.md)
+- [A generic adversary](generic-adversary.md)
+- [The history checker](history-checker.md)
+- [An independent check of the promises](promise-check.md)
+- [Mutation testing of money, finality and durability](mutation-testing.md)
+- [Review of the payment and command code](payment-code-review.md)
+- [Release review](release-review.md)
