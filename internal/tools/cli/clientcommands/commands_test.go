@@ -141,6 +141,8 @@ func TestConnectionFlagsAndStatus(t *testing.T) {
 	devnet := "status --devnet " + filepath.Dir(writeFile(t, "devnet.json", manifest))
 	expectOutput(t, devnet+" --member member-001", "Member: member-001", "State: ready")
 	expectError(t, devnet+" --member member-009", "is not among")
+	manifest = fmt.Appendf(nil, `{"nodes": [{"member": "member-001"}, {"member": "member-001", "is_secondary": true, "api_url": %q, "api_token": %q}]}`, node.URL, node.Token)
+	expectOutput(t, "status --member member-001-secondary --devnet "+filepath.Dir(writeFile(t, "devnet.json", manifest)), "State: ready")
 	expectError(t, "status --member member-001", "needs --devnet")
 	expectError(t, "status --api-url "+node.URL, "unauthenticated")
 	expectError(t, "status --api-url 127.0.0.1", "is not of the form")

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
 const (
@@ -92,19 +93,13 @@ func readDevnetEndpoint(directory, member string) (client.Endpoint, error) {
 	if err != nil {
 		return client.Endpoint{}, fmt.Errorf("--devnet: %w (the file appears once every node is ready)", err)
 	}
-	var manifest struct {
-		Nodes []struct {
-			Member string `json:"member"`
-			URL    string `json:"api_url"`
-			Token  string `json:"api_token"`
-		} `json:"nodes"`
-	}
+	var manifest devnet.Manifest
 	if err := json.Unmarshal(data, &manifest); err != nil {
 		return client.Endpoint{}, fmt.Errorf("decode %s: %w", path, err)
 	}
 	for _, node := range manifest.Nodes {
-		if member == "" || node.Member == member {
-			return client.Endpoint{URL: node.URL, Token: node.Token}, nil
+		if member == "" || node.GetName() == member {
+			return client.Endpoint{URL: node.APIURL, Token: node.APIToken}, nil
 		}
 	}
 	return client.Endpoint{}, fmt.Errorf("--member %q is not among the %d nodes of %s", member, len(manifest.Nodes), path)

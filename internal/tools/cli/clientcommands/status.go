@@ -54,7 +54,7 @@ func describeStatus(status *client.StatusReport) []field {
 		{"Checkpoint", formatCheckpoint(status.Checkpoint)},
 		{"Checkpoint age", status.Time.Sub(status.Checkpoint.Time).Round(time.Millisecond).String()},
 		{"Log root", status.Checkpoint.LogRoot},
-		{"Finality", fmt.Sprintf("epoch %d, view %d, notarized slot %d; %d skipped and %d tie-break views",
+		{"Finality", fmt.Sprintf("epoch %d, view %d, notarized slot %d; %d skipped views, %d nominator turns",
 			finality.Epoch, finality.View, finality.NotarizedSlot, finality.SkippedViewCount, finality.TieBreakViewCount)},
 		{"Signers", signers},
 		{"Failed signers", formatSignerHealth(status.Signers)},

@@ -56,9 +56,17 @@ func (e *environment) submitOperation(command *cobra.Command, flags *submissionF
 	ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
 	defer cancel()
 	operation, err := submit(ctx, id, expiresAt, client.Options{})
-	if err == nil && !flags.skipWait && !operation.Status.IsTerminal() {
+	// The first wait ends at a reservation, so that a timeout of the second does not report a debited transfer as pending.
+	for _, options := range []client.Options{{Wait: true, SkipDecisions: true}, {Wait: true}} {
+		if err != nil || flags.skipWait || operation.Status.IsTerminal() {
+			break
+		}
+		if operation.Status == client.StatusReserved && !options.SkipDecisions {
+			command.PrintErrf("The transfer is reserved; %s can accept or refuse it until %s.\n", operation.Creditor, formatTime(operation.DecisionDeadline))
+		}
 		var latest client.Operation
-		if latest, err = submit(ctx, id, expiresAt, client.Options{Wait: true}); latest.Status != "" {
+		latest, err = submit(ctx, id, expiresAt, options)
+		if latest.Status != "" {
 			operation = latest
 		}
 	}
