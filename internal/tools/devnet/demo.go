@@ -115,7 +115,8 @@ func (d *Devnet) showTransfer(ctx context.Context, output io.Writer, example exa
 			fmt.Fprintf(output, "  %5d ms  %s\n", time.Since(sentAt).Milliseconds(), status)
 			printed = status
 		}
-		if transfer.Status.IsTerminal() {
+		// On a resumed devnet, the credit account may require an acceptance, which the demo does not send.
+		if transfer.Status.IsTerminal() || transfer.Status == client.StatusReserved {
 			return nil
 		}
 		if err := Sleep(ctx, demoPollInterval); err != nil {
