@@ -28,6 +28,11 @@ func (c *checker) checkErrors() {
 	}
 }
 
+func (c *checker) isAfterKeyChange(source *origin, member int) bool {
+	changedAt := c.findKeyChange(member)
+	return !changedAt.IsZero() && source.receivedAt.After(changedAt)
+}
+
 // hasCause reports whether the record explains the permanent error of item.
 func (c *checker) hasCause(item *response) bool {
 	switch {
@@ -37,8 +42,8 @@ func (c *checker) hasCause(item *response) bool {
 		return len(c.markersByID[item.request.id]) > 0 && c.schedules[item.node].losesDisk(c.loadStart, item.receivedAt)
 	case item.hasCode(client.CodeKeyNotAuthorized):
 		member := c.memberIndexes[item.request.getDebtor()]
-		changedAt, rotationSize := c.findKeyChange(member), c.rotationSizes[member]
-		return !changedAt.IsZero() && item.receivedAt.After(changedAt) && (item.hasRetiringKey || rotationSize == 0 || c.getKnownSize(item.origin) < rotationSize)
+		rotationSize := c.rotationSizes[member]
+		return c.isAfterKeyChange(item.origin, member) && (item.hasRetiringKey || rotationSize == 0 || c.getKnownSize(item.origin) < rotationSize)
 	case item.hasCode(client.CodeVersionNotActive):
 		return (item.isRetry || !item.request.isTransfer()) && c.getKnownSize(item.origin) <= c.version1Size
 	case item.problem.Field == "retry_of":

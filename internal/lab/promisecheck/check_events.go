@@ -89,7 +89,8 @@ func (c *checker) checkTentativeStates() {
 				connection, announced = actual.origin, nil
 			}
 			match := slices.IndexFunc(announced, func(other *event) bool { // A rejection and its retry can both be tentative.
-				return other.id == actual.id && other.getDebtor() == actual.getDebtor() && actual.predecessor != other.position+1
+				isRetry := other.reason == "AM04" && actual.predecessor == other.position+1
+				return other.id == actual.id && other.getDebtor() == actual.getDebtor() && !isRetry
 			})
 			switch {
 			case actual.kind == client.EventTentative:

@@ -112,11 +112,7 @@ func (c *checker) checkIDs() {
 			case item.state.status != "":
 				c.assertTrue(item.state.id == item.request.id, item.origin, "a lookup of %s got the response %v", item.request.id, &item.state)
 			case item.hasCode(client.CodeIDConflict):
-				// A node that is no party cannot compare the client's encryption of a memo with that of the debtor's node.
-				isParty := item.request.involvesMember(c.getMemberName(item.node))
-				c.assertTrue(slices.ContainsFunc(responses, func(other *response) bool {
-					return other.request != item.request || (!isParty && item.isRetry && other.isRetry && other.node != item.node && !other.isRefused())
-				}),
+				c.assertTrue(slices.ContainsFunc(responses, func(other *response) bool { return other.request != item.request }),
 					item.origin, "ID %s has a conflict, but was sent with one content only: %s", item.request.id, item.problem.Detail)
 			case !item.isLookup && !item.isRetry && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded):
 				c.assertTrue(!slices.ContainsFunc(responses, func(earlier *response) bool {
@@ -186,7 +182,7 @@ func (c *checker) checkMemo(source *origin, actual *state) {
 	var expected string
 	switch fields := actual.getDetails(); {
 	case len(c.markersByID[actual.getMarkedID()]) > 0 || !actual.involvesMember(c.getMemberName(source.node)):
-	case actual.memoChecksum == 0 && source.hasRetiringKey && source.receivedAt.After(c.findKeyChange(c.memberIndexes[actual.getDebtor()])):
+	case actual.memoChecksum == 0 && source.hasRetiringKey && c.isAfterKeyChange(source, c.memberIndexes[actual.getDebtor()]):
 		// The response to a key without authority has no memos.
 	case actual.isTransfer() || fields.kind == kindReturn || fields.kind == kindRecall:
 		expected = actual.getMemo()

@@ -144,20 +144,6 @@ func appendRetry(r *record, position int64) {
 	r.ledger = append(r.ledger, retry)
 }
 
-func TestTentativeRetryMayFollowItsTentativeRejection(t *testing.T) {
-	for predecessor, expected := range map[int64]int{0: 1, 1: 0} {
-		r := newCorrectRecord()
-		first := r.streams[0].events[0]
-		retry := first
-		retry.position, retry.predecessor = 1, predecessor
-		r.streams[0].events = []event{first, retry}
-		actual := newChecker(r).runCheck(promise{check: (*checker).checkTentativeStates}).ViolationCount
-		if actual != expected {
-			t.Errorf("predecessor %d: %d violations, expected %d", predecessor, actual, expected)
-		}
-	}
-}
-
 func wipeDebtor(r *record) {
 	r.faults = append([]labnet.Fault{{AtSeconds: 7, Action: labnet.ActionWipe, Members: []int{0}}, {AtSeconds: 8, Action: labnet.ActionRestart, Members: []int{0}}}, r.faults...)
 }

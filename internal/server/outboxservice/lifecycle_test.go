@@ -46,6 +46,7 @@ type idModel struct {
 // recordResponse checks the result of request at a node whose last commit is head.
 func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operation, head *ledger.Summary, ledgerTimeMs int64, canReportExpiries bool) error {
 	isPaid := m.paidAtHeight > 0 && m.paidAtHeight <= head.Height
+	outlivesMarker := slices.Contains(m.version1Expiries, result.Operation.ExpiresAtMs) && result.Operation.ExpiresAtMs > m.expiredAtMs
 	switch {
 	case result.Status == outbox.StatusFinal && !isPaid:
 		return errors.New("final, but unpaid")
@@ -63,7 +64,7 @@ func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operati
 	case result.Operation.GetPredecessor() < m.lastMarker && uint64(m.lastMarker) <= head.Checkpoint.LedgerSize:
 		return errors.New("pending, but a marker canceled it")
 	// A marker of version 1 holds no attempt, so a restored one stays pending until its node can report an expiry.
-	case canReportExpiries && !slices.Contains(m.version1Expiries, result.Operation.ExpiresAtMs) && result.Operation.GetPredecessor() < m.marker && uint64(m.marker) <= head.Checkpoint.LedgerSize:
+	case canReportExpiries && !outlivesMarker && result.Operation.GetPredecessor() < m.marker && uint64(m.marker) <= head.Checkpoint.LedgerSize:
 		return errors.New("pending after another node reported expired")
 	case !slices.Contains(m.explicitExpiries, result.Operation.ExpiresAtMs):
 		m.defaultExpiryMs = result.Operation.ExpiresAtMs
