@@ -43,7 +43,7 @@ func (c *Core) updateForkChoice(now time.Time) {
 	cache := &c.forkChoice
 	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
 	if !c.isStalled(now) {
-		c.selector.RecordLateBlocks(c.getForkChoiceState(now))
+		c.selector.RecordLateBlocks(c.getForkChoiceState(now), c.forkChoice.roundExtension > 0)
 	}
 	if cache.chainVersion == c.chain.version && now.Before(cache.retryAt) {
 		return

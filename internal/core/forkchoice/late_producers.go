@@ -31,12 +31,13 @@ type latenessState struct {
 }
 
 // RecordLateBlocks checks the slots that have become overdue, if every producer knew the network to be active then.
-func (s *Selector) RecordLateBlocks(state State) {
+// While hasQueueDelay, it blames no producer: an overload delays every block.
+func (s *Selector) RecordLateBlocks(state State, hasQueueDelay bool) {
 	lateness, timeout, currentSlot := &s.lateness, deadlineFactor*state.DelayBound, s.Network.GetSlotAt(state.Now)
 	lateness.checkedSlot = max(lateness.checkedSlot, currentSlot-min(currentSlot, s.countSlots(maxOpenAge)))
 	for slot := lateness.checkedSlot + 1; state.Now.Sub(s.GetStartTime(slot)) > timeout; slot++ {
 		lateness.checkedSlot = slot
-		if slot < s.activity.arrivalSlot+s.countSlots(timeout) || slot+s.countSlots(timeout) > s.activity.lastSlot {
+		if hasQueueDelay || slot < s.activity.arrivalSlot+s.countSlots(timeout) || slot+s.countSlots(timeout) > s.activity.lastSlot {
 			continue
 		}
 		for _, producer := range state.Epoch.GetSlotProducers(slot) {

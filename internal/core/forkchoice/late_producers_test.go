@@ -18,7 +18,7 @@ func (f *fixture) runSlots(firstSlot, lastSlot protocol.Slot, isTimely func(prot
 				f.AddBlock(f.state.Now, &dag.Block{Slot: slot, Producer: producer, OperationCount: 1})
 			}
 		}
-		f.RecordLateBlocks(f.state)
+		f.RecordLateBlocks(f.state, false)
 	}
 }
 
@@ -36,6 +36,15 @@ func TestAtMostAThirdOfTheProducersAreReported(t *testing.T) {
 	f := newFixture(t)
 	f.runSlots(1, 100, func(producer protocol.MemberIndex) bool { return producer%2 == 0 })
 	require.Len(t, f.ListLateProducers(f.state.Epoch, 100), (signerCount-1)/3)
+}
+
+func TestOverloadedNodeReportsNoProducer(t *testing.T) {
+	f := newFixture(t)
+	f.runSlots(1, 20, func(protocol.MemberIndex) bool { return true })
+	f.state.Now = f.Network.GetSlotTime(30)
+	f.RecordLateBlocks(f.state, true)
+	f.RecordLateBlocks(f.state, false)
+	require.Empty(t, f.ListLateProducers(f.state.Epoch, 30))
 }
 
 func TestWithheldBlockDoesNotMakeIdleProducersLate(t *testing.T) {
