@@ -9,12 +9,14 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// StallPeriod and StallDuration time periodic-late-branch, which withholds its votes and a private branch
-// at the start of each period. If one honest signer is paused meanwhile, the anchor cannot advance, and at
-// 8,000 transfers/s the branch reorders over 20,000.
+// periodic-late-branch withholds its votes for StallDuration at the start of each StallPeriod. If one honest signer
+// is paused meanwhile, the anchor cannot advance. The private branch is released after privateBranchDuration, and at
+// 8,000 transfers/s reorders over 20,000. In version 2 it wins only once honest nodes have extended or confirmed it,
+// which must happen before the stall ends.
 const (
-	StallPeriod   = 30 * time.Second
-	StallDuration = 2800 * time.Millisecond
+	StallPeriod           = 30 * time.Second
+	StallDuration         = 3400 * time.Millisecond
+	privateBranchDuration = 2800 * time.Millisecond
 )
 
 // branchState tracks the Byzantine members' rival to the chain that honest signers are about to notarize.
@@ -35,8 +37,15 @@ func (m *machine) trackAnchor() {
 	}
 	if _, anchor, _ := m.core.GetForkChoice(); anchor != m.branch.anchor {
 		m.branch.anchor, m.branch.anchorAdoptedAt = anchor, m.now
-		m.releaseBranch()
+		if !m.hasPrivateAnchor() {
+			m.releaseBranch()
+		}
 	}
+}
+
+// hasPrivateAnchor reports whether withheld votes may complete notarizations that no honest node has.
+func (m *machine) hasPrivateAnchor() bool {
+	return m.getEpoch().IsVersion2() && m.behaviors.hasAny(periodicLateBranch)
 }
 
 // listParentCandidates returns the anchor's block, and then the other blocks that header can have as its selected parent.
@@ -56,6 +65,10 @@ func (m *machine) selectHeaviestParents(header *protocol.Header) {
 // every block that scores lower, honest ones too, which is how a third of the producers get the heavier branch.
 func (m *machine) selectRivalParents(header *protocol.Header) {
 	graph := m.core.GetDAG()
+	parent := graph.GetBlock(header.Parents[0])
+	if m.hasPrivateAnchor() && parent.SelectedParent != nil && parent.Anchor.View.Epoch == header.Anchor.View.Epoch {
+		header.Anchor = parent.Anchor // The branch forks at the anchor that honest producers cite.
+	}
 	descendants := m.listParentCandidates(header)
 	anchorBlock := descendants[0]
 	findBest := func(isEligible func(*dag.Block) bool) *dag.Block {
@@ -81,6 +94,9 @@ func (m *machine) selectRivalParents(header *protocol.Header) {
 func (m *machine) canBeBypassed(block *dag.Block, header *protocol.Header) bool {
 	if !m.getEpoch().IsVersion2() {
 		return consensus.CitesRecentView(block, header.Anchor.View)
+	}
+	if m.hasPrivateAnchor() {
+		return true
 	}
 	// While the anchor advances, the notarizations of all but the newest blocks are already in transit.
 	return m.now.Sub(m.branch.anchorAdoptedAt) > 2*m.delayBound || !slices.ContainsFunc(block.ChainChildren, func(child *dag.Block) bool { return !m.isColluder(child.Producer) })

@@ -108,7 +108,10 @@ func (m *machine) selectBehaviors(now time.Time) behavior {
 	}
 	behaviors := m.configured &^ periodicLateBranch
 	if m.configured.hasAny(periodicLateBranch) && elapsed%StallPeriod < StallDuration {
-		behaviors |= periodicLateBranch | lateBranch
+		behaviors |= periodicLateBranch | lateBranch | fullInventory
+		if elapsed%StallPeriod >= privateBranchDuration {
+			behaviors = behaviors&^lateBranch | balance
+		}
 	}
 	if m.configured.hasAny(mixed | mixedAll) {
 		choices := mixedChoices

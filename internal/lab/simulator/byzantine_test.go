@@ -155,8 +155,14 @@ func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 func TestLateBranchReordersSecondsOfTransfers(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
+	t.Run("version 1", func(t *testing.T) { checkLateBranch(t, protocol.Version1) })
+	t.Run("version 2", func(t *testing.T) { checkLateBranch(t, protocol.Version2) })
+}
+
+func checkLateBranch(t *testing.T, version uint32) {
 	const minReorderedTime = 2500 * time.Millisecond // 20,000 transfers at 8,000/s.
 	config := newAttackConfig(1, "wan", "periodic-late-branch", 16, 16, 70*time.Second)
+	config.ProtocolVersion = version
 	result := runOrFail(t, config)
 	if expected := uint64(time.Duration(len(result.Samples)) * minReorderedTime / config.Duration); result.LargestReorganization < expected {
 		t.Errorf("the largest reorganization has %d entries, expected at least %d", result.LargestReorganization, expected)
