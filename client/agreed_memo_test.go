@@ -12,7 +12,7 @@ import (
 )
 
 func TestBothPartiesProveTheAgreedMemoAndItsTime(t *testing.T) {
-	ledger, ctx := apitest.NewVersion2Ledger(t, 2), t.Context()
+	ledger, ctx := apitest.NewLedger(t, 2), t.Context()
 	ledger.StartFinalizing()
 	debtor, creditor, seed := ledger.Nodes[0].Client, ledger.Nodes[1].Client, protocoltest.GetSeed(1, "payment")
 	signer := must(client.NewSigner(must(creditor.GetNetwork(ctx)), "member-001", ed25519.NewKeyFromSeed(seed[:])))

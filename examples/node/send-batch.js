@@ -1,6 +1,6 @@
 // Signs the transfers of a JSON file as one batch, submits it and waits until it is final.
 // Usage: LINDQVIST_API_URL=... LINDQVIST_API_TOKEN=... node send-batch.js [--retry-expired] PAYMENT_KEY_FILE TRANSFERS_FILE
-// A new signature has a later expiry, so it is a new attempt at every expired transfer. The signed batch is therefore
+// A new signature has a later expiry, so it can be a new attempt at an expired transfer. The signed batch is therefore
 // stored beside TRANSFERS_FILE, and a second run sends the same bytes unless it has --retry-expired.
 import { createHash, createPrivateKey } from "node:crypto";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
@@ -10,10 +10,10 @@ import { encryptMemo, getPublicKey, parseAmount, signBatch } from "./signing.js"
 
 /**
  * @typedef {{index: number, name: string, payment_key: string, memo_keys: string[]}} Member
- * @typedef {{genesis_hash: string, members: Member[], currencies: {code: string, exponent: number}[],
+ * @typedef {{genesis_hash: string, protocol_version: number, members: Member[], currencies: {code: string, exponent: number}[],
  *   default_lifetime_ms: number, reference: {slot: number, block: string, time: string}}} Network
  * @typedef {{id: string, debit_account: string, creditor: string, credit_account: string, amount: string, currency: string, memo?: string}} Transfer
- * @typedef {{status?: string, error?: {retryable: boolean}}} Result
+ * @typedef {{status?: string, marker_position?: number, retry_of?: number, error?: {retryable: boolean}}} Result
  */
 
 const TRANSFER_KIND = 1;
@@ -36,6 +36,7 @@ async function callAPI(path, body) {
  * @param {Network} network
  * @param {Member} debtor
  * @param {Transfer} transfer
+ * @returns {import("./signing.js").Operation}
  */
 function buildOperation(network, debtor, transfer) {
   const creditor = network.members.find((member) => member.name === transfer.creditor);
@@ -71,9 +72,10 @@ async function signTransfers(keyPath, network, transfers, retryExpired) {
   if (!debtor) throw new Error(`${keyPath} is not the payment key of a member`);
   const operations = transfers.map((transfer) => buildOperation(network, debtor, transfer));
   // An earlier attempt can come from another file or machine.
-  for (const { id } of retryExpired ? [] : transfers) {
-    const { status } = /** @type {Result} */ (await callAPI(`/v1/transfers/${debtor.name}/${encodeURIComponent(id)}`));
-    if (status === "expired") throw new Error(`nothing was sent: transfer ${id} is expired; pass --retry-expired to pay it`);
+  for (const operation of operations) {
+    const earlier = /** @type {Result} */ (await callAPI(`/v1/transfers/${debtor.name}/${encodeURIComponent(operation.id)}`));
+    if (earlier.status === "expired" && !retryExpired) throw new Error(`nothing was sent: transfer ${operation.id} is expired; pass --retry-expired to pay it`);
+    if (network.protocol_version >= 2) operation.retryOf = earlier.marker_position ?? earlier.retry_of;
   }
   return signBatch(Buffer.from(network.genesis_hash, "hex"), network.reference, operations, paymentKey).batch;
 }

@@ -332,7 +332,7 @@ func TestInvalidLinkedRequestsNameTheField(t *testing.T) {
 	policy := client.AccountPolicyRequest{ID: uuid.NewString(), Account: "usd", Incoming: "manual"}
 	r.expectProblem(client.CodeInvalidField, "incoming")(r.creditor.SetAccountPolicy(ctx, policy, untilTerminal))
 	policy.Incoming = client.IncomingRequireAcceptance
-	r.expectProblem(client.CodeVersionNotActive, "")(apitest.NewLedger(t, 1).Nodes[0].Client.SetAccountPolicy(ctx, policy, untilTerminal))
+	r.expectProblem(client.CodeVersionNotActive, "")(apitest.NewVersion1Ledger(t, 1).Nodes[0].Client.SetAccountPolicy(ctx, policy, untilTerminal))
 	for _, seconds := range []int64{0, 12*3600 + 1} {
 		policy.TimeoutSeconds = &seconds
 		r.expectProblem(client.CodeInvalidField, "timeout_seconds")(r.creditor.SetAccountPolicy(ctx, policy, untilTerminal))

@@ -13,7 +13,7 @@ import (
 
 // newPlainRemittances has no account policy, and does not finalize yet.
 func newPlainRemittances(t *testing.T) remittances {
-	ledger := apitest.NewVersion2Ledger(t, 3)
+	ledger := apitest.NewLedger(t, 3)
 	return remittances{ledger, t, ledger.Nodes[0].Client, ledger.Nodes[1].Client, ledger.Nodes[2].Client}
 }
 
@@ -91,7 +91,7 @@ func TestEveryNodeDescribesAnExpiryFromItsMarker(t *testing.T) {
 }
 
 func TestRetryNeedsVersion2(t *testing.T) {
-	ledger, transfer := apitest.NewLedger(t, 1), newRemittance()
+	ledger, transfer := apitest.NewVersion1Ledger(t, 1), newRemittance()
 	transfer.RetryOf = new(uint64(0))
 	remittances{t: t}.expectProblem(client.CodeVersionNotActive, "")(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, client.Options{}))
 }

@@ -2,11 +2,13 @@ package api_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
@@ -28,7 +30,7 @@ func listAmounts(t *testing.T, node *client.Client, query client.TransferQuery) 
 }
 
 func TestListingsFollowDecisions(t *testing.T) {
-	ledger, ctx := apitest.NewVersion2Ledger(t, 2), t.Context()
+	ledger, ctx := apitest.NewLedger(t, 2), t.Context()
 	ledger.StartFinalizing()
 	own, other := ledger.Nodes[0].Client, ledger.Nodes[1].Client
 	sendTransfer := func(debtor *client.Client, creditor, amount string) client.Operation {
@@ -82,7 +84,36 @@ func TestListingsFollowDecisions(t *testing.T) {
 }
 
 func TestListingHasPendingAndExpiredTransfers(t *testing.T) {
+	t.Run("version 1", func(t *testing.T) { checkPendingAndExpiredListing(t, apitest.NewVersion1Ledger(t, 1)) })
+	t.Run("version 2", func(t *testing.T) { checkPendingAndExpiredListing(t, apitest.NewLedger(t, 1)) })
+}
+
+func TestExpiredListingPagesThroughMarkers(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
+	node := ledger.Nodes[0]
+	var expectedIDs, actualIDs []string
+	for range 3 {
+		transfer := newTransfer("1")
+		transfer.ExpiresAt = time.Now().Add(30 * time.Second)
+		expectedIDs = append(expectedIDs, must(node.Client.SubmitTransfer(t.Context(), transfer, client.Options{})).ID)
+	}
+	ledger.AdvanceTime(time.Minute)
+	ledger.StartFinalizing()
+	for _, id := range expectedIDs {
+		ledger.WaitUntilStatus(node, id, client.StatusExpired)
+	}
+	const path = "/v1/transfers?status=expired&limit=2"
+	first := decodeAnswer[client.TransferPage](sendRequest(node, "GET", path, ""))
+	second := decodeAnswer[client.TransferPage](sendRequest(node, "GET", path+"&cursor="+first.NextCursor, ""))
+	for _, transfer := range slices.Concat(first.Transfers, second.Transfers) {
+		actualIDs = append(actualIDs, transfer.ID)
+	}
+	require.ElementsMatch(t, expectedIDs, actualIDs)
+	assertEqual(t, "last cursor", "", second.NextCursor)
+	assertEqual(t, "cursor of another status", 400, sendRequest(node, "GET", "/v1/transfers?cursor="+first.NextCursor, "").status)
+}
+
+func checkPendingAndExpiredListing(t *testing.T, ledger *apitest.Ledger) {
 	node, late := ledger.Nodes[0], newTransfer("2")
 	must(node.Client.SubmitTransfer(t.Context(), newTransfer("1"), client.Options{}))
 	assertEqual(t, "pending", "1 pending", listAmounts(t, node.Client, client.TransferQuery{Status: client.StatusPending}))

@@ -11,7 +11,7 @@ import (
 )
 
 func TestLimitAppliesToTheAmountOfTheCounterLeg(t *testing.T) {
-	payer := connectWithLimit(t, apitest.NewVersion2Ledger(t, 1).Nodes[0], client.TokenLimit{PerPayment: "10"})
+	payer := connectWithLimit(t, apitest.NewLedger(t, 1).Nodes[0], client.TokenLimit{PerPayment: "10"})
 	signLeg := func(receivedAmount, paidAmount string) error {
 		return getError(payer.SignCounterLeg(t.Context(), client.ExchangeOffer{Debtor: "member-001", ExchangeRequest: client.ExchangeRequest{
 			TransferRequest: client.TransferRequest{

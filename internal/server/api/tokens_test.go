@@ -73,7 +73,7 @@ func listPaymentMethods(t *testing.T, ledger *apitest.Ledger, payer *client.Clie
 }
 
 func TestLimitsApplyToEveryPaymentMethod(t *testing.T) {
-	ledger := apitest.NewVersion2Ledger(t, 2)
+	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	root, ctx := ledger.Nodes[0].Client, t.Context()
 	for _, limit := range []client.TokenLimit{{PerPayment: "9.99"}, {Daily: "9.99"}} {
@@ -146,7 +146,7 @@ func readResponse(t *testing.T, node *apitest.Node, path string) (text string) {
 
 func TestNoRouteDisclosesAMemoWithoutItsScope(t *testing.T) {
 	const memo = "confidential"
-	ledger, ctx := apitest.NewVersion2Ledger(t, 2), t.Context()
+	ledger, ctx := apitest.NewLedger(t, 2), t.Context()
 	ledger.StartFinalizing()
 	root := ledger.Nodes[0]
 	must(root.Client.SetAccountPolicy(ctx, client.AccountPolicyRequest{ID: uuid.NewString(), Account: "usd", Incoming: client.IncomingRequireAcceptance}, wait))

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/google/uuid"
 
@@ -24,6 +25,9 @@ import (
 // counterparty. The page then ends early, with a cursor.
 const maxExaminedCount = 2 * maxPageSize
 
+// markerCursorPrefix precedes the position of an expiry marker in a cursor.
+const markerCursorPrefix = "marker-"
+
 // transferListing builds one page of GET /v1/transfers.
 type transferListing struct {
 	*server
@@ -32,6 +36,7 @@ type transferListing struct {
 	// The cursor is a position, the sequence of an expiry, or an ID.
 	cursorNumber *uint64
 	cursorID     *protocol.OperationID
+	markerCursor *uint64
 
 	head          statestore.Head
 	states        []outbox.State
@@ -63,13 +68,24 @@ func (s *server) listTransfers(writer http.ResponseWriter, request *http.Request
 	})
 }
 
-// parseQuery returns the function that reads the source of the requested status.
-func (l *transferListing) parseQuery(query *queryParser) func() error {
-	if id, err := uuid.Parse(query.Get("cursor")); err == nil {
+func (l *transferListing) parseCursor(query *queryParser) {
+	cursor := query.Get("cursor")
+	id, idErr := uuid.Parse(cursor)
+	positionText, hasPrefix := strings.CutPrefix(cursor, markerCursorPrefix)
+	position, positionErr := strconv.ParseUint(positionText, 10, 63)
+	switch {
+	case idErr == nil:
 		l.cursorID = &id
-	} else if query.Get("cursor") != "" {
+	case hasPrefix && positionErr == nil && client.Status(query.Get("status")) == client.StatusExpired:
+		l.markerCursor = &position
+	case cursor != "":
 		l.cursorNumber = new(query.parseUint("cursor", 0, math.MaxInt64))
 	}
+}
+
+// parseQuery returns the function that reads the source of the requested status.
+func (l *transferListing) parseQuery(query *queryParser) func() error {
+	l.parseCursor(query)
 	switch query.Get("direction") {
 	case "":
 	case client.DirectionOutgoing:
@@ -215,13 +231,55 @@ func (l *transferListing) readPending() (err error) {
 			l.nextCursor = transfer.ID.String()
 			break
 		}
-		err = l.examineAttempt(transfer, outbox.StatusPending, outbox.StatusTentative)
+		err = l.examineAttempt(transfer, func(state outbox.State) bool {
+			return state.Status == outbox.StatusPending || state.Status == outbox.StatusTentative
+		})
 	}
 	return err
 }
 
-// readExpired reads the expiries that this node has stored, oldest first.
+// readExpired reads the expiries that only this node has, and then those that markers of version 2 hold.
 func (l *transferListing) readExpired() error {
+	if l.markerCursor == nil {
+		err := l.readLocalExpiries()
+		if err != nil || l.nextCursor != "" || !l.head.Configuration.IsVersion2() {
+			return err
+		}
+	}
+	// A full page still reads one marker, to learn its cursor.
+	page, err := l.Store.ListEntries(memberhistory.Filter{Kinds: []protocol.OperationKind{protocol.KindExpiryMarker}},
+		statestore.PageQuery{Cursor: l.markerCursor, IsDescending: true, Limit: max(1, l.limit-len(l.states))})
+	if page.NextCursor != nil {
+		l.nextCursor = markerCursorPrefix + strconv.FormatUint(*page.NextCursor, 10)
+	}
+	for _, marker := range page.Entries {
+		if len(l.states) == l.limit || err != nil {
+			l.nextCursor = markerCursorPrefix + strconv.FormatUint(marker.Position, 10)
+			break
+		}
+		if attempt := marker.Operation.DecodeExpiredAttempt(); attempt != nil {
+			err = l.examineAttempt(attempt, func(state outbox.State) bool {
+				return state.Status == outbox.StatusExpired && state.Marker == protocol.NewPredecessor(marker.Position)
+			})
+		}
+	}
+	return err
+}
+
+// isLocalExpiry reports whether state is an expiry whose attempt no readable marker holds.
+func (l *transferListing) isLocalExpiry(state outbox.State) bool {
+	if state.Status != outbox.StatusExpired {
+		return false
+	}
+	if state.Marker == protocol.NoPredecessor {
+		return true
+	}
+	marker, err := l.Store.ReadOwnEntry(*state.Marker.GetPosition())
+	return err != nil || marker.Operation.DecodeExpiredAttempt() == nil
+}
+
+// readLocalExpiries reads the oldest first.
+func (l *transferListing) readLocalExpiries() error {
 	for sequence := *cmp.Or(l.cursorNumber, new(uint64)); ; {
 		expiries, err := l.Submissions.ReadExpiries(sequence, outbox.MaxStepOperationCount)
 		for _, expiry := range expiries {
@@ -229,7 +287,7 @@ func (l *transferListing) readExpired() error {
 				l.nextCursor = strconv.FormatUint(sequence, 10)
 				return err
 			}
-			sequence, err = expiry.Sequence, l.examineAttempt(expiry.Operation, outbox.StatusExpired)
+			sequence, err = expiry.Sequence, l.examineAttempt(expiry.Operation, l.isLocalExpiry)
 		}
 		if len(expiries) == 0 || err != nil {
 			return err
@@ -237,8 +295,8 @@ func (l *transferListing) readExpired() error {
 	}
 }
 
-// examineAttempt adds attempt if it is the latest of its ID, and a look-up gives one of statuses.
-func (l *transferListing) examineAttempt(attempt *protocol.Operation, statuses ...outbox.Status) error {
+// examineAttempt adds attempt if it is the latest of its ID, and the state of a look-up satisfies isListed.
+func (l *transferListing) examineAttempt(attempt *protocol.Operation, isListed func(outbox.State) bool) error {
 	l.examinedCount++
 	if attempt.Kind != protocol.KindTransfer || !l.isSelected(attempt.Member, attempt.Creditor) {
 		return nil
@@ -247,7 +305,7 @@ func (l *transferListing) examineAttempt(attempt *protocol.Operation, statuses .
 	if err != nil && !errors.Is(err, outbox.ErrUndetermined) {
 		return errors.Join(outbox.ErrInterrupted, err)
 	}
-	if isFound && slices.Contains(statuses, state.Status) && state.Operation.ExpiresAtMs <= attempt.ExpiresAtMs {
+	if isFound && isListed(state) && state.Operation.ExpiresAtMs <= attempt.ExpiresAtMs {
 		l.states = append(l.states, state)
 	}
 	return err

@@ -123,9 +123,12 @@ func (f *File) loadDerivedHistory(ctx context.Context, node Node, history []atte
 		return err
 	}
 	lastOrdinal := len(indexes) + firstStageLength
-	if isLabeled {
+	switch {
+	case len(f.newSegment) > 0: // A run before the activation of version 2 left no label, and may have paid any row of its first stage.
+		lastOrdinal = max(len(indexes)+1, firstStageLength)
+	case isLabeled:
 		lastOrdinal = len(indexes) + 1
-	} else if firstCount == firstStageLength {
+	case firstCount == firstStageLength:
 		f.Payments[indexes[firstCount-1]].isStageEnd = true
 		maySend := f.options.RetriesRejected || slices.ContainsFunc(indexes, func(index int) bool { return history[index].last == nil })
 		if isStarted && maySend {

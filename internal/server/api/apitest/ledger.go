@@ -50,12 +50,12 @@ func NewLedger(t testing.TB, nodeCount int) *Ledger { return NewLedgerAt(t, node
 
 // NewLedgerAt is NewLedger with a genesis at startTime.
 func NewLedgerAt(t testing.TB, nodeCount int, startTime time.Time) *Ledger {
-	return newLedger(t, nodeCount, startTime, protocoltest.NewFixture(memberCount, memberCount, memberCount))
+	return newLedger(t, nodeCount, startTime, protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount))
 }
 
-// NewVersion2Ledger is NewLedger on protocol version 2.
-func NewVersion2Ledger(t testing.TB, nodeCount int) *Ledger {
-	return newLedger(t, nodeCount, time.Now(), protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount))
+// NewVersion1Ledger is NewLedger on protocol version 1.
+func NewVersion1Ledger(t testing.TB, nodeCount int) *Ledger {
+	return newLedger(t, nodeCount, time.Now(), protocoltest.NewFixture(memberCount, memberCount, memberCount))
 }
 
 func newLedger(t testing.TB, nodeCount int, startTime time.Time, fixture *protocoltest.Fixture) *Ledger {

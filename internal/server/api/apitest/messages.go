@@ -15,7 +15,7 @@ const (
 	CreditorBIC = "LAABUSL0"
 )
 
-// NewMessageLedger is NewVersion2Ledger with the BICs that ISO 20022 messages need.
+// NewMessageLedger is NewLedger with the BICs that ISO 20022 messages need.
 func NewMessageLedger(t testing.TB, nodeCount int) *Ledger {
 	fixture := protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount)
 	members := fixture.Genesis.Configuration.Members

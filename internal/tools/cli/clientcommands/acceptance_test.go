@@ -10,7 +10,7 @@ import (
 
 func TestCommandsDecideRecallAndReturn(t *testing.T) {
 	const original, recallID = " member-000/" + transferID, "8a562c67-ca16-48ba-b074-000000000002"
-	ledger := apitest.NewVersion2Ledger(t, 2)
+	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	selectNode := func(index int) {
 		startProxy(t, ledger.Nodes[index].Handler.ServeHTTP)

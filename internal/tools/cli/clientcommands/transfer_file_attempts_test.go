@@ -15,7 +15,7 @@ import (
 )
 
 func TestStatedIDSurvivesALackOfFunds(t *testing.T) {
-	connectLedger(t, apitest.NewVersion2Ledger(t, 1)).StartFinalizing()
+	connectLedger(t, apitest.NewLedger(t, 1)).StartFinalizing()
 	send := newFileCommand(t, "uetr,"+payrollHeader+transferID+",usd,member-001,usd,1000001,USD,\n")
 	expectError(t, send, "1 of 1 payments were not paid")
 	expectError(t, "transfer --from usd --to member-001/usd --amount 1000001 --currency USD --retry-of 0 --id "+transferID, "AM04")
@@ -27,7 +27,7 @@ func TestStatedIDSurvivesALackOfFunds(t *testing.T) {
 }
 
 func TestChangedFileIsRefusedWhileRowsMayBeInTransit(t *testing.T) {
-	ledger := connectLedger(t, apitest.NewVersion2Ledger(t, 1))
+	ledger := connectLedger(t, apitest.NewLedger(t, 1))
 	ledger.StartFinalizing()
 	// The node never sees a request with this text, as if it had lost it with its disk.
 	var lostText atomic.Value

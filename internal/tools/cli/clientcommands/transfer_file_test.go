@@ -57,6 +57,7 @@ func TestFileIsPaidOnceAcrossRuns(t *testing.T) {
 	expectError(t, send+" --timeout 500ms", "the outcome of 3 of 3 payments is not known yet")
 	ledger.StartFinalizing()
 	reportPath := filepath.Join(t.TempDir(), "results.csv")
+	expectOutput(t, send+" --report "+reportPath, "final member-001/usd 10.00 USD (already sent)", "final member-002/usd 5.25 USD")
 	expectOutput(t, send+" --report "+reportPath, "final member-002/usd 5.25 USD (already sent)")
 	if report, err := os.ReadFile(reportPath); !strings.Contains(string(report), "final,true,usd,member-002,usd,5.25,USD,'=Bo,") {
 		t.Errorf("expected a final row with an escaped memo, actual %q and error %v", report, err)
