@@ -45,7 +45,7 @@ func TestMembersWithLostVoteLogsBecomeSigners(t *testing.T) {
 	}
 	hash := findProposalHash(t, c[5].runGovernance(0,
 		"propose --add-signer member-004 --add-signer member-005 --remove-signer member-000 --remove-signer member-001"))
-	devnettest.RequireText(t, castVotes([]*operator{c[4], c[0], c[1], c[2]}, hash), "epoch 1", "is closed")
+	devnettest.RequireText(t, castVotes([]*operator{c[4], c[0], c[2], c[3]}, hash), "epoch 1", "is closed")
 	for _, o := range c[2:] {
 		o.waitUntilVoting(1)
 	}

@@ -73,7 +73,7 @@ func (c cooperative) checkAdministrationKeyRotation(t *testing.T) {
 	hash := findProposalHash(t, o.runGovernance(0, "propose --currency CHF"))
 	devnettest.RequireText(t, o.runBlock("governance list\n"), "Votes: 1 of 4")
 	o.runScript(0, "lindqvist keygen rotate --administration-key second.key --output administration.json")
-	c.updateMember(o, "update --keys administration.json")
+	c.updateMember(o, "update --keys administration.json --new-key second.key")
 	devnettest.RequireText(t, c[0].runBlock("governance list\n"), hash, "Votes: 0 of 4")
 	devnettest.RequireText(t, o.runGovernance(1, "revoke-payment-key"), "is not the administration key")
 	o.keyPath = "second.key"
@@ -139,8 +139,8 @@ func (c cooperative) checkReinstatement(t *testing.T) {
 	o.waitUntilAbleToSign() // Its vote log was lost with its keys.
 	o.runScript(0, `lindqvist governance list --json | sed 's/"has_payment_key"/"signing_problem": "the vote log was lost", &/' > recovering.json`)
 	devnettest.RequireText(t, o.runGovernance(1, "ready --state recovering.json "+hash), "nothing was signed", "the vote log was lost")
-	devnettest.RequireText(t, o.runGovernance(0, "ready "+hash), "Ready signers: 1 of 4 required (member-004)")
-	devnettest.RequireText(t, castVotes(c[:3], hash), "is closed")
+	devnettest.RequireText(t, o.runGovernance(0, "ready "+hash), "Ready signers: 1 of 5 required", "Declared ready: member-004\n")
+	devnettest.RequireText(t, castVotes(c[:4], hash), "is closed")
 	o.waitForStatus("votes in the next epoch", func(status client.StatusReport) bool {
 		return status.Finality.Epoch > epoch && status.Finality.SignerState == "voting"
 	})

@@ -104,7 +104,8 @@ func admitCandidate(t *testing.T, operators []*operator) {
 	castVotes(founders[1:3], hash)
 	founders[3].waitForProposal(hash)
 	founders[3].runScript(0, `lindqvist governance vote --key "$KEY" --output vote.json `+hash)
-	devnettest.RequireText(t, founders[3].runScript(0, "lindqvist governance submit vote.json"), "epoch 5", "Votes: 4 of 4", "Ready signers: 3 of 4")
+	devnettest.RequireText(t, founders[3].runScript(0, "lindqvist governance submit vote.json"), "epoch 5", "Votes: 4 of 4", "Ready signers: 3 of 5")
+	devnettest.RequireText(t, founders[3].runBlock("governance ready", "PROPOSAL="+hash), "epoch 5", "Ready signers: 4 of 5")
 	candidate.waitForProposal(hash)
 	devnettest.RequireText(t, candidate.runBlock("governance ready", "PROPOSAL="+hash), "epoch 6", "is closed")
 }
@@ -170,9 +171,11 @@ func removeFounder(t *testing.T, operators []*operator, account string) {
 func activateUnknownVersion(t *testing.T, members []*operator) {
 	devnettest.RequireText(t, members[0].runGovernance(1, "propose --protocol-version 3"), "upgrade it first")
 	hash := findProposalHash(t, members[0].runGovernance(0, "propose --force --protocol-version 3"))
-	members[1].waitForProposal(hash)
+	for _, o := range members {
+		o.waitForProposal(hash)
+		o.runGovernance(0, "ready --force "+hash)
+	}
 	members[1].runGovernance(0, "vote --force "+hash)
-	members[2].waitForProposal(hash)
 	members[2].runScript(0, `lindqvist governance vote --key "$KEY" --force `+hash+" || true") // The node may halt before it answers.
 	halted := members[2]
 	halted.process.WaitForOutput(t, "epoch 11 activates protocol version 3, but this build implements version 2")
@@ -207,6 +210,6 @@ func TestMembersFollowTheGovernanceManual(t *testing.T) {
 	operators[1].process = nil
 	operators[1].startNode()
 	operators[1].waitUntilReady()
-	activateUnknownVersion(t, operators[2:])
+	activateUnknownVersion(t, operators[1:])
 	m.requireAllBlocksRun()
 }

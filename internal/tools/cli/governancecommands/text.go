@@ -42,10 +42,13 @@ func formatProposal(proposal *client.Proposal) string {
 	fmt.Fprintf(&text, "Proposal %s by %s, open until %s\n  Votes: %d of %d required (%s)\n", proposal.Hash, proposal.Proposer,
 		proposal.ExpiresAt.Format(time.RFC3339), proposal.VoteCount, proposal.RequiredVoteCount, strings.Join(proposal.Voters, ", "))
 	if proposal.RequiredReadyCount > 0 {
-		fmt.Fprintf(&text, "  Ready signers: %d of %d required (%s)\n", proposal.ReadyCount, proposal.RequiredReadyCount, strings.Join(proposal.ReadyMembers, ", "))
+		fmt.Fprintf(&text, "  Ready signers: %d of %d required\n", proposal.ReadyCount, proposal.RequiredReadyCount)
 	}
 	if proposal.RequiredReadyProducerCount > 0 {
 		fmt.Fprintf(&text, "  Ready producers: %d of %d required\n", proposal.ReadyProducerCount, proposal.RequiredReadyProducerCount)
+	}
+	if len(proposal.ReadyMembers) > 0 {
+		fmt.Fprintf(&text, "  Declared ready: %s\n", strings.Join(proposal.ReadyMembers, ", "))
 	}
 	if proposal.Problem != "" {
 		fmt.Fprintf(&text, "  Not applicable: %s\n", proposal.Problem)
