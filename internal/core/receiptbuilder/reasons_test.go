@@ -25,6 +25,13 @@ func TestFormat1ReasonsAreUnchanged(t *testing.T) {
 		11: "AM14 the issuer's outstanding amount would leave the range from zero to its cap",
 		12: "DS0H the counter leg is not signed with the creditor's payment key",
 		13: "FF01 the operation's content is not valid",
+		15: "AC04 the credit account is closed",
+		16: "AB08 too many of the debtor's transfers await a decision of the creditor",
+		17: "NOOR the original transfer is not reserved: it is already decided, or needed no acceptance",
+		18: "NOOR the proof does not show that the original was applied",
+		19: "AM09 the returns together would exceed the original amount",
+		20: "TM01 the original precedes the returned totals that the ledger retains",
+		21: "NARR the member has used its quota of accounts or of reserved transfers",
 	} {
 		entry := describeEntry(configuration, ledger.Entry{Operation: &transfer, Outcome: outcome})
 		if actual := entry.Reason + " " + entry.ReasonDetail; actual != expected {
