@@ -208,3 +208,21 @@ that comparison failed once with the old code and three times with a late protot
 What remains: runs of lying nominators, at 1.7 s each, and pulls of about 2 s, which is close to their two round trips. Liars
 could also feed one honest producer a large old branch slowly, which the others then fetch at the budget's rate. No lab
 behavior does that.
+
+## The late branch under version 2
+
+Unchanged, `periodic-late-branch` reordered the required 2.5 s of transfers in only 2 of 4 simulated runs. The first guess was that
+version 2 executes too little tentatively, so that a longer stall would do. A trace of the attacker showed another cause. Ten honest
+votes and its own withheld one are a quorum of 16, so its anchor advanced privately, and each advance released the branch and
+started a new one. The attack worked only when the honest votes happened to split.
+
+| Attack, 16 simulated nodes on `wan` | Stall, branch private | Stalls per run | Runs that reorder 2.5 s | p99 |
+|---|---|---|---|---|
+| Unchanged | 2.8, 2.8 s | 3 | 2 of 4 | 2.7 to 3.4 |
+| A longer stall | 3.8, 3.4 s | 3 | 5 of 8 | 3.4 to 4.2 |
+| Fork at the anchor that honest blocks cite | 2.8, 2.8 s | 2 | 1 of 8 | 3.2 to 3.4 |
+| The same, longer | 3.4, 3.4 s | 2 | 3 of 8 | 3.8 to 4.1 |
+| The same, with votes withheld after the release (chosen) | 3.4, 2.8 s | 2 | 8 of 8 | 3.9 to 4.2 |
+
+Both parts are needed: a signer ignores the score of unconfirmed blocks, so votes that resume with the release notarize the honest
+chain first. The stall is 0.6 s longer in version 1 too, so latencies of this scenario are not comparable with earlier ones.

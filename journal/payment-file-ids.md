@@ -128,3 +128,6 @@ The request then became a GET of 150 IDs, which a read-only token can make: 1.9,
 
 A file that release 0.1.0 sent without a reference was first refused only for the duplicate window, to spare next month's equal payroll
 a flag. A rerun after a weekend then paid it twice. It is now refused at any age, unless `--not-sent-before` states that it is newer.
+
+The label first replaced the look-ups beyond a file's end. But a file that was started before the activation of version 2 has no label, and
+after a lost disk its shortened copy paid a row twice. A new segment therefore still checks the ordinals of the first stage.

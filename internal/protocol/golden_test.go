@@ -71,7 +71,9 @@ func TestVersion2MatchesGoldenVectors(t *testing.T) {
 		protocol.Extensions{}.ReplaceValue(protocol.ExtensionLabel, []byte("batch")), []protocol.Operation{exchange},
 		func(message []byte) (protocol.Signature, error) { return signer.Sign(message), nil })
 	require.NoError(t, err)
-	block := signBlock(network, func(header *protocol.Header) { header.PreferredStride, header.QueueDelayMs = 3, 300 }, batch)
+	block := signBlock(network, func(header *protocol.Header) {
+		header.PreferredStride, header.QueueDelayMs, header.LateProducers = 3, 300, []protocol.MemberIndex{1, 200}
+	}, batch)
 	vectors.AddEncoding("block", block)
 	vectors.AddEncoding("block_hash", block.Hash)
 	vectors.AddEncoding("batch_digest", batch.Digest)

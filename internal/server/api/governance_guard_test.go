@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/hex"
 	"strings"
 	"testing"
 
@@ -39,6 +40,7 @@ func TestNodeGuardsEveryClientsGovernanceActions(t *testing.T) {
 	update := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{PaymentKey: protocoltest.NewMember(1).Keys.Payment}}
 	submitAction(1, update, "already registered in epoch 0")
 	update.Update.PaymentKey = protocoltest.NewMember(7).Keys.Payment
-	update.Update.AddProofs(must(protocol.ParseHash(must(node.Client.GetNetwork(t.Context())).GenesisHash)), "member-001", protocoltest.GetSigner(7, "payment"))
+	genesisHash := protocol.Hash(must(hex.DecodeString(must(node.Client.GetNetwork(t.Context())).GenesisHash)))
+	update.Update.AddProofs(genesisHash, "member-001", protocoltest.GetSigner(7, "payment"))
 	submitAction(1, update, "")
 }
