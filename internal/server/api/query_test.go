@@ -38,7 +38,7 @@ func TestLedgerPagesReproduceTheLogRoot(t *testing.T) {
 		for _, entry := range page.Entries {
 			hash := sha256.Sum256(entry.Encoded)
 			assertEqual(t, "operation hash", hex.EncodeToString(hash[:]), entry.OperationHash)
-			tree.AppendData(must(hex.DecodeString(fmt.Sprintf("%016x%s%02x", *entry.Position, entry.OperationHash, entry.Outcome))))
+			tree.AppendData(must(hex.DecodeString(fmt.Sprintf("%016x%s%02x%016x", *entry.Position, entry.OperationHash, entry.Outcome, entry.LeafSlot))))
 		}
 		if len(page.Entries) == 0 {
 			assertEqual(t, "ledger size", 2501, tree.Size())
