@@ -226,3 +226,6 @@ started a new one. The attack worked only when the honest votes happened to spli
 
 Both parts are needed: a signer ignores the score of unconfirmed blocks, so votes that resume with the release notarize the honest
 chain first. The stall is 0.6 s longer in version 1 too, so latencies of this scenario are not comparable with earlier ones.
+
+One run with 10 real processes at 8,000/s and three stalls, on a shared machine, reordered 28,302 entries at p99 4.51 in the worst region.
+With only the longer stall it was 6,158.
