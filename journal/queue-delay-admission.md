@@ -57,7 +57,7 @@ Seven nodes and the driver had four cores, which other work also used. These are
 
 The target of 75 ms lies between them. A lower one would refuse a sustainable load, since one full block occupies the core for about 50 ms.
 **The limit of 6 s is missed here.** At 50,000/s, before the routing margin followed the queue delay, old and new both had 16 s.
-A refused transfer is still parsed and its memo encrypted, and the wait in the operating system's queues is not measured.
+The wait in the operating system's queues is not measured. cpu-shortage.md continues this.
 
 ## Decided by reasoning
 
