@@ -57,9 +57,17 @@ func (b *bulkRequest) addItem(operation protocol.Operation, err error) {
 	b.itemErrors = append(b.itemErrors, err)
 }
 
+// takeOperations removes the operations from b. The outbox copies them, so a waiting request must not keep them reachable.
+func (b *bulkRequest) takeOperations() []protocol.Operation {
+	operations := b.operations
+	b.operations = nil
+	return operations
+}
+
 // submitBulk returns one result per item.
 func (s *server) submitBulk(request *http.Request, bulk *bulkRequest) []outbox.Result {
-	results := s.Submissions.Submit(request.Context(), bulk.operations, s.beginSubmission(request, bulk.operations, bulk.options, bulk.readiness.refusal))
+	operations := bulk.takeOperations()
+	results := s.Submissions.Submit(request.Context(), operations, s.beginSubmission(request, operations, bulk.options, bulk.readiness.refusal))
 	if len(results) < len(bulk.itemErrors) {
 		return mergeItemErrors(results, bulk.itemErrors)
 	}

@@ -57,7 +57,8 @@ func (s *server) submitConcurrentTransfers(writer http.ResponseWriter, request *
 			writeResult(itemIndexes[index], result)
 		}
 	}
-	s.Submissions.SubmitConcurrently(request.Context(), bulk.operations, s.beginSubmission(request, bulk.operations, bulk.options, bulk.readiness.refusal),
+	operations := bulk.takeOperations()
+	s.Submissions.SubmitConcurrently(request.Context(), operations, s.beginSubmission(request, operations, bulk.options, bulk.readiness.refusal),
 		writeUnlessUndecided, flushResults)
 	s.repeatAfterCommits(request.Context(), bulk.options, func() bool {
 		for index, result := range undecided {
