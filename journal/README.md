@@ -9,6 +9,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Slot length, producers per slot, k and the vote lead](parameters.md)
 - [Vote rules](vote-rules.md)
 - [Review of the slot votes before version 2 is frozen](slot-votes-review.md)
+- [Review of the schedule, the quotas and the changed checks](schedule-and-quota-review.md)
 - [Vote dissemination](vote-dissemination.md)
 - [Signer restart](signer-restart.md)
 - [Certificates of ended epochs](ended-epochs.md)
