@@ -11,10 +11,8 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/server/node"
-	"github.com/lindqvist-cooperative/ledger/internal/tools/audit"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/receipt"
 )
@@ -173,14 +171,6 @@ func TestReleasedReceiptsEpochsAndExportVerify(t *testing.T) {
 		devnettest.RequireNoError(t, err)
 		assertFields(t, name, expected, []any{actual.Status, actual.Reason, actual.ReasonDetail, actual.Memo, actual.Position})
 	}
-	genesis, err := protocol.ParseGenesis(genesisJSON)
-	devnettest.RequireNoError(t, err)
-	epochs, err := config.ReadEpochs(filepath.Join(directory, "epochs.json"), genesis)
-	devnettest.RequireNoError(t, err)
-	assertFields(t, "epoch of epochs.json", []any{1}, []any{epochs.Last.Number})
-
-	balances, export := bytes.NewReader(readFile(t, directory, "opening-balances.csv")), bytes.NewReader(readFile(t, directory, "ledger.export"))
-	report, err := audit.Verify(t.Context(), genesis, balances, io.NewSectionReader(export, 0, export.Size()), func(int) {})
-	devnettest.RequireNoError(t, err)
-	assertFields(t, "audit", []any{7, 1, 1}, []any{report.AppliedCount, report.RejectedCount, report.Checkpoint.Epoch})
+	report := auditArchive(t, directory, genesisJSON, 1)
+	assertFields(t, "audit", []any{7, 1}, []any{report.AppliedCount, report.RejectedCount})
 }

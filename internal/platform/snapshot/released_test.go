@@ -16,8 +16,19 @@ import (
 )
 
 func TestReleasedSnapshotInstalls(t *testing.T) {
+	t.Run("0.1.0", func(t *testing.T) { installReleasedSnapshot(t, "0.1.0", 1, 70550, 1, 2) })
+	t.Run("0.2.0", func(t *testing.T) {
+		head := installReleasedSnapshot(t, "0.2.0", 2, 110300, 0, 7)
+		require.True(t, head.Checkpoint.IsVersion2())
+		requireEqual(t, "policy", protocol.IncomingRequireAcceptance, head.Records.GetPolicy(1, []byte("usd")).Incoming)
+		requireEqual(t, "returned amount", 250, head.Records.GetReturnedAmount(1, 0))
+	})
+}
+
+// installReleasedSnapshot checks the epoch, the balance of member-001 and the position of the transfer with ID 3.
+func installReleasedSnapshot(t *testing.T, release string, expectedEpoch uint32, expectedBalance uint64, debtor protocol.MemberIndex, expectedPosition uint64) statestore.Head {
 	directory, cluster := t.TempDir(), newTestCluster(t)
-	require.NoError(t, exec.Command("tar", "-xzf", "../../lab/compatibility/testdata/release-0.1.0/ledger.tar.gz", "-C", directory).Run())
+	require.NoError(t, exec.Command("tar", "-xzf", "../../lab/compatibility/testdata/release-"+release+"/ledger.tar.gz", "-C", directory).Run())
 	genesisJSON, err := os.ReadFile(filepath.Join(directory, "genesis.json"))
 	require.NoError(t, err)
 	cluster.fixture.Genesis, err = protocol.ParseGenesis(genesisJSON)
@@ -36,10 +47,11 @@ func TestReleasedSnapshotInstalls(t *testing.T) {
 	joiner = cluster.restartNode(joiner)
 
 	requireEqual(t, "checkpoint", descriptor.Checkpoint, joiner.State.GetHead().Checkpoint)
-	requireEqual(t, "epoch", 1, joiner.Network.GetCurrentEpoch().Number)
+	requireEqual(t, "epoch", expectedEpoch, joiner.Network.GetCurrentEpoch().Number)
 	account, _ := joiner.State.GetAccount(1, []byte("usd"))
-	requireEqual(t, "balance", 70550, account.Balance)
-	consumption, _, err := joiner.State.FindConsumption(protocol.OperationKey{Member: 1, ID: uuid.MustParse("00000000-0000-4000-8000-000000000003")})
+	requireEqual(t, "balance", expectedBalance, account.Balance)
+	consumption, _, err := joiner.State.FindConsumption(protocol.OperationKey{Member: debtor, ID: uuid.MustParse("00000000-0000-4000-8000-000000000003")})
 	require.NoError(t, err)
-	requireEqual(t, "position of a paid ID", 2, consumption.Position)
+	requireEqual(t, "position of a paid ID", expectedPosition, consumption.Position)
+	return joiner.State.GetHead()
 }
