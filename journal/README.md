@@ -9,7 +9,6 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Slot length, producers per slot, k and the vote lead](parameters.md)
 - [Vote rules](vote-rules.md)
 - [Review of the slot votes before version 2 is frozen](slot-votes-review.md)
-- [Review of the schedule, the quotas and the changed checks](schedule-and-quota-review.md)
 - [Vote dissemination](vote-dissemination.md)
 - [Signer restart](signer-restart.md)
 - [Certificates of ended epochs](ended-epochs.md)
@@ -40,6 +39,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Order of a request's rows](row-order.md)
 - [Admission control and the outbox](admission-control.md)
 - [Admission by queue delay](queue-delay-admission.md)
+- [A node that is short of CPU](cpu-shortage.md)
 - [The byte quota](byte-quota.md)
 
 ## Ledger
@@ -114,4 +114,5 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An independent check of the promises](promise-check.md)
 - [Mutation testing of money, finality and durability](mutation-testing.md)
 - [Review of the payment and command code](payment-code-review.md)
+- [Review of the schedule, the quotas and the changed checks](schedule-and-quota-review.md)
 - [Release review](release-review.md)
