@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -87,6 +88,7 @@ func getCPUSeconds(b *testing.B) float64 {
 
 // BenchmarkInsert includes header generation and garbage collection.
 func BenchmarkInsert(b *testing.B) {
+	invariant.DisableDuring(b)
 	for _, test := range []struct {
 		k, inFlightCount, historyCount int
 		isPruned, isLossy              bool
@@ -123,6 +125,7 @@ func BenchmarkInsert(b *testing.B) {
 // BenchmarkHistoryRatio alternates between a short and a long history, so that a machine's varying
 // speed affects both alike. They share one heap, so only BenchmarkInsert separates garbage collection.
 func BenchmarkHistoryRatio(b *testing.B) {
+	invariant.DisableDuring(b)
 	measureInserts := func(w *workload, blockCount int) float64 {
 		initialSeconds := getCPUSeconds(b)
 		for range blockCount {
@@ -145,6 +148,7 @@ func BenchmarkHistoryRatio(b *testing.B) {
 }
 
 func BenchmarkSelectParents(b *testing.B) {
+	invariant.DisableDuring(b)
 	for _, test := range []struct {
 		name                      string
 		branchLength, branchCount int

@@ -12,8 +12,14 @@ var isEnabled atomic.Bool
 
 func init() { isEnabled.Store(testing.Testing()) }
 
-// Enable turns the assertions on for the rest of the process.
+// Enable turns the assertions on for the whole process.
 func Enable() { isEnabled.Store(true) }
+
+// DisableDuring turns the assertions off until b ends, so that it measures the code that a node runs.
+func DisableDuring(b *testing.B) {
+	isEnabled.Store(false)
+	b.Cleanup(Enable)
+}
 
 // IsEnabled reports whether the caller must run its assertions.
 func IsEnabled() bool { return isEnabled.Load() }

@@ -5,6 +5,8 @@ import (
 	"encoding/base64"
 	"net/http"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -21,16 +23,17 @@ import (
 func BenchmarkAPICost(b *testing.B) {
 	b.Setenv("GOMAXPROCS", "2")
 	layout, releasedBinary := devnet.Layout{NodeCount: signerCount, ProtocolVersion: 2}, os.Getenv("LINDQVIST_RELEASED_BINARY")
-	if releasedBinary != "" {
+	binary := releasedBinary
+	if releasedBinary == "" {
+		binary = buildProductionBinary(b)
+	} else {
 		layout.ProtocolVersion = 1
 	}
 	network, err := devnet.Open(b.Context(), devnet.Options{Layout: layout})
 	requireNoError(b, err)
 	defer func() { requireNoError(b, network.Stop()) }()
-	if releasedBinary != "" {
-		for _, node := range network.Nodes {
-			node.Command[0] = releasedBinary
-		}
+	for _, node := range network.Nodes {
+		node.Command[0] = binary
 	}
 	requireNoError(b, network.StartAndWait(b.Context()))
 	b.Run("http2", func(b *testing.B) {
@@ -47,6 +50,15 @@ func BenchmarkAPICost(b *testing.B) {
 		measureOwnTransfers(b, network.Nodes, client.Config{HTTPClient: client.NewHTTPClient(nil), DisablesCoalescing: releasedBinary != ""})
 	})
 	b.Run("events", func(b *testing.B) { measureEventReplay(b, network.Nodes) })
+}
+
+// buildProductionBinary returns the path of an executable without the test binary's assertions and fault injection.
+func buildProductionBinary(b *testing.B) string {
+	path := filepath.Join(b.TempDir(), "lindqvist")
+	command := exec.CommandContext(b.Context(), "go", "build", "-o", path, "github.com/lindqvist-cooperative/ledger/cmd/lindqvist")
+	command.Stderr = os.Stderr
+	requireNoError(b, command.Run())
+	return path
 }
 
 func measureOwnTransfers(b *testing.B, nodes []devnet.Node, config client.Config) {
