@@ -59,15 +59,23 @@ func (p *Plan) RunGovernance(ctx context.Context, cluster labnet.Description, lo
 	return r.applyGovernanceSchedule(ctx)
 }
 
+// applyGovernanceSchedule continues after a failed action, and returns every failure.
 func (r *run) applyGovernanceSchedule(ctx context.Context) error {
+	var errs []error
 	for _, fault := range r.Spec.Faults {
-		if fault.IsGovernance() && sleepFor(ctx, fault.GetOffset()-r.getElapsed()) {
-			if err := r.applyGovernance(ctx, fault); err != nil {
-				return fmt.Errorf("fault %q at %g s: %w", fault.Action, fault.AtSeconds, err)
-			}
+		if !fault.IsGovernance() {
+			continue
+		}
+		err := devnet.Sleep(ctx, fault.GetOffset()-r.getElapsed())
+		if err == nil {
+			err = r.applyGovernance(ctx, fault)
+		}
+		if err != nil {
+			errs = append(errs, fmt.Errorf("fault %q at %g s: %w", fault.Action, fault.AtSeconds, err))
+			fmt.Fprintf(r.progress, "%s %v: failed at %.1f s\n", fault.Action, fault.Members, r.getElapsed().Seconds())
 		}
 	}
-	return nil
+	return errors.Join(errs...)
 }
 
 // applyGovernance has every member without an outage vote for the fault's change, and waits until
@@ -84,7 +92,9 @@ func (r *run) applyGovernance(ctx context.Context, fault labnet.Fault) error {
 	if len(voters) == 0 {
 		return errors.New("no member can vote")
 	}
-	state, err := r.waitForState(ctx, voters[0], func(*administration.State) bool { return true })
+	// A node may still be syncing after an outage, which would delay every vote.
+	proposer := slices.MinFunc(voters, func(a, b *node) int { return len(r.outages[a.index]) - len(r.outages[b.index]) })
+	state, err := r.waitForState(ctx, proposer, func(*administration.State) bool { return true })
 	if err != nil {
 		return err
 	}
@@ -93,7 +103,7 @@ func (r *run) applyGovernance(ctx context.Context, fault labnet.Fault) error {
 		return err
 	}
 	change, startedAt, epochNumber := buildChange(state.Current, fault), time.Now(), state.Current.Number
-	if err := r.sendAction(ctx, voters[0], state, governance.Action{Type: governance.ActionPropose, Change: change}); err != nil {
+	if err := r.sendAction(ctx, proposer, state, governance.Action{Type: governance.ActionPropose, Change: change}); err != nil {
 		return fmt.Errorf("propose: %w", err)
 	}
 	var group sync.WaitGroup

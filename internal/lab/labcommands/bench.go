@@ -174,9 +174,10 @@ func runHost(ctx context.Context, command *cobra.Command, plan *bench.Plan, host
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Started %d nodes in %s\n", len(cluster.Nodes), cluster.Directory)
 	err = operatorcommands.IgnoreInterruption(ctx, cluster.RunFaults(ctx, plan.GetLoadStart()))
-	if err == nil {
-		<-ctx.Done()
+	if err != nil {
+		fmt.Fprintln(command.ErrOrStderr(), err)
 	}
+	<-ctx.Done() // Stopping the nodes after a failed fault would add outages that the schedule does not have.
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		err = errors.Join(err, cluster.KillNodes())
 	}

@@ -38,7 +38,11 @@ func checkPromises(ctx context.Context, plan *bench.Plan, output, progress io.Wr
 		Spec: plan.Spec, LoadStart: options.LoadStart, RatePerSecond: options.RatePerSecond, Duration: options.Duration,
 		SettleDeadline: plan.DrainDeadline, RunGovernance: plan.RunGovernance, Progress: progress,
 	})
-	return errors.Join(writeVerdicts(output, verdicts), err)
+	violationErr := writeVerdicts(output, verdicts)
+	if err != nil {
+		fmt.Fprintln(output, "the run FAILED:", err)
+	}
+	return errors.Join(violationErr, err)
 }
 
 // writeVerdicts returns errViolation if a promise was violated.

@@ -2,10 +2,13 @@ package labnet
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
@@ -13,7 +16,27 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
-const backupSuffix = ".tar"
+const (
+	backupSuffix        = ".tar"
+	backupRetryInterval = 250 * time.Millisecond
+	backupRetryTimeout  = time.Minute
+)
+
+// downloadBackupWithRetries retries until retryDeadline, because a node refuses a backup while it
+// is syncing, and closes its API port while it installs a snapshot.
+func (c *Cluster) downloadBackupWithRetries(ctx context.Context, target devnet.Node, retryDeadline time.Time) error {
+	for {
+		err := c.downloadBackup(ctx, target)
+		var requestErr *url.Error
+		isTransient := client.HasCode(err, client.CodeSyncing) || errors.As(err, &requestErr)
+		if !isTransient || time.Until(retryDeadline) < backupRetryInterval {
+			return err
+		}
+		if sleepErr := devnet.Sleep(ctx, backupRetryInterval); sleepErr != nil {
+			return err
+		}
+	}
+}
 
 // downloadBackup stores a backup of the running target beside its data directory.
 func (c *Cluster) downloadBackup(ctx context.Context, target devnet.Node) error {

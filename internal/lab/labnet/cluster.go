@@ -13,8 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
@@ -78,6 +76,7 @@ func (c *Cluster) writeConditions() error {
 
 // RunFaults announces loadStart to the local nodes, which apply partitions and lies themselves, and
 // applies the other faults to them on time. It returns after the last fault, or when ctx ends.
+// It continues after a failed fault, and returns every failure.
 // Faults that were due before the cluster started, as after a power loss, are not repeated: only
 // the nodes that they left down or paused are put in that state.
 func (c *Cluster) RunFaults(ctx context.Context, loadStart time.Time) error {
@@ -87,11 +86,13 @@ func (c *Cluster) RunFaults(ctx context.Context, loadStart time.Time) error {
 	}
 	// Each node follows the schedule on its own, so that a slow restore delays no fault of another node.
 	faults := collapseFaults(c.conditions.Faults, c.startedAt.Sub(loadStart))
-	group, ctx := errgroup.WithContext(ctx)
+	var group sync.WaitGroup
+	errs := make([]error, len(c.Nodes))
 	for index := range c.Nodes {
-		group.Go(func() error { return c.runNodeFaults(ctx, index, faults, loadStart) })
+		group.Go(func() { errs[index] = c.runNodeFaults(ctx, index, faults, loadStart) })
 	}
-	return group.Wait()
+	group.Wait()
+	return errors.Join(append(errs, ctx.Err())...)
 }
 
 // collapseFaults returns faults in order of time, with those before elapsed replaced by their effect.
@@ -120,21 +121,25 @@ func collapseFaults(faults []Fault, elapsed time.Duration) []Fault {
 	return collapsed
 }
 
-func (c *Cluster) runNodeFaults(ctx context.Context, index int, faults []Fault, loadStart time.Time) error {
+func (c *Cluster) runNodeFaults(ctx context.Context, index int, faults []Fault, loadStart time.Time) (faultErr error) {
 	name := c.Nodes[index].GetName()
-	for _, fault := range faults {
+	faults = slices.DeleteFunc(slices.Clone(faults), func(fault Fault) bool {
+		return !slices.ContainsFunc(fault.Members, func(member int) bool { return devnet.GetNodeName(member, c.conditions.MemberCount) == name })
+	})
+	for faultIndex, fault := range faults {
 		err := devnet.Sleep(ctx, time.Until(loadStart.Add(fault.GetOffset())))
 		if err != nil {
-			return err
+			break
 		}
-		if slices.ContainsFunc(fault.Members, func(member int) bool { return devnet.GetNodeName(member, c.conditions.MemberCount) == name }) {
-			err = c.applyAction(ctx, fault.Action, index)
+		retryEndOffset := fault.GetOffset() + backupRetryTimeout
+		if faultIndex+1 < len(faults) {
+			retryEndOffset = min(retryEndOffset, faults[faultIndex+1].GetOffset())
 		}
-		if err != nil {
-			return fmt.Errorf("fault %q at %g s: %w", fault.Action, fault.AtSeconds, err)
+		if err := c.applyAction(ctx, fault.Action, index, loadStart.Add(retryEndOffset)); err != nil {
+			faultErr = errors.Join(faultErr, fmt.Errorf("fault %q at %g s on node %s: %w", fault.Action, fault.AtSeconds, name, err))
 		}
 	}
-	return nil
+	return faultErr
 }
 
 // restartNode starts a killed node with command, and records its process in the manifest.
@@ -148,14 +153,14 @@ func (c *Cluster) restartNode(index int, command []string) error {
 	return errors.Join(err, c.WriteManifest())
 }
 
-func (c *Cluster) applyAction(ctx context.Context, action string, index int) error {
+func (c *Cluster) applyAction(ctx context.Context, action string, index int, retryDeadline time.Time) error {
 	switch action {
 	case ActionPause:
 		return c.SignalNode(index, syscall.SIGSTOP)
 	case ActionResume:
 		return c.SignalNode(index, syscall.SIGCONT)
 	case ActionBackup:
-		return c.downloadBackup(ctx, c.Nodes[index])
+		return c.downloadBackupWithRetries(ctx, c.Nodes[index], retryDeadline)
 	case ActionLie, ActionDegrade:
 		return nil
 	}

@@ -53,7 +53,7 @@ type Options struct {
 }
 
 // Run applies the load and returns one verdict per promise. Without hosts it starts and stops a
-// local cluster. An error means that there is no verdict.
+// local cluster. If a fault or a governance action fails, it returns that error with the verdicts.
 func Run(ctx context.Context, options Options) (_ []Verdict, err error) {
 	spec := options.Spec
 	var lastFault time.Duration
@@ -156,30 +156,31 @@ func (r *recorder) recordAndCheck(ctx context.Context, options Options, cluster 
 			}
 		})
 	}
-	faults, loadContext := errgroup.WithContext(ctx)
-	faults.Go(func() error { return cluster.RunFaults(loadContext, r.loadStart) })
-	faults.Go(func() error {
-		return options.RunGovernance(loadContext, cluster.Description, r.loadStart, options.Progress)
+	var schedules sync.WaitGroup
+	var faultErr, governanceErr error
+	schedules.Go(func() { faultErr = cluster.RunFaults(ctx, r.loadStart) })
+	schedules.Go(func() {
+		loadContext, cancel := context.WithDeadline(ctx, r.loadEnd)
+		defer cancel()
+		governanceErr = options.RunGovernance(loadContext, cluster.Description, r.loadStart, options.Progress)
 	})
-	r.applyLoad(loadContext, options.Spec.Seed, cmp.Or(options.RatePerSecond, defaultRatePerSecond), options.Duration)
-	err := faults.Wait()
+	r.applyLoad(ctx, options.Spec.Seed, cmp.Or(options.RatePerSecond, defaultRatePerSecond), options.Duration)
+	schedules.Wait()
 	deadline := cmp.Or(options.SettleDeadline, time.Now().Add(settleTimeout))
-	if err == nil {
-		r.waitUntilSettled(ctx, deadline, options.Progress)
-	}
+	r.waitUntilSettled(ctx, deadline, options.Progress)
 	stopObservers()
 	observers.Wait()
-	if err == nil {
-		r.readFinalState(ctx, deadline)
-		err = cmp.Or(r.extendLedger(ctx), ctx.Err())
-	}
-	if err != nil {
-		return nil, err
+	r.readFinalState(ctx, deadline)
+	err := errors.Join(faultErr, governanceErr)
+	if readErr := cmp.Or(r.extendLedger(ctx), ctx.Err()); errors.Is(readErr, context.Canceled) {
+		return nil, errors.Join(err, readErr)
+	} else if readErr != nil {
+		err = errors.Join(err, fmt.Errorf("the final state was read only in part, which can cause violations: %w", readErr))
 	}
 	fmt.Fprintf(options.Progress, "checking %d responses against %d entries\n", len(r.responses), len(r.ledger))
 	fmt.Fprintf(options.Progress, "responses by result: %v\n", r.countResults())
 	fmt.Fprintf(options.Progress, "entries by outcome: %v\n", r.countEntries())
-	return checkRecord(&r.record), nil
+	return checkRecord(&r.record), err
 }
 
 // prepareClients waits until every honest node is ready, and then fetches what signing and verifying need.
