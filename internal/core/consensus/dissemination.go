@@ -42,9 +42,14 @@ func (c *Core) sendInventoryIfDue(now time.Time) {
 		inventory.pulledCount = pulledCount
 		c.selector.RecordMissingBlock(now)
 	}
+	// What a late node lacks is in its own queues, and further copies would only lengthen them.
+	isLate := c.forkChoice.roundExtension > 0
+	if isLate {
+		c.selector.ForgetMissingBlocks()
+	}
 	var recipients []protocol.MemberIndex
 	nextSlot := c.GetSchedule().GetRound(c.network.GetSlotAt(now.Add(state.DelayBound)) + 1).FirstSlot
-	for slot := max(inventory.reportedSlot+1, c.GetSchedule().GetRound(c.network.GetSlotAt(now)).FirstSlot); slot < nextSlot; slot++ {
+	for slot := max(inventory.reportedSlot+1, c.GetSchedule().GetRound(c.network.GetSlotAt(now)).FirstSlot); slot < nextSlot && !isLate; slot++ {
 		recipients = append(recipients, epoch.GetSlotProducers(slot)...)
 	}
 	inventory.reportedSlot, inventory.dueAt = max(nextSlot, 1)-1, c.selector.GetStartTime(nextSlot).Add(-state.DelayBound)

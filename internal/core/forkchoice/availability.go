@@ -19,8 +19,8 @@ const (
 	// at least minRareCostBytes.
 	MaxRareBytes     = 1 << 20
 	minRareCostBytes = MaxRareBytes / 8
-	// The blocks of the last freshRoundCount rounds may have arrived since the inventories left.
-	freshRoundCount = 2
+	// A block that is younger than freshAgePercent of Δ may have arrived since the inventories left.
+	freshAgePercent = 250
 	// maxFreshRebroadcastBytes bounds the rebroadcasts of such blocks, most of which are unnecessary.
 	maxFreshRebroadcastBytes = 2 << 20
 	// A block is oversized if it exceeds oversizeFactor times the median block by oversizeMarginBytes. Rebroadcasting it takes most of
@@ -34,6 +34,9 @@ const (
 
 // RecordMissingBlock makes this node ask for redundant broadcasts for a while.
 func (s *Selector) RecordMissingBlock(now time.Time) { s.degradedUntil = now.Add(degradedDuration) }
+
+// ForgetMissingBlocks ends the effect of RecordMissingBlock.
+func (s *Selector) ForgetMissingBlocks() { s.degradedUntil = time.Time{} }
 
 // updateRegularSize sets the size above which a block is oversized.
 func (s *Selector) updateRegularSize() {
@@ -66,12 +69,14 @@ type report struct {
 // GetAvailability returns the availability for the own block of slot.
 func (s *Selector) GetAvailability(state State, slot protocol.Slot) *Availability {
 	round := s.schedule.GetRound(slot)
-	subtractRounds := func(roundCount int) protocol.Slot {
-		return round.FirstSlot - min(round.FirstSlot, protocol.Slot(roundCount*round.GetStride()))
+	freshSlot := round.FirstSlot
+	for freshSlot > 0 && s.GetStartTime(slot).Sub(s.GetStartTime(freshSlot-1)) < state.DelayBound*freshAgePercent/100 {
+		freshSlot--
 	}
 	return &Availability{
 		epoch: state.Epoch, reports: s.resolveInventories(state, state.Now.Add(-2*state.DelayBound)), lacking: map[*dag.Block][]report{},
-		freshSlot: subtractRounds(freshRoundCount), oversizedSlot: subtractRounds(oversizedRoundCount), medianSizeBytes: s.medianSizeBytes,
+		freshSlot: freshSlot, oversizedSlot: round.FirstSlot - min(round.FirstSlot, protocol.Slot(oversizedRoundCount*round.GetStride())),
+		medianSizeBytes:     s.medianSizeBytes,
 		maxRebroadcastBytes: state.Epoch.GetBlockLimits(s.Network.Timing).SizeBytes,
 	}
 }

@@ -22,6 +22,8 @@ const (
 	// have lateProducerMargin to spare, because a block that bypasses its predecessor costs a finalization.
 	lateProducerDivisor = 8
 	lateProducerMargin  = 120 * time.Millisecond
+	// With a median block above maxRedundantMedianBytes, a late block suggests a lack of bandwidth, not of shards.
+	maxRedundantMedianBytes = 1 << 20
 	// spreadPerByte is how much later than at the median node a block arrives at the last one.
 	spreadPerByte = 60 * time.Nanosecond
 	// delaySampleCount producers' latest blocks give the median delay.
@@ -91,7 +93,7 @@ func computeStride(blocks []*dag.Block) uint8 {
 // RecordArrival records that the body of another producer's block has arrived, whether or not its parents have.
 func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBound time.Duration) {
 	delay := now.Sub(s.GetStartTime(header.Slot))
-	if delay > deadlineFactor*delayBound {
+	if delay > deadlineFactor*delayBound && s.medianSizeBytes < maxRedundantMedianBytes {
 		s.RecordMissingBlock(now)
 	}
 	if header.Slot > s.strides.samples[header.Producer].slot && header.Slot <= s.Network.GetSlotAt(now) {
