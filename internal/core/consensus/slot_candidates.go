@@ -61,12 +61,13 @@ func (c votingChain) Extends(hash, ancestorHash protocol.Hash) bool {
 	return block != nil && ancestor != nil && block.HasOnChain(ancestor)
 }
 
-// GetBlockDelayBound implements finality.SlotChain. The stride exceeds one only if the median block takes
-// longer than a round of one slot less.
+// GetBlockDelayBound implements finality.SlotChain.
 func (c votingChain) GetBlockDelayBound(now time.Time, networkDelayBound time.Duration) time.Duration {
-	stride := c.selector.GetSchedule().GetRound(c.network.GetSlotAt(now)).GetStride()
-	return max(networkDelayBound, time.Duration(min(stride, 2*stride-2))*c.network.GetSlotDuration()*3/4)
+	return c.selector.GetDelayBound(now, networkDelayBound)
 }
+
+// AreRoundsTooShort implements finality.SlotChain.
+func (c votingChain) AreRoundsTooShort(now time.Time) bool { return c.selector.AreRoundsTooShort(now) }
 
 // SelectVotes implements finality.SlotChain.
 func (c votingChain) SelectVotes(now time.Time, request finality.VoteRequest) finality.VoteSelection {

@@ -28,6 +28,8 @@ const (
 	oversizeFactor      = 3
 	oversizeMarginBytes = 1 << 20
 	oversizedRoundCount = 10
+	// In each slot, up to maxSpreaderCount producers cite rare blocks and rebroadcast. More would send the same copies.
+	maxSpreaderCount = 6
 	// sizeSampleCount producers' latest blocks give the median.
 	sizeSampleCount = 35
 )
@@ -57,6 +59,7 @@ type Availability struct {
 	freshSlot, oversizedSlot protocol.Slot
 	medianSizeBytes          uint32
 	maxRebroadcastBytes      int
+	isSpreader               bool
 	lacking                  map[*dag.Block][]report
 }
 
@@ -73,8 +76,10 @@ func (s *Selector) GetAvailability(state State, slot protocol.Slot) *Availabilit
 	for freshSlot > 0 && s.GetStartTime(slot).Sub(s.GetStartTime(freshSlot-1)) < state.DelayBound*freshAgePercent/100 {
 		freshSlot--
 	}
+	producers := state.Epoch.GetSlotProducers(slot)
 	return &Availability{
-		epoch: state.Epoch, reports: s.resolveInventories(state, state.Now.Add(-2*state.DelayBound)), lacking: map[*dag.Block][]report{},
+		isSpreader: (slices.Index(producers, s.Self)+maxSpreaderCount*int(slot))%len(producers) < maxSpreaderCount,
+		epoch:      state.Epoch, reports: s.resolveInventories(state, state.Now.Add(-2*state.DelayBound)), lacking: map[*dag.Block][]report{},
 		freshSlot: freshSlot, oversizedSlot: round.FirstSlot - min(round.FirstSlot, protocol.Slot(oversizedRoundCount*round.GetStride())),
 		medianSizeBytes:     s.medianSizeBytes,
 		maxRebroadcastBytes: state.Epoch.GetBlockLimits(s.Network.Timing).SizeBytes,
@@ -139,6 +144,8 @@ func (a *Availability) GetCostBytes(block *dag.Block) uint64 {
 		return MaxRareBytes
 	case block.Slot >= a.freshSlot || !a.isRare(block):
 		return 0
+	case !a.isSpreader:
+		return MaxRareBytes + 1
 	}
 	return uint64(min(max(block.BodySizeBytes, minRareCostBytes), MaxRareBytes))
 }
@@ -159,6 +166,9 @@ func (a *Availability) ListRebroadcastRegions(block *dag.Block) []string {
 // SelectRebroadcasts returns the blocks that accompany the own block, within the limits of a protocol.Publication:
 // its past above final that is certain to be lacking, then the fresh past, then one oversized block for a later round.
 func (s *Selector) SelectRebroadcasts(a *Availability, own, final *dag.Block) (selected []*dag.Block) {
+	if !a.isSpreader {
+		return nil
+	}
 	var cited []*dag.Block
 	for block := own; block != final && len(a.reports) > 0 && len(cited) < maxInventoryBlockCount; block = block.SelectedParent {
 		cited = append(append(cited, block.SelectedParent), block.GetMergeset()...)

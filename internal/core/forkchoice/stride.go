@@ -24,6 +24,8 @@ const (
 	lateProducerMargin  = 120 * time.Millisecond
 	// With a median block above maxRedundantMedianBytes, a late block suggests a lack of bandwidth, not of shards.
 	maxRedundantMedianBytes = 1 << 20
+	// Rounds are too short if blocks take shortRoundPercent of a slot longer.
+	shortRoundPercent = 75
 	// spreadPerByte is how much later than at the median node a block arrives at the last one.
 	spreadPerByte = 60 * time.Nanosecond
 	// delaySampleCount producers' latest blocks give the median delay.
@@ -33,6 +35,8 @@ const (
 type strideState struct {
 	// samples has the latest block of each producer, so a third of them cannot move the median.
 	samples map[protocol.MemberIndex]blockSample
+	// medianDelay includes the spread to the last node.
+	medianDelay time.Duration
 	// final is the block from which the schedule was computed, and isComplete means that no later one changes it.
 	final      *dag.Block
 	isComplete bool
@@ -99,18 +103,36 @@ func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBo
 	if header.Slot > s.strides.samples[header.Producer].slot && header.Slot <= s.Network.GetSlotAt(now) {
 		s.strides.samples[header.Producer] = blockSample{header.Slot, delay, header.BodySizeBytes}
 		s.updateRegularSize()
+		samples := s.listLatestSamples(delaySampleCount)
+		slices.SortFunc(samples, func(a, b blockSample) int { return cmp.Compare(a.delay, b.delay) })
+		s.strides.medianDelay = samples[len(samples)/2].delay + time.Duration(s.medianSizeBytes)*spreadPerByte
 	}
+}
+
+// GetDelayBound returns Δ for blocks. It follows their measured delay at once, because the stride needs
+// finalizations to follow it, and those need rounds that close after their blocks have arrived.
+func (s *Selector) GetDelayBound(now time.Time, networkDelayBound time.Duration) time.Duration {
+	slotDuration := s.Network.GetSlotDuration()
+	delay := min(s.strides.medianDelay, protocol.MaxStride*slotDuration)
+	if stride := s.schedule.GetRound(s.Network.GetSlotAt(now)).GetStride(); stride > 1 {
+		delay = max(delay, time.Duration(stride)*slotDuration)
+	}
+	return max(networkDelayBound, delay*3/4)
+}
+
+// AreRoundsTooShort reports whether most blocks miss the next round's producers, and so start parallel chains.
+func (s *Selector) AreRoundsTooShort(now time.Time) bool {
+	stride := s.schedule.GetRound(s.Network.GetSlotAt(now)).GetStride()
+	return !s.IsIdle(s.Network.GetSlotAt(now)) && s.strides.medianDelay > time.Duration(stride*100+shortRoundPercent)*s.Network.GetSlotDuration()/100
 }
 
 // GetPreferredStride returns the stride that the own block of slot asks for.
 func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
-	samples := s.listLatestSamples(delaySampleCount)
 	stride := time.Duration(s.schedule.GetRound(slot).GetStride())
-	if len(samples) == 0 {
+	if len(s.strides.samples) == 0 {
 		return uint8(stride)
 	}
-	slices.SortFunc(samples, func(a, b blockSample) int { return cmp.Compare(a.delay, b.delay) })
-	delay, slotDuration := samples[len(samples)/2].delay+time.Duration(s.medianSizeBytes)*spreadPerByte, s.Network.GetSlotDuration()
+	delay, slotDuration := s.strides.medianDelay, s.Network.GetSlotDuration()
 	if len(s.getLateProducers(slot))*lateProducerDivisor > len(s.strides.samples) {
 		delay += lateProducerMargin
 	}

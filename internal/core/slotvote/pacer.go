@@ -9,9 +9,11 @@ import (
 // Times are multiples of Δ, the bound on the one-way delay. journal/slot-votes.md has their measurements.
 const (
 	// switchDelayFactor lets the last vote be notarized and finalized before a conflicting one prevents that.
-	switchDelayFactor = 3
+	switchDelayFactor = 2
 	// contestedIntervalPercent of Δ separates the voting slots after a conflict.
 	contestedIntervalPercent = 250
+	// shortRoundFactor is the lag at which short rounds slow the votes down, and how long that outlasts them.
+	shortRoundFactor = 3
 	// contestedDurationFactor is how long two conflicting notarizations slow the votes down.
 	contestedDurationFactor = 48
 	minContestedInterval    = 3
@@ -54,6 +56,14 @@ func (p *Pacer) RecordVote(now time.Time) { p.lastVoteTime = now }
 // with notarizations that they reveal late, for as long as votes are always in flight.
 func (p *Pacer) RecordConflict(now time.Time, delayBound time.Duration) {
 	p.contestedUntil = now.Add(contestedDurationFactor * delayBound)
+}
+
+// RecordShortRounds notes that consecutive rounds probably conflict. If finality lags too, the votes slow down briefly.
+func (p *Pacer) RecordShortRounds(now time.Time, delayBound time.Duration) {
+	until := now.Add(shortRoundFactor * delayBound)
+	if (now.Before(p.contestedUntil) || now.Sub(p.progressTime) > shortRoundFactor*delayBound) && until.After(p.contestedUntil) {
+		p.contestedUntil = until
+	}
 }
 
 // GetContestedInterval returns the distance between the voting slots after a recent conflict, or else 0.
