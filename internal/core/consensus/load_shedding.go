@@ -18,8 +18,7 @@ const (
 // control. Above sheddingQueueDelay, it waits longer for blocks and executes only notarized ones tentatively.
 func (c *Core) SetQueueDelay(delay time.Duration) {
 	c.production.queueDelayMs = uint16(min(delay.Milliseconds(), math.MaxUint16))
-	// A signer would save nothing, because it executes the same blocks for its votes.
-	c.tentative.stopsAtAnchor = delay > sheddingQueueDelay && !c.chain.epoch.IsSigner(c.config.Self)
+	c.tentative.stopsAtAnchor = delay > sheddingQueueDelay
 	excessDelay := max(0, delay-sheddingQueueDelay)
 	c.fetcher.SetExcessQueueDelay(excessDelay)
 	c.forkChoice.roundExtension = min(roundExtensionFactor*excessDelay, maxRoundExtension)

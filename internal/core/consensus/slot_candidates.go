@@ -67,7 +67,9 @@ func (c votingChain) GetBlockDelayBound(now time.Time, networkDelayBound time.Du
 }
 
 // AreRoundsTooShort implements finality.SlotChain.
-func (c votingChain) AreRoundsTooShort(now time.Time) bool { return c.selector.AreRoundsTooShort(now) }
+func (c votingChain) AreRoundsTooShort(now time.Time) bool {
+	return c.forkChoice.roundExtension > 0 || c.selector.AreRoundsTooShort(now)
+}
 
 // SelectVotes implements finality.SlotChain.
 func (c votingChain) SelectVotes(now time.Time, request finality.VoteRequest) finality.VoteSelection {
