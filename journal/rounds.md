@@ -25,15 +25,32 @@ within the noise.
 
 **The stride adapts too slowly.** A preference needs half a rotation to win the median, has to become final, and applies one
 period later. After a step to 40,000/s that took 11 s on real nodes; a shorter sample and one period of lead instead of two
-made it 8 s. Until then votes split. That onset is the p99 of `crash-jitter` (8.2, and 2.6 afterwards). A faster rule needs
-agreement without finality, which we did not find.
+made it 8 s. Until then votes split, which also delays the finalizations that the stride needs. Two local rules shorten that,
+but only together:
+
+| Onset of `crash-jitter` | p99 |
+|---|---|
+| Neither rule | 9.3 |
+| Δ follows the measured block delay | 13.7: the nominator only comes later |
+| Votes are spaced while blocks miss the next round | 10.1: rounds still close too early |
+| **Both** | 7.0 |
+
+A signer whose own queues lag spaces its votes too. The simulated overload then has a p99 of 3.9 to 7.1 s over 8 seeds, one of
+them above the limit of 6 s; without that it was two. A faster stride needs agreement without finality, which we did not find.
 
 ## Ties
 
 Scores within two rounds of the highest are tied, and the later round wins. Within a round the rank is GHOSTDAG's own
 tie-break, so a healthy network's chain is the one that GHOSTDAG selects.
 
-TIES
+| Tie band, 100 signers | `steady` | `mixed` | `harsh` mixed | `harsh` `rival` |
+|---|---|---|---|---|
+| None: exact blue score | 0.99 | 2.73 | 6.09 | 6.63 |
+| **Two rounds** | | 3.04 | 5.40 | 5.19 |
+
+On `wan` the band gains nothing. On `harsh` it saves about a second and halves the reversed transfers (24% to 13%, and 51% to
+24%), so it stays. `lindqvist_tie_overrides_total` counts the blocks whose parent it changed: 8 of 323 in a short healthy run, and
+about 9% with a third lying, on 400 real nodes.
 
 ## Idle networks
 

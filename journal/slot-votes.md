@@ -45,7 +45,7 @@ to happen; switching too late prolongs a real split.
 The first rule waited 3Δ from the *slot* of the last vote. The simulator gave 2.5 with it, and 400 real nodes gave 8.8.
 In that run all 67 signers voted for one block, the last of them 850 ms after its slot because it had to fetch a parent.
 62 had switched to a later block 190 ms before the notarization arrived. That repeated for 7 s, until a nominator ended it.
-The wait now runs from the *vote*. We had tuned on the simulator's means, where blocks arrive 30 to 60 ms sooner than on
+The wait now runs from the *vote*, for 2Δ: `mixed` with 100 signers gave 2.84, 2.57 and 3.04 for 1Δ, 2Δ and 3Δ. We had tuned on the simulator's means, where blocks arrive 30 to 60 ms sooner than on
 real machines. The scenario `byzantine-jitter` adds that delay.
 
 **Contested mode.** Each slot in which 34 to 66 honest signers agree gives the adversary a notarization that it can reveal
