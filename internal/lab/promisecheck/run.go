@@ -166,16 +166,16 @@ func (r *recorder) recordAndCheck(ctx context.Context, options Options, cluster 
 	})
 	r.applyLoad(ctx, options.Spec.Seed, cmp.Or(options.RatePerSecond, defaultRatePerSecond), options.Duration)
 	schedules.Wait()
+	fmt.Fprintf(options.Progress, "the last client ended %.0f s after the load\n", time.Since(r.loadEnd).Seconds())
 	deadline := cmp.Or(options.SettleDeadline, time.Now().Add(settleTimeout))
 	r.waitUntilSettled(ctx, deadline, options.Progress)
 	stopObservers()
 	observers.Wait()
 	r.readFinalState(ctx, deadline)
 	err := errors.Join(faultErr, governanceErr)
-	if readErr := cmp.Or(r.extendLedger(ctx), ctx.Err()); errors.Is(readErr, context.Canceled) {
-		return nil, errors.Join(err, readErr)
-	} else if readErr != nil {
-		err = errors.Join(err, fmt.Errorf("the final state was read only in part, which can cause violations: %w", readErr))
+	readErr := cmp.Or(r.extendLedger(ctx), ctx.Err())
+	if readErr != nil { // Every response beyond a partial ledger would count as a violation.
+		return nil, errors.Join(err, fmt.Errorf("the run ended after %d ledger entries were read (in a campaign, raise --drain): %w", len(r.ledger), readErr))
 	}
 	fmt.Fprintf(options.Progress, "checking %d responses against %d entries\n", len(r.responses), len(r.ledger))
 	fmt.Fprintf(options.Progress, "responses by result: %v\n", r.countResults())
