@@ -242,3 +242,33 @@ Every test function of the release was compared by name with its successor, whic
 | `TestMarkerWaitsForAuthority`, `TestPauseIsDetectedByEitherClock`, `TestRestoreKeepsNoVoteLogAndNoPartialResult`, `TestMembersFollowTheGovernanceManual`, and the finality, catch-up and backup tests | Yes. They have renames, fixtures or more steps. |
 | The promise check's rules for `retry_of` | **No** in one respect: a 404 was compared with an ID's last entry, which hid one that denied its first. It is compared with the first again. |
 | The tests of payment files and statement periods | They are no fault tests, and follow changed behavior. They were not reviewed. |
+
+### The longer stall of `late-branch`
+
+1240dd3 is at least as strict as before. The 6 s limit, the minimum reorganization and the seed are unchanged, finality stalls 0.6 s
+longer, and the simulator's test now covers both versions. These are seeds 1 to 4 of that test, which requires 163 to 169 entries:
+
+| Version | Reordered entries, before | After | p99, before | After |
+|---|---|---|---|---|
+| 1 | 209 to 237 | 219 to 263 | 3.8 to 4.1 s | 4.5 to 4.7 s |
+| 2 | 96 to 154 | 208 to 244 | 3.0 to 3.2 s | 3.9 to 4.1 s |
+
+The longer stall does make the minimum easier to reach, but that is a requirement on the attack and not on the node.
+
+## Fifty members
+
+`mixed-faults-activation` with 50 members on 15 machines gave no verdict: the vote timed out, and every voter on two hosts refused
+connections. The first guesses were that finality stops at the activation, or that the votes do not scale. On loopback, the same schedule
+failed earlier: a wiped node was still syncing 16 s after its restart, and correctly refused its scheduled backup. After a failed fault, a
+host stopped all of its nodes. Six such signers, five Byzantine and six recovering ones exceed a third. The hosts' logs were lost, so
+that this stalled the cluster is inferred; both hosts had a wiped node.
+
+A later backup would only have moved the race. It is now retried until the node's next fault, and no failed fault or governance action ends a run.
+
+Each run had seed 1, 300 transfers/s in bulk and emulated `wan` delays, on 8 shared cores.
+
+| Scenario | Members, nodes | Cluster | Result |
+|---|---|---|---|
+| `mixed-faults-activation` | 50, 50 | Local | All held. The activation took 4.6 s. |
+| `mixed-faults` | 50, 65 | Five hosts on loopback, TLS, `--drain 10s` | No valid verdict, at a load average of 120. A revocation took 44 s, one rotation timed out, and the run ended before the ledger was read. |
+| `mixed-faults` | 30, 39 | The same with `--drain 90s` | All held. |
