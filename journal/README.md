@@ -8,6 +8,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [One deterministic core, and the baseline](consensus-core.md)
 - [Slot length, producers per slot, k and the vote lead](parameters.md)
 - [Vote rules](vote-rules.md)
+- [Voting at every slot](slot-votes.md)
+- [Rounds, strides and ties](rounds.md)
 - [Review of the slot votes before version 2 is frozen](slot-votes-review.md)
 - [Vote dissemination](vote-dissemination.md)
 - [Signer restart](signer-restart.md)
@@ -26,6 +28,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Peer transport](transport.md)
 - [Capabilities, idle connections and DNS in the peer handshake](peer-handshake.md)
 - [Block broadcast](broadcast.md)
+- [Getting every block to every signer](block-availability.md)
 - [Catching up](catch-up.md)
 
 ## Submission
