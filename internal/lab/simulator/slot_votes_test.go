@@ -90,3 +90,17 @@ func TestNoAttackDelaysSlotVotesBeyondTheRequiredTime(t *testing.T) {
 		})
 	}
 }
+
+func TestProducerInAVersion1EpochSendsNoRebroadcast(t *testing.T) {
+	// Members that enter version 2 first send inventories to the others. The run fails if a peer rejects a message.
+	for _, seed := range []uint64{15, 37} {
+		config := newWANConfig(7, 4, 7, 10*time.Second,
+			Fault{Kind: FaultPartition, At: 2 * time.Second, Duration: 6 * time.Second, Members: listMemberRange(1, 4), IsOneWay: true, FlapPeriod: 1150 * time.Millisecond},
+			Fault{Kind: FaultEpochChange, At: 4 * time.Second, Change: &governance.Change{ProtocolVersion: protocol.Version2}})
+		config.Seed, config.ProtocolVersion, config.MaxEpochEntryDelay = seed, protocol.Version1, 2*time.Second
+		config.OperationSizeBytes, config.AdjustGenesis = 10_000, moveToOneRegion
+		if actual := runOrFail(t, config).FinalEpoch; actual != 1 {
+			t.Errorf("seed %d: the final epoch is %d, expected 1", seed, actual)
+		}
+	}
+}
