@@ -45,6 +45,11 @@ piece of state on disk, the producer's highest slot, became a set of signed slot
   two was that day. A confirmed node now ignores a far median that is too weak for a step.
 - *A quorum's agreement confirms a clock.* In 4 of 4,000 random seeds (2167, 2217, 2988, 3854), a quorum started with the same time
   before genesis, confirmed it, ignored the correction as a step, and never produced a block. Such a time is now never confirmed.
+- *A quorum that certified a time keeps reporting it.* In seed 142121, three of five signers started 48 minutes ahead, and a
+  Byzantine one completed their quorum. The three could not step back below the checkpoint, and were too few to move the fifth, so
+  finality stalled. A notarization without a finalization did the same. Now either certificate steps a running node to its slot.
+  Stepping further, to the time of a third of the signers, was rejected: fewer than a quorum could then move ledger time. The price:
+  while a third is down, a signer can stay behind by the certificate's age, until the others have slewed back to it.
 
 ## Results
 

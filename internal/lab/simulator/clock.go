@@ -35,7 +35,8 @@ func (p *process) synchronizeClock() {
 			samples = append(samples, clock.Sample{Member: peer.member, Offset: peer.clock.GetReportedTime().Sub(p.clock.GetReferenceTime())})
 		}
 	}
-	err := p.clock.Synchronize(p.network, p.member, p.state.GetHead().Checkpoint.Slot, samples)
+	certifiedSlot := max(p.state.GetHead().Checkpoint.Slot, p.core.GetStatus(p.getLocalTime()).Voting.NotarizedSlot)
+	err := p.clock.Synchronize(p.network, p.member, certifiedSlot, samples)
 	if err == nil {
 		p.runAfter(probeInterval, (*process).synchronizeClock)
 		return

@@ -75,3 +75,39 @@ func TestWrongClocksCostTimeOnlyWhileTheyAreWrong(t *testing.T) {
 		})
 	}
 }
+
+func TestSignerFollowsACertifiedTimeThatNoQuorumReports(t *testing.T) {
+	for _, version := range []uint32{protocol.Version1, protocol.Version2} {
+		// Members 0 to 2 finalize a future slot. Member 0 stops before member 3 can measure their times.
+		config := newWANConfig(4, 4, 4, 15*time.Second, newClockStep(0, 3, time.Hour, 2, 9), newRestart(0, 3, 3),
+			Fault{Kind: FaultPartition, Members: listMemberRange(3, 1), At: time.Second, Duration: 7 * time.Second},
+			Fault{Kind: FaultPowerLoss, Members: listMemberRange(0, 1), At: 8 * time.Second, Duration: forever})
+		config.ProtocolVersion, config.RecoveryTimeout = version, time.Minute
+		if result := runOrFail(t, config); countBetween(result.CommitTimes, 10*time.Second, forever) == 0 {
+			t.Errorf("protocol version %d: no checkpoint was finalized without member 0", version)
+		}
+	}
+}
+
+func TestSignersFollowAFutureNotarizationThatIsNotFinal(t *testing.T) {
+	// The outage starts at several times, so that one falls between a notarization and its finalization.
+	for version, firstOutageTime := range map[uint32]time.Duration{protocol.Version1: 5 * time.Second, protocol.Version2: 4300 * time.Millisecond} {
+		for delay := time.Duration(0); delay <= 400*time.Millisecond; delay += 100 * time.Millisecond {
+			config := newWANConfig(4, 4, 4, 12*time.Second, newClockStep(0, 4, time.Hour, 2, 8), newRestart(0, 4, 3),
+				Fault{Kind: FaultPowerLoss, Members: listMemberRange(0, 4), At: firstOutageTime + delay, Duration: 5 * time.Second})
+			config.ProtocolVersion = version
+			if result := runOrFail(t, config); countBetween(result.CommitTimes, 9*time.Second, forever) == 0 {
+				t.Errorf("protocol version %d: no checkpoint was finalized after the outage at %s", version, firstOutageTime+delay)
+			}
+		}
+	}
+}
+
+func TestCheckerAcceptsAVoteBelowTheVotersFinalBlockAfterPruning(t *testing.T) {
+	// The outage exceeds the retention, so the first finalization after it prunes the last committed block.
+	config := newWANConfig(4, 4, 4, 25*time.Second,
+		Fault{Kind: FaultPowerLoss, Members: listMemberRange(0, 4), At: 3 * time.Second, Duration: 17 * time.Second}, newClockStep(0, 2, -day, 5, 21))
+	config.Seed, config.ProtocolVersion, config.GetRoundTripTime = 6, protocol.Version2, GetNamedNetwork("lan")
+	config.AdjustGenesis = func(genesis *protocol.Genesis) { genesis.Timing.MergeDepthMs, genesis.Timing.EpochGraceMs = 4000, 2000 }
+	checkStall(t, runOrFail(t, config), 3*time.Second, 20*time.Second)
+}

@@ -145,15 +145,16 @@ func (c *Clock) StartRun(network *protocol.Network, finalSlot protocol.Slot) {
 }
 
 // Synchronize corrects the node's time by the samples of its live peers, of which only signers count.
-// finalSlot is that of the last final checkpoint. The only error is ErrStep.
-func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex, finalSlot protocol.Slot, samples []Sample) error {
+// certifiedSlot is that of the latest final or notarized block, which every new block must follow. The
+// only error is ErrStep.
+func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex, certifiedSlot protocol.Slot, samples []Sample) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	referenceTime, wallTime := c.GetReferenceTime(), c.host.GetWallTime()
 	correction := c.getCorrectionLocked(referenceTime)
 	now := referenceTime.Add(correction)
 	observed := newObservation(network.GetPeerEpoch(), self, samples, correction, wallTime.Sub(now))
-	observed.isWallBeforeLedger = isBeforeLedger(network, finalSlot, wallTime)
+	observed.isWallBeforeLedger = isBeforeLedger(network, certifiedSlot, wallTime)
 	if c.trust == wallClockConfirmed && !isSlewable(observed.peerMedian) {
 		observed.peerMedian = 0 // Signers that are too few for a step must not delay readiness either.
 	}
@@ -161,8 +162,12 @@ func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex
 	c.slewStartTime, c.startCorrection, c.targetCorrection = referenceTime, correction, correction
 
 	step := observed.computeStep(c.trust)
+	if isBeforeLedger(network, certifiedSlot, now) {
+		// The certificate is a quorum's report, even if some of its signers no longer report that time.
+		step = max(step, network.GetSlotTime(certifiedSlot).Sub(now))
+	}
 	switch {
-	case isBeforeLedger(network, finalSlot, now.Add(step)) && step < 0:
+	case isBeforeLedger(network, certifiedSlot, now.Add(step)) && step < 0:
 		// A quorum has certified a later time.
 	case isSlewable(step):
 		c.targetCorrection += observed.computeSlew(step)
@@ -190,8 +195,8 @@ func (c *Clock) getCorrectionLocked(referenceTime time.Time) time.Duration {
 	return c.startCorrection + limitMagnitude(c.targetCorrection-c.startCorrection, maxChange)
 }
 
-// isBeforeLedger reports whether the checkpoint of finalSlot proves instant wrong. Genesis proves
+// isBeforeLedger reports whether the checkpoint of certifiedSlot proves instant wrong. Genesis proves
 // nothing, since nodes may start before its time.
-func isBeforeLedger(network *protocol.Network, finalSlot protocol.Slot, instant time.Time) bool {
-	return finalSlot > 0 && network.GetSlotTime(finalSlot).Sub(instant) > stepThreshold
+func isBeforeLedger(network *protocol.Network, certifiedSlot protocol.Slot, instant time.Time) bool {
+	return certifiedSlot > 0 && network.GetSlotTime(certifiedSlot).Sub(instant) > stepThreshold
 }

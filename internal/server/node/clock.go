@@ -18,7 +18,8 @@ func (n *node) runClock(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		err := n.clock.Synchronize(n.network, n.self, n.state.GetHead().Checkpoint.Slot, n.transport.ListClockSamples())
+		certifiedSlot := max(n.state.GetHead().Checkpoint.Slot, n.status.Load().core.Voting.NotarizedSlot)
+		err := n.clock.Synchronize(n.network, n.self, certifiedSlot, n.transport.ListClockSamples())
 		if err != nil {
 			n.Logger.Warn("reopening the node's components", "reason", err)
 			return err
