@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -126,5 +127,22 @@ func TestRetiredKeyCannotExcludeItsMember(t *testing.T) {
 	c.deliverMessages(&catchup.BlockResponse{Block: genuine})
 	if evidence := c.GetStatus(c.now).Equivocations; len(evidence) > 0 || !c.hasBlock(genuine) {
 		t.Errorf("%d equivocations, and the member's block is accepted: %t; expected none and true", len(evidence), c.hasBlock(genuine))
+	}
+}
+
+func TestRetiredKeysCannotRaiseTheNotarizedSlotDuringTheLastCommit(t *testing.T) {
+	c := newScriptedCore(t)
+	update := &governance.Update{ConsensusKey: protocoltest.GetSigner(1, "rotated consensus").GetPublicKey()}
+	end, checkpoint := c.deliverFirstBlock(governance.Action{Type: governance.ActionUpdate, Update: update}.BuildOperation(1, protocol.OperationID{1}, 0))
+	for _, certificate := range []*protocol.Certificate{
+		newCertificate(protocol.VoteFinalize, protocol.View{Number: 1}, checkpoint),
+		newCertificate(protocol.VoteNotarize, forgedView, protocol.Checkpoint{Block: protocol.Hash{1}, Slot: 100_000}),
+	} {
+		c.ApplyEvent(c.now, consensus.MessageEvent{From: 1, Message: protocol.AssumeVerified(finality.NewCertificateMessage(certificate))})
+		_, err := c.Advance(c.now) // The commit stays incomplete.
+		c.requireNoError(err)
+	}
+	if actual := c.GetStatus(c.now).Voting.NotarizedSlot; actual != end.Slot {
+		t.Errorf("the notarized slot is %d, expected %d", actual, end.Slot)
 	}
 }

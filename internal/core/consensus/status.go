@@ -77,6 +77,10 @@ func (c *Core) GetStatus(now time.Time) Status {
 		Statistics:  c.statistics, Fetching: c.fetcher.GetStatistics(), Voting: c.voting.GetStatus(), Equivocations: c.fetcher.GetEquivocations(),
 		Queue: c.queue.GetStatistics(),
 	}
+	if c.hasEpochEnded(status.Voting.View.Epoch) {
+		// The node's clock follows this slot, and retired keys could have signed a later one.
+		status.Voting.NotarizedSlot = c.chain.final.Slot
+	}
 	status.VoteRouting = c.voteRouter.GetStatistics()
 	status.State, status.Reason, status.RefusesSubmissions = c.GetState(now)
 	return status
