@@ -9,7 +9,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// Limits of the frames that wait for the next epoch. On overflow a peer's oldest frame is dropped.
+// Limits of the frames that wait for the next epoch. On overflow a peer's oldest frame is dropped, but
+// a finality message only if no other frame remains, since one shard can exceed the peer's share.
 const (
 	maxDeferredBytes          = 32 << 20 // Shared equally between the peers.
 	minDeferredFrameCostBytes = 1 << 10
@@ -24,8 +25,18 @@ type deferredFrame struct {
 func (f deferredFrame) getCostBytes() int { return max(f.GetSizeBytes(), minDeferredFrameCostBytes) }
 
 type deferredQueue struct {
-	frames    []deferredFrame // Oldest first.
-	costBytes int
+	finalityFrames, otherFrames []deferredFrame // Oldest first.
+	costBytes                   int
+}
+
+func (q *deferredQueue) evictFrame() {
+	frames := &q.otherFrames
+	if len(q.otherFrames) == 0 {
+		frames = &q.finalityFrames
+	}
+	q.costBytes -= (*frames)[0].getCostBytes()
+	(*frames)[0] = deferredFrame{}
+	*frames = (*frames)[1:]
 }
 
 // deferredFrames holds votes and shards of an epoch that this node has not reached. Nodes enter an
@@ -48,10 +59,14 @@ func (d *deferredFrames) addFrame(from protocol.MemberIndex, frame deferredFrame
 		queue = &deferredQueue{}
 		d.queues[from] = queue
 	}
-	queue.frames, queue.costBytes = append(queue.frames, frame), queue.costBytes+frame.getCostBytes()
+	if frame.GetType().GetRange() == protocol.FirstFinalityMessageType {
+		queue.finalityFrames = append(queue.finalityFrames, frame)
+	} else {
+		queue.otherFrames = append(queue.otherFrames, frame)
+	}
+	queue.costBytes += frame.getCostBytes()
 	for ; queue.costBytes > maxBytes; droppedCount++ {
-		queue.costBytes -= queue.frames[0].getCostBytes()
-		queue.frames[0], queue.frames = deferredFrame{}, queue.frames[1:]
+		queue.evictFrame()
 	}
 	return droppedCount
 }
@@ -81,7 +96,7 @@ func (h *peerHandler) scheduleReplay() { h.driver.StartTimer(0, h.replayDeferred
 func (h *peerHandler) replayDeferredFrames() {
 	queues := h.deferred.takeQueues()
 	for _, from := range slices.Sorted(maps.Keys(queues)) {
-		for _, frame := range queues[from].frames {
+		for _, frame := range slices.Concat(queues[from].finalityFrames, queues[from].otherFrames) {
 			if h.driver.GetTime().Sub(frame.arrivalTime) > maxDeferralAge {
 				h.driver.CountDrop(dropUnknownEpoch)
 			} else if err := h.handleFrame(frame.arrivalTime, from, frame.Frame); err != nil {
