@@ -43,13 +43,12 @@ func (c *Core) sendInventoryIfDue(now time.Time) {
 		c.selector.RecordMissingBlock(now)
 	}
 	// What a late node lacks is in its own queues, and further copies would only lengthen them.
-	isLate := c.forkChoice.roundExtension > 0
-	if isLate {
+	if c.forkChoice.roundExtension > 0 {
 		c.selector.ForgetMissingBlocks()
 	}
 	var recipients []protocol.MemberIndex
 	nextSlot := c.GetSchedule().GetRound(c.network.GetSlotAt(now.Add(state.DelayBound)) + 1).FirstSlot
-	for slot := max(inventory.reportedSlot+1, c.GetSchedule().GetRound(c.network.GetSlotAt(now)).FirstSlot); slot < nextSlot && !isLate; slot++ {
+	for slot := max(inventory.reportedSlot+1, c.GetSchedule().GetRound(c.network.GetSlotAt(now)).FirstSlot); slot < nextSlot && !c.forkChoice.isOverloaded; slot++ {
 		recipients = append(recipients, epoch.GetSlotProducers(slot)...)
 	}
 	inventory.reportedSlot, inventory.dueAt = max(nextSlot, 1)-1, c.selector.GetStartTime(nextSlot).Add(-state.DelayBound)

@@ -19,6 +19,7 @@ type forkChoiceState struct {
 	// The selected chain is valid for chainVersion and until retryAt.
 	chainVersion uint64
 	retryAt      time.Time
+	isOverloaded bool
 	// selection is the response to request, and valid for selectionVersion and until its RetryAt.
 	request          finality.VoteRequest
 	selection        finality.VoteSelection
@@ -68,7 +69,7 @@ func (c votingChain) GetBlockDelayBound(now time.Time, networkDelayBound time.Du
 
 // AreRoundsTooShort implements finality.SlotChain.
 func (c votingChain) AreRoundsTooShort(now time.Time) bool {
-	return c.forkChoice.roundExtension > 0 || c.selector.AreRoundsTooShort(now)
+	return c.forkChoice.isOverloaded || c.selector.AreRoundsTooShort(now)
 }
 
 // SelectVotes implements finality.SlotChain.
