@@ -272,3 +272,8 @@ Each run had seed 1, 300 transfers/s in bulk and emulated `wan` delays, on 8 sha
 | `mixed-faults-activation` | 50, 50 | Local | All held. The activation took 4.6 s. |
 | `mixed-faults` | 50, 65 | Five hosts on loopback, TLS, `--drain 10s` | No valid verdict, at a load average of 120. A revocation took 44 s, one rotation timed out, and the run ended before the ledger was read. |
 | `mixed-faults` | 30, 39 | The same with `--drain 90s` | All held. |
+| `mixed-faults` | 50, 65 | Local | Failed, at a load average of about 100. A revocation took 45 s and a rotation timed out. `acknowledged` had 12 violations, and `exactly-once` one. |
+
+Those violations are not diagnosed. The five printed ones of `acknowledged` were signed with a key that was being revoked, and stayed pending at
+another member's node. Two key changes never became final, so their debtors may have had no key for a marker. The other violation is a
+repeat of a final transfer that a syncing secondary node refused.
