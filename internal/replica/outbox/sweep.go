@@ -65,6 +65,10 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 
 // checkRecord resolves pending if the ledger has ended it, and otherwise reports whether the node must store its expiry.
 func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (isExpired bool, _ error) {
+	// A new epoch may have restored the key's authority. If the node is not current yet, a later sweep must request the marker.
+	if pending.markerDeadlineMs == untilNextEpochMs {
+		pending.markerDeadlineMs = 0
+	}
 	operation := pending.operation
 	entries, err := m.readEntries(operation.GetKey())
 	state, source := entries.getState()
