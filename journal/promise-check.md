@@ -274,6 +274,18 @@ Each run had seed 1, 300 transfers/s in bulk and emulated `wan` delays, on 8 sha
 | `mixed-faults` | 30, 39 | The same with `--drain 90s` | All held. |
 | `mixed-faults` | 50, 65 | Local | Failed, at a load average of about 100. A revocation took 45 s and a rotation timed out. `acknowledged` had 12 violations, and `exactly-once` one. |
 
-Those violations are not diagnosed. The five printed ones of `acknowledged` were signed with a key that was being revoked, and stayed pending at
-another member's node. Two key changes never became final, so their debtors may have had no key for a marker. The other violation is a
-repeat of a final transfer that a syncing secondary node refused.
+The last run's record was gone, so its causes are inferred from its output, the schedule and the code.
+
+| Observation | Diagnosis | Resolution |
+|---|---|---|
+| The revocation took 45 s | That is the time until the last of ten members' own nodes reported it. It began at 95 s. Five of those nodes were restored from a backup at 99 s, and no quorum existed from 119 to 135 s. Another node refused one of the revoked keys by 110 s. | None. |
+| The rotation timed out | Actions run in sequence, so it began at 140 s instead of 107 s. Five of its nodes got an old disk 1 s later, all nodes were killed at 152 s, and the end of the load canceled it. | None. The run still fails. |
+| 12 transfers stayed pending | The ledger had 28 of 30 key changes, and the five printed transfers belong to two members. A debtor with a revoked key writes no marker, and the other node's ten minutes had not passed. Both are documented. | `acknowledged` is unchanged, since such a run has failed anyway. |
+| A repeat of a final transfer got 503 | The restored secondary had learned of later epochs, and serves no entry until it reaches them. The refusal is retryable and deliberate, but only the manual of snapshots stated it. | `exactly-once` accepts that one refusal, so it is weaker. The manual of the API now states it. |
+
+The test of the third row found a defect in the node. An attempt whose marker lacked authority was checked again only at a new epoch. If the node
+was not current when the rotation began that epoch, the check had no effect, and the attempt stayed pending until another epoch or a
+restart. Each check now clears that deadline. The run's output does not show whether it also had this defect.
+
+Version 2 would let a node with a revoked payment key sign markers with its identity key, which would end the wait. That was not built: the router has one
+signer, and would have to keep markers and held payments in separate batches.

@@ -3,6 +3,7 @@ package promisecheck
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -23,6 +24,11 @@ func (a *response) isRefused() bool {
 // isAbsent excludes the 404 of a submission, which is about its original.
 func (a *response) isAbsent() bool {
 	return a.hasCode(client.CodeNotFound) && (a.isLookup || a.request.isTransfer())
+}
+
+// isBeforeProvenEpoch reports the retryable refusal of a node that serves no entry until it reaches its last proven epoch.
+func (a *response) isBeforeProvenEpoch() bool {
+	return a.hasCode(client.CodeSyncing) && a.problem.IsRetryable && strings.Contains(a.problem.Detail, "catching up from epoch")
 }
 
 func (a *response) isAcknowledged() bool { return !a.isLookup && a.state.status != "" }
@@ -114,7 +120,7 @@ func (c *checker) checkIDs() {
 			case item.hasCode(client.CodeIDConflict):
 				c.assertTrue(slices.ContainsFunc(responses, func(other *response) bool { return other.request != item.request }),
 					item.origin, "ID %s has a conflict, but was sent with one content only: %s", item.request.id, item.problem.Detail)
-			case !item.isLookup && !item.isRetry && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded):
+			case !item.isLookup && !item.isRetry && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded) && !item.isBeforeProvenEpoch():
 				c.assertTrue(!slices.ContainsFunc(responses, func(earlier *response) bool {
 					return earlier.state.hasFinalPosition() && earlier.state.content == item.request && c.isRememberedBy(earlier.origin, item.origin)
 				}), item.origin, "a repeat of the final transfer %s was refused: %s", item.request.id, item.problem.Detail)

@@ -36,6 +36,24 @@ func TestRetryWithEqualContentNeverConflicts(t *testing.T) {
 	require.Equal(t, 1, countViolations(r, (*checker).checkIDs))
 }
 
+func TestFinalRepeatMayBeRefusedOnlyBeforeAProvenEpoch(t *testing.T) {
+	const detail = "the node is syncing: catching up from epoch 11 to epoch 18"
+	for name, test := range map[string]struct {
+		problem  client.Problem
+		expected int
+	}{
+		"before a proven epoch": {client.Problem{Code: client.CodeSyncing, IsRetryable: true, Detail: detail}, 0},
+		"not retryable":         {client.Problem{Code: client.CodeSyncing, Detail: detail}, 1},
+		"another code":          {client.Problem{Code: client.CodeStalled, IsRetryable: true, Detail: detail}, 1},
+		"another cause":         {client.Problem{Code: client.CodeSyncing, IsRetryable: true, Detail: "catching up: 9s behind the latest known checkpoint"}, 1},
+	} {
+		r := newCorrectRecord()
+		repeat := appendRepeat(r, paidResponse)
+		repeat.state, repeat.problem = state{}, &test.problem
+		require.Equal(t, test.expected, countViolations(r, (*checker).checkIDs), name)
+	}
+}
+
 func TestMemoMayBeMissingOnlyForAKeyAfterItsRevocation(t *testing.T) {
 	for name, test := range map[string]struct {
 		revocation     labnet.Fault
