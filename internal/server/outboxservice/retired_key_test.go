@@ -25,13 +25,7 @@ func newRotatedFixture(t *testing.T, pending ...protocol.Operation) *fixture {
 	if len(pending) > 0 {
 		requireError(t, nil, f.submitSigned(pending...)[0].Err)
 	}
-	diff := f.buildDiff(rotationSlot)
-	diff.Configuration = new(*diff.Configuration)
-	diff.Configuration.Number, diff.Configuration.Members = 1, slices.Clone(diff.Configuration.Members)
-	diff.Configuration.Members[0].Keys.Payment = signer.GetPublicKey()
-	f.config.Network.AddEpoch(diff.Configuration)
-	f.HandleCommit([]*ledger.Diff{f.storeDiff(diff)})
-	time.Sleep(rotationSlot * f.config.Network.GetSlotDuration())
+	f.commitPaymentKey(signer.GetPublicKey())
 	return f
 }
 
@@ -100,4 +94,40 @@ func TestUnexpiredAttemptsOfAReplacedKeyDoNotCountTowardItsMarkerLimit(t *testin
 		f := newRotatedFixture(t, pending...)
 		require.Equal(t, 1, f.countAdopted(f.signBatch(newTransfer(1, 5, f.getExpiryMs(1)))))
 	})
+}
+
+// commitPaymentKey starts an epoch in which key is the payment key of member 0, rotationSlot slots after the head.
+func (f *fixture) commitPaymentKey(key protocol.PublicKey) {
+	diff := f.buildDiff(rotationSlot)
+	diff.Configuration = new(*diff.Configuration)
+	diff.Configuration.Number++
+	diff.Configuration.Members = slices.Clone(diff.Configuration.Members)
+	diff.Configuration.Members[0].Keys.Payment = key
+	f.config.Network.AddEpoch(diff.Configuration)
+	f.HandleCommit([]*ledger.Diff{f.storeDiff(diff)})
+	time.Sleep(rotationSlot * f.config.Network.GetSlotDuration())
+}
+
+func TestForwardedBatchOfARevokedKeyGetsItsMarkerAfterTheRotation(t *testing.T) {
+	for name, isSyncing := range map[string]bool{"ready at the rotation": false, "syncing at the rotation": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				signer := protocoltest.GetSigner(0, "rotated payment")
+				f := newFixture(t, func(config *Config) { config.PaymentSigner = protocol.CombineSigners(config.PaymentSigner, signer) })
+				f.commitPaymentKey(protocol.PublicKey{})
+				transfer := newTransfer(1, 5, f.getExpiryMs(rotationSlot-1))
+				require.Equal(t, 1, f.countAdopted(f.signBatch(transfer)))
+				f.commitBatches(1)
+				f.requireNoMarker()
+				requireResults(t, f.lookUpOperation(transfer), outbox.StatusPending)
+
+				f.isSyncing.Store(isSyncing)
+				f.commitPaymentKey(signer.GetPublicKey())
+				f.isSyncing.Store(false)
+				f.commitBatches(1)
+				f.commitBatches(1, f.receiveMarker())
+				requireResults(t, f.lookUpOperation(transfer), outbox.StatusExpired)
+			})
+		})
+	}
 }
