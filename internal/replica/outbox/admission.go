@@ -57,14 +57,19 @@ func (m *Machine) checkCapacity(count, sizeBytes int) error {
 	return nil
 }
 
-// CheckFairShare returns an ErrOverloaded while the nodes are saturated and the member has used its share.
+func (m *Machine) chargeAdmission(operationCount, sizeBytes int) {
+	m.admitted.cost += float64(submission.GetCost(operationCount, sizeBytes))
+	m.peak.chargeOperations(operationCount, sizeBytes)
+}
+
+// CheckFairShare returns an ErrOverloaded while the member exceeds its share of saturated nodes, or its peak rate.
 func (m *Machine) CheckFairShare() error {
-	allowance := m.router.getStatus().allowance
-	m.admitted.drainCost(m.config.GetTime(), allowance)
+	now, allowance := m.config.GetTime(), m.router.getStatus().allowance
+	m.admitted.drainCost(now, allowance)
 	if m.admitted.cost > allowance.CostPerSecond*maxAdmissionLead.Seconds() {
 		return fmt.Errorf("%w: the nodes are saturated, and this member exceeds its fair share", ErrOverloaded)
 	}
-	return nil
+	return m.checkPeakRate(now)
 }
 
 // checkLoad returns the reason, if any, to refuse the new attempts of a request. The latency of earlier

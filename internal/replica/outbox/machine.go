@@ -121,6 +121,7 @@ type Machine struct {
 	backlog          backlog                        // The records that wait for the network.
 	blocked          backlog                        // The other records. They say nothing about load.
 	admitted         leakyBucket
+	peak             peakBucket
 	debits           debitSums
 	orderedRequests  []*orderedRequest
 	forwardedDigests map[protocol.Hash]bool // Of the current sweep.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
@@ -166,7 +165,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if err != nil {
 		return Result{Err: err}
 	}
-	m.admitted.cost += float64(submission.GetCost(1, attempt.sizeBytes))
+	m.chargeAdmission(1, attempt.sizeBytes)
 	added := m.addRecord(attempt)
 	m.appendItem(Item{operation: operation, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation}, record: added}
