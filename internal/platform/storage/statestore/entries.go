@@ -20,11 +20,7 @@ func (s *Store) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error)
 		return ledger.Entry{}, false, err
 	}
 	position := consumption.Position
-	readEntry := s.readEntry
-	if key.Member == s.config.Self {
-		readEntry = s.readOwnEntry
-	}
-	entry, err := readEntry(s.waitForAppliedHead(), position)
+	entry, err := s.readOwnEntry(s.waitForAppliedHead(), position)
 	if err == nil && entry.Operation.GetKey() != key {
 		err = fmt.Errorf("%w: %s maps ID %s of member %d to position %d, which does not hold it", ErrCorrupt, s.getPath(idIndexDirectory), key.ID, key.Member, position)
 	}
@@ -57,16 +53,13 @@ func (s *Store) ReadOwnEntry(position uint64) (ledger.Entry, error) {
 	return s.readOwnEntry(s.GetHead(), position)
 }
 
-// readOwnEntry prefers the member history, which spares a retry the decoding of a whole block.
+// readOwnEntry prefers the member history, which spares a retry or an acceptance the decoding of a whole block.
 func (s *Store) readOwnEntry(head Head, position uint64) (ledger.Entry, error) {
-	entries, err := s.history.ReadEntries(position, position+1, 1)
-	if err != nil {
-		return ledger.Entry{}, err
+	entry, isFound, err := s.history.FindByPosition(position)
+	if err != nil || isFound {
+		return entry, err
 	}
-	if len(entries) == 0 {
-		return s.readEntry(head, position)
-	}
-	return entries[0], nil
+	return s.readEntry(head, position)
 }
 
 // readEntry returns the entry at position, which is in the member history if the ledger is pruned there.

@@ -53,6 +53,7 @@ type History struct {
 	log        *recordlog.Log
 	index      *keyindex.Index
 	ledgerSize atomic.Uint64
+	cache      recordCache
 
 	writeMutex sync.Mutex
 	loggedSize uint64 // The member has no entry from here up to ledgerSize.

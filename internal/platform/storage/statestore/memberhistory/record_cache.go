@@ -1,0 +1,76 @@
+package memberhistory
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+)
+
+// maxCachedRecordCount bounds the cache of decoded records, which evicts the oldest.
+const maxCachedRecordCount = 256
+
+// recordCache lets look-ups of nearby positions share one index query and one decoding of a record.
+type recordCache struct {
+	mutex     sync.Mutex
+	records   [maxCachedRecordCount]record
+	nextIndex int
+	missCount uint64
+}
+
+func (r *record) findEntry(position uint64) (ledger.Entry, bool) {
+	if position < r.FirstPosition || position >= r.EndPosition {
+		return ledger.Entry{}, false
+	}
+	index, isFound := slices.BinarySearchFunc(r.items, position, func(candidate item, position uint64) int { return cmp.Compare(candidate.Position, position) })
+	if !isFound {
+		return ledger.Entry{}, false
+	}
+	return r.items[index].Entry, true
+}
+
+// findEntry cannot prove that an entry is absent, because a backfill adds entries within the range of an earlier record.
+func (c *recordCache) findEntry(position uint64) (ledger.Entry, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range c.records {
+		if entry, isFound := c.records[index].findEntry(position); isFound {
+			return entry, true
+		}
+	}
+	c.missCount++
+	return ledger.Entry{}, false
+}
+
+func (c *recordCache) addRecord(added *record) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.records[c.nextIndex] = *added
+	c.nextIndex = (c.nextIndex + 1) % maxCachedRecordCount
+}
+
+// GetCacheMissCount returns the number of calls of FindByPosition that queried the index.
+func (h *History) GetCacheMissCount() uint64 {
+	h.cache.mutex.Lock()
+	defer h.cache.mutex.Unlock()
+	return h.cache.missCount
+}
+
+// FindByPosition returns the member's entry at position. Its operation is shared, and must not be modified.
+func (h *History) FindByPosition(position uint64) (entry ledger.Entry, isFound bool, _ error) {
+	entry, isFound = h.cache.findEntry(position)
+	if isFound {
+		return entry, true, nil
+	}
+	for stored, err := range h.iterateRecords([]uint64{h.hashPrefix(entryKeyPrefix)}, Page{From: position, End: position + 1}) {
+		if err != nil {
+			return entry, false, err
+		}
+		if entry, isFound = stored.findEntry(position); isFound {
+			h.cache.addRecord(stored)
+			break
+		}
+	}
+	return entry, isFound, nil
+}
