@@ -44,6 +44,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Admission by queue delay](queue-delay-admission.md)
 - [A node that is short of CPU](cpu-shortage.md)
 - [The byte quota](byte-quota.md)
+- [The peak rate](peak-rate.md)
 
 ## Ledger
 
@@ -51,6 +52,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Keyed state and optional fields in protocol version 2](keyed-state.md)
 - [What a checkpoint commits to](state-commitment.md)
 - [Acceptance, returns and recalls](acceptance-and-returns.md)
+- [What an acceptance costs its node](acceptance-cost.md)
 - [Quotas of entries and memory](ledger-quotas.md)
 - [Memo envelope](memo-envelope.md)
 - [Memos are not padded](memo-padding.md)

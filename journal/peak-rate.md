@@ -1,0 +1,48 @@
+# The peak rate
+
+## Problem
+
+`greedy` failed on 50 nodes with about one core each. The others' p99 in the worst region rose from 1.4 s to 2.7 s under tiny transfers and 9 s under
+2 KB. Then nodes fell behind, and 34,646 of the others' transfers were refused or left open.
+
+Neither quota limited the member, because both bound a day's storage and allow a large burst:
+
+| Quota | Burst | Used, about |
+|---|---|---|
+| Entries | 2,000,000 | 830,000 |
+| Bytes | 64 MiB at *each* producer, so 3.1 GiB | All members together sent 0.9 GB. Producers refused 32 of 17,600 batches. |
+
+The [earlier measurement](byte-quota.md) missed this: it had 4 producers, a weight of 1 and a twentieth of the rate.
+
+Only the overload control remained, which acts once nodes are saturated, and ignores the slowest third of the producers. The nodes of two regions
+received 2.5 to 3.7 bytes per payload byte, against 1.7 elsewhere. Why they did not recover was not traced.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A smaller entry bucket | It is a frozen ledger rule. |
+| Divide the byte burst among the producers | It does not limit tiny transfers. A payroll file goes to few producers, which would refuse it. |
+| A limit per sender and block | Routers take an omission for censorship, so it needs a change of their resends. |
+| **A token bucket in the member's node** | Chosen. It changes no message and no ledger rule. |
+
+At the usual weight it admits the 10,000 operations per second for which the entry bucket was sized, or 5 MB/s.
+
+## Measurements
+
+The others' p99 in the worst region, in seconds, from `bench --scenario greedy --nodes 4 --rate 6000 --duration 40s`. The nodes and the driver shared
+eight cores on a busy machine, so the runs are only roughly comparable. In the last, those cores were 85 to 99% busy during the greedy phases.
+
+| | Tiny | 2 KB | Rejected | New accounts | Refused or left open |
+|---|---|---|---|---|---|
+| Before | 17.1 | 24.9 | 20.7 | infinite | 7,449 |
+| After | 1.3 | 3.6 | 4.9 | 2.9 | 0 |
+| After, again | 2.0 | 2.5 | 2.6 | 1.1 | 0 |
+
+Both runs still miss the limit of 2 s.
+
+## Limits that remain
+
+- A member that modifies its node can still spend the whole burst at once. Only a limit at the producers prevents that.
+- Each node has its own bucket. A secondary node doubles the rate, and a relayed batch is charged to the relaying node.
+- The limit also applies while the network has spare capacity.
