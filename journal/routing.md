@@ -53,6 +53,8 @@ wakes after its deadline otherwise misses one slot after another.
 - **Crediting a producer for an accepted block.** A producer that showed its block only to the sender earned back its
   penalty each time, and p99 was 7.5 s. Credit now needs a final block, a bypass counts twice, and its resend goes to four
   producers. The three changes together gave 3.9 s.
+- **One margin for first attempts and resends.** A node 400 ms behind, with three transfers and no new ones, learned nothing and
+  resent them too late for a minute (simulator seed 127617). A batch's own margin now grows with its failures.
 - **Learning the margin from every attempt.** Resends leave early and succeed, which hid that every first attempt was
   late. With the clock 300 ms behind, p50 was 784 ms and 259% of the bytes were resent. Counting only first attempts gave
   237 ms and 44%.

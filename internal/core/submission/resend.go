@@ -12,6 +12,8 @@ const (
 	maxCopiedSizeBytes = 256 << 10
 	// maxFailureCount is the number of failed rounds after which a dispatch is rate-limited.
 	maxFailureCount = 8
+	// resendMarginIncrement is added to a dispatch's margin for each failed round above lateOmissionCount.
+	resendMarginIncrement = 200 * time.Millisecond
 
 	// queueDelayFactor is the number of queue delays that a block may take beyond the block timeout.
 	queueDelayFactor = 8
@@ -221,8 +223,10 @@ func (r *Router) scheduleResend(now time.Time, failed *dispatch) {
 // resendDispatch sends failed to up to fanOut producers, and reports whether it reached any.
 func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) bool {
 	var recipients []protocol.MemberIndex
+	// Only first attempts raise the learned margin, so without new batches every resend could stay late.
+	extraMargin := min(skewedArrivalDelay, time.Duration(max(0, failed.failureCount-lateOmissionCount))*resendMarginIncrement)
 	for range fanOut {
-		found, isFound := r.findRoute(now, failed.usage, r.getRoom(), 0, recipients)
+		found, isFound := r.findRoute(now.Add(extraMargin), failed.usage, r.getRoom(), 0, recipients)
 		if !isFound {
 			break
 		}

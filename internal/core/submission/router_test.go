@@ -169,3 +169,17 @@ func TestExpiredBatchIsReleased(t *testing.T) {
 		t.Fatalf("expected one signed and released batch, actual %+v", actual)
 	}
 }
+
+func TestSingleTransferReachesABlockWhenTheClockIsBehind(t *testing.T) {
+	const maxLatency = 15 * time.Second
+	for clockLag := 100 * time.Millisecond; clockLag <= 1500*time.Millisecond; clockLag += 100 * time.Millisecond {
+		for _, h := range []*harness{newHarness(), newVersion2Harness()} {
+			h.clockOffset = -clockLag
+			h.submitTransfers(1, 0)
+			h.runFor(maxLatency)
+			if h.includedCount == 0 {
+				t.Errorf("protocol version %d, clock lag %s: no block includes the transfer after %s", h.network.Configuration.ProtocolVersion, clockLag, maxLatency)
+			}
+		}
+	}
+}
