@@ -32,6 +32,11 @@ The price is `split-confirmation-large` on `harsh`, which rose from 5.7 to 7.1.
 old block, whose rebroadcast the receivers refused as unrequested backfill, and then fetched. Such bodies are now kept for
 2 s, and charged to the producer that cites them.
 
+**Lagging nodes.** At 40,000/s, nodes that were short of CPU reported blocks as lacking that sat in their own queues, and
+traffic rose to 2.7 bytes per payload byte. We stopped the inventories of every node with a queue delay above 50 ms, and did not
+rerun the attacks. Large Byzantine blocks cause that delay everywhere, so producers lost sight of what was rare:
+`boundary-listed` rose from 3.0 to 6.0, and to 10.0 on 50 real nodes. With a threshold of 150 ms it is 3.0 again.
+
 ## Late producers
 
 A block that reaches one region in time and the others late splits the votes. Ranking its producer last avoids the

@@ -35,8 +35,8 @@ but only together:
 | Votes are spaced while blocks miss the next round | 10.1: rounds still close too early |
 | **Both** | 7.0 |
 
-A signer whose own queues lag spaces its votes too. The simulated overload then has a p99 of 3.9 to 7.1 s over 8 seeds, one of
-them above the limit of 6 s; without that it was two. A faster stride needs agreement without finality, which we did not find.
+An overloaded signer spaces its votes too. The simulated overload has a p99 of 4.3 to 7.2 s over 8 seeds, two of
+them above the limit of 6 s; the variants that we tried moved that count between one and three. A faster stride needs agreement without finality, which we did not find.
 
 ## Ties
 
