@@ -52,16 +52,25 @@ func TestRelaysReduceMessagesWithoutFallbacks(t *testing.T) {
 }
 
 // Five of the six or seven signers of two regions are silent, so every honest vote is needed.
+// Not every seed needs a fallback.
 func TestRegionWithSilentRelaysStillVotes(t *testing.T) {
-	config := newDisseminationConfig(1, "wan", "silent-relays", 10, 31, 20*time.Second)
-	config.TransfersPerSecond, config.ByzantineMembers = 5, nil
-	for _, member := range listMemberRange(0, 31) {
-		if member%5 <= 1 && len(config.ByzantineMembers) < 10 {
-			config.ByzantineMembers = append(config.ByzantineMembers, member)
+	t.Parallel()
+	hasFallback := false
+	for seed := range uint64(3) {
+		config := newDisseminationConfig(seed, "wan", "silent-relays", 10, 31, 20*time.Second)
+		config.TransfersPerSecond, config.ByzantineMembers = 5, nil
+		for _, member := range listMemberRange(0, 31) {
+			if member%5 <= 1 && len(config.ByzantineMembers) < 10 {
+				config.ByzantineMembers = append(config.ByzantineMembers, member)
+			}
+		}
+		result := runOrFail(t, enableRelays(config))
+		hasFallback = hasFallback || result.VoteFallbackCount > 0
+		if actual := result.GetLatency(1000, 0, forever); actual > 12*time.Second {
+			t.Errorf("seed %d: a highest latency of %s, expected at most 12 s", seed, actual)
 		}
 	}
-	result := runOrFail(t, enableRelays(config))
-	if actual := result.GetLatency(1000, 0, forever); result.VoteFallbackCount == 0 || actual > 12*time.Second {
-		t.Errorf("%d fallbacks and a highest latency of %s, expected some and at most 12 s", result.VoteFallbackCount, actual)
+	if !hasFallback {
+		t.Error("expected a fallback, actual none")
 	}
 }
