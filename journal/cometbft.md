@@ -1,5 +1,8 @@
 # Comparison with CometBFT and with the baseline commit
 
+The [last section](#against-the-application-side-mempool) has the current result: 2.5 times at 16 nodes. The sections before it
+measure an older commit against CometBFT's flooding mempool.
+
 ## Problem
 
 The targets are three times the sustained rate of a fairly tuned CometBFT at 16 and at 50 nodes, and at most half its p99
@@ -128,3 +131,53 @@ Latency is unchanged at this size, and CPU on `lan` is about 15% lower, with ove
 of 40 µs**, with bulk submission too. A node used about 0.35 cores here and 0.5 cores at 32,000/s on `wan` (17 µs per transfer), which
 suggests that most of the cost at 8,000/s is per block, vote and message rather than per transfer. The `lan` runs were not
 profiled, and the share due to the machine's other load is unknown.
+
+## Against the application-side mempool
+
+The comparison above left out CometBFT's cheapest mempool. With it, the limit at 16 nodes is 7 times and the goal 10.
+**The result is 2.5 times, a miss:** 42,000/s against 16,500/s. With a third crashed, the ratios of the p99 were 0.31 and 0.48.
+
+Lindqvist aa3763b in protocol version 2 and unmodified CometBFT v0.40.1 ran alternately within 20 minutes. Nodes, driver and delay
+emulation shared the same 16 cores, with `GOMAXPROCS=4`. Both kept their files in memory, so an fsync cost nothing. Other jobs used
+about 10 of the machine's cores, not always outside those 16. A rate is sustained if the overall p99 of a 30 s window is within 3 s.
+The warm-up was 15 s for Lindqvist and 10 s for CometBFT. The differences in work are those of the method above.
+
+CometBFT ran in one process with a FIFO mempool that checks only an ID for duplicates. It had Pebble, 32 MiB blocks, a commit timeout of
+10 ms, a gossip sleep of 3 ms, a reap interval of 100 ms, GOGC 400, and the links and four peers from above. Lindqvist ran
+`lindqvist-lab bench --scenario throughput --nodes 16 --duration 30s --accounts 1000000 --submit bulk`, with no violation.
+
+| System, in the order run | Offered/s | p50 s | p99 s | CPU µs per transfer and node | Load average | Sustained |
+|---|---|---|---|---|---|---|
+| CometBFT | 14,000 | 1.64 | 2.37 | 53 | 140 | yes |
+| Lindqvist, `GOMAXPROCS=16` | 55,000 | 1.75 | infinite | 16.4 | 79 | no: 8% refused; 51,000/s became final |
+| Lindqvist | 46,000 | 1.53 | 3.83 | 16.3 | 85 | no, although all became final |
+| CometBFT | 17,000 | 2.89 | 4.19 | 49 | 76 | no, although all became final |
+| Lindqvist | 42,000 | 1.13 | 2.73 | 16.0 | 98 | yes; the worst region had 3.13 |
+| CometBFT | 15,500 | 1.69 | 2.42 | 49 | 72 | yes; one RPC with 9 transactions failed |
+| Lindqvist b78768c | 46,000 | 1.32 | 3.37 | 14.8 | 24 | no, although all became final |
+| CometBFT | 16,500 | 1.64 | 2.40 | 46 | 51 | yes |
+
+CometBFT's last run had headroom and its failure came at a higher load, so 2.5 may be too high. The ratio of CPU per transfer, 2.9, is
+the steadier figure. Both systems failed once their nodes used 10 to 14 of the 16 cores. Seven times would need about 6.5 µs per transfer
+including the API, which is what a [node that is no party](node-cost.md) spends without it.
+
+Trials of 7 s chose CometBFT's settings. They are noisy, and only the mesh's higher CPU cost is clear.
+
+| Peers, transaction relay, gossip sleep | 14,000/s on 24 cores: p99 s; µs | 12,000/s on 16 cores: p99 s; µs |
+|---|---|---|
+| Four, flooding, 3 ms | 1.90; 62 | 2.15; 61 |
+| Four, flooding, 10 ms | 3.82; 64 | 3.17; 55 |
+| The same, reaping every 150 ms instead of 50 | | 2.21; 55 |
+| Four, flooding, 30 ms | | 4.14; 55 |
+| Four, two hops, 10 ms | 2.95; 54 | |
+| Full mesh, from the origin only, 10 ms | 4.08; 104 | |
+| The same, 50 ms | unbounded; 77 | |
+| The same, 100 ms | 2.63; 73 | 3.66; 82 |
+
+At 3,000/s the mesh had the lowest p99: 1.31 s, against 1.70 with four peers, 2.90 with two hops and 5.46 with one. The crash runs
+therefore used it, with the short timeouts from above. Five nodes, one per region, were killed at 2,000/s, and 30 s followed.
+
+| System | p50 s | p99 s | Load average |
+|---|---|---|---|
+| CometBFT | 1.17, 1.08 | 3.70, 2.40 | 43, 24 |
+| Lindqvist | 0.68, 0.68 | 1.16, 1.15 | 38, 30 |

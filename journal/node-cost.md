@@ -71,3 +71,46 @@ fewer: ordering a memo's commitment instead of the memo, or fewer redundant shar
 With 40 signers in version 2, which skips idle rounds, a signer used 0.035 and 0.041 cores in two runs. Its directory grew by 0.44 and
 0.52 GB per day, of which 40% was the vote log. Half of the CPU is wakeups, for heartbeats and four timers of 100 ms. Certificates and
 heartbeats grow with the signers, and 100 were not measured.
+
+## Every cost at commit aa3763b
+
+Three runs each, beside release 0.1.0 or alternating with it, pinned with `taskset`. Other jobs shared the cores, above all in the
+first two rows, so trust the ratios more than the values. The limits' ratios follow from the release's figures on another machine.
+
+| Cost | Release 0.1.0 | Now | Ratio | Limit; as a ratio | Load average |
+|---|---|---|---|---|---|
+| No party at 40,000/s, µs | 9.85, 8.59, 7.59 | 7.82, 7.24, 5.96 | 0.79, 0.84, 0.79 | 8; 0.67 | 67 to 117 |
+| The same with a full duplicate window | | 10.74, 9.36, 8.44 | | | |
+| Own transfer, Go client, µs | 283, 199, 218 | 59, 52, 52 | 0.21, 0.26, 0.24 | 60; 0.16 | 110 to 201 |
+| Own transfer, HTTP/2, µs | 352, 282, 271 | 246, 229, 212 | 0.70, 0.81, 0.78 | 250; 0.66 | |
+| Own transfer, HTTP/1.1, µs | 273, 189, 204 | 277, 258, 241 | 1.01, 1.37, 1.18 | 250; 0.66 | |
+| Thousand events/s on one stream | 103, 90, 101 | 98, 91, 109 | 0.95, 1.01, 1.09 | 100 | |
+| Idle signer of 100, cores | 0.091, 0.078, 0.081 | 0.054, 0.048, 0.048 | 0.59, 0.62, 0.59 | 0.05; 0.59 | 110 to 207 |
+| Its directory's growth, GB per day | 9.15, 9.02, 9.14 | 1.68, 1.74, 1.72 | 0.18, 0.19, 0.19 | 0.5 | |
+| GHOSTDAG, blocks per CPU second | 11,164, 12,361, 9,500 | 10,951, 11,872, 9,792 | 0.98, 0.96, 1.03 | 10,000; 0.83 | 68 to 98 |
+| Peak MiB, no party, full window | | 1,230, 1,226, 1,225 | | 2,048 | 67 to 117 |
+| Peak MiB, full window and full outbox | | 2,211; 2,211 on b78768c | | 2,048 | 43, 24 |
+
+**As ratios, only GHOSTDAG clearly meets its CPU limit.** HTTP/1.1 costs more than in the release, and events are no faster.
+
+- **Own transfers and events** are `BenchmarkAPICost` in `internal/lab/faulttest`.
+- **The idle signer** is the mean of 100 over 20 s. The directory includes the vote log, and 20 s show no pruning.
+- **GHOSTDAG** first seemed to have fallen to 0.58 to 0.80 of the release. Test binaries enable the core's assertions, which the benchmark now
+  turns off. Two short runs still gave 0.78 and 0.69, and four of 100,000 blocks gave 0.59 to 1.18, as the cores' speed drifted. For the
+  table, both builds inserted 100,000 blocks at the same time on one core.
+- **Memory.** The window is synthetic. A waiting bulk request now releases its copy of the operations, 82 MB of a live heap of 997 MB.
+  Earlier runs peaked at 2.2 to 2.7 GiB; the change was not measured alone. The outbox record and the signed batch still hold one copy
+  each. Sharing them would change an operation that API goroutines are reading.
+
+Scenario `throughput`, with 7 nodes of 2 cores, ran for 30 s instead of 2 minutes, with the files in memory, on b78768c. **It misses the
+limit of 90,000/s.** At 70,000/s, 3% were refused and 67,000/s became final. At 55,000/s none were refused, and the p99 was 2.92 s overall
+and 3.18 s in the worst region. The busiest node used 1.3 and 1.2 cores, at load averages of 47 and 36, so mean CPU use was not the bound.
+
+### A slow drain after a split
+
+The memory runs showed a fault. The command is
+`lindqvist-lab bench --scenario partition-split-no-refusal --nodes 5 --rate 16000 --duration 80s --recovery 30s`. Finality resumed about
+2 s after the heal. But about 90 s later the outboxes still held 738,000, 833,000 and, without the synthetic window, 768,000 operations.
+They drained at about 2,000/s with CPU to spare. More than 500 accepted blocks were still not final, and their number fell by 1.3 to 1.7 per second.
+Routers resend such blocks' batches slowly, since they expect the branch to be merged soon. The producers' merge quota is the
+suspect; no experiment confirmed it. The runs were stopped before the history check.
