@@ -54,6 +54,7 @@ func TestRelaysReduceMessagesWithoutFallbacks(t *testing.T) {
 // Five of the six or seven signers of two regions are silent, so every honest vote is needed.
 // Not every seed needs a fallback.
 func TestRegionWithSilentRelaysStillVotes(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	hasFallback := false
 	for seed := range uint64(3) {
