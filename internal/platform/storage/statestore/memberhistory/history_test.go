@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -113,18 +114,19 @@ func TestQueriesMatchAScanAcrossPowerLossAndNewReferences(t *testing.T) {
 
 func TestRestartIndexesOnlyTheTailOfTheLog(t *testing.T) {
 	const memtableElementCount = 100
-	extractionCount, entries := 0, generateEntries(rand.New(rand.NewPCG(2, 0)), 2000)
+	var extractionCount atomic.Int64
+	entries := generateEntries(rand.New(rand.NewPCG(2, 0)), 2000)
 	config := Config{FS: vfs.NewMem(), Directory: "/history", MemtableElementCount: memtableElementCount}
 	config.References.Extract = func(ledger.Entry) []string {
-		extractionCount++
+		extractionCount.Add(1)
 		return nil
 	}
 	history := openHistory(t, config)
 	require.NoError(t, history.Add(slices.Values(entries), testAccounts, uint64(len(entries))))
 	require.NoError(t, history.Close())
-	extractionCount = 0
+	extractionCount.Store(0)
 	require.NoError(t, openHistory(t, config).Close())
-	if extractionCount > 2*memtableElementCount {
-		t.Fatalf("expected at most %d entries to be indexed again, actual %d", 2*memtableElementCount, extractionCount)
+	if actual := extractionCount.Load(); actual > 2*memtableElementCount {
+		t.Fatalf("expected at most %d entries to be indexed again, actual %d", 2*memtableElementCount, actual)
 	}
 }
