@@ -28,3 +28,6 @@ CPU seconds of one of four nodes, in one profile of 12 s each, at 4,000 transfer
 | Decryption | 0.14 | 0.16 |
 
 Each acceptance is still one HTTP request, because there is no bulk route for decisions.
+
+With the cache, the run on 50 nodes still failed: no node reported `syncing`, but one region had 17,723 refusals as `overloaded`, and
+7,759 decisions, returns and recalls failed.

@@ -46,3 +46,6 @@ Both runs still miss the limit of 2 s.
 - A member that modifies its node can still spend the whole burst at once. Only a limit at the producers prevents that.
 - Each node has its own bucket. A secondary node doubles the rate, and a relayed batch is charged to the relaying node.
 - The limit also applies while the network has spare capacity.
+
+With the peak rate, 50 nodes on separate machines refused no other member. The others' p99 in the four phases was 1.28, 2.20, 1.65
+and 1.55 s.

@@ -7,10 +7,10 @@
 | Commit | Runs |
 |---|---|
 | ba9d181 | `byzantine` and `harsh-byzantine` at 400 nodes, `large`, `harsh`, `harsh-crash`, `max-size`, `overload`, `boundary-listed`, `split-confirmation-large`, `adapted` on `harsh`, and `wide-byzantine` on 20 machines |
-| aa3763b | All others, and both promise checks |
+| c44b005 | `greedy`, `acceptance`, `member-failover` with HAProxy, and the promise check with 30 members |
+| aa3763b | All others |
 
-Later commits add a peak rate per member, a cache for look-ups, and fixes to resends and expiry markers. They did not run on
-separate machines.
+c44b005 adds a peak rate per member, a cache for look-ups, and fixes to resends and expiry markers.
 
 ## Against release 0.1.0, at 400 nodes
 
@@ -47,7 +47,7 @@ for every block and node, the times of its arrival, acceptance, vote and commit.
 ## Correctness
 
 `mixed-faults-activation` with 50 members and `mixed-faults` with 40, each on 15 machines at 2,000 transfers/s, held all 22 verdicts
-of the [promise check](promise-check.md).
+of the [promise check](promise-check.md). So did `mixed-faults-activation` after the last fixes, with 30 members at 1,000/s.
 
 Of 100,200 random simulator seeds on aa3763b, 19 failed: ten stalls after a quorum's clocks had jumped, five rebroadcasts in a
 version 1 epoch, two evicted votes, and two false alarms of the checker. 9,000 earlier seeds had shown none of these. Of 100,300 on
