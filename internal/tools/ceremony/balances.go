@@ -27,6 +27,7 @@ type Balances struct {
 	Currencies  []protocol.Currency
 	memberNames []string
 	rows        []balanceRow
+	supply      map[protocol.CurrencyCode]uint64
 }
 
 type balanceRow struct {
@@ -81,8 +82,8 @@ func ReadBalances(file io.Reader, rules BalanceRules) (*Balances, error) {
 		return nil, err
 	}
 	parser := &balanceParser{
-		Balances: Balances{Currencies: slices.Clone(rules.Currencies), memberNames: rules.MemberNames}, reader: reader,
-		addsCurrencies: rules.AddsCurrencies, members: map[string]protocol.MemberIndex{}, supply: map[protocol.CurrencyCode]uint64{},
+		Balances: Balances{Currencies: slices.Clone(rules.Currencies), memberNames: rules.MemberNames, supply: map[protocol.CurrencyCode]uint64{}}, reader: reader,
+		addsCurrencies: rules.AddsCurrencies, members: map[string]protocol.MemberIndex{},
 	}
 	for index, name := range rules.MemberNames {
 		parser.members[name] = protocol.MemberIndex(index)
@@ -101,6 +102,9 @@ func ReadBalances(file io.Reader, rules BalanceRules) (*Balances, error) {
 	if len(parser.rows) == 0 {
 		return nil, errors.New("the file has a header but no row; omit --balances to start without it")
 	}
+	if !reader.HasFinalLineEnding() {
+		return nil, fmt.Errorf("row %d has no line ending, so the file may be truncated; if it is complete, end that line", parser.rows[len(parser.rows)-1].rowNumber)
+	}
 	slices.SortFunc(parser.Currencies[len(rules.Currencies):], compareCurrencies)
 	return &parser.Balances, parser.sortRows()
 }
@@ -110,7 +114,6 @@ type balanceParser struct {
 	reader         *csvtable.Reader
 	addsCurrencies bool
 	members        map[string]protocol.MemberIndex
-	supply         map[protocol.CurrencyCode]uint64
 }
 
 func (p *balanceParser) parseRow(cells []string, rowNumber int) error {
@@ -173,4 +176,28 @@ func (b *Balances) WriteCanonical(file io.Writer) error {
 		fmt.Fprintf(writer, "%s,%s,%s,%s\n", b.memberNames[row.member], row.account, row.currency[:], protocol.FormatAmount(row.balance, row.exponent))
 	}
 	return writer.Flush() // It returns the first error of any write.
+}
+
+// DescribeTotals returns the number of accounts and the sum of each currency.
+func (b *Balances) DescribeTotals() string {
+	parts := []string{fmt.Sprintf("%d accounts", len(b.rows))}
+	for _, currency := range b.Currencies {
+		parts = append(parts, fmt.Sprintf("%s %s", protocol.FormatAmount(b.supply[currency.Code], currency.Exponent), currency.Code))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// CheckControlSum compares text, which is CODE:SUM, with the balances. Only that detects a file that lacks whole rows.
+func (b *Balances) CheckControlSum(text string) error {
+	code, sumText, hasSum := strings.Cut(text, ":")
+	index := slices.IndexFunc(b.Currencies, func(currency protocol.Currency) bool { return currency.Code.String() == code })
+	if !hasSum || index < 0 {
+		return errors.New("expected CODE:SUM with a CODE of --currency, together with --balances")
+	}
+	currency := b.Currencies[index]
+	expected, err := protocol.ParseAmount(sumText, currency.Exponent)
+	if actual := b.supply[currency.Code]; err == nil && actual != expected {
+		return fmt.Errorf("the balances in %s add up to %s", code, protocol.FormatAmount(actual, currency.Exponent))
+	}
+	return err
 }

@@ -33,7 +33,7 @@ func TestSavedFormsGiveOneCanonicalFile(t *testing.T) {
 	utf16Text, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(expected, ",", "\t"))
 	for _, text := range []string{
 		expected, utf16Text, strings.ReplaceAll(expected, ",", ";"),
-		"\uFEFF\"Member\",ACCOUNT, Currency ,Balance\r\n\"b\",main,usd, \"0.1\"\r\n\r\na,yen,JPY,7.00\r\n,,,\r\na,dinar,IQD,1234.5",
+		"\uFEFF\"Member\",ACCOUNT, Currency ,Balance\r\n\"b\",main,usd, \"0.1\"\r\n\r\na,yen,JPY,7.00\r\n,,,\r\na,dinar,IQD,1234.5\r\n",
 		"balance,note,currency,account,member\n7,\"x, y\",JPY,yen,a\n.1,,USD,main,b\n1234.5,,IQD,dinar,a\n",
 	} {
 		if actual, err := convertBalances(text); err != nil || actual != expected {
@@ -66,8 +66,21 @@ func TestBalanceErrorsNameTheRow(t *testing.T) {
 	}
 }
 
+func TestEveryTruncationOfTheBalancesIsDetected(t *testing.T) {
+	const complete = header + "a,main,USD,1250.75\nb,main,USD,98000.25\n"
+	for size := range len(complete) + 1 {
+		text := complete[:size]
+		balances, err := ReadBalances(strings.NewReader(text), BalanceRules{MemberNames: []string{"a", "b"}, AddsCurrencies: true})
+		if err == nil {
+			require.True(t, strings.HasSuffix(text, "\n"), "%q is cut within a row", text)
+			err = balances.CheckControlSum("USD:99251")
+		}
+		require.Equal(t, text == complete, err == nil, "%q gives the error %v", text, err)
+	}
+}
+
 func FuzzReadBalances(f *testing.F) {
-	f.Add(header + "b,main,usd,0.1\r\na,yen,JPY,7")
+	f.Add(header + "b,main,usd,0.1\r\na,yen,JPY,7\r\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		if expected, err := convertBalances(text); err == nil {
 			if actual, err := convertBalances(expected); err != nil || actual != expected {

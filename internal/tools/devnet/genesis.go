@@ -137,7 +137,7 @@ func (l *Layout) readBalances(rules ceremony.BalanceRules) (*ceremony.Balances, 
 	for _, name := range rules.MemberNames {
 		rows = append(rows, name+",usd,USD,"+defaultBalance, name+",eur,EUR,"+defaultBalance)
 	}
-	return ceremony.ReadBalances(strings.NewReader(strings.Join(rows, "\n")), rules)
+	return ceremony.ReadBalances(strings.NewReader(strings.Join(rows, "\n")+"\n"), rules)
 }
 
 // CountMembers returns the number of a devnet's primary nodes, which precede its secondary ones.

@@ -17,8 +17,8 @@ import (
 )
 
 type genesisFlags struct {
-	name, startTime, balancesFile, directory string
-	currencies, issuers, parameters          []string
+	name, startTime, balancesFile, directory     string
+	currencies, issuers, parameters, controlSums []string
 }
 
 func newGenesisCommand() *cobra.Command {
@@ -37,6 +37,7 @@ func newGenesisCommand() *cobra.Command {
 	flags.StringArrayVar(&f.issuers, "issuer", nil, "`CODE:MEMBER:CAP` lets MEMBER issue up to the decimal amount CAP (repeatable)")
 	flags.StringArrayVar(&f.parameters, "parameter", nil, "`NAME=VALUE` replaces a default in the file's timing or parameters (repeatable)")
 	flags.StringVar(&f.balancesFile, "balances", "", "CSV `FILE` with the columns member,account,currency,balance (default: no accounts)")
+	flags.StringArrayVar(&f.controlSums, "control-sum", nil, "`CODE:SUM` writes nothing unless the balances in CODE add up to SUM (repeatable)")
 	flags.StringVar(&f.directory, "directory", ".", "write the two files to `DIR`")
 	usage.RequireFlags(command, "name", "start-time", "currency")
 	command.AddCommand(newGenesisShowCommand())
@@ -71,6 +72,11 @@ func (f *genesisFlags) assembleGenesis(command *cobra.Command, descriptorPaths [
 	if err != nil {
 		return err
 	}
+	for _, text := range f.controlSums {
+		if err := balances.CheckControlSum(text); err != nil {
+			return fmt.Errorf("--control-sum %q: %w", text, err)
+		}
+	}
 	defaults := config.GetDefaultFile()
 	genesisPath, balancesPath := filepath.Join(f.directory, defaults.GenesisFile), filepath.Join(f.directory, defaults.BalancesFile)
 	if err := config.CheckAbsent(genesisPath, balancesPath); err != nil {
@@ -82,7 +88,7 @@ func (f *genesisFlags) assembleGenesis(command *cobra.Command, descriptorPaths [
 	if err := config.CreateJSONFile(genesisPath, genesis); err != nil {
 		return err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Wrote %s and %s.\n\n", genesisPath, balancesPath)
+	fmt.Fprintf(command.OutOrStdout(), "Wrote %s and %s.\nOpening balances: %s.\n\n", genesisPath, balancesPath, balances.DescribeTotals())
 	return printGenesis(command.OutOrStdout(), genesis)
 }
 
