@@ -63,3 +63,15 @@ Operation kind 7 is a new value in batches, blocks, the member history and expor
 versions stay 1 because nothing is released. A build from before the markers cannot decode a block that holds one. The
 fixture in `internal/compatibility` is still what this version writes for its operations, but it holds no marker, so
 `TestVersion1ExpiryMarkerIsUnchanged` fixes a marker's ID and bytes.
+
+## Markers without the payment key
+
+A bank revokes its payment key in an incident, and may take days to set another. Its expired attempts stayed `pending` that long, so it could not
+refund them. Version 2 already let an identity key sign markers, but a node used that only if it had no payment key at all. It now does
+whenever the ledger does not list its key.
+
+Selecting the key was not enough. A batch has one signature, and after a restart the router put a marker into the same batch as transfers that wait for a key.
+It now separates the two while it lacks the payment key.
+
+A suspension still keeps attempts `pending`, which is true: they are unpaid, and not yet safe to refund. `expired` promises that no attempt at
+another node pays after the reinstatement, which takes an entry, and a suspension exists to stop a member's entries.

@@ -117,6 +117,9 @@ func (k OperationKind) IsDecision() bool {
 	return k == KindAcceptance || k == KindRefusal || k == KindTimeout
 }
 
+// IsSignableByNode reports whether, from protocol version 2 on, a node's identity key has authority for the kind.
+func (k OperationKind) IsSignableByNode() bool { return k == KindExpiryMarker }
+
 // GetEffects returns the effects on DebitAccount and on CreditAccount, where the operation sets them.
 func (k OperationKind) GetEffects() (memberEffect, creditorEffect Effect) {
 	return kindDefinitions[k].memberEffect, kindDefinitions[k].creditorEffect

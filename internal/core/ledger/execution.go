@@ -80,7 +80,7 @@ func HasAuthority(configuration *protocol.Configuration, member protocol.MemberI
 	if key == keys.Payment {
 		return key != protocol.PublicKey{}
 	}
-	return kind == protocol.KindExpiryMarker && configuration.IsVersion2() && slices.Contains(configuration.ListIdentityKeys(member), key)
+	return kind.IsSignableByNode() && configuration.IsVersion2() && slices.Contains(configuration.ListIdentityKeys(member), key)
 }
 
 func (e *execution) executeBatch(batch *protocol.Batch) error {

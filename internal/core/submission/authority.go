@@ -6,15 +6,33 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// SelectSigner returns the key with which a node of member signs its batches: that of paymentSigner, unless it is nil.
+// SelectSigner returns the key with which a node of member signs its batches: that of paymentSigner if the ledger lists it.
+// Otherwise it is the identity key, which has authority only for operations that move no money.
 func SelectSigner(configuration *protocol.Configuration, member protocol.MemberIndex, paymentSigner, identitySigner protocol.Signer) protocol.Signer {
-	if paymentSigner == nil {
-		return protocol.SelectSigner(identitySigner, configuration.ListIdentityKeys(member)...)
+	if paymentSigner != nil {
+		listedKey := configuration.GetMemberKeys(member).Payment
+		signer := protocol.SelectSigner(paymentSigner, listedKey)
+		if signer.GetPublicKey() == listedKey || identitySigner == nil {
+			return signer
+		}
 	}
-	return protocol.SelectSigner(paymentSigner, configuration.GetMemberKeys(member).Payment)
+	return protocol.SelectSigner(identitySigner, configuration.ListIdentityKeys(member)...)
+}
+
+// iterateBatchable yields the oldest operations for which the router's key has equal authority. In a mixed batch,
+// a payment that waits for a key would hold back the expiry markers.
+func (r *Router) iterateBatchable(yield func(*protocol.Operation) bool) {
+	hasPaymentKey := ledger.HasAuthority(r.epoch.Configuration, r.config.Self, r.signer.GetPublicKey(), protocol.KindTransfer)
+	for _, operation := range r.operations {
+		isBatchable := hasPaymentKey || operation.Kind.IsSignableByNode() == r.operations[0].Kind.IsSignableByNode()
+		if !isBatchable || !yield(operation) {
+			return
+		}
+	}
 }
 
 // adoptEpoch follows final changes of keys and member states. The node's batches under a replaced key
@@ -44,11 +62,19 @@ func (r *Router) adoptEpoch() {
 func (r *Router) requeueBatch(tracked *trackedBatch) {
 	batch := tracked.batch
 	r.releaseBatch(tracked)
-	if tracked.isOwn {
-		r.AddSequence(slices.Clone(batch.Operations))
-	} else {
+	if !tracked.isOwn {
 		r.AddBatch(batch)
+		return
 	}
+	var sequence []protocol.Operation
+	for _, operation := range batch.Operations {
+		if operation.Kind.IsSignableByNode() {
+			r.AddOperation(&operation)
+		} else {
+			sequence = append(sequence, operation)
+		}
+	}
+	r.AddSequence(sequence)
 }
 
 // pruneUnauthorized releases the batches that expired while they had no authority.

@@ -19,7 +19,7 @@ type RouterConfig struct {
 	Self    protocol.MemberIndex
 	// IsSecondary is set on a secondary node, for which the producer Self is a peer.
 	IsSecondary bool
-	// IdentitySigner signs the node's operations if PaymentSigner is nil. They must then be expiry markers.
+	// IdentitySigner signs the node's operations if PaymentSigner is nil or lacks the listed key.
 	PaymentSigner, IdentitySigner protocol.Signer
 	Peers                         protocol.PeerView
 	// MinCapacity is the total cost per second below which the load is never limited. Zero selects the default.
@@ -307,7 +307,7 @@ func (r *Router) takeDispatch(limits usage) *dispatch {
 
 // takeOperations removes the oldest operations that fit limits and one batch, and at least one.
 func (r *Router) takeOperations(limits usage) []protocol.Operation {
-	operations := make([]protocol.Operation, countBatchCapacity(slices.Values(r.operations), limits))
+	operations := make([]protocol.Operation, countBatchCapacity(r.iterateBatchable, limits))
 	for index := range operations {
 		operations[index], r.newUsage = *r.operations[index], r.newUsage.subtractLimits(measureOperation(r.operations[index]))
 	}

@@ -47,7 +47,7 @@ type Settings struct {
 	IsSecondary bool
 	// PaymentSigner is nil on a node that accepts only client-signed batches.
 	PaymentSigner protocol.Signer
-	// IdentitySigner signs the expiry markers of such a node, which requires it.
+	// IdentitySigner signs the expiry markers of such a node, and of one whose payment key is revoked or replaced.
 	IdentitySigner protocol.Signer
 	Keyring        *memo.Keyring
 	Peers          protocol.PeerView

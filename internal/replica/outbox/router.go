@@ -47,7 +47,7 @@ func (r *Router) AddItems(items []Item) {
 		switch {
 		case item.batch != nil:
 			r.AddBatch(item.batch)
-		case !r.hasPaymentKey && (item.sequence != nil || item.operation.Kind != protocol.KindExpiryMarker):
+		case !r.hasPaymentKey && (item.sequence != nil || !item.operation.Kind.IsSignableByNode()):
 			// A restored operation waits for its earlier copy or for its expiry.
 		case item.sequence != nil:
 			r.AddSequence(item.sequence)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -127,6 +128,25 @@ func TestForwardedBatchOfARevokedKeyGetsItsMarkerAfterTheRotation(t *testing.T) 
 				f.commitBatches(1)
 				f.commitBatches(1, f.receiveMarker())
 				requireResults(t, f.lookUpOperation(transfer), outbox.StatusExpired)
+			})
+		})
+	}
+}
+
+func TestAttemptExpiresWhileTheNodeLacksThePaymentKey(t *testing.T) {
+	for name, key := range map[string]protocol.PublicKey{"revoked": {}, "replaced": protocoltest.GetSigner(0, "rotated payment").GetPublicKey()} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, func(config *Config) { config.Network.Configuration.ProtocolVersion = protocol.Version2 })
+				transfer, unexpired := newTransfer(1, 5, f.getExpiryMs(rotationSlot+1)), newTransfer(2, 5, f.getExpiryMs(9999))
+				requireResults(t, f.submitOperations(transfer, unexpired), outbox.StatusPending, outbox.StatusPending)
+				f.commitPaymentKey(key)
+				f.commitBatches(2)
+				f.restartAfterPowerLoss() // The router gets the marker together with both transfers.
+				batch := receiveValue(t, f.sent)
+				require.True(t, submission.HasAuthority(f.GetHead().Configuration, batch))
+				f.commitBatches(1, batch)
+				requireResults(t, slices.Concat(f.lookUpOperation(transfer), f.lookUpOperation(unexpired)), outbox.StatusExpired, outbox.StatusPending)
 			})
 		})
 	}
