@@ -51,7 +51,7 @@ func newPeerHandler(config Config, send func(protocol.Envelope)) *peerHandler {
 	})
 	h.broadcaster = broadcast.New(broadcast.Config{
 		Network: network, Self: h.self, Signer: config.Core.Signer, Peers: config.Core.Peers, Send: send,
-		GetTime: driver.GetTime, StartTimer: driver.StartTimer, Coder: config.Coder,
+		GetTime: driver.GetTime, StartTimer: driver.StartTimer, Coder: config.Coder, RunReconstruction: config.RunReconstruction,
 		Deliver: h.deliverBlock, Announce: h.announceBlock, Registerer: config.Registerer, Logger: h.logger,
 	})
 	return h

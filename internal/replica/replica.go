@@ -58,6 +58,8 @@ type Config struct {
 	Core   consensus.Config
 	Driver Driver
 	Hooks  Hooks
+	// RunReconstruction is that of broadcast.Config.
+	RunReconstruction func(run func())
 	// Coder, Registerer and Logger may be nil.
 	Coder      broadcast.Coder
 	Registerer prometheus.Registerer

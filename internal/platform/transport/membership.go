@@ -66,9 +66,7 @@ func selectWarmLanes(epoch *protocol.Epoch, self, other protocol.MemberIndex) [l
 		// A new member has no region yet, and needs live peers from which to catch up.
 		return [laneCount]bool{LaneControl: epoch.IsSigner(other), LaneBlock: epoch.IsProducer(other)}
 	}
-	isSameRegion := epoch.Members[self].Region == epoch.Members[other].Region
-	return [laneCount]bool{
-		LaneControl: isSameRegion || (epoch.IsSigner(self) && epoch.IsSigner(other)),
-		LaneBlock:   isSameRegion || epoch.IsProducer(self) || epoch.IsProducer(other),
-	}
+	// Signers pull missing blocks from each other, and a dial would add three round trips to that.
+	usesBothLanes := epoch.Members[self].Region == epoch.Members[other].Region || (epoch.IsSigner(self) && epoch.IsSigner(other))
+	return [laneCount]bool{LaneControl: usesBothLanes, LaneBlock: usesBothLanes || epoch.IsProducer(self) || epoch.IsProducer(other)}
 }

@@ -65,7 +65,7 @@ func (p *peer) enterEpoch(isWarm [laneCount]bool) {
 // isMonitoredLocked reports whether lane carries heartbeats when idle. One warm lane per peer
 // suffices for liveness; the others are checked only when they carry data.
 func (p *peer) isMonitoredLocked(lane Lane) bool {
-	for _, candidate := range [...]Lane{LaneBlock, LaneControl} {
+	for _, candidate := range [...]Lane{LaneControl, LaneBlock} {
 		if p.links[candidate].isWarm {
 			return lane == candidate
 		}
@@ -73,11 +73,21 @@ func (p *peer) isMonitoredLocked(lane Lane) bool {
 	return true
 }
 
+// needsHeartbeatLocked reports whether lane is the monitored one, and no lane has written to the peer recently.
+func (p *peer) needsHeartbeatLocked(lane Lane, now time.Duration) bool {
+	for index := range p.links {
+		if c := p.links[index].active; c != nil && now-c.lastWriteAt < p.transport.timing.heartbeatInterval {
+			return false
+		}
+	}
+	return p.isMonitoredLocked(lane)
+}
+
 func (p *peer) enqueueFrame(lane Lane, frame []byte, now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if lane == LaneControl && !p.links[LaneControl].isWarm && p.links[LaneBlock].isWarm {
-		// An occasional request between a plain member and a producer is not worth a handshake.
+	if blocks := &p.links[LaneBlock]; lane == LaneControl && !p.links[LaneControl].isWarm && (blocks.isWarm || blocks.active != nil) {
+		// An occasional request is not worth another handshake.
 		lane = LaneBlock
 	}
 	l := &p.links[lane]
@@ -265,7 +275,7 @@ func (p *peer) maintainConnectionLocked(c *connection, now, resumedAt time.Durat
 		p.hasReplyTimedOut = true
 	case !p.links[c.lane].isWarm && !c.isWriting && !isReceiving && now-time.Duration(c.lastMessageAtNs.Load()) > timing.idleTimeout:
 		p.closeConnectionLocked(c, nil)
-	case now-c.lastWriteAt >= timing.heartbeatInterval && (p.isMonitoredLocked(c.lane) || isReceiving || c.owesReply.Load()):
+	case now-c.lastWriteAt >= timing.heartbeatInterval && (p.needsHeartbeatLocked(c.lane, now) || isReceiving || c.owesReply.Load()):
 		c.isProbeDue = true
 		c.startWriterLocked()
 	}

@@ -42,7 +42,7 @@ func TestOnlyWarmLanesConnectWithoutTraffic(t *testing.T) {
 		nodes = append(nodes, cluster.startNode(member))
 	}
 	waitUntilConnected(t, nodes[0], nodes[1], 2)  // A producer and a signer.
-	waitUntilConnected(t, nodes[1], nodes[2], 1)  // Two signers.
+	waitUntilConnected(t, nodes[1], nodes[2], 2)  // Two signers.
 	waitUntilConnected(t, nodes[0], nodes[7], 1)  // A producer and a plain member.
 	waitUntilConnected(t, nodes[5], nodes[10], 2) // One region.
 	if status := nodes[6].getPeerStatus(7); status != (PeerStatus{}) {
@@ -55,6 +55,17 @@ func TestOnlyWarmLanesConnectWithoutTraffic(t *testing.T) {
 		samples := nodes[0].ListClockSamples()
 		return len(samples) > 0 && samples[0].Offset.Abs() < time.Second
 	})
+}
+
+func TestTrafficOnOneLaneReplacesTheHeartbeatsOfTheOther(t *testing.T) {
+	t.Parallel()
+	p := &peer{transport: &Transport{timing: defaultTiming}}
+	p.links[LaneControl] = link{isWarm: true, active: &connection{}}
+	p.links[LaneBlock] = link{isWarm: true, active: &connection{lastWriteAt: time.Minute}}
+	dueAt := time.Minute + defaultTiming.heartbeatInterval
+	if p.needsHeartbeatLocked(LaneControl, dueAt-1) || !p.needsHeartbeatLocked(LaneControl, dueAt) || p.needsHeartbeatLocked(LaneBlock, dueAt) {
+		t.Errorf("expected one heartbeat, on the control lane, %s after the last write", defaultTiming.heartbeatInterval)
+	}
 }
 
 func TestConnectionOnDemandClosesWhenIdle(t *testing.T) {

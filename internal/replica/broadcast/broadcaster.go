@@ -35,6 +35,8 @@ type Config struct {
 	StartTimer func(delay time.Duration, run func()) Timer
 	// Coder is nil for Reed-Solomon.
 	Coder Coder
+	// RunReconstruction, if set, calls run once CPU time is available for decoding and delivering a block.
+	RunReconstruction func(run func())
 	// Deliver receives another producer's block, whose header is verified and whose body matches it.
 	// The batch signatures are unchecked. Only a block replayed after recordLifetime is repeated.
 	Deliver func(from protocol.MemberIndex, block *protocol.Block)
@@ -62,6 +64,9 @@ type Broadcaster struct {
 func New(config Config) *Broadcaster {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Coder = cmp.Or[Coder](config.Coder, reedSolomonCoder{})
+	if config.RunReconstruction == nil {
+		config.RunReconstruction = func(run func()) { run() }
+	}
 	b := &Broadcaster{config: config, metrics: newMetrics(config.Registerer), published: publishedBlocks{repairScores: map[string]int{}}}
 	config.StartTimer(pruneInterval, b.pruneState)
 	return b

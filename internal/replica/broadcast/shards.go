@@ -31,7 +31,7 @@ func (b *Broadcaster) handleShard(from protocol.MemberIndex, message *ShardMessa
 		b.relayShard(state, record, epoch, message)
 	}
 	if shards := b.storeShard(state, record, from, message); shards != nil {
-		b.deliverReconstruction(state, record, from, &message.Commitment, shards)
+		b.config.RunReconstruction(func() { b.deliverReconstruction(state, record, from, &message.Commitment, shards) })
 	}
 	return nil
 }

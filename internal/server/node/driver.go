@@ -1,15 +1,10 @@
 package node
 
 import (
-	"context"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
@@ -90,33 +85,11 @@ func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.Messa
 	case protocol.FirstBackfillMessageType:
 		return n.backfill.HandleFrame(from, messageType, payload)
 	}
-	if messageType.GetRange() != protocol.FirstFinalityMessageType && !catchup.IsRequest(messageType) {
-		// The wait needs no cancellation, because every holder returns when the node stops.
-		permit, _ := n.scheduler.AcquirePermit(context.Background(), selectWorkClass(n.network.GetCurrentEpoch(), n.self, from, messageType))
+	if needsPermit(messageType, len(payload)) {
+		permit := n.acquirePermit(selectWorkClass(n.network.GetCurrentEpoch(), n.self, from, messageType))
 		defer permit.Release()
 	}
 	return n.replica.HandleFrame(from, replica.EncodedFrame{Type: messageType, Payload: payload})
 }
 
-// selectWorkClass keeps the frames of members without a role apart from blocks. Only a node without a role
-// depends on blocks from such members.
-func selectWorkClass(epoch *protocol.Epoch, self, from protocol.MemberIndex, messageType protocol.MessageType) cpuscheduler.Class {
-	hasRole := func(member protocol.MemberIndex) bool { return epoch.IsSigner(member) || epoch.IsProducer(member) }
-	if !hasRole(from) && (hasRole(self) || messageType.GetRange() == protocol.FirstSubmissionMessageType) {
-		return cpuscheduler.MemberWork
-	}
-	return cpuscheduler.PeerWork
-}
-
 func (n *node) sendEnvelope(envelope protocol.Envelope) { n.replica.SendEnvelope(envelope) }
-
-// selectLane keeps votes apart from blocks, and live blocks apart from bulk history.
-func selectLane(message protocol.Message) transport.Lane {
-	if replica.IsBulk(message) || snapshot.IsBulk(message) || message.GetType().GetRange() == protocol.FirstBackfillMessageType {
-		return transport.LaneHistory
-	}
-	if message.GetType().GetRange() == protocol.FirstFinalityMessageType {
-		return transport.LaneControl
-	}
-	return transport.LaneBlock
-}

@@ -231,7 +231,7 @@ func (n *node) openReplica(consensusSigner protocol.Signer, stored consensus.Sto
 	rand.Read(config.Nonce[:])
 	n.replica, err = replica.New(replica.Config{
 		Core: config, Driver: driver{n}, Hooks: replica.Hooks{WrapMachine: n.Hooks.WrapMachine, WrapSend: n.Hooks.WrapSend},
-		Registerer: n.registry, Logger: n.Logger,
+		RunReconstruction: n.runReconstruction, Registerer: n.registry, Logger: n.Logger,
 	}, stored)
 	if errors.Is(err, consensus.ErrMissingFinalBlock) {
 		return fmt.Errorf("%w in %s: %w", statestore.ErrCorrupt, n.getPath(blocksDirectoryName), err)

@@ -7,10 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 )
 
 func TestBlocksDoNotQueueBehindTheBatchesOfMembersWithoutARole(t *testing.T) {
@@ -33,4 +36,22 @@ func TestBlocksDoNotQueueBehindTheBatchesOfMembersWithoutARole(t *testing.T) {
 			require.Equal(t, frameDuration, scheduler.TakeMaxPeerWait(), "node %d", self)
 		})
 	}
+}
+
+func TestOnlyBodiesAndBatchesWaitForAPermit(t *testing.T) {
+	const headerSizeBytes, bodySizeBytes = 2 << 10, 200 << 10
+	require.False(t, needsPermit(broadcast.TypeShard, bodySizeBytes))
+	require.False(t, needsPermit(broadcast.TypeRebroadcastShard, bodySizeBytes))
+	require.False(t, needsPermit(new(catchup.HeaderResponse).GetType(), headerSizeBytes))
+	require.True(t, needsPermit(broadcast.TypeBlock, bodySizeBytes))
+	require.True(t, needsPermit(new(catchup.BlockResponse).GetType(), bodySizeBytes))
+	require.True(t, needsPermit(submission.BatchMessageType, headerSizeBytes))
+}
+
+func TestRequestsForLiveBlocksDoNotShareAConnectionWithBodies(t *testing.T) {
+	for _, request := range []protocol.Message{&catchup.BlockRequest{}, &catchup.HeaderRequest{}, &broadcast.RepairRequest{}} {
+		require.Equal(t, transport.LaneControl, selectLane(request), "%T", request)
+	}
+	require.Equal(t, transport.LaneBlock, selectLane(&catchup.EncodedBlockResponse{Request: &catchup.BlockRequest{}}))
+	require.Equal(t, transport.LaneHistory, selectLane(&catchup.BlockRequest{IsBulk: true}))
 }

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+)
+
+// maxUnscheduledFrameBytes covers a few headers or a certificate.
+const maxUnscheduledFrameBytes = 32 << 10
+
+// needsPermit reports whether a frame is bulk work, which waits its turn for a core. A shard is not: hashing it costs
+// about as much as its decryption did, and a whole region waits for its relay. Only the reconstruction waits.
+func needsPermit(messageType protocol.MessageType, sizeBytes int) bool {
+	switch messageType.GetRange() {
+	case protocol.FirstFinalityMessageType:
+		return false
+	case protocol.FirstBroadcastMessageType:
+		return messageType == broadcast.TypeBlock && sizeBytes > maxUnscheduledFrameBytes
+	case protocol.FirstFetchMessageType:
+		return sizeBytes > maxUnscheduledFrameBytes
+	}
+	return true
+}
+
+func (n *node) acquirePermit(class cpuscheduler.Class) cpuscheduler.Permit {
+	// The wait needs no cancellation, because every holder returns when the node stops.
+	permit, _ := n.scheduler.AcquirePermit(context.Background(), class)
+	return permit
+}
+
+// runReconstruction is PeerWork whichever member relayed the last shard, because a producer has signed for it.
+func (n *node) runReconstruction(run func()) {
+	permit := n.acquirePermit(cpuscheduler.PeerWork)
+	defer permit.Release()
+	run()
+}
+
+// selectWorkClass keeps the frames of members without a role apart from blocks. Only a node without a role
+// depends on blocks from such members.
+func selectWorkClass(epoch *protocol.Epoch, self, from protocol.MemberIndex, messageType protocol.MessageType) cpuscheduler.Class {
+	hasRole := func(member protocol.MemberIndex) bool { return epoch.IsSigner(member) || epoch.IsProducer(member) }
+	if !hasRole(from) && (hasRole(self) || messageType.GetRange() == protocol.FirstSubmissionMessageType) {
+		return cpuscheduler.MemberWork
+	}
+	return cpuscheduler.PeerWork
+}
+
+// selectLane keeps votes and requests apart from blocks, and live blocks apart from bulk history.
+func selectLane(message protocol.Message) transport.Lane {
+	messageType := message.GetType()
+	if replica.IsBulk(message) || snapshot.IsBulk(message) || messageType.GetRange() == protocol.FirstBackfillMessageType {
+		return transport.LaneHistory
+	}
+	_, isAnchor := message.(*catchup.AnchorResponse)
+	isRequest := catchup.IsRequest(messageType) || messageType == broadcast.TypeRepairRequest
+	if isAnchor || isRequest || messageType.GetRange() == protocol.FirstFinalityMessageType {
+		return transport.LaneControl
+	}
+	return transport.LaneBlock
+}
