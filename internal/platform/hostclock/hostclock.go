@@ -3,10 +3,16 @@ package hostclock
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// maxSampleAge bounds how long a suspend can go uncounted. The wall clock counts a suspend, so a longer one
+// normally counts at once.
+const maxSampleAge = 20 * time.Millisecond
 
 // Host implements clock.Host.
 type Host struct{}
@@ -14,8 +20,60 @@ type Host struct{}
 // GetWallTime implements clock.Host.
 func (Host) GetWallTime() time.Time { return time.Now() }
 
-// GetElapsedTime implements clock.Host. Go's monotonic clock does not count a suspend.
-func (Host) GetElapsedTime() time.Duration {
+// GetElapsedTime implements clock.Host.
+func (Host) GetElapsedTime() time.Duration { return hostClock.getElapsedTime() }
+
+var (
+	processStartTime = time.Now()
+	hostClock        = elapsedClock{readRuntimeClocks: readRuntimeClocks, readKernelClock: readKernelClock}
+)
+
+// elapsedClock adds the duration of suspends to Go's monotonic clock, which does not count them. The kernel's clock
+// does, but each read of it is a system call, and a transfer needs about ten readings.
+type elapsedClock struct {
+	readRuntimeClocks func() (wallTime time.Time, monotonicTime time.Duration)
+	readKernelClock   func() time.Duration
+
+	updateMutex sync.Mutex
+	sample      atomic.Pointer[offsetSample]
+}
+
+type offsetSample struct {
+	wallTime      time.Time
+	monotonicTime time.Duration
+	offset        time.Duration // A lower bound of the kernel's clock minus the monotonic one. It never decreases.
+}
+
+func (c *elapsedClock) getElapsedTime() time.Duration {
+	sample := c.sample.Load()
+	wallTime, monotonicTime := c.readRuntimeClocks()
+	if sample != nil && max(wallTime.Sub(sample.wallTime).Abs(), monotonicTime-sample.monotonicTime) < maxSampleAge {
+		return monotonicTime + sample.offset
+	}
+	return c.updateSample(wallTime)
+}
+
+// updateSample returns the elapsed time. wallTime precedes the kernel's reading, so a suspend during the call
+// leaves an expired sample.
+func (c *elapsedClock) updateSample(wallTime time.Time) time.Duration {
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
+	kernelTime := c.readKernelClock()
+	_, monotonicTime := c.readRuntimeClocks()
+	offset := kernelTime - monotonicTime
+	if previous := c.sample.Load(); previous != nil {
+		offset = max(offset, previous.offset)
+	}
+	c.sample.Store(&offsetSample{wallTime, monotonicTime, offset})
+	return monotonicTime + offset
+}
+
+func readRuntimeClocks() (wallTime time.Time, monotonicTime time.Duration) {
+	now := time.Now()
+	return now.Round(0), now.Sub(processStartTime)
+}
+
+func readKernelClock() time.Duration {
 	var elapsed unix.Timespec
 	if err := unix.ClockGettime(elapsedClockID, &elapsed); err != nil {
 		panic(fmt.Errorf("read clock %d: %w", elapsedClockID, err))
