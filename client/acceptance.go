@@ -15,6 +15,7 @@ func (c *Client) SetAccountPolicy(ctx context.Context, policy AccountPolicyReque
 }
 
 // AcceptTransfer settles a reserved transfer. The acceptance is rejected if the transfer is no longer reserved.
+// Concurrent calls share HTTP requests, as do those of RefuseTransfer.
 func (c *Client) AcceptTransfer(ctx context.Context, acceptance AcceptanceRequest, options Options) (Operation, error) {
 	return c.submitOperation(ctx, "/v1/acceptances", &acceptance, options)
 }
@@ -22,6 +23,16 @@ func (c *Client) AcceptTransfer(ctx context.Context, acceptance AcceptanceReques
 // RefuseTransfer releases a reserved transfer to its debtor, or declines a recall.
 func (c *Client) RefuseTransfer(ctx context.Context, refusal RefusalRequest, options Options) (Operation, error) {
 	return c.submitOperation(ctx, "/v1/refusals", &refusal, options)
+}
+
+// AcceptTransfers sends any number of acceptances, with the requests, retries and results of SubmitTransfers.
+func (c *Client) AcceptTransfers(ctx context.Context, acceptances []AcceptanceRequest, options Options) ([]Result, error) {
+	return submitBulk(ctx, c, "acceptances", acceptances, options)
+}
+
+// RefuseTransfers sends any number of refusals, with the requests, retries and results of SubmitTransfers.
+func (c *Client) RefuseTransfers(ctx context.Context, refusals []RefusalRequest, options Options) ([]Result, error) {
+	return submitBulk(ctx, c, "refusals", refusals, options)
 }
 
 // ReturnTransfer pays back all or part of a final transfer.

@@ -35,6 +35,16 @@ type RefusalRequest struct {
 	ExpiresAt      time.Time `json:"expires_at,omitzero"`
 }
 
+// BulkAcceptanceRequest holds up to MaxBulkTransferCount independent acceptances.
+type BulkAcceptanceRequest struct {
+	Acceptances []AcceptanceRequest `json:"acceptances" maxItems:"20000" nullable:"false"`
+}
+
+// BulkRefusalRequest holds up to MaxBulkTransferCount independent refusals.
+type BulkRefusalRequest struct {
+	Refusals []RefusalRequest `json:"refusals" maxItems:"20000" nullable:"false"`
+}
+
 // ReturnRequest pays back all or part of a final transfer, as its creditor.
 type ReturnRequest struct {
 	ID             string    `json:"id" format:"uuid"`

@@ -94,7 +94,7 @@ type Client struct {
 	httpClient      *http.Client
 	maxAttemptCount int
 	requestTimeout  time.Duration
-	coalescers      map[Options]*coalescer
+	coalescers      map[coalescerKey]*coalescer
 	// failoverIndex is the endpoint at which requests that allow failover start.
 	failoverIndex atomic.Int64
 	isProbing     atomic.Bool

@@ -32,10 +32,17 @@ const (
 // errNotCoalesced makes a call send its own request.
 var errNotCoalesced = errors.New("the call is not part of a group")
 
-// coalescer merges concurrent attempts of SubmitTransfer with equal Options into one request.
+// coalescerKey has the path of a single operation's request.
+type coalescerKey struct {
+	path    string
+	options Options
+}
+
+// coalescer merges concurrent attempts with an equal coalescerKey into one request.
 type coalescer struct {
-	client  *Client
-	request request // Without a body.
+	arrayName string
+	client    *Client
+	request   request // Without a body.
 	// callCount is the number of attempts in progress.
 	callCount atomic.Int64
 
@@ -59,21 +66,24 @@ type encodedResult struct {
 	Transfer jsontext.Value `json:"transfer"`
 }
 
-func newCoalescers(client *Client) map[Options]*coalescer {
-	coalescers := map[Options]*coalescer{}
+func newCoalescers(client *Client) map[coalescerKey]*coalescer {
+	coalescers := map[coalescerKey]*coalescer{}
 	for shouldWait, interval := range map[bool]time.Duration{false: requestInterval, true: waitingRequestInterval} {
 		for _, options := range []Options{{Wait: shouldWait}, {Wait: shouldWait, OmitMemos: true},
 			{Wait: shouldWait, SkipDecisions: true}, {Wait: shouldWait, SkipDecisions: true, OmitMemos: true}} {
-			coalescers[options] = &coalescer{
-				client: client, request: client.newOperationRequest("/v1/transfers/concurrent", false, options),
-				limiter: rate.NewLimiter(rate.Every(interval), requestBurstCount),
+			for _, arrayName := range []string{"transfers", "acceptances", "refusals"} {
+				path := "/v1/" + arrayName
+				coalescers[coalescerKey{path, options}] = &coalescer{
+					arrayName: arrayName, client: client, request: client.newOperationRequest(path+"/concurrent", false, options),
+					limiter: rate.NewLimiter(rate.Every(interval), requestBurstCount),
+				}
 			}
 		}
 	}
 	return coalescers
 }
 
-// fetchOnce has the results of Client.fetchOnce for the request of one transfer. g may be nil.
+// fetchOnce has the results of Client.fetchOnce for the request of one operation. g may be nil.
 func (g *coalescer) fetchOnce(ctx context.Context, body []byte, fetchAlone func() ([]byte, error)) ([]byte, error) {
 	if g == nil || len(body) > maxCoalescedBodyBytes {
 		return fetchAlone()
@@ -91,7 +101,9 @@ func (g *coalescer) fetchOnce(ctx context.Context, body []byte, fetchAlone func(
 	case err := <-call.done:
 		problem, isProblem := errors.AsType[*Problem](err)
 		canFailOver := isProblem && problem.Status >= http.StatusInternalServerError && g.client.ownNodes != nil
-		if canFailOver || errors.Is(err, errNotCoalesced) {
+		// Only the request of a single decision waits for an original that the node does not have yet.
+		lacksOriginal := isProblem && problem.IsRetryable && (problem.Status == http.StatusNotFound || problem.Status == http.StatusGone || problem.Code == CodeNotFinal)
+		if canFailOver || lacksOriginal || errors.Is(err, errNotCoalesced) {
 			return fetchAlone()
 		}
 		return call.response, err
@@ -132,7 +144,7 @@ func (g *coalescer) sendCalls(calls []*coalescedCall) {
 	if len(calls) > 1 {
 		err = g.streamResults(calls)
 	}
-	// A permanent refusal of the whole request, such as a proxy's limit on paths or sizes, says nothing about one transfer.
+	// A permanent refusal of the whole request, such as a proxy's limit on paths or sizes, says nothing about one operation.
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && !problem.IsRetryable {
 		err = errNotCoalesced
 	}
@@ -155,7 +167,7 @@ func (g *coalescer) streamResults(calls []*coalescedCall) error {
 		}
 	}
 	stopFunctions := make([]func() bool, len(calls))
-	request.body = []byte(`{"transfers":[`)
+	request.body = []byte(`{"` + g.arrayName + `":[`)
 	for index, call := range calls {
 		request.body = append(append(request.body, call.body...), ',')
 		stopFunctions[index] = context.AfterFunc(call.ctx, endCall)
@@ -174,7 +186,7 @@ func (g *coalescer) streamResults(calls []*coalescedCall) error {
 			return fmt.Errorf("read the response of %s%s: %w", endpoint.URL, request.path, err)
 		}
 		if result.Index < 0 || result.Index >= len(calls) || calls[result.Index] == nil {
-			return fmt.Errorf("%s%s returned an unknown or repeated index %d for %d transfers", endpoint.URL, request.path, result.Index, len(calls))
+			return fmt.Errorf("%s%s returned an unknown or repeated index %d for %d items", endpoint.URL, request.path, result.Index, len(calls))
 		}
 		wasWaiting := stopFunctions[result.Index]()
 		calls[result.Index].deliverResult(result)

@@ -150,9 +150,9 @@ type Results struct {
 	Results []Result `json:"results" nullable:"false"`
 }
 
-// IndexedResult is one line of the response of POST /v1/transfers/concurrent. Either Transfer or Error is set.
+// IndexedResult is one line of the response of a route that ends in /concurrent. Either Transfer or Error is set.
 type IndexedResult struct {
 	Index    int        `json:"index" doc:"The index of the item in the request."`
-	Transfer *Operation `json:"transfer,omitzero"`
+	Transfer *Operation `json:"transfer,omitzero" doc:"The submitted transfer, acceptance or refusal."`
 	Error    *Problem   `json:"error,omitzero"`
 }

@@ -133,9 +133,7 @@ func encodeBody(value any) ([]byte, error) {
 
 func (c *Client) submitOperation(ctx context.Context, path string, body any, options Options) (_ Operation, err error) {
 	request := c.newOperationRequest(path, false, options)
-	if _, isTransfer := body.(*TransferRequest); isTransfer {
-		request.coalescer = c.coalescers[options]
-	}
+	request.coalescer = c.coalescers[coalescerKey{path, options}]
 	if request.body, err = encodeBody(body); err != nil {
 		return Operation{}, err
 	}
@@ -146,15 +144,20 @@ func (c *Client) submitOperation(ctx context.Context, path string, body any, opt
 // MaxBulkTransferCount, or fewer if a proxy refuses their size. It retries the items that were refused
 // retryably. There is one result per transfer; with an error, those without a response are empty.
 func (c *Client) SubmitTransfers(ctx context.Context, transfers []TransferRequest, options Options) ([]Result, error) {
-	results := make([]Result, len(transfers))
-	for start, maxItemCount := 0, MaxBulkTransferCount; start < len(transfers); {
-		end := min(len(transfers), start+maxItemCount)
+	return submitBulk(ctx, c, "transfers", transfers, options)
+}
+
+// submitBulk sends items to the bulk route whose path and body have arrayName.
+func submitBulk[T any](ctx context.Context, c *Client, arrayName string, items []T, options Options) ([]Result, error) {
+	results := make([]Result, len(items))
+	for start, maxItemCount := 0, MaxBulkTransferCount; start < len(items); {
+		end := min(len(items), start+maxItemCount)
 		err := c.repeatUntilResolved(ctx, results[start:end], options, func(indexes []int) ([]Result, error) {
-			bulk := BulkRequest{Transfers: make([]TransferRequest, len(indexes))}
+			bulk := make([]T, len(indexes))
 			for bulkIndex, index := range indexes {
-				bulk.Transfers[bulkIndex] = transfers[start+index]
+				bulk[bulkIndex] = items[start+index]
 			}
-			return c.postItems(ctx, c.newOperationRequest("/v1/transfers/bulk", false, options), &bulk, len(indexes), nil)
+			return c.postItems(ctx, c.newOperationRequest("/v1/"+arrayName+"/bulk", false, options), map[string][]T{arrayName: bulk}, len(indexes), nil)
 		})
 		switch {
 		case err == nil:

@@ -45,33 +45,32 @@ func (r *run) requireAcceptance(ctx context.Context) error {
 
 // sendFollowUp acts on an event of n's member about the transfer decoded, as an automatic acceptor does.
 func (r *run) sendFollowUp(ctx context.Context, n *node, event *client.Event, decoded transfer) {
-	var path string
-	var bodies []any
 	switch followUp := workload.GetFollowUp(decoded.number); {
 	case event.Event == client.EventRejection || followUp == workload.FollowUpTimeout:
 	case event.Event == client.EventReservation && followUp != workload.FollowUpRefuse:
-		path, bodies = "/v1/acceptances", []any{client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: event.Debtor, OriginalID: event.ID}}
+		startFollowUp(ctx, r, n.AcceptTransfer, client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: event.Debtor, OriginalID: event.ID})
 	case event.Event == client.EventReservation, decoded.Link == history.LinkRecall && int(decoded.Creditor) == n.index:
-		path, bodies = "/v1/refusals", []any{client.RefusalRequest{ID: uuid.NewString(), OriginalDebtor: event.Debtor, OriginalID: event.ID, Reason: statedReason}}
+		startFollowUp(ctx, r, n.RefuseTransfer, client.RefusalRequest{ID: uuid.NewString(), OriginalDebtor: event.Debtor, OriginalID: event.ID, Reason: statedReason})
 	case decoded.Link != history.LinkAcceptance:
 	case followUp == workload.FollowUpRecall && event.OriginalDebtor == workload.FormatMember(uint16(n.index)):
-		path, bodies = "/v1/recalls", []any{client.RecallRequest{ID: uuid.NewString(), OriginalID: event.OriginalID, Reason: statedReason}}
+		startFollowUp(ctx, r, n.RecallTransfer, client.RecallRequest{ID: uuid.NewString(), OriginalID: event.OriginalID, Reason: statedReason})
 	case followUp == workload.FollowUpReturn && int(decoded.Debtor) == n.index:
-		path = "/v1/returns"
 		for range 2 {
-			bodies = append(bodies, client.ReturnRequest{
+			startFollowUp(ctx, r, n.ReturnTransfer, client.ReturnRequest{
 				ID: uuid.NewString(), OriginalDebtor: event.OriginalDebtor, OriginalID: event.OriginalID, Amount: workload.FormatAmount(decoded.Amount/2 + 1), Reason: statedReason,
 			})
 		}
 	}
-	for _, body := range bodies {
-		r.followUps.Go(func() {
-			_, err := n.postJSON(ctx, path+"?omit_memos=true", body, &struct{}{})
-			if err != nil && ctx.Err() == nil {
-				r.failedFollowUpCount.Add(1)
-			}
-		})
-	}
+}
+
+// startFollowUp makes one attempt through the Go client, and counts its failure.
+func startFollowUp[T any](ctx context.Context, r *run, send func(context.Context, T, client.Options) (client.Operation, error), request T) {
+	r.followUps.Go(func() {
+		_, err := send(ctx, request, client.Options{OmitMemos: true})
+		if err != nil && ctx.Err() == nil {
+			r.failedFollowUpCount.Add(1)
+		}
+	})
 }
 
 // isLeftUndecided reports whether request measures the policy's timeout, and not the nodes.

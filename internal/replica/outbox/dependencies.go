@@ -24,7 +24,16 @@ func (s *amountSum) subtractAmount(amount uint64) {
 // debitSums holds the pending debits of the node's member by account.
 type debitSums map[string]*amountSum
 
+// isDebit is false for a decision or a recall, which has its transfer's amount and a DebitAccount.
+func isDebit(operation *protocol.Operation) bool {
+	memberEffect, _ := operation.Kind.GetEffects()
+	return memberEffect == protocol.EffectDebit
+}
+
 func (d debitSums) addDebit(operation *protocol.Operation) {
+	if !isDebit(operation) {
+		return
+	}
 	sum := d[string(operation.DebitAccount)]
 	if sum == nil {
 		sum = &amountSum{}
@@ -34,7 +43,7 @@ func (d debitSums) addDebit(operation *protocol.Operation) {
 }
 
 func (d debitSums) removeDebit(operation *protocol.Operation) {
-	if sum := d[string(operation.DebitAccount)]; sum != nil {
+	if sum := d[string(operation.DebitAccount)]; sum != nil && isDebit(operation) {
 		sum.subtractAmount(operation.Amount)
 		if *sum == (amountSum{}) {
 			delete(d, string(operation.DebitAccount))
@@ -71,7 +80,7 @@ func findContendedAccounts(rows iter.Seq[*protocol.Operation], debits debitSums,
 	}
 	for row := range rows {
 		use := getUse(row.DebitAccount)
-		use.minDebit, use.hasDebit = min(use.minDebit, row.Amount), true
+		use.minDebit, use.hasDebit = min(use.minDebit, row.Amount), use.hasDebit || isDebit(row)
 		if row.Creditor == row.Member {
 			getUse(row.CreditAccount).hasCredit = true
 		}

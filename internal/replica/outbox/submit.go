@@ -48,7 +48,7 @@ type Submission struct {
 	operations                   []protocol.Operation
 	preparedCount, admittedCount int
 	times                        ledgerTimes
-	refusal                      error
+	refusal, loadErr             error
 	request                      *orderedRequest // Nil if the operations have no order.
 }
 
@@ -59,9 +59,7 @@ func (m *Machine) BeginSubmission(operations []protocol.Operation, refusal error
 	if s.refusal == nil && s.times.currentMs > s.times.maxExpiryMs {
 		s.refusal = fmt.Errorf("%w: the last checkpoint is older than the maximum lifetime", ErrOverloaded)
 	}
-	if s.refusal == nil {
-		s.refusal = m.checkLoad()
-	}
+	s.loadErr = m.checkLoad()
 	if len(operations) > 1 {
 		s.request = &orderedRequest{rows: make([]*record, 0, len(operations))}
 	}
@@ -155,6 +153,9 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	known, isAttempt := m.classifyRequest(operation, explicitExpiryMs, false)
 	if !isAttempt {
 		return known
+	}
+	if refusal == nil && s.loadErr != nil && m.addsLoad(*operation) {
+		refusal = s.loadErr
 	}
 	attempt.sizeBytes, attempt.group, attempt.explicitExpiryMs = operation.GetMaxSizeBytes(), m.openGroup, explicitExpiryMs
 	err := cmp.Or(m.checkAuthority(operation.Kind), refusal,

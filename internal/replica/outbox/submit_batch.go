@@ -117,5 +117,9 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 	case !hasPayment && int(m.governanceCounts[batch.Member])+len(batch.Operations) <= reservedGovernanceCount:
 		return nil
 	}
-	return cmp.Or(m.checkLoad(), m.checkCapacity(len(batch.Operations), len(batch.Encoded)), m.checkBatchQuota(batch))
+	var loadErr error
+	if slices.ContainsFunc(batch.Operations, m.addsLoad) {
+		loadErr = m.checkLoad()
+	}
+	return cmp.Or(loadErr, m.checkCapacity(len(batch.Operations), len(batch.Encoded)), m.checkBatchQuota(batch))
 }

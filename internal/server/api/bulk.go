@@ -12,7 +12,14 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// bulkRequest is a decoded list of transfers.
+// bulkFormat describes a request that lists operations of one kind, as items of type T.
+type bulkFormat[T any] struct {
+	arrayName string
+	kind      protocol.OperationKind
+	buildItem func(*T) (protocol.Operation, error)
+}
+
+// bulkRequest is a decoded list of operations.
 type bulkRequest struct {
 	options    answerOptions
 	readiness  readiness
@@ -20,33 +27,39 @@ type bulkRequest struct {
 	itemErrors []error // One per item; nil for those in operations.
 }
 
-// readBulkRequest reads the whole body before anything is submitted, so that a truncated or
+// newHandler returns a handler that reads the whole body before it calls submit, so that a truncated or
 // malformed request consumes no ID.
-func (s *server) readBulkRequest(writer http.ResponseWriter, request *http.Request) (bulk bulkRequest, err error) {
-	if bulk.options, err = parseAnswerOptions(request); err != nil {
-		return bulk, err
+func (f bulkFormat[T]) newHandler(s *server, submit func(http.ResponseWriter, *http.Request, *bulkRequest) error) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		options, err := parseAnswerOptions(request)
+		if err != nil {
+			return err
+		}
+		bulk := &bulkRequest{options: options, readiness: s.getReadiness()}
+		if err := f.readItems(s, writer, request, bulk); err != nil {
+			return err
+		}
+		bulk.readiness = bulk.readiness.mergeWith(s.getReadiness()) // Reading the body can take a minute.
+		return submit(writer, request, bulk)
 	}
-	readiness := s.getReadiness()
-	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), server: s}
+}
+
+func (f bulkFormat[T]) readItems(s *server, writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
+	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), server: s, ignoresFairShare: f.kind.IsDecision()}
 	defer body.permit.Release()
 	request.Body = body
-	err = decodeBulk(writer, request, func(transfer client.TransferRequest, err error) {
+	return decodeBulk(writer, request, f.arrayName, func(item *T, err error) {
 		var operation protocol.Operation
 		if err == nil {
-			operation, err = s.buildOperation(protocol.KindTransfer, operationbuilder.Fields(transfer))
+			operation, err = f.buildItem(item)
 		}
 		bulk.addItem(operation, err)
 	})
-	bulk.readiness = readiness.mergeWith(s.getReadiness()) // Reading the body can take a minute.
-	return bulk, err
 }
 
-func (s *server) submitTransfers(writer http.ResponseWriter, request *http.Request) error {
-	bulk, err := s.readBulkRequest(writer, request)
-	if err != nil {
-		return err
-	}
-	return s.writeResults(request.Context(), writer, s.submitBulk(request, &bulk), bulk.options, bulk.readiness)
+// serveBulk responds with all results at once, in the order of the items.
+func (s *server) serveBulk(writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
+	return s.writeResults(request.Context(), writer, s.submitBulk(request, bulk), bulk.options, bulk.readiness)
 }
 
 // addItem adds the result of a builder.

@@ -9,13 +9,9 @@ import (
 
 var jsonLinesContentType = []string{"application/x-ndjson"}
 
-// submitConcurrentTransfers treats each item as a request of its own: the items have no order, and each
+// serveConcurrently treats each item as a request of its own: the items have no order, and each
 // result is sent as soon as that request would have its response.
-func (s *server) submitConcurrentTransfers(writer http.ResponseWriter, request *http.Request) error {
-	bulk, err := s.readBulkRequest(writer, request)
-	if err != nil {
-		return err
-	}
+func (s *server) serveConcurrently(writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
 	writer.Header().Set("X-Accel-Buffering", "no")
 	stream := newResponseStream(writer, jsonLinesContentType)
 	defer stream.finishResponse()

@@ -120,8 +120,8 @@ func (r *itemReader) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// decodeBulk streams {"transfers": [...]} and calls visit with each item or its error.
-func decodeBulk(writer http.ResponseWriter, request *http.Request, visit func(client.TransferRequest, error)) error {
+// decodeBulk streams an object whose only field is the array arrayName, and calls visit with each item or its error.
+func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayName string, visit func(*T, error)) error {
 	if request.ContentLength > maxBulkBodyBytes {
 		return describeDecodingError(&http.MaxBytesError{Limit: maxBulkBodyBytes})
 	}
@@ -129,25 +129,25 @@ func decodeBulk(writer http.ResponseWriter, request *http.Request, visit func(cl
 	reader := &itemReader{Reader: bufio.NewReaderSize(http.MaxBytesReader(writer, request.Body, maxBulkBodyBytes), bufferSizeBytes)}
 	// The outer decoder is lenient so that these two errors fail only their item.
 	decoder := jsontext.NewDecoder(reader, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
-	if err := expectTokens(decoder, "{", `"transfers"`, "["); err != nil {
+	if err := expectTokens(decoder, arrayName, "{", `"`+arrayName+`"`, "["); err != nil {
 		return err
 	}
-	var transfer client.TransferRequest
+	var decoded, zero T
 	for itemCount := 0; decoder.PeekKind() != ']'; itemCount++ {
 		item, err := decoder.ReadValue()
 		if err != nil {
 			return describeDecodingError(err)
 		}
 		if itemCount == client.MaxBulkTransferCount {
-			problem := newProblem(http.StatusRequestEntityTooLarge, client.CodeRequestTooLarge, "transfers: more than %d items", client.MaxBulkTransferCount)
-			problem.Field = "transfers"
+			problem := newProblem(http.StatusRequestEntityTooLarge, client.CodeRequestTooLarge, "%s: more than %d items", arrayName, client.MaxBulkTransferCount)
+			problem.Field = arrayName
 			return withReason("AM18", problem)
 		}
-		reader.itemSizeBytes, transfer = 0, client.TransferRequest{}
-		err = decodeObject(item, &transfer)
-		visit(transfer, err)
+		reader.itemSizeBytes, decoded = 0, zero
+		err = decodeObject(item, &decoded)
+		visit(&decoded, err)
 	}
-	if err := expectTokens(decoder, "]", "}"); err != nil {
+	if err := expectTokens(decoder, arrayName, "]", "}"); err != nil {
 		return err
 	}
 	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
@@ -157,18 +157,18 @@ func decodeBulk(writer http.ResponseWriter, request *http.Request, visit func(cl
 }
 
 // expectTokens reads the given delimiters and quoted names of a bulk body.
-func expectTokens(decoder *jsontext.Decoder, expectedTokens ...string) error {
+func expectTokens(decoder *jsontext.Decoder, arrayName string, expectedTokens ...string) error {
 	for _, expected := range expectedTokens {
 		token, err := decoder.ReadToken()
 		if err != nil {
 			return describeDecodingError(err)
 		}
 		if byte(token.Kind()) != expected[0] || token.String() != strings.Trim(expected, `"`) {
-			field := "transfers"
+			field := arrayName
 			if token.Kind() == '"' && decoder.StackDepth() == 1 {
 				field = formatPointer(decoder.StackPointer())
 			}
-			return newFieldProblem(http.StatusBadRequest, field, `the body must be an object whose only field is the array "transfers"`)
+			return newFieldProblem(http.StatusBadRequest, field, "the body must be an object whose only field is the array %q", arrayName)
 		}
 	}
 	return nil

@@ -23,7 +23,7 @@ func FuzzBadBodyIsTheClientsError(f *testing.F) {
 		}
 		requireClientError(decodeObject([]byte(body), new(client.ExchangeRequest)))
 		request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))
-		err := decodeBulk(httptest.NewRecorder(), request, func(_ client.TransferRequest, err error) { requireClientError(err) })
+		err := decodeBulk(httptest.NewRecorder(), request, "transfers", func(_ *client.TransferRequest, err error) { requireClientError(err) })
 		requireClientError(err)
 	})
 }

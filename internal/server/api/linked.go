@@ -12,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 // originalWaitTimeout covers the lag of this node behind one at which the caller saw the original.
@@ -55,36 +56,45 @@ func (s *server) setAccountPolicy(writer http.ResponseWriter, request *http.Requ
 
 func (s *server) acceptTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.AcceptanceRequest) (protocol.Operation, error) {
-		return s.buildLinked(request.Context(), protocol.KindAcceptance, operationbuilder.AcceptanceFields(*body).ConvertFields())
+		return s.buildLinked(s.newWaitingFinder(request.Context()), protocol.KindAcceptance, operationbuilder.AcceptanceFields(*body).ConvertFields())
 	})
 }
 
 func (s *server) refuseTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.RefusalRequest) (protocol.Operation, error) {
-		return s.buildLinked(request.Context(), protocol.KindRefusal, operationbuilder.RefusalFields(*body).ConvertFields())
+		return s.buildLinked(s.newWaitingFinder(request.Context()), protocol.KindRefusal, operationbuilder.RefusalFields(*body).ConvertFields())
 	})
 }
 
 func (s *server) returnTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.ReturnRequest) (protocol.Operation, error) {
-		return s.buildLinked(request.Context(), protocol.KindReturn, operationbuilder.LinkedFields(*body))
+		return s.buildLinked(s.newWaitingFinder(request.Context()), protocol.KindReturn, operationbuilder.LinkedFields(*body))
 	})
 }
 
 func (s *server) recallTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.RecallRequest) (protocol.Operation, error) {
-		return s.buildLinked(request.Context(), protocol.KindRecall, operationbuilder.RecallFields(*body).ConvertFields(s.getMemberName(s.Self)))
+		return s.buildLinked(s.newWaitingFinder(request.Context()), protocol.KindRecall, operationbuilder.RecallFields(*body).ConvertFields(s.getMemberName(s.Self)))
 	})
 }
 
+// stateFinder looks up the original of a linked operation.
+type stateFinder func(protocol.OperationKey) (outbox.State, error)
+
+func (s *server) newWaitingFinder(ctx context.Context) stateFinder {
+	return func(key protocol.OperationKey) (outbox.State, error) {
+		return s.waitForState(ctx, key, originalWaitTimeout)
+	}
+}
+
 // buildLinked returns an acceptance, refusal, return or recall of this node's member, with its memo encrypted.
-func (s *server) buildLinked(ctx context.Context, kind protocol.OperationKind, fields operationbuilder.LinkedFields) (operation protocol.Operation, _ error) {
+func (s *server) buildLinked(findOriginal stateFinder, kind protocol.OperationKind, fields operationbuilder.LinkedFields) (operation protocol.Operation, _ error) {
 	epoch := s.Network.GetCurrentEpoch()
 	key, err := operationbuilder.ParseOriginalKey(epoch, kind, fields)
 	if err = cmp.Or(s.checkVersion2(), err); err != nil {
 		return operation, err
 	}
-	entry, err := s.findBasis(ctx, key)
+	entry, err := s.findBasis(findOriginal, key)
 	if err != nil {
 		return operation, err
 	}
@@ -109,8 +119,8 @@ func (s *server) buildLinked(ctx context.Context, kind protocol.OperationKind, f
 
 // findBasis returns the entry on which an operation that names key builds: the acceptance of an accepted
 // transfer, and otherwise the entry of key. Its outcome is applied or reserved.
-func (s *server) findBasis(ctx context.Context, key protocol.OperationKey) (ledger.Entry, error) {
-	state, err := s.waitForState(ctx, key, originalWaitTimeout)
+func (s *server) findBasis(findOriginal stateFinder, key protocol.OperationKey) (ledger.Entry, error) {
+	state, err := findOriginal(key)
 	entry := convertToEntry(state)
 	switch {
 	case err != nil:
@@ -142,7 +152,7 @@ func (s *server) getOriginalProof(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	entry, err := s.findBasis(request.Context(), key)
+	entry, err := s.findBasis(s.newWaitingFinder(request.Context()), key)
 	if err != nil {
 		return err
 	}

@@ -80,7 +80,7 @@ func (n *localNode) RecallTransfer(ctx context.Context, request client.RecallReq
 }
 
 func (n *localNode) submitLinked(ctx context.Context, kind protocol.OperationKind, fields operationbuilder.LinkedFields, options client.Options) (client.Operation, error) {
-	results, err := n.submitItems(ctx, 1, options, func(int) (protocol.Operation, error) { return n.buildLinked(ctx, kind, fields) })
+	results, err := n.submitItems(ctx, 1, options, func(int) (protocol.Operation, error) { return n.buildLinked(n.newWaitingFinder(ctx), kind, fields) })
 	if results[0].Error != nil {
 		return client.Operation{}, results[0].Error
 	}

@@ -47,6 +47,7 @@ func (s *server) listRoutes() []route {
 	return slices.Concat(
 		withScope(client.ScopeSubmit, s.listSubmissionRoutes()...),
 		withScope(client.ScopeSubmit, s.listAcceptanceRoutes()...),
+		withScope(client.ScopeSubmit, s.listBulkRoutes()...),
 		withScope(client.ScopeRead, s.listLedgerRoutes()...),
 		withScope(client.ScopeRead, s.listGovernanceRoutes()...),
 		withScope(client.ScopeRead, s.listNodeRoutes()...),
@@ -66,10 +67,6 @@ func (s *server) listSubmissionRoutes() []route {
 	return []route{
 		newSubmissionRoute("submitTransfer", "/v1/transfers", "Pay from an account of this node's member",
 			s.submitTransfer, client.TransferRequest{}, client.Operation{}),
-		newSubmissionRoute("submitTransfers", "/v1/transfers/bulk", "Submit up to 20,000 independent transfers",
-			s.submitTransfers, client.BulkRequest{}, client.Results{}),
-		{id: "submitConcurrentTransfers", method: http.MethodPost, path: "/v1/transfers/concurrent", summary: "Submit unordered transfers, and stream each result when it is ready",
-			handle: s.submitConcurrentTransfers, parameters: answerParameters, request: client.BulkRequest{}, lineData: client.IndexedResult{}},
 		{id: "submitBatch", method: http.MethodPost, path: "/v1/batches", summary: "Submit a batch that any member signed",
 			handle: s.submitBatch, request: client.SignedBatch{}, response: client.Results{}, parameters: append([]queryParameter{
 				{"not_sent_before", huma.TypeString, "An RFC 3339 time before which no ID of the batch was sent. A node that lacks older IDs of the batch's member requires it."},

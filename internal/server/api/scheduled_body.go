@@ -22,6 +22,8 @@ type scheduledBody struct {
 	permit     cpuscheduler.Permit
 	isAdmitted bool
 	err        error // Permanent.
+	// ignoresFairShare is set for decisions, which the outbox admits beyond it.
+	ignoresFairShare bool
 }
 
 func (b *scheduledBody) Read(buffer []byte) (sizeBytes int, err error) {
@@ -52,7 +54,7 @@ func (b *scheduledBody) acquirePermit() (err error) {
 		return nil
 	}
 	// A refusal must not wait: unread bodies fill the HTTP/2 window, which moves the queue into the client.
-	if err := b.server.Submissions.CheckFairShare(); err != nil {
+	if err := b.checkFairShare(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(b.ctx, permitTimeout)
@@ -62,5 +64,12 @@ func (b *scheduledBody) acquirePermit() (err error) {
 		return fmt.Errorf("%w: the request got no CPU time within %s", outbox.ErrOverloaded, permitTimeout)
 	}
 	b.isAdmitted = true
+	return b.checkFairShare()
+}
+
+func (b *scheduledBody) checkFairShare() error {
+	if b.ignoresFairShare {
+		return nil
+	}
 	return b.server.Submissions.CheckFairShare()
 }

@@ -65,9 +65,11 @@ func (s *server) writeState(writer http.ResponseWriter, openStatus int, state ou
 }
 
 func (s *server) submitTransfer(writer http.ResponseWriter, request *http.Request) error {
-	return submitOperation(s, writer, request, func(body *client.TransferRequest) (protocol.Operation, error) {
-		return s.buildOperation(protocol.KindTransfer, operationbuilder.Fields(*body))
-	})
+	return submitOperation(s, writer, request, s.buildTransfer)
+}
+
+func (s *server) buildTransfer(transfer *client.TransferRequest) (protocol.Operation, error) {
+	return s.buildOperation(protocol.KindTransfer, operationbuilder.Fields(*transfer))
 }
 
 func (s *server) openAccount(writer http.ResponseWriter, request *http.Request) error {

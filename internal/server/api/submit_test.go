@@ -213,7 +213,7 @@ func TestTokenGuardsEveryVersionedPath(t *testing.T) {
 	document := decodeAnswer[struct {
 		Paths map[string]map[string]json.RawMessage
 	}](sendRequest(node, "GET", "/openapi.json", "", "Authorization", ""))
-	assertEqual(t, "path count", 41, len(document.Paths))
+	assertEqual(t, "path count", 45, len(document.Paths))
 	for path, operations := range document.Paths {
 		expected := 200
 		if strings.HasPrefix(path, "/v1") {

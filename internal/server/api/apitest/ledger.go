@@ -199,3 +199,12 @@ func (l *Ledger) StartFinalizing() {
 
 // SetProvenEpochs makes every node trust proven, as an epochs file does.
 func (l *Ledger) SetProvenEpochs(proven *protocol.ProvenEpochs) { l.network.SetProvenEpochs(proven) }
+
+// ExhaustByteQuota makes every producer report that the member of node has used up its quota. It takes effect asynchronously.
+func (l *Ledger) ExhaustByteQuota(node *Node) {
+	var notices []submission.QuotaNotice
+	for producer := range protocol.MemberIndex(memberCount) {
+		notices = append(notices, submission.QuotaNotice{Producer: producer, QuotaMessage: submission.QuotaMessage{Delay: waitTimeout}})
+	}
+	node.submissions.HandleConditions(submission.Conditions{}, notices)
+}

@@ -1,0 +1,17 @@
+package outbox
+
+import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+
+// addsLoad reports whether operation is subject to checkLoad. The decision of an open reservation is not: every
+// reservation ends in one entry, so refusing the decision only replaces it with a timeout. See journal/acceptance-cost.md.
+func (m *Machine) addsLoad(operation protocol.Operation) bool {
+	if !operation.Kind.IsDecision() {
+		return true
+	}
+	link, err := operation.DecodeLink()
+	if err != nil {
+		return true
+	}
+	reservation, isOpen := m.config.Store.GetHead().Records.FindReservation(link.GetKey())
+	return !isOpen || reservation.Original != link.Original
+}

@@ -1,0 +1,33 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+)
+
+func (s *server) listBulkRoutes() []route {
+	transfers := bulkFormat[client.TransferRequest]{"transfers", protocol.KindTransfer, s.buildTransfer}
+	// A decision does not wait for an original that the node lacks, because that would delay the other items.
+	acceptances := bulkFormat[client.AcceptanceRequest]{"acceptances", protocol.KindAcceptance, func(item *client.AcceptanceRequest) (protocol.Operation, error) {
+		return s.buildLinked(s.findState, protocol.KindAcceptance, operationbuilder.AcceptanceFields(*item).ConvertFields())
+	}}
+	refusals := bulkFormat[client.RefusalRequest]{"refusals", protocol.KindRefusal, func(item *client.RefusalRequest) (protocol.Operation, error) {
+		return s.buildLinked(s.findState, protocol.KindRefusal, operationbuilder.RefusalFields(*item).ConvertFields())
+	}}
+	return slices.Concat(transfers.listRoutes(s, "Transfers", client.BulkRequest{}),
+		acceptances.listRoutes(s, "Acceptances", client.BulkAcceptanceRequest{}), refusals.listRoutes(s, "Refusals", client.BulkRefusalRequest{}))
+}
+
+// listRoutes returns the bulk route and the concurrent route, whose IDs end in idSuffix.
+func (f bulkFormat[T]) listRoutes(s *server, idSuffix string, request any) []route {
+	return []route{
+		newSubmissionRoute("submit"+idSuffix, "/v1/"+f.arrayName+"/bulk", "Submit up to 20,000 independent "+f.arrayName, f.newHandler(s, s.serveBulk), request, client.Results{}),
+		{id: "submitConcurrent" + idSuffix, method: http.MethodPost, path: "/v1/" + f.arrayName + "/concurrent",
+			summary: "Submit unordered " + f.arrayName + ", and stream each result when it is ready",
+			handle:  f.newHandler(s, s.serveConcurrently), parameters: answerParameters, request: request, lineData: client.IndexedResult{}},
+	}
+}
