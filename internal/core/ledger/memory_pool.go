@@ -4,16 +4,18 @@ import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
 // memoryPool bounds one kind of state that members add in protocol version 2 and that every node keeps in memory.
 // A quarter of it is guaranteed to the active members, by weight. Beyond its guarantee a member can grow only
-// while it uses less than is free, so it takes at most half of the free space and no guarantee of another.
+// while it uses less than a fraction of what is free, so it takes no guarantee of another.
 type memoryPool struct {
 	table         Table // Member -> used bytes.
 	capacityBytes int64
+	// Each member leaves freeShareDivisor times its own use free. See journal/ledger-quotas.md.
+	freeShareDivisor int64
 }
 
 // Only tests change the pools.
 var (
-	accountPool     = memoryPool{tableAccountBytes, 512 << 20}
-	reservationPool = memoryPool{tableReservationBytes, 128 << 20}
+	accountPool     = memoryPool{tableAccountBytes, 512 << 20, 2}
+	reservationPool = memoryPool{tableReservationBytes, 256 << 20, 8}
 )
 
 const (
@@ -62,7 +64,7 @@ func (e *execution) getActiveWeight(member protocol.MemberIndex) int64 {
 func (e *execution) chargeMemory(pool memoryPool, member protocol.MemberIndex, sizeBytes int) (isCharged bool) {
 	usage, key := e.loadPoolUsage(pool), encodeMemberKey(member, nil)
 	usedBytes, guaranteedBytes := int64(e.layer.Records.GetNumber(pool.table, key)), usage.guaranteedBytesPerWeight*e.getActiveWeight(member)
-	if sizeBytes > 0 && usedBytes >= max(guaranteedBytes, usage.freeBytes) {
+	if sizeBytes > 0 && usedBytes >= max(guaranteedBytes, usage.freeBytes/pool.freeShareDivisor) {
 		return false
 	}
 	nextUsedBytes := usedBytes + int64(sizeBytes)

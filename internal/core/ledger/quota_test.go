@@ -50,11 +50,11 @@ func TestEmptyEntryBucketKeepsTheIDAndRefills(t *testing.T) {
 }
 
 // An account costs 25 bytes, so the pool holds 400 and guarantees 20 to each of five members.
-// A member stops at half of the sum of its guarantee and the free space, which starts at 300.
-func TestEachMemberTakesHalfOfTheRemainingAccountPool(t *testing.T) {
+// A member stops at a third of the sum of its guarantee and the free space, which starts at 300.
+func TestEachMemberTakesAThirdOfTheRemainingAccountPool(t *testing.T) {
 	ledger.SetPoolCapacity(t, 10_000)
 	chain := chaintest.NewChain(t, protocoltest.NewVersion2Fixture(5, 4, 4))
-	for member, expected := range []int{160, 90, 55, 38, 29} {
+	for member, expected := range []int{107, 78, 59, 46, 37} {
 		actual := countOutcomes(chain, protocol.OutcomeApplied, 100_000, 400, func(number uint64) protocol.Operation {
 			return newOpening(number, protocol.MemberIndex(member), fmt.Sprint(number), protocoltest.EUR)
 		})
@@ -68,8 +68,8 @@ func TestTimeoutsRefundTheReservationPool(t *testing.T) {
 	ledger.SetPoolCapacity(t, 400*256)
 	chain := newAcceptingChain(t)
 	for _, firstNumber := range []uint64{1000, 2000} {
-		if actual := countOutcomes(chain, protocol.OutcomeMemoryQuotaExceeded, firstNumber, 200, func(number uint64) protocol.Operation { return newTransfer(number, 1, 2, 1) }); actual != 40 {
-			t.Errorf("%d of 200 reservations are rejected, expected 40", actual)
+		if actual := countOutcomes(chain, protocol.OutcomeMemoryQuotaExceeded, firstNumber, 200, func(number uint64) protocol.Operation { return newTransfer(number, 1, 2, 1) }); actual != 164 {
+			t.Errorf("%d of 200 reservations are rejected, expected 164", actual)
 		}
 		chain.CommitBlock(10)
 		assertBalance(t, chain, 1, "usd", openingBalance)
