@@ -25,3 +25,9 @@ producer. The other members had no refusal, and a p99 of at most 1.4 s.
 
 Buckets are in memory, so a producer's restart grants each member 64 MiB. A rejection in a block that is merged more than 12 s
 late is charged only once.
+
+## Decisions
+
+A creditor must decide every reservation, so debtors could use up its bucket and block its own payments. A producer now refunds an applied decision, up to
+512 bytes. Exempting decisions when they arrive would let anyone send invalid ones for free. Charging the debtor would let a creditor drain that bucket
+with a batch per decision. The refund is bounded by the debtor's quotas, like the timeout that the decision replaces.

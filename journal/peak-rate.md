@@ -41,10 +41,24 @@ eight cores on a busy machine, so the runs are only roughly comparable. In the l
 
 Both runs still miss the limit of 2 s.
 
+## Enforcement by the producers
+
+At first only the member's node applied the rate. A modified node could spend the whole burst at once, and each secondary or relaying node added a
+rate of its own. These options were compared by calculation.
+
+| A producer counts | Verdict |
+|---|---|
+| What each sender puts in its own blocks | It cannot tell a payroll file, which half fills a few producers' blocks, from a flood that fills those of all. |
+| What each member has signed, in all blocks | Any producer could throttle a member by replaying its batches. |
+| **What each member has signed, in final entries** | Chosen. A replay gets no position, and no message or ledger rule changes. |
+
+The producers' burst is 160 MiB, eight times the node's. After a stall an honest node delivers its whole outbox at once, and refusing that would
+delay acknowledged transfers. So a modified node is stopped after about 330,000 operations or 160 MiB, plus what is not final yet, instead
+of 2,000,000 or 3.1 GiB. Only a unit test covers this; no load test uses a modified node.
+
 ## Limits that remain
 
-- A member that modifies its node can still spend the whole burst at once. Only a limit at the producers prevents that.
-- Each node has its own bucket. A secondary node doubles the rate, and a relayed batch is charged to the relaying node.
+- Operations without a position, such as duplicates, count only toward the sender's byte quota.
 - The limit also applies while the network has spare capacity.
 
 With the peak rate, 50 nodes on separate machines refused no other member. The others' p99 in the four phases was 1.28, 2.20, 1.65

@@ -34,7 +34,7 @@ In the traced run, finality stops for 5 s at the onset. The stride stays 1 meanw
 
 ## Limits that remain
 
-These are by reasoning.
+These are by reasoning. The first two have since been fixed, in [the pools](ledger-quotas.md#colluding-members) and [the byte quota](byte-quota.md#decisions).
 
 - About ten colluding members can take the free part of the reservation pool. With 400 equal weights, each other member then keeps about 330 open reservations, and its further transfers that need acceptance are rejected.
 - Acceptances are exempt from the entry quota, but use the creditor's byte quota, so colluding debtors can drain that.

@@ -64,7 +64,7 @@ type Queue struct {
 func NewQueue(network *protocol.Network, self protocol.MemberIndex) *Queue {
 	return &Queue{
 		network: network, self: self, entries: map[protocol.Hash][]*queuedBatch{}, included: [2]map[protocol.Hash]struct{}{{}, {}},
-		quotas: byteQuotas{network, map[protocol.MemberIndex]*quotaBucket{}, map[includedBatch]protocol.MemberIndex{}},
+		quotas: byteQuotas{network, map[protocol.MemberIndex]*quotaBucket{}, map[includedBatch]protocol.MemberIndex{}, peakBuckets{}},
 	}
 }
 

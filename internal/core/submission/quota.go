@@ -20,6 +20,8 @@ const (
 	quotaReserveBytes = 8 << 20
 	// rejectionCostFactor multiplies the cost of an operation that the ledger rejects.
 	rejectionCostFactor = 8
+	// decisionRefundBytes is the most that a sender regains for an applied decision, which its debtor caused.
+	decisionRefundBytes = 512
 	maxQuotaDelay       = time.Hour
 	// refusalDelay is how long a router sends nothing to a producer that has refused it.
 	refusalDelay = 5 * time.Second
@@ -64,6 +66,7 @@ type byteQuotas struct {
 	buckets map[protocol.MemberIndex]*quotaBucket
 	// senders holds the batches of the own blocks that are not final. The limit on unfinalized work bounds it.
 	senders map[includedBatch]protocol.MemberIndex
+	peaks   peakBuckets
 }
 
 type quotaBucket struct {
@@ -96,7 +99,7 @@ func (q *byteQuotas) refillBucket(now time.Time, node protocol.MemberIndex) (_ *
 
 func (q *byteQuotas) chargeBytes(now time.Time, node protocol.MemberIndex, sizeBytes int) {
 	bucket, _ := q.refillBucket(now, node)
-	bucket.usedBytes += float64(sizeBytes)
+	bucket.usedBytes = max(0, bucket.usedBytes+float64(sizeBytes))
 }
 
 // chargeInclusion charges sender for batch in the own block of slot.
@@ -107,33 +110,48 @@ func (q *byteQuotas) chargeInclusion(slot protocol.Slot, sender protocol.MemberI
 	}
 }
 
-// limitMessage returns the batches of message that sender's quota covers besides its queuedBytes, and the notice that is due.
+// limitMessage returns the batches of message that the peak rates admit and that sender's quota covers besides its
+// queuedBytes, and the notice that is due.
 func (q *byteQuotas) limitMessage(now time.Time, sender protocol.MemberIndex, queuedBytes int, message *BatchMessage) ([]*protocol.Batch, []protocol.Envelope) {
-	bucket, bytesPerSecond := q.refillBucket(now, sender)
-	availableBytes, count := quotaBurstBytes-int(bucket.usedBytes)-queuedBytes, 0
-	for ; count < len(message.Batches) && len(message.Batches[count].Encoded) <= availableBytes; count++ {
-		availableBytes -= len(message.Batches[count].Encoded)
-	}
-	if availableBytes >= quotaReserveBytes || !q.network.GetCurrentEpoch().IsVersion2() {
+	epoch := q.network.GetCurrentEpoch()
+	if !epoch.IsVersion2() {
 		return message.Batches, nil
 	}
-	delaySeconds := min(float64(quotaReserveBytes-availableBytes)/bytesPerSecond, maxQuotaDelay.Seconds())
-	notice := &QuotaMessage{Slot: message.Slot, IsRefused: count < len(message.Batches), Delay: time.Duration(delaySeconds * float64(time.Second))}
-	return message.Batches[:count], []protocol.Envelope{protocol.NewEnvelope(sender, notice)}
+	batches := q.peaks.selectBatches(now, epoch, message.Batches)
+	bucket, bytesPerSecond := q.refillBucket(now, sender)
+	availableBytes, count := quotaBurstBytes-int(bucket.usedBytes)-queuedBytes, 0
+	for ; count < len(batches) && len(batches[count].Encoded) <= availableBytes; count++ {
+		availableBytes -= len(batches[count].Encoded)
+	}
+	isRefused := count < len(message.Batches)
+	if availableBytes >= quotaReserveBytes && !isRefused {
+		return batches, nil
+	}
+	delaySeconds := min(float64(max(0, quotaReserveBytes-availableBytes))/bytesPerSecond, maxQuotaDelay.Seconds())
+	notice := &QuotaMessage{Slot: message.Slot, IsRefused: isRefused, Delay: time.Duration(delaySeconds * float64(time.Second))}
+	if q.peaks.exceedsRate(now, epoch, epoch.GetOwner(sender)) {
+		notice.Delay = max(notice.Delay, refusalDelay)
+	}
+	return batches[:count], []protocol.Envelope{protocol.NewEnvelope(sender, notice)}
 }
 
-// HandleCommit charges the senders of the operations that final own blocks hold and the ledger rejected.
+// HandleCommit charges the peak rates for final entries. For those in own blocks, it also charges the sender for
+// rejections and refunds its decisions.
 func (q *Queue) HandleCommit(now time.Time, diffs []*ledger.Diff) {
-	if len(q.quotas.senders) == 0 {
+	epoch := q.network.GetCurrentEpoch()
+	if !epoch.IsVersion2() || !epoch.IsProducer(q.self) {
 		return
 	}
 	for _, diff := range diffs {
+		ledgerTime := q.network.GetSlotTime(diff.Checkpoint.Slot)
 		visitBatches(diff, func(block *protocol.Block, batch *protocol.Batch, outcomes []protocol.Outcome) {
+			q.quotas.peaks.chargeEntries(ledgerTime, epoch, batch, outcomes)
 			if block.Producer != q.self {
 				return
 			}
 			if sender, isKnown := q.quotas.senders[includedBatch{block.Slot, batch.Digest}]; isKnown {
-				q.quotas.chargeBytes(now, sender, (rejectionCostFactor-1)*countRejectedBytes(batch, outcomes))
+				refundBytes := min(decisionRefundBytes, len(batch.Encoded)/len(outcomes)) * countAppliedDecisions(batch, outcomes)
+				q.quotas.chargeBytes(now, sender, (rejectionCostFactor-1)*countRejectedBytes(batch, outcomes)-refundBytes)
 			}
 		})
 	}
@@ -141,6 +159,15 @@ func (q *Queue) HandleCommit(now time.Time, diffs []*ledger.Diff) {
 	maps.DeleteFunc(q.quotas.senders, func(included includedBatch, _ protocol.MemberIndex) bool {
 		return finalTime.Sub(q.network.GetSlotTime(included.slot)) > protocol.MaxFinalityLag
 	})
+}
+
+func countAppliedDecisions(batch *protocol.Batch, outcomes []protocol.Outcome) (count int) {
+	for index, outcome := range outcomes {
+		if outcome == protocol.OutcomeApplied && batch.Operations[index].Kind.IsDecision() {
+			count++
+		}
+	}
+	return count
 }
 
 // countRejectedBytes divides the encoded size of batch among its operations in proportion to their sizes.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -103,4 +105,46 @@ func TestFalseRefusalsDelayNoMoreThanOmissions(t *testing.T) {
 	if expected, actual := measureLatency(faultCensoring), measureLatency(faultRefusing); actual > expected*11/10 {
 		t.Errorf("expected a p99 within a tenth above %v, actual %v", expected, actual)
 	}
+}
+
+// commitBatch reports a final block of producer at slot 100 with copyCount copies of batch, whose operations all have outcome.
+func (f *queueFixture) commitBatch(producer protocol.MemberIndex, batch *protocol.Batch, copyCount int, outcome protocol.Outcome) {
+	block := &protocol.Block{Header: &protocol.Header{Slot: 100, Producer: producer}, Batches: slices.Repeat([]*protocol.Batch{batch}, copyCount)}
+	diff := newAppliedDiff(100, []*protocol.Block{block})
+	diff.Outcomes = slices.Repeat([]protocol.Outcome{outcome}, copyCount*len(batch.Operations))
+	f.HandleCommit(f.network.GetSlotTime(100), []*ledger.Diff{diff})
+}
+
+func TestDebtorsCannotDrainTheQuotaOfTheirCreditor(t *testing.T) {
+	for outcome, expectedFactor := range map[protocol.Outcome]int{protocol.OutcomeApplied: 0, protocol.OutcomeDuplicate: 1, protocol.OutcomeNotReserved: 8} {
+		for _, kind := range []protocol.OperationKind{protocol.KindAcceptance, protocol.KindRefusal} {
+			f, transfer := newVersion2QueueFixture(t), protocoltest.NewTransfer(1, 6, 5, 1, 1)
+			batch := signBatch(t, f.network, protocoltest.GetSigner(5, "payment"), protocoltest.NewLinked(2, kind, protocol.NewOriginal(&transfer, 0), nil))
+			f.offerBatch(5, batch)
+			require.Len(t, f.TakeBatches(100, f.limits), 1)
+			f.commitBatch(0, batch, 1, outcome)
+			require.Equal(t, expectedFactor*len(batch.Encoded), int(f.quotas.buckets[5].usedBytes), "%s with outcome %d", kind, outcome)
+			require.Equal(t, outcome.IsRejection(), f.quotas.peaks[5].UsedBytes > 0)
+		}
+	}
+}
+
+func TestProducersEnforceThePeakRateOfTheSigningMember(t *testing.T) {
+	const operationCount, copyCount = 1000, producerPeakBurstBytes/MinPeakCostBytes/1000 + 1
+	f := newVersion2QueueFixture(t)
+	batch := f.newBatch(6, 6, operationCount)
+	f.commitBatch(1, batch, copyCount, protocol.OutcomeDuplicate)
+	require.Nil(t, f.offerBatch(6, f.newBatch(6, 6, 1)), "after replays")
+
+	f.commitBatch(1, batch, copyCount, protocol.OutcomeApplied)
+	for sender, expectedDelay := range map[protocol.MemberIndex]time.Duration{6: refusalDelay, 7: 0} {
+		require.Equal(t, &QuotaMessage{Slot: 100, IsRefused: true, Delay: expectedDelay}, f.offerBatch(sender, f.newBatch(6, 6, 1)))
+	}
+	action := protocol.Operation{Kind: protocol.KindGovernance, Member: 6, Payload: []byte(`{"type":"revoke_payment_key"}`)}
+	require.Nil(t, f.offerBatch(6, signBatch(t, f.network, protocoltest.GetSigner(6, "administration"), action)))
+	require.Nil(t, f.offerBatch(7, f.newBatch(7, 7, 1)))
+	require.Equal(t, 3, f.GetStatistics().BatchCount)
+
+	f.deliverBatches(101, 102, 6, f.newBatch(6, 6, 1))
+	require.Equal(t, 4, f.GetStatistics().BatchCount, "after the rate has covered the excess")
 }

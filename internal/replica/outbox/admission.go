@@ -59,7 +59,7 @@ func (m *Machine) checkCapacity(count, sizeBytes int) error {
 
 func (m *Machine) chargeAdmission(operationCount, sizeBytes int) {
 	m.admitted.cost += float64(submission.GetCost(operationCount, sizeBytes))
-	m.peak.chargeOperations(operationCount, sizeBytes)
+	m.peak.ChargeOperations(operationCount, sizeBytes)
 }
 
 // CheckFairShare returns an ErrOverloaded while the member exceeds its share of saturated nodes, or its peak rate.

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 )
@@ -121,7 +122,7 @@ type Machine struct {
 	backlog          backlog                        // The records that wait for the network.
 	blocked          backlog                        // The other records. They say nothing about load.
 	admitted         leakyBucket
-	peak             peakBucket
+	peak             submission.PeakBucket
 	debits           debitSums
 	orderedRequests  []*orderedRequest
 	forwardedDigests map[protocol.Hash]bool // Of the current sweep.

@@ -84,7 +84,7 @@ func registerCounters(n *node, factory promauto.Factory) {
 	add("producer_queue_duplicate_batches_total", "Batches that were already queued or in a block.", func(s *status) uint64 { return s.Queue.DuplicateCount })
 	add("producer_queue_unauthorized_batches_total", "Batches whose key has no authority.", func(s *status) uint64 { return s.Queue.UnauthorizedCount })
 	add("producer_queue_stale_batches_total", "Batches dropped after their last slot.", func(s *status) uint64 { return s.Queue.StaleCount })
-	add("producer_queue_over_quota_batches_total", "Batches refused because their sender's byte quota was used up.", func(s *status) uint64 { return s.Queue.OverQuotaCount })
+	add("producer_queue_over_quota_batches_total", "Batches refused for a byte quota or a peak rate.", func(s *status) uint64 { return s.Queue.OverQuotaCount })
 	add("producer_queue_overflow_batches_total", "Batches evicted from a full queue.", func(s *status) uint64 { return s.Queue.OverflowCount })
 	add("dropped_future_votes_total", "Votes too far above the current view.", func(s *status) uint64 { return s.Voting.Statistics.FutureMessageDropCount })
 }
