@@ -1,9 +1,9 @@
 package outbox
 
 import (
-	"iter"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -21,39 +21,69 @@ func (s *amountSum) subtractAmount(amount uint64) {
 	s.high, s.low = s.high-borrow, low
 }
 
-// debitSums holds the pending debits of the node's member by account.
-type debitSums map[string]*amountSum
+// debitClass sums the pending debits of one account from minAmount up to the minAmount of the next class.
+type debitClass struct {
+	minAmount uint64
+	sum       amountSum
+}
+
+// getClassMinimum rounds amount down to a power of 16.
+func getClassMinimum(amount uint64) uint64 { return 1 << ((bits.Len64(amount|1) - 1) &^ 3) }
+
+func findClass(classes []debitClass, amount uint64) int {
+	minAmount := getClassMinimum(amount)
+	return slices.IndexFunc(classes, func(class debitClass) bool { return class.minAmount == minAmount })
+}
+
+// debitSums holds the pending debits of the node's member by account. It has no empty class.
+type debitSums map[string][]debitClass
 
 // isDebit is false for a decision or a recall, which has its transfer's amount and a DebitAccount.
 func isDebit(operation *protocol.Operation) bool {
 	memberEffect, _ := operation.Kind.GetEffects()
-	return memberEffect == protocol.EffectDebit
+	return memberEffect == protocol.EffectDebit && operation.Amount > 0
 }
 
 func (d debitSums) addDebit(operation *protocol.Operation) {
 	if !isDebit(operation) {
 		return
 	}
-	sum := d[string(operation.DebitAccount)]
-	if sum == nil {
-		sum = &amountSum{}
-		d[string(operation.DebitAccount)] = sum
+	classes := d[string(operation.DebitAccount)]
+	if index := findClass(classes, operation.Amount); index >= 0 {
+		classes[index].sum.addAmount(operation.Amount)
+		return
 	}
-	sum.addAmount(operation.Amount)
+	d[string(operation.DebitAccount)] = append(classes, debitClass{getClassMinimum(operation.Amount), amountSum{low: operation.Amount}})
 }
 
 func (d debitSums) removeDebit(operation *protocol.Operation) {
-	if sum := d[string(operation.DebitAccount)]; sum != nil && isDebit(operation) {
-		sum.subtractAmount(operation.Amount)
-		if *sum == (amountSum{}) {
-			delete(d, string(operation.DebitAccount))
-		}
+	if !isDebit(operation) {
+		return
+	}
+	classes := d[string(operation.DebitAccount)]
+	index := findClass(classes, operation.Amount)
+	classes[index].sum.subtractAmount(operation.Amount)
+	switch {
+	case classes[index].sum != amountSum{}:
+	case len(classes) == 1:
+		delete(d, string(operation.DebitAccount))
+	default:
+		d[string(operation.DebitAccount)] = slices.Delete(classes, index, index+1)
 	}
 }
 
-func (d debitSums) isCovered(account string, balance uint64) bool {
-	sum := d[account]
-	return sum == nil || (sum.high == 0 && sum.low <= balance)
+// isCovered reports whether balance covers the sum of the account's debits. It may omit those above maxAmount.
+func (d debitSums) isCovered(account string, balance, maxAmount uint64) bool {
+	for _, class := range d[account] {
+		if class.minAmount > maxAmount {
+			continue
+		}
+		if class.sum.high > 0 || class.sum.low > balance {
+			return false
+		}
+		balance -= class.sum.low
+	}
+	return true
 }
 
 // accountSet holds names of the member's accounts.
@@ -64,34 +94,46 @@ func (a accountSet) isUsedBy(operation *protocol.Operation) bool {
 	return a[string(operation.DebitAccount)] || (operation.Creditor == operation.Member && a[string(operation.CreditAccount)])
 }
 
-// findContendedAccounts returns the accounts on which the order of rows can change an outcome. It cannot
-// if the balance covers every pending debit, or if no row can be covered. debits includes those of rows.
-func findContendedAccounts(rows iter.Seq[*protocol.Operation], debits debitSums, getBalance func(account string) uint64) accountSet {
-	type accountUse struct {
-		minDebit            uint64
-		hasDebit, hasCredit bool
-	}
-	uses := map[string]*accountUse{}
+// accountUse summarizes the rows of a request that post to one account.
+type accountUse struct {
+	minDebit, maxDebit  uint64
+	postingCount        int
+	hasDebit, hasCredit bool
+}
+
+// findContendedAccounts returns the accounts on which the order of rows can change an outcome. It cannot if only
+// one row uses the account, if the balance covers every pending debit, or if no row can be covered. Another
+// request's debit that alone exceeds the balance takes nothing from it. debits includes those of rows.
+func findContendedAccounts(rows []*record, debits debitSums, getBalance func(account string) uint64) accountSet {
+	indexes, uses := make(map[string]int, len(rows)), make([]accountUse, 0, len(rows))
 	getUse := func(account []byte) *accountUse {
-		if uses[string(account)] == nil {
-			uses[string(account)] = &accountUse{minDebit: math.MaxUint64}
+		index, isKnown := indexes[string(account)]
+		if !isKnown {
+			index, uses = len(uses), append(uses, accountUse{minDebit: math.MaxUint64})
+			indexes[string(account)] = index
 		}
-		return uses[string(account)]
+		uses[index].postingCount++
+		return &uses[index]
 	}
-	for row := range rows {
+	for row := range iterateOperations(rows) {
 		use := getUse(row.DebitAccount)
-		use.minDebit, use.hasDebit = min(use.minDebit, row.Amount), use.hasDebit || isDebit(row)
+		use.minDebit, use.maxDebit = min(use.minDebit, row.Amount), max(use.maxDebit, row.Amount)
+		use.hasDebit = use.hasDebit || isDebit(row)
 		if row.Creditor == row.Member {
 			getUse(row.CreditAccount).hasCredit = true
 		}
 	}
 	contended := accountSet{}
-	for account, use := range uses {
-		if !use.hasDebit {
+	for account, index := range indexes {
+		use := uses[index]
+		if !use.hasDebit || use.postingCount == 1 {
 			continue
 		}
-		balance := getBalance(account)
-		if !debits.isCovered(account, balance) && (use.hasCredit || use.minDebit <= balance) {
+		balance, maxAmount := getBalance(account), uint64(math.MaxUint64)
+		if !use.hasCredit && use.maxDebit <= balance {
+			maxAmount = balance
+		}
+		if !debits.isCovered(account, balance, maxAmount) && (use.hasCredit || use.minDebit <= balance) {
 			contended[account] = true
 		}
 	}

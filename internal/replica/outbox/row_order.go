@@ -52,7 +52,7 @@ func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []It
 		return row.operation
 	}
 	request.rows = slices.DeleteFunc(request.rows, func(row *record) bool { return row.isResolved })
-	contended := findContendedAccounts(iterateOperations(request.rows), m.debits, m.getBalance)
+	contended := findContendedAccounts(request.rows, m.debits, m.getBalance)
 	items = slices.Grow(items, len(request.rows))
 	var dependent, releasable []*record
 	isBlocked, heldCount := false, 0

@@ -103,3 +103,28 @@ func TestOnlyDependentRowsWaitForTheirFunding(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyACoverableDebitOfAnotherRequestHoldsRows(t *testing.T) {
+	for otherAmount, expectedCount := range map[uint64]int{1_000_000: 3, 995: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			node := c.nodes[0]
+			synctest.Wait()
+			node.balances = map[string]uint64{"busy": 1000}
+			repeated := node.newRow(1, "busy", "", 5)
+			node.submitOperations(node.newRow(0, "busy", "", otherAmount))
+			node.submitOperations(repeated)
+			node.submitOperations(repeated, node.newRow(2, "busy", "", 5))
+			c.commitBlock(nil)
+			sentIDs := map[protocol.OperationID]bool{}
+			for _, batch := range c.collectBatches() {
+				for _, row := range batch.Operations {
+					sentIDs[row.ID] = true
+				}
+			}
+			if len(sentIDs) != expectedCount {
+				t.Errorf("other amount %d: expected %d operations before one is final, actual %d", otherAmount, expectedCount, len(sentIDs))
+			}
+		})
+	}
+}
