@@ -96,8 +96,8 @@ func (i *Index) GetStallCount() uint64 { return i.stallCount.Load() }
 // Add adds the keys of the next record of the log. No two records have the same position.
 func (i *Index) Add(keys []uint64, position uint64, location recordlog.Location) error {
 	i.memtableMutex.Lock()
-	for _, key := range keys {
-		i.active.addElement(Element{key, position, location})
+	if len(keys) > 0 {
+		i.active.addRecord(keys, position, location)
 	}
 	isFull, isFlushing := len(i.active.elements) >= i.config.MemtableElementCount, len(i.frozen.elements) > 0
 	i.memtableMutex.Unlock()
@@ -143,7 +143,7 @@ func (i *Index) flushMemtable(table *memtable, lastLocation recordlog.Location) 
 	}
 	i.memtableMutex.Lock()
 	defer i.memtableMutex.Unlock()
-	i.frozen = newMemtable()
+	i.frozen.removeAll()
 	return nil
 }
 
