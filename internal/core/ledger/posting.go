@@ -19,15 +19,18 @@ type Posting struct {
 const maxPostingCount = 4
 
 // GetPostings returns the balance changes of the entry. Each debit precedes its credit.
-func (e Entry) GetPostings() []Posting {
+func (e Entry) GetPostings() []Posting { return e.AppendPostings(nil) }
+
+// AppendPostings appends the result of GetPostings to postings.
+func (e Entry) AppendPostings(postings []Posting) []Posting {
 	if e.Outcome.IsRejection() {
-		return nil
+		return postings
 	}
-	postings := GetPostings(e.Operation)
+	added := GetPostings(e.Operation)
 	if e.Outcome == protocol.OutcomeReserved {
-		return slices.DeleteFunc(postings, func(posting Posting) bool { return !posting.IsDebit })
+		added = slices.DeleteFunc(added, func(posting Posting) bool { return !posting.IsDebit })
 	}
-	return postings
+	return append(postings, added...)
 }
 
 // GetPostings returns the balance changes of an applied operation. Each debit precedes its credit.

@@ -11,7 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -54,6 +56,8 @@ type History struct {
 	index      *keyindex.Index
 	ledgerSize atomic.Uint64
 	cache      recordCache
+	tail       tail
+	missCount  atomic.Uint64
 
 	writeMutex sync.Mutex
 	loggedSize uint64 // The member has no entry from here up to ledgerSize.
@@ -81,6 +85,7 @@ func Open(config Config) (*History, error) {
 		return nil, errors.Join(err, index.Close(), log.Close())
 	}
 	history.ledgerSize.Store(history.loggedSize)
+	history.tail.firstPosition = history.loggedSize
 	return history, nil
 }
 
@@ -152,19 +157,31 @@ func (h *History) GetStallCount() uint64 { return h.index.GetStallCount() }
 // Add appends the member's part of the next chain block: its entries, the accounts that they post to
 // and the ledger size after them. It skips the positions that the history covers.
 func (h *History) Add(entries iter.Seq[ledger.Entry], accounts []ledger.AccountChange, ledgerSize uint64) error {
-	balances := map[string]*uint64{}
-	for index := range accounts {
-		if change := &accounts[index]; change.Member == h.config.Member {
-			balances[string(change.Name)] = new(change.Balance)
-		}
-	}
-	items, err := h.buildItems(entries, balances, func(account []byte) (uint64, error) {
+	items, err := h.buildItems(entries, h.collectBalances(accounts), func(account []byte) (uint64, error) {
 		return 0, fmt.Errorf("an entry before position %d posts to account %q, which is not among the given accounts", ledgerSize, account)
 	})
 	if err != nil {
 		return err
 	}
 	return h.addItems(items, ledgerSize)
+}
+
+// collectBalances copies the balances of the member's accounts, with one allocation for all names and one for all values.
+func (h *History) collectBalances(accounts []ledger.AccountChange) map[string]*uint64 {
+	var changes []*ledger.AccountChange
+	var names strings.Builder
+	for index := range accounts {
+		if change := &accounts[index]; change.Member == h.config.Member {
+			changes = append(changes, change)
+			names.Write(change.Name)
+		}
+	}
+	balances, values, remainingNames := make(map[string]*uint64, len(changes)), make([]uint64, len(changes)), names.String()
+	for index, change := range changes {
+		values[index] = change.Balance
+		balances[remainingNames[:len(change.Name)]], remainingNames = &values[index], remainingNames[len(change.Name):]
+	}
+	return balances
 }
 
 func (h *History) addItems(items []item, ledgerSize uint64) (err error) {
@@ -175,6 +192,7 @@ func (h *History) addItems(items []item, ledgerSize uint64) (err error) {
 		err = h.extendLogLocked(items, ledgerSize)
 	}
 	if err == nil {
+		h.tail.addItems(items)
 		h.ledgerSize.Store(max(ledgerSize, h.GetLedgerSize()))
 	}
 	return err
@@ -202,6 +220,11 @@ func (h *History) appendRecordLocked(next *record, references []string, recordTy
 		return err
 	}
 	h.loggedSize = next.ledgerSize
+	if recordType == forwardRecordType {
+		h.tail.addRecord(next.FirstPosition, location)
+	} else {
+		h.tail.excludePositionsBefore(next.EndPosition)
+	}
 	if !h.isIndexing {
 		return nil
 	}
@@ -236,9 +259,12 @@ func (h *History) buildItems(entries iter.Seq[ledger.Entry], balances map[string
 			items = append(items, item{Entry: entry})
 		}
 	}
+	var postings []ledger.Posting
+	lines := make([]Line, 0, len(items)) // Most entries have one.
 	for index := range slices.Backward(items) {
-		current := &items[index]
-		for _, posting := range slices.Backward(current.GetPostings()) {
+		current, lineOffset := &items[index], len(lines)
+		postings = current.AppendPostings(postings[:0])
+		for _, posting := range slices.Backward(postings) {
 			if posting.Member != h.config.Member {
 				continue
 			}
@@ -252,8 +278,9 @@ func (h *History) buildItems(entries iter.Seq[ledger.Entry], balances map[string
 				balances[string(posting.Account)] = balance
 			}
 			line := Line{current.Entry, posting, *balance}
-			current.lines, *balance = append(current.lines, line), line.GetBalanceBefore()
+			lines, *balance = append(lines, line), line.GetBalanceBefore()
 		}
+		current.lines = lines[lineOffset:]
 		slices.Reverse(current.lines)
 	}
 	return items, nil
@@ -289,6 +316,7 @@ func (h *History) Sync() (err error) {
 // Close syncs and closes the history.
 func (h *History) Close() error {
 	err := h.Sync()
+	h.tail.excludePositionsBefore(math.MaxUint64)
 	h.writeMutex.Lock()
 	defer h.writeMutex.Unlock()
 	return errors.Join(err, h.index.Close(), h.log.Close())

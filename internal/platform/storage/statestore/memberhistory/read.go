@@ -153,8 +153,14 @@ func (h *History) readMatchingEntries(page Page, isMatch func(item) bool, keys .
 	return entries, err
 }
 
-// ReadEntries returns up to limit of the member's entries with a position in [from, end).
+// ReadEntries returns up to limit of the member's entries with a position in [from, end). Their operations
+// are shared, and must not be modified.
 func (h *History) ReadEntries(from, end uint64, limit int) ([]ledger.Entry, error) {
+	entries, isCovered := h.tail.readEntries(from, end, limit)
+	if isCovered {
+		return entries, nil
+	}
+	h.missCount.Add(1)
 	return h.readMatchingEntries(Page{From: from, End: end, Limit: limit}, func(item) bool { return true }, h.hashPrefix(entryKeyPrefix))
 }
 

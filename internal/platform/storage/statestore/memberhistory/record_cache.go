@@ -2,6 +2,7 @@ package memberhistory
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sync"
 
@@ -16,7 +17,6 @@ type recordCache struct {
 	mutex     sync.Mutex
 	records   [maxCachedRecordCount]record
 	nextIndex int
-	missCount uint64
 }
 
 func (r *record) findEntry(position uint64) (ledger.Entry, bool) {
@@ -39,7 +39,6 @@ func (c *recordCache) findEntry(position uint64) (ledger.Entry, bool) {
 			return entry, true
 		}
 	}
-	c.missCount++
 	return ledger.Entry{}, false
 }
 
@@ -50,20 +49,23 @@ func (c *recordCache) addRecord(added *record) {
 	c.nextIndex = (c.nextIndex + 1) % maxCachedRecordCount
 }
 
-// GetCacheMissCount returns the number of calls of FindByPosition that queried the index.
-func (h *History) GetCacheMissCount() uint64 {
-	h.cache.mutex.Lock()
-	defer h.cache.mutex.Unlock()
-	return h.cache.missCount
-}
+// GetCacheMissCount returns the number of calls of FindByPosition and ReadEntries that memory could not serve.
+func (h *History) GetCacheMissCount() uint64 { return h.missCount.Load() }
 
 // FindByPosition returns the member's entry at position. Its operation is shared, and must not be modified.
 func (h *History) FindByPosition(position uint64) (entry ledger.Entry, isFound bool, _ error) {
+	recent, isCovered := h.tail.readEntries(position, position+1, 1)
+	if len(recent) > 0 {
+		return recent[0], true, nil
+	} else if isCovered {
+		return entry, false, nil
+	}
 	entry, isFound = h.cache.findEntry(position)
 	if isFound {
 		return entry, true, nil
 	}
-	for stored, err := range h.iterateRecords([]uint64{h.hashPrefix(entryKeyPrefix)}, Page{From: position, End: position + 1}) {
+	h.missCount.Add(1)
+	for stored, err := range h.iterateRecordsAt(position) {
 		if err != nil {
 			return entry, false, err
 		}
@@ -73,4 +75,15 @@ func (h *History) FindByPosition(position uint64) (entry ledger.Entry, isFound b
 		}
 	}
 	return entry, isFound, nil
+}
+
+// iterateRecordsAt yields the records that may have position. It queries the index only after a recent record.
+func (h *History) iterateRecordsAt(position uint64) iter.Seq2[*record, error] {
+	return func(yield func(*record, error) bool) {
+		location, isRecent := h.tail.findRecord(position)
+		if isRecent && !yield(h.readRecordAt(location)) {
+			return
+		}
+		h.iterateRecords([]uint64{h.hashPrefix(entryKeyPrefix)}, Page{From: position, End: position + 1})(yield)
+	}
 }

@@ -12,8 +12,11 @@ import (
 // The member's entries fill more than maxCachedRecordCount records, so the second pass follows evictions.
 func TestLookUpsByPositionShareDecodedRecords(t *testing.T) {
 	entries := generateEntries(rand.New(rand.NewPCG(3, 0)), 8000)
-	history := openHistory(t, Config{FS: vfs.NewMem(), Directory: "/history", References: newAmountReferences(7)})
+	config := Config{FS: vfs.NewMem(), Directory: "/history", References: newAmountReferences(7)}
+	history := openHistory(t, config)
 	require.NoError(t, history.Add(slices.Values(entries), testAccounts, uint64(len(entries))))
+	require.NoError(t, history.Close())
+	history = openHistory(t, config) // With an empty tail.
 	var ownCount, otherCount uint64
 	for _, expected := range slices.Repeat(entries, 2) {
 		actual, isFound, err := history.FindByPosition(expected.Position)
