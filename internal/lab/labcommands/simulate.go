@@ -131,6 +131,7 @@ func (r simulationRuns) measureLatency(command *cobra.Command, scenario simulato
 		return config
 	}, func(seed uint64, result *simulator.Result) {
 		printLatency(output, fmt.Sprint("seed ", seed), result)
+		printLatencySeries(output, result, scenario.Duration)
 		pooled.AddResult(result)
 		if p99 := result.GetScenarioLatency(990); p99 > worstP99 {
 			worstSeed, worstP99 = seed, p99
@@ -151,4 +152,13 @@ func printLatency(output io.Writer, label string, result *simulator.Result) {
 		result.GetScenarioLatency(500).Seconds(), result.GetScenarioLatency(990).Seconds(), result.GetScenarioLatency(999).Seconds(),
 		60*float64(result.SkippedViewCount)/nodeSeconds,
 		float64(result.Costs.MessageCount)/nodeSeconds, float64(result.Costs.SizeBytes)/1e6/nodeSeconds)
+}
+
+func printLatencySeries(output io.Writer, result *simulator.Result, duration time.Duration) {
+	const interval = 10 * time.Second
+	fmt.Fprint(output, "  p99 per 10 s, from the warm-up on:")
+	for start := time.Duration(0); start <= duration; start += interval {
+		fmt.Fprintf(output, " %.2f", result.GetLatency(990, start, start+interval).Seconds())
+	}
+	fmt.Fprintln(output)
 }

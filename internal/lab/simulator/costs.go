@@ -16,6 +16,9 @@ const (
 	// blockTimePerByte decodes a block and checks its batches, or encodes an own block's shards.
 	blockTimePerByte = 10 * time.Nanosecond
 
+	// operationsPerSync is what an fsync waits for on a disk with a limited rate: its own two, and those of another store.
+	operationsPerSync = 4
+
 	// On the core of consensus.
 	eventTime            = 10 * time.Microsecond
 	executionTimePerByte = 10 * time.Nanosecond

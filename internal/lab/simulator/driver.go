@@ -117,7 +117,11 @@ func (p *process) drawSyncTime() time.Duration {
 	if p.random.IntN(200) == 0 {
 		limit = 100 * time.Millisecond
 	}
-	return p.spendCPU(0) - p.elapsed + p.drawDuration(limit)
+	syncTime := p.drawDuration(limit)
+	if rate := p.degradation.DiskOperationsPerSecond; rate > 0 {
+		syncTime += operationsPerSync * time.Second / time.Duration(rate)
+	}
+	return p.spendCPU(0) - p.elapsed + syncTime
 }
 
 func (p *process) applyCommit(commit consensus.Commit) {

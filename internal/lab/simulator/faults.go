@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -30,6 +31,8 @@ const (
 	FaultBadNetwork FaultKind = "bad-network"
 	// FaultDoubleDelay doubles all round trips, and the nodes' measurements of them.
 	FaultDoubleDelay FaultKind = "double-delay"
+	// FaultDegradation applies the delay, the bandwidth and the disk rate of Degradation.
+	FaultDegradation FaultKind = "degradation"
 	// FaultClockSkew steps the members' clocks by ClockOffset, and back at the fault's end.
 	FaultClockSkew FaultKind = "clock-skew"
 	// FaultEpochChange has every honest member vote for Change.
@@ -51,6 +54,7 @@ type Fault struct {
 	ClockOffset                   time.Duration
 	BackupAt                      time.Duration
 	Change                        *governance.Change
+	Degradation                   labnet.Degradation
 }
 
 func (f *Fault) cutsLink(from, to protocol.MemberIndex, elapsed time.Duration) bool {
@@ -109,6 +113,8 @@ func (n *simulatedNode) beginFault(fault *Fault, backup disk) {
 		n.pausedUntil = max(n.pausedUntil, fault.At+fault.Duration)
 	case FaultClockSkew:
 		n.stepClock(fault.ClockOffset)
+	case FaultDegradation:
+		n.degradation = fault.Degradation
 	}
 }
 
@@ -121,6 +127,8 @@ func (n *simulatedNode) endFault(fault *Fault) {
 		n.startProcess()
 	case FaultClockSkew:
 		n.stepClock(-fault.ClockOffset)
+	case FaultDegradation:
+		n.degradation = labnet.Degradation{}
 	}
 }
 

@@ -30,6 +30,10 @@ type conditions struct {
 	// jitter is the most that a message is delayed at random, and clockLag is how late one honest signer's clock is.
 	jitter, clockLag                         time.Duration
 	hasCrash, hasDelayStep, isWide, isUneven bool
+	// degradation applies to 30% of the members.
+	degradation labnet.Degradation
+	// isolatedRegionCount regions are cut off for the first half of the duration, with the stall refusal off if they are several.
+	isolatedRegionCount int
 }
 
 var scenarioConditions = map[string]conditions{
@@ -44,6 +48,12 @@ var scenarioConditions = map[string]conditions{
 	"delay-step":       {behavior: "late-branch", hasDelayStep: true},
 	"wide":             {network: labnet.NetworkHarsh, isWide: true},
 	"wide-byzantine":   {network: labnet.NetworkHarsh, isWide: true, behavior: "mixed"},
+
+	"gray-delay":                 {degradation: labnet.Degradation{DelayMs: 200}},
+	"gray-bandwidth":             {degradation: labnet.Degradation{MbitPerSecond: 40}},
+	"gray-disk":                  {degradation: labnet.Degradation{DiskOperationsPerSecond: 30}},
+	"partition-region":           {isolatedRegionCount: 1},
+	"partition-split-no-refusal": {isolatedRegionCount: 2},
 }
 
 // ScenarioNames lists the values of Scenario.Name.
@@ -114,6 +124,27 @@ func (c conditions) addFaults(config *Config) {
 	}
 	if c.hasDelayStep {
 		config.Faults = append(config.Faults, Fault{Kind: FaultDoubleDelay, At: faultStart + 5*time.Second, Duration: labnet.DelayStepDuration})
+	}
+	if c.degradation != (labnet.Degradation{}) {
+		config.UnmeasuredMembers = slices.Concat(
+			listMemberRange(0, config.ProducerCount*3/10),
+			listMemberRange(config.ProducerCount, (config.SignerCount-config.ProducerCount)*3/10),
+			listMemberRange(config.SignerCount, (config.MemberCount-config.SignerCount)*3/10))
+		config.Faults = append(config.Faults, Fault{Kind: FaultDegradation, At: faultStart, Duration: config.Duration - faultStart, Members: config.UnmeasuredMembers, Degradation: c.degradation})
+	}
+	if c.isolatedRegionCount > 0 {
+		config.isolateRegions(c.isolatedRegionCount)
+	}
+}
+
+func (c *Config) isolateRegions(regionCount int) {
+	members := slices.DeleteFunc(listMemberRange(0, c.MemberCount), func(member protocol.MemberIndex) bool {
+		return int(member)%len(protocoltest.Regions) < len(protocoltest.Regions)-regionCount
+	})
+	c.Faults = append(c.Faults, Fault{Kind: FaultPartition, At: faultStart, Duration: (c.Duration - faultStart) / 2, Members: members})
+	c.IgnoresStalls, c.MeasuresOrdering = regionCount > 1, false
+	if regionCount == 1 {
+		c.UnmeasuredMembers = members
 	}
 }
 
