@@ -32,6 +32,7 @@ type Consensus struct {
 	// resumedAt is the start, or the end of the latest pause. Only a later checkpoint is sure to be current.
 	resumedAt time.Time
 
+	lagNotifier  lagNotifier
 	queueMeter   queueMeter
 	quotaNotices []submission.QuotaNotice // Since the last Advance.
 }
@@ -45,6 +46,7 @@ func newConsensus(replica *Replica, config Config, stored consensus.StoredState)
 	c := &Consensus{
 		replica: replica, config: config.Core, core: core, machine: core, epoch: config.Core.Network.GetCurrentEpoch(),
 		committedSlot: stored.Head.Checkpoint.Slot, advancedAt: now, resumedAt: now,
+		lagNotifier: lagNotifier{self: config.Core.Self, connected: replica.currentPeers.connected, notifiedAt: map[protocol.MemberIndex]time.Time{}},
 	}
 	if config.Hooks.WrapMachine != nil {
 		c.machine = config.Hooks.WrapMachine(core, config.Core)
@@ -99,6 +101,9 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 		r.applyEffects(r.sequencer.addOutput(output))
 	}
 	r.applyEffects(effects{envelopes: output.Messages})
+	if notice := c.lagNotifier.takeDueNotice(now, c.config.Network.GetPeerEpoch(), c.core.IsFarBehind()); len(notice.Recipients) > 0 {
+		r.send(notice)
+	}
 	if len(output.Certificates) > 0 {
 		r.peers.voteFilter.AddCertificates(output.Certificates...)
 	}
@@ -108,6 +113,7 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 	}
 	conditions := submission.Conditions{Schedule: c.core.GetSchedule(), QueueDelay: c.queueMeter.getDelay(now)}
 	c.core.SetQueueDelay(conditions.QueueDelay)
+	r.queueDelay.Store(int64(conditions.QueueDelay))
 	progress := Progress{output.AcceptedBlocks, output.TentativeChain, output.HasTentativeChain, conditions, c.quotaNotices}
 	c.quotaNotices = nil
 	return progress, nil

@@ -40,6 +40,9 @@ func (f EncodedFrame) DecodeMessage() (protocol.Message, error) {
 		if f.Type == forkchoice.TypeInventory {
 			return forkchoice.DecodeInventory(f.Payload)
 		}
+		if f.Type == TypeLagNotice {
+			return protocol.DecodeMessage(f.Type, f.Payload, readLagNotice)
+		}
 		return voterelay.DecodeMessage(f.Type, f.Payload)
 	case protocol.FirstSubmissionMessageType:
 		return submission.DecodeMessage(f.Type, f.Payload)

@@ -9,6 +9,7 @@ package replica
 import (
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,12 +75,17 @@ type Replica struct {
 	peers     *peerHandler
 	sequencer sequencer
 	send      func(protocol.Envelope)
+
+	currentPeers *currentPeers
+	queueDelay   atomic.Int64 // As of the last step of Consensus.
 }
 
 // New resumes a replica from its stored state.
 func New(config Config, stored consensus.StoredState) (*Replica, error) {
 	config.Core.Network = config.Core.Network.Clone()
 	r := &Replica{driver: config.Driver}
+	r.currentPeers = &currentPeers{connected: config.Core.Peers, getTime: config.Driver.GetTime}
+	config.Core.Peers = r.currentPeers
 	r.send = r.routeEnvelope
 	if config.Hooks.WrapSend != nil {
 		r.send = config.Hooks.WrapSend(r.send)
@@ -92,6 +98,9 @@ func New(config Config, stored consensus.StoredState) (*Replica, error) {
 
 // HandleFrame processes and retains one frame of a peer. An error proves that the peer is faulty.
 func (r *Replica) HandleFrame(from protocol.MemberIndex, frame Frame) error {
+	if frame.GetType() == TypeLagNotice {
+		return r.currentPeers.handleNotice(from, frame)
+	}
 	return r.peers.handleFrame(r.driver.GetTime(), from, frame)
 }
 
@@ -108,6 +117,9 @@ func (r *Replica) CompleteWrite(store Store) { r.applyEffects(r.sequencer.comple
 
 // RequestBlockSync syncs the block log although nothing waits for it, to free the store's buffer.
 func (r *Replica) RequestBlockSync() { r.applyEffects(r.sequencer.addOutput(consensus.Output{})) }
+
+// GetQueueDelay returns how long messages and commits wait for this node.
+func (r *Replica) GetQueueDelay() time.Duration { return time.Duration(r.queueDelay.Load()) }
 
 // GetBacklog returns what waits for the disk.
 func (r *Replica) GetBacklog() Backlog { return r.sequencer.getBacklog() }

@@ -412,7 +412,8 @@ func (f *Fetcher) RequireNominated(now time.Time, hash protocol.Hash, nominator 
 
 // SetHistoryOnly suspends or resumes the fetching of unfinalized blocks.
 func (f *Fetcher) SetHistoryOnly(isHistoryOnly bool) {
-	if f.isHistoryOnly = isHistoryOnly; isHistoryOnly {
+	f.isHistoryOnly, f.peers.rankedAt = isHistoryOnly, time.Time{}
+	if isHistoryOnly {
 		f.certifiedRoots = nil
 		clear(f.memberRoots)
 	}

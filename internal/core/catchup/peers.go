@@ -45,7 +45,7 @@ type peerSelector struct {
 	view     protocol.PeerView
 	random   *rand.Rand
 	states   map[protocol.MemberIndex]*peerState
-	ranking  []protocol.MemberIndex // The members of reachable regions, nearest first.
+	ranking  []protocol.MemberIndex // The members of reachable regions, best first.
 	rankedAt time.Time
 }
 
@@ -111,10 +111,10 @@ func (p *peerSelector) chooseForAttempt(sources []protocol.MemberIndex, attemptC
 	return p.chooseLive(sources)
 }
 
-// listBulkPeers returns the nearest peers that are not backed off.
-func (p *peerSelector) listBulkPeers(now time.Time) []protocol.MemberIndex {
+// listBulkPeers returns the first peers of the ranking that are not backed off.
+func (p *peerSelector) listBulkPeers(now time.Time, isForHistory bool) []protocol.MemberIndex {
 	if now.Sub(p.rankedAt) >= rankingInterval {
-		p.rankPeers()
+		p.rankPeers(isForHistory)
 		p.rankedAt = now
 	}
 	var peers []protocol.MemberIndex
@@ -131,7 +131,10 @@ func (p *peerSelector) listBulkPeers(now time.Time) []protocol.MemberIndex {
 // rankPeers orders peers by whether they delivered lately, then by their region's distance. Peers
 // without a connection are included, or a returning region would download from producers only. The
 // order within a region differs per node, which spreads that load.
-func (p *peerSelector) rankPeers() {
+//
+// History needs throughput, and a whole region may need it at once. It comes from all regions alike, and
+// from members without a role first, because finality does not wait for those.
+func (p *peerSelector) rankPeers(isForHistory bool) {
 	epoch := p.network.GetPeerEpoch()
 	regionDistances := map[string]time.Duration{}
 	for _, member := range epoch.Peers {
@@ -146,13 +149,32 @@ func (p *peerSelector) rankPeers() {
 		return regionDistances[region] == 0 || member == p.self || (isConnectionExpected && !p.isLive(member))
 	})
 	getPenalty := func(member protocol.MemberIndex) time.Duration {
-		penalty := regionDistances[epoch.Members[member].Region].Round(50 * time.Millisecond)
+		var penalty time.Duration
+		if !isForHistory {
+			penalty = regionDistances[epoch.Members[member].Region].Round(50 * time.Millisecond)
+		} else if epoch.IsSigner(member) || epoch.IsProducer(member) {
+			penalty = minPeerBackoff
+		}
 		if state := p.states[member]; state != nil {
-			penalty += state.backoff/4 + time.Duration(state.missCount)*minPeerBackoff
+			penalty += state.getFailurePenalty()
 		}
 		return penalty
 	}
 	slices.SortStableFunc(p.ranking, func(a, b protocol.MemberIndex) int { return cmp.Compare(getPenalty(a), getPenalty(b)) })
+}
+
+// compareDeliveryTimes orders peers by when a further bulk request would be complete. A few blocks thus come
+// from the nearest peers, and a long download from all of them equally.
+func (p *peerSelector) compareDeliveryTimes(a, b protocol.MemberIndex) int {
+	getDeliveryTime := func(member protocol.MemberIndex) time.Duration {
+		state := p.getState(member)
+		return p.getRoundTripTime(member) + state.getFailurePenalty() + time.Duration(state.inFlightBytes)*time.Second/assumedBytesPerSecond
+	}
+	return cmp.Compare(getDeliveryTime(a), getDeliveryTime(b))
+}
+
+func (s *peerState) getFailurePenalty() time.Duration {
+	return s.backoff/4 + time.Duration(s.missCount)*minPeerBackoff
 }
 
 func (s *peerState) recordDelivery(sizeBytes int) {

@@ -212,7 +212,7 @@ func (f *Fetcher) isRequestDue(now time.Time, state *request) bool {
 	return !now.Before(state.dueAt)
 }
 
-// requestBulk spreads old bodies over the nearest peers, certified ones first and then oldest first.
+// requestBulk spreads old bodies over many peers, certified ones first and then oldest first.
 // The charged peers take turns, or one could keep a producer's backfill budget from the blocks that others cite.
 func (f *Fetcher) requestBulk(current *pass) {
 	if len(current.bulk) == 0 {
@@ -227,7 +227,7 @@ func (f *Fetcher) requestBulk(current *pass) {
 		}
 		return cmp.Or(f.getBackfillTurn(a).Compare(f.getBackfillTurn(b)), compareSlots(a, b))
 	})
-	peers := f.peers.listBulkPeers(current.now)
+	peers := f.peers.listBulkPeers(current.now, f.isHistoryOnly)
 	for _, entry := range current.bulk {
 		peers = slices.DeleteFunc(peers, func(peer protocol.MemberIndex) bool {
 			state := f.peers.getState(peer)
@@ -253,7 +253,7 @@ func (f *Fetcher) requestBulk(current *pass) {
 		case isFromSource:
 			peer = f.peers.chooseForAttempt(entry.sources, entry.request.attemptCount/3)
 		default:
-			peer = peers[0]
+			peer = slices.MinFunc(peers, f.peers.compareDeliveryTimes)
 		}
 		state := f.peers.getState(peer)
 		state.inFlightBytes += costBytes

@@ -23,6 +23,9 @@ const (
 	servingBurst              = time.Second
 	chainSearchCostLookups    = 64
 	maxHistoryResponseHeaders = 2048
+	// At halfRateQueueDelay, a node serves old certified blocks at half the rate, and at twice that delay at a third.
+	// A quorum holds those blocks, so the requests move to peers with spare CPU time.
+	halfRateQueueDelay = 15 * time.Millisecond
 )
 
 // ChainLink describes one block of the final selected chain.
@@ -48,6 +51,8 @@ type Server struct {
 	source                          Source
 	peerBytes, lookups              memberBudget
 	bulkBytes, recentBytes, headers fairBudget
+	// QueueDelay is how long messages currently wait for this node. The caller updates it.
+	QueueDelay time.Duration
 	// RefusedCount counts the requests and blocks that a rate limit refused.
 	RefusedCount uint64
 }
@@ -112,7 +117,7 @@ func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *
 			return nil, err
 		}
 		var encoded []byte
-		if header != nil && s.trySpendBytes(now, from, request.IsBulk, max(int(header.BodySizeBytes), minResponseCostBytes)) {
+		if header != nil && s.trySpendBytes(now, from, request.IsBulk, s.getCostBytes(request, header)) {
 			if encoded, err = s.source.ReadEncodedBlock(hash); err != nil {
 				return nil, err
 			}
@@ -127,6 +132,15 @@ func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *
 		responses = append(responses, &Unavailable{Hashes: unavailable})
 	}
 	return responses, nil
+}
+
+func (s *Server) getCostBytes(request *BlockRequest, header *protocol.Header) int {
+	costBytes := max(int(header.BodySizeBytes), minResponseCostBytes)
+	if request.IsBulk && request.IsCertifiedAncestor {
+		// The cap keeps one block that is served after a pause from blocking the next ones for minutes.
+		costBytes += min(costBytes*int(s.QueueDelay.Milliseconds())/int(halfRateQueueDelay.Milliseconds()), bulkBytesPerSecond)
+	}
+	return costBytes
 }
 
 func (s *Server) trySpendBytes(now time.Time, from protocol.MemberIndex, isBulk bool, sizeBytes int) bool {

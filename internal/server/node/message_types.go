@@ -6,6 +6,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/server/signerhealth"
 )
@@ -14,5 +15,5 @@ import (
 // transport advertises them; a new type is neither sent to this node nor delivered until it is listed.
 var optionalMessageTypes = []protocol.MessageType{
 	typeTokens, signerhealth.TypeReport, backfill.TypeRequest, backfill.TypeResponse, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard,
-	submission.QuotaMessageType,
+	submission.QuotaMessageType, replica.TypeLagNotice,
 }
