@@ -18,11 +18,15 @@ const (
 	// queueDelayFactor is the number of queue delays that a block may take beyond the block timeout.
 	queueDelayFactor = 8
 
-	// The rates of deferred resends. The lower one also applies to the batches of an old branch, which
-	// every member has after a partition and which is usually being merged anyway. A message costs at least minDeferredCostBytes.
+	// The rates of deferred resends, without and with a stall. A message costs at least minDeferredCostBytes.
 	deferredBytesPerSecond = 2 << 20
 	stalledBytesPerSecond  = 64 << 10
 	minDeferredCostBytes   = 8 << 10
+
+	// In each slot, the batches of oldBranchSpeed slots of an old branch are resent, or half as many while the
+	// network is busy. All members together thus resend a fixed multiple of their earlier load, whatever their
+	// number and sizes (journal/split-backlog.md).
+	oldBranchSpeed = 4
 )
 
 // batchHandle refers to a batch from a queue or dispatch. It is invalid once the batch is included.
@@ -255,9 +259,9 @@ func (r *Router) sendResends(now time.Time) {
 	}
 }
 
-// sendDeferred resends to one producer at a time and at a bounded rate, so that neither a stall nor
-// a branch that merges slowly multiplies traffic.
-func (r *Router) sendDeferred(now time.Time, queue *deferredQueue, bytesPerSecond time.Duration) {
+// sendDeferred resends to one producer at a time and at a bounded rate, so that a stall does not multiply traffic.
+func (r *Router) sendDeferred(now time.Time) {
+	queue, bytesPerSecond := &r.deferred, time.Duration(deferredBytesPerSecond)
 	if r.isStalled(now) {
 		bytesPerSecond = stalledBytesPerSecond
 	}
@@ -279,7 +283,6 @@ func (r *Router) sendDeferred(now time.Time, queue *deferredQueue, bytesPerSecon
 // block was shown to few nodes, or is on a branch that was abandoned or is still being merged.
 func (r *Router) collectBypassedBatches(now time.Time) {
 	network := r.config.Network
-	limits := getDispatchLimits(network)
 	// A timely block is cited within two rounds.
 	bypassSlotCount := protocol.Slot(int(r.getBlockTimeout()/network.GetSlotDuration()) + 2*r.history.schedule.GetRound(r.final.Slot).GetStride())
 	var collected *dispatch
@@ -292,20 +295,59 @@ func (r *Router) collectBypassedBatches(now time.Time) {
 			return
 		}
 		// After a partition there are many old inclusions, and their producers are not at fault.
-		isRecent := network.GetSlotTime(r.final.Slot).Sub(network.GetSlotTime(included.arrivalSlot)) < protocol.MaxFinalityLag
-		if isRecent {
-			r.history.recordBypass(now, included.producer)
+		if r.isStalled(now) || network.IsFinalityBehind(network.GetSlotTime(r.final.Slot), included.arrivalSlot) {
+			r.oldInclusions = append(r.oldInclusions, included)
+			continue
 		}
-		if collected == nil || !collected.hasRoom(included.usage, limits) {
-			collected = &dispatch{roundCount: 1, failureCount: 1, createdAt: now}
-			if isRecent && !r.isStalled(now) {
-				r.resends = append(r.resends, collected)
-			} else {
-				r.bypassed.dispatches = append(r.bypassed.dispatches, collected)
-			}
-		}
-		included.isIncluded = false
-		collected.addHandle(batchHandle{included.trackedBatch, included.round})
-		r.statistics.BypassedBatchCount++
+		r.history.recordBypass(now, included.producer)
+		collected = r.addBypassedBatch(now, collected, included)
 	}
+}
+
+// collectOldBranch schedules the next resends of the batches that are on the other branch of a healed split.
+func (r *Router) collectOldBranch(now time.Time) {
+	if len(r.oldInclusions) == 0 || r.isStalled(now) {
+		return
+	}
+	if !now.Before(r.oldBranchDueAt) {
+		r.oldBranchDueAt = now.Add(r.config.Network.GetSlotDuration())
+		slotCount := protocol.Slot(oldBranchSpeed)
+		if r.isBusy() {
+			slotCount /= 2
+		}
+		r.collectOldSlots(now, slotCount)
+	}
+	r.lowerDeadline(r.oldBranchDueAt)
+}
+
+// collectOldSlots schedules the oldest batch that still needs a block, and those of the slotCount slots from its own on.
+func (r *Router) collectOldSlots(now time.Time, slotCount protocol.Slot) {
+	var collected *dispatch
+	var endSlot protocol.Slot
+	for ; len(r.oldInclusions) > 0; r.oldInclusions[0], r.oldInclusions = (inclusion{}), r.oldInclusions[1:] {
+		included := r.oldInclusions[0]
+		r.releaseIfExpired(included.trackedBatch)
+		switch {
+		case included.batch == nil:
+			continue
+		case collected == nil:
+			endSlot = included.arrivalSlot + slotCount
+		case included.arrivalSlot >= endSlot:
+			return
+		}
+		collected = r.addBypassedBatch(now, collected, included)
+		collected.failureCount = 0 // One copy is enough.
+	}
+}
+
+// addBypassedBatch adds a batch to the resend collected, or to a new one if that is nil or full, and returns that resend.
+func (r *Router) addBypassedBatch(now time.Time, collected *dispatch, included inclusion) *dispatch {
+	if collected == nil || !collected.hasRoom(included.usage, getDispatchLimits(r.config.Network)) {
+		collected = &dispatch{roundCount: 1, failureCount: 1, createdAt: now}
+		r.resends = append(r.resends, collected)
+	}
+	included.isIncluded = false
+	collected.addHandle(batchHandle{included.trackedBatch, included.round})
+	r.statistics.BypassedBatchCount++
+	return collected
 }

@@ -82,9 +82,11 @@ type Router struct {
 	dispatches   []*dispatch // Those that await a block, oldest first.
 	resends      []*dispatch // Those that failed and leave at once.
 	deferred     deferredQueue
-	bypassed     deferredQueue // Batches that are in an old, unmerged branch.
-	inclusions   []inclusion   // Oldest first.
+	inclusions   []inclusion // Oldest first.
 	unauthorized []*trackedBatch
+	// oldInclusions are on an old, unmerged branch, oldest first. The next ones are resent at oldBranchDueAt.
+	oldInclusions  []inclusion
+	oldBranchDueAt time.Time
 
 	envelopes  []protocol.Envelope
 	deadline   time.Time
@@ -204,10 +206,10 @@ func (r *Router) Advance(now time.Time) []protocol.Envelope {
 		return r.history.schedule.GetRound(booked.slot).LastSlot <= currentSlot
 	})
 	r.expireAttempts(now)
+	r.collectOldBranch(now)
 	r.sendResends(now)
 	r.sendNewBatches(now)
-	r.sendDeferred(now, &r.deferred, deferredBytesPerSecond)
-	r.sendDeferred(now, &r.bypassed, stalledBytesPerSecond)
+	r.sendDeferred(now)
 	for _, awaited := range r.dispatches {
 		for _, pending := range awaited.attempts {
 			r.lowerDeadline(r.getOverdueTime(pending))
