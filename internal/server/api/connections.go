@@ -6,6 +6,7 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/pacedsocket"
 )
 
 // maxConnectionCount bounds the memory of connections, each of which takes up to about 50 KB.
@@ -79,29 +81,42 @@ func (t *connectionTable) addConnection(added *connection) (evicted *connection)
 // limitedListener enters its connections in table.
 type limitedListener struct {
 	*net.TCPListener
-	table *connectionTable
+	table  *connectionTable
+	poller *pacedsocket.Poller
 }
 
 func (l limitedListener) Accept() (net.Conn, error) {
-	socket, err := l.AcceptTCP()
-	if err != nil {
-		return nil, err
+	for {
+		socket, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		adopted, err := l.poller.AdoptSocket(socket)
+		if err == nil {
+			return l.newConnection(adopted), nil
+		}
+		slog.Warn("failed to accept an API connection", "error", err) // A returned error would end the server.
 	}
-	accepted := &connection{Conn: socket, writeCloser: socket, table: l.table}
-	accepted.reader = bufio.NewReader(&pacedReader{socket: socket, countRequests: accepted.countRequests})
+}
+
+func (l limitedListener) newConnection(adopted socket) *connection {
+	accepted := &connection{socket: adopted, reader: bufio.NewReader(adopted), table: l.table}
 	evicted := l.table.addConnection(accepted)
 	if evicted != nil {
 		evicted.Close()
 	}
-	return accepted, nil
+	return accepted
 }
 
-// writeCloser lets net/http deliver an error response before it closes a connection with an unread body.
-type writeCloser interface{ CloseWrite() error }
+type socket interface {
+	net.Conn
+	// CloseWrite lets net/http deliver an error response before it closes a connection with an unread body.
+	CloseWrite() error
+	SetPaced(isPaced bool)
+}
 
 type connection struct {
-	net.Conn
-	writeCloser
+	socket
 	// reader spares the cleartext HTTP/2 server two system calls per frame.
 	reader *bufio.Reader
 	table  *connectionTable
@@ -114,17 +129,11 @@ type connection struct {
 
 func (c *connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
-func (c *connection) countRequests() int {
-	c.table.mutex.Lock()
-	defer c.table.mutex.Unlock()
-	return c.requestCount
-}
-
 func (c *connection) Close() error {
 	c.table.mutex.Lock()
 	c.moveToListLocked(nil)
 	c.table.mutex.Unlock()
-	return c.Conn.Close()
+	return c.socket.Close()
 }
 
 // moveToListLocked ignores a closed connection. A nil destination marks c as closed.

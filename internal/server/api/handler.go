@@ -104,7 +104,8 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 		if request, err = s.authorizeRequest(writer, request, route); err != nil {
 			return err
 		}
-		if request.Method == http.MethodPost || request.URL.Query().Has("wait") {
+		isWaiting := request.URL.Query().Has("wait")
+		if request.Method == http.MethodPost || isWaiting {
 			s.drain.openRequestCount.Add(1)
 			defer s.drain.openRequestCount.Add(-1)
 		}
@@ -119,6 +120,7 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 				return err
 			}
 			defer connection.endRequest()
+			connection.SetPaced(isWaiting && s.requestCounts[classInteractive].Load() >= minPacedRequestCount)
 		}
 	}
 	if request.Method == http.MethodHead && route.refusesHead {

@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/pacedsocket"
 )
 
 const (
@@ -28,6 +30,11 @@ const (
 // Serve answers HTTP/1.1 and HTTP/2 on a TCP listener until ctx ends, which also ends every wait and
 // event stream. Without tlsConfig it serves cleartext, with HTTP/2 by prior knowledge.
 func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConfig *tls.Config) error {
+	poller, err := pacedsocket.NewPoller()
+	if err != nil {
+		return fmt.Errorf("serve the API on %s: %w", listener.Addr(), err)
+	}
+	defer poller.Close()
 	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         tlsConfig.Clone(),
@@ -50,7 +57,7 @@ func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConf
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	listener = limitedListener{listener.(*net.TCPListener), handler.connections}
+	listener = limitedListener{listener.(*net.TCPListener), handler.connections, poller}
 	serveErrors := make(chan error, 1)
 	go func() {
 		if tlsConfig != nil {
