@@ -91,12 +91,23 @@ func (c *memoContext) buildEnvelope(key, commitment Key, keyMaterial, plaintext 
 // zeroCounter starts every key stream, which is safe because a key encrypts one plaintext.
 var zeroCounter [aes.BlockSize]byte
 
-func applyKeyStream(key Key, destination, source []byte) {
+func newCipher(key Key) cipher.Block {
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(err) // A Key has a valid AES key size.
 	}
-	cipher.NewCTR(block, zeroCounter[:]).XORKeyStream(destination, source)
+	return block
+}
+
+func applyKeyStream(key Key, destination, source []byte) {
+	cipher.NewCTR(newCipher(key), zeroCounter[:]).XORKeyStream(destination, source)
+}
+
+// decryptFirstBlock is applyKeyStream for at most aes.BlockSize bytes, without a copy of the key schedule.
+func decryptFirstBlock(key Key, ciphertext []byte) []byte {
+	plaintext := make([]byte, aes.BlockSize)
+	newCipher(key).Encrypt(plaintext, zeroCounter[:])
+	return plaintext[:subtle.XORBytes(plaintext, plaintext, ciphertext)]
 }
 
 // envelope is a parsed memo that aliases its operation.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -105,9 +106,12 @@ func (k *Keyring) HasPrefix(operation *protocol.Operation, prefix string) bool {
 		return false
 	}
 	key, err := k.recoverKey(&parsed)
+	if err != nil || !strings.HasPrefix(prefix, string(decryptFirstBlock(key, parsed.ciphertext[:len(prefix)]))) {
+		return false
+	}
 	plaintext := make([]byte, len(prefix))
 	applyKeyStream(key, plaintext, parsed.ciphertext[:len(prefix)])
-	return err == nil && string(plaintext) == prefix
+	return string(plaintext) == prefix
 }
 
 // GetFingerprint identifies the set of keys, and so the memos that the keyring can open. It is not secret.
