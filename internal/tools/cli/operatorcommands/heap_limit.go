@@ -21,6 +21,8 @@ const (
 	// transfer of the network but keeps little (journal/cpu-per-transfer.md).
 	minHeapGrowthBytes = 96 << 20
 	minLiveHeapBytes   = 16 << 20
+	// collectionIntervalCount times heapLimitInterval is the time between collections under load.
+	collectionIntervalCount = 2
 )
 
 // computeHeapLimit returns what offHeapBytes leave of the budget. As far as machineBytes allow, the heap
@@ -31,9 +33,18 @@ func computeHeapLimit(machineBytes, offHeapBytes, liveHeapBytes, overheadBytes i
 	return max(minHeapLimitBytes, min(preferredBytes, machineBytes-max(machineBytes/16, otherMemoryBytes)-offHeapBytes))
 }
 
-// computeGCPercent returns the growth of the heap at which the next collection starts.
-func computeGCPercent(liveHeapBytes int64) int {
-	return int(max(100, 100*minHeapGrowthBytes/max(liveHeapBytes, minLiveHeapBytes)))
+// computeGCPercent returns the growth of the heap at which the next collection starts. A collection takes time in
+// proportion to the live heap, and both that and the allocation rate grow with the load. So a fixed percentage would
+// collect several times per second at the highest rates. The heap limit still applies.
+func computeGCPercent(liveHeapBytes, allocatedBytesPerInterval int64) int {
+	growthBytes := max(minHeapGrowthBytes, collectionIntervalCount*allocatedBytesPerInterval)
+	return int(max(100, 100*growthBytes/max(liveHeapBytes, minLiveHeapBytes)))
+}
+
+func readAllocatedBytes() int64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
 }
 
 // readHeapUsage returns the live heap, and the size of the runtime's stacks, metadata and fragmentation.
@@ -53,10 +64,15 @@ func readHeapUsage() (liveHeapBytes, overheadBytes int64) {
 // runHeapLimitUpdates lowers the collector's soft limit as the duplicate window's filters grow. The
 // runtime does not count them.
 func runHeapLimitUpdates(ctx context.Context, machineBytes int64) {
+	const averagedIntervalCount = 4 // A goal that oscillates returns pages to the system and faults them in again.
+	allocatedBytes, meanBytesPerInterval := readAllocatedBytes(), int64(0)
 	for ticks := time.Tick(heapLimitInterval); ; {
+		previousBytes := allocatedBytes
+		allocatedBytes = readAllocatedBytes()
+		meanBytesPerInterval += (allocatedBytes - previousBytes - meanBytesPerInterval) / averagedIntervalCount
 		liveHeapBytes, overheadBytes := readHeapUsage()
 		debug.SetMemoryLimit(computeHeapLimit(machineBytes, offheap.GetMappedBytes(), liveHeapBytes, overheadBytes))
-		debug.SetGCPercent(computeGCPercent(liveHeapBytes))
+		debug.SetGCPercent(computeGCPercent(liveHeapBytes, meanBytesPerInterval))
 		select {
 		case <-ctx.Done():
 			return

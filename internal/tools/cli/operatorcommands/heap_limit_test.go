@@ -26,8 +26,16 @@ func TestHeapLimitLeavesRoomForOffHeapArrays(t *testing.T) {
 
 func TestOnlyASmallHeapGrowsByMoreThanItsSize(t *testing.T) {
 	for liveHeapMiB, expectedPercent := range map[int64]int{0: 600, 32: 300, 96: 100, 900: 100} {
-		if actualPercent := computeGCPercent(liveHeapMiB << 20); actualPercent != expectedPercent {
+		if actualPercent := computeGCPercent(liveHeapMiB<<20, 0); actualPercent != expectedPercent {
 			t.Errorf("%d MiB: expected %d%%, actual %d%%", liveHeapMiB, expectedPercent, actualPercent)
+		}
+	}
+}
+
+func TestHeapGrowthFollowsTheAllocationRate(t *testing.T) {
+	for allocatedMiB, expectedPercent := range map[int64]int{10: 100, 100: 200, 300: 600} {
+		if actualPercent := computeGCPercent(100<<20, allocatedMiB<<20); actualPercent != expectedPercent {
+			t.Errorf("%d MiB per interval: expected %d%%, actual %d%%", allocatedMiB, expectedPercent, actualPercent)
 		}
 	}
 }
