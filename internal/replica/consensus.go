@@ -111,7 +111,7 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 		c.epoch = epoch
 		r.peers.scheduleReplay()
 	}
-	conditions := submission.Conditions{Schedule: c.core.GetSchedule(), QueueDelay: c.queueMeter.getDelay(now)}
+	conditions := submission.Conditions{Schedule: *c.core.GetSchedule(), QueueDelay: c.queueMeter.getDelay(now)}
 	c.core.SetQueueDelay(conditions.QueueDelay)
 	r.queueDelay.Store(int64(conditions.QueueDelay))
 	progress := Progress{output.AcceptedBlocks, output.TentativeChain, output.HasTentativeChain, conditions, c.quotaNotices}

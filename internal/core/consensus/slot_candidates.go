@@ -140,4 +140,4 @@ func (c *Core) listCandidates(anchor protocol.Anchor, best *dag.Block, afterSlot
 }
 
 // GetSchedule returns the rounds around the time of the last Advance.
-func (c *Core) GetSchedule() protocol.Schedule { return c.selector.GetSchedule() }
+func (c *Core) GetSchedule() *protocol.Schedule { return c.selector.GetSchedule() }

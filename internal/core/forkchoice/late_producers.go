@@ -26,8 +26,6 @@ type latenessState struct {
 	checkedSlot protocol.Slot
 	// reportedUntil has the last slot in which the own block reports each producer.
 	reportedUntil map[protocol.MemberIndex]protocol.Slot
-	// producers are the late ones by period, like the strides.
-	producers [protocol.SchedulePeriodCount][]protocol.MemberIndex
 }
 
 // RecordLateBlocks checks the slots that have become overdue, if every producer knew the network to be active then.
@@ -81,12 +79,4 @@ func selectWorstProducers[Score cmp.Ordered](epoch *protocol.Epoch, scores map[p
 		return cmp.Or(cmp.Compare(scores[b], scores[a]), cmp.Compare(b, a))
 	})
 	return producers[:min(len(producers), (len(epoch.Producers)-1)/3, protocol.MaxLateProducerCount)]
-}
-
-func (s *Selector) getLateProducers(slot protocol.Slot) []protocol.MemberIndex {
-	return s.lateness.producers[s.schedule.GetPeriodIndex(slot)]
-}
-
-func (s *Selector) isLateProducer(slot protocol.Slot, producer protocol.MemberIndex) bool {
-	return slices.Contains(s.getLateProducers(slot), producer)
 }

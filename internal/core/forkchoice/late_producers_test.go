@@ -77,7 +77,7 @@ func TestLateProducerNeedsMoreReportersThanCanBeByzantine(t *testing.T) {
 
 func TestLateProducerLosesTiesAndIsNotAwaited(t *testing.T) {
 	f := newFixture(t)
-	f.lateness.producers[0] = []protocol.MemberIndex{f.getProducer(1, 0)}
+	f.schedule.SetLateProducers(0, []protocol.MemberIndex{f.getProducer(1, 0)})
 	timely := f.addBlock(1, 1, 0, f.genesis)
 	f.expectReady("the late producer's block is missing", timely)
 	f.addBlock(1, 0, 0, f.genesis)
@@ -109,5 +109,5 @@ func TestMergedBranchOfOneProducerDoesNotSelectTheSchedule(t *testing.T) {
 	final := insertBlock(1, lastSlot, honestTip.Hash, withheldTip.Hash)
 	f.UpdateSchedule(f.Network.GetSlotTime(lastSlot), f.state.Epoch, final)
 	require.Equal(t, honestStride, f.GetSchedule().GetRound(lastSlot+protocol.StridePeriodSlots).GetStride())
-	require.True(t, f.isLateProducer(lastSlot+protocol.StridePeriodSlots, byzantine))
+	require.True(t, f.schedule.IsLateProducer(lastSlot+protocol.StridePeriodSlots, byzantine))
 }

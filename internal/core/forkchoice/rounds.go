@@ -41,7 +41,7 @@ func (s *Selector) isCandidate(state State, block *dag.Block) bool {
 func (s *Selector) isDecided(state State, round protocol.Round, best *dag.Block) bool {
 	return s.isUnused(round) || !s.lacksBlock(state, round, func(slot protocol.Slot, producer protocol.MemberIndex) bool {
 		if best == nil {
-			return !s.isLateProducer(slot, producer)
+			return !s.schedule.IsLateProducer(slot, producer)
 		}
 		return s.outranks(slot, producer, best)
 	})

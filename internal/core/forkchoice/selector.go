@@ -118,8 +118,8 @@ func (s *Selector) findBest(state State, blocks []*dag.Block, getScore func(*dag
 // outranks reports whether the block of producer in slot wins a tie with other. Within a round, the rank is
 // GHOSTDAG's own tie-break: the earlier slot, then the higher priority.
 func (s *Selector) outranks(slot protocol.Slot, producer protocol.MemberIndex, other *dag.Block) bool {
-	switch isLate := s.isLateProducer(slot, producer); {
-	case isLate != s.isLateProducer(other.Slot, other.Producer):
+	switch isLate := s.schedule.IsLateProducer(slot, producer); {
+	case isLate != s.schedule.IsLateProducer(other.Slot, other.Producer):
 		return !isLate
 	case slot == other.Slot:
 		return s.Network.GetBlockPriority(slot, producer) > s.Network.GetBlockPriority(slot, other.Producer)

@@ -48,8 +48,8 @@ type blockSample struct {
 	sizeBytes uint32
 }
 
-// GetSchedule returns the schedule as of the last UpdateSchedule.
-func (s *Selector) GetSchedule() protocol.Schedule { return s.schedule }
+// GetSchedule returns the schedule for reading. UpdateSchedule changes it.
+func (s *Selector) GetSchedule() *protocol.Schedule { return &s.schedule }
 
 // UpdateSchedule computes the strides around now. They are a function of the final chain, so nodes agree on them.
 func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *dag.Block) {
@@ -66,7 +66,8 @@ func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *d
 			block = block.SelectedParent
 		}
 		blocks := listLatestBlocks(block, len(epoch.Producers))
-		s.schedule.Strides[index], s.lateness.producers[index] = computeStride(blocks), computeLateProducers(epoch, blocks)
+		s.schedule.Strides[index] = computeStride(blocks)
+		s.schedule.SetLateProducers(index, computeLateProducers(epoch, blocks))
 		s.strides.isComplete = final.Slot >= cutoffSlot
 	}
 }
@@ -133,7 +134,7 @@ func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
 		return uint8(stride)
 	}
 	delay, slotDuration := s.strides.medianDelay, s.Network.GetSlotDuration()
-	if len(s.getLateProducers(slot))*lateProducerDivisor > len(s.strides.samples) {
+	if len(s.schedule.GetLateProducers(slot))*lateProducerDivisor > len(s.strides.samples) {
 		delay += lateProducerMargin
 	}
 	for stride < protocol.MaxStride && delay > stride*slotDuration+slotDuration*raiseMarginPercent/100 {
