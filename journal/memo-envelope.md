@@ -43,3 +43,18 @@ from the commitment, which depends on the random memo key. The cost is that a si
 encrypted, and that members can group memos by signer.
 
 The construction uses standard primitives but is the project's own composition, and no cryptographer has reviewed it.
+
+## A memo that the creditor cannot decrypt
+
+A debtor can wrap a wrong key for the creditor, and later show a final receipt with the text. These remedies were compared by reasoning.
+
+| Option | Why not |
+|---|---|
+| The receipt proves the key agreement | The verifier must then derive the memo key from the shared secret, which opens every memo of that pair or signer. |
+| The same with an ephemeral key per memo | Measured above: eight to ten times the CPU of a whole transfer. |
+| A zero-knowledge proof of the derivation | A proof system for X25519 and SHA-256 in every verifier. |
+| The ledger rejects such a memo | It cannot decrypt. |
+| The creditor's node objects on the ledger | A receipt cannot prove that no objection follows. |
+
+Without a signature of the creditor, a receipt therefore cannot show that the memo was readable. The fault was that it looked the same either way.
+Verification now lists the memo's signers. It derives them from the proof, so receipts of release 0.1.0 get the list too.

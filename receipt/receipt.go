@@ -27,7 +27,10 @@ type Receipt struct {
 	Ledger      string `json:"ledger"` // The name in the genesis file.
 	GenesisHash string `json:"genesis_hash"`
 	Entry
-	Checkpoint Checkpoint `json:"checkpoint"`
+	// MemoSigners lists the members that signed the memo, if there is one. Only if it includes the creditor does the
+	// receipt show that the creditor could decrypt the memo.
+	MemoSigners []string   `json:"memo_signers,omitempty"`
+	Checkpoint  Checkpoint `json:"checkpoint"`
 }
 
 // Entry is an operation with its position and outcome. Fields that its type does not use are empty.
@@ -115,5 +118,5 @@ func verifyDocument(genesisJSON, receiptJSON []byte, checkTrust func(*protocol.G
 	if err := checkTrust(genesis, document); err != nil {
 		return nil, err
 	}
-	return &Receipt{document.Ledger, document.GenesisHash.String(), Entry(document.Entry), Checkpoint(document.Checkpoint)}, nil
+	return &Receipt{document.Ledger, document.GenesisHash.String(), Entry(document.Entry), document.ListMemoSigners(), Checkpoint(document.Checkpoint)}, nil
 }

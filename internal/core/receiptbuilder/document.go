@@ -32,7 +32,8 @@ type Document struct {
 	Checkpoint Checkpoint `json:"checkpoint"`
 	Proof      proof      `json:"proof"`
 
-	chain *chain
+	chain     *chain
+	operation *protocol.Operation
 }
 
 // Entry has the layout of receipt.Entry, to which it converts.
@@ -127,7 +128,7 @@ func buildDocument(network *protocol.Network, evidence Evidence, certified *chai
 	entry, last := evidence.Entry, certified.getLast()
 	checkpoint := last.Checkpoint
 	document := &Document{
-		FormatVersion: formatVersion1, Ledger: network.Name, GenesisHash: network.GenesisHash, chain: certified,
+		FormatVersion: formatVersion1, Ledger: network.Name, GenesisHash: network.GenesisHash, chain: certified, operation: entry.Operation,
 		Entry:      describeEntry(certified.names, entry),
 		Checkpoint: Checkpoint{checkpoint.LedgerSize, checkpoint.LogRoot.String(), network.GetSlotTime(checkpoint.Slot), checkpoint.Block.String(), last.View.Epoch},
 		Proof: proof{
@@ -181,6 +182,19 @@ func (d *Document) discloseMemo(operation *protocol.Operation, memoKey []byte) e
 		d.BinaryMemo = plaintext
 	}
 	return nil
+}
+
+// ListMemoSigners returns the members whose signatures cover the memo. The creditor signs it by an acceptance or
+// a counter leg. No third party can check that the debtor encrypted it for the creditor.
+func (d *Document) ListMemoSigners() []string {
+	isAgreed := d.operation.Kind == protocol.KindExchange && d.operation.HasAgreedMemo()
+	switch {
+	case !d.HasMemo:
+		return nil
+	case d.Status == "final" && (isAgreed || d.DecisionPosition != nil):
+		return []string{d.Debtor, d.Creditor}
+	}
+	return []string{d.Debtor}
 }
 
 // describeEntry may use any configuration from the entry's own on: names and exponents never change.

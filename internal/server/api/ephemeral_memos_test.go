@@ -40,6 +40,29 @@ func TestNoReceiptShowsThatTheCreditorReadOrAcceptedAnUnreadableMemo(t *testing.
 	r.expectProblem(client.CodeInvalidField, "original_id")(r.creditor.AcceptTransfer(ctx, acceptance, untilTerminal))
 }
 
+func TestReceiptListsTheCreditorAsAMemoSignerOnlyAfterItsAcceptance(t *testing.T) {
+	r, ctx := newPlainRemittances(t), t.Context()
+	r.StartFinalizing()
+	verifyReceipt := func(id string) *receipt.Receipt {
+		return must(receipt.Verify(must(r.debtor.GetGenesis(ctx)), must(r.debtor.GetReceipt(ctx, remitter, id, client.Options{}))))
+	}
+	network := protocol.NewNetwork(must(protocol.ParseGenesis(must(r.debtor.GetGenesis(ctx)))))
+	unreadable := newEphemeralTransfer(network, 1, 99)
+	batch := must(protocol.SignBatch(network.GenesisHash, protocoltest.GetSigner(0, "payment"), protocol.Reference{Block: network.GenesisHash}, []protocol.Operation{*unreadable}))
+	require.NoError(t, getFirstError(r.debtor.SubmitBatch(ctx, client.SignedBatch{Encoded: batch.Encoded}, untilTerminal)))
+	actual := verifyReceipt(unreadable.ID.String())
+	require.NotEmpty(t, actual.Memo)
+	require.Equal(t, []any{receipt.StatusFinal, []string{remitter}}, []any{actual.Status, actual.MemoSigners})
+
+	r = newRemittances(t)
+	transfer := newRemittance()
+	transfer.Memo = "Invoice 17"
+	must(r.debtor.SubmitTransfer(ctx, transfer, client.Options{Wait: true, SkipDecisions: true}))
+	require.Equal(t, []string{remitter}, verifyReceipt(transfer.ID).MemoSigners)
+	must(r.creditor.AcceptTransfer(ctx, client.AcceptanceRequest{ID: newRemittance().ID, OriginalDebtor: remitter, OriginalID: transfer.ID}, untilTerminal))
+	require.Equal(t, []string{remitter, transfer.Creditor}, verifyReceipt(transfer.ID).MemoSigners)
+}
+
 // BenchmarkCommitOfEphemeralMemos adds chain blocks to the creditor's history in which each memo needs a key agreement.
 func BenchmarkCommitOfEphemeralMemos(b *testing.B) {
 	network, entries := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), make([]ledger.Entry, 10_000)

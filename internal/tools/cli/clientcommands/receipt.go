@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -176,5 +178,12 @@ func describeReceipt(verified *receipt.Receipt) []field {
 			Amount: verified.CounterAmount, Currency: verified.CounterCurrency}
 	}
 	fields := append([]field{{"Receipt", "valid for ledger " + verified.Ledger}}, describeOperation(&operation)...)
+	if len(verified.MemoSigners) > 0 {
+		signers := strings.Join(verified.MemoSigners, " and ")
+		if verified.Creditor != "" && !slices.Contains(verified.MemoSigners, verified.Creditor) {
+			signers += "; this receipt does not show that " + verified.Creditor + " could decrypt it"
+		}
+		fields = append(fields, field{"Memo signed by", signers})
+	}
 	return append(fields, field{"Checkpoint", formatLedgerSize(verified.Checkpoint.LedgerSize, verified.Checkpoint.Time)})
 }
