@@ -20,7 +20,7 @@ func formatAccountPath(member, account string) string {
 // GetTransfer looks up the operation with the given debtor and ID. CodeNotFound does not mean that
 // it failed. With options.Wait, it also waits for an operation that the node has not seen yet.
 func (c *Client) GetTransfer(ctx context.Context, debtor, id string, options Options) (Operation, error) {
-	return c.fetchOperation(ctx, c.newOperationRequest(formatTransferPath(debtor, id), true, options), options,
+	return c.fetchOperation(ctx, c.newLookupRequest(formatTransferPath(debtor, id), options), options,
 		func(ctx context.Context, endpoint Endpoint, operation *Operation) error {
 			return c.verifyLookup(ctx, endpoint, operation, debtor, id, options.OmitMemos)
 		})
@@ -40,8 +40,16 @@ func (c *Client) GetReceipt(ctx context.Context, debtor, id string, options Opti
 	})
 }
 
+func (c *Client) newLookupRequest(path string, options Options) request {
+	request := c.newOperationRequest(path, true, options)
+	if options.RetryOf != nil {
+		request.query.Set("retry_of", strconv.FormatUint(*options.RetryOf, 10))
+	}
+	return request
+}
+
 func (c *Client) newReceiptRequest(debtor, id string, options Options) request {
-	request := c.newOperationRequest(formatTransferPath(debtor, id)+"/receipt", true, Options{OmitMemos: options.OmitMemos})
+	request := c.newLookupRequest(formatTransferPath(debtor, id)+"/receipt", Options{OmitMemos: options.OmitMemos, RetryOf: options.RetryOf})
 	if options.Position != nil {
 		request.query.Set("position", strconv.FormatUint(*options.Position, 10))
 	}

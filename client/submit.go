@@ -34,6 +34,9 @@ type Options struct {
 	OmitMemos bool
 	// Position selects the entry of a receipt if its ID has several. The default is the latest.
 	Position *uint64
+	// RetryOf makes GetTransfer and GetReceipt follow the attempt with that Operation.RetryOf. A node that has not
+	// seen it responds with CodeNotFound, not with the earlier rejection or expiry.
+	RetryOf *uint64
 	// NotSentBefore is the caller's assurance to SubmitBatch that no ID of the batch was sent before this time.
 	// Another member's node that lacks older IDs refuses a batch without it, since the ledger could pay one again.
 	NotSentBefore time.Time

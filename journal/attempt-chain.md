@@ -34,11 +34,20 @@ Only the chosen ones were built.
 The marker's key needs a second read of the ID index. The ledger stores each member's last marker slot, so only members with an
 expiry in the window pay for it, and all members for one window after the activation. That cost was not measured.
 
-## What remains
+## Looking up a retry at another node
 
-A new attempt is known only to its node until it is on the ledger. A look-up at another node meanwhile shows the previous attempt,
-with that attempt's `expires_at` and `retry_of`. Avoiding that would take a ledger entry per look-up. The Go client,
-which changes nodes unasked, remembers the positions that its attempts name, and reports those entries as `pending`.
+A new attempt is known only to its node until it is on the ledger. Behind a load balancer, a client could send a retry, poll, get the previous
+`rejected`, even with `wait=final`, and refund a payment that then executed. Only the Go client was protected, and only within one process and after a response.
+
+| Option | Verdict |
+|---|---|
+| Ask the member's other nodes at each look-up | Any member's node may hold a client-signed retry, and the one that matters is the one that is down. |
+| Acknowledge a retry only once it is final | Another node can still be 12 s behind, and a request that timed out has no acknowledgment. |
+| Never call a retriable outcome terminal | No bank could refund. |
+| **The look-up names the attempt** | Chosen. With `retry_of`, a node that lacks the attempt waits or responds with 404, exactly as for a first attempt. |
+
+A look-up without it still shows the latest attempt that the node knows, and says which. That is inherent, and also holds with one node: a retry may
+follow any response, so only its sender knows whether an outcome is the last.
 
 ## Nodes without a payment key
 

@@ -86,11 +86,16 @@ func (s *server) lookUpOperation(request *http.Request) (state outbox.State, opt
 	if options, err = parseAnswerOptions(request); err != nil {
 		return state, options, err
 	}
+	query := newQueryParser(request)
+	retryOf := query.parseUint("retry_of", 0, protocol.MaxPosition)
 	key, err := s.parseOperationKey(request)
-	if err != nil {
-		return state, options, err
+	switch err = cmp.Or(query.err, err); {
+	case err != nil:
+	case query.Get("retry_of") != "":
+		state, err = s.waitForRetry(request.Context(), key, retryOf, options.waitTimeout)
+	default:
+		state, err = s.waitForState(request.Context(), key, options.waitTimeout)
 	}
-	state, err = s.waitForState(request.Context(), key, options.waitTimeout)
 	return state, options, err
 }
 

@@ -1,7 +1,12 @@
 package api_test
 
 import (
+	"fmt"
+	"net/http"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 )
@@ -24,4 +29,22 @@ func TestLookUpReportsAPendingRetryInsteadOfItsRejection(t *testing.T) {
 	requirePending(r.debtor.SubmitTransfer(ctx, transfer, client.Options{}))
 	otherClient := must(client.New(client.Config{Node: r.Nodes[0].Endpoint})) // It has not seen the retry.
 	requirePending(otherClient.GetTransfer(ctx, remitter, transfer.ID, client.Options{}))
+}
+
+func TestLookUpWithRetryOfReportsNoEarlierAttemptAtAnotherNode(t *testing.T) {
+	r, ctx, transfer := newPlainRemittances(t), t.Context(), newRemittance()
+	transfer.Amount = "1000001"
+	must(r.debtor.SubmitTransfer(ctx, transfer, client.Options{}))
+	r.ExecuteBlock(1)
+	r.Commit()
+	transfer.Amount, transfer.RetryOf = "1", r.expectState(client.StatusRejected, "AM04")(r.debtor.GetTransfer(ctx, remitter, transfer.ID, untilTerminal)).Position
+	options := client.Options{RetryOf: must(r.debtor.SubmitTransfer(ctx, transfer, client.Options{})).RetryOf}
+	require.True(t, client.IsAbsent(getError(r.creditor.GetTransfer(ctx, remitter, transfer.ID, options))))
+	require.True(t, client.IsAbsent(getError(r.creditor.GetReceipt(ctx, remitter, transfer.ID, options))))
+
+	path := fmt.Sprintf("/v1/transfers/%s/%s?retry_of=%d&wait=final", remitter, transfer.ID, *options.RetryOf)
+	require.Equal(t, http.StatusNotFound, sendRequest(r.Nodes[1], "GET", path+"&timeout=10ms", "").status)
+	time.AfterFunc(50*time.Millisecond, r.StartFinalizing)
+	require.Equal(t, http.StatusOK, sendRequest(r.Nodes[1], "GET", path, "").status)
+	r.expectState(client.StatusFinal, "")(r.creditor.GetTransfer(ctx, remitter, transfer.ID, options))
 }

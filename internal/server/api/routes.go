@@ -89,12 +89,12 @@ func (s *server) listLedgerRoutes() []route {
 		{id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}", summary: "Look up a transfer or another operation",
 			responseHeaders: []headerField{{"Transfer-Status", huma.TypeString, "With format=pacs.008: `final` or `reserved`."}},
 			handle:          s.getTransfer, response: client.Operation{}, textMediaType: xmlContentType[0],
-			parameters: append([]queryParameter{{"format", huma.TypeString, "`json`, or `pacs.008` for a final or reserved transfer."}}, answerParameters...)},
+			parameters: append([]queryParameter{{"format", huma.TypeString, "`json`, or `pacs.008` for a final or reserved transfer."}, retryOfParameter}, answerParameters...)},
 		{id: "filterKnownIDs", method: http.MethodGet, path: "/v1/transfers/known", summary: "Remove from a list of the member's IDs those whose look-up gives 404",
 			handle: s.filterKnownIDs, requiredParameter: "ids", parameters: []queryParameter{{"ids", huma.TypeString, "Up to 150 IDs, separated by commas."}}, response: client.IDList{}},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
 			handle: s.getReceipt, response: receiptbuilder.Document{}, parameters: append([]queryParameter{
-				{"position", huma.TypeInteger, "Selects the entry if the ID has several. The default is the latest."},
+				{"position", huma.TypeInteger, "Selects the entry if the ID has several. The default is the latest."}, retryOfParameter,
 			}, answerParameters...)},
 		{id: "readAcceptedOffers", method: http.MethodGet, path: "/v1/exchanges/counter-legs", summary: "List the offers whose counter leg this node has signed",
 			handle: s.readAcceptedOffers, class: classHistory, response: client.OfferPage{}, parameters: []queryParameter{
