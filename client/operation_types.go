@@ -113,7 +113,7 @@ func (s Status) IsTerminal() bool {
 
 // Operation is a transfer or another ledger command, with its state.
 type Operation struct {
-	Type             string          `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance,expiry_marker,account_policy,acceptance,refusal,timeout,return,recall,recall_refusal"`
+	Type             string          `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance,expiry_marker,account_policy,acceptance,refusal,timeout,return,recall,recall_refusal,token_revocation"`
 	ID               string          `json:"id" format:"uuid"`
 	Debtor           string          `json:"debtor" doc:"The member that signed the operation."`
 	DebitAccount     string          `json:"debit_account,omitzero"`

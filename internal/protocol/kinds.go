@@ -34,6 +34,8 @@ const (
 	KindRecall
 	// KindRecallRefusal declines a recall.
 	KindRecallRefusal
+	// KindTokenRevocation only consumes its ID, by which the other nodes of Member recognize a revoked API token.
+	KindTokenRevocation
 
 	// KindCount is one more than the highest kind.
 	KindCount
@@ -91,13 +93,14 @@ var kindDefinitions = [KindCount]kindDefinition{
 	KindGovernance:   {name: "governance", hasPayload: true},
 	KindExpiryMarker: {name: "expiry_marker"},
 
-	KindAccountPolicy: {name: "account_policy", required: fieldCreditAccount, hasPayload: true, needsVersion2: true},
-	KindAcceptance:    defineLinkedKind("acceptance", linkedByCreditor, EffectCredit, EffectNone),
-	KindRefusal:       defineLinkedKind("refusal", linkedByCreditor, EffectNone, EffectCredit),
-	KindTimeout:       defineLinkedKind("timeout", linkedByCreditor, EffectNone, EffectCredit),
-	KindReturn:        defineLinkedKind("return", linkedByCreditor, EffectDebit, EffectCredit),
-	KindRecall:        defineLinkedKind("recall", linkedByDebtor, EffectNone, EffectNone),
-	KindRecallRefusal: defineLinkedKind("recall_refusal", linkedByCreditor, EffectNone, EffectNone),
+	KindAccountPolicy:   {name: "account_policy", required: fieldCreditAccount, hasPayload: true, needsVersion2: true},
+	KindAcceptance:      defineLinkedKind("acceptance", linkedByCreditor, EffectCredit, EffectNone),
+	KindRefusal:         defineLinkedKind("refusal", linkedByCreditor, EffectNone, EffectCredit),
+	KindTimeout:         defineLinkedKind("timeout", linkedByCreditor, EffectNone, EffectCredit),
+	KindReturn:          defineLinkedKind("return", linkedByCreditor, EffectDebit, EffectCredit),
+	KindRecall:          defineLinkedKind("recall", linkedByDebtor, EffectNone, EffectNone),
+	KindRecallRefusal:   defineLinkedKind("recall_refusal", linkedByCreditor, EffectNone, EffectNone),
+	KindTokenRevocation: {name: "token_revocation", needsVersion2: true},
 }
 
 func defineLinkedKind(name string, role linkRole, memberEffect, creditorEffect Effect) kindDefinition {
@@ -118,7 +121,9 @@ func (k OperationKind) IsDecision() bool {
 }
 
 // IsSignableByNode reports whether, from protocol version 2 on, a node's identity key has authority for the kind.
-func (k OperationKind) IsSignableByNode() bool { return k == KindExpiryMarker }
+func (k OperationKind) IsSignableByNode() bool {
+	return k == KindExpiryMarker || k == KindTokenRevocation
+}
 
 // GetEffects returns the effects on DebitAccount and on CreditAccount, where the operation sets them.
 func (k OperationKind) GetEffects() (memberEffect, creditorEffect Effect) {

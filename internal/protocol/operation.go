@@ -60,7 +60,7 @@ func (k OperationKey) ToggleExpiryMarker() OperationKey {
 
 // GetCounterparty returns Creditor, or Member if the operation does not use Creditor.
 func (o *Operation) GetCounterparty() MemberIndex {
-	if o.Kind == KindGovernance || o.Kind == KindExpiryMarker || (o.Kind == KindRedeem && len(o.DebitAccount) > 0) {
+	if o.Kind == KindGovernance || o.Kind.IsSignableByNode() || (o.Kind == KindRedeem && len(o.DebitAccount) > 0) {
 		return o.Member
 	}
 	return o.Creditor

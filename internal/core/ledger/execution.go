@@ -67,7 +67,7 @@ func (e *execution) getNextPosition() uint64 {
 
 // HasAuthority reports whether key may sign operations of the given kind for member: the
 // administration key for governance, the payment key otherwise, and only for an active member.
-// From protocol version 2 on, the identity key of each of the member's nodes may also sign expiry markers.
+// From protocol version 2 on, the identity key of each of the member's nodes may also sign expiry markers and token revocations.
 func HasAuthority(configuration *protocol.Configuration, member protocol.MemberIndex, key protocol.PublicKey, kind protocol.OperationKind) bool {
 	if !configuration.IsActive(member) {
 		return false

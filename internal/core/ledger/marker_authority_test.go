@@ -18,7 +18,7 @@ func TestIdentityKeySignsOnlyItsMembersExpiryMarkersInVersion2(t *testing.T) {
 	for _, configuration.ProtocolVersion = range []uint32{1, protocol.Version2} {
 		for nodeIndex, node := range configuration.Members {
 			for kind := range protocol.OperationKind(32) {
-				expected := configuration.IsVersion2() && kind == protocol.KindExpiryMarker && (nodeIndex == 1 || nodeIndex == 4)
+				expected := configuration.IsVersion2() && (kind == protocol.KindExpiryMarker || kind == protocol.KindTokenRevocation) && (nodeIndex == 1 || nodeIndex == 4)
 				if actual := ledger.HasAuthority(configuration, 1, node.Keys.Identity, kind); actual != expected {
 					t.Errorf("version %d, node %s, kind %d: expected authority %t, actual %t", configuration.ProtocolVersion, node.Name, kind, expected, actual)
 				}

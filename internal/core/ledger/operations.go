@@ -19,7 +19,7 @@ var kindRules = [protocol.KindCount]func(*execution, *protocol.Operation) protoc
 	protocol.KindRedeem:       (*execution).applyRedemption,
 	protocol.KindExchange:     (*execution).applyExchange,
 	protocol.KindGovernance:   (*execution).applyGovernance,
-	protocol.KindExpiryMarker: (*execution).applyExpiryMarker,
+	protocol.KindExpiryMarker: (*execution).applyMarker,
 
 	protocol.KindAccountPolicy: (*execution).setPolicy,
 	protocol.KindAcceptance:    (*execution).applyDecision,
@@ -27,6 +27,8 @@ var kindRules = [protocol.KindCount]func(*execution, *protocol.Operation) protoc
 	protocol.KindReturn:        (*execution).applyReturn,
 	protocol.KindRecall:        (*execution).applyNotice,
 	protocol.KindRecallRefusal: (*execution).applyNotice,
+
+	protocol.KindTokenRevocation: (*execution).applyMarker,
 }
 
 // applyOperation runs an authorized first occurrence. A rejection changes no account.
@@ -47,7 +49,7 @@ func (e *execution) applyOperation(operation *protocol.Operation) protocol.Outco
 	return kindRules[kind](e, operation)
 }
 
-func (e *execution) applyExpiryMarker(*protocol.Operation) protocol.Outcome {
+func (e *execution) applyMarker(*protocol.Operation) protocol.Outcome {
 	return protocol.OutcomeApplied
 }
 

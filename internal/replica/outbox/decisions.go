@@ -6,7 +6,7 @@ import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 // reservation ends in one entry, so refusing the decision only replaces it with a timeout. See journal/acceptance-cost.md.
 func (m *Machine) addsLoad(operation protocol.Operation) bool {
 	if !operation.Kind.IsDecision() {
-		return true
+		return operation.Kind != protocol.KindTokenRevocation // That token may be the cause of the load.
 	}
 	link, err := operation.DecodeLink()
 	if err != nil {
@@ -15,3 +15,6 @@ func (m *Machine) addsLoad(operation protocol.Operation) bool {
 	reservation, isOpen := m.config.Store.GetHead().Records.FindReservation(link.GetKey())
 	return !isOpen || reservation.Original != link.Original
 }
+
+// isCharged reports whether operation counts toward the member's rates. Debtors could use those up if a decision did.
+func isCharged(operation protocol.Operation) bool { return !operation.Kind.IsDecision() }

@@ -10,9 +10,9 @@ import (
 const minEntryAllowance = 300_000
 
 // checkEntryQuota returns an ErrOverloaded if the entry bucket of the operation's member is nearly empty.
-// Decisions and governance actions do not depend on the bucket.
+// Decisions and governance actions do not depend on the bucket, and a token revocation may use its remainder.
 func (m *Machine) checkEntryQuota(operation *protocol.Operation) error {
-	if operation.Kind.IsDecision() || operation.Kind == protocol.KindGovernance {
+	if operation.Kind.IsDecision() || operation.Kind == protocol.KindGovernance || operation.Kind == protocol.KindTokenRevocation {
 		return nil
 	}
 	if allowance := m.final.GetEntryAllowance(operation.Member, m.getFinalTimeMs()); allowance < minEntryAllowance {

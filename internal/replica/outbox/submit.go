@@ -166,7 +166,9 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if err != nil {
 		return Result{Err: err}
 	}
-	m.chargeAdmission(1, attempt.sizeBytes)
+	if isCharged(*operation) {
+		m.chargeAdmission(1, attempt.sizeBytes)
+	}
 	added := m.addRecord(attempt)
 	m.appendItem(Item{operation: operation, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation}, record: added}
@@ -174,7 +176,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 
 // checkAuthority returns an ErrUnauthorized unless the node can sign an operation of kind.
 func (m *Machine) checkAuthority(kind protocol.OperationKind) error {
-	if m.config.PaymentSigner == nil {
+	if m.config.PaymentSigner == nil && !kind.IsSignableByNode() {
 		return ErrNoPaymentKey
 	}
 	if !ledger.HasAuthority(m.final.Configuration, m.config.Self, m.getSigningKey(), kind) {

@@ -37,7 +37,9 @@ func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Aut
 // storeBatch starts the attempts of batch at indexes, and sets their results.
 func (m *Machine) storeBatch(batch *protocol.Batch, indexes []int, results []Result) {
 	m.appendItem(Item{batch: batch, indexes: indexes})
-	m.chargeAdmission(len(batch.Operations), len(batch.Encoded))
+	if slices.ContainsFunc(batch.Operations, isCharged) {
+		m.chargeAdmission(len(batch.Operations), len(batch.Encoded))
+	}
 	for _, index := range indexes {
 		added := m.addRecord(&record{operation: &batch.Operations[index], batch: batch, sizeBytes: len(batch.Encoded) / len(indexes), group: m.openGroup})
 		results[index] = Result{State: State{Operation: added.operation}, record: added}

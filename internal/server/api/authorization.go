@@ -29,6 +29,9 @@ func withScope(scope client.Scope, routes ...route) []route {
 func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Request, route *route) (*http.Request, error) {
 	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	token := s.Tokens.FindToken(secret)
+	if err := s.applyLedgerRevocation(token); err != nil {
+		return nil, err
+	}
 	var problem *client.Problem
 	switch {
 	case token == nil || !strings.EqualFold(scheme, "Bearer"):

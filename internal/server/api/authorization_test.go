@@ -22,7 +22,7 @@ import (
 )
 
 func openTokenStore(t testing.TB) *tokenstore.Store {
-	store, err := tokenstore.Open(tokenstore.Config{FS: vfs.NewMem(), Directory: "tokens", RootSecret: "token", GetTime: time.Now, GetLedgerTime: time.Now})
+	store, err := tokenstore.Open(tokenstore.Config{CountNodes: func() int { return 1 }, FS: vfs.NewMem(), Directory: "tokens", RootSecret: "token", GetTime: time.Now, GetLedgerTime: time.Now})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,7 +18,7 @@ const maxLoggedIDCount = 1000
 // beginSubmission logs operations, and returns the options that apply the token's limits to them. The
 // caller must then pass both to the outbox.
 func (s *server) beginSubmission(request *http.Request, operations []protocol.Operation, options answerOptions, refusal error) outbox.SubmitOptions {
-	token, submitOptions := getToken(request), outbox.SubmitOptions{Refusal: refusal}
+	token, submitOptions := getToken(request), outbox.SubmitOptions{Refusal: cmp.Or(refusal, s.confirmToken(request))}
 	if s.canWait() {
 		submitOptions.WaitTimeout = options.waitTimeout
 	}
@@ -93,8 +93,9 @@ func (s *server) encodeContent(operation *protocol.Operation) []byte {
 func (s *server) signLimitedCounterLeg(request *http.Request, exchange protocol.Operation, leg protocol.CounterLeg) (protocol.CounterLeg, error) {
 	s.logSubmission(request, []protocol.Operation{exchange})
 	return s.Submissions.SignCounterLeg(exchange, leg, func() error {
-		if !getToken(request).HasLimits() {
-			return nil
+		err := s.confirmToken(request)
+		if err != nil || !getToken(request).HasLimits() {
+			return err
 		}
 		terms := exchange
 		terms.Memo, terms.Payload = nil, leg.AppendTo(nil) // An offer's memo is plaintext.

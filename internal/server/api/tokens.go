@@ -52,6 +52,9 @@ func (s *server) createToken(writer http.ResponseWriter, request *http.Request) 
 	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
 		return err
 	}
+	if err := s.confirmToken(request); err != nil {
+		return err
+	}
 	token, err := s.Tokens.CreateToken(getToken(request), body, s.Network.GetCurrentEpoch().Currencies)
 	if err != nil {
 		return err
@@ -71,6 +74,9 @@ func (s *server) revokeToken(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	s.Logger.Info("token revoked", "token", getToken(request).GetName(), "name", token.Name)
+	if err := s.publishRevocation(request.Context(), token.Name); err != nil {
+		return err
+	}
 	return writeJSON(writer, http.StatusOK, &token)
 }
 
@@ -101,6 +107,9 @@ func (s *server) decideApproval(writer http.ResponseWriter, request *http.Reques
 	}
 	var body client.ApprovalRequest
 	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
+		return err
+	}
+	if err := s.confirmToken(request); err != nil {
 		return err
 	}
 	approval, err := s.Tokens.DecideApproval(getToken(request), id, body.Status)

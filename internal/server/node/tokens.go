@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,7 +36,7 @@ func (n *node) openTokens() (err error) {
 	n.tokens, err = tokenstore.Open(tokenstore.Config{
 		FS: vfs.Default, Directory: n.TokensDirectory, RootSecret: n.APIToken, GetTime: n.clock.GetTime,
 		GetLedgerTime: func() time.Time { return n.network.GetSlotTime(n.state.GetHead().Checkpoint.Slot) },
-		CountNodes:    func() int { return len(n.network.GetCurrentEpoch().ListNodes(n.member)) },
+		CountNodes:    n.newNodeCounter(),
 	})
 	metrics := promauto.With(n.registry)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_tokens", Help: "Named tokens, including revoked ones."},
@@ -43,6 +44,23 @@ func (n *node) openTokens() (err error) {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_waiting_approvals", Help: "Payments that wait for a second token's approval."},
 		func() float64 { return float64(n.tokens.CountWaitingApprovals()) })
 	return err
+}
+
+// newNodeCounter returns a function that counts the member's nodes. It scans the members once per epoch, not per request.
+func (n *node) newNodeCounter() func() int {
+	type nodeCount struct {
+		epoch *protocol.Epoch
+		count int
+	}
+	var latest atomic.Pointer[nodeCount]
+	return func() int {
+		cached, epoch := latest.Load(), n.network.GetCurrentEpoch()
+		if cached == nil || cached.epoch != epoch {
+			cached = &nodeCount{epoch, len(epoch.ListNodes(n.member))}
+			latest.Store(cached)
+		}
+		return cached.count
+	}
 }
 
 // listTokenPeers returns the member's other nodes that are not removed.

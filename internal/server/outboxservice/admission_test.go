@@ -5,8 +5,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -45,5 +48,21 @@ func TestLowQuotaAtMostProducersRefusesPayments(t *testing.T) {
 		requireResults(t, f.submitGovernance(0), outbox.StatusPending)
 		time.Sleep(5 * time.Second)
 		requireResults(t, f.submitOperations(newTransfer(9, 5, 0)), outbox.StatusPending)
+	})
+}
+
+func TestDecisionsDoNotUseThePeakRateAndNoRevocationIsRefusedForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, func(config *Config) { config.Network.Configuration.ProtocolVersion = protocol.Version2 })
+		const countAboveBurst = 41_000
+		incoming, decisions := protocoltest.NewTransfer(1, 1, 0, 5, 0), make([]protocol.Operation, countAboveBurst)
+		for index := range decisions {
+			decisions[index] = protocoltest.NewLinked(uint64(2*countAboveBurst+index), protocol.KindAcceptance, protocol.NewOriginal(&incoming, 0), nil)
+		}
+		f.submitOperations(decisions...)
+		require.NoError(t, f.CheckFairShare())
+		f.submitOperations(newTransfers(1, countAboveBurst, 0)...)
+		require.ErrorIs(t, f.CheckFairShare(), outbox.ErrOverloaded)
+		requireResults(t, f.submitOperations(protocol.Operation{Kind: protocol.KindTokenRevocation, ID: protocol.OperationID{0xff}}), outbox.StatusPending)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -49,6 +50,8 @@ type Token struct {
 	// Validity ends when the token is revoked.
 	Validity    context.Context
 	endValidity context.CancelFunc
+	// The first checkedLedgerSize entries have no revocation of the token.
+	checkedLedgerSize atomic.Uint64
 }
 
 func newToken(defined definition) *Token {

@@ -58,6 +58,16 @@ func NewVersion1Ledger(t testing.TB, nodeCount int) *Ledger {
 	return newLedger(t, nodeCount, time.Now(), protocoltest.NewFixture(memberCount, memberCount, memberCount))
 }
 
+// NewLedgerWithSecondary starts two nodes of member 0, which share only the ledger.
+func NewLedgerWithSecondary(t testing.TB) *Ledger {
+	fixture := protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount)
+	members := &fixture.Genesis.Configuration.Members
+	*members = append(*members, (*members)[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
+	l := newLedger(t, 1, time.Now(), fixture)
+	l.Nodes = append(l.Nodes, l.startNode(0))
+	return l
+}
+
 func newLedger(t testing.TB, nodeCount int, startTime time.Time, fixture *protocoltest.Fixture) *Ledger {
 	fixture.Genesis.StartTime = startTime.UTC().Truncate(time.Second)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -33,6 +33,7 @@ type Node struct {
 	Handler *api.Handler
 	// Client makes one attempt per request.
 	Client *client.Client
+	Tokens *tokenstore.Store
 	// Scheduler has one permit.
 	Scheduler *cpuscheduler.Scheduler
 
@@ -69,14 +70,14 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	l.checkError(err)
 	node.Endpoint = client.Endpoint{URL: "http://" + listener.Addr().String(), Token: "token-of-" + node.Member}
-	tokens, err := tokenstore.Open(tokenstore.Config{
-		FS: vfs.Default, Directory: l.t.TempDir(), RootSecret: node.Token, GetTime: time.Now, CountNodes: func() int { return 1 },
+	node.Tokens, err = tokenstore.Open(tokenstore.Config{
+		FS: vfs.Default, Directory: l.t.TempDir(), RootSecret: node.Token, GetTime: time.Now, CountNodes: func() int { return len(l.network.GetCurrentEpoch().ListNodes(member)) },
 		GetLedgerTime: func() time.Time { return l.network.GetSlotTime(node.store.GetHead().Checkpoint.Slot) },
 	})
 	l.checkError(err)
 	node.Handler = api.NewHandler(api.Config{
 		GetTime: time.Now,
-		Network: l.network, Self: member, Tokens: tokens, Store: node.store, Submissions: node.submissions, Keyring: keyring,
+		Network: l.network, Self: member, Tokens: node.Tokens, Store: node.store, Submissions: node.submissions, Keyring: keyring,
 		Node: node, Scheduler: node.Scheduler, Gatherer: registry, Registerer: registry, Logger: logger,
 	})
 	node.Client, err = client.New(client.Config{Node: node.Endpoint, MaxAttemptCount: 1})

@@ -1,0 +1,57 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+// newPartitionedMember returns two nodes of one member that exchange no tokens, and a client of the second with the token "clerk".
+func newPartitionedMember(t *testing.T) (_ *apitest.Ledger, clerk *client.Client) {
+	ledger := apitest.NewLedgerWithSecondary(t)
+	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
+	scopes := []client.Scope{client.ScopeSubmit, client.ScopeApprove, client.ScopeOperate}
+	token := must(primary.Client.CreateToken(t.Context(), client.TokenRequest{Name: "clerk", Scopes: scopes}))
+	for _, part := range must(primary.Tokens.ExportState()) {
+		require.NoError(t, secondary.Tokens.ImportState(part))
+	}
+	return ledger, must(client.New(client.Config{Node: client.Endpoint{URL: secondary.URL, Token: token.Secret}, MaxAttemptCount: 1}))
+}
+
+func TestRevocationReachesAnotherNodeThroughTheLedger(t *testing.T) {
+	ledger, clerk := newPartitionedMember(t)
+	ledger.StartFinalizing()
+	require.Equal(t, client.StatusFinal, must(clerk.SubmitTransfer(t.Context(), newRemittance(), untilTerminal)).Status)
+	for range 2 {
+		require.True(t, must(ledger.Nodes[0].Client.RevokeToken(t.Context(), "clerk")).IsRevoked)
+	}
+	require.ErrorContains(t, getError(clerk.SubmitTransfer(t.Context(), newRemittance(), untilTerminal)), `token "clerk" is revoked`)
+	entries := must(ledger.Nodes[1].Client.ReadLedger(t.Context(), client.LedgerQuery{})).Entries
+	require.Len(t, entries, 2)
+	require.Equal(t, []any{"token_revocation", client.StatusFinal}, []any{entries[1].Type, entries[1].Status})
+}
+
+func TestCutOffNodeLetsNoNamedTokenCauseAPayment(t *testing.T) {
+	ledger, clerk := newPartitionedMember(t)
+	secondary, ctx := ledger.Nodes[1], t.Context()
+	secondary.SetStatus(client.NodeStatus{State: client.NodeStalled})
+	for name, err := range map[string]error{
+		"transfer": getError(clerk.SubmitTransfer(ctx, newRemittance(), client.Options{})),
+		"token":    getError(clerk.CreateToken(ctx, client.TokenRequest{Name: "successor", Scopes: []client.Scope{client.ScopeSubmit}})),
+		"approval": getError(clerk.DecideApproval(ctx, protocol.Hash{}.String(), client.ApprovalApproved)),
+	} {
+		require.True(t, client.HasCode(err, client.CodeStalled), "%s: error %v", name, err)
+	}
+	require.NoError(t, getError(secondary.Client.SubmitTransfer(ctx, newRemittance(), client.Options{})))
+}
+
+func TestRevocationIsNotConfirmedBeforeItIsFinal(t *testing.T) {
+	testtier.RequireFull(t)
+	ledger, _ := newPartitionedMember(t)
+	require.ErrorContains(t, getError(ledger.Nodes[0].Client.RevokeToken(t.Context(), "clerk")), "other nodes may still accept it")
+}
