@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
@@ -118,8 +119,11 @@ func (r *Replica) CompleteWrite(store Store) { r.applyEffects(r.sequencer.comple
 // RequestBlockSync syncs the block log although nothing waits for it, to free the store's buffer.
 func (r *Replica) RequestBlockSync() { r.applyEffects(r.sequencer.addOutput(consensus.Output{})) }
 
-// GetQueueDelay returns how long messages and commits wait for this node.
-func (r *Replica) GetQueueDelay() time.Duration { return time.Duration(r.queueDelay.Load()) }
+// GetServingConditions returns the current conditions for the node's catchup.Server.
+func (r *Replica) GetServingConditions() catchup.ServingConditions {
+	epoch, self := r.peers.network.GetCurrentEpoch(), r.peers.self
+	return catchup.ServingConditions{QueueDelay: time.Duration(r.queueDelay.Load()), HasRole: epoch.IsSigner(self) || epoch.IsProducer(self)}
+}
 
 // GetBacklog returns what waits for the disk.
 func (r *Replica) GetBacklog() Backlog { return r.sequencer.getBacklog() }

@@ -52,13 +52,19 @@ func TestReturningRegionSpreadsItsRequestsOverMembersWithoutARole(t *testing.T) 
 
 func (generatedChain) ReadEncodedBlock(hash protocol.Hash) ([]byte, error) { return hash[:], nil }
 
-// countServedBlocks returns the responses to one request for an old block every 10 ms, for 10 s.
-func countServedBlocks(t *testing.T, queueDelay time.Duration, isCertified bool) (blockCount int) {
-	server := NewServer(newGeneratedChain(1))
-	server.QueueDelay = queueDelay
-	request := &BlockRequest{Hashes: []protocol.Hash{newNumberedHash(1)}, IsCertifiedAncestor: isCertified, IsBulk: true}
-	for step := range int64(1000) {
-		responses, err := server.HandleRequest(time.UnixMilli(10*step), 1, request)
+// unfinalizedChain has finalized none of its blocks.
+type unfinalizedChain struct{ generatedChain }
+
+func (unfinalizedChain) GetChainRange() (firstHeight, lastHeight uint64) { return 1, 0 }
+
+// countServedBlocks returns the blocks that 33 peers obtain in 10 s, with one request every 10 ms.
+func countServedBlocks(t *testing.T, source Source, conditions ServingConditions, requests ...BlockRequest) (blockCount int) {
+	server := NewServer(source)
+	server.Conditions = conditions
+	for step := range 1000 {
+		request := requests[step%len(requests)]
+		request.Hashes = []protocol.Hash{newNumberedHash(1)}
+		responses, err := server.HandleRequest(time.UnixMilli(10*int64(step)), protocol.MemberIndex(step%33), &request)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -69,13 +75,22 @@ func countServedBlocks(t *testing.T, queueDelay time.Duration, isCertified bool)
 	return blockCount
 }
 
-func TestBusyServerSlowsOnlyTheBlocksThatAQuorumHolds(t *testing.T) {
-	const queueDelay = 9 * halfRateQueueDelay
-	idleCount := countServedBlocks(t, 0, true)
-	if actual := countServedBlocks(t, queueDelay, true); actual < idleCount/12 || actual > idleCount/8 {
-		t.Errorf("expected about a tenth of %d certified blocks, actual %d", idleCount, actual)
-	}
-	if actual := countServedBlocks(t, queueDelay, false); actual != idleCount {
-		t.Errorf("expected %d uncertified blocks, actual %d", idleCount, actual)
+func TestServingRateFollowsTheConditions(t *testing.T) {
+	final := newGeneratedChain(1)
+	history, branch, recent := BlockRequest{IsBulk: true, IsCertifiedAncestor: true}, BlockRequest{IsBulk: true}, BlockRequest{IsCertifiedAncestor: true}
+	busy := ServingConditions{QueueDelay: 9 * halfRateQueueDelay, HasRole: true}
+	fullCount := countServedBlocks(t, final, ServingConditions{}, history)
+	for name, counts := range map[string]struct{ expected, actual int }{
+		"signer":                        {fullCount / 2, countServedBlocks(t, final, ServingConditions{HasRole: true}, history)},
+		"busy":                          {fullCount / 10, countServedBlocks(t, final, busy, history)},
+		"busy, uncertified":             {fullCount / 2, countServedBlocks(t, final, busy, branch)},
+		"final block claimed as recent": {fullCount, countServedBlocks(t, final, ServingConditions{}, history, recent)},
+		"busy, unfinalized": {
+			countServedBlocks(t, unfinalizedChain{final}, ServingConditions{}, recent), countServedBlocks(t, unfinalizedChain{final}, busy, recent),
+		},
+	} {
+		if counts.actual < counts.expected*3/4 || counts.actual > counts.expected*5/4 {
+			t.Errorf("%s: expected about %d blocks, actual %d", name, counts.expected, counts.actual)
+		}
 	}
 }

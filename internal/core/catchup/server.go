@@ -23,9 +23,9 @@ const (
 	servingBurst              = time.Second
 	chainSearchCostLookups    = 64
 	maxHistoryResponseHeaders = 2048
-	// At halfRateQueueDelay, a node serves old certified blocks at half the rate, and at twice that delay at a third.
+	// At halfRateQueueDelay, a node serves certified blocks in bulk at half the rate, and at twice that delay at a third.
 	// A quorum holds those blocks, so the requests move to peers with spare CPU time.
-	halfRateQueueDelay = 15 * time.Millisecond
+	halfRateQueueDelay = 20 * time.Millisecond
 )
 
 // ChainLink describes one block of the final selected chain.
@@ -46,13 +46,24 @@ type Source interface {
 	ReadChainLink(height uint64) (ChainLink, error)
 }
 
+// ServingConditions say how much a node can spare for its peers.
+type ServingConditions struct {
+	// QueueDelay is how long messages wait for the node.
+	QueueDelay time.Duration
+	// HasRole is set for a signer or producer. Finality waits for it, so it serves at most half of the bulk rate.
+	HasRole bool
+}
+
 // Server responds to requests from a Source within rate limits. It is not safe for concurrent use.
 type Server struct {
 	source                          Source
 	peerBytes, lookups              memberBudget
 	bulkBytes, recentBytes, headers fairBudget
-	// QueueDelay is how long messages currently wait for this node. The caller updates it.
-	QueueDelay time.Duration
+	// finalSlot is that of the chain link at finalHeight.
+	finalHeight uint64
+	finalSlot   protocol.Slot
+	// Conditions are updated by the caller.
+	Conditions ServingConditions
 	// RefusedCount counts the requests and blocks that a rate limit refused.
 	RefusedCount uint64
 }
@@ -111,13 +122,16 @@ func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *
 	var responses []protocol.Message
 	var unavailable []protocol.Hash
 	s.lookups.forceSpend(now, from, len(request.Hashes))
+	if err := s.updateFinalSlot(); err != nil {
+		return nil, err
+	}
 	for _, hash := range request.Hashes {
 		header, err := s.source.ReadHeader(hash)
 		if err != nil {
 			return nil, err
 		}
 		var encoded []byte
-		if header != nil && s.trySpendBytes(now, from, request.IsBulk, s.getCostBytes(request, header)) {
+		if header != nil && s.trySpendOnBlock(now, from, request, header) {
 			if encoded, err = s.source.ReadEncodedBlock(hash); err != nil {
 				return nil, err
 			}
@@ -134,13 +148,31 @@ func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *
 	return responses, nil
 }
 
-func (s *Server) getCostBytes(request *BlockRequest, header *protocol.Header) int {
-	costBytes := max(int(header.BodySizeBytes), minResponseCostBytes)
-	if request.IsBulk && request.IsCertifiedAncestor {
-		// The cap keeps one block that is served after a pause from blocking the next ones for minutes.
-		costBytes += min(costBytes*int(s.QueueDelay.Milliseconds())/int(halfRateQueueDelay.Milliseconds()), bulkBytesPerSecond)
+func (s *Server) updateFinalSlot() error {
+	firstHeight, lastHeight := s.source.GetChainRange()
+	if lastHeight < firstHeight || lastHeight == s.finalHeight {
+		return nil
 	}
-	return costBytes
+	link, err := s.source.ReadChainLink(lastHeight)
+	s.finalHeight, s.finalSlot = lastHeight, link.Slot
+	return err
+}
+
+// trySpendOnBlock charges the bulk budget for a block that finality has passed, whatever the request claims.
+func (s *Server) trySpendOnBlock(now time.Time, from protocol.MemberIndex, request *BlockRequest, header *protocol.Header) bool {
+	sizeBytes := max(int(header.BodySizeBytes), minResponseCostBytes)
+	if !request.IsBulk && header.Slot > s.finalSlot {
+		return s.trySpendBytes(now, from, false, sizeBytes)
+	}
+	extraBytes := 0
+	if request.IsCertifiedAncestor {
+		// The cap keeps one block that is served after a pause from blocking the next ones for minutes.
+		extraBytes = min(sizeBytes*int(s.Conditions.QueueDelay.Milliseconds())/int(halfRateQueueDelay.Milliseconds()), bulkBytesPerSecond)
+	}
+	if s.Conditions.HasRole {
+		extraBytes = max(extraBytes, sizeBytes)
+	}
+	return s.trySpendBytes(now, from, true, sizeBytes+extraBytes)
 }
 
 func (s *Server) trySpendBytes(now time.Time, from protocol.MemberIndex, isBulk bool, sizeBytes int) bool {

@@ -66,7 +66,7 @@ func (p *process) EnqueueLocalEvent(event consensus.Event) {
 }
 
 func (p *process) EnqueueRequest(from protocol.MemberIndex, request protocol.Message) {
-	p.server.QueueDelay = p.replica.GetQueueDelay()
+	p.server.Conditions = p.replica.GetServingConditions()
 	responses, _ := p.server.HandleRequest(p.getLocalTime(), from, request) // The simulated store cannot fail.
 	for _, response := range responses {
 		p.sendEnvelope(protocol.NewEnvelope(from, response))

@@ -43,7 +43,7 @@ func (n *node) runServer(ctx context.Context) error {
 				driver{n}.CountDrop("removed_member")
 				continue
 			}
-			server.QueueDelay = n.replica.GetQueueDelay()
+			server.Conditions = n.replica.GetServingConditions()
 			refusedCount := server.RefusedCount
 			responses, err := n.buildResponses(server, request)
 			if err != nil {
