@@ -17,8 +17,14 @@ import (
 // linkedIDDomain and the derivation in convertLinked never change: a new ID for an old return would pay it again.
 const linkedIDDomain = "lindqvist linked message 1"
 
+// linkedConcurrency is the number of returns or recalls that can share one fsync of the node.
+const linkedConcurrency = 64
+
 // link makes a payment a return or a recall.
-type link struct{ originalDebtor, originalID, reason string }
+type link struct {
+	originalDebtor, originalID, reason string
+	originalPosition                   uint64
+}
 
 // getKind returns the kind of the file's operations.
 func (f *File) getKind() protocol.OperationKind {
@@ -66,7 +72,7 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	transfer.ExpiresAt, payment.isCopy = p.options.ExpiresAt, isCopy(source)
 	var memoErr, reasonErr error
 	transfer.Memo, memoErr = source.EncodeMemo()
-	payment.link = link{originalDebtor: original.Debtor, originalID: original.ID}
+	payment.link = link{originalDebtor: original.Debtor, originalID: original.ID, originalPosition: *cmp.Or(original.Position, new(uint64))}
 	payment.link.reason, reasonErr = findReason(source)
 	if err := cmp.Or(checkInstructions(source, p.network.Name), memoErr, reasonErr); err != nil {
 		return permanentError{err}
@@ -105,8 +111,17 @@ func findReason(source *iso20022.Payment) (string, error) {
 func (p *Plan) submitLinked(ctx context.Context, indexes []int, options client.Options) ([]client.Result, error) {
 	results := make([]client.Result, len(indexes))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(lookupConcurrency)
-	for resultIndex, index := range indexes {
+	group.SetLimit(linkedConcurrency)
+	resultIndexes := make([]int, len(indexes))
+	for resultIndex := range resultIndexes {
+		resultIndexes[resultIndex] = resultIndex
+	}
+	// Each proof reads the block of its original, so originals in one block are sent together.
+	slices.SortStableFunc(resultIndexes, func(left, right int) int {
+		return cmp.Compare(p.file.Payments[indexes[left]].link.originalPosition, p.file.Payments[indexes[right]].link.originalPosition)
+	})
+	for _, resultIndex := range resultIndexes {
+		index := indexes[resultIndex]
 		group.Go(func() error {
 			operation, err := p.submitOneLinked(ctx, &p.requests[index], p.file.Payments[index].link, options)
 			problem, isProblem := errors.AsType[*client.Problem](err)

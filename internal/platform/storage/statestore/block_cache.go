@@ -6,6 +6,8 @@ import (
 	"sync"
 	"unsafe"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -16,6 +18,7 @@ const maxCachedBlockBytes = 16 << 20
 // blockCache lets consecutive pages, look-ups and proofs share one decoding of a block.
 type blockCache struct {
 	source BlockReader
+	reads  singleflight.Group
 
 	mutex     sync.Mutex
 	elements  map[protocol.Hash]*list.Element
@@ -37,12 +40,17 @@ func (c *blockCache) readBlock(hash protocol.Hash) (*protocol.Block, error) {
 	if block := c.findBlock(hash); block != nil {
 		return block, nil
 	}
-	block, err := c.source.ReadBlock(hash)
+	block, err, _ := c.reads.Do(string(hash[:]), func() (any, error) {
+		block, err := c.source.ReadBlock(hash)
+		if err == nil {
+			c.addBlock(block)
+		}
+		return block, err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("read final block %s: %w", hash, err)
 	}
-	c.addBlock(block)
-	return block, nil
+	return block.(*protocol.Block), nil
 }
 
 func (c *blockCache) findBlock(hash protocol.Hash) *protocol.Block {

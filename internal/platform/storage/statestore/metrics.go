@@ -31,6 +31,7 @@ func newMetrics(store *Store) *metrics {
 		newCounter("history_stalls_total", "Commits that waited for the member history's queue.", func() uint64 { return store.history.GetStallCount() }),
 		newCounter("history_cache_misses_total", "Look-ups by position that queried the member history's index.", func() uint64 { return store.history.GetCacheMissCount() }),
 		newCounter("block_cache_misses_total", "Final blocks read and decoded for queries.", store.blocks.getMissCount),
+		newCounter("leaf_cache_misses_total", "Groups of Merkle leaves computed from blocks for proofs.", store.leaves.getMissCount),
 	}}
 }
 

@@ -162,11 +162,11 @@ func (s *Store) readMerkleHash(coverage *Coverage, level int, index uint64) (tlo
 		right, rightErr := s.readMerkleHash(coverage, level-1, 2*index+1)
 		return tlog.NodeHash(left, right), cmp.Or(leftErr, rightErr)
 	}
-	entries, err := s.ReadEntries(index<<level, 1<<level)
+	leaves, err := s.readLeaves(coverage, index<<level, (index+1)<<level)
 	if err != nil {
 		return tlog.Hash{}, err
 	}
-	return hashPerfectSubtree(s.GetLogFormat(), entries), nil
+	return hashPerfectSubtree(leaves), nil
 }
 
 // GetLogFormat returns the format of the committed log.
@@ -182,9 +182,9 @@ func (s *Store) GetLogFormat() protocol.LogFormat {
 	return protocol.LogFormat{UntimedEntryCount: math.MaxUint64}
 }
 
-func hashPerfectSubtree(format protocol.LogFormat, entries []ledger.Entry) tlog.Hash {
-	if len(entries) == 1 {
-		return tlog.Hash(entries[0].ComputeLeafHash(format))
+func hashPerfectSubtree(leaves []tlog.Hash) tlog.Hash {
+	if len(leaves) == 1 {
+		return leaves[0]
 	}
-	return tlog.NodeHash(hashPerfectSubtree(format, entries[:len(entries)/2]), hashPerfectSubtree(format, entries[len(entries)/2:]))
+	return tlog.NodeHash(hashPerfectSubtree(leaves[:len(leaves)/2]), hashPerfectSubtree(leaves[len(leaves)/2:]))
 }

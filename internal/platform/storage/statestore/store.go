@@ -101,6 +101,7 @@ type Store struct {
 	merkleNodes   *arrayfile.File
 	history       *memberhistory.History
 	blocks        *blockCache
+	leaves        leafCache
 	metrics       *metrics
 	archive       archive
 	decisions     archive
