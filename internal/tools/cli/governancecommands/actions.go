@@ -23,6 +23,29 @@ type actionResult struct {
 	// Hash identifies the proposal of the action, if any. Proposal is nil once that is closed.
 	Hash     string           `json:"hash,omitempty"`
 	Proposal *client.Proposal `json:"proposal,omitempty"`
+	// Outcome says why the proposal is closed.
+	Outcome string `json:"outcome,omitempty"`
+}
+
+// The values of actionResult.Outcome.
+const (
+	outcomeEnacted    = "enacted"
+	outcomeWithdrawn  = "withdrawn"
+	outcomeNotEnacted = "not_enacted"
+)
+
+// setProposal describes the proposal with r.Hash in state. It was open, or not yet proposed, in openEpoch.
+func (r *actionResult) setProposal(state *administration.State, actionType governance.ActionType, openEpoch uint32) {
+	r.Epoch, r.Proposal = state.Current.Number, state.FindProposal(r.Hash)
+	switch {
+	case r.Proposal != nil:
+	case actionType == governance.ActionWithdraw:
+		r.Outcome = outcomeWithdrawn
+	case r.Epoch > openEpoch:
+		r.Outcome = outcomeEnacted
+	default:
+		r.Outcome = outcomeNotEnacted
+	}
 }
 
 type actionBuilder func(state *administration.State, arguments []string) (governance.Action, error)
@@ -128,7 +151,8 @@ func (e *environment) declareReadiness(command *cobra.Command, state *administra
 	if err != nil {
 		// Another member's action may have enacted the proposal in the meantime.
 		if latest, fetchErr := e.fetchState(command); fetchErr == nil && latest.FindProposal(voteResult.Hash) == nil {
-			return actionResult{Position: voteResult.Position, Epoch: latest.Current.Number, Hash: voteResult.Hash}, nil
+			voteResult.setProposal(latest, action.Type, voteResult.Epoch)
+			return voteResult, nil
 		}
 	}
 	return result, err
@@ -156,6 +180,10 @@ func (e *environment) submitAction(command *cobra.Command, batch client.SignedBa
 	if err != nil {
 		return result, nil, err
 	}
+	status, err := node.GetStatus(command.Context())
+	if err != nil {
+		return result, nil, fmt.Errorf("nothing was sent: %w", err)
+	}
 	operation, err := administration.SubmitAction(command.Context(), node, batch)
 	if err != nil {
 		return result, nil, fmt.Errorf("%w; 'lindqvist governance list' shows the current state", err)
@@ -167,7 +195,10 @@ func (e *environment) submitAction(command *cobra.Command, batch client.SignedBa
 	result = actionResult{Position: operation.Position, Epoch: state.Current.Number}
 	if action.Change != nil {
 		result.Hash = action.Change.ComputeHash().String()
-		result.Proposal = state.FindProposal(result.Hash)
+		result.setProposal(state, action.Type, status.Checkpoint.Epoch)
+		if *operation.Position < status.Checkpoint.LedgerSize && result.Outcome != outcomeWithdrawn {
+			result.Outcome = "" // The action is a repeat, so the proposal may have closed in any earlier epoch.
+		}
 	}
 	return result, state, nil
 }

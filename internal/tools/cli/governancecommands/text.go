@@ -19,6 +19,13 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/tools/ceremony"
 )
 
+var outcomeTexts = map[string]string{
+	"":                "was already closed; 'lindqvist governance list' shows whether its change is in effect",
+	outcomeEnacted:    "is enacted, and its change is in effect",
+	outcomeWithdrawn:  "is withdrawn",
+	outcomeNotEnacted: "has since been withdrawn or has expired, so its change is not in effect",
+}
+
 func (e *environment) printResult(command *cobra.Command, result actionResult) error {
 	if e.isJSON {
 		return config.WriteJSON(command.OutOrStdout(), result)
@@ -31,7 +38,7 @@ func (e *environment) printResult(command *cobra.Command, result actionResult) e
 	if result.Proposal != nil {
 		text += formatProposal(result.Proposal)
 	} else if result.Hash != "" {
-		text += fmt.Sprintf("Proposal %s is closed.\n", result.Hash)
+		text += fmt.Sprintf("Proposal %s %s.\n", result.Hash, outcomeTexts[result.Outcome])
 	}
 	_, err := io.WriteString(command.OutOrStdout(), text)
 	return err
