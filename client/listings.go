@@ -65,6 +65,8 @@ type TransferQuery struct {
 	Status                  Status
 	Direction, Counterparty string
 	OmitMemos               bool
+	// Type is "return", "recall" or "recall_refusal" to list those instead of transfers.
+	Type string
 }
 
 // TransferPage holds transfers in their current state.
@@ -92,6 +94,7 @@ func (c *Client) ListPositions(ctx context.Context, from time.Time, query PageQu
 func (c *Client) ListTransfers(ctx context.Context, query TransferQuery) (TransferPage, error) {
 	values := query.encodeValues()
 	values.Set("status", string(query.Status))
+	values.Set("type", query.Type)
 	values.Set("direction", query.Direction)
 	values.Set("counterparty", query.Counterparty)
 	values.Set("omit_memos", strconv.FormatBool(query.OmitMemos))

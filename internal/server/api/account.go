@@ -32,12 +32,13 @@ func (s *server) parseAccountRequest(request *http.Request) (accountRequest, err
 }
 
 func (s *server) findAccount(memberName, name string) (account accountRequest, err error) {
-	account.memberName, account.name = memberName, name
+	account.name = name
 	if err := protocol.ValidateName(account.name); err != nil {
 		return account, newFieldProblem(http.StatusBadRequest, "account", "%v", err)
 	}
 	if account.isCurrent, err = s.checkSynced(); err == nil {
-		account.member, err = s.findMember("member", account.memberName)
+		account.member, err = s.findMember("member", memberName)
+		account.memberName = s.getMemberName(account.member)
 	}
 	return account, err
 }

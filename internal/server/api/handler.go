@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -22,6 +23,7 @@ type server struct {
 	Config
 	denialLogLimiter *rate.Limiter
 	*budget
+	directory      atomic.Pointer[memberDirectory]
 	drain          drainState
 	problemCounter *prometheus.CounterVec
 

@@ -88,7 +88,11 @@ func (s *server) newWaitingFinder(ctx context.Context) stateFinder {
 }
 
 // buildLinked returns an acceptance, refusal, return or recall of this node's member, with its memo encrypted.
-func (s *server) buildLinked(findOriginal stateFinder, kind protocol.OperationKind, fields operationbuilder.LinkedFields) (operation protocol.Operation, _ error) {
+func (s *server) buildLinked(findOriginal stateFinder, kind protocol.OperationKind, fields operationbuilder.LinkedFields) (operation protocol.Operation, err error) {
+	fields.OriginalDebtor, err = s.resolveName("original_debtor", fields.OriginalDebtor)
+	if err != nil {
+		return operation, err
+	}
 	epoch := s.Network.GetCurrentEpoch()
 	key, err := operationbuilder.ParseOriginalKey(epoch, kind, fields)
 	if err = cmp.Or(s.checkVersion2(), err); err != nil {

@@ -18,20 +18,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// findMember returns 404 for an unknown name, unless the node may not know the member yet.
-func (s *server) findMember(field, name string) (protocol.MemberIndex, error) {
-	isCurrent, syncErr := s.checkSynced()
-	if member, isMember := s.Network.GetCurrentEpoch().FindMember(name); isMember {
-		return member, nil
-	}
-	if syncErr != nil {
-		return 0, syncErr
-	}
-	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "%s: %.70q is not a member", field, name)
-	problem.Field, problem.Checkpoint = field, new(s.describeCheckpoint(s.Store.GetHead(), isCurrent))
-	return 0, problem
-}
-
 func (s *server) parseOperationKey(request *http.Request) (protocol.OperationKey, error) {
 	return s.findOperationKey(request.PathValue("debtor"), request.PathValue("id"))
 }
@@ -44,7 +30,7 @@ func (s *server) findOperationKey(debtor, id string) (key protocol.OperationKey,
 		key.ID, err = operationbuilder.ParseID(id)
 	}
 	if err == nil {
-		key.Member, err = s.resolveMember("debtor", debtor)
+		key.Member, err = s.findMember("debtor", debtor)
 	}
 	return key, err
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
-	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
 
 // referenceSchemeVersion must rise with every change to the result of listReferences.
@@ -118,30 +117,12 @@ func checkMemoScope(request *http.Request, feature string) error {
 	return nil
 }
 
-// resolveMember is findMember for a name, a BIC or a clearing ID.
-func (s *server) resolveMember(field, identifier string) (protocol.MemberIndex, error) {
-	if index, isName := s.Network.GetCurrentEpoch().FindMember(identifier); isName {
-		return index, nil
-	}
-	network, err := s.describeNetwork()
-	if err != nil {
-		return 0, err
-	}
-	member, err := paymentfile.FindMember(&network, field, identifier)
-	if err != nil {
-		return 0, newFieldProblem(http.StatusUnprocessableEntity, field, "%v", err)
-	} else if member != nil {
-		identifier = member.Name
-	}
-	return s.findMember(field, identifier)
-}
-
 // readSearchPage examines at most query.Limit entries, so a page for one debtor can be short and have a next one.
 func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, cursor *uint64, omitMemos bool) (page client.SearchPage, err error) {
 	isCurrent, err := s.checkSynced()
 	debtor := s.Self
 	if err == nil && query.Debtor != "" {
-		debtor, err = s.resolveMember("debtor", query.Debtor)
+		debtor, err = s.findMember("debtor", query.Debtor)
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return page, err

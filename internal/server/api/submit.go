@@ -11,7 +11,11 @@ import (
 )
 
 // buildOperation returns an operation of this node's member, with its memo encrypted.
-func (s *server) buildOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (protocol.Operation, error) {
+func (s *server) buildOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (_ protocol.Operation, err error) {
+	fields.Creditor, err = s.resolveIdentifier("creditor", fields.Creditor)
+	if err != nil {
+		return protocol.Operation{}, err
+	}
 	return s.sealMemo(operationbuilder.BuildOperation(s.Network.GetCurrentEpoch(), kind, s.Self, fields))
 }
 

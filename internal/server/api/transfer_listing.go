@@ -111,6 +111,7 @@ func (l *transferListing) parseQuery(query *queryParser) func() error {
 	default:
 		query.rejectParameter("status", "final, rejected, reserved, expired or pending, which includes tentative")
 	}
+	l.parseType(query)
 	if query.Get("id") != "" {
 		id, err := operationbuilder.ParseID(query.Get("id"))
 		if err != nil || query.Get("status")+query.Get("cursor") != "" {
@@ -122,6 +123,21 @@ func (l *transferListing) parseQuery(query *queryParser) func() error {
 		query.rejectParameter("cursor", "the next_cursor of a page with the same status")
 	}
 	return read
+}
+
+// parseType selects linked operations instead of transfers. Only the history has an index of them.
+func (l *transferListing) parseType(query *queryParser) {
+	name := query.Get("type")
+	if name == "" || name == protocol.KindTransfer.String() {
+		return
+	}
+	l.filter.Kinds = slices.DeleteFunc([]protocol.OperationKind{protocol.KindReturn, protocol.KindRecall, protocol.KindRecallRefusal},
+		func(kind protocol.OperationKind) bool { return kind.String() != name })
+	if len(l.filter.Kinds) == 0 {
+		query.rejectParameter("type", "transfer, return, recall or recall_refusal")
+	} else if query.Get("id") != "" || (query.Get("status") != "" && l.filter.Status == 0) {
+		query.rejectParameter("type", "transfer in a query with an id, or with a status other than final and rejected")
+	}
 }
 
 func (l *transferListing) isSelected(debtor, creditor protocol.MemberIndex) bool {
@@ -146,7 +162,11 @@ func (l *transferListing) addEntryAt(position uint64) error {
 
 // readHistory reads the newest first. With a status, a transfer that was reserved is at its decision.
 func (l *transferListing) readHistory() error {
-	page, err := l.Store.ListOutcomes(l.filter, statestore.PageQuery{Cursor: l.cursorNumber, IsDescending: true, Limit: l.limit})
+	listEntries := l.Store.ListOutcomes
+	if len(l.filter.Kinds) > 0 {
+		listEntries = l.Store.ListEntries
+	}
+	page, err := listEntries(l.filter, statestore.PageQuery{Cursor: l.cursorNumber, IsDescending: true, Limit: l.limit})
 	if err != nil {
 		return err
 	}

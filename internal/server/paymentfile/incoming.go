@@ -22,9 +22,12 @@ func DescribeAgent(name, bic, clearingID string) iso20022.Agent {
 	return agent
 }
 
-// FindMember returns the member with the given name, BIC or clearing ID, or nil. field names identifier in an error.
-func FindMember(network *client.Network, field, identifier string) (*client.Member, error) {
-	return newDirectory(network).findMember(field, identifier)
+// MemberFinder returns the member with the given name, BIC or clearing ID, or nil. field names identifier in an error.
+type MemberFinder func(field, identifier string) (*client.Member, error)
+
+// NewMemberFinder indexes members.
+func NewMemberFinder(members []client.Member) MemberFinder {
+	return newDirectory(&client.Network{Members: members}).findMember
 }
 
 func (d *directory) describeTransfer(operation *client.Operation) *iso20022.Transfer {

@@ -35,6 +35,10 @@
 /** @typedef {{ledger: string, blocks: Block[], commits: Commit[], members: Member[]}} Snapshot */
 /** @typedef {{member: string, is_connected: boolean, round_trip_time_ms: number, last_error?: string}} Peer */
 
+/** @typedef {{name?: string}} Party */
+/** @typedef {{iban?: string, number?: string}} Account */
+/** @typedef {{end_to_end_id?: string, debtor?: Party, creditor?: Party, debtor_account?: Account, creditor_account?: Account, remittance_lines?: string[]}} Payment */
+
 /**
  * @typedef {object} Operation
  * @property {string} id
@@ -52,10 +56,12 @@
  * @property {string} [time]
  * @property {string} [reason]
  * @property {string} [reason_detail]
- * @property {{end_to_end_id?: string, debtor?: {name?: string}, creditor?: {name?: string}, remittance_lines?: string[]}} [payment]
+ * @property {Payment} [payment]
  * @property {boolean} [is_memo_unreadable]
  * @property {string} [decision_deadline]
  * @property {string} [returned_amount]
+ * @property {string} [original_debtor]
+ * @property {string} [original_id]
  */
 
 /** @typedef {Record<"account" | "currency" | "balance" | "tentative_balance" | "reserved_amount" | "opening_balance" | "net_change", string>} Position */

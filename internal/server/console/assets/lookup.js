@@ -1,6 +1,6 @@
 // Looks up one transfer, and follows it until its status is terminal.
 
-/** @import {Operation} from "./api.js" */
+/** @import {Account, Operation, Party} from "./api.js" */
 
 import { describeError, fetchJSON } from "./api.js";
 import { createHTML, formatAmount, getElement, getInput, updateChildren } from "./dom.js";
@@ -24,6 +24,9 @@ export function describeMemo({ memo = "", is_memo_unreadable, payment }) {
   return joinParts([payment.end_to_end_id, joinParts([payment.debtor?.name, payment.creditor?.name], " to "), ...(payment.remittance_lines ?? [])], " · ");
 }
 
+/** @param {Party} [party] @param {Account} [account] */
+const describeParty = (party, account) => joinParts([party?.name, account?.iban, account?.number], ", ");
+
 /** @param {Operation} operation @returns {Field[]} */
 function listFields(operation) {
   const isTentative = operation.status === "tentative";
@@ -40,6 +43,9 @@ function listFields(operation) {
     ["Decide by", operation.decision_deadline],
     ["Returned", operation.returned_amount],
     ["ID", operation.id],
+    ["Original", joinParts([operation.original_debtor, operation.original_id], "/")],
+    ["Payer", describeParty(operation.payment?.debtor, operation.payment?.debtor_account)],
+    ["Payee", describeParty(operation.payment?.creditor, operation.payment?.creditor_account)],
     ["Memo", describeMemo(operation)],
   ];
 }

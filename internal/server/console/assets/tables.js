@@ -96,7 +96,7 @@ const payments = createTable(
   "payments",
   "No such payment.",
   (paging) => {
-    const filters = ["status", "direction", "counterparty"].map((name) => [name, getInput(name).value.trim()]);
+    const filters = ["type", "status", "direction", "counterparty"].map((name) => [name, getInput(name).value.trim()]);
     return `transfers?${new URLSearchParams([...Object.entries(paging), ...filters])}`;
   },
   (/** @type {{transfers: Operation[]}} */ page) =>

@@ -13,6 +13,17 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
 )
 
+const reasonUsage = "ISO 20022 reason `CODE`, such as AC04; every member can read it"
+
+// parseOriginal requires the debtor, because any member can send a transfer with the same ID.
+func parseOriginal(argument string) (debtor, id string, _ error) {
+	debtor, id, _ = strings.Cut(argument, "/")
+	if debtor == "" || id == "" {
+		return "", "", fmt.Errorf("argument %q is not of the form DEBTOR/ID, which 'transfer reserved' and 'transfer find' print", argument)
+	}
+	return debtor, id, nil
+}
+
 func newPolicyCommand(environment *environment) *cobra.Command {
 	command := &cobra.Command{Use: "policy ACCOUNT --incoming RULE", Short: "Set how an account of the node's member receives", Args: usage.RequireArguments(1)}
 	flags := addSubmissionFlags(command)
@@ -40,14 +51,7 @@ type submitLinkedFunc func(ctx context.Context, apiClient *client.Client, reques
 
 func newLinkedCommands(environment *environment) []*cobra.Command {
 	return []*cobra.Command{
-		newLinkedCommand(environment, "accept DEBTOR/ID", "Settle a reserved transfer, as its creditor",
-			func(ctx context.Context, apiClient *client.Client, r client.ReturnRequest, options client.Options) (client.Operation, error) {
-				return apiClient.AcceptTransfer(ctx, client.AcceptanceRequest{ID: r.ID, OriginalDebtor: r.OriginalDebtor, OriginalID: r.OriginalID, ExpiresAt: r.ExpiresAt}, options)
-			}),
-		newLinkedCommand(environment, "refuse DEBTOR/ID --reason CODE", "Release a reserved transfer, or decline the recall with that ID",
-			func(ctx context.Context, apiClient *client.Client, r client.ReturnRequest, options client.Options) (client.Operation, error) {
-				return apiClient.RefuseTransfer(ctx, client.RefusalRequest{ID: r.ID, OriginalDebtor: r.OriginalDebtor, OriginalID: r.OriginalID, Reason: r.Reason, ExpiresAt: r.ExpiresAt}, options)
-			}, "reason"),
+		newAcceptanceCommand(environment), newRefusalCommand(environment),
 		newLinkedCommand(environment, "return DEBTOR/ID --amount AMOUNT --reason CODE", "Pay back all or part of a final transfer",
 			func(ctx context.Context, apiClient *client.Client, r client.ReturnRequest, options client.Options) (client.Operation, error) {
 				return apiClient.ReturnTransfer(ctx, r, options)
@@ -72,14 +76,14 @@ func newLinkedCommand(environment *environment, use, summary string, submit subm
 		case "amount":
 			command.Flags().StringVar(&request.Amount, name, "", "decimal `AMOUNT` in the transfer's currency")
 		case "reason":
-			command.Flags().StringVar(&request.Reason, name, "", "ISO 20022 reason `CODE`, such as AC04; every member can read it")
+			command.Flags().StringVar(&request.Reason, name, "", reasonUsage)
 		}
 		usage.RequireFlags(command, name)
 	}
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) (err error) {
 		request.OriginalID = arguments[0]
 		if strings.Contains(use, "DEBTOR/") {
-			request.OriginalDebtor, request.OriginalID, err = resolveName(command.Context(), apiClient, arguments[0])
+			request.OriginalDebtor, request.OriginalID, err = parseOriginal(arguments[0])
 		}
 		if err != nil {
 			return err

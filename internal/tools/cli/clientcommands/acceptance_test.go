@@ -1,6 +1,8 @@
 package clientcommands_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -29,13 +31,49 @@ func TestCommandsDecideRecallAndReturn(t *testing.T) {
 	selectNode(0)
 	expectOutput(t, "transfer recall --reason DUPL --id "+recallID+" "+transferID, "recall", "final")
 	selectNode(1)
+	expectOutput(t, "transfer list --type recall --direction incoming", recallID, original)
 	expectOutput(t, "transfer refuse --reason CUST member-000/"+recallID, "recall_refusal", "final")
+	expectOutput(t, "transfer list --type recall_refusal", "final CUST", original)
 	expectOutput(t, "transfer return --amount 60 --reason FOCR"+original, "final")
 	expectError(t, "transfer return --amount 60 --reason FOCR"+original, "AM09")
+	expectOutput(t, "transfer list --type return --status rejected", "rejected AM09", "60.00 USD", original)
+	expectError(t, "transfer list --type return --status reserved", "type")
+	expectError(t, "transfer list --type issue", "type")
 	expectOutput(t, "transfer show"+original, "final", "60.00", "at position 2")
 
 	// Undecided rows delay no later stage of a file.
 	selectNode(0)
 	file := newFileCommand(t, "debit_account,creditor,credit_account,amount,currency\n"+strings.Repeat("usd,member-001,usd,1,USD\n", 128)+"usd,member-002,usd,1,USD\n")
 	expectOutput(t, file+" --no-wait", "reserved member-001/usd", "member-002/usd")
+}
+
+func TestCommandsDecideSeveralTransfersByBIC(t *testing.T) {
+	ledger := apitest.NewMessageLedger(t, 2)
+	ledger.StartFinalizing()
+	selectNode := func(index int) {
+		t.Setenv("LINDQVIST_API_URL", ledger.Nodes[index].URL)
+		t.Setenv("LINDQVIST_API_TOKEN", ledger.Nodes[index].Token)
+	}
+	paymentPath := filepath.Join(t.TempDir(), "payment.json")
+	requireValue(0, os.WriteFile(paymentPath, encodeRequest(newPartyData(7)), 0o600))
+	selectNode(1)
+	expectOutput(t, "account policy usd --incoming require_acceptance", "final")
+	selectNode(0)
+	var originals []string
+	for number := range 3 {
+		id := apitest.FormatUETR(number)
+		expectOutput(t, "transfer --from usd --to "+apitest.CreditorBIC+"XXX/usd --currency USD --amount 100 --no-wait --payment "+paymentPath+" --id "+id, "member-001/usd")
+		ledger.WaitUntilStatus(ledger.Nodes[0], id, client.StatusReserved)
+		originals = append(originals, " "+apitest.DebtorBIC+"/"+id)
+	}
+	selectNode(1)
+	expectOutput(t, "transfer show --wait --format pacs.008"+originals[2], "Ada Berg")
+	expectOutput(t, "transfer reserved", "EndToEndId: E2E-7; Payer: Bo Åkesson 7; Payee: Ada Berg, 7")
+	expectError(t, "transfer accept "+apitest.FormatUETR(0), "DEBTOR/ID")
+	for range 2 {
+		expectOutput(t, "transfer accept --id "+transferID+originals[0]+originals[1], originals[0]+" final", originals[1]+" final")
+	}
+	expectError(t, "transfer refuse --reason AC04"+originals[1]+originals[2], "1 of 2 decisions failed")
+	expectOutput(t, "transfer list --status rejected --counterparty "+apitest.DebtorBIC, "rejected AC04 "+apitest.FormatUETR(2))
+	expectOutput(t, "account "+apitest.DebtorBIC+"/usd", "member-000/usd", "999800.00")
 }

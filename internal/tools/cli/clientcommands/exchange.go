@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
 )
 
@@ -56,6 +57,11 @@ func newOfferCommand(environment *environment) *cobra.Command {
 		if err := errors.Join(destinationErr, expiryErr, err); err != nil {
 			return err
 		}
+		creditor, err := paymentfile.NewMemberFinder(network.Members)("--to", offer.Creditor)
+		if creditor == nil {
+			return cmp.Or(err, fmt.Errorf("--to: %q is not a member", offer.Creditor))
+		}
+		offer.Creditor = creditor.Name
 		offer.Debtor, offer.ID = network.Member, cmp.Or(offer.ID, uuid.NewString())
 		offer.ExpiresAt = cmp.Or(offer.ExpiresAt, network.Reference.Time.Add(time.Duration(network.DefaultLifetimeMs)*time.Millisecond))
 		return printJSON(command.OutOrStdout(), &offer)

@@ -1,6 +1,7 @@
 package clientcommands
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -81,6 +82,7 @@ func newTransferListCommand(environment *environment) *cobra.Command {
 	var query client.TransferQuery
 	addPageFlags(command, &query.PageQuery)
 	command.Flags().StringVar((*string)(&query.Status), "status", "", "only this `STATUS`: final, rejected, reserved, pending or expired (default: the first three)")
+	command.Flags().StringVar(&query.Type, "type", "", "list this `TYPE` instead of transfers: return, recall or recall_refusal")
 	command.Flags().StringVar(&query.Direction, "direction", "", "only this `DIRECTION`: outgoing or incoming")
 	command.Flags().StringVar(&query.Counterparty, "counterparty", "", "only those from or to `MEMBER`")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
@@ -89,10 +91,11 @@ func newTransferListCommand(environment *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		rows := [][]string{{"TIME", "STATUS", "ID", "FROM", "TO", "AMOUNT"}}
+		rows := [][]string{{"TIME", "STATUS", "ID", "FROM", "TO", "AMOUNT", "RETURNED", "ORIGINAL"}}
 		for _, transfer := range page.Transfers {
 			status := strings.TrimSpace(string(transfer.Status) + " " + transfer.Reason)
-			rows = append(rows, append([]string{formatTime(transfer.Time), status}, listPaymentCells(&transfer)...))
+			rows = append(rows, slices.Concat([]string{formatTime(transfer.Time), status}, listPaymentCells(&transfer),
+				[]string{transfer.ReturnedAmount, formatAccount(transfer.OriginalDebtor, transfer.OriginalID)}))
 		}
 		return environment.printPage(command, &page, rows, page.NextCursor, page.Checkpoint)
 	})

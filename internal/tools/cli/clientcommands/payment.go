@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
 )
 
@@ -28,10 +29,14 @@ func readPaymentDetails(path string) (*client.PaymentDetails, error) {
 
 // describeMemo summarizes a memo that holds party data. --json has all of it.
 func describeMemo(operation *client.Operation) []field {
-	payment := operation.Payment
+	payment := iso20022.DecodeDetails(operation.Memo)
 	if payment == nil {
 		return []field{{"Memo", formatMemo(operation.Memo, operation.IsMemoUnreadable)}}
 	}
+	return describePayment(payment)
+}
+
+func describePayment(payment *client.PaymentDetails) []field {
 	return []field{
 		{"EndToEndId", payment.EndToEndID},
 		{"Payer", formatParty(payment.Debtor, payment.DebtorAccount)},
@@ -39,6 +44,24 @@ func describeMemo(operation *client.Operation) []field {
 		{"Purpose", payment.Purpose},
 		{"Remittance", strings.TrimSpace(strings.Join(payment.RemittanceLines, " ") + " " + payment.CreditorReference)},
 	}
+}
+
+// formatMemo returns a memo for a table, with party data summarized in one line.
+func formatMemo(memo string, isUnreadable bool) string {
+	if isUnreadable {
+		return "(this node cannot decrypt the memo)"
+	}
+	payment := iso20022.DecodeDetails(memo)
+	if payment == nil {
+		return memo
+	}
+	var parts []string
+	for _, part := range describePayment(payment) {
+		if part.value != "" {
+			parts = append(parts, part.label+": "+part.value)
+		}
+	}
+	return strings.Join(parts, "; ")
 }
 
 func formatParty(party client.Party, account *client.CustomerAccount) string {

@@ -39,6 +39,15 @@ func addWaitFlags(command *cobra.Command) *submissionFlags {
 	return flags
 }
 
+// selectID prints a random ID before anything is sent, so that an interrupted command can be repeated.
+func (f *submissionFlags) selectID(command *cobra.Command) string {
+	id := cmp.Or(f.id, uuid.NewString())
+	if f.id == "" {
+		command.PrintErrf("Using --id %s\n", id)
+	}
+	return id
+}
+
 type submitFunc func(ctx context.Context, id string, expiresAt time.Time, options client.Options) (client.Operation, error)
 
 // submitOperation submits, waits and prints. It fails unless the operation is final, or is accepted
@@ -48,11 +57,7 @@ func (e *environment) submitOperation(command *cobra.Command, flags *submissionF
 	if err != nil {
 		return err
 	}
-	id := cmp.Or(flags.id, uuid.NewString())
-	if flags.id == "" {
-		// The ID is shown before anything is sent, so that an interrupted command can be repeated.
-		command.PrintErrf("Using --id %s\n", id)
-	}
+	id := flags.selectID(command)
 	ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
 	defer cancel()
 	operation, err := submit(ctx, id, expiresAt, client.Options{})
@@ -70,6 +75,9 @@ func (e *environment) submitOperation(command *cobra.Command, flags *submissionF
 			operation = latest
 		}
 	}
+	if client.HasCode(err, client.CodeApprovalRequired) {
+		return fmt.Errorf("nothing was sent, and an approval applies only with --id %s: %w", id, err)
+	}
 	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Status < http.StatusInternalServerError && !problem.IsRetryable {
 		return err
 	}
@@ -77,6 +85,9 @@ func (e *environment) submitOperation(command *cobra.Command, flags *submissionF
 		if err := e.printResult(command, &operation, describeOperation(&operation)); err != nil {
 			return err
 		}
+	}
+	if operation.Status == client.StatusReserved && errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%s has not decided within --timeout %s", operation.Creditor, flags.timeout)
 	}
 	if err != nil && flags.id != "" {
 		return fmt.Errorf("the outcome of %s is not known yet; repeat the command, which cannot execute twice: %w", id, err)
@@ -110,16 +121,20 @@ func describeOperation(operation *client.Operation) []field {
 	fields = append(fields, field{"Counter leg", formatCounterLeg(operation)})
 	fields = append(fields, describeMemo(operation)...)
 	fields = append(fields, describeDetails(operation)...)
-	fields = append(fields, field{"Timeline", formatTimeline(operation.Timeline)})
+	fields = append(fields, field{"Timeline", formatTimeline(operation)})
 	if operation.Position == nil {
 		return append(fields, field{"Expires at", formatTime(operation.ExpiresAt)})
 	}
 	return append(fields, field{"Position", strconv.FormatUint(*operation.Position, 10)}, field{"Ledger time", formatTime(operation.Time)})
 }
 
-func formatTimeline(timeline *client.Timeline) string {
+func formatTimeline(operation *client.Operation) string {
+	timeline, lastStage := operation.Timeline, client.StatusFinal
 	if timeline == nil {
 		return ""
+	}
+	if operation.Status == client.StatusReserved || operation.DecisionPosition != nil {
+		lastStage = client.StatusReserved
 	}
 	formatStage := func(name string, instant time.Time) string {
 		if instant.IsZero() {
@@ -127,7 +142,7 @@ func formatTimeline(timeline *client.Timeline) string {
 		}
 		return fmt.Sprintf(", %s after %s", name, instant.Sub(timeline.AcceptedAt))
 	}
-	return "accepted " + formatTime(timeline.AcceptedAt) + formatStage("sent", timeline.SentAt) + formatStage("included", timeline.IncludedAt) + formatStage("final", timeline.FinalAt)
+	return "accepted " + formatTime(timeline.AcceptedAt) + formatStage("sent", timeline.SentAt) + formatStage("included", timeline.IncludedAt) + formatStage(string(lastStage), timeline.FinalAt)
 }
 
 func formatCounterLeg(operation *client.Operation) string {
@@ -136,13 +151,6 @@ func formatCounterLeg(operation *client.Operation) string {
 		return ""
 	}
 	return fmt.Sprintf("%s %s from %s to %s", leg.Amount, leg.Currency, formatAccount(operation.Creditor, leg.DebitAccount), formatAccount(operation.Debtor, leg.CreditAccount))
-}
-
-func formatMemo(memo string, isUnreadable bool) string {
-	if isUnreadable {
-		return "(this node cannot decrypt the memo)"
-	}
-	return memo
 }
 
 func formatAccount(member, account string) string {
