@@ -46,7 +46,7 @@ const (
 	maxStartedHandshakeCount      = 2048
 	maxInboundHandshakesPerSecond = 500
 	// maxWarmDialsPerTick paces the dials for which no message is waiting.
-	maxWarmDialsPerTick = 64
+	maxWarmDialsPerTick = 128
 )
 
 // timing holds the intervals and timeouts, which tests shorten.
@@ -76,7 +76,7 @@ type timing struct {
 }
 
 var defaultTiming = timing{
-	tickInterval:           100 * time.Millisecond,
+	tickInterval:           200 * time.Millisecond,
 	probeInterval:          time.Second,
 	heartbeatInterval:      1500 * time.Millisecond,
 	livenessTimeout:        3500 * time.Millisecond,

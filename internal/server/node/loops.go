@@ -14,8 +14,10 @@ const (
 	maxEventBatchCount = 64
 	// maxUnwrittenBytes pauses the core while the disk is this far behind.
 	maxUnwrittenBytes = 64 << 20
-	// statusInterval is the longest time for which the published status is reused.
-	statusInterval = 100 * time.Millisecond
+	// statusInterval is the longest time for which the published status is reused after a step of the core, and
+	// idleStatusInterval without one.
+	statusInterval     = 100 * time.Millisecond
+	idleStatusInterval = 500 * time.Millisecond
 )
 
 // localQueue carries the results of the node's own work back to the core: its votes and batches, and
@@ -77,10 +79,12 @@ func (n *node) runCore(ctx context.Context) error {
 		}
 		n.reportProgress(progress)
 		n.metrics.stepSeconds.Observe(time.Since(now).Seconds())
+		statusDelay := statusInterval
 		if now.Sub(n.status.Load().takenAt) >= statusInterval {
 			n.publishStatus(now)
+			statusDelay = idleStatusInterval
 		}
-		timer.Reset(min(machine.GetDeadline().Sub(n.clock.GetTime()), statusInterval))
+		timer.Reset(min(machine.GetDeadline().Sub(n.clock.GetTime()), statusDelay))
 		n.scheduler.SetCoreReserved(len(n.events) > 0)
 		n.waitForDisk(ctx)
 	}
@@ -178,6 +182,7 @@ func (n *node) runCommits(ctx context.Context) error {
 				}
 				n.blocks.Release(diff.Blocks)
 			}
+			storedHistory{n.blocks, n.state}.discardNotarization(commit.Certificate)
 			n.monitor.RecordCommit(n.clock.GetTime(), commit.Diffs)
 			n.metrics.checkpointDelaySeconds.Observe(n.getSlotAge(commit.Certificate.Checkpoint.Slot).Seconds())
 		}

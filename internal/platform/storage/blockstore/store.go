@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -115,6 +116,14 @@ func (s *Store) AddCertificate(certificate *protocol.Certificate) {
 	defer s.mutex.Unlock()
 	s.certificates[certificate.View] = certificate
 	s.unwritten = append(s.unwritten, item{certificate: certificate})
+}
+
+// DiscardCertificate forgets the certificate of view, unless a Flush has taken it.
+func (s *Store) DiscardCertificate(view protocol.View) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.certificates, view)
+	s.unwritten = slices.DeleteFunc(s.unwritten, func(added item) bool { return added.certificate != nil && added.certificate.View == view })
 }
 
 // GetBacklog returns the body bytes that wait for a Flush, and whether the backlog is large enough for

@@ -88,6 +88,8 @@ func (d *DB) buildOptions(fs vfs.FS, logger *slog.Logger) *pebble.Options {
 			},
 		},
 	}
+	// The default scheduler also wakes ten times per second to notice a higher concurrency limit. Ours is constant.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	// Most of the bytes are hashes, signatures and encrypted memos.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return options
