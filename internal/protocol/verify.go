@@ -7,8 +7,6 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
-
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/vectorbatch"
 )
 
 // ErrInvalidSignature reports that a signature does not match its key and message.
@@ -16,9 +14,6 @@ var ErrInvalidSignature = errors.New("invalid signature")
 
 // maxCachedKeyCount bounds the cache of expanded public keys, which take 1.5 KB each.
 const maxCachedKeyCount = 4096
-
-// minVectorSignatureCount is the batch size from which vectorbatch is faster than the library.
-const minVectorSignatureCount = 6
 
 var (
 	// ZIP-215 makes single and batch verification accept exactly the same signatures.
@@ -57,9 +52,6 @@ func verifyEd25519(entries []SignatureCheck) []bool {
 	if entry := &entries[0]; len(entries) == 1 {
 		return []bool{cachedVerifier.VerifyWithOptions(entry.Key[:], entry.Message, entry.Signature[:], verifyOptions)}
 	}
-	if len(entries) >= minVectorSignatureCount && vectorbatch.IsSupported() && isValidVectorBatch(entries) {
-		return nil
-	}
 	verifier := ed25519.NewBatchVerifierWithCapacity(len(entries))
 	for index := range entries {
 		entry := &entries[index]
@@ -69,15 +61,6 @@ func verifyEd25519(entries []SignatureCheck) []bool {
 		return results
 	}
 	return nil
-}
-
-// isValidVectorBatch does not tell which signature is invalid, so the library decides every rejection.
-func isValidVectorBatch(entries []SignatureCheck) bool {
-	batch := vectorbatch.New(len(entries))
-	for _, entry := range entries {
-		batch.AddSignature(entry.Key, entry.Message, entry.Signature)
-	}
-	return batch.IsValid()
 }
 
 // GetCount returns the number of signatures added, which measures the cost of Verify.
