@@ -35,6 +35,8 @@ require (
 
 require golang.org/x/net v0.61.0
 
+require github.com/goccy/go-json v0.12.0
+
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect
 	github.com/RaduBerinde/axisds v0.1.0 // indirect

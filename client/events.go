@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	fastjson "github.com/goccy/go-json/v2"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
 )
@@ -142,6 +143,7 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int, mon
 	}
 	defer response.Body.Close()
 	var event *Event
+	var decoded Event
 	cursor := s.query.Cursor
 	scanner := bufio.NewScanner(timedReader{response.Body, idleTimer, monitor})
 	scanner.Buffer(make([]byte, bufio.MaxScanTokenSize), bufio.MaxScanTokenSize)
@@ -158,8 +160,8 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int, mon
 				return err
 			}
 		case string(field) == "data":
-			event = &Event{}
-			if err := json.Unmarshal(value, event); err != nil {
+			event, decoded = &decoded, Event{}
+			if err := decodeEvent(value, event, verifier == nil); err != nil {
 				return fmt.Errorf("decode the event after cursor %q: %w", s.query.Cursor, err)
 			}
 		case len(scanner.Bytes()) == 0: // Only a complete message advances the cursor.
@@ -184,6 +186,14 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int, mon
 		}
 	}
 	return fmt.Errorf("read events from %s: %w", endpoint.URL, cmp.Or(scanner.Err(), io.ErrUnexpectedEOF))
+}
+
+// decodeEvent keeps the data of other members' nodes from the faster decoder, which uses package unsafe.
+func decodeEvent(data []byte, event *Event, isTrusted bool) error {
+	if isTrusted {
+		return fastjson.Unmarshal(data, event)
+	}
+	return json.Unmarshal(data, event)
 }
 
 // timedReader runs idleTimer only during a read, so that the consumer's time does not count as the node's.

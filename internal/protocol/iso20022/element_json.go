@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -15,6 +16,12 @@ const textKey = "#"
 // keyPattern matches NAME, @NAME and @{NAMESPACE}NAME. Another member writes the keys, and they
 // become XML names without escaping.
 var keyPattern = regexp.MustCompile(`^(@(?:\{([^{}]+)\})?)?([\pL_][\pL\pN_.-]*)$`)
+
+// MarshalJSON is MarshalJSONTo for other JSON libraries.
+func (e *Element) MarshalJSON() ([]byte, error) { return json.Marshal(e) }
+
+// UnmarshalJSON is UnmarshalJSONFrom for other JSON libraries.
+func (e *Element) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, e) }
 
 // MarshalJSONTo writes an element that has only text as a string, and any other as an object in
 // document order: "@NAME" for an attribute, "#" for the text, and an array for a repeated child.

@@ -162,11 +162,15 @@ func (s *server) writeResults(ctx context.Context, writer http.ResponseWriter, r
 		if result.Err == nil {
 			operation, result.Err = s.describeCurrentState(result.State, options.omitMemos)
 		}
-		if result.Err != nil {
-			stream.writeArrayElement(index, &client.Result{Error: s.recordProblem(result.Err)})
-		} else {
-			stream.writeArrayElement(index, &operation)
+		if index > 0 {
+			stream.WriteByte(',')
 		}
+		if result.Err != nil {
+			stream.appendJSON(&client.Result{Error: s.recordProblem(result.Err)})
+		} else {
+			stream.appendOperation(&operation)
+		}
+		stream.writeChunkIfFull()
 	}
 	stream.WriteString("]}\n")
 	return nil

@@ -15,20 +15,18 @@ func (s *server) serveConcurrently(writer http.ResponseWriter, request *http.Req
 	writer.Header().Set("X-Accel-Buffering", "no")
 	stream := newResponseStream(writer, jsonLinesContentType)
 	defer stream.finishResponse()
-	var line client.IndexedResult
 	var transfer client.Operation
 	writeResult := func(itemIndex int, result outbox.Result) {
-		line = client.IndexedResult{Index: itemIndex}
 		if result.Err == nil {
 			transfer, result.Err = s.describeCurrentState(result.State, bulk.options.omitMemos)
 		}
 		if result.Err != nil {
-			line.Error = s.recordProblem(bulk.readiness.replaceStaleError(result.Err))
+			stream.appendJSON(&client.IndexedResult{Index: itemIndex, Error: s.recordProblem(bulk.readiness.replaceStaleError(result.Err))})
 		} else {
-			line.Transfer = &transfer
+			stream.appendIndexedResult(itemIndex, &transfer)
 		}
-		stream.writeJSON(&line)
 		stream.WriteByte('\n')
+		stream.writeChunkIfFull()
 	}
 	itemIndexes := make([]int, 0, len(bulk.operations))
 	for itemIndex, err := range bulk.itemErrors {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"syscall"
 
@@ -21,6 +22,13 @@ import (
 
 // maxConnectionCount bounds the memory of connections, each of which takes up to about 50 KB.
 const maxConnectionCount = 8192
+
+const (
+	// shortWriteSizeBytes is half of the HTTP/2 server's write buffer.
+	shortWriteSizeBytes = 2 << 10
+	// minMultiplexedRequestCount is the number of requests on a connection from which one commit resolves several.
+	minMultiplexedRequestCount = 32
+)
 
 // getConnectionLimit leaves at least half of the process's file descriptors to storage and peers.
 func getConnectionLimit() int {
@@ -128,6 +136,22 @@ type connection struct {
 }
 
 func (c *connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+// Write yields after a short write of a multiplexed connection. net/http flushes whenever no frame is queued, so the
+// yield lets the responses of one commit share a system call. A backlog makes the writes long, and ends the yields.
+func (c *connection) Write(buffer []byte) (int, error) {
+	sizeBytes, err := c.socket.Write(buffer)
+	if len(buffer) < shortWriteSizeBytes && c.countRequests() >= minMultiplexedRequestCount {
+		runtime.Gosched()
+	}
+	return sizeBytes, err
+}
+
+func (c *connection) countRequests() int {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	return c.requestCount
+}
 
 func (c *connection) Close() error {
 	c.table.mutex.Lock()

@@ -302,12 +302,12 @@ func (e *eventStream) appendEntriesInParallel(entries []ledger.Entry) int {
 }
 
 func (e *eventStream) appendEvent(eventType client.EventType, state outbox.State) {
-	event := client.Event{Event: eventType, Cursor: e.cursor.String(), Operation: e.describeState(state, e.omitMemos)}
+	cursor, description := e.cursor.String(), e.describeState(state, e.omitMemos)
 	// The consumer of another member's stream expects that member's memos, so their absence must show too.
 	if operation := state.Operation; !e.omitMemos && len(operation.Memo) > 0 && operation.Member != e.Self && operation.GetCounterparty() != e.Self {
-		event.IsMemoUnreadable = true
+		description.IsMemoUnreadable = true
 	}
-	e.output.WriteString("id: " + event.Cursor + "\nevent: " + string(eventType) + "\ndata: ")
-	e.output.appendJSON(&event)
+	e.output.appendStrings("id: ", cursor, "\nevent: ", string(eventType), "\ndata: ")
+	e.output.appendEvent(eventType, cursor, &description)
 	e.output.WriteString("\n\n")
 }

@@ -25,6 +25,7 @@ type server struct {
 	*budget
 	directory      atomic.Pointer[memberDirectory]
 	drain          drainState
+	submissionLog  submissionLog
 	problemCounter *prometheus.CounterVec
 
 	responseCounter *prometheus.CounterVec
@@ -36,8 +37,16 @@ type handlerFunc func(writer http.ResponseWriter, request *http.Request) error
 // Handler serves every API path.
 type Handler struct {
 	http.Handler
-	connections *connectionTable
-	drain       *drainState
+	connections   *connectionTable
+	drain         *drainState
+	submissionLog *submissionLog
+}
+
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.ProtoMajor == 2 {
+		growStack()
+	}
+	h.Handler.ServeHTTP(writer, request)
 }
 
 // NewHandler returns the handler for Serve.
@@ -52,6 +61,7 @@ func NewHandler(config Config) *Handler {
 			Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"}),
 	}
 	server.denialLogLimiter = rate.NewLimiter(maxDenialLogsPerSecond, maxDenialLogsPerSecond)
+	server.submissionLog.logger = config.Logger
 	server.registerMonitoring()
 	requestCounter := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "lindqvist_api_requests_total", Help: "Requests received, by operation."}, []string{"operation"})
@@ -82,7 +92,7 @@ func NewHandler(config Config) *Handler {
 	mux.Handle("/", server.newRouteHandler(route{class: classHealth, ignoresParameters: true, handle: func(writer http.ResponseWriter, request *http.Request) error {
 		return describeUnroutedRequest(mux, writer, request)
 	}}))
-	return &Handler{mux, server.connections, &server.drain}
+	return &Handler{mux, server.connections, &server.drain, &server.submissionLog}
 }
 
 func (s *server) newRouteHandler(route route) http.HandlerFunc {
@@ -106,7 +116,7 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 		if request, err = s.authorizeRequest(writer, request, route); err != nil {
 			return err
 		}
-		isWaiting := request.URL.Query().Has("wait")
+		isWaiting := parseQuery(request.URL.RawQuery).Has("wait")
 		if request.Method == http.MethodPost || isWaiting {
 			s.drain.openRequestCount.Add(1)
 			defer s.drain.openRequestCount.Add(-1)

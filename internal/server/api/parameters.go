@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -22,6 +23,26 @@ const (
 	maxPageSize        = 10_000
 )
 
+// parsedQuery is immutable, because requests share it.
+type parsedQuery struct {
+	url.Values
+	rawQuery string
+	err      error
+}
+
+// lastQuery spares most submissions any parsing, since a client gives all of them the same query.
+var lastQuery atomic.Pointer[parsedQuery]
+
+func parseQuery(rawQuery string) *parsedQuery {
+	query := lastQuery.Load()
+	if query == nil || query.rawQuery != rawQuery {
+		query = &parsedQuery{rawQuery: rawQuery}
+		query.Values, query.err = url.ParseQuery(rawQuery)
+		lastQuery.Store(query)
+	}
+	return query
+}
+
 // queryParser keeps the first error, so that a handler checks once.
 type queryParser struct {
 	url.Values
@@ -30,7 +51,7 @@ type queryParser struct {
 
 // newQueryParser takes a request that has passed route.checkParameters.
 func newQueryParser(request *http.Request) queryParser {
-	return queryParser{Values: request.URL.Query()}
+	return queryParser{Values: parseQuery(request.URL.RawQuery).Values}
 }
 
 func (p *queryParser) rejectParameter(name, expected string) {
@@ -45,21 +66,25 @@ func (r *route) checkParameters(rawQuery string) error {
 	if rawQuery == "" || r.ignoresParameters {
 		return nil
 	}
-	values, err := url.ParseQuery(rawQuery)
-	if err != nil {
-		return newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "query: %v", err)
+	query := parseQuery(rawQuery)
+	if query.err != nil {
+		return newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "query: %v", query.err)
 	}
+	knownCount := 0
 	for _, parameter := range r.parameters {
-		if count := len(values[parameter.name]); count > 1 {
+		count := len(query.Values[parameter.name])
+		if count > 1 {
 			return newFieldProblem(http.StatusBadRequest, parameter.name, "the parameter occurs %d times, expected once", count)
 		}
-		delete(values, parameter.name)
+		knownCount += count
 	}
-	if len(values) == 0 {
+	if knownCount == len(query.Values) {
 		return nil
 	}
 	var names []string
+	values := maps.Clone(query.Values)
 	for _, parameter := range r.parameters {
+		delete(values, parameter.name)
 		names = append(names, parameter.name)
 	}
 	unknownName := strings.ToValidUTF8(fmt.Sprintf("%.70s", slices.Sorted(maps.Keys(values))[0]), "?")

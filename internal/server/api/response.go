@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/lindqvist-cooperative/ledger/client"
 )
 
 // chunkSizeBytes is how much of a long answer is buffered before it is written.
@@ -53,6 +55,18 @@ func writeJSON(writer http.ResponseWriter, status int, value any) error {
 	return writeDocument(writer, status, jsonContentType, value)
 }
 
+// writeOperation is writeJSON for an operation.
+func writeOperation(writer http.ResponseWriter, status int, operation *client.Operation) error {
+	document := responseStream{Buffer: acquireBuffer()}
+	defer releaseBuffer(document.Buffer)
+	document.appendOperation(operation)
+	if document.err == nil {
+		document.WriteByte('\n')
+		writeBody(writer, status, jsonContentType, document.Bytes())
+	}
+	return document.err
+}
+
 func writeDocument(writer http.ResponseWriter, status int, contentType []string, value any) error {
 	buffer := acquireBuffer()
 	defer releaseBuffer(buffer)
@@ -83,19 +97,16 @@ func (s *responseStream) appendJSON(value any) {
 	}
 }
 
-func (s *responseStream) writeJSON(value any) {
-	s.appendJSON(value)
-	if s.Len() >= chunkSizeBytes {
-		s.writeChunk()
+func (s *responseStream) appendStrings(texts ...string) {
+	for _, text := range texts {
+		s.WriteString(text)
 	}
 }
 
-// writeArrayElement writes the element of a JSON array that has the given index.
-func (s *responseStream) writeArrayElement(index int, value any) {
-	if index > 0 {
-		s.WriteByte(',')
+func (s *responseStream) writeChunkIfFull() {
+	if s.Len() >= chunkSizeBytes {
+		s.writeChunk()
 	}
-	s.writeJSON(value)
 }
 
 func (s *responseStream) writeChunk() {

@@ -35,6 +35,7 @@ func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConf
 		return fmt.Errorf("serve the API on %s: %w", listener.Addr(), err)
 	}
 	defer poller.Close()
+	defer handler.submissionLog.flushRecords()
 	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         tlsConfig.Clone(),

@@ -2,18 +2,12 @@ package api
 
 import (
 	"cmp"
-	"log/slog"
 	"net/http"
-	"slices"
-	"strings"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
-
-// maxLoggedIDCount keeps one log record below journald's line limit.
-const maxLoggedIDCount = 1000
 
 // beginSubmission logs operations, and returns the options that apply the token's limits to them. The
 // caller must then pass both to the outbox.
@@ -52,20 +46,6 @@ func (s *server) endSpending(request *http.Request, spending *tokenstore.Spendin
 	}
 	if err := spending.ReleaseHolds(); err != nil {
 		s.Logger.Error("failed to store a token's usage", "token", getToken(request).GetName(), "error", err)
-	}
-}
-
-func (s *server) logSubmission(request *http.Request, operations []protocol.Operation) {
-	if !s.Logger.Enabled(request.Context(), slog.LevelInfo) {
-		return
-	}
-	for chunk := range slices.Chunk(operations, maxLoggedIDCount) {
-		ids := make([]string, len(chunk))
-		for index := range chunk {
-			ids[index] = chunk[index].ID.String()
-		}
-		s.Logger.LogAttrs(request.Context(), slog.LevelInfo, "submission received",
-			slog.String("token", getToken(request).GetName()), slog.String("path", request.URL.Path), slog.String("ids", strings.Join(ids, ",")))
 	}
 }
 

@@ -63,9 +63,9 @@ func (s *server) writeState(writer http.ResponseWriter, openStatus int, state ou
 		return err
 	}
 	if description.Status.IsTerminal() {
-		return writeJSON(writer, http.StatusOK, &description)
+		return writeOperation(writer, http.StatusOK, &description)
 	}
-	return writeJSON(writer, openStatus, &description)
+	return writeOperation(writer, openStatus, &description)
 }
 
 func (s *server) submitTransfer(writer http.ResponseWriter, request *http.Request) error {
