@@ -94,7 +94,9 @@ func startLimitedServer(t *testing.T, connectionLimit int) (address string) {
 		t.Fatal(err)
 	}
 	var group sync.WaitGroup
-	group.Go(func() { _ = Serve(t.Context(), listener, &Handler{Handler: handler, connections: s.connections}, nil) })
+	group.Go(func() {
+		_ = Serve(t.Context(), listener, &Handler{submissionLog: &submissionLog{}, Handler: handler, connections: s.connections}, nil)
+	})
 	t.Cleanup(group.Wait)
 	return listener.Addr().String()
 }
