@@ -60,6 +60,15 @@ func TestConsoleInABrowser(t *testing.T) {
 	page.SubmitField("#transfer-id", strings.ReplaceAll(transfer.ID, "-", "")) // The ClrSysRef.
 	page.WaitForText(transfer.ID, "#transfer .badge.final")
 
+	recall := client.RecallRequest{ID: uuid.NewString(), OriginalID: transfer.ID, Reason: "DUPL", Memo: "Sent twice"}
+	_, err = devnettest.NewClient(t, nodes[1], nil).RecallTransfer(t.Context(), recall, client.Options{})
+	devnettest.RequireNoError(t, err)
+	page.RunSteps(chromedp.SetValue(chromedp.CSS("#type"), "recall"))
+	page.WaitForText(recall.Memo)
+	page.RunSteps(chromedp.Click(chromedp.CSS("#payments .link")))
+	page.WaitForText("member-001/" + recall.ID)
+	page.WaitForText("member-001/" + transfer.ID)
+
 	page.RequireCondition(`performance.getEntriesByType("resource").every((entry) => entry.name.startsWith(location.origin))`)
 	// The content security policy refuses markup from strings.
 	page.RequireCondition(`(() => { try { document.createElement("p").innerHTML = "text"; } catch { return true; } })()`)

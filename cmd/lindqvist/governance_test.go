@@ -89,7 +89,7 @@ func admitCandidate(t *testing.T, operators []*operator) {
 	}
 	candidate.sendFiles(founders[:1], candidate.Member+".descriptor.json")
 	hash := findProposalHash(t, founders[0].runBlock("--admit", "CANDIDATE="+candidate.Member))
-	devnettest.RequireText(t, castVotes(founders[1:3], hash), "epoch 5", "is enacted")
+	devnettest.RequireText(t, castVotes(founders[1:3], hash), "epoch 5", "is closed: it was enacted")
 	founders[2].runBlock("export-epochs")
 	founders[2].sendFiles(operators[4:], "genesis.json", "opening-balances.csv", "epochs.json")
 	devnettest.RequireText(t, candidate.runScript(1, "lindqvist init"), "needs --epochs")

@@ -42,7 +42,7 @@ function listFields(operation) {
     [isTentative ? "Reason (can change)" : "Reason", joinParts([operation.reason, operation.reason_detail], ": ")],
     ["Decide by", operation.decision_deadline],
     ["Returned", operation.returned_amount],
-    ["ID", operation.id],
+    ["Debtor and ID", `${operation.debtor}/${operation.id}`],
     ["Original", joinParts([operation.original_debtor, operation.original_id], "/")],
     ["Payer", describeParty(operation.payment?.debtor, operation.payment?.debtor_account)],
     ["Payee", describeParty(operation.payment?.creditor, operation.payment?.creditor_account)],
@@ -78,9 +78,17 @@ function describeMatches(operations) {
   if (operations.length === 1) return listFields(operations[0]);
   if (operations.length === 0)
     return [["No result", "This node knows no transfer from or to its member with this reference. That does not mean that it failed."]];
-  return [
-    ["Several matches; enter a debtor and an ID", operations.map(({ debtor, id, amount, currency }) => `${debtor}  ${id}  ${amount} ${currency}`).join("\n")],
-  ];
+  const lines = operations.map((match) =>
+    createHTML(
+      "div",
+      {},
+      drawLink(match),
+      " ",
+      drawStatus(match),
+      ` ${joinParts([formatAmount(match.amount ?? ""), match.currency], " ")} from ${match.debtor}`,
+    ),
+  );
+  return [["Several matches", createHTML("div", {}, ...lines)]];
 }
 
 export async function refreshLookup() {
@@ -103,8 +111,15 @@ function startLookup() {
 }
 
 /** @param {Operation} transfer */
-export function showTransfer(transfer) {
-  getInput("debtor").value = "";
+export function drawLink(transfer) {
+  const link = createHTML("button", { type: "button", class: "link", title: `Show ${transfer.id}` }, `${transfer.id.slice(0, 8)}…`);
+  link.addEventListener("click", () => showTransfer(transfer));
+  return link;
+}
+
+/** @param {Operation} transfer */
+function showTransfer(transfer) {
+  getInput("debtor").value = transfer.type === "transfer" ? "" : transfer.debtor;
   getInput("transfer-id").value = transfer.id;
   getInput("transfer-id").focus();
   followed = transfer;

@@ -4,7 +4,7 @@
 
 import { describeError, fetchJSON, getToken } from "./api.js";
 import { createHTML, formatAmount, formatTime, getElement, getInput, updateChildren } from "./dom.js";
-import { describeMemo, drawStatus, showTransfer } from "./lookup.js";
+import { describeMemo, drawLink, drawStatus } from "./lookup.js";
 
 /** @typedef {(Node | string)[]} Row */
 /** @typedef {{next_cursor?: string, checkpoint?: {is_current: boolean, time: string}}} Page */
@@ -75,13 +75,6 @@ function createTable(id, emptyText, getPath, listRows) {
   previous.addEventListener("click", () => selectPage(cursors.slice(0, -1)));
   next.addEventListener("click", () => selectPage(nextCursor ? [...cursors, nextCursor] : cursors));
   return { refreshTable, resetTable };
-}
-
-/** @param {Operation} transfer */
-function drawLink(transfer) {
-  const link = createHTML("button", { type: "button", class: "link", title: `Show ${transfer.id}` }, `${transfer.id.slice(0, 8)}…`);
-  link.addEventListener("click", () => showTransfer(transfer));
-  return link;
 }
 
 /** @param {Operation} operation @returns {Row} */

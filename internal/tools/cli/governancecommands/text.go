@@ -20,10 +20,10 @@ import (
 )
 
 var outcomeTexts = map[string]string{
-	"":                "was already closed; 'lindqvist governance list' shows whether its change is in effect",
-	outcomeEnacted:    "is enacted, and its change is in effect",
-	outcomeWithdrawn:  "is withdrawn",
-	outcomeNotEnacted: "has since been withdrawn or has expired, so its change is not in effect",
+	"":                "'lindqvist governance list' shows whether its change is in effect",
+	outcomeEnacted:    "it was enacted, and its change is in effect",
+	outcomeWithdrawn:  "it was withdrawn",
+	outcomeNotEnacted: "it has since been withdrawn or has expired, so its change is not in effect",
 }
 
 func (e *environment) printResult(command *cobra.Command, result actionResult) error {
@@ -38,7 +38,7 @@ func (e *environment) printResult(command *cobra.Command, result actionResult) e
 	if result.Proposal != nil {
 		text += formatProposal(result.Proposal)
 	} else if result.Hash != "" {
-		text += fmt.Sprintf("Proposal %s %s.\n", result.Hash, outcomeTexts[result.Outcome])
+		text += fmt.Sprintf("Proposal %s is closed: %s.\n", result.Hash, outcomeTexts[result.Outcome])
 	}
 	_, err := io.WriteString(command.OutOrStdout(), text)
 	return err
