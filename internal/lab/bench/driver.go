@@ -50,6 +50,7 @@ type driver struct {
 
 	mutex         sync.Mutex
 	schedulingLag histogram
+	payrollTraces [][]PayrollRow
 	failureCounts map[string]int // Transfers that were not accepted, by cause.
 	// wrongRefusalCount counts refusals that are not retryable.
 	wrongRefusalCount int
@@ -142,6 +143,9 @@ func (d *driver) startRequest(ctx context.Context, indexes []uint32) {
 		d.schedulingLag.recordLatency(lag)
 		d.mutex.Unlock()
 		d.submitTransfers(ctx, indexes, shouldWait)
+		if first.Kind == workload.KindPayroll {
+			d.tracePayrollFile(ctx, indexes)
+		}
 	})
 }
 

@@ -36,17 +36,18 @@ type Report struct {
 	// NotAccepted counts transfers by the node's problem code, or by why they were not sent.
 	NotAccepted map[string]int `json:"not_accepted"`
 
-	Latency         Latency       `json:"latency"`
-	CreditorLatency Latency       `json:"creditor_latency"`
-	RequestLatency  Latency       `json:"request_latency"`
-	EventLag        Latency       `json:"event_lag"`
-	SchedulingLag   Latency       `json:"scheduling_lag"`
-	WorstMember     string        `json:"worst_member"`
-	WorstMemberP99  Number        `json:"worst_member_p99_seconds"`
-	Phases          []PhaseReport `json:"phases"`
-	Series          []Interval    `json:"series"`
-	PayrollFiles    []Number      `json:"payroll_file_seconds,omitempty"`
-	Recovery        *Recovery     `json:"recovery,omitempty"`
+	Latency         Latency        `json:"latency"`
+	CreditorLatency Latency        `json:"creditor_latency"`
+	RequestLatency  Latency        `json:"request_latency"`
+	EventLag        Latency        `json:"event_lag"`
+	SchedulingLag   Latency        `json:"scheduling_lag"`
+	WorstMember     string         `json:"worst_member"`
+	WorstMemberP99  Number         `json:"worst_member_p99_seconds"`
+	Phases          []PhaseReport  `json:"phases"`
+	Series          []Interval     `json:"series"`
+	PayrollFiles    []Number       `json:"payroll_file_seconds,omitempty"`
+	PayrollTraces   [][]PayrollRow `json:"payroll_traces,omitempty"`
+	Recovery        *Recovery      `json:"recovery,omitempty"`
 
 	Nodes    []NodeReport    `json:"nodes"` // The honest ones.
 	Roles    []RoleReport    `json:"roles"`
@@ -112,6 +113,7 @@ func (d *driver) buildReport(ending ending, result history.Result, checkDuration
 		ThroughputPerSecond: Number(result.EntryCount) / seconds, NotAccepted: d.failureCounts,
 		MeanTransferBytes: computeRatio(d.ledgerMemoBytes.Load(), int64(result.EntryCount)) + computeRatio(d.sampledOverheadBytes.Load(), d.sampledEntryCount.Load()),
 		Latency:           l.overall.summarizeLatency(), CreditorLatency: l.creditor.summarizeLatency(), SchedulingLag: d.schedulingLag.summarizeLatency(),
+		PayrollTraces:  d.payrollTraces,
 		RequestLatency: l.request.summarizeLatency(), EventLag: l.eventLag.summarizeLatency(), ProtocolVersion: spec.ProtocolVersion, Behaviors: d.behaviors,
 		Roles: d.measureRoles(result.EntryCount), Machines: d.measureMachines(), IsHistoryChecked: ending.uncheckedCount == 0,
 		Recovery: d.measureRecovery(l), History: result, CheckSeconds: Number(checkDuration.Seconds()),

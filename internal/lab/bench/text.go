@@ -70,6 +70,10 @@ func (r *Report) writeSeries(output io.Writer) {
 		p99s, rates = append(p99s, p99.String()), append(rates, fmt.Sprintf("%.0f", rate))
 	}
 	fmt.Fprintln(output)
+	for _, rows := range r.PayrollTraces {
+		latest := findLatestTimes(rows)
+		fmt.Fprintf(output, "payroll file, s: accepted %s, sent %s, included %s, final %s\n", latest.Accepted, latest.Sent, latest.Included, latest.Final)
+	}
 	writeWrapped(output, fmt.Sprintf("p99 per %.0f s:", float64(groupSize)*seriesInterval.Seconds()), p99s)
 	writeWrapped(output, "terminal/s:", rates)
 }
