@@ -130,7 +130,11 @@ func (l *benchmarkLedger) takeReservedID() string {
 			}
 			l.reservedIDs = append(l.reservedIDs, transfers[index].ID)
 		}
-		requireValue(l.debtor.SubmitTransfers(l.b.Context(), transfers, untilReserved))
+		for _, result := range requireValue(l.debtor.SubmitTransfers(l.b.Context(), transfers, untilReserved)) {
+			if result.Status != client.StatusReserved {
+				panic(fmt.Sprintf("transfer %+v, expected the status reserved", result.Operation))
+			}
+		}
 		// The creditor's node has every reservation once a later operation of its own is final.
 		requireValue(connectTo(l.endpoints[1]).SubmitTransfer(l.b.Context(), newCentTransfer(uuid.NewString()), untilReserved))
 	}

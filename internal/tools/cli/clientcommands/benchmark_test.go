@@ -21,7 +21,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/clientcommands"
 )
 
-const messageTransactionCount = 2000
+const (
+	messageTransactionCount = 2000
+	// callInterval exceeds the node's minimum interval between fsyncs, which would otherwise be the result.
+	callInterval = 20 * time.Millisecond
+)
 
 // timedCall is one use of a feature, in the form of each interface.
 type timedCall struct {
@@ -53,6 +57,7 @@ func BenchmarkRemittances(b *testing.B) {
 					if clients[call.endpoint] == nil {
 						clients[call.endpoint] = connectTo(call.endpoint)
 					}
+					time.Sleep(callInterval)
 					startTime := time.Now()
 					if _, err := send(call); err != nil {
 						b.Fatal(err)

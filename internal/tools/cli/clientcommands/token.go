@@ -151,13 +151,17 @@ func (e *environment) listApprovals(command *cobra.Command, apiClient *client.Cl
 }
 
 func newApprovalCommand(e *environment, verb, summary, status string) *cobra.Command {
-	command := &cobra.Command{Use: verb + " APPROVAL_ID", Short: summary, Args: usage.RequireArguments(1)}
+	command := &cobra.Command{Use: verb + " APPROVAL_ID...", Short: summary, Args: cobra.MinimumNArgs(1)}
 	command.RunE = e.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
-		approval, err := apiClient.DecideApproval(command.Context(), arguments[0], status)
-		if err != nil {
-			return err
+		var approvals []client.Approval
+		for _, id := range arguments {
+			approval, err := apiClient.DecideApproval(command.Context(), id, status)
+			if err != nil {
+				return fmt.Errorf("stopped at %s, after %d of %d: %w", id, len(approvals), len(arguments), err)
+			}
+			approvals = append(approvals, approval)
 		}
-		return e.printRows(command, &approval, listApprovalRows(approval))
+		return e.printRows(command, &client.ApprovalList{Approvals: approvals}, listApprovalRows(approvals...))
 	})
 	return command
 }

@@ -2,6 +2,7 @@ package clientcommands_test
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -14,7 +15,9 @@ func TestTokenApprovalAndListings(t *testing.T) {
 	payroll := " --token-file " + writeFile(t, "payroll", regexp.MustCompile(`Token: +(\S+)`).FindSubmatch([]byte(output))[1])
 	transfer := "transfer --from usd --to member-001/usd --amount 12.5 --currency USD --id " + transferID + payroll
 	expectError(t, transfer, "approval_required")
+	expectError(t, transfer, "only with --id "+transferID)
 	approvalID := regexp.MustCompile(`[0-9a-f]{64}`).FindString(expectOutput(t, "token approvals", "waiting payroll transfer "+transferID))
+	expectError(t, "token approve "+approvalID+" "+strings.Repeat("0", 64), "after 1 of 2")
 	expectOutput(t, "token approve "+approvalID, "approved")
 	expectOutput(t, transfer, "Status: final")
 	expectOutput(t, "token list", "spent today 12.50")
