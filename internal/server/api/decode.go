@@ -2,12 +2,14 @@ package api
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"reflect"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -27,7 +29,10 @@ const (
 	maxBulkMemoryBytes = 48 << 20
 )
 
-var strictDecoding = json.JoinOptions(json.RejectUnknownMembers(true), json.WithUnmarshalers(json.UnmarshalFunc(decodeTime)))
+var (
+	strictDecoding       = json.RejectUnknownMembers(true)
+	timeCheckingDecoding = json.JoinOptions(strictDecoding, json.WithUnmarshalers(json.UnmarshalFunc(decodeTime)))
+)
 
 // decodeTime refuses the zero time, which would be taken for an absent field.
 func decodeTime(data []byte, instant *time.Time) error {
@@ -49,7 +54,12 @@ func decodeBody(writer http.ResponseWriter, request *http.Request, maxSizeBytes 
 }
 
 func decodeObject(data []byte, destination any) error {
-	if err := json.Unmarshal(data, destination, strictDecoding); err != nil {
+	// decodeTime doubles the cost of every field. A zero time starts with the year 0000 or 0001, possibly escaped.
+	options := strictDecoding
+	if bytes.Contains(data, []byte(`"000`)) || bytes.Contains(data, []byte(`\u0030`)) {
+		options = timeCheckingDecoding
+	}
+	if err := json.Unmarshal(data, destination, options); err != nil {
 		return describeDecodingError(err)
 	}
 	return nil
@@ -104,6 +114,8 @@ func formatPointer(pointer jsontext.Pointer) string {
 	return strings.ToValidUTF8(field[:min(len(field), maxFieldLength)], "?")
 }
 
+var bulkReaderPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, chunkSizeBytes) }}
+
 // itemReader fails once it has supplied maxItemBodyBytes for one item, since the decoder would
 // buffer a value of any size.
 type itemReader struct {
@@ -125,8 +137,11 @@ func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayN
 	if request.ContentLength > maxBulkBodyBytes {
 		return describeDecodingError(&http.MaxBytesError{Limit: maxBulkBodyBytes})
 	}
-	bufferSizeBytes := int(min(uint64(request.ContentLength), chunkSizeBytes)) // An unknown length is -1.
-	reader := &itemReader{Reader: bufio.NewReaderSize(http.MaxBytesReader(writer, request.Body, maxBulkBodyBytes), bufferSizeBytes)}
+	buffered := bulkReaderPool.Get().(*bufio.Reader)
+	buffered.Reset(http.MaxBytesReader(writer, request.Body, maxBulkBodyBytes))
+	defer bulkReaderPool.Put(buffered)
+	defer buffered.Reset(nil)
+	reader := &itemReader{Reader: buffered}
 	// The outer decoder is lenient so that these two errors fail only their item.
 	decoder := jsontext.NewDecoder(reader, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	if err := expectTokens(decoder, arrayName, "{", `"`+arrayName+`"`, "["); err != nil {

@@ -25,7 +25,7 @@ type server struct {
 	*budget
 	directory      atomic.Pointer[memberDirectory]
 	drain          drainState
-	submissionLog  submissionLog
+	submissionLog  *submissionLog
 	problemCounter *prometheus.CounterVec
 
 	responseCounter *prometheus.CounterVec
@@ -61,7 +61,7 @@ func NewHandler(config Config) *Handler {
 			Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"}),
 	}
 	server.denialLogLimiter = rate.NewLimiter(maxDenialLogsPerSecond, maxDenialLogsPerSecond)
-	server.submissionLog.logger = config.Logger
+	server.submissionLog = newSubmissionLog(config.Logger)
 	server.registerMonitoring()
 	requestCounter := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "lindqvist_api_requests_total", Help: "Requests received, by operation."}, []string{"operation"})
@@ -92,7 +92,7 @@ func NewHandler(config Config) *Handler {
 	mux.Handle("/", server.newRouteHandler(route{class: classHealth, ignoresParameters: true, handle: func(writer http.ResponseWriter, request *http.Request) error {
 		return describeUnroutedRequest(mux, writer, request)
 	}}))
-	return &Handler{mux, server.connections, &server.drain, &server.submissionLog}
+	return &Handler{mux, server.connections, &server.drain, server.submissionLog}
 }
 
 func (s *server) newRouteHandler(route route) http.HandlerFunc {

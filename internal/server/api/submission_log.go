@@ -25,8 +25,14 @@ type submissionLog struct {
 	logger *slog.Logger
 
 	mutex sync.Mutex
-	// queuedIDs has at most maxLoggedIDCount IDs for each source. It is nil unless an interval is running.
-	queuedIDs map[submissionSource][]string
+	// queuedIDs has at most maxLoggedIDCount IDs for each source.
+	queuedIDs   map[submissionSource][]string
+	writtenAt   time.Time
+	isScheduled bool // A timer will call flushRecords.
+}
+
+func newSubmissionLog(logger *slog.Logger) *submissionLog {
+	return &submissionLog{logger: logger, queuedIDs: map[submissionSource][]string{}}
 }
 
 func (s *server) logSubmission(request *http.Request, operations []protocol.Operation) {
@@ -38,11 +44,6 @@ func (s *server) logSubmission(request *http.Request, operations []protocol.Oper
 func (l *submissionLog) addOperations(source submissionSource, operations []protocol.Operation) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.queuedIDs == nil {
-		l.queuedIDs = map[submissionSource][]string{}
-		time.AfterFunc(submissionLogInterval, l.endInterval)
-		defer l.writeRecordsLocked()
-	}
 	ids := l.queuedIDs[source]
 	for index := range operations {
 		if len(ids) == maxLoggedIDCount {
@@ -54,18 +55,16 @@ func (l *submissionLog) addOperations(source submissionSource, operations []prot
 	if len(ids) > 0 {
 		l.queuedIDs[source] = ids
 	}
-}
-
-// endInterval starts another interval unless this one was empty.
-func (l *submissionLog) endInterval() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.queuedIDs) == 0 {
-		l.queuedIDs = nil
+	if l.isScheduled {
 		return
 	}
-	l.writeRecordsLocked()
-	time.AfterFunc(submissionLogInterval, l.endInterval)
+	delay := submissionLogInterval - time.Since(l.writtenAt)
+	l.isScheduled = delay > 0
+	if l.isScheduled {
+		time.AfterFunc(delay, l.flushRecords)
+	} else {
+		l.writeRecordsLocked()
+	}
 }
 
 func (l *submissionLog) flushRecords() {
@@ -77,8 +76,10 @@ func (l *submissionLog) flushRecords() {
 func (l *submissionLog) writeRecordsLocked() {
 	for source, ids := range l.queuedIDs {
 		l.writeRecord(source, ids)
+		l.writtenAt = time.Now()
 	}
 	clear(l.queuedIDs)
+	l.isScheduled = false
 }
 
 func (l *submissionLog) writeRecord(source submissionSource, ids []string) {

@@ -18,7 +18,7 @@ import (
 func TestSubmissionLogMergesRecordsAndKeepsEachTokensIDs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var output bytes.Buffer
-		log := submissionLog{logger: slog.New(slog.NewJSONHandler(&output, nil))}
+		log := newSubmissionLog(slog.New(slog.NewJSONHandler(&output, nil)))
 		expected, actual := map[string][]string{}, map[string][]string{}
 		submitOperations := func(tokenName string, count int) {
 			operations := make([]protocol.Operation, count)

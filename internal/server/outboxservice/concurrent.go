@@ -33,7 +33,7 @@ func (s *Service) SubmitConcurrently(ctx context.Context, operations []protocol.
 		}
 	}
 	reportEndedResults()
-	if err := s.waitForSignal(ctx, synced); err != nil {
+	if err := s.waitForSignal(ctx, synced, nil); err != nil {
 		outbox.InterruptResults(results, err)
 	}
 	for isWaiting := options.WaitTimeout > 0; isWaiting; {
@@ -47,7 +47,7 @@ func (s *Service) SubmitConcurrently(ctx context.Context, operations []protocol.
 		if len(unreported) == 0 {
 			return
 		}
-		isWaiting = s.waitForSignal(waitCtx, commitSignal) == nil && waitCtx.Err() == nil
+		isWaiting = s.waitForSignal(waitCtx, commitSignal, nil) == nil && waitCtx.Err() == nil
 	}
 	if options.WaitTimeout > 0 {
 		for chunk := range slices.Chunk(results, outbox.MaxStepOperationCount) {

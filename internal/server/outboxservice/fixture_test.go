@@ -193,7 +193,7 @@ func (f *fixture) submitSigned(operations ...protocol.Operation) []outbox.Result
 func (f *fixture) waitForResults(results []outbox.Result) []outbox.Result {
 	ctx, cancel := context.WithTimeout(f.t.Context(), testTimeout)
 	defer cancel()
-	f.WaitUntilTerminal(ctx, results)
+	f.WaitUntilTerminal(ctx, results, nil)
 	requireError(f.t, nil, ctx.Err())
 	return results
 }

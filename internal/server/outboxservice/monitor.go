@@ -15,12 +15,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-const (
-	// timelineGenerationSize is the least number of timelines that a timelineCache keeps. It holds at most twice as many.
-	timelineGenerationSize = 100_000
-	// slowOperationMs selects the timelines that operators ask about, which faster ones never evict.
-	slowOperationMs = 3000
-)
+// slowOperationMs selects the timelines that operators ask about, which faster ones never evict.
+const slowOperationMs = 3000
 
 type stage uint8
 
@@ -36,26 +32,16 @@ const (
 // has no time of acceptance.
 type timeline [stageCount]int64
 
-type timelineCache struct {
-	current, previous map[protocol.OperationKey]timeline
-}
-
-func (c *timelineCache) addTimeline(key protocol.OperationKey, times timeline) {
-	if c.current == nil || len(c.current) == timelineGenerationSize {
-		c.current, c.previous = make(map[protocol.OperationKey]timeline, len(c.current)), c.current
-	}
-	c.current[key] = times
-}
-
 // paymentMonitor observes the operations that this node accepted. Nothing in it is durable or affects them.
 type paymentMonitor struct {
 	config          *Config
 	startTimeMs     int64
 	finalitySeconds prometheus.Histogram
 	outcomes        *prometheus.CounterVec
+	finalOutcomes   prometheus.Counter // The usual element of outcomes.
 
 	mutex         sync.Mutex
-	pending       map[protocol.OperationKey]timeline // The outbox's limits bound it.
+	pending       map[protocol.OperationKey]*timeline // The outbox's limits bound it.
 	pendingCounts [protocol.MaxMemberCount]int32
 	fast, slow    timelineCache
 	accounts      accountWatch
@@ -64,7 +50,7 @@ type paymentMonitor struct {
 func newPaymentMonitor(config *Config) *paymentMonitor {
 	factory := promauto.With(config.Registerer)
 	m := &paymentMonitor{
-		config: config, startTimeMs: config.GetTime().UnixMilli(), pending: map[protocol.OperationKey]timeline{},
+		config: config, startTimeMs: config.GetTime().UnixMilli(), pending: map[protocol.OperationKey]*timeline{},
 		accounts: accountWatch{accounts: map[string]*watchedAccount{}, getBalance: func(name string) (uint64, bool) {
 			account, exists := config.Store.GetAccount(config.Self, []byte(name))
 			return account.Balance, exists
@@ -77,7 +63,7 @@ func newPaymentMonitor(config *Config) *paymentMonitor {
 			Name: "lindqvist_transfer_outcomes_total", Help: "Transfers that this node accepted, by outcome and ISO 20022 reason.",
 		}, []string{"status", "reason"}),
 	}
-	m.outcomes.WithLabelValues(outbox.StatusFinal.String(), "")
+	m.finalOutcomes = m.outcomes.WithLabelValues(outbox.StatusFinal.String(), "")
 	for outcome := range protocol.Outcome(math.MaxUint8) { // Prometheus sees no increase in a first sample.
 		if reason, _ := outcome.GetReason(); reason != "" {
 			m.outcomes.WithLabelValues(outbox.StatusRejected.String(), reason)
@@ -98,7 +84,7 @@ func (m *paymentMonitor) ObserveAttempt(now time.Time, operation *protocol.Opera
 	if !isRestored {
 		times[stageAccepted] = now.UnixMilli()
 	}
-	m.pending[operation.GetKey()] = times
+	m.pending[operation.GetKey()] = &times
 	m.pendingCounts[operation.Member]++
 	if operation.Kind == protocol.KindTransfer && operation.Member == m.config.Self {
 		m.accounts.recordDebit(now, operation.DebitAccount, operation.Amount)
@@ -110,7 +96,7 @@ func (m *paymentMonitor) ObserveResolution(operation *protocol.Operation, resolu
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	key, nowMs := operation.GetKey(), m.config.GetTime().UnixMilli()
-	times, hasPosition := m.pending[key], resolution.Err == nil && resolution.Status.HasPosition()
+	times, hasPosition := *cmp.Or(m.pending[key], &timeline{}), resolution.Err == nil && resolution.Status.HasPosition()
 	delete(m.pending, key)
 	m.pendingCounts[operation.Member]--
 	durationMs := nowMs - m.getAcceptanceTimeMs(times)
@@ -127,7 +113,11 @@ func (m *paymentMonitor) ObserveResolution(operation *protocol.Operation, resolu
 	if operation.Kind != protocol.KindTransfer {
 		return
 	}
-	m.outcomes.WithLabelValues(getOutcomeLabels(resolution)).Inc()
+	if hasPosition && resolution.Status == outbox.StatusFinal {
+		m.finalOutcomes.Inc()
+	} else {
+		m.outcomes.WithLabelValues(getOutcomeLabels(resolution)).Inc()
+	}
 	if hasPosition {
 		m.finalitySeconds.Observe(float64(durationMs) / 1000)
 	}
@@ -164,7 +154,6 @@ func (m *paymentMonitor) recordStage(now time.Time, reached stage, batches []*pr
 			key := batch.Operations[index].GetKey()
 			if times, isPending := m.pending[key]; isPending && times[reached] == 0 {
 				times[reached] = now.UnixMilli()
-				m.pending[key] = times
 			}
 		}
 	}
@@ -175,7 +164,7 @@ func (m *paymentMonitor) getOldestPendingAge() (age time.Duration) {
 	defer m.mutex.Unlock()
 	nowMs := m.config.GetTime().UnixMilli()
 	for _, times := range m.pending {
-		age = max(age, time.Duration(nowMs-m.getAcceptanceTimeMs(times))*time.Millisecond)
+		age = max(age, time.Duration(nowMs-m.getAcceptanceTimeMs(*times))*time.Millisecond)
 	}
 	return age
 }
@@ -195,8 +184,8 @@ func (s *Service) FindTimeline(key protocol.OperationKey) *client.Timeline {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var latest timeline
-	for _, table := range []map[protocol.OperationKey]timeline{m.pending, m.fast.current, m.fast.previous, m.slow.current, m.slow.previous} {
-		if times := table[key]; times[stageAccepted] > latest[stageAccepted] {
+	for _, times := range []timeline{*cmp.Or(m.pending[key], &timeline{}), m.fast.findTimeline(key), m.slow.findTimeline(key)} {
+		if times[stageAccepted] > latest[stageAccepted] {
 			latest = times
 		}
 	}

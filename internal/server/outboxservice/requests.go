@@ -70,18 +70,18 @@ func endAdmission(options outbox.SubmitOptions) {
 // order a request wakes once.
 func (s *Service) finishSubmission(ctx context.Context, results []outbox.Result, synced outbox.Signal, waitTimeout time.Duration) []outbox.Result {
 	if waitTimeout > 0 {
-		ctx, cancel := context.WithTimeout(ctx, waitTimeout)
-		defer cancel()
-		s.WaitUntilTerminal(ctx, results)
+		timer := time.NewTimer(waitTimeout) // A derived context costs several times as much.
+		defer timer.Stop()
+		s.WaitUntilTerminal(ctx, results, timer.C)
 	}
-	if err := s.waitForSignal(ctx, synced); err != nil {
+	if err := s.waitForSignal(ctx, synced, nil); err != nil {
 		outbox.InterruptResults(results, err)
 	}
 	return results
 }
 
-// waitForSignal returns nil once signal, which may be nil, has occurred.
-func (s *Service) waitForSignal(ctx context.Context, signal outbox.Signal) error {
+// waitForSignal returns nil once signal, which may be nil, has occurred. timeout may be nil.
+func (s *Service) waitForSignal(ctx context.Context, signal outbox.Signal, timeout <-chan time.Time) error {
 	if signal == nil {
 		return nil
 	}
@@ -91,6 +91,8 @@ func (s *Service) waitForSignal(ctx context.Context, signal outbox.Signal) error
 		return nil
 	case <-ctx.Done():
 		err = ctx.Err()
+	case <-timeout:
+		return context.DeadlineExceeded // It fires only once, so the caller must learn of it.
 	case <-s.stopped:
 		err = s.err
 	}
@@ -111,7 +113,7 @@ func (s *Service) GetState(key protocol.OperationKey) (_ outbox.State, isFound b
 		result, isFound, err = s.machine.FindState(key)
 		synced = s.machine.RequestSync([]outbox.Result{result}, 0)
 	})
-	return result.State, isFound, cmp.Or(err, s.waitForSignal(context.Background(), synced))
+	return result.State, isFound, cmp.Or(err, s.waitForSignal(context.Background(), synced, nil))
 }
 
 // WaitForKey is GetState, but it waits until the key is known and terminal, or until ctx ends.
@@ -157,13 +159,17 @@ func (s *Service) GetLastExpirySequence() uint64 {
 }
 
 // WaitUntilTerminal updates results, which Submit or SubmitBatch returned, until each is terminal
-// or has an error. If ctx ends first, the others have their current state.
-func (s *Service) WaitUntilTerminal(ctx context.Context, results []outbox.Result) {
+// or has an error. If ctx ends or timeout fires first, the others have their current state.
+func (s *Service) WaitUntilTerminal(ctx context.Context, results []outbox.Result, timeout <-chan time.Time) {
+	var err error
 	for chunk := range slices.Chunk(results, outbox.MaxStepOperationCount) {
 		for index := 0; index < len(chunk); {
 			var resolved outbox.Signal
 			s.runStep(func() { index, resolved = s.machine.CopyResolutions(chunk, index) })
-			if err := s.waitForSignal(ctx, resolved); err != nil {
+			if err == nil {
+				err = s.waitForSignal(ctx, resolved, timeout)
+			}
+			if err != nil {
 				s.runStep(func() { s.machine.RefreshResults(chunk[index:]) })
 				break
 			}

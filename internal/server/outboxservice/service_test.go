@@ -89,7 +89,7 @@ func TestTentativeStatusFollowsReorganizations(t *testing.T) {
 		{[]*protocol.Batch{foreign, own}, outbox.StatusTentative, 1},
 	} {
 		f.HandleTentativeChain([]*ledger.Diff{f.buildDiff(1, step.batches...)})
-		f.WaitUntilTerminal(endedContext, results)
+		f.WaitUntilTerminal(endedContext, results, nil)
 		state, _, err := f.GetState(own.Operations[0].GetKey())
 		for _, actual := range []outbox.Result{results[0], f.submitOperations(newTransfer(1, 5, 0))[0], {State: state, Err: err}} {
 			if actual.Err != nil || actual.Status != step.status || actual.Position != step.position {

@@ -29,14 +29,16 @@ func newLogQueue(output io.Writer) *logQueue {
 	q := &logQueue{tasks: make(chan func(), maxQueuedLogRecordCount), output: output, droppedRecords: prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "lindqvist_log_dropped_records_total", Help: "Log records that were lost because standard error was full or closed."})}
 	go func() {
+		var writtenAt time.Time
 		for runTask := range q.tasks {
+			time.Sleep(time.Until(writtenAt.Add(logWriteInterval)))
 			runTask()
 			for range len(q.tasks) {
 				(<-q.tasks)()
 			}
 			if len(q.batch) > 0 {
 				q.writeBatch()
-				time.Sleep(logWriteInterval)
+				writtenAt = time.Now()
 			}
 		}
 	}()
