@@ -22,11 +22,6 @@ const (
 	deferredBytesPerSecond = 2 << 20
 	stalledBytesPerSecond  = 64 << 10
 	minDeferredCostBytes   = 8 << 10
-
-	// In each slot, the batches of oldBranchSpeed slots of an old branch are resent, or half as many while the
-	// network is busy. All members together thus resend a fixed multiple of their earlier load, whatever their
-	// number and sizes (journal/split-backlog.md).
-	oldBranchSpeed = 4
 )
 
 // batchHandle refers to a batch from a queue or dispatch. It is invalid once the batch is included.
@@ -311,11 +306,7 @@ func (r *Router) collectOldBranch(now time.Time) {
 	}
 	if !now.Before(r.oldBranchDueAt) {
 		r.oldBranchDueAt = now.Add(r.config.Network.GetSlotDuration())
-		slotCount := protocol.Slot(oldBranchSpeed)
-		if r.isBusy() {
-			slotCount /= 2
-		}
-		r.collectOldSlots(now, slotCount)
+		r.collectOldSlots(now, protocol.Slot(r.allowance.GetBacklogSpeed()))
 	}
 	r.lowerDeadline(r.oldBranchDueAt)
 }

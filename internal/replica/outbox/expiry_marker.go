@@ -28,7 +28,7 @@ const (
 func (m *Machine) requestMarker(passed *record) bool {
 	key, finalTimeMs := passed.operation.GetKey(), m.getFinalTimeMs()
 	switch {
-	case passed.markerDeadlineMs >= finalTimeMs:
+	case passed.markerDeadlineMs >= finalTimeMs, m.markerPacer.isPostponed(passed):
 	case key.Member == m.config.Self && !ledger.HasAuthority(m.final.Configuration, key.Member, m.getSigningKey(), protocol.KindExpiryMarker):
 		passed.markerDeadlineMs = untilNextEpochMs
 	case key.Member == m.config.Self:

@@ -124,6 +124,7 @@ type Machine struct {
 	admitted         leakyBucket
 	peak             submission.PeakBucket
 	debits           debitSums
+	markerPacer      markerPacer
 	orderedRequests  []*orderedRequest
 	forwardedDigests map[protocol.Hash]bool // Of the current sweep.
 

@@ -43,6 +43,10 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 			m.minExpiryMs = min(m.minExpiryMs, pending.getCheckTimeMs())
 		}
 	}
+	m.markerPacer.advanceLimit(finalTimeMs, m.router, due)
+	if !checksAll && m.markerPacer.maxExpiryMs < finalTimeMs {
+		due, m.minExpiryMs = slices.DeleteFunc(due, m.markerPacer.isPostponed), m.markerPacer.maxExpiryMs
+	}
 	// The order of the effects must not depend on that of the map.
 	slices.SortFunc(due, func(a, b *record) int {
 		return cmp.Or(bytes.Compare(a.operation.ID[:], b.operation.ID[:]), cmp.Compare(a.operation.Member, b.operation.Member))
