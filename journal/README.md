@@ -77,6 +77,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Recovering the member's history after a snapshot](backfill.md)
 - [Backing up a running node](backup.md)
 - [Authenticating backups](backup-authentication.md)
+- [Verifying a backup that has no signature](backup-verification.md)
 - [Disk errors](disk-errors.md)
 
 ## API and clients
@@ -87,6 +88,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Waking the requests that a commit resolves](request-wakeups.md)
 - [Listings whose cost does not grow with the ledger](listings.md)
 - [Token limits that hold for a member with several nodes](token-limits.md)
+- [Revoking a token at every node of a member](token-revocation.md)
 - [Client failover](client-failover.md)
 - [Verifying another member's node](failover-verification.md)
 - [Secondary nodes and failover within a member](secondary-nodes.md)

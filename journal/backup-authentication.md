@@ -25,9 +25,7 @@ Released backups must restore, and an attacker can strip a signature, so that pa
 "trust this backup" would be passed by every operator who has just lost a disk. The restore instead moves everything in
 the outbox except the expiries to `unconfirmed/`. Clients already had to repeat non-terminal transfers after a restore.
 
-The rest of such a backup is installed unverified. Discarding its state and replaying would lose the member's pruned
-history, the main reason to have a backup. A forged state makes that one node wrong, and as a signer Byzantine, but moves
-no money on the ledger. Detecting it needs checkpoints that commit to balances.
+The rest of such a backup was at first installed unverified. It is now [checked against its certificates](backup-verification.md).
 
 ## Recycled write-ahead logs
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/server/node"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
@@ -127,8 +128,11 @@ func startRestoredNode(t *testing.T, directory, member string, archive io.Reader
 	nodeConfig, err := config.Load(filepath.Join(directory, member, "node.toml"), t.Output())
 	devnettest.RequireNoError(t, err)
 	devnettest.RequireNoError(t, os.RemoveAll(nodeConfig.DataDirectory))
-	_, err = node.Restore(nodeConfig, archive)
+	summary, err := node.Restore(t.Context(), nodeConfig, archive)
 	devnettest.RequireNoError(t, err)
+	if len(summary.SigningKeys) == 0 { // No signer can attest its snapshot to an isolated node.
+		devnettest.RequireNoError(t, os.Remove(filepath.Join(nodeConfig.DataDirectory, "snapshots", snapshot.UnconfirmedFileName)))
+	}
 	return startIsolatedNode(t, directory, member)
 }
 

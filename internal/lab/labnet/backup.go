@@ -70,6 +70,6 @@ func restoreBackup(target devnet.Node) error {
 	if err := os.RemoveAll(target.DataDirectory); err != nil {
 		return err
 	}
-	_, err = node.Restore(nodeConfig, archive)
+	_, err = node.Restore(context.Background(), nodeConfig, archive)
 	return err
 }

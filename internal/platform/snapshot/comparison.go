@@ -11,7 +11,7 @@ import (
 )
 
 // A checkpoint's state hash reveals a wrong value when execution first writes it. Comparing manifests reveals one
-// that nothing has used yet, as after a forged backup, a false snapshot or a memory error.
+// that nothing has used yet, as after a memory error or a restore from a false snapshot.
 const (
 	// comparisonInterval leaves the signers time to write the same snapshot.
 	comparisonInterval = 15 * time.Second
@@ -28,7 +28,7 @@ type comparisonState struct {
 }
 
 func (s *Service) compareIfDue(ctx context.Context) error {
-	if s.isHeadOld() || time.Since(s.comparison.attemptedAt) < comparisonInterval {
+	if s.isHeadOld() || (time.Since(s.comparison.attemptedAt) < comparisonInterval && !s.IsStateUnconfirmed()) {
 		return nil
 	}
 	s.comparison.attemptedAt = time.Now()
@@ -43,12 +43,13 @@ func (s *Service) compareLatestSnapshot(ctx context.Context) error {
 		return nil
 	}
 	own := snapshots[len(snapshots)-1]
-	if own.Height <= s.comparison.confirmedHeight || !own.Checkpoint.IsVersion2() {
+	isDue := own.Height > s.comparison.confirmedHeight && own.Checkpoint.IsVersion2()
+	if !isDue && !s.IsStateUnconfirmed() {
 		return nil
 	}
 	s.epochs.addStoredTransitions(s.State)
 	offered := s.epochs.countOffers(s.collectOffers(ctx, comparisonProbeCount), own.Height)
-	if len(offered.selectConflict(own).attesters) > 0 {
+	if len(offered.selectConflict(own).attesters) > 0 || s.IsStateUnconfirmed() {
 		offered = s.epochs.countOffers(s.collectOffers(ctx, math.MaxInt), own.Height)
 	}
 	conflict := offered.selectConflict(own)
@@ -59,7 +60,7 @@ func (s *Service) compareLatestSnapshot(ctx context.Context) error {
 		s.comparison.confirmedHeight = own.Height
 		s.metrics.confirmedHeight.Set(float64(own.Height))
 	}
-	return nil
+	return s.confirmState(offered.attestations[own], offered.threshold)
 }
 
 // selectConflict returns t with the most attested snapshot that has the height of own and differs from it.
@@ -83,7 +84,7 @@ func (s *Service) describeConflict(ctx context.Context, own Descriptor, conflict
 	detail := fmt.Sprintf("the manifest at height %d is %s, but %d signers attest %s", own.Height, own.Manifest, len(conflict.attesters), conflict.snapshot.Manifest)
 	if bytes.Equal(actual.summary, expected.summary) && slices.Equal(actual.accounts, expected.accounts) && slices.Equal(actual.keyedState, expected.keyedState) {
 		s.comparison.confirmedHeight = own.Height
-		return fmt.Errorf("%s, which has the same state but other IDs or block records", detail)
+		return errors.Join(fmt.Errorf("%s, which has the same state but other IDs or block records", detail), s.confirmState(conflict.attesters, conflict.threshold))
 	}
 	return fmt.Errorf("%w: %s; keep the data directory for analysis, and restore a backup or start with an empty state", ErrStateDiverged, detail)
 }

@@ -25,6 +25,10 @@ const (
 	installFileName = "install"
 	// joiningFileName exists from a start with an empty state until the node has caught up once.
 	joiningFileName = "joining"
+	// UnconfirmedFileName exists while Service.IsStateUnconfirmed.
+	UnconfirmedFileName = "unconfirmed"
+	// replayDirectoryName holds a temporary state store during VerifyRestoredState.
+	replayDirectoryName = "replay"
 )
 
 // errDamagedChunk is an ErrCorrupt that does not concern the node's own state.

@@ -97,22 +97,26 @@ func (c *testCluster) signStatement(statement protocol.Statement) *protocol.Cert
 	return certificate
 }
 
+func (c *testCluster) newStateConfig(member protocol.MemberIndex, fs vfs.FS, blocks *blockstore.Store) statestore.Config {
+	return statestore.Config{
+		Directory: "/state", FS: fs, Network: protocol.NewNetwork(c.fixture.Genesis), Self: member, Blocks: blocks, CapturesSnapshots: true, Logger: slog.New(slog.DiscardHandler),
+		OpenBalances: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.fixture.Balances)), nil },
+	}
+}
+
 // startNode opens member's stores on fs as a node does, and runs its server.
 func (c *testCluster) startNode(member protocol.MemberIndex, fs *vfs.MemFS) *testNode {
-	t, logger, network := c.t, slog.New(slog.DiscardHandler), protocol.NewNetwork(c.fixture.Genesis)
+	t, logger := c.t, slog.New(slog.DiscardHandler)
 	t.Helper()
 	blocks, err := blockstore.Open(fs, "/blocks", logger)
 	require.NoError(t, err)
-	directory, stateConfig := Directory{fs, "/snapshots"}, statestore.Config{
-		Directory: "/state", FS: fs, Network: network, Self: member, Blocks: blocks, CapturesSnapshots: true, Logger: logger,
-		OpenBalances: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.fixture.Balances)), nil },
-	}
+	directory, stateConfig := Directory{fs, "/snapshots"}, c.newStateConfig(member, fs, blocks)
 	require.NoError(t, directory.InstallPending(stateConfig, blocks))
 	state, err := statestore.Open(stateConfig)
 	require.NoError(t, err)
 	service, err := Open(Config{
 		GetTime: time.Now, GetEarliestTime: time.Now,
-		Directory: directory, Network: network, Self: member, Signer: protocoltest.GetSigner(member, "consensus"), State: state, Blocks: blocks,
+		Directory: directory, Network: stateConfig.Network, Self: member, Signer: protocoltest.GetSigner(member, "consensus"), State: state, Blocks: blocks,
 		Peers: c, Send: func(envelope protocol.Envelope) { c.deliverEnvelope(member, envelope) }, Logger: logger,
 	})
 	require.NoError(t, err)

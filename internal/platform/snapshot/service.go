@@ -78,6 +78,7 @@ type Service struct {
 	comparison                   comparisonState
 	scrub                        scrubState
 	isUndecided, isDownloading   atomic.Bool
+	isUnconfirmed                atomic.Bool
 	chunkCount, storedChunkCount atomic.Int64 // Of the download.
 }
 
@@ -105,6 +106,8 @@ func Open(config Config) (*Service, error) {
 	_, err = directory.FS.Stat(directory.getPath(joiningFileName))
 	s.join = joinState{isJoining: err == nil, undecidedSince: time.Now(), headHeight: head.Height, advancedAt: time.Now()}
 	s.isUndecided.Store(s.join.isJoining && s.isHeadOld())
+	_, err = directory.FS.Stat(directory.getPath(UnconfirmedFileName))
+	s.isUnconfirmed.Store(!errors.Is(err, os.ErrNotExist))
 	s.metrics = newMetrics(s)
 	return s, nil
 }

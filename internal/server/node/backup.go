@@ -1,17 +1,21 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -59,8 +63,8 @@ func (k *Keys) ListBackupSigners() (signers []protocol.Signer) {
 
 // Restore fills the empty data directory of config from a backup of the same member and ledger. After
 // an error or a crash, no node can start from what it has written. The node resends the pending
-// operations only of a backup that is signed by config.Keys.ListBackupSigners.
-func Restore(config Config, archive io.Reader) (summary backup.Summary, err error) {
+// operations only of a backup that is signed by config.Keys.ListBackupSigners. Any other has its ledger verified.
+func Restore(ctx context.Context, config Config, archive io.Reader) (summary backup.Summary, err error) {
 	directory := config.DataDirectory
 	lock, err := lockDirectory(directory)
 	if err != nil {
@@ -70,7 +74,7 @@ func Restore(config Config, archive io.Reader) (summary backup.Summary, err erro
 	if err := startRestore(directory); err != nil {
 		return summary, err
 	}
-	if summary, err = extractArchive(config, archive); err != nil {
+	if summary, err = extractArchive(ctx, config, archive); err != nil {
 		if removalErr := removeData(directory); removalErr != nil {
 			return summary, errors.Join(err, removalErr)
 		}
@@ -115,7 +119,7 @@ func removeData(directory string) error {
 	return errors.Join(err, durablefile.SyncDirectory(vfs.Default, directory))
 }
 
-func extractArchive(config Config, archive io.Reader) (backup.Summary, error) {
+func extractArchive(ctx context.Context, config Config, archive io.Reader) (backup.Summary, error) {
 	hasIdentity := false
 	summary, err := backup.ReadArchive(archive, func(name string, content io.Reader) error {
 		if isExcludedFromBackup(name) {
@@ -134,9 +138,29 @@ func extractArchive(config Config, archive io.Reader) (backup.Summary, error) {
 		err = fmt.Errorf("%w: it has no file %q", backup.ErrDamaged, identityFileName)
 	}
 	if err == nil && !summary.IsSignedBy(config.Keys.ListBackupSigners()) {
-		err = quarantineOutbox(config.DataDirectory)
+		err = errors.Join(quarantineOutbox(config.DataDirectory), verifyRestoredLedger(ctx, config))
 	}
 	return summary, err
+}
+
+// verifyRestoredLedger checks the ledger of an unauthenticated backup, and rebuilds the indexes that a node can.
+func verifyRestoredLedger(ctx context.Context, config Config) (err error) {
+	config.Logger = slog.New(slog.DiscardHandler)
+	n := &node{Config: config, network: protocol.NewNetwork(config.Genesis), registry: prometheus.NewRegistry(), fileSystem: backup.NewFileSystem(vfs.Default)}
+	err = errors.Join(describeDirectory(config).Migrate(), n.findSelf())
+	for _, name := range rebuildableIndexNames {
+		err = errors.Join(err, os.RemoveAll(n.getPath(name)))
+	}
+	if err == nil {
+		n.blocks, err = blockstore.Open(n.fileSystem, n.getPath(blocksDirectoryName), n.Logger)
+	}
+	if err == nil {
+		err = errors.Join(n.getSnapshotDirectory().VerifyRestoredState(ctx, n.newStateConfig()), n.blocks.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("the backup is not signed by this node's keys, and its ledger fails verification: %w; use another backup, or start with an empty data directory", err)
+	}
+	return nil
 }
 
 // quarantineOutbox moves all of the outbox that could make the node sign. The expiries are terminal.

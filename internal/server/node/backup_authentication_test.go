@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
@@ -57,10 +59,46 @@ func TestAlteredBackupCannotMakeTheNodeSignATransfer(t *testing.T) {
 	c.nodes[debtor].stopNode()
 	config := c.nodes[debtor].config
 	config.DataDirectory = t.TempDir()
-	_, err = Restore(config, altered)
+	_, err = Restore(t.Context(), config, altered)
 	requireNoError(t, err)
 	c.nodes[debtor] = c.startNode(debtor, config)
 	c.waitUntilReady()
 	c.waitForFinality(5 * time.Second)
 	c.assertOpeningBalance(debtor)
+}
+
+func TestUnsignedBackupWithoutOldHistoryGivesNoBalanceUntilTheSignersAttestIt(t *testing.T) {
+	testtier.RequireFull(t)
+	c := startCluster(t, func(_ protocol.MemberIndex, config *Config) {
+		config.Genesis.Timing.MergeDepthMs, config.Genesis.Timing.EpochGraceMs = 4000, 4000
+	})
+	c.waitForFinality(6 * time.Second)
+	c.nodes[testPlainMember].stopNode()
+	config := c.nodes[testPlainMember].config
+	config.DataDirectory, config.History.MaxReplayEntryCount = t.TempDir(), 0
+	c.nodes[testPlainMember] = c.startNode(testPlainMember, config)
+	c.waitUntilReady()
+	archive, err := c.nodes[testPlainMember].OpenBackup(t.Context())
+	requireNoError(t, err)
+	defer archive.Close()
+	config.DataDirectory = t.TempDir()
+	_, err = Restore(t.Context(), config, addOutboxOperations(t, archive, nil))
+	requireNoError(t, err)
+	c.nodes[testPlainMember].stopNode()
+
+	var canAskSigners atomic.Bool
+	config.Hooks.WrapSend = func(send func(protocol.Envelope)) func(protocol.Envelope) {
+		return func(envelope protocol.Envelope) {
+			if canAskSigners.Load() || envelope.Message.GetType().GetRange() != protocol.FirstSnapshotMessageType {
+				send(envelope)
+			}
+		}
+	}
+	c.nodes[testPlainMember] = c.startNode(testPlainMember, config)
+	c.waitForFinality(2 * time.Second)
+	_, err = c.nodes[testPlainMember].GetAccount(t.Context(), config.Member, "usd")
+	require.ErrorContains(t, err, "waiting for the signers to attest")
+	canAskSigners.Store(true)
+	c.waitUntilReady()
+	c.assertOpeningBalance(testPlainMember)
 }

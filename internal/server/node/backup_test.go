@@ -23,7 +23,7 @@ func buildArchive(t *testing.T, config Config, member string, signers ...protoco
 	t.Helper()
 	directory := t.TempDir()
 	if err := errors.Join(Initialize(directory), describeDirectory(Config{DataDirectory: directory, Genesis: config.Genesis, Member: member}).Migrate(),
-		writeNewFile(filepath.Join(directory, blocksDirectoryName, "log"), strings.NewReader("blocks")),
+		writeNewFile(filepath.Join(directory, blocksDirectoryName, "notes"), strings.NewReader("blocks")),
 		writeNewFile(filepath.Join(directory, outboxDirectoryName, "log"), strings.NewReader("operations"))); err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +44,7 @@ func TestRestoreKeepsNoVoteLogAndNoPartialResult(t *testing.T) {
 	archive := buildArchive(t, config, config.Member, config.Keys.ListBackupSigners()...)
 	requireRestore := func(input io.Reader, expectedMessage string, expectedNames ...string) {
 		t.Helper()
-		_, err := Restore(config, input)
+		_, err := Restore(t.Context(), config, input)
 		actualNames, _ := listData(config.DataDirectory)
 		if (err == nil) != (expectedMessage == "") || (err != nil && !strings.Contains(err.Error(), expectedMessage)) ||
 			!slices.Equal(actualNames, expectedNames) || checkRestoreIsComplete(config.DataDirectory) != nil {
@@ -67,7 +67,7 @@ func TestRestoreKeepsNoVoteLogAndNoPartialResult(t *testing.T) {
 }
 
 func TestOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {
-	keys := Keys{Identity: [32]byte{1}, Payment: &[32]byte{2}, Rotated: RotatedKeys{Payment: [][32]byte{{3}}}}
+	keys := Keys{Identity: [32]byte{1}, Payment: &[32]byte{2}, Memo: [][32]byte{{4}}, Rotated: RotatedKeys{Payment: [][32]byte{{3}}}}
 	identity, retired, current := protocol.NewSigner(keys.Identity), protocol.NewSigner(*keys.Payment), protocol.NewSigner(keys.Rotated.Payment[0])
 	for name, test := range map[string]struct {
 		signers           []protocol.Signer
@@ -78,10 +78,13 @@ func TestOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {
 		"retired payment key": {[]protocol.Signer{retired}, UnconfirmedDirectoryName},
 		"both payment keys":   {[]protocol.Signer{retired, current}, outboxDirectoryName},
 	} {
-		config := Config{Genesis: protocoltest.NewFixture(4, 4, 4).Genesis, Member: "member-000", DataDirectory: t.TempDir(), Keys: keys}
-		_, restoreErr := Restore(config, bytes.NewReader(buildArchive(t, config, config.Member, test.signers...)))
+		fixture := protocoltest.NewFixture(4, 4, 4)
+		config := Config{Genesis: fixture.Genesis, BalancesFile: filepath.Join(t.TempDir(), "balances.csv"), Member: "member-000", DataDirectory: t.TempDir(), Keys: keys}
+		requireNoError(t, os.WriteFile(config.BalancesFile, fixture.Balances, 0o600))
+		_, restoreErr := Restore(t.Context(), config, bytes.NewReader(buildArchive(t, config, config.Member, test.signers...)))
 		actual, globErr := filepath.Glob(filepath.Join(config.DataDirectory, "*", "log"))
-		expected := []string{filepath.Join(config.DataDirectory, blocksDirectoryName, "log"), filepath.Join(config.DataDirectory, test.expectedDirectory, "log")}
+		actual = slices.DeleteFunc(actual, func(path string) bool { return path == filepath.Join(config.DataDirectory, blocksDirectoryName, "log") })
+		expected := []string{filepath.Join(config.DataDirectory, test.expectedDirectory, "log")}
 		if err := errors.Join(restoreErr, globErr); err != nil || !slices.Equal(expected, actual) {
 			t.Errorf("%s: logs %q and error %v, expected %q", name, actual, err, expected)
 		}

@@ -163,6 +163,14 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 
 func (n *node) getPath(name string) string { return filepath.Join(n.DataDirectory, name) }
 
+func (n *node) newStateConfig() statestore.Config {
+	return statestore.Config{
+		Directory: n.getPath(stateDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.member, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
+		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) }, CapturesSnapshots: true, MaxIDFilterSizeBytes: n.MaxIDFilterSizeBytes,
+		NewReferences: api.NewReferenceFactory(n.member, n.Keys.Memo),
+	}
+}
+
 func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	lock, err := lockDirectory(n.DataDirectory)
 	if err != nil {
@@ -185,11 +193,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 		return stored, err
 	}
 	n.closers = append(n.closers, n.blocks)
-	stateConfig := statestore.Config{
-		Directory: n.getPath(stateDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.member, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
-		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) }, CapturesSnapshots: true, MaxIDFilterSizeBytes: n.MaxIDFilterSizeBytes,
-		NewReferences: api.NewReferenceFactory(n.member, n.Keys.Memo),
-	}
+	stateConfig := n.newStateConfig()
 	if err := n.getSnapshotDirectory().InstallPending(stateConfig, n.blocks); err != nil {
 		return stored, err
 	}

@@ -89,10 +89,12 @@ func locateCorruption(err error, dataDirectory string) (store, entry string) {
 	return store, entry
 }
 
-// findCorruptIndex returns the index that err reports as corrupt, relative to dataDirectory, or "". Every
-// node, even a pruned one, rebuilds such an index without a loss.
+// rebuildableIndexNames are the paths in a data directory that every node, even a pruned one, rebuilds without a loss.
+var rebuildableIndexNames = []string{filepath.Join(blocksDirectoryName, blockstore.IndexDirectory), filepath.Join(stateDirectoryName, statestore.HistoryIndexDirectory)}
+
+// findCorruptIndex returns the element of rebuildableIndexNames that err reports as corrupt, or "".
 func findCorruptIndex(err error, dataDirectory string) string {
-	for _, name := range []string{filepath.Join(blocksDirectoryName, blockstore.IndexDirectory), filepath.Join(stateDirectoryName, statestore.HistoryIndexDirectory)} {
+	for _, name := range rebuildableIndexNames {
 		relativePath, relativeErr := filepath.Rel(filepath.Join(dataDirectory, name), durablefile.FindCorruptPath(err))
 		if relativeErr == nil && filepath.IsLocal(relativePath) {
 			return name

@@ -128,6 +128,10 @@ func (n *node) GetStatus() api.NodeStatus {
 		report.State, report.IsRefusingSubmissions = client.NodeSyncing, true
 		report.Reason = strings.TrimSuffix(fmt.Sprintf("catching up from epoch %d to epoch %d; %s", snapshot.epoch.Number, proven.Last.Number, report.Reason), "; ")
 	}
+	if n.snapshots.IsStateUnconfirmed() {
+		report.State, report.IsRefusingSubmissions = client.NodeSyncing, true
+		report.Reason = strings.TrimSuffix("waiting for the signers to attest the state of an unauthenticated backup; "+report.Reason, "; ")
+	}
 	if activity := n.snapshots.GetActivity(); activity != "" && report.State != client.NodeReady {
 		report.State, report.Reason, report.IsRefusingSubmissions = client.NodeSyncing, activity, true
 		if report.Peers.ConnectedCount == 0 {

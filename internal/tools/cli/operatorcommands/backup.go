@@ -107,14 +107,16 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		summary, err := readBackupFile(command.Context(), arguments[0], func(archive io.Reader) (backup.Summary, error) { return node.Restore(nodeConfig, archive) })
+		summary, err := readBackupFile(command.Context(), arguments[0], func(archive io.Reader) (backup.Summary, error) {
+			return node.Restore(command.Context(), nodeConfig, archive)
+		})
 		if err != nil {
 			return err
 		}
 		if !summary.IsSignedBy(nodeConfig.Keys.ListBackupSigners()) {
 			command.PrintErrf("The backup is not signed by this node's keys: it is from release 0.1.0, precedes a key rotation, or was altered.\n"+
 				"The node will not send its pending transfers, whose log is now in %s.\n"+
-				"If others could write to the file, compare the member's balances with another node.\n", filepath.Join(nodeConfig.DataDirectory, node.UnconfirmedDirectoryName))
+				"Its ledger matches its certificates. If it lacks old history, the node stays syncing until the signers attest its balances.\n", filepath.Join(nodeConfig.DataDirectory, node.UnconfirmedDirectoryName))
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored %s: %s.\nStart the node. Once it is ready, repeat with the same IDs the transfers that have no terminal status.\n",
 			nodeConfig.DataDirectory, describeBackup(summary))

@@ -1,0 +1,192 @@
+package statestore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/transparency-dev/merkle/compact"
+	"github.com/transparency-dev/merkle/rfc6962"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+const verifiedPageEntryCount = 8192
+
+// verifyHistory checks the entries and statements that the store serves, once its head is verified.
+func (s *Store) verifyHistory(ctx context.Context) error {
+	coverage := s.GetCoverage()
+	for _, earlier := range coverage.earlierRanges {
+		if err := errors.Join(s.verifyFinalization(earlier.head.Certificate), s.verifyHeldRange(ctx, earlier.Coverage, earlier.head.Checkpoint)); err != nil {
+			return err
+		}
+	}
+	if err := s.verifyHeldRange(ctx, coverage, s.GetHead().Checkpoint); err != nil {
+		return err
+	}
+	if err := s.verifyOwnEntries(ctx); err != nil {
+		return err
+	}
+	return s.verifyStatements(ctx)
+}
+
+// verifyHeldRange checks that the entries after the base of coverage give the log root of end, and that the member
+// history has exactly the member's part of them.
+func (s *Store) verifyHeldRange(ctx context.Context, coverage *Coverage, end protocol.Checkpoint) error {
+	var frontier [][]byte
+	for _, hash := range coverage.frontier {
+		frontier = append(frontier, hash[:])
+	}
+	log, err := (&compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}).NewRange(0, coverage.FirstPosition, frontier)
+	for err == nil && log.End() < end.LedgerSize {
+		err = errors.Join(ctx.Err(), s.appendVerifiedPage(log))
+	}
+	if err != nil || end.LedgerSize == 0 {
+		return err
+	}
+	root, err := log.GetRootHash(nil)
+	if err == nil && !bytes.Equal(root, end.LogRoot[:]) {
+		return fmt.Errorf("the entries up to ledger size %d have the log root %x, expected %s", end.LedgerSize, root, end.LogRoot)
+	}
+	return err
+}
+
+func (s *Store) appendVerifiedPage(log *compact.Range) error {
+	first, format := log.End(), s.GetLogFormat()
+	entries, err := s.ReadEntries(first, verifiedPageEntryCount)
+	for _, entry := range entries {
+		leaf := entry.ComputeLeafHash(format)
+		err = errors.Join(err, log.Append(leaf[:], nil))
+	}
+	if err != nil {
+		return err
+	}
+	expected := slices.DeleteFunc(entries, func(entry ledger.Entry) bool { return !memberhistory.IsParty(s.config.Self, entry.Operation) })
+	actual, err := s.history.ReadEntries(first, log.End(), verifiedPageEntryCount+1)
+	isEqual := slices.EqualFunc(expected, actual, func(left, right ledger.Entry) bool {
+		return left.Slot == right.Slot && left.ComputeLeafHash(format) == right.ComputeLeafHash(format)
+	})
+	if err == nil && !isEqual {
+		return fmt.Errorf("the member history differs from the ledger between the positions %d and %d", first, log.End())
+	}
+	return err
+}
+
+// verifyOwnEntries checks the indexes of each entry in the member history, and the proof of each pruned one.
+func (s *Store) verifyOwnEntries(ctx context.Context) error {
+	var certified protocol.Checkpoint
+	for from := uint64(0); ctx.Err() == nil; {
+		entries, err := s.ReadMemberEntries(from, verifiedPageEntryCount)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		for _, entry := range entries {
+			if entry.Position < from {
+				return fmt.Errorf("the member history repeats position %d", entry.Position)
+			}
+			if entry.Position < s.GetCoverage().FirstPosition {
+				certified, err = s.verifyInclusion(entry, certified)
+			}
+			if err := errors.Join(err, s.verifyIndexes(entry)); err != nil {
+				return fmt.Errorf("the member's entry at position %d: %w", entry.Position, err)
+			}
+			from = entry.Position + 1
+		}
+	}
+	return ctx.Err()
+}
+
+// verifyInclusion returns the checkpoint that proves entry. It checks no signature if that equals certified.
+func (s *Store) verifyInclusion(entry ledger.Entry, certified protocol.Checkpoint) (protocol.Checkpoint, error) {
+	proof, err := s.ProveEntry(entry.Position)
+	if err == nil && proof.Certificate.Checkpoint != certified {
+		err = s.verifyFinalization(proof.Certificate)
+	}
+	if err != nil {
+		return certified, err
+	}
+	checkpoint, path := proof.Certificate.Checkpoint, make(tlog.RecordProof, len(proof.InclusionPath))
+	for index, hash := range proof.InclusionPath {
+		path[index] = tlog.Hash(hash)
+	}
+	return checkpoint, tlog.CheckRecord(path, int64(checkpoint.LedgerSize), tlog.Hash(checkpoint.LogRoot), int64(entry.Position), tlog.Hash(entry.ComputeLeafHash(s.GetLogFormat())))
+}
+
+// verifyIndexes checks that a repeat finds the ID of entry, and that a reserved transfer has no other's decision.
+func (s *Store) verifyIndexes(entry ledger.Entry) error {
+	latest, isFound, err := s.FindEntry(entry.Operation.GetKey())
+	if err == nil && (!isFound || latest.Position < entry.Position) {
+		return fmt.Errorf("the ID index lacks %s", entry.Operation.ID)
+	}
+	var reservation ReservationState
+	if err == nil && entry.Outcome == protocol.OutcomeReserved {
+		reservation, err = s.FindDecision(entry.Operation, entry.Position)
+	}
+	if decision := reservation.Decision; decision != nil {
+		link, _ := decision.Operation.DecodeLink()
+		if !decision.Operation.Kind.IsDecision() || decision.Outcome != protocol.OutcomeApplied || link.Position != entry.Position {
+			return fmt.Errorf("the decision index names position %d, which does not decide it", decision.Position)
+		}
+	}
+	if IsPruned(err) {
+		return nil
+	}
+	return err
+}
+
+// verifyStatements checks that the postings of each own account lead from its opening balance to its balance.
+func (s *Store) verifyStatements(ctx context.Context) error {
+	file, err := s.config.OpenBalances()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	openingBalances := map[string]uint64{}
+	err = s.config.Network.ReadOpeningBalances(file, func(row protocol.OpeningBalance) error {
+		if row.Member == s.config.Self {
+			openingBalances[string(row.Account)] = row.Balance
+		}
+		return nil
+	})
+	for account := range s.accounts.IterateAccounts() {
+		if err == nil && account.Member == s.config.Self {
+			err = errors.Join(ctx.Err(), s.verifyStatement(account, openingBalances[string(account.Name)]))
+		}
+	}
+	return err
+}
+
+func (s *Store) verifyStatement(account ledger.AccountChange, balance uint64) error {
+	from, end := uint64(0), s.GetHead().Checkpoint.LedgerSize
+	checkBalance := func(actual, position uint64) error {
+		hasGap := slices.ContainsFunc(s.GetCoverage().Gaps, func(gap Gap) bool { return gap.FirstPosition < position && from < gap.EndPosition })
+		if actual != balance && !hasGap {
+			return fmt.Errorf("account %s has %d minor units before position %d, but its entries give %d", account.Name, actual, position, balance)
+		}
+		return nil
+	}
+	for {
+		lines, _, err := s.history.ReadLines(account.Name, from, end, verifiedPageEntryCount)
+		if err != nil {
+			return err
+		}
+		if len(lines) == 0 {
+			return checkBalance(account.Balance, end)
+		}
+		for _, line := range lines {
+			if !slices.ContainsFunc(line.Entry.GetPostings(), func(posting ledger.Posting) bool { return reflect.DeepEqual(posting, line.Posting) }) {
+				return fmt.Errorf("account %s has a posting that the entry at position %d lacks", account.Name, line.Entry.Position)
+			}
+			if err := checkBalance(line.GetBalanceBefore(), line.Entry.Position); err != nil {
+				return err
+			}
+			balance, from = line.Balance, line.Entry.Position+1
+		}
+	}
+}
