@@ -51,7 +51,7 @@ These are by reasoning. The first two have since been fixed, in [the pools](ledg
 | Simulator: `mayRepeatSlot` | **No.** A clock fault that had not begun was an excuse. One that has ended still is. |
 | Life-cycle model: attempts from before the activation | **No.** It also excused the attempt that had been reported expired. Now only one with a later expiry. |
 | Life-cycle model: a restored node, 2062f8f | Yes. Markers of version 2 are checked first, without it, and it ends at the first commit of a ready node. |
-| `split-nomination`, 3341a93 | It now proves that nominations are split, and that some nominator is demoted. It does not prove that the split causes the demotion, as the control has as many. |
+| `split-nomination`, 3341a93 | It now proves that nominations are split, and that some nominator is demoted. It does not prove that the split causes the demotion, as the control has as many. [Since repaired](#the-split-nomination-check). |
 | The reveal delay of `adapted`, a4c4cfa | Yes. The former delay is one of four, and the others are stronger. |
 | `TestRepeatOfExpiredTransferDoesNotPayAfterLostDisk` | Yes. Version 1 keeps its assertion, and version 2 has an exact one. |
 | `TestClockStepBackwardDoesNotBlockRouting` was deleted | Yes. It fails on today's router, but a backward step now restarts the node. |
@@ -60,3 +60,10 @@ These are by reasoning. The first two have since been fixed, in [the pools](ledg
 
 With the narrower checks, `mixed-faults` on 7 nodes at 300 transfers/s held all 22 verdicts with seed 1. The life-cycle model and
 `TestRandomFaultsKeepPromises` pass with their full sets of seeds.
+
+## The split-nomination check
+
+A demoted nominator is not followed again, so the count saturates at 21: seven honest signers demote three members. The control's late blocks
+reach that in some runs, and one seed then shows no difference. Over seeds 1 to 10 the attack gave 21 to 28 demotions, and the control 0 to 21 with a mean of 9.
+The check is again the release's, that the attack causes more demotions, over four seeds. A second test requires on each of eight seeds that every honest
+signer demotes every Byzantine one, and half again as many demotions as the control in total.

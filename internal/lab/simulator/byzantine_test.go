@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
@@ -21,8 +23,6 @@ type attackRecord struct {
 	// oldNominationCount counts own nominations over three slots below the best block, and lateVoteCount the
 	// notarize votes that go to one signer alone.
 	oldNominationCount, lateVoteCount, historyResponseCount, wrappedCertificateCount uint64
-	// splitNominationCount counts own nominations of another block than the previous one of the same view.
-	splitNominationCount uint64
 }
 
 // runAttack runs ten nodes of which three have fault. For the behaviors that need it, every regular
@@ -49,19 +49,12 @@ func runAttack(t *testing.T, seed uint64, fault, setting string) attackRecord {
 
 func (r *attackRecord) observeHooks(self protocol.MemberIndex, hooks Hooks) Hooks {
 	var core *consensus.Core
-	var lastNomination finality.Nomination
 	observe := func(envelope protocol.Envelope) {
 		switch message := envelope.Message.(type) {
 		case *finality.NominationMessage:
 			_, _, best := core.GetForkChoice()
 			if block := core.GetDAG().GetBlock(message.Nomination.Block); message.Nomination.Nominator == self && block.Slot+3 < best.Slot {
 				r.oldNominationCount++
-			}
-			if nomination := message.Nomination; nomination.Nominator == self {
-				if nomination.View == lastNomination.View && nomination.Block != lastNomination.Block {
-					r.splitNominationCount++
-				}
-				lastNomination = nomination
 			}
 		case *finality.VoteMessage:
 			if len(envelope.Recipients) == 1 && envelope.Recipients[0] != self && message.Votes[0].Kind == protocol.VoteNotarize {
@@ -113,7 +106,7 @@ var attackEffects = map[string]attackEffect{
 	"double-vote":          {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
 	// With the Byzantine members' votes in, one dissenting honest signer ends a view early instead of at its timeout.
 	"invalid-vote":          {"split views", "silent", func(r attackRecord) int64 { return int64(r.EarlySkipCount) }},
-	"split-nomination":      {"split views", "balance", func(r attackRecord) int64 { return int64(min(r.splitNominationCount, r.DemotionCount)) }},
+	"split-nomination":      {"split views", "balance", func(r attackRecord) int64 { return int64(r.DemotionCount) }},
 	"stale-nomination":      {"split views", "split-nomination", func(r attackRecord) int64 { return int64(r.oldNominationCount) }},
 	"late-notarization":     {"split views", "balance", func(r attackRecord) int64 { return int64(r.lateVoteCount) }},
 	"late-vote":             {"", "healthy", func(r attackRecord) int64 { return -int64(r.ViewCount / 20) }},
@@ -136,6 +129,9 @@ func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 			if behavior == "late-branch" {
 				seedCount = 4 // In about one run of ten, the Byzantine members fail no view for long enough to reorder more.
 			}
+			if behavior == "split-nomination" {
+				seedCount = 4 // In about one run of ten, the control fails a view of each Byzantine nominator too.
+			}
 			var actual, baseline int64
 			for seed := uint64(1); seed <= seedCount; seed++ {
 				attacked, control := runAttack(t, seed, behavior, effect.setting), runAttack(t, seed, effect.control, effect.setting)
@@ -149,6 +145,24 @@ func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The control behaves the same, except that it nominates one block. Its late blocks also cause some demotions.
+func TestSplitNominationsDemoteEveryByzantineNominator(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	var attackedCount, controlCount uint64
+	for seed := uint64(1); seed <= 8; seed++ {
+		attacked := runAttack(t, seed, "split-nomination", "split views")
+		require.Len(t, attacked.DemotedSigners, 7)
+		for _, demoted := range attacked.DemotedSigners {
+			require.Subset(t, demoted, listFaultyThird(10, 10), "seed %d", seed)
+		}
+		attackedCount += attacked.DemotionCount
+		controlCount += runAttack(t, seed, "balance", "split views").DemotionCount
+	}
+	t.Logf("%d demotions with the split, and %d without", attackedCount, controlCount)
+	require.Greater(t, 2*attackedCount, 3*controlCount)
 }
 
 // A third of the signers can hold the anchor only by luck, so one honest signer is paused too.
