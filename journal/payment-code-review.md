@@ -33,7 +33,10 @@ A second reading of the defaults and caveats in the API, governance, payment fil
 
 Of 153 resaved forms of a payment CSV, a pacs.008 file and a balances file, none was misread.
 
-## Faults that remain
+## Faults that remained in release 0.1.0
+
+Since then, [new IDs](payment-file-ids.md) have fixed the first two, [verification](failover-verification.md) the third, and
+[forwarded batches](id-life-cycle.md) the fifth.
 
 | Fault | Why it remains |
 |---|---|

@@ -88,6 +88,7 @@ func newTransferShowCommand(environment *environment) *cobra.Command {
 	}
 	shouldWait := command.Flags().Bool("wait", false, "wait until the status is terminal, or with --format also reserved")
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait")
+	retryOf := command.Flags().Uint64("retry-of", 0, "follow the attempt after the rejection or expiry at this position, and show no earlier one")
 	isMessage := addFormatFlag(command, "pacs.008", "a final or reserved transfer with everything that its debtor sent")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
@@ -96,7 +97,11 @@ func newTransferShowCommand(environment *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		operation, err := apiClient.GetTransfer(ctx, debtor, id, client.Options{Wait: *shouldWait, SkipDecisions: *isMessage})
+		options := client.Options{Wait: *shouldWait, SkipDecisions: *isMessage}
+		if command.Flags().Changed("retry-of") {
+			options.RetryOf = retryOf
+		}
+		operation, err := apiClient.GetTransfer(ctx, debtor, id, options)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("no terminal status of %s/%s within --timeout %s, which does not mean that it failed: %w", debtor, id, *timeout, err)
 		}
