@@ -32,6 +32,15 @@ With all history, that needs no peer. Otherwise the execution starts at the back
 signers still hold it, or the node passes a later snapshot point while it catches up. If it skips that point because it is writing an earlier
 snapshot, it waits for the next.
 
+## Cost, and false refusals
+
+Refusing a genuine backup would be the worse fault. These all pass: the ten stored directories of both releases, ten directories after a `mixed-faults` run,
+and three backups of nodes that were pruning under load.
+
+One pruned backup had 375 MiB and 485,000 entries, on a ledger with few members. It took 34 s, of which execution took under 1 s. Nearly all was per entry of the member
+itself: its proof, its ID and its statement line. With those checks in parallel, three restores took 11.3 to 12.2 s and 39 to 41 s of CPU, on 12 busy shared cores.
+The time grows with the member's history, so a signed backup is much faster to restore.
+
 ## What no backup can prove
 
 | Alteration | Why it passes |

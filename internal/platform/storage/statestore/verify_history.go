@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"runtime"
 	"slices"
 
 	"github.com/transparency-dev/merkle/compact"
+	merkleproof "github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
-	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
@@ -39,11 +41,7 @@ func (s *Store) verifyHistory(ctx context.Context) error {
 // verifyHeldRange checks that the entries after the base of coverage give the log root of end, and that the member
 // history has exactly the member's part of them.
 func (s *Store) verifyHeldRange(ctx context.Context, coverage *Coverage, end protocol.Checkpoint) error {
-	var frontier [][]byte
-	for _, hash := range coverage.frontier {
-		frontier = append(frontier, hash[:])
-	}
-	log, err := (&compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}).NewRange(0, coverage.FirstPosition, frontier)
+	log, err := (&compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}).NewRange(0, coverage.FirstPosition, convertToSlices(coverage.frontier))
 	for err == nil && log.End() < end.LedgerSize {
 		err = errors.Join(ctx.Err(), s.appendVerifiedPage(log))
 	}
@@ -78,44 +76,62 @@ func (s *Store) appendVerifiedPage(log *compact.Range) error {
 	return err
 }
 
+func newVerifierGroup(ctx context.Context) (*errgroup.Group, context.Context) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	return group, ctx
+}
+
 // verifyOwnEntries checks the indexes of each entry in the member history, and the proof of each pruned one.
 func (s *Store) verifyOwnEntries(ctx context.Context) error {
-	var certified protocol.Checkpoint
-	for from := uint64(0); ctx.Err() == nil; {
+	group, groupContext := newVerifierGroup(ctx)
+	for from := uint64(0); groupContext.Err() == nil; {
 		entries, err := s.ReadMemberEntries(from, verifiedPageEntryCount)
-		if err != nil || len(entries) == 0 {
-			return err
-		}
 		for _, entry := range entries {
 			if entry.Position < from {
-				return fmt.Errorf("the member history repeats position %d", entry.Position)
-			}
-			if entry.Position < s.GetCoverage().FirstPosition {
-				certified, err = s.verifyInclusion(entry, certified)
-			}
-			if err := errors.Join(err, s.verifyIndexes(entry)); err != nil {
-				return fmt.Errorf("the member's entry at position %d: %w", entry.Position, err)
+				err = fmt.Errorf("the member history repeats position %d", entry.Position)
 			}
 			from = entry.Position + 1
 		}
+		if err != nil || len(entries) == 0 {
+			return errors.Join(err, group.Wait())
+		}
+		group.Go(func() error { return s.verifyOwnPage(entries) })
 	}
-	return ctx.Err()
+	return errors.Join(group.Wait(), ctx.Err())
 }
 
-// verifyInclusion returns the checkpoint that proves entry. It checks no signature if that equals certified.
+func (s *Store) verifyOwnPage(entries []ledger.Entry) (err error) {
+	var certified protocol.Checkpoint
+	for _, entry := range entries {
+		if entry.Position < s.GetCoverage().FirstPosition {
+			certified, err = s.verifyInclusion(entry, certified)
+		}
+		if err := errors.Join(err, s.verifyIndexes(entry)); err != nil {
+			return fmt.Errorf("the member's entry at position %d: %w", entry.Position, err)
+		}
+	}
+	return nil
+}
+
+// verifyInclusion returns the checkpoint that proves a pruned entry. It checks no signature if that equals certified.
 func (s *Store) verifyInclusion(entry ledger.Entry, certified protocol.Checkpoint) (protocol.Checkpoint, error) {
-	proof, err := s.ProveEntry(entry.Position)
-	if err == nil && proof.Certificate.Checkpoint != certified {
-		err = s.verifyFinalization(proof.Certificate)
+	path, certificate, err := s.archive.proveInclusion(entry.Position)
+	if err == nil && certificate.Checkpoint != certified {
+		err = s.verifyFinalization(certificate)
 	}
 	if err != nil {
 		return certified, err
 	}
-	checkpoint, path := proof.Certificate.Checkpoint, make(tlog.RecordProof, len(proof.InclusionPath))
-	for index, hash := range proof.InclusionPath {
-		path[index] = tlog.Hash(hash)
+	checkpoint, leaf := certificate.Checkpoint, entry.ComputeLeafHash(s.GetLogFormat())
+	return checkpoint, merkleproof.VerifyInclusion(rfc6962.DefaultHasher, entry.Position, checkpoint.LedgerSize, leaf[:], convertToSlices(path), checkpoint.LogRoot[:])
+}
+
+func convertToSlices(hashes []protocol.Hash) (converted [][]byte) {
+	for index := range hashes {
+		converted = append(converted, hashes[index][:])
 	}
-	return checkpoint, tlog.CheckRecord(path, int64(checkpoint.LedgerSize), tlog.Hash(checkpoint.LogRoot), int64(entry.Position), tlog.Hash(entry.ComputeLeafHash(s.GetLogFormat())))
+	return converted
 }
 
 // verifyIndexes checks that a repeat finds the ID of entry, and that a reserved transfer has no other's decision.
@@ -154,12 +170,17 @@ func (s *Store) verifyStatements(ctx context.Context) error {
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	group, groupContext := newVerifierGroup(ctx)
 	for account := range s.accounts.IterateAccounts() {
-		if err == nil && account.Member == s.config.Self {
-			err = errors.Join(ctx.Err(), s.verifyStatement(account, openingBalances[string(account.Name)]))
+		if account.Member == s.config.Self && groupContext.Err() == nil {
+			account.Name = bytes.Clone(account.Name)
+			group.Go(func() error { return s.verifyStatement(account, openingBalances[string(account.Name)]) })
 		}
 	}
-	return err
+	return errors.Join(group.Wait(), ctx.Err())
 }
 
 func (s *Store) verifyStatement(account ledger.AccountChange, balance uint64) error {
