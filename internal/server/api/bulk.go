@@ -21,10 +21,11 @@ type bulkFormat[T any] struct {
 
 // bulkRequest is a decoded list of operations.
 type bulkRequest struct {
-	options    answerOptions
-	readiness  readiness
-	operations []protocol.Operation
-	itemErrors []error // One per item; nil for those in operations.
+	options     answerOptions
+	readiness   readiness
+	operations  []protocol.Operation
+	itemErrors  []error      // One per item; nil for those in operations.
+	sealedMemos []sealedMemo // Of the first items.
 }
 
 // newHandler returns a handler that reads the whole body before it calls submit, so that a truncated or
@@ -53,12 +54,16 @@ func (f bulkFormat[T]) readItems(s *server, writer http.ResponseWriter, request 
 		if err == nil {
 			operation, err = f.buildItem(item)
 		}
+		if !bulk.options.omitMemos && len(bulk.sealedMemos) < maxSealedMemoCount {
+			bulk.sealedMemos = append(bulk.sealedMemos, newSealedMemo(item, &operation))
+		}
 		bulk.addItem(operation, err)
 	})
 }
 
 // serveBulk responds with all results at once, in the order of the items.
 func (s *server) serveBulk(writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
+	bulk.sealedMemos = nil // Only serveConcurrently uses them.
 	return s.writeResults(request.Context(), writer, s.submitBulk(request, bulk), bulk.options, bulk.readiness)
 }
 
@@ -68,6 +73,13 @@ func (b *bulkRequest) addItem(operation protocol.Operation, err error) {
 		b.operations = append(b.operations, operation)
 	}
 	b.itemErrors = append(b.itemErrors, err)
+}
+
+func (b *bulkRequest) getSealedMemo(itemIndex int) sealedMemo {
+	if itemIndex < len(b.sealedMemos) {
+		return b.sealedMemos[itemIndex]
+	}
+	return sealedMemo{}
 }
 
 // takeOperations removes the operations from b. The outbox copies them, so a waiting request must not keep them reachable.

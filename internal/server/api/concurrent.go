@@ -18,7 +18,7 @@ func (s *server) serveConcurrently(writer http.ResponseWriter, request *http.Req
 	var transfer client.Operation
 	writeResult := func(itemIndex int, result outbox.Result) {
 		if result.Err == nil {
-			transfer, result.Err = s.describeCurrentState(result.State, bulk.options.omitMemos)
+			transfer, result.Err = s.describeSubmittedState(result.State, bulk.getSealedMemo(itemIndex), bulk.options.omitMemos)
 		}
 		if result.Err != nil {
 			stream.appendJSON(&client.IndexedResult{Index: itemIndex, Error: s.recordProblem(bulk.readiness.replaceStaleError(result.Err))})

@@ -7,7 +7,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
-	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 // buildOperation returns an operation of this node's member, with its memo encrypted.
@@ -53,19 +52,14 @@ func submitOperation[T any](s *server, writer http.ResponseWriter, request *http
 		return readiness.replaceStaleError(results[0].Err)
 	}
 	s.waitForDecision(request.Context(), results[0].State, options)
-	return s.writeState(writer, http.StatusAccepted, results[0].State, options)
-}
-
-// writeState responds with 200 if the operation is terminal, and otherwise with openStatus.
-func (s *server) writeState(writer http.ResponseWriter, openStatus int, state outbox.State, options answerOptions) error {
-	description, err := s.describeCurrentState(state, options.omitMemos)
+	description, err := s.describeSubmittedState(results[0].State, newSealedMemo(&body, &operation), options.omitMemos)
 	if err != nil {
 		return err
 	}
 	if description.Status.IsTerminal() {
 		return writeOperation(writer, http.StatusOK, &description)
 	}
-	return writeOperation(writer, openStatus, &description)
+	return writeOperation(writer, http.StatusAccepted, &description)
 }
 
 func (s *server) submitTransfer(writer http.ResponseWriter, request *http.Request) error {

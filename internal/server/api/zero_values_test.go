@@ -24,6 +24,10 @@ func TestNilUUIDAndZeroTimeAreRefused(t *testing.T) {
 		bulk := sendRequest(node, http.MethodPost, "/v1/transfers/bulk", `{"transfers":[`+body+`]}`)
 		assertEqual(t, "a bulk item's "+field+" is refused", true, strings.Contains(string(bulk.body), `"field":"`+field+`"`))
 	}
+	for _, zeroTime := range []string{`\u0030001-01-01T00:00:00Z`, "0000-12-31T23:00:00-01:00"} {
+		body := strings.Replace(zeroTimeBody, "0001-01-01T00:00:00Z", zeroTime, 1)
+		assertEqual(t, zeroTime, "expires_at", decodeAnswer[client.Problem](sendRequest(node, http.MethodPost, "/v1/transfers", body)).Field)
+	}
 
 	var genesisHash protocol.Hash
 	must(0, genesisHash.UnmarshalText([]byte(must(node.Client.GetNetwork(t.Context())).GenesisHash)))
