@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -82,13 +83,14 @@ func (p *Poller) dispatchEvents(descriptor uintptr) (totalCount int) {
 		if count < len(events) {
 			return totalCount
 		}
+		runtime.Gosched() // A backlog stays in the kernel, so other goroutines do not queue behind thousands of readers.
 	}
 }
 
 // dispatchEvent may reach a later connection with the same descriptor, for which the event is a spurious wakeup.
 func (p *Poller) dispatchEvent(event unix.EpollEvent) {
 	if event.Fd == p.paced.descriptor {
-		p.pollPacedSet()
+		go p.pollPacedSet() // Its backlog must not delay the other set.
 		return
 	}
 	p.mutex.Lock()
