@@ -6,12 +6,16 @@ const (
 	referenceBlockIntervalMs = 100
 	// minBlockSignatureCount is the signature limit at the highest block rates.
 	minBlockSignatureCount = 256
+	// MaxBlockGrowthPercent bounds how far a block of version 2 exceeds GetBlockLimits while most producers' blocks are large.
+	MaxBlockGrowthPercent = 100
+	// growthWindowMarginMs is how much longer than one rotation a block counts toward that growth. It covers the anchor's age.
+	growthWindowMarginMs = 5000
 )
 
 // BlockLimits is the most that one block may hold.
 type BlockLimits struct{ SizeBytes, OperationCount, SignatureCount int }
 
-// GetBlockLimits returns the limits of one block. In version 2, a block rate above the reference rate
+// GetBlockLimits returns the limits that a block may always use. In version 2, a block rate above the reference rate
 // divides them, so that more producers per second cannot make a node do more work per second. A block
 // always has room for the bytes and operations of one batch.
 func (c *Configuration) GetBlockLimits(timing Timing) BlockLimits {
@@ -28,4 +32,34 @@ func (c *Configuration) GetBlockLimits(timing Timing) BlockLimits {
 		OperationCount: scaleLimit(parameters.MaxBlockOperations, MaxBatchOperationCount),
 		SignatureCount: scaleLimit(parameters.MaxBlockSignatures, minBlockSignatureCount),
 	}
+}
+
+// GetGrownBlockLimits is GetBlockLimits with growthPercent more bytes and operations. Blocks of version 1 never grow.
+func (c *Configuration) GetGrownBlockLimits(timing Timing, growthPercent int) BlockLimits {
+	limits := c.GetBlockLimits(timing)
+	if c.IsVersion2() {
+		limits = limits.AddGrowth(growthPercent)
+	}
+	return limits
+}
+
+// AddGrowth returns l with growthPercent more bytes and operations, within what a header can state.
+func (l BlockLimits) AddGrowth(growthPercent int) BlockLimits {
+	l.SizeBytes = min(l.SizeBytes+l.SizeBytes*growthPercent/100, MaxBodySizeBytes)
+	l.OperationCount = min(l.OperationCount+l.OperationCount*growthPercent/100, maxHeaderOperationCount)
+	return l
+}
+
+// GrowthRule lets a block exceed BaseLimits up to twice the size that QuorumCount producers have reached within
+// WindowSlots before it, in the past of its anchor. A Byzantine third cannot raise that size. See journal/block-limits.md.
+type GrowthRule struct {
+	BaseLimits  BlockLimits
+	QuorumCount int
+	WindowSlots Slot
+}
+
+// GetGrowthRule returns the rule for the blocks of e. It matters only in version 2.
+func (e *Epoch) GetGrowthRule(timing Timing) GrowthRule {
+	rotationSlots := Slot(len(e.Producers) / e.Parameters.ProducersPerSlot)
+	return GrowthRule{e.GetBlockLimits(timing), len(e.Producers)/2 + 1, rotationSlots + timing.CountSlots(growthWindowMarginMs)}
 }

@@ -112,13 +112,13 @@ func ReadHeader(reader *codec.Reader) *Header {
 	return header
 }
 
-// CollectSignatures implements Signed. It checks slot ownership and the block limits.
+// CollectSignatures implements Signed. It checks slot ownership and the highest block limits. The DAG checks the GrowthRule.
 func (h *Header) CollectSignatures(checks *SignatureChecks) error {
 	epoch, err := checks.Network.GetEpoch(h.Anchor.View.Epoch)
 	if err != nil {
 		return err
 	}
-	limits := epoch.GetBlockLimits(checks.Network.Timing)
+	limits := epoch.GetGrownBlockLimits(checks.Network.Timing, MaxBlockGrowthPercent)
 	switch parameters := &epoch.Parameters; {
 	case epoch.IsVersion2() != (h.PreferredStride > 0):
 		return fmt.Errorf("the header is not in the encoding of protocol version %d", epoch.ProtocolVersion)
@@ -127,9 +127,9 @@ func (h *Header) CollectSignatures(checks *SignatureChecks) error {
 	case len(h.Parents) == 0 || len(h.Parents) > parameters.MaxParents:
 		return fmt.Errorf("parent count %d is outside 1 to max_parents %d", len(h.Parents), parameters.MaxParents)
 	case int(h.BodySizeBytes) > limits.SizeBytes:
-		return fmt.Errorf("body size %d exceeds max_block_bytes %d", h.BodySizeBytes, limits.SizeBytes)
+		return fmt.Errorf("body size %d exceeds %d, the most that max_block_bytes allows", h.BodySizeBytes, limits.SizeBytes)
 	case int(h.OperationCount) > limits.OperationCount:
-		return fmt.Errorf("operation count %d exceeds max_block_operations %d", h.OperationCount, limits.OperationCount)
+		return fmt.Errorf("operation count %d exceeds %d, the most that max_block_operations allows", h.OperationCount, limits.OperationCount)
 	}
 	checks.Add(epoch.Members[h.Producer].Keys.Consensus, DomainHeader, h.appendContent(nil), h.Signature)
 	return nil

@@ -32,11 +32,12 @@ type tentativeState struct {
 // consecutive finalizations are never further apart: an anchor within the execution window, one
 // step that crosses it, and one more by a signer that had finalized further.
 func (c *Core) isExecutable(block *dag.Block) bool {
-	parameters := &c.network.GetCurrentEpoch().Parameters
+	epoch := c.network.GetCurrentEpoch()
+	parameters, limits := &epoch.Parameters, epoch.GetGrownBlockLimits(c.network.Timing, protocol.MaxBlockGrowthPercent)
 	return block.SelectedParent == c.chain.final || isWithin(c.chain.final, block, dag.Totals{
 		Blocks:     executionWindow.Blocks + 2*max(stepLimit.Blocks, uint64(parameters.MaxMergesetBlocks+1)),
-		Bytes:      executionWindow.Bytes + 2*max(stepLimit.Bytes, uint64(parameters.MaxMergesetBytes+parameters.MaxBlockBytes)),
-		Operations: executionWindow.Operations + 2*max(stepLimit.Operations, uint64(parameters.MaxMergesetOperations+parameters.MaxBlockOperations)),
+		Bytes:      executionWindow.Bytes + 2*max(stepLimit.Bytes, uint64(parameters.MaxMergesetBytes+limits.SizeBytes)),
+		Operations: executionWindow.Operations + 2*max(stepLimit.Operations, uint64(parameters.MaxMergesetOperations+limits.OperationCount)),
 	})
 }
 

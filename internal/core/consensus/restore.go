@@ -37,6 +37,10 @@ func NewDAGConfig(network *protocol.Network) dag.Config {
 		EpochGraceSlots: network.Timing.CountSlots(network.Timing.EpochGraceMs),
 		FreshSlots:      network.Timing.CountSlots(reportedBlockAge.Milliseconds()),
 		GetPriority:     network.GetBlockPriority,
+		GetGrowthRule: func(number uint32) protocol.GrowthRule {
+			epoch, _ := network.GetEpoch(number) // GetParameters has found it.
+			return epoch.GetGrowthRule(network.Timing)
+		},
 		GetParameters: func(number uint32) *protocol.Parameters {
 			if epoch, err := network.GetEpoch(number); err == nil {
 				return &epoch.Parameters

@@ -31,6 +31,8 @@ type Config struct {
 	FreshSlots protocol.Slot
 	// GetParameters returns the parameters of an epoch, or nil if the epoch is unknown.
 	GetParameters func(epoch uint32) *protocol.Parameters
+	// GetGrowthRule returns the rule of a known epoch. If it is nil, the DAG does not check sizes.
+	GetGrowthRule func(epoch uint32) protocol.GrowthRule
 	// GetPriority returns the tie-break value of a slot's producer. The higher value wins.
 	GetPriority func(protocol.Slot, protocol.MemberIndex) uint64
 }

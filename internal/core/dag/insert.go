@@ -9,7 +9,7 @@ import (
 )
 
 // Insert validates header against its past and adds the block; a block that is already present is returned as is.
-// The caller has checked the signature, the slot's owner, the block limits and the anchor's certificate.
+// The caller has checked the signature, the slot's owner, the highest block limits and the anchor's certificate.
 // An error wraps ErrInvalid, ErrMissingParent or ErrAbandoned and leaves the DAG unchanged.
 func (dag *DAG) Insert(header *protocol.Header) (*Block, error) {
 	if block := dag.GetBlock(header.Hash); block != nil {
@@ -36,6 +36,9 @@ func (dag *DAG) Insert(header *protocol.Header) (*Block, error) {
 	// This check precedes every traversal: only a block that passes it is certain to need no pruned block.
 	if !selectedParent.HasOnChain(dag.finalMergeRoot) {
 		return nil, dag.newAbandonedError(header)
+	}
+	if err := dag.checkSize(header, selectedParent); err != nil {
+		return nil, err
 	}
 	builder := dag.newMergesetBuilder(selectedParent, header.Anchor, header.Slot)
 	for _, parent := range parents {

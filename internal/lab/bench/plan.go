@@ -176,10 +176,6 @@ func (p *Plan) resolveCluster() (err error) {
 		spec.Timing.SlotMs, spec.Parameters.ProducersPerSlot = 1000, spec.ProducerCount
 		spec.Parameters.K = max(wideK, 2*spec.ProducerCount)
 	}
-	if scenario.maxBlockBytes > 0 {
-		spec.Parameters.MaxBlockOperations = spec.Parameters.MaxBlockOperations * scenario.maxBlockBytes / spec.Parameters.MaxBlockBytes
-		spec.Parameters.MaxBlockBytes = scenario.maxBlockBytes
-	}
 	if mergeDepthMs := p.options.MergeDepth.Milliseconds(); mergeDepthMs != 0 {
 		spec.Timing.MergeDepthMs, spec.Timing.EpochGraceMs = mergeDepthMs, min(mergeDepthMs, spec.Timing.EpochGraceMs)
 	}

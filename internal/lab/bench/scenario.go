@@ -45,7 +45,6 @@ type Scenario struct {
 	nodeCount, signerCount     int     // Defaults: defaultNodeCount, and at most 100.
 	ratePerSecond              float64 // Default peakRatePerSecond.
 	protocolVersion            uint32  // Of genesis. The default is that of the options.
-	maxBlockBytes              int     // Of genesis, if not the default. The operation limit follows in proportion.
 	lossPercent                float64
 	leadIn, duration, recovery time.Duration
 	// isStep lowers the rate of the lead-in to the peak rate, or to half that of the main phase.
@@ -133,8 +132,7 @@ var Scenarios = []Scenario{
 	{Name: "burst-40k", Summary: "from 8,000 to 40,000 transfers/s for 90 s", ratePerSecond: 40_000, leadIn: faultLeadIn, isStep: true, duration: 90 * time.Second,
 		p99: Target{3, 1.5}, noPartyMicroseconds: Target{8, 5}, forbidsRefusals: true, hasTailLimits: true},
 	{Name: "burst-60k", Summary: "60,000 transfers/s", ratePerSecond: 60_000, duration: 90 * time.Second, p99: Target{Goal: 3}},
-	{Name: "throughput", Summary: "90,000 transfers/s for 2 minutes on 7 nodes, with blocks of 6 MiB", nodeCount: 7, maxBlockBytes: 6 << 20,
-		ratePerSecond: 90_000, duration: 2 * time.Minute, p99: Target{Limit: 3}},
+	{Name: "throughput", Summary: "90,000 transfers/s for 2 minutes on 7 nodes", nodeCount: 7, ratePerSecond: 90_000, duration: 2 * time.Minute, p99: Target{Limit: 3}},
 	{Name: "overload", Summary: "a step to twice the highest sustained rate", ratePerSecond: 120_000, isStep: true, duration: time.Minute, allowsRefusals: true,
 		p99: Target{6, 3}, minThroughputShare: 0.9 / 2, note: "set --rate to twice the highest sustained rate"},
 	{Name: "partition-region", Summary: "one region cut off for 10 minutes", fault: faultPartitionRegion,

@@ -65,7 +65,8 @@ func (r *replayer) addEntry(entry ledger.Entry) error {
 		}
 	}
 	parameters := &r.head.Configuration.Parameters
-	if maxCount := parameters.MaxMergesetOperations + parameters.MaxBlockOperations; len(r.pending) >= maxCount &&
+	maxBlockCount := parameters.MaxBlockOperations * (100 + protocol.MaxBlockGrowthPercent) / 100
+	if maxCount := parameters.MaxMergesetOperations + maxBlockCount; len(r.pending) >= maxCount &&
 		len(r.pending) >= maxCount+min(r.countTimeouts(), ledger.MaxTimeoutsPerBlock) {
 		return fmt.Errorf("position %d: slot %d exceeds the maximum of %d entries in one chain block", entry.Position, entry.Slot, maxCount)
 	}

@@ -1,0 +1,53 @@
+package dag
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// ComputeGrowthPercent returns how far a block of slot with anchor may exceed the base limits of its epoch. The window
+// is at most one merge depth, so every node retains its blocks unless the block of slot is abandoned.
+func (dag *DAG) ComputeGrowthPercent(anchor protocol.Anchor, slot protocol.Slot) int {
+	rule := dag.config.GetGrowthRule(anchor.View.Epoch)
+	minSlot := subtractSlots(slot, min(rule.WindowSlots, dag.config.MergeDepthSlots))
+	percents := map[protocol.MemberIndex]int{}
+	countBlock := func(block *Block) {
+		const growthFactor = 2
+		percent := max(growthFactor*100*int(block.BodySizeBytes)/rule.BaseLimits.SizeBytes, growthFactor*100*int(block.OperationCount)/rule.BaseLimits.OperationCount) - 100
+		if block.Slot >= minSlot && percent > percents[block.Producer] {
+			percents[block.Producer] = percent
+		}
+	}
+	for block := dag.GetBlock(anchor.Block); block != nil && block.Slot >= minSlot; block = block.SelectedParent {
+		countBlock(block)
+		for _, merged := range block.mergeset {
+			countBlock(merged)
+		}
+	}
+	if len(percents) < rule.QuorumCount {
+		return 0
+	}
+	return min(slices.Sorted(maps.Values(percents))[len(percents)-rule.QuorumCount], protocol.MaxBlockGrowthPercent)
+}
+
+// checkSize applies the protocol.GrowthRule. A stale anchor need not be in the block's past, and then gives no growth.
+func (dag *DAG) checkSize(header *protocol.Header, selectedParent *Block) error {
+	if dag.config.GetGrowthRule == nil {
+		return nil
+	}
+	isWithin := func(limits protocol.BlockLimits) bool {
+		return int(header.BodySizeBytes) <= limits.SizeBytes && int(header.OperationCount) <= limits.OperationCount
+	}
+	limits := dag.config.GetGrowthRule(header.Anchor.View.Epoch).BaseLimits
+	if anchorBlock := dag.GetBlock(header.Anchor.Block); !isWithin(limits) && anchorBlock != nil && selectedParent.HasOnChain(anchorBlock) {
+		limits = limits.AddGrowth(dag.ComputeGrowthPercent(header.Anchor, header.Slot))
+	}
+	if !isWithin(limits) {
+		return fmt.Errorf("%w: body size %d or operation count %d exceeds the limits %d and %d that the anchor's past gives",
+			ErrInvalid, header.BodySizeBytes, header.OperationCount, limits.SizeBytes, limits.OperationCount)
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package dag
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+func TestOnlyAMajorityOfRecentProducersRaisesTheBlockLimits(t *testing.T) {
+	type earlierBlock struct {
+		producer                  protocol.MemberIndex
+		sizeBytes, operationCount uint32
+	}
+	majority := []earlierBlock{{1, 1000, 0}, {2, 700, 0}, {3, 900, 0}}
+	for name, test := range map[string]struct {
+		blocks             []earlierBlock
+		anchorName         string
+		slot, mergeDepth   protocol.Slot
+		expectedLimitBytes uint32
+	}{
+		"twice the size that a majority reaches": {majority, "3", 11, 100, 1400},
+		"full by operations":                     {[]earlierBlock{{1, 0, 100}, {2, 0, 100}, {3, 0, 100}}, "3", 4, 100, 2000},
+		"a minority with several blocks":         {[]earlierBlock{{1, 1000, 0}, {2, 1000, 0}, {1, 1000, 0}, {3, 500, 0}}, "4", 5, 100, 1000},
+		"a block above the anchor":               {majority, "2", 4, 100, 1000},
+		"an anchor from an earlier busy period":  {majority, "3", 12, 100, 1000},
+		"a block below the merge depth":          {majority, "3", 7, 5, 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := makeConfig(makeParameters(3, 10, 20), test.mergeDepth)
+			config.GetGrowthRule = func(uint32) protocol.GrowthRule {
+				return protocol.GrowthRule{BaseLimits: protocol.BlockLimits{SizeBytes: 1000, OperationCount: 100}, QuorumCount: 3, WindowSlots: 10}
+			}
+			f, parent := newFixture(t, config), "A"
+			for index, block := range test.blocks {
+				header := f.makeHeader(fmt.Sprint(index+1), protocol.Slot(index+1), parent)
+				header.Producer, header.BodySizeBytes, header.OperationCount = block.producer, block.sizeBytes, block.operationCount
+				parent = getName(f.insertHeader(header))
+			}
+			f.setAnchor(0, 1, test.anchorName)
+			for _, excess := range []earlierBlock{{sizeBytes: 1}, {operationCount: 1}, {}} {
+				header := f.makeHeader("large", test.slot, parent)
+				header.BodySizeBytes, header.OperationCount = test.expectedLimitBytes+excess.sizeBytes, test.expectedLimitBytes/10+excess.operationCount
+				_, err := f.Insert(header)
+				if isValid := excess == (earlierBlock{}); (err == nil) != isValid || (!isValid && !errors.Is(err, ErrInvalid)) {
+					t.Errorf("excess %+v: expected valid = %t, actual error %v", excess, isValid, err)
+				}
+			}
+		})
+	}
+}
