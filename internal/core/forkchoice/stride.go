@@ -26,7 +26,8 @@ const (
 	maxRedundantMedianBytes = 1 << 20
 	// Rounds are too short if blocks take shortRoundPercent of a slot longer.
 	shortRoundPercent = 75
-	// spreadPerByte is how much later than at the median node a block arrives at the last one.
+	// spreadPerByte is how much later than at the median node a block arrives at the last one. Blocks that arrive
+	// sooner than it predicts prove faster links, so the spread is at most half of the measured delay.
 	spreadPerByte = 60 * time.Nanosecond
 	// delaySampleCount producers' latest blocks give the median delay.
 	delaySampleCount = 21
@@ -106,7 +107,8 @@ func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBo
 		s.updateRegularSize()
 		samples := s.listLatestSamples(delaySampleCount)
 		slices.SortFunc(samples, func(a, b blockSample) int { return cmp.Compare(a.delay, b.delay) })
-		s.strides.medianDelay = samples[len(samples)/2].delay + time.Duration(s.medianSizeBytes)*spreadPerByte
+		medianDelay := samples[len(samples)/2].delay
+		s.strides.medianDelay = medianDelay + min(time.Duration(s.medianSizeBytes)*spreadPerByte, max(0, medianDelay/2))
 	}
 }
 
