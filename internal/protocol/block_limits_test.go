@@ -35,7 +35,8 @@ func TestHeaderAboveTheScaledLimitsIsInvalid(t *testing.T) {
 	genesis := protocoltest.NewVersion2Fixture(10, 10, 4).Genesis
 	genesis.Configuration.Parameters.ProducersPerSlot = 10
 	network, parameters := protocol.NewNetwork(genesis), genesis.Configuration.Parameters
-	sizeBytes, operationCount := uint32(parameters.MaxBlockBytes/5), uint32(parameters.MaxBlockOperations/5)
+	const maxGrowthFactor = 2
+	sizeBytes, operationCount := maxGrowthFactor*uint32(parameters.MaxBlockBytes/5), maxGrowthFactor*uint32(parameters.MaxBlockOperations/5)
 	for expected, header := range map[string]protocol.Header{
 		"":                     {BodySizeBytes: sizeBytes, OperationCount: operationCount},
 		"max_block_bytes":      {BodySizeBytes: sizeBytes + 1},

@@ -32,7 +32,9 @@ type Consensus struct {
 	// resumedAt is the start, or the end of the latest pause. Only a later checkpoint is sure to be current.
 	resumedAt time.Time
 
-	lagNotifier  lagNotifier
+	lagNotifier        lagNotifier
+	blockGrowthPercent int
+
 	queueMeter   queueMeter
 	quotaNotices []submission.QuotaNotice // Since the last Advance.
 }
@@ -111,7 +113,12 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 		c.epoch = epoch
 		r.peers.scheduleReplay()
 	}
+	if output.HasTentativeChain {
+		c.blockGrowthPercent = c.core.PredictBlockGrowthPercent()
+		r.peers.broadcaster.SetBlockGrowth(c.blockGrowthPercent)
+	}
 	conditions := submission.Conditions{Schedule: *c.core.GetSchedule(), QueueDelay: c.queueMeter.getDelay(now)}
+	conditions.Schedule.BlockGrowthPercent = c.blockGrowthPercent
 	c.core.SetQueueDelay(conditions.QueueDelay)
 	r.queueDelay.Store(int64(conditions.QueueDelay))
 	progress := Progress{output.AcceptedBlocks, output.TentativeChain, output.HasTentativeChain, conditions, c.quotaNotices}

@@ -66,7 +66,7 @@ func (c *Core) newCitationQuota(now time.Time, epoch *protocol.Epoch) dag.Quota 
 				return dag.Totals{Blocks: maxCitedContestedCount + 1}
 			}
 			if reason == reasonEquivocation || (reason == reasonBackfill && c.mayEquivocate(now, block)) {
-				return dag.Totals{Blocks: 1, Bytes: uint64(block.BodySizeBytes)}
+				return dag.Totals{Blocks: 1, Bytes: uint64(min(int(block.BodySizeBytes), epoch.Parameters.MaxBlockBytes))}
 			}
 			return dag.Totals{}
 		},

@@ -17,6 +17,11 @@ func getBlockLimits(network *protocol.Network) BlockLimits {
 	return BlockLimits(network.GetCurrentEpoch().GetBlockLimits(network.Timing))
 }
 
+// getGrownLimits returns the limits that the next blocks will probably have. A batch must fit getBlockLimits.
+func (r *Router) getGrownLimits() BlockLimits {
+	return BlockLimits(r.epoch.GetGrownBlockLimits(r.config.Network.Timing, r.history.schedule.BlockGrowthPercent))
+}
+
 func measureBlock(block *protocol.Block) usage {
 	return usage{int(block.BodySizeBytes), int(block.OperationCount), len(block.Batches)}
 }
@@ -73,7 +78,7 @@ func HasAuthority(configuration *protocol.Configuration, batch *protocol.Batch) 
 
 // CountSequenceCapacity returns how many of the first operations one call of Router.AddSequence can take.
 func CountSequenceCapacity(network *protocol.Network, operations iter.Seq[*protocol.Operation]) int {
-	return countBatchCapacity(operations, getDispatchLimits(network))
+	return countBatchCapacity(operations, getDispatchLimits(getBlockLimits(network)))
 }
 
 // countBatchCapacity returns how many of the first operations fit limits and one batch. The first always counts.

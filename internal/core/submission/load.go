@@ -67,7 +67,7 @@ type loadMeter struct {
 	reports []*protocol.Header
 }
 
-func (m *loadMeter) recordBlock(network *protocol.Network, block *protocol.Block) {
+func (m *loadMeter) recordBlock(network *protocol.Network, block *protocol.Block, limits BlockLimits) {
 	epoch := network.GetCurrentEpoch()
 	m.memberLoads = append(m.memberLoads, make([]float64, max(0, len(epoch.Members)-len(m.memberLoads)))...)
 	for _, batch := range block.Batches {
@@ -76,7 +76,7 @@ func (m *loadMeter) recordBlock(network *protocol.Network, block *protocol.Block
 		}
 	}
 	const averagedBlockCount = 16
-	m.meanShare += (measureBlock(block).getShare(getBlockLimits(network)) - m.meanShare) / averagedBlockCount
+	m.meanShare += (measureBlock(block).getShare(limits) - m.meanShare) / averagedBlockCount
 	m.reports = append(slices.DeleteFunc(m.reports, func(report *protocol.Header) bool { return report.Producer == block.Producer }), block.Header)
 	m.reports = m.reports[max(0, len(m.reports)-2*countFaultyProducers(epoch)-1):]
 }

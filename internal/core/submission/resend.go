@@ -127,8 +127,8 @@ func (r *Router) isStalled(now time.Time) bool {
 func (r *Router) HandleBlock(now time.Time, block *protocol.Block) {
 	delay, _ := r.getOneWayDelay(block.Producer)
 	r.history.recordBlock(now, block.Header, delay)
-	r.load.recordBlock(r.config.Network, block)
-	freeShare := max(0, wholeShare-measureBlock(block).getShare(getBlockLimits(r.config.Network)))
+	r.load.recordBlock(r.config.Network, block, r.getGrownLimits())
+	freeShare := max(0, wholeShare-measureBlock(block).getShare(r.getGrownLimits()))
 	r.roomShare = min(maxRoomShare, r.roomShare+freeShare/roomGrowthDivisor)
 	if r.newestSlot = max(r.newestSlot, block.Slot); len(r.tracked) == 0 {
 		return
@@ -182,7 +182,7 @@ func (r *Router) finishAttempts(now time.Time, block *protocol.Block, included u
 // isCongested reports whether an honest producer may have had no room for omitted: the block is
 // full, and this node either got a share of it or asked for more than an equal one.
 func (r *Router) isCongested(block *protocol.Block, omitted, included usage) bool {
-	limits := getBlockLimits(r.config.Network)
+	limits := r.getGrownLimits()
 	return !measureBlock(block).addLimits(omitted).isWithin(limits) && (included != usage{} || !omitted.scaleLimits(len(r.epoch.Peers), 1).isWithin(limits))
 }
 
@@ -333,7 +333,7 @@ func (r *Router) collectOldSlots(now time.Time, slotCount protocol.Slot) {
 
 // addBypassedBatch adds a batch to the resend collected, or to a new one if that is nil or full, and returns that resend.
 func (r *Router) addBypassedBatch(now time.Time, collected *dispatch, included inclusion) *dispatch {
-	if collected == nil || !collected.hasRoom(included.usage, getDispatchLimits(r.config.Network)) {
+	if collected == nil || !collected.hasRoom(included.usage, getDispatchLimits(getBlockLimits(r.config.Network))) {
 		collected = &dispatch{roundCount: 1, failureCount: 1, createdAt: now}
 		r.resends = append(r.resends, collected)
 	}

@@ -59,8 +59,8 @@ func getTransferTime(sizeBytes int, oneWayDelay time.Duration) time.Duration {
 }
 
 // getDispatchLimits returns the most that one message carries.
-func getDispatchLimits(network *protocol.Network) usage {
-	limits := getBlockLimits(network).scaleLimits(maxRoomShare, wholeShare)
+func getDispatchLimits(blockLimits BlockLimits) usage {
+	limits := blockLimits.scaleLimits(maxRoomShare, wholeShare)
 	limits.SignatureCount = min(limits.SignatureCount, maxMessageBatchCount)
 	return limits
 }
@@ -72,7 +72,7 @@ func (r *Router) getMessageLimits() usage {
 	if !r.epoch.IsVersion2() {
 		return r.getRoom()
 	}
-	limits := getBlockLimits(r.config.Network)
+	limits := r.getGrownLimits()
 	blockCount := int(r.config.Network.Timing.CountSlots(spreadTime.Milliseconds())) * r.epoch.Parameters.ProducersPerSlot
 	share := max(r.load.meanShare+extraShare, r.newUsage.getShare(limits)/max(1, blockCount))
 	return limits.scaleLimits(share, wholeShare).clampLimits(r.getRoom())
@@ -80,7 +80,7 @@ func (r *Router) getMessageLimits() usage {
 
 // getRoom returns the most that the router sends for one block.
 func (r *Router) getRoom() usage {
-	return getDispatchLimits(r.config.Network).scaleLimits(r.roomShare, maxRoomShare)
+	return getDispatchLimits(r.getGrownLimits()).scaleLimits(r.roomShare, maxRoomShare)
 }
 
 // findRoute returns a block of the earliest round from minSlot on that load can still reach, preferring the

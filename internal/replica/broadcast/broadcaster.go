@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,6 +59,8 @@ type Broadcaster struct {
 	producers  sync.Map // From protocol.MemberIndex to *producerState.
 	published  publishedBlocks
 	receptions sync.Map // From protocol.Hash to reception.
+
+	growthPercent atomic.Int64
 }
 
 // New returns a running broadcaster.

@@ -11,6 +11,7 @@ type dropReason string
 const (
 	dropOtherEpoch      dropReason = "other_epoch"
 	dropInvalidProducer dropReason = "invalid_producer"
+	dropOversized       dropReason = "oversized"
 	dropUntimely        dropReason = "untimely"
 	dropEquivocation    dropReason = "equivocation"
 	dropAssemblyEvicted dropReason = "assembly_evicted"

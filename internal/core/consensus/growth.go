@@ -1,0 +1,14 @@
+package consensus
+
+import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+
+// getBlockLimits returns the limits of the own block of slot.
+func (c *Core) getBlockLimits(epoch *protocol.Epoch, slot protocol.Slot) protocol.BlockLimits {
+	return epoch.GetGrownBlockLimits(c.network.Timing, c.dag.ComputeGrowthPercent(c.chain.anchor, slot))
+}
+
+// PredictBlockGrowthPercent returns the growth that blocks will have once the selected chain's tip is their anchor.
+func (c *Core) PredictBlockGrowthPercent() int {
+	best := c.chain.getBest()
+	return c.dag.ComputeGrowthPercent(protocol.Anchor{View: best.Anchor.View, Block: best.Hash}, best.Slot)
+}
