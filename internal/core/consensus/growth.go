@@ -2,8 +2,8 @@ package consensus
 
 import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
-// getBlockLimits returns the limits of the own block of slot.
-func (c *Core) getBlockLimits(epoch *protocol.Epoch, slot protocol.Slot) protocol.BlockLimits {
+// GetBlockLimits returns the limits of the own block of slot.
+func (c *Core) GetBlockLimits(epoch *protocol.Epoch, slot protocol.Slot) protocol.BlockLimits {
 	return epoch.GetGrownBlockLimits(c.network.Timing, c.dag.ComputeGrowthPercent(c.chain.anchor, slot))
 }
 

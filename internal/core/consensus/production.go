@@ -84,7 +84,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	}
 	var batches []*protocol.Batch
 	if c.config.IgnoresStalls || (!isThrottled && isWithin(c.chain.final, best, maxBacklog)) {
-		batches = c.queue.TakeBatches(slot, submission.BlockLimits(c.getBlockLimits(epoch, slot)))
+		batches = c.queue.TakeBatches(slot, submission.BlockLimits(c.GetBlockLimits(epoch, slot)))
 		// The queue may already accept the batches of the next epoch's version. Their senders resend them.
 		batches = slices.DeleteFunc(batches, func(batch *protocol.Batch) bool { return !batch.IsValidIn(epoch.Configuration) })
 	}

@@ -121,8 +121,14 @@ func (s *simulation) measureEncoding(appendTo func([]byte) []byte) int {
 // scaleBlock gives a block the size of Config.OperationSizeBytes, and keeps its hash. Its producer stores
 // it first, and so scales it for all. A Byzantine node's variants have one operation, and stay small.
 func (p *process) scaleBlock(block *protocol.Block) {
-	limits := p.network.GetCurrentEpoch().GetBlockLimits(p.network.Timing)
-	limits = limits.AddGrowth(max(0, 100*int(block.OperationCount)/limits.OperationCount-100))
+	epoch := p.network.GetCurrentEpoch()
+	limits := epoch.GetBlockLimits(p.network.Timing)
+	if int(block.BodySizeBytes) >= limits.SizeBytes {
+		return
+	}
+	if block.Producer == p.member && p.core != nil {
+		limits = p.core.GetBlockLimits(epoch, block.Slot)
+	}
 	sizeBytes := uint32(min(int(block.OperationCount)*p.OperationSizeBytes, limits.SizeBytes))
 	if sizeBytes == 0 || sizeBytes == block.BodySizeBytes || block.OperationCount == 1 {
 		return
