@@ -254,6 +254,7 @@ func (h *History) Backfill(entries []ledger.Entry, readBalance func(account []by
 // buildItems selects the member's entries, and derives the running balances backward from those after the
 // last entry. readBalance supplies each that balances lacks.
 func (h *History) buildItems(entries iter.Seq[ledger.Entry], balances map[string]*uint64, readBalance func(account []byte) (uint64, error)) (items []item, _ error) {
+	items = make([]item, 0, 2*len(balances)) // An estimate, since busy accounts have several entries.
 	for entry := range entries {
 		if IsParty(h.config.Member, entry.Operation) {
 			items = append(items, item{Entry: entry})

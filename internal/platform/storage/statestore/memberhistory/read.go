@@ -121,12 +121,16 @@ func (h *History) buildQuery(keys []uint64, page Page) (keyindex.Query, error) {
 	return query, err
 }
 
-// readItems returns a page of the items for which isMatch holds. Each of those must have one of keys.
-func (h *History) readItems(page Page, isMatch func(item) bool, keys ...uint64) (items []item, _ error) {
+// readMatchingEntries returns a page of the entries for which isMatch holds. Each of those must have one of keys.
+func (h *History) readMatchingEntries(page Page, isMatch func(item) bool, keys ...uint64) ([]ledger.Entry, error) {
+	return selectEntries(h.iterateRecords(keys, page), page, isMatch)
+}
+
+func selectEntries(records iter.Seq2[*record, error], page Page, isMatch func(item) bool) (entries []ledger.Entry, _ error) {
 	if page.Limit <= 0 {
 		return nil, nil
 	}
-	for stored, err := range h.iterateRecords(keys, page) {
+	for stored, err := range records {
 		if err != nil {
 			return nil, err
 		}
@@ -135,22 +139,14 @@ func (h *History) readItems(page Page, isMatch func(item) bool, keys ...uint64) 
 		}
 		for _, candidate := range stored.items {
 			if page.From <= candidate.Position && candidate.Position < page.End && isMatch(candidate) {
-				items = append(items, candidate)
+				entries = append(entries, candidate.Entry)
 			}
-			if len(items) == page.Limit {
-				return items, nil
+			if len(entries) == page.Limit {
+				return entries, nil
 			}
 		}
 	}
-	return items, nil
-}
-
-func (h *History) readMatchingEntries(page Page, isMatch func(item) bool, keys ...uint64) (entries []ledger.Entry, _ error) {
-	items, err := h.readItems(page, isMatch, keys...)
-	for _, match := range items {
-		entries = append(entries, match.Entry)
-	}
-	return entries, err
+	return entries, nil
 }
 
 // ReadEntries returns up to limit of the member's entries with a position in [from, end). Their operations
@@ -161,7 +157,8 @@ func (h *History) ReadEntries(from, end uint64, limit int) ([]ledger.Entry, erro
 		return entries, nil
 	}
 	h.missCount.Add(1)
-	return h.readMatchingEntries(Page{From: from, End: end, Limit: limit}, func(item) bool { return true }, h.hashPrefix(entryKeyPrefix))
+	page := Page{From: from, End: end, Limit: limit}
+	return selectEntries(h.iterateRange(page), page, func(item) bool { return true })
 }
 
 // ListEntries returns a page of the entries that filter selects.
@@ -186,11 +183,11 @@ func (h *History) FindByReference(reference string, page Page) ([]ledger.Entry, 
 
 // FindEntry returns the latest entry with key before position end.
 func (h *History) FindEntry(key protocol.OperationKey, end uint64) (ledger.Entry, bool, error) {
-	items, err := h.readItems(Page{End: end, IsDescending: true, Limit: 1}, func(candidate item) bool { return candidate.Operation.GetKey() == key }, h.hashOperationKey(key))
-	if len(items) == 0 {
+	entries, err := h.readMatchingEntries(Page{End: end, IsDescending: true, Limit: 1}, func(candidate item) bool { return candidate.Operation.GetKey() == key }, h.hashOperationKey(key))
+	if len(entries) == 0 {
 		return ledger.Entry{}, false, err
 	}
-	return items[0].Entry, true, nil
+	return entries[0], true, nil
 }
 
 // ReadLines returns the postings to account of up to limit entries with a position in [from, end),

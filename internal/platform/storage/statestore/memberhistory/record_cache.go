@@ -2,7 +2,6 @@ package memberhistory
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"sync"
 
@@ -65,7 +64,7 @@ func (h *History) FindByPosition(position uint64) (entry ledger.Entry, isFound b
 		return entry, true, nil
 	}
 	h.missCount.Add(1)
-	for stored, err := range h.iterateRecordsAt(position) {
+	for stored, err := range h.iterateRange(Page{From: position, End: position + 1}) {
 		if err != nil {
 			return entry, false, err
 		}
@@ -75,15 +74,4 @@ func (h *History) FindByPosition(position uint64) (entry ledger.Entry, isFound b
 		}
 	}
 	return entry, isFound, nil
-}
-
-// iterateRecordsAt yields the records that may have position. It queries the index only after a recent record.
-func (h *History) iterateRecordsAt(position uint64) iter.Seq2[*record, error] {
-	return func(yield func(*record, error) bool) {
-		location, isRecent := h.tail.findRecord(position)
-		if isRecent && !yield(h.readRecordAt(location)) {
-			return
-		}
-		h.iterateRecords([]uint64{h.hashPrefix(entryKeyPrefix)}, Page{From: position, End: position + 1})(yield)
-	}
 }

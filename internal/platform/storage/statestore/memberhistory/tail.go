@@ -1,6 +1,7 @@
 package memberhistory
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"sync"
@@ -13,7 +14,7 @@ import (
 
 // The limits of the tail. Beyond one, it drops the oldest, which readers then find through the index.
 const (
-	maxTailSizeBytes   = 16 << 20
+	maxTailSizeBytes   = 48 << 20
 	maxTailBlockCount  = 16
 	maxTailRecordCount = 1 << 15
 )
@@ -92,6 +93,7 @@ func (t *tail) excludePositionsBefore(position uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.firstPosition = max(t.firstPosition, position)
+	t.records = slices.Delete(t.records, 0, t.countRecordsBeforeLocked(position))
 }
 
 // readEntries returns up to limit entries with a position in [from, end), unless the tail starts after from.
@@ -113,13 +115,41 @@ func countEntriesBefore(entries []ledger.Entry, position uint64) int {
 	return sort.Search(len(entries), func(index int) bool { return entries[index].Position >= position })
 }
 
-// findRecord returns the last forward record that starts at or before position, if the tail has it.
+func (t *tail) countRecordsBeforeLocked(position uint64) int {
+	return sort.Search(len(t.records), func(index int) bool { return t.records[index].firstPosition >= position })
+}
+
+// findRecord returns the last record that starts at or before position, if the tail has it.
 func (t *tail) findRecord(position uint64) (_ recordlog.Location, isFound bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	count := sort.Search(len(t.records), func(index int) bool { return t.records[index].firstPosition > position })
+	count := t.countRecordsBeforeLocked(position + 1)
 	if count == 0 {
 		return recordlog.Location{}, false
 	}
 	return t.records[count-1].location, true
+}
+
+// iterateRange yields the records of an ascending page, or ends with an error. It queries the index only
+// if the tail does not locate them.
+func (h *History) iterateRange(page Page) iter.Seq2[*record, error] {
+	return func(yield func(*record, error) bool) {
+		reader := h.log.NewReader()
+		defer reader.Close()
+		for page.From < page.End {
+			location, isRecent := h.tail.findRecord(page.From)
+			if !isRecent {
+				h.iterateRecords([]uint64{h.hashPrefix(entryKeyPrefix)}, page)(yield)
+				return
+			}
+			stored, err := h.readRecordWith(reader.Read, location)
+			if err == nil && stored.EndPosition <= page.From {
+				return // It is the last record.
+			}
+			if !yield(stored, err) || err != nil {
+				return
+			}
+			page.From = stored.EndPosition
+		}
+	}
 }

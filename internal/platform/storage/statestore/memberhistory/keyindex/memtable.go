@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -9,7 +10,7 @@ import (
 
 // bucketBitCount leading bits of a key select its bucket. Keys are secret hashes, so the buckets fill evenly,
 // and they are already in key order.
-const bucketBitCount = 14
+const bucketBitCount = 16
 
 // memtable holds recent elements in the order of their addition, with one linked list per bucket.
 type memtable struct {
@@ -34,7 +35,9 @@ type memtableElement struct {
 
 func newMemtable() *memtable { return &memtable{} }
 
-func (m *memtable) getHead(key uint64) *link { return &m.heads[key>>(64-bucketBitCount)] }
+func getBucketIndex(key uint64) uint64 { return key >> (64 - bucketBitCount) }
+
+func (m *memtable) getHead(key uint64) *link { return &m.heads[getBucketIndex(key)] }
 
 func (m *memtable) expandElement(element *memtableElement) Element {
 	record := &m.records[element.recordIndex]
@@ -77,19 +80,42 @@ func (m *memtable) appendMatches(matches []Element, query *Query) []Element {
 	return matches
 }
 
+// sortByBucket is a counting sort. Unlike a walk of the lists, its cache misses overlap.
+func (m *memtable) sortByBucket() (sorted []memtableElement, bucketEnds []int32) {
+	sorted, bucketEnds = make([]memtableElement, len(m.elements)), make([]int32, len(m.heads))
+	for _, element := range m.elements {
+		bucketEnds[getBucketIndex(element.key)]++
+	}
+	var offset int32
+	for index, count := range bucketEnds {
+		bucketEnds[index], offset = offset, offset+count
+	}
+	for _, element := range m.elements {
+		end := &bucketEnds[getBucketIndex(element.key)]
+		sorted[*end] = element
+		*end++
+	}
+	return sorted, bucketEnds
+}
+
+func (m *memtable) compareElements(left, right memtableElement) int {
+	if left.key != right.key {
+		return cmp.Compare(left.key, right.key)
+	}
+	return cmp.Compare(m.records[left.recordIndex].position, m.records[right.recordIndex].position)
+}
+
 func (m *memtable) iterateSorted() iter.Seq2[Element, error] {
 	return func(yield func(Element, error) bool) {
-		var bucket []Element
-		for _, head := range &m.heads {
-			bucket = bucket[:0]
-			for current := head; current != 0; current = m.elements[current-1].next {
-				bucket = append(bucket, m.expandElement(&m.elements[current-1]))
-			}
-			slices.SortFunc(bucket, compareElements)
-			for _, element := range bucket {
-				if !yield(element, nil) {
-					return
-				}
+		sorted, bucketEnds := m.sortByBucket()
+		var start int32
+		for _, end := range bucketEnds {
+			slices.SortFunc(sorted[start:end], m.compareElements)
+			start = end
+		}
+		for index := range sorted {
+			if !yield(m.expandElement(&sorted[index]), nil) {
+				return
 			}
 		}
 	}
