@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	fastjson "github.com/goccy/go-json/v2"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 )
@@ -106,7 +107,7 @@ func (n *node) postJSON(ctx context.Context, path string, body, result any) (isS
 		return true, err
 	}
 	if response.StatusCode/100 == 2 {
-		return true, json.Unmarshal(buffer.Bytes(), result)
+		return true, fastjson.Unmarshal(buffer.Bytes(), result)
 	}
 	problem := &client.Problem{}
 	if json.Unmarshal(buffer.Bytes(), problem) != nil || problem.Code == "" {

@@ -6,6 +6,7 @@ package workload
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"sync"
 	"time"
 
 	"github.com/google/uuid"
@@ -77,16 +78,21 @@ func (w *Workload) FindNumber(id uuid.UUID) (uint32, bool) {
 
 // GetMemo returns a request's memo: pseudorandom text, different for every ID.
 func (w *Workload) GetMemo(request *Request) string {
-	var random [MaxMemoSizeBytes/4*3 + 8]byte
-	var text [MaxMemoSizeBytes + 4]byte
-	randomSizeBytes := (int(request.MemoSizeBytes) + 3) / 4 * 3
-	state := mixBits(^w.Seed ^ mixBits(uint64(request.Number)))
-	for offset := 0; offset < randomSizeBytes; offset += 8 {
-		binary.LittleEndian.PutUint64(random[offset:], mixBits(state+uint64(offset)))
-	}
-	base64.RawURLEncoding.Encode(text[:], random[:randomSizeBytes])
-	return string(text[:request.MemoSizeBytes])
+	offset := mixBits(^w.Seed^mixBits(uint64(request.Number))) % memoOffsetCount
+	return getMemoText()[offset:][:request.MemoSizeBytes]
 }
+
+// memoOffsetCount is the number of different memos of one size.
+const memoOffsetCount = 1 << 17
+
+// getMemoText returns the random text of which every memo is a part. Generating each memo took a tenth of the driver's CPU.
+var getMemoText = sync.OnceValue(func() string {
+	var random []byte
+	for len(random) < memoOffsetCount+MaxMemoSizeBytes {
+		random = binary.LittleEndian.AppendUint64(random, mixBits(uint64(len(random))))
+	}
+	return base64.RawURLEncoding.EncodeToString(random)
+})
 
 // appendRepeat appends a request that reuses the ID and the memo of the request at index number.
 func (w *Workload) appendRepeat(number uint32, scheduledAt time.Duration, content Content) {
