@@ -106,7 +106,8 @@ func ReadBatch(reader *codec.Reader) *Batch {
 	hasher.Write(reader.GetBytesSince(startOffset))
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
-		if *operation = ReadOperation(reader); operation.Member != batch.Operations[0].Member {
+		operation.readFields(reader)
+		if operation.Member != batch.Operations[0].Member {
 			reader.Fail("operation %d has member %d, expected %d", index, operation.Member, batch.Operations[0].Member)
 		}
 		if reader.GetError() != nil {

@@ -88,6 +88,12 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 
 // ReadOperation decodes an operation and sets its Hash.
 func ReadOperation(reader *codec.Reader) (o Operation) {
+	o.readFields(reader)
+	return o
+}
+
+// readFields decodes into o, which is zero.
+func (o *Operation) readFields(reader *codec.Reader) {
 	startOffset := reader.GetOffset()
 	flaggedKind := OperationKind(reader.ReadBounded("operation kind", math.MaxUint8))
 	if kind := flaggedKind &^ extensionsFlag; kind == 0 || kind >= KindCount {
@@ -111,7 +117,6 @@ func ReadOperation(reader *codec.Reader) (o Operation) {
 		o.Extensions = readExtensions(reader)
 	}
 	o.Hash = sha256.Sum256(reader.GetBytesSince(startOffset))
-	return o
 }
 
 // maxUnixMs is the end of the year 9999, the last time that RFC 3339 can express.

@@ -28,6 +28,26 @@ func (m *Machine) readEntries(key protocol.OperationKey) (entries idEntries, err
 	return entries, m.err
 }
 
+// KeyPrefetcher is a Store whose look-ups are faster if it learns of them in advance.
+type KeyPrefetcher interface {
+	PrefetchKeys(keys []protocol.OperationKey)
+}
+
+// prefetchEntries prepares readEntries for the first ledger.PrefetchWindowSize operations. It affects no result.
+func (m *Machine) prefetchEntries(operations []protocol.Operation) {
+	prefetcher, canPrefetch := m.config.Store.(KeyPrefetcher)
+	if !canPrefetch {
+		return
+	}
+	operations = operations[:min(len(operations), ledger.PrefetchWindowSize)]
+	keys := make([]protocol.OperationKey, 0, 2*len(operations))
+	for index := range operations {
+		key := operations[index].GetKey()
+		keys = append(keys, key, key.ToggleExpiryMarker())
+	}
+	prefetcher.PrefetchKeys(keys)
+}
+
 func (m *Machine) readEntry(key protocol.OperationKey) (ledger.Entry, error) {
 	entry, isFound, err := m.config.Store.FindEntry(key)
 	if err != nil && !errors.Is(err, ledger.ErrPruned) {

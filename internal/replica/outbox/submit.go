@@ -84,6 +84,9 @@ func (s *Submission) PrepareRows() {
 func (m *Machine) AdmitRows(s *Submission) {
 	start := s.admittedCount
 	for ; s.admittedCount < s.preparedCount; s.admittedCount++ {
+		if s.admittedCount%ledger.PrefetchWindowSize == 0 {
+			m.prefetchEntries(s.operations[s.admittedCount:])
+		}
 		result := &s.Results[s.admittedCount]
 		if result.Err != nil {
 			continue

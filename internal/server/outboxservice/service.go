@@ -48,6 +48,13 @@ type summaryStore struct{ Store }
 
 func (s summaryStore) GetHead() *ledger.Summary { return s.Store.GetHead().Summary }
 
+// PrefetchKeys implements outbox.KeyPrefetcher.
+func (s summaryStore) PrefetchKeys(keys []protocol.OperationKey) {
+	if prefetcher, canPrefetch := s.Store.(outbox.KeyPrefetcher); canPrefetch {
+		prefetcher.PrefetchKeys(keys)
+	}
+}
+
 // Config connects a Service to a node.
 type Config struct {
 	outbox.Settings

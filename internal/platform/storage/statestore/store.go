@@ -154,7 +154,16 @@ func (s *Store) GetAccount(member protocol.MemberIndex, name []byte) (ledger.Acc
 // PrefetchOperations implements ledger.Prefetcher.
 func (s *Store) PrefetchOperations(operations []*protocol.Operation) {
 	s.accounts.Prefetch(operations)
-	s.ids.Prefetch(operations)
+	keys := make([]protocol.OperationKey, 0, ledger.PrefetchWindowSize)
+	for _, operation := range operations {
+		keys = append(keys, operation.GetKey())
+	}
+	s.PrefetchKeys(keys)
+}
+
+// PrefetchKeys lets the cache misses of the next look-ups of keys overlap.
+func (s *Store) PrefetchKeys(keys []protocol.OperationKey) {
+	s.ids.Prefetch(keys)
 	runtime.KeepAlive(s)
 }
 

@@ -35,7 +35,7 @@ func TestStoredFiltersShrinkToTheLimitAndHideNoID(t *testing.T) {
 		index := openWithFilterLimit(t, fs, maxSizeBytes)
 		requireShrunkFilters(t, index, maxSizeBytes)
 		for number := range uint64(keyCount) {
-			index.Prefetch([]*protocol.Operation{{ID: getKey(number).ID}})
+			index.Prefetch([]protocol.OperationKey{getKey(number)})
 			requireConsumption(t, index.FindInWindow, number, number)
 		}
 		before := index.GetStatistics()

@@ -5,11 +5,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// Prefetch brings the memtable slots and filter blocks of operations into the processor's cache.
-func (i *Index) Prefetch(operations []*protocol.Operation) {
-	hashes := make([]uint64, 0, ledger.PrefetchWindowSize)
-	for _, operation := range operations {
-		target := newEntry(operation.GetKey(), ledger.Consumption{})
+// Prefetch brings the memtable slots and filter blocks of keys into the processor's cache.
+func (i *Index) Prefetch(keys []protocol.OperationKey) {
+	hashes := make([]uint64, 0, 2*ledger.PrefetchWindowSize)
+	for _, key := range keys {
+		target := newEntry(key, ledger.Consumption{})
 		hashes = append(hashes, i.hashKey.computeHash(&target))
 	}
 	i.mutex.Lock()
