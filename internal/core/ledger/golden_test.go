@@ -95,6 +95,7 @@ func TestVersion2ExecutionMatchesGoldenVectors(t *testing.T) {
 	c.recordDiff("next_epoch", c.CommitBlock(1))
 	c.recordDiff("time_jump", c.CommitBlock(2*c.Network.Timing.CountSlots(c.Network.Timing.DuplicateWindowMs)))
 	c.vectors.AddEncoding("summary", c.State.GetHead())
+	c.commitOperation("token_revocation", protocol.Operation{Kind: protocol.KindTokenRevocation, Member: 1, Creditor: 1, ID: newID(24)}, applied)
 	c.vectors.RequireFile(t, "testdata/version2_vectors.txt")
 }
 
