@@ -87,6 +87,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The cost of a submitted transfer and of an event](request-coalescing.md)
 - [Waking the requests that a commit resolves](request-wakeups.md)
 - [Listings whose cost does not grow with the ledger](listings.md)
+- [Remittances on a small and a large ledger](remittance-timings.md)
 - [Token limits that hold for a member with several nodes](token-limits.md)
 - [Revoking a token at every node of a member](token-revocation.md)
 - [Client failover](client-failover.md)

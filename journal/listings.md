@@ -9,7 +9,7 @@
 - **Status.** The index has an entry's outcome, but a reserved transfer changes its status later. Filtering reserved entries by their
   decisions gives unbounded runs of empty pages for `rejected`. The listing selects the decisions instead, and shows each one's transfer.
 
-A page of 10 rows, in ms, at 100 and at 10 million of the member's own transfers (`BenchmarkListings`; one run each on a heavily loaded
+A page of 10 rows, in ms, at 100 and at 10 million of the member's own transfers (in process, unlike the [later table](remittance-timings.md); one run each on a heavily loaded
 machine; the command runs in the same process, and the member has two accounts):
 
 | | Handler | Client | Command |
@@ -22,3 +22,7 @@ machine; the command runs in the same process, and the member has two accounts):
 million. We blamed the index, which walks a key's whole memtable list and asks every run for a full page. Stopping early and narrowing
 the range from run to run gave 3.9 and 2.5 ms, and 9.4 and 5.9 ms: no gain above the noise, so it was reverted. A profile at 20,000
 entries has 92% of the time in reading and decoding one 8 KB record per row. Smaller records would cut that, and enlarge the index.
+
+**Recalls.** A recall is declined by its own ID, which only the event stream showed, so a clerk could not respond to one. The index already had
+each entry's kind, so `type` lists returns, recalls and their refusals. It does not say whether a recall is still open: the ledger stores no
+state for one, and a return names the transfer, not the recall.
