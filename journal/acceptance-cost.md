@@ -32,7 +32,7 @@ With the cache, the run on 50 nodes still failed: no node reported `syncing`, bu
 
 ## Refused decisions
 
-The other regions' p99 of 11.2 s was no queue. It is the policy's timeout of 10 s plus two times finality: a busy creditor refused its
+The other regions' p99 of 11.2 s matches the policy's timeout of 10 s plus two times finality: a busy creditor refused its
 own acceptances as it does new payments, so transfers from every region timed out. Such a refusal saves nothing, because every
 reservation ends in one entry either way.
 
@@ -45,7 +45,7 @@ reservation ends in one entry either way.
 Pending decisions also counted as debits of the credited account, because they carry its name and the amount. By reading, that could
 make a payment file from a nearly empty account leave one batch at a time. Only kinds that debit count now.
 
-The reservation and byte quotas were no cause: the scenario runs at the highest quota weight.
+By calculation, quotas were no cause: the scenario runs at the highest quota weight, with a few thousand open reservations.
 
 ## One request per decision
 

@@ -98,7 +98,7 @@ func (e *environment) printResults(command *cobra.Command, originals []string, r
 		if result.Error != nil {
 			rows = append(rows, []string{originals[index], "not sent", result.Error.Detail})
 		} else {
-			rows = append(rows, []string{originals[index], string(result.Status), strings.TrimSpace(result.Operation.Reason + " " + result.ReasonDetail)})
+			rows = append(rows, []string{originals[index], string(result.Status), strings.TrimSpace(result.Reason + " " + result.ReasonDetail)})
 		}
 		if result.Error != nil || checkOutcome(result.Operation) != nil {
 			failedCount++
