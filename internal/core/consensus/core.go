@@ -67,6 +67,8 @@ type Output struct {
 	// TentativeChain, if HasTentativeChain, is the executed chain above the last commit.
 	TentativeChain    []*ledger.Diff
 	HasTentativeChain bool
+	// RelayLimits, unless nil, replaces the sizes above which a producer's blocks are not relayed.
+	RelayLimits map[protocol.MemberIndex]int
 
 	// VoteLogRecords are appended to the vote log, or replace it if ReplacesVoteLog.
 	VoteLogRecords  [][]byte
@@ -199,7 +201,7 @@ func (c *Core) Advance(now time.Time) (Output, error) {
 		// A certificate can unblock blocks, and a block can complete a vote, so voting runs around them.
 		c.collectVotingOutput(now)
 		c.fetcher.Advance(now)
-		c.adoptHighestAnchor()
+		c.adoptHighestAnchor(now)
 		c.produceIfDue(now)
 		c.sendInventoryIfDue(now)
 		c.updateForkChoice(now)

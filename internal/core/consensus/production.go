@@ -84,7 +84,11 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	}
 	var batches []*protocol.Batch
 	if c.config.IgnoresStalls || (!isThrottled && isWithin(c.chain.final, best, maxBacklog)) {
-		batches = c.queue.TakeBatches(slot, submission.BlockLimits(c.GetBlockLimits(epoch, slot)))
+		limits := c.GetBlockLimits(epoch, slot)
+		if c.GetSchedule().IsLateProducer(c.config.Self) {
+			limits.SizeBytes = min(limits.SizeBytes, c.selector.GetLateBlockLimit())
+		}
+		batches = c.queue.TakeBatches(slot, submission.BlockLimits(limits))
 		// The queue may already accept the batches of the next epoch's version. Their senders resend them.
 		batches = slices.DeleteFunc(batches, func(batch *protocol.Batch) bool { return !batch.IsValidIn(epoch.Configuration) })
 	}
@@ -93,7 +97,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	}
 	firstSlot := c.selector.GetSchedule().GetRound(slot).FirstSlot
 	parents := c.dag.SelectParentsWithin(quota, best, c.chain.anchor, slot, func(tip *dag.Block) bool {
-		return tip.Slot >= firstSlot || c.fetcher.IsEquivocator(now, tip.Producer)
+		return tip.Slot >= firstSlot || c.fetcher.IsEquivocator(now, tip.Producer) || !availability.IsMergeable(tip)
 	})
 	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
 	if epoch.IsVersion2() {

@@ -20,6 +20,8 @@ type forkChoiceState struct {
 	chainVersion uint64
 	retryAt      time.Time
 	isOverloaded bool
+	// limitsSlot is when the limits on late producers were last passed on.
+	limitsSlot protocol.Slot
 	// selection is the response to request, and valid for selectionVersion and until its RetryAt.
 	request          finality.VoteRequest
 	selection        finality.VoteSelection
@@ -31,7 +33,7 @@ type forkChoiceState struct {
 func (c *Core) getForkChoiceState(now time.Time) forkchoice.State {
 	return forkchoice.State{
 		Now: now, DelayBound: votingChain{c}.GetBlockDelayBound(now, c.voting.GetDelayBound()) + c.forkChoice.roundExtension,
-		Epoch: c.chain.epoch, DAG: c.dag, Descendants: c.chain.descendants,
+		Epoch: c.chain.epoch, DAG: c.dag, Descendants: c.chain.descendants, AnchorTime: c.chain.anchorTime,
 	}
 }
 
@@ -43,8 +45,12 @@ func (c *Core) updateForkChoice(now time.Time) {
 	}
 	cache := &c.forkChoice
 	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
+	if slot := c.network.GetSlotAt(now); slot != cache.limitsSlot {
+		cache.limitsSlot, c.output.RelayLimits = slot, c.selector.GetRelayLimits(slot)
+		c.fetcher.SetQuarantinedProducers(slices.Clone(c.selector.ListQuarantinedProducers(c.getForkChoiceState(now))))
+	}
 	if !c.isStalled(now) {
-		c.selector.RecordLateBlocks(c.getForkChoiceState(now), c.forkChoice.roundExtension > 0)
+		c.selector.RecordLateBlocks(c.getForkChoiceState(now))
 	}
 	if cache.chainVersion == c.chain.version && now.Before(cache.retryAt) {
 		return
@@ -75,7 +81,7 @@ func (c votingChain) AreRoundsTooShort(now time.Time) bool {
 // SelectVotes implements finality.SlotChain.
 func (c votingChain) SelectVotes(now time.Time, request finality.VoteRequest) finality.VoteSelection {
 	cache := &c.forkChoice
-	c.adoptAnchor(request.Anchor)
+	c.adoptAnchor(now, request.Anchor)
 	if cache.request != request || cache.selectionVersion != c.chain.version || !now.Before(cache.selection.RetryAt) {
 		cache.selection = c.computeVoteSelection(now, request)
 		cache.request, cache.selectionVersion = request, c.chain.version

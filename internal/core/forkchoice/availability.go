@@ -48,7 +48,11 @@ func (s *Selector) updateRegularSize() {
 }
 
 func isOversized(block *dag.Block, medianSizeBytes uint32) bool {
-	return block.BodySizeBytes > oversizeFactor*medianSizeBytes+oversizeMarginBytes
+	return block.BodySizeBytes > getRegularSizeLimit(medianSizeBytes)
+}
+
+func getRegularSizeLimit(medianSizeBytes uint32) uint32 {
+	return oversizeFactor*medianSizeBytes + oversizeMarginBytes
 }
 
 // Availability is what the current inventories say about the blocks of one node's DAG.
@@ -60,6 +64,8 @@ type Availability struct {
 	medianSizeBytes          uint32
 	maxRebroadcastBytes      int
 	isSpreader               bool
+	hasHighestRank           bool
+	quarantinedProducers     []protocol.MemberIndex
 	lacking                  map[*dag.Block][]report
 }
 
@@ -81,7 +87,7 @@ func (s *Selector) GetAvailability(state State, slot protocol.Slot) *Availabilit
 		isSpreader: (slices.Index(producers, s.Self)+maxSpreaderCount*int(slot))%len(producers) < maxSpreaderCount,
 		epoch:      state.Epoch, reports: s.resolveInventories(state, state.Now.Add(-2*state.DelayBound)), lacking: map[*dag.Block][]report{},
 		freshSlot: freshSlot, oversizedSlot: round.FirstSlot - min(round.FirstSlot, protocol.Slot(oversizedRoundCount*round.GetStride())),
-		medianSizeBytes:     s.medianSizeBytes,
+		medianSizeBytes: s.medianSizeBytes, hasHighestRank: s.hasHighestRank(state, slot), quarantinedProducers: s.ListQuarantinedProducers(state),
 		maxRebroadcastBytes: state.Epoch.GetBlockLimits(s.Network.Timing).SizeBytes,
 	}
 }
@@ -164,7 +170,7 @@ func (a *Availability) ListRebroadcastRegions(block *dag.Block) []string {
 }
 
 // SelectRebroadcasts returns the blocks that accompany the own block, within the limits of a protocol.Publication:
-// its past above final that is certain to be lacking, then the fresh past, then one oversized block for a later round.
+// its past above final that is certain to be lacking, then the fresh past.
 func (s *Selector) SelectRebroadcasts(a *Availability, own, final *dag.Block) (selected []*dag.Block) {
 	if !a.isSpreader {
 		return nil
@@ -185,11 +191,5 @@ func (s *Selector) SelectRebroadcasts(a *Availability, own, final *dag.Block) (s
 	selectBlocks(cited, func(block *dag.Block) bool {
 		return block.Slot >= a.freshSlot && sizeBytes+int(block.BodySizeBytes) <= maxFreshRebroadcastBytes
 	})
-	uncited := slices.DeleteFunc(slices.Clone(s.recentBlocks), func(block *dag.Block) bool {
-		return !isOversized(block, a.medianSizeBytes) || block.Slot >= a.freshSlot || own.HasInPast(block) || a.isRare(block) || !a.isLackedByRegion(block)
-	})
-	if len(uncited) > 0 { // Successive producers select different ones.
-		selectBlocks(uncited[int(own.Hash[0])%len(uncited):][:1], func(*dag.Block) bool { return true })
-	}
 	return selected
 }

@@ -11,39 +11,64 @@ import (
 )
 
 // A block that reaches only some signers in time splits their votes. Each header therefore reports the
-// producers whose recent blocks were late. Those that many final headers report lose every tie, and nobody
-// waits for them. Their blocks are still merged, and can win by blue score.
+// producers whose recent blocks were late. A producer is late while the final headers of more than a third of the
+// producers report it. It then loses every tie, and its blocks are quarantined.
 const (
-	// Each late block extends the reports of its producer by reportDuration, up to maxReportDuration.
-	reportDuration    = 12 * time.Second
-	maxReportDuration = 2 * time.Minute
-	// minReporterPercent of the producers must agree, which a Byzantine third cannot achieve alone.
-	minReporterPercent = 40
+	// A producer is reported for minReportDuration after its latest late block. That doubles whenever it is late again
+	// within maxReportDuration of a report's end, so alternating with timely blocks soon gains nothing.
+	minReportDuration = 30 * time.Second
+	maxReportDuration = 16 * time.Minute
 )
 
 type latenessState struct {
 	// checkedSlot is the last slot whose blocks have been checked.
 	checkedSlot protocol.Slot
-	// reportedUntil has the last slot in which the own block reports each producer.
-	reportedUntil map[protocol.MemberIndex]protocol.Slot
+	reports     map[protocol.MemberIndex]latenessReport
+}
+
+// latenessReport is in the own blocks for slotCount slots after lateSlot, that of the producer's latest late block.
+type latenessReport struct{ lateSlot, slotCount protocol.Slot }
+
+func (r latenessReport) isActive(slot protocol.Slot) bool { return slot <= r.lateSlot+r.slotCount }
+
+func (s *Selector) recordLateBlock(slot protocol.Slot, producer protocol.MemberIndex) {
+	report, isKnown := s.lateness.reports[producer]
+	maxSlotCount := s.countSlots(maxReportDuration)
+	switch {
+	case !isKnown || slot > report.lateSlot+report.slotCount+maxSlotCount:
+		report.slotCount = s.countSlots(minReportDuration)
+	case !report.isActive(slot):
+		report.slotCount = min(2*report.slotCount, maxSlotCount)
+	}
+	s.lateness.reports[producer] = latenessReport{slot, report.slotCount}
 }
 
 // RecordLateBlocks checks the slots that have become overdue, if every producer knew the network to be active then.
-// While hasQueueDelay, it blames no producer: an overload delays every block.
-func (s *Selector) RecordLateBlocks(state State, hasQueueDelay bool) {
+func (s *Selector) RecordLateBlocks(state State) {
 	lateness, timeout, currentSlot := &s.lateness, deadlineFactor*state.DelayBound, s.Network.GetSlotAt(state.Now)
 	lateness.checkedSlot = max(lateness.checkedSlot, currentSlot-min(currentSlot, s.countSlots(maxOpenAge)))
 	for slot := lateness.checkedSlot + 1; state.Now.Sub(s.GetStartTime(slot)) > timeout; slot++ {
 		lateness.checkedSlot = slot
-		if hasQueueDelay || slot < s.activity.arrivalSlot+s.countSlots(timeout) || slot+s.countSlots(timeout) > s.activity.lastSlot {
+		// If most blocks are late, the cause is this node or the load.
+		if s.strides.medianDelay > timeout || !s.hasBlockFrom(slot, currentSlot) || slot < s.activity.arrivalSlot+s.countSlots(timeout) || slot+s.countSlots(timeout) > s.activity.lastSlot {
 			continue
 		}
 		for _, producer := range state.Epoch.GetSlotProducers(slot) {
-			if !s.hasBlock(slot, producer) && s.isLive(producer) {
-				lateness.reportedUntil[producer] = min(max(lateness.reportedUntil[producer], slot)+s.countSlots(reportDuration), slot+s.countSlots(maxReportDuration))
+			if (!s.hasBlock(slot, producer) || s.IsEquivocator(state.Now, producer)) && s.isLive(producer) {
+				s.recordLateBlock(slot, producer)
 			}
 		}
 	}
+}
+
+// hasBlockFrom reports whether any block from the round before that of slot up to lastSlot is accepted.
+func (s *Selector) hasBlockFrom(slot, lastSlot protocol.Slot) bool {
+	for slot = s.getPreviousRound(slot).FirstSlot; slot <= lastSlot; slot++ {
+		if s.slots[slot] != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Selector) countSlots(duration time.Duration) protocol.Slot {
@@ -52,11 +77,13 @@ func (s *Selector) countSlots(duration time.Duration) protocol.Slot {
 
 // ListLateProducers returns what the own block of slot reports.
 func (s *Selector) ListLateProducers(epoch *protocol.Epoch, slot protocol.Slot) []protocol.MemberIndex {
-	reported := maps.Clone(s.lateness.reportedUntil)
-	maps.DeleteFunc(reported, func(producer protocol.MemberIndex, lastSlot protocol.Slot) bool {
-		return lastSlot < slot || !s.isLive(producer)
-	})
-	return selectWorstProducers(epoch, reported)
+	lateSlots := map[protocol.MemberIndex]protocol.Slot{}
+	for producer, report := range s.lateness.reports {
+		if report.isActive(slot) && s.isLive(producer) {
+			lateSlots[producer] = report.lateSlot
+		}
+	}
+	return selectWorstProducers(epoch, lateSlots)
 }
 
 // computeLateProducers returns the producers that enough of blocks report.
@@ -68,7 +95,7 @@ func computeLateProducers(epoch *protocol.Epoch, blocks []*dag.Block) []protocol
 		}
 	}
 	maps.DeleteFunc(reporterCounts, func(_ protocol.MemberIndex, count int) bool {
-		return 100*count < minReporterPercent*len(epoch.Producers)
+		return 3*count <= len(epoch.Producers)
 	})
 	return selectWorstProducers(epoch, reporterCounts)
 }

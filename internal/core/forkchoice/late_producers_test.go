@@ -2,6 +2,7 @@ package forkchoice
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,7 +19,7 @@ func (f *fixture) runSlots(firstSlot, lastSlot protocol.Slot, isTimely func(prot
 				f.AddBlock(f.state.Now, &dag.Block{Slot: slot, Producer: producer, OperationCount: 1})
 			}
 		}
-		f.RecordLateBlocks(f.state, false)
+		f.RecordLateBlocks(f.state)
 	}
 }
 
@@ -28,8 +29,25 @@ func TestOnlyConnectedLateProducersAreReportedForALimitedTime(t *testing.T) {
 	f.isDown[disconnected] = true
 	f.runSlots(1, lastSlot, func(producer protocol.MemberIndex) bool { return producer != late && producer != disconnected })
 	clear(f.isDown)
-	require.Equal(t, []protocol.MemberIndex{late}, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(maxReportDuration-reportDuration)))
-	require.Empty(t, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(maxReportDuration)))
+	require.Equal(t, []protocol.MemberIndex{late}, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(minReportDuration)-2*signerCount))
+	require.Empty(t, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(minReportDuration)))
+}
+
+func TestReportLastsLongerAfterEachRelapse(t *testing.T) {
+	const late = 3
+	f := newFixture(t)
+	slot := protocol.Slot(1)
+	for _, expected := range []time.Duration{30 * time.Second, time.Minute, 2 * time.Minute, 4 * time.Minute, 8 * time.Minute, maxReportDuration, maxReportDuration} {
+		f.recordLateBlock(slot, late)
+		f.recordLateBlock(slot+1, late)
+		slot += 1 + f.countSlots(expected)
+		require.NotEmpty(t, f.ListLateProducers(f.state.Epoch, slot))
+		slot++
+		require.Empty(t, f.ListLateProducers(f.state.Epoch, slot))
+	}
+	slot += f.countSlots(maxReportDuration)
+	f.recordLateBlock(slot, late)
+	require.Empty(t, f.ListLateProducers(f.state.Epoch, slot+1+f.countSlots(minReportDuration)))
 }
 
 func TestAtMostAThirdOfTheProducersAreReported(t *testing.T) {
@@ -38,13 +56,12 @@ func TestAtMostAThirdOfTheProducersAreReported(t *testing.T) {
 	require.Len(t, f.ListLateProducers(f.state.Epoch, 100), (signerCount-1)/3)
 }
 
-func TestOverloadedNodeReportsNoProducer(t *testing.T) {
+func TestNodeThatGetsMostBlocksLateReportsNoProducer(t *testing.T) {
 	f := newFixture(t)
 	f.runSlots(1, 20, func(protocol.MemberIndex) bool { return true })
-	f.state.Now = f.Network.GetSlotTime(30)
-	f.RecordLateBlocks(f.state, true)
-	f.RecordLateBlocks(f.state, false)
-	require.Empty(t, f.ListLateProducers(f.state.Epoch, 30))
+	f.RecordArrival(f.state.Now, &protocol.Header{Slot: 10}, delayBound)
+	f.runSlots(21, 40, func(producer protocol.MemberIndex) bool { return producer%4 == 0 })
+	require.Empty(t, f.ListLateProducers(f.state.Epoch, 40))
 }
 
 func TestWithheldBlockDoesNotMakeIdleProducersLate(t *testing.T) {
@@ -67,7 +84,7 @@ func TestLateProducerNeedsMoreReportersThanCanBeByzantine(t *testing.T) {
 	const reported = 19
 	epoch := newFixture(t).state.Epoch
 	var blocks []*dag.Block
-	for producer := range protocol.MemberIndex(signerCount * minReporterPercent / 100) {
+	for producer := range protocol.MemberIndex(signerCount/3 + 1) {
 		require.Empty(t, computeLateProducers(epoch, blocks), "%d reporters", len(blocks))
 		blocks = append(blocks, &dag.Block{Producer: producer, LateProducers: []protocol.MemberIndex{reported, producer, reported}})
 	}
@@ -77,7 +94,7 @@ func TestLateProducerNeedsMoreReportersThanCanBeByzantine(t *testing.T) {
 
 func TestLateProducerLosesTiesAndIsNotAwaited(t *testing.T) {
 	f := newFixture(t)
-	f.schedule.SetLateProducers(0, []protocol.MemberIndex{f.getProducer(1, 0)})
+	f.schedule.SetLateProducers([]protocol.MemberIndex{f.getProducer(1, 0)})
 	timely := f.addBlock(1, 1, 0, f.genesis)
 	f.expectReady("the late producer's block is missing", timely)
 	f.addBlock(1, 0, 0, f.genesis)
@@ -109,5 +126,5 @@ func TestMergedBranchOfOneProducerDoesNotSelectTheSchedule(t *testing.T) {
 	final := insertBlock(1, lastSlot, honestTip.Hash, withheldTip.Hash)
 	f.UpdateSchedule(f.Network.GetSlotTime(lastSlot), f.state.Epoch, final)
 	require.Equal(t, honestStride, f.GetSchedule().GetRound(lastSlot+protocol.StridePeriodSlots).GetStride())
-	require.True(t, f.schedule.IsLateProducer(lastSlot+protocol.StridePeriodSlots, byzantine))
+	require.True(t, f.schedule.IsLateProducer(byzantine))
 }

@@ -12,6 +12,8 @@ const (
 	maxOpenAge = 8 * time.Second
 	// maxBypassedAgeFactor times Δ is the age up to which a round's best block gets a vote although a later one bypasses it.
 	maxBypassedAgeFactor = 3
+	// fallbackFactor times Δ is the age from which a block gets a vote although a better one of its round is missing.
+	fallbackFactor = 4
 	// maxProductionWait is how long a producer waits for the previous round's blocks, unless that exceeds a third of a slot.
 	maxProductionWait = 60 * time.Millisecond
 )
@@ -34,14 +36,21 @@ func (s *Selector) getDeadline(state State, round protocol.Round) time.Time {
 
 // isCandidate excludes a block that the next round's producers will not extend.
 func (s *Selector) isCandidate(state State, block *dag.Block) bool {
-	return block == state.Descendants[0] || !isOversized(block, s.medianSizeBytes)
+	return block == state.Descendants[0] || (!isOversized(block, s.medianSizeBytes) && !s.isQuarantined(state, block))
+}
+
+// mayBeOutranked reports whether a better block of the same round is missing, and may have reached other signers. The
+// next round shows whether it has: a block that extends it cannot be accepted without it.
+func (s *Selector) mayBeOutranked(state State, block *dag.Block) bool {
+	return block != state.Descendants[0] && state.Now.Sub(s.GetStartTime(block.Slot)) < fallbackFactor*state.DelayBound &&
+		!s.isDecided(state, s.schedule.GetRound(block.Slot), block)
 }
 
 // isDecided reports whether no missing block of round could replace best.
 func (s *Selector) isDecided(state State, round protocol.Round, best *dag.Block) bool {
 	return s.isUnused(round) || !s.lacksBlock(state, round, func(slot protocol.Slot, producer protocol.MemberIndex) bool {
 		if best == nil {
-			return !s.schedule.IsLateProducer(slot, producer)
+			return !s.schedule.IsLateProducer(producer)
 		}
 		return s.outranks(slot, producer, best)
 	})
@@ -57,26 +66,14 @@ func (s *Selector) FindReady(state State, afterSlot protocol.Slot) (ready *dag.B
 		return state.Descendants[0], state.Now.Add(maxOpenAge)
 	}
 	getScore := s.computeConfirmedScores(state)
-	findBestUpTo := func(slot protocol.Slot) *dag.Block {
-		return s.findBest(state, state.Descendants, getScore, func(block *dag.Block) bool {
-			return block.Slot <= slot && s.isCandidate(state, block)
-		})
-	}
+	isUsable := func(block *dag.Block) bool { return s.isCandidate(state, block) && !s.mayBeOutranked(state, block) }
 	anchorSlot, currentSlot := state.Descendants[0].Slot, s.Network.GetSlotAt(state.Now)
 	recentSlot := s.Network.GetSlotAt(state.Now.Add(-maxBypassedAgeFactor * state.DelayBound))
-	// The blocks of the anchor's own round do not extend it.
-	closedSlot := s.schedule.GetRound(max(anchorSlot, s.Network.GetSlotAt(state.Now.Add(-maxOpenAge)))).LastSlot
+	closedSlot := s.getFirstComparedSlot(state) // The blocks of the anchor's own round do not extend it.
+	bests := []*dag.Block{s.findBestUpTo(state, closedSlot, nil, getScore, isUsable)}
 	for {
 		round := s.schedule.GetRound(closedSlot + 1)
-		if round.LastSlot >= recentSlot || state.Now.Before(s.getDeadline(state, round)) {
-			break
-		}
-		closedSlot = round.LastSlot
-	}
-	bests := []*dag.Block{findBestUpTo(closedSlot)}
-	for {
-		round := s.schedule.GetRound(closedSlot + 1)
-		best := findBestUpTo(round.LastSlot)
+		best := s.findBestUpTo(state, round.LastSlot, bests[len(bests)-1], getScore, isUsable)
 		retryAt = s.getDeadline(state, round)
 		if round.LastSlot > currentSlot || (state.Now.Before(retryAt) && !s.isDecided(state, round, best)) {
 			break
@@ -121,9 +118,25 @@ func (s *Selector) FindContested(state State, interval protocol.Slot, isUsable f
 // GetProductionTime returns when the own block of slot is due. The wait for the previous round keeps the
 // round's blocks on one chain, with equal blue scores.
 func (s *Selector) GetProductionTime(state State, slot protocol.Slot) time.Time {
-	previous := s.schedule.GetRound(max(s.schedule.GetRound(slot).FirstSlot, 1) - 1)
-	if s.isDecided(state, previous, nil) {
+	if s.isDecided(state, s.getPreviousRound(slot), nil) {
 		return s.GetStartTime(slot)
 	}
 	return s.GetStartTime(slot).Add(min(maxProductionWait, s.Network.GetSlotDuration()/3))
+}
+
+// hasHighestRank reports whether the own block of slot outranks the others of its round.
+func (s *Selector) hasHighestRank(state State, slot protocol.Slot) bool {
+	round, own := s.schedule.GetRound(slot), &dag.Block{Slot: slot, Producer: s.Self}
+	for slot := round.FirstSlot; slot <= round.LastSlot; slot++ {
+		for _, producer := range state.Epoch.GetSlotProducers(slot) {
+			if s.isLive(producer) && s.outranks(slot, producer, own) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (s *Selector) getPreviousRound(slot protocol.Slot) protocol.Round {
+	return s.schedule.GetRound(max(s.schedule.GetRound(slot).FirstSlot, 1) - 1)
 }

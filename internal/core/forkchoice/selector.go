@@ -17,6 +17,8 @@ const (
 	tiedRoundCount = 2
 	// deadlineFactor times Δ after the start of a round, its missing blocks count as absent.
 	deadlineFactor = 2
+	// A block may be in transit for transitFactor times the median delay of blocks.
+	transitFactor = 2
 )
 
 // Config holds the dependencies of a Selector.
@@ -59,6 +61,8 @@ type State struct {
 	// Descendants are the blocks that have the anchor's block on their chain. The first is that block, and
 	// each other one follows its selected parent.
 	Descendants []*dag.Block
+	// AnchorTime is when the anchor last changed.
+	AnchorTime time.Time
 }
 
 // NewSelector returns a selector without blocks.
@@ -66,7 +70,7 @@ func NewSelector(config Config) *Selector {
 	return &Selector{
 		Config: config, slots: map[protocol.Slot]*slotBlocks{}, inventories: map[protocol.MemberIndex]receivedInventory{},
 		confirmed: map[*dag.Block]bool{}, strides: strideState{samples: map[protocol.MemberIndex]blockSample{}},
-		lateness: latenessState{reportedUntil: map[protocol.MemberIndex]protocol.Slot{}},
+		lateness: latenessState{reports: map[protocol.MemberIndex]latenessReport{}},
 	}
 }
 
@@ -91,7 +95,39 @@ func (s *Selector) SetFinal(final *dag.Block) {
 
 // FindParent returns the best descendant of the anchor that isUsable, by its blue score, or nil.
 func (s *Selector) FindParent(state State, isUsable func(*dag.Block) bool) *dag.Block {
-	return s.findBest(state, state.Descendants, func(block *dag.Block) uint64 { return block.BlueScore }, isUsable)
+	getScore := func(block *dag.Block) uint64 { return block.BlueScore }
+	var best *dag.Block
+	for slot := s.getFirstComparedSlot(state); ; slot = s.schedule.GetRound(slot + 1).LastSlot {
+		best = s.findBestUpTo(state, slot, best, getScore, isUsable)
+		if slot >= s.Network.GetSlotAt(state.Now) {
+			return best
+		}
+	}
+}
+
+// getFirstComparedSlot returns the last slot of the first round whose best block findBestUpTo should protect.
+func (s *Selector) getFirstComparedSlot(state State) protocol.Slot {
+	return s.schedule.GetRound(max(state.Descendants[0].Slot, s.Network.GetSlotAt(state.Now.Add(-maxOpenAge)))).LastSlot
+}
+
+// findBestUpTo returns the best usable descendant up to slot, given previous, the best one of the earlier rounds, or nil.
+func (s *Selector) findBestUpTo(state State, slot protocol.Slot, previous *dag.Block, getScore func(*dag.Block) uint64, isUsable func(*dag.Block) bool) *dag.Block {
+	return s.findBest(state, state.Descendants, getScore, func(block *dag.Block) bool {
+		return block.Slot <= slot && (previous == nil || !s.bypassesInTransit(block, previous)) && isUsable(block)
+	})
+}
+
+// bypassesInTransit reports whether block bypasses the chain of best, but only blocks that may have been in transit to its
+// producer. The next producers hold those, and so do the signers: switching to block would waste their votes.
+func (s *Selector) bypassesInTransit(block, best *dag.Block) bool {
+	deliveredTime := s.GetStartTime(block.Slot).Add(-transitFactor * s.strides.medianDelay)
+	bypassed := best
+	for ; !block.HasOnChain(bypassed); bypassed = bypassed.SelectedParent {
+		if !s.GetStartTime(bypassed.Slot).After(deliveredTime) {
+			return false
+		}
+	}
+	return bypassed != best
 }
 
 // findBest returns the usable block with the highest score, or nil. Ties go to a timely producer, the later round,
@@ -118,8 +154,8 @@ func (s *Selector) findBest(state State, blocks []*dag.Block, getScore func(*dag
 // outranks reports whether the block of producer in slot wins a tie with other. Within a round, the rank is
 // GHOSTDAG's own tie-break: the earlier slot, then the higher priority.
 func (s *Selector) outranks(slot protocol.Slot, producer protocol.MemberIndex, other *dag.Block) bool {
-	switch isLate := s.schedule.IsLateProducer(slot, producer); {
-	case isLate != s.schedule.IsLateProducer(other.Slot, other.Producer):
+	switch isLate := s.schedule.IsLateProducer(producer); {
+	case isLate != s.schedule.IsLateProducer(other.Producer):
 		return !isLate
 	case slot == other.Slot:
 		return s.Network.GetBlockPriority(slot, producer) > s.Network.GetBlockPriority(slot, other.Producer)

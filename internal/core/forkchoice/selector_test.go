@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -93,10 +95,29 @@ func TestRoundWaitsOnlyForABlockThatCouldWin(t *testing.T) {
 	f.expectReady("its producer is down", second)
 	clear(f.isDown)
 	f.state.Now = f.state.Now.Add(2 * delayBound)
-	f.expectReady("the deadline has passed", second)
+	f.expectReady("the round is closed, but other signers may hold the first rank", f.genesis)
+	f.state.Now = f.state.Now.Add(2 * delayBound)
+	f.expectReady("no later block has decided it", second)
+
+	f = newFixture(t)
+	child := f.addBlock(2, 0, 0, f.addBlock(1, 1, 0, f.genesis))
+	f.expectReady("the first round is open", f.genesis)
+	f.state.Now = f.state.Now.Add(delayBound)
+	f.expectReady("the first round is closed, and the next one extends its second rank", child)
 
 	f = newFixture(t)
 	f.expectReady("the second rank is missing", f.addBlock(1, 0, 0, f.genesis))
+}
+
+func TestBlockThatBypassesOneInTransitLoses(t *testing.T) {
+	f := newFixture(t)
+	f.strides.medianDelay = 150 * time.Millisecond
+	first := f.addBlock(1, 0, 0, f.genesis)
+	bypassing := f.addBlock(2, 0, 0, f.genesis)
+	f.addBlock(2, 1, 0, f.genesis)
+	f.expectReady("the second round was produced before the first arrived", first)
+	require.Same(t, first, f.FindParent(f.state, func(*dag.Block) bool { return true }))
+	f.expectReady("the third round had the time to receive the first", f.addBlock(3, 0, 0, bypassing))
 }
 
 func TestHeavierChainWinsOnceAQuorumHoldsIt(t *testing.T) {

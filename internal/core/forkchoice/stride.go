@@ -18,10 +18,6 @@ const (
 	// shorter ones if they take less than lowerMarginPercent more than those. Producers wait for late blocks.
 	raiseMarginPercent = 40
 	lowerMarginPercent = 20
-	// While over 1 / lateProducerDivisor of the producers are late, a quorum may need every other signer. Rounds then
-	// have lateProducerMargin to spare, because a block that bypasses its predecessor costs a finalization.
-	lateProducerDivisor = 8
-	lateProducerMargin  = 120 * time.Millisecond
 	// With a median block above maxRedundantMedianBytes, a late block suggests a lack of bandwidth, not of shards.
 	maxRedundantMedianBytes = 1 << 20
 	// Rounds are too short if blocks take shortRoundPercent of a slot longer.
@@ -38,9 +34,8 @@ type strideState struct {
 	samples map[protocol.MemberIndex]blockSample
 	// medianDelay includes the spread to the last node.
 	medianDelay time.Duration
-	// final is the block from which the schedule was computed, and isComplete means that no later one changes it.
-	final      *dag.Block
-	isComplete bool
+	// final is the block from which the schedule was computed.
+	final *dag.Block
 }
 
 type blockSample struct {
@@ -52,24 +47,22 @@ type blockSample struct {
 // GetSchedule returns the schedule for reading. UpdateSchedule changes it.
 func (s *Selector) GetSchedule() *protocol.Schedule { return &s.schedule }
 
-// UpdateSchedule computes the strides around now. They are a function of the final chain, so nodes agree on them.
+// UpdateSchedule computes the late producers and the strides around now. They are a function of the final chain, so nodes agree on them.
 func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *dag.Block) {
 	const pastPeriodCount = 2
 	firstPeriod := max(uint64(s.Network.GetSlotAt(now)/protocol.StridePeriodSlots), pastPeriodCount) - pastPeriodCount
-	if firstPeriod == s.schedule.FirstPeriod && (s.strides.isComplete || s.strides.final == final) {
+	if firstPeriod == s.schedule.FirstPeriod && s.strides.final == final {
 		return
 	}
 	s.schedule.FirstPeriod, s.strides.final = firstPeriod, final
+	s.schedule.SetLateProducers(computeLateProducers(epoch, listLatestBlocks(final, len(epoch.Producers))))
 	for index := range s.schedule.Strides {
 		cutoffSlot := protocol.Slot(max(firstPeriod+uint64(index), leadPeriodCount)-leadPeriodCount) * protocol.StridePeriodSlots
 		block := final
 		for block.Slot > cutoffSlot && block.SelectedParent != nil {
 			block = block.SelectedParent
 		}
-		blocks := listLatestBlocks(block, len(epoch.Producers))
-		s.schedule.Strides[index] = computeStride(blocks)
-		s.schedule.SetLateProducers(index, computeLateProducers(epoch, blocks))
-		s.strides.isComplete = final.Slot >= cutoffSlot
+		s.schedule.Strides[index] = computeStride(listLatestBlocks(block, len(epoch.Producers)))
 	}
 }
 
@@ -107,8 +100,8 @@ func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBo
 		s.updateRegularSize()
 		samples := s.listLatestSamples(delaySampleCount)
 		slices.SortFunc(samples, func(a, b blockSample) int { return cmp.Compare(a.delay, b.delay) })
-		medianDelay := samples[len(samples)/2].delay
-		s.strides.medianDelay = medianDelay + min(time.Duration(s.medianSizeBytes)*spreadPerByte, max(0, medianDelay/2))
+		medianDelay := max(0, samples[len(samples)/2].delay)
+		s.strides.medianDelay = medianDelay + min(time.Duration(s.medianSizeBytes)*spreadPerByte, medianDelay/2)
 	}
 }
 
@@ -136,9 +129,6 @@ func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
 		return uint8(stride)
 	}
 	delay, slotDuration := s.strides.medianDelay, s.Network.GetSlotDuration()
-	if len(s.schedule.GetLateProducers(slot))*lateProducerDivisor > len(s.strides.samples) {
-		delay += lateProducerMargin
-	}
 	for stride < protocol.MaxStride && delay > stride*slotDuration+slotDuration*raiseMarginPercent/100 {
 		stride++
 	}

@@ -108,7 +108,7 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 			candidate := route{target{slot, producer}, sendDeadline, lacksRoom}
 			reserved, isReserved := r.reservations[candidate.target]
 			switch {
-			case !isConnected, now.Sub(sendDeadline) > sendDeadlineTolerance+r.timerDelay, slices.Contains(excluded, producer),
+			case !isConnected, r.history.schedule.IsLateProducer(producer), now.Sub(sendDeadline) > sendDeadlineTolerance+r.timerDelay, slices.Contains(excluded, producer),
 				now.Before(r.history.getState(producer).refusedUntil):
 			case isReserved && !reserved.addLimits(load).isWithin(budget):
 				lacksRoom = true

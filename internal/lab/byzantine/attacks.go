@@ -37,6 +37,8 @@ const (
 	atVoteDeadline
 	// inBursts keeps blocks private until their number exceeds what signers treat as a tie.
 	inBursts
+	// timelyIfReported publishes empty blocks regularly while the final chain reports this producer as late.
+	timelyIfReported
 )
 
 const (
@@ -71,6 +73,9 @@ var attacks = map[string]behavior{
 	"split-confirmation-large": obstruction | heaviestParents | toMajority | inBursts | splitInventory | largeBlocks,
 	"boundary":                 obstruction | toOneSide | atVoteDeadline | largeBlocks | flipAnchors,
 	"boundary-listed":          obstruction | toOneSide | atVoteDeadline | largeBlocks | flipAnchors | fullInventory,
+	"timely-large":             obstruction | largeBlocks,
+	"evasive-flip":             obstruction | toMajority | flipAnchors | timelyIfReported,
+	"evasive-large":            obstruction | heaviestParents | toMajority | inBursts | splitInventory | largeBlocks | timelyIfReported,
 }
 
 // Attacks lists the names of the combined behaviors, which Config.Behaviors accepts besides Behaviors.

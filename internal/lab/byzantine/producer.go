@@ -44,7 +44,13 @@ func (m *machine) produceBlock(header protocol.Header, batches []*protocol.Batch
 	if !m.behaviors.hasAny(producerBehaviors) {
 		return false
 	}
-	if !m.behaviors.hasAny(silent) {
+	if m.behaviors.hasAny(timelyIfReported) && m.core.GetSchedule().IsLateProducer(m.config.Self) {
+		block := m.signBlock(header, nil)
+		m.runAfter(0, func() {
+			m.acceptOwnBlock(block)
+			m.publishBlock(block, nil)
+		})
+	} else if !m.behaviors.hasAny(silent) {
 		m.producer.blockCount++
 		m.selectParents(&header)
 		block := m.signBlock(header, m.selectBody(batches))

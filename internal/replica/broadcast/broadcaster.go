@@ -61,6 +61,7 @@ type Broadcaster struct {
 	receptions sync.Map // From protocol.Hash to reception.
 
 	growthPercent atomic.Int64
+	relayLimits   atomic.Pointer[map[protocol.MemberIndex]int]
 }
 
 // New returns a running broadcaster.
@@ -71,8 +72,19 @@ func New(config Config) *Broadcaster {
 		config.RunReconstruction = func(run func()) { run() }
 	}
 	b := &Broadcaster{config: config, metrics: newMetrics(config.Registerer), published: publishedBlocks{repairScores: map[string]int{}}}
+	b.SetRelayLimits(nil)
 	config.StartTimer(pruneInterval, b.pruneState)
 	return b
+}
+
+// SetRelayLimits sets, for the listed producers, the size above which this node neither relays nor pulls a block.
+func (b *Broadcaster) SetRelayLimits(limits map[protocol.MemberIndex]int) {
+	b.relayLimits.Store(&limits)
+}
+
+func (b *Broadcaster) exceedsRelayLimit(commitment *Commitment) bool {
+	limitBytes, isLimited := (*b.relayLimits.Load())[commitment.Producer]
+	return isLimited && commitment.SizeBytes > limitBytes
 }
 
 func (b *Broadcaster) pruneState() {

@@ -63,6 +63,10 @@ func (b *Broadcaster) admitShard(state *producerState, epoch *protocol.Epoch, me
 
 // relayShard forwards a verified shard from the producer within the region.
 func (b *Broadcaster) relayShard(state *producerState, record *blockRecord, epoch *protocol.Epoch, message *ShardMessage) {
+	if b.exceedsRelayLimit(&message.Commitment) {
+		b.metrics.countDrop(dropLateProducer)
+		return
+	}
 	order := shuffleRegion(epoch, epoch.Members[b.config.Self].Region, record.id)
 	state.mutex.Lock()
 	isAllowed := slices.Contains(getRelayCandidates(order, message.DataShardCount), b.config.Self) && record.reserveForwardLocked()
@@ -89,7 +93,7 @@ func (b *Broadcaster) storeShard(state *producerState, record *blockRecord, from
 	shards[message.Index] = message.Data
 	if record.shardCount++; record.shardCount < message.DataShardCount {
 		record.recordSourceLocked(from, message.Header)
-		if !message.IsRebroadcast {
+		if !message.IsRebroadcast && !b.exceedsRelayLimit(&message.Commitment) {
 			b.restartTimerLocked(state, record)
 		}
 		return nil

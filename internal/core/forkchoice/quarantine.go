@@ -1,0 +1,55 @@
+package forkchoice
+
+import (
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Nodes spend nothing on a late producer's block: they do not vote for it, fetch it or rebroadcast it, and they relay
+// it only if it is small. It is merged once it has reached every region by itself, and can then win by blue score.
+
+// lateBlockMarginBytes is how far a late producer's block may exceed the median block.
+const lateBlockMarginBytes = 128 << 10
+
+// ListQuarantinedProducers returns the late producers, or none after maxOpenAge without a notarization: they
+// may be the only ones left, and only a finalization can change the list.
+func (s *Selector) ListQuarantinedProducers(state State) []protocol.MemberIndex {
+	if state.Now.Sub(state.AnchorTime) > maxOpenAge {
+		return nil
+	}
+	return s.schedule.GetLateProducers()
+}
+
+func (s *Selector) isQuarantined(state State, block *dag.Block) bool {
+	return slices.Contains(s.ListQuarantinedProducers(state), block.Producer)
+}
+
+// GetLateBlockLimit returns the size of the largest block that a late producer makes.
+func (s *Selector) GetLateBlockLimit() int { return int(s.medianSizeBytes) + lateBlockMarginBytes }
+
+// GetRelayLimits returns, for each producer that has one, the size of the largest block whose shards this node relays.
+func (s *Selector) GetRelayLimits(slot protocol.Slot) map[protocol.MemberIndex]int {
+	limits := map[protocol.MemberIndex]int{}
+	for producer, report := range s.lateness.reports {
+		if report.isActive(slot) {
+			limits[producer] = int(getRegularSizeLimit(s.medianSizeBytes))
+		}
+	}
+	for _, producer := range s.schedule.GetLateProducers() {
+		limits[producer] = 2 * s.GetLateBlockLimit() // Nodes differ in their medians.
+	}
+	return limits
+}
+
+// IsExtensible reports whether block may be the selected parent of the own block.
+func (a *Availability) IsExtensible(block *dag.Block) bool {
+	return !slices.Contains(a.quarantinedProducers, block.Producer) || !a.isLackedByRegion(block)
+}
+
+// IsMergeable reports whether block may be an additional parent of the own block. Only the best block of a round merges a
+// quarantined one. Another would then have the higher blue score, and the next round could not merge it.
+func (a *Availability) IsMergeable(block *dag.Block) bool {
+	return !slices.Contains(a.quarantinedProducers, block.Producer) || (a.hasHighestRank && !a.isLackedByRegion(block))
+}

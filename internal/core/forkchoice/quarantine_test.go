@@ -1,0 +1,47 @@
+package forkchoice
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+func TestQuarantinedBlockGetsAVoteOnlyThroughADescendantOrInAStall(t *testing.T) {
+	f := newFixture(t)
+	f.schedule.SetLateProducers(f.state.Epoch.GetSlotProducers(1))
+	quarantined := f.addBlock(1, 0, 0, f.genesis)
+	child := f.addBlock(2, 0, 0, quarantined)
+	f.state.AnchorTime = f.state.Now
+	f.expectReady("a timely producer extends it", child)
+	require.False(t, f.isCandidate(f.state, quarantined))
+	f.state.Now = f.state.Now.Add(maxOpenAge + 1)
+	require.True(t, f.isCandidate(f.state, quarantined))
+}
+
+func TestQuarantinedBlockIsMergedByTheBestProducerOnceEveryRegionHasIt(t *testing.T) {
+	const citingSlot, regionCount = 4, 5
+	for _, testCase := range []struct {
+		rank                                int
+		isLacked, isExtensible, isMergeable bool
+	}{{0, true, false, false}, {1, false, true, false}, {0, false, true, true}} {
+		f := newFixture(t)
+		block := f.addBlock(1, 0, 0, f.genesis)
+		f.schedule.SetLateProducers([]protocol.MemberIndex{block.Producer})
+		f.Self, f.state.AnchorTime = f.getProducer(citingSlot, testCase.rank), f.state.Now
+		f.addInventories(func(signer protocol.MemberIndex) bool { return !testCase.isLacked || signer%regionCount != 0 }, block)
+		availability := f.GetAvailability(f.state, citingSlot)
+		require.Equal(t, testCase.isExtensible, availability.IsExtensible(block), "%+v", testCase)
+		require.Equal(t, testCase.isMergeable, availability.IsMergeable(block), "%+v", testCase)
+	}
+}
+
+func TestRelayLimitIsLowerOnceTheFinalChainAgrees(t *testing.T) {
+	const reported, agreed = 3, 4
+	f := newFixture(t)
+	f.recordLateBlock(1, reported)
+	f.schedule.SetLateProducers([]protocol.MemberIndex{agreed})
+	require.Equal(t, map[protocol.MemberIndex]int{reported: oversizeMarginBytes, agreed: 2 * lateBlockMarginBytes}, f.GetRelayLimits(2))
+	require.NotContains(t, f.GetRelayLimits(2+f.countSlots(minReportDuration)), protocol.MemberIndex(reported))
+}
