@@ -37,8 +37,7 @@ type Driver interface {
 	EnqueueRequest(from protocol.MemberIndex, request protocol.Message)
 	// EnqueuePublication queues a block for Replica.PublishBlock, or drops it.
 	EnqueuePublication(protocol.Publication)
-	// StartWrite makes write durable, and then calls Replica.CompleteWrite. The two logs' completions
-	// do not overlap.
+	// StartWrite makes write durable, and then calls Replica.CompleteWrite. Writes to different stores are independent.
 	StartWrite(write Write)
 	// HasRecentBlock reports whether the block store has a block. False only costs a verification.
 	HasRecentBlock(protocol.Hash) bool
@@ -117,7 +116,7 @@ func (r *Replica) PublishBlock(block protocol.Publication) error {
 func (r *Replica) CompleteWrite(store Store) { r.applyEffects(r.sequencer.completeWrite(store)) }
 
 // RequestBlockSync syncs the block log although nothing waits for it, to free the store's buffer.
-func (r *Replica) RequestBlockSync() { r.applyEffects(r.sequencer.addOutput(consensus.Output{})) }
+func (r *Replica) RequestBlockSync() { r.applyEffects(r.sequencer.requestBlockSync()) }
 
 // GetServingConditions returns the current conditions for the node's catchup.Server.
 func (r *Replica) GetServingConditions() catchup.ServingConditions {

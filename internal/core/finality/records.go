@@ -1,6 +1,8 @@
 package finality
 
 import (
+	"bytes"
+
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
@@ -56,6 +58,16 @@ func GetInitialLog() [][]byte { return [][]byte{encodeStateRecord(logState{})} }
 func GetOverrideRecords() [][]byte { return [][]byte{startRecord(recordOverride)} }
 
 func startRecord(recordType recordType) []byte { return []byte{logFormatVersion, byte(recordType)} }
+
+// IsCertificateRecord reports whether a vote log record is a certificate.
+func IsCertificateRecord(record []byte) bool {
+	return bytes.HasPrefix(record, startRecord(recordCertificate))
+}
+
+// IsNotarizeVoteRecord reports whether a vote log record is a vote that attests to stored blocks.
+func IsNotarizeVoteRecord(record []byte) bool {
+	return bytes.HasPrefix(record, codec.AppendUint(startRecord(recordVote), protocol.VoteNotarize))
+}
 
 func encodeStateRecord(state logState) []byte {
 	buffer := state.firstVotingView.AppendTo(codec.AppendUint(startRecord(recordState), state.trust))

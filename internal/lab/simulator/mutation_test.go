@@ -18,7 +18,8 @@ func TestMutationsOfProductionCodeAreCaught(t *testing.T) {
 	const anyRun, epochRun = "TestWipedSignerDoesNotCompleteAQuorum", "TestVotesOfTheNextEpochAreDeferred"
 	for name, mutation := range map[string]struct{ path, original, replacement, test, expected string }{
 		"vote before its fsync": {"sequencer.go", "released.writes = append(released.writes, write)",
-			"released.writes, released.envelopes = append(released.writes, write), s.syncing[0].SyncedMessages", anyRun, "before it was synced"},
+			"released.writes, released.envelopes = append(released.writes, write), queue.syncing[count-1].SyncedMessages", anyRun, "before it was synced"},
+		"vote before its blocks": {"sequencer.go", "usesVoteLog(output) && !followsBlocks", "usesVoteLog(output) || followsBlocks", anyRun, "before it was synced"},
 		"block before its fsync": {"consensus.go", "effects{envelopes: output.Messages}",
 			"effects{envelopes: output.Messages, publications: output.ProducedBlocks}", anyRun, "before it was synced"},
 		"acknowledgment before its fsync": {"outbox/log.go", "return group.synced", "return nil", anyRun, "acknowledged operation"},

@@ -65,7 +65,7 @@ func (d driver) StartWrite(write replica.Write) {
 	if write.Store == replica.FinalState {
 		d.commits <- write.Commit
 	} else {
-		d.logWrites <- write
+		d.logWrites[write.Store] <- write
 	}
 }
 

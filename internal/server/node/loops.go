@@ -70,6 +70,7 @@ func (n *node) runCore(ctx context.Context) error {
 				machine.ApplyEvent(now, <-n.events)
 			}
 		}
+		n.requestDueFlush() // Large bodies are written while they are executed.
 		now := time.Now()
 		n.scheduler.SetCoreReserved(true)
 		machine.RecordFrameWait(n.clock.GetTime(), n.scheduler.TakeMaxPeerWait())
@@ -103,12 +104,18 @@ func (n *node) reportProgress(progress replica.Progress) {
 	}
 }
 
+// requestDueFlush syncs a large backlog of bodies, and returns its size.
+func (n *node) requestDueFlush() (unwrittenBytes int) {
+	unwrittenBytes, needsFlush := n.blocks.GetBacklog()
+	if needsFlush {
+		n.replica.RequestBlockSync()
+	}
+	return unwrittenBytes
+}
+
 func (n *node) waitForDisk(ctx context.Context) {
 	for ctx.Err() == nil {
-		unwrittenBytes, needsFlush := n.blocks.GetBacklog()
-		if needsFlush {
-			n.replica.RequestBlockSync()
-		}
+		unwrittenBytes := n.requestDueFlush()
 		if unwrittenBytes < maxUnwrittenBytes && !n.replica.GetBacklog().IsFull() {
 			return
 		}
@@ -116,17 +123,23 @@ func (n *node) waitForDisk(ctx context.Context) {
 	}
 }
 
-// runLogWrites makes the replica's writes to the block log and the vote log durable.
-func (n *node) runLogWrites(ctx context.Context) error {
-	return consumeQueue(ctx, n.logWrites, func(write replica.Write) error {
-		startedAt := time.Now()
-		if err := n.syncLog(write); err != nil {
-			return err
-		}
-		n.metrics.syncSeconds.Observe(time.Since(startedAt).Seconds())
-		n.replica.CompleteWrite(write.Store)
-		return nil
-	})
+func (n *node) runBlockLog(ctx context.Context) error {
+	return consumeQueue(ctx, n.logWrites[replica.BlockLog], n.completeLogWrite)
+}
+
+func (n *node) runVoteLog(ctx context.Context) error {
+	return consumeQueue(ctx, n.logWrites[replica.VoteLog], n.completeLogWrite)
+}
+
+// completeLogWrite makes a write to the block log or the vote log durable, and reports it.
+func (n *node) completeLogWrite(write replica.Write) error {
+	startedAt := time.Now()
+	if err := n.syncLog(write); err != nil {
+		return err
+	}
+	n.metrics.syncSeconds.Observe(time.Since(startedAt).Seconds())
+	n.replica.CompleteWrite(write.Store)
+	return nil
 }
 
 func (n *node) syncLog(write replica.Write) error {
