@@ -47,7 +47,7 @@ func (d driver) EnqueueLocalEvent(event consensus.Event) { d.localEvents.addEven
 
 func (d driver) EnqueueRequest(from protocol.MemberIndex, request protocol.Message) {
 	select {
-	case d.requests <- peerRequest{from, request}:
+	case d.requests.selectQueue(request) <- peerRequest{from, request}:
 	default:
 		d.CountDrop("request_queue_full")
 	}

@@ -82,7 +82,7 @@ type node struct {
 	logWrites    [2]chan replica.Write // By store. The replica starts one at a time, as it does commits.
 	commits      chan consensus.Commit
 	localEvents  localQueue
-	requests     chan peerRequest
+	requests     requestQueues
 	readErrors   chan error
 	inspections  chan func() // Functions that read the core, on its goroutine.
 
@@ -99,7 +99,7 @@ func runUntilRestart(ctx context.Context, config Config, network *protocol.Netwo
 		Config: config, network: network, clock: nodeClock, registry: prometheus.NewRegistry(), scheduler: cpuscheduler.New(runtime.GOMAXPROCS(0)),
 		events: make(chan consensus.Event, eventQueueLength), publications: make(chan protocol.Publication, publicationQueueLength),
 		logWrites: [...]chan replica.Write{replica.BlockLog: make(chan replica.Write, 1), replica.VoteLog: make(chan replica.Write, 1)},
-		commits:   make(chan consensus.Commit, 1), requests: make(chan peerRequest, requestQueueLength),
+		commits:   make(chan consensus.Commit, 1), requests: newRequestQueues(),
 		readErrors:  make(chan error, 1),
 		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()), fileSystem: backup.NewFileSystem(config.Hooks.getFileSystem()),
 	}
@@ -157,7 +157,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 		return nil, err
 	}
 	return []func(context.Context) error{
-		n.runCore, n.runBlockLog, n.runVoteLog, n.runCommits, n.runServer, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
+		n.runCore, n.runBlockLog, n.runVoteLog, n.runCommits, n.runLiveServer, n.runHistoryServer, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
 		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runTokenReplication, n.runSignerReports,
 	}, nil
 }

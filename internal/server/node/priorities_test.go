@@ -55,3 +55,10 @@ func TestRequestsForLiveBlocksDoNotShareAConnectionWithBodies(t *testing.T) {
 	require.Equal(t, transport.LaneBlock, selectLane(&catchup.EncodedBlockResponse{Request: &catchup.BlockRequest{}}))
 	require.Equal(t, transport.LaneHistory, selectLane(&catchup.BlockRequest{IsBulk: true}))
 }
+
+func TestPullsDoNotQueueBehindReadsOfHistory(t *testing.T) {
+	queues := newRequestQueues()
+	require.Equal(t, queues.live, queues.selectQueue(&catchup.BlockRequest{}))
+	require.Equal(t, queues.history, queues.selectQueue(&catchup.BlockRequest{IsBulk: true}))
+	require.Equal(t, queues.history, queues.selectQueue(&catchup.HistoryRequest{}))
+}

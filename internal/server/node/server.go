@@ -8,12 +8,27 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica"
 )
 
 // peerRequest is a catch-up request that waits for the server.
 type peerRequest struct {
 	from    protocol.MemberIndex
 	message protocol.Message
+}
+
+// requestQueues keeps the pulls for which a vote may wait apart from reads of history, which take megabytes from disk.
+type requestQueues struct{ live, history chan peerRequest }
+
+func newRequestQueues() requestQueues {
+	return requestQueues{make(chan peerRequest, requestQueueLength), make(chan peerRequest, requestQueueLength)}
+}
+
+func (q requestQueues) selectQueue(request protocol.Message) chan peerRequest {
+	if _, isHistory := request.(*catchup.HistoryRequest); isHistory || replica.IsBulk(request) {
+		return q.history
+	}
+	return q.live
 }
 
 // storedHistory is the catchup.Source over a node's stores.
@@ -31,14 +46,20 @@ func (h storedHistory) ReadChainLink(height uint64) (catchup.ChainLink, error) {
 	return catchup.ChainLink{Slot: record.Checkpoint.Slot, Blocks: record.Blocks, Certificate: record.Certificate}, err
 }
 
+func (n *node) runLiveServer(ctx context.Context) error { return n.runServer(ctx, n.requests.live) }
+
+func (n *node) runHistoryServer(ctx context.Context) error {
+	return n.runServer(ctx, n.requests.history)
+}
+
 // runServer responds to peers' requests from disk, on its own goroutine so that votes never wait for it.
-func (n *node) runServer(ctx context.Context) error {
+func (n *node) runServer(ctx context.Context, requests <-chan peerRequest) error {
 	server := catchup.NewServer(storedHistory{n.blocks, n.state})
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case request := <-n.requests:
+		case request := <-requests:
 			if !n.isPermitted(request) {
 				driver{n}.CountDrop("removed_member")
 				continue
