@@ -75,3 +75,6 @@ One run on 50 nodes and 15 machines at 8,000 transfers/s, with 1 million account
 
 That run still missed three limits, and none was traced. The lead-in had a p99 of 4.11 s, mostly in the first 10 s. Of the blocks, 9% left a tip uncited.
 And 26 transfers had no terminal status after a drain of 8 s, which is shorter than the timeout that one in 500 is left to.
+
+A second run, on a later commit and with a main phase of 20 s instead of 40, met every limit: 2.61 s with acceptance, 2.42 s in the lead-in, and 1.97%
+of the blocks with an uncited tip, against 2%. The goal of 2 s is missed: a transfer with acceptance needs finality twice.
