@@ -84,6 +84,9 @@ func (s *Service) runResolver() error {
 		select {
 		case <-s.stopped:
 			return nil
+		case batches := <-s.sentBatches:
+			s.runStep(func() { s.machine.ShareOperations(batches) })
+			continue
 		case diffs := <-s.commits:
 			forwarded := make([]*protocol.Batch, len(s.forwarded))
 			for index := range forwarded {

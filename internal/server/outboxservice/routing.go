@@ -3,6 +3,7 @@ package outboxservice
 import (
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -41,6 +42,9 @@ func (s *Service) runRouter() error {
 		for _, envelope := range s.router.Advance(s.config.GetTime()) {
 			s.monitor.recordEnvelope(envelope)
 			s.config.Send(envelope)
+			if message, hasBatches := envelope.Message.(*submission.BatchMessage); hasBatches {
+				offerEvent(s, s.sentBatches, message.Batches)
+			}
 		}
 		if deadline := s.router.GetDeadline(); !deadline.IsZero() {
 			timer.Reset(deadline.Sub(s.config.GetTime()))

@@ -80,6 +80,7 @@ type Service struct {
 	quotaNotices  chan submission.QuotaNotice
 	commits       chan []*ledger.Diff
 	forwarded     chan *protocol.Batch // From other members' nodes.
+	sentBatches   chan []*protocol.Batch
 	writes        chan *outbox.Write
 	wakeups       chan []outbox.Signal // Like routerItems. The waiting requests bound it.
 	stopped       chan struct{}        // Closed when err is set.
@@ -102,7 +103,7 @@ func Open(config Config) (*Service, error) {
 	s := &Service{
 		config: config,
 		droppedEvents: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
-			Name: "lindqvist_outbox_dropped_events_total", Help: "Blocks, commits, quota notices and forwarded batches dropped by a full queue.",
+			Name: "lindqvist_outbox_dropped_events_total", Help: "Blocks, commits, quota notices and batches dropped by a full queue.",
 		}),
 		routerBlocks:  make(chan arrivedBlock, maxQueuedBlockCount),
 		routerCommits: make(chan []*ledger.Diff, maxQueuedCommitCount),
@@ -110,6 +111,7 @@ func Open(config Config) (*Service, error) {
 		quotaNotices:  make(chan submission.QuotaNotice, maxQueuedNoticeCount),
 		commits:       make(chan []*ledger.Diff, maxQueuedCommitCount),
 		forwarded:     make(chan *protocol.Batch, maxForwardedBatchCount),
+		sentBatches:   make(chan []*protocol.Batch, maxQueuedBlockCount),
 		wakeups:       make(chan []outbox.Signal, 1),
 		writes:        make(chan *outbox.Write, 1),
 		stopped:       make(chan struct{}),

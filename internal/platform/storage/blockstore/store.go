@@ -30,7 +30,7 @@ const (
 	flushThresholdItemCount = 64
 	// maxCachedBytes bounds the decoded blocks that wait for execution. Beyond it the oldest written
 	// ones are dropped, and read again when needed.
-	maxCachedBytes = 128 << 20
+	maxCachedBytes = 96 << 20
 	// cachedBlockOverheadBytes and cachedOperationOverheadBytes estimate the decoded structures.
 	cachedBlockOverheadBytes     = 1024
 	cachedOperationOverheadBytes = 200
