@@ -6,8 +6,11 @@ const (
 	referenceBlockIntervalMs = 100
 	// minBlockSignatureCount is the signature limit at the highest block rates.
 	minBlockSignatureCount = 256
+	// In version 2, the bytes and operations of a block are limited to between their parameters divided by
+	// BlockLimitFactor and their parameters times it.
+	BlockLimitFactor = 2
 	// MaxBlockGrowthPercent bounds how far a block of version 2 exceeds GetBlockLimits while most producers' blocks are large.
-	MaxBlockGrowthPercent = 100
+	MaxBlockGrowthPercent = 100*BlockLimitFactor*BlockLimitFactor - 100
 	// growthWindowMarginMs is how much longer than one rotation a block counts toward that growth. It covers the anchor's age.
 	growthWindowMarginMs = 5000
 )
@@ -20,17 +23,17 @@ type BlockLimits struct{ SizeBytes, OperationCount, SignatureCount int }
 // always has room for the bytes and operations of one batch.
 func (c *Configuration) GetBlockLimits(timing Timing) BlockLimits {
 	parameters := &c.Parameters
-	scaleLimit := func(limit, minLimit int) int {
+	scaleLimit := func(limit, divisor, minLimit int) int {
 		if !c.IsVersion2() {
 			return limit
 		}
 		scaled := int64(limit) * timing.SlotMs / (referenceBlockIntervalMs * int64(parameters.ProducersPerSlot))
-		return min(limit, max(minLimit, int(scaled)))
+		return min(limit, max(minLimit, min(limit, int(scaled))/divisor))
 	}
 	return BlockLimits{
-		SizeBytes:      scaleLimit(parameters.MaxBlockBytes, MaxBatchSizeBytes),
-		OperationCount: scaleLimit(parameters.MaxBlockOperations, MaxBatchOperationCount),
-		SignatureCount: scaleLimit(parameters.MaxBlockSignatures, minBlockSignatureCount),
+		SizeBytes:      scaleLimit(parameters.MaxBlockBytes, BlockLimitFactor, MaxBatchSizeBytes),
+		OperationCount: scaleLimit(parameters.MaxBlockOperations, BlockLimitFactor, MaxBatchOperationCount),
+		SignatureCount: scaleLimit(parameters.MaxBlockSignatures, 1, minBlockSignatureCount),
 	}
 }
 
@@ -39,6 +42,8 @@ func (c *Configuration) GetGrownBlockLimits(timing Timing, growthPercent int) Bl
 	limits := c.GetBlockLimits(timing)
 	if c.IsVersion2() {
 		limits = limits.AddGrowth(growthPercent)
+		limits.SizeBytes = min(limits.SizeBytes, BlockLimitFactor*c.Parameters.MaxBlockBytes)
+		limits.OperationCount = min(limits.OperationCount, BlockLimitFactor*c.Parameters.MaxBlockOperations)
 	}
 	return limits
 }

@@ -10,6 +10,7 @@ import (
 
 func TestBlockLimitsScaleWithTheBlockRate(t *testing.T) {
 	full := protocol.BlockLimits{SizeBytes: 5 << 20, OperationCount: 15_000, SignatureCount: 2500}
+	half := protocol.BlockLimits{SizeBytes: 5 << 19, OperationCount: 7500, SignatureCount: 2500}
 	for name, test := range map[string]struct {
 		version          uint32
 		slotMs           int64
@@ -17,9 +18,9 @@ func TestBlockLimitsScaleWithTheBlockRate(t *testing.T) {
 		expected         protocol.BlockLimits
 	}{
 		"version 1 at 50 blocks per second": {protocol.Version1, 1000, 50, full},
-		"10 blocks per second":              {protocol.Version2, 200, 2, full},
-		"1 block per second":                {protocol.Version2, 1000, 1, full},
-		"50 blocks per second":              {protocol.Version2, 1000, 50, protocol.BlockLimits{SizeBytes: 1 << 20, OperationCount: 3000, SignatureCount: 500}},
+		"10 blocks per second":              {protocol.Version2, 200, 2, half},
+		"1 block per second":                {protocol.Version2, 1000, 1, half},
+		"25 blocks per second":              {protocol.Version2, 1000, 25, protocol.BlockLimits{SizeBytes: 1 << 20, OperationCount: 3000, SignatureCount: 1000}},
 		"250 blocks per second":             {protocol.Version2, 200, 50, protocol.BlockLimits{SizeBytes: 512 << 10, OperationCount: 2000, SignatureCount: 256}},
 	} {
 		configuration := protocol.Configuration{ProtocolVersion: test.version, Parameters: protocol.Parameters{
@@ -32,11 +33,11 @@ func TestBlockLimitsScaleWithTheBlockRate(t *testing.T) {
 }
 
 func TestHeaderAboveTheScaledLimitsIsInvalid(t *testing.T) {
-	genesis := protocoltest.NewVersion2Fixture(10, 10, 4).Genesis
-	genesis.Configuration.Parameters.ProducersPerSlot = 10
+	genesis := protocoltest.NewVersion2Fixture(4, 4, 4).Genesis
+	genesis.Configuration.Parameters.ProducersPerSlot = 4
 	network, parameters := protocol.NewNetwork(genesis), genesis.Configuration.Parameters
 	const maxGrowthFactor = 2
-	sizeBytes, operationCount := maxGrowthFactor*uint32(parameters.MaxBlockBytes/5), maxGrowthFactor*uint32(parameters.MaxBlockOperations/5)
+	sizeBytes, operationCount := maxGrowthFactor*uint32(parameters.MaxBlockBytes/2), maxGrowthFactor*uint32(parameters.MaxBlockOperations/2)
 	for expected, header := range map[string]protocol.Header{
 		"":                     {BodySizeBytes: sizeBytes, OperationCount: operationCount},
 		"max_block_bytes":      {BodySizeBytes: sizeBytes + 1},

@@ -80,7 +80,8 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 	if message.Slot >= q.network.GetSlotAt(now.Add(-skewedArrivalDelay)) {
 		lastSlot = min(lastSlot, message.Slot)
 	}
-	limits := getBlockLimits(q.network).scaleLimits(maxQueueBlockCount, 1)
+	const nominalGrowthPercent = 100*protocol.BlockLimitFactor - 100
+	limits := BlockLimits(epoch.GetGrownBlockLimits(q.network.Timing, nominalGrowthPercent)).scaleLimits(maxQueueBlockCount, 1)
 	var queuedBytes int
 	if index, isFound := q.findSender(from); isFound {
 		queuedBytes = q.senders[index].usage.SizeBytes

@@ -68,12 +68,13 @@ func getDispatchLimits(blockLimits BlockLimits) usage {
 // getMessageLimits returns the size of the messages for the new work. In version 2, a block that is much
 // larger than the others becomes final later, so a file is spread thinly unless that takes longer than spreadTime.
 func (r *Router) getMessageLimits() usage {
-	const extraShare, spreadTime = wholeShare * 3 / 16, 2 * time.Second
+	const spreadTime = 2 * time.Second
 	if !r.epoch.IsVersion2() {
 		return r.getRoom()
 	}
 	limits := r.getGrownLimits()
 	blockCount := int(r.config.Network.Timing.CountSlots(spreadTime.Milliseconds())) * r.epoch.Parameters.ProducersPerSlot
+	extraShare := getBlockLimits(r.config.Network).scaleLimits(3, 8).SizeBytes * wholeShare / limits.SizeBytes
 	share := max(r.load.meanShare+extraShare, r.newUsage.getShare(limits)/max(1, blockCount))
 	return limits.scaleLimits(share, wholeShare).clampLimits(r.getRoom())
 }

@@ -65,7 +65,7 @@ func (r *replayer) addEntry(entry ledger.Entry) error {
 		}
 	}
 	parameters := &r.head.Configuration.Parameters
-	maxBlockCount := parameters.MaxBlockOperations * (100 + protocol.MaxBlockGrowthPercent) / 100
+	maxBlockCount := protocol.BlockLimitFactor * parameters.MaxBlockOperations
 	if maxCount := parameters.MaxMergesetOperations + maxBlockCount; len(r.pending) >= maxCount &&
 		len(r.pending) >= maxCount+min(r.countTimeouts(), ledger.MaxTimeoutsPerBlock) {
 		return fmt.Errorf("position %d: slot %d exceeds the maximum of %d entries in one chain block", entry.Position, entry.Slot, maxCount)
