@@ -37,7 +37,7 @@ func (m *machine) listSlotProducers(slot protocol.Slot) (producers []protocol.Me
 		slices.SortFunc(owners, func(a, b protocol.MemberIndex) int {
 			return cmp.Compare(m.node.Network.GetBlockPriority(owned, b), m.node.Network.GetBlockPriority(owned, a))
 		})
-		producers = append(owners, producers...)
+		producers = append(producers, owners...)
 	}
 	return producers
 }

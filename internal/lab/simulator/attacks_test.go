@@ -15,8 +15,11 @@ import (
 
 // attackTrace is what the Byzantine members sent to honest ones during an attack.
 type attackTrace struct {
-	// regionCount is the median number of regions that got one of their blocks from its producer.
-	regionCount                                int
+	// regionCount is the first octile of the number of regions that got one of their blocks from its producer. It is not
+	// the median, because an unmerged block is sent again with its descendants.
+	regionCount int
+	// hasMixedDelivery means that another eighth of the blocks reached every region.
+	hasMixedDelivery                           bool
 	hasLargeBlock, hasRevelation, hasEarlySkip bool
 }
 
@@ -76,7 +79,8 @@ func traceAttack(t *testing.T, name string) (trace attackTrace) {
 		counts = append(counts, len(reached))
 	}
 	slices.Sort(counts)
-	trace.regionCount = counts[len(counts)/2]
+	trace.regionCount = counts[len(counts)/8]
+	trace.hasMixedDelivery = trace.regionCount < len(protocoltest.Regions) && counts[len(counts)*7/8] == len(protocoltest.Regions)
 	return trace
 }
 
@@ -88,7 +92,7 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 		"rival":                    {regionCount: 3},
 		"flip-late":                {regionCount: 3, hasRevelation: true},
 		"large":                    {regionCount: 1, hasLargeBlock: true},
-		"timely-outranked":         {regionCount: 5, hasLargeBlock: true},
+		"timely-outranked":         {regionCount: 1, hasMixedDelivery: true, hasLargeBlock: true},
 		"private-1":                {regionCount: 1},
 		"private-17":               {regionCount: 3},
 		"private-region":           {regionCount: 1},
@@ -100,6 +104,9 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 		"split-confirmation-large": {regionCount: 3, hasLargeBlock: true},
 		"boundary":                 {regionCount: 3, hasLargeBlock: true, hasRevelation: true},
 		"boundary-listed":          {regionCount: 3, hasLargeBlock: true, hasRevelation: true},
+		"timely-large":             {regionCount: 5, hasLargeBlock: true},
+		"evasive-flip":             {regionCount: 3, hasMixedDelivery: true, hasRevelation: true},
+		"evasive-large":            {regionCount: 3, hasMixedDelivery: true, hasLargeBlock: true},
 	}
 	for _, name := range byzantine.Attacks {
 		t.Run(name, func(t *testing.T) {
