@@ -14,7 +14,7 @@ import (
 )
 
 // pollInterval is the longest delay of a paced connection's input.
-const pollInterval = 10 * time.Millisecond
+const pollInterval = 20 * time.Millisecond
 
 // Poller reports readiness to its connections, each of which is in one of two epoll sets. Go's poller watches
 // immediate. paced is a one-shot member of immediate, which is armed again only after a pollInterval without events.
