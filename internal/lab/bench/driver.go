@@ -142,10 +142,10 @@ func (d *driver) startRequest(ctx context.Context, indexes []uint32) {
 		d.mutex.Lock()
 		d.schedulingLag.recordLatency(lag)
 		d.mutex.Unlock()
-		d.submitTransfers(ctx, indexes, shouldWait)
 		if first.Kind == workload.KindPayroll {
-			d.tracePayrollFile(ctx, indexes)
+			defer d.tracePayrollFile(ctx, slices.Clone(indexes)) // submitTransfers overwrites indexes.
 		}
+		d.submitTransfers(ctx, indexes, shouldWait)
 	})
 }
 
