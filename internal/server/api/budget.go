@@ -41,10 +41,6 @@ var requestClasses = [classCount]struct {
 // response without its wait. Each holds about 20 KB, so a stall would otherwise fill the heap.
 const maxWaitingRequestCount = 16_000
 
-// minPacedRequestCount is the number of interactive requests from which a waiting request makes its connection paced.
-// Only waits for finality accumulate to it, and they take fifty times the mean delay that pacing adds.
-const minPacedRequestCount = 256
-
 // Request bodies and statement pages share one memory budget. A lower priority is refused at a lower
 // total, which leaves the difference to the higher ones.
 const (

@@ -23,6 +23,7 @@ type server struct {
 	Config
 	denialLogLimiter *rate.Limiter
 	*budget
+	pacing         pacingPolicy
 	directory      atomic.Pointer[memberDirectory]
 	drain          drainState
 	submissionLog  *submissionLog
@@ -132,7 +133,7 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 				return err
 			}
 			defer connection.endRequest()
-			connection.SetPaced(isWaiting && s.requestCounts[classInteractive].Load() >= minPacedRequestCount)
+			s.pacing.updateConnection(connection, isWaiting)
 		}
 	}
 	if request.Method == http.MethodHead && route.refusesHead {
