@@ -21,6 +21,9 @@ const (
 	waitingRequestInterval = 50 * time.Millisecond
 	// requestInterval applies to calls that wait only for the node's fsync.
 	requestInterval = 5 * time.Millisecond
+	// minBusyCallCount is the number of calls in progress from which the intervals double, because the node of a
+	// large sender is short of CPU time.
+	minBusyCallCount = 256
 	// requestBurstCount lets a few simultaneous calls leave without a delay.
 	requestBurstCount = 8
 	// maxGroupCallCount is the size at which a group is sent without further delay.
@@ -114,7 +117,7 @@ func (g *coalescer) enqueueCall(call *coalescedCall) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if !g.isScheduled {
-		delay := g.limiter.Reserve().Delay()
+		delay := g.limiter.ReserveN(time.Now(), g.getIntervalCount()).Delay()
 		if delay == 0 {
 			call.done <- errNotCoalesced
 			return
@@ -127,6 +130,14 @@ func (g *coalescer) enqueueCall(call *coalescedCall) {
 		go g.sendCalls(g.queue)
 		g.queue = nil
 	}
+}
+
+// getIntervalCount returns the number of request intervals that the next group takes.
+func (g *coalescer) getIntervalCount() int {
+	if g.callCount.Load() >= minBusyCallCount {
+		return 2
+	}
+	return 1
 }
 
 func (g *coalescer) sendQueue() {
