@@ -103,7 +103,7 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 		r.applyEffects(r.sequencer.addOutput(output))
 	}
 	r.applyEffects(effects{envelopes: output.Messages})
-	if notice := c.lagNotifier.takeDueNotice(now, c.config.Network.GetPeerEpoch(), c.core.IsFarBehind()); len(notice.Recipients) > 0 {
+	if notice := c.lagNotifier.takeDueNotice(now, c.config.Network.GetPeerEpoch(), c.core.IsLagging()); len(notice.Recipients) > 0 {
 		r.send(notice)
 	}
 	if output.RelayLimits != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-// A node that is far behind is connected, but it neither produces nor votes, and it discards live blocks.
+// A lagging node is connected, but its blocks and votes come too late, and live blocks only take its bandwidth.
 // It tells its peers, which treat it as unreachable until it has caught up (journal/catch-up.md).
 const (
 	// TypeLagNotice is the message type of a lag notice.
@@ -19,21 +19,21 @@ const (
 	lagNoticeLifetime = 6 * time.Second
 )
 
-// lagNotice says whether its sender is far behind. It affects only how the sender is treated, so it needs no signature.
+// lagNotice says whether its sender is lagging. It affects only how the sender is treated, so it needs no signature.
 type lagNotice struct {
 	protocol.Unsigned
-	isFarBehind bool
+	isLagging bool
 }
 
 func (*lagNotice) GetType() protocol.MessageType { return TypeLagNotice }
 
-func (n *lagNotice) AppendTo(buffer []byte) []byte { return codec.AppendBool(buffer, n.isFarBehind) }
+func (n *lagNotice) AppendTo(buffer []byte) []byte { return codec.AppendBool(buffer, n.isLagging) }
 
 func readLagNotice(_ protocol.MessageType, reader *codec.Reader) protocol.Message {
-	return &lagNotice{isFarBehind: reader.ReadBool("far behind flag")}
+	return &lagNotice{isLagging: reader.ReadBool("lagging flag")}
 }
 
-// currentPeers is the transport's PeerView without the peers that are far behind. It is safe for concurrent use.
+// currentPeers is the transport's PeerView without the peers that are lagging. It is safe for concurrent use.
 type currentPeers struct {
 	connected protocol.PeerView
 	getTime   func() time.Time
@@ -55,7 +55,7 @@ func (p *currentPeers) handleNotice(from protocol.MemberIndex, frame Frame) erro
 		return err
 	}
 	var expiry int64
-	if message.(*lagNotice).isFarBehind {
+	if message.(*lagNotice).isLagging {
 		expiry = p.getTime().Add(lagNoticeLifetime).UnixNano()
 	}
 	p.noticeExpiries[from].Store(expiry)
@@ -67,22 +67,22 @@ type lagNotifier struct {
 	self        protocol.MemberIndex
 	connected   protocol.PeerView
 	nextCheckAt time.Time
-	// notifiedAt has the peers whose latest notice said that this node is far behind.
+	// notifiedAt has the peers whose latest notice said that this node is lagging.
 	notifiedAt map[protocol.MemberIndex]time.Time
 }
 
 // takeDueNotice returns the notice that is due. It usually has no recipient.
-func (n *lagNotifier) takeDueNotice(now time.Time, epoch *protocol.Epoch, isFarBehind bool) (envelope protocol.Envelope) {
-	if now.Before(n.nextCheckAt) || (!isFarBehind && len(n.notifiedAt) == 0) {
+func (n *lagNotifier) takeDueNotice(now time.Time, epoch *protocol.Epoch, isLagging bool) (envelope protocol.Envelope) {
+	if now.Before(n.nextCheckAt) || (!isLagging && len(n.notifiedAt) == 0) {
 		return envelope
 	}
-	n.nextCheckAt, envelope.Message = now.Add(lagCheckInterval), &lagNotice{isFarBehind: isFarBehind}
+	n.nextCheckAt, envelope.Message = now.Add(lagCheckInterval), &lagNotice{isLagging: isLagging}
 	for _, peer := range epoch.Peers {
 		notifiedAt, isNotified := n.notifiedAt[peer]
 		switch {
-		case isFarBehind && now.Sub(notifiedAt) >= lagNoticeLifetime/2 && n.isRegularPeer(epoch, peer):
+		case isLagging && now.Sub(notifiedAt) >= lagNoticeLifetime/2 && n.isRegularPeer(epoch, peer):
 			n.notifiedAt[peer] = now
-		case !isFarBehind && isNotified:
+		case !isLagging && isNotified:
 			delete(n.notifiedAt, peer)
 		default:
 			continue

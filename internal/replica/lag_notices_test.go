@@ -16,23 +16,23 @@ func (s connectedSet) GetRoundTripTime(member protocol.MemberIndex) (time.Durati
 	return time.Millisecond, s[member]
 }
 
-func TestPeerIsUnreachableExactlyWhileItIsFarBehind(t *testing.T) {
+func TestPeerIsUnreachableExactlyWhileItLags(t *testing.T) {
 	const laggingMember, observer = 0, 1
 	epoch := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis).GetCurrentEpoch()
 	now, connected := time.Unix(1000, 0), connectedSet{}
 	notifier := lagNotifier{self: laggingMember, connected: connected, notifiedAt: map[protocol.MemberIndex]time.Time{}}
 	view := &currentPeers{connected: connectedSet{laggingMember: true}, getTime: func() time.Time { return now }}
-	expectLiveness := func(duration time.Duration, isFarBehind, expected bool) (noticeCount int) {
+	expectLiveness := func(duration time.Duration, isLagging, expected bool) (noticeCount int) {
 		t.Helper()
 		for end := now.Add(duration); now.Before(end); now = now.Add(lagCheckInterval) {
-			if notice := notifier.takeDueNotice(now, epoch, isFarBehind); slices.Contains(notice.Recipients, observer) {
+			if notice := notifier.takeDueNotice(now, epoch, isLagging); slices.Contains(notice.Recipients, observer) {
 				noticeCount++
 				if err := view.handleNotice(laggingMember, EncodedFrame{notice.Message.GetType(), notice.Message.AppendTo(nil)}); err != nil {
 					t.Fatal(err)
 				}
 			}
 			if _, actual := view.GetRoundTripTime(laggingMember); actual != expected {
-				t.Fatalf("isFarBehind %t: expected liveness %t, actual %t", isFarBehind, expected, actual)
+				t.Fatalf("isLagging %t: expected liveness %t, actual %t", isLagging, expected, actual)
 			}
 		}
 		return noticeCount

@@ -51,6 +51,7 @@ type Statistics struct {
 	RequestTimeoutCount  uint64
 	HistorySegmentCount  uint64
 	RejectedHistoryCount uint64
+	PullModeCount        uint64
 }
 
 // pendingBlock is a block that is requested or held, but not in the DAG.
@@ -76,6 +77,7 @@ type pendingBlock struct {
 
 	request     request
 	poll        regionalPoll
+	requestedAt time.Time // When its body was first requested.
 	visitedPass uint64
 	neededAt    time.Time // When a root last reached it.
 }
@@ -107,6 +109,7 @@ type Fetcher struct {
 
 	// isHistoryOnly suspends everything but history while the node is far behind.
 	isHistoryOnly bool
+	pullMode      pullMode
 	epochNumber   uint32        // The lowest epoch whose end is not final.
 	highestSlot   protocol.Slot // Of an accepted block.
 
@@ -114,6 +117,8 @@ type Fetcher struct {
 	quarantinedProducers []protocol.MemberIndex
 	// requestDelay postpones every request and timeout, since the item may be in this node's own queues.
 	requestDelay time.Duration
+	queueDelay   time.Duration // The requestDelay that a lack of CPU time calls for.
+	link         linkMeter
 
 	passNumber        uint64
 	nextPassAt        time.Time
@@ -147,9 +152,15 @@ func NewFetcher(config Config) *Fetcher {
 func (f *Fetcher) HandleMessage(now time.Time, from protocol.MemberIndex, message protocol.VerifiedMessage) {
 	switch message := message.GetMessage().(type) {
 	case *BlockResponse:
+		if age := now.Sub(f.Network.GetSlotTime(message.Slot)); age < recentBlockAge {
+			f.link.recordDelay(now, age)
+		}
 		f.handleBlock(now, from, message.Block)
 	case *CertifiedBlockResponse:
 		if entry := f.pending[message.Block.Hash]; entry != nil && entry.isCertifiedAncestor {
+			if !entry.hasBody && !entry.requestedAt.IsZero() {
+				f.link.recordDelay(now, now.Sub(entry.requestedAt))
+			}
 			f.setHeader(now, entry, message.Block.Header)
 			f.addBody(now, from, entry, message.Block)
 		}
@@ -309,7 +320,8 @@ func (f *Fetcher) addBody(now time.Time, from protocol.MemberIndex, entry *pendi
 		}
 	}
 	if entry.request.bulkBytes > 0 && entry.request.peer == from {
-		f.peers.getState(from).recordDelivery(entry.request.bulkBytes)
+		f.peers.getState(from).backoff = 0
+		f.link.recordBulkDelivery(now, entry.request.bulkBytes)
 	}
 	if entry.request.attemptCount > 0 && entry.request.peer == from && from != entry.header.Producer {
 		f.peers.getState(from).missCount /= 2 // The producer's copy may be its late broadcast.
@@ -401,6 +413,7 @@ func (f *Fetcher) RequireCertified(now time.Time, certificate *protocol.Certific
 		f.certifiedRoots = slices.DeleteFunc(f.certifiedRoots, func(other root) bool { return other.block == lowest.block })
 	}
 	f.certifiedRoots = append(f.certifiedRoots, root{block: entry, sources: reason.sources})
+	f.pullMode.certifiedAt = now
 	f.RetryBlocked(now)
 }
 

@@ -31,6 +31,7 @@ func TestReturningRegionSpreadsItsRequestsOverMembersWithoutARole(t *testing.T) 
 	for member := protocol.MemberIndex(returningRegionIndex); member < memberCount; member += protocol.MemberIndex(len(protocoltest.Regions)) {
 		fetcher := NewFetcher(Config{Network: network, Self: member, Peers: returningRegionView{}, Host: setHost{newNumberedHash(0): true}})
 		fetcher.SetHistoryOnly(true)
+		fetcher.link.recordBulkDelivery(now, maxBulkInFlightBytes)
 		fetcher.HandleMessage(now, 0, protocol.AssumeVerified(response))
 		fetcher.Advance(now)
 		for _, envelope := range fetcher.TakeMessages() {

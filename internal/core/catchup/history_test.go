@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -38,12 +39,31 @@ func (generatedChain) ReadChainLink(height uint64) (ChainLink, error) {
 	return ChainLink{Slot: checkpoint.Slot, Blocks: []protocol.Hash{checkpoint.Block}, Certificate: certificate}, nil
 }
 
+// serveRequests responds to the history requests of fetcher, and returns the blocks that it requests, each with its sender.
+func (c generatedChain) serveRequests(t *testing.T, now time.Time, fetcher *Fetcher) (blocks []protocol.Envelope) {
+	for _, envelope := range fetcher.TakeMessages() {
+		switch request := envelope.Message.(type) {
+		case *HistoryRequest:
+			response, _, err := NewServer(c).serveHistory(request.AfterSlot)
+			if err != nil {
+				t.Fatal(err)
+			}
+			fetcher.HandleMessage(now, envelope.Recipients[0], protocol.AssumeVerified(response))
+		case *BlockRequest:
+			for _, hash := range request.Hashes {
+				blocks = append(blocks, protocol.NewEnvelope(envelope.Recipients[0], &CertifiedBlockResponse{Block: &protocol.Block{Header: c.headers[hash]}}))
+			}
+		}
+	}
+	return blocks
+}
+
 // measureCatchUp fetches a chain from peers that respond at once, and executes it more slowly. It returns
 // the peak counts of the headers and of the bodies that waited for execution.
 func measureCatchUp(t *testing.T, blockCount int) (peakHeaderCount, peakBodyCount int) {
 	const stepsPerSegment = 10
 	network, chain := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), newGeneratedChain(blockCount)
-	host, now, server := setHost{newNumberedHash(0): true}, network.GetSlotTime(1_000_000), NewServer(chain)
+	host, now := setHost{newNumberedHash(0): true}, network.GetSlotTime(1_000_000)
 	fetcher := NewFetcher(Config{Network: network, Peers: host, Host: host})
 	fetcher.SetHistoryOnly(true)
 	for step, finalSlot := 0, protocol.Slot(0); int(finalSlot) < blockCount; step++ {
@@ -52,19 +72,8 @@ func measureCatchUp(t *testing.T, blockCount int) (peakHeaderCount, peakBodyCoun
 		}
 		fetcher.PollHistory(now)
 		fetcher.Advance(now)
-		for _, envelope := range fetcher.TakeMessages() {
-			switch request := envelope.Message.(type) {
-			case *HistoryRequest:
-				response, _, err := server.serveHistory(request.AfterSlot)
-				if err != nil {
-					t.Fatal(err)
-				}
-				fetcher.HandleMessage(now, envelope.Recipients[0], protocol.AssumeVerified(response))
-			case *BlockRequest:
-				for _, hash := range request.Hashes {
-					fetcher.HandleMessage(now, envelope.Recipients[0], protocol.AssumeVerified(&CertifiedBlockResponse{Block: &protocol.Block{Header: chain.headers[hash]}}))
-				}
-			}
+		for _, response := range chain.serveRequests(t, now, fetcher) {
+			fetcher.HandleMessage(now, response.Recipients[0], protocol.AssumeVerified(response.Message))
 		}
 		peakHeaderCount = max(peakHeaderCount, len(fetcher.history.isQueued))
 		peakBodyCount = max(peakBodyCount, len(host)-1-int(finalSlot)+len(fetcher.pending))

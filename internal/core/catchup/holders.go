@@ -48,7 +48,7 @@ func (f *Fetcher) addRootHolders(now time.Time, entry *pendingBlock, start root)
 }
 
 func (f *Fetcher) mayBeRare(now time.Time, entry *pendingBlock) bool {
-	return entry.referenceSlot >= f.Network.GetSlotAt(now.Add(-rareBlockAge))
+	return !f.isUnhedged(entry) && entry.referenceSlot >= f.Network.GetSlotAt(now.Add(-rareBlockAge))
 }
 
 // findBestHolder returns the live holder that has not been asked and has missed the fewest responses,
@@ -56,7 +56,7 @@ func (f *Fetcher) mayBeRare(now time.Time, entry *pendingBlock) bool {
 func (f *Fetcher) findBestHolder(now time.Time, entry *pendingBlock) (best *holder) {
 	for index := range entry.holders {
 		other := &entry.holders[index]
-		if state := f.peers.getState(other.member); other.isAsked || now.Before(other.dueAt) || state.inFlightBytes >= state.windowBytes || !f.peers.isLive(other.member) {
+		if state := f.peers.getState(other.member); other.isAsked || now.Before(other.dueAt) || state.inFlightBytes >= maxPeerInFlightBytes || !f.peers.isLive(other.member) {
 			continue
 		}
 		if best == nil || cmp.Or(f.peers.compareMisses(other.member, best.member),

@@ -12,8 +12,7 @@ import (
 const (
 	// unknownRoundTripTime stands in for a peer that has not been measured.
 	unknownRoundTripTime = 300 * time.Millisecond
-	initialWindowBytes   = 256 << 10
-	maxWindowBytes       = 4 << 20
+	maxPeerInFlightBytes = 4 << 20
 	minPeerBackoff       = 250 * time.Millisecond
 	maxPeerBackoff       = 8 * time.Second
 	// maxBulkPeerCount bounds the peers, and so the connections, that a bulk download uses at once.
@@ -24,10 +23,8 @@ const (
 // peerState is the download record of one peer.
 type peerState struct {
 	inFlightBytes int
-	// windowBytes doubles with each delivery and resets on a failure.
-	windowBytes  int
-	backoff      time.Duration
-	backoffUntil time.Time
+	backoff       time.Duration
+	backoffUntil  time.Time
 	// missCount rises with each recent block that the peer did not send in time, and halves with a delivery.
 	missCount int
 	// deliveredAt is when it last sent the body of a pending block.
@@ -51,7 +48,7 @@ type peerSelector struct {
 
 func (p *peerSelector) getState(member protocol.MemberIndex) *peerState {
 	if p.states[member] == nil {
-		p.states[member] = &peerState{windowBytes: initialWindowBytes}
+		p.states[member] = &peerState{}
 	}
 	return p.states[member]
 }
@@ -177,16 +174,11 @@ func (s *peerState) getFailurePenalty() time.Duration {
 	return s.backoff/4 + time.Duration(s.missCount)*minPeerBackoff
 }
 
-func (s *peerState) recordDelivery(sizeBytes int) {
-	s.windowBytes, s.backoff = min(s.windowBytes+sizeBytes, maxWindowBytes), 0
-}
-
 // recordFailure backs off once per episode, however many requests fail together.
 func (s *peerState) recordFailure(now time.Time, minBackoff time.Duration) {
 	if now.Before(s.backoffUntil) {
 		return
 	}
-	s.windowBytes = max(s.windowBytes/2, initialWindowBytes)
 	s.backoff = min(max(2*s.backoff, minBackoff), maxPeerBackoff)
 	s.backoffUntil = now.Add(s.backoff)
 }

@@ -63,7 +63,7 @@ type requestKey struct {
 
 // SetExcessQueueDelay sets by how much the node's queue delay exceeds that of a node with spare CPU time.
 func (f *Fetcher) SetExcessQueueDelay(delay time.Duration) {
-	f.requestDelay = min(queueCount*delay, maxRequestDelay)
+	f.queueDelay = min(queueCount*delay, maxRequestDelay)
 }
 
 // SetQuarantinedProducers stops the requests that only the blocks of producers need.
@@ -82,11 +82,13 @@ func (f *Fetcher) GetDeadline() time.Time {
 // Advance walks from every root through the pending blocks, requests what is due, and discards what
 // no root needs.
 func (f *Fetcher) Advance(now time.Time) {
+	f.updatePullMode(now)
 	if len(f.pending) == 0 || now.Before(f.nextPassAt) {
 		return
 	}
 	f.nextPassAt = now.Add(passInterval + time.Duration(len(f.pending))*4*time.Microsecond)
 	f.passNumber++
+	f.requestDelay = f.getRequestDelay(now)
 	clear(f.unresolvedCounts)
 	current := &pass{now: now, requestFor: map[requestKey]int{}}
 	for _, segment := range f.history.segments[:f.history.admittedCount] {
@@ -166,19 +168,23 @@ func (f *Fetcher) visitPast(current *pass, start root, chargedPeer protocol.Memb
 	}
 }
 
+// isOld reports whether entry is fetched header first, and then within the bulk limits.
 func (f *Fetcher) isOld(now time.Time, entry *pendingBlock) bool {
-	return entry.referenceSlot+f.countSlots(bulkBlockAge) < f.Network.GetSlotAt(now)
+	return f.isUnhedged(entry) || entry.referenceSlot+f.countSlots(bulkBlockAge) < f.Network.GetSlotAt(now)
 }
 
 func (f *Fetcher) requestIfDue(current *pass, entry *pendingBlock) {
 	isOld, next := f.isOld(current.now, entry), f.findBestHolder(current.now, entry)
-	if f.pollRegion(current, entry) && next == nil {
+	if f.isUnhedged(entry) {
+		next = nil
+	} else if f.pollRegion(current, entry) && next == nil {
 		return
 	}
 	if next != nil {
 		f.preemptRequest(current.now.Add(-f.requestDelay), &entry.request, next)
 	}
-	if !f.isRequestDue(current.now, &entry.request) {
+	isFirstRequest := f.isUnhedged(entry) && entry.request.attemptCount == 0 // It is due without requestDelay.
+	if !isFirstRequest && !f.isRequestDue(current.now, &entry.request) {
 		return
 	}
 	if isOld && entry.header != nil {
@@ -239,7 +245,7 @@ func (f *Fetcher) requestBulk(current *pass) {
 	for _, entry := range current.bulk {
 		peers = slices.DeleteFunc(peers, func(peer protocol.MemberIndex) bool {
 			state := f.peers.getState(peer)
-			return state.inFlightBytes >= state.windowBytes
+			return state.inFlightBytes >= maxPeerInFlightBytes
 		})
 		// A block that few peers hold is not among the nearest ones, so retries go to its sources.
 		isFromSource := entry.request.attemptCount%3 == 2 && len(entry.sources) > 0
@@ -247,7 +253,7 @@ func (f *Fetcher) requestBulk(current *pass) {
 		if entry.request.attemptCount > 0 || f.mayBeRare(current.now, entry) {
 			next = f.findBestHolder(current.now, entry)
 		}
-		if f.bulkInFlightBytes >= maxBulkInFlightBytes || (len(peers) == 0 && !isFromSource && next == nil) {
+		if f.bulkInFlightBytes >= f.getBulkWindowBytes(current.now) || (len(peers) == 0 && !isFromSource && next == nil) {
 			continue
 		}
 		costBytes := max(int(entry.header.BodySizeBytes), minBulkCostBytes)
@@ -305,6 +311,9 @@ func (f *Fetcher) sendRequest(current *pass, entry *pendingBlock, key requestKey
 }
 
 func (f *Fetcher) addToRequest(current *pass, entry *pendingBlock, key requestKey) {
+	if !key.isHeader && entry.requestedAt.IsZero() {
+		entry.requestedAt = current.now
+	}
 	index, isOpen := current.requestFor[key]
 	if !isOpen {
 		var message protocol.Message = &BlockRequest{IsCertifiedAncestor: key.isCertifiedAncestor, IsBulk: key.isBulk}

@@ -43,7 +43,7 @@ func (c *Core) sendInventoryIfDue(now time.Time) {
 		c.selector.RecordMissingBlock(now)
 	}
 	// What a late node lacks is in its own queues, and further copies would only lengthen them.
-	if c.forkChoice.roundExtension > 0 {
+	if c.forkChoice.roundExtension > 0 || c.IsLagging() {
 		c.selector.ForgetMissingBlocks()
 	}
 	var recipients []protocol.MemberIndex
@@ -58,7 +58,7 @@ func (c *Core) sendInventoryIfDue(now time.Time) {
 		c.selector.ConfirmBlocks(state)
 		c.chain.version++
 	}
-	if len(recipients) > 0 && !c.isStalled(now) && !c.progress.isFarBehind {
+	if len(recipients) > 0 && !c.isStalled(now) && !c.IsLagging() {
 		slices.Sort(recipients)
 		c.output.Messages = append(c.output.Messages, protocol.Envelope{Recipients: slices.Compact(recipients), Message: c.selector.BuildInventory(state)})
 	}

@@ -121,8 +121,8 @@ func (c *Core) updateLag(now time.Time) {
 	}
 }
 
-// IsFarBehind reports whether the node fetches only finalized history, and neither produces nor follows live blocks.
-func (c *Core) IsFarBehind() bool { return c.progress.isFarBehind }
+// IsLagging reports whether the node fetches only certified blocks, and has no use for live ones.
+func (c *Core) IsLagging() bool { return !c.fetcher.NeedsBroadcast() }
 
 // GetDAG returns the DAG for reading, on the goroutine that drives the Core.
 func (c *Core) GetDAG() *dag.DAG { return c.dag }

@@ -1,0 +1,54 @@
+package catchup
+
+import "time"
+
+// Broadcast costs a node over 1.5 bytes in each direction per payload byte. A node whose link cannot carry that
+// leaves the broadcast, and pulls each certified block once (journal/slow-links.md).
+const (
+	// With unhedgedRootCount certified blocks missing, the quorum evidently does not wait for this node.
+	unhedgedRootCount = 2
+	// With pullModeRootCount certified blocks missing, the node enters pull mode.
+	pullModeRootCount = 5
+	// A node that enters pull mode again within pullModeHoldTime stays in it for that long.
+	pullModeHoldTime = 30 * time.Second
+	// It returns earlier if no certificate has arrived for pullModeStallTime, because the quorum may need its vote.
+	pullModeStallTime = 1500 * time.Millisecond
+)
+
+type pullMode struct {
+	isActive bool
+	// missingCount is the number of certified blocks above the final one that the node lacks.
+	missingCount int
+	// certifiedAt is when the last certificate of a missing block arrived.
+	certifiedAt, endedAt, heldUntil time.Time
+}
+
+func (f *Fetcher) updatePullMode(now time.Time) {
+	m := &f.pullMode
+	m.missingCount = 0
+	for _, certified := range f.certifiedRoots {
+		if f.isPending(certified.block) && certified.block.referenceSlot > f.history.finalSlot {
+			m.missingCount++
+		}
+	}
+	isStalled := now.Sub(m.certifiedAt) >= pullModeStallTime
+	hasCaughtUp := m.missingCount <= unhedgedRootCount && !now.Before(m.heldUntil)
+	switch {
+	case m.isActive && (hasCaughtUp || isStalled):
+		m.isActive, m.endedAt = false, now
+	case !m.isActive && !isStalled && m.missingCount >= pullModeRootCount:
+		m.isActive = true
+		f.statistics.PullModeCount++
+		if now.Sub(m.endedAt) < pullModeHoldTime {
+			m.heldUntil = now.Add(pullModeHoldTime)
+		}
+	}
+}
+
+// NeedsBroadcast reports whether the node has any use for live blocks.
+func (f *Fetcher) NeedsBroadcast() bool { return !f.isHistoryOnly && !f.pullMode.isActive }
+
+// isUnhedged reports whether one request at a time is enough for entry: many peers have it, and no vote waits for it.
+func (f *Fetcher) isUnhedged(entry *pendingBlock) bool {
+	return entry.isCertifiedAncestor && (!f.NeedsBroadcast() || f.pullMode.missingCount >= unhedgedRootCount)
+}
