@@ -17,8 +17,8 @@ const (
 	tiedRoundCount = 2
 	// deadlineFactor times Δ after the start of a round, its missing blocks count as absent.
 	deadlineFactor = 2
-	// A block may be in transit for transitFactor times the median delay of blocks.
-	transitFactor = 2
+	// A block may be in transit for transitPercent of the median delay of blocks. With more, a minority keeps to its own chain.
+	transitPercent = 150
 )
 
 // Config holds the dependencies of a Selector.
@@ -120,7 +120,7 @@ func (s *Selector) findBestUpTo(state State, slot protocol.Slot, previous *dag.B
 // bypassesInTransit reports whether block bypasses the chain of best, but only blocks that may have been in transit to its
 // producer. The next producers hold those, and so do the signers: switching to block would waste their votes.
 func (s *Selector) bypassesInTransit(block, best *dag.Block) bool {
-	deliveredTime := s.GetStartTime(block.Slot).Add(-transitFactor * s.strides.medianDelay)
+	deliveredTime := s.GetStartTime(block.Slot).Add(-s.strides.medianDelay * transitPercent / 100)
 	bypassed := best
 	for ; !block.HasOnChain(bypassed); bypassed = bypassed.SelectedParent {
 		if !s.GetStartTime(bypassed.Slot).After(deliveredTime) {

@@ -118,10 +118,7 @@ func (p *publishedBlocks) assignShards(now time.Time, region string, shards []*S
 		sentCount = len(shards)
 	}
 	p.repairScores[region] = max(0, p.repairScores[region]-1)
-	relays := candidates
-	if len(candidates) <= dataShardCount {
-		relays = slices.Repeat(candidates, maxForwardCount)
-	}
+	relays := slices.Repeat(candidates, maxForwardCount)
 	relays = relays[:min(sentCount, len(relays))]
 	p.assignments = append(p.assignments, &assignment{region: region, shards: shards, relays: relays, createdAt: now})
 	return relays

@@ -51,8 +51,9 @@ func TestRebroadcastsOfOneTurnAreLimited(t *testing.T) {
 				highestCount = max(highestCount, node.sentByType[TypeRebroadcastShard])
 			}
 		}
-		if expected := protocol.MaxRebroadcastCount * 7; highestCount != expected {
-			t.Errorf("a relay sent %d shards to the 7 other members of its region, expected %d", highestCount, expected)
+		// The producer's region has 7 relays for 8 shards.
+		if expected := protocol.MaxRebroadcastCount * maxForwardCount * 6; highestCount != expected {
+			t.Errorf("a relay sent %d shards to the 6 other recipients of its region, expected %d", highestCount, expected)
 		}
 	})
 }
