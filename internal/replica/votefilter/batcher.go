@@ -14,7 +14,8 @@ const (
 	// detecting a lag, a double vote or a split.
 	maxHoldDuration = 250 * time.Millisecond
 	// maxViewDistance bounds the rounds. A vote further from the highest certified view is not held.
-	maxViewDistance = 8
+	// In protocol version 2 it counts slots, and must cover an idle interval or a lag of several seconds.
+	maxViewDistance = 64
 )
 
 // BatcherConfig holds the dependencies of a Batcher.

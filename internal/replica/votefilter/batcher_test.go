@@ -71,6 +71,14 @@ func TestVotesAreVerifiedTogetherOneBelowQuorum(t *testing.T) {
 	}
 }
 
+func TestVotesAfterAnIdleIntervalAreBatched(t *testing.T) {
+	f := newBatcherFixture(7)
+	f.addValidVotes(t, uint64(f.filter.network.Timing.CountSlots(protocol.IdleInterval.Milliseconds())), 1, 2, 3, 4)
+	if expected := []int{4}; !slices.Equal(expected, f.batchSizes) {
+		t.Errorf("expected batches of %v, actual %v", expected, f.batchSizes)
+	}
+}
+
 func TestTimerReleasesVotesUnlessCertified(t *testing.T) {
 	f := newBatcherFixture(7)
 	f.addValidVotes(t, 1, 1, 2)
