@@ -88,6 +88,9 @@ func buildMixedSchedule(spec labnet.Spec, start, end time.Duration) (faults []la
 		addAction(58, labnet.ActionActivate)
 	} else {
 		firstSecondaries, secondSecondaries := listMemberRange(spec.NodeCount, size), listMemberRange(spec.NodeCount+size, size)
+		// These nodes reach all but their member's other node, so only the ledger can carry a token's revocation.
+		addFault(3, labnet.Fault{Action: labnet.ActionPartition, Sides: [][]int{listMemberRange(2*size, size), listMemberRange(spec.NodeCount+2*size, size)}})
+		addFault(72, labnet.Fault{Action: labnet.ActionHeal})
 		addAction(44, labnet.ActionBackup, secondSecondaries)
 		addOutage(60, labnet.ActionKill, secondSecondaries)
 		addOutage(78, labnet.ActionWipe, firstSecondaries)

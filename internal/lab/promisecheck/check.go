@@ -37,6 +37,9 @@ var promises = []promise{
 	{"exactly-once", "A repeat never pays twice, and a refusal consumes no ID", (*checker).checkIDs},
 	{"expiry", "An attempt executes only until its expiry, and expires only with a marker", (*checker).checkExpiries},
 	{"attempts", "An ID that was reported expired is unpaid, until an explicit new attempt", (*checker).checkAttempts},
+	{"retry-lookups", "A lookup with retry_of reports no earlier unpaid attempt, and its 404 is true", (*checker).checkRetryLookups},
+	{"revoked-key", "Attempts expire while their member has no payment key", (*checker).checkMarkersWithoutKey},
+	{"tokens", "A token pays until its revocation, and at no node 12 s after that succeeded", (*checker).checkTokens},
 	{"decisions", "Exactly one acceptance, refusal or timely timeout ends a reservation", (*checker).checkDecisions},
 	{"returns", "Only a paid transfer is returned or recalled, and never above its amount", (*checker).checkReturns},
 	{"conservation", "Balances and reservations sum to the opening balances", (*checker).checkConservation},
@@ -141,7 +144,7 @@ func (c *checker) describeResponses(id uuid.UUID) string {
 	var lines strings.Builder
 	isListed := map[string]bool{}
 	for _, item := range c.responsesByID[id] {
-		text := fmt.Sprintf("node %d, lookup %t, stated expiry %t, retiring key %t: ", item.node, item.isLookup, item.requestedExpiryMs != 0, item.hasRetiringKey)
+		text := fmt.Sprintf("node %d, lookup %t of retry %d, stated expiry %t, retiring key %t: ", item.node, item.isLookup, item.requestedPredecessor-1, item.requestedExpiryMs != 0, item.hasRetiringKey)
 		switch {
 		case item.problem != nil:
 			text += item.problem.Code

@@ -44,6 +44,8 @@ func (c *checker) hasCause(item *response) bool {
 		member := c.memberIndexes[item.request.getDebtor()]
 		rotationSize := c.rotationSizes[member]
 		return c.isAfterKeyChange(item.origin, member) && (item.hasRetiringKey || rotationSize == 0 || c.getKnownSize(item.origin) < rotationSize)
+	case item.hasCode(client.CodeUnauthenticated):
+		return item.secret != "" // checkTokens requires a cause.
 	case item.hasCode(client.CodeVersionNotActive):
 		return (item.isRetry || !item.request.isTransfer()) && c.getKnownSize(item.origin) <= c.version1Size
 	case item.problem.Field == "retry_of":

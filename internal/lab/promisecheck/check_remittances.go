@@ -50,6 +50,7 @@ func (c *checker) checkDecisions() {
 			c.checkLink(item, original)
 		}
 	}
+	c.checkDecisionAdmission()
 	stalls, reservedByCreditor := c.listStalls(), map[string][]*entry{}
 	for _, transfer := range c.reserved {
 		reservedByCreditor[transfer.getCreditor()] = append(reservedByCreditor[transfer.getCreditor()], transfer)
@@ -63,6 +64,17 @@ func (c *checker) checkDecisions() {
 			}
 		}
 		c.assertTrue(slices.Equal(page.positions, expected), page.origin, "the reservations at size %d have positions %v, expected %v", page.ledgerSize, page.positions, expected)
+	}
+}
+
+// checkDecisionAdmission requires that no node refuses the decision of an open reservation as overloaded.
+func (c *checker) checkDecisionAdmission() {
+	for index := range c.responses {
+		if item := &c.responses[index]; !item.isLookup && item.request.isDecision() && item.hasCode(client.CodeOverloaded) {
+			first := c.decisions[item.request.getDetails().originalID]
+			c.assertTrue(first == nil || first.executedAtMs < item.receivedAt.Add(clockError).UnixMilli(),
+				item.origin, "the %s %s of an open reservation was refused: %v", item.request.getKind(), item.request.id, item.problem)
+		}
 	}
 }
 

@@ -63,13 +63,17 @@ func applyRejected(r *record, position int) {
 
 var plantedRemittanceFaults = map[string]map[string]func(*record){
 	"decisions": {
-		"two decisions":       func(r *record) { applyRejected(r, lateRefusalPosition) },
-		"first one rejected":  func(r *record) { r.ledger[acceptancePosition].status = client.StatusRejected },
-		"other amount":        func(r *record) { r.ledger[timeoutPosition].amount++ },
-		"other account":       func(r *record) { r.ledger[timeoutPosition].credit = r.ledger[undecidedPosition].credit },
-		"early timeout":       func(r *record) { r.ledger[timeoutPosition].executedAtMs = getTime(5).UnixMilli() },
-		"late timeout":        func(r *record) { r.ledger[excessReturnPosition].executedAtMs = getTime(7).UnixMilli() },
-		"late acceptance":     func(r *record) { r.ledger[acceptancePosition].executedAtMs = getTime(7).UnixMilli() },
+		"two decisions":      func(r *record) { applyRejected(r, lateRefusalPosition) },
+		"first one rejected": func(r *record) { r.ledger[acceptancePosition].status = client.StatusRejected },
+		"other amount":       func(r *record) { r.ledger[timeoutPosition].amount++ },
+		"other account":      func(r *record) { r.ledger[timeoutPosition].credit = r.ledger[undecidedPosition].credit },
+		"early timeout":      func(r *record) { r.ledger[timeoutPosition].executedAtMs = getTime(5).UnixMilli() },
+		"late timeout":       func(r *record) { r.ledger[excessReturnPosition].executedAtMs = getTime(7).UnixMilli() },
+		"late acceptance":    func(r *record) { r.ledger[acceptancePosition].executedAtMs = getTime(7).UnixMilli() },
+		"refused as overloaded": func(r *record) {
+			r.responses[timeoutPosition].origin = newOrigin(1, 2)
+			replaceWithProblem(&r.responses[timeoutPosition], client.CodeOverloaded)
+		},
 		"omitted reservation": func(r *record) { r.reservations[0].positions = nil },
 	},
 	"returns": {

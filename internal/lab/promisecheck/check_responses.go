@@ -21,9 +21,9 @@ func (a *response) isRefused() bool {
 	return a.problem != nil && !a.hasCode(client.CodeUnavailable, client.CodeInternalError, client.CodeHistoryPruned)
 }
 
-// isAbsent excludes the 404 of a submission, which is about its original.
+// isAbsent excludes the 404 of a submission, which is about its original, and that of a lookup with retry_of.
 func (a *response) isAbsent() bool {
-	return a.hasCode(client.CodeNotFound) && (a.isLookup || a.request.isTransfer())
+	return a.hasCode(client.CodeNotFound) && a.requestedPredecessor == 0 && (a.isLookup || a.request.isTransfer())
 }
 
 // isBeforeProvenEpoch reports the retryable refusal of a node that serves no entry until it reaches its last proven epoch.
@@ -104,7 +104,8 @@ func (c *checker) checkIDs() {
 			chain := chains[item.id]
 			c.assertTrue(chain.isAdmitted(item, chain.attempt), nil, "%v repeats the ID of %v", item, chain.latest)
 			chains[item.id] = idChain{item, chain.marker, item}
-			isUnrecorded := item.getKind() == kindTimeout || (item.getKind() == kindGovernance && slices.ContainsFunc(c.faults, labnet.Fault.IsGovernance))
+			isUnrecorded := item.getKind() == kindTimeout || item.getKind() == kindTokenRevocation || // checkTokens counts those.
+				(item.getKind() == kindGovernance && slices.ContainsFunc(c.faults, labnet.Fault.IsGovernance))
 			c.assertTrue(isUnrecorded || slices.ContainsFunc(c.responsesByID[item.id], func(sent *response) bool {
 				return !sent.isLookup && sent.request == item.content && !sent.isRefused() && (chain.attempt == nil || sent.isRetry)
 			}), nil, "%v was never sent, or always refused", item)

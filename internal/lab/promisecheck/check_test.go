@@ -86,7 +86,8 @@ func newCorrectRecord() *record {
 func TestCorrectRecordExercisesAndKeepsEveryPromise(t *testing.T) {
 	remittanceVerdicts := checkRecord(newRemittanceRecord())
 	for index, verdict := range checkRecord(newCorrectRecord()) {
-		if verdict.ViolationCount > 0 || verdict.CheckCount+remittanceVerdicts[index].CheckCount == 0 {
+		isExercised := verdict.CheckCount+remittanceVerdicts[index].CheckCount > 0 || plantedRevocationFaults[verdict.Name] != nil
+		if verdict.ViolationCount > 0 || !isExercised {
 			t.Errorf("expected checks and no violation, actual %+v", verdict)
 		}
 	}
@@ -286,11 +287,12 @@ var plantedFaults = map[string]map[string]func(*record){
 
 func TestEveryCheckCatchesItsPlantedFaults(t *testing.T) {
 	for _, item := range promises {
-		if len(plantedFaults[item.name])+len(plantedRemittanceFaults[item.name]) == 0 {
+		if len(plantedFaults[item.name])+len(plantedRemittanceFaults[item.name])+len(plantedRevocationFaults[item.name]) == 0 {
 			t.Errorf("promise %s has no planted fault", item.name)
 		}
 		requireViolations(t, item, newCorrectRecord, plantedFaults[item.name])
 		requireViolations(t, item, newRemittanceRecord, plantedRemittanceFaults[item.name])
+		requireViolations(t, item, newRevocationRecord, plantedRevocationFaults[item.name])
 	}
 }
 

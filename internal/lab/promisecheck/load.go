@@ -41,6 +41,11 @@ var longBehaviors = []func(session, context.Context){
 	session.changePolicy, session.sendRemittance, session.expireAndRepeat, session.sendRemittance, session.openStream, session.sendRemittance, session.expireAndRepeat,
 }
 
+// Each of rareBehaviors starts once in rareBehaviorPeriod ticks.
+const rareBehaviorPeriod = 10
+
+var rareBehaviors = []func(session, context.Context){session.decideInBulk, session.followRetry}
+
 // startCopySessions starts the clients of repeatAfterStarts for each backup and disk copy of the schedule.
 func (r *recorder) startCopySessions(ctx context.Context, seed uint64, sessions *sync.WaitGroup) {
 	seeds := rand.New(rand.NewPCG(^seed, ^seed))
@@ -62,6 +67,7 @@ func (r *recorder) applyLoad(ctx context.Context, seed uint64, ratePerSecond flo
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	r.startCopySessions(ctx, seed, &sessions)
+	r.startRevocationSessions(ctx, seed, &sessions)
 	bulkSize := max(1, int(ratePerSecond*tickInterval.Seconds()))
 	sendBulk := func(s session, ctx context.Context) { s.sendBulk(ctx, bulkSize) }
 	for tick := range int(duration / tickInterval) {
@@ -75,6 +81,10 @@ func (r *recorder) applyLoad(ctx context.Context, seed uint64, ratePerSecond flo
 		}
 		random := rand.New(rand.NewPCG(seed, ^uint64(tick)))
 		sessions.Go(func() { longBehaviors[tick%len(longBehaviors)](session{r, random, r.pickMember(random)}, ctx) })
+		if index := tick % rareBehaviorPeriod; index < len(rareBehaviors) {
+			random := rand.New(rand.NewPCG(^seed, ^uint64(tick)<<1))
+			sessions.Go(func() { rareBehaviors[index](session{r, random, r.pickMember(random)}, ctx) })
+		}
 	}
 }
 

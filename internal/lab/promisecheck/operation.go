@@ -2,6 +2,7 @@ package promisecheck
 
 import (
 	"fmt"
+	"strings"
 	"unique"
 
 	"github.com/google/uuid"
@@ -11,16 +12,17 @@ import (
 
 // The operation types of docs/ledger.md.
 const (
-	kindTransfer      = "transfer"
-	kindGovernance    = "governance"
-	kindExpiryMarker  = "expiry_marker"
-	kindPolicy        = "account_policy"
-	kindAcceptance    = "acceptance"
-	kindRefusal       = "refusal"
-	kindTimeout       = "timeout"
-	kindReturn        = "return"
-	kindRecall        = "recall"
-	kindRecallRefusal = "recall_refusal"
+	kindTransfer        = "transfer"
+	kindGovernance      = "governance"
+	kindExpiryMarker    = "expiry_marker"
+	kindPolicy          = "account_policy"
+	kindAcceptance      = "acceptance"
+	kindRefusal         = "refusal"
+	kindTimeout         = "timeout"
+	kindReturn          = "return"
+	kindRecall          = "recall"
+	kindRecallRefusal   = "recall_refusal"
+	kindTokenRevocation = "token_revocation"
 )
 
 // statedReasons has the reason in each applied operation of a type.
@@ -79,6 +81,16 @@ func buildPolicy(id uuid.UUID, target account, incoming string, timeoutSeconds i
 }
 
 func formatAmount(amount int64) string { return fmt.Sprintf("%d.%02d", amount/100, amount%100) }
+
+// buildListRequest returns the path of a single request, and the body that lists all operations of s, which have one type.
+func (s submission) buildListRequest() (path string, body any) {
+	items, single := make([]any, len(s.transfers)), s
+	for index := range items {
+		single.transfers = s.transfers[index : index+1]
+		path, items[index] = single.buildSingleRequest()
+	}
+	return path, map[string][]any{strings.TrimPrefix(path, "/v1/"): items}
+}
 
 // buildSingleRequest returns the path and the body that have a node sign the only operation of s.
 func (s submission) buildSingleRequest() (path string, body any) {

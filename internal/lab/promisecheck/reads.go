@@ -137,7 +137,7 @@ func (r *recorder) readEvents(ctx context.Context, node, member int, target *str
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	source := &origin{node: node, sentAt: time.Now()}
-	response, err := r.openRequest(ctx, node, "/v1/events?include_tentative=true&member="+devnet.GetMemberName(member), nil, cursor)
+	response, err := r.openRequest(ctx, node, apiRequest{path: "/v1/events?include_tentative=true&member=" + devnet.GetMemberName(member), lastEventID: cursor})
 	if err != nil {
 		return cursor
 	}

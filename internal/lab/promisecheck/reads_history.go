@@ -36,7 +36,7 @@ func (r *recorder) probeCursor(ctx context.Context, node int, random *rand.Rand)
 	defer cancel()
 	cursors := []string{client.CursorLatest, "1000000000000", "0-0-00000000"}
 	probe := cursorReport{origin: &origin{node: node, sentAt: time.Now()}, cursor: cursors[random.IntN(len(cursors))]}
-	opened, err := r.openRequest(ctx, node, "/v1/events?cursor="+probe.cursor, nil, "")
+	opened, err := r.openRequest(ctx, node, apiRequest{path: "/v1/events?cursor=" + probe.cursor})
 	if err != nil {
 		return
 	}

@@ -74,6 +74,8 @@ type origin struct {
 	sentAt, receivedAt time.Time
 	// hasRetiringKey is set if the client signed with a key that the schedule revokes or replaces.
 	hasRetiringKey bool
+	// secret is that of a named token, or empty.
+	secret string
 }
 
 // response is the result for one transfer of a submission or a lookup. If the request failed without
@@ -82,7 +84,9 @@ type response struct {
 	*origin
 	request content
 	// requestedExpiryMs is 0 unless a submission stated an expiry.
-	requestedExpiryMs              int64
+	requestedExpiryMs int64
+	// requestedPredecessor is the retry_of of a lookup plus one, or 0.
+	requestedPredecessor           int64
 	isLookup, isMalformed, isRetry bool
 	state                          state
 	problem                        *client.Problem
@@ -199,6 +203,7 @@ type record struct {
 	problems     []problemReport
 	reservations []reservationReport
 	cursors      []cursorReport
+	tokens       []tokenReport
 	streams      map[int]*stream        // By member.
 	histories    map[int]*historyReport // By node.
 	// rotationSizes has, by member, a ledger size at which its rotated payment key had authority.

@@ -2,6 +2,7 @@ package promisecheck
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -43,34 +44,44 @@ func appendRecord[T any](r *recorder, list *[]T, items ...T) {
 	*list = append(*list, items...)
 }
 
-func (r *recorder) openRequest(ctx context.Context, node int, path string, body any, lastEventID string) (*http.Response, error) {
-	method, encoded := http.MethodGet, []byte(nil)
-	if body != nil {
+// apiRequest is a POST if it has a body, and by default a GET with the node's root token.
+type apiRequest struct {
+	method, path, secret, lastEventID string
+	body                              any
+}
+
+func (r *recorder) openRequest(ctx context.Context, node int, sent apiRequest) (*http.Response, error) {
+	method, encoded := cmp.Or(sent.method, http.MethodGet), []byte(nil)
+	if sent.body != nil {
 		var err error
-		if encoded, err = json.Marshal(body); err != nil {
+		if encoded, err = json.Marshal(sent.body); err != nil {
 			return nil, err
 		}
 		method = http.MethodPost
 	}
-	request, err := http.NewRequestWithContext(ctx, method, r.nodes[node].APIURL+path, bytes.NewReader(encoded))
+	request, err := http.NewRequestWithContext(ctx, method, r.nodes[node].APIURL+sent.path, bytes.NewReader(encoded))
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+r.nodes[node].APIToken)
+	request.Header.Set("Authorization", "Bearer "+cmp.Or(sent.secret, r.nodes[node].APIToken))
 	request.Header.Set("Content-Type", "application/json")
-	if lastEventID != "" {
-		request.Header.Set("Last-Event-ID", lastEventID)
+	if sent.lastEventID != "" {
+		request.Header.Set("Last-Event-ID", sent.lastEventID)
 	}
 	return r.httpClient.Do(request)
 }
 
-// sendRequest decodes the response into result. A problem is recorded, and returned as the error.
 func (r *recorder) sendRequest(ctx context.Context, node int, path string, body, result any) (*origin, error) {
+	return r.executeRequest(ctx, node, apiRequest{path: path, body: body}, result)
+}
+
+// executeRequest decodes the response into result. A problem is recorded, and returned as the error.
+func (r *recorder) executeRequest(ctx context.Context, node int, sent apiRequest, result any) (*origin, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	source := &origin{node: node, sentAt: time.Now()}
 	var document []byte
-	response, err := r.openRequest(ctx, node, path, body, "")
+	response, err := r.openRequest(ctx, node, sent)
 	if err == nil {
 		document, err = io.ReadAll(response.Body)
 		err = errors.Join(err, response.Body.Close())
@@ -85,7 +96,7 @@ func (r *recorder) sendRequest(ctx context.Context, node int, path string, body,
 	if raw, isRaw := result.(*[]byte); isRaw {
 		*raw = document
 	} else if err = json.Unmarshal(document, result); err != nil {
-		problem.Code, problem.Detail = "", fmt.Sprintf("the body of %s is not JSON: %v", path, err)
+		problem.Code, problem.Detail = "", fmt.Sprintf("the body of %s is not JSON: %v", sent.path, err)
 	}
 	if err == nil && response.StatusCode < http.StatusMultipleChoices {
 		return source, nil
@@ -112,6 +123,10 @@ type submission struct {
 	hasRetiringKey bool
 	// recallID is the recall that a refusal declines.
 	recallID uuid.UUID
+	// isConcurrent selects the path that streams the results, on which the Go client coalesces its calls.
+	isConcurrent bool
+	// secret is that of a named token, or empty.
+	secret string
 }
 
 func (s submission) buildRequests() []client.TransferRequest {
@@ -137,18 +152,21 @@ func (r *recorder) submitTransfers(ctx context.Context, node int, sent submissio
 	switch {
 	case sent.batch != nil:
 		source, err = r.sendRequest(ctx, node, "/v1/batches"+query, sent.batch, &results)
+	case sent.isConcurrent:
+		source, results.Results, err = r.streamResults(ctx, node, sent, query)
 	case len(sent.transfers) > 1:
-		source, err = r.sendRequest(ctx, node, "/v1/transfers/bulk"+query, client.BulkRequest{Transfers: sent.buildRequests()}, &results)
+		path, body := sent.buildListRequest()
+		source, err = r.sendRequest(ctx, node, path+"/bulk"+query, body, &results)
 	default:
 		results.Results = []client.Result{{Operation: &client.Operation{}}}
 		path, body := sent.buildSingleRequest()
-		source, err = r.sendRequest(ctx, node, path+query, body, results.Results[0].Operation)
+		source, err = r.executeRequest(ctx, node, apiRequest{path: path + query, body: body, secret: sent.secret}, results.Results[0].Operation)
 	}
 	if err == nil && len(results.Results) != len(sent.transfers) {
 		err = fmt.Errorf("%d results for %d transfers", len(results.Results), len(sent.transfers))
 		appendRecord(r, &r.problems, problemReport{origin: source, Problem: client.Problem{Detail: err.Error()}})
 	}
-	source.hasRetiringKey = sent.hasRetiringKey
+	source.hasRetiringKey, source.secret = sent.hasRetiringKey, sent.secret
 	responses, isResolved := make([]response, len(sent.transfers)), true
 	for index, transfer := range sent.transfers {
 		item := response{
@@ -175,9 +193,13 @@ func getTransferPath(transfer content) string {
 
 // lookUpTransfer returns an empty status if the node gives none.
 func (r *recorder) lookUpTransfer(ctx context.Context, node int, transfer content, query string) state {
+	return r.recordLookup(ctx, node, response{request: transfer}, query)
+}
+
+func (r *recorder) recordLookup(ctx context.Context, node int, item response, query string) state {
 	var operation client.Operation
-	source, err := r.sendRequest(ctx, node, getTransferPath(transfer)+query, nil, &operation)
-	item := response{origin: source, request: transfer, isLookup: true}
+	source, err := r.sendRequest(ctx, node, getTransferPath(item.request)+query, nil, &operation)
+	item.origin, item.isLookup = source, true
 	if item.problem, _ = errors.AsType[*client.Problem](err); err == nil {
 		item.state = convertOperation(&operation)
 	}
