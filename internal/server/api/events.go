@@ -16,6 +16,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
 const (
@@ -35,6 +36,7 @@ var eventContentType = []string{"text/event-stream"}
 type eventStream struct {
 	*server
 	output                      *responseStream
+	token                       *tokenstore.Token
 	member                      protocol.MemberIndex
 	includeTentative, omitMemos bool
 	startsAtLatest              bool
@@ -51,7 +53,7 @@ type eventStream struct {
 
 func (s *server) newEventStream(request *http.Request) (*eventStream, error) {
 	query := newQueryParser(request)
-	stream := &eventStream{server: s, includeTentative: query.parseBool("include_tentative"), omitMemos: query.parseOmitMemos(request)}
+	stream := &eventStream{server: s, token: getToken(request), includeTentative: query.parseBool("include_tentative"), omitMemos: query.parseOmitMemos(request)}
 	member, err := s.findMember("member", cmp.Or(query.Get("member"), s.getMemberName(s.Self)))
 	if err := cmp.Or(query.err, err); err != nil {
 		return nil, err
@@ -143,6 +145,10 @@ func (e *eventStream) sendChanges(ctx context.Context, workers *workerPool) erro
 		chain = e.Node.GetTentativeChain()
 	}
 	head := e.Store.GetHead()
+	// This check covers head, so no final event follows the token's revocation.
+	if err := e.checkRevocation(e.token); err != nil {
+		return err
+	}
 	chain = trimTentativeChain(chain, head)
 	if err := e.sendReversals(ctx, head, chain); err != nil {
 		return err

@@ -42,11 +42,16 @@ func (s *server) hasOwnEntry(id protocol.OperationID) (bool, error) {
 // Every request that can lead to a payment needs that, after it has read its body.
 func (s *server) confirmToken(request *http.Request) error {
 	token := getToken(request)
-	var err error
+	var unreadiness error
 	if s.isRevocableElsewhere(token) {
-		unreadiness := s.getReadiness().unreadiness
-		err = cmp.Or(s.applyLedgerRevocation(token), unreadiness)
+		unreadiness = s.getReadiness().unreadiness
 	}
+	return cmp.Or(s.checkRevocation(token), unreadiness)
+}
+
+// checkRevocation returns an error if this node or its final ledger has revoked token.
+func (s *server) checkRevocation(token *tokenstore.Token) error {
+	err := s.applyLedgerRevocation(token)
 	if token.IsRevoked() {
 		return describeRevocation(token)
 	}

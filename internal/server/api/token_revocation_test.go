@@ -15,7 +15,7 @@ import (
 func newPartitionedMember(t *testing.T) (_ *apitest.Ledger, clerk *client.Client) {
 	ledger := apitest.NewLedgerWithSecondary(t)
 	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
-	scopes := []client.Scope{client.ScopeSubmit, client.ScopeApprove, client.ScopeOperate}
+	scopes := []client.Scope{client.ScopeRead, client.ScopeSubmit, client.ScopeApprove, client.ScopeOperate}
 	token := must(primary.Client.CreateToken(t.Context(), client.TokenRequest{Name: "clerk", Scopes: scopes}))
 	for _, part := range must(primary.Tokens.ExportState()) {
 		require.NoError(t, secondary.Tokens.ImportState(part))
@@ -54,4 +54,29 @@ func TestRevocationIsNotConfirmedBeforeItIsFinal(t *testing.T) {
 	testtier.RequireFull(t)
 	ledger, _ := newPartitionedMember(t)
 	require.ErrorContains(t, getError(ledger.Nodes[0].Client.RevokeToken(t.Context(), "clerk")), "other nodes may still accept it")
+}
+
+func TestRevocationThroughTheLedgerEndsAnOpenEventStream(t *testing.T) {
+	ledger, clerk := newPartitionedMember(t)
+	ledger.StartFinalizing()
+	primary, ctx := ledger.Nodes[0].Client, t.Context()
+	first := must(primary.SubmitTransfer(ctx, newRemittance(), untilTerminal))
+	eventCount := 0
+	for event, err := range clerk.StreamEvents(ctx, client.EventQuery{}) {
+		if err != nil {
+			break
+		}
+		eventCount++
+		require.Equal(t, first.ID, event.ID, "the revoked token received an event of type %s", event.Type)
+		must(primary.RevokeToken(ctx, "clerk"))
+		must(primary.SubmitTransfer(ctx, newRemittance(), untilTerminal))
+	}
+	require.Equal(t, 1, eventCount)
+}
+
+func TestTokenListShowsARevocationThroughTheLedger(t *testing.T) {
+	ledger, _ := newPartitionedMember(t)
+	ledger.StartFinalizing()
+	must(ledger.Nodes[0].Client.RevokeToken(t.Context(), "clerk"))
+	require.True(t, must(ledger.Nodes[1].Client.ListTokens(t.Context()))[0].IsRevoked)
 }

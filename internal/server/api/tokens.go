@@ -65,6 +65,11 @@ func (s *server) createToken(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (s *server) listTokens(writer http.ResponseWriter, _ *http.Request) error {
+	for _, token := range s.Tokens.ListTokens() {
+		if err := s.applyLedgerRevocation(token); err != nil {
+			return err
+		}
+	}
 	return writeJSON(writer, http.StatusOK, &client.TokenList{Tokens: s.Tokens.DescribeTokens()})
 }
 

@@ -22,7 +22,7 @@ func (t *Token) computeRevocationID() protocol.OperationID {
 
 // ListRevocationIDs returns the ID of the ledger entry for each revoked token with name.
 func (s *Store) ListRevocationIDs(name string) (ids []protocol.OperationID) {
-	for _, token := range s.listTokens() {
+	for _, token := range s.ListTokens() {
 		if token.GetName() == name && token.IsRevoked() {
 			ids = append(ids, token.computeRevocationID())
 		}

@@ -25,7 +25,7 @@ type sharedState struct {
 
 func (s *Store) captureState() sharedState {
 	state := sharedState{Approvals: s.ListApprovals()}
-	for _, token := range s.listTokens() {
+	for _, token := range s.ListTokens() {
 		state.Tokens = append(state.Tokens, tokenRecord{token.definition, token.IsRevoked()})
 	}
 	return state

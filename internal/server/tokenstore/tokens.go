@@ -171,7 +171,7 @@ func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currenc
 func (s *Store) addToken(defined definition) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	name, tokens := defined.Request.Name, s.listTokens()
+	name, tokens := defined.Request.Name, s.ListTokens()
 	if name == RootName || slices.ContainsFunc(tokens, func(token *Token) bool { return token.GetName() == name && !token.IsRevoked() }) {
 		return fmt.Errorf("%w: token %q exists; choose another name, or revoke it first", ErrNameConflict, name)
 	}
@@ -191,7 +191,7 @@ func (s *Store) RevokeToken(name string) (client.Token, error) {
 		return client.Token{}, newFieldError("name", "%q is the token in api.token_file; replace that file and restart the node", name)
 	}
 	var latest *Token
-	for _, token := range s.listTokens() {
+	for _, token := range s.ListTokens() {
 		if token.GetName() == name {
 			token.endValidity()
 			latest = token
@@ -206,7 +206,7 @@ func (s *Store) RevokeToken(name string) (client.Token, error) {
 
 // DescribeTokens returns the named tokens, oldest first.
 func (s *Store) DescribeTokens() (descriptions []client.Token) {
-	for _, token := range s.listTokens() {
+	for _, token := range s.ListTokens() {
 		descriptions = append(descriptions, s.describeToken(token))
 	}
 	return descriptions
@@ -215,7 +215,8 @@ func (s *Store) DescribeTokens() (descriptions []client.Token) {
 // CountTokens returns the number of named tokens, including revoked ones.
 func (s *Store) CountTokens() int { return len(*s.tokensByHash.Load()) }
 
-func (s *Store) listTokens() []*Token {
+// ListTokens returns the named tokens, including revoked ones, oldest first.
+func (s *Store) ListTokens() []*Token {
 	return slices.SortedFunc(maps.Values(*s.tokensByHash.Load()), func(left, right *Token) int {
 		return cmp.Or(left.CreatedAt.Compare(right.CreatedAt), slices.Compare(left.Hash[:], right.Hash[:]))
 	})
