@@ -63,8 +63,8 @@ func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entr
 			facts.phase = phaseExpired
 		}
 	}
-	// A governance action pays nothing, and must work without the payment key and the history.
-	if operation.Kind == protocol.KindGovernance {
+	// These kinds pay nothing, and must work without the payment key and the history.
+	if operation.Kind == protocol.KindGovernance || operation.Kind == protocol.KindTokenRevocation {
 		return facts
 	}
 	isOwn := operation.Member == m.config.Self

@@ -94,6 +94,8 @@ func TestHistoryGapRefusesPaymentsByDefault(t *testing.T) {
 	explicit := newTransfer(2, 5, f.getExpiryMs(50))
 	requireResults(t, append(f.submitOperations(newTransfer(1, 5, 0), explicit), f.submitSigned(explicit)...), outbox.ErrHistoryGap, outbox.ErrHistoryGap, outbox.ErrHistoryGap)
 	requireResults(t, f.submitGovernance(3), outbox.StatusPending)
+	revocation := protocol.Operation{Kind: protocol.KindTokenRevocation, Member: explicit.Member, Creditor: explicit.Member, ID: protocol.OperationID{4}}
+	requireResults(t, f.submitOperations(revocation), outbox.StatusPending)
 	f.hasGap.Store(false)
 	requireResults(t, f.submitOperations(explicit), outbox.StatusPending)
 
