@@ -241,7 +241,11 @@ var plantedFaults = map[string]map[string]func(*record){
 	"freshness": {
 		"old checkpoint":       func(r *record) { r.checkpoints[0].IsCurrent = true },
 		"behind after restart": func(r *record) { r.checkpoints[3].LedgerSize-- },
-		"false 404":            func(r *record) { r.responses[absentResponse].problem.Checkpoint.LedgerSize++ },
+		"404 after an expiry marker": func(r *record) {
+			absent := &r.responses[absentResponse]
+			absent.request, absent.problem.Checkpoint.LedgerSize, r.ledger[markerPosition].isVersion2 = r.responses[expiredResponse].request, markerPosition+1, true
+		},
+		"false 404": func(r *record) { r.responses[absentResponse].problem.Checkpoint.LedgerSize++ },
 	},
 	"balances": {
 		"wrong balance":         func(r *record) { r.balances[0].balance++ },

@@ -106,6 +106,9 @@ func (c *checker) checkFreshness() {
 	for index := range c.responses {
 		if item := &c.responses[index]; item.isAbsent() {
 			found := c.firstEntriesByID[item.request.id]
+			if markers := c.markersByID[item.request.id]; len(markers) > 0 && markers[0].isVersion2 && (found == nil || markers[0].position < found.position) {
+				found = markers[0]
+			}
 			c.assertTrue(item.problem.Checkpoint != nil && (found == nil || found.position >= int64(item.problem.Checkpoint.LedgerSize)),
 				item.origin, "404 at checkpoint %+v for %v", item.problem.Checkpoint, found)
 		}

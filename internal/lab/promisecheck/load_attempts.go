@@ -68,6 +68,7 @@ func (s session) followRetry(ctx context.Context) {
 	s.recordLookup(ctx, s.pickAnyNode(), lookup, waitQuery+"&"+parameter)
 	s.sleepWithinLoad(ctx)
 	s.recordLookup(ctx, s.pickAnyNode(), lookup, "?"+parameter)
+	s.lookUpTransfer(ctx, s.pickAnyNode(), lookup.request, "")
 }
 
 // repeatAfterStarts runs the life cycle of an ID around a backup or disk copy of node, which then holds the first attempt

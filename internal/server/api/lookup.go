@@ -59,12 +59,23 @@ func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 	}
 	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "this node knows no operation %s of %s up to ledger size %d; that does not mean that it failed",
 		key.ID, s.getMemberName(key.Member), head.Checkpoint.LedgerSize)
-	if pruned := s.Store.CheckIDCoverage(key.Member); pruned != nil {
+	return state, s.describeAbsence(key, problem, s.describeCheckpoint(head, isCurrent))
+}
+
+// describeAbsence returns the 404 problem with checkpoint, or a 410 if the node may lack an entry or an expiry marker of key.
+func (s *server) describeAbsence(key protocol.OperationKey, problem *client.Problem, checkpoint client.Checkpoint) *client.Problem {
+	pruned := s.Store.CheckIDCoverage(key.Member)
+	_, _, markerErr := s.Store.FindEntry(key.ToggleExpiryMarker())
+	if marker, isPruned := errors.AsType[*statestore.PrunedError](markerErr); isPruned {
+		// An EntryPosition would state that the ID is consumed.
+		pruned = &statestore.PrunedError{FirstPosition: marker.FirstPosition, FirstSlot: marker.FirstSlot}
+	}
+	if pruned != nil {
 		problem = s.convertToProblem(pruned)
 		problem.Detail = fmt.Sprintf("operation %s of %s has not arrived or is pruned; %s", key.ID, s.getMemberName(key.Member), problem.Detail)
 	}
-	problem.IsRetryable, problem.Checkpoint = true, new(s.describeCheckpoint(head, isCurrent))
-	return state, problem
+	problem.IsRetryable, problem.Checkpoint = true, &checkpoint
+	return problem
 }
 
 // lookUpOperation returns the state of the operation in the request's path, after the requested wait.

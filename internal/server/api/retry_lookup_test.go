@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 // A bank refunds its customer on a rejection, so a look-up must not report one while a later attempt can pay.
@@ -47,4 +48,25 @@ func TestLookUpWithRetryOfReportsNoEarlierAttemptAtAnotherNode(t *testing.T) {
 	time.AfterFunc(50*time.Millisecond, r.StartFinalizing)
 	require.Equal(t, http.StatusOK, sendRequest(r.Nodes[1], "GET", path, "").status)
 	r.expectState(client.StatusFinal, "")(r.creditor.GetTransfer(ctx, remitter, transfer.ID, options))
+}
+
+// A 404 states that the checkpoint has no outcome, so its client would wait for one forever.
+func TestLookUpOfAPrunedExpiryIsNotAnAbsence(t *testing.T) {
+	ledger, transfer := apitest.NewLedger(t, 3), newRemittance()
+	transfer.ExpiresAt = time.Now().Add(time.Minute)
+	must(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, client.Options{}))
+	ledger.AdvanceTime(2 * time.Minute)
+	for range 2 { // The attempt, and its marker.
+		ledger.ExecuteBlock(1)
+		ledger.Commit()
+	}
+	observer := ledger.Nodes[2]
+	ledger.PruneHistory(observer)
+	for _, retryOf := range []*uint64{nil, new(uint64(0))} {
+		var actual *client.Problem
+		require.ErrorAs(t, getError(observer.Client.GetTransfer(t.Context(), remitter, transfer.ID, client.Options{RetryOf: retryOf})), &actual)
+		require.Equal(t, client.CodeHistoryPruned, actual.Code)
+		require.True(t, actual.IsRetryable)
+		require.Nil(t, actual.Position, "a position states that the ID is consumed")
+	}
 }

@@ -195,6 +195,18 @@ func (l *Ledger) Commit() {
 	l.chain = nil
 }
 
+// PruneHistory makes node delete all entries that are final now. It commits blocks, since pruning waits for a savepoint.
+func (l *Ledger) PruneHistory(node *Node) {
+	final := node.store.GetHead().Checkpoint
+	l.waitUntil("the history is pruned", func() bool {
+		_, err := node.store.Prune(final.Slot, func() error { return nil })
+		l.checkError(err)
+		l.executeBatches(nil, 0)
+		l.Commit()
+		return node.store.GetCoverage().FirstPosition == final.LedgerSize
+	})
+}
+
 // StartFinalizing executes and commits every batch that arrives, until the test ends.
 func (l *Ledger) StartFinalizing() {
 	l.group.Go(func() {
