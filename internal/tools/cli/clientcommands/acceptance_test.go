@@ -1,6 +1,9 @@
 package clientcommands_test
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -76,4 +79,15 @@ func TestCommandsDecideSeveralTransfersByBIC(t *testing.T) {
 	expectError(t, "transfer refuse --reason AC04"+originals[1]+originals[2], "1 of 2 decisions failed")
 	expectOutput(t, "transfer list --status rejected --counterparty "+apitest.DebtorBIC, "rejected AC04 "+apitest.FormatUETR(2))
 	expectOutput(t, "account "+apitest.DebtorBIC+"/usd", "member-000/usd", "999800.00")
+}
+
+// A node responds with 410 to the repeat of a decision that it has executed and pruned.
+func TestDecisionWithAnUnknownOutcomeIsNotReportedAsFailed(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, `{"results":[{"error":{"status":410,"code":"history_pruned","position":7}},{"error":{"status":422,"code":"invalid_field"}}]}`)
+	}))
+	defer node.Close()
+	t.Setenv("LINDQVIST_API_URL", node.URL)
+	t.Setenv("LINDQVIST_API_TOKEN", "token")
+	expectError(t, "transfer accept --id "+transferID+" member-000/"+apitest.FormatUETR(0)+" member-000/"+apitest.FormatUETR(1), "not every outcome is known; repeat the command with --id "+transferID)
 }

@@ -1,9 +1,9 @@
 package clientcommands
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,8 +53,7 @@ func (d decisionCommand[T]) newCommand(use, summary string) *cobra.Command {
 			}
 		}
 		if len(decisions) > 1 {
-			results, err := d.submitDecisions(command, apiClient, flags, decisions)
-			return cmp.Or(err, d.printResults(command, arguments, results))
+			return d.submitDecisions(command, apiClient, flags, decisions)
 		}
 		return d.submitOperation(command, flags, func(ctx context.Context, id string, expiresAt time.Time, options client.Options) (client.Operation, error) {
 			decisions[0].ID, decisions[0].ExpiresAt = id, expiresAt
@@ -65,39 +64,52 @@ func (d decisionCommand[T]) newCommand(use, summary string) *cobra.Command {
 }
 
 // submitDecisions derives each ID from --id and the original, so a repeat of the command repeats each decision.
-func (d decisionCommand[T]) submitDecisions(command *cobra.Command, apiClient *client.Client, flags *submissionFlags, decisions []client.AcceptanceRequest) ([]client.Result, error) {
+func (d decisionCommand[T]) submitDecisions(command *cobra.Command, apiClient *client.Client, flags *submissionFlags, decisions []client.AcceptanceRequest) error {
 	expiresAt, err := parseTimeFlag("expires-at", flags.expiresAt)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	namespace, err := uuid.Parse(flags.selectID(command))
 	if err != nil {
-		return nil, fmt.Errorf("--id %q is not a UUID", flags.id)
+		return fmt.Errorf("--id %q is not a UUID", flags.id)
 	}
-	requests := make([]T, len(decisions))
+	requests, originals := make([]T, len(decisions)), make([]string, len(decisions))
 	for index, decision := range decisions {
-		decision.ID, decision.ExpiresAt = uuid.NewSHA1(namespace, []byte(decision.OriginalDebtor+"/"+decision.OriginalID)).String(), expiresAt
+		originals[index] = decision.OriginalDebtor + "/" + decision.OriginalID
+		decision.ID, decision.ExpiresAt = uuid.NewSHA1(namespace, []byte(originals[index])).String(), expiresAt
 		requests[index] = d.buildRequest(decision)
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
 	defer cancel()
 	results, err := d.submitAll(apiClient, ctx, requests, client.Options{Wait: !flags.skipWait, OmitMemos: !d.isJSON})
-	if err != nil {
-		return nil, fmt.Errorf("not every outcome is known; repeat the command with --id %s: %w", namespace, err)
+	describeUnknownOutcome := func(cause error) error {
+		return fmt.Errorf("not every outcome is known; repeat the command with --id %s: %w", namespace, cause)
 	}
-	return results, nil
+	if err != nil {
+		return describeUnknownOutcome(err)
+	}
+	err = d.printResults(command, originals, results)
+	if index := slices.IndexFunc(results, isOutcomeUnknown); index >= 0 {
+		return describeUnknownOutcome(results[index].Error)
+	}
+	return err
+}
+
+// isOutcomeUnknown reports whether result has an error although this or an earlier request may have stored its decision.
+func isOutcomeUnknown(result client.Result) bool {
+	return result.Error != nil && (result.Error.IsRetryable || result.Error.Code == client.CodeHistoryPruned)
 }
 
 // printResults fails if a decision is refused, rejected or expired.
 func (e *environment) printResults(command *cobra.Command, originals []string, results []client.Result) error {
-	if len(results) == 0 {
-		return nil
-	}
 	rows, failedCount := [][]string{{"ORIGINAL", "DECISION", "REASON"}}, 0
 	for index, result := range results {
-		if result.Error != nil {
+		switch {
+		case isOutcomeUnknown(result):
+			rows = append(rows, []string{originals[index], "unknown", result.Error.Detail})
+		case result.Error != nil:
 			rows = append(rows, []string{originals[index], "not sent", result.Error.Detail})
-		} else {
+		default:
 			rows = append(rows, []string{originals[index], string(result.Status), strings.TrimSpace(result.Reason + " " + result.ReasonDetail)})
 		}
 		if result.Error != nil || checkOutcome(result.Operation) != nil {
