@@ -243,7 +243,10 @@ var plantedFaults = map[string]map[string]func(*record){
 		"behind after restart": func(r *record) { r.checkpoints[3].LedgerSize-- },
 		"404 after an expiry marker": func(r *record) {
 			absent := &r.responses[absentResponse]
-			absent.request, absent.problem.Checkpoint.LedgerSize, r.ledger[markerPosition].isVersion2 = r.responses[expiredResponse].request, markerPosition+1, true
+			absent.request, absent.problem.Checkpoint.LedgerSize = r.responses[expiredResponse].request, markerPosition+1
+			for index := range r.ledger {
+				r.ledger[index].isVersion2 = true
+			}
 		},
 		"false 404": func(r *record) { r.responses[absentResponse].problem.Checkpoint.LedgerSize++ },
 	},

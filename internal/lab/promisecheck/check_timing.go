@@ -106,13 +106,20 @@ func (c *checker) checkFreshness() {
 	for index := range c.responses {
 		if item := &c.responses[index]; item.isAbsent() {
 			found := c.firstEntriesByID[item.request.id]
-			if markers := c.markersByID[item.request.id]; len(markers) > 0 && markers[0].isVersion2 && (found == nil || markers[0].position < found.position) {
+			if markers := c.markersByID[item.request.id]; len(markers) > 0 && c.holdsAttempt(markers[0]) && (found == nil || markers[0].position < found.position) {
 				found = markers[0]
 			}
 			c.assertTrue(item.problem.Checkpoint != nil && (found == nil || found.position >= int64(item.problem.Checkpoint.LedgerSize)),
 				item.origin, "404 at checkpoint %+v for %v", item.problem.Checkpoint, found)
 		}
 	}
+}
+
+// holdsAttempt is false for a marker that its node may have requested in protocol version 1, even if it executed later.
+// Such a marker tells no other node what expired.
+func (c *checker) holdsAttempt(marker *entry) bool {
+	requestedAtMs := marker.expiresAtMs - c.defaultLifetimeMs
+	return marker.isVersion2 && (c.version1Size == 0 || requestedAtMs > c.ledger[c.version1Size].executedAtMs+maxCurrentAge.Milliseconds())
 }
 
 // checkCompletion requires the end state of every node that the schedule leaves running with a quorum.

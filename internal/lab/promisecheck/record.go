@@ -188,6 +188,7 @@ type stream struct {
 type record struct {
 	loadStart, loadEnd time.Time
 	refusesInStall     bool
+	defaultLifetimeMs  int64
 	faults             []labnet.Fault
 	// nodeCount includes the secondary nodes, whose index is memberCount plus that of their member.
 	nodeCount, memberCount, signerCount int
