@@ -98,3 +98,6 @@ func (n *lagNotifier) isRegularPeer(epoch *protocol.Epoch, peer protocol.MemberI
 	return isLive && (epoch.Members[peer].Region == epoch.Members[n.self].Region ||
 		epoch.IsProducer(peer) || epoch.IsProducer(n.self) || (epoch.IsSigner(peer) && epoch.IsSigner(n.self)))
 }
+
+// NewLagNotice returns the notice of a lagging node.
+func NewLagNotice() protocol.Message { return &lagNotice{isLagging: true} }

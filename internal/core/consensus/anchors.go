@@ -99,9 +99,9 @@ func (c *Core) handleCertificate(now time.Time, certificate *protocol.Certificat
 }
 
 // adoptHighestAnchor moves the anchor to the highest notarization whose block is in the DAG.
-func (c *Core) adoptHighestAnchor(now time.Time) {
+func (c *Core) adoptHighestAnchor() {
 	for index, certificate := range slices.Backward(c.anchors.unheld) {
-		if c.adoptAnchor(now, certificate.GetAnchor()); certificate.View.Compare(c.chain.anchor.View) <= 0 {
+		if c.adoptAnchor(certificate.GetAnchor()); certificate.View.Compare(c.chain.anchor.View) <= 0 {
 			c.anchors.unheld = slices.Delete(c.anchors.unheld, 0, index+1)
 			return
 		}
@@ -109,7 +109,7 @@ func (c *Core) adoptHighestAnchor(now time.Time) {
 }
 
 // adoptAnchor makes a notarized anchor the node's, if it is higher and its block is in the DAG.
-func (c *Core) adoptAnchor(now time.Time, anchor protocol.Anchor) {
+func (c *Core) adoptAnchor(anchor protocol.Anchor) {
 	if anchor.View.Compare(c.chain.anchor.View) <= 0 {
 		return
 	}
@@ -125,5 +125,4 @@ func (c *Core) adoptAnchor(now time.Time, anchor protocol.Anchor) {
 		c.statistics.AnchorOverrideCount++
 	}
 	c.chain.setAnchor(c.network, anchor, block)
-	c.chain.anchorTime = now
 }

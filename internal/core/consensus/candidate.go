@@ -30,7 +30,7 @@ type votingChain struct{ *Core }
 
 // SelectCandidate implements finality.Chain.
 func (c votingChain) SelectCandidate(now time.Time, anchor protocol.Anchor) (protocol.Checkpoint, bool) {
-	if c.adoptAnchor(now, anchor); anchor != c.chain.anchor {
+	if c.adoptAnchor(anchor); anchor != c.chain.anchor {
 		return protocol.Checkpoint{}, false
 	}
 	if c.chain.candidateVersion != c.chain.version {
@@ -90,7 +90,7 @@ func (c *Core) isAnchorCapped() bool {
 
 // SelectNomination implements finality.Chain.
 func (c votingChain) SelectNomination(now time.Time, anchor protocol.Anchor, heldSince time.Time) (protocol.Hash, bool) {
-	if c.adoptAnchor(now, anchor); anchor != c.chain.anchor {
+	if c.adoptAnchor(anchor); anchor != c.chain.anchor {
 		return protocol.Hash{}, false
 	}
 	nomination, _ := c.findNomination(now, heldSince)

@@ -14,8 +14,6 @@ type selectedChain struct {
 	final       *dag.Block
 	anchor      protocol.Anchor
 	anchorBlock *dag.Block
-	// anchorTime is when a notarization last moved the anchor.
-	anchorTime time.Time
 	// isUncertified is set while final comes from a snapshot. The view that finalized it is then unknown,
 	// so a notarization above anchor may be an abandoned one.
 	isUncertified bool

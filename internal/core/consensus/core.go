@@ -201,7 +201,7 @@ func (c *Core) Advance(now time.Time) (Output, error) {
 		// A certificate can unblock blocks, and a block can complete a vote, so voting runs around them.
 		c.collectVotingOutput(now)
 		c.fetcher.Advance(now)
-		c.adoptHighestAnchor(now)
+		c.adoptHighestAnchor()
 		c.produceIfDue(now)
 		c.sendInventoryIfDue(now)
 		c.updateForkChoice(now)

@@ -145,7 +145,7 @@ func (c *Core) finalizeBlock(now time.Time, certificate *protocol.Certificate, b
 		return
 	}
 	c.voting.AddCertificate(now, certificate) // Voting has not seen one that came with history.
-	if c.adoptAnchor(now, certificate.GetAnchor()); !c.chain.anchorBlock.HasOnChain(block) {
+	if c.adoptAnchor(certificate.GetAnchor()); !c.chain.anchorBlock.HasOnChain(block) {
 		c.recordFatalError(newSafetyError("the notarization of view %s does not extend block %s, finalized in view %s", c.chain.anchor.View, block.Hash, certificate.View))
 		return
 	}
@@ -218,7 +218,7 @@ func (c *Core) handleCommit(now time.Time, commit Commit) {
 	}
 	anchor := getEpochAnchor(commit.Certificate)
 	c.anchors.addAnchor(anchor, permanentSlot)
-	c.adoptAnchor(now, anchor)
+	c.adoptAnchor(anchor)
 	c.voting.StartEpoch(now, commit.Certificate)
 	c.fetcher.RetryBlocked(now)
 }

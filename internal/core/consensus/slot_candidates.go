@@ -33,7 +33,7 @@ type forkChoiceState struct {
 func (c *Core) getForkChoiceState(now time.Time) forkchoice.State {
 	return forkchoice.State{
 		Now: now, DelayBound: votingChain{c}.GetBlockDelayBound(now, c.voting.GetDelayBound()) + c.forkChoice.roundExtension,
-		Epoch: c.chain.epoch, DAG: c.dag, Descendants: c.chain.descendants, AnchorTime: c.chain.anchorTime,
+		Epoch: c.chain.epoch, DAG: c.dag, Descendants: c.chain.descendants,
 	}
 }
 
@@ -44,10 +44,11 @@ func (c *Core) updateForkChoice(now time.Time) {
 		return
 	}
 	cache := &c.forkChoice
+	c.selector.DiscardReportsIfStalled(now, c.chain.anchor.Slot)
 	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
 	if slot := c.network.GetSlotAt(now); slot != cache.limitsSlot {
 		cache.limitsSlot, c.output.RelayLimits = slot, c.selector.GetRelayLimits(slot)
-		c.fetcher.SetQuarantinedProducers(slices.Clone(c.selector.ListQuarantinedProducers(c.getForkChoiceState(now))))
+		c.fetcher.SetQuarantinedProducers(slices.Clone(c.GetSchedule().GetLateProducers()))
 	}
 	if !c.isStalled(now) {
 		c.selector.RecordLateBlocks(c.getForkChoiceState(now))
@@ -81,7 +82,7 @@ func (c votingChain) AreRoundsTooShort(now time.Time) bool {
 // SelectVotes implements finality.SlotChain.
 func (c votingChain) SelectVotes(now time.Time, request finality.VoteRequest) finality.VoteSelection {
 	cache := &c.forkChoice
-	c.adoptAnchor(now, request.Anchor)
+	c.adoptAnchor(request.Anchor)
 	if cache.request != request || cache.selectionVersion != c.chain.version || !now.Before(cache.selection.RetryAt) {
 		cache.selection = c.computeVoteSelection(now, request)
 		cache.request, cache.selectionVersion = request, c.chain.version

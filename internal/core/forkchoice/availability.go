@@ -87,7 +87,7 @@ func (s *Selector) GetAvailability(state State, slot protocol.Slot) *Availabilit
 		isSpreader: (slices.Index(producers, s.Self)+maxSpreaderCount*int(slot))%len(producers) < maxSpreaderCount,
 		epoch:      state.Epoch, reports: s.resolveInventories(state, state.Now.Add(-2*state.DelayBound)), lacking: map[*dag.Block][]report{},
 		freshSlot: freshSlot, oversizedSlot: round.FirstSlot - min(round.FirstSlot, protocol.Slot(oversizedRoundCount*round.GetStride())),
-		medianSizeBytes: s.medianSizeBytes, hasHighestRank: s.hasHighestRank(state, slot), quarantinedProducers: s.ListQuarantinedProducers(state),
+		medianSizeBytes: s.medianSizeBytes, hasHighestRank: s.hasHighestRank(state, slot), quarantinedProducers: s.schedule.GetLateProducers(),
 		maxRebroadcastBytes: state.Epoch.GetBlockLimits(s.Network.Timing).SizeBytes,
 	}
 }

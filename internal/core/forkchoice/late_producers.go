@@ -18,16 +18,26 @@ const (
 	// within maxReportDuration of a report's end, so alternating with timely blocks soon gains nothing.
 	minReportDuration = 30 * time.Second
 	maxReportDuration = 16 * time.Minute
+	// maxLateBlockCount lets a new report reach the rank of an old one.
+	maxLateBlockCount = 16
 )
 
 type latenessState struct {
 	// checkedSlot is the last slot whose blocks have been checked.
 	checkedSlot protocol.Slot
 	reports     map[protocol.MemberIndex]latenessReport
+	// unawaitedSlots has each producer's latest slot for which it was not live, so that this node did not wait for its block.
+	unawaitedSlots map[protocol.MemberIndex]protocol.Slot
+	// stalledSlot is the last slot in which the anchor's block was older than maxOpenAge.
+	stalledSlot protocol.Slot
 }
 
 // latenessReport is in the own blocks for slotCount slots after lateSlot, that of the producer's latest late block.
-type latenessReport struct{ lateSlot, slotCount protocol.Slot }
+type latenessReport struct {
+	lateSlot, slotCount protocol.Slot
+	// lateBlockCount ranks the reports. An honest block is late too if it cites a withheld one, but that happens less often.
+	lateBlockCount int
+}
 
 func (r latenessReport) isActive(slot protocol.Slot) bool { return slot <= r.lateSlot+r.slotCount }
 
@@ -36,17 +46,50 @@ func (s *Selector) recordLateBlock(slot protocol.Slot, producer protocol.MemberI
 	maxSlotCount := s.countSlots(maxReportDuration)
 	switch {
 	case !isKnown || slot > report.lateSlot+report.slotCount+maxSlotCount:
-		report.slotCount = s.countSlots(minReportDuration)
+		report = latenessReport{slotCount: s.countSlots(minReportDuration)}
 	case !report.isActive(slot):
-		report.slotCount = min(2*report.slotCount, maxSlotCount)
+		report = latenessReport{slotCount: min(2*report.slotCount, maxSlotCount)}
 	}
-	s.lateness.reports[producer] = latenessReport{slot, report.slotCount}
+	s.lateness.reports[producer] = latenessReport{max(slot, report.lateSlot), report.slotCount, min(report.lateBlockCount+1, maxLateBlockCount)}
+}
+
+// recordIfUnawaited counts a recent block as late if this node did not wait for it. Such a block splits the votes as a
+// late one does, and a producer can stop being live at will, with a lag notice or by closing a connection.
+func (s *Selector) recordIfUnawaited(now time.Time, block *dag.Block) {
+	if now.Sub(s.GetStartTime(block.Slot)) > maxOpenAge {
+		return
+	}
+	round := s.schedule.GetRound(block.Slot)
+	for slot := round.FirstSlot; slot <= round.LastSlot; slot++ {
+		for _, producer := range s.Network.GetCurrentEpoch().GetSlotProducers(slot) {
+			if !s.hasBlock(slot, producer) && !s.isLive(producer) {
+				s.lateness.unawaitedSlots[producer] = max(s.lateness.unawaitedSlots[producer], slot)
+			}
+		}
+	}
+	if block.Slot <= s.lateness.unawaitedSlots[block.Producer] && block.Slot > s.lateness.stalledSlot {
+		s.recordLateBlock(block.Slot, block.Producer)
+	}
+}
+
+// DiscardReportsIfStalled voids the reports of all blocks so far, if the anchor's block is older than maxOpenAge. The late
+// producers may be the only ones left, and only a finalization could otherwise change the list.
+func (s *Selector) DiscardReportsIfStalled(now time.Time, anchorSlot protocol.Slot) {
+	if now.Sub(s.GetStartTime(anchorSlot)) > maxOpenAge {
+		s.lateness.stalledSlot = s.Network.GetSlotAt(now)
+		s.schedule.SetLateProducers(nil)
+	}
+	s.lateness.stalledSlot = min(s.lateness.stalledSlot, s.Network.GetSlotAt(now)) // The clock may have moved back.
+}
+
+func (s *Selector) listReportingBlocks(epoch *protocol.Epoch, final *dag.Block) []*dag.Block {
+	return slices.DeleteFunc(listLatestBlocks(final, len(epoch.Producers)), func(block *dag.Block) bool { return block.Slot <= s.lateness.stalledSlot })
 }
 
 // RecordLateBlocks checks the slots that have become overdue, if every producer knew the network to be active then.
 func (s *Selector) RecordLateBlocks(state State) {
 	lateness, timeout, currentSlot := &s.lateness, deadlineFactor*state.DelayBound, s.Network.GetSlotAt(state.Now)
-	lateness.checkedSlot = max(lateness.checkedSlot, currentSlot-min(currentSlot, s.countSlots(maxOpenAge)))
+	lateness.checkedSlot = max(lateness.checkedSlot, lateness.stalledSlot, currentSlot-min(currentSlot, s.countSlots(maxOpenAge)))
 	for slot := lateness.checkedSlot + 1; state.Now.Sub(s.GetStartTime(slot)) > timeout; slot++ {
 		lateness.checkedSlot = slot
 		// If most blocks are late, the cause is this node or the load.
@@ -54,7 +97,7 @@ func (s *Selector) RecordLateBlocks(state State) {
 			continue
 		}
 		for _, producer := range state.Epoch.GetSlotProducers(slot) {
-			if (!s.hasBlock(slot, producer) || s.IsEquivocator(state.Now, producer)) && s.isLive(producer) {
+			if !s.hasBlock(slot, producer) || s.IsEquivocator(state.Now, producer) {
 				s.recordLateBlock(slot, producer)
 			}
 		}
@@ -77,13 +120,13 @@ func (s *Selector) countSlots(duration time.Duration) protocol.Slot {
 
 // ListLateProducers returns what the own block of slot reports.
 func (s *Selector) ListLateProducers(epoch *protocol.Epoch, slot protocol.Slot) []protocol.MemberIndex {
-	lateSlots := map[protocol.MemberIndex]protocol.Slot{}
+	lateBlockCounts := map[protocol.MemberIndex]int{}
 	for producer, report := range s.lateness.reports {
-		if report.isActive(slot) && s.isLive(producer) {
-			lateSlots[producer] = report.lateSlot
+		if report.isActive(slot) {
+			lateBlockCounts[producer] = report.lateBlockCount
 		}
 	}
-	return selectWorstProducers(epoch, lateSlots)
+	return selectWorstProducers(epoch, lateBlockCounts)
 }
 
 // computeLateProducers returns the producers that enough of blocks report.

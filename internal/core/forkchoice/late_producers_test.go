@@ -23,12 +23,10 @@ func (f *fixture) runSlots(firstSlot, lastSlot protocol.Slot, isTimely func(prot
 	}
 }
 
-func TestOnlyConnectedLateProducersAreReportedForALimitedTime(t *testing.T) {
-	const late, disconnected, lastSlot = 3, 4, 1000
+func TestLateProducersAreReportedForALimitedTime(t *testing.T) {
+	const late, lastSlot = 3, 1000
 	f := newFixture(t)
-	f.isDown[disconnected] = true
-	f.runSlots(1, lastSlot, func(producer protocol.MemberIndex) bool { return producer != late && producer != disconnected })
-	clear(f.isDown)
+	f.runSlots(1, lastSlot, func(producer protocol.MemberIndex) bool { return producer != late })
 	require.Equal(t, []protocol.MemberIndex{late}, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(minReportDuration)-2*signerCount))
 	require.Empty(t, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(minReportDuration)))
 }
@@ -127,4 +125,42 @@ func TestMergedBranchOfOneProducerDoesNotSelectTheSchedule(t *testing.T) {
 	f.UpdateSchedule(f.Network.GetSlotTime(lastSlot), f.state.Epoch, final)
 	require.Equal(t, honestStride, f.GetSchedule().GetRound(lastSlot+protocol.StridePeriodSlots).GetStride())
 	require.True(t, f.schedule.IsLateProducer(byzantine))
+}
+
+func TestProducerThatIsNotLiveIsReportedWithOrWithoutItsBlock(t *testing.T) {
+	const evasive = 3
+	for _, hasBlock := range []bool{false, true} {
+		f := newFixture(t)
+		f.isDown[evasive] = true
+		f.runSlots(1, 40, func(producer protocol.MemberIndex) bool { return producer != evasive || hasBlock })
+		require.Equal(t, []protocol.MemberIndex{evasive}, f.ListLateProducers(f.state.Epoch, 40), "hasBlock %t", hasBlock)
+	}
+}
+
+func TestRecentSingleLateBlocksDisplaceNoRepeatedOnes(t *testing.T) {
+	const repeated = 0
+	f := newFixture(t)
+	f.recordLateBlock(1, repeated)
+	for producer := range protocol.MemberIndex(signerCount) {
+		f.recordLateBlock(2+protocol.Slot(producer), producer)
+	}
+	require.Contains(t, f.ListLateProducers(f.state.Epoch, 2+signerCount), protocol.MemberIndex(repeated))
+}
+
+func TestBlockThatIsFinalBeforeItsDeadlineIsNotLate(t *testing.T) {
+	f := newFixture(t)
+	f.state.DelayBound = 2 * time.Second
+	for slot := protocol.Slot(1); slot < 100; slot++ {
+		f.runSlots(slot, slot, func(protocol.MemberIndex) bool { return true })
+		f.SetFinal(&dag.Block{Slot: slot - 1})
+	}
+	require.Empty(t, f.ListLateProducers(f.state.Epoch, 100))
+}
+
+func TestSlotsThatWereSkippedInAStallAreNotLate(t *testing.T) {
+	f := newFixture(t)
+	f.runSlots(1, 20, func(protocol.MemberIndex) bool { return true })
+	f.DiscardReportsIfStalled(f.Network.GetSlotTime(200), 20)
+	f.runSlots(201, 220, func(protocol.MemberIndex) bool { return true })
+	require.Empty(t, f.ListLateProducers(f.state.Epoch, 220))
 }

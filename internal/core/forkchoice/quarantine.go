@@ -13,19 +13,6 @@ import (
 // lateBlockMarginBytes is how far a late producer's block may exceed the median block.
 const lateBlockMarginBytes = 128 << 10
 
-// ListQuarantinedProducers returns the late producers, or none after maxOpenAge without a notarization: they
-// may be the only ones left, and only a finalization can change the list.
-func (s *Selector) ListQuarantinedProducers(state State) []protocol.MemberIndex {
-	if state.Now.Sub(state.AnchorTime) > maxOpenAge {
-		return nil
-	}
-	return s.schedule.GetLateProducers()
-}
-
-func (s *Selector) isQuarantined(state State, block *dag.Block) bool {
-	return slices.Contains(s.ListQuarantinedProducers(state), block.Producer)
-}
-
 // GetLateBlockLimit returns the size of the largest block that a late producer makes.
 func (s *Selector) GetLateBlockLimit() int { return int(s.medianSizeBytes) + lateBlockMarginBytes }
 

@@ -13,10 +13,9 @@ func TestQuarantinedBlockGetsAVoteOnlyThroughADescendantOrInAStall(t *testing.T)
 	f.schedule.SetLateProducers(f.state.Epoch.GetSlotProducers(1))
 	quarantined := f.addBlock(1, 0, 0, f.genesis)
 	child := f.addBlock(2, 0, 0, quarantined)
-	f.state.AnchorTime = f.state.Now
 	f.expectReady("a timely producer extends it", child)
 	require.False(t, f.isCandidate(f.state, quarantined))
-	f.state.Now = f.state.Now.Add(maxOpenAge + 1)
+	f.DiscardReportsIfStalled(f.state.Now.Add(maxOpenAge+1), child.Slot)
 	require.True(t, f.isCandidate(f.state, quarantined))
 }
 
@@ -29,7 +28,7 @@ func TestQuarantinedBlockIsMergedByTheBestProducerOnceEveryRegionHasIt(t *testin
 		f := newFixture(t)
 		block := f.addBlock(1, 0, 0, f.genesis)
 		f.schedule.SetLateProducers([]protocol.MemberIndex{block.Producer})
-		f.Self, f.state.AnchorTime = f.getProducer(citingSlot, testCase.rank), f.state.Now
+		f.Self = f.getProducer(citingSlot, testCase.rank)
 		f.addInventories(func(signer protocol.MemberIndex) bool { return !testCase.isLacked || signer%regionCount != 0 }, block)
 		availability := f.GetAvailability(f.state, citingSlot)
 		require.Equal(t, testCase.isExtensible, availability.IsExtensible(block), "%+v", testCase)

@@ -36,7 +36,7 @@ func (s *Selector) getDeadline(state State, round protocol.Round) time.Time {
 
 // isCandidate excludes a block that the next round's producers will not extend.
 func (s *Selector) isCandidate(state State, block *dag.Block) bool {
-	return block == state.Descendants[0] || (!isOversized(block, s.medianSizeBytes) && !s.isQuarantined(state, block))
+	return block == state.Descendants[0] || (!isOversized(block, s.medianSizeBytes) && !s.schedule.IsLateProducer(block.Producer))
 }
 
 // mayBeOutranked reports whether a better block of the same round is missing, and may have reached other signers. The

@@ -61,8 +61,6 @@ type State struct {
 	// Descendants are the blocks that have the anchor's block on their chain. The first is that block, and
 	// each other one follows its selected parent.
 	Descendants []*dag.Block
-	// AnchorTime is when the anchor last changed.
-	AnchorTime time.Time
 }
 
 // NewSelector returns a selector without blocks.
@@ -70,13 +68,14 @@ func NewSelector(config Config) *Selector {
 	return &Selector{
 		Config: config, slots: map[protocol.Slot]*slotBlocks{}, inventories: map[protocol.MemberIndex]receivedInventory{},
 		confirmed: map[*dag.Block]bool{}, strides: strideState{samples: map[protocol.MemberIndex]blockSample{}},
-		lateness: latenessState{reports: map[protocol.MemberIndex]latenessReport{}},
+		lateness: latenessState{reports: map[protocol.MemberIndex]latenessReport{}, unawaitedSlots: map[protocol.MemberIndex]protocol.Slot{}},
 	}
 }
 
 // AddBlock records a block that has entered the DAG.
 func (s *Selector) AddBlock(now time.Time, block *dag.Block) {
 	s.recordActivity(now, block)
+	s.recordIfUnawaited(now, block)
 	if s.slots[block.Slot] == nil {
 		s.slots[block.Slot] = &slotBlocks{firstArrivalTime: now}
 	}
@@ -89,6 +88,8 @@ func (s *Selector) SetFinal(final *dag.Block) {
 	if final.Slot > s.activity.unfinalizedSlot {
 		s.activity.unfinalizedSlot = 0
 	}
+	// A forgotten block must not count as missing.
+	s.lateness.checkedSlot = max(s.lateness.checkedSlot, final.Slot-min(final.Slot, protocol.MaxStride))
 	maps.DeleteFunc(s.slots, func(slot protocol.Slot, _ *slotBlocks) bool { return slot+protocol.MaxStride <= final.Slot })
 	maps.DeleteFunc(s.confirmed, func(block *dag.Block, _ bool) bool { return block.Slot <= final.Slot })
 }

@@ -55,7 +55,7 @@ func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *d
 		return
 	}
 	s.schedule.FirstPeriod, s.strides.final = firstPeriod, final
-	s.schedule.SetLateProducers(computeLateProducers(epoch, listLatestBlocks(final, len(epoch.Producers))))
+	s.schedule.SetLateProducers(computeLateProducers(epoch, s.listReportingBlocks(epoch, final)))
 	for index := range s.schedule.Strides {
 		cutoffSlot := protocol.Slot(max(firstPeriod+uint64(index), leadPeriodCount)-leadPeriodCount) * protocol.StridePeriodSlots
 		block := final

@@ -12,9 +12,10 @@ const (
 	earlySkip
 	// flipAnchors completes notarizations in private, and reveals each where it conflicts with the honest chain.
 	flipAnchors
-	// Without one of these two, a member that withholds votes also withholds its inventory.
+	// Without one of these three, a member that withholds votes also withholds its inventory.
 	fullInventory
 	splitInventory // Only every second member gets it.
+	emptyInventory // It lists only the anchor, and asks for redundancy.
 
 	// rivalParents bypasses the honest chain, and heaviestParents extends the block with the highest blue score.
 	rivalParents
@@ -30,6 +31,8 @@ const (
 	toRotatingSigner
 	toOneRegion
 	toOneSide
+	toAllButOneRegion
+	toEveryone
 
 	// timelyIfOutranked publishes a block regularly unless it has the highest priority of its slot.
 	timelyIfOutranked
@@ -39,12 +42,16 @@ const (
 	inBursts
 	// timelyIfReported publishes empty blocks regularly while the final chain reports this producer as late.
 	timelyIfReported
+	// falseReports reports honest producers as late.
+	falseReports
+	// falseLagNotice claims to be far behind, so that honest nodes do not expect this producer's blocks.
+	falseLagNotice
 )
 
 const (
-	selectiveDeliveries = toMajority | toNextProducer | toOneSigner | toQuarterOfSigners | toRotatingSigner | toOneRegion | toOneSide
+	selectiveDeliveries = toNextProducer | toOneSigner | toQuarterOfSigners | toRotatingSigner | regionalDeliveries
 	// regionalDeliveries address whole regions, so they can use shards.
-	regionalDeliveries = toMajority | toOneRegion | toOneSide
+	regionalDeliveries = toMajority | toOneRegion | toOneSide | toAllButOneRegion | toEveryone
 	// varyingDeliveries change their recipients, which then lack the earlier private blocks.
 	varyingDeliveries = toMajority | toNextProducer | toRotatingSigner
 
@@ -76,6 +83,8 @@ var attacks = map[string]behavior{
 	"timely-large":             obstruction | largeBlocks,
 	"evasive-flip":             obstruction | toMajority | flipAnchors | timelyIfReported,
 	"evasive-large":            obstruction | heaviestParents | toMajority | inBursts | splitInventory | largeBlocks | timelyIfReported,
+	"false-reports-large":      obstruction | toNextProducer | largeBlocks | falseReports | falseLagNotice | emptyInventory,
+	"unreported-large":         obstruction | toAllButOneRegion | largeBlocks | fullInventory | flipAnchors,
 }
 
 // Attacks lists the names of the combined behaviors, which Config.Behaviors accepts besides Behaviors.

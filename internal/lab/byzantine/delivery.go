@@ -100,6 +100,10 @@ func (m *machine) selectRecipients(slot protocol.Slot) []protocol.MemberIndex {
 	case m.behaviors.hasAny(toOneSide): // Most regions, always the same.
 		regions := m.sortRegions(nil, 0)
 		return m.listRegionPeers(regions[:len(regions)/2+1])
+	case m.behaviors.hasAny(toAllButOneRegion): // Its producers are too few to report a block.
+		return m.listRegionPeers(m.sortRegions(nil, 0)[1:])
+	case m.behaviors.hasAny(toEveryone):
+		return epoch.Peers
 	case m.behaviors.hasAny(toOneRegion): // The region with the fewest honest producers.
 		return m.listRegionPeers(m.sortRegions(m.selectHonest(epoch.Producers), 0)[:1])
 	case m.behaviors.hasAny(toNextProducer):

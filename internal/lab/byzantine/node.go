@@ -81,9 +81,10 @@ type machine struct {
 	now       time.Time
 	behaviors behavior
 	// delayBound is the core's Δ as of nextRefreshAt less a second.
-	delayBound    time.Duration
-	nextRefreshAt time.Time
-	timers        []timer // In ascending order of time.
+	delayBound      time.Duration
+	nextRefreshAt   time.Time
+	nextLagNoticeAt time.Time
+	timers          []timer // In ascending order of time.
 	// outgoing and published join the next output.
 	outgoing  []protocol.Envelope
 	published []protocol.Publication
@@ -153,6 +154,7 @@ func (m *machine) Advance(now time.Time) (consensus.Output, error) {
 	}
 	m.trackAnchor()
 	m.floodRequests()
+	m.sendFalseLagNotice()
 	m.scheduleAnchorFlips()
 	if len(output.AcceptedBlocks) > 0 {
 		m.lockOneSigner()

@@ -83,6 +83,8 @@ func (m *machine) rewriteVoting(envelopes []protocol.Envelope) (kept []protocol.
 		case *forkchoice.Inventory:
 			if m.behaviors.hasAny(splitInventory) {
 				envelope.Recipients = slices.DeleteFunc(slices.Clone(envelope.Recipients), func(member protocol.MemberIndex) bool { return member%2 == 1 })
+			} else if m.behaviors.hasAny(emptyInventory) {
+				envelope.Message = &forkchoice.Inventory{Blocks: message.Blocks[:1], IsDegraded: true}
 			} else if m.behaviors.hasAny(voteWithholders) && !m.behaviors.hasAny(fullInventory) {
 				continue
 			}

@@ -107,6 +107,8 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 		"timely-large":             {regionCount: 5, hasLargeBlock: true},
 		"evasive-flip":             {regionCount: 3, hasMixedDelivery: true, hasRevelation: true},
 		"evasive-large":            {regionCount: 3, hasMixedDelivery: true, hasLargeBlock: true},
+		"false-reports-large":      {regionCount: 1, hasLargeBlock: true},
+		"unreported-large":         {regionCount: 4, hasLargeBlock: true, hasRevelation: true},
 	}
 	for _, name := range byzantine.Attacks {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,31 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+)
+
+func TestFinalityResumesWhenOnlyLateProducersAreLeft(t *testing.T) {
+	t.Parallel()
+	const crashTime = 10 * time.Second
+	config := newWANConfig(16, 7, 16, 35*time.Second,
+		Fault{Kind: FaultPause, At: 4 * time.Second, Duration: 2 * time.Second, Members: listMemberRange(0, 2)},
+		Fault{Kind: FaultPowerLoss, At: crashTime, Duration: forever, Members: listMemberRange(2, 5)})
+	config.ProtocolVersion = protocol.Version2
+	result := runOrFail(t, config)
+	require.Less(t, result.GetLatency(1000, crashTime+10*time.Second, forever), 3*time.Second)
+	require.Zero(t, countBetween(result.RefusalTimes, crashTime+12*time.Second, forever))
+}
+
+func TestLagNoticesAndFalseReportsDoNotPreventAQuarantine(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	scenario := Scenario{Name: "byzantine", Behaviors: []string{"false-reports-large"}, Duration: 30 * time.Second}
+	result := runOrFail(t, newScenarioConfig(t, scenario, protocol.Version2))
+	require.Less(t, result.GetLatency(990, faultStart+10*time.Second, forever), 3*time.Second)
+}
