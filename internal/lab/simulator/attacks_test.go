@@ -47,7 +47,7 @@ func traceAttack(t *testing.T, name string) (trace attackTrace) {
 				regions[hash] = map[int]bool{}
 			}
 			regions[hash][int(recipient)%len(protocoltest.Regions)] = true
-			trace.hasLargeBlock = trace.hasLargeBlock || sizeBytes > 4_000_000
+			trace.hasLargeBlock = trace.hasLargeBlock || sizeBytes > 2_000_000
 		}
 		switch message := message.(type) {
 		case *byzantine.BlockMessage:
