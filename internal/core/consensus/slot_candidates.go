@@ -44,20 +44,19 @@ func (c *Core) updateForkChoice(now time.Time) {
 		return
 	}
 	cache := &c.forkChoice
-	c.selector.DiscardReportsIfStalled(now, c.chain.anchor.Slot)
 	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
+	state := c.getForkChoiceState(now)
+	c.selector.DiscardReportsIfStalled(state, c.isStalled(now))
 	if slot := c.network.GetSlotAt(now); slot != cache.limitsSlot {
 		cache.limitsSlot, c.output.RelayLimits = slot, c.selector.GetRelayLimits(slot)
 		c.fetcher.SetQuarantinedProducers(slices.Clone(c.GetSchedule().GetLateProducers()))
 	}
-	if !c.isStalled(now) {
-		c.selector.RecordLateBlocks(c.getForkChoiceState(now))
-	}
+	c.selector.RecordLateBlocks(state)
 	if cache.chainVersion == c.chain.version && now.Before(cache.retryAt) {
 		return
 	}
 	var ready *dag.Block
-	if ready, cache.retryAt = c.selector.FindReady(c.getForkChoiceState(now), math.MaxUint64); ready != c.chain.getBest() {
+	if ready, cache.retryAt = c.selector.FindReady(state, math.MaxUint64); ready != c.chain.getBest() {
 		c.chain.setBest(ready)
 	}
 	cache.chainVersion = c.chain.version

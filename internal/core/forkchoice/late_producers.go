@@ -28,7 +28,7 @@ type latenessState struct {
 	reports     map[protocol.MemberIndex]latenessReport
 	// unawaitedSlots has each producer's latest slot for which it was not live, so that this node did not wait for its block.
 	unawaitedSlots map[protocol.MemberIndex]protocol.Slot
-	// stalledSlot is the last slot in which the anchor's block was older than maxOpenAge.
+	// stalledSlot is the last slot whose reports are void, and whose blocks are not checked.
 	stalledSlot protocol.Slot
 }
 
@@ -72,14 +72,19 @@ func (s *Selector) recordIfUnawaited(now time.Time, block *dag.Block) {
 	}
 }
 
-// DiscardReportsIfStalled voids the reports of all blocks so far, if the anchor's block is older than maxOpenAge. The late
-// producers may be the only ones left, and only a finalization could otherwise change the list.
-func (s *Selector) DiscardReportsIfStalled(now time.Time, anchorSlot protocol.Slot) {
-	if now.Sub(s.GetStartTime(anchorSlot)) > maxOpenAge {
-		s.lateness.stalledSlot = s.Network.GetSlotAt(now)
-		s.schedule.SetLateProducers(nil)
+// DiscardReportsIfStalled voids the reports of all blocks so far, if isStalled or if only late producers have recently
+// extended the anchor. They may be the only ones left, and only a finalization could otherwise change the list.
+func (s *Selector) DiscardReportsIfStalled(state State, isStalled bool) {
+	currentSlot, recentSlot := s.Network.GetSlotAt(state.Now), s.Network.GetSlotAt(state.Now.Add(-maxOpenAge))
+	hasTimelyBlock := !isStalled && slices.ContainsFunc(state.Descendants, func(block *dag.Block) bool {
+		return block.Slot >= recentSlot && !s.schedule.IsLateProducer(block.Producer)
+	})
+	if hasTimelyBlock {
+		s.lateness.stalledSlot = min(s.lateness.stalledSlot, currentSlot) // The clock may have moved back.
+		return
 	}
-	s.lateness.stalledSlot = min(s.lateness.stalledSlot, s.Network.GetSlotAt(now)) // The clock may have moved back.
+	s.lateness.stalledSlot = currentSlot
+	s.schedule.SetLateProducers(nil)
 }
 
 func (s *Selector) listReportingBlocks(epoch *protocol.Epoch, final *dag.Block) []*dag.Block {

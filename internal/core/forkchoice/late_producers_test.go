@@ -160,7 +160,8 @@ func TestBlockThatIsFinalBeforeItsDeadlineIsNotLate(t *testing.T) {
 func TestSlotsThatWereSkippedInAStallAreNotLate(t *testing.T) {
 	f := newFixture(t)
 	f.runSlots(1, 20, func(protocol.MemberIndex) bool { return true })
-	f.DiscardReportsIfStalled(f.Network.GetSlotTime(200), 20)
+	f.state.Now = f.Network.GetSlotTime(200)
+	f.DiscardReportsIfStalled(f.state, true)
 	f.runSlots(201, 220, func(protocol.MemberIndex) bool { return true })
 	require.Empty(t, f.ListLateProducers(f.state.Epoch, 220))
 }

@@ -15,7 +15,8 @@ func TestQuarantinedBlockGetsAVoteOnlyThroughADescendantOrInAStall(t *testing.T)
 	child := f.addBlock(2, 0, 0, quarantined)
 	f.expectReady("a timely producer extends it", child)
 	require.False(t, f.isCandidate(f.state, quarantined))
-	f.DiscardReportsIfStalled(f.state.Now.Add(maxOpenAge+1), child.Slot)
+	f.state.Now = f.state.Now.Add(maxOpenAge + f.Network.GetSlotDuration())
+	f.DiscardReportsIfStalled(f.state, false)
 	require.True(t, f.isCandidate(f.state, quarantined))
 }
 
