@@ -73,11 +73,6 @@ func (c votingChain) GetBlockDelayBound(now time.Time, networkDelayBound time.Du
 	return c.selector.GetDelayBound(now, networkDelayBound)
 }
 
-// AreRoundsTooShort implements finality.SlotChain.
-func (c votingChain) AreRoundsTooShort(now time.Time) bool {
-	return c.forkChoice.isOverloaded || c.selector.AreRoundsTooShort(now)
-}
-
 // SelectVotes implements finality.SlotChain.
 func (c votingChain) SelectVotes(now time.Time, request finality.VoteRequest) finality.VoteSelection {
 	cache := &c.forkChoice

@@ -117,5 +117,3 @@ func (c fakeSlotChain) Extends(block, ancestor protocol.Hash) bool {
 func (fakeSlotChain) GetBlockDelayBound(_ time.Time, networkDelayBound time.Duration) time.Duration {
 	return networkDelayBound
 }
-
-func (fakeSlotChain) AreRoundsTooShort(time.Time) bool { return false }

@@ -16,8 +16,6 @@ type SlotChain interface {
 	Extends(block, ancestor protocol.Hash) bool
 	// GetBlockDelayBound returns Δ for the delivery of blocks, which is at least networkDelayBound.
 	GetBlockDelayBound(now time.Time, networkDelayBound time.Duration) time.Duration
-	// AreRoundsTooShort reports whether the best blocks of consecutive rounds are likely to conflict.
-	AreRoundsTooShort(now time.Time) bool
 }
 
 // VoteRequest describes the votes that a signer could cast. It is comparable.
@@ -121,9 +119,6 @@ func (m *Machine) advanceSlotVoting() {
 		return
 	}
 	m.detectConflict(delayBound)
-	if m.config.SlotChain.AreRoundsTooShort(m.clock.now) {
-		voter.pacer.RecordShortRounds(m.clock.now, delayBound)
-	}
 	interval := voter.pacer.GetContestedInterval(m.clock.now, delayBound)
 	if interval == 0 {
 		m.castSlotFinalizeVotes(0)

@@ -20,8 +20,6 @@ const (
 	lowerMarginPercent = 20
 	// With a median block above maxRedundantMedianBytes, a late block suggests a lack of bandwidth, not of shards.
 	maxRedundantMedianBytes = 1 << 20
-	// Rounds are too short if blocks take shortRoundPercent of a slot longer.
-	shortRoundPercent = 75
 	// spreadPerByte is how much later than at the median node a block arrives at the last one. Blocks that arrive
 	// sooner than it predicts prove faster links, so the spread is at most half of the measured delay.
 	spreadPerByte = 60 * time.Nanosecond
@@ -114,12 +112,6 @@ func (s *Selector) GetDelayBound(now time.Time, networkDelayBound time.Duration)
 		delay = max(delay, time.Duration(stride)*slotDuration)
 	}
 	return max(networkDelayBound, delay*3/4)
-}
-
-// AreRoundsTooShort reports whether most blocks miss the next round's producers, and so start parallel chains.
-func (s *Selector) AreRoundsTooShort(now time.Time) bool {
-	stride := s.schedule.GetRound(s.Network.GetSlotAt(now)).GetStride()
-	return !s.IsIdle(s.Network.GetSlotAt(now)) && s.strides.medianDelay > time.Duration(stride*100+shortRoundPercent)*s.Network.GetSlotDuration()/100
 }
 
 // GetPreferredStride returns the stride that the own block of slot asks for.

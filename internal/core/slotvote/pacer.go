@@ -12,8 +12,6 @@ const (
 	switchDelayFactor = 2
 	// contestedIntervalPercent of Δ separates the voting slots after a conflict.
 	contestedIntervalPercent = 250
-	// shortRoundFactor is the lag at which short rounds slow the votes down, and how long that outlasts them.
-	shortRoundFactor = 3
 	// contestedDurationFactor is how long two conflicting notarizations slow the votes down.
 	contestedDurationFactor = 48
 	minContestedInterval    = 3
@@ -56,14 +54,6 @@ func (p *Pacer) RecordVote(now time.Time) { p.lastVoteTime = now }
 // with notarizations that they reveal late, for as long as votes are always in flight.
 func (p *Pacer) RecordConflict(now time.Time, delayBound time.Duration) {
 	p.contestedUntil = now.Add(contestedDurationFactor * delayBound)
-}
-
-// RecordShortRounds notes that consecutive rounds probably conflict. If finality lags too, the votes slow down briefly.
-func (p *Pacer) RecordShortRounds(now time.Time, delayBound time.Duration) {
-	until := now.Add(shortRoundFactor * delayBound)
-	if (now.Before(p.contestedUntil) || now.Sub(p.progressTime) > shortRoundFactor*delayBound) && until.After(p.contestedUntil) {
-		p.contestedUntil = until
-	}
 }
 
 // GetContestedInterval returns the distance between the voting slots after a recent conflict, or else 0.

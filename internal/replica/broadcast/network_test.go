@@ -187,7 +187,7 @@ func (n *testNetwork) buildBlock(slot protocol.Slot, sizeBytes int) *protocol.Bl
 func (n *testNetwork) buildShards(block *protocol.Block, adjust func(shards [][]byte)) []*ShardMessage {
 	commitment := newCommitment(block.Header)
 	memberCount := countRegionRecipients(n.network.GetCurrentEpoch(), protocoltest.Regions[0], block.Producer)
-	commitment.DataShardCount = selectDataShardCount(commitment.SizeBytes, memberCount)
+	commitment.DataShardCount = selectDataShardCount(&commitment, memberCount)
 	shards, err := encodeShards(block, commitment)
 	if err != nil {
 		n.t.Fatal(err)

@@ -67,7 +67,7 @@ func (b *Broadcaster) sendBlock(epoch *protocol.Epoch, block *protocol.Block, co
 	var directRecipients []protocol.MemberIndex
 	for _, region := range regions {
 		order := shuffleRegion(epoch, region, identifyCommitment(&commitment))
-		dataShardCount := selectDataShardCount(commitment.SizeBytes, len(order))
+		dataShardCount := selectDataShardCount(&commitment, len(order))
 		if dataShardCount == 0 {
 			directRecipients = append(directRecipients, order...)
 			continue

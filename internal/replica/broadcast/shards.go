@@ -17,7 +17,7 @@ func (b *Broadcaster) handleShard(from protocol.MemberIndex, message *ShardMessa
 		return err
 	}
 	region := epoch.Members[b.config.Self].Region
-	if expected := selectDataShardCount(message.SizeBytes, countRegionRecipients(epoch, region, id.producer)); message.DataShardCount != expected {
+	if expected := selectDataShardCount(&message.Commitment, countRegionRecipients(epoch, region, id.producer)); message.DataShardCount != expected {
 		return fmt.Errorf("block %s has %d data shards, expected %d in region %s", id.hash, message.DataShardCount, expected, region)
 	}
 	record, isNeeded, err := b.admitShard(state, epoch, message)
