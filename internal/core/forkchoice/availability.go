@@ -23,6 +23,8 @@ const (
 	freshAgePercent = 250
 	// maxFreshRebroadcastBytes bounds the rebroadcasts of such blocks, most of which are unnecessary.
 	maxFreshRebroadcastBytes = 2 << 20
+	// A block below the median size / tinySizeDivisor is tiny. Rebroadcasting it needlessly costs almost nothing.
+	tinySizeDivisor = 16
 	// A block is oversized if it exceeds oversizeFactor times the median block by oversizeMarginBytes. Rebroadcasting it takes most of
 	// a round, so it is not cited while a region lacks it, for up to oversizedRoundCount rounds.
 	oversizeFactor      = 3
@@ -160,10 +162,10 @@ func (a *Availability) isLackedByRegion(block *dag.Block) bool {
 	return len(a.listRegions(a.selectLacking(block))) > 0
 }
 
-// ListRebroadcastRegions returns the regions that lack block. A fresh block goes only to degraded ones.
+// ListRebroadcastRegions returns the regions that lack block. A fresh block goes only to degraded ones, unless it is tiny.
 func (a *Availability) ListRebroadcastRegions(block *dag.Block) []string {
 	reports := a.selectLacking(block)
-	if block.Slot >= a.freshSlot {
+	if block.Slot >= a.freshSlot && block.BodySizeBytes >= a.medianSizeBytes/tinySizeDivisor {
 		reports = selectDegraded(reports)
 	}
 	return a.listRegions(reports)

@@ -13,7 +13,7 @@ const (
 	// contestedIntervalPercent of Δ separates the voting slots after a conflict.
 	contestedIntervalPercent = 250
 	// contestedDurationFactor is how long two conflicting notarizations slow the votes down.
-	contestedDurationFactor = 48
+	contestedDurationFactor = 16
 	minContestedInterval    = 3
 	// After nominationTimeoutFactor and nominationTimeoutSlots without a finalization, a nominator selects the chain.
 	nominationTimeoutFactor = 20
