@@ -85,6 +85,7 @@ var attacks = map[string]behavior{
 	"evasive-large":            obstruction | heaviestParents | toMajority | inBursts | splitInventory | largeBlocks | timelyIfReported,
 	"false-reports-large":      obstruction | toNextProducer | largeBlocks | falseReports | falseLagNotice | emptyInventory,
 	"unreported-large":         obstruction | toAllButOneRegion | largeBlocks | fullInventory | flipAnchors,
+	"false-inventory-large":    obstruction | heaviestParents | toAllButOneRegion | largeBlocks | emptyInventory | flipAnchors,
 }
 
 // Attacks lists the names of the combined behaviors, which Config.Behaviors accepts besides Behaviors.

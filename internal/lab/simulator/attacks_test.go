@@ -109,6 +109,7 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 		"evasive-large":            {regionCount: 3, hasMixedDelivery: true, hasLargeBlock: true},
 		"false-reports-large":      {regionCount: 1, hasLargeBlock: true},
 		"unreported-large":         {regionCount: 4, hasLargeBlock: true, hasRevelation: true},
+		"false-inventory-large":    {regionCount: 4, hasLargeBlock: true, hasRevelation: true},
 	}
 	for _, name := range byzantine.Attacks {
 		t.Run(name, func(t *testing.T) {
