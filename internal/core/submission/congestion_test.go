@@ -1,7 +1,6 @@
 package submission
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -27,6 +26,8 @@ func runCompetingRouters(loadPercent int) competitionResult {
 	var routers []*Router
 	for member := range protocol.MemberIndex(memberCount) {
 		config := RouterConfig{Network: network, Self: member, PaymentSigner: fakeSigner{genesis.Configuration.Members[member].Keys.Payment}, Peers: h}
+		// As by default, the blocks hold ten times the minimum capacity, which two cores can execute.
+		config.MinCapacity, config.CoreCount = float64(GetCost(blockOperationCount, 0)), 2
 		routers = append(routers, NewRouter(config, network.GetSlotTime(1), network.GetGenesisCheckpoint()))
 	}
 	var blocks []*protocol.Block
@@ -76,48 +77,27 @@ func TestFullBlocksLimitAdmissionOnlyBeyondTheirCapacity(t *testing.T) {
 
 func TestFairShareCutsTheHighestLoadsFirst(t *testing.T) {
 	loads := []float64{100, 0, 600, 300}
-	for factor, expected := range map[float64]float64{1.25: 750, 1: 600, 0.75: 350, 0.5: 200, 0.125: 137.5} {
-		if actual := computeFairShare(loads, factor, 375); actual != expected {
-			t.Errorf("factor %v: expected a share of %v, actual %v", factor, expected, actual)
+	for totalLimit, expected := range map[float64]float64{1250: 750, 1000: 600, 750: 350, 500: 200, 375: 137.5} {
+		if actual := computeFairShare(loads, totalLimit); actual != expected {
+			t.Errorf("total limit %v: expected a share of %v, actual %v", totalLimit, expected, actual)
 		}
 	}
 }
 
-func TestReportsOfAThirdCauseNoLimit(t *testing.T) {
+func TestReportsOfAThirdDoNotRaiseTheQueueDelay(t *testing.T) {
 	h := newHarness()
-	reportOverload := func(producer protocol.MemberIndex) bool {
-		h.now = h.now.Add(loadUpdateInterval)
-		h.router.HandleBlock(h.now, &protocol.Block{Header: &protocol.Header{Producer: producer, Slot: h.network.GetSlotAt(h.now), QueueDelayMs: math.MaxUint16}})
+	reportQueueDelay := func(producer protocol.MemberIndex) time.Duration {
+		h.now = h.now.Add(allowanceUpdateInterval)
+		h.router.HandleBlock(h.now, &protocol.Block{Header: &protocol.Header{Producer: producer, Slot: h.network.GetSlotAt(h.now), QueueDelayMs: 1000}})
 		h.router.Advance(h.now)
-		return h.now.Before(h.router.GetAllowance().LimitedUntil)
+		return h.router.GetAllowance().QueueDelay
 	}
 	for count := range protocol.MemberIndex(64) {
-		if reportOverload(count % 16) {
-			t.Fatalf("%d reports of 16 of 50 producers caused a limit", count+1)
+		if actual := reportQueueDelay(count % 16); actual != 0 {
+			t.Fatalf("%d reports of 16 of 50 producers: expected no queue delay, actual %s", count+1, actual)
 		}
 	}
-	if !reportOverload(16) {
-		t.Error("expected a limit after the reports of 17 producers")
-	}
-}
-
-func TestOnlyPersistentQueueDelayLimitsTheRequiredPeak(t *testing.T) {
-	h := newHarness()
-	holdQueueDelay := func(delay, duration time.Duration) (costPerSecond float64) {
-		h.router.SetConditions(Conditions{QueueDelay: delay})
-		for endTime := h.now.Add(duration); h.now.Before(endTime); h.now = h.now.Add(loadUpdateInterval) {
-			h.router.Advance(h.now)
-		}
-		return h.router.GetAllowance().CostPerSecond
-	}
-	peakCost := float64(40_000 * GetCost(1, 500))
-	for range 5 {
-		if actual := holdQueueDelay(time.Second, 800*time.Millisecond); actual < peakCost {
-			t.Fatalf("after one pause: expected an allowance of at least %v, actual %v", peakCost, actual)
-		}
-		holdQueueDelay(0, 3*time.Second)
-	}
-	if actual := holdQueueDelay(time.Second, 3*time.Second); actual != defaultMinCapacity {
-		t.Errorf("with a persistent delay: expected an allowance of %v, actual %v", defaultMinCapacity, actual)
+	if actual := reportQueueDelay(16); actual != time.Second {
+		t.Errorf("reports of 17 producers: expected a queue delay of 1s, actual %s", actual)
 	}
 }

@@ -39,9 +39,6 @@ type dispatch struct {
 	failureCount int
 	// hasFailed is set if a producer of the latest round failed for a reason other than a full block.
 	hasFailed bool
-	// lacksRoom is set if full blocks have delayed the batches, which the router took at createdAt.
-	lacksRoom bool
-	createdAt time.Time
 }
 
 type attempt struct {
@@ -127,7 +124,7 @@ func (r *Router) isStalled(now time.Time) bool {
 func (r *Router) HandleBlock(now time.Time, block *protocol.Block) {
 	delay, _ := r.getOneWayDelay(block.Producer)
 	r.history.recordBlock(now, block.Header, delay)
-	r.load.recordBlock(r.config.Network, block, r.getGrownLimits())
+	r.load.recordBlock(r.config.Network, block, r.getGrownLimits(), delay)
 	freeShare := max(0, wholeShare-measureBlock(block).getShare(r.getGrownLimits()))
 	r.roomShare = min(maxRoomShare, r.roomShare+freeShare/roomGrowthDivisor)
 	if r.newestSlot = max(r.newestSlot, block.Slot); len(r.tracked) == 0 {
@@ -166,7 +163,7 @@ func (r *Router) finishAttempts(now time.Time, block *protocol.Block, included u
 		}
 		r.statistics.OmissionCount++
 		if r.isCongested(block, awaited.usage, included) {
-			awaited.lacksRoom, isFull = true, true
+			isFull = true
 		} else {
 			awaited.hasFailed, isAtFault, isFirstAttempt = true, true, isFirstAttempt || isFirst
 		}
@@ -295,7 +292,7 @@ func (r *Router) collectBypassedBatches(now time.Time) {
 			continue
 		}
 		r.history.recordBypass(now, included.producer)
-		collected = r.addBypassedBatch(now, collected, included)
+		collected = r.addBypassedBatch(collected, included)
 	}
 }
 
@@ -306,13 +303,13 @@ func (r *Router) collectOldBranch(now time.Time) {
 	}
 	if !now.Before(r.oldBranchDueAt) {
 		r.oldBranchDueAt = now.Add(r.config.Network.GetSlotDuration())
-		r.collectOldSlots(now, protocol.Slot(r.allowance.GetBacklogSpeed()))
+		r.collectOldSlots(protocol.Slot(r.allowance.GetBacklogSpeed()))
 	}
 	r.lowerDeadline(r.oldBranchDueAt)
 }
 
 // collectOldSlots schedules the oldest batch that still needs a block, and those of the slotCount slots from its own on.
-func (r *Router) collectOldSlots(now time.Time, slotCount protocol.Slot) {
+func (r *Router) collectOldSlots(slotCount protocol.Slot) {
 	var collected *dispatch
 	var endSlot protocol.Slot
 	for ; len(r.oldInclusions) > 0; r.oldInclusions[0], r.oldInclusions = (inclusion{}), r.oldInclusions[1:] {
@@ -326,15 +323,15 @@ func (r *Router) collectOldSlots(now time.Time, slotCount protocol.Slot) {
 		case included.arrivalSlot >= endSlot:
 			return
 		}
-		collected = r.addBypassedBatch(now, collected, included)
+		collected = r.addBypassedBatch(collected, included)
 		collected.failureCount = 0 // One copy is enough.
 	}
 }
 
 // addBypassedBatch adds a batch to the resend collected, or to a new one if that is nil or full, and returns that resend.
-func (r *Router) addBypassedBatch(now time.Time, collected *dispatch, included inclusion) *dispatch {
+func (r *Router) addBypassedBatch(collected *dispatch, included inclusion) *dispatch {
 	if collected == nil || !collected.hasRoom(included.usage, getDispatchLimits(getBlockLimits(r.config.Network))) {
-		collected = &dispatch{roundCount: 1, failureCount: 1, createdAt: now}
+		collected = &dispatch{roundCount: 1, failureCount: 1}
 		r.resends = append(r.resends, collected)
 	}
 	included.isIncluded = false

@@ -24,6 +24,8 @@ type RouterConfig struct {
 	Peers                         protocol.PeerView
 	// MinCapacity is the total cost per second below which the load is never limited. Zero selects the default.
 	MinCapacity float64
+	// CoreCount is the number of cores that the node has to itself, which scales the capacity that it assumes. Zero counts as one.
+	CoreCount int
 }
 
 // RouterStatistics holds the counters of a Router.
@@ -62,6 +64,7 @@ type Router struct {
 	newestSlot protocol.Slot
 
 	load       loadMeter
+	window     admissionWindow
 	queueDelay time.Duration
 	allowance  Allowance
 	// roomShare is the share of a block that the router expects a producer to have room for.
@@ -78,6 +81,7 @@ type Router struct {
 	timerDelay   time.Duration
 
 	tracked      map[protocol.Hash]*trackedBatch
+	trackedUsage usage
 	reservations map[target]usage
 	dispatches   []*dispatch // Those that await a block, oldest first.
 	resends      []*dispatch // Those that failed and leave at once.
@@ -99,6 +103,7 @@ func NewRouter(config RouterConfig, now time.Time, final protocol.Checkpoint) *R
 		config: config, history: newProducerHistory(config.Network, now),
 		final: protocol.Reference{Slot: final.Slot, Block: final.Block}, roomShare: maxRoomShare,
 		tracked: map[protocol.Hash]*trackedBatch{}, reservations: map[target]usage{},
+		load: loadMeter{memberLoads: make([]float64, config.Self+1)},
 	}
 	r.adoptEpoch()
 	return r
@@ -119,7 +124,13 @@ func (r *Router) SetConditions(conditions Conditions) {
 // AddOperation queues an operation of the node's member. It must be encodable and have its expiry.
 // The router retains it until it is signed.
 func (r *Router) AddOperation(operation *protocol.Operation) {
-	r.operations, r.newUsage = append(r.operations, operation), r.newUsage.addLimits(measureOperation(operation))
+	r.operations = append(r.operations, operation)
+	r.addNewUsage(measureOperation(operation))
+}
+
+func (r *Router) addNewUsage(added usage) {
+	r.newUsage = r.newUsage.addLimits(added)
+	r.window.addedCost += added.getCost()
 }
 
 // AddSequence queues operations of the node's member as one batch, so that they execute in their
@@ -137,7 +148,8 @@ func (r *Router) AddBatch(batch *protocol.Batch) { r.queueBatch(batch, false) }
 func (r *Router) queueBatch(batch *protocol.Batch, isOwn bool) {
 	if r.tracked[batch.Digest] == nil {
 		handle := r.trackBatch(batch, isOwn)
-		r.unsent, r.newUsage = append(r.unsent, handle), r.newUsage.addLimits(handle.usage)
+		r.unsent = append(r.unsent, handle)
+		r.addNewUsage(handle.usage)
 	}
 }
 
@@ -149,13 +161,13 @@ func (r *Router) trackBatch(batch *protocol.Batch, isOwn bool) batchHandle {
 	for index := range batch.Operations {
 		tracked.maxExpiryMs = max(tracked.maxExpiryMs, batch.Operations[index].ExpiresAtMs)
 	}
-	r.tracked[batch.Digest] = tracked
+	r.tracked[batch.Digest], r.trackedUsage = tracked, r.trackedUsage.addLimits(tracked.usage)
 	return batchHandle{tracked, tracked.round}
 }
 
 func (r *Router) releaseBatch(tracked *trackedBatch) {
 	delete(r.tracked, tracked.batch.Digest)
-	tracked.batch = nil
+	tracked.batch, r.trackedUsage = nil, r.trackedUsage.subtractLimits(tracked.usage)
 }
 
 // HandleCommit reports chain blocks that became final, in order.
@@ -270,7 +282,6 @@ func (r *Router) sendNewBatches(now time.Time) {
 			r.closedSlot = r.history.schedule.GetRound(found.slot).LastSlot
 		}
 		if taken := r.takeDispatch(limits); len(taken.handles) > 0 {
-			taken.createdAt, taken.lacksRoom = now, found.lacksRoom
 			r.sendAttempt(taken, found.target)
 			r.dispatches = append(r.dispatches, taken)
 		}

@@ -42,8 +42,6 @@ type target struct {
 type route struct {
 	target
 	sendDeadline time.Time
-	// lacksRoom is set if the router has used up its room in an earlier block.
-	lacksRoom bool
 }
 
 func (r *Router) getOneWayDelay(producer protocol.MemberIndex) (time.Duration, bool) {
@@ -93,7 +91,6 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 	budget := room.scaleLimits(9, 8)
 	margin := baseMargin + r.history.learnedMargin + r.timerDelay + 2*r.allowance.QueueDelay
 	var best, fallback route
-	lacksRoom := false
 	firstSlot := max(minSlot, r.history.schedule.GetRound(network.GetSlotAt(now)+1).FirstSlot)
 	for slot := firstSlot; slot <= firstSlot+network.Timing.CountSlots(routingHorizon.Milliseconds()); slot++ {
 		startTime := r.history.getStartTime(slot)
@@ -106,13 +103,12 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 		for _, producer := range epoch.GetSlotProducers(slot) {
 			delay, isConnected := r.getOneWayDelay(producer)
 			sendDeadline := startTime.Add(-delay - delay/jitterDivisor - getTransferTime(load.SizeBytes, delay) - margin)
-			candidate := route{target{slot, producer}, sendDeadline, lacksRoom}
+			candidate := route{target{slot, producer}, sendDeadline}
 			reserved, isReserved := r.reservations[candidate.target]
 			switch {
 			case !isConnected, r.history.schedule.IsLateProducer(producer), now.Sub(sendDeadline) > sendDeadlineTolerance+r.timerDelay, slices.Contains(excluded, producer),
 				now.Before(r.history.getState(producer).refusedUntil):
 			case isReserved && !reserved.addLimits(load).isWithin(budget):
-				lacksRoom = true
 			case r.history.isSuspect(now, producer):
 				if fallback.slot == 0 {
 					fallback = candidate

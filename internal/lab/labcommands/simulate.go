@@ -138,6 +138,9 @@ func (r simulationRuns) measureLatency(command *cobra.Command, scenario simulato
 		}
 	})
 	printLatency(output, "all", &pooled)
+	fmt.Fprintf(output, "until inclusion: p50 %.2f s, p99 %.2f s; from inclusion: p50 %.2f s, p99 %.2f s\n",
+		pooled.GetLatencyUntilInclusion(500).Seconds(), pooled.GetLatencyUntilInclusion(990).Seconds(),
+		pooled.GetLatencyFromInclusion(500).Seconds(), pooled.GetLatencyFromInclusion(990).Seconds())
 	ordering := &pooled.Ordering
 	fmt.Fprintf(output, "order: %.1f nominated views per 100 checkpoints; blocks: %.1f%% displaced, %.1f%% leave a tip uncited, %.1f%% of the honest ones red; transfers: %.1f%% reversed, %d refused\n",
 		ordering.NominatedViews.GetPercent(), ordering.DisplacedBlocks.GetPercent(), ordering.UncitedTipBlocks.GetPercent(),

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -25,6 +26,23 @@ func (s *simulation) scheduleLoad() {
 			s.scheduleNextTransfer(overload.Members, overload.TransfersPerSecond, overload.At+overload.Duration)
 		})
 	}
+}
+
+// getMinCapacity scales the outbox's default, so that a base load of large transfers stands for 8,000 per second.
+func (s *simulation) getMinCapacity() float64 {
+	if s.OperationSizeBytes == 0 {
+		return 0
+	}
+	const encodedSizeBytes = 150 // Of a simulated transfer, with its part of a small batch.
+	return float64(s.TransfersPerSecond*submission.GetCost(1, encodedSizeBytes)) * 10_000 / 8000
+}
+
+// countCores returns the two cores of the cost model, or one for a slow member.
+func (p *process) countCores() int {
+	if slices.Contains(p.Overload.SlowMembers, p.member) {
+		return 1
+	}
+	return 2
 }
 
 func (p *process) getExecutionTime(sizeBytes uint32) time.Duration {

@@ -19,7 +19,7 @@ const (
 	// cannot keep a member from revoking or replacing a key.
 	reservedGovernanceCount = 4
 	// maxAdmissionLead is how far the admitted load may run ahead of the member's fair share.
-	maxAdmissionLead = 250 * time.Millisecond
+	maxAdmissionLead = 1500 * time.Millisecond
 )
 
 // backlog sums unresolved records.
@@ -34,19 +34,24 @@ func (b *backlog) removeRecord(removed *record) {
 	b.count, b.sizeBytes = b.count-1, b.sizeBytes-removed.sizeBytes
 }
 
-// leakyBucket holds the admitted cost that the member's fair share has not covered yet. A request is
-// admitted whole, so a large file only postpones the next request.
+// leakyBucket measures by how much the admitted cost is ahead of the member's fair share. A request is
+// admitted whole, so a large file only postpones the next request. The zero value is that of a network without overload.
 type leakyBucket struct {
-	cost      float64
-	drainedAt time.Time
+	leadSeconds, secondsPerCost float64
+	drainedAt                   time.Time
 }
 
 func (b *leakyBucket) drainCost(now time.Time, allowance submission.Allowance) {
-	b.cost = max(0, b.cost-now.Sub(b.drainedAt).Seconds()*allowance.CostPerSecond)
-	b.drainedAt = now
-	if !now.Before(allowance.LimitedUntil) {
-		*b = leakyBucket{} // What is admitted before an overload is no debt during it.
+	switch {
+	case !now.Before(allowance.LimitedUntil):
+		*b = leakyBucket{}
+		return
+	case b.drainedAt.IsZero(): // A member at twice its share starts without credit. A lower rate may be a random burst.
+		b.leadSeconds = maxAdmissionLead.Seconds() * min(1, allowance.AdmittedPerSecond/(2*allowance.CostPerSecond))
+	default:
+		b.leadSeconds = max(0, b.leadSeconds-now.Sub(b.drainedAt).Seconds())
 	}
+	b.secondsPerCost, b.drainedAt = 1/allowance.CostPerSecond, now
 }
 
 func (m *Machine) checkCapacity(count, sizeBytes int) error {
@@ -58,7 +63,7 @@ func (m *Machine) checkCapacity(count, sizeBytes int) error {
 }
 
 func (m *Machine) chargeAdmission(operationCount, sizeBytes int) {
-	m.admitted.cost += float64(submission.GetCost(operationCount, sizeBytes))
+	m.admitted.leadSeconds += m.admitted.secondsPerCost * float64(submission.GetCost(operationCount, sizeBytes))
 	m.peak.ChargeOperations(operationCount, sizeBytes)
 }
 
@@ -66,7 +71,7 @@ func (m *Machine) chargeAdmission(operationCount, sizeBytes int) {
 func (m *Machine) CheckFairShare() error {
 	now, allowance := m.config.GetTime(), m.router.getStatus().allowance
 	m.admitted.drainCost(now, allowance)
-	if m.admitted.cost > allowance.CostPerSecond*maxAdmissionLead.Seconds() {
+	if m.admitted.leadSeconds > maxAdmissionLead.Seconds() {
 		return fmt.Errorf("%w: the nodes are saturated, and this member exceeds its fair share", ErrOverloaded)
 	}
 	return m.checkPeakRate(now)

@@ -39,8 +39,10 @@ func newMetrics(registerer prometheus.Registerer, router *Router) *metrics {
 	addRouterCounter("bypassed_batches_total", "Included batches that finality bypassed.", func() uint64 { return router.getStatus().BypassedBatchCount })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_router_margin_seconds", Help: "Margin that the router has learned from missed slots."},
 		func() float64 { return router.getStatus().LearnedMargin.Seconds() })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_outbox_queue_delay_seconds", Help: "Queue delay that drives admission control."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_outbox_queue_delay_seconds", Help: "Wait of messages for this node, or for more than a third of the producers."},
 		func() float64 { return router.getStatus().allowance.QueueDelay.Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_outbox_window_usage_ratio", Help: "Part of the admission window that the network's unfinalized work takes."},
+		func() float64 { return router.getStatus().allowance.WindowUsage })
 	return m
 }
 

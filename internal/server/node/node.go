@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -260,7 +261,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 			Network: n.network, Self: n.member, IsSecondary: n.isSecondary(), PaymentSigner: paymentSigner, Keyring: keyring, Peers: n.transport, Registerer: n.registry,
 			IsReady: func() bool { return n.GetStatus().State == client.NodeReady }, GetTime: n.clock.GetTime,
 			IdentitySigner:         protocol.NewKeySet(n.Keys.Identity, n.Keys.Rotated.Identity...),
-			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls,
+			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls, CoreCount: cmp.Or(n.CoreCount, runtime.GOMAXPROCS(0)),
 		},
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, Store: n.state, Send: n.sendEnvelope, Logger: n.Logger,
 	}); err != nil {

@@ -13,23 +13,29 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-func TestQueueDelayRefusesOnlyAHighLoadAndOnlyWhileItLasts(t *testing.T) {
+func TestOverloadRefusesOnlyAHighLoadAndOnlyWhileItLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		reportQueueDelay := func(delay time.Duration) {
-			f.HandleConditions(submission.Conditions{QueueDelay: delay}, nil)
-			f.commitBatches(1)
-			synctest.Wait()
+		const fileCount = 1000
+		f := newFixture(t, func(config *Config) { config.MinCapacity = 200_000 })
+		time.Sleep(time.Second)
+		// These blocks are not final, and exceed the window.
+		batch := f.signBatch(newTransfers(5000, 100, 2000)...)
+		for producer := range protocol.MemberIndex(4) {
+			header := &protocol.Header{Producer: producer, Slot: f.config.Network.GetSlotAt(time.Now())}
+			f.HandleBlock(&protocol.Block{Header: header, Batches: []*protocol.Batch{batch, batch, batch, batch}})
+			time.Sleep(100 * time.Millisecond)
 		}
-		reportQueueDelay(time.Second)
 		for number := range uint64(100) {
+			time.Sleep(10 * time.Millisecond)
 			requireResults(t, f.submitOperations(newTransfer(number, 5, 0)), outbox.StatusPending)
 		}
-		const fileCount = 20_000
 		requireResults(t, f.submitOperations(newTransfers(1000, fileCount, 2000)...)[fileCount-1:], outbox.StatusPending)
 		requireResults(t, f.submitOperations(newTransfer(100, 5, 0), newTransfer(1, 5, 0)), outbox.ErrOverloaded, outbox.StatusPending)
 		requireResults(t, f.submitGovernance(0), outbox.StatusPending)
-		reportQueueDelay(0)
+		f.commitBatches(f.config.Network.GetSlotAt(time.Now()) - f.GetHead().Checkpoint.Slot)
+		for range 100 {
+			f.HandleBlock(&protocol.Block{Header: &protocol.Header{Slot: f.GetHead().Checkpoint.Slot + 1}})
+		}
 		time.Sleep(3 * time.Second)
 		requireResults(t, f.submitOperations(newTransfer(100, 5, 0)), outbox.StatusPending)
 	})

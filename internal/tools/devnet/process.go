@@ -22,6 +22,9 @@ const (
 	logTailSizeBytes = 2048
 )
 
+// CoreCountVariable names the environment variable with a node's share of the machine's cores.
+const CoreCountVariable = "LINDQVIST_DEVNET_CORE_COUNT"
+
 // process is one run of a node.
 type process struct {
 	command        *exec.Cmd
@@ -49,8 +52,8 @@ func (d *Devnet) StartNode(index int) error {
 	p := &process{command: exec.Command(node.Command[0], node.Command[1:]...), exited: make(chan struct{})}
 	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = logFile, logFile, getProcessAttributes()
 	// Each node would otherwise run a thread per core. A later entry wins, so the user's value does.
-	threadCount := max(minThreadCount, runtime.GOMAXPROCS(0)/len(d.Nodes))
-	p.command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)}, os.Environ()...)
+	coreCount := max(1, runtime.GOMAXPROCS(0)/len(d.Nodes))
+	p.command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(minThreadCount, coreCount)), fmt.Sprintf("%s=%d", CoreCountVariable, coreCount)}, os.Environ()...)
 	started := make(chan error)
 	go d.runProcess(p, node, started)
 	if err := <-started; err != nil {
