@@ -10,6 +10,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Vote rules](vote-rules.md)
 - [Voting at every slot](slot-votes.md)
 - [Rounds, strides and ties](rounds.md)
+- [Keeping the votes on one chain](one-chain.md)
+- [Quarantine of late producers](quarantine.md)
 - [Review of the slot votes before version 2 is frozen](slot-votes-review.md)
 - [Vote dissemination](vote-dissemination.md)
 - [Signer restart](signer-restart.md)
