@@ -50,3 +50,16 @@ func TestHeaderAboveTheScaledLimitsIsInvalid(t *testing.T) {
 		}
 	}
 }
+
+// Released nodes reject a larger header, so accepting one would split a mixed network.
+func TestBlocksOfVersion1NeverGrow(t *testing.T) {
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
+	epoch := network.GetCurrentEpoch()
+	parameters := epoch.Parameters
+	expected := protocol.BlockLimits{SizeBytes: parameters.MaxBlockBytes, OperationCount: parameters.MaxBlockOperations, SignatureCount: parameters.MaxBlockSignatures}
+	for _, actual := range []protocol.BlockLimits{epoch.GetGrownBlockLimits(network.Timing, protocol.MaxBlockGrowthPercent), epoch.GetGrowthRule(network.Timing).BaseLimits} {
+		if actual != expected {
+			t.Errorf("expected the limits %+v, actual %+v", expected, actual)
+		}
+	}
+}

@@ -60,6 +60,7 @@ func TestVersion2MatchesGoldenVectors(t *testing.T) {
 	vectors.AddEncoding("roster_hash", epoch.ComputeRosterHash(&protocoltest.NewVersion2Fixture(7, 4, 5).Genesis.Configuration))
 	limits := epoch.GetBlockLimits(network.Timing)
 	vectors.AddBytes("block_limits", fmt.Append(nil, limits.SizeBytes, limits.OperationCount, limits.SignatureCount))
+	vectors.AddBytes("block_growth", fmt.Append(nil, epoch.GetGrowthRule(network.Timing), epoch.GetGrownBlockLimits(network.Timing, protocol.MaxBlockGrowthPercent)))
 
 	exchange := newExchange(network)
 	exchange.Memo = []byte("memo")

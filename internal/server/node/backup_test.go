@@ -85,7 +85,8 @@ func TestOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {
 		actual, globErr := filepath.Glob(filepath.Join(config.DataDirectory, "*", "log"))
 		actual = slices.DeleteFunc(actual, func(path string) bool { return path == filepath.Join(config.DataDirectory, blocksDirectoryName, "log") })
 		expected := []string{filepath.Join(config.DataDirectory, test.expectedDirectory, "log")}
-		if err := errors.Join(restoreErr, globErr); err != nil || !slices.Equal(expected, actual) {
+		_, blockFileErr := os.Stat(filepath.Join(config.DataDirectory, blocksDirectoryName, "notes"))
+		if err := errors.Join(restoreErr, globErr, blockFileErr); err != nil || !slices.Equal(expected, actual) {
 			t.Errorf("%s: logs %q and error %v, expected %q", name, actual, err, expected)
 		}
 	}

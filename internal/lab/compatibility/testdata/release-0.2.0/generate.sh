@@ -54,7 +54,7 @@ for member in 1 2 3; do
 done
 wait_for_size 6
 
-# Positions 6 to 15 have every operation that version 2 adds.
+# Positions 6 to 15 have every operation that version 2 adds, except the token revocation, which has a golden vector.
 call_node 1 account policy usd --incoming require_acceptance --decision-timeout 5s
 send_transfer 3 0 1 100.00 --memo Accepted --no-wait
 wait_for_size 8
