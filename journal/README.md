@@ -44,6 +44,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Order of a request's rows](row-order.md)
 - [Admission control and the outbox](admission-control.md)
 - [Admission by queue delay](queue-delay-admission.md)
+- [Admission by a window on unfinalized work](admission-window.md)
 - [A node that is short of CPU](cpu-shortage.md)
 - [The byte quota](byte-quota.md)
 - [The peak rate](peak-rate.md)

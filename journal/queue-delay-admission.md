@@ -1,6 +1,6 @@
 # Admission by queue delay
 
-This replaces the rules of admission-control.md.
+This replaced the rules of admission-control.md, and [admission-window.md](admission-window.md) has replaced it.
 
 ## Problem
 

@@ -73,3 +73,15 @@ cost is that the last 5 to 10% of the block space stay unused. On real nodes, mo
 until its slot had passed. With twice the queue delay in the margin, 2% of the sent bytes were resends; other runs without it had 18 to 24%.
 
 With all the chosen rules, two seeds of 25 s gave a p50/p99 of 0.69/0.99 s for `steady` and 0.78/1.61 s for `crash`.
+
+## How much of the tail is routing
+
+`simulate` splits each latency at the production of the block that gave the transfer its position. With `byzantine-jitter`, 50 nodes and six
+seeds of 64 s, before routers avoided the schedule's late producers, p50/p99 in seconds:
+
+| Network | Whole | Until inclusion | From inclusion |
+|---|---|---|---|
+| `wan` | 1.30/3.08 | 0.32/1.32 | 0.98/2.62 |
+| `harsh` | 2.41/6.01 | 0.52/1.97 | 1.77/5.20 |
+
+If every transfer had the median wait for its block, the p99 would fall by only about 0.15 s and 0.3 s.
