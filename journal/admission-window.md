@@ -73,4 +73,5 @@ slow as the start: 17 blocks take 1.7 s. `TestSustainableLoadIsNeverRefused` has
 - Above 10,000/s a stall does cause refusals once the window is full, at 40,000/s after about 3 s. So may a long one at 8,000/s of 2 KB.
 - A cold step above about 55,000/s per core is refused in part for some seconds, even on faster machines.
 - Machines that sustain much less than the assumed capacity get their first refusal late: after 4.2 s in the model at 20,000/s, with a p99 of 5.5 s.
-- A node takes its own cores for the signers'.
+- A node takes its own cores for the signers', until more than a third of the producers report a queue delay of 110 ms. With two-core senders and slow
+  signers, 8 simulated seeds had their first refusal after 2.0 to 2.9 s and a p99 of 7.7 to 10.9 s. Without the reports it was 8.9 to 17.5 s.

@@ -27,7 +27,9 @@ const (
 	headroomFactor = 1.5
 	peakLoadFactor = 4.5
 	maxCoreCount   = 2
-	// An overload disproves that assumption. Its service rate starts at no less than initialShare of it.
+	// Only one core counts while more than a third of the producers report saturatedQueueDelay.
+	saturatedQueueDelay = 110 * time.Millisecond
+	// An overload disproves the assumed capacity. Its service rate starts at no less than initialShare of it.
 	initialShare = 0.6
 	// An overload ends limitHoldTime after the window's usage was last above lastingUsage. Members that obey
 	// their limits keep the usage below 1.
@@ -98,7 +100,8 @@ func (r *Router) updateAllowance(now time.Time) {
 	wasOverloaded := now.Before(allowance.LimitedUntil)
 	finalizedCost, visibleBacklog := r.load.advanceFinality(r.final.Slot, r.config.Network.GetSlotAt(now.Add(-protocol.MaxFinalityLag)))
 	window.updateAverages(now, finalizedCost, !wasOverloaded && allowance.WindowUsage < maxBaselineUsage)
-	allowance.QueueDelay, allowance.AdmittedPerSecond = max(r.queueDelay, r.getReportedDelay()), window.admissionRate
+	reportedDelay := r.getReportedDelay()
+	allowance.QueueDelay, allowance.AdmittedPerSecond = max(r.queueDelay, reportedDelay), window.admissionRate
 
 	visibleLoad, baseLatency := r.sampleBlocks()
 	visibleBacklog += visibleLoad * max(0, now.Sub(r.history.getStartTime(r.newestSlot))).Seconds()
@@ -110,7 +113,8 @@ func (r *Router) updateAllowance(now time.Time) {
 	windowSeconds := (baseLatency + queueTime + pacingTime).Seconds()
 	if !wasOverloaded {
 		assumedCapacity := peakLoadFactor * minCapacity
-		if backlog < load*windowSeconds { // A longer wait shows that the bottleneck is not the CPU.
+		// A long wait or saturated producers show that this node's cores are not the bottleneck.
+		if backlog < load*windowSeconds && reportedDelay < saturatedQueueDelay {
 			assumedCapacity *= float64(min(max(1, r.config.CoreCount), maxCoreCount))
 		}
 		capacity = max(headroomFactor*capacity, assumedCapacity)
