@@ -132,7 +132,7 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 			return err
 		}
 	}
-	if err := s.Network.Verify(batch); err != nil {
+	if err := s.verifyClientBatch(batch, options); err != nil {
 		return newSignatureProblem("batch", err)
 	}
 	readiness := s.getReadiness()

@@ -26,6 +26,7 @@ type server struct {
 	pacing         pacingPolicy
 	directory      atomic.Pointer[memberDirectory]
 	drain          drainState
+	batchVerifier  batchVerifier
 	submissionLog  *submissionLog
 	problemCounter *prometheus.CounterVec
 
