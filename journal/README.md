@@ -124,6 +124,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A generic adversary](generic-adversary.md)
 - [The history checker](history-checker.md)
 - [An independent check of the promises](promise-check.md)
+- [Checking the last features and speed changes of release 0.2.0](promise-check-new-features.md)
 - [Mutation testing of money, finality and durability](mutation-testing.md)
 - [Review of the payment and command code](payment-code-review.md)
 - [Review of the schedule, the quotas and the changed checks](schedule-and-quota-review.md)

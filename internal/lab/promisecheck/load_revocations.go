@@ -18,7 +18,7 @@ const (
 	// maxTokenPaymentInterval is the longest time between two payments of a token at one node.
 	maxTokenPaymentInterval = 6 * time.Second
 	// keyRevocationAttemptCount attempts follow the request that revokes a payment key, one per keyRevocationAttemptInterval.
-	keyRevocationAttemptCount    = 60
+	keyRevocationAttemptCount    = 160
 	keyRevocationAttemptInterval = 50 * time.Millisecond
 	keyRevocationAttemptLifetime = 2 * time.Second
 )

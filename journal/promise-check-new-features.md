@@ -1,0 +1,71 @@
+# Checking the last features and speed changes of release 0.2.0
+
+## Problem
+
+After 1ea8d76, several features and many speed changes landed within hours. The [promise check](promise-check.md) held on them, but its clients used
+none of the features, and never the path on which the Go client coalesces its calls.
+
+## Added promises
+
+| Verdict | Promise | Source |
+|---|---|---|
+| `errors`, `exactly-once` | A bulk or concurrent request has one result per item, at that item's index, also beside an item that fails. | API |
+| `decisions` | Bulk acceptances and refusals race like single ones. No decision of an open reservation is refused as `overloaded`. | API |
+| `retry-lookups` | A look-up with `retry_of` reports no earlier unpaid attempt. Its 404 is true of its checkpoint, and never comes from the node that acknowledged the retry. | Guarantees |
+| `freshness` | A 404 also denies an expiry marker. | Submission |
+| `tokens` | A token pays until its revocation. Once that has succeeded, the revoking node refuses it at once, another node as soon as it has the entry, and every node after 12 s. | Tokens |
+| `revoked-key` | Attempts expire between the revocation and the replacement of a payment key. | Submission |
+
+| Choice | Reason |
+|---|---|
+| For 69 s, the schedule separates only the two nodes of some members | In every other partition one of them is not current, so the direct exchange of tokens would have passed the check. |
+| `revoked-key` requires one marker in that period, if one was due for 5 s | A limit on each marker would measure the overlapping faults. A key that is never replaced would add the default lifetime of five minutes to each run. |
+| The new clients have random streams of their own | A seed gives the older clients the same streams as before. |
+
+## Findings
+
+Each has a test that failed before its fix.
+
+| Defect | Found by |
+|---|---|
+| A node that had skipped or pruned another member's expiry marker responded with 404. It now gives the retryable 410, without the marker's position, which would have meant that the ID is consumed. | `retry-lookups`: 6 violations in the first run |
+| An open event stream of a revoked token kept delivering memos at a node that learned of the revocation only from the ledger. That node also listed the token as valid. | Reading: the ledger was consulted only at the start of a request |
+| A node with a gap in its member's history could not write a revocation. | Reading |
+| `transfer accept` with several arguments printed "not sent" for a decision with an unknown outcome. | Reading |
+
+One violation was the check's own fault. In an activation run, a restored node responded with 404 although version 2 had executed the ID's marker. A marker that was
+requested in version 1 holds no attempt, even if it executes later. That cause is inferred from the marker's position. The rule now exempts those requested up to 12 s after the activation.
+
+| Wrong guess | Result |
+|---|---|
+| A token's holder can block the revocation by paying with the ID of its expiry marker | The revocation names that entry as its predecessor, and applies. |
+| The receipt of a timeout names the creditor as a signer of the memo | A decision's receipt has no memo. |
+| Nodes disagree on the grown block limits after pruning, a restore or a split | Eight simulations with a merge depth of 8 s had no invalid block. |
+
+Left as it is: rows no longer wait behind another request's overdraft. If a credit then lets that debit apply, which of the rows fail is arbitrary,
+as it already was after any concurrent request.
+
+## Runs
+
+All had 185 s of load at 200 transfers/s in bulk, on 12 shared cores with a load average of 50 to 140.
+
+| Scenario | Members, seed | Code | Result |
+|---|---|---|---|
+| `mixed-faults` | 7, 1 | Before the extension | All 22 held |
+| `mixed-faults` | 7, 1 | Extended | The false 404 |
+| `mixed-faults` | 7, 1 | With its fix | All 25 held |
+| `mixed-faults-activation` | 7, 1 | The same | The check's own fault |
+| `mixed-faults-activation` | 7, 1 | eb5f0a9 | 24 held. `revoked-key` was not exercised: the revocation took 5 s, and its clients sent for 3 s. They now send for 8 s. |
+| `mixed-faults` | 10 with one Byzantine, 2 | eb5f0a9 | All 25 held |
+
+## Changed tests
+
+| Change | As strict as before? |
+|---|---|
+| `TestHeaderAboveTheScaledLimitsIsInvalid` allows the grown size | **No.** Nothing fixed the constants of the growth, or that version 1 is exempt. A golden vector and `TestBlocksOfVersion1NeverGrow` do. |
+| `TestOutboxIsRestoredOnlyUnderEveryPaymentKey` ignored the block files | **No.** Restored. |
+| The test of a release 0.1.0 backup deletes the file `unconfirmed` | **No**, by design: such a node now serves no balance until signers attest its snapshot, and the test has none. `TestUnsignedBackupWithoutOldHistoryGivesNoBalanceUntilTheSignersAttestIt` covers that step, but not with a released backup. |
+| `TestOverloadedNodeReportsNoProducer` became `TestNodeThatGetsMostBlocksLateReportsNoProducer`; other tests of the fork choice have new times | They follow a changed rule, which this review did not judge. |
+| `TestRebroadcastsOfOneTurnAreLimited` allows two shards per recipient; the tests of the memory pools and block limits have new numbers | Yes. They follow changed limits, and stay exact. |
+| `TestEveryCombinedAttackUsesItsTacticsAndIsSurvived` traces two octiles instead of the median | Yes. It describes the attack, not the node. |
+| `paced_reader_test.go` and `work_class_test.go` were deleted | Yes. The first has successors in `pacedsocket`, and the second moved. |
