@@ -100,3 +100,19 @@ func TestRetriesOfSmallOldBlocksStayWithinTheBackfillBurst(t *testing.T) {
 		return isRetry
 	})
 }
+
+// Byzantine signers can certify blocks without this node, and then withhold both the blocks and their further votes.
+func TestMissingCertifiedBlocksDoNotWaitForASilentSigner(t *testing.T) {
+	d := newPullDriver()
+	hashes, firstPeers := d.addWithheldBlocks(pullModeRootCount, time.Second, 2), map[protocol.Hash]protocol.MemberIndex{}
+	for _, hash := range hashes {
+		statement := protocol.Statement{Checkpoint: protocol.Checkpoint{Block: hash, Slot: d.headers[hash].Slot}}
+		d.RequireCertified(d.now, &protocol.Certificate{Statement: statement, Signatures: []protocol.VoteSignature{{Signer: 3}, {Signer: 4}}})
+	}
+	d.expectAccepted(t, hashes, 400*time.Millisecond, func(peer protocol.MemberIndex, hash protocol.Hash) bool {
+		if firstPeers[hash] == 0 {
+			firstPeers[hash] = peer
+		}
+		return peer != firstPeers[hash]
+	})
+}

@@ -5,8 +5,8 @@ import "time"
 // Broadcast costs a node over 1.5 bytes in each direction per payload byte. A node whose link cannot carry that
 // leaves the broadcast, and pulls each certified block once (journal/slow-links.md).
 const (
-	// With unhedgedRootCount certified blocks missing, the quorum evidently does not wait for this node.
-	unhedgedRootCount = 2
+	// With at most caughtUpRootCount certified blocks missing, the node leaves pull mode.
+	caughtUpRootCount = 2
 	// With pullModeRootCount certified blocks missing, the node enters pull mode.
 	pullModeRootCount = 5
 	// A node that enters pull mode again within pullModeHoldTime stays in it for that long.
@@ -32,7 +32,7 @@ func (f *Fetcher) updatePullMode(now time.Time) {
 		}
 	}
 	isStalled := now.Sub(m.certifiedAt) >= pullModeStallTime
-	hasCaughtUp := m.missingCount <= unhedgedRootCount && !now.Before(m.heldUntil)
+	hasCaughtUp := m.missingCount <= caughtUpRootCount && !now.Before(m.heldUntil)
 	switch {
 	case m.isActive && (hasCaughtUp || isStalled):
 		m.isActive, m.endedAt = false, now
@@ -48,7 +48,8 @@ func (f *Fetcher) updatePullMode(now time.Time) {
 // NeedsBroadcast reports whether the node has any use for live blocks.
 func (f *Fetcher) NeedsBroadcast() bool { return !f.isHistoryOnly && !f.pullMode.isActive }
 
-// isUnhedged reports whether one request at a time is enough for entry: many peers have it, and no vote waits for it.
+// isUnhedged reports whether entry gets one request at a time: many peers have it, and copies would only lengthen this
+// node's queues. Missing certified blocks alone do not show that, because Byzantine votes can complete their certificates.
 func (f *Fetcher) isUnhedged(entry *pendingBlock) bool {
-	return entry.isCertifiedAncestor && (!f.NeedsBroadcast() || f.pullMode.missingCount >= unhedgedRootCount)
+	return entry.isCertifiedAncestor && (f.isHistoryOnly || (f.pullMode.isActive && f.requestDelay > 0))
 }
