@@ -111,6 +111,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [From one machine to 400 nodes](cluster-runs.md)
 - [Version 2 on separate machines](version-2-runs.md)
 - [CPU per transfer on 16 nodes](cpu-per-transfer.md)
+- [Capacity](capacity.md)
 - [The cost of a node that is no party](node-cost.md)
 - [Comparison with CometBFT and with the baseline commit](cometbft.md)
 - [Degradations and campaigns on separate machines](campaigns.md)

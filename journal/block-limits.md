@@ -36,5 +36,37 @@ Other work shared their cores, so the runs do not show where the limit lies.
 
 In each run, 25 to 64% of the tentative transfers were reversed, and 10 to 14% of the sent bytes were resends.
 
-The default stays 4 MiB until such nodes reach its cap, since a larger block costs latency under attack.
-A network with larger machines can vote for 5 MiB and 12,500 operations.
+No fixed size serves both goals. On a quiet machine the nodes did reach the cap ([capacity](capacity.md)), and even 6 MiB blocks were often full.
+
+## Limits that follow the demand
+
+In version 2 a block may always use half of `max_block_bytes` and `max_block_operations`: 2 MiB. It may have up to twice the size that
+more than half of the producers have reached, within one rotation plus 5 s, in the past of its anchor. The ceiling is twice the parameters:
+8 MiB, or 166,000 transfers/s. The signature limit does not grow.
+
+| Option | Verdict |
+|---|---|
+| More than a third of the producers raise the limit | The Byzantine third would need one large honest block, which one payroll file causes. A majority needs a sixth of the producers besides them. |
+| The selected parent's past | Receivers may not have that parent yet. They normally have the anchor, so they can refuse an oversized block before they decode or relay it. |
+| Only that refusal, without a validity rule | A small block could cite the oversized one, and every node would fetch it. |
+| A window that ends at the anchor's slot | An old anchor from a busy hour would keep its limit. The window ends at the block's own slot. |
+
+The window is at most one merge depth, so pruning and snapshots cannot change a block's validity.
+
+| Base size, one run each | 4 MiB | 2 MiB |
+|---|---|---|
+| Step from 8,000 to 40,000/s on 12 real nodes: p99 of the worst region, s | 1.18 | 1.45 |
+| `payroll` on 7 real nodes: slowest file; the others' p99 | 2.46; 0.92 | 2.30; 1.08 |
+| Simulated `split-confirmation-large`, 100 nodes, three seeds: p99; MB/s received | 5.28; 21.8 | 4.98; 13.9 |
+| Simulated `large` | 2.21; 4.6 | 3.59; 11.8 |
+
+The last row surprised us. By the received bytes, the 4 MiB blocks hardly reached honest nodes, so that attack had been weaker than
+one with 2 MiB, which attackers could always have chosen. Both simulated rows precede the quarantine of late producers.
+
+## What remains
+
+- Each doubling takes half a rotation and one notarization. A step from nothing to 65,000/s on 16 nodes had refusals in its first 10 s under
+  admission by queue delay. We did not separate the growth from the cold start.
+- A Byzantine producer can still make nodes fetch an invalid block of 8 MiB by citing it.
+- Under a real load of 40,000/s, or with members that fill most honest blocks within their quotas, Byzantine blocks may exceed 4 MiB.
+- For one window after a change of the producers, the blocks of the former ones also count.

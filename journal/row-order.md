@@ -58,3 +58,15 @@ The guess was that the node's hold made dependent files slow. It was the command
 to wait between all ten requests. It now subtracts what it sends and reads the balance again at each wait. The remaining gap is
 within the noise, so the rule was not built. It would need state for batches in snapshots and the audit, and new signatures
 whenever a predecessor is signed again. Only an account that stays underfunded through many requests would gain.
+
+## Another request's overdraft
+
+In the benchmark, 0.25% of the transfers overdraw a busy account, so at high rates each such account always had one pending, and was
+contended. A repeat of a pending row then held the later rows of its request for a round of finality, and nearly every request needed its own batch.
+
+A debit that alone exceeds the balance cannot take anything from it. Such debits of other requests no longer count, unless the request itself
+credits the account or has an uncovered row. The sums are kept per power of 16, so the test needs no list of the debits. An account that only one
+row uses is never contended, which spares the look-up of its balance. At 50,000/s, the mean batch grew from 70 operations on 7 nodes to 190 on 4; at
+90,000/s on 7 nodes it has 240. The latency was not measured for this change alone.
+
+The alternative was to block rows per account instead of per request. It would have kept the small batches.
