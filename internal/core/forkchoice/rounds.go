@@ -71,6 +71,7 @@ func (s *Selector) FindReady(state State, afterSlot protocol.Slot) (ready *dag.B
 	recentSlot := s.Network.GetSlotAt(state.Now.Add(-maxBypassedAgeFactor * state.DelayBound))
 	closedSlot := s.getFirstComparedSlot(state) // The blocks of the anchor's own round do not extend it.
 	bests := []*dag.Block{s.findBestUpTo(state, closedSlot, nil, getScore, isUsable)}
+	state.dropOldDescendants(closedSlot, bests[0])
 	for {
 		round := s.schedule.GetRound(closedSlot + 1)
 		best := s.findBestUpTo(state, round.LastSlot, bests[len(bests)-1], getScore, isUsable)

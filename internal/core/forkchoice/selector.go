@@ -5,6 +5,7 @@ package forkchoice
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
@@ -97,13 +98,23 @@ func (s *Selector) SetFinal(final *dag.Block) {
 // FindParent returns the best descendant of the anchor that isUsable, by its blue score, or nil.
 func (s *Selector) FindParent(state State, isUsable func(*dag.Block) bool) *dag.Block {
 	getScore := func(block *dag.Block) uint64 { return block.BlueScore }
-	var best *dag.Block
-	for slot := s.getFirstComparedSlot(state); ; slot = s.schedule.GetRound(slot + 1).LastSlot {
+	slot := s.getFirstComparedSlot(state)
+	best := s.findBestUpTo(state, slot, nil, getScore, isUsable)
+	state.dropOldDescendants(slot, best)
+	for slot < s.Network.GetSlotAt(state.Now) {
+		slot = s.schedule.GetRound(slot + 1).LastSlot
 		best = s.findBestUpTo(state, slot, best, getScore, isUsable)
-		if slot >= s.Network.GetSlotAt(state.Now) {
-			return best
-		}
 	}
+	return best
+}
+
+// dropOldDescendants drops the descendants up to slot, except for the anchor's block and best. A stall leaves thousands,
+// which must not be compared again in every round. The rest no longer follow their selected parents.
+func (s *State) dropOldDescendants(slot protocol.Slot, best *dag.Block) {
+	anchorBlock := s.Descendants[0]
+	s.Descendants = slices.DeleteFunc(slices.Clone(s.Descendants), func(block *dag.Block) bool {
+		return block.Slot <= slot && block != best && block != anchorBlock
+	})
 }
 
 // getFirstComparedSlot returns the last slot of the first round whose best block findBestUpTo should protect.
@@ -122,13 +133,12 @@ func (s *Selector) findBestUpTo(state State, slot protocol.Slot, previous *dag.B
 // producer. The next producers hold those, and so do the signers: switching to block would waste their votes.
 func (s *Selector) bypassesInTransit(block, best *dag.Block) bool {
 	deliveredTime := s.GetStartTime(block.Slot).Add(-s.strides.medianDelay * transitPercent / 100)
-	bypassed := best
-	for ; !block.HasOnChain(bypassed); bypassed = bypassed.SelectedParent {
-		if !s.GetStartTime(bypassed.Slot).After(deliveredTime) {
-			return false
-		}
+	firstTransitSlot := s.schedule.GetRound(s.Network.GetSlotAt(deliveredTime) + 1).FirstSlot
+	delivered := best
+	for delivered.Slot >= firstTransitSlot && delivered.SelectedParent != nil {
+		delivered = delivered.SelectedParent
 	}
-	return bypassed != best
+	return block.HasOnChain(delivered) && !block.HasOnChain(best)
 }
 
 // findBest returns the usable block with the highest score, or nil. Ties go to a timely producer, the later round,
