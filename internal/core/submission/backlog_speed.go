@@ -3,13 +3,18 @@ package submission
 import "time"
 
 const (
+	// backlogWindow is how much of a stall's backlog, measured in the time that it took to accumulate, awaits finality at once.
+	backlogWindow   = 1600 * time.Millisecond
 	maxBacklogSpeed = 4
-	// Each backlogSpeedStep of queue delay lowers the speed by one.
-	backlogSpeedStep = 20 * time.Millisecond
 )
 
-// GetBacklogSpeed returns how many seconds of a stall's backlog a node sends per second. All members together thus
-// add a small multiple of their earlier load, whatever their number and sizes (journal/split-backlog.md).
-func (a Allowance) GetBacklogSpeed() int {
-	return max(1, maxBacklogSpeed-int(a.QueueDelay/backlogSpeedStep))
+// GetBacklogSpeed returns how many seconds of a stall's backlog a node sends per second, if its last checkpoint is
+// finalityLag old. All members together thus add a small multiple of their earlier load, whatever their number and
+// sizes, and less when any resource is short (journal/split-backlog.md).
+func GetBacklogSpeed(finalityLag time.Duration) float64 {
+	return backlogWindow.Seconds() / max(finalityLag, backlogWindow/maxBacklogSpeed).Seconds()
+}
+
+func (r *Router) getCheckpointAge(now time.Time) time.Duration {
+	return max(0, now.Sub(r.config.Network.GetSlotTime(r.final.Slot)))
 }

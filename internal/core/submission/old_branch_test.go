@@ -24,7 +24,7 @@ func TestOldBranchIsResentAtAMultipleOfItsOwnRate(t *testing.T) {
 		h.isStalled = false
 		clear(h.faults)
 
-		drainTime := splitSlotCount * slotDuration / maxBacklogSpeed
+		drainTime := time.Duration(float64(splitSlotCount*slotDuration) / GetBacklogSpeed(finalityDelay+slotDuration))
 		h.runFor(finalityDelay + drainTime/2)
 		if percent := 100 * h.includedCount / h.operationCount; percent < 40 || percent > 80 {
 			t.Errorf("%d transfers per slot: expected 40 to 80%% to be resent after %s, actual %d%%", transfersPerSlot, drainTime/2, percent)

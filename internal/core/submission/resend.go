@@ -113,7 +113,7 @@ func (r *Router) getOverdueTime(pending attempt) time.Time {
 
 // getBlockTimeout grows with the load, because a needless resend is a duplicate that every node must process.
 func (r *Router) getBlockTimeout() time.Duration {
-	return min(maxBlockTimeout, r.history.blockTimeout+queueDelayFactor*r.allowance.QueueDelay)
+	return min(maxBlockTimeout, r.history.blockTimeout+r.oldBranchLag+queueDelayFactor*r.allowance.QueueDelay)
 }
 
 func (r *Router) isStalled(now time.Time) bool {
@@ -299,11 +299,14 @@ func (r *Router) collectBypassedBatches(now time.Time) {
 // collectOldBranch schedules the next resends of the batches that are on the other branch of a healed split.
 func (r *Router) collectOldBranch(now time.Time) {
 	if len(r.oldInclusions) == 0 || r.isStalled(now) {
+		r.oldBranchLag = 0
 		return
 	}
 	if !now.Before(r.oldBranchDueAt) {
-		r.oldBranchDueAt = now.Add(r.config.Network.GetSlotDuration())
-		r.collectOldSlots(protocol.Slot(r.allowance.GetBacklogSpeed()))
+		const slotCount = 2
+		r.oldBranchLag = r.getCheckpointAge(now)
+		r.oldBranchDueAt = now.Add(time.Duration(float64(slotCount*r.config.Network.GetSlotDuration()) / GetBacklogSpeed(r.oldBranchLag)))
+		r.collectOldSlots(slotCount)
 	}
 	r.lowerDeadline(r.oldBranchDueAt)
 }

@@ -91,6 +91,8 @@ type Router struct {
 	// oldInclusions are on an old, unmerged branch, oldest first. The next ones are resent at oldBranchDueAt.
 	oldInclusions  []inclusion
 	oldBranchDueAt time.Time
+	// oldBranchLag is the age of the last checkpoint while they are resent. Blocks may then be that much later.
+	oldBranchLag time.Duration
 
 	envelopes  []protocol.Envelope
 	deadline   time.Time

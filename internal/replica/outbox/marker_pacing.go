@@ -18,8 +18,8 @@ type markerPacer struct {
 
 func (r *record) awaitsMarkerRequest() bool { return r.markerDeadlineMs == 0 && !r.isCanceled }
 
-// advanceLimit raises maxExpiryMs by router's backlog speed times the ledger time since the last sweep, from the oldest of due on.
-func (p *markerPacer) advanceLimit(finalTimeMs int64, router *Router, due []*record) {
+// advanceLimit raises maxExpiryMs by speed times the ledger time since the last sweep, from the oldest of due on.
+func (p *markerPacer) advanceLimit(finalTimeMs int64, speed float64, due []*record) {
 	waitingCount, oldestExpiryMs := 0, int64(math.MaxInt64)
 	for _, pending := range due {
 		if pending.awaitsMarkerRequest() && pending.operation.ExpiresAtMs < finalTimeMs {
@@ -28,8 +28,7 @@ func (p *markerPacer) advanceLimit(finalTimeMs int64, router *Router, due []*rec
 	}
 	limitMs := finalTimeMs
 	if waitingCount > maxUnpacedMarkerCount {
-		speed := router.getStatus().allowance.GetBacklogSpeed()
-		limitMs = max(p.maxExpiryMs, oldestExpiryMs-1) + int64(speed)*min(finalTimeMs-p.sweptAtMs, maxPacingStepMs)
+		limitMs = max(p.maxExpiryMs, oldestExpiryMs-1) + int64(speed*float64(min(finalTimeMs-p.sweptAtMs, maxPacingStepMs)))
 	}
 	p.sweptAtMs, p.maxExpiryMs = finalTimeMs, min(limitMs, finalTimeMs)
 }

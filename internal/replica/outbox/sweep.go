@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -43,7 +45,10 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 			m.minExpiryMs = min(m.minExpiryMs, pending.getCheckTimeMs())
 		}
 	}
-	m.markerPacer.advanceLimit(finalTimeMs, m.router, due)
+	if len(due) == 0 {
+		return m.expireRecords(nil, hasHistoryGap)
+	}
+	m.markerPacer.advanceLimit(finalTimeMs, submission.GetBacklogSpeed(m.config.GetTime().Sub(time.UnixMilli(finalTimeMs))), due)
 	if !checksAll && m.markerPacer.maxExpiryMs < finalTimeMs {
 		due, m.minExpiryMs = slices.DeleteFunc(due, m.markerPacer.isPostponed), m.markerPacer.maxExpiryMs
 	}
