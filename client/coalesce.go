@@ -22,7 +22,7 @@ const (
 	// requestInterval applies to calls that wait only for the node's fsync.
 	requestInterval = 5 * time.Millisecond
 	// minBusyCallCount is the number of calls in progress from which the intervals double, because the node of a
-	// large sender is short of CPU time.
+	// large sender is short of CPU time. See journal/request-pacing.md.
 	minBusyCallCount = 256
 	// requestBurstCount lets a few simultaneous calls leave without a delay.
 	requestBurstCount = 8

@@ -88,6 +88,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [One budget for the API](api-budget.md)
 - [The API's CPU cost per transfer](api-cost.md)
 - [The cost of a submitted transfer and of an event](request-coalescing.md)
+- [The cost of one request per transfer](request-pacing.md)
+- [JSON for events and responses](json-codecs.md)
 - [Waking the requests that a commit resolves](request-wakeups.md)
 - [Listings whose cost does not grow with the ledger](listings.md)
 - [Remittances on a small and a large ledger](remittance-timings.md)

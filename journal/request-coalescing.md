@@ -54,7 +54,7 @@ The handler is a quarter of the profile. Most of the rest is threads that sleep 
 | A connection with 64 requests in progress is read every 5 ms, with `SO_RCVLOWAT` raised in between | HTTP/2: 346 to 290 µs |
 | 10 ms instead, log records written in batches, and one wakeup per request instead of two. Not measured apart. | HTTP/2: 290 to 205; HTTP/1.1: 305 to 242 |
 
-Pacing cannot help HTTP/1.1, where each request has its own connection. That would need a poller beside Go's, and was not built.
+Pacing cannot help HTTP/1.1, where each request has its own connection. That would need a poller beside Go's, which [came later](request-pacing.md).
 
 ## Events
 
