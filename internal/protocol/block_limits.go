@@ -6,8 +6,8 @@ const (
 	referenceBlockIntervalMs = 100
 	// minBlockSignatureCount is the signature limit at the highest block rates.
 	minBlockSignatureCount = 256
-	// In version 2, the bytes and operations of a block are limited to between their parameters divided by
-	// BlockLimitFactor and their parameters times it.
+	// BlockLimitFactor divides the parameters for bytes and operations to give the base limits of version 2, and
+	// multiplies them to give the highest.
 	BlockLimitFactor = 2
 	// MaxBlockGrowthPercent bounds how far a block of version 2 exceeds GetBlockLimits while most producers' blocks are large.
 	MaxBlockGrowthPercent = 100*BlockLimitFactor*BlockLimitFactor - 100
