@@ -115,6 +115,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [CPU per transfer on 16 nodes](cpu-per-transfer.md)
 - [Capacity](capacity.md)
 - [The cost of a node that is no party](node-cost.md)
+- [Costs that do not depend on the transfer rate](fixed-costs.md)
 - [Comparison with CometBFT and with the baseline commit](cometbft.md)
 - [Degradations and campaigns on separate machines](campaigns.md)
 

@@ -19,7 +19,7 @@ Only the chosen one was built, so the others have reasons and no numbers.
 | **Parts that `Replica` connects, behind a `Driver` without rules** | Chosen. A driver only queues, sends, writes and times. |
 
 The sequencer is the one part whose effects are data: a write's completion goes in, and what it releases comes out. At
-most one log write and one commit are in flight, so the node's channels for them never block.
+most one write per store is in flight, so the node's channels for them never block.
 
 ## Epochs
 

@@ -74,8 +74,8 @@ type Output struct {
 	VoteLogRecords  [][]byte
 	ReplacesVoteLog bool
 
-	// The rest takes effect, in order of Output, only after the vote log and every block and
-	// record added to the BlockStore so far are fsynced. A synced message that is addressed to the
+	// The rest takes effect in order of Output: messages after the fsync of the vote log, and blocks, commits
+	// and notarize votes after that of everything added to the BlockStore so far. A synced message that is addressed to the
 	// node itself comes back as a MessageEvent.
 	SyncedMessages []protocol.Envelope
 	ProducedBlocks []protocol.Publication
