@@ -292,6 +292,9 @@ func (f *Fetcher) trySpendBackfill(now time.Time, entry *pendingBlock) bool {
 	}
 	sizeBytes := int(entry.header.BodySizeBytes)
 	if !f.mayBeRare(now, entry) {
+		if f.requestDelay > 0 && f.bulkInFlightBytes >= minBulkWindowBytes {
+			return false // A saturated node needs its link and its CPU for live blocks.
+		}
 		sizeBytes *= oldBranchCostFactor
 	}
 	budgetBytes := max(sizeBytes, minBulkCostBytes) * len(f.Network.GetCurrentEpoch().Producers) / backfillProducerCount

@@ -84,3 +84,16 @@ func TestPullModeLastsLongerAfterARelapse(t *testing.T) {
 	now = now.Add(pullModeStallTime)
 	expectMode(0, pullModeRootCount, false)
 }
+
+func TestSaturatedNodeDownloadsLittleOfAnOldBranchAtOnce(t *testing.T) {
+	d := newPullDriver()
+	entry := &pendingBlock{header: &protocol.Header{Slot: 1}, referenceSlot: 1}
+	d.requestDelay, d.bulkInFlightBytes = time.Second, minBulkWindowBytes
+	if isAllowed := d.trySpendBackfill(d.now, entry); isAllowed {
+		t.Error("expected no download while minBulkWindowBytes are in flight")
+	}
+	d.bulkInFlightBytes = 0
+	if isAllowed := d.trySpendBackfill(d.now, entry); !isAllowed {
+		t.Error("expected a download while nothing is in flight")
+	}
+}
