@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	windowSizeBytes    = 1 << 20
 	// routingHorizon bounds how far ahead of its departure deadline a batch is sent.
 	routingHorizon = 4 * time.Second
+	// A block arrives blockDelayPerByte later for each byte.
+	blockDelayPerByte = 100 * time.Nanosecond
 	// maxAvoidanceDelay is the most latency spent on passing over suspect producers.
 	maxAvoidanceDelay = 600 * time.Millisecond
 
@@ -113,7 +116,7 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 				if fallback.slot == 0 {
 					fallback = candidate
 				}
-			case best.slot == 0 || sendDeadline.After(best.sendDeadline):
+			case best.slot == 0 || r.rateRoute(candidate).After(r.rateRoute(best)):
 				best = candidate
 			}
 		}
@@ -122,4 +125,12 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 		return best, true
 	}
 	return fallback, fallback.slot != 0
+}
+
+// rateRoute returns the send deadline less a pseudorandom part of the mean block's transfer time. A round waits for
+// its largest block, so once blocks are large, equal sizes matter more than a near producer.
+func (r *Router) rateRoute(rated route) time.Time {
+	meanSizeBytes := getBlockLimits(r.config.Network).scaleLimits(r.load.meanShare, wholeShare).SizeBytes
+	random := rand.New(rand.NewPCG(uint64(rated.slot), uint64(r.config.Self)<<16|uint64(rated.producer)))
+	return rated.sendDeadline.Add(-time.Duration(random.IntN(meanSizeBytes+1)) * blockDelayPerByte)
 }
