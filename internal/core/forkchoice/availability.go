@@ -110,17 +110,25 @@ func selectDegraded(reports []report) []report {
 	return slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.isDegraded })
 }
 
-// listRegions returns the regions of which reports has a quarter of the signers. Fewer get a block from their region.
+// listRegions returns the regions of which reports has most inventories, and a quarter of the signers. Fewer get a block
+// from their region. Without the majority, a Byzantine third could have every block rebroadcast to every region.
 func (a *Availability) listRegions(reports []report) []string {
-	excessCounts := map[string]int{}
-	for _, report := range reports {
-		excessCounts[a.epoch.Members[report.member].Region] += 4
-	}
+	counts, inventoryCounts, signerCounts := a.countByRegion(reports), a.countByRegion(a.reports), map[string]int{}
 	for _, signer := range a.epoch.Signers {
-		excessCounts[a.epoch.Members[signer].Region]--
+		signerCounts[a.epoch.Members[signer].Region]++
 	}
-	maps.DeleteFunc(excessCounts, func(_ string, excessCount int) bool { return excessCount < 0 })
-	return slices.Sorted(maps.Keys(excessCounts))
+	maps.DeleteFunc(counts, func(region string, count int) bool {
+		return 2*count <= inventoryCounts[region] || 4*count < signerCounts[region]
+	})
+	return slices.Sorted(maps.Keys(counts))
+}
+
+func (a *Availability) countByRegion(reports []report) map[string]int {
+	counts := map[string]int{}
+	for _, report := range reports {
+		counts[a.epoch.Members[report.member].Region]++
+	}
+	return counts
 }
 
 func (a *Availability) selectLacking(block *dag.Block) []report {

@@ -45,3 +45,15 @@ func TestRelayLimitIsLowerOnceTheFinalChainAgrees(t *testing.T) {
 	require.Equal(t, map[protocol.MemberIndex]int{reported: oversizeMarginBytes, agreed: 2 * lateBlockMarginBytes}, f.GetRelayLimits(2))
 	require.NotContains(t, f.GetRelayLimits(2+f.countSlots(minReportDuration)), protocol.MemberIndex(reported))
 }
+
+func TestFalseInventoriesOfAThirdCauseNoRebroadcastAndPreventNoMerge(t *testing.T) {
+	const citingSlot = 10
+	f := newFixture(t)
+	block := f.addBlock(1, 0, 0, f.genesis)
+	f.schedule.SetLateProducers([]protocol.MemberIndex{block.Producer})
+	f.Self = f.getProducer(citingSlot, 0)
+	f.addInventories(func(signer protocol.MemberIndex) bool { return signer >= (signerCount-1)/3 }, block)
+	availability := f.GetAvailability(f.state, citingSlot)
+	require.Empty(t, availability.ListRebroadcastRegions(block))
+	require.True(t, availability.IsMergeable(block))
+}
