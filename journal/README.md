@@ -133,3 +133,4 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Review of the payment and command code](payment-code-review.md)
 - [Review of the schedule, the quotas and the changed checks](schedule-and-quota-review.md)
 - [Release review](release-review.md)
+- [Review of the quarantine of late producers](quarantine-review.md)
