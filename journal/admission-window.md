@@ -46,10 +46,34 @@ capacity to its base load, which makes this a step from 8,000/s to 64,000/s on n
 | The service rate starts at 0.6 of the assumed capacity | 0.8 to 0.9 | 2.8 to 4.3 | 74 to 83 | 0 to 6 |
 | Not kept: up to twice the window while the queue delay is low | 0.9 to 1.6 | 4.6 to 8.7 | 79 to 88 | 0 to 4 |
 | **A lead of 1.5 s, bounds of 0.6 to 1.3, and a longer window** | 0.8 to 1.0 | 3.4 to 5.2 | 77 to 83 | 0 |
+| **A routing margin under high load** (12 seeds from here on) | 0.8 to 1.2 | 3.1 to 6.0 | 78 to 88 | 0 |
+| Not kept: the limit ends below a usage of 0.9, not 0.75 | 0.8 to 1.2 | 4.3 to 7.6 | 81 to 89 | 0 |
 
 The first row oscillated between no limit and the floor every 3 s: one commit freed the whole window, the burst made large blocks, and those
 stalled finality again. The last refusals of small members ended when their buckets started with credit. Their own random burst had probably
 both started their node's overload and filled its bucket.
+
+## Real nodes
+
+    lindqvist-lab bench --scenario overload --nodes N --rate RATE --duration 20s --accounts 200000
+
+Each cluster and its driver had 8 cores and a RAM disk. The builds alternated three times, before the routing margin. The machine became faster from
+the first pair to the last.
+
+| Nodes, step | p99 of the worst region, old | New | Final per second, old | New |
+|---|---|---|---|---|
+| 16, 80,000/s | 23.3, 12.4, 8.3 | 5.9, **6.1**, 4.4 | 3,000, 27,700, 36,600 | 31,200, 35,700, 38,800 |
+| 7, 120,000/s | 17.2, 8.9, 7.9 | 4.4, 3.9, 3.6 | 24,500, 45,200, 60,400 | 47,900, 54,200, 53,800 |
+| 16, 40,000/s, about their capacity | 18.7, 4.3, 3.3 | 6.3, 3.6, 3.2 | 14,900, 34,200, 35,900 | 30,100, 35,000, 35,900 |
+
+`byzantine`, `wide-byzantine` and `payroll` refused nothing with either build, in one run each.
+
+On 50 nodes on separate machines, a step to 70,000/s kept 37,000/s with a p99 of 7.7 s. The slowest batches had missed up to five rounds,
+because they queued behind their node's shards, and the margin learned only from four omissions in a row. Under a high load the margin now starts 100 ms
+higher and grows with every omission.
+
+`burst-40k` on 100 one-core nodes refused 11%, with a p99 of 3.2 s for the rest. The probable cause is that the onset starts a limit, and a load
+that close to the capacity keeps the usage above the level that ends it. A higher level cost a second in a true overload.
 
 ## What failed or surprised
 
@@ -70,7 +94,7 @@ slow as the start: 17 blocks take 1.7 s. `TestSustainableLoadIsNeverRefused` has
 
 ## Limits that remain
 
-- Above 10,000/s a stall does cause refusals once the window is full, at 40,000/s after about 3 s. So may a long one at 8,000/s of 2 KB.
+- Above 10,000/s a stall does cause refusals once the window is full, at 40,000/s after about 3 s.
 - A cold step above about 55,000/s per core is refused in part for some seconds, even on faster machines.
 - Machines that sustain much less than the assumed capacity get their first refusal late: after 4.2 s in the model at 20,000/s, with a p99 of 5.5 s.
 - A node takes its own cores for the signers', until more than a third of the producers report a queue delay of 110 ms. With two-core senders and slow

@@ -110,6 +110,9 @@ func (r *Router) updateAllowance(now time.Time) {
 	load, backlog := estimateTotal(visibleLoad, window.admissionRate, ownShare), estimateTotal(visibleBacklog, r.getPendingCost(), ownShare)
 
 	minCapacity, capacity := cmp.Or(r.config.MinCapacity, defaultMinCapacity), window.serviceRate
+	if load > minCapacity && r.getTrimmedLoad(protocol.MaxBatchSizeBytes) > minCapacity {
+		r.uploadMargin.recordHighLoad(now)
+	}
 	windowSeconds := (baseLatency + queueTime + pacingTime).Seconds()
 	if !wasOverloaded {
 		assumedCapacity := peakLoadFactor * minCapacity
@@ -136,7 +139,8 @@ func (r *Router) updateAllowance(now time.Time) {
 	// The members' moving averages lag a step. A node that takes no part in it cannot assume that all others do.
 	growth := max(1, min(load/max(1, meanLoad), window.admissionRate/max(1, baselineFactor*window.baseline)))
 	allowance.CostPerSecond = growth * computeFairShare(r.load.memberLoads, limit/growth)
-	window.isConfirmed = window.isConfirmed || r.getTrimmedLoad() > minCapacity
+	const meanTransferBytes = 500 // The required rate confirms no overload, whatever the size of its transfers.
+	window.isConfirmed = window.isConfirmed || r.getTrimmedLoad(meanTransferBytes) > minCapacity
 	if !window.isConfirmed {
 		allowance.CostPerSecond = max(allowance.CostPerSecond, baselineFactor*window.baseline)
 	}

@@ -29,7 +29,8 @@ func (l BlockLimits) getCost() float64 { return float64(GetCost(l.OperationCount
 // blockLoad is the work in one accepted block.
 type blockLoad struct {
 	target
-	cost float64
+	operationCount int
+	cost           float64
 	// queueDelay is the producer's report, and oneWayDelay its distance.
 	queueDelay, oneWayDelay time.Duration
 	isFinal                 bool
@@ -51,6 +52,7 @@ func (m *loadMeter) recordBlock(network *protocol.Network, block *protocol.Block
 	for _, batch := range block.Batches {
 		cost := measureBatch(batch).getCost()
 		load.cost += cost
+		load.operationCount += len(batch.Operations)
 		if int(batch.Member) < len(m.memberLoads) {
 			m.memberLoads[batch.Member] += cost / loadTimeConstant.Seconds()
 		}
@@ -144,11 +146,11 @@ func (r *Router) getReportedDelay() time.Duration {
 }
 
 // getTrimmedLoad returns the cost per second in the producers' latest blocks without the largest third. It is at most
-// that of the honest producers' blocks.
-func (r *Router) getTrimmedLoad() (load float64) {
+// that of the honest producers' blocks. It counts at most maxOperationBytes per operation.
+func (r *Router) getTrimmedLoad(maxOperationBytes int) (load float64) {
 	var costs []float64
 	for _, block := range r.load.listProducerBlocks() {
-		costs = append(costs, block.cost)
+		costs = append(costs, min(block.cost, float64(block.operationCount*GetCost(1, maxOperationBytes))))
 	}
 	slices.Sort(costs)
 	for _, cost := range costs[:max(0, len(costs)-countFaultyProducers(r.epoch))] {

@@ -172,6 +172,7 @@ func (r *Router) finishAttempts(now time.Time, block *protocol.Block, included u
 		r.roomShare = max(minRoomShare, r.roomShare*7/8)
 	}
 	if isAtFault && !r.isStalled(now) {
+		r.uploadMargin.recordOmission()
 		r.history.recordOmission(now, block.Producer, isFirstAttempt)
 	}
 }

@@ -63,10 +63,11 @@ type Router struct {
 	final      protocol.Reference
 	newestSlot protocol.Slot
 
-	load       loadMeter
-	window     admissionWindow
-	queueDelay time.Duration
-	allowance  Allowance
+	load         loadMeter
+	window       admissionWindow
+	queueDelay   time.Duration
+	uploadMargin uploadMargin
+	allowance    Allowance
 	// roomShare is the share of a block that the router expects a producer to have room for.
 	roomShare int
 

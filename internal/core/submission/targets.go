@@ -92,7 +92,7 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 	epoch := network.GetCurrentEpoch()
 	// The extra eighth lets ordinary traffic pass a large file that has reserved the next blocks.
 	budget := room.scaleLimits(9, 8)
-	margin := baseMargin + r.history.learnedMargin + r.timerDelay + 2*r.allowance.QueueDelay
+	margin := baseMargin + r.history.learnedMargin + r.timerDelay + max(2*r.allowance.QueueDelay, r.allowance.QueueDelay+r.uploadMargin.getMargin(now))
 	var best, fallback route
 	firstSlot := max(minSlot, r.history.schedule.GetRound(network.GetSlotAt(now)+1).FirstSlot)
 	for slot := firstSlot; slot <= firstSlot+network.Timing.CountSlots(routingHorizon.Milliseconds()); slot++ {
