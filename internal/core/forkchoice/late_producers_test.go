@@ -165,3 +165,10 @@ func TestSlotsThatWereSkippedInAStallAreNotLate(t *testing.T) {
 	f.runSlots(201, 220, func(protocol.MemberIndex) bool { return true })
 	require.Empty(t, f.ListLateProducers(f.state.Epoch, 220))
 }
+
+func TestNodeThatGetsNoBlockReportsOnlyTheFirstMissingRound(t *testing.T) {
+	f := newFixture(t)
+	f.runSlots(1, 20, func(protocol.MemberIndex) bool { return true })
+	f.runSlots(21, 40, func(protocol.MemberIndex) bool { return false })
+	require.ElementsMatch(t, f.state.Epoch.GetSlotProducers(21), f.ListLateProducers(f.state.Epoch, 40))
+}

@@ -29,3 +29,17 @@ func TestLagNoticesAndFalseReportsDoNotPreventAQuarantine(t *testing.T) {
 	result := runOrFail(t, newScenarioConfig(t, scenario, protocol.Version2))
 	require.Less(t, result.GetLatency(990, faultStart+10*time.Second, forever), 3*time.Second)
 }
+
+func TestFalseInventoriesAndWithheldBlocksCauseNoRefusal(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	config, err := Scenario{
+		Name: "byzantine", Network: "harsh", Behaviors: []string{"false-inventory-large"}, Duration: 30 * time.Second,
+		MemberCount: 25, ProducerCount: 25, SignerCount: 25, TransfersPerSecond: 8000,
+	}.NewConfig(1)
+	require.NoError(t, err)
+	config.ProtocolVersion = protocol.Version2
+	result := runOrFail(t, config)
+	require.Zero(t, result.CountScenarioRefusals())
+	require.Less(t, result.GetScenarioLatency(990), 12*time.Second)
+}
