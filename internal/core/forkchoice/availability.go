@@ -1,7 +1,6 @@
 package forkchoice
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -32,8 +31,6 @@ const (
 	oversizedRoundCount = 10
 	// In each slot, up to maxSpreaderCount producers cite rare blocks and rebroadcast. More would send the same copies.
 	maxSpreaderCount = 6
-	// sizeSampleCount producers' latest blocks give the median.
-	sizeSampleCount = 35
 )
 
 // RecordMissingBlock makes this node ask for redundant broadcasts for a while.
@@ -41,13 +38,6 @@ func (s *Selector) RecordMissingBlock(now time.Time) { s.degradedUntil = now.Add
 
 // ForgetMissingBlocks ends the effect of RecordMissingBlock.
 func (s *Selector) ForgetMissingBlocks() { s.degradedUntil = time.Time{} }
-
-// updateRegularSize sets the size above which a block is oversized.
-func (s *Selector) updateRegularSize() {
-	samples := s.listLatestSamples(sizeSampleCount)
-	slices.SortFunc(samples, func(a, b blockSample) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
-	s.medianSizeBytes = samples[len(samples)/2].sizeBytes
-}
 
 func isOversized(block *dag.Block, medianSizeBytes uint32) bool {
 	return block.BodySizeBytes > getRegularSizeLimit(medianSizeBytes)

@@ -23,7 +23,8 @@ const (
 	// spreadPerByte is how much later than at the median node a block arrives at the last one. Blocks that arrive
 	// sooner than it predicts prove faster links, so the spread is at most half of the measured delay.
 	spreadPerByte = 60 * time.Nanosecond
-	// delaySampleCount producers' latest blocks give the median delay.
+	// The latest blocks of sizeSampleCount producers give the median size, and the latest delaySampleCount of those the median delay.
+	sizeSampleCount  = 35
 	delaySampleCount = 21
 )
 
@@ -95,12 +96,21 @@ func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBo
 	}
 	if header.Slot > s.strides.samples[header.Producer].slot && header.Slot <= s.Network.GetSlotAt(now) {
 		s.strides.samples[header.Producer] = blockSample{header.Slot, delay, header.BodySizeBytes}
-		s.updateRegularSize()
-		samples := s.listLatestSamples(delaySampleCount)
-		slices.SortFunc(samples, func(a, b blockSample) int { return cmp.Compare(a.delay, b.delay) })
-		medianDelay := max(0, samples[len(samples)/2].delay)
-		s.strides.medianDelay = medianDelay + min(time.Duration(s.medianSizeBytes)*spreadPerByte, medianDelay/2)
+		s.updateMedians()
 	}
+}
+
+func (s *Selector) updateMedians() {
+	samples := slices.SortedFunc(maps.Values(s.strides.samples), func(a, b blockSample) int {
+		return cmp.Or(cmp.Compare(b.slot, a.slot), cmp.Compare(a.sizeBytes, b.sizeBytes), cmp.Compare(a.delay, b.delay))
+	})
+	// delaySamples is a prefix of sizeSamples, so it must be sorted first.
+	delaySamples, sizeSamples := samples[:min(len(samples), delaySampleCount)], samples[:min(len(samples), sizeSampleCount)]
+	slices.SortFunc(delaySamples, func(a, b blockSample) int { return cmp.Compare(a.delay, b.delay) })
+	medianDelay := max(0, delaySamples[len(delaySamples)/2].delay)
+	slices.SortFunc(sizeSamples, func(a, b blockSample) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
+	s.medianSizeBytes = sizeSamples[len(sizeSamples)/2].sizeBytes
+	s.strides.medianDelay = medianDelay + min(time.Duration(s.medianSizeBytes)*spreadPerByte, medianDelay/2)
 }
 
 // GetDelayBound returns Δ for blocks. It follows their measured delay at once, because the stride needs
@@ -128,11 +138,4 @@ func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
 		stride--
 	}
 	return uint8(stride)
-}
-
-func (s *Selector) listLatestSamples(sampleCount int) []blockSample {
-	samples := slices.SortedFunc(maps.Values(s.strides.samples), func(a, b blockSample) int {
-		return cmp.Or(cmp.Compare(b.slot, a.slot), cmp.Compare(a.sizeBytes, b.sizeBytes), cmp.Compare(a.delay, b.delay))
-	})
-	return samples[:min(len(samples), sampleCount)]
 }
