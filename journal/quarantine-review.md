@@ -47,10 +47,12 @@ With all fixes, in seeds 1 to 3, and without a refusal:
 | `boundary-listed` | 2.7, 3.4, 3.5 s | 6.3, **8.0**, 5.8 s |
 
 - The first two withhold blocks from one region only. Its producers are fewer than a third, so the quarantine is partial or
-  absent, and the latency lasts. A lower threshold would let the Byzantine third quarantine anyone. `boundary-listed` is slow only until its quarantine.
+  absent, and the latency lasts. A lower threshold would let the Byzantine third quarantine anyone.
+- `boundary-listed` is slow only until its quarantine. With 49 nodes on `harsh`, seed 2 and 80 s, that takes over 15 s, and the p99
+  is **10.4 s**. It was 8.8 s before the block limit fell to 2 MiB.
 - At 8,000 transfers/s no block is oversized, because three times the median plus 1 MiB exceeds the base limit.
 - Plain faults make up to a third of the honest producers late: 5 of 16 for 30 s after a split of 2 s, and throughout a rolling
-  restart. Latency then stayed below 2 s. The lost capacity was not measured.
+  restart. The p99 of both runs was at most 3 s. The lost capacity was not measured.
 - By reasoning, a producer with one late block every 20 minutes stays late most of the time, because reports double.
 
 ## Changed tests
@@ -62,3 +64,8 @@ With all fixes, in seeds 1 to 3, and without a refusal:
 | The duration of reports, the number of reporters, and the wait for a better block in 659d49c | As strict, for the new rules. The last two fail when the threshold is lowered or the wait is removed. |
 | `TestOverloadedNodeReportsNoProducer`, replaced in 659d49c | As strict for the median delay, which replaced the queue delay. The commit's other guard, for a node that gets no block, had no test, and now has one. |
 | The attack traces | `timely-outranked` publishes about half of its blocks regularly, so the median was on the boundary between its two modes. `rotating-flip` sends unmerged blocks again. The trace now records both modes. The attacks also ranked a round's slots in the opposite order to the fork choice, which is fixed. |
+
+## What found nothing
+
+With the fixes, 942 seeds of `adversary` and 1,135 of `random` pass in version 2, both from seed 700000. Before them, an idle
+network, a restart of all nodes and 2% of late messages made no producer late, and false reports alone made none either.
