@@ -41,6 +41,8 @@ requested in version 1 holds no attempt, even if it executes later. That cause i
 | A token's holder can block the revocation by paying with the ID of its expiry marker | The revocation names that entry as its predecessor, and applies. |
 | The receipt of a timeout names the creditor as a signer of the memo | A decision's receipt has no memo. |
 | Nodes disagree on the grown block limits after pruning, a restore or a split | Eight simulations with a merge depth of 8 s had no invalid block. |
+| Pebble's compactions stall without its periodic grant | One waits only while another runs, whose end grants it. `TestCompactionsKeepUpWithoutAPeriodicGrant` guards that across upgrades of the library. |
+| `pacedsocket` loses a wakeup when a connection changes its epoll set | 6,686 echo connections with random pacing, half-closes and concurrent closes lost no byte, under the race detector. |
 
 Left as it is: rows no longer wait behind another request's overdraft. If a credit then lets that debit apply, which of the rows fail is arbitrary,
 as it already was after any concurrent request.
@@ -68,4 +70,5 @@ All had 185 s of load at 200 transfers/s in bulk, on 12 shared cores with a load
 | `TestOverloadedNodeReportsNoProducer` became `TestNodeThatGetsMostBlocksLateReportsNoProducer`; other tests of the fork choice have new times | They follow a changed rule, which this review did not judge. |
 | `TestRebroadcastsOfOneTurnAreLimited` allows two shards per recipient; the tests of the memory pools and block limits have new numbers | Yes. They follow changed limits, and stay exact. |
 | `TestEveryCombinedAttackUsesItsTacticsAndIsSurvived` traces two octiles instead of the median | Yes. It describes the attack, not the node. |
+| `TestOnlyPersistentQueueDelayLimitsTheRequiredPeak` was deleted, and two tests of admission were rewritten | Queue delay no longer starts a limit. `TestSustainableLoadIsNeverRefused` covers stalls and Byzantine filler for the window. |
 | `paced_reader_test.go` and `work_class_test.go` were deleted | Yes. The first has successors in `pacedsocket`, and the second moved. |
