@@ -57,10 +57,14 @@ func (m *linkMeter) recordDelay(now time.Time, delay time.Duration) {
 	m.sampledAt, m.minDelay, m.estimate = now, min(m.minDelay, delay), min(m.estimate, delay)
 }
 
+func (m *linkMeter) getExcessDelay(now time.Time) time.Duration {
+	if now.Sub(m.sampledAt) > maxLinkSilence {
+		return 0
+	}
+	return max(0, m.estimate-regularLinkDelay)
+}
+
 // getRequestDelay returns by how much every request and timeout is postponed.
 func (f *Fetcher) getRequestDelay(now time.Time) time.Duration {
-	if now.Sub(f.link.sampledAt) > maxLinkSilence {
-		return f.queueDelay
-	}
-	return max(f.queueDelay, linkDelayFactor*(f.link.estimate-regularLinkDelay))
+	return max(f.queueDelay, linkDelayFactor*f.link.getExcessDelay(now))
 }

@@ -13,10 +13,15 @@ const (
 	pullModeHoldTime = 30 * time.Second
 	// It returns earlier if no certificate has arrived for pullModeStallTime, because the quorum may need its vote.
 	pullModeStallTime = 1500 * time.Millisecond
+	// A link is slow above slowLinkExcessDelay. Large Byzantine blocks on a distant network cause less.
+	slowLinkExcessDelay = 500 * time.Millisecond
 )
 
 type pullMode struct {
 	isActive bool
+	// hasSlowLink is set for two hold times after linkQueuedAt, because pull mode itself empties the link's queue.
+	hasSlowLink  bool
+	linkQueuedAt time.Time
 	// missingCount is the number of certified blocks above the final one that the node lacks.
 	missingCount int
 	// certifiedAt is when the last certificate of a missing block arrived.
@@ -25,6 +30,10 @@ type pullMode struct {
 
 func (f *Fetcher) updatePullMode(now time.Time) {
 	m := &f.pullMode
+	if f.link.getExcessDelay(now) > slowLinkExcessDelay {
+		m.linkQueuedAt = now
+	}
+	m.hasSlowLink = now.Sub(m.linkQueuedAt) < 2*pullModeHoldTime
 	m.missingCount = 0
 	for _, certified := range f.certifiedRoots {
 		if f.isPending(certified.block) && certified.block.referenceSlot > f.history.finalSlot {
@@ -51,5 +60,7 @@ func (f *Fetcher) NeedsBroadcast() bool { return !f.isHistoryOnly && !f.pullMode
 // isUnhedged reports whether entry gets one request at a time: many peers have it, and copies would only lengthen this
 // node's queues. Missing certified blocks alone do not show that, because Byzantine votes can complete their certificates.
 func (f *Fetcher) isUnhedged(entry *pendingBlock) bool {
-	return entry.isCertifiedAncestor && (f.isHistoryOnly || (f.pullMode.isActive && f.requestDelay > 0))
+	m := &f.pullMode
+	isLimitedByLink := m.hasSlowLink && (m.isActive || m.missingCount >= caughtUpRootCount)
+	return entry.isCertifiedAncestor && (f.isHistoryOnly || isLimitedByLink || (m.isActive && f.requestDelay > 0))
 }

@@ -97,3 +97,16 @@ func TestSaturatedNodeDownloadsLittleOfAnOldBranchAtOnce(t *testing.T) {
 		t.Error("expected a download while nothing is in flight")
 	}
 }
+
+func TestRequestsStayUnhedgedAfterASlowLinksQueueHasDrained(t *testing.T) {
+	for excessDelay, expected := range map[time.Duration]bool{slowLinkExcessDelay: false, 2 * slowLinkExcessDelay: true} {
+		d := newPullDriver()
+		d.link = linkMeter{sampledAt: d.now, estimate: regularLinkDelay + excessDelay}
+		d.updatePullMode(d.now)
+		d.updatePullMode(d.now.Add(pullModeHoldTime))
+		d.pullMode.isActive = true
+		if actual := d.isUnhedged(&pendingBlock{isCertifiedAncestor: true}); actual != expected {
+			t.Errorf("excess delay %s: expected unhedged %t, actual %t", excessDelay, expected, actual)
+		}
+	}
+}
