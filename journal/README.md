@@ -32,6 +32,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Block broadcast](broadcast.md)
 - [Getting every block to every signer](block-availability.md)
 - [Catching up](catch-up.md)
+- [Slow links and gray nodes](slow-links.md)
+- [The backlog of a split](split-backlog.md)
 
 ## Submission
 
