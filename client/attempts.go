@@ -29,7 +29,8 @@ type positionRange struct {
 }
 
 func (t *attemptTracker) mayHaveSuccessorLocked(position uint64) bool {
-	now, isInOverflow := time.Now(), t.overflow.first <= position && position <= t.overflow.last
+	now := time.Now()
+	isInOverflow := t.overflow.first <= position && position <= t.overflow.last
 	return now.Before(t.deadlines[position]) || (isInOverflow && now.Before(t.overflow.deadline))
 }
 

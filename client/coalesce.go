@@ -105,12 +105,17 @@ func (g *coalescer) fetchOnce(ctx context.Context, body []byte, fetchAlone func(
 		problem, isProblem := errors.AsType[*Problem](err)
 		canFailOver := isProblem && problem.Status >= http.StatusInternalServerError && g.client.ownNodes != nil
 		// Only the request of a single decision waits for an original that the node does not have yet.
-		lacksOriginal := isProblem && problem.IsRetryable && (problem.Status == http.StatusNotFound || problem.Status == http.StatusGone || problem.Code == CodeNotFinal)
+		lacksOriginal := isProblem && isOriginalMissing(problem)
 		if canFailOver || lacksOriginal || errors.Is(err, errNotCoalesced) {
 			return fetchAlone()
 		}
 		return call.response, err
 	}
+}
+
+func isOriginalMissing(problem *Problem) bool {
+	isAbsent := problem.Status == http.StatusNotFound || problem.Status == http.StatusGone
+	return problem.IsRetryable && (isAbsent || problem.Code == CodeNotFinal)
 }
 
 func (g *coalescer) enqueueCall(call *coalescedCall) {

@@ -25,6 +25,9 @@ type lagNotice struct {
 	isLagging bool
 }
 
+// NewLagNotice returns the notice of a lagging node.
+func NewLagNotice() protocol.Message { return &lagNotice{isLagging: true} }
+
 func (*lagNotice) GetType() protocol.MessageType { return TypeLagNotice }
 
 func (n *lagNotice) AppendTo(buffer []byte) []byte { return codec.AppendBool(buffer, n.isLagging) }
@@ -95,9 +98,7 @@ func (n *lagNotifier) takeDueNotice(now time.Time, epoch *protocol.Epoch, isLagg
 // isRegularPeer reports whether peer is connected, and exchanges blocks or votes with this node.
 func (n *lagNotifier) isRegularPeer(epoch *protocol.Epoch, peer protocol.MemberIndex) bool {
 	_, isLive := n.connected.GetRoundTripTime(peer)
-	return isLive && (epoch.Members[peer].Region == epoch.Members[n.self].Region ||
-		epoch.IsProducer(peer) || epoch.IsProducer(n.self) || (epoch.IsSigner(peer) && epoch.IsSigner(n.self)))
+	exchangesBlocks := epoch.Members[peer].Region == epoch.Members[n.self].Region || epoch.IsProducer(peer) || epoch.IsProducer(n.self)
+	exchangesVotes := epoch.IsSigner(peer) && epoch.IsSigner(n.self)
+	return isLive && (exchangesBlocks || exchangesVotes)
 }
-
-// NewLagNotice returns the notice of a lagging node.
-func NewLagNotice() protocol.Message { return &lagNotice{isLagging: true} }

@@ -120,8 +120,8 @@ func (r *Replica) RequestBlockSync() { r.applyEffects(r.sequencer.requestBlockSy
 
 // GetServingConditions returns the current conditions for the node's catchup.Server.
 func (r *Replica) GetServingConditions() catchup.ServingConditions {
-	epoch, self := r.peers.network.GetCurrentEpoch(), r.peers.self
-	return catchup.ServingConditions{QueueDelay: time.Duration(r.queueDelay.Load()), HasRole: epoch.IsSigner(self) || epoch.IsProducer(self)}
+	hasRole := r.peers.network.GetCurrentEpoch().HasRole(r.peers.self)
+	return catchup.ServingConditions{QueueDelay: time.Duration(r.queueDelay.Load()), HasRole: hasRole}
 }
 
 // GetBacklog returns what waits for the disk.

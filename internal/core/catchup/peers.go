@@ -149,7 +149,7 @@ func (p *peerSelector) rankPeers(isForHistory bool) {
 		var penalty time.Duration
 		if !isForHistory {
 			penalty = regionDistances[epoch.Members[member].Region].Round(50 * time.Millisecond)
-		} else if epoch.IsSigner(member) || epoch.IsProducer(member) {
+		} else if epoch.HasRole(member) {
 			penalty = minPeerBackoff
 		}
 		if state := p.states[member]; state != nil {

@@ -94,8 +94,8 @@ func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protoco
 	firstSlot := c.selector.GetSchedule().GetRound(slot).FirstSlot
 	isUsable := func(block *dag.Block) bool {
 		_, isCitable := quotas[block]
-		return isCitable && block.Slot < firstSlot && dag.CanFollowAnchor(c.chain.anchor, block.Anchor) &&
-			(block == c.chain.anchorBlock || availability.IsExtensible(block))
+		canBeParent := isCitable && block.Slot < firstSlot && dag.CanFollowAnchor(c.chain.anchor, block.Anchor)
+		return canBeParent && (block == c.chain.anchorBlock || availability.IsExtensible(block))
 	}
 	if epoch.IsVersion2() {
 		best = c.selector.FindParent(c.getForkChoiceState(now), isUsable)

@@ -20,7 +20,7 @@ type forkChoiceState struct {
 	chainVersion uint64
 	retryAt      time.Time
 	isOverloaded bool
-	// limitsSlot is when the limits on late producers were last passed on.
+	// limitsSlot is the last slot in which the relay limits and the quarantined producers were updated.
 	limitsSlot protocol.Slot
 	// selection is the response to request, and valid for selectionVersion and until its RetryAt.
 	request          finality.VoteRequest
@@ -56,7 +56,8 @@ func (c *Core) updateForkChoice(now time.Time) {
 		return
 	}
 	var ready *dag.Block
-	if ready, cache.retryAt = c.selector.FindReady(state, math.MaxUint64); ready != c.chain.getBest() {
+	ready, cache.retryAt = c.selector.FindReady(state, math.MaxUint64)
+	if ready != c.chain.getBest() {
 		c.chain.setBest(ready)
 	}
 	cache.chainVersion = c.chain.version

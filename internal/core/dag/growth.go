@@ -15,8 +15,10 @@ func (dag *DAG) ComputeGrowthPercent(anchor protocol.Anchor, slot protocol.Slot)
 	minSlot := subtractSlots(slot, min(rule.WindowSlots, dag.config.MergeDepthSlots))
 	percents := map[protocol.MemberIndex]int{}
 	countBlock := func(block *Block) {
-		const growthFactor = 2
-		percent := max(growthFactor*100*int(block.BodySizeBytes)/rule.BaseLimits.SizeBytes, growthFactor*100*int(block.OperationCount)/rule.BaseLimits.OperationCount) - 100
+		const limitPercent = 200 // The limit is twice the size of the block.
+		sizePercent := limitPercent * int(block.BodySizeBytes) / rule.BaseLimits.SizeBytes
+		operationPercent := limitPercent * int(block.OperationCount) / rule.BaseLimits.OperationCount
+		percent := max(sizePercent, operationPercent) - 100
 		if block.Slot >= minSlot && percent > percents[block.Producer] {
 			percents[block.Producer] = percent
 		}
@@ -42,7 +44,10 @@ func (dag *DAG) checkSize(header *protocol.Header, selectedParent *Block) error 
 		return int(header.BodySizeBytes) <= limits.SizeBytes && int(header.OperationCount) <= limits.OperationCount
 	}
 	limits := dag.config.GetGrowthRule(header.Anchor.View.Epoch).BaseLimits
-	if anchorBlock := dag.GetBlock(header.Anchor.Block); !isWithin(limits) && anchorBlock != nil && selectedParent.HasOnChain(anchorBlock) {
+	if isWithin(limits) {
+		return nil
+	}
+	if anchorBlock := dag.GetBlock(header.Anchor.Block); anchorBlock != nil && selectedParent.HasOnChain(anchorBlock) {
 		limits = limits.AddGrowth(dag.ComputeGrowthPercent(header.Anchor, header.Slot))
 	}
 	if !isWithin(limits) {

@@ -95,10 +95,13 @@ func (s *Selector) listReportingBlocks(epoch *protocol.Epoch, final *dag.Block) 
 func (s *Selector) RecordLateBlocks(state State) {
 	lateness, timeout, currentSlot := &s.lateness, deadlineFactor*state.DelayBound, s.Network.GetSlotAt(state.Now)
 	lateness.checkedSlot = max(lateness.checkedSlot, lateness.stalledSlot, currentSlot-min(currentSlot, s.countSlots(maxOpenAge)))
+	timeoutSlots := s.countSlots(timeout)
 	for slot := lateness.checkedSlot + 1; state.Now.Sub(s.GetStartTime(slot)) > timeout; slot++ {
 		lateness.checkedSlot = slot
 		// If most blocks are late, the cause is this node or the load.
-		if s.strides.medianDelay > timeout || !s.hasBlockFrom(slot, currentSlot) || slot < s.activity.arrivalSlot+s.countSlots(timeout) || slot+s.countSlots(timeout) > s.activity.lastSlot {
+		areMostBlocksLate := s.strides.medianDelay > timeout || !s.hasBlockFrom(slot, currentSlot)
+		wasActive := s.activity.arrivalSlot+timeoutSlots <= slot && slot+timeoutSlots <= s.activity.lastSlot
+		if areMostBlocksLate || !wasActive {
 			continue
 		}
 		for _, producer := range state.Epoch.GetSlotProducers(slot) {

@@ -46,7 +46,8 @@ type blockSample struct {
 // GetSchedule returns the schedule for reading. UpdateSchedule changes it.
 func (s *Selector) GetSchedule() *protocol.Schedule { return &s.schedule }
 
-// UpdateSchedule computes the late producers and the strides around now. They are a function of the final chain, so nodes agree on them.
+// UpdateSchedule computes the late producers and the strides around now from the final chain, so nodes agree on them.
+// Only DiscardReportsIfStalled makes their late producers differ.
 func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *dag.Block) {
 	const pastPeriodCount = 2
 	firstPeriod := max(uint64(s.Network.GetSlotAt(now)/protocol.StridePeriodSlots), pastPeriodCount) - pastPeriodCount

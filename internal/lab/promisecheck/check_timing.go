@@ -106,7 +106,9 @@ func (c *checker) checkFreshness() {
 	for index := range c.responses {
 		if item := &c.responses[index]; item.isAbsent() {
 			found := c.firstEntriesByID[item.request.id]
-			if markers := c.markersByID[item.request.id]; len(markers) > 0 && c.holdsAttempt(markers[0]) && (found == nil || markers[0].position < found.position) {
+			markers := c.markersByID[item.request.id]
+			hasMarker := len(markers) > 0 && c.holdsAttempt(markers[0])
+			if hasMarker && (found == nil || markers[0].position < found.position) {
 				found = markers[0]
 			}
 			c.assertTrue(item.problem.Checkpoint != nil && (found == nil || found.position >= int64(item.problem.Checkpoint.LedgerSize)),

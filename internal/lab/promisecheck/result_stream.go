@@ -30,7 +30,9 @@ func decodeResultLines(document []byte, itemCount int) ([]client.Result, error) 
 	for line := range bytes.Lines(document) {
 		var result client.IndexedResult
 		err := json.Unmarshal(line, &result)
-		if err != nil || result.Index < 0 || result.Index >= itemCount || isDecoded[result.Index] || (result.Transfer == nil) == (result.Error == nil) {
+		isNewIndex := 0 <= result.Index && result.Index < itemCount && !isDecoded[result.Index]
+		hasOneOutcome := (result.Transfer == nil) != (result.Error == nil)
+		if err != nil || !isNewIndex || !hasOneOutcome {
 			return nil, fmt.Errorf("the result line %q is invalid or repeated", line)
 		}
 		results[result.Index], isDecoded[result.Index] = client.Result{Operation: result.Transfer, Error: result.Error}, true

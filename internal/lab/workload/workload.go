@@ -76,7 +76,7 @@ func (w *Workload) FindNumber(id uuid.UUID) (uint32, bool) {
 	return number, int(number) < len(w.Requests) && w.Requests[number].Number == number && w.GetID(number) == id
 }
 
-// GetMemo returns a request's memo: pseudorandom text, different for every ID.
+// GetMemo returns a request's memo: pseudorandom text, which its ID selects.
 func (w *Workload) GetMemo(request *Request) string {
 	offset := mixBits(^w.Seed^mixBits(uint64(request.Number))) % memoOffsetCount
 	return getMemoText()[offset:][:request.MemoSizeBytes]

@@ -117,7 +117,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	if sizeBytes == 0 {
 		return 0, io.EOF
 	}
-	return sizeBytes, err
+	return sizeBytes, nil
 }
 
 func (c *Conn) Write(buffer []byte) (writtenBytes int, _ error) {

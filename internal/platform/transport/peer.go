@@ -86,7 +86,8 @@ func (p *peer) needsHeartbeatLocked(lane Lane, now time.Duration) bool {
 func (p *peer) enqueueFrame(lane Lane, frame []byte, now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if blocks := &p.links[LaneBlock]; lane == LaneControl && !p.links[LaneControl].isWarm && (blocks.isWarm || blocks.active != nil) {
+	hasBlockConnection := p.links[LaneBlock].isWarm || p.links[LaneBlock].active != nil
+	if lane == LaneControl && !p.links[LaneControl].isWarm && hasBlockConnection {
 		// An occasional request is not worth another handshake.
 		lane = LaneBlock
 	}

@@ -15,7 +15,7 @@ import (
 // maxUnscheduledFrameBytes covers a few headers or a certificate.
 const maxUnscheduledFrameBytes = 32 << 10
 
-// needsPermit reports whether a frame is bulk work, which waits its turn for a core. A shard is not: hashing it costs
+// needsPermit reports whether a frame is bulk work, which waits for a CPU permit. A shard is not: hashing it costs
 // about as much as its decryption did, and a whole region waits for its relay. Only the reconstruction waits.
 func needsPermit(messageType protocol.MessageType, sizeBytes int) bool {
 	switch messageType.GetRange() {
@@ -45,8 +45,7 @@ func (n *node) runReconstruction(run func()) {
 // selectWorkClass keeps the frames of members without a role apart from blocks. Only a node without a role
 // depends on blocks from such members.
 func selectWorkClass(epoch *protocol.Epoch, self, from protocol.MemberIndex, messageType protocol.MessageType) cpuscheduler.Class {
-	hasRole := func(member protocol.MemberIndex) bool { return epoch.IsSigner(member) || epoch.IsProducer(member) }
-	if !hasRole(from) && (hasRole(self) || messageType.GetRange() == protocol.FirstSubmissionMessageType) {
+	if !epoch.HasRole(from) && (epoch.HasRole(self) || messageType.GetRange() == protocol.FirstSubmissionMessageType) {
 		return cpuscheduler.MemberWork
 	}
 	return cpuscheduler.PeerWork

@@ -29,7 +29,7 @@ func newMetrics(store *Store) *metrics {
 		newCounter("id_filter_shrinks_total", "Times that a Bloom filter lost bits to fit the memory limit.", func() uint64 { return store.ids.GetStatistics().ShrinkCount }),
 		newCounter("id_stalls_total", "Commits that waited for a flush of the ID index.", func() uint64 { return store.ids.GetStatistics().StallCount }),
 		newCounter("history_stalls_total", "Commits that waited for the member history's queue.", func() uint64 { return store.history.GetStallCount() }),
-		newCounter("history_cache_misses_total", "Look-ups by position that queried the member history's index.", func() uint64 { return store.history.GetCacheMissCount() }),
+		newCounter("history_cache_misses_total", "Reads of the member history by position that memory could not serve.", func() uint64 { return store.history.GetCacheMissCount() }),
 		newCounter("block_cache_misses_total", "Final blocks read and decoded for queries.", store.blocks.getMissCount),
 		newCounter("leaf_cache_misses_total", "Groups of Merkle leaves computed from blocks for proofs.", store.leaves.getMissCount),
 	}}

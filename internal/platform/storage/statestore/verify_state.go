@@ -44,7 +44,8 @@ func (s *Store) replayInto(ctx context.Context, reference *Store) error {
 		}
 		bodyBytes += record.BodySizeBytes
 		isFull := bodyBytes >= maxReplayedBodyBytes || parent.Height-reference.GetHead().Height >= maxReplayedHeightCount
-		if parent.Height < headHeight && !parent.Checkpoint.EndsEpoch() && (!isFull || record.Certificate == nil) {
+		isCommitDue := parent.Height == headHeight || parent.Checkpoint.EndsEpoch() || (isFull && record.Certificate != nil)
+		if !isCommitDue {
 			continue
 		}
 		if err := s.verifyFinalization(record.Certificate); err != nil {
