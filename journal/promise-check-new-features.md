@@ -49,7 +49,7 @@ as it already was after any concurrent request.
 
 ## Runs
 
-All had 185 s of load at 200 transfers/s in bulk, on 12 shared cores with a load average of 50 to 140.
+All had 185 s of load at 200 transfers/s in bulk, on 12 shared cores with a load average of up to 140.
 
 | Scenario | Members, seed | Code | Result |
 |---|---|---|---|
@@ -59,6 +59,7 @@ All had 185 s of load at 200 transfers/s in bulk, on 12 shared cores with a load
 | `mixed-faults-activation` | 7, 1 | The same | The check's own fault |
 | `mixed-faults-activation` | 7, 1 | eb5f0a9 | 24 held. `revoked-key` was not exercised: the revocation took 5 s, and its clients sent for 3 s. They now send for 8 s. |
 | `mixed-faults` | 10 with one Byzantine, 2 | eb5f0a9 | All 25 held |
+| `mixed-faults-activation` | 7, 1 | 464f85d | All 25 held |
 
 ## Changed tests
 
@@ -71,4 +72,6 @@ All had 185 s of load at 200 transfers/s in bulk, on 12 shared cores with a load
 | `TestRebroadcastsOfOneTurnAreLimited` allows two shards per recipient; the tests of the memory pools and block limits have new numbers | Yes. They follow changed limits, and stay exact. |
 | `TestEveryCombinedAttackUsesItsTacticsAndIsSurvived` traces two octiles instead of the median | Yes. It describes the attack, not the node. |
 | `TestOnlyPersistentQueueDelayLimitsTheRequiredPeak` was deleted, and two tests of admission were rewritten | Queue delay no longer starts a limit. `TestSustainableLoadIsNeverRefused` covers stalls and Byzantine filler for the window. |
+| The simulator gave slow members one core, and the others two | **No.** That told each node whether it was slow. With one core everywhere `TestSaturatedThirdCausesNoRefusalElsewhere` failed, and with two `TestOverloadIsRefusedAtItsSource`. All now have two, and the node's own queue delay also withdraws the second core. Over five seeds, that moved the first refusal from 2.0–3.1 s to 0.9–1.3 s, and the p99 from 5.1–13.1 s to 4.1–6.8 s. Two of those seeds exceed the test's 6 s. |
+| The simulator's minimum capacity was 1, and is now 1.25 times the base load, or the default without large transfers | **No.** Simulations at their base load rarely or never reach the admission rule, so their "no refusal" says little about it. Only the overload tests and the model cover it. |
 | `paced_reader_test.go` and `work_class_test.go` were deleted | Yes. The first has successors in `pacedsocket`, and the second moved. |

@@ -27,7 +27,7 @@ const (
 	headroomFactor = 1.5
 	peakLoadFactor = 4.5
 	maxCoreCount   = 2
-	// Only one core counts while more than a third of the producers report saturatedQueueDelay.
+	// Only one core counts while Allowance.QueueDelay reaches saturatedQueueDelay.
 	saturatedQueueDelay = 110 * time.Millisecond
 	// An overload disproves the assumed capacity. Its service rate starts at no less than initialShare of it.
 	initialShare = 0.6
@@ -100,8 +100,7 @@ func (r *Router) updateAllowance(now time.Time) {
 	wasOverloaded := now.Before(allowance.LimitedUntil)
 	finalizedCost, visibleBacklog := r.load.advanceFinality(r.final.Slot, r.config.Network.GetSlotAt(now.Add(-protocol.MaxFinalityLag)))
 	window.updateAverages(now, finalizedCost, !wasOverloaded && allowance.WindowUsage < maxBaselineUsage)
-	reportedDelay := r.getReportedDelay()
-	allowance.QueueDelay, allowance.AdmittedPerSecond = max(r.queueDelay, reportedDelay), window.admissionRate
+	allowance.QueueDelay, allowance.AdmittedPerSecond = max(r.queueDelay, r.getReportedDelay()), window.admissionRate
 
 	visibleLoad, baseLatency := r.sampleBlocks()
 	visibleBacklog += visibleLoad * max(0, now.Sub(r.history.getStartTime(r.newestSlot))).Seconds()
@@ -116,8 +115,8 @@ func (r *Router) updateAllowance(now time.Time) {
 	windowSeconds := (baseLatency + queueTime + pacingTime).Seconds()
 	if !wasOverloaded {
 		assumedCapacity := peakLoadFactor * minCapacity
-		// A long wait or saturated producers show that this node's cores are not the bottleneck.
-		if backlog < load*windowSeconds && reportedDelay < saturatedQueueDelay {
+		// A long wait or a long queue shows that a second core does not carry the load.
+		if backlog < load*windowSeconds && allowance.QueueDelay < saturatedQueueDelay {
 			assumedCapacity *= float64(min(max(1, r.config.CoreCount), maxCoreCount))
 		}
 		capacity = max(headroomFactor*capacity, assumedCapacity)
