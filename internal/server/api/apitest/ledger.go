@@ -189,6 +189,9 @@ func (l *Ledger) Commit() {
 	diffs := l.executor.Finalize(tip.Checkpoint.Block)
 	for _, node := range l.Nodes {
 		l.checkError(node.store.Commit(diffs, certificate))
+	}
+	// Every store has an entry before its submission returns, so a test can read it at another node.
+	for _, node := range l.Nodes {
 		node.submissions.HandleCommit(diffs)
 	}
 	l.executor.MarkCommitted(tip.Height)
