@@ -65,7 +65,7 @@ I expected more. The profile is flat: the single HTTP/2 requests of the transfer
 records of reservations (5%) and finding decisions (3.5%). Merging the reservations' counters per chain block would save an estimated 1.5% and
 change the state hash, so it was not built.
 
-One run on 50 nodes and 15 machines at 8,000 transfers/s, with 1 million accounts and other changes of that hour:
+One run on 50 nodes and 15 machines at 8,000 transfers/s, with 1 million accounts and other changes:
 
 | | Before the cache | After |
 |---|---|---|

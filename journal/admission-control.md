@@ -1,6 +1,6 @@
 # Admission control and the outbox
 
-queue-delay-admission.md has replaced these admission rules.
+These admission rules were replaced by [the queue delay](queue-delay-admission.md), and then by [a window](admission-window.md).
 
 ## Problem
 

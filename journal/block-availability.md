@@ -1,5 +1,7 @@
 # Getting every block to every signer
 
+Late producers have since been [quarantined](quarantine.md), with another threshold, and no uncited block is rebroadcast.
+
 ## Problem
 
 When a certificate needs every honest signer, finality waits for the last one to accept the block, and so for its whole

@@ -1,5 +1,7 @@
 # A node that is short of CPU
 
+[A window on unfinalized work](admission-window.md) has since replaced the queue delay as the cause of refusals, and [shards need no permit](fixed-costs.md#what-consensus-waited-for).
+
 ## Problem
 
 On 50 machines with about 0.55 cores per node, the largest sender of `burst-40k` fell 25 s behind. Its core loop had 10% of the process's

@@ -113,7 +113,7 @@ The limit raises page reads from 0.05 to 0.2 per fresh ID, by calculation.
 
 **A member with a full outbox thus still exceeds 2 GiB.** Its live heap reached 1 GB, of which over half was the outbox: it
 holds each operation in its record, in its signed batch and in the waiting request. Smaller filters would pay for that with a disk
-read on most transfers, so the copies are what to remove.
+read on most transfers, so the copies are what to remove. [That was done later](fixed-costs.md#memory), and the limit holds.
 
 The old heap limit had a fault that only these runs showed. The runtime counts fragmentation and stacks toward the limit, so
 after the backlog a live heap of 410 MiB got a target of 450 MiB, and the collector ran three times per second.

@@ -33,7 +33,7 @@ is 200 ms because 250 ms would stretch the heartbeat period.
 Two signers used to exchange heartbeats on the block lane and replies to their votes on the control lane. Now a write on any
 lane replaces the heartbeat. That was not measured alone.
 
-| Three runs of 30 s | Before (1ea8d76) | After, with other work of the same day |
+| Three runs of 30 s | Before (1ea8d76) | After, with other changes |
 |---|---|---|
 | Idle signer, cores | 0.043, 0.039, 0.036 | 0.031, 0.028, 0.026 |
 | Its growth without the vote log, GB per day | -, 0.55, 0.50 | -, 0.42, 0.38 |

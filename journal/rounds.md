@@ -1,5 +1,7 @@
 # Rounds, strides and ties
 
+[Keeping the votes on one chain](one-chain.md) has since changed the ties, and deleted the margin for late producers and the spaced votes.
+
 ## Problem
 
 If a block needs longer than a slot to reach the next producers, their blocks bypass it, and each vote conflicts with the

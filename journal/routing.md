@@ -69,5 +69,5 @@ wakes after its deadline otherwise misses one slot after another.
 - An overdue block earns no growing penalty. A node that is cut off would penalize everyone, and route badly for minutes
   after the partition.
 - A batch in a block is resent only after finality has passed that block, not after a time. A 10-minute stall then resends
-  nothing that is in a block, and the rest at 64 KiB/s, which a test checks.
+  nothing that is in a block, and the rest at 64 KiB/s, which a test checks. The resends after a split have since got [their own pace](split-backlog.md).
 - The transfer time assumes 32 MiB/s and 1 MiB per round trip. Cold connections are slower; this needs a real network.

@@ -21,6 +21,7 @@ That also covers a replaced machine. It assumes that the nodes' clocks order tho
 
 Tokens and approvals only grow (valid, then revoked; waiting, approved, declined), so nodes send each other their whole state and merge it.
 Installing each token on each node by command needs no peer message, but a revocation would then miss a node that is down, for good.
+The exchange misses a node that is cut off, so a revocation later also became [a ledger entry](token-revocation.md).
 
 ## Charging a payment once
 
