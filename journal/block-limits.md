@@ -65,8 +65,8 @@ one with 2 MiB, which attackers could always have chosen. Both simulated rows pr
 
 ## What remains
 
-- Each doubling takes half a rotation and one notarization. A step from nothing to 65,000/s on 16 nodes had refusals in its first 10 s under
-  admission by queue delay. We did not separate the growth from the cold start.
+- Each doubling takes half a rotation and one notarization, and our first step test was too mild to show that cost. A step from nothing to 55,000/s on 16 nodes
+  refused 57,000 transfers with a base of 2 MiB, 30,000 with 3 MiB and none with 4 MiB. The required step, from 8,000 to 40,000/s, refused none on 25 nodes, with a p99 of 2.03 s.
 - A Byzantine producer can still make nodes fetch an invalid block of 8 MiB by citing it.
 - Under a real load of 40,000/s, or with members that fill most honest blocks within their quotas, Byzantine blocks may exceed 4 MiB.
 - For one window after a change of the producers, the blocks of the former ones also count.

@@ -5,8 +5,8 @@
 Seven nodes of two cores must sustain 90,000 transfers/s on `wan`. They sustained about 55,000/s, and refused at 70,000/s while they used 1.0 to 1.3 cores.
 A prototype on the released code had reached 95,000/s. It ran on `lan`, with 12 MiB blocks, and had no strides, no order of rows and no admission by queue delay.
 
-The load generator was not the limit: it used 2.5 to 2.9 of its 16 cores at 90,000/s. Other jobs on the machine were part of it, so every rate
-below is from an otherwise idle machine with 32 cores. Files were in memory there, because seven nodes write about 500 MB/s, so **an fsync cost nothing**.
+The load generator was not the limit: it used 2.5 to 2.9 of its 16 cores at 90,000/s. Other jobs on the machine were part of it, so the rates
+below are from an otherwise idle machine with 32 cores. Files were in memory there, because seven nodes write about 500 MB/s, so **an fsync cost nothing**.
 
 ## What limited the rate
 
@@ -21,6 +21,24 @@ below is from an otherwise idle machine with 32 cores. Files were in memory ther
 | Bounded spread | 1,900; 0; 0 | 2.76; 2.47; 2.35 | 2; 2; 2 |
 
 The very first run also paid for the virtual machine's untouched memory: 7 µs of system time per transfer instead of 2.
+
+## Result
+
+Commit 74273f6 alternated with release 0.1.0, on 7 nodes of 2 cores, on `wan`, with events. The release ran `burst-60k`, whose lead-in has a lower rate. No run had a violation.
+
+| Build | Offered/s | Main phase, s | p99 of the worst region, s | Refused in the main phase; the lead-in | µs per transfer, mean node |
+|---|---|---|---|---|---|
+| Release | 60,000 | 20 | 2.12 | 0; 0 | 17.9 |
+| Now | 90,000 | 120 | 2.13 | 0; 14,740 | 11.6 |
+| Release | 67,500 | 20 | 2.47 | 0; 0 | 17.4 |
+| Now | 90,000 | 20 | 2.72 | 3,281; 8,455 | 11.9 |
+| Release | 75,000 | 20 | 3.96 | 0; 0 | 18.6 |
+| Now | 90,000 | 20 | 2.90 | 602; 56,924 | 12.8 |
+
+The release is faster on this machine than its documented 50,000/s, so **the capacity has not doubled**: 90,000/s is 1.33 times its rate, and CPU per transfer is 0.67 of its.
+Offered 120,000/s, an earlier commit finalized 113,000/s and refused the rest. On a machine with a load average of 38 to 62, commit 755c6a3 cost 18.6 µs and refused 13% of 90,000/s.
+
+**The lead-in misses its limit**, because blocks [grow too slowly](block-limits.md#what-remains) for a step from nothing to 90,000/s.
 
 ## CPU of a busy member
 

@@ -1,7 +1,7 @@
 # Comparison with CometBFT and with the baseline commit
 
-The [last section](#against-the-application-side-mempool) has the current result: 2.5 times at 16 nodes. The sections before it
-measure an older commit against CometBFT's flooding mempool.
+The [last section](#after-the-capacity-work) has the current result: 3.3 times at 16 nodes. The sections before it
+measure older commits, at first against CometBFT's flooding mempool.
 
 ## Problem
 
@@ -181,3 +181,16 @@ therefore used it, with the short timeouts from above. Five nodes, one per regio
 |---|---|---|---|
 | CometBFT | 1.17, 1.08 | 3.70, 2.40 | 43, 24 |
 | Lindqvist | 0.68, 0.68 | 1.16, 1.15 | 38, 30 |
+
+## After the capacity work
+
+The same method, with commit 74273f6, within eight minutes on an otherwise idle machine. **The result is 3.3 times, still a miss.** The ratio of CPU per transfer is 3.4 to 3.7.
+
+| System, in the order run | Offered/s | p50 s | p99 s | CPU µs per transfer and node | Sustained |
+|---|---|---|---|---|---|
+| CometBFT | 21,000 | 1.98 | 2.93 | 37 | yes |
+| Lindqvist | 70,000 | 1.00 | 1.94 | 10.1 | yes; the warm-up refused 120,000 while blocks grew |
+| CometBFT | 24,000 | 3.19 | 4.91 | 34 | no, although all became final |
+
+No higher rate was tried for Lindqvist, whose nodes used 11.3 of the 16 cores. An earlier commit, with admission by queue delay, sustained 65,000/s and refused 0.2% of 70,000/s and 0.9% of 75,000/s.
+Seven times would need about 5.5 µs per transfer, which is less than a node that is no party spends ([capacity](capacity.md)).
