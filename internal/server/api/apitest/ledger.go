@@ -33,6 +33,7 @@ type Ledger struct {
 	blocks  sync.Map // From protocol.Hash to *protocol.Block.
 	group   sync.WaitGroup
 	ctx     context.Context
+	cancel  context.CancelFunc
 
 	queueMutex sync.Mutex
 	queue      []*protocol.Batch
@@ -65,22 +66,25 @@ func NewLedgerWithSecondary(t testing.TB) *Ledger {
 	*members = append(*members, (*members)[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
 	l := newLedger(t, 1, time.Now(), fixture)
 	l.Nodes = append(l.Nodes, l.startNode(0))
+	t.Cleanup(l.stopGoroutines) // It must precede the cleanups of that node.
 	return l
 }
 
 func newLedger(t testing.TB, nodeCount int, startTime time.Time, fixture *protocoltest.Fixture) *Ledger {
 	fixture.Genesis.StartTime = startTime.UTC().Truncate(time.Second)
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &Ledger{t: t, ctx: ctx, fixture: fixture, network: protocol.NewNetwork(fixture.Genesis), received: map[protocol.Hash]bool{}}
+	l := &Ledger{t: t, ctx: ctx, cancel: cancel, fixture: fixture, network: protocol.NewNetwork(fixture.Genesis), received: map[protocol.Hash]bool{}}
 	for member := range protocol.MemberIndex(nodeCount) {
 		l.Nodes = append(l.Nodes, l.startNode(member))
 	}
-	t.Cleanup(func() {
-		cancel()
-		l.group.Wait()
-	})
+	t.Cleanup(l.stopGoroutines)
 	l.executor = ledger.NewExecutor(l.network, l.Nodes[0].store, l.Nodes[0].store.GetHead().Summary)
 	return l
+}
+
+func (l *Ledger) stopGoroutines() {
+	l.cancel()
+	l.group.Wait()
 }
 
 func (l *Ledger) checkError(err error) {
@@ -130,6 +134,8 @@ func (l *Ledger) waitUntil(description string, isDone func() bool) {
 func (l *Ledger) WaitUntilStatus(node *Node, id string, expected client.Status) {
 	l.t.Helper()
 	l.waitUntil("status "+string(expected), func() bool {
+		l.mutex.Lock() // No commit is then complete at only some nodes.
+		defer l.mutex.Unlock()
 		operation, _ := node.Client.GetTransfer(l.ctx, node.Member, id, client.Options{})
 		return operation.Status == expected
 	})
