@@ -23,6 +23,8 @@ type attackRecord struct {
 	// oldNominationCount counts own nominations over three slots below the best block, and lateVoteCount the
 	// notarize votes that go to one signer alone.
 	oldNominationCount, lateVoteCount, historyResponseCount, wrappedCertificateCount uint64
+	// doubleVoteCount counts the messages to other signers with a finalize vote and a skip vote of one view.
+	doubleVoteCount uint64
 }
 
 // runAttack runs ten nodes of which three have fault. For the behaviors that need it, every regular
@@ -60,6 +62,9 @@ func (r *attackRecord) observeHooks(self protocol.MemberIndex, hooks Hooks) Hook
 			if len(envelope.Recipients) == 1 && envelope.Recipients[0] != self && message.Votes[0].Kind == protocol.VoteNotarize {
 				r.lateVoteCount++
 			}
+			if len(envelope.Recipients) > 1 && isDoubleVote(message.Votes) {
+				r.doubleVoteCount++
+			}
 		case *finality.RestartReply:
 			if message.Nonce == (finality.Nonce{}) {
 				r.wrappedCertificateCount++
@@ -80,6 +85,10 @@ func (r *attackRecord) observeHooks(self protocol.MemberIndex, hooks Hooks) Hook
 			})
 		},
 	}
+}
+
+func isDoubleVote(votes []protocol.Vote) bool {
+	return len(votes) == 2 && votes[0].View == votes[1].View && votes[0].Kind == protocol.VoteFinalize && votes[1].Kind == protocol.VoteSkip
 }
 
 // attackEffect is a count that an attack must raise above that of the same run with a control fault.
@@ -103,7 +112,7 @@ var attackEffects = map[string]attackEffect{
 	"full-blocks":          {"", "healthy", func(r attackRecord) int64 { return int64(r.ExecutedOperationCount / 1e6) }},
 	"invalid-blocks":       {"", "healthy", func(r attackRecord) int64 { return int64(r.InvalidBlockCount) }},
 	"silent":               {"", "censor", func(r attackRecord) int64 { return -int64(r.FinalBlockCount / 100) }},
-	"double-vote":          {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
+	"double-vote":          {"", "censor", func(r attackRecord) int64 { return int64(r.doubleVoteCount / 100) }},
 	// With the Byzantine members' votes in, one dissenting honest signer ends a view early instead of at its timeout.
 	"invalid-vote":          {"split views", "silent", func(r attackRecord) int64 { return int64(r.EarlySkipCount) }},
 	"split-nomination":      {"split views", "balance", func(r attackRecord) int64 { return int64(r.DemotionCount) }},
@@ -144,6 +153,21 @@ func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 				t.Errorf("the attack's count is %d, expected more than the %d of %s", actual, baseline, effect.control)
 			}
 		})
+	}
+}
+
+// A signer drops the votes of a final view unverified, and double-vote alone rarely completes a pair before that.
+// With invalid-vote, the first vote of each pair arrives before its view starts.
+func TestTimelyDoubleVotesBecomeEvidence(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	const honestCount = 7
+	for seed := uint64(1); seed <= 6; seed++ {
+		config := newAttackConfig(seed, "wan", "healthy", 10, 10, 10*time.Second)
+		attack := Attack{Members: listFaultyThird(10, 10), Behaviors: []string{"double-vote", "invalid-vote"}, At: faultStart}
+		require.NoError(t, config.SetAttack(attack))
+		maxEvidenceCount := uint64(honestCount * len(attack.Members))
+		require.Greater(t, runOrFail(t, config).EvidenceCount, maxEvidenceCount/2, "seed %d", seed)
 	}
 }
 
