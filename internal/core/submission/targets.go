@@ -75,7 +75,9 @@ func (r *Router) getMessageLimits() usage {
 	}
 	limits := r.getGrownLimits()
 	blockCount := int(r.config.Network.Timing.CountSlots(spreadTime.Milliseconds())) * r.epoch.Parameters.ProducersPerSlot
-	extraShare := getBlockLimits(r.config.Network).scaleLimits(3, 8).SizeBytes * wholeShare / limits.SizeBytes
+	// A message may exceed the mean block by three eighths of the base limit, however far the limits have grown.
+	extraBytes := getBlockLimits(r.config.Network).scaleLimits(3, 8).SizeBytes
+	extraShare := extraBytes * wholeShare / limits.SizeBytes
 	share := max(r.load.meanShare+extraShare, r.newUsage.getShare(limits)/max(1, blockCount))
 	return limits.scaleLimits(share, wholeShare).clampLimits(r.getRoom())
 }
@@ -86,7 +88,7 @@ func (r *Router) getRoom() usage {
 }
 
 // findRoute returns a block of the earliest round from minSlot on that load can still reach, preferring the
-// nearest producer and passing over suspect ones.
+// latest getRandomizedDeadline and passing over suspect producers.
 func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slot, excluded []protocol.MemberIndex) (route, bool) {
 	network := r.config.Network
 	epoch := network.GetCurrentEpoch()
@@ -108,15 +110,16 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 			sendDeadline := startTime.Add(-delay - delay/jitterDivisor - getTransferTime(load.SizeBytes, delay) - margin)
 			candidate := route{target{slot, producer}, sendDeadline}
 			reserved, isReserved := r.reservations[candidate.target]
+			isEligible := isConnected && !r.history.schedule.IsLateProducer(producer) && !slices.Contains(excluded, producer)
+			isDeadlineMissed := now.Sub(sendDeadline) > sendDeadlineTolerance+r.timerDelay
 			switch {
-			case !isConnected, r.history.schedule.IsLateProducer(producer), now.Sub(sendDeadline) > sendDeadlineTolerance+r.timerDelay, slices.Contains(excluded, producer),
-				now.Before(r.history.getState(producer).refusedUntil):
+			case !isEligible, isDeadlineMissed, now.Before(r.history.getState(producer).refusedUntil):
 			case isReserved && !reserved.addLimits(load).isWithin(budget):
 			case r.history.isSuspect(now, producer):
 				if fallback.slot == 0 {
 					fallback = candidate
 				}
-			case best.slot == 0 || r.rateRoute(candidate).After(r.rateRoute(best)):
+			case best.slot == 0 || r.getRandomizedDeadline(candidate).After(r.getRandomizedDeadline(best)):
 				best = candidate
 			}
 		}
@@ -127,10 +130,10 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 	return fallback, fallback.slot != 0
 }
 
-// rateRoute returns the send deadline less a pseudorandom part of the mean block's transfer time. A round waits for
+// getRandomizedDeadline returns the send deadline less a pseudorandom part of the mean block's transfer time. A round waits for
 // its largest block, so once blocks are large, equal sizes matter more than a near producer.
-func (r *Router) rateRoute(rated route) time.Time {
+func (r *Router) getRandomizedDeadline(candidate route) time.Time {
 	meanSizeBytes := getBlockLimits(r.config.Network).scaleLimits(r.load.meanShare, wholeShare).SizeBytes
-	random := rand.New(rand.NewPCG(uint64(rated.slot), uint64(r.config.Self)<<16|uint64(rated.producer)))
-	return rated.sendDeadline.Add(-time.Duration(random.IntN(meanSizeBytes+1)) * blockDelayPerByte)
+	random := rand.New(rand.NewPCG(uint64(candidate.slot), uint64(r.config.Self)<<16|uint64(candidate.producer)))
+	return candidate.sendDeadline.Add(-time.Duration(random.IntN(meanSizeBytes+1)) * blockDelayPerByte)
 }
