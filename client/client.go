@@ -27,7 +27,7 @@ const (
 	initialRetryDelay      = 100 * time.Millisecond
 	maxRetryDelay          = 5 * time.Second
 	maxProblemSizeBytes    = 64 << 10
-	// maxResponseSizeBytes holds the largest bulk answer with every memo byte escaped.
+	// maxResponseSizeBytes holds the largest bulk response with every memo byte escaped.
 	maxResponseSizeBytes = 256 << 20
 	// An HTTP/2 connection that is silent for pingInterval gets a ping, and is replaced unless that is
 	// acknowledged within pingTimeout. Otherwise every retry would reuse a dead connection.
@@ -164,7 +164,7 @@ type request struct {
 	contentType   string // Of body; JSON by default.
 	allowFailover bool
 	coalescer     *coalescer    // Nil unless the request may be merged with others.
-	waitTimeout   time.Duration // How long the node may hold the answer.
+	waitTimeout   time.Duration // How long the node may hold the response.
 }
 
 // verifier reduces the response of an untrusted node to what that node proves, or fails.
@@ -215,7 +215,7 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 	}
 }
 
-// fetchOnce makes one attempt. responseTimeout limits the time until the answer's header.
+// fetchOnce makes one attempt. responseTimeout limits the time until the response's header.
 func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request request, responseTimeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.requestTimeout+request.waitTimeout)
 	defer cancel()
@@ -225,7 +225,7 @@ func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request reque
 	}
 	response, err := c.openResponse(ctx, endpoint, request)
 	if isTimely := stopTimer(); err != nil && !isTimely {
-		return nil, fmt.Errorf("%s did not answer within %s", endpoint.URL, responseTimeout+request.waitTimeout)
+		return nil, fmt.Errorf("%s did not respond within %s", endpoint.URL, responseTimeout+request.waitTimeout)
 	}
 	if err != nil {
 		return nil, err
@@ -233,12 +233,12 @@ func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request reque
 	defer response.Body.Close()
 	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseSizeBytes))
 	if err != nil {
-		return nil, fmt.Errorf("read the answer of %s%s: %w", endpoint.URL, request.path, err)
+		return nil, fmt.Errorf("read the response of %s%s: %w", endpoint.URL, request.path, err)
 	}
 	return body, nil
 }
 
-// openResponse sends one request. An answer other than 2xx becomes a *Problem.
+// openResponse sends one request. A response other than 2xx becomes a *Problem.
 func (c *Client) openResponse(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
 	if c.ownNodes != nil && endpoint == c.endpoints[0] {
 		return c.ownNodes.openResponse(ctx, request)
@@ -270,7 +270,7 @@ func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request req
 	return nil, readProblem(response)
 }
 
-// readProblem also describes answers that are no problem documents, such as a load balancer's.
+// readProblem also describes responses that are no problem documents, such as a load balancer's.
 func readProblem(response *http.Response) *Problem {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemSizeBytes))
 	problem := &Problem{}
@@ -278,7 +278,7 @@ func readProblem(response *http.Response) *Problem {
 		problem = &Problem{
 			Title:       http.StatusText(response.StatusCode),
 			Status:      response.StatusCode,
-			Detail:      fmt.Sprintf("unexpected answer %.200q", bytes.TrimSpace(body)),
+			Detail:      fmt.Sprintf("unexpected response %.200q", bytes.TrimSpace(body)),
 			Code:        CodeUnavailable,
 			IsRetryable: response.StatusCode >= 500 || response.StatusCode == http.StatusTooManyRequests,
 		}
@@ -294,7 +294,7 @@ func readProblem(response *http.Response) *Problem {
 
 func isRetryable(err error) bool {
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
-		// Absence and pending finality are answers, which only a waiting caller asks for again.
+		// Absence and pending finality are valid results, which only a waiting caller asks for again.
 		return problem.IsRetryable && !IsAbsent(problem) && problem.Code != CodeNotFinal
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)

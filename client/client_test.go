@@ -65,7 +65,7 @@ func TestSignedBatchesFailOverAndPayOnce(t *testing.T) {
 	batches := must(signer.SignTransfers(transfers...))
 	assertEqual(t, "batch count", 2, len(batches))
 
-	// The first node accepts the batch and loses the answer, and the second refuses it.
+	// The first node accepts the batch and loses the response, and the second refuses it.
 	losingNode := startServer(t, ledger.Nodes[0], func(_ http.ResponseWriter, request *http.Request) {
 		ledger.Nodes[0].Handler.ServeHTTP(httptest.NewRecorder(), request)
 		panic(http.ErrAbortHandler)
@@ -133,12 +133,12 @@ func TestRefusedItemsAreRetriedAfterRetryAfter(t *testing.T) {
 	assertEqual(t, "Retry-After was honored", true, time.Since(start) >= time.Second)
 }
 
-// An overloaded node answers without waiting.
+// An overloaded node responds without waiting.
 func TestWaitIsPacedIfTheNodeDoesNotWait(t *testing.T) {
 	const pending = `{"id": "a", "status": "pending"}`
 	for name, test := range map[string]struct {
-		answer string
-		call   func(context.Context, *client.Client) (any, error)
+		response string
+		call     func(context.Context, *client.Client) (any, error)
 	}{
 		"transfer": {pending, func(ctx context.Context, node *client.Client) (any, error) {
 			return node.SubmitTransfer(ctx, newTransfer(""), wait)
@@ -153,7 +153,7 @@ func TestWaitIsPacedIfTheNodeDoesNotWait(t *testing.T) {
 		var requestCount atomic.Int32
 		endpoint := startServer(t, &apitest.Node{}, func(writer http.ResponseWriter, _ *http.Request) {
 			requestCount.Add(1)
-			_, _ = io.WriteString(writer, test.answer)
+			_, _ = io.WriteString(writer, test.response)
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		_, err := test.call(ctx, must(client.New(client.Config{Node: endpoint})))

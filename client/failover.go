@@ -7,7 +7,7 @@ import (
 
 const (
 	// failoverResponseTimeout is how long a node may stay silent, beyond the time for which it was asked
-	// to wait, while another node is untried. A paused node accepts connections and never answers.
+	// to wait, while another node is untried. A paused node accepts connections and never responds.
 	failoverResponseTimeout = 2 * time.Second
 	// ownNodeProbeInterval is the least time between readiness checks of the member's own node.
 	ownNodeProbeInterval = 2 * time.Second

@@ -35,7 +35,7 @@ type Proposal struct {
 	Problem                    string          `json:"problem,omitzero" doc:"Why the change does not apply to the current configuration."`
 }
 
-// GovernanceNode says which changes the answering node can follow.
+// GovernanceNode says which changes the responding node can follow.
 type GovernanceNode struct {
 	Member          string   `json:"member"`
 	Secondary       string   `json:"secondary,omitzero" doc:"The name of this node, such as bank/1, if it is a secondary."`

@@ -43,7 +43,7 @@ type Issuer struct {
 	Cap    string `json:"cap"`
 }
 
-// NodeState says whether a node's answers are current.
+// NodeState says whether a node's responses are current.
 type NodeState string
 
 // The node states.
@@ -109,7 +109,7 @@ type Equivocation struct {
 	Detail string `json:"detail" doc:"The slot or view, and the conflicting values."`
 }
 
-// StatusReport is the answer of GET /v1/status.
+// StatusReport is the response of GET /v1/status.
 type StatusReport struct {
 	Member string `json:"member"`
 	NodeStatus
@@ -132,7 +132,7 @@ type Peer struct {
 	LastError       string  `json:"last_error,omitzero"`
 }
 
-// PeerList is the answer of GET /v1/peers.
+// PeerList is the response of GET /v1/peers.
 type PeerList struct {
 	Peers []Peer `json:"peers" nullable:"false"`
 }

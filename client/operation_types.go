@@ -139,7 +139,7 @@ type Operation struct {
 	Timeline *Timeline `json:"timeline,omitzero" doc:"Only in a look-up, at the node that recently accepted the operation."`
 }
 
-// Result is the answer for one item of a bulk request or batch. Exactly one field is not nil.
+// Result is the response for one item of a bulk request or batch. Exactly one field is not nil.
 type Result struct {
 	*Operation
 	Error *Problem `json:"error,omitzero"`

@@ -18,7 +18,7 @@ const (
 	// failoverWaitTimeout is shorter, so that a node which accepts a batch and withholds it delays
 	// the batch by less than members expect a payment to take.
 	failoverWaitTimeout = 6 * time.Second
-	// minWaitInterval separates the requests of one wait, since an overloaded node answers at once.
+	// minWaitInterval separates the requests of one wait, since an overloaded node responds at once.
 	minWaitInterval = time.Second
 )
 
@@ -30,7 +30,7 @@ type Options struct {
 	Wait bool
 	// SkipDecisions makes Wait also end at StatusReserved.
 	SkipDecisions bool
-	// OmitMemos leaves memos out of the answer.
+	// OmitMemos leaves memos out of the response.
 	OmitMemos bool
 	// Position selects the entry of a receipt if its ID has several. The default is the latest.
 	Position *uint64

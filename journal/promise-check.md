@@ -232,8 +232,8 @@ Every test function of the release was compared by name with its successor, whic
 | `TestTieBreakWindowsFollowFastSplitViews` sets `BypassesVoteLimits` | Yes: the release's simulator had no signature allowance either. It now also runs with the allowance, which a real node has. |
 | `TestSignedBatchesFailOverAndPayOnce` | **No.** Balances no longer fail over, by design. But the altered signature went to a client without failover nodes, so the test no longer showed that the own node's permanent error is returned. Restored. |
 | `TestRandomFaultsKeepPromises` and two others run 4 to 40 seeds, and eight simulations need the full tier | Only in CI, which runs the former 12 to 300 seeds and all of them. A plain `go test` is weaker. |
-| `TestLyingSignerIsReplaced` has one honest attester | Yes. The Byzantine signer gets a larger share of the chunks, and the assertions are equal. |
-| `TestNodeStartsFromASnapshotUnderLoadWhileAPeerLies` waits until the peers have pruned the gap | Yes. A gap that can be filled no longer lasts, and the assertions on the remaining one are equal. |
+| `TestByzantineSignerIsReplaced` has one honest attester | Yes. The Byzantine signer gets a larger share of the chunks, and the assertions are equal. |
+| `TestNodeStartsFromASnapshotUnderLoadBesideAByzantinePeer` waits until the peers have pruned the gap | Yes. A gap that can be filled no longer lasts, and the assertions on the remaining one are equal. |
 | `TestAdmittedMemberStartsFromASnapshotOfALaterEpoch`, `TestCorruptFileStopsTheNodeAndItsRecoveryStepWorks`, `TestCorruptionIsNeverServed` | Stricter: a whole statement instead of a 410, a rebuilt index instead of an exit, and one exemption fewer. |
 | `TestLogIsTruncatedOnlyBehindPendingOperations` stops cleanly instead of losing power | Yes. A power loss could undo the wrong deletion that it looks for. It also restarts once more. |
 | `TestSlotClockConvergesWithinItsBoundAndNeverRunsBackward` was deleted with its clock; `TestSampleFilterIgnoresQueueingAndFollowsRouteChanges` has another offset | The bound that it tested no longer exists. The new clock has its own tests of steps and wrong starts. |

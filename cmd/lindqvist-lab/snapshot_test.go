@@ -58,7 +58,7 @@ func requireReceipt(t *testing.T, node *client.Client, transfer client.Operation
 	}
 }
 
-// requireExplicitGap checks the answers of member-003's node about the range that a snapshot skipped.
+// requireExplicitGap checks the responses of member-003's node about the range that a snapshot skipped.
 func requireExplicitGap(t *testing.T, node *client.Client, gap client.HistoryGap) {
 	t.Helper()
 	ctx, query := t.Context(), client.StatementQuery{Member: "member-003", Account: "usd"}
@@ -107,14 +107,14 @@ func waitForLastingGap(t *testing.T, cluster *labnet.Cluster) client.HistoryGap 
 	return waitForStatus(t, joiner, "the remaining gap", hasGap).History.MemberGaps[0]
 }
 
-func TestNodeStartsFromASnapshotUnderLoadWhileAPeerLies(t *testing.T) {
+func TestNodeStartsFromASnapshotUnderLoadBesideAByzantinePeer(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
 	timing := protocol.GetDefaultTiming()
 	timing.SlotMs, timing.MergeDepthMs, timing.EpochGraceMs = 125, 2500, 2500
 	cluster, err := labnet.Start(t.Context(), labnet.Spec{
 		NodeCount: 4, Timing: &timing, Retention: snapshot.GetMinRetention(timing), MaxReplayEntryCount: 1,
-		Faults: []labnet.Fault{{Action: labnet.ActionLie, Members: []int{2}, Behaviors: []string{"false-history"}}},
+		Faults: []labnet.Fault{{Action: labnet.ActionByzantine, Members: []int{2}, Behaviors: []string{"false-history"}}},
 	})
 	devnettest.RequireNoError(t, err)
 	defer func() { devnettest.RequireNoError(t, errors.Join(cluster.CheckNodes(), cluster.Stop())) }()

@@ -59,8 +59,8 @@ func (l *transferLoad) waitForProgress(t *testing.T) {
 	devnettest.WaitUntil(t, "more final transfers", func() bool { return l.finalCount.Load() >= expectedCount })
 }
 
-// requireSameAnswers stops the load, and requires that a repeat of each transfer has its first position.
-func (l *transferLoad) requireSameAnswers(ctx context.Context, t *testing.T, debtor *client.Client) {
+// requireSameResponses stops the load, and requires that a repeat of each transfer has its first position.
+func (l *transferLoad) requireSameResponses(ctx context.Context, t *testing.T, debtor *client.Client) {
 	t.Helper()
 	l.isStopping.Store(true)
 	devnettest.RequireNoError(t, l.group.Wait())
@@ -120,7 +120,7 @@ func TestRestoredSignerRepeatsNoVoteBlockOrPayment(t *testing.T) {
 	})
 	signalAndWait(t, nodes[3], syscall.SIGKILL)
 	load.waitForProgress(t)
-	load.requireSameAnswers(ctx, t, debtor)
+	load.requireSameResponses(ctx, t, debtor)
 
 	last := devnettest.SendTransfer(t, debtor, "member-001")
 	expectedCount := uint64(load.finalCount.Load() + 1)

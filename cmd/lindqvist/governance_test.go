@@ -111,10 +111,10 @@ func admitCandidate(t *testing.T, operators []*operator) {
 }
 
 func requireCleanRun(t *testing.T, report *bench.Report) {
-	if report.HasViolation() || len(report.NotAccepted) > 0 || report.Latency.InfiniteCount > 0 || report.History.AnswerCount == 0 {
+	if report.HasViolation() || len(report.NotAccepted) > 0 || report.Latency.InfiniteCount > 0 || report.History.ResponseCount == 0 {
 		var text bytes.Buffer
 		devnettest.RequireNoError(t, report.WriteText(&text))
-		t.Fatalf("expected a terminal answer to every transfer and no violation:\n%s", &text)
+		t.Fatalf("expected a terminal response to every transfer and no violation:\n%s", &text)
 	}
 	t.Logf("%d transfers, latency %+v", report.RequestCount, report.Latency)
 }
@@ -176,7 +176,7 @@ func activateUnknownVersion(t *testing.T, members []*operator) {
 		o.runGovernance(0, "ready --force "+hash)
 	}
 	members[1].runGovernance(0, "vote --force "+hash)
-	members[2].runScript(0, `lindqvist governance vote --key "$KEY" --force `+hash+" || true") // The node may halt before it answers.
+	members[2].runScript(0, `lindqvist governance vote --key "$KEY" --force `+hash+" || true") // The node may halt before it responds.
 	halted := members[2]
 	halted.process.WaitForOutput(t, "epoch 11 activates protocol version 3, but this build implements version 2")
 	halted.process.WaitForExit(t)

@@ -91,7 +91,7 @@ func (m *measuredLedger) measureRequest(b *testing.B, name, path string) {
 		request.Header.Set("Authorization", "Bearer "+m.nodes[0].APIToken)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil || response.StatusCode != http.StatusOK {
-			b.Fatalf("%s: answer %v, error %v", request.URL, response, err)
+			b.Fatalf("%s: response %v, error %v", request.URL, response, err)
 		}
 		defer response.Body.Close()
 		must(io.Copy(io.Discard, response.Body))

@@ -17,7 +17,7 @@ const (
 	certificatesPerSecond = 16
 	minBatchesPerSecond   = 500
 	signatureBurst        = 4 * time.Second
-	// maxExpectedResponses bounds the credit that unanswered requests leave with a peer.
+	// maxExpectedResponses bounds the credit that pending requests leave with a peer.
 	maxExpectedResponses = 512
 )
 

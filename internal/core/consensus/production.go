@@ -38,7 +38,7 @@ type productionState struct {
 }
 
 // DelegateProduction offers each block to delegate before it is signed. If delegate returns true, the
-// Core makes no block for that slot. Only the lab's lying nodes call it.
+// Core makes no block for that slot. Only the lab's Byzantine nodes call it.
 func (c *Core) DelegateProduction(delegate func(header protocol.Header, batches []*protocol.Batch) bool) {
 	c.production.delegate = delegate
 }

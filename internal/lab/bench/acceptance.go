@@ -89,7 +89,7 @@ func (d *driver) addAcceptanceFigures(report *Report) {
 		}
 	}
 	var decided, direct histogram
-	for index := range uint32(len(d.answerTimes)) {
+	for index := range uint32(len(d.responseTimes)) {
 		switch request := d.getRequest(index); {
 		case request.Number != index || request.ScheduledAt < d.scenario.leadIn || d.isLeftUndecided(request):
 		case isTimedOut[index]:

@@ -22,7 +22,7 @@ import (
 // transfer is a node's description of a transfer, in the workload's terms.
 type transfer struct {
 	workload.Content
-	history.Answer
+	history.Response
 	number uint32
 }
 
@@ -55,7 +55,7 @@ func decodeTransfer(load *workload.Workload, operation *client.Operation) (decod
 	}
 	decoded.CreditAccount, errs[3] = load.ParseAccount(operation.CreditAccount)
 	decoded.Amount, errs[4] = workload.ParseAmount(operation.Amount)
-	decoded.Answer, errs[5] = decodeAnswer(operation, history.Link(link))
+	decoded.Response, errs[5] = decodeState(operation, history.Link(link))
 	if operation.Currency != workload.GetCurrency(decoded.CreditAccount) {
 		errs[6] = fmt.Errorf("currency %q is not that of the credit account", operation.Currency)
 	}
@@ -69,7 +69,7 @@ func decodeTransfer(load *workload.Workload, operation *client.Operation) (decod
 func decodeResponse(load *workload.Workload, operation *client.Operation) (transfer, error) {
 	decoded, err := decodeTransfer(load, operation)
 	if operation.Status == client.StatusReserved {
-		decoded.Answer = history.Answer{Status: history.StatusAcknowledged}
+		decoded.Response = history.Response{Status: history.StatusAcknowledged}
 	}
 	return decoded, err
 }
@@ -92,28 +92,28 @@ var (
 	}
 )
 
-func decodeAnswer(operation *client.Operation, link history.Link) (history.Answer, error) {
-	answer := history.Answer{Status: history.StatusCommitted, Link: link}
+func decodeState(operation *client.Operation, link history.Link) (history.Response, error) {
+	response := history.Response{Status: history.StatusCommitted, Link: link}
 	result := statusAndReason{operation.Status, operation.Reason}
 	switch {
 	case operation.Status == client.StatusPending || operation.Status == client.StatusTentative:
-		return history.Answer{Status: history.StatusAcknowledged}, nil
+		return history.Response{Status: history.StatusAcknowledged}, nil
 	case operation.Status == client.StatusExpired:
-		return history.Answer{Status: history.StatusExpired}, nil
+		return history.Response{Status: history.StatusExpired}, nil
 	case operation.DecisionPosition != nil && decisionsByResult[result] != history.LinkNone:
-		answer.Outcome, answer.Link = history.OutcomeReserved, decisionsByResult[result]
+		response.Outcome, response.Link = history.OutcomeReserved, decisionsByResult[result]
 	case operation.Status == client.StatusFinal && operation.Reason == appliedReasons[link]:
-		answer.Outcome = history.OutcomeApplied
+		response.Outcome = history.OutcomeApplied
 	case outcomesByResult[result] != 0:
-		answer.Outcome = outcomesByResult[result]
+		response.Outcome = outcomesByResult[result]
 	default:
-		return answer, fmt.Errorf("status %q with reason %q is impossible for this workload", operation.Status, operation.Reason)
+		return response, fmt.Errorf("status %q with reason %q is impossible for this workload", operation.Status, operation.Reason)
 	}
 	if operation.Position == nil || *operation.Position > math.MaxUint32 {
-		return answer, fmt.Errorf("status %q comes without a possible position", operation.Status)
+		return response, fmt.Errorf("status %q comes without a possible position", operation.Status)
 	}
-	answer.Position = uint32(*operation.Position)
-	return answer, nil
+	response.Position = uint32(*operation.Position)
+	return response, nil
 }
 
 // decodeEntry converts a ledger entry. One that the workload cannot have caused is a violation, and
@@ -133,7 +133,7 @@ func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
 	case err != nil:
 		record.AddViolation(history.RuleUnsentTransfer, "position %d: %v", result.Position, err)
 	case decoded.Outcome != result.Outcome:
-		record.AddViolation(history.RuleWrongAnswer, "position %d has status %s and outcome byte %d", result.Position, entry.Status, entry.Outcome)
+		record.AddViolation(history.RuleWrongResponse, "position %d has status %s and outcome byte %d", result.Position, entry.Status, entry.Outcome)
 	default:
 		result.Number, result.Content, result.Link = decoded.number, decoded.Content, decoded.Link
 	}

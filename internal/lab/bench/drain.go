@@ -40,8 +40,8 @@ type ending struct {
 // transfers are not terminal.
 func (r *run) resolveAcknowledged(ctx context.Context) (unresolvedCount int) {
 	var indexes []uint32
-	for index, answer := range r.record.Answers {
-		if answer.Status == history.StatusAcknowledged {
+	for index, response := range r.record.Responses {
+		if response.Status == history.StatusAcknowledged {
 			indexes = append(indexes, uint32(index))
 		}
 	}
@@ -63,8 +63,8 @@ func (r *run) resolveAcknowledged(ctx context.Context) (unresolvedCount int) {
 		})
 	}
 	_ = lookups.Wait() // No look-up returns an error.
-	for _, answer := range r.record.Answers {
-		if answer.Status == history.StatusUnknown {
+	for _, response := range r.record.Responses {
+		if response.Status == history.StatusUnknown {
 			unresolvedCount++
 		}
 	}
@@ -83,10 +83,10 @@ func (r *run) lookUpTransfer(ctx context.Context, index uint32) (isExcused bool)
 	if isMissing && !slices.Contains(r.wipedMembers, target.index) {
 		return false
 	}
-	r.record.Answers[index].Status = history.StatusUnknown
+	r.record.Responses[index].Status = history.StatusUnknown
 	if decoded, err := decodeResponse(r.record.Workload, &operation); err == nil && decoded.Status != history.StatusAcknowledged {
-		if r.record.Answers[index], r.answerTimes[index] = decoded.Answer, r.getTimestamp(); decoded.Content != request.Content {
-			r.record.Answers[index] = history.Answer{Status: history.StatusConflict}
+		if r.record.Responses[index], r.responseTimes[index] = decoded.Response, r.getTimestamp(); decoded.Content != request.Content {
+			r.record.Responses[index] = history.Response{Status: history.StatusConflict}
 		}
 	}
 	return isMissing
@@ -134,15 +134,15 @@ func (r *run) visitSenders(visit func(*node)) {
 	group.Wait()
 }
 
-// waitForEvents waits until the senders have had an event for each transfer that was answered as
+// waitForEvents waits until the senders have had an event for each transfer that was reported as
 // final, as debtor and as creditor. It returns how many senders lack one.
 func (r *run) waitForEvents(ctx context.Context) (silentStreamCount int) {
 	r.waitUntil(ctx, func() bool {
 		isSilent := make([]bool, len(r.nodes))
-		for index, answer := range r.record.Answers {
-			if request := r.getRequest(uint32(index)); answer.IsPaid() {
-				isSilent[request.Debtor] = isSilent[request.Debtor] || (r.debtorEventTimes[request.Number].Load() == 0 && !r.record.IsInEventGap(request.Debtor, answer.Position))
-				isSilent[request.Creditor] = isSilent[request.Creditor] || (r.creditorEventTimes[request.Number].Load() == 0 && !r.record.IsInEventGap(request.Creditor, answer.Position))
+		for index, response := range r.record.Responses {
+			if request := r.getRequest(uint32(index)); response.IsPaid() {
+				isSilent[request.Debtor] = isSilent[request.Debtor] || (r.debtorEventTimes[request.Number].Load() == 0 && !r.record.IsInEventGap(request.Debtor, response.Position))
+				isSilent[request.Creditor] = isSilent[request.Creditor] || (r.creditorEventTimes[request.Number].Load() == 0 && !r.record.IsInEventGap(request.Creditor, response.Position))
 			}
 		}
 		silentStreamCount = len(slices.DeleteFunc(slices.Clone(r.senders), func(member int) bool { return !isSilent[member] }))

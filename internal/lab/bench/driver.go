@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// waitTimeout is how long a node may hold an answer. The event stream gives later outcomes.
+	// waitTimeout is how long a node may hold a response. The event stream gives later outcomes.
 	waitTimeout = 15 * time.Second
 	// noWaitInterval makes every twentieth request skip the wait, so that acknowledgments are tested.
 	noWaitInterval = 20
@@ -38,7 +38,7 @@ const (
 	causeDriverOverload = "driver_overloaded"
 )
 
-// driver submits the workload and records the answers.
+// driver submits the workload and records the responses.
 type driver struct {
 	*run
 	signers []*client.Signer // By member; nil if nodes sign.
@@ -156,12 +156,12 @@ func (d *driver) submitTransfers(ctx context.Context, indexes []uint32, shouldWa
 		results, isSent, err := d.postTransfers(ctx, target, indexes, shouldWait)
 		problem, isProblem := errors.AsType[*client.Problem](err)
 		for itemIndex, index := range indexes {
-			switch answer := &d.record.Answers[index]; {
+			switch response := &d.record.Responses[index]; {
 			case isProblem:
 				d.recordProblem(index, problem)
 			case err != nil && isSent:
-				answer.Status = history.StatusUnknown
-			case err != nil && answer.Status == history.StatusNotSent:
+				response.Status = history.StatusUnknown
+			case err != nil && response.Status == history.StatusNotSent:
 				d.countFailures(causeUnreachable, 1)
 			case err == nil && results[itemIndex].Error != nil:
 				d.recordProblem(index, results[itemIndex].Error)
@@ -169,7 +169,7 @@ func (d *driver) submitTransfers(ctx context.Context, indexes []uint32, shouldWa
 				d.recordOperation(index, results[itemIndex].Operation)
 			}
 		}
-		indexes = slices.DeleteFunc(indexes, func(index uint32) bool { return d.record.Answers[index].Status != history.StatusUnknown })
+		indexes = slices.DeleteFunc(indexes, func(index uint32) bool { return d.record.Responses[index].Status != history.StatusUnknown })
 		for isReachable := false; !isReachable; isReachable = target.isReachable.Load() {
 			if len(indexes) == 0 || !sleepFor(ctx, delay+rand.N(delay)) {
 				return
@@ -182,7 +182,7 @@ func (d *driver) submitTransfers(ctx context.Context, indexes []uint32, shouldWa
 func (d *driver) postTransfers(ctx context.Context, target *node, indexes []uint32, shouldWait bool) (_ []client.Result, isSent bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout+queryTimeout)
 	defer cancel()
-	load, query, answer := d.record.Workload, "?omit_memos=true", client.Results{}
+	load, query, response := d.record.Workload, "?omit_memos=true", client.Results{}
 	if shouldWait {
 		query += "&wait=final&timeout=" + waitTimeout.String()
 	}
@@ -191,30 +191,30 @@ func (d *driver) postTransfers(ctx context.Context, target *node, indexes []uint
 		results, err := d.submitWithFailover(ctx, target, indexes)
 		return results, true, err
 	case d.signers != nil:
-		isSent, err = target.postJSON(ctx, "/v1/batches"+query, d.signTransfer(&load.Requests[indexes[0]]), &answer)
+		isSent, err = target.postJSON(ctx, "/v1/batches"+query, d.signTransfer(&load.Requests[indexes[0]]), &response)
 	case len(indexes) == 1 && d.options.SubmitMode == "client":
 		var operation client.Operation
 		operation, err = target.SubmitTransfer(ctx, buildTransferRequest(load, &load.Requests[indexes[0]]), client.Options{Wait: shouldWait, OmitMemos: true})
-		answer.Results, isSent = []client.Result{{Operation: &operation}}, true
+		response.Results, isSent = []client.Result{{Operation: &operation}}, true
 		if operation.Status != "" { // The node acknowledged the transfer before the wait failed.
 			err = nil
 		}
 	case len(indexes) == 1:
-		answer.Results = []client.Result{{Operation: &client.Operation{}}}
-		isSent, err = target.postJSON(ctx, "/v1/transfers"+query, buildTransferRequest(load, &load.Requests[indexes[0]]), answer.Results[0].Operation)
+		response.Results = []client.Result{{Operation: &client.Operation{}}}
+		isSent, err = target.postJSON(ctx, "/v1/transfers"+query, buildTransferRequest(load, &load.Requests[indexes[0]]), response.Results[0].Operation)
 	default:
 		bulk := client.BulkRequest{Transfers: make([]client.TransferRequest, len(indexes))}
 		for itemIndex, index := range indexes {
 			bulk.Transfers[itemIndex] = buildTransferRequest(load, &load.Requests[index])
 		}
-		isSent, err = target.postJSON(ctx, "/v1/transfers/bulk"+query, bulk, &answer)
+		isSent, err = target.postJSON(ctx, "/v1/transfers/bulk"+query, bulk, &response)
 	}
 	isEmpty := func(result client.Result) bool { return result.Operation == nil && result.Error == nil }
-	if err == nil && (len(answer.Results) != len(indexes) || slices.ContainsFunc(answer.Results, isEmpty)) {
-		err = fmt.Errorf("node %d answered %d transfers with %d results, or with an empty one", target.index, len(indexes), len(answer.Results))
-		d.record.AddViolation(history.RuleWrongAnswer, "%v", err)
+	if err == nil && (len(response.Results) != len(indexes) || slices.ContainsFunc(response.Results, isEmpty)) {
+		err = fmt.Errorf("node %d responded to %d transfers with %d results, or with an empty one", target.index, len(indexes), len(response.Results))
+		d.record.AddViolation(history.RuleWrongResponse, "%v", err)
 	}
-	return answer.Results, isSent, err
+	return response.Results, isSent, err
 }
 
 func (d *driver) signTransfer(request *workload.Request) client.SignedBatch {
@@ -229,19 +229,19 @@ func (d *driver) signTransfer(request *workload.Request) client.SignedBatch {
 	return batches[0]
 }
 
-// recordProblem records an error answer. It says nothing about an earlier attempt, so it resolves an
+// recordProblem records an error response. It says nothing about an earlier attempt, so it resolves an
 // unknown fate only if it is a conflict.
 func (d *driver) recordProblem(index uint32, problem *client.Problem) {
-	switch answer := &d.record.Answers[index]; {
+	switch response := &d.record.Responses[index]; {
 	case problem.Code == client.CodeIDConflict:
-		answer.Status, d.answerTimes[index] = history.StatusConflict, d.getTimestamp()
+		response.Status, d.responseTimes[index] = history.StatusConflict, d.getTimestamp()
 	case problem.Position != nil:
-		answer.Status = history.StatusAcknowledged // The ID is consumed, and the node lacks its entry.
+		response.Status = history.StatusAcknowledged // The ID is consumed, and the node lacks its entry.
 		d.recordPrunedTransfer(index, problem)
 	case problem.Code == client.CodeInternalError || problem.Code == client.CodeUnavailable:
-		answer.Status = history.StatusUnknown // The node may have stopped after its disk write.
-	case answer.Status != history.StatusUnknown:
-		answer.Status = history.StatusRefused
+		response.Status = history.StatusUnknown // The node may have stopped after its disk write.
+	case response.Status != history.StatusUnknown:
+		response.Status = history.StatusRefused
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		if d.failureCounts[problem.Code]++; !problem.IsRetryable {
@@ -254,11 +254,11 @@ func (d *driver) recordOperation(index uint32, operation *client.Operation) {
 	request := &d.record.Workload.Requests[index]
 	decoded, err := decodeResponse(d.record.Workload, operation)
 	if err != nil || decoded.number != request.Number || decoded.Content != request.Content {
-		d.record.AddViolation(history.RuleWrongAnswer, "request %d with %+v was answered with %+v (%v)", index, request.Content, *operation, err)
-		decoded.Answer = history.Answer{Status: history.StatusAcknowledged}
+		d.record.AddViolation(history.RuleWrongResponse, "request %d with %+v has the response %+v (%v)", index, request.Content, *operation, err)
+		decoded.Response = history.Response{Status: history.StatusAcknowledged}
 	}
-	if d.record.Answers[index] = decoded.Answer; decoded.Status != history.StatusAcknowledged {
-		d.answerTimes[index] = d.getTimestamp()
+	if d.record.Responses[index] = decoded.Response; decoded.Status != history.StatusAcknowledged {
+		d.responseTimes[index] = d.getTimestamp()
 	}
 }
 

@@ -58,12 +58,12 @@ func (c *fakeCluster) newHandler(member string) http.Handler {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			answer := respond(request)
-			if result, isResult := answer.(client.Result); isResult && result.Error != nil {
+			response := respond(request)
+			if result, isResult := response.(client.Result); isResult && result.Error != nil {
 				writer.WriteHeader(result.Error.Status)
-				answer = result.Error
+				response = result.Error
 			}
-			_ = json.MarshalWrite(writer, answer)
+			_ = json.MarshalWrite(writer, response)
 		})
 	}
 	handle("POST /v1/transfers", func(request *http.Request) any {
@@ -72,12 +72,12 @@ func (c *fakeCluster) newHandler(member string) http.Handler {
 		return c.submitTransfer(member, transfer, request.URL.Query().Has("wait"))
 	})
 	handle("POST /v1/transfers/bulk", func(request *http.Request) any {
-		bulk, answer := client.BulkRequest{}, client.Results{}
+		bulk, response := client.BulkRequest{}, client.Results{}
 		_ = json.UnmarshalRead(request.Body, &bulk)
 		for _, transfer := range bulk.Transfers {
-			answer.Results = append(answer.Results, c.submitTransfer(member, transfer, request.URL.Query().Has("wait")))
+			response.Results = append(response.Results, c.submitTransfer(member, transfer, request.URL.Query().Has("wait")))
 		}
-		return answer
+		return response
 	})
 	handle("GET /v1/transfers/{debtor}/{id}", func(*http.Request) any { return newFailure(http.StatusNotFound, client.CodeNotFound) })
 	handle("GET /v1/status", func(*http.Request) any {

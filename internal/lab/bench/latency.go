@@ -26,8 +26,8 @@ type latencies struct {
 	byPhase        []phaseLatencies
 	byMember       []histogram
 	series         []histogram
-	terminalCounts []int // By the series interval of the answer.
-	// mainTerminalCount counts the terminal answers during the main phase.
+	terminalCounts []int // By the series interval of the response.
+	// mainTerminalCount counts the terminal responses during the main phase.
 	mainTerminalCount int
 	// afterRepair is a series that starts when the last outage ends.
 	afterRepair []histogram
@@ -58,20 +58,20 @@ func getLatency(request *workload.Request, endTime timestamp) time.Duration {
 
 // getEndTime returns when the debtor learned the terminal status of a request.
 func (r *run) getEndTime(index uint32) timestamp {
-	if r.record.Answers[index].Status == history.StatusAcknowledged {
+	if r.record.Responses[index].Status == history.StatusAcknowledged {
 		return timestamp(r.debtorEventTimes[index].Load())
 	}
-	return r.answerTimes[index]
+	return r.responseTimes[index]
 }
 
-// measureLatencies covers the first request with each ID. Repeats are answered at once, and would only
+// measureLatencies covers the first request with each ID. Repeats get their response at once, and would only
 // improve the figures.
 func (r *run) measureLatencies() *latencies {
 	l := &latencies{phases: r.buildPhases(r.loadDuration), byMember: make([]histogram, len(r.nodes)), payrollFiles: map[time.Duration]time.Duration{}}
 	l.byPhase = make([]phaseLatencies, len(l.phases))
 	unhealthy, repairTime, isApplied, phaseIndex := r.findUnhealthyIntervals(), r.findLastRepair().end, r.findAppliedNumbers(), 0
-	for index := range uint32(len(r.answerTimes)) {
-		request, status := r.getRequest(index), r.record.Answers[index].Status
+	for index := range uint32(len(r.responseTimes)) {
+		request, status := r.getRequest(index), r.record.Responses[index].Status
 		if request.Number != index || request.Kind == workload.KindGreedy || r.isLeftUndecided(request) || (status == history.StatusRefused && r.scenario.allowsRefusals) {
 			continue
 		}
@@ -122,9 +122,9 @@ func (r *run) measureLatencies() *latencies {
 }
 
 func (r *run) findAppliedNumbers() []bool {
-	isApplied := make([]bool, len(r.answerTimes))
-	for index, answer := range r.record.Answers {
-		isApplied[index] = answer.IsPaid()
+	isApplied := make([]bool, len(r.responseTimes))
+	for index, response := range r.record.Responses {
+		isApplied[index] = response.IsPaid()
 	}
 	for _, events := range r.record.Events {
 		for _, event := range events {
@@ -134,7 +134,7 @@ func (r *run) findAppliedNumbers() []bool {
 	return isApplied
 }
 
-// findUnhealthyIntervals extends each outage by its onset and by the node's catch-up. A lying node is
+// findUnhealthyIntervals extends each outage by its onset and by the node's catch-up. A Byzantine node is
 // not observed, so it is unhealthy throughout, as is a member that the scenario excludes.
 func (r *run) findUnhealthyIntervals() [][]outage {
 	intervals := make([][]outage, len(r.nodes))
@@ -143,7 +143,7 @@ func (r *run) findUnhealthyIntervals() [][]outage {
 			intervals[member] = append(intervals[member], outage{o.start - onsetDuration, r.nodes[member].findCatchUpTime(o)})
 		}
 	}
-	for _, member := range slices.Concat(r.lyingMembers, r.excludedMembers) {
+	for _, member := range slices.Concat(r.byzantineMembers, r.excludedMembers) {
 		intervals[member] = []outage{{0, never}}
 	}
 	return intervals
@@ -204,7 +204,7 @@ func (r *run) measureRecovery(l *latencies) *Recovery {
 		resumeTime := n.findFirstStatus(last, func(sample statusSample) bool { return sample.checkpointAt > last.start+statusInterval })
 		recovery.FinalityResume = min(recovery.FinalityResume, getSecondsBetween(last.end, resumeTime))
 		for _, o := range r.outages[member] {
-			if o.end != never && !slices.Contains(r.lyingMembers, member) {
+			if o.end != never && !slices.Contains(r.byzantineMembers, member) {
 				recovery.CatchUp = max(recovery.CatchUp, getSecondsBetween(o.end, n.findCatchUpTime(o)))
 			}
 		}

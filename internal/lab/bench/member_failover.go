@@ -86,10 +86,10 @@ func (d *driver) submitWithFailover(ctx context.Context, target *node, indexes [
 func (d *driver) addFailoverFigures(report *Report) {
 	var slowestPayment, slowestCredit time.Duration
 	isApplied := d.findAppliedNumbers()
-	for index := range uint32(len(d.answerTimes)) {
+	for index := range uint32(len(d.responseTimes)) {
 		request := d.getRequest(index)
 		if request.Debtor == largestMember {
-			slowestPayment = max(slowestPayment, getLatency(request, d.answerTimes[index]))
+			slowestPayment = max(slowestPayment, getLatency(request, d.responseTimes[index]))
 		}
 		if request.Creditor == largestMember && request.Number == index && isApplied[index] {
 			slowestCredit = max(slowestCredit, getLatency(request, timestamp(d.creditorEventTimes[index].Load())))

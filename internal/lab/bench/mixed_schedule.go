@@ -97,7 +97,7 @@ func buildMixedSchedule(spec labnet.Spec, start, end time.Duration) (faults []la
 		addOutage(141, labnet.ActionRestoreBackup, secondSecondaries)
 	}
 	if spec.SignerCount >= minByzantineSignerCount {
-		addFault(2, labnet.Fault{Action: labnet.ActionLie, Members: listMemberRange(3*size, size), Behaviors: []string{"mixed"}})
+		addFault(2, labnet.Fault{Action: labnet.ActionByzantine, Members: listMemberRange(3*size, size), Behaviors: []string{"mixed"}})
 	}
 	slices.SortStableFunc(faults, func(a, b labnet.Fault) int { return cmp.Compare(a.AtSeconds, b.AtSeconds) })
 	return faults

@@ -86,7 +86,7 @@ func (n *node) openResponse(ctx context.Context, method, path string, body io.Re
 
 var responseBuffers = sync.Pool{New: func() any { return &bytes.Buffer{} }}
 
-// postJSON makes one attempt and decodes a successful answer into result. An answer with an error
+// postJSON makes one attempt and decodes a successful response into result. A response with an error
 // status is a *client.Problem. If isSent is false, the node cannot have received the request.
 func (n *node) postJSON(ctx context.Context, path string, body, result any) (isSent bool, _ error) {
 	encoded, err := json.Marshal(body)

@@ -22,7 +22,7 @@ const (
 	eventReconnectionWait = 250 * time.Millisecond
 )
 
-// statusSample is one answer of /v1/status. Its times are relative to the start of the load.
+// statusSample is one response of /v1/status. Its times are relative to the start of the load.
 type statusSample struct {
 	receivedAt, checkpointAt time.Duration
 	ledgerSize               uint64
@@ -37,7 +37,7 @@ func (r *run) followEvents(ctx context.Context, n *node) {
 				cursor = event.Cursor
 				r.recordEvent(ctx, n, &event)
 			} else if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.AvailableFrom != nil {
-				diskLossAt, isExplained := r.checkPrunedAnswer(n, problem)
+				diskLossAt, isExplained := r.checkPrunedResponse(n, problem)
 				if !isExplained {
 					return
 				}
@@ -68,7 +68,7 @@ func (r *run) recordEvent(ctx context.Context, n *node, event *client.Event) {
 	if (isTransfer && decoded.Content != request.Content && !request.IsRepeated) || ((isTransfer || isDecision) && operation.Memo != load.GetMemo(request)) {
 		r.record.AddViolation(history.RuleWrongEvent, "member %d has an event for %s with other fields or another memo than were sent", member, operation.ID)
 	}
-	r.record.Events[member] = append(r.record.Events[member], history.Event{Answer: decoded.Answer, Number: decoded.number})
+	r.record.Events[member] = append(r.record.Events[member], history.Event{Response: decoded.Response, Number: decoded.number})
 	if r.record.HasPolicies {
 		r.sendFollowUp(ctx, n, event, decoded)
 	}
@@ -88,14 +88,14 @@ func (r *run) sampleNode(ctx context.Context, n *node) {
 	delay := statusInterval * time.Duration(n.index) / time.Duration(len(r.nodes))
 	for round := n.index; sleepFor(ctx, delay); round++ {
 		delay = statusInterval
-		if status, isAnswered := r.sampleStatus(ctx, n); isAnswered && round%inspectionPeriod == 0 {
+		if status, hasResponse := r.sampleStatus(ctx, n); hasResponse && round%inspectionPeriod == 0 {
 			n.scrapeMetrics(ctx, r.getElapsed())
 			r.sampleState(ctx, n, status.ledgerSize)
 		}
 	}
 }
 
-func (r *run) sampleStatus(ctx context.Context, n *node) (sample statusSample, isAnswered bool) {
+func (r *run) sampleStatus(ctx context.Context, n *node) (sample statusSample, hasResponse bool) {
 	status, err := n.GetStatus(ctx)
 	n.isReady.Store(status.State == client.NodeReady)
 	if n.isReachable.Store(err == nil); err != nil {
@@ -146,10 +146,10 @@ func (r *run) sampleState(ctx context.Context, n *node, ledgerSize uint64) {
 }
 
 func (r *run) sampleBalance(ctx context.Context, n *node, member uint16, account uint32) {
-	answer, err := n.GetAccount(ctx, workload.FormatMember(member), r.record.Workload.FormatAccount(account))
+	response, err := n.GetAccount(ctx, workload.FormatMember(member), r.record.Workload.FormatAccount(account))
 	if err == nil {
-		sample := history.BalanceSample{Node: n.index, LedgerSize: answer.Checkpoint.LedgerSize, Member: member, Account: account}
-		if sample.Balance, err = workload.ParseAmount(answer.Balance); err == nil {
+		sample := history.BalanceSample{Node: n.index, LedgerSize: response.Checkpoint.LedgerSize, Member: member, Account: account}
+		if sample.Balance, err = workload.ParseAmount(response.Balance); err == nil {
 			r.record.AddBalance(sample)
 			return
 		}

@@ -57,7 +57,7 @@ func (r *run) addOrderingFigures(report *Report) {
 		nominatedTarget, uncitedTarget, reversedTarget = nominatedViewsTarget, uncitedTipsTarget, reversedEntriesTarget
 	case r.scenario.fault == faultCrash || r.scenario.fault == faultGray:
 		nominatedTarget = nominatedViewsTarget
-	case r.scenario.fault == faultLie || r.scenario.fault == faultDelayStep:
+	case r.scenario.fault == faultByzantine || r.scenario.fault == faultDelayStep:
 		nominatedTarget = byzantineNominatedViewsTarget
 	}
 	report.addFigure("nominated views per 100 checkpoints", 100*computeRatio(ordering.NominatedViews, ordering.Checkpoints), nominatedTarget)

@@ -78,7 +78,7 @@ type Plan struct {
 	coalesceInterval time.Duration
 	outages          [][]outage // By member.
 	// senders are the members that are honest and end the run healthy.
-	senders, lyingMembers, wipedMembers []int
+	senders, byzantineMembers, wipedMembers []int
 	// excludedMembers send transfers whose latency does not count.
 	excludedMembers []int
 	behaviors       []string
@@ -96,8 +96,8 @@ func NewPlan(options Options) (*Plan, error) {
 	if (len(options.Cluster.Hosts) > 0) == options.LoadStart.IsZero() {
 		return nil, errors.New("--hosts and --load-start must be given together")
 	}
-	if len(options.Behaviors) > 0 && scenario.fault != faultLie && scenario.fault != faultDelayStep {
-		return nil, fmt.Errorf("--behaviors does not apply to scenario %s, in which no node lies", scenario.Name)
+	if len(options.Behaviors) > 0 && scenario.fault != faultByzantine && scenario.fault != faultDelayStep {
+		return nil, fmt.Errorf("--behaviors does not apply to scenario %s, in which no node is Byzantine", scenario.Name)
 	}
 	if options.LoadBalancerFile != "" && scenario.fault != faultMemberFailover {
 		return nil, fmt.Errorf("--haproxy does not apply to scenario %s, which has no secondary node", scenario.Name)
@@ -213,8 +213,8 @@ func (p *Plan) resolveFaults() (err error) {
 	}
 	for _, fault := range p.Spec.Faults {
 		switch {
-		case fault.Action == labnet.ActionLie:
-			p.lyingMembers = append(p.lyingMembers, fault.Members...)
+		case fault.Action == labnet.ActionByzantine:
+			p.byzantineMembers = append(p.byzantineMembers, fault.Members...)
 		case fault.LosesData():
 			p.wipedMembers = append(p.wipedMembers, fault.Members...)
 		}
@@ -284,7 +284,7 @@ func (p *Plan) readTrace() (*workload.Workload, error) {
 	}
 	for _, request := range load.Requests {
 		if _, isSender := slices.BinarySearch(p.senders, int(request.Debtor)); !isSender {
-			return nil, fmt.Errorf("%s: debtor %s lies or stays down under the fault schedule", p.options.TraceFile, workload.FormatMember(request.Debtor))
+			return nil, fmt.Errorf("%s: debtor %s is Byzantine or stays down under the fault schedule", p.options.TraceFile, workload.FormatMember(request.Debtor))
 		}
 	}
 	return load, nil

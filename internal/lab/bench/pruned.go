@@ -12,27 +12,27 @@ import (
 // the process that the fault kills.
 const maxFaultDelay = 5 * time.Second
 
-// prunedRange is a 410 answer of a node's event stream.
+// prunedRange is a 410 response of a node's event stream.
 type prunedRange struct {
 	diskLossAt  time.Duration
 	endPosition uint64
 }
 
-// checkPrunedAnswer returns the time of the disk loss that explains a 410 answer of n. No node of a
+// checkPrunedResponse returns the time of the disk loss that explains a 410 response of n. No node of a
 // benchmark prunes, so a 410 without one is a violation.
-func (r *run) checkPrunedAnswer(n *node, problem *client.Problem) (diskLossAt time.Duration, isExplained bool) {
+func (r *run) checkPrunedResponse(n *node, problem *client.Problem) (diskLossAt time.Duration, isExplained bool) {
 	for _, fault := range slices.Backward(r.Spec.Faults) {
 		if fault.LosesData() && fault.GetOffset() <= r.getElapsed() && slices.Contains(fault.Members, n.index) {
 			return fault.GetOffset(), true
 		}
 	}
-	r.record.AddViolation(history.RuleLostHistory, "node %d has lost no disk, but answered: %v", n.index, problem)
+	r.record.AddViolation(history.RuleLostHistory, "node %d has lost no disk, but responded: %v", n.index, problem)
 	return 0, false
 }
 
-// recordPrunedTransfer checks a 410 answer about a request, and records the position that it states.
+// recordPrunedTransfer checks a 410 response about a request, and records the position that it states.
 func (r *run) recordPrunedTransfer(index uint32, problem *client.Problem) {
-	r.checkPrunedAnswer(r.getTarget(index), problem)
+	r.checkPrunedResponse(r.getTarget(index), problem)
 	if problem.Position != nil {
 		r.record.AddPosition(history.PositionSample{Number: r.getRequest(index).Number, Position: *problem.Position})
 	}

@@ -52,7 +52,7 @@ func (r *run) checkRemovals(ctx context.Context, voters []*node, payments map[in
 				return err
 			}
 			if results[0].Error == nil || results[0].Error.Code != client.CodeKeyNotAuthorized {
-				r.record.AddViolation(history.RuleWrongAnswer, "node %d answered a payment of the removed %s with %+v", n.index, name, results[0])
+				r.record.AddViolation(history.RuleWrongResponse, "node %d responded to a payment of the removed %s with %+v", n.index, name, results[0])
 			}
 		}
 		var peers []client.Peer
@@ -64,7 +64,7 @@ func (r *run) checkRemovals(ctx context.Context, voters []*node, payments map[in
 		if r.waitUntil(ctx, isIsolated); !isIsolated() {
 			return errors.Join(fmt.Errorf("the removed %s has the peers %+v, expected no connection", name, peers), err)
 		}
-		fmt.Fprintf(r.progress, "the removed %s has no connection, and %d nodes answered its payment\n", name, len(voters))
+		fmt.Fprintf(r.progress, "the removed %s has no connection, and %d nodes responded to its payment\n", name, len(voters))
 	}
 	return nil
 }

@@ -78,7 +78,7 @@ type PhaseReport struct {
 	ExcludedCount int `json:"excluded_count"`
 }
 
-// Interval has the latency of all transfers scheduled in it, and the rate of terminal answers in it.
+// Interval has the latency of all transfers scheduled in it, and the rate of terminal responses in it.
 type Interval struct {
 	StartSeconds      Number  `json:"start_seconds"`
 	Latency           Latency `json:"latency"`
@@ -109,7 +109,7 @@ func (d *driver) buildReport(ending ending, result history.Result, checkDuration
 	report := &Report{
 		Scenario: d.scenario.Name, Network: spec.Network, NodeCount: spec.NodeCount, ProducerCount: spec.ProducerCount, SignerCount: spec.SignerCount,
 		HostCount: len(spec.Hosts), AccountCount: d.accounts.MemberCount * d.accounts.AccountsPerMember, Seed: d.accounts.Seed,
-		IsBulk: d.coalesceInterval > 0, Note: d.scenario.note, DurationSeconds: seconds, RequestCount: len(d.answerTimes),
+		IsBulk: d.coalesceInterval > 0, Note: d.scenario.note, DurationSeconds: seconds, RequestCount: len(d.responseTimes),
 		ThroughputPerSecond: Number(result.EntryCount) / seconds, NotAccepted: d.failureCounts,
 		MeanTransferBytes: computeRatio(d.ledgerMemoBytes.Load(), int64(result.EntryCount)) + computeRatio(d.sampledOverheadBytes.Load(), d.sampledEntryCount.Load()),
 		Latency:           l.overall.summarizeLatency(), CreditorLatency: l.creditor.summarizeLatency(), SchedulingLag: d.schedulingLag.summarizeLatency(),

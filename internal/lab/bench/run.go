@@ -40,13 +40,13 @@ type run struct {
 	record       *history.Record
 	loadDuration time.Duration
 	loadStart    time.Time
-	// drainTimeout bounds each wait after the load: for answers, for nodes and for events.
+	// drainTimeout bounds each wait after the load: for responses, for nodes and for events.
 	drainTimeout          time.Duration
 	nodes, secondaryNodes []*node // By member.
 	driverUsage           usage
 
-	// answerTimes has the time of each request's terminal answer, and one writer per element.
-	answerTimes []timestamp
+	// responseTimes has the time of each request's terminal response, and one writer per element.
+	responseTimes []timestamp
 	// The timestamps of the first terminal event at the debtor and at the creditor, by request number.
 	debtorEventTimes, creditorEventTimes []atomic.Uint32
 	// The sampled entries give the mean size of a transfer's encoding without its plaintext memo.
@@ -92,7 +92,7 @@ func newRun(plan *Plan, progress io.Writer) (*run, error) {
 	record.HasNewAccounts, record.HasPolicies = plan.scenario.hasGreedyMember, plan.scenario.requiresAcceptance
 	return &run{
 		Plan: plan, progress: progress, record: record, loadDuration: duration, drainTimeout: defaultDrainTimeout,
-		answerTimes: make([]timestamp, count), debtorEventTimes: make([]atomic.Uint32, count), creditorEventTimes: make([]atomic.Uint32, count),
+		responseTimes: make([]timestamp, count), debtorEventTimes: make([]atomic.Uint32, count), creditorEventTimes: make([]atomic.Uint32, count),
 	}, nil
 }
 
@@ -184,7 +184,7 @@ func (r *run) waitUntilReady(ctx context.Context) error {
 }
 
 func (n *node) waitUntilReady(ctx context.Context) error {
-	for cause := errors.New("no answer"); ; {
+	for cause := errors.New("no response"); ; {
 		status, err := n.GetStatus(ctx)
 		switch {
 		case err == nil && status.Checkpoint.LedgerSize > 0:
@@ -218,7 +218,7 @@ func (r *run) applyLoad(ctx context.Context, d *driver, runFaults func(context.C
 		r.followUps.Wait()
 	}()
 	for _, n := range r.nodes {
-		if !slices.Contains(r.lyingMembers, n.index) {
+		if !slices.Contains(r.byzantineMembers, n.index) {
 			streams.Go(func() { r.followEvents(ctx, n) })
 			samplers.Go(func() {
 				r.measureIdleCost(sampleContext, n)

@@ -125,7 +125,7 @@ func TestRecoveryIsMeasuredFromTheRepair(t *testing.T) {
 	}
 	for index, request := range r.record.Workload.Requests {
 		if request.ScheduledAt < 18*second || request.ScheduledAt > 45*second {
-			r.answerTimes[index] = timestamp((request.ScheduledAt + second).Milliseconds())
+			r.responseTimes[index] = timestamp((request.ScheduledAt + second).Milliseconds())
 		}
 	}
 	l := r.measureLatencies()

@@ -19,7 +19,7 @@ type faultKind uint8
 const (
 	faultNone faultKind = iota
 	faultCrash
-	faultLie
+	faultByzantine
 	faultLateBranch
 	faultPartitionRegion
 	faultPartitionSplit
@@ -93,7 +93,7 @@ const (
 	defaultDuration   = 3 * time.Minute
 	faultLeadIn       = 20 * time.Second
 	partitionDuration = 10 * time.Minute
-	// expectedWaitSeconds is the wait that members expect, even while nodes are down or lying.
+	// expectedWaitSeconds is the wait that members expect, even while nodes are down or Byzantine.
 	expectedWaitSeconds                    = 12
 	leadInP99Seconds, slowLeadInP99Seconds = 3, 5
 	referenceNodeCount                     = 400
@@ -113,16 +113,16 @@ var Scenarios = []Scenario{
 	{Name: "crash", Summary: "a third of the signers and producers lose power", fault: faultCrash, leadIn: faultLeadIn, p99: Target{2, 1.2}, hasTailLimits: true},
 	{Name: "gray", Summary: "30% of the nodes have six degradations in turn, and then two regions lose their link", fault: faultGray,
 		leadIn: faultLeadIn, duration: grayPhaseCount * defaultDuration, p99: Target{3, 1.5}, worstInterval: Target{3, 1.5}, hasTailLimits: true},
-	{Name: "byzantine", Summary: "a third of the signers and producers lie", fault: faultLie, behavior: "mixed", leadIn: faultLeadIn,
+	{Name: "byzantine", Summary: "a third of the signers and producers are Byzantine", fault: faultByzantine, behavior: "mixed", leadIn: faultLeadIn,
 		p99: Target{2.5, 1.6}, otherBehaviorP99: Target{4.5, 2.5}, hasTailLimits: true},
 	{Name: "harsh", Summary: "300 ms one way between regions", network: "harsh", p99: Target{2.8, 1.8}},
 	{Name: "harsh-crash", Summary: "crash on the harsh network", network: "harsh", fault: faultCrash, leadIn: faultLeadIn, p99: Target{3.5, 2.2}},
-	{Name: "harsh-byzantine", Summary: "byzantine on the harsh network", network: "harsh", fault: faultLie, behavior: "mixed", leadIn: faultLeadIn,
+	{Name: "harsh-byzantine", Summary: "byzantine on the harsh network", network: "harsh", fault: faultByzantine, behavior: "mixed", leadIn: faultLeadIn,
 		p99: Target{4.5, 3.2}, otherBehaviorP99: Target{7.2, 4.5}},
 	{Name: "delay-step", Summary: "a third withhold branches, and all round trips double for 45 s", fault: faultDelayStep, behavior: "late-branch",
 		leadIn: faultLeadIn, p99: Target{8, 5}, hasTailLimits: true},
 	{Name: "wide", Summary: "all producers at once, every second, on the harsh network", network: "harsh", nodeCount: 50, isWide: true, p99: Target{4, 3}, redBlockPercent: Target{Limit: 1}},
-	{Name: "wide-byzantine", Summary: "wide while a third lie", network: "harsh", nodeCount: 50, isWide: true, fault: faultLie, behavior: "mixed",
+	{Name: "wide-byzantine", Summary: "wide while a third are Byzantine", network: "harsh", nodeCount: 50, isWide: true, fault: faultByzantine, behavior: "mixed",
 		leadIn: faultLeadIn, p99: Target{8, 5}, forbidsRefusals: true},
 	{Name: "late-branch", Summary: "a withheld heavier branch reorders tentative transfers", fault: faultLateBranch, behavior: "periodic-late-branch", leadIn: faultLeadIn,
 		minReorganizationSize: 20_000, p99: Target{6, 3}, hasTailLimits: true},
@@ -160,7 +160,7 @@ var Scenarios = []Scenario{
 		protocolVersion: protocol.Version2, nodeCount: 7, leadIn: 5 * time.Second, duration: mixedDuration, recovery: 20 * time.Second},
 	{Name: "mixed-faults-activation", Summary: "mixed-faults across the activation of protocol version 2, without secondary nodes", fault: faultMixed,
 		protocolVersion: protocol.Version1, nodeCount: 7, leadIn: 5 * time.Second, duration: mixedDuration, recovery: 20 * time.Second},
-	{Name: "large", Summary: "1,000 nodes, healthy and then with a third lying", nodeCount: 1000, fault: faultLie, behavior: "mixed",
+	{Name: "large", Summary: "1,000 nodes, healthy and then with a Byzantine third", nodeCount: 1000, fault: faultByzantine, behavior: "mixed",
 		leadIn: faultLeadIn, duration: 2 * defaultDuration, firstHalfP99: Target{2, 1.2}, p99: Target{3.5, 2}},
 	{Name: "large-signers", Summary: "400 signers", nodeCount: 400, signerCount: 400, p99: Target{2, 1.2}},
 	{Name: "soak", Summary: "one hour", duration: time.Hour, hasTrendLimits: true},

@@ -16,7 +16,7 @@ const (
 	never = time.Duration(math.MaxInt64)
 )
 
-// outage is an interval in which a member's node is down, lying or without a quorum of signers.
+// outage is an interval in which a member's node is down, Byzantine or without a quorum of signers.
 type outage struct{ start, end time.Duration }
 
 // buildFaults returns the schedule of a scenario whose fault lasts from start until end.
@@ -41,11 +41,11 @@ func buildFaults(spec labnet.Spec, kind faultKind, behaviors []string, start, en
 	switch kind {
 	case faultCrash:
 		return []labnet.Fault{{AtSeconds: start.Seconds(), Action: labnet.ActionKill, Members: selectCrashedMembers(spec)}}
-	case faultLie:
+	case faultByzantine:
 		members := byzantine.SelectThird(behaviors, spec.ProducerCount, spec.SignerCount, regionCount)
-		return []labnet.Fault{{AtSeconds: start.Seconds(), Action: labnet.ActionLie, Members: members, Behaviors: behaviors}}
+		return []labnet.Fault{{AtSeconds: start.Seconds(), Action: labnet.ActionByzantine, Members: members, Behaviors: behaviors}}
 	case faultDelayStep:
-		return append(buildFaults(spec, faultLie, behaviors, start, end), buildDelayStep(spec, start, end)...)
+		return append(buildFaults(spec, faultByzantine, behaviors, start, end), buildDelayStep(spec, start, end)...)
 	case faultMixed:
 		return buildMixedSchedule(spec, start, end)
 	case faultGray:
@@ -53,7 +53,7 @@ func buildFaults(spec labnet.Spec, kind faultKind, behaviors []string, start, en
 	case faultUpgrade:
 		return buildUpgrade(spec, start, end)
 	case faultLateBranch:
-		return appendSignerPauses(buildFaults(spec, faultLie, behaviors, start, end), spec, start, end)
+		return appendSignerPauses(buildFaults(spec, faultByzantine, behaviors, start, end), spec, start, end)
 	case faultPartitionRegion:
 		return buildPartition(func(member int) bool { return member%regionCount == min(regionCount, spec.NodeCount)-1 })
 	case faultPartitionSplit:
@@ -114,7 +114,7 @@ func isRepair(fault labnet.Fault) bool {
 
 // findOutages returns each member's outages under faults that are in order of time.
 func findOutages(spec labnet.Spec) [][]outage {
-	outages, isDown, isLying := make([][]outage, spec.NodeCount), make([]bool, spec.NodeCount), make([]bool, spec.NodeCount)
+	outages, isDown, isByzantine := make([][]outage, spec.NodeCount), make([]bool, spec.NodeCount), make([]bool, spec.NodeCount)
 	var sides [][]int
 	signers := listMemberRange(0, spec.SignerCount)
 	for _, fault := range spec.Faults {
@@ -123,8 +123,8 @@ func findOutages(spec labnet.Spec) [][]outage {
 		}
 		for _, member := range fault.Members {
 			switch fault.Action {
-			case labnet.ActionLie:
-				isLying[member] = true
+			case labnet.ActionByzantine:
+				isByzantine[member] = true
 			case labnet.ActionBackup, labnet.ActionRevoke, labnet.ActionRotate, labnet.ActionDegrade:
 			case labnet.ActionCommittee:
 				signers = fault.Members
@@ -135,7 +135,7 @@ func findOutages(spec labnet.Spec) [][]outage {
 		for member := range spec.NodeCount {
 			last := len(outages[member]) - 1
 			isOpen := last >= 0 && outages[member][last].end == never
-			if isOut := isDown[member] || isLying[member] || !hasQuorum(signers, member, isDown, sides); isOut && !isOpen {
+			if isOut := isDown[member] || isByzantine[member] || !hasQuorum(signers, member, isDown, sides); isOut && !isOpen {
 				outages[member] = append(outages[member], outage{fault.GetOffset(), never})
 			} else if !isOut && isOpen {
 				outages[member][last].end = fault.GetOffset()

@@ -127,8 +127,8 @@ func (r *Report) writeFigures(table io.Writer) {
 
 func (r *Report) writeVerdict(output io.Writer) {
 	result := r.History
-	fmt.Fprintf(output, "\nhistory: %d entries, %d answers, %d events, %d checkpoints and %d balances checked in %v s\n",
-		result.EntryCount, result.AnswerCount, result.EventCount, result.CheckpointCount, result.BalanceCount, r.CheckSeconds)
+	fmt.Fprintf(output, "\nhistory: %d entries, %d responses, %d events, %d checkpoints and %d balances checked in %v s\n",
+		result.EntryCount, result.ResponseCount, result.EventCount, result.CheckpointCount, result.BalanceCount, r.CheckSeconds)
 	if !r.IsHistoryChecked {
 		fmt.Fprintln(output, "THE CHECK DID NOT COMPLETE")
 	} else if !r.HasViolation() {

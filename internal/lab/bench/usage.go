@@ -39,7 +39,7 @@ type memorySample struct {
 	residentBytes float64
 }
 
-// scrapeMetrics adds the node's current metrics to its usage, unless it does not answer.
+// scrapeMetrics adds the node's current metrics to its usage, unless it does not respond.
 func (n *node) scrapeMetrics(ctx context.Context, now time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()

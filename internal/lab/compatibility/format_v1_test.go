@@ -63,7 +63,7 @@ func loadIsolatedConfig(t *testing.T, directory, member string) node.Config {
 	devnettest.RequireNoError(t, err)
 	members := reservation.Genesis.Configuration.Members
 	nodeConfig.PeerListenAddress, nodeConfig.APIListenAddress = members[0].Address, members[1].Address
-	nodeConfig.StallTimeout = time.Second // A node without peers answers reads once it counts as stalled.
+	nodeConfig.StallTimeout = time.Second // A node without peers serves reads once it counts as stalled.
 	nodeConfig.Hooks.Dial = func(context.Context, protocol.MemberIndex, string) (net.Conn, error) {
 		return nil, errors.New("the node is isolated")
 	}

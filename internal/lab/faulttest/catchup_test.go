@@ -12,9 +12,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
-// requireNoStaleAnswer polls a node without pause until it has caught up with the latest transfer.
-// Until then it must refuse, or mark its answer as not current.
-func (c *cluster) requireNoStaleAnswer(t *testing.T, index int, latest client.Operation) {
+// requireNoStaleResponse polls a node without pause until it has caught up with the latest transfer.
+// Until then it must refuse, or mark its response as not current.
+func (c *cluster) requireNoStaleResponse(t *testing.T, index int, latest client.Operation) {
 	t.Helper()
 	node, ctx := c.singleAttemptClients[index], newContext(t)
 	for isCaughtUp := false; !isCaughtUp; {
@@ -31,7 +31,7 @@ func (c *cluster) requireNoStaleAnswer(t *testing.T, index int, latest client.Op
 	}
 }
 
-func TestNodeThatIsBehindGivesNoStaleAnswerAsCurrent(t *testing.T) {
+func TestNodeThatIsBehindGivesNoStaleResponseAsCurrent(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
 	const pausedIndex, restartedIndex = 4, 3
@@ -47,7 +47,7 @@ func TestNodeThatIsBehindGivesNoStaleAnswerAsCurrent(t *testing.T) {
 			requireNoError(t, os.RemoveAll(c.Nodes[restartedIndex].DataDirectory))
 		}
 		c.startNodes(t, restartedIndex)
-		c.requireNoStaleAnswer(t, restartedIndex, transfers[len(transfers)-1])
+		c.requireNoStaleResponse(t, restartedIndex, transfers[len(transfers)-1])
 	}
 	time.Sleep(time.Until(resumeTime))
 	transfers = append(transfers, c.sendTransfer(t, 0, 1))
@@ -62,7 +62,7 @@ func TestNodeThatIsBehindGivesNoStaleAnswerAsCurrent(t *testing.T) {
 		}
 	})
 	defer timer.Stop()
-	c.requireNoStaleAnswer(t, pausedIndex, transfers[len(transfers)-1])
+	c.requireNoStaleResponse(t, pausedIndex, transfers[len(transfers)-1])
 	c.requireLedger(t, transfers...)
 }
 

@@ -72,8 +72,8 @@ func findFilesByKind(t *testing.T, directory string) map[string]string {
 	return names
 }
 
-// readAnswers returns the answers of a node that depend on each of its stores.
-func (c *cluster) readAnswers(t *testing.T, index int, ownTransfers []client.Result) (answers []any, err error) {
+// readResponses returns the responses of a node that depend on each of its stores.
+func (c *cluster) readResponses(t *testing.T, index int, ownTransfers []client.Result) (responses []any, err error) {
 	node, ctx, member := c.singleAttemptClients[index], t.Context(), c.Nodes[index].Member
 	statement, err := node.ReadStatement(ctx, client.StatementQuery{Member: member, Account: "usd"})
 	if err != nil {
@@ -85,7 +85,7 @@ func (c *cluster) readAnswers(t *testing.T, index int, ownTransfers []client.Res
 	}
 	genesis, err := os.ReadFile(c.GenesisFile)
 	requireNoError(t, err)
-	answers = []any{statement.Entries, statement.ClosingBalance, page.Entries, page.Checkpoint.LogRoot}
+	responses = []any{statement.Entries, statement.ClosingBalance, page.Entries, page.Checkpoint.LogRoot}
 	for offset := 0; offset < len(page.Entries); offset += len(page.Entries) / 12 {
 		document, err := node.GetReceipt(ctx, page.Entries[offset].Debtor, page.Entries[offset].ID, client.Options{})
 		if err != nil {
@@ -106,16 +106,16 @@ func (c *cluster) readAnswers(t *testing.T, index int, ownTransfers []client.Res
 			return nil, repeat.Error
 		}
 	}
-	return append(answers, repeats), err
+	return append(responses, repeats), err
 }
 
-// compareAnswers returns the message with which a node stops, or "" once it gives the expected answers.
-func (c *cluster) compareAnswers(t *testing.T, index int, ownTransfers []client.Result, expected []any) (message string) {
+// compareResponses returns the message with which a node stops, or "" once it gives the expected responses.
+func (c *cluster) compareResponses(t *testing.T, index int, ownTransfers []client.Result, expected []any) (message string) {
 	t.Helper()
-	devnettest.WaitUntil(t, "the answers or the exit of "+c.Nodes[index].Member, func() (hasExited bool) {
-		actual, err := c.readAnswers(t, index, ownTransfers)
+	devnettest.WaitUntil(t, "the responses or the exit of "+c.Nodes[index].Member, func() (hasExited bool) {
+		actual, err := c.readResponses(t, index, ownTransfers)
 		if err == nil && !reflect.DeepEqual(expected, actual) {
-			t.Fatalf("answers: expected %.2000s, actual %.2000s", fmt.Sprint(expected), fmt.Sprint(actual))
+			t.Fatalf("responses: expected %.2000s, actual %.2000s", fmt.Sprint(expected), fmt.Sprint(actual))
 		}
 		message, hasExited = c.readFailure(t, index)
 		return hasExited || err == nil
@@ -170,7 +170,7 @@ func TestCorruptFileStopsTheNodeAndItsRecoveryStepWorks(t *testing.T) {
 	runConcurrently(t, faultyCount, func(t *testing.T, offset int) {
 		index := signerCount + offset
 		c.readLedger(t, index, faultyCount*ownTransferCount)
-		expected, err := c.readAnswers(t, index, transfers[offset])
+		expected, err := c.readResponses(t, index, transfers[offset])
 		requireNoError(t, err)
 		intactCopy := c.copyCompleteDisk(t, index)
 		names := findFilesByKind(t, intactCopy)
@@ -194,7 +194,7 @@ func TestCorruptFileStopsTheNodeAndItsRecoveryStepWorks(t *testing.T) {
 				corruptFile(t, expectedPath)
 			}
 			c.startNodes(t, index)
-			message := c.compareAnswers(t, index, transfers[offset], expected)
+			message := c.compareResponses(t, index, transfers[offset], expected)
 			t.Logf("%s: %s", kind, message)
 			if slices.Contains(rebuiltKinds, kind) {
 				c.requireRebuiltIndex(t, index, message)
@@ -205,7 +205,7 @@ func TestCorruptFileStopsTheNodeAndItsRecoveryStepWorks(t *testing.T) {
 				}
 				devnettest.RequireText(t, message, expectedPath)
 				c.followRecoveryStep(t, index, message)
-				if message = c.compareAnswers(t, index, transfers[offset], expected); message != "" {
+				if message = c.compareResponses(t, index, transfers[offset], expected); message != "" {
 					t.Fatalf("%s: the node stopped again after the recovery step: %s", kind, message)
 				}
 			} else if mustStop {

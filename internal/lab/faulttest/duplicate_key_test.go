@@ -55,7 +55,7 @@ func TestTwoLiveNodesWithOneKeyKeepOneLedger(t *testing.T) {
 	for _, transfer := range transfers {
 		actual, err := c.retryingClients[spareIndex].GetTransfer(newContext(t), transfer.Debtor, transfer.ID, client.Options{Wait: true})
 		if err != nil || actual.Status != client.StatusFinal || *actual.Position != *transfer.Position || actual.Creditor != transfer.Creditor {
-			t.Fatalf("the duplicate's answer: expected %+v, actual %+v with error %v", transfer, actual, err)
+			t.Fatalf("the duplicate's response: expected %+v, actual %+v with error %v", transfer, actual, err)
 		}
 	}
 	duplicate.Stop(t, syscall.SIGTERM)

@@ -65,7 +65,7 @@ func (c *cluster) payStoppedCreditor(t *testing.T) []client.Result {
 
 func (c *cluster) requireCredits(t *testing.T, credits []client.Result) {
 	t.Helper()
-	if message := c.compareOwnAnswers(t, creditorIndex, credits); message != "" {
+	if message := c.compareOwnResponses(t, creditorIndex, credits); message != "" {
 		t.Fatalf("the creditor's node stopped: %s", message)
 	}
 	statement, err := c.retryingClients[creditorIndex].ReadStatement(newContext(t), client.StatementQuery{Member: devnet.GetMemberName(creditorIndex), Account: "usd"})

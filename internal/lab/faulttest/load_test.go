@@ -18,10 +18,10 @@ const (
 	transferCountPerRequest = 3
 )
 
-// attempt is one transfer with the last answer that its client received.
+// attempt is one transfer with the last response that its client received.
 type attempt struct {
-	request client.TransferRequest
-	answer  *client.Operation // Nil if the node refused it or did not answer.
+	request  client.TransferRequest
+	response *client.Operation // Nil if the node refused it or did not respond.
 }
 
 // load submits transfers at every node, and never retries.
@@ -50,18 +50,18 @@ func (l *load) runWorker(ctx context.Context, index int) {
 		for offset := range requests {
 			requests[offset] = newTransfer((index + 1 + offset) % len(l.attempts))
 		}
-		results, _ := node.SubmitTransfers(ctx, requests, client.Options{}) // Without an answer, a result is empty.
+		results, _ := node.SubmitTransfers(ctx, requests, client.Options{}) // Without a response, a result is empty.
 		for offset, result := range results {
 			l.attempts[index] = append(l.attempts[index], attempt{requests[offset], result.Operation})
 		}
-		// Poll the oldest request, so that some answers are final just before a fault.
+		// Poll the oldest request, so that some responses are final just before a fault.
 		for ; observedCount < len(l.attempts[index]); observedCount += transferCountPerRequest {
-			if oldest := &l.attempts[index][observedCount]; oldest.answer != nil {
-				latest, err := node.GetTransfer(ctx, oldest.answer.Debtor, oldest.request.ID, client.Options{})
+			if oldest := &l.attempts[index][observedCount]; oldest.response != nil {
+				latest, err := node.GetTransfer(ctx, oldest.response.Debtor, oldest.request.ID, client.Options{})
 				if err != nil || latest.Status != client.StatusFinal {
 					break
 				}
-				oldest.answer = &latest
+				oldest.response = &latest
 				l.finalCounts[index].Add(1)
 			}
 		}
@@ -91,16 +91,16 @@ func (l *load) requireAcknowledgedAreFinal(t *testing.T, index int) {
 	t.Helper()
 	ctx := newContext(t)
 	for _, sent := range l.attempts[index] {
-		if sent.answer != nil {
-			actual, err := l.cluster.retryingClients[index].GetTransfer(ctx, sent.answer.Debtor, sent.request.ID, client.Options{Wait: true})
+		if sent.response != nil {
+			actual, err := l.cluster.retryingClients[index].GetTransfer(ctx, sent.response.Debtor, sent.request.ID, client.Options{Wait: true})
 			if err != nil || actual.Status != client.StatusFinal {
-				t.Fatalf("acknowledged transfer %+v: actual %+v with error %v, expected status final", sent.answer, actual, err)
+				t.Fatalf("acknowledged transfer %+v: actual %+v with error %v, expected status final", sent.response, actual, err)
 			}
 		}
 	}
 }
 
-// requireEachPaysOnce submits every transfer again. It requires that each final answer stands, and
+// requireEachPaysOnce submits every transfer again. It requires that each final response stands, and
 // that every node's ledger holds each transfer once.
 func (l *load) requireEachPaysOnce(t *testing.T) {
 	t.Helper()
@@ -120,7 +120,7 @@ func (l *load) requireEachPaysOnce(t *testing.T) {
 	var operations []client.Operation
 	for index, attempts := range l.attempts {
 		for offset, result := range results[index] {
-			earlier := attempts[offset].answer
+			earlier := attempts[offset].response
 			if result.Operation == nil || result.Status != client.StatusFinal || (earlier != nil && earlier.Status == client.StatusFinal && *earlier.Position != *result.Position) {
 				t.Fatalf("repeat of %+v: actual %+v with error %v, expected final at any reported position", earlier, result.Operation, result.Error)
 			}

@@ -19,14 +19,14 @@ import (
 	"github.com/lindqvist-cooperative/ledger/receipt"
 )
 
-// compareOwnAnswers returns the message with which a node stops, or "" once it has given the expected
+// compareOwnResponses returns the message with which a node stops, or "" once it has given the expected
 // look-up and a valid receipt for each transfer.
-func (c *cluster) compareOwnAnswers(t *testing.T, index int, transfers []client.Result) (message string) {
+func (c *cluster) compareOwnResponses(t *testing.T, index int, transfers []client.Result) (message string) {
 	t.Helper()
 	genesis, err := os.ReadFile(c.GenesisFile)
 	requireNoError(t, err)
 	node := c.singleAttemptClients[index]
-	hasAllAnswers := func() bool {
+	hasAllResponses := func() bool {
 		for _, expected := range transfers {
 			actual, err := node.GetTransfer(t.Context(), expected.Debtor, expected.ID, client.Options{})
 			if err != nil || !actual.Status.IsTerminal() {
@@ -44,10 +44,10 @@ func (c *cluster) compareOwnAnswers(t *testing.T, index int, transfers []client.
 		}
 		return true
 	}
-	devnettest.WaitUntil(t, "the answers or the exit of "+c.Nodes[index].Member, func() (hasExited bool) {
-		isAnswered := hasAllAnswers()
+	devnettest.WaitUntil(t, "the responses or the exit of "+c.Nodes[index].Member, func() (hasExited bool) {
+		hasResponse := hasAllResponses()
 		message, hasExited = c.readFailure(t, index)
-		return hasExited || isAnswered
+		return hasExited || hasResponse
 	})
 	return message
 }
@@ -85,7 +85,7 @@ func TestCorruptFileOfAPrunedNodeIsNeverServed(t *testing.T) {
 	c.waitForStatus(t, index, func(status client.StatusReport) bool { return status.History.FirstPosition == transferCount })
 	c.killNodes(t, index)
 	c.startNodes(t, index)
-	if message := c.compareOwnAnswers(t, index, transfers); message != "" {
+	if message := c.compareOwnResponses(t, index, transfers); message != "" {
 		t.Fatalf("the intact node stopped: %s", message)
 	}
 	c.killNodes(t, index)
@@ -97,10 +97,10 @@ func TestCorruptFileOfAPrunedNodeIsNeverServed(t *testing.T) {
 		copyDirectory(t, c.Nodes[index].DataDirectory, intactCopy)
 		corruptFile(t, c.getPath(index, names[kind]))
 		c.startNodes(t, index)
-		message := c.compareOwnAnswers(t, index, transfers)
+		message := c.compareOwnResponses(t, index, transfers)
 		devnettest.RequireText(t, message, c.getPath(index, names[kind]))
 		c.followRecoveryStep(t, index, message)
-		if message = c.compareOwnAnswers(t, index, transfers); message != "" {
+		if message = c.compareOwnResponses(t, index, transfers); message != "" {
 			t.Fatalf("%s: the node stopped again after the recovery step: %s", kind, message)
 		}
 		c.killNodes(t, index)
@@ -117,7 +117,7 @@ func TestCorruptFileOfAPrunedNodeIsNeverServed(t *testing.T) {
 	}
 	requireNoError(t, os.Remove(c.Nodes[index].LogFile))
 	c.startNodes(t, index)
-	if message := c.compareOwnAnswers(t, index, transfers); message != "" {
+	if message := c.compareOwnResponses(t, index, transfers); message != "" {
 		t.Fatalf("damaged snapshots stopped the node: %s", message)
 	}
 	devnettest.WaitUntil(t, "a new snapshot with intact chunks", func() bool {

@@ -25,7 +25,7 @@ type PageReader func(ctx context.Context, from uint64, count int) ([]Entry, erro
 // Result is the verdict on a run, with the amount of evidence behind it.
 type Result struct {
 	EntryCount      uint64     `json:"entry_count"`
-	AnswerCount     int        `json:"answer_count"`
+	ResponseCount   int        `json:"answer_count"`
 	EventCount      int        `json:"event_count"`
 	CheckpointCount int        `json:"checkpoint_count"`
 	BalanceCount    int        `json:"balance_count"`
@@ -45,10 +45,10 @@ func Check(ctx context.Context, record *Record, ledgerSize uint64, readPage Page
 	r.checkUnreachedSamples()
 	r.checkPositions()
 	expiredNumbers := r.checkExpiryEvents()
-	for index := range uint32(len(record.Answers)) {
-		if record.Answers[index].Status > StatusUnknown {
-			result.AnswerCount++
-			r.checkAnswer(index, expiredNumbers)
+	for index := range uint32(len(record.Responses)) {
+		if record.Responses[index].Status > StatusUnknown {
+			result.ResponseCount++
+			r.checkResponse(index, expiredNumbers)
 		}
 	}
 	for _, events := range record.Events {
@@ -114,7 +114,7 @@ func (r *replay) checkUnreachedSamples() {
 func (r *replay) checkPositions() {
 	for _, sample := range r.positions {
 		if entry := r.consumptions[sample.Number]; entry.Status != StatusCommitted || uint64(entry.Position) != sample.Position {
-			r.AddViolation(RuleWrongAnswer, "%s was reported as pruned at position %d, which holds no such entry", r.Workload.GetID(sample.Number), sample.Position)
+			r.AddViolation(RuleWrongResponse, "%s was reported as pruned at position %d, which holds no such entry", r.Workload.GetID(sample.Number), sample.Position)
 		}
 	}
 }
@@ -140,21 +140,21 @@ func (r *replay) checkAbsence(number uint32) {
 	}
 }
 
-func (r *replay) checkAnswer(index uint32, expiredNumbers []bool) {
-	request, answer := &r.Workload.Requests[index], r.Answers[index]
+func (r *replay) checkResponse(index uint32, expiredNumbers []bool) {
+	request, response := &r.Workload.Requests[index], r.Responses[index]
 	entry := r.consumptions[request.Number]
-	for entry.previous != nil && answer.Position < entry.Position {
+	for entry.previous != nil && response.Position < entry.Position {
 		entry = *entry.previous
 	}
 	isPresent := entry.Status == StatusCommitted
 	hasContent := entry.isAccepted && r.Workload.Requests[entry.requestIndex].Content == request.Content
-	switch answer.Status {
+	switch response.Status {
 	case StatusCommitted:
 		if !isPresent {
-			r.AddViolation(RuleLostTransfer, "%s was answered %v at position %d, but has no entry", r.Workload.GetID(request.Number), answer.Outcome, answer.Position)
-		} else if answer != entry.Answer || !hasContent {
-			r.AddViolation(RuleWrongAnswer, "%s was answered %v at position %d, but is %v at position %d (same content: %t)",
-				r.Workload.GetID(request.Number), answer.Outcome, answer.Position, entry.Outcome, entry.Position, hasContent)
+			r.AddViolation(RuleLostTransfer, "%s was reported as %v at position %d, but has no entry", r.Workload.GetID(request.Number), response.Outcome, response.Position)
+		} else if response != entry.Response || !hasContent {
+			r.AddViolation(RuleWrongResponse, "%s was reported as %v at position %d, but is %v at position %d (same content: %t)",
+				r.Workload.GetID(request.Number), response.Outcome, response.Position, entry.Outcome, entry.Position, hasContent)
 		}
 	case StatusAcknowledged:
 		if !isPresent && !expiredNumbers[request.Number] {
@@ -164,10 +164,10 @@ func (r *replay) checkAnswer(index uint32, expiredNumbers []bool) {
 		r.checkAbsence(request.Number)
 	case StatusConflict:
 		_, hasOtherContent := r.findRequest(request.Number, func(other uint32) bool {
-			return r.Workload.Requests[other].Content != request.Content && r.Answers[other].Status != StatusNotSent
+			return r.Workload.Requests[other].Content != request.Content && r.Responses[other].Status != StatusNotSent
 		})
 		if !hasOtherContent {
-			r.AddViolation(RuleWrongAnswer, "%s was answered with a conflict, but no other content was sent", r.Workload.GetID(request.Number))
+			r.AddViolation(RuleWrongResponse, "%s was reported as a conflict, but no other content was sent", r.Workload.GetID(request.Number))
 		}
 	}
 }

@@ -40,24 +40,24 @@ func newRun(t testing.TB, ratePerSecond float64, accountCount int) *run {
 	for index, request := range load.Requests {
 		switch request.Kind {
 		case workload.KindRetry:
-			r.Answers[index] = r.Answers[request.Number]
+			r.Responses[index] = r.Responses[request.Number]
 			continue
 		case workload.KindConflict:
-			r.Answers[index].Status = StatusConflict
+			r.Responses[index].Status = StatusConflict
 			continue
 		}
 		debit, credit := [2]uint32{uint32(request.Debtor), request.DebitAccount}, [2]uint32{uint32(request.Creditor), request.CreditAccount}
-		answer := Answer{Position: uint32(len(r.order)), Status: StatusCommitted, Outcome: OutcomeInsufficientFunds}
+		response := Response{Position: uint32(len(r.order)), Status: StatusCommitted, Outcome: OutcomeInsufficientFunds}
 		if load.GetOpeningBalance(request.Debtor, request.DebitAccount)+changes[debit] >= request.Amount {
-			answer.Outcome = OutcomeApplied
+			response.Outcome = OutcomeApplied
 			changes[debit] -= request.Amount
 			changes[credit] += request.Amount
 		}
 		id := load.GetID(request.Number)
-		entry := Entry{Content: request.Content, Position: uint64(answer.Position), Number: request.Number, Outcome: answer.Outcome, OperationHash: sha256.Sum256(id[:])}
-		r.Answers[index], r.order = answer, append(r.order, entry)
+		entry := Entry{Content: request.Content, Position: uint64(response.Position), Number: request.Number, Outcome: response.Outcome, OperationHash: sha256.Sum256(id[:])}
+		r.Responses[index], r.order = response, append(r.order, entry)
 		for _, member := range []uint16{request.Debtor, request.Creditor} {
-			r.Events[member] = append(r.Events[member], Event{answer, request.Number})
+			r.Events[member] = append(r.Events[member], Event{response, request.Number})
 		}
 		if tree.AppendEntry(entry.OperationHash, entry.Outcome, 0); len(r.order)%500 == 0 {
 			r.AddCheckpoint(CheckpointSample{LedgerSize: tree.size, LogRoot: tree.ComputeRoot()})
@@ -92,7 +92,7 @@ func (r *run) findUnrepeated(kind workload.Kind, outcome Outcome) *Entry {
 // rewriteOutcome changes an outcome as a consistently wrong cluster would, so that only the
 // accounting can notice.
 func (r *run) rewriteOutcome(entry *Entry, outcome Outcome) {
-	entry.Outcome, r.Answers[entry.Number].Outcome = outcome, outcome
+	entry.Outcome, r.Responses[entry.Number].Outcome = outcome, outcome
 	r.checkpoints, r.entries = nil, nil
 	clear(r.Events)
 }
@@ -115,8 +115,8 @@ func (r *run) repeatEntry(kind workload.Kind, outcome Outcome) *Entry {
 	return &r.order[entry.Position]
 }
 
-func (r *run) getOrdinaryAnswer() *Answer {
-	return &r.Answers[r.findUnrepeated(workload.KindOrdinary, OutcomeApplied).Number]
+func (r *run) getOrdinaryResponse() *Response {
+	return &r.Responses[r.findUnrepeated(workload.KindOrdinary, OutcomeApplied).Number]
 }
 
 var plantedDefects = []struct {
@@ -125,11 +125,11 @@ var plantedDefects = []struct {
 	expected []Rule
 }{
 	{"none", func(*run) {}, nil},
-	{"unanswered but applied", func(r *run) { *r.getOrdinaryAnswer() = Answer{Status: StatusUnknown} }, nil},
+	{"applied without a response", func(r *run) { *r.getOrdinaryResponse() = Response{Status: StatusUnknown} }, nil},
 	{"acknowledged and expired", func(r *run) {
 		number := r.dropLastEntry()
-		r.Answers[number] = Answer{Status: StatusAcknowledged}
-		r.Events[0] = append(r.Events[0], Event{Answer{Status: StatusExpired}, number})
+		r.Responses[number] = Response{Status: StatusAcknowledged}
+		r.Events[0] = append(r.Events[0], Event{Response{Status: StatusExpired}, number})
 	}, nil},
 	{"double spend", func(r *run) {
 		r.rewriteOutcome(r.findUnrepeated(workload.KindDoubleSpend, OutcomeInsufficientFunds), OutcomeApplied)
@@ -137,28 +137,28 @@ var plantedDefects = []struct {
 	{"covered transfer rejected", func(r *run) {
 		r.rewriteOutcome(r.findUnrepeated(workload.KindOrdinary, OutcomeApplied), OutcomeInsufficientFunds)
 	}, []Rule{RuleWrongRejection}},
-	{"moved position", func(r *run) { r.getOrdinaryAnswer().Position-- }, []Rule{RuleWrongAnswer}},
+	{"moved position", func(r *run) { r.getOrdinaryResponse().Position-- }, []Rule{RuleWrongResponse}},
 	{"swapped entries", func(r *run) {
 		r.order[10], r.order[11] = r.order[11], r.order[10]
 		r.order[10].Position, r.order[11].Position = 10, 11
-	}, []Rule{RuleDivergence, RuleWrongAnswer, RuleWrongEvent}},
+	}, []Rule{RuleDivergence, RuleWrongResponse, RuleWrongEvent}},
 	{"lost final transfer", func(r *run) { r.dropLastEntry() }, []Rule{RuleLostTransfer}},
-	{"lost acknowledged transfer", func(r *run) { r.Answers[r.dropLastEntry()] = Answer{Status: StatusAcknowledged} }, []Rule{RuleLostTransfer}},
+	{"lost acknowledged transfer", func(r *run) { r.Responses[r.dropLastEntry()] = Response{Status: StatusAcknowledged} }, []Rule{RuleLostTransfer}},
 	{"retry paid twice", func(r *run) { r.repeatEntry(workload.KindOrdinary, OutcomeApplied).Predecessor = 0 }, []Rule{RuleDuplicateID}},
 	{"retry that names a payment", func(r *run) { r.repeatEntry(workload.KindOrdinary, OutcomeApplied) }, []Rule{RuleDuplicateID}},
 	{"retry that names a rejection", func(r *run) { r.repeatEntry(workload.KindDoubleSpend, OutcomeInsufficientFunds) }, nil},
 	{"rejected twice", func(r *run) { r.repeatEntry(workload.KindDoubleSpend, OutcomeInsufficientFunds).Predecessor = 0 }, []Rule{RuleDuplicateID}},
-	{"refused but applied", func(r *run) { *r.getOrdinaryAnswer() = Answer{Status: StatusRefused} }, []Rule{RuleUnsentTransfer}},
-	{"conflict but applied", func(r *run) { *r.getOrdinaryAnswer() = Answer{Status: StatusConflict} }, []Rule{RuleUnsentTransfer, RuleWrongAnswer}},
-	{"changed amount", func(r *run) { r.order[len(r.order)-1].Amount-- }, []Rule{RuleUnsentTransfer, RuleWrongAnswer}},
-	{"expired but applied", func(r *run) { *r.getOrdinaryAnswer() = Answer{Status: StatusExpired} }, []Rule{RuleExpiredButPresent}},
+	{"refused but applied", func(r *run) { *r.getOrdinaryResponse() = Response{Status: StatusRefused} }, []Rule{RuleUnsentTransfer}},
+	{"conflict but applied", func(r *run) { *r.getOrdinaryResponse() = Response{Status: StatusConflict} }, []Rule{RuleUnsentTransfer, RuleWrongResponse}},
+	{"changed amount", func(r *run) { r.order[len(r.order)-1].Amount-- }, []Rule{RuleUnsentTransfer, RuleWrongResponse}},
+	{"expired but applied", func(r *run) { *r.getOrdinaryResponse() = Response{Status: StatusExpired} }, []Rule{RuleExpiredButPresent}},
 	{"diverging root", func(r *run) { r.checkpoints[3].LogRoot[0]++ }, []Rule{RuleDivergence}},
 	{"diverging page", func(r *run) { r.entries[3].CreditAccount += 2 }, []Rule{RuleDivergence}},
 	{"checkpoint beyond the order", func(r *run) { r.AddCheckpoint(CheckpointSample{LedgerSize: 1 << 30}) }, []Rule{RuleDivergence}},
 	{"created money", func(r *run) { r.balances[3].Balance++ }, []Rule{RuleWrongBalance}},
 	{"skipped event", func(r *run) { r.Events[2] = slices.Delete(r.Events[2], 5, 6) }, []Rule{RuleWrongEvent}},
 	{"pruned entry", func(r *run) { r.AddPosition(PositionSample{r.order[7].Number, 7}) }, nil},
-	{"pruned entry at another position", func(r *run) { r.AddPosition(PositionSample{r.order[7].Number, 8}) }, []Rule{RuleWrongAnswer}},
+	{"pruned entry at another position", func(r *run) { r.AddPosition(PositionSample{r.order[7].Number, 8}) }, []Rule{RuleWrongResponse}},
 	{"skipped event after a gap", func(r *run) {
 		events := r.Events[2]
 		r.Events[2] = nil

@@ -3,7 +3,7 @@ package history
 import "testing"
 
 func TestEventGapExcusesOnlyItsOwnMemberAndRange(t *testing.T) {
-	record := &Record{Events: [][]Event{{{Answer: Answer{Position: 4}}, {Answer: Answer{Status: StatusExpired}}}, nil}}
+	record := &Record{Events: [][]Event{{{Response: Response{Position: 4}}, {Response: Response{Status: StatusExpired}}}, nil}}
 	record.AddEventGap(0, 10)
 	for position, expected := range map[uint32]bool{4: false, 5: true, 9: true, 10: false} {
 		if actual := record.IsInEventGap(0, position); actual != expected || record.IsInEventGap(1, position) {

@@ -25,7 +25,7 @@ func (l Link) String() string { return LinkTypes[l] }
 func (l Link) IsDecision() bool { return l >= LinkAcceptance && l <= LinkTimeout }
 
 // IsPaid reports whether a says that the transfer has reached its creditor.
-func (a Answer) IsPaid() bool {
+func (a Response) IsPaid() bool {
 	if a.Link == LinkAcceptance {
 		return a.Outcome == OutcomeApplied || a.Outcome == OutcomeReserved
 	}

@@ -17,7 +17,7 @@ func newReturnRun() *run {
 		load.Requests = append(load.Requests, workload.Request{Content: transfer, Number: index})
 	}
 	r := &run{Record: NewRecord(load)}
-	r.HasPolicies, r.Answers[number] = true, Answer{Status: StatusCommitted, Outcome: OutcomeReserved, Link: LinkAcceptance}
+	r.HasPolicies, r.Responses[number] = true, Response{Status: StatusCommitted, Outcome: OutcomeReserved, Link: LinkAcceptance}
 	returned := workload.Content{Debtor: 1, DebitAccount: 4, Creditor: 0, CreditAccount: 2, Amount: 60}
 	r.order = []Entry{
 		{Position: 0, Number: number, Outcome: OutcomeReserved, Content: transfer},
@@ -40,7 +40,7 @@ func TestCheckReportsThePlantedDefectOfALinkedOperation(t *testing.T) {
 		"return above the original": {func(r *run) { r.order[3].Outcome = OutcomeApplied }, []Rule{RuleWrongReturn}},
 		"return to another account": {func(r *run) { r.order[3].CreditAccount = 0 }, []Rule{RuleUnsentTransfer}},
 		"rejected first decision":   {func(r *run) { r.order[1].Outcome = OutcomeNotReserved }, []Rule{RuleWrongDecision}},
-		"other decision reported":   {func(r *run) { r.Answers[r.order[0].Number].Link = LinkTimeout }, []Rule{RuleWrongAnswer}},
+		"other decision reported":   {func(r *run) { r.Responses[r.order[0].Number].Link = LinkTimeout }, []Rule{RuleWrongResponse}},
 		"credited while reserved":   {func(r *run) { r.balances[0].Balance += 100 }, []Rule{RuleWrongBalance}},
 		"timeout after the acceptance": {func(r *run) {
 			r.order[3].Link, r.order[3].Outcome, r.order[3].DebitAccount, r.order[3].Amount = LinkTimeout, OutcomeApplied, 0, 100

@@ -43,21 +43,21 @@ const (
 	StatusNotSent Status = iota
 	// StatusUnknown means that the request may have been accepted.
 	StatusUnknown
-	// StatusRefused means that a node answered that it did not accept the request.
+	// StatusRefused means that a node responded that it did not accept the request.
 	StatusRefused
-	// StatusConflict means that a node answered that the ID has other content.
+	// StatusConflict means that a node responded that the ID has other content.
 	StatusConflict
-	// StatusAcknowledged means that a node answered pending or tentative.
+	// StatusAcknowledged means that a node responded with pending or tentative.
 	StatusAcknowledged
-	// StatusCommitted means that a node answered final or rejected, with a position.
+	// StatusCommitted means that a node responded with final or rejected, with a position.
 	StatusCommitted
-	// StatusExpired means that a node answered that the transfer can never be applied.
+	// StatusExpired means that a node responded that the transfer can never be applied.
 	StatusExpired
 )
 
-// Answer is a node's statement about one transfer. Position and Outcome belong to StatusCommitted.
+// Response is a node's statement about one transfer. Position and Outcome belong to StatusCommitted.
 // Positions fit 32 bits because a workload is smaller than that.
-type Answer struct {
+type Response struct {
 	Position uint32
 	Status   Status
 	Outcome  Outcome
@@ -67,7 +67,7 @@ type Answer struct {
 
 // Event is a committed or expired transfer, or an operation linked to one, in a member's event stream.
 type Event struct {
-	Answer
+	Response
 	Number uint32
 }
 
@@ -113,11 +113,11 @@ type PositionSample struct {
 }
 
 // Record is everything that clients saw. Its methods are safe for concurrent use. Each element of
-// Answers and Events has one writer at a time, and all writers stop before Check.
+// Responses and Events has one writer at a time, and all writers stop before Check.
 type Record struct {
 	Workload *workload.Workload
-	// Answers has the latest answer to each of the workload's requests.
-	Answers []Answer
+	// Responses has the latest response to each of the workload's requests.
+	Responses []Response
 	// Events has each member's event stream from the start of the ledger.
 	Events [][]Event
 	// HasGovernance and HasNewAccounts say that clients also send those operations, whose entries the replay only hashes.
@@ -136,7 +136,7 @@ type Record struct {
 
 // NewRecord returns the record of a run in which nothing has been sent yet.
 func NewRecord(load *workload.Workload) *Record {
-	return &Record{Workload: load, Answers: make([]Answer, len(load.Requests)), Events: make([][]Event, load.MemberCount)}
+	return &Record{Workload: load, Responses: make([]Response, len(load.Requests)), Events: make([][]Event, load.MemberCount)}
 }
 
 // RequiresAcceptance reports whether transfers to the account with that index are reserved.

@@ -9,7 +9,7 @@ import (
 
 // consumption is the entry of one ID. Its Status is StatusCommitted once the replay has met it.
 type consumption struct {
-	Answer
+	Response
 	// requestIndex is the first accepted request with the entry's content, if isAccepted.
 	requestIndex uint32
 	isAccepted   bool
@@ -71,13 +71,13 @@ func (r *replay) applyEntry(entry *Entry) {
 			r.AddViolation(RuleDivergence, "node %d has entry %+v, expected %+v", sample.Node, sample.Entry, *entry)
 		}
 	}
-	event := Event{Answer{Position: uint32(r.tree.size), Status: StatusCommitted, Outcome: entry.Outcome, Link: entry.Link}, entry.Number}
+	event := Event{Response{Position: uint32(r.tree.size), Status: StatusCommitted, Outcome: entry.Outcome, Link: entry.Link}, entry.Number}
 	switch {
 	case entry.Number == UnknownNumber:
 	case entry.Link != LinkNone:
 		r.applyLinked(entry, event)
 	default:
-		r.consumeID(entry, event.Answer)
+		r.consumeID(entry, event.Response)
 		r.moveMoney(entry)
 		r.checkEvents(entry.Content, event)
 	}
@@ -86,23 +86,23 @@ func (r *replay) applyEntry(entry *Entry) {
 }
 
 // consumeID checks that the entry is the first with its ID or names its rejection, and that a node may have accepted it.
-func (r *replay) consumeID(entry *Entry, answer Answer) {
+func (r *replay) consumeID(entry *Entry, response Response) {
 	var previous *consumption
 	if earlier := r.consumptions[entry.Number]; earlier.Outcome == OutcomeInsufficientFunds && entry.Predecessor == uint64(earlier.Position)+1 {
 		previous = new(earlier)
 	} else if earlier.Status == StatusCommitted {
-		r.AddViolation(RuleDuplicateID, "%s has positions %d and %d", r.Workload.GetID(entry.Number), earlier.Position, answer.Position)
+		r.AddViolation(RuleDuplicateID, "%s has positions %d and %d", r.Workload.GetID(entry.Number), earlier.Position, response.Position)
 		return
 	}
 	requestIndex, isAccepted := r.findRequest(entry.Number, func(index uint32) bool {
-		status := r.Answers[index].Status
+		status := r.Responses[index].Status
 		return r.Workload.Requests[index].Content == entry.Content && status != StatusNotSent && status != StatusRefused && status != StatusConflict
 	})
 	if !isAccepted {
 		r.AddViolation(RuleUnsentTransfer, "position %d holds %s with %+v, which was never sent or only refused",
-			answer.Position, r.Workload.GetID(entry.Number), entry.Content)
+			response.Position, r.Workload.GetID(entry.Number), entry.Content)
 	}
-	r.consumptions[entry.Number] = consumption{answer, requestIndex, isAccepted, previous}
+	r.consumptions[entry.Number] = consumption{response, requestIndex, isAccepted, previous}
 }
 
 // findRequest returns the first matching request with a number, or else the number.

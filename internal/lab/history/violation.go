@@ -17,8 +17,8 @@ const (
 	RuleDuplicateID Rule = "duplicate-id"
 	// RuleUnsentTransfer is an entry that nobody sent, or that was only ever refused.
 	RuleUnsentTransfer Rule = "unsent-transfer"
-	// RuleWrongAnswer is an answer whose position, outcome or content is not the ledger's.
-	RuleWrongAnswer Rule = "wrong-answer"
+	// RuleWrongResponse is a response whose position, outcome or content is not the ledger's.
+	RuleWrongResponse Rule = "wrong-answer"
 	// RuleLostTransfer is an acknowledged or final transfer that has neither an entry nor expired.
 	RuleLostTransfer Rule = "lost-transfer"
 	// RuleExpiredButPresent is an entry for a transfer that a node reported as expired.
@@ -31,7 +31,7 @@ const (
 	RuleWrongBalance Rule = "wrong-balance"
 	// RuleWrongEvent is an event stream that omits, repeats, reorders or changes an entry.
 	RuleWrongEvent Rule = "wrong-event"
-	// RuleLostHistory is a 410 answer that no start from a snapshot explains.
+	// RuleLostHistory is a 410 response that no start from a snapshot explains.
 	RuleLostHistory Rule = "lost-history"
 )
 

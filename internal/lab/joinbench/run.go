@@ -1,5 +1,5 @@
 // Package joinbench measures how a node with an empty disk joins a long ledger under load while one
-// peer lies, and what snapshots and retention cost the others.
+// peer is Byzantine, and what snapshots and retention cost the others.
 package joinbench
 
 import (
@@ -21,9 +21,9 @@ import (
 
 // The four members are all signers. The first three send and serve, and the last joins.
 const (
-	senderCount   = 3
-	lyingMember   = 2
-	joiningMember = 3
+	senderCount     = 3
+	byzantineMember = 2
+	joiningMember   = 3
 )
 
 const (
@@ -66,7 +66,7 @@ func Run(ctx context.Context, options Options, output io.Writer) (err error) {
 		return err
 	}
 	spec.NodeCount, spec.WriteBalances = senderCount+1, r.accounts.WriteBalances
-	spec.Faults = []labnet.Fault{{Action: labnet.ActionLie, Members: []int{lyingMember}, Behaviors: []string{"false-history"}}}
+	spec.Faults = []labnet.Fault{{Action: labnet.ActionByzantine, Members: []int{byzantineMember}, Behaviors: []string{"false-history"}}}
 	if r.cluster, err = labnet.Start(ctx, spec); err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
 	flags.Uint64Var(&spec.Seed, "seed", 1, "the seed of the traffic, balances, keys and tokens")
 	flags.StringVar(&spec.Network, "network", "", "`NAME` of the network: lan, wan or harsh (default: the scenario's)")
 	flags.Float64Var(&spec.LossPercent, "loss-percent", 0, "emulated packet loss between regions (default: the scenario's)")
-	flags.StringSliceVar(&options.Behaviors, "behaviors", nil, "`NAMES` of the lying nodes' behaviors (default: the scenario's)")
+	flags.StringSliceVar(&options.Behaviors, "behaviors", nil, "`NAMES` of the Byzantine nodes' behaviors (default: the scenario's)")
 	flags.StringVar(&options.TraceFile, "trace", "", "replay the traffic in CSV `FILE`")
 	flags.StringVar(&options.FaultsFile, "faults", "", "replace the scenario's faults with the schedule in JSON `FILE`")
 	flags.StringVar(&options.LoadBalancerFile, "haproxy", "", "in member-failover, send the largest member's traffic through haproxy with the configuration `FILE`")

@@ -13,7 +13,7 @@ import (
 // NewJoinCommand returns the command that measures a join from a snapshot, and retention.
 func NewJoinCommand() *cobra.Command {
 	var options joinbench.Options
-	command := &cobra.Command{Use: "join", Short: "Fill a ledger, then time an empty node's join under load while one peer lies", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "join", Short: "Fill a ledger, then time an empty node's join under load while one peer is Byzantine", Args: cobra.NoArgs}
 	flags, spec := command.Flags(), &options.Cluster
 	flags.IntVar(&options.AccountCount, "accounts", 10_000_000, "number of accounts")
 	flags.Uint64Var(&options.EntryCount, "entries", 30_000_000, "number of entries before the steady load")

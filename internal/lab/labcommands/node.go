@@ -25,8 +25,8 @@ import (
 
 const (
 	profileURLFileName = "pprof.url"
-	// mixedLieSeed is fixed, so that runs of the mixed behavior are comparable.
-	mixedLieSeed = 1
+	// mixedBehaviorSeed is fixed, so that runs of the mixed behavior are comparable.
+	mixedBehaviorSeed = 1
 )
 
 // NewNodeCommand returns the command that runs one node under emulated conditions.
@@ -49,8 +49,8 @@ func NewNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if lie, isByzantine := emulator.FindLie(); isByzantine {
-			if config.Hooks, err = buildByzantineHooks(self, lie); err != nil {
+		if attack, isByzantine := emulator.FindAttack(); isByzantine {
+			if config.Hooks, err = buildByzantineHooks(self, attack); err != nil {
 				return err
 			}
 		}
@@ -68,18 +68,18 @@ func NewNodeCommand() *cobra.Command {
 	return command
 }
 
-// buildByzantineHooks is the one place where a node becomes a liar: it turns lie.Behaviors and
-// lie.GetStartTime into the WrapMachine and WrapSend hooks.
-func buildByzantineHooks(self protocol.MemberIndex, lie labnet.Lie) (node.Hooks, error) {
-	byzantineConfig := byzantine.Config{Self: self, Behaviors: lie.Behaviors, GetStartTime: lie.GetStartTime, Seed: mixedLieSeed, Keys: map[protocol.MemberIndex]byzantine.Keys{}}
-	for _, member := range lie.Members {
+// buildByzantineHooks alone makes a node Byzantine: it turns attack.Behaviors and
+// attack.GetStartTime into the WrapMachine and WrapSend hooks.
+func buildByzantineHooks(self protocol.MemberIndex, attack labnet.Attack) (node.Hooks, error) {
+	byzantineConfig := byzantine.Config{Self: self, Behaviors: attack.Behaviors, GetStartTime: attack.GetStartTime, Seed: mixedBehaviorSeed, Keys: map[protocol.MemberIndex]byzantine.Keys{}}
+	for _, member := range attack.Members {
 		byzantineConfig.Members = append(byzantineConfig.Members, protocol.MemberIndex(member))
 		byzantineConfig.Keys[protocol.MemberIndex(member)] = byzantine.Keys{
-			Consensus: protocol.NewSigner(lie.GetSecret(member, config.PurposeConsensus)), Payment: protocol.NewSigner(lie.GetSecret(member, config.PurposePayment)),
+			Consensus: protocol.NewSigner(attack.GetSecret(member, config.PurposeConsensus)), Payment: protocol.NewSigner(attack.GetSecret(member, config.PurposePayment)),
 		}
 	}
-	lyingNode, err := byzantine.New(byzantineConfig)
-	return node.Hooks{WrapMachine: lyingNode.WrapMachine, WrapSend: lyingNode.WrapSend}, err
+	byzantineNode, err := byzantine.New(byzantineConfig)
+	return node.Hooks{WrapMachine: byzantineNode.WrapMachine, WrapSend: byzantineNode.WrapSend}, err
 }
 
 // serveProfiles serves until the process exits.

@@ -74,7 +74,7 @@ func (c *Cluster) writeConditions() error {
 	return c.conditions.writeFile(filepath.Join(c.Directory, conditionsFileName))
 }
 
-// RunFaults announces loadStart to the local nodes, which apply partitions and lies themselves, and
+// RunFaults announces loadStart to the local nodes, which apply partitions and attacks themselves, and
 // applies the other faults to them on time. It returns after the last fault, or when ctx ends.
 // It continues after a failed fault, and returns every failure.
 // Faults that were due before the cluster started, as after a power loss, are not repeated: only
@@ -161,7 +161,7 @@ func (c *Cluster) applyAction(ctx context.Context, action string, index int, ret
 		return c.SignalNode(index, syscall.SIGCONT)
 	case ActionBackup:
 		return c.downloadBackupWithRetries(ctx, c.Nodes[index], retryDeadline)
-	case ActionLie, ActionDegrade:
+	case ActionByzantine, ActionDegrade:
 		return nil
 	}
 	if err := c.KillNode(index); err != nil {

@@ -111,35 +111,35 @@ func NewEmulator(ctx context.Context, path string, self protocol.MemberIndex) (*
 	return e, nil
 }
 
-// Lie is a node's part in a fault with ActionLie.
-type Lie struct {
+// Attack is a node's part in a fault with ActionByzantine.
+type Attack struct {
 	Behaviors []string
-	// Members holds every liar of that fault, so that they can collude.
+	// Members holds every Byzantine member of that fault, so that they can collude.
 	Members []int
 	// GetSecret returns the secret of a member's key for one purpose.
 	GetSecret func(member int, purpose config.Purpose) [32]byte
-	// GetStartTime returns when the lying starts, or false while the load has not been scheduled.
+	// GetStartTime returns when the attack starts, or false while the load has not been scheduled.
 	// It is cheap and safe for concurrent use.
 	GetStartTime func() (time.Time, bool)
 }
 
-// FindLie returns the lie of this node, if the schedule has one.
-func (e *Emulator) FindLie() (Lie, bool) {
+// FindAttack returns the attack of this node, if the schedule has one.
+func (e *Emulator) FindAttack() (Attack, bool) {
 	for _, fault := range e.conditions.Faults {
-		if fault.Action == ActionLie && slices.Contains(fault.Members, e.self) {
+		if fault.Action == ActionByzantine && slices.Contains(fault.Members, e.self) {
 			getSecret := func(member int, purpose config.Purpose) [32]byte {
 				return deriveSecret(e.conditions.KeySeed, member, purpose)
 			}
-			return Lie{Behaviors: fault.Behaviors, Members: fault.Members, GetSecret: getSecret, GetStartTime: func() (time.Time, bool) {
+			return Attack{Behaviors: fault.Behaviors, Members: fault.Members, GetSecret: getSecret, GetStartTime: func() (time.Time, bool) {
 				loadStart := e.loadStart.Load()
 				return loadStart.Add(fault.GetOffset()), !loadStart.IsZero()
 			}}, true
 		}
 	}
-	return Lie{}, false
+	return Attack{}, false
 }
 
-// Dial is node.Hooks.Dial. It takes a round trip, and gets no answer during a partition.
+// Dial is node.Hooks.Dial. It takes a round trip, and gets no response during a partition.
 func (e *Emulator) Dial(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error) {
 	link := e.newLink(int(peer))
 	for wait := 2 * link.delay; ; {

@@ -34,8 +34,8 @@ const (
 	// on no side reaches all.
 	ActionPartition = "partition"
 	ActionHeal      = "heal"
-	// ActionLie makes the nodes show Behaviors from then on.
-	ActionLie = "lie"
+	// ActionByzantine makes the nodes show Behaviors from then on.
+	ActionByzantine = "lie"
 	// ActionDegrade applies Degradation to the nodes until the next ActionRecover.
 	ActionDegrade = "degrade"
 	ActionRecover = "recover"
@@ -44,7 +44,7 @@ const (
 )
 
 var actions = []string{
-	ActionKill, ActionRestart, ActionPause, ActionResume, ActionWipe, ActionCopyDisk, ActionRestoreDisk, ActionPartition, ActionHeal, ActionLie,
+	ActionKill, ActionRestart, ActionPause, ActionResume, ActionWipe, ActionCopyDisk, ActionRestoreDisk, ActionPartition, ActionHeal, ActionByzantine,
 	ActionBackup, ActionRestoreBackup, ActionDegrade, ActionRecover, ActionUpgrade, ActionCommittee, ActionRemove, ActionRevoke, ActionRotate, ActionActivate,
 }
 
@@ -107,12 +107,12 @@ func sortFaults(faults []Fault) []Fault {
 
 // ValidateFaults checks a schedule for a cluster of nodeCount members.
 func ValidateFaults(faults []Fault, nodeCount int) error {
-	var liars []int
+	var byzantineMembers []int
 	for index, fault := range faults {
 		err := cmp.Or(fault.validateFields(), checkMembers(slices.Concat(fault.Members, slices.Concat(fault.Sides...)), nodeCount))
-		if err == nil && fault.Action == ActionLie {
-			liars = append(liars, fault.Members...)
-			err = checkMembers(liars, nodeCount)
+		if err == nil && fault.Action == ActionByzantine {
+			byzantineMembers = append(byzantineMembers, fault.Members...)
+			err = checkMembers(byzantineMembers, nodeCount)
 		}
 		if err != nil {
 			return fmt.Errorf("fault %d: %w", index+1, err)
@@ -134,7 +134,7 @@ func (f Fault) validateFields() error {
 		return errors.New("degradation is only for degrade, which requires it")
 	case (len(f.Sides) > 0) != isPartition || len(f.Sides) == 1:
 		return errors.New("sides is only for partition, which requires two or more")
-	case (len(f.Behaviors) > 0) != (f.Action == ActionLie):
+	case (len(f.Behaviors) > 0) != (f.Action == ActionByzantine):
 		return errors.New("behaviors is only for lie, which requires one or more")
 	}
 	return cmp.Or(f.Degradation.validateFields(), byzantine.ValidateBehaviors(f.Behaviors))

@@ -49,19 +49,19 @@ func TestPastFaultsLeaveOnlyTheirEffect(t *testing.T) {
 
 func TestNodeLearnsWhenItsLieStarts(t *testing.T) {
 	path := filepath.Join(t.TempDir(), conditionsFileName)
-	conditions := Conditions{Network: NetworkLAN, Faults: []Fault{{AtSeconds: 2, Action: ActionLie, Members: []int{3}, Behaviors: []string{"one"}}}}
+	conditions := Conditions{Network: NetworkLAN, Faults: []Fault{{AtSeconds: 2, Action: ActionByzantine, Members: []int{3}, Behaviors: []string{"one"}}}}
 	require.NoError(t, conditions.writeFile(path))
 	synctest.Test(t, func(t *testing.T) {
 		emulator, err := NewEmulator(t.Context(), path, 3)
 		require.NoError(t, err)
-		lie, _ := emulator.FindLie()
-		if _, isKnown := lie.GetStartTime(); isKnown {
+		attack, _ := emulator.FindAttack()
+		if _, isKnown := attack.GetStartTime(); isKnown {
 			t.Error("the start time is known before the load is scheduled")
 		}
 		conditions.LoadStart = time.Now()
 		require.NoError(t, conditions.writeFile(path))
 		time.Sleep(2 * loadStartPollInterval)
-		if actual, _ := lie.GetStartTime(); !actual.Equal(conditions.LoadStart.Add(2 * time.Second)) {
+		if actual, _ := attack.GetStartTime(); !actual.Equal(conditions.LoadStart.Add(2 * time.Second)) {
 			t.Errorf("start time %v, expected 2 s after %v", actual, conditions.LoadStart)
 		}
 	})

@@ -90,7 +90,9 @@ func (r *recorder) selectAccounts(spec labnet.Spec) error {
 	r.accounts, r.openingBalances, r.streams = map[int][]account{}, map[account]int64{}, map[int]*stream{}
 	members := map[string]int{}
 	for member := range spec.NodeCount {
-		if !slices.ContainsFunc(spec.Faults, func(f labnet.Fault) bool { return f.Action == labnet.ActionLie && slices.Contains(f.Members, member) }) {
+		if !slices.ContainsFunc(spec.Faults, func(f labnet.Fault) bool {
+			return f.Action == labnet.ActionByzantine && slices.Contains(f.Members, member)
+		}) {
 			r.honestMembers, r.streams[member], members[devnet.GetMemberName(member)] = append(r.honestMembers, member), &stream{}, member
 			r.honestNodes = append(r.honestNodes, r.listNodes(member)...)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// offerTimeout is how long a round waits for the signers that have not answered.
+	// offerTimeout is how long a round waits for the signers that have not responded.
 	offerTimeout      = 2 * time.Second
 	offerPollInterval = 50 * time.Millisecond
 )

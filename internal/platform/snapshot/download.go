@@ -26,7 +26,7 @@ const (
 	unmeasuredRoundTripTime = time.Hour
 )
 
-// download fetches the chunks of one snapshot. A peer that lies, lacks a chunk or times out gets no
+// download fetches the chunks of one snapshot. A peer that sends a false chunk, lacks a chunk or times out gets no
 // further request.
 type download struct {
 	*Service

@@ -16,7 +16,7 @@ const (
 	minResponseCostBytes  = 64 << 10
 	maxQueuedRequestCount = 128
 	maxPeerRequestCount   = 4
-	// offerLifetime is how long one signed offer answers every request.
+	// offerLifetime is how long one signed offer serves every request.
 	offerLifetime = 200 * time.Millisecond
 )
 
@@ -38,7 +38,7 @@ type exchange struct {
 	mutex         sync.Mutex
 	requestCounts map[protocol.MemberIndex]int
 	waiters       map[responseKey]chan protocol.Message
-	// offers has an element for each peer that was asked, which is nil until it answers.
+	// offers has an element for each peer that was asked, which is nil until it responds.
 	offers      map[protocol.MemberIndex]*Offer
 	ownOffer    *Offer
 	ownSignedAt time.Time
@@ -122,7 +122,7 @@ func (s *Service) getOwnOffer() *Offer {
 	return s.ownOffer
 }
 
-// RunServer answers requests for chunks and transitions until ctx ends.
+// RunServer responds to requests for chunks and transitions until ctx ends.
 func (s *Service) RunServer(ctx context.Context) error {
 	limiter := rate.NewLimiter(servedBytesPerSecond, 2*targetChunkSizeBytes)
 	for {

@@ -43,7 +43,7 @@ func TestJoinCompletesAlthoughPeersPruneDuringSeveralDownloads(t *testing.T) {
 	cluster := newTestCluster(t)
 	signers, joiner := cluster.startSigners(22), cluster.startNode(testJoiner, vfs.NewMem())
 	for range interruptionCount {
-		// The manifest arrives. The answer to the next chunk request waits until the peers have pruned.
+		// The manifest arrives. The response to the next chunk request waits until the peers have pruned.
 		var responseCount atomic.Int64
 		isDownloading, hasPruned, result := make(chan struct{}), make(chan struct{}), make(chan error)
 		for _, signer := range signers {

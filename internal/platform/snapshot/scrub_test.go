@@ -13,7 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-func TestDamagedKeyChunksAreReplacedBesideALiar(t *testing.T) {
+func TestDamagedKeyChunksAreReplacedBesideAByzantinePeer(t *testing.T) {
 	cluster := newTestCluster(t)
 	signers := cluster.startSigners(22)
 	cluster.rewriters.Store(signers[1].Self, func(message protocol.Message) protocol.Message {

@@ -16,7 +16,7 @@ import (
 
 func requireDownload(t *testing.T, node *testNode) {
 	t.Helper()
-	// A round can be lost to a liar's epochs.
+	// A round can be lost to a Byzantine peer's epochs.
 	for range 50 {
 		if err := node.joinIfBehind(t.Context()); err != nil {
 			requireEqual(t, "result of the join", ErrRestart, err)
@@ -52,7 +52,7 @@ func TestSnapshotsAreEqualWhateverTheNodeHolds(t *testing.T) {
 	requireEqual(t, "certificate at an epoch's end", cluster.diffs[35].Checkpoint, cluster.restartNode(joiner).State.GetHead().Certificate.Checkpoint)
 }
 
-func TestLyingSignerIsReplaced(t *testing.T) {
+func TestByzantineSignerIsReplaced(t *testing.T) {
 	cluster := newTestCluster(t)
 	signers := cluster.startSigners(22)
 	genuine := signers[0].GetSnapshots()[1]
@@ -93,7 +93,7 @@ func TestLyingSignerIsReplaced(t *testing.T) {
 	joiner.followEpochs(t.Context(), map[protocol.MemberIndex]*Offer{0: {Epoch: 3}})
 	requireEqual(t, "epochs from a forged transition", 0, len(joiner.epochs.transitions))
 	requireDownload(t, joiner)
-	requireEqual(t, "the liar was asked for a chunk", true, hasForgedChunk.Load())
+	requireEqual(t, "the Byzantine peer was asked for a chunk", true, hasForgedChunk.Load())
 	joiner = cluster.restartNode(joiner)
 	requireEqual(t, "installed snapshot", []Descriptor{genuine}, joiner.GetSnapshots())
 	requireEqual(t, "epoch", cluster.diffs[19].Configuration.ComputeHash(), joiner.Network.GetCurrentEpoch().Hash)

@@ -30,7 +30,7 @@ type connection struct {
 	// Guarded by peer.mutex:
 	isClosed, isWriting, isProbeDue        bool
 	lastWriteAt, lastProbeAt, supersededAt time.Duration
-	unansweredSince                        time.Duration // The first write that awaits a reply, or zero.
+	awaitsReplySince                       time.Duration // The first write that awaits a reply, or zero.
 	receivedProbe                          probe         // The latest, which the next probe echoes.
 	probeReceivedAt                        time.Duration
 }
@@ -151,8 +151,8 @@ func (c *connection) takeFrames(buffers *writeBuffers) bool {
 		t.metrics.lanes[c.lane].sentMessages.Add(float64(len(buffers.frames)))
 		c.lastMessageAtNs.Store(int64(now))
 	}
-	if expectsReply && c.getLastHeardAt(now) >= c.unansweredSince {
-		c.unansweredSince = now
+	if expectsReply && c.getLastHeardAt(now) >= c.awaitsReplySince {
+		c.awaitsReplySince = now
 	}
 	c.lastWriteAt = now
 	c.owesReply.Store(false)

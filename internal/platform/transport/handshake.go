@@ -75,7 +75,7 @@ func (t *Transport) establishConnection(ctx context.Context, conn net.Conn, tlsC
 	tlsConfig.Certificates = []tls.Certificate{t.selectCertificate(dialed, lane)}
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if c.peer, err = t.identifyPeer(state); err == nil && dialed != nil && c.peer != dialed {
-			err = fmt.Errorf("%w: member %d answered at %s, expected member %d", errUnauthorized, c.peer.index, dialed.address, dialed.index)
+			err = fmt.Errorf("%w: member %d responded at %s, expected member %d", errUnauthorized, c.peer.index, dialed.address, dialed.index)
 		}
 		return err
 	}

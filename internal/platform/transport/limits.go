@@ -58,7 +58,7 @@ type timing struct {
 	heartbeatInterval time.Duration
 	// livenessTimeout is the silence after which a peer is reported as not live.
 	livenessTimeout time.Duration
-	// replyTimeout closes a connection with an unanswered write, because a new connection recovers
+	// replyTimeout closes a connection with an unacknowledged write, because a new connection recovers
 	// from a partition sooner than TCP's exponential backoff does.
 	replyTimeout time.Duration
 	// connectTimeout ends a dial before the kernel's SYN retransmission backs off.
@@ -69,7 +69,7 @@ type timing struct {
 	redialInterval   time.Duration
 	// rejectedRedialInterval follows a failed authentication, which costs both sides CPU.
 	rejectedRedialInterval time.Duration
-	// writeTimeout closes a connection whose peer answers but does not read.
+	// writeTimeout closes a connection whose peer responds but does not read.
 	writeTimeout time.Duration
 	// idleTimeout closes a connection that is not kept warm and carries no messages.
 	idleTimeout time.Duration

@@ -55,7 +55,7 @@ func newMetrics(registerer prometheus.Registerer, t *Transport) *metrics {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "queued_bytes", Help: "Bytes in all send queues."},
 		func() float64 { return float64(t.queuedBytes.Load()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "live_peers", Help: "Peers that answered recently."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "live_peers", Help: "Peers that responded recently."},
 		func() float64 { return float64(t.countLivePeers()) })
 	return m
 }

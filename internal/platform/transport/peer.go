@@ -260,18 +260,18 @@ func (p *peer) runTimers(now, resumedAt time.Duration, dialBudget *int) {
 	}
 }
 
-var errReplyTimeout = errors.New("the peer did not answer within the reply timeout")
+var errReplyTimeout = errors.New("the peer did not respond within the reply timeout")
 
 func (p *peer) maintainConnectionLocked(c *connection, now, resumedAt time.Duration) {
 	timing := &p.transport.timing
-	if c.getLastHeardAt(now) >= c.unansweredSince {
-		c.unansweredSince = 0
+	if c.getLastHeardAt(now) >= c.awaitsReplySince {
+		c.awaitsReplySince = 0
 	}
-	if c.unansweredSince == 0 && c.isWriting && now-c.lastWriteAt >= timing.heartbeatInterval {
-		c.unansweredSince = now // A blocked write sends no heartbeat, but awaits the peer all the same.
+	if c.awaitsReplySince == 0 && c.isWriting && now-c.lastWriteAt >= timing.heartbeatInterval {
+		c.awaitsReplySince = now // A blocked write sends no heartbeat, but awaits the peer all the same.
 	}
 	switch isReceiving := c.isReceiving.Load(); {
-	case c.unansweredSince != 0 && now-max(c.unansweredSince, resumedAt) > timing.replyTimeout:
+	case c.awaitsReplySince != 0 && now-max(c.awaitsReplySince, resumedAt) > timing.replyTimeout:
 		p.closeConnectionLocked(c, errReplyTimeout)
 		p.hasReplyTimedOut = true
 	case !p.links[c.lane].isWarm && !c.isWriting && !isReceiving && now-time.Duration(c.lastMessageAtNs.Load()) > timing.idleTimeout:

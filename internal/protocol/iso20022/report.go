@@ -30,7 +30,7 @@ const maxDetailLength = 105
 
 var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
 
-// TransactionStatus is the answer to one transaction.
+// TransactionStatus is the response to one transaction.
 type TransactionStatus struct {
 	Status         Status
 	Reason, Detail string
@@ -39,7 +39,7 @@ type TransactionStatus struct {
 	LedgerID string
 }
 
-// Report is the answer to a message.
+// Report is the response to a message.
 type Report struct {
 	ID        string // At most 35 characters.
 	CreatedAt time.Time

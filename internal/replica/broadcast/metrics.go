@@ -41,7 +41,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		announcedBlocks:     newCounter("overdue_blocks_total", "Blocks that consensus was asked to pull."),
 		forwardedMessages:   newCounter("forwarded_total", "Shards forwarded within the region."),
 		repairRequests:      newCounter("repair_requests_total", "Requests to a producer for another shard."),
-		repairShards:        newCounter("repair_shards_total", "Shards sent in answer to a repair request."),
+		repairShards:        newCounter("repair_shards_total", "Shards sent in response to a repair request."),
 		drops: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: prefix + "dropped_total", Help: "Messages and blocks dropped at a limit."}, []string{"reason"}),
 	}

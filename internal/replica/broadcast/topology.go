@@ -93,7 +93,7 @@ func listRegions(epoch *protocol.Epoch) []string {
 	return regions
 }
 
-// selectLivePeers returns the members, other than Self, that answered recently.
+// selectLivePeers returns the members, other than Self, that responded recently.
 func (b *Broadcaster) selectLivePeers(members []protocol.MemberIndex) []protocol.MemberIndex {
 	return slices.DeleteFunc(slices.Clone(members), func(member protocol.MemberIndex) bool { return !b.isLivePeer(member) })
 }

@@ -64,7 +64,7 @@ func GetPayloadContent(operation *protocol.Operation) []byte {
 	return operation.Payload
 }
 
-// matchState returns stored as the answer to submitted, or a conflict.
+// matchState returns stored as the response to submitted, or a conflict.
 func (m *Machine) matchState(submitted *protocol.Operation, stored Result) Result {
 	if err := m.compareContent(submitted, stored.Operation); err != nil {
 		return Result{Err: err}

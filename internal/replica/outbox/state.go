@@ -98,7 +98,7 @@ func NewFinalState(entry ledger.Entry) State {
 	return State{Operation: entry.Operation, Status: status, Position: entry.Position, Outcome: entry.Outcome, Slot: entry.Slot}
 }
 
-// Result is the answer to one submitted operation. State is zero if Err is set.
+// Result is the response to one submitted operation. State is zero if Err is set.
 type Result struct {
 	State
 	Err error

@@ -46,9 +46,9 @@ func (m *Machine) storeBatch(batch *protocol.Batch, indexes []int, results []Res
 	}
 }
 
-// classifyBatch answers the repeats and the invalid operations of batch, and returns the
-// indexes of the new attempts. obstacle is set if sending batch could apply an answered operation
-// against its answer.
+// classifyBatch resolves the repeats and the invalid operations of batch, and returns the
+// indexes of the new attempts. obstacle is set if sending batch could apply a resolved operation
+// against its result.
 func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (results []Result, newIndexes []int, obstacle error) {
 	network := m.config.Network
 	// The final time is the lower bound: until then, a copy sent through another node can still apply.

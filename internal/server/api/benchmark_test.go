@@ -36,7 +36,7 @@ type load struct {
 
 func TestMain(m *testing.M) {
 	if description := os.Getenv(loadVariable); description != "" {
-		decodeAnswer[load](answer{body: []byte(description)}).generate()
+		decodeResponse[load](httpResponse{body: []byte(description)}).generate()
 		return
 	}
 	m.Run()
@@ -70,9 +70,9 @@ func (l load) generate() {
 				if err != nil {
 					panic(err)
 				}
-				answer := must(io.ReadAll(response.Body))
-				if response.Body.Close(); response.StatusCode != http.StatusOK || bytes.Contains(answer, []byte(`"error":`)) {
-					panic(fmt.Sprintf("HTTP %d: %.300s", response.StatusCode, answer))
+				responseBody := must(io.ReadAll(response.Body))
+				if response.Body.Close(); response.StatusCode != http.StatusOK || bytes.Contains(responseBody, []byte(`"error":`)) {
+					panic(fmt.Sprintf("HTTP %d: %.300s", response.StatusCode, responseBody))
 				}
 			}
 		})

@@ -21,7 +21,7 @@ type bulkFormat[T any] struct {
 
 // bulkRequest is a decoded list of operations.
 type bulkRequest struct {
-	options     answerOptions
+	options     responseOptions
 	readiness   readiness
 	operations  []protocol.Operation
 	itemErrors  []error      // One per item; nil for those in operations.
@@ -32,7 +32,7 @@ type bulkRequest struct {
 // malformed request consumes no ID.
 func (f bulkFormat[T]) newHandler(s *server, submit func(http.ResponseWriter, *http.Request, *bulkRequest) error) handlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		options, err := parseAnswerOptions(request)
+		options, err := parseResponseOptions(request)
 		if err != nil {
 			return err
 		}
@@ -110,7 +110,7 @@ func mergeItemErrors(submitted []outbox.Result, itemErrors []error) []outbox.Res
 }
 
 func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) error {
-	options, err := parseAnswerOptions(request)
+	options, err := parseResponseOptions(request)
 	if err != nil {
 		return err
 	}
@@ -144,9 +144,9 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	return s.writeResults(request.Context(), writer, results, options, readiness)
 }
 
-// writeResults answers with one problem if every item was refused retryably, so that generic HTTP
+// writeResults responds with one problem if every item was refused retryably, so that generic HTTP
 // clients back off.
-func (s *server) writeResults(ctx context.Context, writer http.ResponseWriter, results []outbox.Result, options answerOptions, readiness readiness) error {
+func (s *server) writeResults(ctx context.Context, writer http.ResponseWriter, results []outbox.Result, options responseOptions, readiness readiness) error {
 	var refusal *client.Problem
 	refusedCount := 0
 	for index := range results {

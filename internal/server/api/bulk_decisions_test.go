@@ -34,7 +34,7 @@ func TestBulkDecisionsHaveIndependentResults(t *testing.T) {
 	acceptances := r.reserveTransfers(4)
 	unknown := client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: remitter, OriginalID: uuid.NewString()}
 	body := encodeJSON(client.BulkAcceptanceRequest{Acceptances: []client.AcceptanceRequest{unknown, acceptances[0], {ID: "1"}}})
-	results := decodeAnswer[client.Results](sendRequest(r.Nodes[1], http.MethodPost, "/v1/acceptances/bulk?wait=final", body)).Results
+	results := decodeResponse[client.Results](sendRequest(r.Nodes[1], http.MethodPost, "/v1/acceptances/bulk?wait=final", body)).Results
 	assertEqual(t, "code of an unknown original", client.CodeNotFound, results[0].Error.Code)
 	assertEqual(t, "status", client.StatusFinal, results[1].Status)
 	assertEqual(t, "invalid field", "id", results[2].Error.Field)

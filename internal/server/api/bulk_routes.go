@@ -28,6 +28,6 @@ func (f bulkFormat[T]) listRoutes(s *server, idSuffix string, request any) []rou
 		newSubmissionRoute("submit"+idSuffix, "/v1/"+f.arrayName+"/bulk", "Submit up to 20,000 independent "+f.arrayName, f.newHandler(s, s.serveBulk), request, client.Results{}),
 		{id: "submitConcurrent" + idSuffix, method: http.MethodPost, path: "/v1/" + f.arrayName + "/concurrent",
 			summary: "Submit unordered " + f.arrayName + ", and stream each result when it is ready",
-			handle:  f.newHandler(s, s.serveConcurrently), parameters: answerParameters, request: request, lineData: client.IndexedResult{}},
+			handle:  f.newHandler(s, s.serveConcurrently), parameters: responseParameters, request: request, lineData: client.IndexedResult{}},
 	}
 }

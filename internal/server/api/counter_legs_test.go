@@ -33,7 +33,7 @@ func TestCounterLegsAreBoundedAndRecorded(t *testing.T) {
 		t.Error("a client signed a counter leg that is valid for a year")
 	}
 	assertEqual(t, "offers", encodeJSON(client.OfferPage{Offers: []client.ExchangeOffer{later, earlier}}), encodeJSON(must(node.Client.ReadAcceptedOffers(t.Context(), ""))))
-	first := decodeAnswer[client.OfferPage](sendRequest(node, http.MethodGet, "/v1/exchanges/counter-legs?limit=1", ""))
+	first := decodeResponse[client.OfferPage](sendRequest(node, http.MethodGet, "/v1/exchanges/counter-legs?limit=1", ""))
 	assertEqual(t, "second page", encodeJSON(client.OfferPage{Offers: []client.ExchangeOffer{earlier}}), encodeJSON(must(node.Client.ReadAcceptedOffers(t.Context(), first.NextCursor))))
 	_, err := node.Client.ReadAcceptedOffers(t.Context(), "not hexadecimal")
 	assertCode(t, client.CodeInvalidField, err)

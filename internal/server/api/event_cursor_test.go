@@ -17,7 +17,7 @@ func TestCursorThatWouldHideEntriesIsRefused(t *testing.T) {
 	t.Parallel()
 	node := apitest.NewLedger(t, 1).Nodes[0]
 	for cursor, expected := range map[string]string{"999": "409 not_final cursor", "0-0-0123abcd": "422 invalid_field cursor", "0-0-": "400 invalid_field cursor"} {
-		problem := decodeAnswer[client.Problem](sendRequest(node, http.MethodGet, "/v1/events?cursor="+cursor, ""))
+		problem := decodeResponse[client.Problem](sendRequest(node, http.MethodGet, "/v1/events?cursor="+cursor, ""))
 		assertEqual(t, cursor, expected, fmt.Sprint(problem.Status, " ", problem.Code, " ", problem.Field))
 	}
 }

@@ -26,18 +26,18 @@ func (s *server) getGovernance(writer http.ResponseWriter, _ *http.Request) erro
 		return err
 	}
 	head := s.Store.GetHead()
-	answer := client.Governance{GenesisHash: s.Network.GenesisHash.String(), MaxLifetimeMs: s.Network.Timing.MaxLifetimeMs, Checkpoint: s.describeCheckpoint(head, isCurrent)}
-	if answer.Configuration, err = json.Marshal(head.Configuration); err != nil {
+	response := client.Governance{GenesisHash: s.Network.GenesisHash.String(), MaxLifetimeMs: s.Network.Timing.MaxLifetimeMs, Checkpoint: s.describeCheckpoint(head, isCurrent)}
+	if response.Configuration, err = json.Marshal(head.Configuration); err != nil {
 		return err
 	}
 	if s.DescribeGovernanceNode != nil {
-		answer.Node = s.DescribeGovernanceNode()
+		response.Node = s.DescribeGovernanceNode()
 	}
-	answer.Node.Member, answer.Node.ProtocolVersion = s.getMemberName(s.Self), protocol.LatestVersion
+	response.Node.Member, response.Node.ProtocolVersion = s.getMemberName(s.Self), protocol.LatestVersion
 	for _, proposal := range head.Governance.GetOpenProposals(s.Network.GetSlotTimeMs(head.Checkpoint.Slot)) {
-		answer.Proposals = append(answer.Proposals, s.describeProposal(&proposal, head.Configuration))
+		response.Proposals = append(response.Proposals, s.describeProposal(&proposal, head.Configuration))
 	}
-	return writeJSON(writer, http.StatusOK, &answer)
+	return writeJSON(writer, http.StatusOK, &response)
 }
 
 func (s *server) describeProposal(proposal *governance.Proposal, current *protocol.Configuration) client.Proposal {

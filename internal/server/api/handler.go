@@ -33,7 +33,7 @@ type server struct {
 	responseCounter *prometheus.CounterVec
 }
 
-// handlerFunc either writes an answer and returns nil, or writes nothing and returns an error.
+// handlerFunc either writes a response and returns nil, or writes nothing and returns an error.
 type handlerFunc func(writer http.ResponseWriter, request *http.Request) error
 
 // Handler serves every API path.

@@ -17,7 +17,7 @@ const readChunkSize = 1000
 
 var binaryContentType = []string{"application/octet-stream"}
 
-// readLedger answers in every state, because a final prefix is never wrong.
+// readLedger responds in every state, because a final prefix is never wrong.
 func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	from, limit := query.parseUint("from", 0, math.MaxInt64), query.parsePageSize()

@@ -73,7 +73,7 @@ func TestListingsFollowDecisions(t *testing.T) {
 		assertEqual(t, query, 400, sendRequest(ledger.Nodes[0], "GET", "/v1/transfers?"+query, "").status)
 	}
 
-	found := decodeAnswer[client.TransferPage](sendRequest(ledger.Nodes[1], "GET", "/v1/transfers?id="+accepted.ID, "")).Transfers
+	found := decodeResponse[client.TransferPage](sendRequest(ledger.Nodes[1], "GET", "/v1/transfers?id="+accepted.ID, "")).Transfers
 	assertEqual(t, "incoming transfer by ID alone", "member-000 final", found[0].Debtor+" "+string(found[0].Status))
 	assertEqual(t, "status for an unknown ID", 200, sendRequest(ledger.Nodes[1], "GET", "/v1/transfers?id="+uuid.NewString(), "").status)
 
@@ -103,8 +103,8 @@ func TestExpiredListingPagesThroughMarkers(t *testing.T) {
 		ledger.WaitUntilStatus(node, id, client.StatusExpired)
 	}
 	const path = "/v1/transfers?status=expired&limit=2"
-	first := decodeAnswer[client.TransferPage](sendRequest(node, "GET", path, ""))
-	second := decodeAnswer[client.TransferPage](sendRequest(node, "GET", path+"&cursor="+first.NextCursor, ""))
+	first := decodeResponse[client.TransferPage](sendRequest(node, "GET", path, ""))
+	second := decodeResponse[client.TransferPage](sendRequest(node, "GET", path+"&cursor="+first.NextCursor, ""))
 	for _, transfer := range slices.Concat(first.Transfers, second.Transfers) {
 		actualIDs = append(actualIDs, transfer.ID)
 	}

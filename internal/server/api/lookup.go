@@ -79,8 +79,8 @@ func (s *server) describeAbsence(key protocol.OperationKey, problem *client.Prob
 }
 
 // lookUpOperation returns the state of the operation in the request's path, after the requested wait.
-func (s *server) lookUpOperation(request *http.Request) (state outbox.State, options answerOptions, err error) {
-	if options, err = parseAnswerOptions(request); err != nil {
+func (s *server) lookUpOperation(request *http.Request) (state outbox.State, options responseOptions, err error) {
+	if options, err = parseResponseOptions(request); err != nil {
 		return state, options, err
 	}
 	query := newQueryParser(request)
@@ -132,7 +132,7 @@ func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) 
 }
 
 // lookUpEntry is lookUpOperation, unless the request selects one of the ID's entries by its position.
-func (s *server) lookUpEntry(request *http.Request) (outbox.State, answerOptions, error) {
+func (s *server) lookUpEntry(request *http.Request) (outbox.State, responseOptions, error) {
 	query := newQueryParser(request)
 	position := query.parseUint("position", 0, protocol.MaxPosition)
 	state, options, err := s.lookUpOperation(request)

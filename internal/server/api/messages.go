@@ -41,7 +41,7 @@ func (s *server) listMessageRoutes() []route {
 				{"not_sent_before", huma.TypeString, "States that no transaction was sent before this time, for a node that lacks older history."},
 				{"retry_rejected", huma.TypeBoolean, "Sends again the transactions that expired, and the rejected ones without a UETR."},
 				{"ignore_settlement_date", huma.TypeBoolean, "Also settles now the transactions whose settlement date is in the future."},
-			}, slices.DeleteFunc(slices.Clone(answerParameters), func(parameter queryParameter) bool { return parameter == omitMemosParameter })...)},
+			}, slices.DeleteFunc(slices.Clone(responseParameters), func(parameter queryParameter) bool { return parameter == omitMemosParameter })...)},
 		{id: "searchTransfers", method: http.MethodGet, path: "/v1/transfers/search", summary: "Find this member's transfers by a reference",
 			handle: s.searchTransfers, requiredParameter: "reference", scope: client.ScopeRead, class: classHistory, response: client.SearchPage{}, parameters: []queryParameter{
 				{"reference", huma.TypeString, "An EndToEndId, a UETR or other ID, or the ClrSysRef of a pacs.002."},
@@ -78,7 +78,7 @@ func readMessage(writer http.ResponseWriter, request *http.Request) ([]byte, err
 
 // submitMessage runs the plan of transfer --file in this process, so a message has the same IDs either way.
 func (s *server) submitMessage(writer http.ResponseWriter, request *http.Request) error {
-	waitOptions, waitErr := parseAnswerOptions(request)
+	waitOptions, waitErr := parseResponseOptions(request)
 	options, err := parseMessageOptions(request)
 	if err = cmp.Or(waitErr, err); err != nil {
 		return err
@@ -185,7 +185,7 @@ func writeXML(writer http.ResponseWriter, status int, encode func(io.Writer) err
 }
 
 // writeTransferMessage responds with the pacs.008 of a transfer that is final, or reserved so that its creditor can screen it.
-func (s *server) writeTransferMessage(writer http.ResponseWriter, request *http.Request, state outbox.State, options answerOptions) error {
+func (s *server) writeTransferMessage(writer http.ResponseWriter, request *http.Request, state outbox.State, options responseOptions) error {
 	transfer, transferErr := s.describeCurrentState(state, false)
 	network, networkErr := s.describeNetwork()
 	switch err := cmp.Or(checkMemoScope(request, "format=pacs.008"), transferErr, networkErr); {

@@ -66,7 +66,7 @@ func buildOpenAPI(document *huma.OpenAPI, routes []route) ([]byte, error) {
 	for _, route := range routes {
 		document.AddOperation(describeRoute(document.Components.Schemas, route))
 	}
-	// Answers may gain fields, which must not break generated clients. Requests stay strict.
+	// Responses may gain fields, which must not break generated clients. Requests stay strict.
 	for name, schema := range document.Components.Schemas.Map() {
 		if !strings.HasSuffix(name, "Request") && name != "ExchangeOffer" && name != "SignedBatch" {
 			schema.AdditionalProperties = nil

@@ -21,7 +21,7 @@ type openAPIOperation struct {
 }
 
 func fetchOpenAPIPaths(node *apitest.Node) map[string]map[string]openAPIOperation {
-	return decodeAnswer[struct {
+	return decodeResponse[struct {
 		Paths map[string]map[string]openAPIOperation
 	}](sendRequest(node, "GET", "/openapi.json", "")).Paths
 }

@@ -39,7 +39,7 @@ func (s *server) getConsoleSnapshot(writer http.ResponseWriter, request *http.Re
 	defer cancel()
 	snapshot, err := s.Console.GetSnapshot(ctx)
 	if err != nil {
-		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "consensus did not answer within %s", consoleTimeout)
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "consensus did not respond within %s", consoleTimeout)
 	}
 	return writeJSON(writer, http.StatusOK, snapshot)
 }

@@ -137,23 +137,23 @@ func (p *queryParser) parseTime(name string) time.Time {
 	instant, err := time.Parse(time.RFC3339, strings.Replace(p.Get(name), " ", "+", 1))
 	if err != nil && p.Get(name) != "" {
 		p.rejectParameter(name, "an RFC 3339 time such as 2030-01-31T00:00:00Z")
-	} else if year := instant.UTC().Year(); year < 0 || year > 9999 { // The answer repeats the time in UTC.
+	} else if year := instant.UTC().Year(); year < 0 || year > 9999 { // The response repeats the time in UTC.
 		p.rejectParameter(name, "within the years 0 to 9999 in UTC")
 	}
 	return instant
 }
 
-// answerOptions are the parameters of submissions and look-ups.
-type answerOptions struct {
-	waitTimeout time.Duration // Zero: answer at once.
+// responseOptions are the parameters of submissions and look-ups.
+type responseOptions struct {
+	waitTimeout time.Duration // Zero: respond at once.
 	// waitDeadline ends the wait for the decision of a reserved transfer. Zero: do not wait for it.
 	waitDeadline time.Time
 	omitMemos    bool
 }
 
-func parseAnswerOptions(request *http.Request) (answerOptions, error) {
+func parseResponseOptions(request *http.Request) (responseOptions, error) {
 	query := newQueryParser(request)
-	options := answerOptions{waitTimeout: defaultWaitTimeout, omitMemos: query.parseOmitMemos(request)}
+	options := responseOptions{waitTimeout: defaultWaitTimeout, omitMemos: query.parseOmitMemos(request)}
 	if text := query.Get("timeout"); text != "" {
 		var err error
 		if options.waitTimeout, err = time.ParseDuration(text); err != nil || options.waitTimeout < 0 || options.waitTimeout > maxWaitTimeout {

@@ -88,11 +88,11 @@ func TestStatementPagesReconcile(t *testing.T) {
 	assertEqual(t, "after the last entry", "[1000005.25 0 1000005.25]", summarize(client.StatementQuery{From: last.Time.Add(time.Nanosecond)}))
 	assertEqual(t, "before genesis", "[1000000.00 0 1000000.00]", summarize(client.StatementQuery{To: time.Unix(1, 0)}))
 
-	answer := sendRequest(creditor, "GET", "/v1/accounts/member-001/usd/statement?format=csv&limit=1", "")
-	rows := must(csv.NewReader(strings.NewReader(string(answer.body))).ReadAll())
+	response := sendRequest(creditor, "GET", "/v1/accounts/member-001/usd/statement?format=csv&limit=1", "")
+	rows := must(csv.NewReader(strings.NewReader(string(response.body))).ReadAll())
 	assertEqual(t, "row types", "opening_balance transfer closing_balance", rows[1][0]+" "+rows[2][0]+" "+rows[3][0])
 	assertEqual(t, "cells", "|1.00|1000001.00|USD|member-000|usd|' =1+1", strings.Join(rows[2][5:], "|"))
-	assertEqual(t, "Next-Cursor", "1", answer.header.Get("Next-Cursor"))
+	assertEqual(t, "Next-Cursor", "1", response.header.Get("Next-Cursor"))
 }
 
 func TestStatementNeedsAClosedPeriod(t *testing.T) {
@@ -106,11 +106,11 @@ func TestStatementNeedsAClosedPeriod(t *testing.T) {
 		to := transfer.Time.Add(offset).In(time.FixedZone("", 3600)).Format(time.RFC3339Nano)
 		response := sendRequest(node, "GET", "/v1/accounts/member-000/usd/statement?to="+to, "")
 		if !expected {
-			problem := decodeAnswer[client.Problem](response)
+			problem := decodeResponse[client.Problem](response)
 			assertEqual(t, "open period", "409 not_final to true", fmt.Sprintf("%d %s %s %t", problem.Status, problem.Code, problem.Field, problem.IsRetryable))
 			continue
 		}
-		statement := decodeAnswer[client.Statement](response)
+		statement := decodeResponse[client.Statement](response)
 		assertEqual(t, "period ending "+offset.String()+" after the checkpoint", fmt.Sprint(expected, transfer.Time.Add(offset)), fmt.Sprint(statement.IsPeriodClosed, statement.To))
 	}
 }
@@ -118,9 +118,9 @@ func TestStatementNeedsAClosedPeriod(t *testing.T) {
 func TestInputThatJSONCannotEncodeGetsAProblem(t *testing.T) {
 	node := apitest.NewLedger(t, 1).Nodes[0]
 	for _, query := range []string{"to=9999-12-31T23:59:59-05:00", "from=0000-01-01T00:00:00%2B01:00", "%ff=1"} {
-		assertEqual(t, query, client.CodeInvalidField, decodeAnswer[client.Problem](sendRequest(node, "GET", "/v1/accounts/member-000/usd/statement?"+query, "")).Code)
+		assertEqual(t, query, client.CodeInvalidField, decodeResponse[client.Problem](sendRequest(node, "GET", "/v1/accounts/member-000/usd/statement?"+query, "")).Code)
 	}
-	assertEqual(t, "path", client.CodeMethodNotAllowed, decodeAnswer[client.Problem](sendRequest(node, "PUT", "/v1/accounts/%ff/usd", "")).Code)
+	assertEqual(t, "path", client.CodeMethodNotAllowed, decodeResponse[client.Problem](sendRequest(node, "PUT", "/v1/accounts/%ff/usd", "")).Code)
 }
 
 func TestMisspelledParametersAreRefused(t *testing.T) {
@@ -130,7 +130,7 @@ func TestMisspelledParametersAreRefused(t *testing.T) {
 		"omit_memo": "/v1/transfers/member-000/" + newTransfer("1").ID + "/receipt?omit_memo=true",
 		"after":     "/v1/events?after=5",
 	} {
-		assertEqual(t, path, name, decodeAnswer[client.Problem](sendRequest(node, "GET", path, "")).Field)
+		assertEqual(t, path, name, decodeResponse[client.Problem](sendRequest(node, "GET", path, "")).Field)
 	}
-	assertEqual(t, "old_size beyond this node", client.CodeNotFinal, decodeAnswer[client.Problem](sendRequest(node, "GET", "/v1/ledger/consistency?old_size=5", "")).Code)
+	assertEqual(t, "old_size beyond this node", client.CodeNotFinal, decodeResponse[client.Problem](sendRequest(node, "GET", "/v1/ledger/consistency?old_size=5", "")).Code)
 }

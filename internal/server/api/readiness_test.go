@@ -24,10 +24,10 @@ func encodeBatch(t *testing.T, node *apitest.Node, keyPurpose string, operation 
 }
 
 // getProblemStatus returns the status of the request's problem, or else of its first item's.
-func getProblemStatus(answer answer) string {
-	problem := decodeAnswer[*client.Problem](answer)
-	if answer.status == 200 {
-		problem = decodeAnswer[client.Results](answer).Results[0].Error
+func getProblemStatus(response httpResponse) string {
+	problem := decodeResponse[*client.Problem](response)
+	if response.status == 200 {
+		problem = decodeResponse[client.Results](response).Results[0].Error
 	}
 	return fmt.Sprint(problem.Status, " ", problem.IsRetryable)
 }

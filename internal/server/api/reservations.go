@@ -16,13 +16,13 @@ import (
 )
 
 // isAwaitingDecision reports whether state is an open reservation, and the request's wait has not ended.
-func (s *server) isAwaitingDecision(ctx context.Context, state outbox.State, options answerOptions) bool {
+func (s *server) isAwaitingDecision(ctx context.Context, state outbox.State, options responseOptions) bool {
 	return state.Status == outbox.StatusReserved && ctx.Err() == nil && time.Now().Before(options.waitDeadline) && s.canWait() &&
 		s.Store.GetHead().Records.IsReserved(state.Operation.GetKey())
 }
 
 // repeatAfterCommits calls step at once, after each commit and at the end of the request's wait, while step returns true.
-func (s *server) repeatAfterCommits(ctx context.Context, options answerOptions, step func() bool) {
+func (s *server) repeatAfterCommits(ctx context.Context, options responseOptions, step func() bool) {
 	ctx, cancel := context.WithDeadline(ctx, options.waitDeadline)
 	defer cancel()
 	for waitErr := error(nil); ; {
@@ -36,7 +36,7 @@ func (s *server) repeatAfterCommits(ctx context.Context, options answerOptions, 
 }
 
 // waitForDecision returns once isAwaitingDecision is false.
-func (s *server) waitForDecision(ctx context.Context, state outbox.State, options answerOptions) {
+func (s *server) waitForDecision(ctx context.Context, state outbox.State, options responseOptions) {
 	if state.Status == outbox.StatusReserved {
 		s.repeatAfterCommits(ctx, options, func() bool { return s.isAwaitingDecision(ctx, state, options) })
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 )
 
-// chunkSizeBytes is how much of a long answer is buffered before it is written.
+// chunkSizeBytes is how much of a long response is buffered before it is written.
 const chunkSizeBytes = 64 << 10
 
 // stepSizeBytes ends one step of a history read. A client that stops reading holds only that output.
@@ -78,7 +78,7 @@ func writeDocument(writer http.ResponseWriter, status int, contentType []string,
 	return nil
 }
 
-// responseStream writes a long 200 answer in constant memory. After an error it discards its input.
+// responseStream writes a long 200 response in constant memory. After an error it discards its input.
 type responseStream struct {
 	*bytes.Buffer
 	writer http.ResponseWriter
@@ -127,7 +127,7 @@ func (s *responseStream) flushOutput() {
 }
 
 // finishResponse writes the remainder. After an error it aborts the connection or stream, so that the client
-// cannot take a truncated answer for a complete one.
+// cannot take a truncated response for a complete one.
 func (s *responseStream) finishResponse() {
 	s.writeChunk()
 	releaseBuffer(s.Buffer)

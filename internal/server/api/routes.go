@@ -26,7 +26,7 @@ type route struct {
 	refusesHead bool
 	// request, response, eventData and lineData are zero values of the JSON types, or nil.
 	request, response, eventData, lineData any
-	textMediaType                          string // Of an answer that is not JSON.
+	textMediaType                          string // Of a response that is not JSON.
 }
 
 type queryParameter struct{ name, schemaType, description string }
@@ -34,10 +34,10 @@ type queryParameter struct{ name, schemaType, description string }
 type headerField queryParameter
 
 var (
-	omitMemosParameter = queryParameter{"omit_memos", huma.TypeBoolean, "Leaves memos out of the answer."}
+	omitMemosParameter = queryParameter{"omit_memos", huma.TypeBoolean, "Leaves memos out of the response."}
 	limitParameter     = queryParameter{"limit", huma.TypeInteger, "Entries per page: 1,000 by default and at most 10,000."}
-	answerParameters   = []queryParameter{
-		{"wait", huma.TypeString, "`final` holds the answer until the status is terminal or the timeout passes. `reserved` also ends the wait at that status."},
+	responseParameters = []queryParameter{
+		{"wait", huma.TypeString, "`final` holds the response until the status is terminal or the timeout passes. `reserved` also ends the wait at that status."},
 		{"timeout", huma.TypeString, "The longest wait: 30s by default and at most 10m."},
 		omitMemosParameter,
 	}
@@ -60,7 +60,7 @@ func (s *server) listRoutes() []route {
 }
 
 func newSubmissionRoute(id, path, summary string, handle handlerFunc, request, response any) route {
-	return route{id: id, method: http.MethodPost, path: path, summary: summary, handle: handle, parameters: answerParameters, request: request, response: response}
+	return route{id: id, method: http.MethodPost, path: path, summary: summary, handle: handle, parameters: responseParameters, request: request, response: response}
 }
 
 func (s *server) listSubmissionRoutes() []route {
@@ -70,7 +70,7 @@ func (s *server) listSubmissionRoutes() []route {
 		{id: "submitBatch", method: http.MethodPost, path: "/v1/batches", summary: "Submit a batch that any member signed",
 			handle: s.submitBatch, request: client.SignedBatch{}, response: client.Results{}, parameters: append([]queryParameter{
 				{"not_sent_before", huma.TypeString, "An RFC 3339 time before which no ID of the batch was sent. A node that lacks older IDs of the batch's member requires it."},
-			}, answerParameters...)},
+			}, responseParameters...)},
 		newSubmissionRoute("openAccount", "/v1/accounts", "Open an account",
 			s.openAccount, client.OpenAccountRequest{}, client.Operation{}),
 		newSubmissionRoute("issueMoney", "/v1/issuances", "Issue money within this member's cap",
@@ -89,13 +89,13 @@ func (s *server) listLedgerRoutes() []route {
 		{id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}", summary: "Look up a transfer or another operation",
 			responseHeaders: []headerField{{"Transfer-Status", huma.TypeString, "With format=pacs.008: `final` or `reserved`."}},
 			handle:          s.getTransfer, response: client.Operation{}, textMediaType: xmlContentType[0],
-			parameters: append([]queryParameter{{"format", huma.TypeString, "`json`, or `pacs.008` for a final or reserved transfer."}, retryOfParameter}, answerParameters...)},
+			parameters: append([]queryParameter{{"format", huma.TypeString, "`json`, or `pacs.008` for a final or reserved transfer."}, retryOfParameter}, responseParameters...)},
 		{id: "filterKnownIDs", method: http.MethodGet, path: "/v1/transfers/known", summary: "Remove from a list of the member's IDs those whose look-up gives 404",
 			handle: s.filterKnownIDs, requiredParameter: "ids", parameters: []queryParameter{{"ids", huma.TypeString, "Up to 150 IDs, separated by commas."}}, response: client.IDList{}},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
 			handle: s.getReceipt, response: receiptbuilder.Document{}, parameters: append([]queryParameter{
 				{"position", huma.TypeInteger, "Selects the entry if the ID has several. The default is the latest."}, retryOfParameter,
-			}, answerParameters...)},
+			}, responseParameters...)},
 		{id: "readAcceptedOffers", method: http.MethodGet, path: "/v1/exchanges/counter-legs", summary: "List the offers whose counter leg this node has signed",
 			handle: s.readAcceptedOffers, class: classHistory, response: client.OfferPage{}, parameters: []queryParameter{
 				{"cursor", huma.TypeString, "The next_cursor of the previous page."}, limitParameter,

@@ -16,7 +16,7 @@ func TestBulkRequestWithoutCPUTimeIsRefusedBeforeDecoding(t *testing.T) {
 	permit := must(node.Scheduler.AcquirePermit(t.Context(), cpuscheduler.PeerWork))
 	response := sendRequest(node, http.MethodPost, "/v1/transfers/bulk", malformedBody)
 	assertEqual(t, "status without a permit", http.StatusTooManyRequests, response.status)
-	assertEqual(t, "code", client.CodeOverloaded, decodeAnswer[client.Problem](response).Code)
+	assertEqual(t, "code", client.CodeOverloaded, decodeResponse[client.Problem](response).Code)
 	permit.Release()
 	for range 2 { // The first request must return the only permit.
 		assertEqual(t, "status with a permit", http.StatusBadRequest, sendRequest(node, http.MethodPost, "/v1/transfers/bulk", malformedBody).status)

@@ -18,7 +18,7 @@ const (
 	idleTimeout        = 2 * time.Minute
 	shutdownTimeout    = 3 * time.Second
 	maxHeaderSizeBytes = 16 << 10
-	// writeTimeout limits how long a client may leave a part of an answer unread.
+	// writeTimeout limits how long a client may leave a part of a response unread.
 	writeTimeout = 30 * time.Second
 	// maxHTTP2StreamCount makes a client spread its waiting requests over connections, because
 	// net/http scans a connection's open streams for every frame that it writes (journal/api-cost.md).
@@ -27,7 +27,7 @@ const (
 	http2WindowSizeBytes = 2 << 20
 )
 
-// Serve answers HTTP/1.1 and HTTP/2 on a TCP listener until ctx ends, which also ends every wait and
+// Serve serves HTTP/1.1 and HTTP/2 on a TCP listener until ctx ends, which also ends every wait and
 // event stream. Without tlsConfig it serves cleartext, with HTTP/2 by prior knowledge.
 func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConfig *tls.Config) error {
 	poller, err := pacedsocket.NewPoller()

@@ -11,7 +11,7 @@ import (
 
 // beginSubmission logs operations, and returns the options that apply the token's limits to them. The
 // caller must then pass both to the outbox.
-func (s *server) beginSubmission(request *http.Request, operations []protocol.Operation, options answerOptions, refusal error) outbox.SubmitOptions {
+func (s *server) beginSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, refusal error) outbox.SubmitOptions {
 	token, submitOptions := getToken(request), outbox.SubmitOptions{Refusal: cmp.Or(refusal, s.confirmToken(request))}
 	if s.canWait() {
 		submitOptions.WaitTimeout = options.waitTimeout

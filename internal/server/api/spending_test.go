@@ -34,7 +34,7 @@ func TestUnwritableUsageRefusesTheSubmission(t *testing.T) {
 	failure.On()
 	s := &server{Config: Config{Tokens: store, Logger: slog.New(slog.DiscardHandler)}, budget: newBudget(nil, 1)}
 	request := httptest.NewRequestWithContext(context.WithValue(t.Context(), tokenKey{}, store.FindToken(token.Secret)), http.MethodPost, "/v1/transfers", nil)
-	options := s.beginSubmission(request, []protocol.Operation{protocoltest.NewTransfer(1, 0, 1, 5, 0)}, answerOptions{}, nil)
+	options := s.beginSubmission(request, []protocol.Operation{protocoltest.NewTransfer(1, 0, 1, 5, 0)}, responseOptions{}, nil)
 	if options.Refusal == nil {
 		t.Error("the submission proceeds without its limit, expected a refusal")
 	}

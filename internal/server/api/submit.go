@@ -33,7 +33,7 @@ func (s *server) sealMemo(operation protocol.Operation, err error) (protocol.Ope
 
 // submitOperation serves a request whose body of type T describes one operation.
 func submitOperation[T any](s *server, writer http.ResponseWriter, request *http.Request, build func(*T) (protocol.Operation, error)) error {
-	options, err := parseAnswerOptions(request)
+	options, err := parseResponseOptions(request)
 	if err != nil {
 		return err
 	}

@@ -43,19 +43,19 @@ func assertCode(t testing.TB, expected string, err error) {
 	}
 }
 
-type answer struct {
+type httpResponse struct {
 	status int
 	header http.Header
 	body   []byte
 }
 
-func decodeAnswer[T any](answer answer) (value T) {
-	err := json.Unmarshal(answer.body, &value)
+func decodeResponse[T any](response httpResponse) (value T) {
+	err := json.Unmarshal(response.body, &value)
 	return must(value, err)
 }
 
 // sendRequest sends a raw request with the node's token. headers are pairs of name and value.
-func sendRequest(node *apitest.Node, method, path, body string, headers ...string) answer {
+func sendRequest(node *apitest.Node, method, path, body string, headers ...string) httpResponse {
 	request := must(http.NewRequest(method, node.URL+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+node.Token)
 	for index := 0; index < len(headers); index += 2 {
@@ -66,7 +66,7 @@ func sendRequest(node *apitest.Node, method, path, body string, headers ...strin
 		panic(err)
 	}
 	defer response.Body.Close()
-	return answer{response.StatusCode, response.Header, must(io.ReadAll(response.Body))}
+	return httpResponse{response.StatusCode, response.Header, must(io.ReadAll(response.Body))}
 }
 
 func encodeJSON(value any) string { return string(must(json.Marshal(value))) }
@@ -78,7 +78,7 @@ func TestTransferPassesThroughEveryStatus(t *testing.T) {
 	transfer.Memo = "Invoice 17 <å>"
 	accepted := sendRequest(debtor, "POST", "/v1/transfers", encodeJSON(transfer))
 	assertEqual(t, "HTTP status", 202, accepted.status)
-	assertEqual(t, "status", client.StatusPending, decodeAnswer[client.Operation](accepted).Status)
+	assertEqual(t, "status", client.StatusPending, decodeResponse[client.Operation](accepted).Status)
 
 	ledger.ExecuteBlock(1)
 	ledger.WaitUntilStatus(debtor, transfer.ID, client.StatusTentative)
@@ -151,12 +151,12 @@ func TestInvalidTransfersNameTheirFieldAloneAndInBulk(t *testing.T) {
 	}
 	var items []string
 	for _, testCase := range cases {
-		answer := sendRequest(node, "POST", "/v1/transfers", testCase.body)
-		assertEqual(t, "content type", "application/problem+json", answer.header.Get("Content-Type"))
-		assertEqual(t, testCase.body, testCase.expected, describe(decodeAnswer[*client.Problem](answer)))
+		response := sendRequest(node, "POST", "/v1/transfers", testCase.body)
+		assertEqual(t, "content type", "application/problem+json", response.header.Get("Content-Type"))
+		assertEqual(t, testCase.body, testCase.expected, describe(decodeResponse[*client.Problem](response)))
 		items = append(items, testCase.body, encodeJSON(newTransfer("1")))
 	}
-	results := decodeAnswer[client.Results](sendRequest(node, "POST", "/v1/transfers/bulk", `{"transfers":[`+strings.Join(items, ",")+`]}`)).Results
+	results := decodeResponse[client.Results](sendRequest(node, "POST", "/v1/transfers/bulk", `{"transfers":[`+strings.Join(items, ",")+`]}`)).Results
 	for index, testCase := range cases {
 		assertEqual(t, "bulk item "+testCase.body, testCase.expected, describe(results[2*index].Error))
 		assertEqual(t, "the next item is accepted", true, strings.Contains(items[2*index+1], results[2*index+1].ID))
@@ -202,15 +202,15 @@ func TestInvalidRequestsSubmitNothing(t *testing.T) {
 		{"GET", "/v1/transfers/nobody/" + transfer.ID, "", 404},
 		{"GET", "/v1/transfers/member-000/" + transfer.ID, "", 404},
 	} {
-		answer := sendRequest(node, testCase.method, testCase.path, testCase.body)
-		assertEqual(t, fmt.Sprintf("%s %.60s: %s", testCase.path, testCase.body, answer.body), testCase.expectedStatus, answer.status)
-		assertEqual(t, "the answer is JSON", true, json.Valid(answer.body))
+		response := sendRequest(node, testCase.method, testCase.path, testCase.body)
+		assertEqual(t, fmt.Sprintf("%s %.60s: %s", testCase.path, testCase.body, response.body), testCase.expectedStatus, response.status)
+		assertEqual(t, "the response is JSON", true, json.Valid(response.body))
 	}
 }
 
 func TestTokenGuardsEveryVersionedPath(t *testing.T) {
 	node := apitest.NewLedger(t, 1).Nodes[0]
-	document := decodeAnswer[struct {
+	document := decodeResponse[struct {
 		Paths map[string]map[string]json.RawMessage
 	}](sendRequest(node, "GET", "/openapi.json", "", "Authorization", ""))
 	assertEqual(t, "path count", 45, len(document.Paths))
@@ -227,7 +227,7 @@ func TestTokenGuardsEveryVersionedPath(t *testing.T) {
 	}
 }
 
-func TestUnreadyNodeRefusesNewTransfersAndAnswersRepeats(t *testing.T) {
+func TestUnreadyNodeRefusesNewTransfersAndResponsesRepeats(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
 	node, known, unknown := ledger.Nodes[0], newTransfer("1"), newTransfer("2")
 	must(node.Client.SubmitTransfer(t.Context(), known, client.Options{}))
@@ -236,7 +236,7 @@ func TestUnreadyNodeRefusesNewTransfersAndAnswersRepeats(t *testing.T) {
 	for state, expectedReadStatuses := range map[client.NodeState][2]int{client.NodeSyncing: {503, 503}, client.NodeStalled: {200, 404}} {
 		node.SetState(state)
 		refused := sendRequest(node, "POST", "/v1/transfers", encodeJSON(unknown))
-		problem := decodeAnswer[client.Problem](refused)
+		problem := decodeResponse[client.Problem](refused)
 		assertEqual(t, "refusal", fmt.Sprint(503, state, true, "1"), fmt.Sprint(refused.status, problem.Code, problem.IsRetryable, refused.header.Get("Retry-After")))
 		assertEqual(t, "refused bulk", 503, sendRequest(node, "POST", "/v1/transfers/bulk", `{"transfers":[`+encodeJSON(unknown)+`]}`).status)
 		results := must(node.Client.SubmitTransfers(t.Context(), []client.TransferRequest{unknown, known}, wait))
@@ -244,9 +244,9 @@ func TestUnreadyNodeRefusesNewTransfersAndAnswersRepeats(t *testing.T) {
 		assertEqual(t, "repeat", client.StatusFinal, results[1].Status)
 		assertEqual(t, "readiness", 503, sendRequest(node, "GET", "/readyz", "").status)
 		for index, path := range []string{"/v1/accounts/member-000/usd", "/v1/transfers/member-000/" + unknown.ID + "?wait=final&timeout=10ms"} {
-			answer := sendRequest(node, "GET", path, "")
-			assertEqual(t, path, expectedReadStatuses[index], answer.status)
-			assertEqual(t, "the checkpoint is named as not current", answer.status != 503, strings.Contains(string(answer.body), `"is_current":false`))
+			response := sendRequest(node, "GET", path, "")
+			assertEqual(t, path, expectedReadStatuses[index], response.status)
+			assertEqual(t, "the checkpoint is named as not current", response.status != 503, strings.Contains(string(response.body), `"is_current":false`))
 		}
 	}
 	node.SetState(client.NodeReady)
@@ -258,8 +258,8 @@ func TestLookupWaitsForAnUnseenTransfer(t *testing.T) {
 	ledger.StartFinalizing()
 	transfer := newTransfer("1")
 	time.AfterFunc(50*time.Millisecond, func() { must(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, client.Options{})) })
-	answer := sendRequest(ledger.Nodes[1], "GET", "/v1/transfers/member-000/"+transfer.ID+"?wait=final", "")
-	assertEqual(t, "status", client.StatusFinal, decodeAnswer[client.Operation](answer).Status)
+	response := sendRequest(ledger.Nodes[1], "GET", "/v1/transfers/member-000/"+transfer.ID+"?wait=final", "")
+	assertEqual(t, "status", client.StatusFinal, decodeResponse[client.Operation](response).Status)
 }
 
 func TestOpenIssueRedeemAndExchange(t *testing.T) {

@@ -86,7 +86,7 @@ func (s *server) revokeToken(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (s *server) listApprovals(writer http.ResponseWriter, request *http.Request) error {
-	options, err := parseAnswerOptions(request)
+	options, err := parseResponseOptions(request)
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (s *server) listApprovals(writer http.ResponseWriter, request *http.Request
 }
 
 func (s *server) decideApproval(writer http.ResponseWriter, request *http.Request) error {
-	options, err := parseAnswerOptions(request)
+	options, err := parseResponseOptions(request)
 	if err != nil {
 		return err
 	}

@@ -163,7 +163,7 @@ func TestNoRouteDisclosesAMemoWithoutItsScope(t *testing.T) {
 	}
 	placeholders := strings.NewReplacer("{debtor}", "member-000", "{member}", "member-000", "{account}", "usd", "{id}", transfers[0].ID)
 	paths := []string{"/v1/accounts/member-000/usd/statement?format=csv"}
-	for path := range decodeAnswer[struct{ Paths map[string]any }](sendRequest(root, "GET", "/openapi.json", "")).Paths {
+	for path := range decodeResponse[struct{ Paths map[string]any }](sendRequest(root, "GET", "/openapi.json", "")).Paths {
 		paths = append(paths, placeholders.Replace(path))
 	}
 	for event, err := range root.Client.StreamEvents(ctx, client.EventQuery{}) {

@@ -20,13 +20,13 @@ func TestNilUUIDAndZeroTimeAreRefused(t *testing.T) {
 	zeroTimeBody := strings.Replace(encodeJSON(transfer), "{", `{"expires_at":"0001-01-01T00:00:00Z",`, 1)
 	transfer.ID = uuid.Nil.String()
 	for field, body := range map[string]string{"expires_at": zeroTimeBody, "id": encodeJSON(transfer)} {
-		assertEqual(t, "refused field", field, decodeAnswer[client.Problem](sendRequest(node, http.MethodPost, "/v1/transfers", body)).Field)
+		assertEqual(t, "refused field", field, decodeResponse[client.Problem](sendRequest(node, http.MethodPost, "/v1/transfers", body)).Field)
 		bulk := sendRequest(node, http.MethodPost, "/v1/transfers/bulk", `{"transfers":[`+body+`]}`)
 		assertEqual(t, "a bulk item's "+field+" is refused", true, strings.Contains(string(bulk.body), `"field":"`+field+`"`))
 	}
 	for _, zeroTime := range []string{`\u0030001-01-01T00:00:00Z`, "0000-12-31T23:00:00-01:00"} {
 		body := strings.Replace(zeroTimeBody, "0001-01-01T00:00:00Z", zeroTime, 1)
-		assertEqual(t, zeroTime, "expires_at", decodeAnswer[client.Problem](sendRequest(node, http.MethodPost, "/v1/transfers", body)).Field)
+		assertEqual(t, zeroTime, "expires_at", decodeResponse[client.Problem](sendRequest(node, http.MethodPost, "/v1/transfers", body)).Field)
 	}
 
 	var genesisHash protocol.Hash

@@ -75,7 +75,7 @@ func (n *node) findSigningProblem() string {
 	case protocol.SelectSigner(n.Keys.newConsensusSigner(), key).GetPublicKey() != key:
 		return fmt.Sprintf("the node lacks the registered consensus key %s", key)
 	case needsRecovery:
-		return "the vote log was lost, so the node votes only after a quorum of other signers has answered it"
+		return "the vote log was lost, so the node votes only after a quorum of other signers has replied to it"
 	}
 	return ""
 }

@@ -62,7 +62,7 @@ func registerCounters(n *node, factory promauto.Factory) {
 	add("reorganizations_total", "Changes of the tentative order.", func(s *status) uint64 { return s.Statistics.ReorganizationCount })
 	add("dropped_blocks_total", "Unsolicited blocks over a budget.", func(s *status) uint64 { return s.Fetching.DroppedBlockCount })
 	add("requested_blocks_total", "Blocks and headers requested from peers.", func(s *status) uint64 { return s.Fetching.RequestedBlockCount })
-	add("request_timeouts_total", "Requests that a peer did not answer.", func(s *status) uint64 { return s.Fetching.RequestTimeoutCount })
+	add("request_timeouts_total", "Requests that a peer did not respond to.", func(s *status) uint64 { return s.Fetching.RequestTimeoutCount })
 	add("pull_mode_entries_total", "Times that the node lagged and left the block broadcast.", func(s *status) uint64 { return s.Fetching.PullModeCount })
 	add("history_segments_total", "Finalized segments received.", func(s *status) uint64 { return s.Fetching.HistorySegmentCount })
 	add("rejected_history_total", "Finalized segments refused.", func(s *status) uint64 { return s.Fetching.RejectedHistoryCount })

@@ -159,7 +159,7 @@ func TestSubmitBatchChecks(t *testing.T) {
 	}
 	first := f.submitSigned(newForeign(1, 5, 10), newForeign(2, 5, 4), newForeign(3, 5, 1_000_000), newForeign(1, 5, 10))
 	requireResults(t, first, outbox.StatusPending, outbox.ErrInvalidExpiry, outbox.ErrInvalidExpiry, outbox.StatusPending)
-	// Sending either batch could apply the operation that is answered with a conflict.
+	// Sending either batch could apply the operation that gets a conflict.
 	requireResults(t, f.submitSigned(newForeign(1, 6, 10), newForeign(4, 5, 10)), outbox.ErrConflict, outbox.ErrBatchRefused)
 	requireResults(t, f.submitSigned(newForeign(4, 6, 10), newForeign(4, 5, 10)), outbox.ErrBatchRefused, outbox.ErrConflict)
 

@@ -67,7 +67,7 @@ func TestDeferredOperationIsNeitherSentNorReportedBeforeItsSync(t *testing.T) {
 			if results[0].Err != nil {
 				t.Error(results[0].Err)
 			}
-			f.requireDurable("the answer", operation.GetKey())
+			f.requireDurable("the response", operation.GetKey())
 		})
 		if number%3 == 2 {
 			requests.Go(func() {

@@ -79,7 +79,7 @@ type Payment struct {
 
 // InvalidFileError lists why nothing of a file was sent.
 type InvalidFileError struct {
-	// Message is the pacs.008 message to answer, if the file could be read as one.
+	// Message is the pacs.008 message to respond to, if the file could be read as one.
 	Message *iso20022.Message
 	// Defects holds the first of DefectCount defects.
 	Defects     []*iso20022.Error

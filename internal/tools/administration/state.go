@@ -14,7 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// State is a node's governance answer with its configuration decoded.
+// State is a node's governance response with its configuration decoded.
 type State struct {
 	client.Governance
 	Current     *protocol.Configuration
@@ -24,18 +24,18 @@ type State struct {
 
 // FetchState reads the state from a node.
 func FetchState(ctx context.Context, node *client.Client) (*State, error) {
-	answer, err := node.GetGovernance(ctx)
+	response, err := node.GetGovernance(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return DecodeState(answer)
+	return DecodeState(response)
 }
 
-// DecodeState decodes a node's answer.
-func DecodeState(answer client.Governance) (*State, error) {
-	s := &State{Governance: answer, Current: &protocol.Configuration{}, reference: protocol.Reference{Slot: protocol.Slot(answer.Checkpoint.Slot)}}
-	if err := errors.Join(protocol.DecodeJSON(answer.Configuration, s.Current),
-		s.genesisHash.UnmarshalText([]byte(answer.GenesisHash)), s.reference.Block.UnmarshalText([]byte(answer.Checkpoint.Block))); err != nil {
+// DecodeState decodes a node's response.
+func DecodeState(response client.Governance) (*State, error) {
+	s := &State{Governance: response, Current: &protocol.Configuration{}, reference: protocol.Reference{Slot: protocol.Slot(response.Checkpoint.Slot)}}
+	if err := errors.Join(protocol.DecodeJSON(response.Configuration, s.Current),
+		s.genesisHash.UnmarshalText([]byte(response.GenesisHash)), s.reference.Block.UnmarshalText([]byte(response.Checkpoint.Block))); err != nil {
 		return nil, fmt.Errorf("invalid governance state: %w", err)
 	}
 	if err := s.Current.ValidateMembers(); err != nil {

@@ -65,8 +65,8 @@ func Assemble(terms Terms, descriptors []*Descriptor) (*protocol.Genesis, *Balan
 
 // refusalReasons explains a range error of protocol.Genesis.Validate, by the error's first word.
 var refusalReasons = map[string]string{
-	"member":                  "fewer than 4 members cannot tolerate one that fails or lies",
-	"signer":                  "fewer than 4 signers cannot tolerate one that fails or lies",
+	"member":                  "fewer than 4 members cannot tolerate one that fails or is Byzantine",
+	"signer":                  "fewer than 4 signers cannot tolerate one that fails or is Byzantine",
 	"producers_per_slot":      "each slot needs that many different producers",
 	"k":                       "with a lower k, honest blocks that arrive within the delay bound are colored red",
 	"max_parents":             "a block must be able to reference every honest tip",

@@ -35,7 +35,7 @@ func (d *Devnet) StartAndWait(ctx context.Context) error {
 	return d.WriteManifest()
 }
 
-// waitUntilReady waits until each node has answered /readyz with 200.
+// waitUntilReady waits until each node has responded to /readyz with 200.
 func (d *Devnet) waitUntilReady(ctx context.Context) error {
 	nodes, httpClient := d.Nodes, client.NewHTTPClient(nil)
 	defer httpClient.CloseIdleConnections()
@@ -68,7 +68,7 @@ func probeReadiness(ctx context.Context, httpClient *http.Client, node Node) err
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, 1024))
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("/readyz answered %s: %s", response.Status, strings.TrimSpace(string(body)))
+		return fmt.Errorf("/readyz responded with %s: %s", response.Status, strings.TrimSpace(string(body)))
 	}
 	return err
 }

@@ -122,7 +122,7 @@ type benchmarkState interface {
 	Commit([]*ledger.Diff, *protocol.Certificate) error
 }
 
-// runLookups does the look-ups of the next chain block, and checks their answers.
+// runLookups does the look-ups of the next chain block, and checks their results.
 func (w *workload) runLookups(b *testing.B, state benchmarkState) {
 	firstPosition := w.head.Checkpoint.LedgerSize
 	_, isBaseline := state.(emptyState)

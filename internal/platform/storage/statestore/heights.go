@@ -50,7 +50,7 @@ func (s *Store) readHeightEntry(height uint64) (heightEntry, error) {
 // searchHeights returns the lowest height from low to high for which the monotonic isReached holds,
 // or high + 1.
 func (s *Store) searchHeights(low, high uint64, isReached func(heightEntry) bool) (uint64, error) {
-	// The first probe is low itself, which is the answer for a sequential reader.
+	// The first probe is low itself, which is the result for a sequential reader.
 	for end, probe := high+1, low; ; probe = low + (end-low)/2 {
 		if low >= end {
 			return low, nil

@@ -38,7 +38,7 @@ func (c *testChain) buildExpectedState(t testing.TB, commitCount int) *expectedS
 	return expected
 }
 
-// compareStore returns the first error of a query of store. It fails the test on a wrong answer.
+// compareStore returns the first error of a query of store. It fails the test on a wrong result.
 func (c *testChain) compareStore(t testing.TB, store *Store) error {
 	t.Helper()
 	expected := c.buildExpectedState(t, c.countCommits(t, store))

@@ -18,7 +18,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// comparePartialStore requires that store gives each answer of complete, which has the same head and
+// comparePartialStore requires that store gives each response of complete, which has the same head and
 // all history, or a PrunedError where its coverage allows one.
 func comparePartialStore(t *testing.T, chain *testChain, complete, store *Store) {
 	t.Helper()

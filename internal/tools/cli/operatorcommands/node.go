@@ -69,7 +69,7 @@ func addConfigFlag(command *cobra.Command) *string {
 }
 
 const overrideWarning = `WARNING: a signer that has lost its vote log does not know how it voted. After an override it may
-contradict a forgotten vote, and then counts as a lying signer. More than a third of those can
+contradict a forgotten vote, and then counts as a Byzantine signer. More than a third of those can
 finalize two different ledgers.
 
 Use this only when finality is stalled because too few other signers are left for recovery. First
