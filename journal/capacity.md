@@ -38,7 +38,17 @@ Commit 74273f6 alternated with release 0.1.0, on 7 nodes of 2 cores, on `wan`, w
 The release is faster on this machine than its documented 50,000/s, so **the capacity has not doubled**: 90,000/s is 1.33 times its rate, and CPU per transfer is 0.67 of its.
 Offered 120,000/s, an earlier commit finalized 113,000/s and refused the rest. On a machine with a load average of 38 to 62, commit 755c6a3 cost 18.6 µs and refused 13% of 90,000/s.
 
-**The lead-in misses its limit**, because blocks [grow too slowly](block-limits.md#what-remains) for a step from nothing to 90,000/s.
+**The lead-in misses its limit**, mostly because blocks [grow too slowly](block-limits.md#what-remains) for a step from nothing to 90,000/s.
+Commit 755c6a3 alternated with a variant whose blocks start at 4 MiB:
+
+| Base size | Main phase, s | p99 of the worst region, s | Refused in the main phase; the lead-in |
+|---|---|---|---|
+| 2 MiB, while the host withheld 426 CPU seconds | 120 | infinite | 129,343; 241,889 |
+| 4 MiB | 20 | 2.47 | 0; 5,109 |
+| 2 MiB | 120 | 2.72 | 0; 59,400 |
+| 4 MiB | 20 | 2.00 | 0; 0 |
+| 2 MiB | 20 | 2.64 | 1,423; 35,164 |
+| 4 MiB | 20 | 2.59 | 0; 6,985 |
 
 ## CPU of a busy member
 
