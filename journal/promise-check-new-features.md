@@ -75,4 +75,7 @@ All had 185 s of load at 200 transfers/s in bulk, on 12 shared cores with a load
 | The simulator gave slow members one core, and the others two | **No.** That told each node whether it was slow. With one core everywhere `TestSaturatedThirdCausesNoRefusalElsewhere` failed, and with two `TestOverloadIsRefusedAtItsSource`. All now have two, and the node's own queue delay also withdraws the second core. Over five seeds, that moved the first refusal from 2.0–3.1 s to 0.9–1.3 s, and the p99 from 5.1–13.1 s to 4.1–6.8 s. Two of those seeds exceed the test's 6 s. |
 | The simulator's minimum capacity was 1, and is now 1.25 times the base load, or the default without large transfers | **No.** Simulations at their base load rarely or never reach the admission rule, so their "no refusal" says little about it. Only the overload tests and the model cover it. |
 | `double-vote` in `TestEveryAttackTakesEffectAndIsSurvived` counts the conflicting votes that are sent, not the evidence | Yes, with `TestTimelyDoubleVotesBecomeEvidence`. Signers drop the votes of a final view, so evidence was a matter of chance: 0 to 9 of 21 possible items over six seeds, also at 1ea8d76. The new test sends the first vote early, and requires more than half of the items in each of six seeds. |
+| The simulator's forger waits until the core has entered the store's epoch, fc65693 | **Narrower** by the interval between a commit and the core's next step. In it, a forged vote under a signer's own key still starts its recovery, and seed 1051090 stalled. That needs a quorum of keys at the moment of their retirement, which could have forked the ledger just before. |
+| The tests of late producers in b5caa45 and 28c7ad4 | Yes. A disconnected producer is now reported, by design and with its own test. Nothing tested that a held anchor keeps the quarantine; `TestHeldAnchorDoesNotEndTheQuarantineWhileTimelyBlocksExtendIt` does. |
+| The exemption of markers within 12 s of the activation | Yes. It narrows only the new rule for a 404, and only in activation runs. |
 | `paced_reader_test.go` and `work_class_test.go` were deleted | Yes. The first has successors in `pacedsocket`, and the second moved. |

@@ -20,6 +20,18 @@ func TestQuarantinedBlockGetsAVoteOnlyThroughADescendantOrInAStall(t *testing.T)
 	require.True(t, f.isCandidate(f.state, quarantined))
 }
 
+func TestHeldAnchorDoesNotEndTheQuarantineWhileTimelyBlocksExtendIt(t *testing.T) {
+	f := newFixture(t)
+	slot := 2 * f.countSlots(maxOpenAge)
+	late := f.getProducer(slot, 1)
+	f.schedule.SetLateProducers([]protocol.MemberIndex{late})
+	f.addBlock(slot, 0, 0, f.genesis)
+	f.DiscardReportsIfStalled(f.state, false)
+	require.True(t, f.schedule.IsLateProducer(late))
+	f.DiscardReportsIfStalled(f.state, true)
+	require.False(t, f.schedule.IsLateProducer(late))
+}
+
 func TestQuarantinedBlockIsMergedByTheBestProducerOnceEveryRegionHasIt(t *testing.T) {
 	const citingSlot, regionCount = 4, 5
 	for _, testCase := range []struct {
