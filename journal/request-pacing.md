@@ -57,6 +57,10 @@ download ends its connection's pacing. The price is our own `net.Conn`, which `n
 The first trigger was the number of requests in progress. Raising it from 128 to 256 took HTTP/1.1 back to 187 to 196 µs: a commit ends most
 of those requests, so pacing stopped in every round. The trigger is now their rate.
 
+Look-ups with `wait` counted at first. A final transfer's look-up returns at once, so one sequential client started the pacing by itself, and 7,000
+look-ups took 27 s instead of 3. We noticed because a fault test had become 23 s slower. Only submissions count now. Sequential repeats of final
+submissions can still start it.
+
 **A saturated core.** We offered 10,000 HTTP/1.1 requests/s from 6,000 clients to a node with one core. Its mean time from acceptance to finality
 was 0.87, 1.00 and 0.96 s, as consensus queued behind thousands of runnable readers. With a yield after every 64 events of the poller, it was
 0.46, 0.60 and 0.47 s, at the same throughput. HTTP/2 gave 0.76 s in one run.

@@ -134,7 +134,7 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 				return err
 			}
 			defer connection.endRequest()
-			s.pacing.updateConnection(connection, isWaiting)
+			s.pacing.updateConnection(connection, request.Method, isWaiting)
 		}
 	}
 	if request.Method == http.MethodHead && route.refusesHead {

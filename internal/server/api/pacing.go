@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"sync"
 	"time"
 )
@@ -8,17 +9,18 @@ import (
 // minPacedRequestsPerSecond is the rate of waiting requests from which several share each poll of the paced connections.
 const minPacedRequestsPerSecond = 300
 
-// pacingPolicy paces the connections whose latest request waits for finality, which takes far longer than pacing
-// delays it. It counts arrivals, because each commit ends most of the requests in progress.
+// pacingPolicy paces the connections whose latest request is a submission that waits for finality, which takes far longer
+// than pacing delays it. It counts arrivals, because each commit ends most of the requests in progress.
 type pacingPolicy struct {
 	mutex                       sync.Mutex
 	unixSecond                  int64
 	currentCount, previousCount int // Waiting requests in unixSecond and in the second before it.
 }
 
-func (p *pacingPolicy) updateConnection(connection socket, isWaiting bool) {
+func (p *pacingPolicy) updateConnection(connection socket, method string, isWaiting bool) {
 	requestsPerSecond := 0
-	if isWaiting {
+	// A look-up often has its result at once, so one sequential client could reach the rate.
+	if isWaiting && method == http.MethodPost {
 		requestsPerSecond = p.recordWaitingRequest(time.Now().Unix())
 	}
 	connection.SetPaced(requestsPerSecond >= minPacedRequestsPerSecond)

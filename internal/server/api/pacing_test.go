@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,15 @@ type pacingRecorder struct {
 }
 
 func (r *pacingRecorder) SetPaced(isPaced bool) { r.isPaced = isPaced }
+
+func TestWaitingLookUpsAreNotPaced(t *testing.T) {
+	var policy pacingPolicy
+	var connection pacingRecorder
+	for range 2 * minPacedRequestsPerSecond {
+		policy.updateConnection(&connection, http.MethodGet, true)
+	}
+	require.False(t, connection.isPaced)
+}
 
 func TestOnlyFrequentWaitingRequestsArePaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -35,7 +45,7 @@ func TestOnlyFrequentWaitingRequestsArePaced(t *testing.T) {
 		} {
 			time.Sleep(step.delay)
 			for range step.requestCount {
-				policy.updateConnection(&connection, step.isWaiting)
+				policy.updateConnection(&connection, http.MethodPost, step.isWaiting)
 			}
 			require.Equal(t, step.expected, connection.isPaced, step.name)
 		}
