@@ -134,3 +134,12 @@ func TestOrderingShowsWhenANominatorDecides(t *testing.T) {
 		}
 	}
 }
+
+// The replay without anchors must accept the blocks that exceed the base size limit.
+func TestOrderingAcceptsBlocksAboveTheBaseSizeLimit(t *testing.T) {
+	t.Parallel()
+	config := newScenarioConfig(t, Scenario{Name: "max-size", Duration: 4 * time.Second}, protocol.Version2)
+	if actual := runOrFail(t, config).Ordering.DisplacedBlocks; actual.Total == 0 || actual.Count == actual.Total {
+		t.Errorf("displaced blocks: %+v, expected some blocks to keep their position", actual)
+	}
+}

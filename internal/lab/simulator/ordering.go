@@ -126,7 +126,9 @@ func (p *process) listOwnTransfers(chain, excluded []*ledger.Diff) (ids []protoc
 // is invalid without anchors, because its mergeset exceeds a limit, and counts the rest as displaced.
 func (s *simulation) measureFinalOrder() {
 	network, result := protocol.NewNetwork(s.fixture.Genesis), &s.result.Ordering
-	anchored, plain := dag.New(consensus.NewDAGConfig(network)), dag.New(consensus.NewDAGConfig(network))
+	plainConfig := consensus.NewDAGConfig(network)
+	plainConfig.GetGrowthRule = nil // A block's size limit depends on its anchor.
+	anchored, plain := dag.New(consensus.NewDAGConfig(network)), dag.New(plainConfig)
 	firstSlot := network.GetSlotAt(s.fixture.Genesis.StartTime.Add(faultStart))
 	plainTip, isPlainValid, positions := plain.GetBlock(network.GenesisHash), true, map[protocol.Hash]int{}
 	for _, diff := range s.checker.chain {
