@@ -31,8 +31,9 @@ func (f *Fetcher) requestBulk(current *pass) {
 		})
 		// A block that few peers hold is not among the nearest ones, so retries go to its sources.
 		isFromSource := entry.request.attemptCount%3 == 2 && len(entry.sources) > 0
+		// An unhedged request skips the holders: each Byzantine one would cost it a whole timeout.
 		var next *holder
-		if entry.request.attemptCount > 0 || f.mayBeRare(current.now, entry) {
+		if (entry.request.attemptCount > 0 && !f.isUnhedged(entry)) || f.mayBeRare(current.now, entry) {
 			next = f.findBestHolder(current.now, entry)
 		}
 		if f.bulkInFlightBytes >= f.getBulkWindowBytes(current.now) || (len(peers) == 0 && !isFromSource && next == nil) {

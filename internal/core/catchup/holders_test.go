@@ -116,3 +116,19 @@ func TestMissingCertifiedBlocksDoNotWaitForASilentSigner(t *testing.T) {
 		return peer != firstPeers[hash]
 	})
 }
+
+// A certificate names every Byzantine signer as a holder, and a request for history waits for its timeout.
+func TestHistoryDoesNotWaitForEverySilentSigner(t *testing.T) {
+	d := newPullDriver()
+	hashes, silentPeers := d.addWithheldBlocks(1, 4*time.Second, 2), map[protocol.MemberIndex]bool{}
+	certificate := &protocol.Certificate{Statement: protocol.Statement{Checkpoint: protocol.Checkpoint{Block: hashes[0], Slot: d.headers[hashes[0]].Slot}}}
+	for _, signer := range d.Network.GetCurrentEpoch().Signers[1:] {
+		certificate.Signatures = append(certificate.Signatures, protocol.VoteSignature{Signer: signer})
+		silentPeers[signer] = 3*len(certificate.Signatures) < len(d.Network.GetCurrentEpoch().Signers)
+	}
+	d.RequireCertified(d.now, certificate)
+	d.expectAccepted(t, hashes, 4*time.Second, func(peer protocol.MemberIndex, _ protocol.Hash) bool {
+		d.isHistoryOnly = true // The node falls behind during its first request.
+		return !silentPeers[peer]
+	})
+}
