@@ -49,3 +49,26 @@ had a p99 of up to 3.1 s, and most later ones 1.2 to 1.5 s. Traces of those onse
 
 Excusing a block once if only its parents were late did not help (4.82 against 4.69): it also gives each attacker another turn.
 [An independent review](quarantine-review.md) adapted the attacks to these rules.
+
+## Attacks on one region
+
+`unreported-large` and `false-inventory-large` withhold full blocks from one region. Its producers are fewer than a third, so the quarantine is
+late or absent, while every certificate needs that region's signers. On 50 real nodes on `harsh`, the first attack had 10 s intervals with a p99 of
+8 to 16 s for its whole length, and 1.9% of the transfers were refused. **This breaks the 12 s that members expect, and is open.** The review's runs
+with 25 nodes for 30 s had understated it.
+
+Simulated with 50 nodes on `harsh` for 90 s, p99 in seconds for seeds 0 to 3:
+
+| Attack | Reports of a third of all producers | Or of most of one region's |
+|---|---|---|
+| `unreported-large` | 10.3, 13.5, 9.4, 14.8 | 4.7, 7.9, 5.2, 8.5 |
+| `false-inventory-large` | 16.5, 10.1, 50.7, 11.7 | 6.3, 5.3, 39.0, 5.9 |
+| `false-reports-large` | 3.2, 5.0, 7.2, 5.5 | 3.2, 5.1, 7.2, 5.7 |
+
+The regional rule is a dozen lines in `computeLateProducers`, and ends both attacks at about 2.2 s. It was not kept, because it assumes that no region has a
+Byzantine majority. Sixteen producers can have one in two regions, and could then quarantine any third of the honest ones. No behavior in the lab
+tests that. A safe variant must bound what a region's report does to an honest producer, for example to a smaller block limit.
+
+Seed 2 was another fault. One signer fell behind, so its requests became unhedged. Their retries went to the certificate's signers in order, and each of
+ten Byzantine ones took a timeout of 4 to 6 s. Finality stopped for 29 s once the Byzantine signers no longer voted. Unhedged retries now go to the
+peers that deliver fastest. Over 35 s, that seed went from 36.4 to 12.7 s. Seven others had 8.9 to 17.9 s before, and 9.0 to 19.3 s after.
