@@ -41,7 +41,7 @@ The second campaign's attack phases are three times as long, which also dilutes 
 | Earlier builds, 50 nodes | `steady-client-signed` 1.19, `max-size` 2.56, `late-branch` 4.23, `timely-large` 3.18. |
 | `partition-region` and `partition-split-no-refusal` for 90 s, 50 nodes, 74f234c | Caught up in 13.9, with the others at 1.19 and 2.41 after the heal; latency normal in 50. |
 | `partition-region-max-size` for 2 minutes, 50 nodes | A machine was lost, so the check did not complete. The region caught up in 62. |
-| `uneven`, 400 nodes | 2.02, but by our mistake the emulated delays came on top of the real ones. The report of a repetition on 50 nodes was not collected. |
+| `uneven`, 400 nodes | 2.02, but by our mistake the emulated delays came on top of the real ones. A repetition on 50 nodes did not start, because the previous run's nodes were still running. |
 | Four runs | They never started, because their commands arrived after the start time. |
 
 Three lessons for the next campaign:
