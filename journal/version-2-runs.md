@@ -99,4 +99,4 @@ ba9d181, one failed: a node with a lagging clock resent its batches too late. Al
 
 On 755c6a3, both promise scenarios held all 25 verdicts with 40 members at 2,000/s. So did `mixed-faults-activation` with 30 members on 8e8ae32, after the last fix; 4,000 seeds pass there.
 Of 100,000 seeds on 755c6a3, seed 1051090 failed: a vote forged with a node's own key, in the instant between that key's retirement in the ledger and in the core,
-started a recovery. The simulator's forger now waits for the core (fc65693), so the product still has that window. It costs time, and not safety.
+started a recovery. We first made the simulator's forger wait for the core (fc65693). That hid the fault, so it is reverted, and the fault is open. It costs time, and not safety.

@@ -60,8 +60,7 @@ func (s *simulation) scheduleForgery() {
 // receiveForgery delivers a certificate of an ended epoch in a random message, and then a block without a signature.
 func (p *process) receiveForgery() {
 	epochNumber := p.core.GetEpochNumber()
-	// The store enters an epoch before the core does, which until then believes the keys that it retires.
-	if epochNumber == 0 || epochNumber != p.network.GetCurrentEpoch().Number || p.isByzantine {
+	if epochNumber == 0 || p.isByzantine {
 		return
 	}
 	final, anchor, best := p.core.GetForkChoice()
