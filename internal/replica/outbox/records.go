@@ -19,6 +19,8 @@ type record struct {
 	firstSegment uint32          // No earlier segment of the log holds an attempt of the record.
 	batch        *protocol.Batch // Nil if the node signs the operation.
 
+	// submitter is what the Authorizer returned for operation, or nil.
+	submitter any
 	// holder is the request that has not released the operation to the router yet, or nil.
 	holder *orderedRequest
 
@@ -55,7 +57,7 @@ func (m *Machine) addRecord(added *record) *record {
 		}
 		m.uncountRecord(existing)
 		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
-		existing.sizeBytes += added.sizeBytes
+		existing.sizeBytes, existing.submitter = existing.sizeBytes+added.sizeBytes, added.submitter
 		added = existing
 	} else if m.config.Observer != nil {
 		m.config.Observer.ObserveAttempt(m.config.GetTime(), added.operation, added.group == nil)

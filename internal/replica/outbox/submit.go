@@ -21,10 +21,6 @@ type ledgerTimes struct {
 	maxExpiryMs     int64
 }
 
-// Authorizer has the last word on the operations at indexes, which are new attempts that pass every other
-// check: they are stored unless it returns an error. It runs in the machine, so it must not block. Nil permits all.
-type Authorizer func(indexes ...int) error
-
 // SubmitOptions are the conditions of one submission.
 type SubmitOptions struct {
 	// Refusal, if not nil, is the Err of every operation that would be a new attempt. A repeat still gets its state.
@@ -161,10 +157,12 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 		refusal = s.loadErr
 	}
 	attempt.sizeBytes, attempt.group, attempt.explicitExpiryMs = operation.GetMaxSizeBytes(), m.openGroup, explicitExpiryMs
-	err := cmp.Or(m.checkAuthority(operation.Kind), refusal,
-		checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs), m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
-	if err == nil && s.Authorize != nil && m.records[operation.GetKey()] == nil {
-		err = s.Authorize(s.admittedCount)
+	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs))
+	if err == nil && operation.Kind != protocol.KindTokenRevocation { // That token may have filled the outbox.
+		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
+	}
+	if err == nil {
+		attempt.submitter, err = s.Authorize.authorizeAttempts(newAttempt(s.admittedCount, known.record))
 	}
 	if err != nil {
 		return Result{Err: err}

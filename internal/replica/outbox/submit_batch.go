@@ -18,9 +18,13 @@ func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Aut
 	results, newIndexes, obstacle := m.classifyBatch(batch, head)
 	if len(newIndexes) > 0 {
 		err := cmp.Or(m.checkBatch(batch, head, newIndexes, refusal), obstacle)
-		if err == nil && authorize != nil {
-			isPending := func(index int) bool { return m.records[batch.Operations[index].GetKey()] != nil }
-			err = authorize(slices.DeleteFunc(slices.Clone(newIndexes), isPending)...)
+		var submitter any
+		if err == nil {
+			attempts := make([]Attempt, len(newIndexes))
+			for attemptIndex, index := range newIndexes {
+				attempts[attemptIndex] = newAttempt(index, results[index].record)
+			}
+			submitter, err = authorize.authorizeAttempts(attempts...)
 		}
 		if err != nil {
 			for _, index := range newIndexes {
@@ -28,6 +32,9 @@ func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Aut
 			}
 		} else {
 			m.storeBatch(batch, newIndexes, results)
+			for _, index := range newIndexes {
+				results[index].record.submitter = submitter
+			}
 		}
 	}
 	m.metrics.countRefusals(results)
@@ -47,7 +54,7 @@ func (m *Machine) storeBatch(batch *protocol.Batch, indexes []int, results []Res
 }
 
 // classifyBatch resolves the repeats and the invalid operations of batch, and returns the
-// indexes of the new attempts. obstacle is set if sending batch could apply a resolved operation
+// indexes of the new attempts, whose results have the records that they extend. obstacle is set if sending batch could apply a resolved operation
 // against its result.
 func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (results []Result, newIndexes []int, obstacle error) {
 	network := m.config.Network
@@ -72,7 +79,7 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 		isAdopted := batch.Member == m.config.Self && operation.ExpiresAtMs < minExpiryMs
 		switch {
 		case isAttempt && (expiryErr == nil || isAdopted):
-			newIndexes, firstAttempts[operation.ID] = append(newIndexes, index), operation
+			newIndexes, firstAttempts[operation.ID], results[index].record = append(newIndexes, index), operation, result.record
 		case isAttempt:
 			results[index].Err = expiryErr
 		default:

@@ -2,6 +2,8 @@ package api
 
 import (
 	"cmp"
+	"encoding/binary"
+	"fmt"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -30,13 +32,29 @@ func (s *server) beginSubmission(request *http.Request, operations []protocol.Op
 		return submitOptions
 	}
 	var denial error
-	submitOptions.Authorize = func(indexes ...int) error {
-		err := spending.AuthorizePayments(indexes...)
+	submitOptions.Authorize = func(attempts ...outbox.Attempt) (any, error) {
+		err := authorizeAttempts(token, spending, attempts)
 		denial = cmp.Or(denial, err)
-		return err
+		return token, err
 	}
 	submitOptions.EndAdmission = func() { s.endSpending(request, spending, denial) }
 	return submitOptions
+}
+
+// authorizeAttempts skips only the charge, and only for an extension of an attempt for which token was charged.
+func authorizeAttempts(token *tokenstore.Token, spending *tokenstore.Spending, attempts []outbox.Attempt) error {
+	indexes, hasExtension := make([]int, len(attempts)), false
+	for attemptIndex, attempt := range attempts {
+		indexes[attemptIndex], hasExtension = attempt.Index, hasExtension || attempt.IsExtension
+		if attempt.Submitter == token {
+			spending.MarkCharged(attempt.Index)
+		}
+	}
+	err := spending.AuthorizePayments(indexes...)
+	if err != nil && hasExtension {
+		return fmt.Errorf("%w; the earlier attempt stays pending until its own expires_at, and can still pay", err)
+	}
+	return err
 }
 
 // endSpending only logs a failed write, after which the file overstates what the token has spent.
@@ -60,31 +78,44 @@ func (s *server) describePayment(operation *protocol.Operation) tokenstore.Payme
 
 // encodeContent leaves out what differs between repeats: the expiry, signatures, proofs and the memo's encryption.
 func (s *server) encodeContent(operation *protocol.Operation) []byte {
-	content := *operation
-	content.ExpiresAtMs, content.Extensions, content.Payload = 0, nil, outbox.GetPayloadContent(operation)
-	if plaintext, err := s.Keyring.Open(operation); err == nil {
-		content.Memo = plaintext
+	plaintext, err := s.Keyring.Open(operation)
+	if err != nil {
+		plaintext = operation.Memo
 	}
-	return content.AppendTo(nil)
+	return outbox.EncodeContent(operation, plaintext)
+}
+
+// describeOffer returns what the counter leg of exchange takes from the member. Each expiry makes another offer.
+func (s *server) describeOffer(exchange protocol.Operation, leg protocol.CounterLeg) tokenstore.Payment {
+	exchange.Payload = leg.AppendTo(nil)
+	if !exchange.HasAgreedMemo() {
+		exchange.Memo = nil // It is plaintext, and the counter leg does not sign it.
+	}
+	return tokenstore.Payment{Amount: leg.Amount, Currency: leg.Currency, Operation: &exchange, EncodeContent: func(terms *protocol.Operation) []byte {
+		return binary.BigEndian.AppendUint64(s.encodeContent(terms), uint64(terms.ExpiresAtMs))
+	}}
 }
 
 // signLimitedCounterLeg is SignCounterLeg within the limits of the request's token. The signature is as good
-// as a payment, so each new one is charged.
+// as a payment, so it is charged unless the same token has had one for the same offer.
 func (s *server) signLimitedCounterLeg(request *http.Request, exchange protocol.Operation, leg protocol.CounterLeg) (protocol.CounterLeg, error) {
 	s.logSubmission(request, []protocol.Operation{exchange})
-	return s.Submissions.SignCounterLeg(exchange, leg, func() error {
+	token, payment := getToken(request), s.describeOffer(exchange, leg)
+	var requestID protocol.Hash
+	if token.HasLimits() { // A backup holds it, and must confirm no guess of the root token.
+		requestID = token.ComputePaymentID(payment)
+	}
+	return s.Submissions.SignCounterLeg(exchange, leg, requestID, func(isRepeat bool) error {
 		err := s.confirmToken(request)
-		if err != nil || !getToken(request).HasLimits() {
+		if err != nil || !token.HasLimits() {
 			return err
 		}
-		terms := exchange
-		terms.Memo, terms.Payload = nil, leg.AppendTo(nil) // An offer's memo is plaintext.
-		spending, err := s.Tokens.BeginSpending(getToken(request), []tokenstore.Payment{{
-			Amount: leg.Amount, Currency: leg.Currency, Operation: &terms,
-			EncodeContent: func(terms *protocol.Operation) []byte { return terms.AppendTo(nil) },
-		}})
+		spending, err := s.Tokens.BeginSpending(token, []tokenstore.Payment{payment})
 		if err != nil {
 			return err
+		}
+		if isRepeat {
+			spending.MarkCharged(0)
 		}
 		denial := spending.AuthorizePayments(0)
 		s.endSpending(request, spending, denial)

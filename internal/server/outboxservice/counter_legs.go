@@ -17,9 +17,9 @@ import (
 
 // SignCounterLeg returns leg with the key and signature by which the node's member, the creditor of
 // exchange, agrees to it. The debtor can spend the result until the expiry, so that has the bounds of
-// the member's own payments, and the terms are durable before the signature is returned. authorize can refuse
-// terms that the node has not signed before.
-func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.CounterLeg, authorize func() error) (protocol.CounterLeg, error) {
+// the member's own payments, and the terms are durable before the signature is returned. requestID identifies
+// the submitter and the whole offer. authorize can refuse every request, and learns whether it has permitted that one before.
+func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.CounterLeg, requestID protocol.Hash, authorize func(isRepeat bool) error) (protocol.CounterLeg, error) {
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
 	var err error
@@ -32,14 +32,12 @@ func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.Count
 	exchange.Memo, exchange.Payload = nil, leg.AppendTo(nil) // The memo is plaintext in protocol version 1.
 	s.expiries.exchangeMutex.Lock()
 	defer s.expiries.exchangeMutex.Unlock()
-	isStored, err := s.expiries.hasExchange(&exchange)
-	if err == nil && !isStored {
-		if err := authorize(); err != nil {
+	isRepeat, err := s.expiries.hasOfferRequest(requestID)
+	if err == nil {
+		if err := authorize(isRepeat); err != nil {
 			return protocol.CounterLeg{}, err
 		}
-	}
-	if err == nil {
-		err = s.expiries.storeExchange(&exchange)
+		err = s.expiries.storeExchange(&exchange, requestID)
 	}
 	if err != nil {
 		s.stopService(err)
@@ -67,8 +65,12 @@ func getExchangeKey(exchange *protocol.Operation) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{exchangeKeyPrefix}, ^uint64(exchange.ExpiresAtMs)), digest[:]...)
 }
 
-func (e *expiryStore) hasExchange(exchange *protocol.Operation) (bool, error) {
-	_, closer, err := e.database.Get(getExchangeKey(exchange))
+func getOfferRequestKey(requestID protocol.Hash) []byte {
+	return requestID.AppendTo([]byte{offerRequestKeyPrefix})
+}
+
+func (e *expiryStore) hasOfferRequest(requestID protocol.Hash) (bool, error) {
+	_, closer, err := e.database.Get(getOfferRequestKey(requestID))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
 	}
@@ -78,10 +80,10 @@ func (e *expiryStore) hasExchange(exchange *protocol.Operation) (bool, error) {
 	return true, closer.Close()
 }
 
-func (e *expiryStore) storeExchange(exchange *protocol.Operation) error {
+func (e *expiryStore) storeExchange(exchange *protocol.Operation, requestID protocol.Hash) error {
 	batch := e.database.NewBatch()
 	defer batch.Close()
-	if err := batch.Set(getExchangeKey(exchange), exchange.AppendTo(nil), nil); err != nil {
+	if err := errors.Join(batch.Set(getExchangeKey(exchange), exchange.AppendTo(nil), nil), batch.Set(getOfferRequestKey(requestID), nil, nil)); err != nil {
 		return e.describeError(err)
 	}
 	return e.describeError(batch.Commit(pebble.Sync))

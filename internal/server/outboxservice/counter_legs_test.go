@@ -14,7 +14,7 @@ import (
 func TestSignedCounterLegSurvivesPowerLoss(t *testing.T) {
 	f := newFixture(t)
 	exchange := protocol.Operation{Kind: protocol.KindExchange, Member: 1, Memo: []byte("plaintext"), ExpiresAtMs: f.getExpiryMs(10)}
-	leg, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, func() error { return nil })
+	leg, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, protocol.Hash{}, func(bool) error { return nil })
 	requireError(t, nil, err)
 	f.restartAfterPowerLoss()
 	actual, _, err := f.ReadSignedExchanges(nil, 10)
@@ -22,7 +22,7 @@ func TestSignedCounterLegSurvivesPowerLoss(t *testing.T) {
 		t.Fatalf("expected the signed exchange without its memo, actual %+v and error %v", actual, err)
 	}
 	f.commitMemberState(protocol.MemberSuspended)
-	_, err = f.SignCounterLeg(exchange, leg, nil)
+	_, err = f.SignCounterLeg(exchange, leg, protocol.Hash{}, nil)
 	requireError(t, outbox.ErrUnauthorized, err)
 }
 
@@ -30,7 +30,7 @@ func TestCursorReachesEverySignedExchange(t *testing.T) {
 	f := newFixture(t)
 	for number := range byte(3) {
 		exchange := protocol.Operation{Kind: protocol.KindExchange, Member: 1, ID: protocol.OperationID{number}, ExpiresAtMs: f.getExpiryMs(10)}
-		_, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, func() error { return nil })
+		_, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, protocol.Hash{}, func(bool) error { return nil })
 		require.NoError(t, err)
 	}
 	firstPage, cursor, firstErr := f.ReadSignedExchanges(nil, 2)

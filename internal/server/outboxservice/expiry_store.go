@@ -20,8 +20,10 @@ const (
 	// The key prefixes: the latest expiry of each operation key, and the member's own by sequence.
 	operationKeyPrefix = 'k'
 	sequenceKeyPrefix  = 's'
-	// exchangeKeyPrefix is that of signed counter legs, by descending expiry. It sorts before the others.
+	// exchangeKeyPrefix is that of signed counter legs, by descending expiry. It sorts before those two.
 	exchangeKeyPrefix = 'c'
+	// offerRequestKeyPrefix is that of the authorized requests for counter legs.
+	offerRequestKeyPrefix = 'a'
 	// A sequence starts at the slot shifted by this many bits, so it still increases after a lost disk.
 	sequenceSlotShift = 18
 )
@@ -34,7 +36,7 @@ type expiryStore struct {
 	self         protocol.MemberIndex
 	isEmpty      bool
 	lastSequence uint64
-	// exchangeMutex keeps concurrent repeats of an offer from being authorized twice.
+	// exchangeMutex keeps concurrent repeats of an offer from being charged twice.
 	exchangeMutex sync.Mutex
 }
 

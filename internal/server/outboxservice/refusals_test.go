@@ -24,7 +24,7 @@ func TestRepeatWithAnotherPayloadIsAConflict(t *testing.T) {
 
 func TestBatchNeedsAuthorization(t *testing.T) {
 	f, denial := newFixture(t), errors.New("denied")
-	options := outbox.SubmitOptions{Authorize: func(...int) error { return denial }}
+	options := outbox.SubmitOptions{Authorize: func(...outbox.Attempt) (any, error) { return nil, denial }}
 	requireResults(t, f.SubmitBatch(t.Context(), f.signBatch(newTransfer(1, 5, f.getExpiryMs(99))), options), denial)
 	f.requireEmpty()
 }
@@ -99,7 +99,7 @@ func TestRejectionOfALaterAttemptReplacesAStoredExpiry(t *testing.T) {
 
 func TestNoRowIsAdmittedAfterAnOverloadedOne(t *testing.T) {
 	rowErrors := []error{nil, outbox.ErrOverloaded, nil}
-	options := outbox.SubmitOptions{Authorize: func(indexes ...int) error { return rowErrors[indexes[0]] }}
+	options := outbox.SubmitOptions{Authorize: func(attempts ...outbox.Attempt) (any, error) { return nil, rowErrors[attempts[0].Index] }}
 	requireResults(t, newFixture(t).Submit(t.Context(), newTransfers(1, 3, 0), options), outbox.StatusPending, outbox.ErrOverloaded, outbox.ErrOverloaded)
 }
 

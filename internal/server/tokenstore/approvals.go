@@ -42,9 +42,10 @@ type Approval struct {
 	EncodedOperation       []byte
 }
 
-// computeApprovalID uses a key that no response has, so that an ID confirms no guess of a memo.
-func computeApprovalID(token *Token, payment Payment) protocol.Hash {
-	hasher := hmac.New(sha256.New, token.Hash[:])
+// ComputePaymentID identifies t and the content of payment, and is the ID of its approval. It uses a key that no
+// response has, so that an ID confirms no guess of a memo.
+func (t *Token) ComputePaymentID(payment Payment) protocol.Hash {
+	hasher := hmac.New(sha256.New, t.Hash[:])
 	hasher.Write(payment.EncodeContent(payment.Operation))
 	return protocol.Hash(hasher.Sum(nil))
 }

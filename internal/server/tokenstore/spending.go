@@ -15,6 +15,8 @@ type Payment struct {
 	Operation *protocol.Operation
 	// EncodeContent returns bytes that are equal for a request and its repeats, and for nothing else.
 	EncodeContent func(*protocol.Operation) []byte
+
+	isCharged bool
 }
 
 // Spending applies the limits of a token to one request.
@@ -42,7 +44,7 @@ func (s *Store) BeginSpending(token *Token, payments []Payment) (*Spending, erro
 		}
 		sums[payment.Currency] = addSaturating(sums[payment.Currency], payment.Amount)
 		if payment.Amount > bounds.ApprovalThreshold {
-			spending.approvalIDs[index] = computeApprovalID(token, payment)
+			spending.approvalIDs[index] = token.ComputePaymentID(payment)
 		}
 	}
 	spending.addHolds(sums)
@@ -68,6 +70,9 @@ func (p *Spending) addHolds(sums map[protocol.CurrencyCode]uint64) {
 	}
 }
 
+// MarkCharged notes that the token was charged for the payment at index before. It still needs its approval.
+func (p *Spending) MarkCharged(index int) { p.payments[index].isCharged = true }
+
 // AuthorizePayments charges all of the payments at indexes, or none. It does not wait for a disk.
 func (p *Spending) AuthorizePayments(indexes ...int) (err error) {
 	p.store.mutex.Lock()
@@ -75,6 +80,9 @@ func (p *Spending) AuthorizePayments(indexes ...int) (err error) {
 	sums := map[protocol.CurrencyCode]uint64{}
 	for _, index := range indexes {
 		payment := p.payments[index]
+		if payment.isCharged {
+			continue
+		}
 		sums[payment.Currency] = addSaturating(sums[payment.Currency], payment.Amount)
 		if err := p.checkLimits(payment, sums[payment.Currency]); err != nil {
 			return err

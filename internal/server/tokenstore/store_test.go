@@ -53,7 +53,8 @@ func (m *member) createToken(store *Store, limit client.TokenLimit) (secret stri
 
 func (m *member) beginPayment(store *Store, secret string, amount uint64) *Spending {
 	spending, err := store.BeginSpending(store.FindToken(secret), []Payment{{
-		amount, currencies[0].Code, &protocol.Operation{Amount: amount}, func(operation *protocol.Operation) []byte { return operation.AppendTo(nil) },
+		Amount: amount, Currency: currencies[0].Code, Operation: &protocol.Operation{Amount: amount},
+		EncodeContent: func(operation *protocol.Operation) []byte { return operation.AppendTo(nil) },
 	}})
 	m.requireError(nil, err)
 	return spending
