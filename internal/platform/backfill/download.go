@@ -84,22 +84,52 @@ func (s *Service) findHolders(ctx context.Context) (holders []protocol.MemberInd
 	return holders
 }
 
-func (s *Service) addPage(ctx context.Context, source protocol.MemberIndex, holders []protocol.MemberIndex, certificate *protocol.Certificate) (isAdded bool, _ error) {
-	var page statestore.ProvenPage
-	request := s.buildRequest(maxPageEntryCount, certificate.Checkpoint.LedgerSize)
+// fetchPage returns the end of the last gap, proven in the ledger of ledgerSize entries, or an empty page.
+func (s *Service) fetchPage(ctx context.Context, source protocol.MemberIndex, ledgerSize uint64) (statestore.ProvenPage, error) {
+	request := s.buildRequest(maxPageEntryCount, ledgerSize)
+	page, hasResponse := s.requestPage(ctx, source, request)
+	if !hasResponse || len(page.Entries) > 0 {
+		return page, nil
+	}
+	// A source that lags, or has a gap of its own after the page, can prove it only up to the page's end.
+	followingHashes, err := s.State.ReadFollowingHashes(request.EndPosition, ledgerSize)
+	if statestore.IsPruned(err) {
+		return page, nil
+	} else if err != nil {
+		return page, err
+	}
+	request.LedgerSize = request.EndPosition
+	page, _ = s.requestPage(ctx, source, request)
+	page.Hashes = append(page.Hashes, followingHashes...)
+	return page, nil
+}
+
+func (s *Service) requestPage(ctx context.Context, source protocol.MemberIndex, request Request) (_ statestore.ProvenPage, hasResponse bool) {
 	for response := range s.fetchResponses(ctx, []protocol.MemberIndex{source}, request, pageTimeout) {
-		page = response.Page
+		return response.Page, true
 	}
+	return statestore.ProvenPage{}, false
+}
+
+func (s *Service) addPage(ctx context.Context, source protocol.MemberIndex, holders []protocol.MemberIndex, certificate *protocol.Certificate) (isAdded bool, _ error) {
+	page, err := s.fetchPage(ctx, source, certificate.Checkpoint.LedgerSize)
 	entryCount := uint64(len(page.Entries))
-	if entryCount == 0 {
-		return false, nil
+	if entryCount == 0 || err != nil {
+		return false, err
 	}
-	err := s.confirmSlots(ctx, holders, s.buildRequest(entryCount, 0), page.Entries)
+	// From protocol version 2 on, the log root covers the slots. FillGap checks the positions.
+	if page.Entries[0].Position < s.State.GetLogFormat().UntimedEntryCount {
+		err = s.confirmSlots(ctx, holders, s.buildRequest(entryCount, 0), page.Entries)
+	}
 	if err == nil {
 		err = s.State.FillGap(page, certificate)
 	}
 	switch {
-	case errors.Is(err, statestore.ErrInvalidPage), errors.Is(err, errContradictedSlots):
+	case errors.Is(err, errContradictedSlots):
+		s.falseResponses.Inc()
+		s.Logger.Warn("the holders of a page of the backfill disagree", "peer", s.Network.GetPeerEpoch().Members[source].Name, "error", err)
+		return false, nil
+	case errors.Is(err, statestore.ErrInvalidPage):
 		s.falseResponses.Inc()
 		s.Logger.Warn("a page of the backfill failed verification", "peer", s.Network.GetPeerEpoch().Members[source].Name, "error", err)
 		return false, nil
@@ -117,8 +147,8 @@ var (
 	errUnconfirmedSlots  = errors.New("a member that may hold its entries did not confirm their times")
 )
 
-// confirmSlots checks the slots of entries, which no certificate covers. They are right if more than a third
-// of the signers agree. If fewer hold them, every holder must respond and none may disagree.
+// confirmSlots checks the slots of entries of protocol version 1, which no certificate covers. They are right if
+// more than a third of the signers agree. If fewer hold them, every holder must respond and none may disagree.
 func (s *Service) confirmSlots(ctx context.Context, holders []protocol.MemberIndex, request Request, entries []ledger.Entry) error {
 	epoch, slotHash := s.Network.GetCurrentEpoch(), statestore.HashSlots(entries)
 	var responseCount, agreeingCount, agreeingSignerCount, disagreeingCount int

@@ -17,6 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 // runBackfill runs the backfill of the first of nodes for up to an hour. alterPage changes the pages of
@@ -86,6 +87,22 @@ func TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBackfillOfVersion2EntriesIgnoresAHolderWithFalseTimes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestClusterFrom(t, protocoltest.NewVersion2Fixture(testSignerCount+1, testSignerCount, testSignerCount))
+		time.Sleep(time.Until(cluster.fixture.Genesis.StartTime.Add(time.Hour)))
+		signers, joiner := cluster.startSigners(22), cluster.startNode(testJoiner, vfs.NewMem())
+		requireDownload(t, joiner)
+		joiner = cluster.restartNode(joiner)
+		cluster.commitUpTo(joiner, len(cluster.diffs))
+		shiftTime := func(page *statestore.ProvenPage) { page.Entries[7].Slot++ }
+		runBackfill(t, []*testNode{joiner, signers[0]}, shiftTime)
+		require.NotEmpty(t, joiner.State.GetCoverage().Gaps)
+		runBackfill(t, []*testNode{joiner, signers[0], signers[1]}, shiftTime)
+		require.Empty(t, joiner.State.GetCoverage().Gaps)
+	})
 }
 
 func TestBackfillServerRespondsToEveryRange(t *testing.T) {

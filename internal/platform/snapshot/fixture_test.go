@@ -55,7 +55,10 @@ type testNode struct {
 }
 
 func newTestCluster(t *testing.T) *testCluster {
-	fixture := protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount)
+	return newTestClusterFrom(t, protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount))
+}
+
+func newTestClusterFrom(t *testing.T, fixture *protocoltest.Fixture) *testCluster {
 	genesis := fixture.Genesis
 	blockMs := testBlockSlots * genesis.Timing.SlotMs
 	genesis.StartTime = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)

@@ -73,6 +73,27 @@ func CreateDirectory(fs vfs.FS, directory string) error {
 	return SyncDirectory(fs, parent)
 }
 
+// BuildDirectory durably creates the absent directory with what fill durably writes into a temporary one. After a
+// crash it is either complete or absent.
+func BuildDirectory(fs vfs.FS, directory string, fill func(temporaryDirectory string) error) error {
+	temporaryDirectory := directory + TemporarySuffix
+	if err := errors.Join(fs.RemoveAll(temporaryDirectory), CreateDirectory(fs, temporaryDirectory)); err != nil {
+		return err
+	}
+	if err := fill(temporaryDirectory); err != nil {
+		return errors.Join(err, fs.RemoveAll(temporaryDirectory))
+	}
+	return Rename(fs, temporaryDirectory, directory)
+}
+
+// Rename durably renames oldPath to newPath, which is in the same directory.
+func Rename(fs vfs.FS, oldPath, newPath string) error {
+	if err := fs.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(newPath))
+}
+
 // SyncDirectory makes the creations, renames and removals in directory durable.
 func SyncDirectory(fs vfs.FS, directory string) error {
 	file, err := fs.OpenDir(directory)
@@ -100,10 +121,7 @@ func replaceFile(fs vfs.FS, path string, write func(vfs.File) error) error {
 	if err := syncAndClose(file, write(file)); err != nil {
 		return errors.Join(err, fs.Remove(temporaryPath))
 	}
-	if err := fs.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return SyncDirectory(fs, fs.PathDir(path))
+	return Rename(fs, temporaryPath, path)
 }
 
 // Create durably creates path and its directories, with the content that write produces. It never

@@ -11,6 +11,17 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 )
 
+// FirstSegmentNumber is the segment with which a log starts.
+const FirstSegmentNumber = 1
+
+// CheckSegmentIsHeld returns ErrCorrupt if the log starts after the segment number, which its owner has not deleted.
+func (l *Log) CheckSegmentIsHeld(number uint32) error {
+	if number < l.firstSegment.Load() {
+		return durablefile.NewPathError("open record log", l.getSegmentPath(number), fmt.Errorf("%w: the file does not exist", ErrCorrupt))
+	}
+	return nil
+}
+
 func (l *Log) recoverSegments() error {
 	if err := durablefile.CreateDirectory(l.fs, l.directory); err != nil {
 		return err
@@ -20,8 +31,8 @@ func (l *Log) recoverSegments() error {
 		return err
 	}
 	if len(numbers) == 0 {
-		l.firstSegment.Store(1)
-		return l.startSegment(1, 0)
+		l.firstSegment.Store(FirstSegmentNumber)
+		return l.startSegment(FirstSegmentNumber, 0)
 	}
 	l.firstSegment.Store(numbers[0])
 	return l.recoverLastSegment(numbers[len(numbers)-1])
@@ -58,11 +69,17 @@ func (l *Log) recoverLastSegment(number uint32) error {
 	if err := l.activateSegment(header, segmentHeaderSizeBytes); err != nil {
 		return err
 	}
+	// After a crash of only the process, the file and its name may be in the page cache alone.
+	if err := errors.Join(l.file.SyncData(), durablefile.SyncDirectory(l.fs, l.directory)); err != nil {
+		return err
+	}
 	information, err := l.file.Stat()
 	if err != nil {
 		return err
 	}
 	sizeBytes := uint32(min(information.Size(), math.MaxUint32))
+	// A failed fsync leaves clean pages that the disk lacks, and that no later fsync writes. So read the disk.
+	evictPages(l.file, math.MaxUint32)
 	reader := newRecordReader(l.file, *l.end.Load(), sizeBytes)
 	for err == nil && reader.next.Offset < sizeBytes {
 		_, err = reader.readRecord()
@@ -72,10 +89,6 @@ func (l *Log) recoverLastSegment(number uint32) error {
 	}
 	if err != nil {
 		return l.describeReadError(reader.next, err)
-	}
-	// After a crash of only the process, the file and its name may be in the page cache alone.
-	if err := errors.Join(l.file.SyncData(), durablefile.SyncDirectory(l.fs, l.directory)); err != nil {
-		return err
 	}
 	if reader.next.Offset < sizeBytes {
 		return l.startSegment(number+1, reader.next.Offset)

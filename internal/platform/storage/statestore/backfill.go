@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
@@ -35,25 +36,26 @@ func listSubtrees(first, end uint64) (nodes []ledger.MerkleNode) {
 	return nodes
 }
 
-// checkHeldRange returns nil if [first, end) is not empty, and the store has every entry from first up to ledgerSize.
-func (s *Store) checkHeldRange(first, end, ledgerSize uint64) error {
-	if headSize := s.GetHead().Checkpoint.LedgerSize; first >= end || end > ledgerSize || ledgerSize > headSize {
-		return fmt.Errorf("%w: expected first position %d < end position %d <= ledger size %d <= committed size %d", ErrOutOfRange, first, end, ledgerSize, headSize)
+// selectHeldRange returns the held range that has the entry before end and reaches ledgerSize, with its head.
+func (s *Store) selectHeldRange(coverage *Coverage, first, end, ledgerSize uint64) (*Coverage, Head, error) {
+	selected, head := coverage.selectRange(end-1, s.GetHead())
+	if headSize := head.Checkpoint.LedgerSize; first >= end || end > ledgerSize || ledgerSize > headSize {
+		return nil, head, fmt.Errorf("%w: expected first position %d < end position %d <= ledger size %d <= held size %d", ErrOutOfRange, first, end, ledgerSize, headSize)
 	}
-	if coverage := s.GetCoverage(); first < coverage.FirstPosition {
-		return coverage.newError()
+	if end <= selected.FirstPosition {
+		return nil, head, coverage.newError()
 	}
-	return nil
+	return selected, head, nil
 }
 
 // ReadProvenPage returns the last entries of [first, end) that have about maxSizeBytes, proven in the ledger
 // of ledgerSize entries. It returns ErrOutOfRange or a PrunedError if the store lacks them.
 func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) (ProvenPage, error) {
 	return readCovered(s, func(coverage *Coverage) (page ProvenPage, err error) {
-		first := max(first, coverage.FirstPosition)
-		if err := s.checkHeldRange(first, end, ledgerSize); err != nil {
+		if coverage, _, err = s.selectHeldRange(coverage, first, end, ledgerSize); err != nil {
 			return page, err
 		}
+		first := max(first, coverage.FirstPosition)
 		entries, err := s.ReadEntries(first, int(end-first))
 		if err != nil {
 			return page, err
@@ -74,6 +76,18 @@ func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) 
 	})
 }
 
+// ReadFollowingHashes returns the hashes that make a page which ends the last gap at end, and is proven in the
+// ledger of end entries, one that is proven in the ledger of ledgerSize. It returns a PrunedError if it lacks one.
+func (s *Store) ReadFollowingHashes(end, ledgerSize uint64) ([]protocol.Hash, error) {
+	var storedIndexes []int64
+	for _, node := range listSubtrees(end, ledgerSize) {
+		storedIndexes = append(storedIndexes, tlog.StoredHashIndex(int(node.Level), int64(node.Index)))
+	}
+	return s.buildProof(ledgerSize, func(held tlog.HashReader) ([]tlog.Hash, error) {
+		return s.addArchivedHashes(held).ReadHashes(storedIndexes)
+	})
+}
+
 // HashSlots returns a digest of the slots of consecutive entries. The Merkle log does not cover slots.
 func HashSlots(entries []ledger.Entry) protocol.Hash {
 	var encoded []byte
@@ -88,11 +102,16 @@ func HashSlots(entries []ledger.Entry) protocol.Hash {
 // ReadSlotHash returns HashSlots of the entries in [first, end) without reading them, ErrOutOfRange or a PrunedError.
 func (s *Store) ReadSlotHash(first, end uint64) (protocol.Hash, error) {
 	return readCovered(s, func(coverage *Coverage) (protocol.Hash, error) {
+		coverage, head, err := s.selectHeldRange(coverage, first, end, end)
+		if err != nil {
+			return protocol.Hash{}, err
+		} else if first < coverage.FirstPosition {
+			return protocol.Hash{}, coverage.newError()
+		}
 		var encoded []byte
-		err := s.checkHeldRange(first, end, end)
 		for height, position := coverage.BaseHeight, first; err == nil && position < end; {
 			var block heightEntry
-			height, err = s.searchHeights(height+1, s.GetHead().Height, func(entry heightEntry) bool { return entry.ledgerSize > position })
+			height, err = s.searchHeights(height+1, head.Height, func(entry heightEntry) bool { return entry.ledgerSize > position })
 			if err == nil {
 				block, err = s.readHeightEntry(height)
 			}

@@ -131,7 +131,7 @@ func (s *Store) finishInstallation() error {
 	}
 	for _, gap := range coverage.Gaps {
 		if ledgerSize := s.history.GetLedgerSize(); err == nil && gap.FirstPosition <= ledgerSize && ledgerSize < gap.EndPosition {
-			err = s.history.Add(slices.Values([]ledger.Entry(nil)), nil, gap.EndPosition)
+			err = s.history.SkipGap(gap.EndPosition)
 		}
 	}
 	return err

@@ -22,12 +22,12 @@ import (
 )
 
 // writeFormat1History replaces the member history on fs by that of disk format 1.
-func writeFormat1History(t *testing.T, fs vfs.FS, entries []ledger.Entry) {
+func writeFormat1History(t *testing.T, fs vfs.FS, entries []ledger.Entry, isOmitted func(position uint64) bool) {
 	database, err := pebbledb.Open(fs, fs.PathJoin(testDirectory, format1HistoryDirectory), slog.New(slog.DiscardHandler), pebbledb.Options{})
 	require.NoError(t, errors.Join(err, durablefile.RemoveDirectory(fs, fs.PathJoin(testDirectory, memberHistoryDirectory))))
 	batch, balances := database.NewBatch(), map[string]uint64{"usd": protocoltest.OpeningBalance, "eur": protocoltest.OpeningBalance}
 	for _, entry := range entries {
-		if memberhistory.IsParty(testSelf, entry.Operation) {
+		if memberhistory.IsParty(testSelf, entry.Operation) && !isOmitted(entry.Position) {
 			require.NoError(t, batch.Set(binary.BigEndian.AppendUint64([]byte("e"), entry.Position), ledger.AppendEntry(nil, entry), nil))
 		}
 		for index, posting := range ledger.GetPostings(entry.Operation) {
@@ -55,7 +55,7 @@ func TestMigrationKeepsThePrunedHistoryAcrossPowerLoss(t *testing.T) {
 	chain.commitUpTo(t, store, len(chain.commits))
 	pruneUpTo(t, store, chain.commits[7].certificate.Checkpoint.Slot)
 	require.NoError(t, store.Close())
-	writeFormat1History(t, fs, chain.buildExpectedState(t, len(chain.commits)).entries)
+	writeFormat1History(t, fs, chain.buildExpectedState(t, len(chain.commits)).entries, isInGaps(nil))
 	describeDirectory := func(fs vfs.FS) diskformat.Directory {
 		return diskformat.Directory{FS: fs, Path: fs.PathDir(testDirectory), Migrations: []diskformat.Migration{NewFormat2Migration(fs, testDirectory, slog.New(slog.DiscardHandler))}}
 	}

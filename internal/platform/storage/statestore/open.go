@@ -90,6 +90,9 @@ func openWithLimits(config Config, limits limits) (*Store, error) {
 		err = store.recoverState()
 	}
 	if err == nil {
+		err = store.checkOldestChainBlock()
+	}
+	if err == nil {
 		err = store.history.StartIndexing()
 	}
 	if err == nil {
@@ -132,9 +135,13 @@ func (s *Store) openFiles() (err error) {
 			return err
 		}
 	}
-	s.history, err = memberhistory.Open(memberhistory.Config{
+	historyConfig := memberhistory.Config{
 		FS: fs, Directory: s.getPath(memberHistoryDirectory), Member: s.config.Self, References: references, MemtableElementCount: s.limits.historyMemtableElementCount,
-	})
+	}
+	if err := s.repairHistory(historyConfig); err != nil {
+		return err
+	}
+	s.history, err = memberhistory.Open(historyConfig)
 	return err
 }
 

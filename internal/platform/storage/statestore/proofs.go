@@ -48,19 +48,24 @@ func (s *Store) ProveInclusion(position, ledgerSize uint64) ([]protocol.Hash, er
 // ProveHeldEntry is ProveInclusion, and also proves an own entry that precedes the base.
 func (s *Store) ProveHeldEntry(position, ledgerSize uint64) ([]protocol.Hash, error) {
 	return s.buildProof(ledgerSize, func(held tlog.HashReader) ([]tlog.Hash, error) {
-		return tlog.ProveRecord(int64(ledgerSize), int64(position), newHashReader(func(level int, index uint64) (tlog.Hash, error) {
-			hashes, heldErr := held.ReadHashes([]int64{tlog.StoredHashIndex(level, int64(index))})
-			if heldErr == nil {
-				return hashes[0], nil
-			} else if !IsPruned(heldErr) {
-				return tlog.Hash{}, heldErr
-			}
-			hash, isFound, err := readFirstValue(&s.archive, getMerkleKey(level, index), nil, protocol.ReadHash)
-			if err == nil && !isFound {
-				err = heldErr
-			}
-			return tlog.Hash(hash), err
-		}))
+		return tlog.ProveRecord(int64(ledgerSize), int64(position), s.addArchivedHashes(held))
+	})
+}
+
+// addArchivedHashes returns a reader that takes from the archive each node that held reports as pruned.
+func (s *Store) addArchivedHashes(held tlog.HashReader) tlog.HashReader {
+	return newHashReader(func(level int, index uint64) (tlog.Hash, error) {
+		hashes, heldErr := held.ReadHashes([]int64{tlog.StoredHashIndex(level, int64(index))})
+		if heldErr == nil {
+			return hashes[0], nil
+		} else if !IsPruned(heldErr) {
+			return tlog.Hash{}, heldErr
+		}
+		hash, isFound, err := readFirstValue(&s.archive, getMerkleKey(level, index), nil, protocol.ReadHash)
+		if err == nil && !isFound {
+			err = heldErr
+		}
+		return tlog.Hash(hash), err
 	})
 }
 

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
@@ -56,6 +59,22 @@ func readSavepointHead(reader *codec.Reader) *savepointHead {
 		coverage:    *readCoverage(reader),
 		summary:     reader.ReadRemainder(),
 	}
+}
+
+// peekSavepoint returns the first frame of the savepoint in directory, or the zero value if there is none.
+func peekSavepoint(fs vfs.FS, directory string) (*savepointHead, error) {
+	head, err := durablefile.DecodeFile(fs, fs.PathJoin(directory, savepointFileName), readSavepointHead)
+	if errors.Is(err, os.ErrNotExist) {
+		return &savepointHead{}, nil
+	}
+	return head, err
+}
+
+func (h *savepointHead) getLedgerSize() uint64 {
+	if h.certificate == nil {
+		return h.coverage.FirstPosition
+	}
+	return h.certificate.Checkpoint.LedgerSize
 }
 
 // getSavepointInterval keeps the log to replay below about half of the image's size. Writing images

@@ -44,7 +44,12 @@ type Range struct {
 	FirstSlot protocol.Slot
 }
 
-// recordHeader states that its record has all of the member's entries in Range. Ranges never overlap.
+func (r Range) hasPosition(position uint64) bool {
+	return r.FirstPosition <= position && position < r.EndPosition
+}
+
+// recordHeader states that its record has all of the member's entries in Range, unless that is in a gap. Forward
+// records continue the log, and the ranges of records with entries never overlap.
 type recordHeader struct {
 	recordType uint8
 	member     protocol.MemberIndex
@@ -97,11 +102,15 @@ func readEntryAt(reader *codec.Reader, position uint64) ledger.Entry {
 	return entry
 }
 
-func readRecord(reader *codec.Reader) *record {
-	header := recordHeader{
+func readRecordHeader(reader *codec.Reader) recordHeader {
+	return recordHeader{
 		recordType: uint8(reader.ReadBounded("record type", backfillRecordType)), member: protocol.ReadMemberIndex(reader), ledgerSize: reader.ReadUint("ledger size"),
 		Range: Range{reader.ReadUint("first position"), reader.ReadUint("end position"), protocol.ReadSlot(reader)},
 	}
+}
+
+func readRecord(reader *codec.Reader) *record {
+	header := readRecordHeader(reader)
 	return &record{header, codec.ReadList(reader, "entry count", math.MaxInt, func(reader *codec.Reader) item {
 		entry := ReadEntry(reader)
 		return item{entry, codec.ReadList(reader, "posting count", math.MaxInt, func(reader *codec.Reader) Line {

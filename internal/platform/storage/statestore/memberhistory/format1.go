@@ -31,20 +31,15 @@ type format1Progress struct {
 	ledgerSize uint64
 }
 
-// ConvertFormat1 durably copies the history of disk format 1 in source to the absent directory target.
+// ConvertFormat1 durably copies the history of disk format 1 in source to the empty directory target.
 func ConvertFormat1(fs vfs.FS, source, target string, logger *slog.Logger) (err error) {
 	database, err := pebbledb.Open(fs, source, logger, pebbledb.Options{})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
-	progress, err := readFormat1Value(database, []byte{format1ProgressKey}, func(reader *codec.Reader) format1Progress {
-		reader.ReadBounded("format version", 1)
-		return format1Progress{protocol.ReadMemberIndex(reader), reader.ReadUint("ledger size")}
-	})
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil // Every write set the progress, so the history is empty.
-	} else if err != nil {
+	progress, err := readFormat1Progress(database)
+	if err != nil || progress.ledgerSize == 0 {
 		return err
 	}
 	history, err := Open(Config{FS: fs, Directory: target, Member: progress.member})
@@ -52,6 +47,27 @@ func ConvertFormat1(fs vfs.FS, source, target string, logger *slog.Logger) (err 
 		return err
 	}
 	return errors.Join(history.copyFormat1Entries(database, progress.ledgerSize), history.Close())
+}
+
+// ReadFormat1LedgerSize returns the number of ledger entries that the history of disk format 1 in directory covers.
+func ReadFormat1LedgerSize(fs vfs.FS, directory string, logger *slog.Logger) (uint64, error) {
+	database, err := pebbledb.Open(fs, directory, logger, pebbledb.Options{})
+	if err != nil {
+		return 0, err
+	}
+	progress, err := readFormat1Progress(database)
+	return progress.ledgerSize, errors.Join(err, database.Close())
+}
+
+func readFormat1Progress(database *pebbledb.DB) (format1Progress, error) {
+	progress, err := readFormat1Value(database, []byte{format1ProgressKey}, func(reader *codec.Reader) format1Progress {
+		reader.ReadBounded("format version", 1)
+		return format1Progress{protocol.ReadMemberIndex(reader), reader.ReadUint("ledger size")}
+	})
+	if errors.Is(err, pebble.ErrNotFound) {
+		return format1Progress{}, nil // Every write set the progress, so the history is empty.
+	}
+	return progress, err
 }
 
 func readFormat1Value[T any](database *pebbledb.DB, key []byte, read func(*codec.Reader) T) (result T, _ error) {

@@ -69,7 +69,7 @@ type History struct {
 // Open opens the history, and creates it if absent. Reads need StartIndexing first.
 func Open(config Config) (*History, error) {
 	fs := config.FS
-	log, err := recordlog.Open(fs, fs.PathJoin(config.Directory, logDirectory), recordlog.Options{})
+	log, err := openLog(config)
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +87,19 @@ func Open(config Config) (*History, error) {
 	history.ledgerSize.Store(history.loggedSize)
 	history.tail.firstPosition = history.loggedSize
 	return history, nil
+}
+
+// ReadLedgerSize returns the number of ledger entries that the closed history in directory covers.
+func ReadLedgerSize(fs vfs.FS, directory string) (ledgerSize uint64, _ error) {
+	log, err := openLog(Config{FS: fs, Directory: directory})
+	if err != nil {
+		return 0, err
+	}
+	err = log.Scan(recordlog.Location{}, func(_ recordlog.Location, payload []byte) error {
+		ledgerSize = readRecordHeader(codec.NewReader(payload)).ledgerSize
+		return nil
+	})
+	return ledgerSize, errors.Join(err, log.Close())
 }
 
 func (h *History) readLoggedSize() (uint64, error) {
@@ -212,14 +225,21 @@ func (h *History) extendLogLocked(items []item, ledgerSize uint64) error {
 	return nil
 }
 
-func (h *History) appendRecordLocked(next *record, references []string, recordType uint8) error {
+func (h *History) logRecordLocked(next *record, recordType uint8) (recordlog.Location, error) {
 	next.recordType, next.member, next.ledgerSize = recordType, h.config.Member, max(h.loggedSize, next.EndPosition)
 	h.buffer = next.appendTo(h.buffer[:0])
 	location, err := h.log.Append(h.buffer)
+	if err == nil {
+		h.loggedSize = next.ledgerSize
+	}
+	return location, err
+}
+
+func (h *History) appendRecordLocked(next *record, references []string, recordType uint8) error {
+	location, err := h.logRecordLocked(next, recordType)
 	if err != nil {
 		return err
 	}
-	h.loggedSize = next.ledgerSize
 	if recordType == forwardRecordType {
 		h.tail.addRecord(next.FirstPosition, location)
 	} else {
@@ -229,26 +249,6 @@ func (h *History) appendRecordLocked(next *record, references []string, recordTy
 		return nil
 	}
 	return h.indexRecordLocked(next, references, location)
-}
-
-// Backfill durably adds the member's part of entries, which are consecutive and end where a gap does.
-// readBalance returns the balance of an account after them. A crash leaves a suffix of them.
-func (h *History) Backfill(entries []ledger.Entry, readBalance func(account []byte) (uint64, error)) error {
-	items, err := h.buildItems(slices.Values(entries), map[string]*uint64{}, readBalance)
-	if err != nil {
-		return err
-	}
-	covered := Range{entries[0].Position, entries[0].Position + uint64(len(entries)), entries[0].Slot}
-	for _, next := range slices.Backward(splitRecords(items, covered)) {
-		references := h.config.References.listRecordKeys(next)
-		h.writeMutex.Lock()
-		err := h.appendRecordLocked(next, references, backfillRecordType)
-		h.writeMutex.Unlock()
-		if err != nil {
-			return err
-		}
-	}
-	return h.log.Sync()
 }
 
 // buildItems selects the member's entries, and derives the running balances backward from those after the

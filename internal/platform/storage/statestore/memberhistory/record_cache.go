@@ -19,7 +19,7 @@ type recordCache struct {
 }
 
 func (r *record) findEntry(position uint64) (ledger.Entry, bool) {
-	if position < r.FirstPosition || position >= r.EndPosition {
+	if !r.hasPosition(position) {
 		return ledger.Entry{}, false
 	}
 	index, isFound := slices.BinarySearchFunc(r.items, position, func(candidate item, position uint64) int { return cmp.Compare(candidate.Position, position) })
