@@ -94,7 +94,7 @@ func ReadBatch(reader *codec.Reader) *Batch {
 	batch.Reference = Reference{Slot: ReadSlot(reader), Block: ReadHash(reader)}
 	operationCount := reader.ReadCount("operation count", MaxBatchOperationCount)
 	if operationCount == extensionsMarker {
-		batch.Extensions, batch.NeedsVersion2 = readExtensions(reader), true
+		batch.Extensions, batch.NeedsVersion2 = readExtensions(reader, maxExtensionsBytes), true
 		operationCount = reader.ReadCount("operation count", MaxBatchOperationCount)
 	}
 	batch.Operations = make([]Operation, operationCount)
@@ -106,7 +106,7 @@ func ReadBatch(reader *codec.Reader) *Batch {
 	hasher.Write(reader.GetBytesSince(startOffset))
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
-		operation.readFields(reader)
+		operation.readFields(reader, maxExtensionsBytes)
 		if operation.Member != batch.Operations[0].Member {
 			reader.Fail("operation %d has member %d, expected %d", index, operation.Member, batch.Operations[0].Member)
 		}

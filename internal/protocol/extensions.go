@@ -62,8 +62,8 @@ func readExtensionValues(reader *codec.Reader) (values [extensionTagCount][]byte
 }
 
 // readExtensions decodes extensions that a flag announced, so they must not be empty.
-func readExtensions(reader *codec.Reader) Extensions {
-	encoded := reader.ReadBytes("extensions size", maxExtensionsBytes)
+func readExtensions(reader *codec.Reader, maxSizeBytes int) Extensions {
+	encoded := reader.ReadBytes("extensions size", maxSizeBytes)
 	if len(encoded) == 0 {
 		reader.Fail("extensions size is 0, expected at least one extension")
 	}

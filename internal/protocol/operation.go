@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"fmt"
 	"math"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -88,12 +89,26 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 
 // ReadOperation decodes an operation and sets its Hash.
 func ReadOperation(reader *codec.Reader) (o Operation) {
-	o.readFields(reader)
+	o.readFields(reader, maxExtensionsBytes)
 	return o
 }
 
+// ReadOversizedOperation is ReadOperation for an operation that may fail CheckExtensionsSize, and that no block may then hold.
+func ReadOversizedOperation(reader *codec.Reader) (o Operation) {
+	o.readFields(reader, 2*maxExtensionsBytes)
+	return o
+}
+
+// CheckExtensionsSize returns an error if ReadOperation would refuse the size of the extensions of o.
+func (o *Operation) CheckExtensionsSize() error {
+	if len(o.Extensions) > maxExtensionsBytes {
+		return fmt.Errorf("extensions size %d exceeds the maximum %d", len(o.Extensions), maxExtensionsBytes)
+	}
+	return nil
+}
+
 // readFields decodes into o, which is zero.
-func (o *Operation) readFields(reader *codec.Reader) {
+func (o *Operation) readFields(reader *codec.Reader, maxExtensionsSizeBytes int) {
 	startOffset := reader.GetOffset()
 	flaggedKind := OperationKind(reader.ReadBounded("operation kind", math.MaxUint8))
 	if kind := flaggedKind &^ extensionsFlag; kind == 0 || kind >= KindCount {
@@ -114,7 +129,7 @@ func (o *Operation) readFields(reader *codec.Reader) {
 		o.Payload = reader.ReadBytes("payload size", MaxPayloadBytes)
 	}
 	if flaggedKind&extensionsFlag != 0 {
-		o.Extensions = readExtensions(reader)
+		o.Extensions = readExtensions(reader, maxExtensionsSizeBytes)
 	}
 	o.Hash = sha256.Sum256(reader.GetBytesSince(startOffset))
 }

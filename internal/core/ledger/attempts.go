@@ -96,11 +96,16 @@ const allMembersKey = ""
 // mayHaveMarker spares the members without a marker in the window a second read of the ID index.
 func (e *execution) mayHaveMarker(member protocol.MemberIndex) bool {
 	if !e.markerCheck.isValid || e.markerCheck.member != member {
-		records := e.layer.Records
-		slot := max(records.GetNumber(tableMarkerSlots, allMembersKey), records.GetNumber(tableMarkerSlots, encodeMemberKey(member, nil)))
-		e.markerCheck = markerCheck{member, true, e.isAfterVersion1Entry() || (slot > 0 && protocol.Slot(slot) >= e.windowStart)}
+		e.markerCheck = markerCheck{member, true, e.layer.Records.MayHaveMarker(member, e.layer.FirstPosition, e.windowStart)}
 	}
 	return e.markerCheck.mayHaveMarker
+}
+
+// MayHaveMarker reports whether the chain block that starts at firstPosition takes an entry under the toggled ID of
+// an operation of member for that operation's expiry marker.
+func (r *Records) MayHaveMarker(member protocol.MemberIndex, firstPosition uint64, windowStart protocol.Slot) bool {
+	slot := max(r.GetNumber(tableMarkerSlots, allMembersKey), r.GetNumber(tableMarkerSlots, encodeMemberKey(member, nil)))
+	return r.isAfterVersion1Entry(firstPosition) || (slot > 0 && protocol.Slot(slot) >= windowStart)
 }
 
 // markerCheck caches the last result of mayHaveMarker, since a batch has one member.
@@ -109,9 +114,9 @@ type markerCheck struct {
 	isValid, mayHaveMarker bool
 }
 
-// isAfterVersion1Entry reports whether protocol version 1 executed the last entry before this chain block.
-func (e *execution) isAfterVersion1Entry() bool {
-	return e.layer.FirstPosition > 0 && e.layer.Records.getLastEntrySlot() == 0
+// isAfterVersion1Entry reports whether protocol version 1 executed the last entry before the chain block that starts at firstPosition.
+func (r *Records) isAfterVersion1Entry(firstPosition uint64) bool {
+	return firstPosition > 0 && r.getLastEntrySlot() == 0
 }
 
 // recordAttempt notes what later attempts must know about entry, which takes the next position.
@@ -144,7 +149,7 @@ func (r *Records) IsRetriable(position uint64) bool {
 // storeAttempts ends a chain block of protocol version 2 that has entries.
 func (e *execution) storeAttempts() {
 	slot := uint64(e.layer.Checkpoint.Slot)
-	if e.isAfterVersion1Entry() {
+	if e.layer.Records.isAfterVersion1Entry(e.layer.FirstPosition) {
 		e.setNumber(tableMarkerSlots, allMembersKey, slot)
 	}
 	if len(e.retriableBits) > 0 {

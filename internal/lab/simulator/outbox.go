@@ -167,9 +167,14 @@ type outboxStore struct {
 	process *process
 }
 
-func (s outboxStore) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
-	entry, isFound := s.process.checker.entries[key]
-	return entry, isFound && entry.Position < s.GetHead().Checkpoint.LedgerSize, nil
+func (s outboxStore) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error) {
+	resolution := ledger.IDResolution{Key: key}
+	for _, entryKey := range []protocol.OperationKey{key, key.ToggleExpiryMarker()} {
+		if entry, isFound := s.process.checker.entries[entryKey]; isFound && entry.Position < s.GetHead().Checkpoint.LedgerSize {
+			resolution.AddEntry(entry)
+		}
+	}
+	return resolution, nil
 }
 
 func (s outboxStore) GetEpochEndSlot(number uint32) protocol.Slot {
@@ -177,7 +182,9 @@ func (s outboxStore) GetEpochEndSlot(number uint32) protocol.Slot {
 	return chain[slices.IndexFunc(chain, func(diff *ledger.Diff) bool { return diff.Configuration.Number > number })].Checkpoint.Slot
 }
 
-func (outboxStore) ConfirmExpiry(*protocol.Operation) error { return nil }
+func (outboxStore) StoreUnknownOutcomes([]protocol.OperationKey) error { return nil }
+
+func (outboxStore) CountGaps() int { return 0 }
 
 func (outboxStore) CheckIDCoverage(protocol.MemberIndex) error { return nil }
 

@@ -115,6 +115,20 @@ func BuildLinked(epoch *protocol.Epoch, kind protocol.OperationKind, member prot
 	case err != nil || (basisKind != protocol.KindTransfer && basisKind != protocol.KindAcceptance):
 		parser.rejectField("original_id", "NOOR", "operation %s has the type %s, expected transfer", fields.OriginalID, basisKind)
 	}
+	operation, err := buildFromOriginal(parser, kind, member, fields, original)
+	if !kind.IsDecision() {
+		operation.Extensions = operation.Extensions.ReplaceValue(protocol.ExtensionEntryProof, basis.AppendTo(nil))
+	}
+	return operation, err
+}
+
+// BuildLinkedRepeat is BuildLinked without the proof of original. Its result can only be compared with an earlier attempt.
+func BuildLinkedRepeat(epoch *protocol.Epoch, kind protocol.OperationKind, member protocol.MemberIndex, fields LinkedFields, original protocol.Original) (protocol.Operation, error) {
+	return buildFromOriginal(parser{epoch: epoch}, kind, member, fields, original)
+}
+
+func buildFromOriginal(parser parser, kind protocol.OperationKind, member protocol.MemberIndex, fields LinkedFields, original protocol.Original) (protocol.Operation, error) {
+	epoch := parser.epoch
 	operation := protocol.Link{Original: original, Reason: fields.Reason}.BuildOperation(kind)
 	if parser.err == nil && operation.Member != member {
 		parser.rejectField("original_id", "AG01", "only %s can send the %s of %s, but this member is %s",
@@ -122,9 +136,6 @@ func BuildLinked(epoch *protocol.Epoch, kind protocol.OperationKind, member prot
 	}
 	if kind == protocol.KindReturn {
 		operation.Amount, _ = parser.parseMoney("amount", fields.Amount, "original_id", original.Currency.String())
-	}
-	if !kind.IsDecision() {
-		operation.Extensions = operation.Extensions.ReplaceValue(protocol.ExtensionEntryProof, basis.AppendTo(nil))
 	}
 	operation.ID, operation.Memo = parser.parseID("id", fields.ID), parser.parseMemo([]byte(fields.Memo))
 	operation.ExpiresAtMs = parser.parseExpiry(fields.ExpiresAt, false)

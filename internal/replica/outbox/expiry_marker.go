@@ -47,7 +47,7 @@ func (m *Machine) requestMarker(passed *record) bool {
 // handleMarker makes the next sweep check the attempt whose marker is final.
 func (m *Machine) handleMarker(marker *protocol.Operation) {
 	if pending := m.records[marker.GetKey().ToggleExpiryMarker()]; pending != nil {
-		pending.markerDeadlineMs, pending.isCanceled, m.minExpiryMs = 0, true, 0
+		pending.markerDeadlineMs, pending.isCanceled, pending.awaitsHistory, m.minExpiryMs = 0, true, false, 0
 	}
 }
 

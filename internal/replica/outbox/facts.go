@@ -3,7 +3,6 @@ package outbox
 import (
 	"cmp"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -44,15 +43,16 @@ func (m *Machine) isRetriable(rejection ledger.Entry) bool {
 
 // collectFacts returns the facts about the ID of operation, whose known state is stored.
 func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entries *idEntries, hasHistoryGap bool) (facts idFacts) {
-	if entries.entry.Operation != nil && entries.entry.Outcome.IsRejection() {
-		facts.rejection = convertToPredecessor(entries.entry)
+	if !entries.IsApplied() {
+		facts.rejection = max(entries.Entry.ConvertToPredecessor(), entries.MissingEntry)
 	}
 	if m.final.Configuration.IsVersion2() {
-		facts.latest = max(facts.rejection, convertToPredecessor(entries.marker))
+		facts.latest = max(facts.rejection, entries.getLastMarker())
 	}
+	facts.hasCollision = m.hasCollision(entries)
 	switch {
 	case stored.Operation == nil:
-	case stored.Status.HasPosition() && m.isRetriable(entries.entry):
+	case stored.Status.HasPosition() && m.isRetriable(entries.Entry):
 		facts.phase, facts.isCurrent = phaseRetriable, m.isCurrent(operation.Member)
 	case stored.Status.HasPosition():
 		facts.phase = phaseConsumed
@@ -68,13 +68,34 @@ func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entr
 		return facts
 	}
 	isOwn := operation.Member == m.config.Self
-	facts.hasHistoryGap = isOwn && hasHistoryGap
+	facts.hasHistoryGap = isOwn && hasHistoryGap && m.canPayTwice(operation)
 	// The node has stored its member's expiries only after their markers, if it has a key to sign those.
 	canSignMarker := m.config.PaymentSigner != nil || m.final.Configuration.IsVersion2()
 	needsNoMarker := isOwn && (!canSignMarker || facts.phase == phaseExpired)
 	facts.requiresMarker = !needsNoMarker && !m.isRemoved(operation.Member)
-	facts.hasMarker = entries.isMarkerPruned || isEndedBy(cmp.Or(stored.Operation, operation), entries.marker)
+	// A colliding entry takes the place of the marker, which would be a duplicate or would replace that entry.
+	facts.hasMarker = entries.getLastMarker() > cmp.Or(stored.Operation, operation).GetPredecessor() ||
+		facts.hasCollision || (entries.Collision.Operation != nil && facts.phase == phaseExpired)
 	return facts
+}
+
+// canPayTwice reports whether operation would move money again if its ID has an entry before the duplicate window.
+// The ledger decides a reservation only once.
+func (m *Machine) canPayTwice(operation *protocol.Operation) bool {
+	if operation.Kind.IsDecision() {
+		return m.addsLoad(*operation)
+	}
+	return operation.Kind != protocol.KindAccountPolicy && operation.Kind != protocol.KindRecall && operation.Kind != protocol.KindRecallRefusal
+}
+
+// hasCollision reports whether the ledger would discard an attempt of the ID because a marker holds its key, or
+// whether the ID's marker would take the key of another operation.
+func (m *Machine) hasCollision(entries *idEntries) bool {
+	collision := entries.Collision
+	if collision.Operation == nil {
+		return false
+	}
+	return collision.Operation.Kind != protocol.KindExpiryMarker || collision.Slot >= m.config.Store.GetHead().GetWindowStart(m.config.Network.Timing)
 }
 
 // checkPredecessor returns the reason, if any, why the node cannot judge a request that names predecessor.
@@ -93,26 +114,38 @@ func (m *Machine) checkPredecessor(predecessor protocol.Predecessor) error {
 // any, and operation names the entry that it must follow. Otherwise the result is the response.
 func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryMs int64, isSigned bool) (_ Result, isAttempt bool) {
 	key, request, hasHistoryGap := operation.GetKey(), idRequest{explicitExpiryMs, operation.GetPredecessor(), isSigned}, m.hasHistoryGap()
+	if operation.Kind == protocol.KindExpiryMarker {
+		return Result{Err: fmt.Errorf("%w: id %s has the type %s, which only a node writes", ErrInvalidOperation, operation.ID, operation.Kind)}, false
+	}
 	if err := m.checkPredecessor(request.predecessor); err != nil {
 		return Result{Err: err}, false
 	}
 	stored, entries, err := m.findAttempt(key)
-	if errors.Is(err, ledger.ErrPruned) {
-		return Result{Err: err}, false
-	} else if err != nil {
+	if err != nil {
 		return Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, err)}, false
 	}
 	facts := m.collectFacts(operation, stored.State, &entries, hasHistoryGap)
+	facts.hasCollision = facts.hasCollision || m.records[key.ToggleExpiryMarker()] != nil
 	isAttempt, err = facts.decideRequest(request)
+	if m.needsMissingHistory(operation, stored, &entries, facts.latest, isAttempt) {
+		return Result{Err: m.describeMissingHistory(&entries)}, false
+	}
 	if isAttempt && request.predecessor != facts.latest && !isSigned {
 		operation.SetPredecessor(facts.latest)
 		operation.Hash = sha256.Sum256(operation.AppendTo(nil))
+		if sizeErr := operation.CheckExtensionsSize(); sizeErr != nil {
+			err = fmt.Errorf("%w: with the position of its expiry marker, %w; a new attempt needs another ID", ErrInvalidOperation, sizeErr)
+		}
 	}
 	switch {
 	case err != nil:
 		return Result{Err: fmt.Errorf("id %s: %w", operation.ID, err)}, false
 	case isAttempt && stored.record == nil:
-		if ended := m.records[key]; ended != nil && m.isCurrent(key.Member) {
+		switch ended := m.records[key]; {
+		case ended == nil || !m.isCurrent(key.Member):
+		case entries.Missing != nil:
+			m.endRecord(ended, Result{Err: m.describeMissingHistory(&entries)})
+		default:
 			m.resolveRecord(ended, stored.State) // The store is ahead of the commits.
 		}
 		return Result{}, true

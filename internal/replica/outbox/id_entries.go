@@ -1,30 +1,19 @@
 package outbox
 
 import (
-	"errors"
-
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// idEntries is the last final entry of an ID and its last expiry marker. An absent one has no Operation.
-type idEntries struct {
-	entry, marker  ledger.Entry
-	isMarkerPruned bool
-}
+// idEntries is what the final ledger holds about an ID.
+type idEntries struct{ ledger.IDResolution }
 
-// readEntries omits the marker of an ID that no attempt can follow. An error other than a ledger.ErrPruned
-// stops the machine.
+// readEntries stops the machine with its error.
 func (m *Machine) readEntries(key protocol.OperationKey) (entries idEntries, err error) {
-	if m.err != nil {
-		return entries, m.err
+	if m.err == nil {
+		entries.IDResolution, err = m.config.Store.ResolveID(key)
+		m.Stop(err)
 	}
-	entries.entry, err = m.readEntry(key)
-	if err != nil || entries.isConsumed() {
-		return entries, err
-	}
-	entries.marker, err = m.readEntry(key.ToggleExpiryMarker())
-	entries.isMarkerPruned = errors.Is(err, ledger.ErrPruned)
 	return entries, m.err
 }
 
@@ -48,82 +37,109 @@ func (m *Machine) prefetchEntries(operations []protocol.Operation) {
 	prefetcher.PrefetchKeys(keys)
 }
 
-func (m *Machine) readEntry(key protocol.OperationKey) (ledger.Entry, error) {
-	entry, isFound, err := m.config.Store.FindEntry(key)
-	if err != nil && !errors.Is(err, ledger.ErrPruned) {
-		m.Stop(err)
-	}
-	if err != nil || !isFound {
-		return ledger.Entry{}, err
-	}
-	return entry, nil
-}
-
-func (e *idEntries) isConsumed() bool { return e.entry.Operation != nil && !e.entry.IsRetriable() }
-
 // isEndedBy reports whether entry, which may be absent, is later than the one that attempt names.
 func isEndedBy(attempt *protocol.Operation, entry ledger.Entry) bool {
 	return entry.Operation != nil && !attempt.IsAfterEntry(entry.Position)
 }
 
-// convertToPredecessor returns the value that names entry, which may be absent.
-func convertToPredecessor(entry ledger.Entry) protocol.Predecessor {
-	if entry.Operation == nil {
-		return protocol.NoPredecessor
-	}
-	return protocol.NewPredecessor(entry.Position)
+// getLastMarker names the ID's last expiry marker, whether or not the node holds it.
+func (e *idEntries) getLastMarker() protocol.Predecessor {
+	return max(e.Marker.ConvertToPredecessor(), e.MissingMarker)
 }
 
-// getState returns the state that the ledger alone gives the ID, and the entry behind it. Both may be absent.
+// getState returns the state that the held entries alone give the ID, and the entry behind it. Both may be absent.
 func (e *idEntries) getState() (State, ledger.Entry) {
-	if convertToPredecessor(e.marker) > convertToPredecessor(e.entry) {
-		if state := NewEventState(e.marker); state.Status == StatusExpired {
-			return state, e.marker
+	state, source := State{}, e.Entry
+	if e.Entry.Operation != nil {
+		state = NewFinalState(e.Entry)
+	}
+	if !e.IsConsumed() && e.Marker.ConvertToPredecessor() > e.Entry.ConvertToPredecessor() {
+		if expired := NewEventState(e.Marker); expired.Status == StatusExpired {
+			state, source = expired, e.Marker
 		}
 	}
-	if e.entry.Operation == nil {
-		return State{}, e.entry
+	if max(e.MissingEntry, e.MissingMarker) > source.ConvertToPredecessor() {
+		state = State{}
 	}
-	return NewFinalState(e.entry), e.entry
+	return state, source
+}
+
+// hasEnded reports whether the ID has an entry, or a held marker of protocol version 2, that attempt does not name.
+func (e *idEntries) hasEnded(attempt *protocol.Operation) bool {
+	_, source := e.getState()
+	return e.IsConsumed() || isEndedBy(attempt, source) || e.MissingEntry > attempt.GetPredecessor()
+}
+
+// isEndedByMissingMarker reports whether attempt does not name a marker of which the node knows only the position.
+func (m *Machine) isEndedByMissingMarker(attempt *protocol.Operation, entries *idEntries) bool {
+	return m.final.Configuration.IsVersion2() && entries.MissingMarker > attempt.GetPredecessor()
+}
+
+// getNestedExpiry returns the expired attempt within a marker of its marker, which release 0.2.0 wrote, or the zero State.
+func (e *idEntries) getNestedExpiry() State {
+	if e.Collision.Operation == nil || e.Collision.Operation.GetKey() != e.Key {
+		return State{}
+	}
+	marker := e.Collision.Operation.DecodeExpiredAttempt()
+	if marker == nil || marker.DecodeExpiredAttempt() == nil {
+		return State{}
+	}
+	return State{Operation: marker.DecodeExpiredAttempt(), Status: StatusExpired, Slot: e.Collision.Slot}
 }
 
 // NewEventState is NewFinalState, except that a marker that holds its attempt yields that attempt as expired.
 func NewEventState(entry ledger.Entry) State {
 	if attempt := entry.Operation.DecodeExpiredAttempt(); attempt != nil {
-		return State{Operation: attempt, Status: StatusExpired, Slot: entry.Slot, Marker: convertToPredecessor(entry)}
+		return State{Operation: attempt, Status: StatusExpired, Slot: entry.Slot, Marker: entry.ConvertToPredecessor()}
 	}
 	return NewFinalState(entry)
 }
 
 // findAttempt returns the latest attempt of key that is durably known, or is being written. Its Operation is nil if
-// there is none. It asks the store first, because the store is ahead of the records.
+// there is none. It asks the store first, because the store is ahead of the records. Only checkKnown permits a report of it.
 func (m *Machine) findAttempt(key protocol.OperationKey) (Result, idEntries, error) {
 	entries, err := m.readEntries(key)
 	if err != nil {
 		return Result{}, entries, err
 	}
 	state, source := entries.getState()
-	if entries.isConsumed() {
+	if entries.IsConsumed() {
 		return Result{State: state}, entries, nil
 	}
-	if record := m.records[key]; record != nil && !isEndedBy(record.operation, source) {
+	if record := m.records[key]; record != nil && !entries.hasEnded(record.operation) && !m.isEndedByMissingMarker(record.operation, &entries) {
 		return Result{State: State{Operation: record.operation}, record: record}, entries, nil
 	}
-	expired, isFound, err := m.config.Expiries.FindExpiry(key)
-	if err != nil {
-		m.Stop(err)
-		return Result{}, entries, err
+	if nested := entries.getNestedExpiry(); nested.Operation != nil && !entries.hasEnded(nested.Operation) && source.Position <= entries.Collision.Position {
+		state = nested
 	}
-	if isFound && !isEndedBy(expired.Operation, source) {
+	expired, isFound, err := m.findExpiry(key)
+	if isFound && !entries.hasEnded(expired.Operation) && (state.Status != StatusExpired || !isLaterAttempt(state.Operation, expired.Operation)) {
 		state = m.addMarker(expired, &entries)
 	}
-	return Result{State: state}, entries, nil
+	return Result{State: state}, entries, err
+}
+
+// findExpiry stops the machine with its error.
+func (m *Machine) findExpiry(key protocol.OperationKey) (State, bool, error) {
+	expired, isFound, err := m.config.Expiries.FindExpiry(key)
+	m.Stop(err)
+	return expired, isFound && err == nil, err
+}
+
+// checkKnown returns entries.Missing unless result, the state of that ID, holds whatever the missing history contains.
+func (m *Machine) checkKnown(result Result, entries *idEntries) error {
+	isUnpositioned := result.Operation != nil && !result.Status.HasPosition()
+	if result.Status == StatusTentative || (isUnpositioned && entries.CoversLifetime(m.config.Network, result.Operation)) ||
+		(result.record != nil && !m.isPassed(result.Operation)) {
+		return nil
+	}
+	return entries.Missing
 }
 
 // addMarker returns an expiry that the node stored itself with the marker that a new attempt must name.
 func (m *Machine) addMarker(expired State, entries *idEntries) State {
-	if m.final.Configuration.IsVersion2() && isEndedBy(expired.Operation, entries.marker) {
-		expired.Marker = convertToPredecessor(entries.marker)
+	if marker := entries.getLastMarker(); m.final.Configuration.IsVersion2() && marker > expired.Operation.GetPredecessor() {
+		expired.Marker = marker
 	}
 	return expired
 }

@@ -43,6 +43,8 @@ type idFacts struct {
 	hasMarker bool
 	// requiresMarker is set if a node could give the ID a default expiry unless it finds a marker.
 	requiresMarker bool
+	// hasCollision is set if the ID is in use as that of another ID's marker, or its marker's ID as that of an operation.
+	hasCollision bool
 	// isCurrent is clear if the ledger may have entries beyond the node's checkpoint.
 	isCurrent bool
 	// hasHistoryGap is set if the ledger may have earlier entries of the member that the node lacks.
@@ -73,6 +75,8 @@ func (f idFacts) decideRequest(request idRequest) (isAttempt bool, _ error) {
 		return false, nil
 	case f.hasHistoryGap:
 		return false, ErrHistoryGap
+	case f.hasCollision && (isLater || f.phase == phaseUnknown):
+		return false, ErrIDCollision
 	case isLater && request.isSigned && !namesLatest:
 		return false, fmt.Errorf("%w: the ID expired, so this batch can never pay it; to make a new attempt, sign it with retry_of %d", ErrInvalidPredecessor, *f.latest.GetPosition())
 	case isLater:

@@ -42,8 +42,10 @@ func decodeLogRecord(payload []byte) ([]Item, error) {
 		}
 		for reader.HasMore() {
 			if !reader.ReadBool("batch flag") {
-				operation := protocol.ReadOperation(reader)
-				items = append(items, Item{operation: &operation})
+				// Release 0.2.0 could log an attempt with oversized extensions, which it never sent.
+				if operation := protocol.ReadOversizedOperation(reader); operation.CheckExtensionsSize() == nil {
+					items = append(items, Item{operation: &operation})
+				}
 				continue
 			}
 			batch := protocol.ReadBatch(reader)
@@ -213,12 +215,17 @@ func (m *Machine) restoreItem(item Item, request *orderedRequest) {
 
 // restoreRecord returns nil unless logged is still pending. It leaves a failure in m.err.
 func (m *Machine) restoreRecord(logged *record) *record {
+	operation := logged.operation
+	if operation.Kind == protocol.KindExpiryMarker { // Release 0.2.0 logged forwarded markers as attempts.
+		return nil
+	}
 	if !m.isLedgerAuthentic() {
 		return m.addRecord(logged)
 	}
-	stored, entries, err := m.findAttempt(logged.operation.GetKey())
-	_, source := entries.getState()
-	if err != nil || isEndedBy(logged.operation, source) || (stored.Status == StatusExpired && !isLaterAttempt(logged.operation, stored.Operation)) {
+	if entries, err := m.readEntries(operation.GetKey()); err != nil || entries.hasEnded(operation) {
+		return nil
+	}
+	if expired, isFound, err := m.findExpiry(operation.GetKey()); err != nil || (isFound && !isLaterAttempt(operation, expired.Operation)) {
 		return nil
 	}
 	return m.addRecord(logged)

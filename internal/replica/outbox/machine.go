@@ -17,11 +17,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 )
 
-// LedgerReader reads the final ledger. An error that is not a ledger.ErrPruned stops the machine.
+// LedgerReader reads the final ledger. An error of ResolveID or StoreUnknownOutcomes stops the machine.
 type LedgerReader interface {
-	FindEntry(protocol.OperationKey) (ledger.Entry, bool, error)
-	ConfirmExpiry(*protocol.Operation) error
+	ResolveID(protocol.OperationKey) (ledger.IDResolution, error)
+	StoreUnknownOutcomes([]protocol.OperationKey) error
 	CheckIDCoverage(protocol.MemberIndex) error
+	CountGaps() int
 	GetAccount(protocol.MemberIndex, []byte) (ledger.Account, bool)
 	HasChainBlock(protocol.Reference) bool
 	GetEpochEndSlot(number uint32) protocol.Slot
@@ -128,6 +129,7 @@ type Machine struct {
 	markerPacer      markerPacer
 	orderedRequests  []*orderedRequest
 	forwardedDigests map[protocol.Hash]bool // Of the current sweep.
+	sweptHistory     historyState           // Of the last sweep.
 
 	openGroup, writtenGroup *writeGroup
 	lastSegment             uint32

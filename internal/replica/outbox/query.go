@@ -51,15 +51,19 @@ func (m *Machine) RefreshResults(results []Result) {
 }
 
 // FindState returns the state of any member's operation: from the final ledger, the outbox, the stored
-// expiries or the tentative chain. RequestSync must follow.
+// expiries or the tentative chain. The error is a ledger.ErrPruned if missing history may hold the state, so
+// false without an error is a proven absence. RequestSync must follow.
 func (m *Machine) FindState(key protocol.OperationKey) (Result, bool, error) {
 	chain := m.tentativeChain.Load() // Before the store, so that a diff being committed is in one of them.
 	hasHistoryGap := m.hasHistoryGap()
 	result, entries, err := m.findAttempt(key)
-	if err != nil || entries.isConsumed() {
+	if err != nil || entries.IsConsumed() {
 		return result, err == nil, err
 	}
 	result = m.addTentativeState(chain, key, result)
+	if err := m.checkKnown(result, &entries); err != nil {
+		return Result{}, false, err
+	}
 	if result.Status == StatusExpired || result.Status == StatusRejected {
 		if err := m.checkUnpaidReport(result.State, &entries, hasHistoryGap); err != nil {
 			return Result{}, false, fmt.Errorf("id %s: %w", key.ID, err)

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/invariant"
@@ -29,6 +30,8 @@ type record struct {
 	forwardCount     int
 	// isCanceled is set once a marker may have ended the attempt before its expiry.
 	isCanceled bool
+	// awaitsHistory is set while the attempt can no longer execute, and only a backfill can show how it ended.
+	awaitsHistory bool
 	// explicitExpiryMs is the latest expiry that a request for the attempt stated since the node started, or 0.
 	explicitExpiryMs int64
 
@@ -41,6 +44,9 @@ type record struct {
 
 // getCheckTimeMs returns the ledger time after which a sweep must check the record.
 func (r *record) getCheckTimeMs() int64 {
+	if r.awaitsHistory {
+		return math.MaxInt64
+	}
 	if r.isCanceled {
 		return 0
 	}
@@ -58,7 +64,7 @@ func (m *Machine) addRecord(added *record) *record {
 		m.uncountRecord(existing)
 		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
 		existing.sizeBytes, existing.submitter = existing.sizeBytes+added.sizeBytes, added.submitter
-		added = existing
+		added, existing.awaitsHistory = existing, false
 	} else if m.config.Observer != nil {
 		m.config.Observer.ObserveAttempt(m.config.GetTime(), added.operation, added.group == nil)
 	}
@@ -165,11 +171,10 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	hasRecords := func(member protocol.MemberIndex) bool { return m.memberCounts[member] > 0 }
 	for _, diff := range diffs {
 		visitEntries(diff, hasRecords, func(entry ledger.Entry) {
-			if pending := m.records[entry.Operation.GetKey()]; pending != nil && isEndedBy(pending.operation, entry) {
-				m.resolveRecord(pending, NewFinalState(entry))
-			}
 			if entry.Operation.Kind == protocol.KindExpiryMarker {
 				m.handleMarker(entry.Operation)
+			} else if pending := m.records[entry.Operation.GetKey()]; pending != nil && isEndedBy(pending.operation, entry) {
+				m.resolveRecord(pending, NewFinalState(entry))
 			}
 		})
 	}

@@ -21,9 +21,15 @@ type discardedExpiries struct{ ExpiryStore }
 
 func (discardedExpiries) StoreExpiries([]*protocol.Operation, protocol.Checkpoint) error { return nil }
 
+type completeStore struct{ Store }
+
+func (completeStore) CountGaps() int { return 0 }
+
+func (completeStore) StoreUnknownOutcomes([]protocol.OperationKey) error { return nil }
+
 func TestRestoredLogWithoutPendingOperationsNeedsOnlyItsLastSegment(t *testing.T) {
 	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
-	m := &Machine{config: Config{Settings: Settings{Network: network, AcceptsUnverifiableIDs: true}, Expiries: discardedExpiries{}}, final: ledger.NewGenesisSummary(network, nil)}
+	m := &Machine{config: Config{Settings: Settings{Network: network, AcceptsUnverifiableIDs: true}, Store: completeStore{}, Expiries: discardedExpiries{}}, final: ledger.NewGenesisSummary(network, nil)}
 	m.metrics = newMetrics(nil, &Router{})
 	require.NoError(t, m.restoreRecords(func(visit func(uint32, []byte) error) error { return visit(7, []byte{logFormatVersion}) }))
 	require.EqualValues(t, 7, m.GetFirstSegment())

@@ -51,7 +51,13 @@ func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []It
 		m.assignBacklog(row)
 		return row.operation
 	}
-	request.rows = slices.DeleteFunc(request.rows, func(row *record) bool { return row.isResolved })
+	request.rows = slices.DeleteFunc(request.rows, func(row *record) bool {
+		// Such a row can no longer execute, so the later rows do not wait for it.
+		if row.awaitsHistory && row.holder == request {
+			releaseRow(row)
+		}
+		return row.isResolved || row.awaitsHistory
+	})
 	contended := findContendedAccounts(request.rows, m.debits, m.getBalance)
 	items = slices.Grow(items, len(request.rows))
 	var dependent, releasable []*record

@@ -20,6 +20,8 @@ var (
 	ErrInvalidExpiry = errors.New("invalid expiry")
 	// ErrInvalidPredecessor reports a new attempt that does not name the entry which it must follow.
 	ErrInvalidPredecessor = errors.New("invalid retry_of")
+	// ErrIDCollision reports an ID that differs from another operation's ID by the mask of the expiry markers.
+	ErrIDCollision = errors.New("the ID collides with an expiry marker, or with an operation whose ID differs by the marker mask, so a new attempt needs another ID")
 	// ErrUnauthorized reports a key that has no authority for the operation.
 	ErrUnauthorized = errors.New("the key has no authority")
 	// ErrNoPaymentKey is the ErrUnauthorized of Submit on a node without a payment key.

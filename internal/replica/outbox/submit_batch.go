@@ -75,6 +75,9 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 			result = Result{Err: m.compareContent(operation, first)}
 			isAttempt = result.Err == nil
 		}
+		if isAttempt && firstAttempts[operation.GetKey().ToggleExpiryMarker().ID] != nil {
+			result, isAttempt = Result{Err: fmt.Errorf("id %s: %w", operation.ID, ErrIDCollision)}, false
+		}
 		// The debtor's node adopts an attempt that expired elsewhere, to confirm that with a marker.
 		isAdopted := batch.Member == m.config.Self && operation.ExpiresAtMs < minExpiryMs
 		switch {
@@ -85,7 +88,7 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 		default:
 			results[index] = result
 			if expiryErr == nil && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !m.isLedgerDuplicate(operation) {
-				obstacle = fmt.Errorf("%w: operation %d reuses the id %s; sign a batch without it", ErrBatchRefused, index, operation.ID)
+				obstacle = fmt.Errorf("%w: operation %d with the id %s cannot be sent; sign a batch without it", ErrBatchRefused, index, operation.ID)
 			}
 		}
 	}
@@ -97,7 +100,7 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 func (m *Machine) isLedgerDuplicate(operation *protocol.Operation) bool {
 	entries, err := m.readEntries(operation.GetKey())
 	_, source := entries.getState()
-	isAdmissible := !entries.isConsumed() && !isEndedBy(operation, source)
+	isAdmissible := operation.Kind == protocol.KindExpiryMarker || entries.Missing != nil || !entries.hasEnded(operation)
 	network := m.config.Network
 	return err == nil && !isAdmissible && operation.ExpiresAtMs-network.GetSlotTimeMs(source.Slot) <= network.Timing.DuplicateWindowMs
 }

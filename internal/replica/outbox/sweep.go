@@ -3,13 +3,11 @@ package outbox
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -30,12 +28,15 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 		return nil
 	}
 	finalTimeMs := m.getFinalTimeMs()
+	history := historyState{m.config.Store.CountGaps(), m.hasHistoryGap()}
+	checksAll, m.sweptHistory = checksAll || history != m.sweptHistory, history
 	// During a catch-up, each commit would look up every passed record only to keep it waiting.
 	if !checksAll && (m.minExpiryMs >= finalTimeMs || !m.isCurrent(m.config.Self)) {
 		return nil
 	}
-	hasHistoryGap := m.hasHistoryGap()
+	hasHistoryGap := history.hasHistoryGap
 	var expired []*protocol.Operation
+	var unknownKeys []protocol.OperationKey
 	m.minExpiryMs = math.MaxInt64
 	var due []*record
 	for _, pending := range m.records {
@@ -59,49 +60,71 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 	clear(m.forwardedDigests)
 	for _, pending := range due {
 		m.assignBacklog(pending)
-		isExpired, err := m.checkRecord(pending, hasHistoryGap)
+		write, err := m.checkRecord(pending, hasHistoryGap)
 		if err != nil {
 			return fmt.Errorf("find operation %s of member %d: %w", pending.operation.ID, pending.operation.Member, err)
 		}
-		if isExpired {
+		switch {
+		case write == writeExpiry:
 			expired = append(expired, pending.operation)
-		} else if !pending.isResolved {
+		case write == writeUnknownOutcome:
+			unknownKeys = append(unknownKeys, pending.operation.GetKey())
+		case !pending.isResolved:
 			m.minExpiryMs = min(m.minExpiryMs, pending.getCheckTimeMs())
 		}
+	}
+	if err := m.config.Store.StoreUnknownOutcomes(unknownKeys); err != nil {
+		return err
 	}
 	return m.expireRecords(expired, hasHistoryGap)
 }
 
-// checkRecord resolves pending if the ledger has ended it, and otherwise reports whether the node must store its expiry.
-func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (isExpired bool, _ error) {
+// sweepWrite is what a sweep must store about a record.
+type sweepWrite uint8
+
+const (
+	writeNothing sweepWrite = iota
+	writeExpiry
+	writeUnknownOutcome
+)
+
+// checkRecord resolves pending if the ledger has ended it, and otherwise advances its expiry.
+func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (sweepWrite, error) {
 	// A new epoch may have restored the key's authority. If the node is not current yet, a later sweep must request the marker.
 	if pending.markerDeadlineMs == untilNextEpochMs {
 		pending.markerDeadlineMs = 0
 	}
 	operation := pending.operation
 	entries, err := m.readEntries(operation.GetKey())
-	state, source := entries.getState()
-	isEnded, isPassed := isEndedBy(operation, source), m.isPassed(operation)
-	pending.isCanceled = isEnded && state.Status == StatusExpired
-	if err == nil && !isEnded && isPassed {
-		err = m.config.Store.ConfirmExpiry(operation)
+	if err != nil {
+		return writeNothing, err
 	}
-	step := m.collectFacts(operation, State{Operation: operation}, &entries, hasHistoryGap).decideExpiry()
+	state, _ := entries.getState()
+	isEnded, isPassed := entries.hasEnded(operation), m.isPassed(operation)
+	isUnknown := isPassed && !entries.CoversLifetime(m.config.Network, operation)
+	facts := m.collectFacts(operation, State{Operation: operation}, &entries, hasHistoryGap)
+	step := facts.decideExpiry()
+	pending.isCanceled, pending.awaitsHistory = isEnded && state.Status == StatusExpired, false
 	switch {
-	case errors.Is(err, ledger.ErrPruned):
-		m.endRecord(pending, Result{Err: err})
-	case err != nil:
-		return false, err
-	case pending.isCanceled && step == stepWait:
-	case isEnded:
+	case isEnded && entries.Missing != nil:
+		m.endRecord(pending, Result{Err: m.describeMissingHistory(&entries)})
+	case isEnded && (!pending.isCanceled || step != stepWait):
 		m.resolveRecord(pending, state)
-	case isPassed && step == stepRequestMarker:
-		isRequested := m.requestMarker(pending)
-		return !isRequested, nil
-	case isPassed:
-		return step == stepExpire, nil
+	// The missing marker may hold the attempt, and then has its own event.
+	case m.canRecoverHistory(operation.Member) && (isUnknown || m.isEndedByMissingMarker(operation, &entries)):
+		pending.awaitsHistory = true
+	case isUnknown:
+		m.endRecord(pending, Result{Err: entries.Missing})
+		if !entries.HasUnknownOutcome {
+			return writeUnknownOutcome, nil
+		}
+	case !isPassed && !isEnded:
+	case step == stepWait:
+		pending.awaitsHistory = facts.hasHistoryGap
+	case step == stepExpire || !m.requestMarker(pending):
+		return writeExpiry, nil
 	}
-	return false, nil
+	return writeNothing, nil
 }
 
 func (m *Machine) expireRecords(expired []*protocol.Operation, hasHistoryGap bool) error {

@@ -38,7 +38,11 @@ func (t *tentativeIndex) findEntry(key protocol.OperationKey) (ledger.Entry, boo
 	}
 	for ; index.nextDiffIndex < len(t.chain); index.nextDiffIndex++ {
 		visitEntries(t.chain[index.nextDiffIndex], func(member protocol.MemberIndex) bool { return member == key.Member },
-			func(entry ledger.Entry) { index.entries[entry.Operation.ID] = entry })
+			func(entry ledger.Entry) {
+				if entry.Operation.Kind != protocol.KindExpiryMarker {
+					index.entries[entry.Operation.ID] = entry
+				}
+			})
 	}
 	entry, isFound := index.entries[key.ID]
 	return entry, isFound

@@ -169,7 +169,10 @@ func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, acc
 	if err != nil {
 		return err
 	}
-	statement := s.describeStatement(account, &page, query.omitMemos)
+	statement, err := s.describeStatement(account, &page, query.omitMemos)
+	if err != nil {
+		return err
+	}
 	statement.From, statement.To, statement.IsPeriodClosed = query.from.UTC(), query.to.UTC(), query.ToSlot != 0
 	if query.format != "csv" {
 		return json.MarshalEncode(jsontext.NewEncoder(document), &statement)
@@ -194,7 +197,7 @@ func describeOpenPeriod(to time.Time, checkpoint client.Checkpoint) error {
 	return problem
 }
 
-func (s *server) describeStatement(account accountRequest, page *statestore.StatementPage, omitMemos bool) client.Statement {
+func (s *server) describeStatement(account accountRequest, page *statestore.StatementPage, omitMemos bool) (_ client.Statement, err error) {
 	statement := client.Statement{
 		Member: account.memberName, Account: account.name, Currency: page.Currency.String(),
 		OpeningBalance: s.formatMoney(page.OpeningBalance, page.Currency), ClosingBalance: s.formatMoney(page.ClosingBalance, page.Currency),
@@ -211,7 +214,9 @@ func (s *server) describeStatement(account accountRequest, page *statestore.Stat
 			Amount: s.formatMoney(line.Posting.Amount, page.Currency), Balance: s.formatMoney(line.Balance, page.Currency),
 		}
 		if !omitMemos {
-			entry.Memo, entry.IsMemoUnreadable = s.openEntryMemo(operation, line.Entry.Outcome)
+			if entry.Memo, entry.IsMemoUnreadable, err = s.openEntryMemo(operation, line.Entry.Outcome); err != nil {
+				return statement, err
+			}
 		}
 		details, reason := receiptbuilder.DescribeDetails(page.Head.Configuration, operation)
 		entry.OriginalDebtor, entry.OriginalID, entry.Reason = details.OriginalDebtor, details.OriginalID, reason
@@ -224,7 +229,7 @@ func (s *server) describeStatement(account accountRequest, page *statestore.Stat
 		}
 		statement.Entries[index] = entry
 	}
-	return statement
+	return statement, nil
 }
 
 // findOppositePosting returns the other side of the leg of an own posting. A member has at most one

@@ -56,6 +56,15 @@ func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client
 	}
 }
 
+// describeEntry is describeState, except that an applied decision has the memo of its transfer.
+func (s *server) describeEntry(state outbox.State, omitMemo bool) (description client.Operation, err error) {
+	if description = s.describeState(state, true); !omitMemo {
+		description.Memo, description.IsMemoUnreadable, err = s.openEntryMemo(state.Operation, state.Outcome)
+		description.Payment = iso20022.DecodeDetails(description.Memo)
+	}
+	return description, err
+}
+
 func (s *server) describeState(state outbox.State, omitMemo bool) client.Operation {
 	operation := state.Operation
 	description := client.Operation{
@@ -80,7 +89,7 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 		description.CounterLeg = s.describeCounterLeg(operation.Payload)
 	}
 	if !omitMemo {
-		description.Memo, description.IsMemoUnreadable = s.openEntryMemo(operation, state.Outcome)
+		description.Memo, description.IsMemoUnreadable = s.openMemo(operation)
 		description.Payment = iso20022.DecodeDetails(description.Memo)
 	}
 	switch state.Status {

@@ -67,7 +67,22 @@ func (s *server) newEventStream(request *http.Request) (*eventStream, error) {
 	if err == nil {
 		_, err = s.Store.FindCoveredEnd(member, stream.cursor.Position)
 	}
+	if err == nil {
+		err = stream.checkNextMemo()
+	}
 	return stream, err
+}
+
+// checkNextMemo returns the error that would end the stream at its first event, whose memo is in a gap.
+func (e *eventStream) checkNextMemo() error {
+	if e.omitMemos || e.member != e.Self || e.Store.CountGaps() == 0 {
+		return nil
+	}
+	entries, err := e.Store.ReadMemberEntries(e.cursor.Position, 1)
+	if len(entries) > 0 {
+		_, _, err = e.openEntryMemo(entries[0].Operation, entries[0].Outcome)
+	}
+	return err
 }
 
 func (s *server) streamEvents(writer http.ResponseWriter, request *http.Request) error {
@@ -187,7 +202,9 @@ func (e *eventStream) appendExpiries() (_ uint64, err error) {
 			return e.expiries[0].LedgerSize, nil
 		}
 		e.cursor.ExpirySequence = e.expiries[0].Sequence
-		e.appendEvent(client.EventExpiry, e.expiries[0].State)
+		if err := e.appendEvent(client.EventExpiry, e.expiries[0].State); err != nil {
+			return 0, err
+		}
 	}
 	return e.cursor.Position, nil
 }
@@ -231,7 +248,9 @@ func (e *eventStream) sendTentativeEntries(ctx context.Context, eventType client
 			for ; len(entries) > 0 && e.output.Len() < stepSizeBytes; entries = entries[1:] {
 				state := outbox.NewFinalState(entries[0])
 				state.Status = status
-				e.appendEvent(eventType, state)
+				if err := e.appendEvent(eventType, state); err != nil {
+					return err
+				}
 			}
 			return e.output.err
 		})
@@ -264,8 +283,10 @@ func (e *eventStream) appendFinalChunk(ledgerSize uint64) error {
 	if len(entries) >= minSplitEntryCount && e.liveWorkers.measureIdleCores() >= 1+reservedCoreCount {
 		appendEntries = e.appendEntriesInParallel
 	}
-	consumedCount := appendEntries(entries)
+	consumedCount, err := appendEntries(entries)
 	switch {
+	case err != nil:
+		return err
 	case consumedCount < len(entries):
 		e.readLimit = consumedCount
 	case consumedCount < limit:
@@ -277,38 +298,46 @@ func (e *eventStream) appendFinalChunk(ledgerSize uint64) error {
 }
 
 // appendEntries stops at the end of the step, and returns the number of entries that the cursor has passed.
-func (e *eventStream) appendEntries(entries []ledger.Entry) int {
+func (e *eventStream) appendEntries(entries []ledger.Entry) (int, error) {
 	for index, entry := range entries {
 		e.cursor.Position = entry.Position + 1
 		if memberevent.InvolvesMember(entry.Operation, e.member) {
-			e.appendEvent(client.EventType(memberevent.ClassifyEntry(entry, e.member)), outbox.NewEventState(entry))
+			if err := e.appendEvent(client.EventType(memberevent.ClassifyEntry(entry, e.member)), outbox.NewEventState(entry)); err != nil {
+				e.cursor.Position = entry.Position
+				return index, err
+			}
 		}
 		if e.output.Len() >= stepSizeBytes {
-			return index + 1
+			return index + 1, nil
 		}
 	}
-	return len(entries)
+	return len(entries), nil
 }
 
 // appendEntriesInParallel is appendEntries with a second goroutine for the second half.
-func (e *eventStream) appendEntriesInParallel(entries []ledger.Entry) int {
+func (e *eventStream) appendEntriesInParallel(entries []ledger.Entry) (int, error) {
 	second, middleIndex, secondCount := *e, len(entries)/2, 0
 	second.output = &responseStream{Buffer: acquireBuffer()}
 	defer releaseBuffer(second.output.Buffer)
 	var group sync.WaitGroup
-	group.Go(func() { secondCount = second.appendEntries(entries[middleIndex:]) })
-	firstCount := e.appendEntries(entries[:middleIndex])
+	var secondErr error
+	group.Go(func() { secondCount, secondErr = second.appendEntries(entries[middleIndex:]) })
+	firstCount, err := e.appendEntries(entries[:middleIndex])
 	group.Wait()
 	if firstCount < middleIndex {
-		return firstCount
+		return firstCount, err
 	}
 	e.output.Write(second.output.Bytes())
 	e.cursor, e.output.err = second.cursor, cmp.Or(e.output.err, second.output.err)
-	return firstCount + secondCount
+	return firstCount + secondCount, secondErr
 }
 
-func (e *eventStream) appendEvent(eventType client.EventType, state outbox.State) {
-	cursor, description := e.cursor.String(), e.describeState(state, e.omitMemos)
+func (e *eventStream) appendEvent(eventType client.EventType, state outbox.State) error {
+	description, err := e.describeEntry(state, e.omitMemos)
+	if err != nil {
+		return err
+	}
+	cursor := e.cursor.String()
 	// The consumer of another member's stream expects that member's memos, so their absence must show too.
 	if operation := state.Operation; !e.omitMemos && len(operation.Memo) > 0 && operation.Member != e.Self && operation.GetCounterparty() != e.Self {
 		description.IsMemoUnreadable = true
@@ -316,4 +345,5 @@ func (e *eventStream) appendEvent(eventType client.EventType, state outbox.State
 	e.output.appendStrings("id: ", cursor, "\nevent: ", string(eventType), "\ndata: ")
 	e.output.appendEvent(eventType, cursor, &description)
 	e.output.WriteString("\n\n")
+	return nil
 }

@@ -29,14 +29,19 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 	isCurrent, head := s.isCurrent(), s.Store.GetHead()
 	end := min(from+uint64(limit), head.Checkpoint.LedgerSize)
 	stream := newResponseStream(writer, binaryContentType)
-	appendEntry := func(entry ledger.Entry) { stream.Write(ledger.AppendEntry(stream.AvailableBuffer(), entry)) }
+	appendEntry := func(entry ledger.Entry) error {
+		stream.Write(ledger.AppendEntry(stream.AvailableBuffer(), entry))
+		return nil
+	}
 	logFormat := s.Store.GetLogFormat()
 	if !isBinary {
 		writer.Header()["Content-Type"] = jsonContentType
 		stream.WriteString(`{"entries":[`)
 		var description client.Entry
-		appendEntry = func(entry ledger.Entry) {
-			description.Operation = s.describeState(outbox.NewFinalState(entry), omitMemos)
+		appendEntry = func(entry ledger.Entry) (err error) {
+			if description.Operation, err = s.describeEntry(outbox.NewFinalState(entry), omitMemos); err != nil {
+				return err
+			}
 			description.Outcome, description.OperationHash = uint8(entry.Outcome), entry.Operation.Hash.String()
 			description.LeafSlot = uint64(logFormat.GetLeafSlot(entry.Position, entry.Slot))
 			if includeEncoding {
@@ -46,6 +51,7 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 				stream.WriteByte(',')
 			}
 			stream.appendJSON(&description)
+			return nil
 		}
 	}
 	if err := s.streamEntries(request.Context(), stream, from, end, appendEntry); err != nil {
@@ -62,13 +68,13 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 
 // streamEntries calls appendEntry for the positions from up to, and excluding, end. It holds no entry
 // while it waits for the client. An error after the first write goes to stream instead of the caller.
-func (s *server) streamEntries(ctx context.Context, stream *responseStream, from, end uint64, appendEntry func(ledger.Entry)) error {
+func (s *server) streamEntries(ctx context.Context, stream *responseStream, from, end uint64, appendEntry func(ledger.Entry) error) error {
 	for position := from; position < end && stream.err == nil; {
 		isFirstStep := position == from
 		err := s.historyWorkers.runStep(ctx, func() error {
 			entries, err := s.Store.ReadEntries(position, int(min(end-position, readChunkSize)))
-			for index := 0; index < len(entries) && stream.Len() < stepSizeBytes; index++ {
-				appendEntry(entries[index])
+			for index := 0; index < len(entries) && stream.Len() < stepSizeBytes && err == nil; index++ {
+				err = appendEntry(entries[index])
 				position++
 			}
 			return err

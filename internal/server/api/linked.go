@@ -10,6 +10,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -93,11 +94,55 @@ func (s *server) buildLinked(findOriginal stateFinder, kind protocol.OperationKi
 	if err != nil {
 		return operation, err
 	}
-	epoch := s.Network.GetCurrentEpoch()
-	key, err := operationbuilder.ParseOriginalKey(epoch, kind, fields)
+	key, err := operationbuilder.ParseOriginalKey(s.Network.GetCurrentEpoch(), kind, fields)
 	if err = cmp.Or(s.checkVersion2(), err); err != nil {
 		return operation, err
 	}
+	if kind.IsDecision() {
+		findOriginal = s.preferOpenReservation(findOriginal)
+	}
+	operation, err = s.buildFromBasis(findOriginal, kind, key, fields)
+	if statestore.IsPruned(err) || client.HasCode(err, client.CodeHistoryPruned) {
+		operation, err = s.buildWithoutBasis(kind, key, fields, err)
+	}
+	return s.sealMemo(operation, err)
+}
+
+// preferOpenReservation returns a finder of the transfer that awaits a decision, even if its ID was used before the duplicate window.
+func (s *server) preferOpenReservation(findOriginal stateFinder) stateFinder {
+	return func(key protocol.OperationKey) (outbox.State, error) {
+		reservation, isOpen := s.Store.GetHead().Records.FindReservation(key)
+		if !isOpen {
+			return findOriginal(key)
+		}
+		entry, err := s.Store.ReadOwnEntry(reservation.Position)
+		return outbox.NewFinalState(entry), err
+	}
+}
+
+// buildWithoutBasis returns the repeat of a known operation whose original, with key, is missing because of pruned.
+// Any other request gets a 410 that says nothing about its own ID.
+func (s *server) buildWithoutBasis(kind protocol.OperationKind, key protocol.OperationKey, fields operationbuilder.LinkedFields, pruned error) (protocol.Operation, error) {
+	id, _ := operationbuilder.ParseID(fields.ID) // ParseOriginalKey has checked it.
+	if stored, err := s.findState(protocol.OperationKey{Member: s.Self, ID: id}); err == nil && stored.Operation.Kind == kind {
+		link, err := stored.Operation.DecodeLink()
+		isRepeat := stored.Status.HasPosition() || fields.ExpiresAt.UnixMilli() <= stored.Operation.ExpiresAtMs
+		if err == nil && link.GetKey() == key && isRepeat {
+			return operationbuilder.BuildLinkedRepeat(s.Network.GetCurrentEpoch(), kind, s.Self, fields, link.Original)
+		}
+	}
+	problem := newProblem(http.StatusGone, client.CodeHistoryPruned, "original_id: this node does not hold operation %s, so it has not sent this request", key.ID)
+	cause := s.convertToProblem(pruned)
+	problem.Field, problem.AvailableFrom, problem.IsRetryable = "original_id", cause.AvailableFrom, cause.IsRetryable
+	if s.Store.CountGaps() > 0 {
+		problem.Detail += "; repeat it when history.member_gaps in the node's status is empty"
+		problem.IsRetryable, problem.RetryAfterSeconds = true, retryAfterSeconds
+	}
+	return protocol.Operation{}, problem
+}
+
+// buildFromBasis is buildLinked for the original with key, with the plaintext memo.
+func (s *server) buildFromBasis(findOriginal stateFinder, kind protocol.OperationKind, key protocol.OperationKey, fields operationbuilder.LinkedFields) (operation protocol.Operation, _ error) {
 	entry, err := s.findBasis(findOriginal, key)
 	if err != nil {
 		return operation, err
@@ -110,7 +155,7 @@ func (s *server) buildLinked(findOriginal stateFinder, kind protocol.OperationKi
 		basis, err = s.Store.ProveInHead(entry)
 	}
 	if err == nil {
-		operation, err = operationbuilder.BuildLinked(epoch, kind, s.Self, fields, basis)
+		operation, err = operationbuilder.BuildLinked(s.Network.GetCurrentEpoch(), kind, s.Self, fields, basis)
 	}
 	if err == nil && kind == protocol.KindAcceptance && entry.Outcome == protocol.OutcomeReserved {
 		// The acceptance would let the debtor prove that this member agreed to a memo which it never read.
@@ -118,7 +163,7 @@ func (s *server) buildLinked(findOriginal stateFinder, kind protocol.OperationKi
 			err = newFieldProblem(http.StatusUnprocessableEntity, "original_id", "this node cannot decrypt the memo of %s; refuse the transfer", key.ID)
 		}
 	}
-	return s.sealMemo(operation, err)
+	return operation, err
 }
 
 // findBasis returns the entry on which an operation that names key builds: the acceptance of an accepted

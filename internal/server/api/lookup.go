@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -42,34 +41,35 @@ func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 	head := s.Store.GetHead()
 	// A final entry is read from its block, which must not happen under the outbox's mutex. Only
 	// the outbox knows whether an attempt follows a retriable one.
-	if entry, isFound, err := s.Store.FindEntry(key); err == nil && isFound && !entry.IsRetriable() {
-		return outbox.NewFinalState(entry), nil
+	resolution, resolveErr := s.Store.ResolveID(key)
+	if resolveErr == nil && resolution.IsConsumed() {
+		return outbox.NewFinalState(resolution.Entry), nil
 	}
 	state, isFound, err := s.Submissions.GetState(key)
-	if statestore.IsPruned(err) || errors.Is(err, outbox.ErrUndetermined) {
+	pruned, isPruned := errors.AsType[*statestore.PrunedError](err)
+	switch {
+	case isPruned && pruned.EntryPosition == nil:
+	case isPruned, errors.Is(err, outbox.ErrUndetermined):
 		return state, err
-	} else if err != nil { // The outbox has stopped, and the node reports why.
+	case err != nil: // The outbox has stopped, and the node reports why.
 		return state, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
-	}
-	if isFound {
+	case isFound:
 		return state, nil
 	}
 	if syncErr != nil {
 		return state, syncErr
 	}
+	// A marker without an attempt is all that remains of an expiry of protocol version 1, and payment files look it up.
+	if marker := resolution.Collision.Operation; !isPruned && marker != nil && marker.GetKey() == key {
+		return outbox.State{Operation: marker, Status: outbox.StatusExpired, Slot: resolution.Collision.Slot}, nil
+	}
 	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "this node knows no operation %s of %s up to ledger size %d; that does not mean that it failed",
 		key.ID, s.getMemberName(key.Member), head.Checkpoint.LedgerSize)
-	return state, s.describeAbsence(key, problem, s.describeCheckpoint(head, isCurrent))
+	return state, s.describeAbsence(key, problem, err, s.describeCheckpoint(head, isCurrent))
 }
 
-// describeAbsence returns the 404 problem with checkpoint, or a 410 if the node may lack an entry or an expiry marker of key.
-func (s *server) describeAbsence(key protocol.OperationKey, problem *client.Problem, checkpoint client.Checkpoint) *client.Problem {
-	pruned := s.Store.CheckIDCoverage(key.Member)
-	_, _, markerErr := s.Store.FindEntry(key.ToggleExpiryMarker())
-	if marker, isPruned := errors.AsType[*statestore.PrunedError](markerErr); isPruned {
-		// An EntryPosition would state that the ID is consumed.
-		pruned = &statestore.PrunedError{FirstPosition: marker.FirstPosition, FirstSlot: marker.FirstSlot}
-	}
+// describeAbsence returns the 404 problem with checkpoint, or a 410 unless pruned, the reason why key is unknown, is nil.
+func (s *server) describeAbsence(key protocol.OperationKey, problem *client.Problem, pruned error, checkpoint client.Checkpoint) *client.Problem {
 	if pruned != nil {
 		problem = s.convertToProblem(pruned)
 		problem.Detail = fmt.Sprintf("operation %s of %s has not arrived or is pruned; %s", key.ID, s.getMemberName(key.Member), problem.Detail)
@@ -135,23 +135,26 @@ func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) 
 func (s *server) lookUpEntry(request *http.Request) (outbox.State, responseOptions, error) {
 	query := newQueryParser(request)
 	position := query.parseUint("position", 0, protocol.MaxPosition)
-	state, options, err := s.lookUpOperation(request)
-	isLatest := state.Status.HasPosition() && state.Position == position
-	if err = cmp.Or(query.err, err); err != nil || query.Get("position") == "" || isLatest {
-		return state, options, err
+	key, keyErr := s.parseOperationKey(request)
+	options, err := parseResponseOptions(request)
+	if err = cmp.Or(query.err, err, keyErr); err != nil {
+		return outbox.State{}, options, err
 	}
-	entries, err := s.Store.ReadEntries(position, 1)
-	if statestore.IsPruned(err) {
-		entries = make([]ledger.Entry, 1)
-		entries[0], err = s.Store.ReadOwnEntry(position)
+	// A final entry needs no look-up. It may be an expiry marker, or be followed by entries that the node lacks.
+	if query.Get("position") == "" || position >= s.Store.GetHead().Checkpoint.LedgerSize {
+		state, options, err := s.lookUpOperation(request)
+		if err != nil || query.Get("position") == "" || (state.Status.HasPosition() && state.Position == position) {
+			return state, options, err
+		}
 	}
-	if err != nil {
-		return state, options, err
+	entry, err := s.Store.ReadOwnEntry(position)
+	if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned {
+		pruned.EntryPosition = nil // The entry may have another ID.
 	}
-	if len(entries) == 0 || entries[0].Operation.GetKey() != state.Operation.GetKey() {
-		return state, options, newFieldProblem(http.StatusUnprocessableEntity, "position", "%d is not a final position of operation %s", position, state.Operation.ID)
+	if errors.Is(err, statestore.ErrOutOfRange) || (err == nil && entry.Operation.GetKey() != key) {
+		err = newFieldProblem(http.StatusUnprocessableEntity, "position", "%d is not a final position of operation %s", position, key.ID)
 	}
-	return outbox.NewFinalState(entries[0]), options, nil
+	return outbox.NewFinalState(entry), options, err
 }
 
 func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {

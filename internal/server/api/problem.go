@@ -74,6 +74,8 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		problem := newProblem(http.StatusConflict, client.CodeIDConflict, "id: %v", err)
 		problem.Field = "id"
 		return withReason("AM05", problem)
+	case errors.Is(err, outbox.ErrIDCollision):
+		return withReason("CH16", newFieldProblem(http.StatusUnprocessableEntity, "id", "%v", err))
 	case errors.Is(err, outbox.ErrInvalidExpiry):
 		return withReason("DT01", newFieldProblem(http.StatusUnprocessableEntity, "expires_at", "%v", err))
 	case errors.Is(err, outbox.ErrInvalidPredecessor):

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -43,9 +45,13 @@ func (s *server) waitForDecision(ctx context.Context, state outbox.State, option
 }
 
 // describeCurrentState adds what later entries made of a transfer: its decision and its returns. Ledger pages
-// and events use describeState, whose result never changes.
+// and events use describeEntry, whose result never changes.
 func (s *server) describeCurrentState(state outbox.State, omitMemo bool) (client.Operation, error) {
-	description, operation := s.describeState(state, omitMemo), state.Operation
+	description, err := s.describeEntry(state, omitMemo)
+	if err != nil {
+		return description, err
+	}
+	operation := state.Operation
 	if state.Status == outbox.StatusReserved {
 		reservation, err := s.Store.FindDecision(operation, state.Position)
 		if err != nil || reservation.Decision == nil {
@@ -66,16 +72,28 @@ func (s *server) describeCurrentState(state outbox.State, omitMemo bool) (client
 }
 
 // openEntryMemo is openMemo, except that an applied decision has the memo of its transfer.
-func (s *server) openEntryMemo(operation *protocol.Operation, outcome protocol.Outcome) (text string, isUnreadable bool) {
-	if !operation.Kind.IsDecision() || outcome != protocol.OutcomeApplied || !memberhistory.IsParty(s.Self, operation) {
-		return s.openMemo(operation)
+func (s *server) openEntryMemo(operation *protocol.Operation, outcome protocol.Outcome) (text string, isUnreadable bool, _ error) {
+	if operation.Kind.IsDecision() && outcome == protocol.OutcomeApplied && memberhistory.IsParty(s.Self, operation) {
+		return s.openOriginalMemo(operation)
 	}
-	link, _ := operation.DecodeLink() // Execution decoded it.
+	text, isUnreadable = s.openMemo(operation)
+	return text, isUnreadable, nil
+}
+
+// openOriginalMemo is openMemo for the transfer that linked names. The member must be a party, and linked must be applied.
+func (s *server) openOriginalMemo(linked *protocol.Operation) (text string, isUnreadable bool, _ error) {
+	link, _ := linked.DecodeLink() // Execution decoded it.
 	transfer, err := s.Store.ReadOwnEntry(link.Position)
-	if err != nil {
-		return "", true
+	if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned {
+		problem := newRefusal(http.StatusGone, client.CodeHistoryPruned, "the memo of %s %s is in transfer %s at position %d, which this node has not recovered yet; "+
+			"repeat the request when history.member_gaps in its status is empty, or use a token without the scope read_memos", linked.Kind, linked.ID, link.ID, link.Position)
+		problem.AvailableFrom = s.describePruned(pruned).AvailableFrom
+		return "", false, problem
+	} else if err != nil {
+		return "", false, err
 	}
-	return s.openMemo(transfer.Operation)
+	text, isUnreadable = s.openMemo(transfer.Operation)
+	return text, isUnreadable, nil
 }
 
 func (s *server) listReservations(writer http.ResponseWriter, request *http.Request) error {

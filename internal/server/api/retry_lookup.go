@@ -33,6 +33,6 @@ func (s *server) waitForRetry(ctx context.Context, key protocol.OperationKey, po
 		}
 		problem := newProblem(http.StatusNotFound, client.CodeNotFound, "this node knows no attempt of operation %s with retry_of %d up to ledger size %d; that does not mean that it failed",
 			key.ID, position, head.Checkpoint.LedgerSize)
-		return outbox.State{}, s.describeAbsence(key, problem, s.describeCheckpoint(head, isCurrent))
+		return outbox.State{}, s.describeAbsence(key, problem, s.Store.CheckIDCoverage(key.Member), s.describeCheckpoint(head, isCurrent))
 	}
 }

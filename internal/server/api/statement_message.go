@@ -39,7 +39,10 @@ func (s *server) streamStatementMessage(request *http.Request, writer http.Respo
 			query.Cursor, query.Limit = page.NextCursor, statementStepEntryCount
 			page, err = s.readStatementPage(account, query)
 			for index := 0; index < len(page.Lines) && err == nil; index++ {
-				err = document.WriteEntry(s.describeStatementLine(&page.Lines[index], page.Currency, query.omitMemos))
+				var entry *iso20022.StatementEntry
+				if entry, err = s.describeStatementLine(&page.Lines[index], page.Currency, query.omitMemos); err == nil {
+					err = document.WriteEntry(entry)
+				}
 			}
 			return err
 		})
@@ -77,7 +80,7 @@ func (s *server) describeStatementMessage(account accountRequest, query *stateme
 	}, cmp.Or(firstErr, lastErr)
 }
 
-func (s *server) describeStatementLine(line *statestore.StatementLine, currency protocol.CurrencyCode, omitMemo bool) *iso20022.StatementEntry {
+func (s *server) describeStatementLine(line *statestore.StatementLine, currency protocol.CurrencyCode, omitMemo bool) (_ *iso20022.StatementEntry, err error) {
 	operation := line.Entry.Operation
 	entry := &iso20022.StatementEntry{
 		Position: line.Entry.Position, Time: s.Network.GetSlotTime(line.Entry.Slot), Kind: operation.Kind, ID: operation.ID.String(),
@@ -86,15 +89,10 @@ func (s *server) describeStatementLine(line *statestore.StatementLine, currency 
 	if operation.Kind.IsLinked() {
 		link, _ := operation.DecodeLink() // Execution decoded it.
 		entry.OriginalID, entry.Reason, entry.Debtor, entry.Creditor = link.ID.String(), link.Reason, s.describeAgent(link.Debtor), s.describeAgent(link.Creditor)
-		if omitMemo {
-			return entry
+		if !omitMemo {
+			entry.Memo, entry.IsMemoUnreadable, err = s.openOriginalMemo(operation)
 		}
-		original, err := s.Store.ReadOwnEntry(link.Position)
-		entry.IsMemoUnreadable = err != nil
-		if err == nil {
-			entry.Memo, entry.IsMemoUnreadable = s.openMemo(original.Operation)
-		}
-		return entry
+		return entry, err
 	}
 	if !omitMemo {
 		entry.Memo, entry.IsMemoUnreadable = s.openMemo(operation)
@@ -106,7 +104,7 @@ func (s *server) describeStatementLine(line *statestore.StatementLine, currency 
 	if entry.IsDebit {
 		entry.Debtor, entry.Creditor = entry.Creditor, entry.Debtor
 	}
-	return entry
+	return entry, nil
 }
 
 func (s *server) describeAgent(index protocol.MemberIndex) iso20022.Agent {

@@ -187,6 +187,10 @@ func (l *transferListing) readHistory() error {
 
 // readID looks id up for every debtor, and so finds at most one transfer per member.
 func (l *transferListing) readID(id protocol.OperationID) error {
+	coverage := l.Store.GetCoverage()
+	if err := l.Store.CheckIDCoverage(l.Self); err != nil {
+		return err
+	}
 	for debtor := range protocol.MemberIndex(len(l.head.Configuration.Members)) {
 		state, isFound, err := l.Submissions.GetState(protocol.OperationKey{Member: debtor, ID: id})
 		if debtor == l.Self && (statestore.IsPruned(err) || errors.Is(err, outbox.ErrUndetermined)) {
@@ -195,15 +199,21 @@ func (l *transferListing) readID(id protocol.OperationID) error {
 		if err != nil && !statestore.IsPruned(err) && !errors.Is(err, outbox.ErrUndetermined) {
 			return errors.Join(outbox.ErrInterrupted, err)
 		}
+		// Outside the gaps, the node holds every entry of which its member is a party.
+		if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned && pruned.EntryPosition != nil && isInGap(coverage, *pruned.EntryPosition) {
+			pruned.EntryPosition = nil // The entry may be one between other members.
+			return pruned
+		}
 		transfer := state.Operation
 		if isFound && transfer.Kind == protocol.KindTransfer && memberhistory.IsParty(l.Self, transfer) && l.isSelected(debtor, transfer.Creditor) {
 			l.states = append(l.states, state)
 		}
 	}
-	if len(l.states) == 0 {
-		return l.Store.CheckIDCoverage(l.Self)
-	}
 	return nil
+}
+
+func isInGap(coverage *statestore.Coverage, position uint64) bool {
+	return slices.ContainsFunc(coverage.Gaps, func(gap statestore.Gap) bool { return gap.FirstPosition <= position && position < gap.EndPosition })
 }
 
 // readReserved reads the incoming reservations, oldest first, and then the outgoing ones by ID.

@@ -33,7 +33,10 @@ type fixture struct {
 	sent        chan *protocol.Batch
 	stopService func() error
 
-	expiryErr error // Set before the service runs.
+	// adjustResolution, unless nil, changes each result of ResolveID. Set it before the service runs.
+	adjustResolution func(*ledger.IDResolution)
+	// unknownOutcomeWrites has the keys of each StoreUnknownOutcomes that had any. storeMutex guards it.
+	unknownOutcomeWrites [][]protocol.OperationKey
 
 	isSyncing, hasGap atomic.Bool
 
@@ -69,7 +72,34 @@ func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {
 	return f
 }
 
-func (f *fixture) ConfirmExpiry(*protocol.Operation) error { return f.expiryErr }
+func (f *fixture) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error) {
+	resolution := ledger.IDResolution{Key: key}
+	for _, entryKey := range []protocol.OperationKey{key, key.ToggleExpiryMarker()} {
+		if entry, isFound, _ := f.FindEntry(entryKey); isFound {
+			resolution.AddEntry(entry)
+		}
+	}
+	if f.adjustResolution != nil {
+		f.adjustResolution(&resolution)
+	}
+	return resolution, nil
+}
+
+func (f *fixture) StoreUnknownOutcomes(keys []protocol.OperationKey) error {
+	f.storeMutex.Lock()
+	defer f.storeMutex.Unlock()
+	if len(keys) > 0 {
+		f.unknownOutcomeWrites = append(f.unknownOutcomeWrites, keys)
+	}
+	return nil
+}
+
+func (f *fixture) CountGaps() int {
+	if f.hasGap.Load() {
+		return 1
+	}
+	return 0
+}
 
 func (f *fixture) CheckIDCoverage(protocol.MemberIndex) error {
 	if f.hasGap.Load() {

@@ -60,23 +60,12 @@ func TestRetryOfTheNextPositionIsUndetermined(t *testing.T) {
 	requireResults(t, newFixture(t).submitOperations(retry), outbox.ErrUndetermined)
 }
 
-// storeWithPrunedEntry knows that prunedKey has an entry, but not its content.
-type storeWithPrunedEntry struct {
-	*fixture
-	prunedKey protocol.OperationKey
-}
-
-func (s storeWithPrunedEntry) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
-	if key == s.prunedKey {
-		return ledger.Entry{}, false, ledger.ErrPruned
-	}
-	return s.fixture.FindEntry(key)
-}
-
 func TestPrunedMarkerStillRefusesAPlainRepeat(t *testing.T) {
 	repeat := newTransfer(1, 5, 0)
 	f := newFixture(t, func(config *Config) {
-		config.Store = storeWithPrunedEntry{config.Store.(*fixture), repeat.GetKey().ToggleExpiryMarker()}
+		config.Store.(*fixture).adjustResolution = func(resolution *ledger.IDResolution) {
+			resolution.Missing, resolution.MissingMarker = ledger.ErrPruned, protocol.NewPredecessor(0)
+		}
 	})
 	requireResults(t, f.submitOperations(repeat), outbox.ErrInvalidExpiry)
 }

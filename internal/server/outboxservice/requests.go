@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
@@ -105,7 +106,7 @@ func (s *Service) waitForSignal(ctx context.Context, signal outbox.Signal, timeo
 }
 
 // GetState returns the state of any member's operation: from the final ledger, the outbox, the
-// stored expiries or the tentative chain.
+// stored expiries or the tentative chain. Its results are those of outbox.Machine.FindState.
 func (s *Service) GetState(key protocol.OperationKey) (_ outbox.State, isFound bool, err error) {
 	var result outbox.Result
 	var synced outbox.Signal
@@ -121,7 +122,10 @@ func (s *Service) WaitForKey(ctx context.Context, key protocol.OperationKey) (ou
 	for {
 		commitSignal := s.GetCommitSignal()
 		state, isFound, err := s.GetState(key)
-		if (err != nil && !errors.Is(err, outbox.ErrUndetermined)) || state.Status.IsTerminal() || ctx.Err() != nil {
+		// An operation that may be in missing history may also be about to arrive.
+		pruned, isPruned := errors.AsType[*statestore.PrunedError](err)
+		canChange := errors.Is(err, outbox.ErrUndetermined) || (isPruned && pruned.EntryPosition == nil)
+		if (err != nil && !canChange) || state.Status.IsTerminal() || ctx.Err() != nil {
 			return state, isFound, err
 		}
 		select {

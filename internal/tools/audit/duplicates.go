@@ -29,6 +29,7 @@ const (
 	flagVersion2 = 1 << iota
 	flagMarker
 	flagRetriable
+	flagMayHaveMarker // The ledger read the toggled ID.
 )
 
 // duplicateChecker finds an entry that the duplicate window should have refused. A day's IDs do
@@ -37,6 +38,8 @@ type duplicateChecker struct {
 	seed    maphash.Seed
 	files   []*os.File
 	writers []*bufio.Writer
+	// markerSlots has the slot of each member's last marker, which the parent lacks if it is in the same chain block.
+	markerSlots [protocol.MaxMemberCount]protocol.Slot
 }
 
 func newDuplicateChecker(exportSizeBytes int64) (*duplicateChecker, error) {
@@ -76,11 +79,14 @@ func (c *duplicateChecker) addEntry(entry ledger.Entry, parent *ledger.Summary, 
 	switch {
 	case !parent.Configuration.IsVersion2():
 	case entry.Operation.Kind == protocol.KindExpiryMarker:
-		flags = flagVersion2 | flagMarker
+		flags, c.markerSlots[key.Member] = flagVersion2|flagMarker, entry.Slot
 	case entry.IsRetriable():
 		flags = flagVersion2 | flagRetriable
 	default:
 		flags = flagVersion2
+	}
+	if c.markerSlots[key.Member] == entry.Slot || parent.Records.MayHaveMarker(key.Member, parent.Checkpoint.LedgerSize, windowStart) {
+		flags |= flagMayHaveMarker
 	}
 	_, err := writer.Write(append(record, flags))
 	return err
@@ -109,7 +115,10 @@ func checkRecord(record []byte, latest map[protocol.OperationKey]latestEntry) er
 		if flags&flagMarker != 0 {
 			attemptKey = key.ToggleExpiryMarker()
 		}
-		history := ledger.IDHistory{LastEntry: findLatest(attemptKey), LastMarker: findLatest(attemptKey.ToggleExpiryMarker()), IsRetriable: latest[attemptKey].isRetriable}
+		history := ledger.IDHistory{LastEntry: findLatest(attemptKey), IsRetriable: latest[attemptKey].isRetriable}
+		if flags&flagMayHaveMarker != 0 {
+			history.LastMarker = findLatest(attemptKey.ToggleExpiryMarker())
+		}
 		previous, isAdmitted = max(history.LastEntry, history.LastMarker), history.IsAdmitted(predecessor)
 	}
 	if !isAdmitted {

@@ -82,7 +82,13 @@ func (e *Exporter) fetchReceipt(ctx context.Context) error {
 	if err != nil || len(page.Entries) == 0 {
 		return errors.Join(errors.New("the node did not return its last entry"), err)
 	}
-	if e.receipt, err = e.node.GetReceipt(ctx, page.Entries[0].Debtor, page.Entries[0].ID, client.Options{OmitMemos: true}); err != nil {
+	// The look-up of the entry's ID may give another entry, or none. A node of release 0.1.0 takes no position.
+	last := page.Entries[0]
+	e.receipt, err = e.node.GetReceipt(ctx, last.Debtor, last.ID, client.Options{OmitMemos: true, Position: last.Position})
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Field == "position" {
+		e.receipt, err = e.node.GetReceipt(ctx, last.Debtor, last.ID, client.Options{OmitMemos: true})
+	}
+	if err != nil {
 		return err
 	}
 	document, err := receiptbuilder.Verify(e.network.Genesis, e.receipt)

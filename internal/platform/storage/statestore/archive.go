@@ -115,12 +115,14 @@ func (a *archive) findFirstPosition(slot protocol.Slot) (uint64, bool, error) {
 	return readFirstValue(a, getNumberKey(slotKeyPrefix, uint64(slot)), []byte{slotKeyPrefix + 1}, readPosition)
 }
 
-func (a *archive) addUnknownOutcome(key protocol.OperationKey) error {
+func (a *archive) addUnknownOutcomes(keys []protocol.OperationKey) error {
 	return a.useDatabase(func(database *pebbledb.DB) error {
 		batch := database.NewBatch()
 		defer batch.Close()
-		if err := batch.Set(getOperationKey(key), codec.AppendUint(nil, unknownPosition), nil); err != nil {
-			return err
+		for _, key := range keys {
+			if err := batch.Set(getOperationKey(key), codec.AppendUint(nil, unknownPosition), nil); err != nil {
+				return err
+			}
 		}
 		return a.commitBatch(batch)
 	})

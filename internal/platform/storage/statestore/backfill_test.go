@@ -85,7 +85,7 @@ func TestBackfillRestoresTheMemberHistoryAcrossPowerLossAndPruning(t *testing.T)
 	f := newGapFixture(t)
 	pruneUpTo(t, f.store, f.chain.commits[50].certificate.Checkpoint.Slot)
 	unknown := protocol.Operation{ID: protocol.OperationID{2}}
-	requireEqual(t, "the expiry is unconfirmed", true, IsPruned(f.store.ConfirmExpiry(&unknown)))
+	require.NoError(t, f.store.StoreUnknownOutcomes([]protocol.OperationKey{unknown.GetKey()}))
 	require.NoError(t, f.store.Close())
 	var points []*vfs.MemFS
 	store := f.chain.openStore(t, recordCrashPoints(f.fs, 70, &points))

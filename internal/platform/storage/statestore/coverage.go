@@ -159,24 +159,8 @@ func (s *Store) FindCoveredEnd(member protocol.MemberIndex, from uint64) (uint64
 
 // CheckIDCoverage returns a PrunedError if FindEntry can miss an entry of member.
 func (s *Store) CheckIDCoverage(member protocol.MemberIndex) error {
-	coverage := s.GetCoverage()
-	hasOwnHistory := member == s.config.Self && (len(coverage.Gaps) == 0 || coverage.Gaps[0].FirstPosition >= coverage.FirstIndexedPosition)
-	if coverage.FirstIndexedPosition == 0 || hasOwnHistory {
-		return nil
+	if uncovered := s.GetCoverage().findUncoveredIDs(member == s.config.Self); uncovered != nil {
+		return uncovered
 	}
-	return &PrunedError{FirstPosition: coverage.FirstIndexedPosition, FirstSlot: coverage.FirstIndexedSlot}
-}
-
-// ConfirmExpiry is for an operation past its expiry that FindEntry does not find. It returns nil if
-// the ID index covers its whole lifetime. Otherwise the outcome is unknown: it returns a PrunedError,
-// and so does every later FindEntry, which keeps the ID from being sent again.
-func (s *Store) ConfirmExpiry(operation *protocol.Operation) error {
-	coverage, network := s.GetCoverage(), s.config.Network
-	if s.CheckIDCoverage(operation.Member) == nil || operation.ExpiresAtMs-network.Timing.MaxLifetimeMs >= network.GetSlotTimeMs(coverage.FirstIndexedSlot) {
-		return nil
-	}
-	if err := s.archive.addUnknownOutcome(operation.GetKey()); err != nil {
-		return err
-	}
-	return coverage.newError()
+	return nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // FindEntry returns the latest entry with key in all the history that the store holds. A PrunedError
-// means that the key has, or may have, an entry that is not held.
+// means that the key has, or may have, an entry that is not held. Only ResolveID gives the state of an ID.
 func (s *Store) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
 	consumption, isFound, err := s.ids.FindInHistory(key)
 	if err == nil && !isFound && s.GetCoverage().FirstIndexedPosition > 0 {

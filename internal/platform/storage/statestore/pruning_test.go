@@ -238,11 +238,14 @@ func TestExpiryNeedsAnIndexOverTheWholeLifetime(t *testing.T) {
 	store := chain.openStore(t, fs)
 	firstCoveredMs := chain.network.GetSlotTimeMs(store.GetCoverage().FirstIndexedSlot) + chain.network.Timing.MaxLifetimeMs
 	covered, uncovered := protocol.Operation{ID: protocol.OperationID{1}, ExpiresAtMs: firstCoveredMs}, protocol.Operation{ID: protocol.OperationID{2}, ExpiresAtMs: firstCoveredMs - 1}
-	require.NoError(t, store.ConfirmExpiry(&covered))
-	requireEqual(t, "the expiry is unconfirmed", true, IsPruned(store.ConfirmExpiry(&uncovered)))
+	for operation, expected := range map[*protocol.Operation]bool{&covered: true, &uncovered: false} {
+		resolution, err := store.ResolveID(operation.GetKey())
+		requireEqual(t, "the lifetime is covered", []any{expected, nil}, []any{resolution.CoversLifetime(chain.network, operation), err})
+	}
+	require.NoError(t, store.StoreUnknownOutcomes([]protocol.OperationKey{uncovered.GetKey()}))
 	require.NoError(t, store.Close())
-	_, _, err := chain.openStore(t, fs).FindEntry(uncovered.GetKey())
-	requireEqual(t, "the ID stays refused after a restart", true, IsPruned(err))
+	resolution, err := chain.openStore(t, fs).ResolveID(uncovered.GetKey())
+	requireEqual(t, "the ID stays refused after a restart", []any{true, true, nil}, []any{resolution.HasUnknownOutcome, IsPruned(resolution.Missing), err})
 }
 
 func TestPrunedStoreRefusesToOpenWithoutAFileThatItCannotRebuild(t *testing.T) {

@@ -14,7 +14,7 @@ func TestUnknownOutcomeSurvivesPowerLoss(t *testing.T) {
 	_, snapshot := captureSnapshot(t, chain, 45)
 	require.NoError(t, chain.openStore(t, fs).Install(snapshot))
 	uncovered := protocol.Operation{ID: protocol.OperationID{2}, ExpiresAtMs: chain.network.GetSlotTimeMs(1)}
-	requireEqual(t, "the expiry is unconfirmed", true, IsPruned(chain.openStore(t, fs).ConfirmExpiry(&uncovered)))
+	require.NoError(t, chain.openStore(t, fs).StoreUnknownOutcomes([]protocol.OperationKey{{Member: 1}, uncovered.GetKey()}))
 	_, _, err := chain.openStore(t, fs.CrashClone(vfs.CrashCloneCfg{})).FindEntry(uncovered.GetKey())
 	requireEqual(t, "the ID stays refused after a power loss", true, IsPruned(err))
 }

@@ -42,6 +42,7 @@ type Ledger struct {
 	mutex      sync.Mutex
 	executor   *ledger.Executor
 	chain      []*ledger.Diff // Above the committed head.
+	commits    []commit
 	lastSlot   protocol.Slot
 	timeOffset time.Duration
 }
@@ -175,7 +176,7 @@ func (l *Ledger) executeBatches(batches []*protocol.Batch, droppedBlockCount int
 	diff, err := l.executor.Execute(parent, []*protocol.Block{block})
 	l.checkError(err)
 	l.chain = append(chain, diff)
-	for _, node := range l.Nodes {
+	for _, node := range l.listRunningNodes() {
 		node.chain.Store(new(l.chain))
 		node.submissions.HandleBlock(block)
 		node.submissions.HandleTentativeChain(l.chain)
@@ -193,11 +194,12 @@ func (l *Ledger) Commit() {
 		certificate.Signatures = append(certificate.Signatures, vote.VoteSignature)
 	}
 	diffs := l.executor.Finalize(tip.Checkpoint.Block)
-	for _, node := range l.Nodes {
+	l.commits = append(l.commits, commit{diffs, certificate})
+	for _, node := range l.listRunningNodes() {
 		l.checkError(node.store.Commit(diffs, certificate))
 	}
 	// Every store has an entry before its submission returns, so a test can read it at another node.
-	for _, node := range l.Nodes {
+	for _, node := range l.listRunningNodes() {
 		node.submissions.HandleCommit(diffs)
 	}
 	l.executor.MarkCommitted(tip.Height)

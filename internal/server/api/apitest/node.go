@@ -2,10 +2,12 @@ package apitest
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,29 +44,56 @@ type Node struct {
 	status      atomic.Pointer[api.NodeStatus]
 	unreachable atomic.Pointer[[]protocol.MemberIndex]
 	chain       atomic.Pointer[[]*ledger.Diff]
+
+	index                           protocol.MemberIndex
+	storeDirectory, outboxDirectory string
+	// stop is nil while the node is stopped. The mutex of the Ledger guards it.
+	stop func()
 }
 
 func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	node := &Node{Member: l.network.Configuration.Members[member].Name, Scheduler: cpuscheduler.New(1)}
+	node.index, node.storeDirectory, node.outboxDirectory = member, l.t.TempDir(), l.t.TempDir()
+	l.runNode(node)
+	return node
+}
+
+func (l *Ledger) getStoreConfig(member protocol.MemberIndex, directory string) statestore.Config {
+	return statestore.Config{
+		Directory: directory, FS: vfs.Default, Network: l.network, Self: member, Blocks: l,
+		NewReferences: api.NewReferenceFactory(member, [][32]byte{protocoltest.GetSeed(member, "memo")}),
+		OpenBalances:  func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(l.fixture.Balances)), nil },
+	}
+}
+
+// runNode opens the files of node, and gives it a new endpoint and client.
+func (l *Ledger) runNode(node *Node) {
+	member := node.index
 	node.SetState(client.NodeReady)
 	node.chain.Store(new([]*ledger.Diff))
 	registry, logger := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(l.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	paymentSigner := protocoltest.GetSigner(member, "payment")
 	keyring, err := memo.NewKeyring(l.network, member, [][32]byte{protocoltest.GetSeed(member, "memo")})
 	l.checkError(err)
-	node.store, err = statestore.Open(statestore.Config{
-		Directory: l.t.TempDir(), FS: vfs.Default, Network: l.network, Self: member, Blocks: l, Registerer: registry, Logger: logger,
-		NewReferences: api.NewReferenceFactory(member, [][32]byte{protocoltest.GetSeed(member, "memo")}),
-		OpenBalances:  func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(l.fixture.Balances)), nil },
-	})
+	storeConfig := l.getStoreConfig(member, node.storeDirectory)
+	storeConfig.Registerer, storeConfig.Logger = registry, logger
+	node.store, err = statestore.Open(storeConfig)
 	l.checkError(err)
-	l.t.Cleanup(func() { l.checkError(node.store.Close()) })
+	ctx, cancel := context.WithCancel(l.ctx)
+	var group sync.WaitGroup
+	store := node.store
+	node.stop = sync.OnceFunc(func() {
+		cancel()
+		group.Wait()
+		l.checkError(store.Close())
+	})
+	l.t.Cleanup(node.stop)
 	node.submissions, err = outboxservice.Open(outboxservice.Config{
 		Settings: outbox.Settings{
 			Network: l.network, Self: member, PaymentSigner: paymentSigner, Keyring: keyring, Peers: l, Registerer: registry,
 			GetTime: time.Now, IsReady: func() bool { return node.GetStatus().State == client.NodeReady },
 		},
-		Directory: l.t.TempDir(), FS: vfs.Default, Store: node.store, Send: l.receiveBatches, Logger: logger,
+		Directory: node.outboxDirectory, FS: vfs.Default, Store: node.store, Send: l.receiveBatches, Logger: logger,
 	})
 	l.checkError(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -82,9 +111,8 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	})
 	node.Client, err = client.New(client.Config{Node: node.Endpoint, MaxAttemptCount: 1})
 	l.checkError(err)
-	l.group.Go(func() { l.checkError(node.submissions.Run(l.ctx)) })
-	l.group.Go(func() { l.checkError(api.Serve(l.ctx, listener, node.Handler, nil)) })
-	return node
+	group.Go(func() { l.checkError(node.submissions.Run(ctx)) })
+	group.Go(func() { l.checkError(api.Serve(ctx, listener, node.Handler, nil)) })
 }
 
 // SetState sets the reported state. Any but client.NodeReady refuses submissions.

@@ -1,0 +1,151 @@
+package apitest
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+// The functions of this file must not run after StartFinalizing, and must not stop the first node, whose store the executor reads.
+
+type commit struct {
+	diffs       []*ledger.Diff
+	certificate *protocol.Certificate
+}
+
+func (l *Ledger) listRunningNodes() []*Node {
+	return slices.DeleteFunc(slices.Clone(l.Nodes), func(node *Node) bool { return node.stop == nil })
+}
+
+// GetTime returns the ledger time of the last block.
+func (l *Ledger) GetTime() time.Time { return l.network.GetSlotTime(l.lastSlot) }
+
+// CommitOperations finalizes one block with operations of one member, bypassing every outbox. It returns their
+// entries. An expiry of 0 becomes the latest one allowed.
+func (l *Ledger) CommitOperations(operations ...protocol.Operation) []ledger.Entry {
+	var batches []*protocol.Batch
+	if len(operations) > 0 {
+		batches = append(batches, l.SignBatch(operations...))
+	}
+	l.executeBatches(batches, 0)
+	entries := slices.Collect(l.chain[len(l.chain)-1].GetEntries())
+	l.Commit()
+	return entries
+}
+
+// SignBatch signs operations with their member's payment key, citing the committed head. An expiry of 0 becomes the latest one allowed.
+func (l *Ledger) SignBatch(operations ...protocol.Operation) *protocol.Batch {
+	head := l.Nodes[0].store.GetHead().Checkpoint
+	operations = slices.Clone(operations)
+	for index := range operations {
+		if operations[index].ExpiresAtMs == 0 {
+			operations[index].ExpiresAtMs = l.network.GetSlotTimeMs(head.Slot) + l.network.Timing.MaxLifetimeMs
+		}
+	}
+	batch, err := protocol.SignBatch(l.network.GenesisHash, protocoltest.GetSigner(operations[0].Member, "payment"), protocol.Reference{Slot: head.Slot, Block: head.Block}, operations)
+	l.checkError(err)
+	return batch
+}
+
+// FinalizeUntil commits blocks with the batches that have arrived until isDone returns true.
+func (l *Ledger) FinalizeUntil(description string, isDone func() bool) {
+	l.t.Helper()
+	l.waitUntil(description, func() bool {
+		l.executeBatches(l.takeBatches(), 0)
+		l.Commit()
+		return isDone()
+	})
+}
+
+// PassDuplicateWindow commits transfers of the last member to itself until every earlier entry has left the duplicate window.
+func (l *Ledger) PassDuplicateWindow() {
+	const blockCountPerWindow = 30
+	for range blockCountPerWindow + 3 {
+		l.AdvanceTime(time.Duration(l.network.Timing.DuplicateWindowMs/blockCountPerWindow) * time.Millisecond)
+		l.CommitOperations(protocoltest.NewTransfer(uint64(l.lastSlot), memberCount-1, memberCount-1, 1, 0))
+	}
+}
+
+// StopNode stops node, and discards every batch in transit.
+func (l *Ledger) StopNode(node *Node) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	node.stop()
+	node.stop = nil
+	l.takeBatches()
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	clear(l.received)
+}
+
+// DeleteState discards the ledger of a stopped node, and keeps its outbox.
+func (l *Ledger) DeleteState(node *Node) { node.storeDirectory = l.t.TempDir() }
+
+// StartFromSnapshot starts a stopped node from a snapshot of a new block, which is one merge depth after the last.
+func (l *Ledger) StartFromSnapshot(node *Node) {
+	l.AdvanceTime(time.Duration(l.network.Timing.MergeDepthMs) * time.Millisecond)
+	l.CommitOperations()
+	store, err := statestore.Open(l.getStoreConfig(node.index, node.storeDirectory))
+	l.checkError(err)
+	l.checkError(store.Install(l.captureSnapshot()))
+	l.runNode(node)
+	l.CommitOperations()
+}
+
+// captureSnapshot returns the snapshot of the last commit, which must be a snapshot point.
+func (l *Ledger) captureSnapshot() statestore.Snapshot {
+	config := l.getStoreConfig(0, l.t.TempDir())
+	store, err := statestore.Open(config)
+	l.checkError(err)
+	for index, next := range l.commits {
+		if index == len(l.commits)-1 {
+			l.checkError(store.Close())
+			config.CapturesSnapshots = true
+			store, err = statestore.Open(config)
+			l.checkError(err)
+		}
+		l.checkError(store.Commit(next.diffs, next.certificate))
+	}
+	capture := <-store.GetCaptures()
+	var frames [][]byte
+	for frame := range capture.IterateAccounts(1 << 16) {
+		frames = append(frames, bytes.Clone(frame))
+	}
+	var blocks []statestore.ConsumedKeys
+	afterHeight, windowErr := capture.FindPointBeforeWindow()
+	references, err := capture.ReadReferences()
+	l.checkError(errors.Join(err, windowErr, capture.ScanKeys(afterHeight, func(block statestore.ConsumedKeys, _ bool) error {
+		blocks = append(blocks, block)
+		return nil
+	})))
+	capture.Release()
+	l.checkError(store.Close())
+	return statestore.Snapshot{
+		Summary: capture.Summary, References: references, FirstKeyPosition: blocks[0].FirstPosition, ScanKeys: newScanner(blocks), ScanAccounts: newScanner(frames),
+	}
+}
+
+func newScanner[T any](values []T) func(func(T) error) error {
+	return func(visit func(T) error) (err error) {
+		for _, value := range values {
+			err = errors.Join(err, visit(value))
+		}
+		return err
+	}
+}
+
+// FillGaps backfills the member history of node from the first node.
+func (l *Ledger) FillGaps(node *Node) {
+	for gaps := node.store.GetCoverage().Gaps; len(gaps) > 0; gaps = node.store.GetCoverage().Gaps {
+		gap, head := gaps[len(gaps)-1], node.store.GetHead()
+		page, err := l.Nodes[0].store.ReadProvenPage(gap.FirstPosition, gap.EndPosition, head.Checkpoint.LedgerSize, 1<<20)
+		l.checkError(err)
+		l.checkError(node.store.FillGap(page, head.Certificate))
+	}
+}

@@ -1,0 +1,157 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+func TestMarkerUnderTheIDOfATransferHidesNothing(t *testing.T) {
+	s := newIDScenario(t)
+	paid, rejected, reserved := newScenarioTransfer(1, 500), newScenarioTransfer(2, 500), newScenarioTransfer(3, 500)
+	rejected.CreditAccount = []byte("absent")
+	for _, test := range []struct {
+		transfer protocol.Operation
+		expected string
+	}{{paid, "200 final"}, {rejected, "200 rejected"}, {reserved, "200 reserved"}} {
+		if test.transfer.ID == reserved.ID {
+			s.requireAcceptance()
+		}
+		entry := s.commitOperation(test.transfer)
+		s.commitExpiry(newFollowingAttempt(newCollidingTransfer(test.transfer), entry))
+		for _, node := range s.Nodes {
+			for _, suffix := range []string{"", "/receipt"} {
+				actual := s.requireResponse(test.expected, node, getOperationPath(test.transfer)+suffix, nil)
+				require.Equal(t, []any{"transfer", entry.Position}, []any{actual.Type, *actual.Position})
+			}
+		}
+	}
+	s.requireResponse("200 final", s.debtor, "/v1/transfers", convertToTransferRequest(paid))
+	body, payment := newLinkedRequest(1, paid, "amount", "5.00", "reason", "FOCR")
+	s.requireResponse("202 pending", s.creditor, "/v1/returns", body)
+	s.finalizeUntilLookup("200 final", payment, s.creditor)
+	body, _ = newLinkedRequest(2, reserved)
+	s.requireResponse("202 pending", s.creditor, "/v1/acceptances", body)
+	s.finalizeUntilLookup("200 final", reserved, s.archive)
+}
+
+func TestCreditorKeepsItsCreditWithoutTheMarkerThatReplacedIt(t *testing.T) {
+	s := newIDScenario(t)
+	paid := newScenarioTransfer(1, 500)
+	entry := s.commitOperation(paid)
+	s.StopNode(s.creditor)
+	s.commitExpiry(newFollowingAttempt(newCollidingTransfer(paid), entry))
+	s.StartFromSnapshot(s.creditor)
+	s.requireLookup("200 final", paid, s.creditor)
+}
+
+func TestMarkerAfterTheDuplicateWindowHidesNoPayment(t *testing.T) {
+	s := newIDScenario(t)
+	paid := newScenarioTransfer(1, 500)
+	s.commitOperation(paid)
+	s.PassDuplicateWindow()
+	s.commitExpiry(newCollidingTransfer(paid))
+	s.commitExpiry(newScenarioTransfer(2, 1))
+	require.Equal(t, "transfer", s.requireLookup("200 final", paid, s.debtor, s.creditor).Type)
+	s.requireLookup("410 retryable", paid, s.archive)
+}
+
+func TestMarkerNeverPassesForAPayment(t *testing.T) {
+	s := newIDScenario(t)
+	expired := newScenarioTransfer(1, 500)
+	marker, unsent := s.commitExpiry(expired), newCollidingTransfer(expired)
+	s.requireLookup("200 expired", unsent, s.debtor)
+	s.requireResponse("409", s.debtor, getOperationPath(unsent)+"/receipt", nil)
+	s.requireResponse("422 id", s.debtor, "/v1/transfers", convertToTransferRequest(unsent))
+	proven := s.requireResponse("200 final", s.archive, fmt.Sprint(getOperationPath(unsent), "/receipt?position=", marker.Position), nil)
+	require.Equal(t, "expiry_marker", proven.Type)
+
+	withoutAttempt := s.commitOperation(*new(newScenarioTransfer(2, 500)).BuildExpiryMarker(0, false))
+	s.requireLookup("200 expired", *withoutAttempt.Operation, s.debtor)
+}
+
+func TestMarkerOfAMarkerLeavesTheTransferExpired(t *testing.T) {
+	s := newIDScenario(t)
+	transfer := newScenarioTransfer(1, 500)
+	transfer.ExpiresAtMs = s.GetTime().UnixMilli() + 1
+	s.commitExpiry(*transfer.BuildExpiryMarker(0, true))
+	require.Equal(t, "5.00", s.requireLookup("200 expired", transfer, s.Nodes...).Amount)
+	transfer.ExpiresAtMs = s.GetTime().Add(time.Minute).UnixMilli()
+	s.requireResponse("422 id", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
+	s.PassDuplicateWindow()
+	s.requireResponse("200 expired", s.debtor, "/v1/transfers", convertToTransferRequest(newScenarioTransfer(1, 500)))
+	transfer.ExpiresAtMs = s.GetTime().Add(time.Minute).UnixMilli()
+	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
+	s.finalizeUntilLookup("200 final", transfer, s.debtor)
+}
+
+func TestPendingTransferExpiresIfAMarkerTakesItsID(t *testing.T) {
+	s := newIDScenario(t)
+	transfer := newScenarioTransfer(1, 500)
+	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
+	s.commitExpiry(newCollidingTransfer(transfer))
+	s.requireLookup("200 pending", transfer, s.debtor)
+	s.AdvanceTime(10 * time.Minute)
+	require.Equal(t, "transfer", s.finalizeUntilLookup("200 expired", transfer, s.debtor).Type)
+}
+
+func TestNodeTakesNoMarkerAndNoCollidingID(t *testing.T) {
+	s := newIDScenario(t)
+	paid, pending := newScenarioTransfer(1, 500), newScenarioTransfer(2, 500)
+	s.commitOperation(paid)
+	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(pending))
+	for _, other := range []protocol.Operation{paid, pending} {
+		s.requireResponse("422 id", s.debtor, "/v1/transfers", convertToTransferRequest(newCollidingTransfer(other)))
+	}
+	fresh := newScenarioTransfer(3, 500)
+	for _, node := range []*apitest.Node{s.debtor, s.archive} {
+		for _, expiresAtMs := range []int64{0, s.GetTime().UnixMilli() - 1} {
+			require.Equal(t, client.CodeMalformedRequest, s.submitBatch(node, *fresh.BuildExpiryMarker(expiresAtMs, true)).Error.Code)
+		}
+		require.Equal(t, client.CodeBatchRefused, s.submitBatch(node, fresh, *pending.BuildExpiryMarker(0, true)).Error.Code)
+		require.Equal(t, client.CodeBatchRefused, s.submitBatch(node, fresh, newCollidingTransfer(fresh)).Error.Code)
+		require.Equal(t, "id", s.submitBatch(node, newCollidingTransfer(paid)).Error.Field)
+	}
+}
+
+func TestIDThatIsUsedAgainKeepsItsFirstPayment(t *testing.T) {
+	s := newIDScenario(t)
+	const reuseCount = 4
+	for number := range uint64(reuseCount) {
+		s.commitOperation(newScenarioTransfer(number+1, 500))
+	}
+	rejectedFirst := newScenarioTransfer(9, 500)
+	rejectedFirst.CreditAccount = []byte("absent")
+	s.commitOperation(rejectedFirst)
+	s.PassDuplicateWindow()
+	rejected, elsewhere := newScenarioTransfer(1, 1), newScenarioTransfer(2, 1)
+	rejected.CreditAccount, elsewhere.Creditor = []byte("absent"), 3
+	s.CommitOperations(rejected, elsewhere, newScenarioTransfer(3, uncoveredAmount), newScenarioTransfer(9, 500))
+	s.commitExpiry(newScenarioTransfer(4, 1))
+	for number := range uint64(reuseCount) {
+		paid := newScenarioTransfer(number+1, 500)
+		for _, node := range []*apitest.Node{s.debtor, s.creditor} {
+			require.Equal(t, number, *s.requireLookup("200 final", paid, node).Position)
+		}
+		body, payment := newLinkedRequest(number+1, paid, "amount", "5.00", "reason", "FOCR")
+		s.requireResponse("202 pending", s.creditor, "/v1/returns", body)
+		s.finalizeUntilLookup("200 final", payment, s.creditor)
+	}
+	s.requireLookup("200 final", rejectedFirst, s.Nodes...)
+}
+
+func TestAuditPassesWithIDsThatDifferByTheMarkerMask(t *testing.T) {
+	s := newIDScenario(t)
+	first, second, third := newScenarioTransfer(1, 1), newScenarioTransfer(2, 1), newScenarioTransfer(3, 1)
+	require.Len(t, s.CommitOperations(first, newCollidingTransfer(first), second), 3)
+	// The marker makes the ledger read the toggled ID of the operations after it.
+	require.Len(t, s.CommitOperations(newCollidingTransfer(second), *third.BuildExpiryMarker(0, true)), 2)
+	s.requireLookup("200 final", first, s.Nodes...)
+	remittances{t: t, other: s.archive.Client}.assertAuditPasses()
+}
