@@ -1,16 +1,34 @@
 package transport
 
+import "math/rand/v2"
+
 // DialUnconnectedPeers starts a dial to each peer that is not live, so that GetRoundTripTime soon tells
 // whether it is reachable. A connection that nothing uses closes after the idle timeout.
 func (t *Transport) DialUnconnectedPeers() {
 	for _, p := range t.membership.Load().peers {
-		if p == nil || p.liveRoundTripNs.Load() != 0 {
-			continue
+		if p != nil {
+			p.dialUnlessLive()
 		}
-		p.mutex.Lock()
-		if now := t.getUptime(); !p.isClosed && p.canDialLocked(LaneControl, now) {
-			p.startDialLocked(LaneControl, now)
-		}
-		p.mutex.Unlock()
 	}
+}
+
+// DialUnconnectedSigners is DialUnconnectedPeers for up to maxDialCount random signers.
+func (t *Transport) DialUnconnectedSigners(maxDialCount int) {
+	members := t.membership.Load()
+	for _, index := range rand.Perm(len(members.epoch.Signers)) {
+		if p := members.findPeer(members.epoch.Signers[index]); p != nil && maxDialCount > 0 && p.dialUnlessLive() {
+			maxDialCount--
+		}
+	}
+}
+
+func (p *peer) dialUnlessLive() (isStarted bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := p.transport.getUptime()
+	if p.isClosed || p.liveRoundTripNs.Load() != 0 || !p.canDialLocked(LaneControl, now) {
+		return false
+	}
+	p.startDialLocked(LaneControl, now)
+	return true
 }

@@ -5,10 +5,12 @@ import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 // membership is the immutable table of the peers of one epoch.
 type membership struct {
 	epoch      *protocol.Epoch
-	peers      []*peer // By member index; nil for Self, and all nil once Self is removed.
+	peers      []*peer // By member index; nil for Self.
 	peersByKey map[protocol.PublicKey]*peer
 	// identityIndex selects the element of Transport.identities that the epoch lists.
 	identityIndex int
+	// isSelfRemoved means that this node has executed its removal. Before that, it needs peers to fetch its last entries.
+	isSelfRemoved bool
 }
 
 func (m *membership) findPeer(member protocol.MemberIndex) *peer {
@@ -21,22 +23,26 @@ func (m *membership) findPeer(member protocol.MemberIndex) *peer {
 // refreshMembership returns the membership of the peer epoch. On a new epoch, it closes the peers
 // that were removed or whose identity key or address changed.
 func (t *Transport) refreshMembership() *membership {
-	if current := t.membership.Load(); current.epoch == t.config.Network.GetPeerEpoch() {
+	if current := t.membership.Load(); current.epoch == t.config.Network.GetPeerEpoch() && current.isSelfRemoved == t.isSelfRemoved() {
 		return current
 	}
 	t.membershipMutex.Lock()
 	defer t.membershipMutex.Unlock()
-	previous, epoch := t.membership.Load(), t.config.Network.GetPeerEpoch()
-	if previous.epoch == epoch || t.ctx.Err() != nil {
+	previous, isSelfRemoved, epoch := t.membership.Load(), t.isSelfRemoved(), t.config.Network.GetPeerEpoch()
+	if (previous.epoch == epoch && previous.isSelfRemoved == isSelfRemoved) || t.ctx.Err() != nil {
 		return previous
 	}
-	next := &membership{epoch: epoch, peers: make([]*peer, len(epoch.Members)), peersByKey: map[protocol.PublicKey]*peer{}}
+	next := &membership{epoch: epoch, peers: make([]*peer, len(epoch.Members)), peersByKey: map[protocol.PublicKey]*peer{}, isSelfRemoved: isSelfRemoved}
+	if isSelfRemoved {
+		// It may be the only holder of the certificate that ends its last epoch, whose signers then still dial it.
+		epoch = t.findLastEpochOfSelf()
+	}
 	next.identityIndex = t.findRegisteredIdentity(epoch)
-	isSelfRemoved := int(t.config.Self) < len(epoch.Members) && epoch.Members[t.config.Self].State == protocol.MemberRemoved
 	for index := range protocol.MemberIndex(len(epoch.Members)) {
 		member := &epoch.Members[index]
 		isRemoved := member.State == protocol.MemberRemoved
-		if index == t.config.Self || isSelfRemoved || (isRemoved && t.config.HandleRemoved == nil) {
+		isNeeded := !isSelfRemoved || (epoch.IsSigner(t.config.Self) && epoch.IsSigner(index))
+		if index == t.config.Self || !isNeeded || (isRemoved && t.config.HandleRemoved == nil) {
 			continue
 		}
 		p := previous.findPeer(index)
@@ -44,7 +50,9 @@ func (t *Transport) refreshMembership() *membership {
 			p = newPeer(t, index, member)
 		}
 		next.peers[index] = p
-		if !isRemoved {
+		if isSelfRemoved {
+			p.enterEpoch([laneCount]bool{})
+		} else if !isRemoved {
 			p.enterEpoch(selectWarmLanes(epoch, t.config.Self, index))
 		}
 		if !isRemoved || next.peersByKey[p.key] == nil { // Another member may have taken a removed one's key.
@@ -58,6 +66,24 @@ func (t *Transport) refreshMembership() *membership {
 		}
 	}
 	return next
+}
+
+func isRemovedIn(epoch *protocol.Epoch, member protocol.MemberIndex) bool {
+	return int(member) < len(epoch.Members) && epoch.Members[member].State == protocol.MemberRemoved
+}
+
+// isSelfRemoved reports whether this node has executed its removal, and no proven epoch registers it again.
+func (t *Transport) isSelfRemoved() bool {
+	return isRemovedIn(t.config.Network.GetCurrentEpoch(), t.config.Self) && isRemovedIn(t.config.Network.GetPeerEpoch(), t.config.Self)
+}
+
+// findLastEpochOfSelf returns the latest executed epoch in which this node is not removed.
+func (t *Transport) findLastEpochOfSelf() *protocol.Epoch {
+	epoch := t.config.Network.GetCurrentEpoch()
+	for epoch.Number > 0 && isRemovedIn(epoch, t.config.Self) {
+		epoch, _ = t.config.Network.GetEpoch(epoch.Number - 1) // Every earlier epoch is known.
+	}
+	return epoch
 }
 
 // selectWarmLanes returns the lanes that stay connected between self and other without traffic.

@@ -13,6 +13,8 @@ const (
 	probeMessageType  protocol.MessageType = 0
 	maxProbeSizeBytes                      = 48
 	maxTimestampNs                         = 1 << 62 // Leaves room for arithmetic without overflow.
+	// maxRoundTripTime is the longest round trip of a supported network.
+	maxRoundTripTime = 2 * time.Second
 )
 
 // probe is both ping and pong, as in the symmetric mode of NTP: it echoes the latest probe received,
@@ -64,7 +66,8 @@ func (c *connection) readProbe(sizeBytes uint32) error {
 	if err != nil {
 		return c.rejectMessage(probeMessageType, err)
 	}
-	p, now, unixTimeNs := c.peer, c.peer.transport.getUptime(), c.peer.transport.config.Clock.GetReferenceTime().UnixNano()
+	// In this order, a pause between the two readings adds to the round trip, and so to the sample's error bound.
+	p, unixTimeNs, now := c.peer, c.peer.transport.config.Clock.GetReferenceTime().UnixNano(), c.peer.transport.getUptime()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	c.receivedProbe, c.probeReceivedAt = received, now
@@ -95,6 +98,10 @@ type sampleFilter struct {
 }
 
 func (f *sampleFilter) addSample(latest sample) {
+	if latest.roundTrip > maxRoundTripTime {
+		// The probe waited in a socket or the peer lies, so it measures no clock and must not set a longer timeout.
+		latest = sample{roundTrip: maxRoundTripTime}
+	}
 	latest.roundTrip = max(latest.roundTrip, time.Microsecond) // Zero marks an unused entry.
 	f.window[f.nextIndex], f.nextIndex = latest, (f.nextIndex+1)%len(f.window)
 	f.sample = latest

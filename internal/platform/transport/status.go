@@ -114,7 +114,7 @@ func (t *Transport) ListClockSamples() []clock.Sample {
 		}
 		p.mutex.Lock()
 		if p.samples.hasClockOffset {
-			samples = append(samples, clock.Sample{Member: p.index, Offset: p.samples.clockOffset})
+			samples = append(samples, clock.Sample{Member: p.index, Offset: p.samples.clockOffset, MaxError: p.samples.roundTrip / 2})
 		}
 		p.mutex.Unlock()
 	}

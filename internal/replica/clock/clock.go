@@ -44,6 +44,8 @@ type Host interface {
 type Sample struct {
 	Member protocol.MemberIndex
 	Offset time.Duration
+	// MaxError bounds the error of Offset. It is half of the probe's round trip.
+	MaxError time.Duration
 }
 
 // wallClockTrust is what the other sources have said about the host's wall clock.
@@ -74,6 +76,8 @@ type Clock struct {
 	// signerOffset is the other signers' median minus the reference time, if hasSignerOffset.
 	signerOffset    time.Duration
 	hasSignerOffset bool
+	// missingSampleCount is the result of GetMissingSampleCount.
+	missingSampleCount int
 }
 
 // New returns a clock that starts at host's wall time.
@@ -123,6 +127,14 @@ func (c *Clock) GetSignerOffset() (time.Duration, bool) {
 	return c.signerOffset - c.getCorrectionLocked(c.GetReferenceTime()), true
 }
 
+// GetMissingSampleCount returns how many further signers the driver should measure, because those of the
+// latest Synchronize neither confirmed the node's time nor sufficed to correct it.
+func (c *Clock) GetMissingSampleCount() int {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.missingSampleCount
+}
+
 // GetWallClockOffset returns how far the wall clock is behind the signers' time, or behind the node's
 // time while no signer is measured.
 func (c *Clock) GetWallClockOffset() time.Duration {
@@ -155,6 +167,7 @@ func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex
 	now := referenceTime.Add(correction)
 	observed := newObservation(network.GetPeerEpoch(), self, samples, correction, wallTime.Sub(now))
 	observed.isWallBeforeLedger = isBeforeLedger(network, certifiedSlot, wallTime)
+	c.missingSampleCount = observed.countMissingSamples(c.trust)
 	if c.trust == wallClockConfirmed && !isSlewable(observed.peerMedian) {
 		observed.peerMedian = 0 // Signers that are too few for a step must not delay readiness either.
 	}

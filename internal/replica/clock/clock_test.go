@@ -146,3 +146,39 @@ func TestWrongStartNeedsAQuorumOrTheRepairedWallClock(t *testing.T) {
 	c.runFor(time.Minute)
 	c.assertNodes(c.nodes[:1], 0, 1)
 }
+
+func TestSamplesWithinTheirErrorBoundCauseNoStep(t *testing.T) {
+	for _, sampleError := range []time.Duration{950 * time.Millisecond, -950 * time.Millisecond} {
+		c := newCluster(t, 4, 0, sampleError/5, sampleError/5, sampleError/5)
+		c.editSamples = func(samples []clock.Sample) []clock.Sample {
+			for index := range samples {
+				samples[index].Offset, samples[index].MaxError = samples[index].Offset+sampleError, sampleError.Abs()
+			}
+			return samples
+		}
+		c.runFor(2 * time.Second)
+		c.assertNodes(c.nodes, 300*time.Millisecond, 0)
+	}
+}
+
+// Of 10 signers, the plain member stays connected to 2. It measures further ones only if its clock asks for them.
+func TestPlainMemberAsksForSamplesUntilItsTimeIsConfirmed(t *testing.T) {
+	const signerCount = 10
+	for name, startOffset := range map[string]time.Duration{"a wrong start": 10 * time.Minute, "a later step": 0} {
+		c, measuredCount := newCluster(t, signerCount, append(make([]time.Duration, signerCount), startOffset)...), 2
+		member := c.nodes[signerCount]
+		c.editSamples = func(samples []clock.Sample) []clock.Sample { return samples[:measuredCount] }
+		for range 4 {
+			c.runFor(time.Second)
+			measuredCount += member.GetMissingSampleCount()
+		}
+		if measuredCount != 4 {
+			t.Errorf("%s: %d signers are measured, expected 4", name, measuredCount)
+		}
+		measuredCount, member.wallOffset = 2, 10*time.Minute
+		c.runFor(10 * time.Second)
+		if member.getError().Abs() > 250*time.Millisecond || member.GetMissingSampleCount() > 0 {
+			t.Errorf("%s: the error is %s with %d missing samples, expected neither", name, member.getError(), member.GetMissingSampleCount())
+		}
+	}
+}

@@ -24,7 +24,7 @@ func newObservation(epoch *protocol.Epoch, self protocol.MemberIndex, samples []
 	o := observation{epoch: epoch, isSigner: epoch.IsSigner(self), wallOffset: wallOffset, signerOffsets: make([]time.Duration, 0, len(epoch.Signers))}
 	for _, sample := range samples {
 		if sample.Member != self && epoch.IsSigner(sample.Member) {
-			o.signerOffsets = append(o.signerOffsets, sample.Offset-correction)
+			o.signerOffsets = append(o.signerOffsets, discountError(sample.Offset-correction, sample.MaxError))
 		}
 	}
 	slices.Sort(o.signerOffsets)
@@ -37,6 +37,22 @@ func newObservation(epoch *protocol.Epoch, self protocol.MemberIndex, samples []
 		o.signerOffsets = slices.Insert(o.signerOffsets, index, ownOffset)
 	}
 	return o
+}
+
+// discountError limits offset to a slewable one, unless it needs a step even with an error of maxError.
+func discountError(offset, maxError time.Duration) time.Duration {
+	if offset.Abs()-maxError <= stepThreshold {
+		return limitMagnitude(offset, stepThreshold)
+	}
+	return offset
+}
+
+// countMissingSamples returns 0 if the measured signers agree with a time that does not rest on the wall clock alone.
+func (o *observation) countMissingSamples(trust wallClockTrust) int {
+	if isSlewable(o.peerMedian) && (trust != wallClockUnverified || o.isWallClockConfirmed()) {
+		return 0
+	}
+	return max(1, o.getHonestThreshold()-len(o.signerOffsets))
 }
 
 func (o *observation) getMedian() time.Duration { return o.signerOffsets[len(o.signerOffsets)/2] }

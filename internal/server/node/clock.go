@@ -8,10 +8,14 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
 
+// signerDialInterval is the time for which runClock awaits the samples of new connections before it dials further signers.
+const signerDialInterval = 2 * time.Second
+
 // runClock feeds the transport's measurements to the clock. It returns clock.ErrStep to end the run.
 func (n *node) runClock(ctx context.Context) error {
 	ticker := time.NewTicker(clock.UpdateInterval)
 	defer ticker.Stop()
+	dialedAt := time.Now()
 	for {
 		select {
 		case <-ctx.Done():
@@ -23,6 +27,10 @@ func (n *node) runClock(ctx context.Context) error {
 		if err != nil {
 			n.Logger.Warn("reopening the node's components", "reason", err)
 			return err
+		}
+		if missingCount := n.clock.GetMissingSampleCount(); missingCount > 0 && time.Since(dialedAt) >= signerDialInterval {
+			dialedAt = time.Now()
+			n.transport.DialUnconnectedSigners(missingCount)
 		}
 	}
 }

@@ -1,0 +1,26 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestProbesThatWaitedInASocketMeasureNothing(t *testing.T) {
+	const pause = time.Minute
+	var filter sampleFilter
+	for range len(filter.window) {
+		filter.addSample(sample{roundTrip: pause, clockOffset: -pause / 2, hasClockOffset: true})
+	}
+	require.Equal(t, sample{roundTrip: maxRoundTripTime}, filter.sample)
+	handshake := sample{roundTrip: time.Millisecond}
+	filter.addSample(handshake)
+	require.Equal(t, handshake, filter.sample)
+}
+
+func TestPausedHandshakeSetsABoundedRoundTrip(t *testing.T) {
+	var filter sampleFilter
+	filter.addSample(sample{roundTrip: time.Hour})
+	require.Equal(t, maxRoundTripTime, filter.roundTrip)
+}
