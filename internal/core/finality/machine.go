@@ -195,6 +195,7 @@ func (m *Machine) AddCertificate(now time.Time, certificate *protocol.Certificat
 func (m *Machine) Advance(now time.Time) {
 	m.clock.advanceTo(now)
 	m.delay.updateEstimate(m.clock.elapsed, m.config, m.epoch)
+	m.cancelUnprovenRecovery()
 	if !m.isEpochEnded() {
 		if m.isQuerying() {
 			m.advanceRestart()

@@ -39,3 +39,32 @@ func TestAssertionStopsAFinalizeVoteWithoutANotarization(t *testing.T) {
 	}()
 	newDriver(t, 4).castVote(newStatement(protocol.VoteFinalize, 1, 1))
 }
+
+func TestRecoveryEndsOnceTheKeyOfItsProofIsRetired(t *testing.T) {
+	revealVote := func(d *driver, epoch uint32) {
+		vote := protocol.Vote{Statement: newStatement(protocol.VoteNotarize, 1000, 1)}
+		vote.View.Epoch = epoch
+		d.respondToQuery(RestartReply{IsRecovering: true, Votes: []protocol.Vote{vote}})
+	}
+	for name, test := range map[string]struct {
+		prepare  func(*driver)
+		expected bool
+	}{
+		"the same run":               {func(*driver) {}, false},
+		"after a restart":            {func(d *driver) { d.restart(d.config) }, false},
+		"after a compaction":         {func(d *driver) { d.log.needsCompaction = true; d.advance(0); d.restart(d.config) }, false},
+		"a lost vote of the new key": {func(d *driver) { revealVote(d, 1); d.restart(d.config) }, true},
+		"a lost log":                 {func(d *driver) { d.records = nil; d.restart(d.config); revealVote(d, 0) }, true},
+	} {
+		d := newDriver(t, 4)
+		d.restart(d.config)
+		revealVote(d, 0)
+		test.prepare(d)
+		expectEqual(t, name+": need for recovery before the retirement", true, d.GetStatus().NeedsRecovery)
+		d.addEpochWithRotatedKey()
+		d.advance(0)
+		expectEqual(t, name+": need for recovery", test.expected, d.GetStatus().NeedsRecovery)
+		d.restart(d.config)
+		expectEqual(t, name+": need for recovery after a restart", test.expected, d.GetStatus().NeedsRecovery)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	recordVote
 	recordCertificate
 	recordOverride
+	// recordRollbackProof follows the state record of a recovery that only revealed votes have started.
+	recordRollbackProof
 )
 
 // logTrust says whether the log holds every vote that matters.
@@ -46,6 +48,7 @@ type logRecord struct {
 	state       logState
 	vote        protocol.Vote
 	certificate *protocol.Certificate
+	view        protocol.View
 }
 
 // GetInitialLog returns the vote log of a key that has never voted.
@@ -76,6 +79,10 @@ func encodeStateRecord(state logState) []byte {
 
 func encodeVoteRecord(vote protocol.Vote) []byte { return vote.AppendTo(startRecord(recordVote)) }
 
+func encodeRollbackProofRecord(view protocol.View) []byte {
+	return view.AppendTo(startRecord(recordRollbackProof))
+}
+
 func encodeCertificateRecord(certificate *protocol.Certificate) []byte {
 	const maxStatementSizeBytes, maxSignatureSizeBytes = 160, 66
 	buffer := make([]byte, 0, maxStatementSizeBytes+maxSignatureSizeBytes*len(certificate.Signatures))
@@ -86,7 +93,7 @@ func readRecord(reader *codec.Reader) (record logRecord) {
 	if version := reader.ReadUint("format version"); version != logFormatVersion {
 		reader.Fail("format version %d is not the supported version %d", version, logFormatVersion)
 	}
-	switch record.recordType = recordType(reader.ReadBounded("record type", uint64(recordOverride))); record.recordType {
+	switch record.recordType = recordType(reader.ReadBounded("record type", uint64(recordRollbackProof))); record.recordType {
 	case recordState:
 		record.state = logState{logTrust(reader.ReadBounded("trust", uint64(trustOverridden))),
 			protocol.ReadView(reader), protocol.ReadView(reader), protocol.ReadView(reader)}
@@ -94,6 +101,8 @@ func readRecord(reader *codec.Reader) (record logRecord) {
 		record.vote = protocol.ReadVote(reader)
 	case recordCertificate:
 		record.certificate = protocol.ReadCertificate(reader)
+	case recordRollbackProof:
+		record.view = protocol.ReadView(reader)
 	}
 	return record
 }

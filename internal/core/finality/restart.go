@@ -183,13 +183,28 @@ func (m *Machine) handleMissingVote(vote protocol.Vote) {
 	switch {
 	case m.config.Network.IsConsensusKeyRetired(vote.View.Epoch, m.config.Self): // Anyone may have signed it.
 	case m.log.trust == trustRecovering:
-	case m.log.trust == trustOverridden || vote.View.Compare(m.log.adoptionEndView) < 0:
-		if !m.log.hasConflict(vote.Statement) {
+		if proof := m.log.rollbackProofView; proof != nil && vote.View.Epoch > proof.Epoch {
+			m.logRollbackProof(vote.View)
+		}
+	case m.log.isAdoptable(vote.View):
+		// In protocol version 1, a finalize vote bars the skip vote that a view without a notarization needs.
+		barsSkip := m.slotVoter == nil && vote.Kind == protocol.VoteFinalize && vote.View.Compare(m.qualifyView(m.anchorView)) > 0
+		if !barsSkip && !m.log.hasConflict(vote.Statement) {
 			m.logVote(vote)
 		}
 	default:
 		m.statistics.UnloggedOwnVoteCount++
 		m.logTrust(trustRecovering)
+		m.logRollbackProof(vote.View)
 		m.isResumed, m.query, m.needsAdvance = false, queryState{}, true
+	}
+}
+
+// cancelUnprovenRecovery trusts the log again once the key of the votes that started its recovery is known to be
+// retired. The restart query starts again, and reveals a lost vote of the new key as it does at any start.
+func (m *Machine) cancelUnprovenRecovery() {
+	if proof := m.log.rollbackProofView; proof != nil && m.config.Network.IsConsensusKeyRetired(proof.Epoch, m.config.Self) {
+		m.logTrust(trustComplete)
+		m.query = queryState{}
 	}
 }

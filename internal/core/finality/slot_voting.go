@@ -51,6 +51,10 @@ type Candidate struct {
 type slotVoter struct {
 	history *slotvote.History
 	pacer   slotvote.Pacer
+	// adoptedLock is the highest finalize vote that an override may have taken from a peer, without its notarization.
+	// It raises the lock only up to the anchor: a quorum has logged the notarization of a finalized position, and
+	// a lock above every notarization would bar all notarize votes.
+	adoptedLock uint64
 	// unfinalized has the notarized positions above the last finalization, in ascending order.
 	unfinalized []uint64
 	// checkedAnchor is the highest anchor that detectConflict has compared with its predecessor.
@@ -72,10 +76,22 @@ func (m *Machine) newSlotVoter() *slotVoter {
 	voter := &slotVoter{history: slotvote.NewHistory(m.config.SlotChain.Extends), pacer: slotvote.NewPacer(m.config.Network, m.clock.now)}
 	for key, vote := range m.log.votes {
 		if key.view.Epoch == m.epoch.Number {
-			voter.history.RecordVote(vote.Statement)
+			voter.recordVote(vote.Statement, m.log.isAdoptable(key.view))
 		}
 	}
 	return voter
+}
+
+func (v *slotVoter) recordVote(vote protocol.Statement, mayBeAdopted bool) {
+	if mayBeAdopted && vote.Kind == protocol.VoteFinalize {
+		v.adoptedLock = max(v.adoptedLock, vote.View.Number)
+	} else {
+		v.history.RecordVote(vote)
+	}
+}
+
+func (v *slotVoter) applyAdoptedLock(anchorPosition uint64) {
+	v.history.RaiseLock(min(v.adoptedLock, anchorPosition))
 }
 
 func (m *Machine) recordSlotCertificate(certificate *protocol.Certificate) {
@@ -98,6 +114,7 @@ func (m *Machine) recordSlotCertificate(certificate *protocol.Certificate) {
 
 func (m *Machine) advanceSlotVoting() {
 	voter := m.slotVoter
+	voter.applyAdoptedLock(m.anchorView)
 	if m.clock.elapsed >= voter.maintenanceDeadline {
 		voter.maintenanceDeadline = m.clock.elapsed + retransmissionInterval
 		m.retransmitSlotVotes()

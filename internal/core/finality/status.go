@@ -63,6 +63,8 @@ type Status struct {
 	Reason string
 	// NeedsRecovery means that the vote log is not trusted, whether or not this node is a signer.
 	NeedsRecovery bool
+	// LastLoggedEpoch is the latest epoch in the vote log at the start, which can be ahead of the ledger.
+	LastLoggedEpoch uint32
 	// DelayBound is the current Δ.
 	DelayBound          time.Duration
 	SignerCount, Quorum int
@@ -84,6 +86,7 @@ func (m *Machine) GetStatus() Status {
 		FirstVotingView: m.log.firstVotingView, IsTieBreakView: m.voter.isTieBreak && m.voter.startedView == m.view,
 		DelayBound: m.delay.getBound(), SignerCount: len(m.epoch.Signers), Quorum: m.epoch.Quorum,
 		Evidence: slices.Clone(m.evidence), Statistics: m.statistics, NeedsRecovery: m.log.trust == trustRecovering,
+		LastLoggedEpoch: m.log.restoredEpoch,
 	}
 	anchor, _ := m.findNotarized(m.anchorView)
 	status.ViewNumber, status.NotarizedSlot = m.removeSlot(status.View).Number, anchor.Checkpoint.Slot

@@ -18,6 +18,10 @@ type voteLog struct {
 	votes map[voteKey]protocol.Vote
 	// pendingCertificates were read from the log and wait for their epoch.
 	pendingCertificates []*protocol.Certificate
+	// rollbackProofView is set during a recovery that revealed own votes have started, and is the view of one in their latest epoch.
+	rollbackProofView *protocol.View
+	// restoredEpoch is the result of getLastEpoch at the start.
+	restoredEpoch uint32
 
 	// recordCount is the size of the log, and compactedRecordCount its size after the last compaction.
 	recordCount, compactedRecordCount int
@@ -44,6 +48,23 @@ func (l *voteLog) getLowestLock(epoch uint32) (lock uint64) {
 		lock = max(lock, l.firstVotingView.Number)
 	}
 	return lock
+}
+
+// isAdoptable reports whether an override makes the log take an own vote of view from a peer.
+func (l *voteLog) isAdoptable(view protocol.View) bool {
+	return l.trust == trustOverridden || view.Compare(l.adoptionEndView) < 0
+}
+
+// getLastEpoch returns the latest epoch of which the log shows that it has started.
+func (l *voteLog) getLastEpoch() uint32 {
+	epoch := max(l.firstVotingView.Epoch, l.truncationView.Epoch)
+	for key := range l.votes {
+		epoch = max(epoch, key.view.Epoch)
+	}
+	for _, certificate := range l.pendingCertificates {
+		epoch = max(epoch, certificate.View.Epoch)
+	}
+	return epoch
 }
 
 // hasConflict reports whether the view of statement has a vote of its kind, or of the kind it excludes.
@@ -78,6 +99,7 @@ func (m *Machine) restoreLog(records [][]byte, isIntact bool) error {
 		return nil
 	}
 	m.log.recordCount = len(records)
+	member := m.config.Network.GetPeerEpoch().GetOwner(m.config.Self)
 	for index, data := range records {
 		record, err := codec.Decode(data, readRecord)
 		if err != nil {
@@ -85,18 +107,22 @@ func (m *Machine) restoreLog(records [][]byte, isIntact bool) error {
 		}
 		switch record.recordType {
 		case recordState:
-			m.log.logState = record.state
+			m.log.logState, m.log.rollbackProofView = record.state, nil
 		case recordOverride:
-			m.log.trust = trustOverridden
+			m.log.trust, m.log.rollbackProofView = trustOverridden, nil
+		case recordRollbackProof:
+			m.log.rollbackProofView = &record.view
 		case recordCertificate:
 			m.log.pendingCertificates = append(m.log.pendingCertificates, record.certificate)
 		case recordVote:
-			if record.vote.Signer != m.config.Self {
-				return fmt.Errorf("vote log record %d is a vote of member %d, but this node is member %d", index, record.vote.Signer, m.config.Self)
+			// A secondary node keeps the votes that it cast as its member's primary.
+			if record.vote.Signer != member {
+				return fmt.Errorf("vote log record %d is a vote of member %d, but this node is member %d", index, record.vote.Signer, member)
 			}
 			m.log.votes[voteKey{record.vote.Kind, record.vote.View}] = record.vote
 		}
 	}
+	m.log.restoredEpoch = m.log.getLastEpoch()
 	return nil
 }
 
@@ -124,13 +150,19 @@ func (m *Machine) logVote(vote protocol.Vote) {
 	m.log.votes[voteKey{vote.Kind, vote.View}] = vote
 	m.appendRecord(encodeVoteRecord(vote))
 	if m.slotVoter != nil && vote.View.Epoch == m.epoch.Number {
-		m.slotVoter.history.RecordVote(vote.Statement)
+		m.slotVoter.recordVote(vote.Statement, m.log.isAdoptable(vote.View))
+		m.slotVoter.applyAdoptedLock(m.anchorView)
 	}
 }
 
 func (m *Machine) logTrust(trust logTrust) {
-	m.log.trust = trust
+	m.log.trust, m.log.rollbackProofView = trust, nil
 	m.appendRecord(encodeStateRecord(m.log.logState))
+}
+
+func (m *Machine) logRollbackProof(view protocol.View) {
+	m.log.rollbackProofView = &view
+	m.appendRecord(encodeRollbackProofRecord(view))
 }
 
 // compactLog replaces the pending records with a complete log of the open views.
@@ -141,6 +173,9 @@ func (m *Machine) compactLog() {
 		maps.DeleteFunc(m.log.votes, func(key voteKey, _ protocol.Vote) bool { return key.view.Compare(m.log.truncationView) < 0 })
 	}
 	records := [][]byte{encodeStateRecord(m.log.logState)}
+	if m.log.rollbackProofView != nil {
+		records = append(records, encodeRollbackProofRecord(*m.log.rollbackProofView))
+	}
 	for _, vote := range slices.SortedFunc(maps.Values(m.log.votes), func(a, b protocol.Vote) int {
 		return cmp.Or(a.View.Compare(b.View), cmp.Compare(a.Kind, b.Kind))
 	}) {
