@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"math"
@@ -18,7 +19,8 @@ const (
 	transitionTimeout = 5 * time.Second
 	// transitionFanOutFactor multiplies the number of peers asked after a round without progress, so
 	// that silent ones cost a logarithmic number of timeouts.
-	transitionFanOutFactor = 8
+	transitionFanOutFactor      = 8
+	confirmationWarningInterval = time.Minute
 )
 
 // epochChain is the epochs that certificates prove, which may be more than the node has executed.
@@ -29,8 +31,13 @@ type epochChain struct {
 
 // addTransition appends the end of the last epoch, if its signers certified it and it agrees with trusted.
 func (c *epochChain) addTransition(transition statestore.Transition, trusted *protocol.ProvenEpochs) error {
-	certificate, next, number := transition.Certificate, transition.Configuration, c.network.GetCurrentEpoch().Number
-	if certificate.Kind != protocol.VoteFinalize || certificate.View.Epoch != number || next.Number != number+1 || certificate.Checkpoint.NextConfiguration != next.ComputeHash() {
+	return c.addEncodedTransition(encodeTransition(transition), trusted)
+}
+
+// addEncodedTransition is addTransition for a peer's bytes.
+func (c *epochChain) addEncodedTransition(transition encodedTransition, trusted *protocol.ProvenEpochs) error {
+	certificate, number := transition.certificate, c.network.GetCurrentEpoch().Number
+	if certificate.Kind != protocol.VoteFinalize || certificate.View.Epoch != number || certificate.Checkpoint.NextConfiguration != sha256.Sum256(transition.configuration) {
 		return fmt.Errorf("the %s certificate of view %s does not end epoch %d with the given configuration", certificate.Kind, certificate.View, number)
 	}
 	if err := trusted.CheckFinalization(certificate.Statement); err != nil {
@@ -39,7 +46,14 @@ func (c *epochChain) addTransition(transition statestore.Transition, trusted *pr
 	if err := c.network.Verify(certificate); err != nil {
 		return err
 	}
-	c.addTrustedTransition(transition)
+	next := &protocol.Configuration{}
+	if err := protocol.DecodeJSON(transition.configuration, next); err != nil {
+		return fmt.Errorf("the configuration after epoch %d: %w", number, err)
+	}
+	if next.Number != number+1 || next.ComputeHash() != certificate.Checkpoint.NextConfiguration {
+		return fmt.Errorf("the configuration after epoch %d is not canonical, or has the epoch %d", number, next.Number)
+	}
+	c.addTrustedTransition(statestore.Transition{Certificate: certificate, Configuration: next})
 	return nil
 }
 
@@ -75,7 +89,8 @@ func (s *Service) collectLatestOffers(ctx context.Context) map[protocol.MemberIn
 
 // confirmLatestEpoch reports whether the last verified epoch is the ledger's current one, given the result
 // of collectLatestOffers. A third of an ended epoch's keys could attest any snapshot, so a quorum of the
-// other signers must know of no later epoch, and no other connected peer may prove one.
+// signers must know of no later epoch, and no other connected peer may prove one. This node counts only with an
+// intact vote log, with which its vote would complete a quorum with the same signers.
 func (s *Service) confirmLatestEpoch(ctx context.Context, signerOffers map[protocol.MemberIndex]*Offer) bool {
 	epoch, confirmationCount, otherSignerCount := s.epochs.network.GetCurrentEpoch(), 0, 0
 	var otherPeers []protocol.MemberIndex
@@ -83,7 +98,7 @@ func (s *Service) confirmLatestEpoch(ctx context.Context, signerOffers map[proto
 		_, isLive := s.Peers.GetRoundTripTime(peer)
 		offer := signerOffers[peer]
 		switch {
-		case peer == s.Self: // It may have lost its disk.
+		case peer == s.Self:
 		case epoch.IsSigner(peer):
 			otherSignerCount++
 			if offer != nil && offer.Epoch <= epoch.Number {
@@ -94,7 +109,16 @@ func (s *Service) confirmLatestEpoch(ctx context.Context, signerOffers map[proto
 		}
 	}
 	s.followEpochs(ctx, s.requestOffers(ctx, otherPeers))
-	return confirmationCount >= min(epoch.Quorum, otherSignerCount) && epoch.Number >= s.Network.GetPeerEpoch().Number
+	requiredCount := min(epoch.Quorum, otherSignerCount)
+	if epoch.IsSigner(s.Self) && s.CanVoteIn != nil && s.CanVoteIn(epoch) {
+		requiredCount = epoch.Quorum - 1
+	}
+	if confirmationCount < requiredCount && time.Since(s.join.warnedAt) >= confirmationWarningInterval {
+		s.join.warnedAt = time.Now()
+		s.Logger.Warn("a snapshot is needed, but too few other signers confirm that its epoch is the latest",
+			"epoch", epoch.Number, "confirmation_count", confirmationCount, "required_count", requiredCount)
+	}
+	return confirmationCount >= requiredCount && epoch.Number >= s.Network.GetPeerEpoch().Number
 }
 
 // followEpochs fetches later epochs until each of offers has proven its claim or failed to. It reports
@@ -132,8 +156,8 @@ func (s *Service) followEpochs(ctx context.Context, offers map[protocol.MemberIn
 }
 
 // fetchTransitions asks peers concurrently, and returns what each claims from the end of epoch firstNumber on.
-func (s *Service) fetchTransitions(ctx context.Context, peers []protocol.MemberIndex, firstNumber int) [][]statestore.Transition {
-	transitions := make([][]statestore.Transition, len(peers))
+func (s *Service) fetchTransitions(ctx context.Context, peers []protocol.MemberIndex, firstNumber int) [][]encodedTransition {
+	transitions := make([][]encodedTransition, len(peers))
 	var requests sync.WaitGroup
 	for index, peer := range peers {
 		requests.Go(func() {
@@ -148,9 +172,9 @@ func (s *Service) fetchTransitions(ctx context.Context, peers []protocol.MemberI
 }
 
 // addTransitions verifies those of transitions, which start at the end of epoch firstNumber, that are new.
-func (s *Service) addTransitions(transitions []statestore.Transition, firstNumber int) error {
+func (s *Service) addTransitions(transitions []encodedTransition, firstNumber int) error {
 	for _, transition := range transitions[min(len(transitions), len(s.epochs.transitions)-firstNumber):] {
-		if err := s.epochs.addTransition(transition, s.Network.GetProvenEpochs()); err != nil {
+		if err := s.epochs.addEncodedTransition(transition, s.Network.GetProvenEpochs()); err != nil {
 			return err
 		}
 	}

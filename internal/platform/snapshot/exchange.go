@@ -46,9 +46,6 @@ type exchange struct {
 
 // HandleFrame processes a frame of this package's range without blocking. An error is the sender's fault.
 func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
-	if messageType == typeTransitionResponse && !s.isAwaited(responseKey{from: from}) {
-		return nil // Decoding configurations is expensive.
-	}
 	message, err := DecodeMessage(messageType, payload)
 	if err != nil {
 		return err
@@ -77,12 +74,6 @@ func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.Me
 		s.requests <- peerRequest{from, message}
 	}
 	return nil
-}
-
-func (s *Service) isAwaited(key responseKey) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.waiters[key] != nil
 }
 
 func (s *Service) deliverResponseLocked(key responseKey, response protocol.Message) {
@@ -148,6 +139,9 @@ func (s *Service) buildResponse(request protocol.Message) (_ protocol.Message, s
 	}
 	transitions := s.State.GetTransitions()
 	transitions = transitions[min(len(transitions), int(request.(*TransitionRequest).Epoch)):]
-	response := &TransitionResponse{Transitions: transitions[:min(len(transitions), maxTransitionCount)]}
+	response := &TransitionResponse{}
+	for _, transition := range transitions[:min(len(transitions), maxTransitionCount)] {
+		response.Transitions = append(response.Transitions, encodeTransition(transition))
+	}
 	return response, len(response.AppendTo(nil))
 }

@@ -31,6 +31,7 @@ type joinState struct {
 	undecidedSince time.Time
 	headHeight     uint64
 	advancedAt     time.Time // When headHeight last changed.
+	warnedAt       time.Time // When confirmLatestEpoch last logged that confirmations are missing.
 }
 
 // GetActivity says why the node must not replay history now, or returns "".

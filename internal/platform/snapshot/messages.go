@@ -3,6 +3,7 @@ package snapshot
 import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/canonicaljson"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
@@ -53,7 +54,26 @@ type TransitionRequest struct {
 // TransitionResponse lists consecutive transitions. Each can be verified only after the one before.
 type TransitionResponse struct {
 	protocol.Unsigned
-	Transitions []statestore.Transition
+	Transitions []encodedTransition
+}
+
+// encodedTransition has the encoding of a statestore.Transition. Its configuration stays undecoded until the
+// certificate has authenticated those bytes, because JSON can expand to hundreds of times its size.
+type encodedTransition struct {
+	certificate   *protocol.Certificate
+	configuration []byte // The canonical JSON, whose hash the certificate holds.
+}
+
+func encodeTransition(transition statestore.Transition) encodedTransition {
+	return encodedTransition{transition.Certificate, canonicaljson.Encode(transition.Configuration, protocol.LatestVersion)}
+}
+
+func (t encodedTransition) appendTo(buffer []byte) []byte {
+	return codec.AppendBytes(t.certificate.AppendTo(buffer), t.configuration)
+}
+
+func readEncodedTransition(reader *codec.Reader) encodedTransition {
+	return encodedTransition{protocol.ReadCertificate(reader), reader.ReadBytes("configuration size", protocol.MaxMessageSizeBytes)}
 }
 
 // GetType implements protocol.Message.
@@ -104,7 +124,7 @@ func (m *TransitionRequest) AppendTo(buffer []byte) []byte { return codec.Append
 
 // AppendTo implements protocol.Message.
 func (m *TransitionResponse) AppendTo(buffer []byte) []byte {
-	return codec.AppendList(buffer, m.Transitions, statestore.Transition.AppendTo)
+	return codec.AppendList(buffer, m.Transitions, encodedTransition.appendTo)
 }
 
 // IsBulk reports whether message belongs with history instead of votes.
@@ -130,7 +150,7 @@ func readMessage(messageType protocol.MessageType, reader *codec.Reader) protoco
 	case typeTransitionRequest:
 		return &TransitionRequest{Epoch: readEpochNumber(reader)}
 	case typeTransitionResponse:
-		return &TransitionResponse{Transitions: codec.ReadList(reader, "transition count", maxTransitionCount, statestore.ReadTransition)}
+		return &TransitionResponse{Transitions: codec.ReadList(reader, "transition count", maxTransitionCount, readEncodedTransition)}
 	}
 	reader.Fail("undefined message type")
 	return nil

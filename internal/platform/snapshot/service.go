@@ -61,6 +61,9 @@ type Config struct {
 	GetTime func() time.Time
 	// GetEarliestTime returns the earliest time that any of the node's clocks shows.
 	GetEarliestTime func() time.Time
+	// CanVoteIn reports whether the node holds its consensus key of epoch, and an intact vote log that shows no
+	// later epoch. Nil means that it does not.
+	CanVoteIn func(epoch *protocol.Epoch) bool
 }
 
 // Service is a node's snapshots. Run takes, downloads and prunes on one goroutine, so none of these

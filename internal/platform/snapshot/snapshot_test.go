@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
@@ -71,7 +70,7 @@ func TestByzantineSignerIsReplaced(t *testing.T) {
 			forged := signers[0].State.GetTransitions()[0]
 			forged.Configuration = new(*forged.Configuration)
 			forged.Configuration.Parameters.K++
-			return &TransitionResponse{Transitions: []statestore.Transition{forged}}
+			return &TransitionResponse{Transitions: []encodedTransition{encodeTransition(forged)}}
 		case *ChunkResponse:
 			hasForgedChunk.Store(true)
 			return &ChunkResponse{Hash: message.Hash, Data: append([]byte{0}, message.Data...)}
@@ -188,7 +187,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		f.Add(byte(message.GetType()), message.AppendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, messageType byte, payload []byte) {
-		if message, err := DecodeMessage(protocol.MessageType(messageType), payload); err == nil && message.GetType() != typeTransitionResponse {
+		if message, err := DecodeMessage(protocol.MessageType(messageType), payload); err == nil {
 			requireEqual(t, "encoding", string(payload), string(message.AppendTo(nil)))
 		}
 	})

@@ -1,6 +1,9 @@
 package snapshot
 
 import (
+	"crypto/sha256"
+	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +31,34 @@ func TestOnlyTheLastFinalizationOfAnEpochProvesTheNext(t *testing.T) {
 		requireEqual(t, name+" is refused", true, err != nil)
 	}
 	require.NoError(t, addTransition(genuine, secondEnd.Configuration))
+}
+
+func TestUnauthenticatedConfigurationIsNotDecoded(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.extendChain(9)
+	configuration := []byte(`{"epoch":1,"members":[` + strings.Repeat("{},", 300_000) + `{}]}`)
+	replayed, unsigned := cluster.signCertificate(cluster.diffs[8]), cluster.signCertificate(cluster.diffs[8])
+	unsigned.Checkpoint.NextConfiguration = sha256.Sum256(configuration)
+	for name, certificate := range map[string]*protocol.Certificate{"replayed": replayed, "unsigned": unsigned} {
+		payload := (&TransitionResponse{Transitions: []encodedTransition{{certificate, configuration}}}).AppendTo(nil)
+		chain := epochChain{network: protocol.NewNetwork(cluster.fixture.Genesis)}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		message, err := DecodeMessage(typeTransitionResponse, payload)
+		require.NoError(t, err)
+		require.Error(t, chain.addEncodedTransition(message.(*TransitionResponse).Transitions[0], nil), name)
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(10*len(payload)), name)
+	}
+}
+
+// Release 0.2.0 sends the stored encoding, and its configuration must have the certified hash too.
+func TestStoredTransitionHasTheCanonicalEncoding(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.extendChain(9)
+	configuration := *cluster.diffs[8].Configuration
+	configuration.Members = append([]protocol.Member{{Name: "<a&b>\u2028\"\u00e9", BIC: "B", ClearingID: "C", State: protocol.MemberRemoved, QuotaWeight: 2}}, configuration.Members...)
+	configuration.Currencies = append([]protocol.Currency{{Code: configuration.Currencies[0].Code, Issuers: []protocol.Issuer{{Member: "a", CapMinorUnits: 1}}}}, configuration.Currencies...)
+	transition := statestore.Transition{Certificate: cluster.signCertificate(cluster.diffs[8]), Configuration: &configuration}
+	require.Equal(t, string(transition.AppendTo(nil)), string(encodeTransition(transition).appendTo(nil)))
 }

@@ -41,12 +41,14 @@ func (k *Keys) FindNodeIndex(epoch *protocol.Epoch, member protocol.MemberIndex)
 
 func (n *node) isSecondary() bool { return n.self != n.member }
 
-// getVoteLogPath keeps the votes of a primary apart from the log that the same node has as a secondary.
-func (n *node) getVoteLogPath() string {
-	if n.isSecondary() {
-		return n.getPath(votesDirectoryName + "-secondary")
-	}
-	return n.getPath(votesDirectoryName)
+// canVoteIn implements snapshot.Config.CanVoteIn.
+func (n *node) canVoteIn(epoch *protocol.Epoch) bool {
+	voting := &n.status.Load().core.Voting
+	return !voting.NeedsRecovery && voting.LastLoggedEpoch <= epoch.Number && n.Keys.hasConsensusKey(epoch.GetMemberKeys(n.self).Consensus)
+}
+
+func (k *Keys) hasConsensusKey(key protocol.PublicKey) bool {
+	return protocol.SelectSigner(k.newConsensusSigner(), key).GetPublicKey() == key
 }
 
 // checkMembership logs a new epoch. It fails if the ledger contradicts ProvenEpochs or the index from findSelf.

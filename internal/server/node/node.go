@@ -204,12 +204,12 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	}
 	n.closers = append(n.closers, n.state)
 	n.self = n.findNodeIndex() // The store has added its epochs.
-	voteLog, votes, err := votelog.Open(n.Hooks.getFileSystem(), n.getVoteLogPath())
+	voteLog, votes, err := votelog.Open(n.Hooks.getFileSystem(), n.getPath(votesDirectoryName))
 	if err != nil {
 		return stored, err
 	}
 	n.voteLog, n.closers = voteLog, append(n.closers, voteLog)
-	if !votes.IsIntact && !n.isSecondary() {
+	if !votes.IsIntact {
 		n.Logger.Warn("the vote log is missing or corrupt: as a signer, this node recovers from its peers before it votes", "corruption", votes.Corruption)
 	}
 	head := n.state.GetHead()

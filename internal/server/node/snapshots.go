@@ -50,7 +50,7 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 	n.snapshots, err = snapshot.Open(snapshot.Config{
 		Settings: n.History, Directory: n.getSnapshotDirectory(), Network: n.network, Self: n.self, Signer: consensusSigner,
 		State: n.state, Blocks: n.blocks, Peers: n.transport, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger,
-		GetTime: n.clock.GetTime, GetEarliestTime: n.clock.GetEarliestTime,
+		GetTime: n.clock.GetTime, GetEarliestTime: n.clock.GetEarliestTime, CanVoteIn: n.canVoteIn,
 	})
 	if err != nil {
 		return err
