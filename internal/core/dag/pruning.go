@@ -28,6 +28,8 @@ func (dag *DAG) IsAbandoned(block *Block) bool {
 
 // SetFinal records the final block, which must extend the previous one, removes abandoned tips and prunes.
 // Blocks are pruned in arrival order, so one that arrived late may stay below the retention slot for a while.
+// An abandoned block is pruned in its turn whatever its slot, which can be far in the future. Its whole past is
+// pruned by then, so only abandoned blocks can have it in their past.
 func (dag *DAG) SetFinal(final *Block) {
 	if invariant.IsEnabled() {
 		dag.assertExtendsFinal(final)
@@ -37,7 +39,7 @@ func (dag *DAG) SetFinal(final *Block) {
 		dag.finalMergeRoot = mergeRoot
 		dag.detachAbandonedTips()
 	}
-	for retentionSlot := dag.GetRetentionSlot(final.Slot); dag.blocks[0].Slot < retentionSlot; {
+	for retentionSlot := dag.GetRetentionSlot(final.Slot); dag.blocks[0].Slot < retentionSlot || dag.IsAbandoned(dag.blocks[0]); {
 		dag.pruneFirstBlock()
 	}
 }
