@@ -37,12 +37,13 @@ type Proposal struct {
 
 // GovernanceNode says which changes the responding node can follow.
 type GovernanceNode struct {
-	Member          string   `json:"member"`
-	Secondary       string   `json:"secondary,omitzero" doc:"The name of this node, such as bank/1, if it is a secondary."`
-	ProtocolVersion uint32   `json:"protocol_version" doc:"The highest version that this build implements."`
-	Keys            []string `json:"keys" nullable:"false" doc:"The public halves of the keys that the node has loaded, in hexadecimal."`
-	HasPaymentKey   bool     `json:"has_payment_key"`
-	SigningProblem  string   `json:"signing_problem,omitzero" doc:"Why the node could not vote if it were a signer now."`
+	Member           string   `json:"member"`
+	Secondary        string   `json:"secondary,omitzero" doc:"The name of this node, such as bank/1, if it is a secondary."`
+	ProtocolVersion  uint32   `json:"protocol_version" doc:"The highest version that this build implements."`
+	Keys             []string `json:"keys" nullable:"false" doc:"The public halves of the keys that the node has loaded, in hexadecimal."`
+	HasPaymentKey    bool     `json:"has_payment_key"`
+	SigningProblem   string   `json:"signing_problem,omitzero" doc:"Why the node could not vote if it were a signer now."`
+	PromotionProblem string   `json:"promotion_problem,omitzero" doc:"Why a secondary node could not vote if it were promoted now."`
 }
 
 // GetGovernance returns the configuration and the open proposals.

@@ -3,6 +3,7 @@ package governance
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -26,8 +27,10 @@ type duty struct {
 	minUpgradedPercent int
 }
 
+var signerDuty = duty{"signers", "a checkpoint", isSigner, computeSupermajority, 1, 90}
+
 var duties = []duty{
-	{"signers", "a checkpoint", isSigner, computeSupermajority, 1, 90},
+	signerDuty,
 	{"producers", "a block", isProducer, func(int) int { return 1 }, 1, 90},
 	// A member can vote without its node, so an outage needs no spare.
 	{"active members", "a proposal", func(member *protocol.Member) bool { return member.State == protocol.MemberActive }, computeSupermajority, 0, 0},
@@ -72,6 +75,19 @@ func CheckAvailability(current, next *protocol.Configuration, isAvailable Availa
 	return errors.Join(errs...)
 }
 
+// CheckQuorum refuses a change of the signers or of their nodes that leaves no quorum of unaffected available
+// signers, whether or not current has one.
+func CheckQuorum(current, next *protocol.Configuration, isAvailable Availability) error {
+	keepsNode := func(member protocol.MemberIndex) bool {
+		return int(member) < len(current.Members) && hasSameNode(&current.Members[member], &next.Members[member])
+	}
+	if signers := listMembers(next, isSigner); slices.Equal(listMembers(current, isSigner), signers) &&
+		!slices.ContainsFunc(signers, func(signer protocol.MemberIndex) bool { return !keepsNode(signer) }) {
+		return nil
+	}
+	return signerDuty.checkSpares(next, func(member protocol.MemberIndex) bool { return keepsNode(member) && isAvailable(member, next.ProtocolVersion) }, 0)
+}
+
 func hasSameNode(a, b *protocol.Member) bool {
 	return a.Address == b.Address && a.Keys.Identity == b.Keys.Identity && a.Keys.Consensus == b.Keys.Consensus
 }
@@ -110,7 +126,7 @@ func (d duty) checkSpares(next *protocol.Configuration, isAvailable func(protoco
 	if tally.IsReached() {
 		consequence = ", so one failure would stop the ledger"
 	}
-	return fmt.Errorf("%d of %d %s would be available and %s needs %d%s; these are among the unreachable, new, rekeyed or not upgraded: %s",
+	return fmt.Errorf("%d of %d %s would be available and %s needs %d%s; these are among the unreachable, not voting, new, rekeyed or not upgraded: %s",
 		tally.Count, tally.getMemberCount(), d.name, d.purpose, tally.RequiredCount, consequence, tally.formatUnavailableNames())
 }
 

@@ -34,7 +34,8 @@ func (s *server) tryGovernanceAction(batch *protocol.Batch) error {
 	if err := session.ApplyAction(batch.Member, head.Checkpoint.LedgerSize, payloads[0]); err != nil {
 		return fmt.Errorf("%w, because the ledger would reject this action: %w", errRejectedAction, err)
 	}
-	if err := s.guardAction(head.Configuration, batch.Member, payloads[0]); err != nil {
+	proposals := head.Governance.GetOpenProposals(s.Network.GetSlotTimeMs(head.Checkpoint.Slot))
+	if err := s.guardAction(head.Configuration, proposals, batch.Member, payloads[0]); err != nil {
 		return fmt.Errorf("%w, because the change is unsafe: %w", errRejectedAction, err)
 	}
 	return nil
@@ -42,7 +43,7 @@ func (s *server) tryGovernanceAction(batch *protocol.Batch) error {
 
 // guardAction judges the configuration that would result if payload enacted its change now. Every vote
 // and declaration of readiness is checked, since any can be the deciding one.
-func (s *server) guardAction(current *protocol.Configuration, member protocol.MemberIndex, payload []byte) error {
+func (s *server) guardAction(current *protocol.Configuration, proposals []governance.Proposal, member protocol.MemberIndex, payload []byte) error {
 	action, err := governance.DecodeAction(payload, current.ProtocolVersion)
 	if err != nil {
 		return err
@@ -59,7 +60,47 @@ func (s *server) guardAction(current *protocol.Configuration, member protocol.Me
 		return err
 	}
 	if action.Type == governance.ActionUpdate { // It affects one member, and may be replacing a stolen key.
+		return s.guardPromotion(current, member, action.Update.PromoteSecondary)
+	}
+	if err := s.Node.CheckAvailability(current, next); err != nil {
+		return err
+	}
+	return s.guardCombinations(current, governance.ListCompetingProposals(proposals, change.ComputeHash(), current), change)
+}
+
+// guardPromotion refuses to make this node a signer while it could not vote.
+func (s *server) guardPromotion(current *protocol.Configuration, member protocol.MemberIndex, secondaryNumber int) error {
+	if secondaryNumber == 0 || !current.IsSigner(member) || s.DescribeGovernanceNode == nil {
 		return nil
 	}
-	return s.Node.CheckAvailability(current, next)
+	promoted, err := governance.FindSecondary(current, current.Members[member].Name, secondaryNumber)
+	if node := s.DescribeGovernanceNode(); err == nil && node.Secondary == promoted.Name && node.PromotionProblem != "" {
+		return fmt.Errorf("the node of %q could not sign as the primary: %s", promoted.Name, node.PromotionProblem)
+	}
+	return err
+}
+
+// guardCombinations refuses change if it is unsafe after competitors, whose deciding votes other nodes may be accepting now.
+func (s *server) guardCombinations(current *protocol.Configuration, competitors []governance.Proposal, change *governance.Change) error {
+	base := current
+	for _, competitor := range competitors {
+		earlierChange, err := s.Store.ReadProposedChange(&competitor)
+		if err != nil {
+			continue // A node that started from a snapshot lacks it until the next vote.
+		}
+		intermediate, err := earlierChange.ApplyUnchecked(base)
+		if err != nil {
+			continue
+		}
+		combined, err := change.ApplyUnchecked(intermediate)
+		if err != nil {
+			continue // The ledger would not enact both.
+		}
+		if err := s.Node.CheckAvailability(current, combined); err == nil {
+			base = intermediate
+		} else if s.Node.CheckAvailability(current, intermediate) == nil {
+			return fmt.Errorf("the earlier proposal %s is nearly decided, so enact or withdraw it first; after both changes, %w", competitor.Hash, err)
+		}
+	}
+	return nil
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/hostclock"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // steppedHost is the operating system's clocks with an offset on the wall clock.
@@ -57,4 +59,26 @@ func TestNodesPayThroughWrongAndCorrectedClocks(t *testing.T) {
 		hosts[member].offsetNs.Store(offsetNs)
 	}
 	c.requireTransfersAtTheTrueTime()
+}
+
+// The plain member stays connected to the producers, which are no signers, and to the one signer of its region.
+func TestPlainMemberDialsSignersToCorrectItsClock(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	const plainMember = 2 * testSignerCount
+	fixture := protocoltest.NewVersion2Fixture(plainMember+1, plainMember, testSignerCount)
+	for signer := range testSignerCount {
+		fixture.Genesis.Configuration.Members[signer].IsProducer = false
+	}
+	c := startFixtureCluster(t, fixture, nil)
+	c.waitForFinality(0)
+	c.nodes[plainMember].stopNode()
+	host, config := &steppedHost{}, c.nodes[plainMember].config
+	host.offsetNs.Store(int64(3 * time.Second)) // A larger offset would make the node ask signers for a snapshot.
+	config.Hooks.HostClock = host
+	c.nodes[plainMember] = c.startNode(plainMember, config)
+	c.nodes = c.nodes[plainMember:]
+	c.waitForStatus("the signers' time", func(status client.StatusReport) bool {
+		return status.State == client.NodeReady && time.Since(status.Time).Abs() < time.Second
+	})
 }

@@ -63,12 +63,16 @@ func reserveFreeAddress(t *testing.T) string {
 
 // startCluster calls adjustConfig, unless nil, for each member, and returns once every node is ready.
 func startCluster(t *testing.T, adjustConfig func(protocol.MemberIndex, *Config)) *testCluster {
-	fixture := protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount)
+	return startFixtureCluster(t, protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount), adjustConfig)
+}
+
+// startFixtureCluster is startCluster for the members of fixture.
+func startFixtureCluster(t *testing.T, fixture *protocoltest.Fixture, adjustConfig func(protocol.MemberIndex, *Config)) *testCluster {
 	fixture.Genesis.StartTime = time.Now().Truncate(time.Millisecond)
 	balancesPath := filepath.Join(t.TempDir(), "balances.csv")
 	requireNoError(t, os.WriteFile(balancesPath, fixture.Balances, 0o600))
 	c := &testCluster{t: t, network: protocol.NewNetwork(fixture.Genesis)}
-	for member := range protocol.MemberIndex(testSignerCount + 1) {
+	for member := range protocol.MemberIndex(len(fixture.Genesis.Configuration.Members)) {
 		config := Config{
 			Genesis: fixture.Genesis, BalancesFile: balancesPath, Member: protocoltest.NewMember(member).Name, DataDirectory: t.TempDir(),
 			Keys: Keys{

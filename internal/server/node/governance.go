@@ -1,45 +1,60 @@
 package node
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/signerhealth"
 )
 
 const (
 	// reachabilityTimeout is how long CheckAvailability waits for dials before it refuses a change.
-	reachabilityTimeout      = 3 * time.Second
+	reachabilityTimeout = 3 * time.Second
+	// signerReportTimeout is how long it waits for the next report of a connected signer that does not vote.
+	signerReportTimeout      = signerhealth.ReportInterval + 2*signerhealth.SampleInterval
 	reachabilityPollInterval = 50 * time.Millisecond
 )
 
-// CheckAvailability implements api.NodeView. A node keeps connections to only some members, so it dials
-// the others before it refuses.
+// CheckAvailability implements api.NodeView. The guard tolerates a shortfall that the ledger already has, so
+// outdated reports would weaken it. The change must therefore also pass by the connections alone, and keep a quorum.
 func (n *node) CheckAvailability(current, next *protocol.Configuration) error {
 	if next.ProtocolVersion > protocol.LatestVersion+1 {
 		return fmt.Errorf("protocol_version is %d, but this node implements version %d: upgrade it first", next.ProtocolVersion, protocol.LatestVersion)
 	}
-	deadline := time.Now().Add(reachabilityTimeout)
-	for {
-		err := governance.CheckAvailability(current, next, n.isAvailable)
-		if err == nil || time.Now().After(deadline) {
+	// A node keeps connections to only some members, so it dials the others before it refuses.
+	if err := n.retryCheck(reachabilityTimeout, func() error { return governance.CheckAvailability(current, next, n.isAvailable) }); err != nil {
+		return err
+	}
+	return n.retryCheck(signerReportTimeout, func() error {
+		nonVoters := n.signerTracker.ListNonVoters(time.Now(), n.network.GetCurrentEpoch().Signers)
+		isVoting := func(member protocol.MemberIndex, protocolVersion uint32) bool {
+			return n.isAvailable(member, protocolVersion) && !slices.Contains(nonVoters, member)
+		}
+		return cmp.Or(governance.CheckAvailability(current, next, isVoting), governance.CheckQuorum(current, next, isVoting))
+	})
+}
+
+// retryCheck repeats check, and dials the unconnected peers, until it succeeds or timeout has passed.
+func (n *node) retryCheck(timeout time.Duration, check func() error) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(reachabilityPollInterval) {
+		if err := check(); err == nil || time.Now().After(deadline) {
 			return err
 		}
 		n.transport.DialUnconnectedPeers()
-		time.Sleep(reachabilityPollInterval)
 	}
 }
 
-// isAvailable implements governance.Availability. It demands no version that this node lacks itself: a
-// vote for that needs --force, and accepts a halt until the upgrade.
+// isAvailable implements governance.Availability by the connection and the advertised version, also for this node.
 func (n *node) isAvailable(member protocol.MemberIndex, protocolVersion uint32) bool {
 	capabilities, _ := n.transport.GetCapabilities(member)
-	_, isLive := n.transport.GetRoundTripTime(member)
-	return member == n.self || (isLive && capabilities.ProtocolVersion >= min(protocolVersion, protocol.LatestVersion))
+	return n.isReachable(member) && capabilities.ProtocolVersion >= protocolVersion
 }
 
 // describeGovernanceNode tells an administrator whether a rotation or a signer's role is safe for this node.
@@ -47,6 +62,7 @@ func (n *node) describeGovernanceNode() client.GovernanceNode {
 	description := client.GovernanceNode{Keys: n.Keys.listPublicKeys(), HasPaymentKey: n.Keys.Payment != nil, SigningProblem: n.findSigningProblem()}
 	if n.isSecondary() {
 		description.Secondary = n.network.GetPeerEpoch().GetMemberName(n.self)
+		description.PromotionProblem, description.SigningProblem = description.SigningProblem, "it is a secondary node, and only the member's primary signs"
 	}
 	return description
 }
@@ -64,17 +80,15 @@ func (k *Keys) listPublicKeys() (publicKeys []string) {
 	return publicKeys
 }
 
+// findSigningProblem disregards that the node may be a secondary.
 func (n *node) findSigningProblem() string {
 	status, key := n.GetStatus(), n.network.GetCurrentEpoch().GetMemberKeys(n.self).Consensus
-	needsRecovery := n.status.Load().core.Voting.NeedsRecovery
 	switch {
-	case n.isSecondary():
-		return "it is a secondary node, and only the member's primary signs"
 	case status.State != client.NodeReady:
 		return fmt.Sprintf("the node is %s: %s", status.State, status.Reason)
-	case protocol.SelectSigner(n.Keys.newConsensusSigner(), key).GetPublicKey() != key:
+	case !n.Keys.hasConsensusKey(key):
 		return fmt.Sprintf("the node lacks the registered consensus key %s", key)
-	case needsRecovery:
+	case n.status.Load().core.Voting.NeedsRecovery:
 		return "the vote log was lost, so the node votes only after a quorum of other signers has replied to it"
 	}
 	return ""

@@ -23,8 +23,11 @@ func (n *node) newSignerTracker() *signerhealth.Tracker {
 }
 
 // runSignerReports samples this node and, while it is a signer, reports to its connected peers.
+// A change of its own state or of the recipients is reported at once, because the governance guard relies on it.
 func (n *node) runSignerReports(ctx context.Context) error {
 	var reportedAt time.Time
+	var wasVoting bool
+	var informedPeers []protocol.MemberIndex
 	return consumeQueue(ctx, time.Tick(signerhealth.SampleInterval), func(now time.Time) error {
 		report := &signerhealth.Report{
 			IsVoting:  n.status.Load().core.Voting.Mode == finality.ModeVoting && n.GetStatus().State != client.NodeSyncing,
@@ -32,15 +35,22 @@ func (n *node) runSignerReports(ctx context.Context) error {
 		}
 		n.signerTracker.RecordOwnState(report.IsVoting, report.FinalSlot)
 		epoch := n.network.GetCurrentEpoch()
-		if !epoch.IsSigner(n.self) || now.Sub(reportedAt) < signerhealth.ReportInterval {
+		if !epoch.IsSigner(n.self) {
 			return nil
 		}
-		reportedAt = now
 		report.Failures, _ = n.signerTracker.AssessSigners(now, epoch.Signers)
-		recipients := slices.DeleteFunc(slices.Clone(n.network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool {
+		connectedPeers := slices.DeleteFunc(slices.Clone(n.network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool {
 			isLive, handlesReports := n.signerTracker.GetConnection(peer)
 			return peer == n.self || !isLive || !handlesReports
 		})
+		if now.Sub(reportedAt) >= signerhealth.ReportInterval || report.IsVoting != wasVoting {
+			reportedAt, wasVoting, informedPeers = now, report.IsVoting, nil
+		}
+		recipients := slices.DeleteFunc(slices.Clone(connectedPeers), func(peer protocol.MemberIndex) bool {
+			_, isInformed := slices.BinarySearch(informedPeers, peer)
+			return isInformed
+		})
+		informedPeers = connectedPeers
 		n.transport.Send(transport.LaneControl, protocol.Envelope{Recipients: recipients, Message: report})
 		return nil
 	})

@@ -88,6 +88,21 @@ func (t *Tracker) AssessSigners(now time.Time, signers []protocol.MemberIndex) (
 	return failures, unknownCount
 }
 
+// ListNonVoters returns the failed signers, and the connected ones whose first report is still missing.
+func (t *Tracker) ListNonVoters(now time.Time, signers []protocol.MemberIndex) (nonVoters []protocol.MemberIndex) {
+	failures, _ := t.AssessSigners(now, signers)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, signer := range signers {
+		isLive, sendsReports := t.GetConnection(signer)
+		lacksReport := signer != t.Self && isLive && sendsReports && t.reports[signer].Report == nil
+		if lacksReport || slices.ContainsFunc(failures, func(failure Failure) bool { return failure.Signer == signer }) {
+			nonVoters = append(nonVoters, signer)
+		}
+	}
+	return nonVoters
+}
+
 func (t *Tracker) observeSignerLocked(now time.Time, signer protocol.MemberIndex) (_ Cause, isFailed bool) {
 	if signer == t.Self {
 		return CauseNotVoting, !t.isVoting

@@ -67,7 +67,7 @@ func (s *State) checkVersion(member protocol.MemberIndex, change *governance.Cha
 	return s.checkOwner(member)
 }
 
-// checkUpdate requires that each node of member has loaded the new keys that it needs, and that a node to be promoted runs.
+// checkUpdate requires that each node of member has loaded the new keys that it needs, and that a node to be promoted can take the member's roles.
 func (s *State) checkUpdate(member protocol.MemberIndex, update *governance.Update, states []*State) error {
 	memberName := s.Current.Members[member].Name
 	for number := range protocol.MaxSecondaryCount + 1 {
@@ -94,6 +94,9 @@ func (s *State) checkUpdate(member protocol.MemberIndex, update *governance.Upda
 		isPromoted := number > 0 && number == update.PromoteSecondary
 		if stateIndex < 0 && (len(keys) > 0 || isPromoted) {
 			return fmt.Errorf("the node of %q cannot be checked through the node of %q: connect to it, or pass its 'list --json' to 'update' as --other-node-state", nodeName, s.getNodeName())
+		}
+		if isPromoted && s.Current.HasRole(member) && node.PromotionProblem != "" {
+			return fmt.Errorf("the node of %q could not sign as the primary: %s", nodeName, node.PromotionProblem)
 		}
 		for _, key := range keys {
 			if !slices.Contains(node.Keys, key.String()) {

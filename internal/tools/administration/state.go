@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
@@ -127,4 +128,23 @@ func SubmitAction(ctx context.Context, node *client.Client, batch client.SignedB
 		return results[0].Operation, fmt.Errorf("the action is %s", results[0].Status)
 	}
 	return results[0].Operation, nil
+}
+
+// checkpointPollInterval spaces the requests of AwaitLaterCheckpoint.
+const checkpointPollInterval = 200 * time.Millisecond
+
+// AwaitLaterCheckpoint returns once node has a checkpoint after that of s. A quorum of the signers has then
+// entered the epoch of s, whereas node alone may hold the certificate that started it.
+func (s *State) AwaitLaterCheckpoint(ctx context.Context, node *client.Client) error {
+	for {
+		status, err := node.GetStatus(ctx)
+		if err != nil || status.Checkpoint.Slot > s.Checkpoint.Slot {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(checkpointPollInterval):
+		}
+	}
 }

@@ -192,6 +192,12 @@ func (e *environment) submitAction(command *cobra.Command, batch client.SignedBa
 	if err != nil {
 		return result, nil, fmt.Errorf("the action is final at position %d, but the state after it is unknown: %w", *operation.Position, err)
 	}
+	if action.Update != nil && action.Update.IdentityKey != (protocol.PublicKey{}) {
+		// Signers that have not entered the new epoch accept only the old key.
+		if err := state.AwaitLaterCheckpoint(command.Context(), node); err != nil {
+			return result, nil, fmt.Errorf("the update is final at position %d, but keep the old identity key until the node has a later checkpoint: %w", *operation.Position, err)
+		}
+	}
 	result = actionResult{Position: operation.Position, Epoch: state.Current.Number}
 	if action.Change != nil {
 		result.Hash = action.Change.ComputeHash().String()
