@@ -85,7 +85,9 @@ func CheckQuorum(current, next *protocol.Configuration, isAvailable Availability
 		!slices.ContainsFunc(signers, func(signer protocol.MemberIndex) bool { return !keepsNode(signer) }) {
 		return nil
 	}
-	return signerDuty.checkSpares(next, func(member protocol.MemberIndex) bool { return keepsNode(member) && isAvailable(member, next.ProtocolVersion) }, 0)
+	return signerDuty.checkSpares(next, func(member protocol.MemberIndex) bool {
+		return keepsNode(member) && isAvailable(member, next.ProtocolVersion)
+	}, 0)
 }
 
 func hasSameNode(a, b *protocol.Member) bool {
