@@ -108,6 +108,7 @@ func (c *Client) SubmitMessage(ctx context.Context, message []byte, messageOptio
 			return report, err
 		}
 		report = latest
+		request.query.Set("retry_rejected", "false") // The node has stored the retry, and a repeat only waits for it.
 		if !slices.ContainsFunc(report.Transactions, options.isWaitingForTransaction) {
 			return report, nil
 		}

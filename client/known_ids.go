@@ -14,7 +14,7 @@ type IDList struct {
 	IDs []string `json:"ids" nullable:"false"`
 }
 
-// FilterKnownIDs returns ids without those for which a look-up at the member's own node gives CodeNotFound.
+// FilterKnownIDs returns ids without those for which a look-up at the member's own node gives CodeNotFound at a current checkpoint.
 func (c *Client) FilterKnownIDs(ctx context.Context, ids []string) ([]string, error) {
 	known, err := fetchJSON[IDList](ctx, c, request{path: "/v1/transfers/known", query: url.Values{"ids": {strings.Join(ids, ",")}}})
 	return known.IDs, err

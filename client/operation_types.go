@@ -125,6 +125,7 @@ type Operation struct {
 	Memo             string          `json:"memo,omitzero" doc:"Only where this node's member can decrypt it."`
 	Payment          *PaymentDetails `json:"payment,omitzero" doc:"The party data in the memo, as the debtor stated them."`
 	IsMemoUnreadable bool            `json:"is_memo_unreadable,omitzero" doc:"There is a memo for this node's member, or for the member of an event stream, but the node cannot decrypt it. The payment is unaffected."`
+	MemoDigest       string          `json:"memo_digest,omitzero" doc:"Replaces memo in a look-up of the member's own operation by a token without read_memos. It is keyed, and lets a payment file be compared with its earlier run."`
 	ExpiresAt        time.Time       `json:"expires_at"`
 	Status           Status          `json:"status" enum:"pending,tentative,reserved,final,rejected,expired"`
 	Position         *uint64         `json:"position,omitzero" nullable:"false" doc:"The index in the ledger. It can change while tentative."`

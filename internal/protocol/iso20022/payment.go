@@ -136,10 +136,17 @@ func FindEndToEndID(memo []byte) string {
 
 // IsSamePayment reports whether two payments differ at most in the message that carried them.
 func (p *Payment) IsSamePayment(other *Payment) bool {
-	getContent := func(payment *Payment) []*Element {
-		return append([]*Element{payment.GroupHeader.omitChildren(payment.getType().headerID, "CreDtTm"), payment.Transaction}, payment.Supplements...)
-	}
-	return p.GroupHeader != nil && other.GroupHeader != nil && reflect.DeepEqual(getContent(p), getContent(other))
+	return p.GroupHeader != nil && other.GroupHeader != nil && reflect.DeepEqual(p.listContent(), other.listContent())
+}
+
+// EncodeContent returns what IsSamePayment compares. p is a result of DecodeMemo that has a group header.
+func (p *Payment) EncodeContent() []byte {
+	encoded, _ := json.Marshal(p.listContent()) // It was decoded from JSON.
+	return encoded
+}
+
+func (p *Payment) listContent() []*Element {
+	return append([]*Element{p.GroupHeader.omitChildren(p.getType().headerID, "CreDtTm"), p.Transaction}, p.Supplements...)
 }
 
 // WriteXML writes a pacs.008 transaction that has a group header as a Document, in an Envelope if it has a business header.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
 
 func (s *server) newKeyedDigestRoute() route {
@@ -25,6 +26,20 @@ func (s *server) getKeyedDigest(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	return writeJSON(writer, http.StatusOK, &client.KeyedDigest{Digest: keyed})
+}
+
+// computeMemoDigest returns the Operation.MemoDigest of a look-up, whose value is "" unless the token's scopes hide a
+// memo of the node's member. isUnreadable replaces it if the node cannot decrypt that memo.
+func (s *server) computeMemoDigest(request *http.Request, operation *protocol.Operation) (digest string, isUnreadable bool) {
+	if operation.Member != s.Self || len(operation.Memo) == 0 || getToken(request).HasScope(client.ScopeReadMemos) {
+		return "", false
+	}
+	memo, isUnreadable := s.openMemo(operation)
+	digest, err := s.ComputeKeyedDigest(request.Context(), paymentfile.ComputeMemoDigest(operation.ID.String(), memo))
+	if isUnreadable || err != nil {
+		return "", true
+	}
+	return digest, false
 }
 
 // ComputeKeyedDigest is that of client.Client.

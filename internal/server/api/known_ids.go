@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -30,7 +31,7 @@ func (s *server) FilterKnownIDs(_ context.Context, ids []string) ([]string, erro
 			return nil, err
 		}
 		_, err = s.findState(protocol.OperationKey{Member: s.Self, ID: id})
-		if !client.HasCode(err, client.CodeNotFound) {
+		if problem, isProblem := errors.AsType[*client.Problem](err); !isProblem || problem.Code != client.CodeNotFound || !problem.Checkpoint.IsCurrent {
 			known = append(known, text)
 		}
 	}

@@ -50,13 +50,26 @@ func (n *localNode) GetAccount(_ context.Context, member, name string) (client.A
 func (n *localNode) GetTransfer(ctx context.Context, debtor, id string, options client.Options) (operation client.Operation, _ error) {
 	var state outbox.State
 	key, err := n.findOperationKey(debtor, id)
+	waitOptions := n.getWaitOptions(options)
 	if err = cmp.Or(ctx.Err(), err); err == nil {
-		state, err = n.findState(key)
+		state, err = n.waitForState(ctx, key, waitOptions.waitTimeout)
 	}
 	if err == nil {
+		n.waitForDecision(ctx, state, waitOptions)
 		operation, err = n.describeCurrentState(state, options.OmitMemos)
 	}
 	return operation, n.convertError(err)
+}
+
+// getWaitOptions limits the wait of options to that of the request.
+func (n *localNode) getWaitOptions(options client.Options) (waitOptions responseOptions) {
+	if options.Wait {
+		waitOptions.waitTimeout = max(0, time.Until(n.deadline))
+	}
+	if options.Wait && !options.SkipDecisions && n.waitsForDecisions {
+		waitOptions.waitDeadline = n.deadline
+	}
+	return waitOptions
 }
 
 // SearchTransfers returns the first page.
@@ -89,15 +102,9 @@ func (n *localNode) submitLinked(ctx context.Context, kind protocol.OperationKin
 
 // submitItems returns one result per item, with errWaitEnded if options wait for one that is still open.
 func (n *localNode) submitItems(ctx context.Context, itemCount int, options client.Options, build func(index int) (protocol.Operation, error)) (_ []client.Result, waitErr error) {
-	bulk := bulkRequest{readiness: n.getReadiness()}
+	bulk := bulkRequest{readiness: n.getReadiness(), options: n.getWaitOptions(options)}
 	for index := range itemCount {
 		bulk.addItem(build(index))
-	}
-	if options.Wait {
-		bulk.options.waitTimeout = max(0, time.Until(n.deadline))
-	}
-	if options.Wait && !options.SkipDecisions && n.waitsForDecisions {
-		bulk.options.waitDeadline = n.deadline
 	}
 	results := make([]client.Result, itemCount)
 	for index, result := range n.submitBulk(n.request, &bulk) {

@@ -39,7 +39,7 @@ func (s *server) listMessageRoutes() []route {
 				{"credit_account", huma.TypeString, "For the transactions without CdtrAgtAcct; the currency in lower case by default."},
 				{"expires_at", huma.TypeString, "The last ledger time at which a transaction can execute, in RFC 3339."},
 				{"not_sent_before", huma.TypeString, "States that no transaction was sent before this time, for a node that lacks older history."},
-				{"retry_rejected", huma.TypeBoolean, "Sends again the transactions that expired, and the rejected ones without a UETR."},
+				{"retry_rejected", huma.TypeBoolean, "Sends again the transactions that expired or lacked funds, and the other rejected ones without a UETR. A further retry needs a new MsgId."},
 				{"ignore_settlement_date", huma.TypeBoolean, "Also settles now the transactions whose settlement date is in the future."},
 			}, slices.DeleteFunc(slices.Clone(responseParameters), func(parameter queryParameter) bool { return parameter == omitMemosParameter })...)},
 		{id: "searchTransfers", method: http.MethodGet, path: "/v1/transfers/search", summary: "Find this member's transfers by a reference",
@@ -58,6 +58,7 @@ func parseMessageOptions(request *http.Request) (paymentfile.Options, error) {
 		Reference: query.Get("reference"), DebitAccount: query.Get("debit_account"), CreditAccount: query.Get("credit_account"),
 		ExpiresAt: query.parseTime("expires_at"), NotSentBefore: query.parseTime("not_sent_before"),
 		RetriesRejected: query.parseBool("retry_rejected"), IgnoresSettlementDate: query.parseBool("ignore_settlement_date"),
+		RetriesOncePerMessage: true, OmitsEarlierContent: !getToken(request).HasScope(client.ScopeRead),
 	}
 	return options, query.err
 }
@@ -130,7 +131,9 @@ func (n *localNode) planMessage(data []byte, options paymentfile.Options, memory
 }
 
 func describePlanError(err error) error {
-	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
+	if errors.Is(err, paymentfile.ErrNotCurrent) {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
+	} else if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
 		return problem
 	} else if errors.Is(err, context.Canceled) {
 		return outbox.ErrInterrupted
@@ -149,14 +152,14 @@ func describePlanError(err error) error {
 // checkMessageResults returns the HTTP status of the report. It fails unless the node has stored or permanently
 // refused every transaction, and has stored one, since a caller takes 202 to mean that the node continues alone.
 func (s *server) checkMessageResults(results []paymentfile.Result, refusal *client.Problem, sendErr error) (int, error) {
-	status, storedCount, hasUnsent := http.StatusOK, 0, false
+	status, storedCount, hasUnsent, hasSent := http.StatusOK, 0, false, false
 	for index := range results {
 		switch results[index].Status {
 		case paymentfile.StatusUnsent, paymentfile.StatusUnknown:
-			hasUnsent = true
+			hasUnsent, hasSent = true, hasSent || results[index].Status == paymentfile.StatusUnknown
 		case paymentfile.StatusRefused:
 		default:
-			storedCount++
+			storedCount, hasSent = storedCount+1, hasSent || !results[index].IsRepeat
 		}
 		if !results[index].Status.IsTerminal() {
 			status = http.StatusAccepted
@@ -167,6 +170,9 @@ func (s *server) checkMessageResults(results []paymentfile.Result, refusal *clie
 	}
 	cause, _ := errors.AsType[*client.Problem](sendErr)
 	problem := *cmp.Or(cause, refusal, newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", sendErr))
+	if hasSent && (problem.Status == http.StatusConflict || problem.Status == http.StatusUnprocessableEntity) { // Those mean that the request sent nothing.
+		problem = *newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%s", problem.Detail)
+	}
 	problem.Detail = fmt.Sprintf("%d of %d transactions are known to be stored, and a repeat of the message pays none twice: %s", storedCount, len(results), problem.Detail)
 	return 0, &problem
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
@@ -36,6 +38,8 @@ type Options struct {
 	// NotSentBefore is the user's statement that no earlier run precedes this time. A node whose history
 	// of the member starts later is refused.
 	NotSentBefore time.Time
+	// Location is the time zone of a message whose CreDtTm has no numeric UTC offset, or nil if it is unknown.
+	Location *time.Location
 	// DecimalSeparator is '.' or ',' for a CSV file, or 0 to infer it for each amount.
 	DecimalSeparator byte
 	// ControlSum, if not nil, must equal the sum of all amounts, regardless of currency.
@@ -44,6 +48,11 @@ type Options struct {
 	IgnoresSettlementDate bool
 	// RetriesRejected sends again the payments that expired, and those without a stated ID that the ledger rejected.
 	RetriesRejected bool
+	// RetriesOncePerMessage exempts from RetriesRejected a payment whose last attempt is a retry by an equal message.
+	// A caller that repeats its request for a later report then makes no further attempt.
+	RetriesOncePerMessage bool
+	// OmitsEarlierContent keeps the state and the content of earlier operations out of errors.
+	OmitsEarlierContent bool
 }
 
 // File is a validated payment file.
@@ -59,6 +68,8 @@ type File struct {
 	ordinalCount    int
 	// newSegment has the indexes of the payments that no earlier run has labeled.
 	newSegment []int
+	// segments has the indexes of the payments of each segment that an earlier run has labeled.
+	segments [][]int
 }
 
 // Payment is one CSV row or pacs.008 transaction.
@@ -226,6 +237,9 @@ func (p *parser) checkTransfer(transfer *client.TransferRequest, number int) err
 		return nil
 	}
 	id, err := operationbuilder.ParseID(transfer.ID)
+	if err == nil && id == uuid.Nil {
+		err = errors.New("the ID is the nil UUID; state a unique one, or none")
+	}
 	if err != nil {
 		return iso20022.NewError("CH16", "%v", err)
 	}

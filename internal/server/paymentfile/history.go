@@ -17,12 +17,31 @@ import (
 
 const lookupConcurrency = 16
 
+// ErrNotCurrent means that the node does not know an ID, but may lack the checkpoints that have it.
+var ErrNotCurrent = errors.New("the node's checkpoint is not current, so it cannot tell what earlier runs sent; try again once it is ready")
+
 // attempts is what earlier runs sent for one payment.
 type attempts struct {
 	// last is nil if nothing was sent.
 	last *client.Operation
 	// id is the stated ID, or the first derived one that no rejection has consumed.
 	id string
+	// nextID is the derived ID after id, if last lacked funds under id.
+	nextID string
+	// isRetry is set if last is known to follow another attempt.
+	isRetry bool
+	// duplicateID is a second derived ID that pays the payment too, which release 0.2.0 permitted.
+	duplicateID string
+}
+
+func isUnpaid(attempt *client.Operation) bool {
+	return attempt != nil && (attempt.Status == client.StatusRejected || attempt.Status == client.StatusExpired)
+}
+
+// lackedFunds reports whether attempt is the one kind of rejection that does not consume its ID.
+func (f *File) lackedFunds(attempt *client.Operation) bool {
+	return attempt != nil && attempt.Status == client.StatusRejected && attempt.Reason == "AM04" && attempt.DecisionPosition == nil &&
+		f.getKind() == protocol.KindTransfer && f.network.ProtocolVersion >= protocol.Version2
 }
 
 func hasAttempt(history []attempts) bool {
@@ -44,8 +63,14 @@ func lookUpRange(ctx context.Context, first, end int, lookUp func(ctx context.Co
 func (f *File) loadHistory(ctx context.Context, node Node) ([]attempts, error) {
 	history := make([]attempts, len(f.Payments))
 	err := f.loadStatedHistory(ctx, node, history)
-	if err == nil && f.ordinalCount > 0 && f.options.Reference != "" {
-		err = f.loadDerivedHistory(ctx, node, history)
+	if err == nil && f.options.Reference != "" && f.getKind() == protocol.KindTransfer {
+		loadOrdinals := f.loadDerivedHistory
+		if f.ordinalCount == 0 {
+			loadOrdinals = f.checkAddedIDs
+		}
+		if err = f.adoptUsedReference(ctx, node); err == nil {
+			err = loadOrdinals(ctx, node, history)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
@@ -65,37 +90,76 @@ func (f *File) loadStatedHistory(ctx context.Context, node Node, history []attem
 			}
 		}
 	}
-	pages := slices.Collect(slices.Chunk(ids, client.MaxIDListLength))
-	// A node of release 0.1.0 states no version, and cannot filter.
-	if f.network.ProtocolVersion > 0 {
-		err := lookUpRange(ctx, 0, len(pages), func(ctx context.Context, pageIndex int) (err error) {
-			pages[pageIndex], err = node.FilterKnownIDs(ctx, pages[pageIndex])
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("the search for earlier payments failed: %w", err)
-		}
+	ids, err := f.filterKnownIDs(ctx, node, ids)
+	if err != nil {
+		return err
 	}
 	var indexes []int
-	for _, id := range slices.Concat(pages...) {
+	for _, id := range ids {
 		indexes = append(indexes, indexesByID[id])
 	}
 	indexes = slices.Compact(indexes)
 	return lookUpRange(ctx, 0, len(indexes), func(ctx context.Context, offset int) (err error) {
 		earlier := &history[indexes[offset]]
 		earlier.last, err = f.findAttempt(ctx, node, &f.Payments[indexes[offset]], earlier.id)
+		earlier.isRetry = earlier.last != nil && earlier.last.RetryOf != nil
 		return err
 	})
 }
 
-// listLookupIDs returns id, and then the ID of its expiry marker if p has its own expiry.
+// filterKnownIDs returns those of ids that need a look-up.
+func (f *File) filterKnownIDs(ctx context.Context, node Node, ids []string) ([]string, error) {
+	// A node of release 0.1.0 states no version, and cannot filter. One of 0.2.0 also filters at an old checkpoint.
+	if f.network.ProtocolVersion == 0 || !f.network.Reference.IsCurrent {
+		return ids, nil
+	}
+	pages := slices.Collect(slices.Chunk(ids, client.MaxIDListLength))
+	err := lookUpRange(ctx, 0, len(pages), func(ctx context.Context, pageIndex int) error {
+		known, err := node.FilterKnownIDs(ctx, pages[pageIndex])
+		if client.IsAbsent(err) {
+			return nil // The look-ups state what the node lacks.
+		}
+		pages[pageIndex] = known
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the search for earlier payments failed: %w", err)
+	}
+	return slices.Concat(pages...), nil
+}
+
+// findUsedID returns the first of ids that has an operation, or "".
+func (f *File) findUsedID(ctx context.Context, node Node, ids []string) (string, error) {
+	ids, err := f.filterKnownIDs(ctx, node, ids)
+	if err != nil {
+		return "", err
+	}
+	for page := range slices.Chunk(ids, client.MaxIDListLength) {
+		isUsed := make([]bool, len(page))
+		err := lookUpRange(ctx, 0, len(page), func(ctx context.Context, index int) error {
+			operation, err := f.findOperation(ctx, node, page[index])
+			isUsed[index] = operation != nil
+			return err
+		})
+		if err != nil {
+			return "", err
+		} else if index := slices.Index(isUsed, true); index >= 0 {
+			return page[index], nil
+		}
+	}
+	return "", nil
+}
+
+// listLookupIDs returns id, and then the ID of its expiry marker if p has its own expiry or ends the first stage.
 func (p *Payment) listLookupIDs(id string) []string {
 	parsedID, err := uuid.Parse(id)
-	if err != nil || (p.deadline.path == "" && p.Transfer.ExpiresAt.IsZero()) {
+	if err != nil || (!p.hasOwnExpiry() && p.ordinal != firstStageLength) {
 		return []string{id}
 	}
 	return []string{id, protocol.OperationKey{ID: parsedID}.ToggleExpiryMarker().ID.String()}
 }
+
+func (p *Payment) hasOwnExpiry() bool { return p.deadline.path != "" || !p.Transfer.ExpiresAt.IsZero() }
 
 // loadDerivedHistory is loadHistory for the payments without an ID.
 func (f *File) loadDerivedHistory(ctx context.Context, node Node, history []attempts) error {
@@ -135,26 +199,63 @@ func (f *File) loadDerivedHistory(ctx context.Context, node Node, history []atte
 			lastOrdinal = MaxPaymentCount
 		}
 	}
-	return lookUpRange(ctx, len(indexes)+1, lastOrdinal+1, func(ctx context.Context, ordinal int) error { return f.checkUnusedOrdinal(ctx, node, ordinal) })
+	return f.checkUnusedOrdinals(ctx, node, lastOrdinal)
 }
 
+// checkAddedIDs is loadDerivedHistory for a file in which every payment has an ID. A new ID under a reference that
+// derived IDs have used may be that of a paid row, unless it is itself one of those, as a report states them.
+func (f *File) checkAddedIDs(ctx context.Context, node Node, history []attempts) error {
+	newIDs := map[string]bool{}
+	for _, earlier := range history {
+		if earlier.id != "" && earlier.last == nil {
+			newIDs[earlier.id] = true
+		}
+	}
+	if len(newIDs) == 0 {
+		return nil
+	}
+	for ordinal := range len(f.Payments) {
+		delete(newIDs, f.deriveID(ordinal+1, 0))
+	}
+	if len(newIDs) == 0 {
+		return nil
+	}
+	return f.checkUnusedOrdinals(ctx, node, firstStageLength)
+}
+
+// loadAttempts follows the derived IDs of payment. Release 0.2.0 also went on to the next one after a lack of funds, so
+// an ID with a retry can have a successor too.
 func (f *File) loadAttempts(ctx context.Context, node Node, payment *Payment, earlier *attempts) error {
 	for rejectionCount := 0; ; rejectionCount++ {
-		earlier.id = f.deriveID(payment.ordinal, rejectionCount)
-		operation, err := f.findAttempt(ctx, node, payment, earlier.id)
-		if operation == nil {
+		id := f.deriveID(payment.ordinal, rejectionCount)
+		operation, err := f.findAttempt(ctx, node, payment, id)
+		switch {
+		case operation == nil:
+			if f.lackedFunds(earlier.last) {
+				earlier.nextID = id
+			} else if earlier.last == nil || earlier.last.Status == client.StatusRejected {
+				earlier.id = id
+			}
 			return err
+		case earlier.last == nil || isUnpaid(earlier.last):
+			earlier.last, earlier.id, earlier.isRetry = operation, id, rejectionCount > 0 || operation.RetryOf != nil
+		case !isUnpaid(operation):
+			earlier.duplicateID = id
 		}
-		earlier.last = operation
-		if operation.Status != client.StatusRejected {
+		if operation.Status != client.StatusRejected && operation.RetryOf == nil {
 			return nil
 		}
 	}
 }
 
-func (f *File) checkUnusedOrdinal(ctx context.Context, node Node, ordinal int) error {
-	operation, err := f.findOperation(ctx, node, f.deriveID(ordinal, 0))
-	if operation == nil {
+// checkUnusedOrdinals fails if a run has sent a payment after this file's last, up to lastOrdinal.
+func (f *File) checkUnusedOrdinals(ctx context.Context, node Node, lastOrdinal int) error {
+	var ids []string
+	for ordinal := f.ordinalCount + 1; ordinal <= lastOrdinal; ordinal++ {
+		ids = append(ids, (&Payment{ordinal: ordinal}).listLookupIDs(f.deriveID(ordinal, 0))...)
+	}
+	id, err := f.findUsedID(ctx, node, ids)
+	if id == "" {
 		return err
 	}
 	return f.newLongerFileError()
@@ -192,8 +293,10 @@ func (f *File) checkContentID(ctx context.Context, node Node, index int) error {
 func (f *File) findAttempt(ctx context.Context, node Node, payment *Payment, id string) (*client.Operation, error) {
 	operation, err := f.findOperation(ctx, node, id)
 	transfer, ids := &payment.Transfer, payment.listLookupIDs(id)
-	if operation != nil || err != nil || len(ids) == 1 {
-		return operation, err
+	if operation != nil {
+		return operation, restoreMemo(ctx, node, payment, operation)
+	} else if err != nil || len(ids) == 1 {
+		return nil, err
 	}
 	marker, err := f.findOperation(ctx, node, ids[1])
 	if marker == nil {
@@ -214,10 +317,21 @@ func (f *File) findOperation(ctx context.Context, node Node, id string) (*client
 	if !client.IsAbsent(err) {
 		return nil, fmt.Errorf("the search for earlier payments failed: %w", err)
 	}
+	problem, _ := errors.AsType[*client.Problem](err)
+	if problem.Checkpoint != nil && !problem.Checkpoint.IsCurrent && !f.isMemberRemoved() {
+		return nil, ErrNotCurrent
+	}
 	// Beyond the duplicate window, only this lookup keeps a payment from being made twice.
-	if problem, _ := errors.AsType[*client.Problem](err); problem.AvailableFrom != nil && f.options.NotSentBefore.Before(problem.AvailableFrom.Time) {
+	if problem.AvailableFrom != nil && f.options.NotSentBefore.Before(problem.AvailableFrom.Time) {
 		return nil, fmt.Errorf("the node knows the member's IDs only from %[1]s on. If none of these payments was sent before then, add --not-sent-before %[1]s",
 			problem.AvailableFrom.Time.Format(time.RFC3339Nano))
 	}
 	return nil, nil
+}
+
+// isMemberRemoved reports whether the ledger of the node's member has ended, so that no later checkpoint has an entry of it.
+func (f *File) isMemberRemoved() bool {
+	return slices.ContainsFunc(f.network.Members, func(member client.Member) bool {
+		return member.Name == f.network.Member && member.State == string(protocol.MemberRemoved)
+	})
 }

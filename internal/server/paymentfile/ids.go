@@ -47,7 +47,11 @@ func hashID(index int, fields ...string) string {
 // of which consumed an ID. It does not depend on the content, so it reveals none, and a changed
 // payment meets its earlier attempt.
 func (f *File) deriveID(ordinal, rejectionCount int) string {
-	return hashID(rejectionCount, idDomain, f.network.GenesisHash, f.network.Member, f.options.Reference, strconv.Itoa(ordinal))
+	return f.deriveIDUnder(f.options.Reference, ordinal, rejectionCount)
+}
+
+func (f *File) deriveIDUnder(reference string, ordinal, rejectionCount int) string {
+	return hashID(rejectionCount, idDomain, f.network.GenesisHash, f.network.Member, reference, strconv.Itoa(ordinal))
 }
 
 // deriveContentID returns the first ID that release 0.1.0 gave to the payment with the given index.

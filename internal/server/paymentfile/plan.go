@@ -3,6 +3,7 @@ package paymentfile
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,6 +27,12 @@ type Plan struct {
 	// requests is parallel to Results.
 	requests []client.TransferRequest
 	invalid  InvalidFileError
+	// history is parallel to Results.
+	history []attempts
+	// startTime is the ledger time of the file's earliest known attempt, or zero if it has none.
+	startTime time.Time
+	// segmentsByLabelIndex has, by the index of each request that gets a label, the indexes that the label covers.
+	segmentsByLabelIndex map[int][]int
 	// debitAccounts holds the accounts that the open transfers debit, by name.
 	debitAccounts map[string]*accountUse
 }
@@ -57,7 +64,10 @@ func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Pla
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{file: file, node: node, Results: make([]Result, len(file.Payments)), requests: make([]client.TransferRequest, len(file.Payments))}
+	plan := &Plan{
+		file: file, node: node, history: history, startTime: findStartTime(history, network.Reference.Time),
+		Results: make([]Result, len(file.Payments)), requests: make([]client.TransferRequest, len(file.Payments)),
+	}
 	for index := range file.Payments {
 		plan.requests[index], plan.Results[index] = file.Payments[index].Transfer, file.newResult(index)
 		if plan.Results[index].Status != StatusSkipped {
@@ -65,6 +75,7 @@ func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Pla
 		}
 	}
 	plan.checkCreditors()
+	plan.planStages()
 	if err := plan.checkAccounts(ctx); err != nil {
 		return nil, err
 	}
@@ -78,19 +89,40 @@ func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Pla
 	return plan, nil
 }
 
+// findStartTime returns Plan.startTime. An attempt without a position precedes both its expiry and now.
+func findStartTime(history []attempts, now time.Time) time.Time {
+	if !hasAttempt(history) {
+		return time.Time{}
+	}
+	for _, earlier := range history {
+		if earlier.last != nil {
+			if sentAt := cmp.Or(earlier.last.Time, earlier.last.ExpiresAt, now); sentAt.Before(now) {
+				now = sentAt
+			}
+		}
+	}
+	return now
+}
+
 // isWhollyUnpaid reports whether every payment is an original of the member's own and is known to have no attempt.
 func (f *File) isWhollyUnpaid(ctx context.Context, node Node) bool {
+	if f.ordinalCount > 0 && f.options.Reference == "" {
+		return false // The IDs cannot be derived.
+	}
 	history, err := f.loadHistory(ctx, node)
 	return err == nil && !hasAttempt(history) && !slices.ContainsFunc(f.Payments, func(payment Payment) bool { return payment.SkipDetail != "" || payment.isCopy })
 }
 
 func (p *Plan) planPayment(index int, earlier attempts) {
 	last, request := earlier.last, &p.requests[index]
-	// Any other rejection consumes a stated ID.
-	lackedFunds := last != nil && last.ID == earlier.id && last.Status == client.StatusRejected && last.Reason == "AM04" &&
-		last.DecisionPosition == nil && p.file.getKind() == protocol.KindTransfer && p.file.network.ProtocolVersion >= protocol.Version2
-	canRetry := last != nil && (last.Status == client.StatusExpired || last.ID != earlier.id || lackedFunds)
-	if last == nil || (canRetry && p.file.options.RetriesRejected) {
+	lackedFunds := p.file.lackedFunds(last) && last.ID == earlier.id
+	canRetry := isUnpaid(last) && (last.Status == client.StatusExpired || last.ID != earlier.id || lackedFunds)
+	field := ""
+	if last != nil {
+		field = p.file.findChangedField(request, last)
+	}
+	isRetryRepeated := p.file.options.RetriesOncePerMessage && earlier.isRetry && field == "" && last.Memo == request.Memo
+	if last == nil || (canRetry && p.file.options.RetriesRejected && !isRetryRepeated) {
 		if lackedFunds {
 			request.RetryOf = last.Position
 		} else if last != nil {
@@ -99,14 +131,31 @@ func (p *Plan) planPayment(index int, earlier attempts) {
 		p.prepareRequest(index, earlier.id)
 		return
 	}
-	if field := p.file.findChangedField(request, last); field != "" {
+	if field != "" {
 		p.addDefect(index, p.describeConflict(index, last, field, canRetry))
 		return
 	}
-	// The request repeats the attempt exactly, so the node only reports its state.
+	// The request repeats the attempt exactly, so the node only reports its state. A node that does not know the attempt keeps its own expiry.
 	request.ID, request.Memo, request.Label, request.RetryOf, request.ExpiresAt = last.ID, last.Memo, last.Label, last.RetryOf, time.Time{}
-	p.Results[index].IsRepeat = true
-	p.Results[index].setOperation(last)
+	if p.file.Payments[index].hasOwnExpiry() {
+		request.ExpiresAt = last.ExpiresAt
+	}
+	result := &p.Results[index]
+	result.IsRepeat = true
+	result.setOperation(last)
+	if canRetry && p.file.options.RetriesRejected {
+		result.appendDetail("this message has retried it, so a further retry needs a new MsgId")
+	}
+}
+
+// CheckDuplicates fails if earlier runs and a retry_of have paid a payment under two IDs.
+func (p *Plan) CheckDuplicates() (err error) {
+	for index, earlier := range p.history {
+		if earlier.duplicateID != "" {
+			err = errors.Join(err, fmt.Errorf("%s was paid twice, as %s and as %s; recall one of them", p.file.formatLabel(p.Results[index].Number), earlier.last.ID, earlier.duplicateID))
+		}
+	}
+	return err
 }
 
 // findChangedField returns the name of the first field in which transfer differs from attempt, or "".
@@ -139,6 +188,9 @@ func (f *File) isSameMemo(memo, earlierMemo string) bool {
 }
 
 func (p *Plan) describeConflict(index int, attempt *client.Operation, field string, canRetry bool) error {
+	if p.file.options.OmitsEarlierContent {
+		return iso20022.NewError("AM05", "it was sent with another %s as %s", field, attempt.ID)
+	}
 	advice := changedFileAdvice
 	switch {
 	case canRetry:
@@ -158,23 +210,50 @@ func (p *Plan) addDefect(index int, err error) {
 	p.invalid.addDefect(p.file.formatLabel(p.Results[index].Number), err)
 }
 
+// refusePayment handles a payment that can no longer be sent. That is a defect of a new file, but it must not keep a
+// started one from its report and its other payments. A payment without an attempt then gets status.
+func (p *Plan) refusePayment(index int, status client.Status, cause error) {
+	defect, _ := errors.AsType[*iso20022.Error](cause)
+	switch result := &p.Results[index]; {
+	case p.startTime.IsZero():
+		p.addDefect(index, cause)
+	case p.history[index].last != nil:
+		result.IsRepeat = true
+		result.setOperation(p.history[index].last)
+		result.appendDetail("it was not sent again: " + defect.Detail)
+	default:
+		result.Status, result.Reason, result.ReasonDetail = status, defect.Reason, defect.Detail
+	}
+}
+
 // prepareRequest applies the checks that depend on the time. They do not apply to a payment that was
 // sent, so that a later run can report it.
 func (p *Plan) prepareRequest(index int, id string) {
 	request, network, deadline := &p.requests[index], p.file.network, p.file.Payments[index].deadline
 	request.ID, p.Results[index].ID = id, id
+	if !p.startTime.IsZero() && !p.file.options.RetriesRejected {
+		deadline = deadline.moveToDay(p.startTime)
+	}
 	now := network.Reference.Time
 	expiresAt := cmp.Or(request.ExpiresAt, now.Add(time.Duration(network.DefaultLifetimeMs)*time.Millisecond))
-	switch latest := now.Add(time.Duration(network.MaxLifetimeMs) * time.Millisecond); {
+	latest := now.Add(time.Duration(network.MaxLifetimeMs) * time.Millisecond)
+	newRangeError := func() error {
+		return iso20022.NewError("DT01", "expires_at %s is outside the range from the ledger time %s to %s",
+			expiresAt.Format(time.RFC3339), now.Format(time.RFC3339), latest.Format(time.RFC3339))
+	}
+	switch {
 	case deadline.path != "" && deadline.instant.Before(now):
-		p.addDefect(index, iso20022.NewError("TM01", "%s, which is %s, has passed", deadline.path, deadline.instant.Format(time.RFC3339)))
-	case expiresAt.Before(now) || expiresAt.After(latest):
-		p.addDefect(index, iso20022.NewError("DT01", "expires_at %s is outside the range from the ledger time %s to %s",
-			expiresAt.Format(time.RFC3339), now.Format(time.RFC3339), latest.Format(time.RFC3339)))
+		// No run has given it a later expiry, so it can never be applied.
+		p.refusePayment(index, client.StatusExpired, iso20022.NewError("TM01", "%s, which is %s, has passed", deadline.path, deadline.instant.Format(time.RFC3339)))
+	case expiresAt.Before(now):
+		p.refusePayment(index, StatusRefused, newRangeError())
+	case expiresAt.After(latest):
+		p.addDefect(index, newRangeError())
 	case deadline.path != "" && deadline.instant.Before(expiresAt):
 		request.ExpiresAt = deadline.instant
-	case p.file.options.RetriesRejected:
-		// Only an explicit expiry makes the node start a new attempt under an expired ID.
+	case deadline.path != "" || p.file.options.RetriesRejected:
+		// The node's default starts when it accepts the request, so it can exceed any deadline. And only an explicit
+		// expiry makes the node start a new attempt under an expired ID.
 		request.ExpiresAt = expiresAt
 	}
 }

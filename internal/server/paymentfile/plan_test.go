@@ -28,9 +28,9 @@ func planFirstPayment(file *File, earlier attempts) *Plan {
 // A creditor can refuse with any reason code.
 func TestRefusalWithAM04IsNoLackOfFunds(t *testing.T) {
 	rejection := &client.Operation{ID: "id", Status: client.StatusRejected, Reason: "AM04", Position: new(uint64(3))}
-	require.Equal(t, rejection.Position, planFirstPayment(parseText(t, csvHeader+plainRow), attempts{rejection, rejection.ID}).requests[0].RetryOf)
+	require.Equal(t, rejection.Position, planFirstPayment(parseText(t, csvHeader+plainRow), attempts{last: rejection, id: rejection.ID}).requests[0].RetryOf)
 	rejection.DecisionPosition = new(uint64(4))
-	require.Nil(t, planFirstPayment(parseText(t, csvHeader+plainRow), attempts{rejection, rejection.ID}).requests[0].RetryOf)
+	require.Nil(t, planFirstPayment(parseText(t, csvHeader+plainRow), attempts{last: rejection, id: rejection.ID}).requests[0].RetryOf)
 }
 
 func TestExpiryBeyondTheMaximumLifetimeIsADefect(t *testing.T) {
@@ -43,7 +43,7 @@ func TestExpiryBeyondTheMaximumLifetimeIsADefect(t *testing.T) {
 
 func TestConflictOfAStatedIDWarnsAgainstANewID(t *testing.T) {
 	paid := &client.Operation{ID: "8a562c67-ca16-48ba-b074-65581be6f011", Status: client.StatusFinal}
-	plan := planFirstPayment(parseText(t, "id,"+csvHeader+paid.ID+","+plainRow), attempts{paid, paid.ID})
+	plan := planFirstPayment(parseText(t, "id,"+csvHeader+paid.ID+","+plainRow), attempts{last: paid, id: paid.ID})
 	require.ErrorContains(t, &plan.invalid, "only an additional payment needs a new ID")
 }
 

@@ -62,7 +62,13 @@ func (f *File) newResult(index int) Result {
 	return result
 }
 
-func (r *Result) isOpen() bool { return r.Status != StatusSkipped && !r.Status.IsTerminal() }
+func (r *Result) isOpen() bool {
+	return r.Status != StatusSkipped && r.Status != StatusRefused && !r.Status.IsTerminal()
+}
+
+func (r *Result) appendDetail(detail string) {
+	r.ReasonDetail = strings.TrimPrefix(r.ReasonDetail+"; "+detail, "; ")
+}
 
 func (r *Result) setOperation(operation *client.Operation) {
 	r.ID, r.Status, r.Position, r.Time = operation.ID, operation.Status, operation.Position, cmp.Or(operation.DecisionTime, operation.Time)
@@ -70,7 +76,7 @@ func (r *Result) setOperation(operation *client.Operation) {
 }
 
 // setResponse keeps a known state unless the response has a newer one. A refusal says nothing about an
-// earlier attempt, except that a conflict proves that this content has none.
+// earlier attempt, except that a conflict which resolveConflicts has kept proves that this payment has none.
 func (r *Result) setResponse(response client.Result) {
 	isStateKnown := r.Status != StatusUnsent && r.Status != StatusUnknown
 	switch problem := response.Error; {

@@ -37,17 +37,19 @@ func (p *Plan) splitIntoChunks() (chunks []*chunk, _ error) {
 	var current *chunk
 	var stageEnd *Result
 	for index := range p.Results {
-		if p.Results[index].isOpen() {
-			encoded, err := json.Marshal(&p.requests[index])
-			if err != nil {
-				return nil, err
-			}
-			if current == nil || len(current.indexes) == maxChunkLength || current.sizeBytes+len(encoded) > maxChunkSizeBytes {
-				current = &chunk{stageEnd: stageEnd}
-				chunks = append(chunks, current)
-			}
-			current.indexes, current.sizeBytes = append(current.indexes, index), current.sizeBytes+len(encoded)
+		// A stage end that an earlier run sent is then on the ledger, if only in its expiry marker.
+		if !p.Results[index].isOpen() {
+			continue
 		}
+		encoded, err := json.Marshal(&p.requests[index])
+		if err != nil {
+			return nil, err
+		}
+		if current == nil || len(current.indexes) == maxChunkLength || current.sizeBytes+len(encoded) > maxChunkSizeBytes {
+			current = &chunk{stageEnd: stageEnd}
+			chunks = append(chunks, current)
+		}
+		current.indexes, current.sizeBytes = append(current.indexes, index), current.sizeBytes+len(encoded)
 		if p.file.Payments[index].isStageEnd {
 			current, stageEnd = nil, &p.Results[index]
 		}
@@ -59,7 +61,7 @@ func (p *Plan) splitIntoChunks() (chunks []*chunk, _ error) {
 // for one. It always waits for a request on whose outcome the next depends. It calls addProgress,
 // possibly concurrently, with each count of payments that it finishes. Results is valid after an error too.
 func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count int)) error {
-	if err := p.completeLabel(ctx); err != nil {
+	if err := p.completeLabels(ctx); err != nil {
 		return err
 	}
 	chunks, err := p.splitIntoChunks()
@@ -145,6 +147,7 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 	}
 	options.OmitMemos = true
 	responses, err := p.submitRequests(ctx, indexes, options)
+	err = cmp.Or(err, p.resubmitUnderNextID(ctx, indexes, responses, options), p.resolveConflicts(ctx, indexes, responses, options))
 	for responseIndex, response := range responses {
 		p.Results[indexes[responseIndex]].setResponse(response)
 		if err == nil && response.Error != nil && (response.Error.IsRetryable || response.Error.Code == client.CodeIDConflict) {

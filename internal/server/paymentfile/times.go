@@ -2,6 +2,7 @@ package paymentfile
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
@@ -13,6 +14,21 @@ const dateTimeLayout = "2006-01-02T15:04:05"
 type timeLimit struct {
 	path    string
 	instant time.Time
+	// isUndated is set for a time of day without a settlement date.
+	isUndated bool
+}
+
+// moveToDay returns an undated l on the day of instant, so that a rerun does not postpone it. It returns any other l unchanged.
+func (l timeLimit) moveToDay(instant time.Time) timeLimit {
+	if l.isUndated {
+		l.instant = setDate(l.instant, instant.In(l.instant.Location()))
+	}
+	return l
+}
+
+func setDate(clock, date time.Time) time.Time {
+	year, month, day := date.Date()
+	return time.Date(year, month, day, clock.Hour(), clock.Minute(), clock.Second(), 0, clock.Location())
 }
 
 // timeReader reads the times of one payment and keeps the first error.
@@ -20,21 +36,39 @@ type timeReader struct {
 	root            *iso20022.Element
 	transactionName string
 	now             time.Time
-	err             error
+	// location is that of a value without a UTC offset, or nil if it is unknown.
+	location *time.Location
+	err      error
 }
 
-// readTime takes a value without a UTC offset as local time.
+// findLocation returns the UTC offset of the message's CreDtTm, or else Options.Location. Z does not count, since
+// systems in every time zone write it.
+func (p *parser) findLocation(source *iso20022.Payment) *time.Location {
+	text := source.GroupHeader.GetValue("CreDtTm")
+	if createdAt, err := time.Parse(time.RFC3339, text); err == nil && !strings.HasSuffix(text, "Z") {
+		_, offsetSeconds := createdAt.Zone()
+		return time.FixedZone("", offsetSeconds)
+	}
+	return p.options.Location
+}
+
+// readTime takes a date without a UTC offset as UTC if r.location is unknown, and refuses such a time.
 func (r *timeReader) readTime(path, layout string) timeLimit {
 	if r.root.FindChild(path) == nil {
 		return timeLimit{}
 	}
 	text := r.root.GetValue(path)
-	for _, zoneLayout := range []string{"Z07:00", ""} {
-		if instant, err := time.ParseInLocation(layout+zoneLayout, text, time.Local); err == nil {
-			return timeLimit{path, instant}
-		}
+	if instant, err := time.ParseInLocation(layout+"Z07:00", text, time.UTC); err == nil {
+		return timeLimit{path: path, instant: instant}
 	}
-	r.err = cmp.Or[error](r.err, iso20022.NewError("DT01", "%s %.40q is not a date or time such as %s+01:00", path, text, layout))
+	switch instant, err := time.ParseInLocation(layout, text, cmp.Or(r.location, time.UTC)); {
+	case err != nil:
+		r.err = cmp.Or[error](r.err, iso20022.NewError("DT01", "%s %.40q is not a date or time such as %s+01:00", path, text, layout))
+	case r.location == nil && layout != time.DateOnly:
+		r.err = cmp.Or[error](r.err, iso20022.NewError("DT01", "%s %.40q is in an unknown time zone; add a UTC offset such as +01:00 to it or to CreDtTm", path, text))
+	default:
+		return timeLimit{path: path, instant: instant}
+	}
 	return timeLimit{}
 }
 
@@ -42,16 +76,14 @@ func (r *timeReader) readTime(path, layout string) timeLimit {
 func (r *timeReader) readTimeOfDay(name string, settlementDate timeLimit) timeLimit {
 	limit := r.readTime(r.transactionName+"/SttlmTmReq/"+name, time.TimeOnly)
 	if limit.path != "" {
-		clock := limit.instant
-		year, month, day := cmp.Or(settlementDate.instant, r.now.In(clock.Location())).Date()
-		limit.instant = time.Date(year, month, day, clock.Hour(), clock.Minute(), clock.Second(), 0, clock.Location())
+		limit.instant, limit.isUndated = setDate(limit.instant, cmp.Or(settlementDate.instant, r.now.In(limit.instant.Location()))), settlementDate.path == ""
 	}
 	return limit
 }
 
 // checkTimes refuses a payment that must not settle yet, and returns its earliest deadline.
 func (p *parser) checkTimes(source *iso20022.Payment) (deadline timeLimit, _ error) {
-	reader := &timeReader{root: joinSections(source), transactionName: source.Transaction.Name, now: p.network.Reference.Time}
+	reader := &timeReader{root: joinSections(source), transactionName: source.Transaction.Name, now: p.network.Reference.Time, location: p.findLocation(source)}
 	groupDate, ownDate := reader.readTime("GrpHdr/IntrBkSttlmDt", time.DateOnly), reader.readTime(reader.transactionName+"/IntrBkSttlmDt", time.DateOnly)
 	date := cmp.Or(ownDate, groupDate)
 	for _, start := range []timeLimit{date, reader.readTime("AppHdr/BizPrcgDt", dateTimeLayout), reader.readTimeOfDay("FrTm", date)} {

@@ -1,6 +1,7 @@
 package clientcommands
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
 
+// nodePollInterval separates the checks of whether a node has caught up.
+const nodePollInterval = 250 * time.Millisecond
+
 // fileFlags are the flags of transfer --file.
 type fileFlags struct {
 	path, reportPath, decimalSeparator, notSentBefore, controlSum string
@@ -28,7 +32,7 @@ type fileFlags struct {
 }
 
 func addFileFlags(command *cobra.Command) *fileFlags {
-	file, flags := &fileFlags{}, command.Flags()
+	file, flags := &fileFlags{options: paymentfile.Options{Location: time.Local}}, command.Flags()
 	flags.StringVar(&file.path, "file", "", "send the transfers of a CSV or pacs.008 `FILE`, the returns of a pacs.004 or the recalls of a camt.056; --from is then the default debit account")
 	flags.StringVar(&file.reportPath, "report", "", "with --file, write the results to `FILE`: CSV for CSV, pacs.002 for XML")
 	flags.StringVar(&file.options.Reference, "reference", "", "with --file, the `NAME` of this file in every run of it, such as payroll-2030-01; required unless every payment has an ID")
@@ -103,37 +107,73 @@ func (e *environment) sendFile(command *cobra.Command, apiClient *client.Client,
 	if err := flags.completeOptions(submission); err != nil {
 		return err
 	}
-	plan, err := flags.planFile(command, apiClient)
+	data, err := paymentfile.ReadFile(flags.path)
+	if err != nil {
+		return fmt.Errorf("--file: %w", err)
+	}
+	plan, waitDuration, err := flags.planFile(command, apiClient, data, submission.timeout)
 	if invalid, isInvalid := errors.AsType[*paymentfile.InvalidFileError](err); isInvalid && invalid.Message != nil {
 		return errors.Join(err, flags.writeReport(invalid.WriteReport))
 	} else if err != nil {
 		return err
 	}
-	if flags.isDryRun {
-		return e.printFileResults(command, plan.Results)
+	if err := flags.checkFileIsUnchanged(data); err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(command.Context(), submission.timeout)
+	if flags.isDryRun {
+		return errors.Join(e.printFileResults(command, plan.Results), plan.CheckDuplicates())
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), submission.timeout-waitDuration)
 	defer cancel()
 	bar := newProgressBar(command, "Sending", int64(len(plan.Results)))
 	sendErr := plan.Send(ctx, !submission.skipWait, bar.addCount)
 	bar.clearLine()
 	// The report comes first, since a closed pipe on standard output ends the process.
-	return errors.Join(flags.writeReport(plan.WriteReport), e.printFileResults(command, plan.Results), checkFileOutcome(plan.Results, submission.skipWait, sendErr))
+	return errors.Join(flags.writeReport(plan.WriteReport), e.printFileResults(command, plan.Results), checkFileOutcome(plan.Results, submission.skipWait, sendErr),
+		plan.CheckDuplicates(), flags.checkFileIsUnchanged(data))
 }
 
-// planFile does everything that precedes sending.
-func (f *fileFlags) planFile(command *cobra.Command, apiClient *client.Client) (*paymentfile.Plan, error) {
-	data, err := paymentfile.ReadFile(f.path)
-	if err != nil {
-		return nil, fmt.Errorf("--file: %w", err)
+// checkFileIsUnchanged fails if a regular file no longer holds data, as when its export was still running.
+func (f *fileFlags) checkFileIsUnchanged(data []byte) error {
+	// A pipe has ended, and a file that was moved away is complete.
+	if info, _ := os.Stat(f.path); info == nil || !info.Mode().IsRegular() {
+		return nil
 	}
+	current, err := paymentfile.ReadFile(f.path)
+	if err == nil && !bytes.Equal(current, data) {
+		return fmt.Errorf("%s changed after it was read, so this run may lack some of its payments; repeat the command once the file is complete", f.path)
+	}
+	return err
+}
+
+// planFile does everything that precedes sending. It waits at most timeout for a node that is not current.
+func (f *fileFlags) planFile(command *cobra.Command, apiClient *client.Client, data []byte, timeout time.Duration) (_ *paymentfile.Plan, waitDuration time.Duration, _ error) {
 	bar := newProgressBar(command, "Checking for earlier payments", unknownTotal)
-	plan, err := paymentfile.NewPlan(command.Context(), apiClient, data, f.options)
-	bar.clearLine()
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", f.path, err)
+	defer bar.clearLine()
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	for startTime := time.Now(); ; waitDuration = time.Since(startTime) {
+		plan, err := paymentfile.NewPlan(command.Context(), apiClient, data, f.options)
+		if err == nil {
+			return plan, waitDuration, nil
+		} else if !errors.Is(err, paymentfile.ErrNotCurrent) || !waitUntilCurrent(ctx, apiClient) {
+			return nil, waitDuration, fmt.Errorf("%s: %w", f.path, err)
+		}
 	}
-	return plan, nil
+}
+
+// waitUntilCurrent reports whether the node has a current checkpoint before ctx ends.
+func waitUntilCurrent(ctx context.Context, apiClient *client.Client) bool {
+	for {
+		select {
+		case <-time.After(nodePollInterval):
+		case <-ctx.Done():
+			return false
+		}
+		if network, err := apiClient.GetNetwork(ctx); err == nil && network.Reference.IsCurrent {
+			return true
+		}
+	}
 }
 
 func (e *environment) printFileResults(command *cobra.Command, results []paymentfile.Result) error {

@@ -1,0 +1,86 @@
+package api_test
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+var uetrPattern = regexp.MustCompile(`<UETR>[^<]*</UETR>`)
+
+// postMessage returns the status and the body of the response to message.
+func postMessage(node *apitest.Node, query, message string, headers ...string) (int, string) {
+	response := sendRequest(node, "POST", "/v1/iso20022?"+query, message, headers...)
+	return response.status, string(response.body)
+}
+
+func TestGroupIsRejectedOnlyIfEveryIDIsKnownToBeUnused(t *testing.T) {
+	r := newMessageLedger(t)
+	node, damaged := r.Nodes[0], strings.Replace(formatTransferMessage(1), "<NbOfTxs>1", "<NbOfTxs>2", 1)
+	status, _ := postMessage(node, "", uetrPattern.ReplaceAllString(damaged, ""))
+	require.Equal(t, http.StatusUnprocessableEntity, status, "without a reference")
+	node.SetState(client.NodeStalled)
+	status, _ = postMessage(node, "", damaged)
+	require.Equal(t, http.StatusUnprocessableEntity, status, "at a stalled node")
+	node.SetState(client.NodeReady)
+	r.expectReport(r.debtor, damaged, "RJCT: AM18")
+}
+
+func TestStalledNodeReportsNoRejectionThatARetryMayHaveFollowed(t *testing.T) {
+	r := newMessageLedger(t)
+	r.setPolicy(client.IncomingClosed)
+	message := uetrPattern.ReplaceAllString(formatTransferMessage(1), "")
+	_, report := postMessage(r.Nodes[0], "reference=17&wait=final", message)
+	require.Contains(t, report, "<TxSts>RJCT")
+	r.Nodes[0].SetState(client.NodeStalled)
+	status, _ := postMessage(r.Nodes[0], "reference=17", message)
+	require.Equal(t, http.StatusServiceUnavailable, status)
+}
+
+func TestRepeatOfARetryMakesNoFurtherAttempt(t *testing.T) {
+	for name, message := range map[string]string{
+		"closed account": uetrPattern.ReplaceAllString(formatTransferMessage(1), ""), "lack of funds": strings.Replace(formatTransferMessage(1), "10.00", "2000000", 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newMessageLedger(t)
+			if name == "closed account" {
+				r.setPolicy(client.IncomingClosed)
+			}
+			startSize := must(r.debtor.GetStatus(t.Context())).Checkpoint.LedgerSize
+			for _, request := range []struct {
+				query, messageID string
+				attemptCount     uint64
+			}{{"", "M1", 1}, {"&retry_rejected=true", "M1", 2}, {"&retry_rejected=true", "M1", 2}, {"&retry_rejected=true", "M2", 3}, {"&retry_rejected=true", "M2", 3}} {
+				_, report := postMessage(r.Nodes[0], "reference=17&wait=final"+request.query, strings.Replace(message, "M1", request.messageID, 1))
+				require.Contains(t, report, "<TxSts>RJCT")
+				require.Equal(t, request.attemptCount, must(r.debtor.GetStatus(t.Context())).Checkpoint.LedgerSize-startSize, "%+v", request)
+			}
+		})
+	}
+}
+
+func TestPassedDeadlineRejectsOnlyItsUnsentTransaction(t *testing.T) {
+	r := newMessageLedger(t)
+	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
+	late := strings.Replace(apitest.FormatCreditTransfer(2), "<ChrgBr>", "<IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt><SttlmTmReq><RjctTm>10:00:00Z</RjctTm></SttlmTmReq><ChrgBr>", 1)
+	r.expectReport(r.debtor, apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1), late, apitest.FormatCreditTransfer(3)), ": ACSC/ RJCT/TM01 ACSC/")
+}
+
+func TestNodeDoesNotGuessTheTimeZoneOfADeadline(t *testing.T) {
+	r := newMessageLedger(t)
+	formatMessage := func(offset string, deadline time.Time) string {
+		return strings.Replace(formatTransferMessage(1), "08:00:00Z</CreDtTm>", "08:00:00"+offset+"</CreDtTm><XpryDtTm>"+deadline.Format("2006-01-02T15:04:05")+"</XpryDtTm>", 1)
+	}
+	east, west := time.Now().In(time.FixedZone("", 14*3600)), time.Now().In(time.FixedZone("", -12*3600))
+	r.expectReport(r.debtor, formatMessage("+14:00", east.Add(-time.Minute)), "has passed (TM01)")
+	r.expectReport(r.debtor, formatMessage("Z", east.Add(-time.Minute)), "unknown time zone")
+	r.expectReport(r.debtor, formatMessage("", east.Add(-time.Minute)), "unknown time zone")
+	r.expectReport(r.debtor, formatMessage("-12:00", west.Add(10*time.Minute)), "ACSC: ACSC/")
+}

@@ -1,0 +1,283 @@
+package clientcommands_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
+)
+
+// runFile returns the results of a file command, whatever its exit status.
+func runFile(t *testing.T, line string) []paymentfile.Result {
+	t.Helper()
+	output, err := runCommand(t, line+" --json")
+	var document struct{ Results []paymentfile.Result }
+	require.NoError(t, json.Unmarshal([]byte(output), &document), "the command failed with %v", err)
+	return document.Results
+}
+
+func formatStatuses(results []paymentfile.Result) string {
+	var statuses []string
+	for index := range results {
+		statuses = append(statuses, strings.TrimSuffix(string(results[index].Status)+"/"+results[index].Reason, "/"))
+	}
+	return strings.Join(statuses, " ")
+}
+
+// formatRows returns a file with one payment to member-001 per amount.
+func formatRows(amounts ...string) string {
+	return payrollHeader + "usd,member-001,usd," + strings.Join(amounts, ",USD,\nusd,member-001,usd,") + ",USD,\n"
+}
+
+func readBody(request *http.Request) string {
+	body, _ := io.ReadAll(request.Body) // The node refuses a truncated body.
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	return string(body)
+}
+
+// hideOperations makes node seem to lack the operations with ids, at a current checkpoint, until the first submission.
+func hideOperations(t *testing.T, node *apitest.Node, ids ...string) {
+	var hasCaughtUp atomic.Bool
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			hasCaughtUp.Store(true)
+		}
+		for _, id := range ids {
+			if !hasCaughtUp.Load() {
+				request.URL.Path = strings.Replace(request.URL.Path, id, uuid.NewString(), 1)
+			}
+		}
+		node.Handler.ServeHTTP(writer, request)
+	})
+}
+
+func setIncomingPolicy(t *testing.T, ledger *apitest.Ledger, policy string) {
+	t.Helper()
+	creditor := ledger.Nodes[1]
+	expectOutput(t, "account policy usd --incoming "+policy+" --api-url "+creditor.URL+" --token-file "+writeFile(t, "token", []byte(creditor.Token)), "final")
+	ledger.AdvanceTime(0) // It returns once the commit in progress has reached every node.
+}
+
+func TestPaidFileWithAddedIDsSendsNothing(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	results := runFile(t, newFileCommand(t, formatRows("1", "2")))
+	formatCommand := func(firstID, secondID string) string {
+		return newFileCommand(t, "id,"+payrollHeader+firstID+",usd,member-001,usd,1,USD,\n"+secondID+",usd,member-001,usd,2,USD,\n")
+	}
+	expectError(t, formatCommand(uuid.NewString(), uuid.NewString()), "belongs to a file with more")
+	expectError(t, formatCommand(results[0].ID, uuid.NewString()), "belongs to a file with more")
+	expectOutput(t, formatCommand(results[0].ID, results[1].ID), "2.00 USD (already sent)")
+	expectOutput(t, "account usd", "Balance: 999997.00 USD")
+}
+
+func TestCaseOfAReferenceMattersInNoLanguage(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	for index, references := range [][]string{
+		{"Kasım-maaş", "KASIM-MAAŞ"}, {"ARALIK-İKRAMİYESİ", "aralık-ikramiyesi"}, {"Işık-ırmak", "ışık-Irmak", "IŞIK-IRMAK"}, {"μισθος-11", "ΜΙΣΘΟΣ-11"}, {"ΜΑΡΤΙΟΣ", "μαρτιος"},
+		{"Straßburg", "STRASSBURG", "STRAẞBURG"}, {"MASSSTAB", "Maßstab"}, {"İzmir", "i\u0307zmir"},
+	} {
+		path := writeFile(t, "payments", []byte(formatRows(fmt.Sprint(index+1))))
+		for runIndex, reference := range references {
+			require.Equal(t, runIndex > 0, runFile(t, "transfer --file "+path+" --reference "+reference)[0].IsRepeat, reference)
+		}
+	}
+	expectError(t, "transfer --file "+writeFile(t, "payments", []byte(formatRows("1")))+" --reference "+strings.Repeat("I", 40), "too many spellings")
+}
+
+// rejectForLackOfFunds runs a file of one row from the account payroll, and then funds that with 10 USD.
+func rejectForLackOfFunds(t *testing.T) (line string, rejection paymentfile.Result) {
+	expectOutput(t, "account open payroll --currency USD", "Status: final")
+	line = newFileCommand(t, payrollHeader+"payroll,member-001,usd,1,USD,\n")
+	rejection = runFile(t, line)[0]
+	expectOutput(t, "transfer --from usd --to member-000/payroll --amount 10 --currency USD", "Status: final")
+	return line, rejection
+}
+
+func TestRowThatLackedFundsHasOneChainOfAttempts(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	send, rejection := rejectForLackOfFunds(t)
+	expectOutput(t, send+" --retry-rejected", rejection.ID+" final")
+	_, _ = runCommand(t, fmt.Sprintf("transfer --from payroll --to member-001/usd --amount 1 --currency USD --id %s --retry-of %d", rejection.ID, *rejection.Position)) // The balance shows its effect.
+	expectOutput(t, "account payroll", "Balance: 9.00 USD")
+}
+
+// In protocol version 1, a lack of funds consumes the ID, and the file then uses the same next ID as release 0.2.0.
+func TestRowWhoseRetryOfIsRefusedTakesItsNextID(t *testing.T) {
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizing()
+	send, rejection := rejectForLackOfFunds(t)
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(readBody(request), "retry_of") {
+			fmt.Fprint(writer, `{"results": [{"error": {"status": 422, "code": "invalid_field", "field": "retry_of"}}]}`)
+			return
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	retry := runFile(t, send+" --retry-rejected")[0]
+	require.Equal(t, client.StatusFinal, retry.Status)
+	require.NotEqual(t, rejection.ID, retry.ID)
+	connectLedger(t, ledger)
+	expectOutput(t, send+" --retry-rejected", retry.ID+" final")
+
+	expectOutput(t, fmt.Sprintf("transfer --from payroll --to member-001/usd --amount 1 --currency USD --id %s --retry-of %d", rejection.ID, *rejection.Position), "Status: final")
+	expectError(t, send, "row 2 was paid twice")
+}
+
+func TestRowsDoNotMoveWhileTheirRetriesMayBeInTransit(t *testing.T) {
+	ledger := startLedger(t, 2)
+	ledger.StartFinalizing()
+	setIncomingPolicy(t, ledger, "closed")
+	require.Equal(t, "rejected/AC04 rejected/AC04 rejected/AC04", formatStatuses(runFile(t, newFileCommand(t, formatRows("1", "2", "4")))))
+	setIncomingPolicy(t, ledger, "automatic")
+	// The node never sees the later retries, as if they were pending at another node.
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(readBody(request), `"2.00"`) {
+			writer.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	expectError(t, newFileCommand(t, formatRows("1", "2", "4"))+" --retry-rejected", "proxy")
+	connectLedger(t, ledger)
+	expectError(t, newFileCommand(t, formatRows("1", "4", "2"))+" --retry-rejected", "may still be in transit")
+	expectOutput(t, newFileCommand(t, formatRows("1", "2", "4"))+" --retry-rejected", "final member-001/usd 4.00")
+	expectOutput(t, "account usd", "Balance: 999993.00 USD")
+}
+
+func TestInsertedRowDoesNotRepeatARetryThatTheNodeHasNotSeen(t *testing.T) {
+	ledger := startLedger(t, 2)
+	ledger.StartFinalizing()
+	expectOutput(t, newFileCommand(t, formatRows("1")), "final")
+	setIncomingPolicy(t, ledger, "closed")
+	send := newFileCommand(t, formatRows("1", "4"))
+	require.Equal(t, "final rejected/AC04", formatStatuses(runFile(t, send)))
+	setIncomingPolicy(t, ledger, "automatic")
+	hideOperations(t, ledger.Nodes[0], runFile(t, send+" --retry-rejected")[1].ID)
+	require.Equal(t, "final refused/AM05 unsent", formatStatuses(runFile(t, newFileCommand(t, formatRows("1", "2", "4"))+" --retry-rejected")))
+	expectOutput(t, "account usd", "Balance: 999995.00 USD")
+}
+
+func TestFileWaitsForACurrentCheckpoint(t *testing.T) {
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizing()
+	node, stated := ledger.Nodes[0], newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,1,USD,\n")
+	node.SetState(client.NodeStalled)
+	for _, send := range []string{stated, newFileCommand(t, formatRows("1"))} {
+		expectError(t, send+" --dry-run --timeout 1ms", "checkpoint is not current")
+	}
+	known, err := node.Client.FilterKnownIDs(t.Context(), []string{transferID})
+	require.NoError(t, err)
+	require.Equal(t, []string{transferID}, known)
+	var networkRequestCount atomic.Int64
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/network" && networkRequestCount.Add(1) == 2 {
+			node.SetState(client.NodeReady)
+		}
+		node.Handler.ServeHTTP(writer, request)
+	})
+	expectOutput(t, stated, transferID+" final")
+}
+
+func TestRowsAfterAnExpiredStageEndAreSent(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		newLedger   func(testing.TB, int) *apitest.Ledger
+		stageLength int
+	}{{"version 1", apitest.NewVersion1Ledger, 128}, {"version 2", apitest.NewLedger, 1}} {
+		t.Run(test.name, func(t *testing.T) {
+			ledger := connectLedger(t, test.newLedger(t, 1))
+			send := newFileCommand(t, formatRows(strings.Fields(strings.Repeat("1 ", test.stageLength+2))...))
+			stageEndID := runFile(t, send+" --dry-run")[test.stageLength-1].ID
+			_, _ = runCommand(t, send+" --timeout 500ms") // The status shows that the stage was sent.
+			ledger.WaitUntilStatus(ledger.Nodes[0], stageEndID, client.StatusPending)
+			expireTransfer(ledger, stageEndID)
+			require.Equal(t, "expired/AB03 final final", formatStatuses(runFile(t, send)[test.stageLength-1:]))
+			expectOutput(t, "account usd", "Balance: 999998.00 USD")
+		})
+	}
+}
+
+func TestExpiredFirstRowCanBeCorrectedButTheOthersCannotMove(t *testing.T) {
+	ledger := startLedger(t, 1)
+	expireTransfer(ledger, runFile(t, newFileCommand(t, formatRows("1", "2", "4"))+" --timeout 500ms")[0].ID)
+	expectError(t, newFileCommand(t, formatRows("1", "4", "2"))+" --retry-rejected", "may still be in transit")
+	require.Equal(t, "final final final", formatStatuses(runFile(t, newFileCommand(t, formatRows("8", "2", "4"))+" --retry-rejected")))
+	expectOutput(t, "account usd", "Balance: 999986.00 USD")
+}
+
+func TestResentMessageIsReportedAsPaidAfterAConflict(t *testing.T) {
+	ledger := connectLedger(t, apitest.NewMessageLedger(t, 1))
+	ledger.StartFinalizing()
+	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))
+	expectOutput(t, newFileCommand(t, message), "final")
+	hideOperations(t, ledger.Nodes[0], apitest.FormatUETR(1))
+	expectOutput(t, newFileCommand(t, strings.Replace(message, ">M1<", ">M2<", 1)), "final member-001/usd 10.00 USD (already sent)")
+	hideOperations(t, ledger.Nodes[0], apitest.FormatUETR(1))
+	require.Equal(t, "refused/AM05", formatStatuses(runFile(t, newFileCommand(t, strings.Replace(message, "Ada Berg", "Bo Berg", 1)))))
+}
+
+func TestStartedFileReportsARowThatCanNoLongerBeSent(t *testing.T) {
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizing()
+	const header, paidRow = "id,expires_at," + payrollHeader, transferID + ",,usd,member-001,usd,1,USD,\n"
+	expectOutput(t, newFileCommand(t, header+paidRow), "final")
+	editMembers(t, ledger.Nodes[0], func(members []client.Member) { members[2].State = "suspended" })
+	rows := paidRow + uuid.NewString() + ",2020-01-01T00:00:00Z,usd,member-001,usd,2,USD,\n" + uuid.NewString() + ",,usd,member-002,usd,4,USD,\n" +
+		",,usd,member-002,usd,8,USD,\n,,usd,member-001,usd,16,USD,\n" + uuid.NewString() + ",,usd,member-001,usd,32,USD,\n"
+	require.Equal(t, "final refused/DT01 refused/CNOR refused/CNOR refused/NARR final", formatStatuses(runFile(t, newFileCommand(t, header+rows))))
+	expectOutput(t, "account usd", "Balance: 999967.00 USD")
+}
+
+func TestExpiryIsNeverLeftToTheNodeIfAMessageHasADeadline(t *testing.T) {
+	ledger := connectLedger(t, apitest.NewMessageLedger(t, 1))
+	var submission atomic.Value
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			submission.Store(readBody(request))
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	deadline := "<XpryDtTm>" + time.Now().Add(6*time.Minute).Format(time.RFC3339) + "</XpryDtTm><NbOfTxs>"
+	send := newFileCommand(t, strings.Replace(apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1)), "<NbOfTxs>", deadline, 1))
+	for range 2 { // The repeat can reach a node that does not know the attempt.
+		expectOutput(t, send+" --no-wait", "pending")
+		require.Contains(t, submission.Load(), `"expires_at"`)
+	}
+}
+
+func TestFileThatChangesDuringTheRunFailsTheCommand(t *testing.T) {
+	for method, expectedBalance := range map[string]string{http.MethodGet: "1000000.00", http.MethodPost: "999999.00"} {
+		ledger := startLedger(t, 1)
+		ledger.StartFinalizing()
+		path := writeFile(t, "payments", []byte(formatRows("1")))
+		completeFile := sync.OnceValue(func() error { return os.WriteFile(path, []byte(formatRows("1", "2")), 0o600) })
+		startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == method && completeFile() != nil {
+				t.Error(completeFile())
+			}
+			ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+		})
+		expectError(t, "transfer --reference January --file "+path, "changed after it was read")
+		expectOutput(t, "account usd", "Balance: "+expectedBalance)
+	}
+}
+
+func TestFileWithTheNilIDSendsNothing(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	expectError(t, newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,1,USD,\n"+uuid.Nil.String()+",usd,member-001,usd,2,USD,\n"), "row 3: the ID is the nil UUID")
+	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
+}
