@@ -61,8 +61,8 @@ func inferDecimalSeparator(number string) (separator byte, isAmbiguous bool) {
 	case index < 0:
 		return '.', false
 	case strings.IndexByte(number, number[index]) == index:
-		whole, fraction := number[:index], number[index+1:]
-		return number[index], len(fraction) == 3 && isDigits(fraction) && len(whole) >= 1 && len(whole) <= 3 && whole[0] != '0' && isDigits(whole)
+		whole, fraction := strings.TrimLeft(number[:index], "0"), number[index+1:]
+		return number[index], len(fraction) == 3 && isDigits(fraction) && len(whole) >= 1 && len(whole) <= 3 && isDigits(whole)
 	case number[index] == '.': // A repeated separator groups digits.
 		return ',', false
 	default:

@@ -197,12 +197,33 @@ func (h *header) validateColumns(titleLines []string, columns []Column, required
 			return fmt.Errorf("row %d: the header needs exactly one column %q, but has several", h.rowNumber, column.Name)
 		}
 	}
+	var openLines string // The lines of a row so far, if one of its quoted cells is still open.
 	for index, line := range titleLines {
-		if filledCount := trimFields(splitLine(line, h.delimiter)); filledCount >= requiredCount {
+		openLines += line
+		if filledCount := max(h.countTitleCells(line), h.countTitleCells(openLines)); filledCount >= requiredCount {
 			return fmt.Errorf("row %d: %d cells above the header in row %d could be data; move the row below the header or delete it", index+1, filledCount, h.rowNumber)
+		}
+		if strings.Count(openLines, `"`)%2 == 0 {
+			openLines = ""
 		}
 	}
 	return nil
+}
+
+// countTitleCells returns the cells with a value that text has as a row: under the header's delimiter, or under another
+// one that gives it as many fields as the header. Unbalanced quotes, as in one line of a longer row, count as text.
+func (h *header) countTitleCells(text string) (filledCount int) {
+	isBalanced := splitLine(text, h.delimiter) != nil
+	for _, delimiter := range delimiters {
+		fields := splitLine(text, delimiter)
+		if fields == nil && (!isBalanced || !strings.HasPrefix(text, `"`)) {
+			fields = strings.Split(text, string(delimiter))
+		}
+		if delimiter == h.delimiter || len(fields) >= len(h.fields) {
+			filledCount = max(filledCount, trimFields(fields))
+		}
+	}
+	return filledCount
 }
 
 // ReadRow returns the next row that is not empty, or io.EOF. A row must have as many fields as the
@@ -216,11 +237,18 @@ func (r *Reader) ReadRow() (Row, error) {
 		} else if err != nil {
 			return Row{}, err
 		}
+		lineNumber, _ := r.records.FieldPos(0)
+		row := Row{Number: r.header.rowNumber + lineNumber, Cells: r.cells}
+		// Trimming would remove a line break at either end of a field.
+		for fieldIndex, field := range fields[:min(len(fields), len(r.header.fields))] {
+			if r.header.containsRows(field, fieldIndex) {
+				return Row{}, fmt.Errorf("row %d: the quoted %s %.40q continues over lines that look like rows; close the quote, or use a delimiter other than %q",
+					row.Number, r.header.fields[fieldIndex], field, r.header.delimiter)
+			}
+		}
 		if trimFields(fields) == 0 {
 			continue
 		}
-		lineNumber, _ := r.records.FieldPos(0)
-		row := Row{Number: r.header.rowNumber + lineNumber, Cells: r.cells}
 		if len(fields) != len(r.header.fields) {
 			return Row{}, fmt.Errorf("row %d: %d fields, but the header has %d; a cell that contains %q needs quotes", row.Number, len(fields), len(r.header.fields), r.header.delimiter)
 		}
@@ -235,8 +263,6 @@ func (r *Reader) fillRow(row *Row, fields []string) error {
 	for fieldIndex, field := range fields {
 		name := r.header.fields[fieldIndex]
 		switch columnIndex := slices.Index(r.header.fieldIndexes, fieldIndex); {
-		case r.header.containsRows(field, fieldIndex):
-			return fmt.Errorf("the quoted %s %.40q continues over lines that look like rows; close the quote, or use a delimiter other than %q", name, field, r.header.delimiter)
 		case columnIndex >= 0 && !utf8.ValidString(field):
 			return fmt.Errorf(`%s %.40q is not UTF-8; save the file as "CSV UTF-8"`, name, field)
 		case columnIndex >= 0:
@@ -249,12 +275,15 @@ func (r *Reader) fillRow(row *Row, fields []string) error {
 }
 
 // containsRows reports whether a field of several lines has a second reading, in which its quotes are
-// text: its first line completes this row, and its last line starts another.
+// text: its first line completes this row and its last line starts another, or a line between them is a whole row.
 func (h *header) containsRows(field string, fieldIndex int) bool {
-	firstLine, laterLines, isMultiline := strings.Cut(field, "\n")
-	if !isMultiline {
+	if !strings.Contains(field, "\n") {
 		return false
 	}
-	lastLine, delimiter := laterLines[strings.LastIndexByte(laterLines, '\n')+1:], string(h.delimiter)
-	return strings.Count(firstLine, delimiter) >= len(h.fields)-1-fieldIndex && strings.Count(lastLine, delimiter) >= fieldIndex
+	var delimiterCounts []int
+	for line := range strings.SplitSeq(field, "\n") {
+		delimiterCounts = append(delimiterCounts, strings.Count(line, string(h.delimiter)))
+	}
+	lastIndex, rowDelimiterCount := len(delimiterCounts)-1, len(h.fields)-1
+	return (delimiterCounts[0] >= rowDelimiterCount-fieldIndex && delimiterCounts[lastIndex] >= fieldIndex) || slices.Contains(delimiterCounts[1:lastIndex], rowDelimiterCount)
 }
