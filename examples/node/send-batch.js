@@ -18,6 +18,24 @@ import { encryptMemo, getPublicKey, parseAmount, signBatch } from "./signing.js"
 
 const TRANSFER_KIND = 1;
 const MAX_ATTEMPT_COUNT = 10;
+const REQUIRED_FIELDS = ["id", "debit_account", "creditor", "credit_account", "amount", "currency"];
+
+/**
+ * Refuses what this example would ignore or convert, such as expires_at, payment, or a memo that is an array.
+ * @param {string} text
+ * @returns {Transfer[]}
+ */
+function parseTransfers(text) {
+  const transfers = JSON.parse(text);
+  if (!Array.isArray(transfers) || transfers.length === 0) throw new Error("nothing was sent: the file is not an array of transfers");
+  for (const [index, transfer] of transfers.entries()) {
+    for (const field of new Set([...REQUIRED_FIELDS, ...Object.keys(transfer ?? {})])) {
+      if (field !== "memo" && !REQUIRED_FIELDS.includes(field)) throw new Error(`nothing was sent: transfer ${index + 1} has the field ${field}, which this example does not support`);
+      if (typeof transfer?.[field] !== "string") throw new Error(`nothing was sent: the field ${field} of transfer ${index + 1} is missing or is not a string`);
+    }
+  }
+  return transfers;
+}
 
 /**
  * @param {string} path
@@ -86,10 +104,11 @@ const [keyPath, transfersPath] = positionals;
 const retryExpired = values["retry-expired"] === true;
 const network = /** @type {Network} */ (await callAPI("/v1/network"));
 const transfersText = readFileSync(transfersPath, "utf8");
+const transfers = parseTransfers(transfersText);
 const contentHash = createHash("sha256").update(network.genesis_hash).update(transfersText).digest("hex");
 const batchPath = `${transfersPath}.${contentHash.slice(0, 16)}.batch`;
 if (retryExpired || !existsSync(batchPath)) {
-  writeFileSync(batchPath, await signTransfers(keyPath, network, JSON.parse(transfersText), retryExpired), { flush: true });
+  writeFileSync(batchPath, await signTransfers(keyPath, network, transfers, retryExpired), { flush: true });
 }
 const batch = readFileSync(batchPath);
 

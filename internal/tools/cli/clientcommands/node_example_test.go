@@ -35,6 +35,9 @@ func checkNodeExampleRetry(t *testing.T, ledger *apitest.Ledger) {
 		}
 	}
 	transfers := []byte(`[{"id": "` + transferID + `", "debit_account": "usd", "creditor": "member-001", "credit_account": "usd", "amount": "1", "currency": "USD"}]`)
+	for field, expected := range map[string]string{`"expires_at": "2020-01-01T00:00:00Z"`: "has the field expires_at", `"payment": {}`: "has the field payment", `"memo": ["a"]`: "is not a string"} {
+		runExample(expected, false, writeFile(t, "other.json", []byte(strings.Replace(string(transfers), "{", "{"+field+", ", 1))))
+	}
 	path, done := writeFile(t, "transfers.json", transfers), make(chan struct{})
 	go func() {
 		defer close(done)
