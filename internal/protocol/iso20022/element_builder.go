@@ -7,12 +7,14 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
-// The lengths of Max34Text and Max140Text, in characters.
+// The lengths of ClrSysId/Cd, Max34Text and Max140Text, in characters.
 const (
-	maxAccountIDLength = 34
-	maxLineLength      = 140
+	maxClearingSystemCodeLength = 5
+	maxAccountIDLength          = 34
+	maxLineLength               = 140
 )
 
 // newParent returns the nested elements of path around the children that are not nil, or nil if there are none.
@@ -71,8 +73,17 @@ func newTime(path string, instant time.Time) *Element {
 }
 
 func (a Agent) buildElement(name string) *Element {
-	return newParent(name+"/FinInstnId", newText("BICFI", a.BIC),
-		newParent("ClrSysMmbId", newText("ClrSysId/Cd", a.ClearingSystem), newText("MmbId", a.ClearingID)), newText("Nm", a.Name))
+	return a.buildElementWithBIC(name, "BICFI")
+}
+
+// buildElementWithBIC is buildElement for a version that has the BIC in the element bicName.
+func (a Agent) buildElementWithBIC(name, bicName string) *Element {
+	systemPath := "ClrSysId/Cd"
+	if utf8.RuneCountInString(a.ClearingSystem) > maxClearingSystemCodeLength {
+		systemPath = "ClrSysId/Prtry"
+	}
+	return newParent(name+"/FinInstnId", newText(bicName, a.BIC),
+		newParent("ClrSysMmbId", newText(systemPath, a.ClearingSystem), newText("MmbId", a.ClearingID)), newText("Nm", a.Name))
 }
 
 // newLedgerAccount identifies an account whose name exceeds Max34Text by a hash, with the name in Nm.

@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -12,6 +13,9 @@ import (
 )
 
 const textKey = "#"
+
+// runKeyPattern matches NAME#NUMBER, the key of a child that is repeated after a child with another name.
+var runKeyPattern = regexp.MustCompile(`^([\pL_][\pL\pN_.-]*)#[0-9]+$`)
 
 // keyPattern matches NAME, @NAME and @{NAMESPACE}NAME. Another member writes the keys, and they
 // become XML names without escaping.
@@ -24,7 +28,8 @@ func (e *Element) MarshalJSON() ([]byte, error) { return json.Marshal(e) }
 func (e *Element) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, e) }
 
 // MarshalJSONTo writes an element that has only text as a string, and any other as an object in
-// document order: "@NAME" for an attribute, "#" for the text, and an array for a repeated child.
+// document order: "@NAME" for an attribute, "#" for the text, and an array for a repeated child. Repeats that are
+// not adjacent have the keys "NAME#2", "NAME#3" and so on.
 func (e *Element) MarshalJSONTo(encoder *jsontext.Encoder) error {
 	for _, token := range e.appendTokens(nil) {
 		if err := encoder.WriteToken(token); err != nil {
@@ -49,11 +54,16 @@ func (e *Element) appendTokens(tokens []jsontext.Token) []jsontext.Token {
 	if e.Text != "" {
 		tokens = append(tokens, jsontext.String(textKey), jsontext.String(e.Text))
 	}
+	runCounts := map[string]int{}
 	for index, child := range e.Children {
 		isFirst := index == 0 || e.Children[index-1].Name != child.Name
 		isLast := index == len(e.Children)-1 || e.Children[index+1].Name != child.Name
 		if isFirst {
-			tokens = append(tokens, jsontext.String(child.Name))
+			key := child.Name
+			if runCounts[key]++; runCounts[key] > 1 {
+				key += "#" + strconv.Itoa(runCounts[key])
+			}
+			tokens = append(tokens, jsontext.String(key))
 		}
 		if isFirst && !isLast {
 			tokens = append(tokens, jsontext.BeginArray)
@@ -101,6 +111,9 @@ func (e *Element) decodeMember(decoder *jsontext.Decoder) error {
 	// keyPattern took half of the time to decode a memo, and nearly every key consists of letters.
 	if key != "" && strings.TrimFunc(key, unicode.IsLetter) == "" {
 		return e.decodeChildren(decoder, key)
+	}
+	if parts := runKeyPattern.FindStringSubmatch(key); parts != nil {
+		return e.decodeChildren(decoder, parts[1])
 	}
 	parts := keyPattern.FindStringSubmatch(key)
 	if parts == nil && key != textKey {

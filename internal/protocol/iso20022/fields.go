@@ -22,8 +22,10 @@ func checkRepeats(element *Element) error {
 	if element == nil || element.Name == supplementElement {
 		return nil
 	}
+	names := map[string]bool{}
 	for index, child := range element.Children {
-		isRepeated := slices.ContainsFunc(element.Children[:index], func(other *Element) bool { return other.Name == child.Name })
+		isRepeated := names[child.Name]
+		names[child.Name] = true
 		switch {
 		case isRepeated && !slices.Contains(repeatableNames, child.Name) && !slices.Contains(repeatableNames, element.Name+"/"+child.Name):
 			return fmt.Errorf("%s has two values", child.Name)

@@ -23,6 +23,8 @@ const (
 	MaxTokenSizeBytes = 1 << 20
 	// MaxElementCount bounds the elements of one transaction, and those of all other sections together.
 	MaxElementCount = 10_000
+	// spareNamespaceSizeBytes plus the size of the file bounds the namespaces that replace its prefixes, together.
+	spareNamespaceSizeBytes = maxDecompressedSizeBytes
 )
 
 const (
@@ -46,6 +48,7 @@ func Parse(data []byte) (*Message, error) {
 		return nil, NewError("FF01", "decode text: %v", err)
 	}
 	p := parser{source: &tokenSource{text: text}, isDecoded: !bytes.Equal(text, data), stack: make([]openElement, 1)}
+	p.maxNamespaceSizeBytes = len(text) + spareNamespaceSizeBytes
 	p.decoder = xml.NewDecoder(p.source)
 	p.decoder.CharsetReader = p.decodeCharset
 	if err := p.readTokens(); err != nil {
@@ -120,6 +123,8 @@ type parser struct {
 	stack []openElement
 	// elementCount counts the elements in memory, and sectionStartCount those before the open section.
 	elementCount, sectionStartCount int
+	// namespaceSizeBytes sums the namespaces of all elements and attributes. The file states each only once.
+	namespaceSizeBytes, maxNamespaceSizeBytes int
 }
 
 // decodeCharset converts the rest of the file. A byte order mark overrides the declaration, and a
@@ -196,6 +201,9 @@ func (p *parser) startElement(start xml.StartElement) error {
 	case name == transactionElement || name == "TxInf":
 		return fmt.Errorf("%s is outside a FIToFICstmrCdtTrf, PmtRtr or FIToFIPmtCxlReq element, so it is not part of a pacs.008 message, nor a pacs.004 or camt.056", name)
 	}
+	if p.namespaceSizeBytes > p.maxNamespaceSizeBytes {
+		return fmt.Errorf("the namespaces that the prefixes stand for exceed the maximum of %d bytes for a file of this size", p.maxNamespaceSizeBytes)
+	}
 	p.stack = append(p.stack, current)
 	return nil
 }
@@ -206,10 +214,12 @@ func (p *parser) newElement(start xml.StartElement, inheritedNamespace string) *
 	element := &Element{Name: start.Name.Local}
 	if start.Name.Space != inheritedNamespace {
 		element.Attributes = append(element.Attributes, newNamespaceAttribute(start.Name.Space))
+		p.namespaceSizeBytes += len(start.Name.Space)
 	}
 	for _, attribute := range start.Attr {
 		if attribute.Name.Space != "xmlns" && attribute.Name.Local != "xmlns" {
 			element.Attributes = append(element.Attributes, attribute)
+			p.namespaceSizeBytes += len(attribute.Name.Space)
 		}
 	}
 	return element

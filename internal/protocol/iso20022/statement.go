@@ -94,11 +94,12 @@ func (w *StatementWriter) WriteEntry(entry *StatementEntry) error {
 		newText("BkTxCd/Prtry/Cd", code), entry.buildDetails()))
 }
 
-// buildDetails copies only validated party data, so that no other member's memo can invalidate the statement.
+// buildDetails copies only what the schema permits, so that no other member's memo can invalidate the statement.
 func (e *StatementEntry) buildDetails() *Element {
 	var source *Element
 	if payment := decodeTransfer(e.Memo); payment != nil {
-		source, _ = payment.getDetails().buildTransaction()
+		rule := getTransactionRule()
+		source = rule.copyValidContent(payment.Transaction)
 	} else {
 		source = newParent(transactionElement, newRemittance(e.Memo))
 	}

@@ -54,6 +54,10 @@ func (t *Transfer) BuildVerifiedPayment(isMember func(agent Agent, name string) 
 	if uetr := payment.Transaction.GetValue("PmtId/UETR"); uetr != "" && !strings.EqualFold(uetr, t.ID) {
 		return nil, fmt.Errorf("PmtId/UETR is %.40q, but the transfer has the ID %s", uetr, t.ID)
 	}
+	bicName := "BICFI"
+	if payment.Definition == "pacs.008.001.02" {
+		bicName = "BIC"
+	}
 	for _, side := range []struct {
 		agentName, settlingName, account string
 		member                           Agent
@@ -66,7 +70,7 @@ func (t *Transfer) BuildVerifiedPayment(isMember func(agent Agent, name string) 
 		agents := []*Element{payment.Transaction.FindChild(side.agentName), payment.Transaction.FindChild(side.settlingName), payment.GroupHeader.FindChild(side.settlingName)}
 		if slices.ContainsFunc(agents, func(agent *Element) bool { return agent != nil && !isMember(NewAgent(agent), side.member.Name) }) {
 			payment.GroupHeader, payment.Transaction = payment.GroupHeader.omitChildren(side.settlingName), payment.Transaction.omitChildren(side.settlingName)
-			payment.Transaction.insertBefore([]string{"InstdAgt", "IntrmyAgt1", "UltmtDbtr", "InitgPty", "Dbtr"}, side.member.buildElement(side.settlingName))
+			payment.Transaction.insertBefore([]string{"InstdAgt", "IntrmyAgt1", "UltmtDbtr", "InitgPty", "Dbtr"}, side.member.buildElementWithBIC(side.settlingName, bicName))
 		}
 	}
 	return payment, nil

@@ -28,14 +28,13 @@ func (s *server) getKeyedDigest(writer http.ResponseWriter, request *http.Reques
 	return writeJSON(writer, http.StatusOK, &client.KeyedDigest{Digest: keyed})
 }
 
-// computeMemoDigest returns the Operation.MemoDigest of a look-up, whose value is "" unless the token's scopes hide a
-// memo of the node's member. isUnreadable replaces it if the node cannot decrypt that memo.
-func (s *server) computeMemoDigest(request *http.Request, operation *protocol.Operation) (digest string, isUnreadable bool) {
-	if operation.Member != s.Self || len(operation.Memo) == 0 || getToken(request).HasScope(client.ScopeReadMemos) {
+// computeMemoDigest returns the Operation.MemoDigest of operation, which is "" unless it has a memo of the node's member.
+func (s *server) computeMemoDigest(ctx context.Context, operation *protocol.Operation) (digest string, isUnreadable bool) {
+	if operation.Member != s.Self || len(operation.Memo) == 0 {
 		return "", false
 	}
 	memo, isUnreadable := s.openMemo(operation)
-	digest, err := s.ComputeKeyedDigest(request.Context(), paymentfile.ComputeMemoDigest(operation.ID.String(), memo))
+	digest, err := s.ComputeKeyedDigest(ctx, paymentfile.ComputeMemoDigest(operation.ID.String(), memo))
 	if isUnreadable || err != nil {
 		return "", true
 	}

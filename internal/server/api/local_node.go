@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -72,9 +73,17 @@ func (n *localNode) getWaitOptions(options client.Options) (waitOptions response
 	return waitOptions
 }
 
-// SearchTransfers returns the first page.
+// SearchTransfers returns the first page. As in a return, the scope submit suffices to name a transfer by its ID.
 func (n *localNode) SearchTransfers(ctx context.Context, query client.SearchQuery) (client.SearchPage, error) {
-	page, err := n.readSearchPage(ctx, query, nil, false)
+	id, isID := parseIDReference(query.Reference)
+	scopeErr := checkMemoScope(n.request, "a search by EndToEndId")
+	if scopeErr != nil && !isID {
+		return client.SearchPage{}, scopeErr
+	}
+	page, err := n.readSearchPage(ctx, query, nil, scopeErr != nil)
+	if scopeErr != nil { // An EndToEndId can have the form of an ID.
+		page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return transfer.ID != id.String() })
+	}
 	return page, n.convertError(err)
 }
 

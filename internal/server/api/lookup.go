@@ -127,6 +127,9 @@ func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
+	if !getToken(request).HasScope(client.ScopeReadMemos) {
+		operation.MemoDigest, operation.IsMemoUnreadable = s.computeMemoDigest(request.Context(), state.Operation)
+	}
 	operation.Timeline = s.Submissions.FindTimeline(state.Operation.GetKey())
 	return writeJSON(writer, http.StatusOK, &operation)
 }

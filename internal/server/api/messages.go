@@ -109,16 +109,15 @@ func (s *server) submitMessage(writer http.ResponseWriter, request *http.Request
 
 // planMessage gives a large message the memory limit of a bulk request and the CPU share of a history read.
 func (n *localNode) planMessage(data []byte, options paymentfile.Options, memory *memoryReservation) (plan *paymentfile.Plan, err error) {
-	buildPlan := func(limitBytes int64) (err error) {
-		if err = memory.growToSize(messageMemoryFactor*int64(len(data)), limitBytes); err == nil {
-			plan, err = paymentfile.NewPlan(n.request.Context(), n, data, options)
-		}
-		return err
+	ctx, release := newRevocableContext(n.request)
+	defer release()
+	limitBytes := int64(smallBodyMemoryLimitBytes)
+	if len(data) > maxOperationBodyBytes {
+		limitBytes = largeBodyMemoryLimitBytes
+		options.RunStep = func(step func() error) error { return n.historyWorkers.runStep(ctx, step) }
 	}
-	if len(data) <= maxOperationBodyBytes {
-		err = buildPlan(smallBodyMemoryLimitBytes)
-	} else {
-		err = n.historyWorkers.runStep(n.request.Context(), func() error { return buildPlan(largeBodyMemoryLimitBytes) })
+	if err = memory.growToSize(messageMemoryFactor*int64(len(data)), limitBytes); err == nil {
+		plan, err = paymentfile.NewPlan(ctx, n, data, options)
 	}
 	if err != nil {
 		return nil, err

@@ -17,10 +17,12 @@ type directory struct {
 	byName, byBIC, byClearingID map[string][]*client.Member
 	// hasBranchMember holds the first 8 characters of every member BIC or name that has the form of a branch BIC.
 	hasBranchMember map[string]bool
+	// clearingNumbers holds the clearing IDs of all members, without their systems.
+	clearingNumbers map[string]bool
 }
 
 func newDirectory(network *client.Network) *directory {
-	d := &directory{network.Currencies, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string]bool{}}
+	d := &directory{network.Currencies, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string]bool{}, map[string]bool{}}
 	for index := range network.Members {
 		member := &network.Members[index]
 		d.byName[member.Name] = append(d.byName[member.Name], member)
@@ -34,6 +36,7 @@ func newDirectory(network *client.Network) *directory {
 		}
 		if member.ClearingID != "" {
 			d.byClearingID[member.ClearingID] = append(d.byClearingID[member.ClearingID], member)
+			d.clearingNumbers[DescribeAgent("", "", member.ClearingID).ClearingID] = true
 		}
 	}
 	for _, index := range []map[string][]*client.Member{d.byBIC, d.byClearingID} {
@@ -107,7 +110,21 @@ func (d *directory) findAgent(field string, agent iso20022.Agent) (*client.Membe
 	if member != nil && agent.BIC != "" && member.BIC != "" && len(bicMatches) == 0 {
 		return nil, iso20022.NewError("RC01", "%s has the clearing ID of %s, but BIC %s instead of %s", field, member.Name, agent.BIC, member.BIC)
 	}
+	if member != nil && len(bicMatches) > 0 && d.hasOtherClearingID(agent, member) {
+		return nil, iso20022.NewError("RC01", "%s has the BIC of %s, but the clearing ID %.80q instead of %q", field, member.Name, clearingID, member.ClearingID)
+	}
 	return member, err
+}
+
+// hasOtherClearingID reports whether the clearing ID of agent is known not to be that of member: member has another
+// number in the same system, or there is no system and the number is that of another member.
+func (d *directory) hasOtherClearingID(agent iso20022.Agent, member *client.Member) bool {
+	registered := DescribeAgent(member.Name, member.BIC, member.ClearingID)
+	if agent.ClearingID == "" || agent.ClearingID == registered.ClearingID || agent.ClearingID == member.ClearingID {
+		return false
+	}
+	return (registered.ClearingID != "" && strings.EqualFold(agent.ClearingSystem, registered.ClearingSystem)) ||
+		(agent.ClearingSystem == "" && d.clearingNumbers[agent.ClearingID])
 }
 
 func (d *directory) findCurrency(code string) (protocol.Currency, error) {

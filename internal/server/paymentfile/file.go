@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/google/uuid"
@@ -25,6 +26,8 @@ const (
 	MaxPaymentCount = iso20022.MaxTransactionCount
 	// maxDefectCount bounds the defects that one error lists.
 	maxDefectCount = 20
+	// stepLength is the number of payments in one step of Options.RunStep.
+	stepLength = 128
 )
 
 // Options supplies what a file leaves open.
@@ -53,6 +56,26 @@ type Options struct {
 	RetriesOncePerMessage bool
 	// OmitsEarlierContent keeps the state and the content of earlier operations out of errors.
 	OmitsEarlierContent bool
+	// RunStep, unless nil, runs each part of the planning of a message, so that other work can run in between.
+	RunStep func(step func() error) error
+}
+
+func (o *Options) runStep(step func() error) error {
+	if o.RunStep == nil {
+		return step()
+	}
+	return o.RunStep(step)
+}
+
+// runSteps calls process with consecutive ranges of the indexes below count, one per step.
+func (o *Options) runSteps(count int, process func(first, end int)) (err error) {
+	for first := 0; first < count && err == nil; first += stepLength {
+		err = o.runStep(func() error {
+			process(first, min(count, first+stepLength))
+			return nil
+		})
+	}
+	return err
 }
 
 // File is a validated payment file.
@@ -98,7 +121,12 @@ type InvalidFileError struct {
 	// isPermanent means that a defect is a permanentError, and isRejected also that no other version of
 	// the message was sent. Only then is it safe for a bank to refund its customers.
 	isPermanent, isRejected bool
+	// hasUncheckedPayments means that DefectCount is a lower bound.
+	hasUncheckedPayments bool
 }
+
+// isSettled reports whether a further defect could change neither Defects nor the status of the report.
+func (e *InvalidFileError) isSettled() bool { return e.isPermanent && len(e.Defects) == maxDefectCount }
 
 // permanentError is a defect that no flag, later time or change on the ledger removes.
 type permanentError struct{ error }
@@ -114,7 +142,9 @@ func (e *InvalidFileError) Error() string {
 	for _, defect := range e.Defects {
 		fmt.Fprintf(&text, "\n  %s (%s)", defect.Detail, defect.Reason)
 	}
-	if omittedCount := e.DefectCount - len(e.Defects); omittedCount > 0 {
+	if omittedCount := e.DefectCount - len(e.Defects); e.hasUncheckedPayments {
+		text.WriteString("\n  and the later transactions were not checked")
+	} else if omittedCount > 0 {
 		fmt.Fprintf(&text, "\n  and %d more", omittedCount)
 	}
 	return text.String()
@@ -160,6 +190,10 @@ func ReadFile(path string) ([]byte, error) {
 func parseFile(data []byte, network *client.Network, options Options, searchTransfers searchFunc) (*File, *InvalidFileError) {
 	p := &parser{File: &File{network: network, options: options, statedReference: options.Reference}, directory: newDirectory(network), idNumbers: map[string]int{}}
 	p.options.Reference, p.searchTransfers = normalizeReference(options.Reference), searchTransfers
+	p.checkMemoAccess = sync.OnceValue(func() error {
+		_, err := searchTransfers(client.SearchQuery{Reference: iso20022.NotProvided, Limit: 1})
+		return err
+	})
 	if iso20022.IsXML(data) {
 		p.parseMessage(data)
 	} else {
@@ -201,6 +235,7 @@ type parser struct {
 	*File
 	directory       *directory
 	searchTransfers searchFunc
+	checkMemoAccess func() error
 	invalid         InvalidFileError
 	idNumbers       map[string]int // From a stated ID to the number of its payment.
 }
@@ -213,6 +248,11 @@ func (p *parser) addPayment(payment Payment, err error) {
 	if err != nil {
 		p.invalid.addDefect(p.formatLabel(payment.Number), err)
 	}
+	p.appendPayment(payment)
+}
+
+// appendPayment gives a payment without an ID its ordinal.
+func (p *parser) appendPayment(payment Payment) {
 	if payment.SkipDetail == "" && payment.Transfer.ID == "" && p.getKind() == protocol.KindTransfer {
 		p.ordinalCount++
 		payment.ordinal = p.ordinalCount

@@ -16,7 +16,7 @@ func BuildMessage(network *client.Network, transfer *client.Operation) (*iso2002
 // DescribeAgent returns the agent by which a message identifies a member.
 func DescribeAgent(name, bic, clearingID string) iso20022.Agent {
 	agent := iso20022.Agent{Name: name, BIC: bic, ClearingID: clearingID}
-	if system, number, hasSystem := strings.Cut(clearingID, ":"); hasSystem {
+	if system, number, hasSystem := strings.Cut(clearingID, ":"); hasSystem && system != "" && number != "" {
 		agent.ClearingSystem, agent.ClearingID = system, number
 	}
 	return agent

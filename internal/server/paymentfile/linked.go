@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,21 +39,27 @@ func (f *File) getKind() protocol.OperationKind {
 	}
 }
 
-// parseLinkedMessage converts the transactions of a pacs.004 or camt.056. Each needs a search for its original.
-func (p *parser) parseLinkedMessage() {
-	payments, defects := make([]Payment, len(p.Message.Transactions)), make([]error, len(p.Message.Transactions))
-	var group errgroup.Group
-	group.SetLimit(lookupConcurrency)
-	for index := range payments {
-		group.Go(func() error {
-			payments[index].Number = index + 1
-			defects[index] = p.convertLinked(index, &payments[index])
-			return nil
-		})
-	}
-	_ = group.Wait() // Every error is in defects.
-	for index := range payments {
-		p.addPayment(payments[index], defects[index])
+// parseLinkedMessage is parseTransactions for a pacs.004 or camt.056. Each transaction needs a search for its original.
+func (p *parser) parseLinkedMessage(first, end int) {
+	for ; first < end; first += lookupConcurrency {
+		if p.invalid.isSettled() {
+			p.appendPayment(Payment{Number: first + 1}) // It has no ID, so the message is not reported as rejected.
+			p.invalid.hasUncheckedPayments = true
+			return
+		}
+		count := min(lookupConcurrency, end-first)
+		payments, defects := make([]Payment, count), make([]error, count)
+		var group sync.WaitGroup
+		for offset := range payments {
+			group.Go(func() {
+				payments[offset].Number = first + offset + 1
+				defects[offset] = p.convertLinked(first+offset, &payments[offset])
+			})
+		}
+		group.Wait()
+		for offset := range payments {
+			p.addPayment(payments[offset], defects[offset])
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -19,35 +20,89 @@ type searchFunc func(client.SearchQuery) (client.SearchPage, error)
 // findOriginal returns the one final transfer that has every identifier which a return or recall states.
 func (p *parser) findOriginal(source *iso20022.Payment) (*client.Operation, error) {
 	stated := source.Transaction
-	query := client.SearchQuery{Reference: cmp.Or(getOriginalID(stated), stated.GetValue("OrgnlEndToEndId")), Debtor: p.findOriginalDebtor(source), Limit: maxCandidateCount}
-	if query.Reference == "" {
+	references := []string{stated.GetValue("OrgnlUETR")}
+	if references[0] == "" {
+		// An OrgnlClrSysRef is the ledger's ID, or else the debtor's own reference, which no index has.
+		references = slices.DeleteFunc([]string{stated.GetValue("OrgnlClrSysRef"), stated.GetValue("OrgnlEndToEndId")}, func(reference string) bool { return reference == "" })
+	}
+	if len(references) == 0 {
 		return nil, iso20022.NewError("CH21", "there is no OrgnlUETR, OrgnlClrSysRef or OrgnlEndToEndId")
 	}
+	for _, reference := range references {
+		original, err := p.searchOriginal(source, reference)
+		if original != nil {
+			return original, p.checkOriginal(stated, original)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	// A token without the scope read_memos gets no memo to compare. This search then fails, and names the scope.
+	if err := p.checkMemoAccess(); err != nil {
+		return nil, err
+	}
+	return nil, iso20022.NewError("NOOR", "this node has no transfer that %s can %s with the reference %.40q and every other stated identifier, date, account and agent",
+		p.network.Member, p.getKind(), references[0])
+}
+
+// searchOriginal returns nil if no transfer with reference matches source.
+func (p *parser) searchOriginal(source *iso20022.Payment, reference string) (*client.Operation, error) {
+	query := client.SearchQuery{Reference: reference, Debtor: p.findOriginalDebtor(source), Limit: maxCandidateCount}
 	page, err := p.searchTransfers(query)
 	if err != nil {
 		return nil, err
 	}
-	matches := slices.DeleteFunc(page.Transfers, func(candidate client.Operation) bool { return !p.isOriginal(source, &candidate) })
+	matches := omitReplacedAttempts(slices.DeleteFunc(page.Transfers, func(candidate client.Operation) bool { return !p.isOriginal(source, &candidate) }))
+	// A rejected transfer counts only where it may be the one that is meant.
+	if len(matches) > 0 && isNamedByID(source.Transaction, &matches[0]) {
+		matches = slices.DeleteFunc(matches, func(match client.Operation) bool { return match.Status == client.StatusRejected })
+	}
 	switch {
-	case len(matches) > 1 || (page.NextCursor != "" && (getOriginalID(stated) == "" || query.Debtor == "")):
-		return nil, iso20022.NewError("NOOR", "%.40q can identify more than one transfer; state OrgnlUETR or OrgnlClrSysRef, and OrgnlTxRef/DbtrAgt", query.Reference)
+	case len(matches) > 1 || (page.NextCursor != "" && (len(matches) == 0 || !isNamedByID(source.Transaction, &matches[0]) || query.Debtor == "")):
+		return nil, iso20022.NewError("NOOR", "%.40q can identify more than one transfer; state OrgnlUETR or OrgnlClrSysRef, and OrgnlTxRef/DbtrAgt", reference)
 	case len(matches) == 0:
-		return nil, iso20022.NewError("NOOR", "this node has no transfer that %s can %s with the reference %.40q and every other stated identifier and agent",
-			p.network.Member, p.getKind(), query.Reference)
-	case matches[0].Status != client.StatusFinal:
-		return nil, iso20022.NewError("NOOR", "transfer %s/%s is %s, expected final; a reserved transfer is released by its creditor's refusal", matches[0].Debtor, matches[0].ID, matches[0].Status)
+		return nil, nil
 	}
-	original := &matches[0]
-	for _, path := range []string{"OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"} {
-		if amount := stated.FindChild(path); amount != nil && !amount.HasAmount(iso20022.Money{Amount: original.Amount, Currency: original.Currency}) {
-			return nil, iso20022.NewError("AM09", "%s %.40q or its currency differs from the %s %s of transfer %s", path, amount.Text, original.Amount, original.Currency, original.ID)
-		}
-	}
-	return original, nil
+	return &matches[0], nil
 }
 
-func getOriginalID(stated *iso20022.Element) string {
-	return cmp.Or(stated.GetValue("OrgnlUETR"), stated.GetValue("OrgnlClrSysRef"))
+// omitReplacedAttempts drops each unpaid one of matches, which are newest first, that a later one has sent again.
+func omitReplacedAttempts(matches []client.Operation) (latest []client.Operation) {
+	for index := range matches {
+		match := &matches[index]
+		isSuccessor := func(later client.Operation) bool {
+			return later.Debtor == match.Debtor && (later.ID == match.ID ||
+				(later.Amount == match.Amount && later.Currency == match.Currency && ComputeMemoDigest("", later.Memo) == ComputeMemoDigest("", match.Memo)))
+		}
+		if !isUnpaid(match) || !slices.ContainsFunc(latest, isSuccessor) {
+			latest = append(latest, *match)
+		}
+	}
+	return latest
+}
+
+func (p *parser) checkOriginal(stated *iso20022.Element, original *client.Operation) error {
+	if original.Status != client.StatusFinal {
+		return iso20022.NewError("NOOR", "transfer %s/%s is %s, expected final; a reserved transfer is released by its creditor's refusal", original.Debtor, original.ID, original.Status)
+	}
+	for _, path := range []string{"OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"} {
+		if amount := stated.FindChild(path); amount != nil && !amount.HasAmount(iso20022.Money{Amount: original.Amount, Currency: original.Currency}) {
+			description := original.Amount + " " + original.Currency
+			if p.options.OmitsEarlierContent {
+				description = "amount"
+			}
+			return iso20022.NewError("AM09", "%s %.40q or its currency differs from the %s of transfer %s", path, amount.Text, description, original.ID)
+		}
+	}
+	return nil
+}
+
+// isNamedByID reports whether the OrgnlUETR or the OrgnlClrSysRef in stated is the ID of candidate.
+func isNamedByID(stated *iso20022.Element, candidate *client.Operation) bool {
+	return isID(stated.GetValue("OrgnlUETR"), candidate) || isID(stated.GetValue("OrgnlClrSysRef"), candidate)
+}
+
+func isID(text string, candidate *client.Operation) bool {
+	return strings.EqualFold(iso20022.FormatClearingReference(text), iso20022.FormatClearingReference(candidate.ID))
 }
 
 // findOriginalDebtor returns "" for a return that names no member as its recipient.
@@ -65,7 +120,9 @@ func (p *parser) findOriginalDebtor(source *iso20022.Payment) string {
 }
 
 func (p *parser) isOriginal(source *iso20022.Payment, candidate *client.Operation) bool {
-	if candidate.Type != protocol.KindTransfer.String() || candidate.Status == client.StatusRejected ||
+	// The search also finds an EndToEndId that has the form of the UETR.
+	uetr := source.Transaction.GetValue("OrgnlUETR")
+	if candidate.Type != protocol.KindTransfer.String() || (uetr != "" && !isID(uetr, candidate)) ||
 		(p.getKind() == protocol.KindReturn && candidate.Creditor != p.network.Member) {
 		return false
 	}
@@ -79,11 +136,29 @@ func (p *parser) isOriginal(source *iso20022.Payment, candidate *client.Operatio
 	for _, name := range []string{"InstrId", "EndToEndId", "TxId"} {
 		pairs = append(pairs, [2]string{stated.GetValue("TxInf/Orgnl" + name), actual.GetValue("CdtTrfTxInf/PmtId/" + name)})
 	}
-	if reference := stated.GetValue("TxInf/OrgnlClrSysRef"); !strings.EqualFold(reference, iso20022.FormatClearingReference(candidate.ID)) {
+	if reference := stated.GetValue("TxInf/OrgnlClrSysRef"); !isID(reference, candidate) {
 		pairs = append(pairs, [2]string{reference, actual.GetValue("CdtTrfTxInf/PmtId/ClrSysRef")})
 	}
+	for _, path := range []string{"DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id", "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id"} {
+		if account := actual.GetValue("CdtTrfTxInf/" + path); account != "" {
+			pairs = append(pairs, [2]string{strings.ToUpper(stated.GetValue("TxInf/OrgnlTxRef/" + path)), strings.ToUpper(account)})
+		}
+	}
+	hasID := isNamedByID(source.Transaction, candidate)
+	for _, path := range []string{"TxInf/OrgnlIntrBkSttlmDt", "TxInf/OrgnlTxRef/IntrBkSttlmDt"} {
+		if date := stated.GetValue(path); date != "" && !slices.Contains(listSettlementDates(actual, candidate, hasID), trimDateOffset(date)) {
+			return false
+		}
+	}
 	// A debtor can have repeated a payment in a message with another MsgId, so that only narrows a search without an ID.
-	if getOriginalID(source.Transaction) == "" {
+	// So do the names, which a creditor's system can shorten.
+	if !hasID {
+		for _, name := range []string{"Dbtr", "Cdtr"} {
+			party := stated.FindChild("TxInf/OrgnlTxRef/" + name)
+			if actualName := actual.GetValue("CdtTrfTxInf/" + name + "/Nm"); actualName != "" {
+				pairs = append(pairs, [2]string{strings.ToUpper(cmp.Or(party.GetValue("Pty/Nm"), party.GetValue("Nm"))), strings.ToUpper(actualName)})
+			}
+		}
 		group := cmp.Or(stated.FindChild("TxInf/OrgnlGrpInf"), stated.FindChild("GrpHdr/OrgnlGrpInf"), stated.FindChild("Assgnmt/OrgnlGrpInfAndCxl"))
 		pairs = append(pairs, [2]string{group.GetValue("OrgnlMsgId"), actual.GetValue("GrpHdr/MsgId")})
 	}
@@ -91,3 +166,19 @@ func (p *parser) isOriginal(source *iso20022.Payment, candidate *client.Operatio
 		return pair[0] != "" && pair[0] != iso20022.NotProvided && pair[0] != pair[1]
 	})
 }
+
+// listSettlementDates returns the dates that a return or recall can state for candidate, whose pacs.008 is actual. Without
+// its ID, that is one date, since a standing order can repeat daily.
+func listSettlementDates(actual *iso20022.Element, candidate *client.Operation, hasID bool) []string {
+	dates := []string{trimDateOffset(cmp.Or(actual.GetValue("CdtTrfTxInf/IntrBkSttlmDt"), actual.GetValue("GrpHdr/IntrBkSttlmDt"), candidate.Time.UTC().Format(time.DateOnly)))}
+	if hasID {
+		for _, instant := range []time.Time{candidate.Time, cmp.Or(candidate.DecisionTime, candidate.Time)} {
+			for _, zoneOffset := range []time.Duration{-12 * time.Hour, 0, 14 * time.Hour} {
+				dates = append(dates, instant.UTC().Add(zoneOffset).Format(time.DateOnly))
+			}
+		}
+	}
+	return dates
+}
+
+func trimDateOffset(date string) string { return date[:min(len(date), len(time.DateOnly))] }

@@ -12,32 +12,45 @@ import (
 )
 
 func (p *parser) parseMessage(data []byte) {
-	var err error
-	if p.Message, err = iso20022.Parse(data); err != nil {
-		p.invalid.addDefect("", err)
-		return
-	}
-	for _, defect := range p.Message.CheckTotals() {
-		p.invalid.addDefect("", permanentError{defect})
-	}
-	if p.getKind() != protocol.KindTransfer {
-		p.parseLinkedMessage()
-		return
-	}
-	for index := range p.Message.Transactions {
-		agent, payment := p.Message.Transactions[index].DebtorAgent, Payment{Number: index + 1}
-		debtor, err := p.directory.findAgent("DbtrAgt", agent)
-		if debtor != nil && debtor.Name == p.network.Member {
-			err = p.convertTransaction(index, &payment)
-		} else {
-			payment.SkipDetail = fmt.Sprintf("the debtor agent %.40q is not this node's member %s", agent.GetIdentifier(), p.network.Member)
+	err := p.options.runStep(func() (err error) {
+		if p.Message, err = iso20022.Parse(data); err == nil {
+			for _, defect := range p.Message.CheckTotals() {
+				p.invalid.addDefect("", permanentError{defect})
+			}
 		}
-		p.addPayment(payment, err)
+		return err
+	})
+	if err == nil && p.getKind() == protocol.KindTransfer {
+		err = p.options.runSteps(len(p.Message.Transactions), p.parseTransactions)
+	} else if err == nil {
+		err = p.options.runSteps(len(p.Message.Transactions), p.parseLinkedMessage)
 	}
-	if !slices.ContainsFunc(p.Payments, func(payment Payment) bool { return payment.SkipDetail == "" }) {
+	if err != nil {
+		p.invalid.addDefect("", err)
+	} else if !slices.ContainsFunc(p.Payments, func(payment Payment) bool { return payment.SkipDetail == "" }) {
 		self := p.directory.byName[p.network.Member][0]
 		p.invalid.addDefect("", iso20022.NewError("DNOR", "no transaction has this node's member %s (BIC %q, clearing ID %q) as its debtor agent; the first has %.40q",
 			self.Name, self.BIC, self.ClearingID, p.Message.Transactions[0].DebtorAgent.GetIdentifier()))
+	}
+}
+
+// parseTransactions converts the transactions of a pacs.008 from index first up to end, exclusive.
+func (p *parser) parseTransactions(first, end int) {
+	for index := first; index < end; index++ {
+		agent, payment := p.Message.Transactions[index].DebtorAgent, Payment{Number: index + 1}
+		debtor, err := p.directory.findAgent("DbtrAgt", agent)
+		switch {
+		case debtor == nil || debtor.Name != p.network.Member:
+			payment.SkipDetail = fmt.Sprintf("the debtor agent %.40q is not this node's member %s", agent.GetIdentifier(), p.network.Member)
+		case p.invalid.isSettled():
+			// Only the ID matters now. A section that no memo holds would otherwise be encoded for every transaction.
+			p.appendPayment(Payment{Number: index + 1, Transfer: client.TransferRequest{ID: p.Message.Transactions[index].UETR}})
+			p.invalid.hasUncheckedPayments = true
+			continue
+		default:
+			err = p.convertTransaction(index, &payment)
+		}
+		p.addPayment(payment, err)
 	}
 }
 
@@ -108,7 +121,11 @@ func (p *parser) checkRoute(source *iso20022.Payment, creditor string) error {
 		}
 	}
 	// A recipient that is no member is the gateway that runs this command.
-	recipient, _ := p.directory.findAgent("", iso20022.NewAgent(source.BusinessHeader.FindChild("To/FIId")))
+	addressee := iso20022.NewAgent(source.BusinessHeader.FindChild("To/FIId"))
+	recipient, err := p.directory.findAgent("", addressee)
+	if err != nil {
+		recipient, _ = p.directory.findAgent("", iso20022.Agent{BIC: addressee.BIC})
+	}
 	if recipient != nil && recipient.Name != creditor && recipient.Name != p.network.Member {
 		return iso20022.NewError("AGNT", "AppHdr/To is the member %s, but CdtrAgt is %s", recipient.Name, creditor)
 	}

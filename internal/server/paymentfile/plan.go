@@ -46,6 +46,7 @@ func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Pla
 	// A failed search says nothing about the file, and ends the other searches.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	options.RunStep = guardSteps(ctx, cancel, options)
 	file, invalid := parseFile(data, &network, options, func(query client.SearchQuery) (client.SearchPage, error) {
 		page, err := node.SearchTransfers(ctx, query)
 		if err != nil {
@@ -68,11 +69,8 @@ func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Pla
 		file: file, node: node, history: history, startTime: findStartTime(history, network.Reference.Time),
 		Results: make([]Result, len(file.Payments)), requests: make([]client.TransferRequest, len(file.Payments)),
 	}
-	for index := range file.Payments {
-		plan.requests[index], plan.Results[index] = file.Payments[index].Transfer, file.newResult(index)
-		if plan.Results[index].Status != StatusSkipped {
-			plan.planPayment(index, history[index])
-		}
+	if err := options.runSteps(len(file.Payments), plan.planPayments); err != nil {
+		return nil, err
 	}
 	plan.checkCreditors()
 	plan.planStages()
@@ -87,6 +85,31 @@ func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Pla
 		return nil, &plan.invalid
 	}
 	return plan, nil
+}
+
+// guardSteps returns an Options.RunStep that fails once ctx has ended, and that cancels ctx if options cannot start a step.
+func guardSteps(ctx context.Context, cancel context.CancelCauseFunc, options Options) func(func() error) error {
+	return func(step func() error) (stepErr error) {
+		err := options.runStep(func() error {
+			if ctx.Err() == nil {
+				stepErr = step()
+			}
+			return nil
+		})
+		if err != nil {
+			cancel(err)
+		}
+		return cmp.Or(context.Cause(ctx), stepErr)
+	}
+}
+
+func (p *Plan) planPayments(first, end int) {
+	for index := first; index < end; index++ {
+		p.requests[index], p.Results[index] = p.file.Payments[index].Transfer, p.file.newResult(index)
+		if p.Results[index].Status != StatusSkipped {
+			p.planPayment(index, p.history[index])
+		}
+	}
 }
 
 // findStartTime returns Plan.startTime. An attempt without a position precedes both its expiry and now.

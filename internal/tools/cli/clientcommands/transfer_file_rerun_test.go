@@ -161,13 +161,15 @@ func TestRowsDoNotMoveWhileTheirRetriesMayBeInTransit(t *testing.T) {
 func TestInsertedRowDoesNotRepeatARetryThatTheNodeHasNotSeen(t *testing.T) {
 	ledger := startLedger(t, 2)
 	ledger.StartFinalizing()
-	expectOutput(t, newFileCommand(t, formatRows("1")), "final")
 	setIncomingPolicy(t, ledger, "closed")
-	send := newFileCommand(t, formatRows("1", "4"))
+	formatCommand := func(amounts ...string) string {
+		return newFileCommand(t, strings.Replace(formatRows(amounts...), "member-001", "member-002", 1))
+	}
+	send := formatCommand("1", "4")
 	require.Equal(t, "final rejected/AC04", formatStatuses(runFile(t, send)))
 	setIncomingPolicy(t, ledger, "automatic")
 	hideOperations(t, ledger.Nodes[0], runFile(t, send+" --retry-rejected")[1].ID)
-	require.Equal(t, "final refused/AM05 unsent", formatStatuses(runFile(t, newFileCommand(t, formatRows("1", "2", "4"))+" --retry-rejected")))
+	require.Equal(t, "final refused/AM05 unsent", formatStatuses(runFile(t, formatCommand("1", "2", "4")+" --retry-rejected")))
 	expectOutput(t, "account usd", "Balance: 999995.00 USD")
 }
 
@@ -280,4 +282,25 @@ func TestFileWithTheNilIDSendsNothing(t *testing.T) {
 	startLedger(t, 1).StartFinalizing()
 	expectError(t, newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,1,USD,\n"+uuid.Nil.String()+",usd,member-001,usd,2,USD,\n"), "row 3: the ID is the nil UUID")
 	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
+}
+
+func TestTokenWithoutReadMemosContinuesItsFile(t *testing.T) {
+	ledger := connectLedger(t, apitest.NewMessageLedger(t, 1))
+	token, err := ledger.Nodes[0].Client.CreateToken(t.Context(), client.TokenRequest{Name: "payroll", Scopes: []client.Scope{client.ScopeRead, client.ScopeSubmit}})
+	require.NoError(t, err)
+	t.Setenv("LINDQVIST_API_TOKEN", token.Secret)
+	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))
+	resent := newFileCommand(t, strings.Replace(message, ">M1<", ">M2<", 1))
+	expectOutput(t, newFileCommand(t, message)+" --no-wait", "pending")
+	expectOutput(t, resent+" --no-wait", "pending member-001/usd 10.00 USD (already sent)")
+	ledger.StartFinalizing()
+	expectOutput(t, resent, "final member-001/usd 10.00 USD (already sent)")
+	expectError(t, newFileCommand(t, strings.Replace(message, "Ada Berg", "Bo Berg", 1)), "another memo")
+	expectError(t, newFileCommand(t, apitest.FormatRecallMessage(1)), `needs the scope "read_memos"`)
+
+	expectOutput(t, newFileCommand(t, payrollHeader+payrollRows), "final member-002/usd")
+	expectOutput(t, newFileCommand(t, payrollHeader+payrollRows), "5.25 USD (already sent)")
+	for _, memo := range []string{"", "Cy"} {
+		expectError(t, newFileCommand(t, payrollHeader+strings.Replace(payrollRows, "=Bo", memo, 1)), "row 4: it was sent with another memo")
+	}
 }
