@@ -131,23 +131,6 @@ func (r *resolver) readKeys(f *File) node.Keys {
 	return keys
 }
 
-// checkSecretsOutsideData keeps keys out of backups, which anyone with the API token can download.
-func (r *resolver) checkSecretsOutsideData(f *File) {
-	getAbsolutePath := func(path string) string {
-		absolute, err := filepath.Abs(ResolvePath(r.directory, path))
-		r.recordError("data_directory", err)
-		return absolute
-	}
-	paths := append([]string{f.Keys.IdentityFile, f.Keys.ConsensusFile, f.Keys.PaymentFile, f.Keys.RotatedDirectory, f.API.TokenFile, f.API.TokensDirectory, f.API.TLSKeyFile}, f.Keys.MemoFiles...)
-	for _, path := range paths {
-		relative, err := filepath.Rel(getAbsolutePath(f.DataDirectory), getAbsolutePath(path))
-		if path != "" && f.DataDirectory != "" && err == nil && filepath.IsLocal(relative) {
-			r.recordError("data_directory", fmt.Errorf("%q contains %s, which a backup would disclose; keep keys and tokens outside it", f.DataDirectory, path))
-			return
-		}
-	}
-}
-
 func (r *resolver) readCertificate(f *File, logger *slog.Logger) *api.Certificate {
 	if err := ValidateAddress(f.API.ListenAddress); err != nil {
 		r.recordError("api.listen_address", err)
