@@ -82,7 +82,14 @@ func (d *DB) buildOptions(fs vfs.FS, logger *slog.Logger) *pebble.Options {
 		MemTableSize: memtableSizeBytes, CacheSize: int64(2*memtableSizeBytes) + blockCacheSizeBytes,
 		L0CompactionThreshold: 4, L0StopWritesThreshold: 64,
 		EventListener: &pebble.EventListener{
-			BackgroundError: halt,
+			BackgroundError: func(err error) {
+				// A compaction that read corrupt data blocks nothing, so Close can still release the directory's lock.
+				if pebble.IsCorruptionError(err) {
+					d.fail(d.describeError(err))
+				} else {
+					halt(err)
+				}
+			},
 			DataCorruption: func(information pebble.DataCorruptionInfo) {
 				d.fail(d.describeError(fmt.Errorf("read %s: %w", information.Path, information.Details)))
 			},
