@@ -2,13 +2,11 @@ package snapshot
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -21,7 +19,7 @@ func TestComparisonFindsAnUnusedWrongBalance(t *testing.T) {
 	cluster.chain = chaintest.NewChain(t, cluster.fixture)
 	signers := cluster.startSigners(12)
 	altered := *cluster.diffs[0]
-	altered.Accounts = append(slices.Clone(altered.Accounts), ledger.AccountChange{Member: 1, Name: []byte("eur"), Account: ledger.Account{Currency: protocoltest.EUR, Balance: 1}})
+	alterUnusedBalance(cluster, &altered)
 	cluster.diffs[0] = &altered
 	diverged := cluster.startNode(testJoiner, vfs.NewMem())
 	cluster.commitUpTo(diverged, 12)

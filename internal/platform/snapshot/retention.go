@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
@@ -36,7 +37,11 @@ func (s *Service) GetPruningError() error {
 // pruneHistory prunes at the pace of background work. It stops early for a waiting capture.
 func (s *Service) pruneHistory(ctx context.Context) error {
 	err := s.PruneWhile(func() bool { return len(s.State.GetCaptures()) == 0 }, newPacer(ctx))
-	s.pruningError.Store(&err)
+	cause := err
+	if cause == nil && s.Retention > 0 && s.snapshotError != nil {
+		cause = fmt.Errorf("pruning needs a later snapshot, which failed: %w", s.snapshotError)
+	}
+	s.pruningError.Store(&cause)
 	return err
 }
 
@@ -51,13 +56,9 @@ func (s *Service) PruneWhile(isNeeded func() bool, yield func() error) (err erro
 	currentSlot := min(s.State.GetHead().Checkpoint.Slot, s.Network.GetSlotAt(s.GetEarliestTime()))
 	snapshotSlot := snapshots[0].Checkpoint.Slot
 	lastSlot := min(currentSlot-min(currentSlot, timing.CountSlots(s.Retention.Milliseconds())), snapshotSlot)
-	hasEarlierRange, err := s.State.PruneEarlierRanges(lastSlot)
-	if hasEarlierRange {
-		return err
-	}
 	stepSlots := timing.CountSlots(min(maxStepDuration, s.Retention/minStepCount).Milliseconds())
 	for hasPruned := true; hasPruned && err == nil && isNeeded(); {
-		baseSlot := s.State.GetCoverage().BaseSlot
+		baseSlot := s.State.GetCoverage().GetOldestBaseSlot()
 		// A chain block merges blocks down to one merge depth below its selected parent.
 		firstBlockSlot := min(baseSlot-min(baseSlot, timing.CountSlots(timing.MergeDepthMs)), getRetentionSlot(timing, snapshotSlot))
 		if hasPruned, err = s.Blocks.Prune(firstBlockSlot, yield); !hasPruned && err == nil && lastSlot >= baseSlot+stepSlots {

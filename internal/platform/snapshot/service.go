@@ -75,6 +75,8 @@ type Service struct {
 	snapshots atomic.Pointer[[]Descriptor]
 	// pruningError is the result of the latest attempt to prune.
 	pruningError atomic.Pointer[error]
+	// snapshotError is the result of the latest attempt to take a snapshot. Only Run uses it.
+	snapshotError error
 
 	epochs                       epochChain
 	join                         joinState
@@ -129,6 +131,7 @@ func (s *Service) Run(ctx context.Context) error {
 			if err = s.takeSnapshot(ctx, capture); statestore.IsPruned(err) {
 				err = s.replaceLostSnapshots(ctx)
 			}
+			s.snapshotError = err
 		case <-time.After(timeout):
 		}
 		if err = errors.Join(err, s.joinIfBehind(ctx)); errors.Is(err, ErrRestart) {

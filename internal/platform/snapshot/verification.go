@@ -10,11 +10,16 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
+
+// unmarkedHistoryFlag is the content of UnconfirmedFileName until MarkRestoredHistory has run.
+const unmarkedHistoryFlag = 1
 
 // VerifyRestoredState checks the state store of an unauthenticated backup against the certificates in it. A store with all
 // history follows from genesis. Any other follows from its latest snapshot, which Service.IsStateUnconfirmed then awaits.
-func (d Directory) VerifyRestoredState(ctx context.Context, stateConfig statestore.Config) (err error) {
+// It passes a store that is right to useVerified, before it closes it.
+func (d Directory) VerifyRestoredState(ctx context.Context, stateConfig statestore.Config, useVerified func(*statestore.Store) error) (err error) {
 	state, err := statestore.Open(stateConfig)
 	if err != nil {
 		return err
@@ -36,7 +41,10 @@ func (d Directory) VerifyRestoredState(ctx context.Context, stateConfig statesto
 	if err != nil {
 		return err
 	}
-	return errors.Join(state.VerifyContent(ctx, reference), reference.Close())
+	if err := errors.Join(state.VerifyContent(ctx, reference), reference.Close()); err != nil {
+		return err
+	}
+	return useVerified(state)
 }
 
 // keepBaseSnapshot removes every snapshot except the one, if any, on which the verification of state depends.
@@ -58,7 +66,7 @@ func (d Directory) keepBaseSnapshot(state *statestore.Store) ([]Descriptor, erro
 		return nil, fmt.Errorf("it has neither the history up to height %d nor a snapshot after it", baseHeight)
 	}
 	kept := snapshots[len(snapshots)-1:]
-	return kept, errors.Join(d.keepSnapshots(kept), d.writeRecord(UnconfirmedFileName, nil))
+	return kept, errors.Join(d.keepSnapshots(kept), d.writeRecord(UnconfirmedFileName, []byte{unmarkedHistoryFlag}))
 }
 
 // openReference creates a store at the snapshot in kept, or at genesis if there is none.
@@ -77,6 +85,24 @@ func (d Directory) openReference(config statestore.Config, kept []Descriptor, tr
 		return nil, err
 	}
 	return d.openReference(config, nil, nil)
+}
+
+// MarkRestoredHistory makes the pruned history of an unauthenticated backup a gap, once. It runs at the first start
+// and not in the restore, so that an operator who vouches for the backup by deleting UnconfirmedFileName can read all of it.
+func (d Directory) MarkRestoredHistory(stateConfig statestore.Config) error {
+	content, err := readRecord(d, UnconfirmedFileName, (*codec.Reader).ReadRemainder)
+	if errors.Is(err, os.ErrNotExist) || (err == nil && len(content) == 0) {
+		return nil
+	}
+	stateConfig.Network, stateConfig.Registerer = protocol.NewNetwork(stateConfig.Network.Genesis), nil
+	state, err := statestore.Open(stateConfig)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(state.MarkPrunedHistoryUnverified(), state.Close()); err != nil {
+		return err
+	}
+	return d.writeRecord(UnconfirmedFileName, nil)
 }
 
 // IsStateUnconfirmed reports whether the state rests on a restored snapshot that the signers have not attested yet.

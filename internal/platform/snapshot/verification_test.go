@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
@@ -33,7 +35,7 @@ func restoreNode(t *testing.T, version uint32, isPruned bool, height int, alter 
 		offers := node.collectLatestOffers(t.Context())
 		require.NoError(t, node.downloadSnapshot(t.Context(), node.epochs.countOffers(offers, 0)))
 		node = cluster.restartNode(node)
-		_, err := node.State.PruneEarlierRanges(node.State.GetHead().Checkpoint.Slot)
+		_, err := node.State.Prune(node.State.GetHead().Checkpoint.Slot, t.Context().Err)
 		require.NoError(t, err)
 	}
 	cluster.commitUpTo(node, restoredHeight)
@@ -46,11 +48,13 @@ func (c *testCluster) verifyNode(node *testNode) error {
 	blocks, err := blockstore.Open(node.fs, "/blocks", slog.New(slog.DiscardHandler))
 	require.NoError(c.t, err)
 	defer blocks.Close()
-	return node.Directory.VerifyRestoredState(c.t.Context(), c.newStateConfig(node.Self, node.fs, blocks))
+	return node.Directory.VerifyRestoredState(c.t.Context(), c.newStateConfig(node.Self, node.fs, blocks), func(*statestore.Store) error { return nil })
 }
 
+// alterUnusedBalance keeps the supply, so the store still opens.
 func alterUnusedBalance(_ *testCluster, diff *ledger.Diff) {
-	diff.Accounts = append(slices.Clone(diff.Accounts), ledger.AccountChange{Member: 1, Name: []byte("eur"), Account: ledger.Account{Currency: protocoltest.EUR, Balance: 1}})
+	diff.Accounts = append(slices.Clone(diff.Accounts), ledger.AccountChange{Member: 1, Name: []byte("eur"), Account: ledger.Account{Currency: protocoltest.EUR, Balance: 1}},
+		ledger.AccountChange{Member: 2, Name: []byte("eur"), Account: ledger.Account{Currency: protocoltest.EUR, Balance: 2*protocoltest.OpeningBalance - 1}})
 }
 
 func alterOutcome(_ *testCluster, diff *ledger.Diff) {
@@ -70,8 +74,8 @@ func TestAlteredBackupFailsVerification(t *testing.T) {
 		alter    func(*testCluster, *ledger.Diff)
 		expected string
 	}{
-		"balance":                    {false, 1, alterUnusedBalance, "account member-001/eur has 1 minor units"},
-		"balance after the snapshot": {true, 29, alterUnusedBalance, "account member-001/eur has 1 minor units"},
+		"balance":                    {false, 1, alterUnusedBalance, "minor units of EUR, but the blocks give"},
+		"balance after the snapshot": {true, 29, alterUnusedBalance, "minor units of EUR, but the blocks give"},
 		"outcome":                    {false, 1, alterOutcome, "have the log root"},
 		"outcome after the snapshot": {true, 29, alterOutcome, "have the log root"},
 		"statement":                  {false, 4, alterRunningBalance, "but its entries give"},
@@ -101,6 +105,20 @@ func TestGenuineBackupWaitsForTheSignersOnlyIfItIsPruned(t *testing.T) {
 			require.False(t, cluster.restartNode(node).IsStateUnconfirmed())
 		}
 	}
+}
+
+func TestPrunedHistoryOfAnUnauthenticatedBackupIsAGapFromTheFirstStart(t *testing.T) {
+	cluster, node, err := restoreNode(t, protocol.Version2, true, 1, func(*testCluster, *ledger.Diff) {})
+	require.NoError(t, err)
+	require.NotZero(t, node.State.GetCoverage().Gaps[0].FirstPosition)
+	node.stop()
+	blocks, err := blockstore.Open(node.fs, "/blocks", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(node.Directory.MarkRestoredHistory(cluster.newStateConfig(node.Self, node.fs, blocks)), blocks.Close()))
+	require.NoError(t, node.Directory.MarkRestoredHistory(statestore.Config{}), "a later start opens nothing")
+	node = cluster.restartNode(node)
+	require.Equal(t, node.State.GetCoverage().FirstPosition, node.State.GetCoverage().CountGapEntries())
+	require.True(t, node.IsStateUnconfirmed())
 }
 
 // The snapshot has the same wrong balance as the state, so only the signers can tell.

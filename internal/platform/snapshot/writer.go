@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -39,9 +41,23 @@ func (w *chunkWriter) flushBuffer(hashes []protocol.Hash, minSizeBytes int) []pr
 	return hashes
 }
 
+// recreateDirectory forgets the snapshots whose directory was deleted, and creates it again.
+func (s *Service) recreateDirectory() error {
+	path := s.Directory.getPath(chunkDirectoryName)
+	if _, err := s.Directory.FS.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	s.Logger.Warn("the stored snapshots were deleted; pruning continues after the next one", "directory", s.Directory.Path)
+	s.snapshots.Store(new([]Descriptor))
+	return durablefile.CreateDirectory(s.Directory.FS, path)
+}
+
 // takeSnapshot writes capture and drops the oldest snapshot.
 func (s *Service) takeSnapshot(ctx context.Context, capture *statestore.Capture) error {
 	defer capture.Release()
+	if err := s.recreateDirectory(); err != nil {
+		return err
+	}
 	startTime, descriptors := time.Now(), s.GetSnapshots()
 	if len(descriptors) > 0 && capture.Height <= descriptors[len(descriptors)-1].Height {
 		return nil // The capture waited while replaceLostSnapshots downloaded this height or a later one.

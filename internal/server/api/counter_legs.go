@@ -46,6 +46,7 @@ func (s *server) readAcceptedOffers(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	page := client.OfferPage{Offers: make([]client.ExchangeOffer, len(exchanges)), NextCursor: hex.EncodeToString(nextCursor)}
+	page.IncompleteReason = s.Submissions.DescribeMissingOffers()
 	for index, exchange := range exchanges {
 		offer := &page.Offers[index]
 		offer.Debtor, offer.CounterLeg = s.getMemberName(exchange.Member), *s.describeCounterLeg(exchange.Payload)

@@ -5,19 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 )
 
 const (
@@ -29,10 +26,14 @@ const (
 	UnconfirmedDirectoryName = "unconfirmed"
 )
 
-// isExcludedFromBackup reports whether a path in a data directory is never copied or restored. An
-// old vote log would let a signer contradict its later votes; without one it recovers first.
+// backedUpNames are the only entries of a data directory that are copied or restored. Any other may be an operator's
+// secret. An old vote log would let a signer contradict its later votes; without one it recovers first.
+var backedUpNames = []string{identityFileName, blocksDirectoryName, stateDirectoryName, outboxDirectoryName, snapshotDirectoryName}
+
+// isExcludedFromBackup reports whether a path in a data directory, with slashes, is outside backedUpNames.
 func isExcludedFromBackup(name string) bool {
-	return strings.HasPrefix(name, votesDirectoryName) || strings.HasPrefix(name, UnconfirmedDirectoryName) || name == backup.SignatureFileName || isReservedName(name)
+	entryName, _, _ := strings.Cut(name, "/")
+	return !slices.Contains(backedUpNames, entryName)
 }
 
 // isReservedName reports whether an entry of a data directory holds no data of the node.
@@ -48,23 +49,17 @@ func (n *node) captureImage() (*backup.Image, error) {
 	return image, err
 }
 
-// ListBackupSigners returns the keys that must all sign a backup to authenticate it. The node signs
-// what a restored outbox holds, so they are its payment keys; a stolen or retired one of several is not enough.
-func (k *Keys) ListBackupSigners() (signers []protocol.Signer) {
-	seeds := append([][32]byte{k.Identity}, k.Rotated.Identity...)
-	if k.Payment != nil {
-		seeds = append([][32]byte{*k.Payment}, k.Rotated.Payment...)
-	}
-	for _, seed := range seeds {
-		signers = append(signers, protocol.NewSigner(seed))
-	}
-	return signers
+// RestoreResult describes a restored backup.
+type RestoreResult struct {
+	backup.Summary
+	// Quarantine is nil if the node's keys authenticate the backup.
+	Quarantine *Quarantine
 }
 
 // Restore fills the empty data directory of config from a backup of the same member and ledger. After
 // an error or a crash, no node can start from what it has written. The node resends the pending
-// operations only of a backup that is signed by config.Keys.ListBackupSigners. Any other has its ledger verified.
-func Restore(ctx context.Context, config Config, archive io.Reader) (summary backup.Summary, err error) {
+// operations only of a backup that its keys authenticate. Any other has its ledger verified.
+func Restore(ctx context.Context, config Config, archive io.Reader) (summary RestoreResult, err error) {
 	directory := config.DataDirectory
 	lock, err := lockDirectory(directory)
 	if err != nil {
@@ -119,9 +114,9 @@ func removeData(directory string) error {
 	return errors.Join(err, durablefile.SyncDirectory(vfs.Default, directory))
 }
 
-func extractArchive(ctx context.Context, config Config, archive io.Reader) (backup.Summary, error) {
+func extractArchive(ctx context.Context, config Config, archive io.Reader) (result RestoreResult, err error) {
 	hasIdentity := false
-	summary, err := backup.ReadArchive(archive, func(name string, content io.Reader) error {
+	result.Summary, err = backup.ReadArchive(archive, func(name string, content io.Reader) error {
 		if isExcludedFromBackup(name) {
 			return nil
 		}
@@ -137,46 +132,13 @@ func extractArchive(ctx context.Context, config Config, archive io.Reader) (back
 	if err == nil && !hasIdentity {
 		err = fmt.Errorf("%w: it has no file %q", backup.ErrDamaged, identityFileName)
 	}
-	if err == nil && !summary.IsSignedBy(config.Keys.ListBackupSigners()) {
-		err = errors.Join(quarantineOutbox(config.DataDirectory), verifyRestoredLedger(ctx, config))
-	}
-	return summary, err
-}
-
-// verifyRestoredLedger checks the ledger of an unauthenticated backup, and rebuilds the indexes that a node can.
-func verifyRestoredLedger(ctx context.Context, config Config) (err error) {
-	config.Logger = slog.New(slog.DiscardHandler)
-	n := &node{Config: config, network: protocol.NewNetwork(config.Genesis), registry: prometheus.NewRegistry(), fileSystem: backup.NewFileSystem(vfs.Default)}
-	err = errors.Join(describeDirectory(config).Migrate(), n.findSelf())
-	for _, name := range rebuildableIndexNames {
-		err = errors.Join(err, os.RemoveAll(n.getPath(name)))
+	if err == nil && !config.Keys.isBackupAuthentic(result.Summary) {
+		result.Quarantine, err = verifyRestoredLedger(ctx, config)
 	}
 	if err == nil {
-		n.blocks, err = blockstore.Open(n.fileSystem, n.getPath(blocksDirectoryName), n.Logger)
+		err = outboxservice.MarkOffersLost(vfs.Default, filepath.Join(config.DataDirectory, outboxDirectoryName))
 	}
-	if err == nil {
-		err = errors.Join(n.getSnapshotDirectory().VerifyRestoredState(ctx, n.newStateConfig()), n.blocks.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("the backup is not signed by this node's keys, and its ledger fails verification: %w; use another backup, or start with an empty data directory", err)
-	}
-	return nil
-}
-
-// quarantineOutbox moves all of the outbox that could make the node sign. The expiries are terminal.
-func quarantineOutbox(dataDirectory string) error {
-	source, destination := filepath.Join(dataDirectory, outboxDirectoryName), filepath.Join(dataDirectory, UnconfirmedDirectoryName)
-	names, err := vfs.Default.List(source)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	err = errors.Join(err, durablefile.CreateDirectory(vfs.Default, destination))
-	for _, name := range names {
-		if name != "expiries" {
-			err = errors.Join(err, os.Rename(filepath.Join(source, name), filepath.Join(destination, name)))
-		}
-	}
-	return errors.Join(err, durablefile.SyncDirectory(vfs.Default, destination), durablefile.SyncDirectory(vfs.Default, source))
+	return result, err
 }
 
 // writeNewFile durably creates path and its directories.

@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/votelog"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // DiskFormatVersion is the version of the data directory's layout and of every file in it.
@@ -47,8 +48,11 @@ func Initialize(dataDirectory string) error {
 
 // OverrideRecovery lets a recovering signer vote as if its log were intact. It may then contradict a
 // vote that it has forgotten.
-func OverrideRecovery(dataDirectory string) error {
-	return writeVoteLog(dataDirectory, finality.GetOverrideRecords())
+func OverrideRecovery(dataDirectory, tokensDirectory string) error {
+	if err := writeVoteLog(dataDirectory, finality.GetOverrideRecords()); err != nil {
+		return err
+	}
+	return newWatermark(tokensDirectory, protocol.Hash{}).Remove()
 }
 
 // writeVoteLog appends records to the vote log, or starts one with them.
@@ -83,9 +87,10 @@ func lockDirectory(dataDirectory string) (io.Closer, error) {
 
 // describeDirectory returns the identity and the migrations of the data directory of config.
 func describeDirectory(config Config) diskformat.Directory {
+	fs := durablefile.NewDeviceErrorFS(vfs.Default, func(*durablefile.DeviceError) {}) // A migration returns every error.
 	// Each new disk format appends its migration, and raises DiskFormatVersion.
 	migrations := [DiskFormatVersion - 1]diskformat.Migration{
-		statestore.NewFormat2Migration(vfs.Default, filepath.Join(config.DataDirectory, stateDirectoryName), config.Logger),
+		statestore.NewFormat2Migration(fs, filepath.Join(config.DataDirectory, stateDirectoryName), config.Logger),
 	}
-	return diskformat.Directory{FS: vfs.Default, Path: config.DataDirectory, GenesisHash: config.Genesis.ComputeHash(), Member: config.Member, Migrations: migrations[:]}
+	return diskformat.Directory{FS: fs, Path: config.DataDirectory, GenesisHash: config.Genesis.ComputeHash(), Member: config.Member, Migrations: migrations[:]}
 }

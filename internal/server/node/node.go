@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +26,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/diskmonitor"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/votelog"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
@@ -70,6 +70,7 @@ type node struct {
 	blocks      *blockstore.Store
 	state       *statestore.Store
 	voteLog     *votelog.Log
+	watermark   *votelog.Watermark // Nil without a tokens directory.
 	transport   *transport.Transport
 	submissions *outboxservice.Service
 	tokens      *tokenstore.Store
@@ -87,6 +88,7 @@ type node struct {
 	readErrors   chan error
 	inspections  chan func() // Functions that read the core, on its goroutine.
 
+	syncError      atomic.Pointer[durablefile.DeviceError] // The first failed fsync.
 	status         atomic.Pointer[statusSnapshot]
 	apiHandler     atomic.Pointer[api.Handler]
 	tentativeChain atomic.Pointer[[]*ledger.Diff]
@@ -102,21 +104,15 @@ func runUntilRestart(ctx context.Context, config Config, network *protocol.Netwo
 		logWrites: [...]chan replica.Write{replica.BlockLog: make(chan replica.Write, 1), replica.VoteLog: make(chan replica.Write, 1)},
 		commits:   make(chan consensus.Commit, 1), requests: newRequestQueues(),
 		readErrors:  make(chan error, 1),
-		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()), fileSystem: backup.NewFileSystem(config.Hooks.getFileSystem()),
+		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()),
 	}
+	n.fileSystem = backup.NewFileSystem(durablefile.NewDeviceErrorFS(config.Hooks.getFileSystem(), n.reportSyncError))
 	ctx, releaseContext := n.newDrainingContext(ctx)
 	defer releaseContext()
 	group, groupContext := errgroup.WithContext(ctx)
 	n.done = groupContext.Done()
 	n.monitor = console.NewMonitor(n.network, n.readGraph)
-	defer func() {
-		for _, closer := range slices.Backward(n.closers) {
-			if closeErr := closer.Close(); err == nil && !errors.Is(closeErr, net.ErrClosed) {
-				err = closeErr
-			}
-		}
-		err = addRecoveryStep(err, config.DataDirectory)
-	}()
+	defer func() { err = n.closeComponents(err) }()
 	runners, err := n.openComponents()
 	if err != nil {
 		return err
@@ -153,13 +149,13 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	if err := n.openReplica(consensusSigner, stored); err != nil {
 		return nil, err
 	}
-	serveAPI, err := n.openAPI()
+	serveAPI, err := n.openAPI(stored.IsVoteLogIntact && stored.Head.Height == 0)
 	if err != nil {
 		return nil, err
 	}
 	return []func(context.Context) error{
 		n.runCore, n.runBlockLog, n.runVoteLog, n.runCommits, n.runLiveServer, n.runHistoryServer, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
-		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runTokenReplication, n.runSignerReports,
+		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runWatermark, n.runTokenReplication, n.runSignerReports,
 	}, nil
 }
 
@@ -196,6 +192,9 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	}
 	n.closers = append(n.closers, n.blocks)
 	stateConfig := n.newStateConfig()
+	if err := n.getSnapshotDirectory().MarkRestoredHistory(stateConfig); err != nil {
+		return stored, err
+	}
 	if err := n.getSnapshotDirectory().InstallPending(stateConfig, n.blocks); err != nil {
 		return stored, err
 	}
@@ -204,7 +203,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	}
 	n.closers = append(n.closers, n.state)
 	n.self = n.findNodeIndex() // The store has added its epochs.
-	voteLog, votes, err := votelog.Open(n.Hooks.getFileSystem(), n.getPath(votesDirectoryName))
+	voteLog, votes, err := n.openVoteLog()
 	if err != nil {
 		return stored, err
 	}
@@ -249,7 +248,8 @@ func (n *node) openReplica(consensusSigner protocol.Signer, stored consensus.Sto
 	return nil
 }
 
-func (n *node) openAPI() (func(context.Context) error, error) {
+// openAPI also opens the outbox. isInitialized is that of outboxservice.Config.
+func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) {
 	keyring, err := memo.NewKeyring(n.network, n.member, n.Keys.Memo)
 	if err != nil {
 		return nil, err
@@ -263,7 +263,7 @@ func (n *node) openAPI() (func(context.Context) error, error) {
 			IdentitySigner:         protocol.NewKeySet(n.Keys.Identity, n.Keys.Rotated.Identity...),
 			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls, CoreCount: cmp.Or(n.CoreCount, runtime.GOMAXPROCS(0)),
 		},
-		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, Store: n.state, Send: n.sendEnvelope, Logger: n.Logger,
+		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendEnvelope, Logger: n.Logger,
 	}); err != nil {
 		return nil, err
 	}

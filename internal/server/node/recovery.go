@@ -17,7 +17,7 @@ import (
 
 // reportReadError stops the node if a read for a client found a damaged file or disk.
 func (n *node) reportReadError(err error) {
-	if errors.Is(err, durablefile.ErrCorrupt) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, durablefile.ErrCorrupt) || errors.Is(err, syscall.EIO) || isDeviceFailure(err) {
 		select {
 		case n.readErrors <- err:
 		default:
@@ -46,12 +46,33 @@ func (e diskError) Unwrap() error { return e.error }
 // GetExitCode returns the exit code of the process.
 func (diskError) GetExitCode() int { return DiskErrorExitCode }
 
+func isDeviceFailure(err error) bool {
+	_, isDeviceError := errors.AsType[*durablefile.DeviceError](err)
+	return isDeviceError
+}
+
+func isSyncFailure(err error) bool {
+	deviceErr, isDeviceError := errors.AsType[*durablefile.DeviceError](err)
+	return isDeviceError && deviceErr.IsSync()
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// isDiskFailure needs the errno only for operations on directories.
+func isDiskFailure(err error) bool {
+	return isDeviceFailure(err) || isDiskFull(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS)
+}
+
 // addRecoveryStep tells the operator what to do about a storage error, which already names its file.
 func addRecoveryStep(err error, dataDirectory string) error {
 	switch {
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+	case isDiskFull(err) && isSyncFailure(err):
+		return diskError{fmt.Errorf("%w; free space on the disk of %s or in its storage pool and reboot, then start the node again", err, dataDirectory)}
+	case isDiskFull(err):
 		return diskError{fmt.Errorf("%w; free space on the disk of %s or shorten history.retention, then start the node again", err, dataDirectory)}
-	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EROFS):
+	case isDiskFailure(err):
 		return diskError{fmt.Errorf("%w; repair or replace the disk of %s and reboot, then start the node again", err, dataDirectory)}
 	case !errors.Is(err, durablefile.ErrCorrupt):
 		return err
@@ -106,7 +127,7 @@ func findCorruptIndex(err error, dataDirectory string) string {
 // removeCorruptIndex removes the derived index that cause reports as corrupt, and reports whether there was one.
 func removeCorruptIndex(config Config, cause error) (bool, error) {
 	name := findCorruptIndex(cause, config.DataDirectory)
-	if name == "" {
+	if name == "" || isDiskFailure(cause) {
 		return false, nil
 	}
 	lock, err := lockDirectory(config.DataDirectory)

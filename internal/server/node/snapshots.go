@@ -27,13 +27,14 @@ func Run(ctx context.Context, config Config) error {
 	return runAcrossRestarts(ctx, &config)
 }
 
-// runAcrossRestarts opens the components again after each downloaded snapshot, step of the clock and change of role.
+// runAcrossRestarts opens the components again after each downloaded snapshot, step of the clock, change of role
+// and replacement of entries by the backfill.
 func runAcrossRestarts(ctx context.Context, config *Config) error {
 	nodeClock := clock.New(cmp.Or[clock.Host](config.Hooks.HostClock, hostclock.Host{}))
 	for {
 		network := protocol.NewNetwork(config.Genesis)
 		err := runUntilRestart(ctx, *config, network, nodeClock)
-		if !errors.Is(err, snapshot.ErrRestart) && !errors.Is(err, clock.ErrStep) && !errors.Is(err, errRoleChange) {
+		if !isRestartRequest(err) {
 			return err
 		}
 		config.ProvenEpochs = network.GetProvenEpochs()

@@ -41,7 +41,7 @@ type expiryStore struct {
 }
 
 func openExpiryStore(config Config) (*expiryStore, error) {
-	store := &expiryStore{directory: config.FS.PathJoin(config.Directory, "expiries"), self: config.Self}
+	store := &expiryStore{directory: config.FS.PathJoin(config.Directory, expiryDirectoryName), self: config.Self}
 	var err error
 	if store.database, err = pebbledb.Open(config.FS, store.directory, config.Logger, pebbledb.Options{FlushesOnSync: true}); err != nil {
 		return nil, err

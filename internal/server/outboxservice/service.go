@@ -35,6 +35,12 @@ const (
 
 const segmentSizeBytes = 8 << 20
 
+// The entries of Config.Directory.
+const (
+	logDirectoryName    = "log"
+	expiryDirectoryName = "expiries"
+)
+
 var errStopped = errors.New("the outbox is stopped")
 
 // Store is the final ledger. *statestore.Store implements it.
@@ -61,6 +67,8 @@ type Config struct {
 	Directory string
 	FS        vfs.FS
 	Store     Store
+	// IsInitialized states that an absent Directory is that of a new node, and was not lost.
+	IsInitialized bool
 	// Send must not block for long. The recipients may include Self.
 	Send   func(protocol.Envelope)
 	Logger *slog.Logger
@@ -72,6 +80,8 @@ type Service struct {
 	droppedEvents prometheus.Counter
 	log           *recordlog.Log
 	monitor       *paymentMonitor
+	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
+	lostOffersTimeMs int64
 
 	router        *outbox.Router // Owned by runRouter.
 	routerBlocks  chan arrivedBlock
@@ -119,10 +129,13 @@ func Open(config Config) (*Service, error) {
 	}
 	s.monitor = newPaymentMonitor(&s.config)
 	var err error
+	if s.lostOffersTimeMs, err = readLostOffersTime(&config); err != nil {
+		return nil, err
+	}
 	if s.expiries, err = openExpiryStore(config); err != nil {
 		return nil, err
 	}
-	logDirectory := config.FS.PathJoin(config.Directory, "log")
+	logDirectory := config.FS.PathJoin(config.Directory, logDirectoryName)
 	if s.log, err = recordlog.Open(config.FS, logDirectory, recordlog.Options{SegmentSizeBytes: segmentSizeBytes}); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the outbox: %w", err), s.expiries.closeDatabase())
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -143,10 +144,15 @@ func (s *Store) FillGap(page ProvenPage, certificate *protocol.Certificate) erro
 			return err
 		}
 	}
-	if err := s.indexDecisions(slices.Values(page.Entries), pebble.Sync); err != nil {
+	return s.addGapEntries(memberhistory.Range{FirstPosition: first, EndPosition: end, FirstSlot: page.Entries[0].Slot}, page.Entries)
+}
+
+// addGapEntries shortens the last gap by covered. entries include all of the member's in it, and their proofs are archived.
+func (s *Store) addGapEntries(covered memberhistory.Range, entries []ledger.Entry) error {
+	if err := s.indexDecisions(slices.Values(entries), pebble.Sync); err != nil {
 		return err
 	}
-	if err := s.history.Backfill(page.Entries, func(account []byte) (uint64, error) { return s.readBalanceBefore(account, end) }); err != nil {
+	if err := s.history.Backfill(covered, entries, func(account []byte) (uint64, error) { return s.readBalanceBefore(account, covered.EndPosition) }); err != nil {
 		return err
 	}
 	return s.shortenGaps()

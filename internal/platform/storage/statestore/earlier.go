@@ -96,23 +96,57 @@ func (s *Store) findEarlierEntry(key protocol.OperationKey) (*ledger.Entry, erro
 	})
 }
 
-// PruneEarlierRanges stops serving each range from before a snapshot that ends at or before lastSlot, and
-// reports whether one remains. While one does, no block may be deleted. The goroutine of Prune calls it.
-func (s *Store) PruneEarlierRanges(lastSlot protocol.Slot) (hasRemainder bool, _ error) {
-	ranges := s.GetCoverage().earlierRanges
-	for len(ranges) > 0 && ranges[0].head.Checkpoint.Slot <= lastSlot {
-		oldest := ranges[0]
-		ranges = ranges[1:]
-		if err := s.keepProposals(oldest.Coverage, &Coverage{FirstPosition: oldest.head.Checkpoint.LedgerSize}); err != nil {
-			return true, err
-		}
-		if err := s.writeEarlierRanges(ranges); err != nil {
-			return true, err
-		}
-		s.updateCoverage(func(next *Coverage) { next.earlierRanges = ranges })
-		if err := errors.Join(oldest.ids.Close(), s.config.FS.RemoveAll(s.getPath(oldest.getIDIndexName()))); err != nil {
-			return true, err
-		}
+// GetOldestBaseSlot returns the slot after which the oldest held range starts, even if that precedes a snapshot.
+func (c *Coverage) GetOldestBaseSlot() protocol.Slot {
+	if len(c.earlierRanges) > 0 {
+		return c.earlierRanges[0].BaseSlot
 	}
-	return len(ranges) > 0, nil
+	return c.BaseSlot
+}
+
+// pruneEarlierRange is Prune for the oldest range from before a snapshot. Its own entries are archived already.
+func (s *Store) pruneEarlierRange(lastSlot protocol.Slot) (hasPruned bool, _ error) {
+	ranges := slices.Clone(s.GetCoverage().earlierRanges)
+	oldest := ranges[0]
+	next, err := s.advanceBase(oldest, lastSlot)
+	if err != nil || next.BaseHeight == oldest.BaseHeight {
+		return false, err
+	}
+	isRemoved := next.BaseHeight == oldest.head.Height
+	if ranges[0].Coverage = next; isRemoved {
+		ranges = ranges[1:]
+	}
+	if err := s.keepProposals(oldest.Coverage, next); err != nil {
+		return false, err
+	}
+	if err := s.writeEarlierRanges(ranges); err != nil {
+		return false, err
+	}
+	s.updateCoverage(func(current *Coverage) { current.earlierRanges = ranges })
+	if isRemoved {
+		return true, errors.Join(oldest.ids.Close(), s.config.FS.RemoveAll(s.getPath(oldest.getIDIndexName())))
+	}
+	return true, s.deleteBeforeBase(next)
+}
+
+// advanceBase returns the coverage of earlier with its base at its last chain block up to lastSlot.
+func (s *Store) advanceBase(earlier earlierRange, lastSlot protocol.Slot) (*Coverage, error) {
+	endHeight, err := s.searchHeights(earlier.BaseHeight+1, earlier.head.Height, func(entry heightEntry) bool { return entry.Slot > lastSlot })
+	if err != nil || endHeight == earlier.BaseHeight+1 {
+		return earlier.Coverage, err
+	}
+	base, err := s.readHeightEntry(endHeight - 1)
+	if err != nil {
+		return nil, err
+	}
+	next := *earlier.Coverage
+	next.BaseHeight, next.BaseSlot, next.FirstPosition, next.frontier = endHeight-1, base.Slot, base.ledgerSize, nil
+	for _, node := range listSubtrees(0, base.ledgerSize) {
+		hash, err := s.readMerkleHash(earlier.Coverage, int(node.Level), node.Index)
+		if err != nil {
+			return nil, err
+		}
+		next.frontier = append(next.frontier, protocol.Hash(hash))
+	}
+	return &next, nil
 }

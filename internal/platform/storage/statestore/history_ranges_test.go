@@ -208,3 +208,53 @@ func TestBackfillUsesARangeFromBeforeTheHoldersSnapshot(t *testing.T) {
 	comparePartialStore(t, f.chain, f.complete, store)
 	requireCompleteHistory(t, f.chain, f.complete, store)
 }
+
+func TestGapsAreFilledFromAPrunedBackupAcrossPowerLoss(t *testing.T) {
+	t.Parallel()
+	f := newGapFixture(t)
+	openBackup := func(commitCount int) *Store {
+		backup := f.chain.openStore(t, vfs.NewMem())
+		f.chain.commitUpTo(t, backup, commitCount)
+		pruneUpTo(t, backup, f.chain.commits[30].certificate.Checkpoint.Slot)
+		return backup
+	}
+	pruneUpTo(t, f.store, f.chain.commits[57].certificate.Checkpoint.Slot)
+	require.NoError(t, f.store.FillGapsFrom(t.Context(), openBackup(35)))
+	require.Len(t, f.store.GetCoverage().Gaps, 2, "the backup ends before the last gap does")
+	require.NoError(t, f.store.Close())
+	var points []*vfs.MemFS
+	store, backup := f.chain.openStore(t, recordCrashPoints(f.fs, 40, &points)), openBackup(52)
+	require.NoError(t, errors.Join(store.FillGapsFrom(t.Context(), backup), store.Close()))
+	for _, point := range append(points, f.fs) {
+		store := f.chain.openStore(t, point)
+		require.NoError(t, store.FillGapsFrom(t.Context(), backup))
+		require.Empty(t, store.GetCoverage().Gaps)
+		comparePartialStore(t, f.chain, f.complete, store)
+		requireCompleteHistory(t, f.chain, f.complete, store)
+		require.NoError(t, store.Close())
+	}
+}
+
+func TestPruningContinuesWithinARangeFromBeforeASnapshot(t *testing.T) {
+	t.Parallel()
+	chain, fs := newTestChain(t, 12, 60), vfs.NewMem()
+	complete, snapshot := captureSnapshot(t, chain, 45)
+	store := chain.openStore(t, fs)
+	chain.commitUpTo(t, store, 40)
+	store.background.Wait()
+	require.NoError(t, store.Install(snapshot))
+	for _, commitIndex := range []int{3, 17, 35} {
+		store = chain.openStore(t, fs)
+		chain.commitRemainder(t, store)
+		checkpoint := chain.commits[commitIndex].certificate.Checkpoint
+		pruneUpTo(t, store, checkpoint.Slot)
+		_, err := store.ReadEntries(checkpoint.LedgerSize-1, 1)
+		require.True(t, IsPruned(err), "commit %d: error %v", commitIndex, err)
+		_, err = store.ReadEntries(checkpoint.LedgerSize, 1)
+		require.NoError(t, err)
+		comparePartialStore(t, chain, complete, store)
+		require.NoError(t, store.Close())
+	}
+	require.NotContains(t, listFiles(t, fs, testDirectory), testDirectory+"/chain/0000000001.log")
+	comparePartialStore(t, chain, complete, chain.openStore(t, fs))
+}

@@ -55,10 +55,8 @@ func (s *Store) Install(snapshot Snapshot) error {
 
 // prepareInstallation writes everything except the savepoint, and returns the coverage after it.
 func (s *Store) prepareInstallation(head *headState, snapshot Snapshot) (coverage *Coverage, err error) {
-	for coverage = s.GetCoverage(); coverage.BaseHeight < head.Height; {
-		if coverage, err = s.archiveStep(coverage, head.Height, func() error { return nil }); err != nil {
-			return nil, err
-		}
+	if coverage, err = s.archiveAll(func() error { return nil }); err != nil {
+		return nil, err
 	}
 	summary, checkpoint := snapshot.Summary, snapshot.Summary.Checkpoint
 	coverage = &Coverage{

@@ -179,7 +179,10 @@ func (s *Store) recoverState() error {
 		// Replay sets every account that ever changed, so the loaded table serves as the start.
 		head, needsSavepoint = &headState{Head: Head{Summary: ledger.NewGenesisSummary(s.config.Network, nil)}}, true
 	}
-	if err := s.replayLog(head, imageHeight); err != nil || !needsSavepoint {
+	if err := s.replayLog(head, imageHeight); err != nil {
+		return err
+	}
+	if err := s.checkSupply(); err != nil || !needsSavepoint {
 		return err
 	}
 	s.bytesSinceLastSavepoint = 0

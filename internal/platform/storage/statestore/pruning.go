@@ -23,9 +23,8 @@ const (
 // Prune takes one step toward deleting the history up to lastSlot, and reports whether it made progress.
 // The member's own entries stay. It calls yield between chain blocks. One goroutine may call it.
 func (s *Store) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) {
-	hasEarlierRange, err := s.PruneEarlierRanges(lastSlot)
-	if hasEarlierRange {
-		return false, err
+	if len(s.GetCoverage().earlierRanges) > 0 {
+		return s.pruneEarlierRange(lastSlot)
 	}
 	previous, savepointHeight := s.GetCoverage(), s.savepointHeight.Load()
 	endHeight, err := s.searchHeights(previous.BaseHeight+1, s.GetHead().Height, func(entry heightEntry) bool { return entry.Slot > lastSlot })
@@ -53,14 +52,28 @@ func (s *Store) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) 
 		next.Gaps = current.Gaps // The backfill may have shortened them during the step.
 		*current = *next
 	})
-	base, err := s.readHeightEntry(next.BaseHeight)
+	return true, errors.Join(s.deleteBeforeBase(next), s.ids.DeleteBefore(next.FirstIndexedPosition))
+}
+
+// deleteBeforeBase deletes the chain records, heights and Merkle nodes that precede the oldest held range.
+func (s *Store) deleteBeforeBase(oldest *Coverage) error {
+	base, err := s.readHeightEntry(oldest.BaseHeight)
 	if err != nil {
-		return false, err
+		return err
 	}
-	return true, errors.Join(
-		s.log.DeleteBefore(base.location), s.ids.DeleteBefore(next.FirstIndexedPosition),
-		s.heights.DeleteBefore(next.BaseHeight-s.countReferences(next.BaseHeight)), s.merkleNodes.DeleteBefore(countStoredMerkleNodes(next.FirstPosition)),
+	return errors.Join(
+		s.log.DeleteBefore(base.location),
+		s.heights.DeleteBefore(oldest.BaseHeight-s.countReferences(oldest.BaseHeight)), s.merkleNodes.DeleteBefore(countStoredMerkleNodes(oldest.FirstPosition)),
 	)
+}
+
+// archiveAll archives the own entries up to the head, and returns the coverage whose base is there.
+func (s *Store) archiveAll(yield func() error) (coverage *Coverage, err error) {
+	headHeight := s.GetHead().Height
+	for coverage = s.GetCoverage(); err == nil && coverage.BaseHeight < headHeight; {
+		coverage, err = s.archiveStep(coverage, headHeight, yield)
+	}
+	return coverage, err
 }
 
 // archiveStep archives the own entries from the base of previous up to a finalization at or below

@@ -31,13 +31,21 @@ type Contents struct {
 // last replacing entry on. It is not safe for concurrent use.
 type Log struct {
 	log         *recordlog.Log
+	watermark   *Watermark
+	last        recordlog.Location // The last written entry.
 	isDirty     bool
 	replacement recordlog.Location // The last replacing entry, until the older ones are deleted.
 }
 
 // Open opens the log in directory, or an empty one in place of a missing or corrupt log.
 func Open(fs vfs.FS, directory string) (*Log, Contents, error) {
-	log, contents, err := openExisting(fs, directory)
+	return OpenWithWatermark(fs, directory, nil)
+}
+
+// OpenWithWatermark is Open, but also takes a log that precedes watermark for corrupt, and advances watermark
+// with each Sync. watermark may be nil.
+func OpenWithWatermark(fs vfs.FS, directory string, watermark *Watermark) (*Log, Contents, error) {
+	log, contents, err := openExisting(fs, directory, watermark)
 	if !errors.Is(err, recordlog.ErrCorrupt) {
 		return log, contents, err
 	}
@@ -51,17 +59,19 @@ func Open(fs vfs.FS, directory string) (*Log, Contents, error) {
 	if err := durablefile.SyncDirectory(fs, fs.PathDir(directory)); err != nil {
 		return nil, Contents{}, err
 	}
-	log, _, err = openExisting(fs, directory)
+	log, _, err = openExisting(fs, directory, watermark)
 	return log, Contents{Corruption: corruption}, err
 }
 
-func openExisting(fs vfs.FS, directory string) (*Log, Contents, error) {
+func openExisting(fs vfs.FS, directory string, watermark *Watermark) (*Log, Contents, error) {
 	log, err := recordlog.Open(fs, directory, recordlog.Options{SegmentSizeBytes: segmentSizeBytes})
 	if err != nil {
 		return nil, Contents{}, err
 	}
 	var contents Contents
-	err = log.Scan(recordlog.Location{}, func(_ recordlog.Location, payload []byte) error {
+	var last recordlog.Location
+	err = log.Scan(recordlog.Location{}, func(location recordlog.Location, payload []byte) error {
+		last = location
 		reader := codec.NewReader(payload)
 		if reader.ReadBool("replacement flag") {
 			contents = Contents{IsIntact: true}
@@ -74,10 +84,13 @@ func openExisting(fs vfs.FS, directory string) (*Log, Contents, error) {
 		}
 		return nil
 	})
+	if err == nil && contents.IsIntact && watermark != nil {
+		err = watermark.checkLogEnd(last)
+	}
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, log.Close())
 	}
-	return &Log{log: log}, contents, nil
+	return &Log{log: log, watermark: watermark}, contents, nil
 }
 
 // Write appends records, or replaces the log's contents with them. They are durable after Sync.
@@ -90,7 +103,7 @@ func (l *Log) Write(records [][]byte, isReplacement bool) error {
 		payload = codec.AppendBytes(payload, record)
 	}
 	location, err := l.log.Append(payload)
-	if l.isDirty = true; isReplacement {
+	if l.isDirty, l.last = true, location; isReplacement {
 		l.replacement = location
 	}
 	return err
@@ -103,6 +116,9 @@ func (l *Log) Sync() error {
 	}
 	if err := l.log.Sync(); err != nil {
 		return err
+	}
+	if l.watermark != nil {
+		l.watermark.advanceTo(l.last)
 	}
 	replacement := l.replacement
 	if l.isDirty, l.replacement = false, (recordlog.Location{}); replacement == l.replacement {

@@ -102,27 +102,70 @@ func newRestoreCommand() *cobra.Command {
 			"Make sure that the node that was backed up no longer runs: two nodes must never share keys.",
 	}
 	configPath := addConfigFlag(command)
+	fillsGaps := command.Flags().Bool("fill-gaps", false, "keep the data directory, and only fill the gaps in the member's history from the backup")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		nodeConfig, err := config.Load(*configPath, io.Discard)
 		if err != nil {
 			return err
 		}
+		if *fillsGaps {
+			return fillGaps(command, nodeConfig, arguments[0])
+		}
+		var quarantine *node.Quarantine
 		summary, err := readBackupFile(command.Context(), arguments[0], func(archive io.Reader) (backup.Summary, error) {
-			return node.Restore(command.Context(), nodeConfig, archive)
+			result, err := node.Restore(command.Context(), nodeConfig, archive)
+			quarantine = result.Quarantine
+			return result.Summary, err
 		})
 		if err != nil {
 			return err
 		}
-		if !summary.IsSignedBy(nodeConfig.Keys.ListBackupSigners()) {
-			command.PrintErrf("The backup is not signed by this node's keys: it is from release 0.1.0, precedes a key rotation, or was altered.\n"+
-				"The node will not send its pending transfers, whose log is now in %s.\n"+
-				"Its ledger matches its certificates. If it lacks old history, the node stays syncing until the signers attest its balances.\n", filepath.Join(nodeConfig.DataDirectory, node.UnconfirmedDirectoryName))
+		if quarantine != nil {
+			printQuarantine(command, quarantine, filepath.Join(nodeConfig.DataDirectory, node.UnconfirmedDirectoryName))
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored %s: %s.\nStart the node. Once it is ready, repeat with the same IDs the transfers that have no terminal status.\n",
 			nodeConfig.DataDirectory, describeBackup(summary))
 		return err
 	}
 	return command
+}
+
+func fillGaps(command *cobra.Command, nodeConfig node.Config, backupPath string) error {
+	var result node.GapImport
+	_, err := readBackupFile(command.Context(), backupPath, func(archive io.Reader) (_ backup.Summary, err error) {
+		result, err = node.FillGaps(command.Context(), nodeConfig, archive)
+		return result.Summary, err
+	})
+	if err != nil {
+		return err
+	}
+	if count := len(result.RemainingGaps); count > 0 {
+		last := result.RemainingGaps[count-1]
+		cause := fmt.Sprintf("it ends at ledger size %d or has a gap there", result.BackupLedgerSize)
+		if result.Quarantine != nil {
+			cause += ", and without a signature of this node's keys its pruned history counts as one"
+		}
+		return fmt.Errorf("filled %d positions, but the backup lacks the end of the gap from position %d to %d: %s", result.FilledEntryCount, last.FirstPosition, last.EndPosition, cause)
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Filled %d positions. The member's history has no gap. Start the node.\n", result.FilledEntryCount)
+	return err
+}
+
+func printQuarantine(command *cobra.Command, quarantine *node.Quarantine, directory string) {
+	command.PrintErrf("The backup is not signed by this node's keys: it is from release 0.1.0, precedes a key rotation, or was altered.\n"+
+		"Its entries and balances match its certificates.\n"+
+		"Its outbox is now in %s. The node reports only the expiries that the ledger confirms.\n", directory)
+	if quarantine.IsPruned {
+		command.PrintErrln("It lacks old history, so the node stays syncing until the signers attest its balances.\n" +
+			"That history is a gap until the node has compared the member's entries in it with another member's ledger.")
+	}
+	command.PrintErrf("Pending operations that the node will not send: %d. Compare each with your own records before you repeat it.\n", len(quarantine.Operations))
+	for _, line := range quarantine.Operations {
+		command.PrintErrln("  " + line)
+	}
+	if quarantine.ListingError != nil {
+		command.PrintErrf("There may be more, because the outbox is unreadable: %v\n", quarantine.ListingError)
+	}
 }
 
 // readBackupFile makes read fail when ctx ends.

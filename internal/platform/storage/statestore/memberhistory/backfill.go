@@ -17,16 +17,15 @@ func (h *History) SkipGap(endPosition uint64) error {
 	return h.Sync()
 }
 
-// Backfill durably adds the member's part of entries, which are consecutive and end where a gap does.
-// readBalance returns the balance of an account after them. A crash leaves a suffix of them.
+// Backfill durably adds the member's part of entries, which include all that it has in covered. That range ends
+// where a gap does. readBalance returns the balance of an account after it. A crash leaves a suffix of it.
 //
 // After ResetBackfill, the history may have entries in that range. If those differ, it returns ErrNeedsRepair.
-func (h *History) Backfill(entries []ledger.Entry, readBalance func(account []byte) (uint64, error)) error {
+func (h *History) Backfill(covered Range, entries []ledger.Entry, readBalance func(account []byte) (uint64, error)) error {
 	items, err := h.buildItems(slices.Values(entries), map[string]*uint64{}, readBalance)
 	if err != nil {
 		return err
 	}
-	covered := Range{entries[0].Position, entries[0].Position + uint64(len(entries)), entries[0].Slot}
 	storedItems, isOverlapped, err := h.readOverlap(covered)
 	if err != nil {
 		return err

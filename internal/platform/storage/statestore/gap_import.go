@@ -1,0 +1,97 @@
+package statestore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// importedPageEntryCount is the number of positions whose own entries FillGapsFrom holds in memory.
+const importedPageEntryCount = 1 << 16
+
+// FillGapsFrom fills the gaps, latest entries first, for as long as source has the member's entries. source is a
+// trusted, disposable store of the same member and ledger. Nothing else may use either. It can return ErrNeedsReopen.
+func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
+	if _, isHeld := s.findImportableRange(source); !isHeld {
+		return nil
+	}
+	// The archive comes first, so that every entry of the member history has its proof after a crash.
+	if _, err := source.archiveAll(ctx.Err); err != nil {
+		return err
+	}
+	for _, prefix := range []byte{merkleKeyPrefix, certificateKeyPrefix, slotKeyPrefix} {
+		if err := s.archive.importKeys(&source.archive, prefix); err != nil {
+			return err
+		}
+	}
+	for covered, isHeld := s.findImportableRange(source); isHeld; covered, isHeld = s.findImportableRange(source) {
+		entries, err := source.history.ReadEntries(covered.FirstPosition, covered.EndPosition, importedPageEntryCount)
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if len(entries) > 0 {
+			covered.FirstSlot = entries[0].Slot
+		}
+		if err := s.addGapEntries(covered, entries); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findImportableRange returns the end of the last gap, with an upper bound of its first slot, if source covers it.
+func (s *Store) findImportableRange(source *Store) (covered memberhistory.Range, isHeld bool) {
+	gaps := s.GetCoverage().Gaps
+	if len(gaps) == 0 {
+		return covered, false
+	}
+	gap := gaps[len(gaps)-1]
+	end := gap.EndPosition
+	covered = memberhistory.Range{FirstPosition: end - min(end-gap.FirstPosition, importedPageEntryCount), EndPosition: end, FirstSlot: gap.EndSlot - 1}
+	for _, missing := range source.GetCoverage().Gaps {
+		if missing.FirstPosition < end {
+			covered.FirstPosition = max(covered.FirstPosition, missing.EndPosition)
+		}
+	}
+	return covered, covered.FirstPosition < end && end <= source.GetHead().Checkpoint.LedgerSize
+}
+
+// importKeys durably copies the keys of source with prefix. They are facts of one ledger, so equal keys have equal
+// values, except that a slot which a gap divides has a later position.
+func (a *archive) importKeys(source *archive, prefix byte) error {
+	return source.useDatabase(func(sourceDatabase *pebbledb.DB) error {
+		iterator, err := sourceDatabase.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+		if err != nil {
+			return err
+		}
+		for iterator.First(); iterator.Valid() && err == nil; {
+			err = a.useDatabase(func(database *pebbledb.DB) error { return a.importBatch(database, iterator) })
+		}
+		return errors.Join(err, iterator.Close())
+	})
+}
+
+func (a *archive) importBatch(database *pebbledb.DB, iterator *pebbledb.Iterator) (err error) {
+	batch := database.NewBatch()
+	defer batch.Close()
+	for ; iterator.Valid() && batch.Len() < maxStepBatchBytes && err == nil; iterator.Next() {
+		key, value := bytes.Clone(iterator.Key()), iterator.Value()
+		storedPosition, isStored := uint64(0), false
+		if key[0] == slotKeyPrefix {
+			storedPosition, isStored, err = readFirstValue(a, key, nil, readPosition)
+		}
+		if !isStored || readPosition(codec.NewReader(value)) < storedPosition {
+			err = errors.Join(err, batch.Set(key, value, nil))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return a.commitBatch(batch)
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+)
+
+// importDirectoryName holds an extracted backup during FillGaps.
+const importDirectoryName = "import.tmp"
+
+// GapImport describes the result of FillGaps.
+type GapImport struct {
+	RestoreResult
+	BackupLedgerSize uint64
+	// FilledEntryCount is the number of ledger entries that are no longer in a gap.
+	FilledEntryCount uint64
+	RemainingGaps    []statestore.Gap
+}
+
+// FillGaps adds the member's entries in a backup to the gaps of the stopped node of config, and changes nothing else.
+func FillGaps(ctx context.Context, config Config, archive io.Reader) (result GapImport, err error) {
+	if _, err := os.Stat(filepath.Join(config.DataDirectory, stateDirectoryName)); err != nil {
+		return result, errors.Join(errors.New("the data directory has no ledger whose gaps a backup could fill"), err)
+	}
+	lock, err := lockDirectory(config.DataDirectory)
+	if err != nil {
+		return result, err
+	}
+	defer lock.Close()
+	sourceConfig := config
+	sourceConfig.DataDirectory = filepath.Join(config.DataDirectory, importDirectoryName)
+	if err := errors.Join(checkRestoreIsComplete(config.DataDirectory), os.RemoveAll(sourceConfig.DataDirectory)); err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(sourceConfig.DataDirectory)) }()
+	if result.RestoreResult, err = extractArchive(ctx, sourceConfig, archive); err != nil {
+		return result, err
+	}
+	err = useOfflineState(sourceConfig, func(source *statestore.Store) error {
+		result.BackupLedgerSize = source.GetHead().Checkpoint.LedgerSize
+		for {
+			err := useOfflineState(config, func(target *statestore.Store) error {
+				previousCount := target.GetCoverage().CountGapEntries()
+				err := target.FillGapsFrom(ctx, source)
+				result.FilledEntryCount += previousCount - target.GetCoverage().CountGapEntries()
+				result.RemainingGaps = target.GetCoverage().Gaps
+				return err
+			})
+			if !isRestartRequest(addRecoveryStep(err, config.DataDirectory)) {
+				return err
+			}
+		}
+	})
+	return result, err
+}
+
+// useOfflineState passes the state store of the locked data directory of config to use.
+func useOfflineState(config Config, use func(*statestore.Store) error) error {
+	n := newOfflineNode(config)
+	err := errors.Join(describeDirectory(n.Config).Migrate(), n.findSelf())
+	if err == nil {
+		n.blocks, err = blockstore.Open(n.fileSystem, n.getPath(blocksDirectoryName), n.Logger)
+	}
+	if err != nil {
+		return err
+	}
+	if err := n.getSnapshotDirectory().MarkRestoredHistory(n.newOfflineStateConfig()); err != nil {
+		return errors.Join(err, n.blocks.Close())
+	}
+	state, err := statestore.Open(n.newOfflineStateConfig())
+	if err == nil {
+		err = errors.Join(use(state), state.Close())
+	}
+	return errors.Join(err, n.blocks.Close())
+}

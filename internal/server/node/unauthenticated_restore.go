@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
+)
+
+// Quarantine describes what Restore did not adopt from an unauthenticated backup.
+type Quarantine struct {
+	// Operations has one line for each operation of the outbox whose outcome the restored ledger lacks.
+	Operations []string
+	// ListingError is set if Operations is incomplete.
+	ListingError error
+	// IsPruned is set if the backup lacks old history, and so may lack entries of the member.
+	IsPruned bool
+}
+
+// newOfflineNode returns a node that can open the stores of config, and runs nothing.
+func newOfflineNode(config Config) *node {
+	config.Logger = slog.New(slog.DiscardHandler)
+	return &node{Config: config, network: protocol.NewNetwork(config.Genesis), fileSystem: backup.NewFileSystem(vfs.Default)}
+}
+
+// verifyRestoredLedger checks the ledger of an unauthenticated backup, rebuilds the indexes that a node can, and
+// keeps of the rest only what that ledger proves.
+func verifyRestoredLedger(ctx context.Context, config Config) (quarantine *Quarantine, err error) {
+	n := newOfflineNode(config)
+	if err := durablefile.Rename(vfs.Default, n.getPath(outboxDirectoryName), n.getPath(UnconfirmedDirectoryName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	err = errors.Join(describeDirectory(n.Config).Migrate(), n.findSelf())
+	for _, name := range rebuildableIndexNames {
+		err = errors.Join(err, os.RemoveAll(n.getPath(name)))
+	}
+	if err == nil {
+		n.blocks, err = blockstore.Open(n.fileSystem, n.getPath(blocksDirectoryName), n.Logger)
+	}
+	if err == nil {
+		err = n.getSnapshotDirectory().VerifyRestoredState(ctx, n.newOfflineStateConfig(), func(state *statestore.Store) (err error) {
+			quarantine, err = n.limitToProvenContent(state)
+			return err
+		})
+		err = errors.Join(err, n.blocks.Close())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup is not signed by this node's keys, and its ledger fails verification: %w; use another backup, or start with an empty data directory", err)
+	}
+	return quarantine, nil
+}
+
+func (n *node) newOfflineStateConfig() statestore.Config {
+	config := n.newStateConfig()
+	config.Registerer = nil
+	return config
+}
+
+func (n *node) limitToProvenContent(state *statestore.Store) (*Quarantine, error) {
+	unconfirmed := outboxservice.UnauthenticatedOutbox{
+		FS: n.fileSystem, Directory: n.getPath(UnconfirmedDirectoryName), Network: n.network, Self: n.member, Store: state, Logger: n.Logger,
+	}
+	operations, listingErr := unconfirmed.ListUnresolvedOperations()
+	quarantine := &Quarantine{ListingError: listingErr, IsPruned: state.GetCoverage().BaseHeight > 0}
+	for _, operation := range operations {
+		quarantine.Operations = append(quarantine.Operations, describeOperation(state.GetHead().Configuration, operation))
+	}
+	return quarantine, unconfirmed.CopyProvenExpiries(n.getPath(outboxDirectoryName))
+}
+
+// describeOperation quotes the texts of operation, which nothing has validated.
+func describeOperation(configuration *protocol.Configuration, operation *protocol.Operation) string {
+	description := fmt.Sprintf("id=%s type=%s debtor=%s", operation.ID, operation.Kind, configuration.GetMemberName(operation.Member))
+	if currency := configuration.FindCurrency(operation.Currency); currency != nil {
+		description += fmt.Sprintf(" debit_account=%q creditor=%s credit_account=%q amount=%s currency=%s", operation.DebitAccount,
+			configuration.GetMemberName(operation.Creditor), operation.CreditAccount, protocol.FormatAmount(operation.Amount, currency.Exponent), currency.Code)
+	}
+	return description
+}
