@@ -14,6 +14,7 @@ const (
 	CodeLimitExceeded    = "limit_exceeded"
 	CodeApprovalRequired = "approval_required"
 	CodeApprovalDeclined = "approval_declined"
+	CodeApprovalUsed     = "approval_used"
 )
 
 // Scope is a permission of a token. No scope implies another.
@@ -78,7 +79,7 @@ type Approval struct {
 	RequestedBy string    `json:"requested_by"`
 	DecidedBy   string    `json:"decided_by,omitzero"`
 	ExpiresAt   time.Time `json:"expires_at" doc:"The ledger time at which the node forgets the request and its decision."`
-	Operation   Operation `json:"operation" doc:"The requested content. Its status is always pending. For a counter leg, it is the whole exchange."`
+	Operation   Operation `json:"operation" doc:"The requested content. Its status is pending until an attempt after the decision has another. For a counter leg, it is the whole exchange."`
 }
 
 // ApprovalList is the response of GET /v1/approvals, oldest first.
@@ -87,6 +88,7 @@ type ApprovalList struct {
 }
 
 // ApprovalRequest decides on an Approval. Declining also withdraws an approval, and is irreversible.
+// It fails with CodeApprovalUsed if the payment was sent before.
 type ApprovalRequest struct {
 	Status string `json:"status" enum:"approved,declined"`
 }
@@ -102,7 +104,7 @@ func (c *Client) ListTokens(ctx context.Context) ([]Token, error) {
 	return list.Tokens, err
 }
 
-// RevokeToken invalidates a token forever, and ends its event streams.
+// RevokeToken invalidates a token forever, and ends its event streams, waiting look-ups and downloads.
 func (c *Client) RevokeToken(ctx context.Context, name string) (Token, error) {
 	return fetchJSON[Token](ctx, c, request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name)})
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 )
 
@@ -18,19 +20,22 @@ func (c *checker) checkTokens() {
 		}
 	}
 	requestedCounts, succeededCounts, entryCounts := map[string]int{}, map[string]int{}, map[string]int{}
+	var nameRevocationIDs []uuid.UUID
 	for _, token := range c.tokens {
 		for _, payment := range paymentsBySecret[token.secret] {
 			c.checkTokenPayment(token, payment, paymentsBySecret[token.secret])
 		}
-		if member := c.getMemberName(token.creatorNode); len(c.listNodes(c.getMember(token.creatorNode))) > 1 {
-			requestedCounts[member]++
+		member := c.getMemberName(token.creatorNode)
+		requestedCounts[member]++
+		if len(c.listNodes(c.getMember(token.creatorNode))) > 1 { // A member's only node revokes without waiting for the entry.
+			nameRevocationIDs = append(nameRevocationIDs, token.nameRevocationIDs...)
 			if token.revocation != nil {
 				succeededCounts[member]++
 			}
 		}
 	}
 	for index := range c.ledger {
-		if item := &c.ledger[index]; item.getKind() == kindTokenRevocation {
+		if item := &c.ledger[index]; item.getKind() == kindTokenRevocation && !slices.Contains(nameRevocationIDs, item.id) {
 			entryCounts[item.getDebtor()]++
 		}
 	}

@@ -8,8 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
@@ -32,6 +35,8 @@ type tokenReport struct {
 	revocation       *origin
 	// revokedSize is a ledger size that the node of revocation reported afterwards, or 0.
 	revokedSize int64
+	// nameRevocationIDs has, for each request to revoke it, the ID of the entry that this may add for its name.
+	nameRevocationIDs []uuid.UUID
 }
 
 // startRevocationSessions starts the clients of named tokens, for the members with a secondary node if there are any,
@@ -91,6 +96,7 @@ func (s session) useAndRevokeToken(ctx context.Context) {
 func (s session) revokeToken(ctx context.Context, name string, report *tokenReport) {
 	report.revocationSentAt = time.Now()
 	for node := s.pickOwnNode(); ctx.Err() == nil && time.Now().Before(s.loadEnd); s.sleepUpTo(ctx, 2*time.Second) {
+		report.nameRevocationIDs = append(report.nameRevocationIDs, tokenstore.ComputeNameRevocationID(name, uint64(len(report.nameRevocationIDs))))
 		source, err := s.executeRequest(ctx, node, apiRequest{method: http.MethodDelete, path: "/v1/tokens/" + name}, &client.Token{})
 		if err == nil {
 			report.revocation, report.revokedSize = source, int64(s.readStatus(ctx, node).Checkpoint.LedgerSize)

@@ -134,6 +134,17 @@ func (k *Keyring) ComputeKeyedDigest(digest protocol.Hash) (protocol.Hash, error
 	return protocol.Hash{}, k.newMissingKeysError()
 }
 
+// ComputeNodeProof returns a value by which the node with identityKey shows that it holds the member's newest memo key.
+func (k *Keyring) ComputeNodeProof(identityKey protocol.PublicKey) (protocol.Hash, error) {
+	privateKey, _ := k.findNewestKey()
+	if privateKey == nil {
+		return protocol.Hash{}, k.newMissingKeysError()
+	}
+	hasher := hmac.New(sha256.New, privateKey.Bytes())
+	hasher.Write(append([]byte("lindqvist/node-proof"), identityKey[:]...))
+	return protocol.Hash(hasher.Sum(nil)), nil
+}
+
 func (k *Keyring) newMissingKeysError() error {
 	return fmt.Errorf("the keyring holds none of the memo keys that the ledger lists for member %d", k.self)
 }

@@ -3,14 +3,18 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
+	"slices"
 	"strings"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
-// maxDenialLogsPerSecond keeps a flood of denied requests from displacing other log records. Any
+// maxDenialLogsPerSecond keeps one token's flood of denied requests from displacing other log records. Any
 // further denial only counts in lindqvist_api_problems_total.
 const maxDenialLogsPerSecond = 100
 
@@ -40,6 +44,11 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 		problem = describeRevocation(token)
 	case route.path != "" && !token.HasScope(route.scope): // Any token gets the 404 of an unknown path.
 		problem = newProblem(http.StatusForbidden, client.CodeMissingScope, "%s %s needs the scope %q, which token %q does not have", route.method, route.path, route.scope, token.GetName())
+	case token.HasScope(client.ScopeReadMemos) && readsMemos(request, route):
+		if err := s.checkMemoLease(token); err != nil {
+			return nil, err
+		}
+		fallthrough
 	default:
 		return request.WithContext(context.WithValue(request.Context(), tokenKey{}, token)), nil
 	}
@@ -48,12 +57,29 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 	return nil, problem
 }
 
+// readsMemos reports whether request asks for stored memos.
+func readsMemos(request *http.Request, route *route) bool {
+	if route.method != http.MethodGet || !slices.Contains(route.parameters, omitMemosParameter) {
+		return false
+	}
+	query := newQueryParser(request)
+	return !query.parseBool("omit_memos")
+}
+
+// logHandlerDenial logs err if the handler of request has denied its token.
+func (s *server) logHandlerDenial(request *http.Request, err error) {
+	if errors.Is(err, tokenstore.ErrForbidden) || client.HasCode(err, client.CodeMissingScope) || client.HasCode(err, client.CodeUnauthenticated) {
+		s.logDenial(request, getToken(request), err)
+	}
+}
+
 func describeRevocation(token *tokenstore.Token) *client.Problem {
 	return newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "token %q is revoked", token.GetName())
 }
 
 func (s *server) logDenial(request *http.Request, token *tokenstore.Token, cause error) {
-	name, isLogged := "", s.denialLogLimiter.Allow()
+	limiter, _ := s.denialLogLimiters.LoadOrStore(token, rate.NewLimiter(maxDenialLogsPerSecond, maxDenialLogsPerSecond))
+	name, isLogged := "", limiter.(*rate.Limiter).Allow()
 	if token != nil {
 		name = token.GetName()
 	}

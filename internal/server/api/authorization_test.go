@@ -17,6 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
@@ -29,11 +30,16 @@ func openTokenStore(t testing.TB) *tokenstore.Store {
 	return store
 }
 
+// newVersion1Network has no revocations on its ledger, so the check of a token needs no state store.
+func newVersion1Network() *protocol.Network {
+	return protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
+}
+
 // The configuration has no state store, so a request that reached its handler would panic.
 func TestEveryRouteRequiresItsScope(t *testing.T) {
 	var log bytes.Buffer
 	config := Config{
-		Tokens: openTokenStore(t), Console: &console.Monitor{}, Logger: slog.New(slog.NewTextHandler(&log, nil)),
+		Network: newVersion1Network(), Tokens: openTokenStore(t), Console: &console.Monitor{}, Logger: slog.New(slog.NewTextHandler(&log, nil)),
 		CaptureImage: func() (*backup.Image, error) { panic("a backup started") },
 	}
 	handler := NewHandler(config)
@@ -46,7 +52,7 @@ func TestEveryRouteRequiresItsScope(t *testing.T) {
 		}
 		otherScopes := slices.DeleteFunc([]client.Scope{client.ScopeRead, client.ScopeReadMemos, client.ScopeSubmit, client.ScopeApprove, client.ScopeOperate},
 			func(scope client.Scope) bool { return scope == route.scope })
-		token, err := config.Tokens.CreateToken(config.Tokens.FindToken("token"), client.TokenRequest{Name: strings.ToLower(route.id), Scopes: otherScopes}, nil)
+		token, err := config.Tokens.CreateToken(config.Tokens.FindToken("token"), client.TokenRequest{Name: strings.ToLower(route.id), Scopes: otherScopes}, nil, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -63,8 +69,8 @@ func TestEveryRouteRequiresItsScope(t *testing.T) {
 }
 
 func TestRevocationEndsAnUpload(t *testing.T) {
-	s := &server{Config: Config{Tokens: openTokenStore(t)}, budget: newBudget(nil, 1)}
-	token, createErr := s.Tokens.CreateToken(s.Tokens.FindToken("token"), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit}}, nil)
+	s := &server{Config: Config{Network: newVersion1Network(), Tokens: openTokenStore(t)}, budget: newBudget(nil, 1)}
+	token, createErr := s.Tokens.CreateToken(s.Tokens.FindToken("token"), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit}}, nil, 0)
 	request, recorder := httptest.NewRequest(http.MethodPost, "/v1/transfers", strings.NewReader("{}")), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+token.Secret)
 	request, authorizeErr := s.authorizeRequest(recorder, request, &route{})

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"net/http"
 	"runtime"
@@ -13,7 +14,6 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
@@ -21,7 +21,7 @@ import (
 
 type server struct {
 	Config
-	denialLogLimiter *rate.Limiter
+	denialLogLimiters sync.Map // From *tokenstore.Token, which is nil for an unknown one, to *rate.Limiter.
 	*budget
 	pacing         pacingPolicy
 	directory      atomic.Pointer[memberDirectory]
@@ -42,6 +42,8 @@ type Handler struct {
 	connections   *connectionTable
 	drain         *drainState
 	submissionLog *submissionLog
+	// republishRevocations runs until its context ends.
+	republishRevocations func(context.Context)
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -62,7 +64,6 @@ func NewHandler(config Config) *Handler {
 		problemCounter: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"}),
 	}
-	server.denialLogLimiter = rate.NewLimiter(maxDenialLogsPerSecond, maxDenialLogsPerSecond)
 	server.submissionLog = newSubmissionLog(config.Logger)
 	server.registerMonitoring()
 	requestCounter := metrics.NewCounterVec(prometheus.CounterOpts{
@@ -94,7 +95,7 @@ func NewHandler(config Config) *Handler {
 	mux.Handle("/", server.newRouteHandler(route{class: classHealth, ignoresParameters: true, handle: func(writer http.ResponseWriter, request *http.Request) error {
 		return describeUnroutedRequest(mux, writer, request)
 	}}))
-	return &Handler{mux, server.connections, &server.drain, server.submissionLog}
+	return &Handler{mux, server.connections, &server.drain, server.submissionLog, server.republishRevocations}
 }
 
 func (s *server) newRouteHandler(route route) http.HandlerFunc {
@@ -112,12 +113,14 @@ func (s *server) serveRequest(writer http.ResponseWriter, request *http.Request,
 }
 
 // dispatchRequest applies what every route shares: the token, the parameter names and the budget.
-func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Request, route *route) error {
+func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Request, route *route) (err error) {
+	isRevocableRead := false
 	if strings.HasPrefix(request.URL.Path, "/v1") {
-		var err error
 		if request, err = s.authorizeRequest(writer, request, route); err != nil {
 			return err
 		}
+		defer func() { s.logHandlerDenial(request, err) }()
+		isRevocableRead = route.method == http.MethodGet && !getToken(request).IsRoot()
 		isWaiting := parseQuery(request.URL.RawQuery).Has("wait")
 		if request.Method == http.MethodPost || isWaiting {
 			s.drain.openRequestCount.Add(1)
@@ -153,6 +156,9 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 		// net/http inspects the original request's body to decide whether the connection is reusable.
 		request = request.WithContext(request.Context())
 		request.Body = body
+	}
+	if isRevocableRead {
+		return s.serveRevocableRead(writer, request, route.handle)
 	}
 	return route.handle(writer, request)
 }

@@ -123,7 +123,7 @@ func (s *server) listLedgerRoutes() []route {
 			handle: s.readStatement, class: classHistory, response: client.Statement{}, textMediaType: "text/csv", parameters: []queryParameter{
 				{"from", huma.TypeString, "The first ledger time, in RFC 3339."},
 				{"to", huma.TypeString, "The ledger time before which the statement ends."},
-				{"cursor", huma.TypeString, "The previous page's next_cursor."}, limitParameter,
+				{"cursor", huma.TypeString, "The previous page's next_cursor."}, limitParameter, omitMemosParameter,
 				{"format", huma.TypeString, "`json`, `csv` or `camt.053`. With CSV, the Next-Cursor header holds the cursor. A camt.053 is XML and has the whole period."},
 			}},
 		{id: "streamEvents", method: http.MethodGet, path: "/v1/events", summary: "Stream a member's events as server-sent events",

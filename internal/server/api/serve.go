@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/pacedsocket"
@@ -36,6 +37,11 @@ func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConf
 	}
 	defer poller.Close()
 	defer handler.submissionLog.flushRecords()
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	background.Go(func() { handler.republishRevocations(ctx) })
 	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         tlsConfig.Clone(),

@@ -3,8 +3,10 @@ package api
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -14,7 +16,12 @@ import (
 // beginSubmission logs operations, and returns the options that apply the token's limits to them. The
 // caller must then pass both to the outbox.
 func (s *server) beginSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, refusal error) outbox.SubmitOptions {
-	token, submitOptions := getToken(request), outbox.SubmitOptions{Refusal: cmp.Or(refusal, s.confirmToken(request))}
+	token, tokenErr := getToken(request), s.confirmToken(request)
+	isNoDecision := func(operation protocol.Operation) bool { return !operation.Kind.IsDecision() }
+	if errors.Is(tokenErr, tokenstore.ErrRevocationUnknown) && s.isOnlyNode() && !slices.ContainsFunc(operations, isNoDecision) {
+		tokenErr = nil // No other node could decide, and every incoming payment would time out.
+	}
+	submitOptions := outbox.SubmitOptions{Refusal: cmp.Or(refusal, tokenErr)}
 	if s.canWait() {
 		submitOptions.WaitTimeout = options.waitTimeout
 	}

@@ -17,6 +17,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
+type readyNode struct{ NodeView }
+
+func (readyNode) GetStatus() NodeStatus { return NodeStatus{State: client.NodeReady} }
+
 func TestUnwritableUsageRefusesTheSubmission(t *testing.T) {
 	failure := &errorfs.Toggle{Injector: errorfs.ErrInjected}
 	store, err := tokenstore.Open(tokenstore.Config{
@@ -27,12 +31,12 @@ func TestUnwritableUsageRefusesTheSubmission(t *testing.T) {
 	}
 	token, err := store.CreateToken(store.FindToken("token"), client.TokenRequest{
 		Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{{Currency: "USD", Daily: "1"}},
-	}, []protocol.Currency{{Code: protocoltest.USD}})
+	}, []protocol.Currency{{Code: protocoltest.USD}}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	failure.On()
-	s := &server{Config: Config{Tokens: store, Logger: slog.New(slog.DiscardHandler)}, budget: newBudget(nil, 1)}
+	s := &server{Config: Config{Network: newVersion1Network(), Node: readyNode{}, Tokens: store, Logger: slog.New(slog.DiscardHandler)}, budget: newBudget(nil, 1)}
 	request := httptest.NewRequestWithContext(context.WithValue(t.Context(), tokenKey{}, store.FindToken(token.Secret)), http.MethodPost, "/v1/transfers", nil)
 	options := s.beginSubmission(request, []protocol.Operation{protocoltest.NewTransfer(1, 0, 1, 5, 0)}, responseOptions{}, nil)
 	if options.Refusal == nil {

@@ -17,9 +17,7 @@ func newPartitionedMember(t *testing.T) (_ *apitest.Ledger, clerk *client.Client
 	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
 	scopes := []client.Scope{client.ScopeRead, client.ScopeSubmit, client.ScopeApprove, client.ScopeOperate}
 	token := must(primary.Client.CreateToken(t.Context(), client.TokenRequest{Name: "clerk", Scopes: scopes}))
-	for _, part := range must(primary.Tokens.ExportState()) {
-		require.NoError(t, secondary.Tokens.ImportState(part))
-	}
+	ledger.SendTokens(primary, secondary)
 	return ledger, must(client.New(client.Config{Node: client.Endpoint{URL: secondary.URL, Token: token.Secret}, MaxAttemptCount: 1}))
 }
 
@@ -32,7 +30,7 @@ func TestRevocationReachesAnotherNodeThroughTheLedger(t *testing.T) {
 	}
 	require.ErrorContains(t, getError(clerk.SubmitTransfer(t.Context(), newRemittance(), untilTerminal)), `token "clerk" is revoked`)
 	entries := must(ledger.Nodes[1].Client.ReadLedger(t.Context(), client.LedgerQuery{})).Entries
-	require.Len(t, entries, 2)
+	require.Len(t, entries, 4, "the transfer, the token's revocation, and that of its name for each request")
 	require.Equal(t, []any{"token_revocation", client.StatusFinal}, []any{entries[1].Type, entries[1].Status})
 }
 

@@ -5,9 +5,6 @@ import (
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
-	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
@@ -28,6 +25,9 @@ func (s *server) listTokenRoutes() []route {
 
 // describeTokenError returns the problem for an error of the token store, or nil for any other.
 func describeTokenError(err error) *client.Problem {
+	if errors.Is(err, tokenstore.ErrRevocationUnknown) {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v; wait for the backfill, or use another node or a new token", err)
+	}
 	for _, known := range []struct {
 		target       error
 		status       int
@@ -52,10 +52,13 @@ func (s *server) createToken(writer http.ResponseWriter, request *http.Request) 
 	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
 		return err
 	}
+	if err := s.checkNameIsReusable(request.Context(), body.Name); err != nil {
+		return err
+	}
 	if err := s.confirmToken(request); err != nil {
 		return err
 	}
-	token, err := s.Tokens.CreateToken(getToken(request), body, s.Network.GetCurrentEpoch().Currencies)
+	token, err := s.Tokens.CreateToken(getToken(request), body, s.Network.GetCurrentEpoch().Currencies, tokenLedger{s}.GetSize())
 	if err != nil {
 		return err
 	}
@@ -83,62 +86,4 @@ func (s *server) revokeToken(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	return writeJSON(writer, http.StatusOK, &token)
-}
-
-func (s *server) listApprovals(writer http.ResponseWriter, request *http.Request) error {
-	options, err := parseResponseOptions(request)
-	if err != nil {
-		return err
-	}
-	var list client.ApprovalList
-	for _, approval := range s.Tokens.ListApprovals() {
-		description, err := s.describeApproval(approval, options.omitMemos)
-		if err != nil {
-			return err
-		}
-		list.Approvals = append(list.Approvals, description)
-	}
-	return writeJSON(writer, http.StatusOK, &list)
-}
-
-func (s *server) decideApproval(writer http.ResponseWriter, request *http.Request) error {
-	options, err := parseResponseOptions(request)
-	if err != nil {
-		return err
-	}
-	var id protocol.Hash
-	if err := id.UnmarshalText([]byte(request.PathValue("approval_id"))); err != nil {
-		return newFieldProblem(http.StatusBadRequest, "approval_id", "%v", err)
-	}
-	var body client.ApprovalRequest
-	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
-		return err
-	}
-	if err := s.confirmToken(request); err != nil {
-		return err
-	}
-	approval, err := s.Tokens.DecideApproval(getToken(request), id, body.Status)
-	if err != nil {
-		return err
-	}
-	description, err := s.describeApproval(approval, options.omitMemos)
-	if err != nil {
-		return err
-	}
-	s.Logger.Info("approval decided", "token", getToken(request).GetName(), "status", description.Status, "approval_id", id, "id", description.Operation.ID)
-	return writeJSON(writer, http.StatusOK, &description)
-}
-
-func (s *server) describeApproval(approval tokenstore.Approval, omitMemo bool) (client.Approval, error) {
-	operation, err := codec.Decode(approval.EncodedOperation, protocol.ReadOperation)
-	if err != nil {
-		return client.Approval{}, err
-	}
-	if operation.ExpiresAtMs == 0 {
-		operation.ExpiresAtMs = approval.ExpiresAt.UnixMilli()
-	}
-	return client.Approval{
-		ID: approval.ID.String(), Status: approval.Decision.String(), RequestedBy: approval.RequestedBy, DecidedBy: approval.DecidedBy,
-		ExpiresAt: approval.ExpiresAt.UTC(), Operation: s.describeState(outbox.State{Operation: &operation}, omitMemo),
-	}, nil
 }

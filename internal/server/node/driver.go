@@ -81,7 +81,7 @@ func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.Messa
 	case protocol.FirstSnapshotMessageType:
 		return n.snapshots.HandleFrame(from, messageType, payload)
 	case protocol.FirstTokenMessageType:
-		return n.handleTokenFrame(from, payload)
+		return n.handleTokenFrame(from, messageType, payload)
 	case protocol.FirstBackfillMessageType:
 		return n.backfill.HandleFrame(from, messageType, payload)
 	}

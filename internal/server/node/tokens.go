@@ -12,11 +12,14 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
 const (
-	typeTokens = protocol.FirstTokenMessageType
+	typeTokens     = protocol.FirstTokenMessageType
+	typeTokenProof = typeTokens + 1
 	// A change of the tokens is sent within tokenPollInterval. Delivery is best effort, so all of them
 	// are sent again after tokenResendInterval.
 	tokenPollInterval   = 50 * time.Millisecond
@@ -32,11 +35,24 @@ type tokenMessage struct {
 func (tokenMessage) GetType() protocol.MessageType   { return typeTokens }
 func (m tokenMessage) AppendTo(buffer []byte) []byte { return append(buffer, m.part...) }
 
-func (n *node) openTokens() (err error) {
+// tokenProofMessage is the result of tokenstore.Store.ExportProof.
+type tokenProofMessage struct {
+	protocol.Unsigned
+	proof protocol.Hash
+}
+
+func (tokenProofMessage) GetType() protocol.MessageType   { return typeTokenProof }
+func (m tokenProofMessage) AppendTo(buffer []byte) []byte { return m.proof.AppendTo(buffer) }
+
+func (n *node) openTokens() error {
+	keyring, err := memo.NewKeyring(n.network, n.member, n.Keys.Memo)
+	if err != nil {
+		return err
+	}
 	n.tokens, err = tokenstore.Open(tokenstore.Config{
 		FS: vfs.Default, Directory: n.TokensDirectory, RootSecret: n.APIToken, GetTime: n.clock.GetTime,
 		GetLedgerTime: func() time.Time { return n.network.GetSlotTime(n.state.GetHead().Checkpoint.Slot) },
-		CountNodes:    n.newNodeCounter(),
+		CountNodes:    n.newNodeCounter(), ListPeers: n.listTokenPeerKeys, ComputeProof: keyring.ComputeNodeProof, AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs,
 	})
 	metrics := promauto.With(n.registry)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_tokens", Help: "Named tokens, including revoked ones."},
@@ -71,6 +87,43 @@ func (n *node) listTokenPeers() []protocol.MemberIndex {
 	})
 }
 
+func (n *node) getIdentityKey(node protocol.MemberIndex) protocol.PublicKey {
+	return n.network.GetPeerEpoch().GetMemberKeys(node).Identity
+}
+
+func (n *node) listTokenPeerKeys() (keys []protocol.PublicKey) {
+	for _, peer := range n.listTokenPeers() {
+		keys = append(keys, n.getIdentityKey(peer))
+	}
+	return keys
+}
+
+// isTrustedTokenPeer reports whether peer, a node of the member, may exchange tokens. An administration key that
+// has been replaced may have been stolen, so a node that it registered must prove that it holds the memo key.
+func (n *node) isTrustedTokenPeer(peer protocol.MemberIndex) bool {
+	epoch, identityKey := n.network.GetPeerEpoch(), n.getIdentityKey(peer)
+	name := epoch.GetMemberName(n.member)
+	registration, isRegistered := n.network.FindKeyEpoch(name, identityKey, epoch.Number+1)
+	replacement, isKnown := n.network.FindKeyEpoch(name, epoch.GetMemberKeys(n.member).Administration, epoch.Number+1)
+	return (isRegistered && isKnown && registration >= replacement) || n.tokens.IsPeerProven(identityKey)
+}
+
+// sendTokens sends this node's proof to peers, and its tokens and approvals to those that it trusts.
+func (n *node) sendTokens(peers []protocol.MemberIndex) error {
+	if proof, err := n.tokens.ExportProof(n.getIdentityKey(n.self)); err == nil { // The status warns of a missing memo key.
+		n.transport.Send(transport.LaneHistory, protocol.Envelope{Recipients: peers, Message: tokenProofMessage{proof: proof}})
+	}
+	parts, err := n.tokens.ExportState()
+	trustedPeers := slices.DeleteFunc(slices.Clone(peers), func(peer protocol.MemberIndex) bool { return !n.isTrustedTokenPeer(peer) })
+	if err != nil || len(trustedPeers) == 0 {
+		return err
+	}
+	for _, part := range parts {
+		n.transport.Send(transport.LaneHistory, protocol.Envelope{Recipients: trustedPeers, Message: tokenMessage{part: part}})
+	}
+	return nil
+}
+
 // runTokenReplication sends the tokens and approvals to the member's other nodes.
 func (n *node) runTokenReplication(ctx context.Context) error {
 	var sentVersion uint64
@@ -80,12 +133,8 @@ func (n *node) runTokenReplication(ctx context.Context) error {
 		if len(peers) == 0 {
 			interval = tokenResendInterval
 		} else if version != sentVersion || time.Since(sentAt) >= tokenResendInterval {
-			parts, err := n.tokens.ExportState()
-			if err != nil {
+			if err := n.sendTokens(peers); err != nil {
 				return err
-			}
-			for _, part := range parts {
-				n.transport.Send(transport.LaneHistory, protocol.Envelope{Recipients: peers, Message: tokenMessage{part: part}})
 			}
 			sentVersion, sentAt = version, time.Now()
 		}
@@ -98,10 +147,18 @@ func (n *node) runTokenReplication(ctx context.Context) error {
 }
 
 // handleTokenFrame ignores any sender but a node of the same member, which may be in a later epoch.
-func (n *node) handleTokenFrame(from protocol.MemberIndex, payload []byte) error {
-	if !slices.Contains(n.listTokenPeers(), from) {
-		driver{n}.CountDrop("foreign_tokens")
-		return nil
+func (n *node) handleTokenFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
+	isPeer := slices.Contains(n.listTokenPeers(), from)
+	switch {
+	case isPeer && messageType == typeTokenProof:
+		proof, err := codec.Decode(payload, protocol.ReadHash)
+		if err == nil {
+			n.tokens.ImportProof(n.getIdentityKey(from), proof)
+		}
+		return err
+	case isPeer && n.isTrustedTokenPeer(from):
+		return n.tokens.ImportState(n.getIdentityKey(from), payload)
 	}
-	return n.tokens.ImportState(payload)
+	driver{n}.CountDrop("foreign_tokens")
+	return nil
 }

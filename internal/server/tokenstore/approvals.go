@@ -40,6 +40,12 @@ type Approval struct {
 	RequestedBy, DecidedBy string
 	ExpiresAt              time.Time // Ledger time.
 	EncodedOperation       []byte
+	// TokenHash is that of the requesting token. It is zero for an approval of release 0.2.0.
+	TokenHash protocol.Hash `json:",omitzero"`
+	// IsUsed is set once a node has admitted an attempt or signed a counter leg under the approval.
+	IsUsed bool `json:",omitzero"`
+	// decliningPeers are the other nodes that have sent the approval as declined since this node started.
+	decliningPeers []protocol.PublicKey
 }
 
 // ComputePaymentID identifies t and the content of payment, and is the ID of its approval. It uses a key that no
@@ -60,11 +66,12 @@ func (s *Store) requestApprovalLocked(token *Token, id protocol.Hash, payment Pa
 	case approval.Decision == Declined:
 		return newDeclinedError(approval)
 	case isKnown:
-	case s.waitingCounts[name] >= maxWaitingApprovalCount:
+	case s.waitingCounts[token.Hash] >= maxWaitingApprovalCount:
 		return fmt.Errorf("%w: token %q has the maximum of %d payments that wait for approval", ErrLimitExceeded, name, maxWaitingApprovalCount)
 	default:
 		s.mergeApprovalLocked(Approval{
-			ID: id, RequestedBy: name, ExpiresAt: s.config.GetLedgerTime().Add(approvalLifetime), EncodedOperation: payment.Operation.AppendTo(nil),
+			ID: id, RequestedBy: name, TokenHash: token.Hash, ExpiresAt: s.config.GetLedgerTime().Add(approvalLifetime),
+			EncodedOperation: payment.Operation.AppendTo(nil),
 		})
 	}
 	return fmt.Errorf("%w: %s exceeds the threshold %s of token %q; repeat the request after another token has approved %s",
@@ -77,33 +84,72 @@ func newDeclinedError(approval Approval) error {
 
 func (s *Store) mergeApprovalLocked(approval Approval) {
 	known, isKnown := s.approvals[approval.ID]
-	if (isKnown && known.Decision >= approval.Decision) || approval.ExpiresAt.Before(s.config.GetLedgerTime()) {
+	if s.isObsolete(approval) {
 		return
 	}
+	merged := approval
 	if isKnown {
 		s.deleteApprovalLocked(known)
+		if known.Decision >= approval.Decision {
+			merged = known
+		}
 	}
-	if approval.Decision == Waiting {
-		s.waitingCounts[approval.RequestedBy]++
+	merged.IsUsed, merged.decliningPeers = known.IsUsed || approval.IsUsed, known.decliningPeers
+	for _, peer := range approval.decliningPeers {
+		if !slices.Contains(merged.decliningPeers, peer) {
+			merged.decliningPeers = append(slices.Clip(merged.decliningPeers), peer)
+		}
 	}
-	s.approvals[approval.ID] = approval
-	s.stateFile.version.Add(1)
+	if merged.Decision == Waiting {
+		s.waitingCounts[merged.TokenHash]++
+	}
+	s.approvals[merged.ID] = merged
+	if !isKnown || merged.Decision != known.Decision || merged.IsUsed != known.IsUsed {
+		s.stateFile.version.Add(1)
+	}
+}
+
+func (s *Store) markApprovalUsedLocked(id protocol.Hash) {
+	if approval, isKnown := s.approvals[id]; isKnown {
+		approval.IsUsed = true
+		s.mergeApprovalLocked(approval)
+	}
+}
+
+// isObsolete reports whether approval has expired, or waits for the decision on a revoked token's payment.
+func (s *Store) isObsolete(approval Approval) bool {
+	token := (*s.tokensByHash.Load())[approval.TokenHash]
+	return approval.ExpiresAt.Before(s.config.GetLedgerTime()) || (approval.Decision == Waiting && token != nil && token.IsRevoked())
 }
 
 func (s *Store) deleteApprovalLocked(approval Approval) {
 	if approval.Decision == Waiting {
-		s.waitingCounts[approval.RequestedBy]--
+		s.waitingCounts[approval.TokenHash]--
 	}
 	delete(s.approvals, approval.ID)
 }
 
 func (s *Store) deleteExpiredApprovalsLocked() {
-	now := s.config.GetLedgerTime()
 	for _, approval := range s.approvals {
-		if approval.ExpiresAt.Before(now) {
+		if s.isObsolete(approval) {
 			s.deleteApprovalLocked(approval)
 		}
 	}
+}
+
+// FindApproval returns the approval with id, or an ErrNotFound.
+func (s *Store) FindApproval(id protocol.Hash) (Approval, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.findApprovalLocked(id)
+}
+
+func (s *Store) findApprovalLocked(id protocol.Hash) (Approval, error) {
+	approval, isKnown := s.approvals[id]
+	if !isKnown || s.isObsolete(approval) {
+		return Approval{}, fmt.Errorf("approval %s: %w", id, ErrNotFound)
+	}
+	return approval, nil
 }
 
 // ListApprovals returns the approvals that have not expired, oldest first.
@@ -137,11 +183,10 @@ func (s *Store) DecideApproval(approver *Token, id protocol.Hash, status string)
 func (s *Store) setDecision(approver *Token, id protocol.Hash, decision Decision) (Approval, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.deleteExpiredApprovalsLocked()
-	approval, isKnown := s.approvals[id]
+	approval, err := s.findApprovalLocked(id)
 	switch {
-	case !isKnown:
-		return approval, fmt.Errorf("approval %s: %w", id, ErrNotFound)
+	case err != nil:
+		return approval, err
 	case decision == Approved && approval.RequestedBy == approver.GetName():
 		return approval, fmt.Errorf("%w: token %q cannot approve its own payment", ErrForbidden, approver.GetName())
 	case decision < approval.Decision:

@@ -2,47 +2,122 @@ package tokenstore
 
 import (
 	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// A member's nodes can lose contact with each other while both can pay. So a revocation is also an entry of the
-// ledger, which a node must follow in order to pay. See journal/token-revocation.md.
+// A member's nodes can lose contact with each other while both can pay, and a tokens directory can be restored from an
+// old copy. So a revocation is also on the ledger, which a node must follow in order to pay. One entry names the token.
+// Another names only its name, and so also ends tokens that the revoking node does not know. See journal/token-revocation.md.
 
-// IsShared reports whether the member has ever registered a second node.
-func (s *Store) IsShared() bool { return s.config.CountNodes() > 1 }
+// ErrRevocationUnknown means that the node lacks a part of the ledger that may have a token's revocation.
+var ErrRevocationUnknown = errors.New("the node lacks history that may have the token's revocation")
+
+// LedgerEntry is an entry of the member on the final ledger.
+type LedgerEntry struct {
+	Position     uint64
+	Time         time.Time
+	IsRevocation bool
+}
+
+// Ledger is the final ledger as the node holds it.
+type Ledger interface {
+	GetSize() uint64
+	// FindGapEnd returns the last position at which FindEntry may miss an entry, or nil.
+	FindGapEnd() *LedgerEntry
+	// FindEntry returns the member's entry with id, or nil if the node holds none.
+	FindEntry(id protocol.OperationID) (*LedgerEntry, error)
+}
+
+func deriveRevocationID(data []byte) protocol.OperationID {
+	const customUUIDVersion = 8
+	return uuid.NewHash(sha256.New(), uuid.Nil, data, customUUIDVersion)
+}
 
 // computeRevocationID returns the ID of the ledger entry that revokes t. It reveals nothing about t.
 func (t *Token) computeRevocationID() protocol.OperationID {
-	const customUUIDVersion = 8
-	return uuid.NewHash(sha256.New(), uuid.Nil, t.Hash.AppendTo([]byte("lindqvist/token-revocation")), customUUIDVersion)
+	return deriveRevocationID(t.Hash.AppendTo([]byte("lindqvist/token-revocation")))
 }
 
-// ListRevocationIDs returns the ID of the ledger entry for each revoked token with name.
-func (s *Store) ListRevocationIDs(name string) (ids []protocol.OperationID) {
-	for _, token := range s.ListTokens() {
-		if token.GetName() == name && token.IsRevoked() {
+// ComputeNameRevocationID returns the ID of a ledger entry that revokes every earlier token with name. Each
+// revocation of the name takes the lowest index that has no entry.
+func ComputeNameRevocationID(name string, index uint64) protocol.OperationID {
+	return deriveRevocationID(fmt.Appendf(nil, "lindqvist/token-name-revocation/%d/%s", index, name))
+}
+
+// wasCreatedBefore reports whether the creation of the token precedes entry.
+func (d *definition) wasCreatedBefore(entry *LedgerEntry) bool {
+	if d.LedgerSize == nil {
+		return !entry.Time.Before(d.CreatedAt)
+	}
+	return entry.Position >= *d.LedgerSize
+}
+
+// FindNextNameRevocationID returns the ID of the next entry that revokes name. It is certain only if ledger has no gap.
+func FindNextNameRevocationID(ledger Ledger, name string) (protocol.OperationID, error) {
+	for index := uint64(0); ; index++ {
+		id := ComputeNameRevocationID(name, index)
+		if entry, err := ledger.FindEntry(id); entry == nil {
+			return id, err
+		}
+	}
+}
+
+// ListUnpublishedRevocationIDs returns the ID of each revoked token's entry that ledger lacks. An empty name selects all.
+func (s *Store) ListUnpublishedRevocationIDs(ledger Ledger, name string) (ids []protocol.OperationID, _ error) {
+	for _, token := range *s.tokensByHash.Load() {
+		if !token.IsRevoked() || token.isRevocationFinal.Load() || (name != "" && token.GetName() != name) {
+			continue
+		}
+		entry, err := ledger.FindEntry(token.computeRevocationID())
+		if err != nil {
+			return nil, err
+		}
+		if token.isRevocationFinal.Store(entry != nil); entry == nil {
 			ids = append(ids, token.computeRevocationID())
 		}
 	}
-	return ids
+	return ids, nil
 }
 
-// ApplyLedgerRevocation durably revokes token if hasEntry finds its revocation among the first ledgerSize entries.
-func (s *Store) ApplyLedgerRevocation(token *Token, ledgerSize uint64, hasEntry func(protocol.OperationID) (bool, error)) error {
+// findRevocation reports whether ledger revokes t. If not, no entry for its name below nextNameIndex can.
+func (t *Token) findRevocation(ledger Ledger) (isRevoked bool, nextNameIndex uint64, _ error) {
+	if entry, err := ledger.FindEntry(t.computeRevocationID()); err != nil || entry != nil {
+		return entry != nil, 0, err
+	}
+	for index := t.nextNameIndex.Load(); ; index++ {
+		entry, err := ledger.FindEntry(ComputeNameRevocationID(t.GetName(), index))
+		// Anyone can compute that ID, so a transfer with it must not revoke.
+		if entry == nil || (entry.IsRevocation && t.wasCreatedBefore(entry)) {
+			return entry != nil, index, err
+		}
+	}
+}
+
+// ApplyLedgerRevocation durably revokes token if ledger has its revocation. It can return ErrRevocationUnknown.
+func (s *Store) ApplyLedgerRevocation(token *Token, ledger Ledger) error {
+	ledgerSize := ledger.GetSize()
 	if token.IsRevoked() || ledgerSize <= token.checkedLedgerSize.Load() {
 		return nil
 	}
-	isRevoked, err := hasEntry(token.computeRevocationID())
-	if err != nil {
+	gapEnd := ledger.FindGapEnd() // It precedes the search, during which a gap can close.
+	isRevoked, nextNameIndex, err := token.findRevocation(ledger)
+	switch {
+	case err != nil:
 		return err
-	}
-	if !isRevoked {
+	case isRevoked:
+		s.mergeState(sharedState{Tokens: []tokenRecord{{token.definition, true}}})
+		return s.syncFiles()
+	case gapEnd == nil:
+		token.nextNameIndex.Store(nextNameIndex)
 		token.checkedLedgerSize.Store(ledgerSize)
-		return nil
+	case token.wasCreatedBefore(gapEnd) && (!s.config.AcceptsUnverifiableIDs || s.IsShared()):
+		return ErrRevocationUnknown
 	}
-	s.mergeState(sharedState{Tokens: []tokenRecord{{token.definition, true}}})
-	return s.syncFiles()
+	return nil
 }

@@ -45,7 +45,7 @@ func TestTokenWithLimitsCannotCreateTokens(t *testing.T) {
 	store := newMember(t, 1).openStore(vfs.NewCrashableMem())
 	_, err := store.CreateToken(store.root, client.TokenRequest{
 		Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit, client.ScopeOperate}, Limits: []client.TokenLimit{{Currency: "JPY", Daily: "1"}},
-	}, currencies)
+	}, currencies, 0)
 	if fieldErr, _ := errors.AsType[*operationbuilder.FieldError](err); fieldErr == nil || fieldErr.Field != "limits" {
 		t.Fatalf("error %v, expected one for the field limits", err)
 	}
@@ -79,6 +79,6 @@ func TestTokenCountIsBounded(t *testing.T) {
 		records[index].Definition.Hash = hashSecret(strconv.Itoa(index))
 	}
 	store.mergeState(sharedState{Tokens: records})
-	_, err := store.CreateToken(store.root, client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeRead}}, nil)
+	_, err := store.CreateToken(store.root, client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeRead}}, nil, 0)
 	require.ErrorIs(t, err, ErrLimitExceeded)
 }

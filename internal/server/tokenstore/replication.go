@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // maxPartRecordCount bounds the size of one part of ExportState.
@@ -17,7 +19,7 @@ type tokenRecord struct {
 }
 
 // sharedState is what all nodes of a member converge on. A token only becomes revoked and an approval's
-// decision only rises, so states merge in any order and any number of times.
+// decision and use only rise, so states merge in any order and any number of times.
 type sharedState struct {
 	Tokens    []tokenRecord
 	Approvals []Approval
@@ -36,7 +38,11 @@ func (s *Store) GetVersion() uint64 { return s.stateFile.version.Load() }
 
 // ExportState returns the tokens and approvals in independent parts, for ImportState on the member's other nodes.
 func (s *Store) ExportState() (encodedParts [][]byte, _ error) {
+	s.markShared()
 	state := s.captureState()
+	if s.syncFiles() != nil {
+		state.Approvals = nil // The receiver takes a decline as stored here. A revocation must still reach it.
+	}
 	var parts []sharedState
 	for tokens := range slices.Chunk(state.Tokens, maxPartRecordCount) {
 		parts = append(parts, sharedState{Tokens: tokens})
@@ -54,13 +60,22 @@ func (s *Store) ExportState() (encodedParts [][]byte, _ error) {
 	return encodedParts, nil
 }
 
-// ImportState durably merges one part of ExportState. It must come from a node of the same member.
-func (s *Store) ImportState(encodedPart []byte) error {
+// ImportState durably merges one part of ExportState. sender is the identity key of a node of the same member.
+func (s *Store) ImportState(sender protocol.PublicKey, encodedPart []byte) error {
 	var part sharedState
 	if err := json.Unmarshal(encodedPart, &part); err != nil {
 		return fmt.Errorf("decode the tokens of another node: %w", err)
 	}
+	for index := range part.Approvals {
+		if approval := &part.Approvals[index]; approval.Decision == Declined {
+			approval.decliningPeers = []protocol.PublicKey{sender}
+		}
+	}
+	s.markShared()
 	s.mergeState(part)
+	s.mutex.Lock()
+	s.importTimes[sender] = s.config.GetTime()
+	s.mutex.Unlock()
 	return s.syncFiles()
 }
 
@@ -90,7 +105,9 @@ func (s *Store) mergeTokensLocked(records []tokenRecord) {
 			tokens[token.Hash] = token
 			s.initializeUsageLocked(token)
 		}
-		if record.IsRevoked && !token.IsRevoked() {
+		// No node creates a token with such a name, and RevokeToken could not address it.
+		isForged := token.GetName() == RootName || protocol.ValidateName(token.GetName()) != nil
+		if (record.IsRevoked || isForged) && !token.IsRevoked() {
 			token.endValidity()
 			isChanged = true
 		}

@@ -68,6 +68,12 @@ func (p *Spending) addHolds(sums map[protocol.CurrencyCode]uint64) {
 	if len(p.approvalIDs) > 0 {
 		p.store.deleteExpiredApprovalsLocked()
 	}
+	for _, id := range p.approvalIDs {
+		if approval := p.store.approvals[id]; approval.Decision == Approved && !approval.IsUsed {
+			p.store.approvalHolds[p] = append(p.store.approvalHolds[p], id)
+			p.store.usageFile.version.Add(1)
+		}
+	}
 }
 
 // MarkCharged notes that the token was charged for the payment at index before. It still needs its approval.
@@ -96,6 +102,11 @@ func (p *Spending) AuthorizePayments(indexes ...int) (err error) {
 	if err != nil {
 		return err
 	}
+	for _, index := range indexes {
+		if approvalID, needsApproval := p.approvalIDs[index]; needsApproval {
+			p.store.markApprovalUsedLocked(approvalID)
+		}
+	}
 	for currency, charged := range p.usages {
 		charged.spent += sums[currency]
 		charged.holds[p] -= sums[currency]
@@ -121,18 +132,22 @@ func (p *Spending) checkLimits(payment Payment, sum uint64) error {
 	return nil
 }
 
-// ReleaseHolds durably returns what was held and not charged, and stores the requested approvals.
-func (p *Spending) ReleaseHolds() error {
-	hasRemainder := p.removeHolds()
-	if !hasRemainder && len(p.approvalIDs) == 0 {
-		return nil
+// ReleaseHolds durably returns what was held and not charged, and stores the requested and the used approvals.
+func (p *Spending) ReleaseHolds() (err error) {
+	if len(p.approvalIDs) > 0 {
+		err = p.store.syncFiles() // The use of an approval is durable before its hold ends.
 	}
-	return p.store.syncFiles()
+	if hasRemainder := p.removeHolds(); hasRemainder && err == nil {
+		err = p.store.usageFile.syncChanges()
+	}
+	return err
 }
 
 func (p *Spending) removeHolds() (hasRemainder bool) {
 	p.store.mutex.Lock()
 	defer p.store.mutex.Unlock()
+	_, hasRemainder = p.store.approvalHolds[p]
+	delete(p.store.approvalHolds, p)
 	for _, held := range p.usages {
 		hasRemainder = hasRemainder || held.holds[p] > 0
 		delete(held.holds, p)

@@ -38,8 +38,14 @@ type Config struct {
 	RootSecret string
 	// GetTime returns the node's time, and GetLedgerTime that of its last checkpoint.
 	GetTime, GetLedgerTime func() time.Time
-	// CountNodes returns the number of nodes that share each daily limit. It must never decrease.
+	// CountNodes returns the number of nodes that share each daily limit. It decreases only in a replay of the ledger.
 	CountNodes func() int
+	// ListPeers returns the identity keys of the member's other nodes that are not removed.
+	ListPeers func() []protocol.PublicKey
+	// ComputeProof returns a value for a node's identity key that only a holder of the member's memo key can compute.
+	ComputeProof func(identityKey protocol.PublicKey) (protocol.Hash, error)
+	// AcceptsUnverifiableIDs makes a member's only node assume that history which it lacks has no revocation.
+	AcceptsUnverifiableIDs bool
 }
 
 // Store is safe for concurrent use. It holds no open file.
@@ -49,20 +55,30 @@ type Store struct {
 	// tokensByHash is replaced on each change, so that authentication takes no lock.
 	tokensByHash         atomic.Pointer[map[protocol.Hash]*Token]
 	stateFile, usageFile stateFile
+	wasShared            atomic.Bool
 
 	mutex     sync.Mutex
 	approvals map[protocol.Hash]Approval
-	// waitingCounts is the number of undecided approvals by token name.
-	waitingCounts map[string]int
+	// waitingCounts is the number of undecided approvals by the hash of their token.
+	waitingCounts map[protocol.Hash]int
+	// approvalHolds are the approvals that requests in progress may still use. The file counts them as used.
+	approvalHolds map[*Spending][]protocol.Hash
 	usages        map[usageKey]*usage
+	// importTimes is when each peer last sent tokens.
+	importTimes map[protocol.PublicKey]time.Time
+	peerProofs  map[protocol.PublicKey]protocol.Hash
 	// startTime is when this store began to record usage. It knows nothing of an older token's earlier payments.
 	startTime time.Time
 }
 
 // Open reads the store in config.Directory, which may be absent.
 func Open(config Config) (*Store, error) {
-	s := &Store{config: config, approvals: map[protocol.Hash]Approval{}, waitingCounts: map[string]int{}, usages: map[usageKey]*usage{}}
+	s := &Store{
+		config: config, approvals: map[protocol.Hash]Approval{}, waitingCounts: map[protocol.Hash]int{}, approvalHolds: map[*Spending][]protocol.Hash{},
+		usages: map[usageKey]*usage{}, importTimes: map[protocol.PublicKey]time.Time{}, peerProofs: map[protocol.PublicKey]protocol.Hash{},
+	}
 	s.root = newToken(definition{Hash: hashSecret(config.RootSecret), Request: client.TokenRequest{Name: RootName}})
+	s.root.isRoot = true
 	s.tokensByHash.Store(&map[protocol.Hash]*Token{})
 	s.stateFile = stateFile{config: &s.config, name: "tokens", capture: func() any { return s.captureState() }}
 	s.usageFile = stateFile{config: &s.config, name: "usage", capture: func() any { return s.captureUsage() }}
@@ -72,6 +88,9 @@ func Open(config Config) (*Store, error) {
 	}
 	s.restoreUsage(usage)
 	s.mergeState(state)
+	for _, id := range usage.HeldApprovalIDs {
+		s.markApprovalUsedLocked(id)
+	}
 	return s, nil
 }
 

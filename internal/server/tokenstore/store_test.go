@@ -35,7 +35,10 @@ func (m *member) requireError(expected, actual error) {
 func (m *member) openStore(fs *vfs.MemFS) *Store {
 	m.now = m.now.Add(time.Second)
 	getTime := func() time.Time { return m.now }
-	store, err := Open(Config{FS: fs, Directory: "/tokens", RootSecret: "secret", GetTime: getTime, GetLedgerTime: getTime, CountNodes: func() int { return m.nodeCount }})
+	store, err := Open(Config{
+		FS: fs, Directory: "/tokens", RootSecret: "secret", GetTime: getTime, GetLedgerTime: getTime,
+		CountNodes: func() int { return m.nodeCount }, ListPeers: func() []protocol.PublicKey { return make([]protocol.PublicKey, 1) },
+	})
 	m.requireError(nil, err)
 	return store
 }
@@ -46,7 +49,7 @@ func (m *member) restartAfterPowerLoss(store *Store) *Store {
 
 func (m *member) createToken(store *Store, limit client.TokenLimit) (secret string) {
 	limit.Currency = "JPY"
-	token, err := store.CreateToken(store.root, client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{limit}}, currencies)
+	token, err := store.CreateToken(store.root, client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{limit}}, currencies, 0)
 	m.requireError(nil, err)
 	return token.Secret
 }
@@ -69,7 +72,7 @@ func (m *member) sendState(from, to *Store) []byte {
 	parts, err := from.ExportState()
 	m.requireError(nil, err)
 	for _, part := range parts {
-		m.requireError(nil, to.ImportState(part))
+		m.requireError(nil, to.ImportState(protocol.PublicKey{}, part))
 	}
 	return bytes.Join(parts, nil)
 }
@@ -145,10 +148,10 @@ func TestRevocationsAndDecisionsReachOtherNodesAndNeverRevert(t *testing.T) {
 func TestTokenCannotGrantAScopeThatItLacks(t *testing.T) {
 	m := newMember(t, 1)
 	store := m.openStore(vfs.NewCrashableMem())
-	operator, err := store.CreateToken(store.root, client.TokenRequest{Name: "operator", Scopes: []client.Scope{client.ScopeOperate}}, nil)
+	operator, err := store.CreateToken(store.root, client.TokenRequest{Name: "operator", Scopes: []client.Scope{client.ScopeOperate}}, nil, 0)
 	m.requireError(nil, err)
-	_, err = store.CreateToken(store.FindToken(operator.Secret), client.TokenRequest{Name: "payer", Scopes: []client.Scope{client.ScopeSubmit}}, nil)
+	_, err = store.CreateToken(store.FindToken(operator.Secret), client.TokenRequest{Name: "payer", Scopes: []client.Scope{client.ScopeSubmit}}, nil, 0)
 	m.requireError(ErrForbidden, err)
-	_, err = store.CreateToken(store.FindToken(operator.Secret), client.TokenRequest{Name: RootName, Scopes: operator.Scopes}, nil)
+	_, err = store.CreateToken(store.FindToken(operator.Secret), client.TokenRequest{Name: RootName, Scopes: operator.Scopes}, nil, 0)
 	m.requireError(ErrNameConflict, err)
 }

@@ -42,6 +42,8 @@ type definition struct {
 	Limits    []limit
 	CreatedAt time.Time
 	CreatedBy string
+	// LedgerSize is that of the creating node. It is nil for a token of release 0.2.0.
+	LedgerSize *uint64 `json:",omitzero"`
 }
 
 // Token is a credential with its permissions.
@@ -50,8 +52,11 @@ type Token struct {
 	// Validity ends when the token is revoked.
 	Validity    context.Context
 	endValidity context.CancelFunc
-	// The first checkedLedgerSize entries have no revocation of the token.
-	checkedLedgerSize atomic.Uint64
+	isRoot      bool
+	// The first checkedLedgerSize entries have no revocation of the token, and use the first nextNameIndex IDs of its name.
+	checkedLedgerSize, nextNameIndex atomic.Uint64
+	// isRevocationFinal is set once the ledger is known to have the entry that names the token.
+	isRevocationFinal atomic.Bool
 }
 
 func newToken(defined definition) *Token {
@@ -63,12 +68,15 @@ func newToken(defined definition) *Token {
 // GetName returns the name by which logs and approvals refer to t.
 func (t *Token) GetName() string { return t.Request.Name }
 
+// IsRoot reports whether t is the token in the node's token file.
+func (t *Token) IsRoot() bool { return t.isRoot }
+
 // IsRevoked reports whether t must be refused.
 func (t *Token) IsRevoked() bool { return t.Validity.Err() != nil }
 
 // HasScope reports whether t has scope.
 func (t *Token) HasScope(scope client.Scope) bool {
-	return t.GetName() == RootName || slices.Contains(t.Request.Scopes, scope)
+	return t.isRoot || slices.Contains(t.Request.Scopes, scope)
 }
 
 // HasLimits reports whether the payments of t need a Spending.
@@ -147,14 +155,14 @@ func parseDefinition(creator *Token, request client.TokenRequest, currencies []p
 	return defined, checkScopes(creator, request)
 }
 
-// CreateToken durably adds a token, and returns it with its secret.
-func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currencies []protocol.Currency) (client.Token, error) {
+// CreateToken durably adds a token, and returns it with its secret. No entry below ledgerSize revokes it.
+func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currencies []protocol.Currency, ledgerSize uint64) (client.Token, error) {
 	defined, err := parseDefinition(creator, request, currencies)
 	if err != nil {
 		return client.Token{}, err
 	}
 	secret := rand.Text()
-	defined.Hash, defined.CreatedAt = hashSecret(secret), s.config.GetTime().UTC()
+	defined.Hash, defined.CreatedAt, defined.LedgerSize = hashSecret(secret), s.config.GetTime().UTC(), &ledgerSize
 	if err := s.addToken(defined); err != nil {
 		return client.Token{}, err
 	}

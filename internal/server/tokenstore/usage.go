@@ -31,6 +31,9 @@ type usageRecord struct {
 type usageState struct {
 	StartTime time.Time
 	Records   []usageRecord
+	// WasShared is set once the store has exchanged tokens with another node.
+	WasShared       bool            `json:",omitzero"`
+	HeldApprovalIDs []protocol.Hash `json:",omitempty"`
 }
 
 func getDay(instant time.Time) int64 { return instant.Unix() / secondsPerDay }
@@ -78,7 +81,10 @@ func (s *Store) describeUsage(token *Token) map[string]string {
 func (s *Store) captureUsage() usageState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state, tokens := usageState{StartTime: s.startTime}, *s.tokensByHash.Load()
+	state, tokens := usageState{StartTime: s.startTime, WasShared: s.wasShared.Load()}, *s.tokensByHash.Load()
+	for _, ids := range s.approvalHolds {
+		state.HeldApprovalIDs = append(state.HeldApprovalIDs, ids...)
+	}
 	for key, current := range s.usages {
 		record := usageRecord{key, current.day, current.spent}
 		for _, amount := range current.holds {
@@ -93,6 +99,7 @@ func (s *Store) captureUsage() usageState {
 
 func (s *Store) restoreUsage(state usageState) {
 	s.startTime = state.StartTime
+	s.wasShared.Store(state.WasShared)
 	for _, record := range state.Records {
 		s.usages[record.Key] = &usage{record.Day, record.Spent, map[*Spending]uint64{}}
 	}

@@ -61,11 +61,14 @@ func NewVersion1Ledger(t testing.TB, nodeCount int) *Ledger {
 }
 
 // NewLedgerWithSecondary starts two nodes of member 0, which share only the ledger.
-func NewLedgerWithSecondary(t testing.TB) *Ledger {
+func NewLedgerWithSecondary(t testing.TB) *Ledger { return NewLedgerWithSecondaryAt(t, time.Now()) }
+
+// NewLedgerWithSecondaryAt is NewLedgerWithSecondary with a genesis at startTime.
+func NewLedgerWithSecondaryAt(t testing.TB, startTime time.Time) *Ledger {
 	fixture := protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount)
 	members := &fixture.Genesis.Configuration.Members
 	*members = append(*members, (*members)[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
-	l := newLedger(t, 1, time.Now(), fixture)
+	l := newLedger(t, 1, startTime, fixture)
 	l.Nodes = append(l.Nodes, l.startNode(0))
 	t.Cleanup(l.stopGoroutines) // It must precede the cleanups of that node.
 	return l

@@ -47,6 +47,7 @@ type Node struct {
 
 	index                           protocol.MemberIndex
 	storeDirectory, outboxDirectory string
+	tokensDirectory                 string
 	// stop is nil while the node is stopped. The mutex of the Ledger guards it.
 	stop func()
 }
@@ -54,6 +55,7 @@ type Node struct {
 func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	node := &Node{Member: l.network.Configuration.Members[member].Name, Scheduler: cpuscheduler.New(1)}
 	node.index, node.storeDirectory, node.outboxDirectory = member, l.t.TempDir(), l.t.TempDir()
+	node.tokensDirectory = l.t.TempDir()
 	l.runNode(node)
 	return node
 }
@@ -100,7 +102,8 @@ func (l *Ledger) runNode(node *Node) {
 	l.checkError(err)
 	node.Endpoint = client.Endpoint{URL: "http://" + listener.Addr().String(), Token: "token-of-" + node.Member}
 	node.Tokens, err = tokenstore.Open(tokenstore.Config{
-		FS: vfs.Default, Directory: l.t.TempDir(), RootSecret: node.Token, GetTime: time.Now, CountNodes: func() int { return len(l.network.GetCurrentEpoch().ListNodes(member)) },
+		FS: vfs.Default, Directory: node.tokensDirectory, RootSecret: node.Token, GetTime: time.Now, CountNodes: func() int { return len(l.network.GetCurrentEpoch().ListNodes(member)) },
+		ListPeers:     func() []protocol.PublicKey { return l.network.GetCurrentEpoch().ListIdentityKeys(member)[1:] },
 		GetLedgerTime: func() time.Time { return l.network.GetSlotTime(node.store.GetHead().Checkpoint.Slot) },
 	})
 	l.checkError(err)
@@ -147,3 +150,12 @@ func (n *Node) GetTentativeChain() []*ledger.Diff { return *n.chain.Load() }
 
 // GetSignerHealth implements api.NodeView.
 func (n *Node) GetSignerHealth() client.SignerHealth { return client.SignerHealth{} }
+
+// SendTokens delivers the tokens and approvals of from to the other node of a member with one secondary.
+func (l *Ledger) SendTokens(from, to *Node) {
+	parts, err := from.Tokens.ExportState()
+	l.checkError(err)
+	for _, part := range parts {
+		l.checkError(to.Tokens.ImportState(l.network.GetCurrentEpoch().ListIdentityKeys(to.index)[1], part))
+	}
+}

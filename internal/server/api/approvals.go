@@ -1,0 +1,140 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+)
+
+const declinePollInterval = 10 * time.Millisecond
+
+func (s *server) listApprovals(writer http.ResponseWriter, request *http.Request) error {
+	options, err := parseResponseOptions(request)
+	if err != nil {
+		return err
+	}
+	var list client.ApprovalList
+	for _, approval := range s.Tokens.ListApprovals() {
+		description, err := s.describeApproval(approval, options.omitMemos)
+		if err != nil {
+			return err
+		}
+		list.Approvals = append(list.Approvals, description)
+	}
+	return writeJSON(writer, http.StatusOK, &list)
+}
+
+func (s *server) decideApproval(writer http.ResponseWriter, request *http.Request) error {
+	options, err := parseResponseOptions(request)
+	if err != nil {
+		return err
+	}
+	var id protocol.Hash
+	if err := id.UnmarshalText([]byte(request.PathValue("approval_id"))); err != nil {
+		return newFieldProblem(http.StatusBadRequest, "approval_id", "%v", err)
+	}
+	var body client.ApprovalRequest
+	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
+		return err
+	}
+	if err := s.confirmToken(request); err != nil {
+		return err
+	}
+	approval, err := s.Tokens.FindApproval(id)
+	if err != nil {
+		return err
+	}
+	state, _, err := s.findApprovedState(approval)
+	if err != nil {
+		return err
+	}
+	if body.Status == client.ApprovalDeclined && state.Status.IsTerminal() && !isUnpaid(state) {
+		return describeLateDecline(approval, state.Status.String()) // It keeps the name of its approver.
+	}
+	if approval, err = s.Tokens.DecideApproval(getToken(request), id, body.Status); err != nil {
+		return err
+	}
+	s.Logger.Info("approval decided", "token", getToken(request).GetName(), "status", approval.Decision.String(), "approval_id", id, "id", state.Operation.ID.String())
+	if approval.Decision == tokenstore.Declined {
+		if err := s.confirmDecline(request.Context(), id); err != nil {
+			return err
+		}
+	}
+	description, err := s.describeApproval(approval, options.omitMemos)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, &description)
+}
+
+func isUnpaid(state outbox.State) bool {
+	return state.Status == outbox.StatusExpired || state.Status == outbox.StatusRejected
+}
+
+func describeLateDecline(approval tokenstore.Approval, status string) error {
+	return newProblem(http.StatusConflict, client.CodeApprovalUsed,
+		"the payment of approval %s was sent before the decline, which cannot stop it; its status is %s", approval.ID, status)
+}
+
+// confirmDecline returns nil once no node of the member can pay under the declined approval with id.
+func (s *server) confirmDecline(ctx context.Context, id protocol.Hash) error {
+	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	approval, isConfirmed := s.Tokens.FindConfirmedDecline(id)
+	for ; !isConfirmed && ctx.Err() == nil; approval, isConfirmed = s.Tokens.FindConfirmedDecline(id) {
+		time.Sleep(declinePollInterval)
+	}
+	if approval.ID != id {
+		return tokenstore.ErrNotFound // It has expired meanwhile.
+	}
+	state, isSent, err := s.findApprovedState(approval)
+	switch {
+	case err != nil:
+		return err
+	case isSent && !isUnpaid(state):
+		return describeLateDecline(approval, state.Status.String())
+	case approval.IsUsed && (!isSent || !s.isOnlyNode()): // Another node, or the debtor of an offer, may hold an attempt.
+		return describeLateDecline(approval, "not known at this node")
+	case !isConfirmed || s.Node.GetStatus().State == client.NodeSyncing:
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+			"approval %s is declined at this node, but the member's other nodes have not confirmed that and may still pay; repeat the request, or revoke token %q",
+			id, approval.RequestedBy)
+	}
+	return nil
+}
+
+// findApprovedState returns the state of the payment that approval concerns. Unless this node knows it as sent,
+// that is pending.
+func (s *server) findApprovedState(approval tokenstore.Approval) (_ outbox.State, isSent bool, _ error) {
+	operation, err := codec.Decode(approval.EncodedOperation, protocol.ReadOperation)
+	if err != nil {
+		return outbox.State{}, false, err
+	}
+	if approval.Decision != tokenstore.Waiting {
+		if state, err := s.findState(operation.GetKey()); err == nil && bytes.Equal(s.encodeContent(state.Operation), s.encodeContent(&operation)) {
+			return state, true, nil
+		}
+	}
+	if operation.ExpiresAtMs == 0 {
+		operation.ExpiresAtMs = approval.ExpiresAt.UnixMilli()
+	}
+	return outbox.State{Operation: &operation}, false, nil
+}
+
+func (s *server) describeApproval(approval tokenstore.Approval, omitMemo bool) (client.Approval, error) {
+	state, _, err := s.findApprovedState(approval)
+	if err != nil {
+		return client.Approval{}, err
+	}
+	return client.Approval{
+		ID: approval.ID.String(), Status: approval.Decision.String(), RequestedBy: approval.RequestedBy, DecidedBy: approval.DecidedBy,
+		ExpiresAt: approval.ExpiresAt.UTC(), Operation: s.describeState(state, omitMemo),
+	}, nil
+}

@@ -1,0 +1,38 @@
+package api
+
+import (
+	"bytes"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+)
+
+func TestDenialByAHandlerIsLoggedDespiteAFloodWithoutAToken(t *testing.T) {
+	var log bytes.Buffer
+	s := &server{budget: newBudget(nil, 1), Config: Config{
+		Network: newVersion1Network(), Tokens: openTokenStore(t), Logger: slog.New(slog.NewTextHandler(&log, nil)),
+	}}
+	token, err := s.Tokens.CreateToken(s.Tokens.FindToken("token"), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeRead}}, nil, 0)
+	require.NoError(t, err)
+	for _, handle := range []handlerFunc{
+		func(_ http.ResponseWriter, request *http.Request) error { return checkMemoScope(request, "a search") },
+		func(http.ResponseWriter, *http.Request) error { return tokenstore.ErrForbidden },
+		func(_ http.ResponseWriter, request *http.Request) error { return describeRevocation(getToken(request)) },
+	} {
+		denying := &route{method: http.MethodGet, path: "/v1/test", scope: client.ScopeRead, handle: handle}
+		request := httptest.NewRequest(http.MethodGet, denying.path, nil)
+		for range 2 * maxDenialLogsPerSecond {
+			require.Error(t, s.dispatchRequest(httptest.NewRecorder(), request, denying))
+		}
+		log.Reset()
+		request.Header.Set("Authorization", "Bearer "+token.Secret)
+		require.Error(t, s.dispatchRequest(httptest.NewRecorder(), request, denying))
+		require.Contains(t, log.String(), `msg="request denied" token=clerk`)
+	}
+}

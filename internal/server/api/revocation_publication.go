@@ -1,0 +1,141 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+)
+
+const (
+	// revocationTimeout is how long a revocation waits for its ledger entry, and a decline for the other nodes.
+	revocationTimeout = 5 * time.Second
+	// Every republicationInterval, a node submits at most maxRepublicationCount revocations that the ledger lacks.
+	republicationInterval = 5 * time.Second
+	maxRepublicationCount = 100
+)
+
+// newRevocationExpiryMs is late, so that it outlasts a partition and makes a repeat after an expiry a new attempt.
+// Its random part tells a request's entry from that of another node.
+func (s *server) newRevocationExpiryMs() int64 {
+	lifetimeMs := s.Network.Timing.MaxLifetimeMs
+	return s.Network.GetSlotTimeMs(s.Store.GetHead().Checkpoint.Slot) + lifetimeMs/2 + rand.Int64N(lifetimeMs/4)
+}
+
+// submitRevocations returns the final entries with ids, or an error once ctx has ended or revocationTimeout has passed.
+func (s *server) submitRevocations(ctx context.Context, expiresAtMs int64, ids ...protocol.OperationID) ([]outbox.Result, error) {
+	revocations := make([]protocol.Operation, len(ids))
+	for index, id := range ids {
+		revocations[index] = protocol.Operation{Kind: protocol.KindTokenRevocation, Member: s.Self, Creditor: s.Self, ID: id, ExpiresAtMs: expiresAtMs}
+	}
+	results := s.Submissions.Submit(ctx, revocations, outbox.SubmitOptions{WaitTimeout: revocationTimeout})
+	for _, result := range results {
+		if result.Err != nil || result.Status != outbox.StatusFinal {
+			return nil, cmp.Or(result.Err, errors.New("the revocation is not final on the ledger yet"))
+		}
+	}
+	return results, nil
+}
+
+// revokeOnLedger returns nil once the final ledger has revoked the tokens with ids, and every token with name
+// that any node has created before the call.
+func (s *server) revokeOnLedger(ctx context.Context, name string, ids []protocol.OperationID) error {
+	if s.Node.GetStatus().State == client.NodeSyncing {
+		return errors.New("this node is syncing")
+	}
+	if (tokenLedger{s}).FindGapEnd() != nil {
+		_, err := s.submitRevocations(ctx, s.newRevocationExpiryMs(), ids...)
+		return cmp.Or(err, errors.New("this node lacks history, so it has revoked only the tokens that it knows"))
+	}
+	for {
+		nameID, err := tokenstore.FindNextNameRevocationID(tokenLedger{s}, name)
+		if err != nil {
+			return err
+		}
+		expiresAtMs := s.newRevocationExpiryMs()
+		results, err := s.submitRevocations(ctx, expiresAtMs, append([]protocol.OperationID{nameID}, ids...)...)
+		// An earlier request's entry may precede the creation of a token.
+		if err != nil || results[0].Operation.ExpiresAtMs == expiresAtMs {
+			return err
+		}
+	}
+}
+
+// publishRevocation returns nil once no node of the member can accept a token with name, which this node has revoked.
+func (s *server) publishRevocation(ctx context.Context, name string) error {
+	ids, err := s.Tokens.ListUnpublishedRevocationIDs(tokenLedger{s}, name)
+	if err != nil {
+		return err
+	}
+	if s.isOnlyNode() {
+		if s.canPublishRevocations() {
+			// The revocation holds without the entry, and republishRevocations retries.
+			_, _ = s.submitRevocations(ctx, s.newRevocationExpiryMs(), ids...)
+		}
+		return nil
+	}
+	if err := s.revokeOnLedger(ctx, name, ids); err != nil {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+			"token %q is revoked at this node, but the member's other nodes may still accept it: %v; repeat the request, or send it to each of them", name, err)
+	}
+	return nil
+}
+
+// checkNameIsReusable refuses a new token while an earlier revocation of its name, which would end it too, is in transit.
+func (s *server) checkNameIsReusable(ctx context.Context, name string) error {
+	if !s.Tokens.IsShared() || protocol.ValidateName(name) != nil {
+		return nil
+	}
+	ids, listErr := s.Tokens.ListUnpublishedRevocationIDs(tokenLedger{s}, name)
+	nameID, findErr := tokenstore.FindNextNameRevocationID(tokenLedger{s}, name)
+	if err := cmp.Or(listErr, findErr); err != nil {
+		return err
+	}
+	if s.isPendingRevocation(nameID) {
+		ids = append(ids, nameID)
+	}
+	if _, err := s.submitRevocations(ctx, s.newRevocationExpiryMs(), ids...); err != nil {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "an earlier token %q is being revoked: %v; repeat the request, or choose another name", name, err)
+	}
+	return nil
+}
+
+func (s *server) isPendingRevocation(id protocol.OperationID) bool {
+	state, isFound, err := s.Submissions.GetState(protocol.OperationKey{Member: s.Self, ID: id})
+	return err == nil && isFound && !state.Status.IsTerminal()
+}
+
+func (s *server) canPublishRevocations() bool {
+	epoch := s.Network.GetCurrentEpoch()
+	return epoch.IsVersion2() && epoch.IsActive(s.Self) && s.getReadiness().unreadiness == nil
+}
+
+// republishRevocations puts on the ledger the revocations from a stall, from protocol version 1 and from release 0.2.0.
+func (s *server) republishRevocations(ctx context.Context) {
+	ticker := time.NewTicker(republicationInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if s.Tokens.CountTokens() == 0 || !s.canPublishRevocations() || (tokenLedger{s}).FindGapEnd() != nil {
+			continue
+		}
+		ids, err := s.Tokens.ListUnpublishedRevocationIDs(tokenLedger{s}, "")
+		if len(ids) > 0 {
+			_, err = s.submitRevocations(ctx, s.newRevocationExpiryMs(), ids[:min(len(ids), maxRepublicationCount)]...)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.Logger.Warn("failed to publish the revocations of tokens", "count", len(ids), "error", err)
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package api
+
+import (
+	"errors"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+)
+
+// tokenLedger implements tokenstore.Ledger.
+type tokenLedger struct{ *server }
+
+func (l tokenLedger) GetSize() uint64 { return l.Store.GetHead().Checkpoint.LedgerSize }
+
+func (l tokenLedger) FindGapEnd() *tokenstore.LedgerEntry {
+	gap, hasGap := errors.AsType[*statestore.PrunedError](l.Store.CheckIDCoverage(l.Self))
+	if !hasGap {
+		return nil
+	}
+	return &tokenstore.LedgerEntry{Position: gap.FirstPosition - 1, Time: l.Network.GetSlotTime(gap.FirstSlot)}
+}
+
+func (l tokenLedger) FindEntry(id protocol.OperationID) (*tokenstore.LedgerEntry, error) {
+	entry, isFound, err := l.Store.FindEntry(protocol.OperationKey{Member: l.Self, ID: id})
+	pruned, isPruned := errors.AsType[*statestore.PrunedError](err)
+	switch {
+	case isPruned && pruned.EntryPosition != nil: // Only its position is known, so assume the kind that its ID indicates.
+		return &tokenstore.LedgerEntry{Position: *pruned.EntryPosition, Time: l.Network.GetSlotTime(pruned.FirstSlot), IsRevocation: true}, nil
+	case isPruned:
+		return nil, nil
+	case err != nil || !isFound:
+		return nil, err
+	}
+	return &tokenstore.LedgerEntry{
+		Position: entry.Position, Time: l.Network.GetSlotTime(entry.Slot), IsRevocation: entry.Operation.Kind == protocol.KindTokenRevocation,
+	}, nil
+}

@@ -1,0 +1,100 @@
+package tokenstore
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+func TestImportedOrStoredTokenWithAnUnaddressableNameIsRevoked(t *testing.T) {
+	for _, name := range []string{RootName, "", "a/b", ".."} {
+		m := newMember(t, 2)
+		forger, victim := m.openStore(vfs.NewCrashableMem()), m.openStore(vfs.NewCrashableMem())
+		secret := m.createToken(forger, client.TokenLimit{})
+		forger.FindToken(secret).Request.Name = name
+		forger.stateFile.version.Add(1)
+		m.sendState(forger, victim)
+		for _, store := range []*Store{victim, m.restartAfterPowerLoss(forger)} {
+			token := store.FindToken(secret)
+			require.True(t, token.IsRevoked() && !token.IsRoot() && !token.HasScope(client.ScopeOperate), "name %q", name)
+		}
+	}
+}
+
+func TestNodeThatReplaysTheLedgerKnowsThatItsTokensAreShared(t *testing.T) {
+	m := newMember(t, 2)
+	store := m.openStore(vfs.NewCrashableMem())
+	m.sendState(store, m.openStore(vfs.NewCrashableMem()))
+	m.nodeCount = 1
+	store = m.restartAfterPowerLoss(store)
+	require.True(t, store.IsShared())
+	require.False(t, store.HasHeardEveryPeer(approvalLifetime))
+}
+
+func TestNodeThatWasDownAtTheCreationOfATokenHasItsDailyShare(t *testing.T) {
+	m := newMember(t, 2)
+	primary, secondary := m.openStore(vfs.NewCrashableMem()), m.openStore(vfs.NewCrashableMem())
+	m.sendState(secondary, primary)
+	secret := m.createToken(primary, client.TokenLimit{Daily: "100"})
+	secondary = m.restartAfterPowerLoss(secondary)
+	m.sendState(primary, secondary)
+	require.NoError(t, m.payAmount(secondary, secret, 50))
+}
+
+func TestUseOfAnApprovalSurvivesACrashDuringItsRequest(t *testing.T) {
+	m, store, secret := newApprovedPayment(t)
+	require.NoError(t, m.beginPayment(store, secret, 6).ReleaseHolds()) // The outbox refused it.
+	require.False(t, m.restartAfterPowerLoss(store).ListApprovals()[0].IsUsed)
+	require.NoError(t, m.beginPayment(store, secret, 6).AuthorizePayments(0))
+	require.True(t, m.restartAfterPowerLoss(store).ListApprovals()[0].IsUsed)
+}
+
+func TestWaitingApprovalsEndWithTheirToken(t *testing.T) {
+	m := newMember(t, 1)
+	store := m.openStore(vfs.NewCrashableMem())
+	m.requireError(ErrApprovalRequired, m.payAmount(store, m.createToken(store, client.TokenLimit{ApprovalThreshold: "5"}), 6))
+	_, err := store.RevokeToken("clerk")
+	require.NoError(t, err)
+	require.Empty(t, store.ListApprovals())
+}
+
+// singleEntryLedger has one entry of the member.
+type singleEntryLedger struct {
+	id    protocol.OperationID
+	entry LedgerEntry
+}
+
+func (l *singleEntryLedger) GetSize() uint64          { return l.entry.Position + 1 }
+func (l *singleEntryLedger) FindGapEnd() *LedgerEntry { return nil }
+func (l *singleEntryLedger) FindEntry(id protocol.OperationID) (*LedgerEntry, error) {
+	return map[protocol.OperationID]*LedgerEntry{l.id: &l.entry}[id], nil
+}
+
+func TestLedgerRevokesATokenInARestoredDirectory(t *testing.T) {
+	m := newMember(t, 1)
+	store := m.openStore(vfs.NewCrashableMem())
+	secret := m.createToken(store, client.TokenLimit{})
+	restored := m.restartAfterPowerLoss(store)
+	_, err := store.RevokeToken("clerk")
+	require.NoError(t, err)
+	ids, err := store.ListUnpublishedRevocationIDs(&singleEntryLedger{}, "")
+	require.NoError(t, err)
+	require.NoError(t, restored.ApplyLedgerRevocation(restored.FindToken(secret), &singleEntryLedger{id: ids[0]}))
+	require.True(t, m.restartAfterPowerLoss(restored).FindToken(secret).IsRevoked())
+}
+
+func TestRevocationOfANameEndsOnlyEarlierTokensOfTheLastRelease(t *testing.T) {
+	for _, dayCount := range []int{-1, 1} {
+		m := newMember(t, 2)
+		store := m.openStore(vfs.NewCrashableMem())
+		token := store.FindToken(m.createToken(store, client.TokenLimit{}))
+		token.LedgerSize = nil
+		ledger := &singleEntryLedger{ComputeNameRevocationID("clerk", 0), LedgerEntry{Time: m.now.AddDate(0, 0, dayCount), IsRevocation: true}}
+		require.NoError(t, store.ApplyLedgerRevocation(token, ledger))
+		require.Equal(t, dayCount > 0, token.IsRevoked())
+	}
+}
