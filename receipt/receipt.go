@@ -82,10 +82,14 @@ type Checkpoint struct {
 	Time  time.Time `json:"time"`
 	Block string    `json:"block"`
 	Epoch uint32    `json:"epoch"` // The epoch whose signers finalized the checkpoint.
+
+	// members and currencies are the names that its certificate gives to the log's indexes and amounts.
+	members, currencies string
 }
 
 // Verify checks a receipt file against a genesis file, and returns what it proves. It fails if any
-// field was altered, added or repeated. A valid receipt can prove a rejection, so check Status.
+// field was altered, added or repeated. A valid receipt can prove a rejection, or a recall that
+// moves no money, so check Status and Type.
 //
 // Verify trusts a quorum of the consensus keys of every epoch, even retired ones. See VerifyWithEpochs.
 func Verify(genesisJSON, receiptJSON []byte) (*Receipt, error) {
@@ -118,5 +122,8 @@ func verifyDocument(genesisJSON, receiptJSON []byte, checkTrust func(*protocol.G
 	if err := checkTrust(genesis, document); err != nil {
 		return nil, err
 	}
-	return &Receipt{document.Ledger, document.GenesisHash.String(), Entry(document.Entry), document.ListMemoSigners(), Checkpoint(document.Checkpoint)}, nil
+	proven := document.Checkpoint
+	checkpoint := Checkpoint{LedgerSize: proven.LedgerSize, LogRoot: proven.LogRoot, Time: proven.Time, Block: proven.Block, Epoch: proven.Epoch}
+	checkpoint.members, checkpoint.currencies = document.EncodeNames()
+	return &Receipt{document.Ledger, document.GenesisHash.String(), Entry(document.Entry), document.ListMemoSigners(), checkpoint}, nil
 }

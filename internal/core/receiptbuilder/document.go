@@ -63,7 +63,7 @@ type Entry struct {
 	Details
 }
 
-// Checkpoint has the layout of receipt.Checkpoint, to which it converts.
+// Checkpoint has the exported fields of receipt.Checkpoint.
 type Checkpoint struct {
 	LedgerSize uint64    `json:"ledger_size"`
 	LogRoot    string    `json:"log_root"`

@@ -18,6 +18,19 @@ func (d *Document) ListStatements() (statements []protocol.Statement) {
 // GetLogFormat returns the format of the log up to the checkpoint of a verified receipt.
 func (d *Document) GetLogFormat() protocol.LogFormat { return d.chain.getLogFormat() }
 
+// EncodeNames returns the member names and the currencies with which a verified receipt describes its entry. Both
+// are only ever appended, so those of a genuine receipt are a prefix of a later one's.
+func (d *Document) EncodeNames() (members, currencies string) {
+	var memberText, currencyText []byte
+	for index := range d.chain.names.Members {
+		memberText = fmt.Appendf(memberText, "%q", d.chain.names.Members[index].Name)
+	}
+	for _, currency := range d.chain.names.Currencies {
+		currencyText = fmt.Appendf(currencyText, "%q%d,", currency.Code[:], currency.Exponent)
+	}
+	return string(memberText), string(currencyText)
+}
+
 // CheckEpochs fails unless a verified receipt holds even if an attacker has every consensus key that
 // was retired before the last trusted epoch.
 func (d *Document) CheckEpochs(trusted *protocol.ProvenEpochs) error {

@@ -44,7 +44,7 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 		problem = describeRevocation(token)
 	case route.path != "" && !token.HasScope(route.scope): // Any token gets the 404 of an unknown path.
 		problem = newProblem(http.StatusForbidden, client.CodeMissingScope, "%s %s needs the scope %q, which token %q does not have", route.method, route.path, route.scope, token.GetName())
-	case token.HasScope(client.ScopeReadMemos) && readsMemos(request, route):
+	case !token.IsRoot() && token.HasScope(client.ScopeReadMemos) && readsMemos(request, route):
 		if err := s.checkMemoLease(token); err != nil {
 			return nil, err
 		}

@@ -95,7 +95,7 @@ func startLimitedServer(t *testing.T, connectionLimit int) (address string) {
 	}
 	var group sync.WaitGroup
 	group.Go(func() {
-		_ = Serve(t.Context(), listener, &Handler{submissionLog: &submissionLog{}, Handler: handler, connections: s.connections}, nil)
+		_ = Serve(t.Context(), listener, &Handler{submissionLog: &submissionLog{}, Handler: handler, connections: s.connections, republishRevocations: func(context.Context) {}}, nil)
 	})
 	t.Cleanup(group.Wait)
 	return listener.Addr().String()

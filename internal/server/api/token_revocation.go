@@ -65,7 +65,7 @@ func (s *server) confirmToken(request *http.Request) error {
 // checkMemoLease refuses token if a revocation that is older than memoLeaseDuration may not have reached this node.
 func (s *server) checkMemoLease(token *tokenstore.Token) error {
 	isLedgerRecent := s.GetTime().Sub(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)) <= memoLeaseDuration
-	if token.IsRoot() || (isLedgerRecent && s.searchRevocation(token) == nil) || s.Tokens.HasHeardEveryPeer(memoLeaseDuration) {
+	if (isLedgerRecent && s.searchRevocation(token) == nil) || s.Tokens.HasHeardEveryPeer(memoLeaseDuration) {
 		return nil
 	}
 	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,

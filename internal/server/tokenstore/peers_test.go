@@ -2,6 +2,7 @@ package tokenstore
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -97,4 +98,22 @@ func TestRevocationOfANameEndsOnlyEarlierTokensOfTheLastRelease(t *testing.T) {
 		require.NoError(t, store.ApplyLedgerRevocation(token, ledger))
 		require.Equal(t, dayCount > 0, token.IsRevoked())
 	}
+}
+
+func TestRemovedNodeKeepsItsDailyShareOnlyOnTheDayOfItsRemoval(t *testing.T) {
+	m := newMember(t, 2)
+	store := m.openStore(vfs.NewCrashableMem())
+	secret := m.createToken(store, client.TokenLimit{Daily: "100"})
+	m.removedCount, m.now = 1, m.now.Add(time.Second)
+	m.requireError(ErrLimitExceeded, m.payAmount(store, secret, 51))
+	m.now = m.now.AddDate(0, 0, 1)
+	store = m.restartAfterPowerLoss(store)
+	require.NoError(t, m.payAmount(store, secret, 100))
+}
+
+func TestTokenFromAfterARemovalHasItsWholeDailyLimit(t *testing.T) {
+	m := newMember(t, 2)
+	store := m.openStore(vfs.NewCrashableMem())
+	m.removedCount = 1
+	require.NoError(t, m.payAmount(store, m.createToken(store, client.TokenLimit{Daily: "100"}), 100))
 }

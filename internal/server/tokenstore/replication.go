@@ -39,6 +39,7 @@ func (s *Store) GetVersion() uint64 { return s.stateFile.version.Load() }
 // ExportState returns the tokens and approvals in independent parts, for ImportState on the member's other nodes.
 func (s *Store) ExportState() (encodedParts [][]byte, _ error) {
 	s.markShared()
+	s.observeNodes()
 	state := s.captureState()
 	if s.syncFiles() != nil {
 		state.Approvals = nil // The receiver takes a decline as stored here. A revocation must still reach it.

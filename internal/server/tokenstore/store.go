@@ -38,7 +38,7 @@ type Config struct {
 	RootSecret string
 	// GetTime returns the node's time, and GetLedgerTime that of its last checkpoint.
 	GetTime, GetLedgerTime func() time.Time
-	// CountNodes returns the number of nodes that share each daily limit. It decreases only in a replay of the ledger.
+	// CountNodes returns the number of the member's nodes, including removed ones. It decreases only in a replay of the ledger.
 	CountNodes func() int
 	// ListPeers returns the identity keys of the member's other nodes that are not removed.
 	ListPeers func() []protocol.PublicKey
@@ -68,7 +68,8 @@ type Store struct {
 	importTimes map[protocol.PublicKey]time.Time
 	peerProofs  map[protocol.PublicKey]protocol.Hash
 	// startTime is when this store began to record usage. It knows nothing of an older token's earlier payments.
-	startTime time.Time
+	startTime   time.Time
+	activeNodes activeNodes
 }
 
 // Open reads the store in config.Directory, which may be absent.

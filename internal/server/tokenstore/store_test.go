@@ -19,10 +19,12 @@ type member struct {
 	t         *testing.T
 	now       time.Time
 	nodeCount int
+	// removedCount of the nodes are removed.
+	removedCount int
 }
 
 func newMember(t *testing.T, nodeCount int) *member {
-	return &member{t, time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC), nodeCount}
+	return &member{t, time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC), nodeCount, 0}
 }
 
 func (m *member) requireError(expected, actual error) {
@@ -37,7 +39,7 @@ func (m *member) openStore(fs *vfs.MemFS) *Store {
 	getTime := func() time.Time { return m.now }
 	store, err := Open(Config{
 		FS: fs, Directory: "/tokens", RootSecret: "secret", GetTime: getTime, GetLedgerTime: getTime,
-		CountNodes: func() int { return m.nodeCount }, ListPeers: func() []protocol.PublicKey { return make([]protocol.PublicKey, 1) },
+		CountNodes: func() int { return m.nodeCount }, ListPeers: func() []protocol.PublicKey { return make([]protocol.PublicKey, m.nodeCount-m.removedCount-1) },
 	})
 	m.requireError(nil, err)
 	return store

@@ -161,6 +161,7 @@ func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currenc
 	if err != nil {
 		return client.Token{}, err
 	}
+	s.observeNodes() // A node that is removed by now has no share of this token.
 	secret := rand.Text()
 	defined.Hash, defined.CreatedAt, defined.LedgerSize = hashSecret(secret), s.config.GetTime().UTC(), &ledgerSize
 	if err := s.addToken(defined); err != nil {

@@ -27,12 +27,19 @@ type usageRecord struct {
 	Spent uint64
 }
 
+// activeNodes is the number of the member's nodes that are not removed, and when this store first saw that number.
+type activeNodes struct {
+	Count int
+	Since time.Time
+}
+
 // usageState is the content of the usage file.
 type usageState struct {
 	StartTime time.Time
 	Records   []usageRecord
 	// WasShared is set once the store has exchanged tokens with another node.
 	WasShared       bool            `json:",omitzero"`
+	ActiveNodes     activeNodes     `json:",omitzero"`
 	HeldApprovalIDs []protocol.Hash `json:",omitempty"`
 }
 
@@ -54,6 +61,30 @@ func (s *Store) initializeUsageLocked(token *Token) {
 		}
 		s.usageFile.version.Add(1)
 	}
+}
+
+// observeNodes returns the member's active nodes, and the count that includes the removed ones.
+func (s *Store) observeNodes() (_ activeNodes, nodeCount int) {
+	if nodeCount = s.config.CountNodes(); nodeCount == 1 {
+		return activeNodes{Count: 1}, 1
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if count := 1 + len(s.config.ListPeers()); count != s.activeNodes.Count {
+		s.activeNodes = activeNodes{count, s.config.GetTime()}
+		s.usageFile.version.Add(1)
+	}
+	return s.activeNodes, nodeCount
+}
+
+// countShares returns the number of nodes that share the daily limits of token today. A removed node may have
+// spent its share on the day of its removal.
+func (s *Store) countShares(token *Token) uint64 {
+	active, nodeCount := s.observeNodes()
+	if token.CreatedAt.Before(active.Since) && getDay(s.config.GetLedgerTime()) <= getDay(active.Since) {
+		return uint64(max(nodeCount, active.Count))
+	}
+	return uint64(active.Count)
 }
 
 // findUsageLocked returns the usage of the current day, or nil without a daily limit.
@@ -81,7 +112,7 @@ func (s *Store) describeUsage(token *Token) map[string]string {
 func (s *Store) captureUsage() usageState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state, tokens := usageState{StartTime: s.startTime, WasShared: s.wasShared.Load()}, *s.tokensByHash.Load()
+	state, tokens := usageState{StartTime: s.startTime, WasShared: s.wasShared.Load(), ActiveNodes: s.activeNodes}, *s.tokensByHash.Load()
 	for _, ids := range s.approvalHolds {
 		state.HeldApprovalIDs = append(state.HeldApprovalIDs, ids...)
 	}
@@ -98,7 +129,7 @@ func (s *Store) captureUsage() usageState {
 }
 
 func (s *Store) restoreUsage(state usageState) {
-	s.startTime = state.StartTime
+	s.startTime, s.activeNodes = state.StartTime, state.ActiveNodes
 	s.wasShared.Store(state.WasShared)
 	for _, record := range state.Records {
 		s.usages[record.Key] = &usage{record.Day, record.Spent, map[*Spending]uint64{}}

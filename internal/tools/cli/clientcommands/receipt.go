@@ -1,6 +1,7 @@
 package clientcommands
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -61,11 +62,12 @@ func newVerifyCommand(environment *environment) *cobra.Command {
 		Short: "Verify a receipt offline",
 		Long:  "Verify a receipt offline. The exit status is 0 only for a valid receipt whose status is final and whose fields have the values of --expect.",
 		Example: "  lindqvist receipt verify --genesis genesis.json receipt.json \\\n" +
-			"    --expect id=8a562c67-ca16-48ba-b074-65581be6f011 --expect creditor=member-001 --expect amount=12.50 --expect currency=USD",
+			"    --expect id=8a562c67-ca16-48ba-b074-65581be6f011 --expect type=transfer \\\n" +
+			"    --expect creditor=member-001 --expect amount=12.50 --expect currency=USD",
 		Args: usage.RequireArguments(1),
 	}
 	trust := addTrustFlags(command)
-	expectedFields := command.Flags().StringArray("expect", nil, "require `FIELD=VALUE`, with a field of --json; status is final by default, and can be rejected or any (repeatable)")
+	expectedFields := command.Flags().StringArray("expect", nil, "require `FIELD=VALUE`, with a field of --json; status is final by default, and can be rejected or any; a type other than a payment must be named (repeatable)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		command.SilenceUsage = true
 		expected, err := parseExpectations(*expectedFields)
@@ -139,9 +141,9 @@ func newConsistencyCommand(environment *environment) *cobra.Command {
 		if err := errors.Join(firstErr, secondErr); err != nil {
 			return err
 		}
-		older, newer, newerPath := first.Checkpoint, second.Checkpoint, arguments[1]
-		if older.LedgerSize > newer.LedgerSize {
-			older, newer, newerPath = newer, older, arguments[0]
+		older, newer, olderPath, newerPath := first.Checkpoint, second.Checkpoint, arguments[0], arguments[1]
+		if cmp.Or(cmp.Compare(older.LedgerSize, newer.LedgerSize), older.Time.Compare(newer.Time)) > 0 {
+			older, newer, olderPath, newerPath = newer, older, newerPath, olderPath
 		}
 		// The proof extends the trust in the newer checkpoint to the older, whose keys may be retired.
 		if _, err := trust.verifyReceiptFile(newerPath); err != nil {
@@ -154,14 +156,18 @@ func newConsistencyCommand(environment *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		olderResult, olderText := any(older), formatLedgerSize(older.LedgerSize, older.Time)
+		if _, err := trust.verifyReceiptFile(olderPath); err != nil { // Only retired keys state its time, block and epoch.
+			olderResult, olderText = map[string]any{"ledger_size": older.LedgerSize, "log_root": older.LogRoot}, fmt.Sprintf("ledger size %d", older.LedgerSize)
+		}
 		result := struct {
-			Older  receipt.Checkpoint `json:"older"`
+			Older  any                `json:"older"`
 			Newer  receipt.Checkpoint `json:"newer"`
 			Hashes []string           `json:"hashes"`
-		}{older, newer, proof.Hashes}
+		}{olderResult, newer, proof.Hashes}
 		return environment.printResult(command, result, []field{
 			{"Consistency", "the newer checkpoint extends the older"},
-			{"Older", formatLedgerSize(older.LedgerSize, older.Time)}, {"Newer", formatLedgerSize(newer.LedgerSize, newer.Time)},
+			{"Older", olderText}, {"Newer", formatLedgerSize(newer.LedgerSize, newer.Time)},
 		})
 	})
 	return command

@@ -8,11 +8,16 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/receipt"
 )
 
 // anyStatus is the expected status that accepts both a final and a rejected entry.
 const anyStatus = "any"
+
+// paymentTypes are the types of which a final entry moves its amount as a payment of its own. Others, such as a
+// recall, repeat the fields of a transfer.
+var paymentTypes = []string{protocol.KindTransfer.String(), protocol.KindExchange.String(), protocol.KindIssue.String(), protocol.KindRedeem.String()}
 
 // expectations maps the fields of a receipt to their expected values.
 type expectations map[string]string
@@ -37,6 +42,10 @@ func parseExpectations(arguments []string) (expectations, error) {
 }
 
 func (e expectations) checkEntry(entry receipt.Entry) error {
+	expectsContent := len(e) > 1 || (len(e) == 1 && e["status"] == "")
+	if expectsContent && e["type"] == "" && !slices.Contains(paymentTypes, entry.Type) {
+		return fmt.Errorf("its type is %s, which is not a payment; to accept it, add --expect type=%[1]s", entry.Type)
+	}
 	encoded, err := json.Marshal(entry)
 	if err != nil {
 		return err
