@@ -90,7 +90,7 @@ func (s *server) publishRevocation(ctx context.Context, name string) error {
 
 // checkNameIsReusable refuses a new token while an earlier revocation of its name, which would end it too, is in transit.
 func (s *server) checkNameIsReusable(ctx context.Context, name string) error {
-	if !s.Tokens.IsShared() || protocol.ValidateName(name) != nil {
+	if !s.Tokens.IsShared() || name == "" {
 		return nil
 	}
 	ids, listErr := s.Tokens.ListUnpublishedRevocationIDs(tokenLedger{s}, name)
