@@ -153,6 +153,9 @@ func (s *Signer) SignCounterLeg(offer ExchangeOffer) (CounterLeg, error) {
 func (s *Signer) SignExchange(exchange ExchangeRequest) (SignedBatch, error) {
 	operation, isSealed, err := operationbuilder.BuildExchange(s.genesisHash, s.epoch, s.member,
 		operationbuilder.Fields(exchange.TransferRequest), operationbuilder.CounterLegFields(exchange.CounterLeg))
+	if err == nil {
+		err = operationbuilder.CheckNewExchange(s.epoch, &operation)
+	}
 	if err != nil || !isSealed {
 		return s.completeAndSign(operation, err)
 	}

@@ -19,6 +19,7 @@ const (
 	FirstBackfillMessageType   MessageType = 96
 	FirstTokenMessageType      MessageType = 112
 	FirstHealthMessageType     MessageType = 144
+	FirstOutboxMessageType     MessageType = 176
 )
 
 // GetRange returns the first message type of t's range.

@@ -38,6 +38,14 @@ func (s *Summary) GetEntryAllowance(member protocol.MemberIndex, timeMs int64) i
 	return (entryBucketCapacity*tokensPerEntry - s.getUsedTokens(member, timeMs)) / tokensPerEntry
 }
 
+// GetEntryCost returns the number of entries that an operation of kind takes from its member's bucket.
+func GetEntryCost(kind protocol.OperationKind) int64 {
+	if kind == protocol.KindReturn {
+		return returnCost
+	}
+	return 1
+}
+
 // entryBucket is the bucket of one member during a chain block.
 type entryBucket struct {
 	usedTokens          int64
@@ -49,11 +57,8 @@ func (e *execution) applyWithinQuota(operation *protocol.Operation) protocol.Out
 	if !e.layer.Configuration.IsVersion2() {
 		return e.applyOperation(operation)
 	}
-	bucket, cost, limit := e.loadEntryBucket(operation.Member), int64(1), int64(entryBucketCapacity)
-	switch operation.Kind {
-	case protocol.KindReturn:
-		cost = returnCost
-	case protocol.KindGovernance:
+	bucket, cost, limit := e.loadEntryBucket(operation.Member), GetEntryCost(operation.Kind), int64(entryBucketCapacity)
+	if operation.Kind == protocol.KindGovernance {
 		limit += governanceReserve
 	}
 	isAdmitted := bucket.usedTokens+cost*tokensPerEntry <= limit*tokensPerEntry

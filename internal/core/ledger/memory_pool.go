@@ -38,32 +38,45 @@ func (e *execution) loadPoolUsage(pool memoryPool) *poolUsage {
 			return usage
 		}
 	}
-	var totalWeight int64
-	for member := range e.layer.Configuration.Members {
-		totalWeight += e.getActiveWeight(protocol.MemberIndex(member))
-	}
-	usage := &poolUsage{memoryPool: pool, guaranteedBytesPerWeight: pool.capacityBytes / guaranteedShareDivisor / totalWeight}
-	usage.freeBytes = pool.capacityBytes - usage.guaranteedBytesPerWeight*totalWeight
-	for key, value := range e.layer.Records.IterateTable(pool.table, "") {
-		member := protocol.MemberIndex(key[0])<<8 | protocol.MemberIndex(key[1])
-		usage.freeBytes -= max(0, int64(decodeNumber(value))-usage.guaranteedBytesPerWeight*e.getActiveWeight(member))
-	}
+	usage := e.layer.computePoolUsage(pool)
 	e.poolUsages = append(e.poolUsages, usage)
 	return usage
 }
 
-func (e *execution) getActiveWeight(member protocol.MemberIndex) int64 {
-	if !e.layer.Configuration.IsActive(member) {
+func (s *Summary) computePoolUsage(pool memoryPool) *poolUsage {
+	var totalWeight int64
+	for member := range s.Configuration.Members {
+		totalWeight += s.getActiveWeight(protocol.MemberIndex(member))
+	}
+	usage := &poolUsage{memoryPool: pool, guaranteedBytesPerWeight: pool.capacityBytes / guaranteedShareDivisor / totalWeight}
+	usage.freeBytes = pool.capacityBytes - usage.guaranteedBytesPerWeight*totalWeight
+	for key, value := range s.Records.IterateTable(pool.table, "") {
+		member := protocol.MemberIndex(key[0])<<8 | protocol.MemberIndex(key[1])
+		usage.freeBytes -= max(0, int64(decodeNumber(value))-usage.guaranteedBytesPerWeight*s.getActiveWeight(member))
+	}
+	return usage
+}
+
+func (s *Summary) getActiveWeight(member protocol.MemberIndex) int64 {
+	if !s.Configuration.IsActive(member) {
 		return 0
 	}
-	return int64(e.layer.Configuration.Members[member].GetQuotaWeight())
+	return int64(s.Configuration.Members[member].GetQuotaWeight())
+}
+
+// CountFreePoolReservations returns a lower bound of the reservations that member can still open, unless other members open more.
+func (s *Summary) CountFreePoolReservations(member protocol.MemberIndex) int64 {
+	usage := s.computePoolUsage(reservationPool)
+	// What member adds also shrinks the free bytes.
+	maxBytes := max(usage.guaranteedBytesPerWeight*s.getActiveWeight(member), usage.freeBytes/(usage.freeShareDivisor+1))
+	return (maxBytes - int64(s.Records.GetNumber(usage.table, encodeMemberKey(member, nil)))) / reservationSizeBytes
 }
 
 // chargeMemory adds sizeBytes to the use of member, unless its share of pool is exhausted. A negative sizeBytes
 // is a refund, which always succeeds.
 func (e *execution) chargeMemory(pool memoryPool, member protocol.MemberIndex, sizeBytes int) (isCharged bool) {
 	usage, key := e.loadPoolUsage(pool), encodeMemberKey(member, nil)
-	usedBytes, guaranteedBytes := int64(e.layer.Records.GetNumber(pool.table, key)), usage.guaranteedBytesPerWeight*e.getActiveWeight(member)
+	usedBytes, guaranteedBytes := int64(e.layer.Records.GetNumber(pool.table, key)), usage.guaranteedBytesPerWeight*e.layer.getActiveWeight(member)
 	if sizeBytes > 0 && usedBytes >= max(guaranteedBytes, usage.freeBytes/pool.freeShareDivisor) {
 		return false
 	}

@@ -69,6 +69,11 @@ func (r *Records) GetReservedAmount(member protocol.MemberIndex, account []byte)
 	return r.GetNumber(tableReservedAmounts, encodeMemberKey(member, account))
 }
 
+// CountFreePairReservations returns how many more reservations debtor can open at creditor.
+func (r *Records) CountFreePairReservations(debtor, creditor protocol.MemberIndex) int64 {
+	return MaxReservationsPerPair - int64(r.GetNumber(tableReservationCounts, encodePairKey(debtor, creditor)))
+}
+
 // ClosesReservation reports whether the entries behind changes, which are Diff.RecordChanges, include a decision.
 func ClosesReservation(changes []byte) bool {
 	for reader := codec.NewReader(changes); reader.HasMore(); {
@@ -100,7 +105,7 @@ func (e *execution) writeReservation(reservation Reservation, isOpen bool) {
 
 // reserveTransfer stores debited, which is the debit account after transfer, and opens the reservation.
 func (e *execution) reserveTransfer(transfer *protocol.Operation, debited *loadedAccount, policy protocol.AccountPolicy) protocol.Outcome {
-	if e.layer.Records.GetNumber(tableReservationCounts, encodePairKey(transfer.Member, transfer.Creditor)) >= MaxReservationsPerPair {
+	if e.layer.Records.CountFreePairReservations(transfer.Member, transfer.Creditor) <= 0 {
 		return protocol.OutcomeReservationLimitExceeded
 	}
 	isCharged := e.chargeMemory(reservationPool, transfer.Member, reservationSizeBytes)

@@ -62,7 +62,11 @@ func (r *Router) adoptEpoch() {
 func (r *Router) requeueBatch(tracked *trackedBatch) {
 	batch := tracked.batch
 	r.releaseBatch(tracked)
-	if !tracked.isOwn {
+	r.addReleasedBatch(batch, tracked.isOwn)
+}
+
+func (r *Router) addReleasedBatch(batch *protocol.Batch, isOwn bool) {
+	if !isOwn {
 		r.AddBatch(batch)
 		return
 	}

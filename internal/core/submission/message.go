@@ -27,9 +27,9 @@ type BatchMessage struct {
 	Batches []*protocol.Batch
 }
 
-// IsRelevantTo reports whether the node of member has a use for the message.
+// IsRelevantTo reports whether the node with the index member has a use for the message.
 func (m *BatchMessage) IsRelevantTo(epoch *protocol.Epoch, member protocol.MemberIndex) bool {
-	return epoch.IsProducer(member) || (len(m.Batches) == 1 && m.Batches[0].Member == member)
+	return epoch.IsProducer(member) || (len(m.Batches) == 1 && m.Batches[0].Member == epoch.GetOwner(member))
 }
 
 // GetType implements protocol.Message.

@@ -89,6 +89,9 @@ type Router struct {
 	deferred     deferredQueue
 	inclusions   []inclusion // Oldest first.
 	unauthorized []*trackedBatch
+	// overQuota are the batches that found their member's entry bucket empty, oldest first. None is resent before overQuotaDueMs.
+	overQuota      []overQuotaBatch
+	overQuotaDueMs int64
 	// oldInclusions are on an old, unmerged branch, oldest first. The next ones are resent at oldBranchDueAt.
 	oldInclusions  []inclusion
 	oldBranchDueAt time.Time
@@ -196,17 +199,21 @@ func (r *Router) HandleCommit(now time.Time, diffs []*ledger.Diff) {
 			}
 		})
 	}
+	if len(diffs) > 0 {
+		r.resendOverQuota(diffs[len(diffs)-1].Summary)
+	}
 	r.pruneUnauthorized()
 	r.collectBypassedBatches(now)
 }
 
-// finishBatch releases an executed batch, unless it can still get positions: it lacked authority, or
+// finishBatch releases an executed batch, unless it can still get positions: it lacked authority or entry quota, or
 // the node signed it with an outdated reference because its ledger was older than its outbox.
 func (r *Router) finishBatch(tracked *trackedBatch, outcomes []protocol.Outcome) {
 	hasOutdatedReference := slices.Contains(outcomes, protocol.OutcomeLifetimeExceeded) || slices.Contains(outcomes, protocol.OutcomeUnknownReference)
 	if (tracked.isOwn && hasOutdatedReference) || slices.Contains(outcomes, protocol.OutcomeUnauthorized) {
 		r.requeueBatch(tracked)
 	} else {
+		r.holdIfOverQuota(tracked, outcomes)
 		r.releaseBatch(tracked)
 	}
 }

@@ -2,6 +2,7 @@ package operationbuilder
 
 import (
 	"bytes"
+	"cmp"
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -24,6 +25,7 @@ func TestCounterLegCoversOrRefusesTheMemoOfAnOffer(t *testing.T) {
 		legFields.Key, legFields.Signature = protocol.PublicKey{}.String(), offer.FormatSignature(protocol.Signature{})
 		for _, fields.Memo = range memos {
 			exchange, _, err := BuildExchange(network.GenesisHash, network.GetCurrentEpoch(), 1, fields, legFields)
+			err = cmp.Or(err, CheckNewExchange(network.GetCurrentEpoch(), &exchange))
 			submitted := Offer{Exchange: exchange, Leg: offer.Leg}
 			if isCovered := err == nil && bytes.Equal(offer.BuildMessage(network.GenesisHash), submitted.BuildMessage(network.GenesisHash)); isCovered != (fields.Memo == agreedMemo) {
 				t.Errorf("the signature for memo %q covers memo %q: %t, with error %v", agreedMemo, fields.Memo, isCovered, err)

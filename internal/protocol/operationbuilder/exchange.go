@@ -2,6 +2,7 @@ package operationbuilder
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -42,6 +43,7 @@ func (o *Offer) FormatSignature(signature protocol.Signature) string {
 }
 
 // BuildExchange is BuildOperation for an exchange with its signed counter leg. Unless isSealed, the memo is plaintext.
+// The signature selects the form of the exchange, and a new attempt must also pass CheckNewExchange.
 func BuildExchange(genesisHash protocol.Hash, epoch *protocol.Epoch, debtor protocol.MemberIndex, fields Fields,
 	legFields CounterLegFields) (exchange protocol.Operation, isSealed bool, err error) {
 	if exchange, err = BuildOperation(epoch, protocol.KindExchange, debtor, fields); err != nil {
@@ -49,26 +51,39 @@ func BuildExchange(genesisHash protocol.Hash, epoch *protocol.Epoch, debtor prot
 	}
 	const signatureSizeBytes = len(protocol.Signature{})
 	decoded, err := hex.DecodeString(legFields.Signature)
-	hasSeed := err == nil && len(decoded) == signatureSizeBytes+len(memo.Seed{}) && epoch.IsVersion2()
+	hasSeed := err == nil && len(decoded) == signatureSizeBytes+len(memo.Seed{})
 	if hasSeed {
 		legFields.Signature = legFields.Signature[:hex.EncodedLen(signatureSizeBytes)]
 	}
 	leg, err := BuildCounterLeg(epoch, legFields, true)
 	exchange.Payload = leg.AppendTo(nil)
-	switch {
-	case err != nil:
-	case hasSeed:
+	if err == nil && hasSeed {
 		err = sealAgreedMemo(genesisHash, epoch, &exchange, memo.Seed(decoded[signatureSizeBytes:]))
-	case epoch.IsVersion2() && len(exchange.Memo) > 0:
-		err = &FieldError{Field: "counter_leg.signature", Reason: "DS0B", Detail: "the signature covers no memo; the creditor must sign the offer with its memo"}
 	}
 	return exchange, hasSeed, err
+}
+
+// CheckNewExchange returns a *FieldError if operation is an exchange whose counter leg has the form of another protocol
+// version than that of epoch. The repeat of an earlier attempt needs no such check.
+func CheckNewExchange(epoch *protocol.Epoch, operation *protocol.Operation) error {
+	switch {
+	case operation.Kind != protocol.KindExchange:
+	case operation.HasAgreedMemo() && !epoch.IsVersion2():
+		return &FieldError{Field: "counter_leg.signature", Reason: "DS0B", Detail: "the signature covers a memo, which needs protocol version 2"}
+	case !operation.HasAgreedMemo() && len(operation.Memo) > 0 && epoch.IsVersion2():
+		return &FieldError{Field: "counter_leg.signature", Reason: "DS0B", Detail: "the signature covers no memo; the creditor must sign the offer with its memo"}
+	}
+	return nil
 }
 
 func sealAgreedMemo(genesisHash protocol.Hash, epoch *protocol.Epoch, exchange *protocol.Operation, seed memo.Seed) (err error) {
 	exchange.Memo, err = seed.Seal(genesisHash, exchange, epoch.Members[exchange.Member].Keys.Memo, epoch.Members[exchange.Creditor].Keys.Memo, exchange.Memo)
 	if err != nil {
-		return &FieldError{Field: "memo", Reason: "DS0B", Detail: fmt.Sprintf("encrypt the agreed memo: %v", err)}
+		invalid := &FieldError{Field: "memo", Reason: "DS0B", Detail: fmt.Sprintf("encrypt the agreed memo: %v", err)}
+		if errors.Is(err, memo.ErrUnknownGeneration) {
+			return errors.Join(invalid, err)
+		}
+		return invalid
 	}
 	exchange.Extensions = exchange.Extensions.ReplaceValue(protocol.ExtensionAgreedMemo, []byte{1})
 	return nil

@@ -16,5 +16,18 @@ func (m *Machine) addsLoad(operation protocol.Operation) bool {
 	return !isOpen || reservation.Original != link.Original
 }
 
+// addsBatchLoad is addsLoad for a batch, which is sent whole. A late decision must not hold back that of an open reservation.
+func (m *Machine) addsBatchLoad(batch *protocol.Batch) bool {
+	hasExemptOperation := false
+	for _, operation := range batch.Operations {
+		if !m.addsLoad(operation) {
+			hasExemptOperation = true
+		} else if !operation.Kind.IsDecision() {
+			return true
+		}
+	}
+	return !hasExemptOperation
+}
+
 // isCharged reports whether operation counts toward the member's rates. Debtors could use those up if a decision did.
 func isCharged(operation protocol.Operation) bool { return !operation.Kind.IsDecision() }

@@ -3,6 +3,7 @@ package outbox
 import (
 	"fmt"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -15,7 +16,9 @@ func (m *Machine) checkEntryQuota(operation *protocol.Operation) error {
 	if operation.Kind.IsDecision() || operation.Kind == protocol.KindGovernance || operation.Kind == protocol.KindTokenRevocation {
 		return nil
 	}
-	if allowance := m.final.GetEntryAllowance(operation.Member, m.getFinalTimeMs()); allowance < minEntryAllowance {
+	// minEntryAllowance covers one entry for each pending operation.
+	pendingCost := int64(m.returnCounts[operation.Member]) * (ledger.GetEntryCost(protocol.KindReturn) - 1)
+	if allowance := m.final.GetEntryAllowance(operation.Member, m.getFinalTimeMs()) - pendingCost; allowance < minEntryAllowance {
 		return fmt.Errorf("%w: member %q has %d entries of its quota left, expected at least %d; a higher quota_weight refills it faster",
 			ErrOverloaded, m.final.Configuration.GetMemberName(operation.Member), allowance, minEntryAllowance)
 	}

@@ -39,7 +39,7 @@ func (m *Machine) requestMarker(passed *record) bool {
 	default:
 		passed.forwardCount++
 		passed.markerDeadlineMs = finalTimeMs + ForwardIntervalMs
-		m.forwardBatch(passed.batch)
+		m.forwardBatch(passed.batch, passed.forwardCount)
 	}
 	return true
 }
@@ -51,13 +51,44 @@ func (m *Machine) handleMarker(marker *protocol.Operation) {
 	}
 }
 
-// forwardBatch names a slot that has begun, so that a producer's queue discards the message.
-func (m *Machine) forwardBatch(batch *protocol.Batch) {
+// forwardBatch tries the debtor's nodes in turn. It names a slot that has begun, so that a producer's queue discards the message.
+func (m *Machine) forwardBatch(batch *protocol.Batch, forwardCount int) {
 	if !m.forwardedDigests[batch.Digest] {
 		m.forwardedDigests[batch.Digest] = true
 		message := &submission.BatchMessage{Slot: m.config.Network.GetSlotAt(m.config.GetTime()), Batches: []*protocol.Batch{batch}}
-		m.effects.Envelopes = append(m.effects.Envelopes, protocol.NewEnvelope(batch.Member, message))
+		nodes, _ := m.listMarkerNodes(batch.Member)
+		m.effects.Envelopes = append(m.effects.Envelopes, protocol.NewEnvelope(nodes[(forwardCount-1)%len(nodes)], message))
 	}
+}
+
+// listMarkerNodes returns the nodes of member that are live, or else all that can sign its markers.
+func (m *Machine) listMarkerNodes(member protocol.MemberIndex) (_ []protocol.MemberIndex, isLive bool) {
+	epoch := m.config.Network.GetCurrentEpoch()
+	nodes := slices.DeleteFunc(epoch.ListNodes(member), func(node protocol.MemberIndex) bool {
+		return node != member && epoch.Members[node].State == protocol.MemberRemoved
+	})
+	liveNodes := slices.DeleteFunc(slices.Clone(nodes), func(node protocol.MemberIndex) bool {
+		_, isLive := m.config.Peers.GetRoundTripTime(node)
+		return !isLive
+	})
+	if len(liveNodes) == 0 {
+		return nodes, false
+	}
+	return liveNodes, true
+}
+
+// awaitsMarker reports whether the marker of pending, which may be nil, is probably about to be final.
+func (m *Machine) awaitsMarker(pending *record) bool {
+	// After a restart, the marker of the earlier process may be in transit.
+	if pending == nil || !m.isPassed(pending.operation) || (pending.markerDeadlineMs == 0 && pending.group != nil) {
+		return false
+	}
+	if pending.operation.Member == m.config.Self {
+		return true
+	}
+	// A debtor that is down or does not respond must still be able to pay through this node.
+	_, isLive := m.listMarkerNodes(pending.operation.Member)
+	return isLive && pending.forwardCount <= 1
 }
 
 // IsForwarded reports whether a peer's verified batch may need expiry markers of the node's member. It

@@ -49,13 +49,16 @@ func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entr
 	if m.final.Configuration.IsVersion2() {
 		facts.latest = max(facts.rejection, entries.getLastMarker())
 	}
-	facts.hasCollision = m.hasCollision(entries)
+	facts.hasCollision, facts.isAnnounced = m.hasCollision(entries), m.isAnnounced(operation.GetKey(), facts.latest)
 	switch {
 	case stored.Operation == nil:
 	case stored.Status.HasPosition() && m.isRetriable(entries.Entry):
 		facts.phase, facts.isCurrent = phaseRetriable, m.isCurrent(operation.Member)
 	case stored.Status.HasPosition():
 		facts.phase = phaseConsumed
+		if stored.Status == StatusReserved {
+			facts.reservation = protocol.NewPredecessor(stored.Position)
+		}
 	default:
 		facts.phase, facts.expiresAtMs, facts.isCurrent = phasePending, stored.Operation.ExpiresAtMs, m.isCurrent(operation.Member)
 		facts.isLatestNamed = stored.Operation.GetPredecessor() == facts.latest
@@ -126,6 +129,12 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryM
 	}
 	facts := m.collectFacts(operation, stored.State, &entries, hasHistoryGap)
 	facts.hasCollision = facts.hasCollision || m.records[key.ToggleExpiryMarker()] != nil
+	if pending := stored.record; pending != nil {
+		facts.awaitsMarker, facts.isDiscarded = m.final.Configuration.IsVersion2() && m.awaitsMarker(pending), m.isDiscarded(pending.operation, &entries)
+		if pending.isWithheld {
+			facts.expiresAtMs = 0 // Any explicit expiry asks for the attempt again.
+		}
+	}
 	isAttempt, err = facts.decideRequest(request)
 	if m.needsMissingHistory(operation, stored, &entries, facts.latest, isAttempt) {
 		return Result{Err: m.describeMissingHistory(&entries)}, false
@@ -155,6 +164,9 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryM
 	}
 	if facts.phase != phaseConsumed {
 		stored = m.addTentativeState(m.tentativeChain.Load(), key, stored)
+	}
+	if err := m.checkCanResolve(stored); err != nil {
+		return Result{Err: err}, false
 	}
 	result := m.matchState(operation, stored)
 	return result, isAttempt && result.Err == nil

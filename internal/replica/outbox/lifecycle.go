@@ -43,8 +43,16 @@ type idFacts struct {
 	hasMarker bool
 	// requiresMarker is set if a node could give the ID a default expiry unless it finds a marker.
 	requiresMarker bool
+	// awaitsMarker is set if the pending attempt's marker is in transit, and will cancel an extension.
+	awaitsMarker bool
+	// isDiscarded is set if the ledger discards the pending attempt, because it does not name a marker of protocol version 1.
+	isDiscarded bool
+	// reservation is the ID's entry, if that is a reserved transfer.
+	reservation protocol.Predecessor
 	// hasCollision is set if the ID is in use as that of another ID's marker, or its marker's ID as that of an operation.
 	hasCollision bool
+	// isAnnounced is set if another node of the member has an attempt that follows latest.
+	isAnnounced bool
 	// isCurrent is clear if the ledger may have entries beyond the node's checkpoint.
 	isCurrent bool
 	// hasHistoryGap is set if the ledger may have earlier entries of the member that the node lacks.
@@ -64,21 +72,26 @@ func (f idFacts) decideRequest(request idRequest) (isAttempt bool, _ error) {
 	namesLatest := request.predecessor == f.latest
 	isExplicitRetry := namesLatest && f.latest != protocol.NoPredecessor && !f.isLatestNamed
 	isLater := (request.explicitExpiryMs > f.expiresAtMs || isExplicitRetry) && request.predecessor >= f.rejection
+	isDiscarded := f.isDiscarded && request.isSigned && !namesLatest
 	switch {
 	case f.phase == phaseConsumed && f.rejection != protocol.NoPredecessor && request.predecessor == f.rejection:
 		return false, fmt.Errorf("%w: position %d is not a transfer that protocol version 2 rejected for lack of funds, so the payment needs a new ID", ErrInvalidPredecessor, *f.rejection.GetPosition())
+	case f.reservation != protocol.NoPredecessor && request.predecessor >= f.reservation:
+		return false, fmt.Errorf("%w: the ID has a reserved transfer at position %d, which no attempt can follow, whatever its creditor's decision and reason; look the ID up for its outcome", ErrInvalidPredecessor, *f.reservation.GetPosition())
 	case f.phase == phaseConsumed:
 		return false, nil
 	case request.predecessor > f.latest && !f.hasHistoryGap:
 		return false, fmt.Errorf("%w: position %d is neither the ID's last rejection nor its last expiry marker", ErrInvalidPredecessor, *request.predecessor.GetPosition())
-	case f.phase == phasePending && !isLater:
+	case f.phase == phasePending && !isLater && !isDiscarded:
 		return false, nil
 	case f.hasHistoryGap:
 		return false, ErrHistoryGap
 	case f.hasCollision && (isLater || f.phase == phaseUnknown):
 		return false, ErrIDCollision
-	case isLater && request.isSigned && !namesLatest:
+	case (isLater || isDiscarded) && request.isSigned && !namesLatest:
 		return false, fmt.Errorf("%w: the ID expired, so this batch can never pay it; to make a new attempt, sign it with retry_of %d", ErrInvalidPredecessor, *f.latest.GetPosition())
+	case isLater && f.awaitsMarker && f.requiresMarker && !f.hasMarker:
+		return false, ErrExpiryInProgress
 	case isLater:
 		return true, nil
 	case f.phase == phaseUnknown && f.hasMarker:
@@ -88,6 +101,8 @@ func (f idFacts) decideRequest(request idRequest) (isAttempt bool, _ error) {
 		return true, nil
 	case !f.isCurrent:
 		return false, ErrNotCurrent
+	case f.isAnnounced:
+		return false, ErrAnnounced
 	case f.phase == phaseExpired && f.requiresMarker && !f.hasMarker:
 		return false, ErrUnconfirmedExpiry
 	}

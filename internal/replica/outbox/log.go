@@ -17,7 +17,7 @@ const (
 
 // Item is either an operation that the node signs, or a client's batch with the indexes of the
 // operations that were new attempts. The log has no item for a resolution: the store and the stored
-// expiries decide what is still pending after a restart.
+// expiries decide what is still pending after a restart. An expiry marker is no attempt: see version1_marker.go.
 type Item struct {
 	operation *protocol.Operation
 	batch     *protocol.Batch
@@ -178,7 +178,7 @@ func (m *Machine) GetFirstSegment() uint32 {
 
 // restoreRecords releases to the router every logged attempt that is not terminal.
 func (m *Machine) restoreRecords(scanLog LogScanner) error {
-	request := &orderedRequest{}
+	request, markedKeys := &orderedRequest{}, map[protocol.OperationKey]bool{}
 	err := scanLog(func(segment uint32, payload []byte) error {
 		items, err := decodeLogRecord(payload)
 		if err != nil {
@@ -186,24 +186,31 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 		}
 		m.lastSegment = segment
 		for _, item := range items {
-			m.restoreItem(item, request)
+			m.restoreItem(item, request, markedKeys)
 		}
 		return m.err
 	})
 	if err != nil {
 		return err
 	}
-	if err := m.sweepRecords(true); err != nil {
-		return err
-	}
-	m.startRequest(request)
-	return nil
+	m.restoredRequest = request
+	return m.sweepAndResume(true)
 }
 
-func (m *Machine) restoreItem(item Item, request *orderedRequest) {
-	if item.batch == nil {
-		logged := &record{operation: item.operation, sizeBytes: item.operation.GetMaxSizeBytes(), holder: request}
-		request.addRow(logged, m.restoreRecord(logged))
+// restoreItem adds the keys of the attempts that follow a marker of protocol version 1 to markedKeys.
+func (m *Machine) restoreItem(item Item, request *orderedRequest, markedKeys map[protocol.OperationKey]bool) {
+	switch operation := item.operation; {
+	case item.batch != nil:
+	case operation.Kind == protocol.KindExpiryMarker:
+		markedKeys[operation.GetKey().ToggleExpiryMarker()] = true
+	default:
+		logged := &record{operation: operation, sizeBytes: operation.GetMaxSizeBytes(), holder: request, followsMarker: markedKeys[operation.GetKey()]}
+		restored := m.restoreRecord(logged)
+		request.addRow(logged, restored)
+		if restored != nil && restored.operation == operation && restored.holder == nil { // It extends a client's batch.
+			restored.holder = request
+			m.assignBacklog(restored)
+		}
 	}
 	for _, index := range item.indexes {
 		restored := m.restoreRecord(&record{operation: &item.batch.Operations[index], batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes)})
@@ -225,8 +232,11 @@ func (m *Machine) restoreRecord(logged *record) *record {
 	if entries, err := m.readEntries(operation.GetKey()); err != nil || entries.hasEnded(operation) {
 		return nil
 	}
-	if expired, isFound, err := m.findExpiry(operation.GetKey()); err != nil || (isFound && !isLaterAttempt(operation, expired.Operation)) {
+	expired, isFound, err := m.findExpiry(operation.GetKey())
+	if err != nil || (isFound && !isLaterAttempt(operation, expired.Operation)) {
 		return nil
 	}
+	// Earlier releases logged no marker, but they stored an expiry only after it.
+	logged.followsMarker = logged.followsMarker || isFound
 	return m.addRecord(logged)
 }

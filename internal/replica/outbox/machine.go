@@ -119,6 +119,7 @@ type Machine struct {
 
 	records          map[protocol.OperationKey]*record
 	memberCounts     [protocol.MaxMemberCount]int32 // The number of records of each member.
+	returnCounts     [protocol.MaxMemberCount]int32 // The returns among memberCounts.
 	governanceCounts [protocol.MaxMemberCount]int32 // The governance actions among memberCounts.
 	minExpiryMs      int64                          // No record has an earlier check time.
 	backlog          backlog                        // The records that wait for the network.
@@ -126,10 +127,14 @@ type Machine struct {
 	admitted         leakyBucket
 	peak             submission.PeakBucket
 	debits           debitSums
+	announced        announcements
 	markerPacer      markerPacer
 	orderedRequests  []*orderedRequest
-	forwardedDigests map[protocol.Hash]bool // Of the current sweep.
-	sweptHistory     historyState           // Of the last sweep.
+	restoredRequest  *orderedRequest         // The rows of the log, until startRestoredRequest.
+	coveredRowCounts map[string]int          // The records with isCoveredRow, by debit account.
+	listedIn         *protocol.Configuration // The last one in which checkNodeIsListed found the node.
+	forwardedDigests map[protocol.Hash]bool  // Of the current sweep.
+	sweptHistory     historyState            // Of the last sweep.
 
 	openGroup, writtenGroup *writeGroup
 	lastSegment             uint32
@@ -144,7 +149,7 @@ func New(config Config, scanLog LogScanner) (*Machine, *Router, error) {
 	m := &Machine{
 		config: config, metrics: newMetrics(config.Registerer, router), router: router, final: final,
 		records: map[protocol.OperationKey]*record{}, debits: debitSums{}, forwardedDigests: map[protocol.Hash]bool{},
-		segmentCounts: map[uint32]int{}, openGroup: newWriteGroup(0),
+		segmentCounts: map[uint32]int{}, coveredRowCounts: map[string]int{}, openGroup: newWriteGroup(0),
 	}
 	return m, router, m.restoreRecords(scanLog)
 }

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -61,7 +62,7 @@ func (m *Machine) FindState(key protocol.OperationKey) (Result, bool, error) {
 		return result, err == nil, err
 	}
 	result = m.addTentativeState(chain, key, result)
-	if err := m.checkKnown(result, &entries); err != nil {
+	if err := cmp.Or(m.checkKnown(result, &entries), m.checkCanResolve(result)); err != nil {
 		return Result{}, false, err
 	}
 	if result.Status == StatusExpired || result.Status == StatusRejected {

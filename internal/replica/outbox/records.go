@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -24,6 +25,13 @@ type record struct {
 	submitter any
 	// holder is the request that has not released the operation to the router yet, or nil.
 	holder *orderedRequest
+
+	// isCoveredRow is set if the operation left without waiting for the earlier rows of its request, since the balance covered them all.
+	isCoveredRow bool
+	// followsMarker is set if the node accepted the attempt although it knew a marker of protocol version 1, which the attempt cannot name.
+	followsMarker bool
+	// isWithheld is set if the attempt may be older than such a marker, so that the ID may have been reported as expired.
+	isWithheld bool
 
 	// markerDeadlineMs is the ledger time after which the marker is requested again, or 0.
 	markerDeadlineMs int64
@@ -58,10 +66,16 @@ func (m *Machine) addRecord(added *record) *record {
 	key := added.operation.GetKey()
 	added.firstSegment = m.lastSegment
 	if existing := m.records[key]; existing != nil {
+		if added.followsMarker {
+			existing.followsMarker, existing.isWithheld = true, false
+		}
 		if !isLaterAttempt(added.operation, existing.operation) {
 			return existing
 		}
 		m.uncountRecord(existing)
+		if !bytes.Equal(added.operation.DebitAccount, existing.operation.DebitAccount) {
+			m.clearCoveredRow(existing)
+		}
 		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
 		existing.sizeBytes, existing.submitter = existing.sizeBytes+added.sizeBytes, added.submitter
 		added, existing.awaitsHistory = existing, false
@@ -73,8 +87,11 @@ func (m *Machine) addRecord(added *record) *record {
 	m.selectBacklog(added).addRecord(added)
 	m.segmentCounts[added.firstSegment]++
 	m.memberCounts[key.Member]++
-	if added.operation.Kind == protocol.KindGovernance {
+	switch added.operation.Kind {
+	case protocol.KindGovernance:
 		m.governanceCounts[key.Member]++
+	case protocol.KindReturn:
+		m.returnCounts[key.Member]++
 	}
 	if key.Member == m.config.Self {
 		m.debits.addDebit(added.operation)
@@ -91,8 +108,11 @@ func (m *Machine) uncountRecord(counted *record) {
 		delete(m.segmentCounts, counted.firstSegment)
 	}
 	m.memberCounts[operation.Member]--
-	if operation.Kind == protocol.KindGovernance {
+	switch operation.Kind {
+	case protocol.KindGovernance:
 		m.governanceCounts[operation.Member]--
+	case protocol.KindReturn:
+		m.returnCounts[operation.Member]--
 	}
 	if operation.Member == m.config.Self {
 		m.debits.removeDebit(operation)
@@ -145,6 +165,11 @@ func (m *Machine) resolveRecord(resolved *record, state State) {
 		m.endRecord(resolved, Result{Err: fmt.Errorf("id %s: %w", resolved.operation.ID, ErrNotCurrent)})
 		return
 	}
+	// The other node may have been ahead of this one.
+	if (state.Status == StatusExpired || entry.IsRetriable()) && m.isAnnounced(state.Operation.GetKey(), max(state.Marker, protocol.NewPredecessor(state.Position))) {
+		m.endRecord(resolved, Result{Err: fmt.Errorf("id %s: %w", resolved.operation.ID, ErrAnnounced)})
+		return
+	}
 	m.endRecord(resolved, m.matchState(resolved.operation, Result{State: state}))
 }
 
@@ -158,6 +183,7 @@ func (m *Machine) endRecord(resolved *record, resolution Result) {
 	}
 	delete(m.records, resolved.operation.GetKey())
 	m.uncountRecord(resolved)
+	m.clearCoveredRow(resolved)
 }
 
 // ApplyCommit reports diffs that the store has committed. forwarded are the batches that have passed
@@ -180,16 +206,17 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	}
 	checksAll := diffs[0].Height > m.final.Height+1 || last.Configuration.Number != m.final.Configuration.Number
 	m.final = last.Summary
-	if err := m.sweepRecords(checksAll); err != nil {
+	if err := m.sweepAndResume(checksAll); err != nil {
 		m.Stop(err)
 		return
 	}
 	m.adoptForwarded(forwarded)
+	m.pruneAnnouncements()
 	m.releaseRows()
 	m.metrics.setBacklog(&m.backlog, &m.blocked)
 	m.tentative = tentativeIndex{} // Releases the committed diffs.
 	if invariant.IsEnabled() && len(m.records) == 0 {
-		totals := [...]int{m.backlog.count, m.backlog.sizeBytes, m.blocked.count, m.blocked.sizeBytes, len(m.debits), len(m.segmentCounts)}
+		totals := [...]int{m.backlog.count, m.backlog.sizeBytes, m.blocked.count, m.blocked.sizeBytes, len(m.debits), len(m.segmentCounts), len(m.coveredRowCounts)}
 		hasRequest := slices.ContainsFunc(m.orderedRequests, func(request *orderedRequest) bool { return request.group.isDurable() })
 		if totals != [len(totals)]int{} || hasRequest {
 			invariant.ReportViolation("an outbox without records has the totals %v and %d ordered requests", totals, len(m.orderedRequests))

@@ -52,13 +52,21 @@ func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []It
 		return row.operation
 	}
 	request.rows = slices.DeleteFunc(request.rows, func(row *record) bool {
-		// Such a row can no longer execute, so the later rows do not wait for it.
-		if row.awaitsHistory && row.holder == request {
+		// The node does not send such a row, so the later rows do not wait for it.
+		isSkipped := !row.isResolved && (row.awaitsHistory || row.isWithheld)
+		if isSkipped && row.holder == request {
 			releaseRow(row)
 		}
-		return row.isResolved || row.awaitsHistory
+		return row.isResolved || isSkipped
 	})
-	contended := findContendedAccounts(request.rows, m.debits, m.getBalance)
+	contended, covered := findContendedAccounts(request.rows, m.debits, m.getBalance)
+	m.addReservingAccounts(contended, request.rows)
+	// Those rows may take the funds on which the covered rows of another request rely.
+	for _, row := range request.rows {
+		if row.holder == request && m.overtakesCoveredRows(row.operation) {
+			return items
+		}
+	}
 	items = slices.Grow(items, len(request.rows))
 	var dependent, releasable []*record
 	isBlocked, heldCount := false, 0
@@ -72,6 +80,9 @@ func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []It
 			continue
 		case !isDependent && isReady:
 			items = append(items, Item{operation: releaseRow(row)})
+			if covered[string(row.operation.DebitAccount)] {
+				m.markCoveredRow(row)
+			}
 			continue
 		case !isReady:
 			isBlocked = true
@@ -95,6 +106,66 @@ func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []It
 		request.rows = nil
 	}
 	return items
+}
+
+// markCoveredRow notes that row has left without regard to the other rows of its request.
+func (m *Machine) markCoveredRow(row *record) {
+	if !row.isCoveredRow && isDebit(row.operation) {
+		row.isCoveredRow = true
+		m.coveredRowCounts[string(row.operation.DebitAccount)]++
+	}
+}
+
+func (m *Machine) clearCoveredRow(row *record) {
+	if !row.isCoveredRow {
+		return
+	}
+	account := string(row.operation.DebitAccount)
+	row.isCoveredRow = false
+	if m.coveredRowCounts[account]--; m.coveredRowCounts[account] == 0 {
+		delete(m.coveredRowCounts, account)
+	}
+}
+
+// overtakesCoveredRows reports whether operation, which is among m.debits, could take the funds of a covered row in transit.
+func (m *Machine) overtakesCoveredRows(operation *protocol.Operation) bool {
+	if m.coveredRowCounts[string(operation.DebitAccount)] == 0 || !isDebit(operation) {
+		return false
+	}
+	account := string(operation.DebitAccount)
+	balance := m.getBalance(account)
+	return operation.Amount <= balance && !m.debits.isCovered(account, balance, balance)
+}
+
+// holdRecord makes added, which has no request, wait until overtakesCoveredRows is false.
+func (m *Machine) holdRecord(added *record) {
+	added.holder = &orderedRequest{rows: []*record{added}, group: added.group}
+	m.orderedRequests = append(m.orderedRequests, added.holder)
+	m.assignBacklog(added)
+}
+
+// addReservingAccounts adds the debit accounts of the rows that may compete for the last open reservations.
+func (m *Machine) addReservingAccounts(contended accountSet, rows []*record) {
+	if len(rows) < 2 || !m.final.Configuration.IsVersion2() {
+		return
+	}
+	// The final records may lack the reservations of every pending operation.
+	self, pendingCount := m.config.Self, int64(m.memberCounts[m.config.Self])
+	isPoolContended := pendingCount > m.final.CountFreePoolReservations(self)
+	isContended := map[protocol.MemberIndex]bool{}
+	for row := range iterateOperations(rows) {
+		if row.Kind != protocol.KindTransfer {
+			continue
+		}
+		isPairContended, isKnown := isContended[row.Creditor]
+		if !isKnown {
+			isPairContended = pendingCount > m.final.Records.CountFreePairReservations(self, row.Creditor)
+			isContended[row.Creditor] = isPairContended
+		}
+		if (isPoolContended || isPairContended) && m.final.Records.GetPolicy(row.Creditor, row.CreditAccount).Incoming == protocol.IncomingRequireAcceptance {
+			contended[string(row.DebitAccount)] = true
+		}
+	}
 }
 
 // addRow appends row, the record of a submitted attempt or nil, unless it repeats a row that r holds.

@@ -40,12 +40,18 @@ var (
 	ErrUndetermined = errors.New("the outcome is undetermined")
 	// ErrNotCurrent is the ErrUndetermined of an expired attempt or a retriable rejection on a node whose checkpoint is not current.
 	ErrNotCurrent = fmt.Errorf("%w: one attempt expired or lacked funds, but this node's checkpoint is not current, so a later attempt may have been paid", ErrUndetermined)
+	// ErrAnnounced is the ErrUndetermined of an expired attempt or a retriable rejection that an attempt at another node follows.
+	ErrAnnounced = fmt.Errorf("%w: one attempt expired or lacked funds, but another node of this member has accepted a later one, which may still pay", ErrUndetermined)
 	// ErrHistoryGap is the ErrUndetermined of an ID that may be in history which the node lacks.
 	ErrHistoryGap = fmt.Errorf("%w: this node is still recovering its member's history, in which the ID may have been paid; see history.member_gaps in its status", ErrUndetermined)
 	// ErrUnconfirmedExpiry is the ErrUndetermined of another member's attempt without an expiry marker.
 	ErrUnconfirmedExpiry = fmt.Errorf("%w: the attempt can no longer execute, but the debtor's node has not confirmed that; send the batch to that node", ErrUndetermined)
 	// ErrCanceled is the ErrUndetermined of an attempt with an explicit expiry that the marker of an earlier one canceled.
 	ErrCanceled = fmt.Errorf("%w: an attempt with an earlier expires_at expired at another node, which canceled this one; a repeat is a new attempt", ErrUndetermined)
+	// ErrExpiryInProgress is the ErrUndetermined of an extension that the expiry marker of the pending attempt would cancel.
+	ErrExpiryInProgress = fmt.Errorf("%w: the pending attempt has passed its expires_at, and its expiry marker is not final yet; a repeat is then a new attempt", ErrUndetermined)
+	// ErrNodeRemoved is the ErrUndetermined of a secondary node whose peers refuse it.
+	ErrNodeRemoved = fmt.Errorf("%w: the ledger no longer lists this secondary node, so it can send nothing; repeat the request at another node of the member", ErrUndetermined)
 	// ErrUnreadableMemo is the ErrUndetermined of two operations that differ only in memo envelopes that this node cannot open.
 	ErrUnreadableMemo = fmt.Errorf("%w: the ID has an attempt that differs at most in its memo, which this node cannot read; look the ID up, or repeat the request at a node of the debtor that has the memo key", ErrUndetermined)
 	// ErrInterrupted reports that the context ended or the service stopped before the fsync. The

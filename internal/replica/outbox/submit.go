@@ -16,6 +16,7 @@ const MaxStepOperationCount = 256
 
 // ledgerTimes are the bounds of a new expiry, in Unix milliseconds. None comes from the clock.
 type ledgerTimes struct {
+	finalMs         int64 // The time of the last checkpoint.
 	currentMs       int64 // The time of the newest accepted block.
 	defaultExpiryMs int64
 	maxExpiryMs     int64
@@ -45,6 +46,8 @@ type Submission struct {
 	preparedCount, admittedCount int
 	times                        ledgerTimes
 	refusal, loadErr             error
+	rowRefusal                   error // That of an earlier row, which the later ones must not overtake.
+	isUnordered                  bool
 	request                      *orderedRequest // Nil if the operations have no order.
 }
 
@@ -63,7 +66,7 @@ func (m *Machine) BeginSubmission(operations []protocol.Operation, refusal error
 }
 
 // IgnoreRowOrder makes the operations independent of each other. It must precede Machine.AdmitRows.
-func (s *Submission) IgnoreRowOrder() { s.request = nil }
+func (s *Submission) IgnoreRowOrder() { s.request, s.isUnordered = nil, true }
 
 // IsComplete reports whether every operation has its result.
 func (s *Submission) IsComplete() bool { return s.admittedCount == len(s.operations) }
@@ -89,8 +92,8 @@ func (m *Machine) AdmitRows(s *Submission) {
 		}
 		attempt := &record{operation: result.Operation, holder: s.request}
 		*result = m.admitOperation(attempt, s)
-		if errors.Is(result.Err, ErrOverloaded) || errors.Is(result.Err, ErrHistoryGap) {
-			s.refusal = result.Err // A later row must not execute before the repeat of this one.
+		if !s.isUnordered && (errors.Is(result.Err, ErrOverloaded) || errors.Is(result.Err, ErrHistoryGap)) {
+			s.rowRefusal = result.Err
 		}
 		if s.request != nil {
 			s.request.addRow(attempt, result.record)
@@ -106,6 +109,7 @@ func (m *Machine) AdmitRows(s *Submission) {
 func (m *Machine) getLedgerTimes() ledgerTimes {
 	network, finalSlot := m.config.Network, m.final.Checkpoint.Slot
 	times := ledgerTimes{
+		finalMs:     network.GetSlotTimeMs(finalSlot),
 		currentMs:   network.GetSlotTimeMs(max(finalSlot, protocol.Slot(m.newestSlot.Load()))),
 		maxExpiryMs: network.GetSlotTimeMs(finalSlot) + network.Timing.MaxLifetimeMs,
 	}
@@ -120,7 +124,7 @@ func (m *Machine) normalizeOperation(operation protocol.Operation, times ledgerT
 	case operation.Member != m.config.Self:
 		return nil, fmt.Errorf("%w: the operation's member is %d, and this node's is %d", ErrUnauthorized, operation.Member, m.config.Self)
 	case operation.ExpiresAtMs < 0:
-		return nil, checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs)
+		return nil, checkExpiry(operation.ExpiresAtMs, times.finalMs, times.maxExpiryMs)
 	case operation.ExpiresAtMs == 0:
 		operation.ExpiresAtMs = times.defaultExpiryMs
 	}
@@ -153,11 +157,12 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if !isAttempt {
 		return known
 	}
-	if refusal == nil && s.loadErr != nil && m.addsLoad(*operation) {
-		refusal = s.loadErr
+	attempt.followsMarker = m.hasVersion1Marker(operation.GetKey(), explicitExpiryMs)
+	if loadErr := cmp.Or(s.rowRefusal, s.loadErr); refusal == nil && loadErr != nil && m.addsLoad(*operation) {
+		refusal = loadErr
 	}
 	attempt.sizeBytes, attempt.group, attempt.explicitExpiryMs = operation.GetMaxSizeBytes(), m.openGroup, explicitExpiryMs
-	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, checkExpiry(operation.ExpiresAtMs, times.currentMs, times.maxExpiryMs))
+	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkAttemptExpiry(operation.ExpiresAtMs, times))
 	if err == nil && operation.Kind != protocol.KindTokenRevocation { // That token may have filled the outbox.
 		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
 	}
@@ -170,13 +175,22 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if isCharged(*operation) {
 		m.chargeAdmission(1, attempt.sizeBytes)
 	}
+	if attempt.followsMarker {
+		m.appendItem(Item{operation: operation.BuildExpiryMarker(0, false), isHeld: true})
+	}
 	added := m.addRecord(attempt)
+	if added == attempt && added.holder == nil && m.overtakesCoveredRows(operation) {
+		m.holdRecord(added)
+	}
 	m.appendItem(Item{operation: operation, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation}, record: added}
 }
 
 // checkAuthority returns an ErrUnauthorized unless the node can sign an operation of kind.
 func (m *Machine) checkAuthority(kind protocol.OperationKind) error {
+	if err := m.checkNodeIsListed(); err != nil {
+		return err
+	}
 	if m.config.PaymentSigner == nil && !kind.IsSignableByNode() {
 		return ErrNoPaymentKey
 	}
@@ -184,6 +198,15 @@ func (m *Machine) checkAuthority(kind protocol.OperationKind) error {
 		return fmt.Errorf("%w: this node's payment key cannot sign an operation of type %s in epoch %d", ErrUnauthorized, kind, m.final.Configuration.Number)
 	}
 	return nil
+}
+
+// checkAttemptExpiry gives a permanent error only if no other node can still pay the same request. Its attempt can
+// execute until a checkpoint has passed the expiry, and that node's checkpoint may be later than this one's.
+func (m *Machine) checkAttemptExpiry(expiresAtMs int64, times ledgerTimes) error {
+	if expiresAtMs > times.maxExpiryMs && expiresAtMs <= m.config.GetTime().UnixMilli()+m.config.Network.Timing.MaxLifetimeMs {
+		return fmt.Errorf("%w: expires_at is %d ms beyond the maximum lifetime of this node's last checkpoint, but within that of the next ones", ErrUndetermined, expiresAtMs-times.maxExpiryMs)
+	}
+	return checkExpiry(expiresAtMs, times.finalMs, times.maxExpiryMs)
 }
 
 func checkExpiry(expiresAtMs, minExpiryMs, maxExpiryMs int64) error {

@@ -89,6 +89,9 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 			results[index] = result
 			if expiryErr == nil && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !m.isLedgerDuplicate(operation) {
 				obstacle = fmt.Errorf("%w: operation %d with the id %s cannot be sent; sign a batch without it", ErrBatchRefused, index, operation.ID)
+				if errors.Is(result.Err, ErrUndetermined) {
+					obstacle = fmt.Errorf("operation %d of the batch: %w", index, result.Err)
+				}
 			}
 		}
 	}
@@ -114,6 +117,9 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 	if m.err != nil {
 		return fmt.Errorf("%w: %w", ErrInterrupted, m.err)
 	}
+	if err := m.checkNodeIsListed(); err != nil {
+		return err
+	}
 	canExecute := slices.ContainsFunc(newIndexes, func(index int) bool { return !m.isPassed(&batch.Operations[index]) })
 	hasPayment := slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.Kind != protocol.KindGovernance })
 	maxSignatureCount := head.Configuration.GetBlockLimits(m.config.Network.Timing).SignatureCount
@@ -130,7 +136,7 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 		return nil
 	}
 	var loadErr error
-	if slices.ContainsFunc(batch.Operations, m.addsLoad) {
+	if m.addsBatchLoad(batch) {
 		loadErr = m.checkLoad()
 	}
 	return cmp.Or(loadErr, m.checkCapacity(len(batch.Operations), len(batch.Encoded)), m.checkBatchQuota(batch))

@@ -119,6 +119,7 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (sweepWrite, 
 			return writeUnknownOutcome, nil
 		}
 	case !isPassed && !isEnded:
+		m.checkVersion1Marker(pending, &entries)
 	case step == stepWait:
 		pending.awaitsHistory = facts.hasHistoryGap
 	case step == stepExpire || !m.requestMarker(pending):

@@ -20,7 +20,7 @@ import (
 // isAwaitingDecision reports whether state is an open reservation, and the request's wait has not ended.
 func (s *server) isAwaitingDecision(ctx context.Context, state outbox.State, options responseOptions) bool {
 	return state.Status == outbox.StatusReserved && ctx.Err() == nil && time.Now().Before(options.waitDeadline) && s.canWait() &&
-		s.Store.GetHead().Records.IsReserved(state.Operation.GetKey())
+		s.checkLedgerContinues(state) == nil && s.Store.GetHead().Records.IsReserved(state.Operation.GetKey())
 }
 
 // repeatAfterCommits calls step at once, after each commit and at the end of the request's wait, while step returns true.
@@ -44,9 +44,18 @@ func (s *server) waitForDecision(ctx context.Context, state outbox.State, option
 	}
 }
 
-// describeCurrentState adds what later entries made of a transfer: its decision and its returns. Ledger pages
-// and events use describeEntry, whose result never changes.
+// describeCurrentState is describeStateAtHead for a response that names no checkpoint.
 func (s *server) describeCurrentState(state outbox.State, omitMemo bool) (client.Operation, error) {
+	description, err := s.describeStateAtHead(state, omitMemo)
+	if err == nil && description.Status == client.StatusReserved {
+		err = s.checkLedgerContinues(state)
+	}
+	return description, err
+}
+
+// describeStateAtHead adds what later entries made of a transfer: its decision and its returns. Ledger pages
+// and events use describeEntry, whose result never changes.
+func (s *server) describeStateAtHead(state outbox.State, omitMemo bool) (client.Operation, error) {
 	description, err := s.describeEntry(state, omitMemo)
 	if err != nil {
 		return description, err
@@ -69,6 +78,18 @@ func (s *server) describeCurrentState(state outbox.State, omitMemo bool) (client
 		}
 	}
 	return description, nil
+}
+
+// checkLedgerContinues returns a 410 for reserved, which is open, on the node of a removed member, whose ledger has ended.
+func (s *server) checkLedgerContinues(reserved outbox.State) error {
+	head := s.Store.GetHead()
+	if members := head.Configuration.Members; int(s.Self) >= len(members) || members[s.Self].State != protocol.MemberRemoved {
+		return nil
+	}
+	problem := newProblem(http.StatusGone, client.CodeHistoryPruned, "transfer %s was still reserved when this member was removed at ledger size %d, and this node cannot read "+
+		"its decision; do not pay again, and ask the node of another member", reserved.Operation.ID, head.Checkpoint.LedgerSize)
+	problem.Position = &reserved.Position
+	return problem
 }
 
 // openEntryMemo is openMemo, except that an applied decision has the memo of its transfer.

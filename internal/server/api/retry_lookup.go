@@ -22,7 +22,7 @@ func (s *server) waitForRetry(ctx context.Context, key protocol.OperationKey, po
 	for {
 		isCurrent, head := s.isCurrent(), s.Store.GetHead()
 		state, err := s.waitForState(ctx, key, timeout)
-		if err != nil || state.Operation.IsAfterEntry(position) || state.Status == outbox.StatusFinal || state.Status == outbox.StatusReserved {
+		if err != nil || state.Operation.IsAfterEntry(position) || s.mayBePaid(state) {
 			return state, err
 		}
 		if s.canWait() && ctx.Err() == nil {
@@ -35,4 +35,13 @@ func (s *server) waitForRetry(ctx context.Context, key protocol.OperationKey, po
 			key.ID, position, head.Checkpoint.LedgerSize)
 		return outbox.State{}, s.describeAbsence(key, problem, s.Store.CheckIDCoverage(key.Member), s.describeCheckpoint(head, isCurrent))
 	}
+}
+
+// mayBePaid reports whether state is final, or a reservation that has not been released.
+func (s *server) mayBePaid(state outbox.State) bool {
+	if state.Status != outbox.StatusReserved {
+		return state.Status == outbox.StatusFinal
+	}
+	reservation, _ := s.Store.FindDecision(state.Operation, state.Position) // The description of state reports an error.
+	return reservation.Decision == nil || reservation.Decision.Operation.Kind == protocol.KindAcceptance
 }

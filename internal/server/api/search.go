@@ -154,7 +154,7 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 		page.NextCursor = strconv.FormatUint(*found.NextCursor, 10)
 	}
 	for index := 0; index < len(states) && err == nil; index++ {
-		page.Transfers[index], err = s.describeCurrentState(states[index], omitMemos)
+		page.Transfers[index], err = s.describeStateAtHead(states[index], omitMemos)
 	}
 	return page, err
 }

@@ -1,11 +1,14 @@
 package api
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 )
 
@@ -47,7 +50,8 @@ func submitOperation[T any](s *server, writer http.ResponseWriter, request *http
 		return readiness.replaceStaleError(err)
 	}
 	operations := []protocol.Operation{operation}
-	results := s.Submissions.Submit(request.Context(), operations, s.beginSubmission(request, operations, options, readiness.refusal))
+	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckNewExchange(s.Network.GetCurrentEpoch(), &operation))
+	results := s.Submissions.Submit(request.Context(), operations, s.beginSubmission(request, operations, options, refusal))
 	if results[0].Err != nil {
 		return readiness.replaceStaleError(results[0].Err)
 	}
@@ -94,6 +98,11 @@ func (s *server) submitExchange(writer http.ResponseWriter, request *http.Reques
 	return submitOperation(s, writer, request, func(body *client.ExchangeRequest) (protocol.Operation, error) {
 		operation, isSealed, err := operationbuilder.BuildExchange(s.Network.GenesisHash, s.Network.GetCurrentEpoch(), s.Self,
 			operationbuilder.Fields(body.TransferRequest), operationbuilder.CounterLegFields(body.CounterLeg))
+		// Such a counter leg comes from a node that is ahead of this one, which may have paid the request.
+		if errors.Is(err, memo.ErrUnknownGeneration) || (err == nil && isSealed && !s.Network.GetCurrentEpoch().IsVersion2()) {
+			return operation, newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+				"counter_leg.signature names a protocol version or a memo key that this node's ledger does not have yet")
+		}
 		if isSealed {
 			return operation, err
 		}

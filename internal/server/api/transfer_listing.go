@@ -62,7 +62,7 @@ func (s *server) listTransfers(writer http.ResponseWriter, request *http.Request
 			Transfers: make([]client.Operation, len(listing.states)), NextCursor: listing.nextCursor, Checkpoint: s.describeCheckpoint(listing.head, isCurrent),
 		}
 		for index := 0; index < len(listing.states) && err == nil; index++ {
-			page.Transfers[index], err = s.describeCurrentState(listing.states[index], omitMemos)
+			page.Transfers[index], err = s.describeStateAtHead(listing.states[index], omitMemos)
 		}
 		return &page, err
 	})

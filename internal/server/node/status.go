@@ -49,6 +49,9 @@ func (n *node) publishStatus(now time.Time) {
 	if reason := n.diagnoseCutOff(now.Sub(snapshot.committedAt)); reason != "" && status.State != consensus.StateSyncing {
 		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, reason, status.RefusesSubmissions || !n.IgnoresStalls
 	}
+	if members := snapshot.epoch.Members; n.isSecondary() && int(n.self) < len(members) && members[n.self].State == protocol.MemberRemoved {
+		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, "this secondary node has left the ledger; use another node of the member", true
+	}
 	snapshot.core, snapshot.report = status, n.buildReport(status, n.clock.GetWallClockOffset())
 	if status.State == consensus.StateReady { // A node that is behind may be in an epoch with replaced keys.
 		snapshot.report.Warnings = append(snapshot.report.Warnings, snapshot.membershipProblems...)

@@ -63,6 +63,7 @@ func (s *Service) runWriter() error {
 			if err != nil {
 				return fmt.Errorf("write the outbox: %w", err)
 			}
+			s.announceAttempts(write)
 			s.runStep(func() { s.machine.CompleteWrite(location.Segment) })
 		}
 	}
@@ -98,6 +99,7 @@ func (s *Service) runResolver() error {
 				close(s.commitSignal)
 				s.commitSignal = make(chan struct{})
 			})
+			s.probeSilentNodes()
 		}
 		if err := s.log.DeleteBefore(recordlog.Location{Segment: firstSegment}); err != nil {
 			return fmt.Errorf("truncate the outbox: %w", err)

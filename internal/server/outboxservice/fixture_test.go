@@ -128,6 +128,11 @@ func (f *fixture) startService() {
 			}
 		}
 	}
+	f.openService()
+}
+
+// openService is startService with the current config.Send.
+func (f *fixture) openService() {
 	service, err := Open(f.config)
 	requireError(f.t, nil, err)
 	ctx, cancel := context.WithCancel(context.Background())

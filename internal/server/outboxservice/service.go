@@ -70,8 +70,10 @@ type Config struct {
 	// IsInitialized states that an absent Directory is that of a new node, and was not lost.
 	IsInitialized bool
 	// Send must not block for long. The recipients may include Self.
-	Send   func(protocol.Envelope)
-	Logger *slog.Logger
+	Send func(protocol.Envelope)
+	// ListOtherNodes, unless nil, returns the member's other nodes, except those known not to handle TypeAnnouncements.
+	ListOtherNodes func() []protocol.MemberIndex
+	Logger         *slog.Logger
 }
 
 // Service is a node's outbox. Its methods are safe for concurrent use.
@@ -80,6 +82,9 @@ type Service struct {
 	droppedEvents prometheus.Counter
 	log           *recordlog.Log
 	monitor       *paymentMonitor
+
+	confirmations  confirmations
+	announcedCount uint64 // The messages that runWriter has sent.
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
 	lostOffersTimeMs int64
 
@@ -113,7 +118,7 @@ func Open(config Config) (*Service, error) {
 	s := &Service{
 		config: config,
 		droppedEvents: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
-			Name: "lindqvist_outbox_dropped_events_total", Help: "Blocks, commits, quota notices and batches dropped by a full queue.",
+			Name: "lindqvist_outbox_dropped_events_total", Help: "Blocks, commits, quota notices, batches and announcements dropped by a full queue.",
 		}),
 		routerBlocks:  make(chan arrivedBlock, maxQueuedBlockCount),
 		routerCommits: make(chan []*ledger.Diff, maxQueuedCommitCount),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -32,12 +33,12 @@ func TestRepeatsAndConflicts(t *testing.T) {
 }
 
 func TestInvalidOperationsAreRefusedIndividually(t *testing.T) {
-	f := newFixture(t)
-	f.HandleBlock(&protocol.Block{Header: &protocol.Header{Slot: 100}})
+	f := newFixture(t, func(config *Config) { config.GetTime = func() time.Time { return config.Network.GetSlotTime(100) } })
+	f.commitBatches(100)
 	badName, governance, exchange := newTransfer(4, 1, 0), newTransfer(5, 1, 0), newTransfer(6, 1, 0)
 	badName.DebitAccount, governance.Kind = []byte("a b"), protocol.KindGovernance
 	exchange.Kind, exchange.Payload = protocol.KindExchange, (&protocol.CounterLeg{Key: f.config.PaymentSigner.GetPublicKey()}).AppendTo(nil)
-	maxExpiryMs := f.getExpiryMs(0) + f.config.Network.Timing.MaxLifetimeMs
+	maxExpiryMs := f.getExpiryMs(100) + f.config.Network.Timing.MaxLifetimeMs
 	requireResults(t, f.submitOperations(newTransfer(1, 1, f.getExpiryMs(99)), newTransfer(2, 1, maxExpiryMs+1), newTransfer(3, 1, -5), badName,
 		governance, exchange, protocoltest.NewTransfer(7, 1, 0, 1, 0), newTransfer(1, 2, maxExpiryMs)),
 		outbox.ErrInvalidExpiry, outbox.ErrInvalidExpiry, outbox.ErrInvalidExpiry, outbox.ErrInvalidOperation, outbox.ErrUnauthorized, outbox.ErrInvalidOperation, outbox.ErrUnauthorized, outbox.StatusPending)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -17,6 +18,11 @@ import (
 type commit struct {
 	diffs       []*ledger.Diff
 	certificate *protocol.Certificate
+}
+
+// NewLedgerFrom is NewLedger with the genesis of fixture.
+func NewLedgerFrom(t testing.TB, nodeCount int, fixture *protocoltest.Fixture) *Ledger {
+	return newLedger(t, nodeCount, time.Now(), fixture)
 }
 
 func (l *Ledger) listRunningNodes() []*Node {
@@ -39,7 +45,7 @@ func (l *Ledger) CommitOperations(operations ...protocol.Operation) []ledger.Ent
 	return entries
 }
 
-// SignBatch signs operations with their member's payment key, citing the committed head. An expiry of 0 becomes the latest one allowed.
+// SignBatch signs operations with the key that their member and kind need, citing the committed head. An expiry of 0 becomes the latest one allowed.
 func (l *Ledger) SignBatch(operations ...protocol.Operation) *protocol.Batch {
 	head := l.Nodes[0].store.GetHead().Checkpoint
 	operations = slices.Clone(operations)
@@ -48,7 +54,11 @@ func (l *Ledger) SignBatch(operations ...protocol.Operation) *protocol.Batch {
 			operations[index].ExpiresAtMs = l.network.GetSlotTimeMs(head.Slot) + l.network.Timing.MaxLifetimeMs
 		}
 	}
-	batch, err := protocol.SignBatch(l.network.GenesisHash, protocoltest.GetSigner(operations[0].Member, "payment"), protocol.Reference{Slot: head.Slot, Block: head.Block}, operations)
+	purpose := "payment"
+	if operations[0].Kind == protocol.KindGovernance {
+		purpose = "administration"
+	}
+	batch, err := protocol.SignBatch(l.network.GenesisHash, protocoltest.GetSigner(operations[0].Member, purpose), protocol.Reference{Slot: head.Slot, Block: head.Block}, operations)
 	l.checkError(err)
 	return batch
 }

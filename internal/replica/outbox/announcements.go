@@ -1,0 +1,80 @@
+package outbox
+
+import (
+	"maps"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A node tells the other nodes of its member of each attempt that follows a rejection or an expiry, before it acknowledges the
+// attempt. They would otherwise report the earlier outcome, on which a client may refund its customer.
+
+const (
+	// maxAnnouncementCount holds the full outboxes of the member's other nodes.
+	maxAnnouncementCount = protocol.MaxSecondaryCount * maxBacklogCount
+	// announcementPruningIntervalMs is the ledger time between two deletions of the passed announcements.
+	announcementPruningIntervalMs = 10_000
+)
+
+// Announcement identifies an attempt of the node's member that names a predecessor.
+type Announcement struct {
+	ID          protocol.OperationID
+	Predecessor protocol.Predecessor
+	ExpiresAtMs int64
+}
+
+// announcements holds the latest Announcement of each ID from the member's other nodes.
+type announcements struct {
+	byID       map[protocol.OperationID]Announcement
+	prunedAtMs int64
+}
+
+// ListAnnouncements returns those of the attempts of member in w. The driver delivers them before Machine.CompleteWrite.
+// It may run concurrently with the machine.
+func (w *Write) ListAnnouncements(member protocol.MemberIndex) (list []Announcement) {
+	addAttempt := func(attempt *protocol.Operation) {
+		if predecessor := attempt.GetPredecessor(); predecessor != protocol.NoPredecessor && attempt.Member == member {
+			list = append(list, Announcement{attempt.ID, predecessor, attempt.ExpiresAtMs})
+		}
+	}
+	for _, item := range w.items {
+		if item.batch == nil {
+			addAttempt(item.operation)
+		}
+		for _, index := range item.indexes {
+			addAttempt(&item.batch.Operations[index])
+		}
+	}
+	return list
+}
+
+// AddAnnouncements reports attempts that another node of the member has stored. It returns how many exceeded maxAnnouncementCount.
+func (m *Machine) AddAnnouncements(list []Announcement) (droppedCount int) {
+	if m.announced.byID == nil {
+		m.announced.byID = map[protocol.OperationID]Announcement{}
+	}
+	maxExpiryMs := m.config.GetTime().UnixMilli() + m.config.Network.Timing.MaxLifetimeMs
+	for _, added := range list {
+		added.ExpiresAtMs = min(added.ExpiresAtMs, maxExpiryMs)
+		switch known, isKnown := m.announced.byID[added.ID]; {
+		case !isKnown && len(m.announced.byID) >= maxAnnouncementCount:
+			droppedCount++
+		case added.Predecessor > known.Predecessor || (added.Predecessor == known.Predecessor && added.ExpiresAtMs > known.ExpiresAtMs):
+			m.announced.byID[added.ID] = added
+		}
+	}
+	return droppedCount
+}
+
+// isAnnounced reports whether another node has an attempt of key that follows latest and can still execute.
+func (m *Machine) isAnnounced(key protocol.OperationKey, latest protocol.Predecessor) bool {
+	announced, isKnown := m.announced.byID[key.ID]
+	return isKnown && key.Member == m.config.Self && announced.Predecessor >= latest && announced.ExpiresAtMs >= m.getFinalTimeMs() && !m.isRemoved(key.Member)
+}
+
+func (m *Machine) pruneAnnouncements() {
+	if finalTimeMs := m.getFinalTimeMs(); finalTimeMs >= m.announced.prunedAtMs+announcementPruningIntervalMs {
+		m.announced.prunedAtMs = finalTimeMs
+		maps.DeleteFunc(m.announced.byID, func(_ protocol.OperationID, announced Announcement) bool { return announced.ExpiresAtMs < finalTimeMs })
+	}
+}

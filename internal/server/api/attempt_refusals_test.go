@@ -1,0 +1,81 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+// enactChange commits the votes of every member for change.
+func (s *idScenario) enactChange(change *governance.Change, actionTypes ...governance.ActionType) {
+	for index, actionType := range actionTypes {
+		for member := range protocol.MemberIndex(len(must(s.archive.Client.GetNetwork(s.t.Context())).Members)) {
+			s.CommitOperations(governance.Action{Type: actionType, Change: change}.BuildOperation(member, protocol.OperationID{1, byte(index)}, 0))
+		}
+	}
+}
+
+func TestRefusalWithTheReasonOfALackOfFundsAdmitsNoRetry(t *testing.T) {
+	s := newIDScenario(t)
+	s.requireAcceptance()
+	transfer := newScenarioTransfer(1, 500)
+	s.commitOperation(transfer)
+	body, _ := newLinkedRequest(1, transfer, "reason", "AM04")
+	s.requireResponse("202 pending", s.creditor, "/v1/refusals", body)
+	refused := s.finalizeUntilLookup("200 rejected", transfer, s.debtor)
+	request := convertToTransferRequest(transfer)
+	s.requireResponse("200 rejected", s.debtor, "/v1/transfers", request)
+	for _, request.RetryOf = range []*uint64{refused.Position, refused.DecisionPosition} {
+		s.requireResponse("422 retry_of", s.debtor, "/v1/transfers", request)
+		s.requireResponse("404 retryable", s.debtor, fmt.Sprint(getOperationPath(transfer), "?retry_of=", *request.RetryOf), nil)
+	}
+}
+
+func TestRemovedMemberDoesNotReportAReservationAsOpen(t *testing.T) {
+	s := convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion2Fixture(5, 5, 5)))
+	s.requireAcceptance()
+	transfer := newScenarioTransfer(1, 500)
+	s.commitOperation(transfer)
+	s.requireLookup("200 reserved", transfer, s.debtor)
+	s.enactChange(&governance.Change{Remove: []string{s.debtor.Member}}, governance.ActionPropose, governance.ActionReady)
+	s.requireLookup("410 consumed", transfer, s.debtor)
+	s.requireLookup("200 reserved", transfer, s.creditor)
+	s.requireResponse("200", s.debtor, "/v1/transfers", nil)
+}
+
+func (s *idScenario) signExchange(number uint64) client.ExchangeRequest {
+	exchange := client.ExchangeRequest{
+		TransferRequest: convertToTransferRequest(newScenarioTransfer(number, 100)),
+		CounterLeg:      client.CounterLeg{DebitAccount: "eur", CreditAccount: "eur", Amount: "0.92", Currency: "EUR"},
+	}
+	exchange.Memo, exchange.ExpiresAt = "FX 17", time.Now().Add(30*time.Minute).Truncate(time.Second)
+	var err error
+	exchange.CounterLeg, err = s.creditor.Client.SignCounterLeg(s.t.Context(), client.ExchangeOffer{Debtor: s.debtor.Member, ExchangeRequest: exchange})
+	require.NoError(s.t, err)
+	return exchange
+}
+
+func TestRepeatOfAnExchangeKeepsItsStateAcrossTheActivation(t *testing.T) {
+	s := convertToIDScenario(t, apitest.NewVersion1Ledger(t, 3))
+	paid, offered := s.signExchange(1), s.signExchange(2)
+	s.requireResponse("202 pending", s.debtor, "/v1/exchanges", paid)
+	s.finalizeUntilLookup("200 final", newScenarioTransfer(1, 0), s.debtor)
+	ahead := offered
+	ahead.CounterLeg.Signature += fmt.Sprintf("%064x0000", 1)
+	s.requireResponse("503 retryable", s.debtor, "/v1/exchanges", ahead)
+
+	s.enactChange(&governance.Change{ProtocolVersion: protocol.Version2}, governance.ActionPropose, governance.ActionReady)
+	require.EqualValues(t, protocol.Version2, must(s.debtor.Client.GetNetwork(t.Context())).ProtocolVersion)
+	s.requireResponse("200 final", s.debtor, "/v1/exchanges", paid)
+	s.requireResponse("422 counter_leg.signature", s.debtor, "/v1/exchanges", offered)
+	ahead.CounterLeg.Signature = offered.CounterLeg.Signature + fmt.Sprintf("%064x0003", 1)
+	s.requireResponse("503 retryable", s.debtor, "/v1/exchanges", ahead)
+}

@@ -1,0 +1,148 @@
+package outboxservice
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// The messages between the nodes of one member.
+const (
+	TypeAnnouncements = protocol.FirstOutboxMessageType + iota
+	TypeConfirmation
+)
+
+const (
+	maxMessageAnnouncementCount = 1024
+	// confirmationTimeout bounds how long a node that is down or cut off delays a write. It then delays none
+	// until it has confirmed a message again.
+	confirmationTimeout = time.Second
+)
+
+// announcementMessage has no announcements if it is the confirmation of sequence.
+type announcementMessage struct {
+	protocol.Unsigned
+	messageType   protocol.MessageType
+	sequence      uint64
+	announcements []outbox.Announcement
+}
+
+func (m *announcementMessage) GetType() protocol.MessageType { return m.messageType }
+
+func (m *announcementMessage) AppendTo(buffer []byte) []byte {
+	return codec.AppendList(codec.AppendUint(buffer, m.sequence), m.announcements, func(announced outbox.Announcement, buffer []byte) []byte {
+		return codec.AppendUint(codec.AppendUint(append(buffer, announced.ID[:]...), uint64(announced.Predecessor)), uint64(announced.ExpiresAtMs))
+	})
+}
+
+func readAnnouncementMessage(reader *codec.Reader) (message announcementMessage) {
+	message.sequence = reader.ReadUint("sequence")
+	message.announcements = codec.ReadList(reader, "announcement count", maxMessageAnnouncementCount, func(reader *codec.Reader) (announced outbox.Announcement) {
+		reader.ReadInto(announced.ID[:])
+		announced.Predecessor, announced.ExpiresAtMs = protocol.Predecessor(reader.ReadUint("predecessor")), int64(reader.ReadBounded("expiry", math.MaxInt64))
+		return announced
+	})
+	return message
+}
+
+// confirmations tracks which of the member's other nodes have the last announcements.
+type confirmations struct {
+	mutex    sync.Mutex
+	sequence uint64
+	// awaited are the nodes that have not confirmed sequence, and silent those that have missed a timeout since their last confirmation.
+	awaited, silent []protocol.MemberIndex
+	complete        chan struct{} // Closed when awaited becomes empty.
+}
+
+// startWait returns the channel that closes when the responsive ones of nodes have confirmed sequence, or nil if there are none.
+func (c *confirmations) startWait(sequence uint64, nodes []protocol.MemberIndex) <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sequence, c.complete = sequence, make(chan struct{})
+	c.awaited = slices.DeleteFunc(slices.Clone(nodes), func(node protocol.MemberIndex) bool { return slices.Contains(c.silent, node) })
+	if len(c.awaited) == 0 {
+		return nil
+	}
+	return c.complete
+}
+
+func (c *confirmations) listSilentNodes() []protocol.MemberIndex {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.silent)
+}
+
+func (c *confirmations) recordTimeout() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.silent, c.awaited = append(c.silent, c.awaited...), nil
+}
+
+func (c *confirmations) recordConfirmation(sender protocol.MemberIndex, sequence uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isSender := func(node protocol.MemberIndex) bool { return node == sender }
+	c.silent = slices.DeleteFunc(c.silent, isSender)
+	if sequence == c.sequence && slices.Contains(c.awaited, sender) {
+		if c.awaited = slices.DeleteFunc(c.awaited, isSender); len(c.awaited) == 0 {
+			close(c.complete)
+		}
+	}
+}
+
+// announceAttempts returns once the member's other nodes know the new attempts of write, or are silent. Only runWriter calls it.
+func (s *Service) announceAttempts(write *outbox.Write) {
+	list := write.ListAnnouncements(s.config.Self)
+	if len(list) == 0 || s.config.ListOtherNodes == nil {
+		return
+	}
+	nodes := s.config.ListOtherNodes()
+	if len(nodes) == 0 {
+		return
+	}
+	// A connection delivers in order, so the confirmation of the last message covers them all.
+	chunks, firstSequence := slices.Collect(slices.Chunk(list, maxMessageAnnouncementCount)), s.announcedCount
+	s.announcedCount += uint64(len(chunks))
+	complete := s.confirmations.startWait(s.announcedCount-1, nodes)
+	for index, chunk := range chunks {
+		s.config.Send(protocol.Envelope{Recipients: nodes, Message: &announcementMessage{messageType: TypeAnnouncements, sequence: firstSequence + uint64(index), announcements: chunk}})
+	}
+	if complete == nil {
+		return
+	}
+	select {
+	case <-complete:
+	case <-time.After(confirmationTimeout):
+		s.confirmations.recordTimeout()
+	case <-s.stopped:
+	}
+}
+
+// probeSilentNodes asks them for a confirmation, so that a node that returns is awaited again before it is ready.
+func (s *Service) probeSilentNodes() {
+	if silent := s.confirmations.listSilentNodes(); len(silent) > 0 {
+		nodes := slices.DeleteFunc(s.config.ListOtherNodes(), func(node protocol.MemberIndex) bool { return !slices.Contains(silent, node) })
+		s.config.Send(protocol.Envelope{Recipients: nodes, Message: &announcementMessage{messageType: TypeAnnouncements, sequence: math.MaxUint64}})
+	}
+}
+
+// HandleFrame processes a message of the range protocol.FirstOutboxMessageType from sender, another node of the member.
+func (s *Service) HandleFrame(sender protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
+	message, err := codec.Decode(payload, readAnnouncementMessage)
+	if err != nil {
+		return fmt.Errorf("message type %d: %w", messageType, err)
+	}
+	if messageType == TypeConfirmation {
+		s.confirmations.recordConfirmation(sender, message.sequence)
+		return nil
+	}
+	s.runStep(func() { s.droppedEvents.Add(float64(s.machine.AddAnnouncements(message.announcements))) })
+	s.config.Send(protocol.NewEnvelope(sender, &announcementMessage{messageType: TypeConfirmation, sequence: message.sequence}))
+	return nil
+}

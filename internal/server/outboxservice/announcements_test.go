@@ -1,0 +1,106 @@
+package outboxservice
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// connectSecondary adds a second node of member 0 to which the first announces. Its messages take delay, or are lost while isCutOff is set.
+func (c *cluster) connectSecondary(delay time.Duration, isCutOff *atomic.Bool) *fixture {
+	c.addNode(0)
+	nodes := []*fixture{c.nodes[0], c.nodes[len(c.nodes)-1]}
+	for index, node := range nodes {
+		require.NoError(c.t, node.stopService())
+		sendBatches := node.config.Send
+		node.config.ListOtherNodes = func() []protocol.MemberIndex { return []protocol.MemberIndex{protocol.MemberIndex(1 - index)} }
+		node.config.Send = func(envelope protocol.Envelope) {
+			if message := envelope.Message; message.GetType().GetRange() != protocol.FirstOutboxMessageType {
+				sendBatches(envelope)
+			} else if !isCutOff.Load() {
+				time.AfterFunc(delay, func() {
+					if err := nodes[1-index].HandleFrame(protocol.MemberIndex(index), message.GetType(), message.AppendTo(nil)); err != nil {
+						c.t.Error(err)
+					}
+				})
+			}
+		}
+		node.openService()
+	}
+	c.activateVersion2()
+	c.commitBlock(nil)
+	return nodes[1]
+}
+
+// commitRejection returns the retry of a transfer that lacked funds.
+func (c *cluster) commitRejection(number uint64) protocol.Operation {
+	retry := newTransfer(number, 5, 0)
+	retry.SetPredecessor(protocol.NewPredecessor(c.commitBlock([]*protocol.Batch{c.chain.SignBatch(newTransfer(number, 1<<40, 0))}).FirstPosition))
+	return retry
+}
+
+func TestNoNodeOfAMemberReportsAnOutcomeThatAnAcknowledgedAttemptFollows(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
+		secondary := c.connectSecondary(50*time.Millisecond, new(atomic.Bool))
+		expired := newTransfer(1, 5, c.getLedgerTimeMs()+1)
+		primary.submitOperations(expired)
+		c.commitUntilExpired(secondary, expired)
+		retry, signed := c.commitRejection(2), c.commitRejection(3)
+		retry.ExpiresAtMs, signed.ExpiresAtMs = c.getLedgerTimeMs()+60_000, c.getLedgerTimeMs()+60_000
+		requireResults(t, secondary.lookUpOperation(retry), outbox.StatusRejected)
+		requireResults(t, append(primary.submitOperations(newTransfer(1, 5, retry.ExpiresAtMs), retry), primary.submitSigned(signed)...), outbox.StatusPending, outbox.StatusPending, outbox.StatusPending)
+		firstAttempts := []protocol.Operation{expired, newTransfer(2, 1<<40, 0), newTransfer(3, 1<<40, 0)}
+		for _, first := range firstAttempts {
+			requireResults(t, append(secondary.lookUpOperation(first), secondary.submitOperations(first)...), outbox.ErrUndetermined, outbox.ErrUndetermined)
+		}
+		requireResults(t, secondary.submitOperations(retry), outbox.StatusPending)
+		c.commitAllBatches(3)
+		for _, first := range firstAttempts {
+			requireResults(t, secondary.lookUpOperation(first), outbox.StatusFinal)
+		}
+	})
+}
+
+func TestAnnouncementEndsWithItsAttempt(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
+		secondary := c.connectSecondary(time.Millisecond, new(atomic.Bool))
+		rejected, lost := c.commitRejection(1), c.commitRejection(2)
+		rejected.Amount = 1 << 40
+		primary.submitOperations(rejected)
+		c.commitAllBatches(2)
+		requireResults(t, secondary.lookUpOperation(rejected), outbox.StatusRejected)
+		primary.submitOperations(lost)
+		primary.isSyncing.Store(true)
+		requireResults(t, secondary.lookUpOperation(lost), outbox.ErrUndetermined)
+		for range clusterLifetimeMs/clusterBlockMs + 1 {
+			c.commitBlock(nil)
+		}
+		requireResults(t, secondary.lookUpOperation(lost), outbox.StatusRejected)
+	})
+}
+
+func TestSilentNodeDelaysOnlyOneAcknowledgment(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
+		const delay = 100 * time.Millisecond
+		var isCutOff atomic.Bool
+		c.connectSecondary(delay, &isCutOff)
+		for number, test := range []struct {
+			isCutOff bool
+			expected time.Duration
+		}{{true, confirmationTimeout}, {true, 0}, {false, 2 * delay}} {
+			isCutOff.Store(test.isCutOff)
+			for range 3 {
+				c.commitBlock(nil)
+			}
+			retry := c.commitRejection(uint64(number + 1))
+			startTime := time.Now()
+			requireResults(t, primary.submitOperations(retry), outbox.StatusPending)
+			require.InDelta(t, test.expected, time.Since(startTime), float64(delay/2), "request %d", number)
+		}
+	})
+}

@@ -1,0 +1,244 @@
+package outboxservice
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+func runInCluster(t *testing.T, run func(t *testing.T, c *cluster, own *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		run(t, c, c.nodes[0])
+	})
+}
+
+// commitUntilExpired executes only markers until node reports transfer as expired.
+func (c *cluster) commitUntilExpired(node *fixture, transfer protocol.Operation) {
+	for range 20 {
+		c.commitBlock(slices.DeleteFunc(c.collectBatches(), func(batch *protocol.Batch) bool { return batch.Operations[0].Kind != protocol.KindExpiryMarker }))
+		if result := node.lookUpOperation(transfer)[0]; result.Status == outbox.StatusExpired {
+			return
+		}
+	}
+	c.t.Fatalf("transfer %s has not expired", transfer.ID)
+}
+
+// dropBatches loses everything that has been sent.
+func (c *cluster) dropBatches() {
+	c.collectBatches()
+	c.inTransit = nil
+}
+
+func (c *cluster) commitAllBatches(blockCount int) {
+	for range blockCount {
+		c.commitBlock(c.collectBatches())
+	}
+}
+
+func TestExpiryIsPermanentlyInvalidOnlyIfNoNodeCanPayIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		time.Sleep(100 * f.config.Network.GetSlotDuration())
+		f.commitBatches(50)
+		f.HandleBlock(&protocol.Block{Header: &protocol.Header{Slot: 90}})
+		lifetimeMs := f.config.Network.Timing.MaxLifetimeMs
+		executed := newTransfer(2, 5, f.getExpiryMs(60))
+		results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(50)-1), executed, newTransfer(3, 5, f.getExpiryMs(100)+lifetimeMs), newTransfer(4, 5, f.getExpiryMs(100)+lifetimeMs+1))
+		requireResults(t, results, outbox.ErrInvalidExpiry, outbox.StatusPending, outbox.ErrUndetermined, outbox.ErrInvalidExpiry)
+		f.commitBatches(5, f.signBatch(executed))
+		requireResults(t, f.waitForResults(results[1:2]), outbox.StatusFinal)
+	})
+}
+
+func TestExtensionIsNotAcknowledgedWhileItsMarkerIsInTransit(t *testing.T) {
+	for _, member := range []protocol.MemberIndex{0, 1} {
+		runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+			c.activateVersion2()
+			c.commitBlock(nil)
+			node := c.nodes[member]
+			first, extension := newTransfer(1, 5, c.getLedgerTimeMs()+1), newTransfer(1, 5, c.getLedgerTimeMs()+60_000)
+			requireResults(t, node.submitSigned(first), outbox.StatusPending)
+			c.commitBlock(nil)
+			requireResults(t, node.submitSigned(extension), outbox.ErrUndetermined)
+			if node == own {
+				requireResults(t, own.submitOperations(extension), outbox.ErrUndetermined)
+			}
+			c.commitUntilExpired(own, first)
+			requireResults(t, own.submitOperations(extension), outbox.StatusPending)
+			c.commitAllBatches(3)
+			requireResults(t, own.lookUpOperation(first), outbox.StatusFinal)
+		})
+	}
+}
+
+func TestRelayTakesAnExtensionWhileTheDebtorDoesNotRespond(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		c.activateVersion2()
+		c.commitBlock(nil)
+		own.isSyncing.Store(true)
+		requireResults(t, c.nodes[1].submitSigned(newTransfer(1, 5, c.getLedgerTimeMs()+1)), outbox.StatusPending)
+		for range outbox.ForwardIntervalMs/clusterBlockMs + 2 {
+			c.commitBlock(nil)
+		}
+		requireResults(t, c.nodes[1].submitSigned(newTransfer(1, 5, c.getLedgerTimeMs()+60_000)), outbox.StatusPending)
+	})
+}
+
+func TestForwardedMarkerGetsNoMarker(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		c.activateVersion2()
+		transfer := newTransfer(1, 5, c.getLedgerTimeMs())
+		stale := own.signBatch(*transfer.BuildExpiryMarker(c.getLedgerTimeMs()+1, true))
+		c.commitBlock(nil)
+		own.HandleBatches([]*protocol.Batch{stale})
+		c.commitAllBatches(5)
+		require.Zero(t, c.ledger.head.Checkpoint.LedgerSize)
+	})
+}
+
+func TestRestoredAttemptIsNotSentAfterAMarkerOfVersion1(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		empty, transfer := own.captureImage(), newTransfer(1, 5, c.getLedgerTimeMs()+60_000)
+		own.submitOperations(transfer, newTransfer(2, 5, transfer.ExpiresAtMs))
+		backup := own.captureImage()
+		own.restoreImage(empty)
+		c.dropBatches()
+		c.catchUpNodes()
+		own.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+1))
+		c.commitUntilExpired(own, transfer)
+
+		own.restoreImage(backup)
+		c.commitAllBatches(3)
+		c.catchUpNodes()
+		c.commitAllBatches(3)
+		requireResults(t, own.submitOperations(newTransfer(1, 5, 0), newTransfer(2, 5, 0)), outbox.StatusPending, outbox.StatusFinal)
+		c.commitAllBatches(3)
+		requireResults(t, own.lookUpOperation(transfer), outbox.StatusPending)
+		requireResults(t, own.submitOperations(transfer), outbox.StatusPending)
+		c.commitAllBatches(3)
+		requireResults(t, own.lookUpOperation(transfer), outbox.StatusFinal)
+	})
+}
+
+func TestAttemptAfterAMarkerOfVersion1OutlastsARestartAndTheActivation(t *testing.T) {
+	for _, test := range []struct{ losesDisk, activates bool }{{false, true}, {true, true}, {true, false}} {
+		runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+			empty, retry := own.captureImage(), newTransfer(1, 5, c.getLedgerTimeMs()+60_000)
+			own.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+1))
+			c.commitUntilExpired(own, retry)
+			if test.losesDisk {
+				own.restoreImage(empty)
+				c.catchUpNodes()
+			}
+			requireResults(t, own.submitOperations(retry), outbox.StatusPending)
+			own.restoreImage(own.captureImage())
+			c.dropBatches()
+			if test.activates {
+				c.activateVersion2()
+			}
+			c.commitBlock(nil)
+			c.catchUpNodes()
+			c.commitAllBatches(3)
+			requireResults(t, own.lookUpOperation(retry), outbox.StatusFinal)
+		})
+	}
+}
+
+func TestSignedAttemptThatTheActivationInvalidatesSaysSo(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		retry := newTransfer(1, 5, c.getLedgerTimeMs()+60_000)
+		own.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+1))
+		c.commitUntilExpired(own, retry)
+		requireResults(t, own.submitSigned(retry), outbox.StatusPending)
+		c.activateVersion2()
+		c.commitBlock(nil)
+		requireResults(t, own.submitSigned(retry), outbox.ErrInvalidPredecessor)
+		retry.SetPredecessor(protocol.NewPredecessor(0))
+		requireResults(t, own.submitSigned(retry), outbox.StatusPending)
+		c.commitAllBatches(3)
+		requireResults(t, own.lookUpOperation(retry), outbox.StatusFinal)
+	})
+}
+
+func TestExtensionOfAClientSignedAttemptIsSentAfterARestart(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		extension := newTransfer(1, 5, c.getLedgerTimeMs()+60_000)
+		own.submitSigned(newTransfer(1, 5, c.getLedgerTimeMs()+1))
+		requireResults(t, own.submitOperations(extension), outbox.StatusPending)
+		own.restartAfterPowerLoss()
+		c.commitAllBatches(3)
+		requireResults(t, own.lookUpOperation(extension), outbox.StatusFinal)
+	})
+}
+
+// addSecondary gives member 0 a secondary node with secondaryIndex.
+func addSecondary(config *Config) {
+	genesis := *config.Network.Genesis
+	configuration := &genesis.Configuration
+	configuration.ProtocolVersion = protocol.Version2
+	secondary := configuration.Members[0].NewSecondary(1, "127.0.0.1:1", protocoltest.GetSigner(9, "identity").GetPublicKey(), protocol.PublicKey{2})
+	configuration.Members = append(slices.Clone(configuration.Members), secondary)
+	config.Network = protocol.NewNetwork(&genesis)
+	config.Store.(*fixture).head = ledger.NewGenesisSummary(config.Network, nil)
+}
+
+const secondaryIndex = 4
+
+func TestRemovedSecondaryAcknowledgesNothingAndSendsClientsElsewhere(t *testing.T) {
+	for name, change := range map[string]func(*protocol.Member){
+		"removed":  func(node *protocol.Member) { node.State = protocol.MemberRemoved },
+		"replaced": func(node *protocol.Member) { node.Keys.Identity = protocol.PublicKey{1} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, addSecondary, func(config *Config) {
+				config.IsSecondary, config.IdentitySigner = true, protocoltest.GetSigner(9, "identity")
+			})
+			paid, stranded := newTransfer(1, 5, f.getExpiryMs(500)), newTransfer(2, 5, f.getExpiryMs(500))
+			requireResults(t, f.submitOperations(paid, stranded), outbox.StatusPending, outbox.StatusPending)
+			removal := f.buildDiff(1, f.signBatch(paid))
+			removal.Configuration = new(*removal.Configuration)
+			removal.Configuration.Members = slices.Clone(removal.Configuration.Members)
+			change(&removal.Configuration.Members[secondaryIndex])
+			f.HandleTentativeChain([]*ledger.Diff{removal})
+			requireResults(t, f.submitOperations(newTransfer(3, 5, 0)), outbox.ErrUndetermined)
+			commitSignal := f.GetCommitSignal()
+			f.HandleCommit([]*ledger.Diff{f.storeDiff(removal)})
+			receiveValue(t, commitSignal)
+			requireResults(t, f.submitOperations(paid, stranded, newTransfer(3, 5, 0)), outbox.StatusFinal, outbox.ErrUndetermined, outbox.ErrUndetermined)
+			requireResults(t, append(f.lookUpOperation(stranded), f.submitSigned(newTransfer(4, 5, f.getExpiryMs(500)))...), outbox.ErrUndetermined, outbox.ErrUndetermined)
+		})
+	}
+}
+
+// peersWithout is a protocol.PeerView in which one node is not live.
+type peersWithout protocol.MemberIndex
+
+func (p peersWithout) GetRoundTripTime(node protocol.MemberIndex) (time.Duration, bool) {
+	return time.Millisecond, node != protocol.MemberIndex(p)
+}
+
+func TestExpiredBatchIsForwardedToALiveNodeOfItsDebtor(t *testing.T) {
+	f := newFixture(t, addSecondary, func(config *Config) { config.Self, config.Peers = 1, peersWithout(0) })
+	require.NoError(t, f.stopService())
+	forwards := make(chan protocol.Envelope, 16)
+	f.config.Send = func(envelope protocol.Envelope) {
+		if slices.Contains(envelope.Recipients, secondaryIndex) {
+			forwards <- envelope
+		}
+	}
+	f.openService()
+	requireResults(t, f.submitSigned(newTransfer(1, 5, f.getExpiryMs(10))), outbox.StatusPending)
+	f.commitBatches(11)
+	message := receiveValue(t, forwards).Message.(*submission.BatchMessage)
+	require.True(t, message.IsRelevantTo(f.config.Network.GetCurrentEpoch(), secondaryIndex))
+}

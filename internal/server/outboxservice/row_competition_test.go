@@ -1,0 +1,150 @@
+package outboxservice
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// commitInReverse executes the batches in transit, the last one first, for blockCount blocks.
+func (c *cluster) commitInReverse(blockCount int) {
+	for range blockCount {
+		c.commitBlock(nil)
+		batches := c.collectBatches()
+		slices.Reverse(batches)
+		c.commitBlock(batches)
+	}
+}
+
+func TestLaterDebitDoesNotOvertakeCoveredRows(t *testing.T) {
+	for _, laterRowCount := range []int{1, 2} {
+		runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+			own.balances = map[string]uint64{"usd": 30}
+			own.submitOperations(own.newRow(1, "usd", "", 10), own.newRow(2, "usd", "", 10), own.newRow(3, "usd", "", 10))
+			c.commitBlock(nil)
+			later := []protocol.Operation{own.newRow(4, "usd", "", 10), own.newRow(5, "usd", "", 10)}[:laterRowCount]
+			own.submitOperations(later...)
+			own.submitOperations(own.newRow(6, "usd", "", 31))
+			own.submitOperations(own.newRow(7, "eur", "", 10))
+			c.commitBlock(nil)
+			var sent []byte
+			for _, batch := range c.collectBatches() {
+				for _, operation := range batch.Operations {
+					sent = append(sent, operation.ID[15])
+				}
+			}
+			require.ElementsMatch(t, []byte{1, 2, 3, 6, 7}, sent)
+			c.commitAllBatches(4)
+			own.requireEmpty()
+		})
+	}
+}
+
+// commitBulk executes operations of one member in a single batch, which may exceed the limits of a block.
+func (c *cluster) commitBulk(operations []protocol.Operation) {
+	batch := c.chain.SignBatch(operations[0])
+	for _, operation := range operations[1:] {
+		operation.ExpiresAtMs = batch.Operations[0].ExpiresAtMs
+		batch.Operations = append(batch.Operations, operation)
+	}
+	c.commitBlock([]*protocol.Batch{batch})
+}
+
+// reserveTransfers makes member 1 require acceptance, and opens count reservations of member 0.
+func (c *cluster) reserveTransfers(count uint64) {
+	c.activateVersion2()
+	c.chain.Network.Timing.DuplicateWindowMs = 3_600_000 // It bounds the timeout.
+	policy := protocol.AccountPolicy{Incoming: protocol.IncomingRequireAcceptance, TimeoutSeconds: 600}
+	c.commitBulk([]protocol.Operation{{Kind: protocol.KindAccountPolicy, Member: 1, Creditor: 1, ID: protocol.OperationID{1}, CreditAccount: []byte("usd"), Payload: policy.AppendTo(nil)}})
+	c.commitBulk(newTransfers(1000, int(count), 0))
+}
+
+func TestLastRowsAreRejectedAtTheLimitOfOpenReservations(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		const freeCount, rowCount = 7, 15
+		c.reserveTransfers(ledger.MaxReservationsPerPair - freeCount)
+		own.config.Network.GetCurrentEpoch().Parameters.MaxBlockOperations = 10
+		var rows []protocol.Operation
+		for number := range rowCount {
+			rows = append(rows, own.newRow(number+1, "usd", "", 1))
+		}
+		results := own.submitOperations(rows...)
+		c.commitInReverse(5)
+		expected := slices.Concat(slices.Repeat([]any{outbox.StatusReserved}, freeCount), slices.Repeat([]any{outbox.StatusRejected}, rowCount-freeCount))
+		requireResults(t, own.waitForResults(results), expected...)
+	})
+}
+
+func TestLateDecisionFailsAloneOnAnOverloadedNode(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, _ *fixture) {
+		c.reserveTransfers(4)
+		var decisions []protocol.Operation
+		for reservation := range c.ledger.head.Records.IterateReservations(1, 0) {
+			decision := protocol.Link{Original: reservation.Original}.BuildOperation(protocol.KindAcceptance)
+			decision.ID, decision.ExpiresAtMs = protocol.OperationID{2, byte(len(decisions))}, c.getLedgerTimeMs()+60_000
+			decisions = append(decisions, decision)
+		}
+		c.commitBulk(decisions[:1])
+		late, creditor := decisions[0], c.nodes[1]
+		late.ID = protocol.OperationID{3}
+		// One request is admitted whole, and then exceeds the peak rate.
+		var load []protocol.Operation
+		for number := range uint64(45_000) {
+			load = append(load, protocoltest.NewTransfer(number, 1, 2, 1, 0))
+		}
+		creditor.submitOperations(load...)
+		requireResults(t, creditor.submitOperations(late, decisions[1]), outbox.ErrOverloaded, outbox.StatusPending)
+		results := make([]outbox.Result, 2)
+		creditor.SubmitConcurrently(t.Context(), []protocol.Operation{late, decisions[2]}, outbox.SubmitOptions{}, func(index int, result outbox.Result) { results[index] = result }, func() {})
+		requireResults(t, results, outbox.ErrOverloaded, outbox.StatusPending)
+		requireResults(t, creditor.submitSigned(late), outbox.ErrOverloaded)
+		requireResults(t, creditor.submitSigned(late, decisions[3]), outbox.StatusPending, outbox.StatusPending)
+	})
+}
+
+func newReturns(firstNumber uint64, count int) []protocol.Operation {
+	returns := newTransfers(firstNumber, count, 0)
+	for index := range returns {
+		returns[index].Kind = protocol.KindReturn
+	}
+	return returns
+}
+
+// A return costs 20 of the 2,000,000 entries, and the node keeps 300,000.
+func TestPendingReturnsCountTowardTheEntryQuota(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		c.activateVersion2()
+		c.commitBulk(newReturns(1000, 84_990))
+		results := own.submitOperations(newReturns(1, 20)...)
+		requireResults(t, []outbox.Result{results[0], results[19]}, outbox.StatusPending, outbox.ErrOverloaded)
+	})
+}
+
+func TestOperationThatFindsTheEntryBucketEmptyIsResent(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		c.activateVersion2()
+		c.commitBlock(nil)
+		returns := newReturns(1, 200)
+		for index := range returns {
+			returns[index].ExpiresAtMs = c.getLedgerTimeMs() + 600_000
+		}
+		results := own.submitOperations(returns[:100]...)
+		c.nodes[1].submitSigned(returns[100:]...)
+		c.commitBulk(newReturns(1000, 100_000))
+		c.commitBlock(c.collectBatches())
+		require.NotEmpty(t, c.inTransit)
+		for range 70 {
+			c.inTransit = nil
+			c.commitBlock(c.collectBatches())
+		}
+		own.requireEmpty()
+		c.nodes[1].requireEmpty()
+		requireResults(t, own.waitForResults(results), slices.Repeat([]any{outbox.StatusRejected}, len(results))...)
+	})
+}

@@ -1,0 +1,13 @@
+# A removed member's node reported a decided transfer as reserved
+
+Found by an independent tester (a model), testing the ledger. The reproducer is `removed-debtor-stays-reserved`.
+
+**Symptom.** It gave `reserved` with a past deadline for good.
+
+**Cause.** The node's ledger ends at the removal, and the decision is a later entry.
+
+**Fix.** A look-up or repeat gets 410 with the position, and names another member's node. This is partial: listings and `reserved_amount` show the state at the removal. Releasing the reservations with the removal changes execution.
+
+**Cost.** None.
+
+**Tests.** `TestRemovedMemberDoesNotReportAReservationAsOpen`.

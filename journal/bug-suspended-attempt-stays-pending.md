@@ -1,0 +1,12 @@
+# An expired attempt stays pending during a suspension
+
+Found by an independent tester (a model), testing known issues. The reproducer is `suspended-attempt-stays-pending`. This bug is open.
+
+**Symptom.** An attempt past its expiry stays `pending` while its member is suspended, or lacks a payment key in protocol version 1.
+
+**Cause.** `expired` needs a final marker, and the ledger refuses every operation of a suspended member.
+
+**Rejected.** The node could store the expiry, report it, and write the marker after the reinstatement. An attempt at the member's other node
+could then pay first, and so could a plain repeat after a lost disk. Both turn a delay into a payment after `expired`.
+
+**Fix needed.** A protocol version in which a suspended member may sign expiry markers, within its entry quota.
