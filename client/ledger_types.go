@@ -71,17 +71,18 @@ type StatementEntry struct {
 // Statement is one page of an account's history. OpeningBalance plus the page's credits minus its
 // debits equals ClosingBalance, which is the next page's OpeningBalance.
 type Statement struct {
-	Member         string           `json:"member"`
-	Account        string           `json:"account"`
-	Currency       string           `json:"currency"`
-	From           time.Time        `json:"from,omitzero"`
-	To             time.Time        `json:"to,omitzero"`
-	IsPeriodClosed bool             `json:"is_period_closed" doc:"The checkpoint has reached the time to, so no entry can be added to the period."`
-	OpeningBalance string           `json:"opening_balance"`
-	ClosingBalance string           `json:"closing_balance"`
-	Entries        []StatementEntry `json:"entries" nullable:"false"`
-	NextCursor     string           `json:"next_cursor,omitzero" doc:"Absent on the last page."`
-	Checkpoint     Checkpoint       `json:"checkpoint"`
+	Member           string           `json:"member"`
+	Account          string           `json:"account"`
+	Currency         string           `json:"currency"`
+	From             time.Time        `json:"from,omitzero"`
+	To               time.Time        `json:"to,omitzero"`
+	IsPeriodClosed   bool             `json:"is_period_closed" doc:"The checkpoint has reached the time to, so no entry can be added to the period."`
+	HasDisputedTimes bool             `json:"has_disputed_times,omitzero" doc:"The period overlaps backfilled history on whose times the holders disagreed, so an entry may belong to another period."`
+	OpeningBalance   string           `json:"opening_balance"`
+	ClosingBalance   string           `json:"closing_balance"`
+	Entries          []StatementEntry `json:"entries" nullable:"false"`
+	NextCursor       string           `json:"next_cursor,omitzero" doc:"Absent on the last page."`
+	Checkpoint       Checkpoint       `json:"checkpoint"`
 }
 
 // ConsistencyProof is the RFC 6962 proof that the log of NewSize entries extends that of OldSize.

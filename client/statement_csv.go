@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/csv"
+	"errors"
 	"io"
 	"regexp"
 	"strconv"
@@ -12,8 +13,11 @@ import (
 var statementColumns = []string{"type", "position", "time", "debtor", "id", "debit", "credit", "balance", "currency", "counterparty", "counterparty_account", "memo"}
 
 // WriteCSV writes one row per entry. includeOpening adds the header and an opening_balance row, and
-// includeClosing a closing_balance row, so that consecutive pages form one file.
+// includeClosing a closing_balance row, so that consecutive pages form one file. It fails if HasDisputedTimes.
 func (s *Statement) WriteCSV(output io.Writer, includeOpening, includeClosing bool) error {
+	if s.HasDisputedTimes {
+		return errors.New("the statement has disputed times, which CSV cannot mark: read it as JSON")
+	}
 	// A csv.Writer keeps its first error for Error to return.
 	writer := csv.NewWriter(output)
 	writeBalance := func(rowType, balance string) {

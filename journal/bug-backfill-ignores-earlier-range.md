@@ -12,9 +12,11 @@ of its own gap are missing.
 the page, and adds the later nodes from its own Merkle file and archive. It still checks the result against its own log root. That also
 works with a lagging holder, and needs no new message.
 
-**Open.** Gaps are still filled from the last one. Running balances are derived backward from the head, so a gap that nobody holds
-hides the balances of an earlier one.
+The backfill also tries every gap, not only the last.
+
+**Open.** Running balances are derived backward. A later gap that nobody holds still blocks an earlier one from the first page with an
+account that has no posting between the two.
 
 **Cost.** A second request for each such page.
 
-**Tests.** `TestBackfillUsesARangeFromBeforeTheHoldersSnapshot`.
+**Tests.** `TestBackfillUsesARangeFromBeforeTheHoldersSnapshot`, `TestEarlierGapIsFilledUnlessALaterOneHidesItsBalances`.

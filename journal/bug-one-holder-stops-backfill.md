@@ -8,11 +8,17 @@ Found by an independent tester (a model), testing the known issues. The reproduc
 
 **Fix.** A page of version 2 entries needs no confirmation. A dispute is logged as one, and not as a failed verification.
 
-**Open.** For version 1 entries that at most a third of the signers hold, one dissenting holder still stops the backfill, and a sole
-holder can still shift their times (`sole-holder-shifts-times`). Nothing in a page shows which time is right. Accepting a disputed page
-would turn a refusal into a wrong statement that one member can cause. A fix needs a proof of the times from the chain blocks and their
-certificates, which is a new message.
+Nothing in a version 1 page shows which time is right. While the gap blocks no payment, the node keeps waiting for agreement. Otherwise,
+after four searches that a dispute has stopped, it takes the page with the most support, and after five any that a third of the signers
+does not refute. `state/disputed-times` then marks the range: a statement in JSON says so, and the other formats are refused as before.
+A disputed slot never narrows the rest of the gap, or its source could make the honest pages invalid.
 
-**Cost.** None.
+**Rejected.** A proof of version 1 times from chain blocks and certificates needs a new message, which no holder on 0.2.0 serves. Keeping
+the gap and recording only its IDs would let one member withhold the credits from events for good.
 
-**Tests.** `TestBackfillOfVersion2EntriesIgnoresAHolderWithFalseTimes`.
+**Open.** A sole holder can still shift version 1 times unnoticed (`sole-holder-shifts-times`).
+
+**Cost.** In a disputed range, a look-up or an event can have a wrong time. The mark stays even if the holders agree later.
+
+**Tests.** `TestBackfillOfVersion2EntriesIgnoresAHolderWithFalseTimes`, `TestDisputedTimesAreNeverServedAsRightAndBlockNoPayment`. The second
+replaces the part of `TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder` in which the gap stayed open between two holders.

@@ -3,11 +3,11 @@ package backfill
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -44,25 +44,48 @@ func (s *Service) Run(ctx context.Context) error {
 
 func (s *Service) countMissingEntries() uint64 { return s.State.GetCoverage().CountGapEntries() }
 
-// buildRequest asks for up to entryCount entries at the end of the last gap.
-func (s *Service) buildRequest(entryCount, ledgerSize uint64) Request {
-	gaps := s.State.GetCoverage().Gaps
-	gap := gaps[len(gaps)-1]
+// findGap returns the current extent of the gap that starts at firstPosition.
+func (s *Service) findGap(firstPosition uint64) (_ statestore.Gap, isFound bool) {
+	for _, gap := range s.State.GetCoverage().Gaps {
+		if gap.FirstPosition == firstPosition {
+			return gap, true
+		}
+	}
+	return statestore.Gap{}, false
+}
+
+// buildRequest asks for up to entryCount entries at the end of gap.
+func buildRequest(gap statestore.Gap, entryCount, ledgerSize uint64) Request {
 	return Request{FirstPosition: gap.EndPosition - min(entryCount, gap.EndPosition-gap.FirstPosition), EndPosition: gap.EndPosition, LedgerSize: ledgerSize}
 }
 
-// fillGaps adds pages until no gap is left or every holder has failed once.
+// fillGaps tries each gap, so that one which no member holds blocks an earlier one only if it hides its balances.
 func (s *Service) fillGaps(ctx context.Context) error {
 	// The node has executed up to this certificate itself, so no signature of a past epoch is trusted.
 	certificate := s.State.GetHead().Certificate
 	if certificate == nil {
 		return nil
 	}
-	holders := s.findHolders(ctx)
-	for sources := slices.Clone(holders); len(sources) > 0 && s.countMissingEntries() > 0 && ctx.Err() == nil; {
+	previousCount := s.countMissingEntries()
+	s.isRoundDisputed = false
+	for _, gap := range slices.Backward(s.State.GetCoverage().Gaps) {
+		if err := s.fillGap(ctx, gap, certificate); err != nil && !errors.Is(err, statestore.ErrUnknownBalance) {
+			return err
+		}
+	}
+	if s.disputedRoundCount++; !s.isRoundDisputed || s.countMissingEntries() < previousCount {
+		s.disputedRoundCount = 0
+	}
+	return nil
+}
+
+// fillGap adds pages until gap is closed or every holder has failed once.
+func (s *Service) fillGap(ctx context.Context, gap statestore.Gap, certificate *protocol.Certificate) error {
+	holders := s.findHolders(ctx, gap)
+	for sources, isOpen := slices.Clone(holders), true; len(sources) > 0 && isOpen && ctx.Err() == nil; gap, isOpen = s.findGap(gap.FirstPosition) {
 		// Each page has a random source, so one that is slow on purpose delays only its share.
 		index := rand.IntN(len(sources))
-		isAdded, err := s.addPage(ctx, sources[index], holders, certificate)
+		isAdded, err := s.addPage(ctx, gap, sources[index], holders, certificate)
 		if err != nil {
 			return err
 		}
@@ -73,10 +96,10 @@ func (s *Service) fillGaps(ctx context.Context) error {
 	return nil
 }
 
-// findHolders returns the members, with or without a role, that claim the last missing entry.
-func (s *Service) findHolders(ctx context.Context) (holders []protocol.MemberIndex) {
+// findHolders returns the members, with or without a role, that claim the last entry of gap.
+func (s *Service) findHolders(ctx context.Context, gap statestore.Gap) (holders []protocol.MemberIndex) {
 	members := slices.DeleteFunc(slices.Clone(s.Network.GetPeerEpoch().Peers), func(member protocol.MemberIndex) bool { return member == s.Self })
-	for response := range s.fetchResponses(ctx, members, s.buildRequest(1, 0), slotHashTimeout) {
+	for response := range s.fetchResponses(ctx, members, buildRequest(gap, 1, 0), slotHashTimeout) {
 		if response.SlotHash != (protocol.Hash{}) {
 			holders = append(holders, response.from)
 		}
@@ -84,9 +107,9 @@ func (s *Service) findHolders(ctx context.Context) (holders []protocol.MemberInd
 	return holders
 }
 
-// fetchPage returns the end of the last gap, proven in the ledger of ledgerSize entries, or an empty page.
-func (s *Service) fetchPage(ctx context.Context, source protocol.MemberIndex, ledgerSize uint64) (statestore.ProvenPage, error) {
-	request := s.buildRequest(maxPageEntryCount, ledgerSize)
+// fetchPage returns the end of gap, proven in the ledger of ledgerSize entries, or an empty page.
+func (s *Service) fetchPage(ctx context.Context, gap statestore.Gap, source protocol.MemberIndex, ledgerSize uint64) (statestore.ProvenPage, error) {
+	request := buildRequest(gap, maxPageEntryCount, ledgerSize)
 	page, hasResponse := s.requestPage(ctx, source, request)
 	if !hasResponse || len(page.Entries) > 0 {
 		return page, nil
@@ -111,68 +134,40 @@ func (s *Service) requestPage(ctx context.Context, source protocol.MemberIndex, 
 	return statestore.ProvenPage{}, false
 }
 
-func (s *Service) addPage(ctx context.Context, source protocol.MemberIndex, holders []protocol.MemberIndex, certificate *protocol.Certificate) (isAdded bool, _ error) {
-	page, err := s.fetchPage(ctx, source, certificate.Checkpoint.LedgerSize)
+func (s *Service) addPage(ctx context.Context, gap statestore.Gap, source protocol.MemberIndex, holders []protocol.MemberIndex, certificate *protocol.Certificate) (isAdded bool, _ error) {
+	page, err := s.fetchPage(ctx, gap, source, certificate.Checkpoint.LedgerSize)
 	entryCount := uint64(len(page.Entries))
-	if entryCount == 0 || err != nil {
+	// The slots of a page that ends another gap would be compared with the wrong ones.
+	if err != nil || entryCount == 0 || page.Entries[entryCount-1].Position != gap.EndPosition-1 {
 		return false, err
 	}
 	// From protocol version 2 on, the log root covers the slots. FillGap checks the positions.
+	verdict, peerName := slotsConfirmed, s.Network.GetPeerEpoch().Members[source].Name
 	if page.Entries[0].Position < s.State.GetLogFormat().UntimedEntryCount {
-		err = s.confirmSlots(ctx, holders, s.buildRequest(entryCount, 0), page.Entries)
-	}
-	if err == nil {
-		err = s.State.FillGap(page, certificate)
+		verdict = s.confirmSlots(ctx, holders, buildRequest(gap, entryCount, 0), page.Entries)
 	}
 	switch {
-	case errors.Is(err, errContradictedSlots):
+	case ctx.Err() != nil:
+		return false, nil
+	case verdict == slotsConfirmed:
+		err = s.State.FillGap(page, certificate)
+	case verdict >= s.getMinVerdict():
+		err = s.State.FillGapWithDisputedSlots(page, certificate)
+	case verdict == slotsRefuted:
+		err = fmt.Errorf("%w: more than a third of the signers have other times for its entries", statestore.ErrInvalidPage)
+	default:
+		s.isRoundDisputed = true
 		s.falseResponses.Inc()
-		s.Logger.Warn("the holders of a page of the backfill disagree", "peer", s.Network.GetPeerEpoch().Members[source].Name, "error", err)
+		s.Logger.Warn("the holders of a page of the backfill disagree on its times, or one is silent", "peer", peerName)
 		return false, nil
-	case errors.Is(err, statestore.ErrInvalidPage):
+	}
+	if errors.Is(err, statestore.ErrInvalidPage) {
 		s.falseResponses.Inc()
-		s.Logger.Warn("a page of the backfill failed verification", "peer", s.Network.GetPeerEpoch().Members[source].Name, "error", err)
+		s.Logger.Warn("a page of the backfill failed verification", "peer", peerName, "error", err)
 		return false, nil
-	case errors.Is(err, errUnconfirmedSlots):
-		return false, nil
-	case err != nil:
+	} else if err != nil {
 		return false, err
 	}
 	s.verifiedEntries.Add(float64(entryCount))
 	return true, nil
-}
-
-var (
-	errContradictedSlots = errors.New("another member has other times for its entries")
-	errUnconfirmedSlots  = errors.New("a member that may hold its entries did not confirm their times")
-)
-
-// confirmSlots checks the slots of entries of protocol version 1, which no certificate covers. They are right if
-// more than a third of the signers agree. If fewer hold them, every holder must respond and none may disagree.
-func (s *Service) confirmSlots(ctx context.Context, holders []protocol.MemberIndex, request Request, entries []ledger.Entry) error {
-	epoch, slotHash := s.Network.GetCurrentEpoch(), statestore.HashSlots(entries)
-	var responseCount, agreeingCount, agreeingSignerCount, disagreeingCount int
-	for response := range s.fetchResponses(ctx, holders, request, slotHashTimeout) {
-		responseCount++
-		switch response.SlotHash {
-		case protocol.Hash{}:
-		case slotHash:
-			agreeingCount++
-			if epoch.IsSigner(response.from) {
-				agreeingSignerCount++
-			}
-		default:
-			disagreeingCount++
-		}
-		if agreeingSignerCount > len(epoch.Signers)/3 {
-			return nil
-		}
-	}
-	switch {
-	case disagreeingCount > 0:
-		return errContradictedSlots
-	case responseCount < len(holders) || agreeingCount == 0:
-		return errUnconfirmedSlots
-	}
-	return nil
 }

@@ -57,6 +57,10 @@ type Service struct {
 
 	verifiedEntries, falseResponses, droppedRequests, servedBytes prometheus.Counter
 
+	// Only Run uses these. A round is one search for holders with its downloads.
+	isRoundDisputed    bool
+	disputedRoundCount int // Of the latest rounds that a dispute has left without progress.
+
 	mutex         sync.Mutex
 	requestCounts map[protocol.MemberIndex]int
 	// The own request in progress, the members whose response it lacks, and the channel for those responses.
@@ -73,7 +77,7 @@ func NewService(config Config) *Service {
 	return &Service{
 		Config: config, requests: make(chan peerRequest, maxQueuedRequestCount), requestCounts: map[protocol.MemberIndex]int{},
 		verifiedEntries: newCounter("entries_total", "Ledger entries that were verified and searched for the member's own."),
-		falseResponses:  newCounter("false_responses_total", "Pages that failed verification, or whose times other members contradicted."),
+		falseResponses:  newCounter("false_responses_total", "Pages that failed verification, or whose times the other holders did not confirm."),
 		droppedRequests: newCounter("dropped_requests_total", "Peers' requests beyond the serving queue's limits."),
 		servedBytes:     newCounter("served_bytes_total", "Backfill data sent to peers."),
 	}

@@ -71,19 +71,45 @@ func TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder(t *testing.T) {
 				joiner = cluster.restartNode(joiner)
 				cluster.commitUpTo(joiner, len(cluster.diffs))
 
-				// Only another holder can expose a false time. One is not enough to tell which time is right.
-				nodes := []*testNode{joiner, signers[0]}
-				if name == "false time" {
-					nodes = append(nodes, signers[1])
+				// Only other holders can expose a false time.
+				if name != "false time" {
+					runBackfill(t, []*testNode{joiner, signers[0]}, alterPage)
+					_, err = joiner.State.ReadStatement(query)
+					requireEqual(t, "the gap remains", true, statestore.IsPruned(err))
 				}
-				runBackfill(t, nodes, alterPage)
-				_, err = joiner.State.ReadStatement(query)
-				requireEqual(t, "the gap remains", true, statestore.IsPruned(err))
 
-				runBackfill(t, append(nodes[:1], signers[:3]...), alterPage)
+				runBackfill(t, append([]*testNode{joiner}, signers[:3]...), alterPage)
 				actual, err := joiner.State.ReadStatement(query)
 				require.NoError(t, err)
 				requireEqual(t, "statement", expected.Lines, actual.Lines)
+			})
+		})
+	}
+}
+
+// Of two holders, nothing shows which has the right times of protocol version 1.
+func TestDisputedTimesAreNeverServedAsRightAndBlockNoPayment(t *testing.T) {
+	for name, blockCount := range map[string]int{"the gap blocks payments": 22, "the gap is within the duplicate window": 8} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newTestCluster(t)
+				time.Sleep(time.Until(cluster.fixture.Genesis.StartTime.Add(time.Hour)))
+				signers, joiner := cluster.startSigners(blockCount), cluster.startNode(testJoiner, vfs.NewMem())
+				require.NoError(t, joiner.downloadSnapshot(t.Context(), joiner.epochs.countOffers(joiner.collectLatestOffers(t.Context()), 0)))
+				joiner = cluster.restartNode(joiner)
+				cluster.extendChain(1)
+				for _, node := range append(signers, joiner) {
+					cluster.commitUpTo(node, len(cluster.diffs))
+				}
+				blocksPayments := joiner.State.CheckIDCoverage(testJoiner) != nil
+				require.Equal(t, blockCount == 22, blocksPayments)
+				runBackfill(t, []*testNode{joiner, signers[0], signers[1]}, func(page *statestore.ProvenPage) { page.Entries[7].Slot++ })
+				state := cluster.restartNode(joiner).State
+				require.NoError(t, state.CheckIDCoverage(testJoiner))
+				_, err := state.ReadStatement(statestore.StatementQuery{Account: []byte("usd")})
+				require.True(t, statestore.IsPruned(err), "error %v", err)
+				page, err := state.ReadStatement(statestore.StatementQuery{Account: []byte("usd"), AcceptsDisputedTimes: true})
+				require.Equal(t, []bool{blocksPayments, !blocksPayments}, []bool{page.HasDisputedTimes, statestore.IsPruned(err)})
 			})
 		})
 	}

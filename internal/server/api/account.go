@@ -105,6 +105,7 @@ func (s *server) parseStatementQuery(request *http.Request) (statementQuery, err
 		}
 	}
 	format := query.parseFormat("csv", statementMessageFormat)
+	parsed.AcceptsDisputedTimes = format != "csv" && format != statementMessageFormat // Only JSON can mark them.
 	for _, name := range []string{"cursor", "limit"} {
 		if format == statementMessageFormat && query.Get(name) != "" {
 			query.rejectParameter(name, "valid with format=camt.053, which streams the whole period")
@@ -199,7 +200,7 @@ func describeOpenPeriod(to time.Time, checkpoint client.Checkpoint) error {
 
 func (s *server) describeStatement(account accountRequest, page *statestore.StatementPage, omitMemos bool) (_ client.Statement, err error) {
 	statement := client.Statement{
-		Member: account.memberName, Account: account.name, Currency: page.Currency.String(),
+		Member: account.memberName, Account: account.name, Currency: page.Currency.String(), HasDisputedTimes: page.HasDisputedTimes,
 		OpeningBalance: s.formatMoney(page.OpeningBalance, page.Currency), ClosingBalance: s.formatMoney(page.ClosingBalance, page.Currency),
 		Entries: make([]client.StatementEntry, len(page.Lines)), Checkpoint: s.describeCheckpoint(page.Head, account.isCurrent),
 	}

@@ -39,12 +39,16 @@ func (n *node) listStorageWarnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("history beyond the retention period is not being deleted: %v", err))
 	}
 	if count := n.state.GetCoverage().CountGapEntries(); count > 0 {
-		warning := fmt.Sprintf("this member's history has a gap of %d ledger entries that a snapshot skipped: "+
+		warning := fmt.Sprintf("this member's history has a gap of %d ledger entries that a snapshot skipped or a backup cannot prove: "+
 			"until the node has fetched them from another member, its statements and events are incomplete", count)
 		if n.state.CheckIDCoverage(n.member) != nil {
 			warning += ", and it cannot tell whether an ID was paid, so by default it refuses new payments"
 		}
 		warnings = append(warnings, warning)
+	}
+	for _, disputed := range n.state.GetDisputedRanges() {
+		warnings = append(warnings, fmt.Sprintf("the members that supplied the positions %d to %d disagreed on their times, so the times of this member's entries there may be wrong",
+			disputed.FirstPosition, disputed.EndPosition-1))
 	}
 	return warnings
 }

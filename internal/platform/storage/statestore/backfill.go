@@ -19,6 +19,9 @@ import (
 // ErrInvalidPage reports a ProvenPage that fails verification. The store is then unchanged.
 var ErrInvalidPage = errors.New("invalid page")
 
+// ErrUnknownBalance reports a page whose running balances depend on a later gap. The member history is then unchanged.
+var ErrUnknownBalance = errors.New("a later gap hides the balance of an account")
+
 // ProvenPage is consecutive entries of all members, with the Merkle nodes that cover every other position
 // of one ledger size. Together they give that ledger's root, so no entry can be altered or omitted.
 type ProvenPage struct {
@@ -77,7 +80,7 @@ func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) 
 	})
 }
 
-// ReadFollowingHashes returns the hashes that make a page which ends the last gap at end, and is proven in the
+// ReadFollowingHashes returns the hashes that make a page which ends a gap at end, and is proven in the
 // ledger of end entries, one that is proven in the ledger of ledgerSize. It returns a PrunedError if it lacks one.
 func (s *Store) ReadFollowingHashes(end, ledgerSize uint64) ([]protocol.Hash, error) {
 	var storedIndexes []int64
@@ -123,11 +126,16 @@ func (s *Store) ReadSlotHash(first, end uint64) (protocol.Hash, error) {
 	})
 }
 
-// FillGap verifies page, which must end where the last gap does, and durably adds the member's entries in it
+// FillGap verifies page, which must end where a gap does, and durably adds the member's entries in it
 // with their balances and proofs. certificate is that of a head of this store, and page is proven in its
 // ledger. The caller vouches for the entries' slots. One goroutine may call it.
 func (s *Store) FillGap(page ProvenPage, certificate *protocol.Certificate) error {
-	if err := checkPageEndsGap(page.Entries, s.GetCoverage().Gaps); err != nil {
+	return s.fillGap(page, certificate, false)
+}
+
+func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, areSlotsDisputed bool) error {
+	gap, err := findEndedGap(page.Entries, s.GetCoverage().Gaps)
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidPage, err)
 	}
 	// The archive comes first, so that every entry of the member history has its proof after a crash.
@@ -144,10 +152,17 @@ func (s *Store) FillGap(page ProvenPage, certificate *protocol.Certificate) erro
 			return err
 		}
 	}
-	return s.addGapEntries(memberhistory.Range{FirstPosition: first, EndPosition: end, FirstSlot: page.Entries[0].Slot}, page.Entries)
+	covered := memberhistory.Range{FirstPosition: first, EndPosition: end, FirstSlot: page.Entries[0].Slot}
+	if areSlotsDisputed {
+		covered.FirstSlot = gap.EndSlot - 1 // A false slot must not make the earlier pages invalid.
+		if err := s.addDisputedRange(gap, page.Entries); err != nil {
+			return err
+		}
+	}
+	return s.addGapEntries(covered, page.Entries)
 }
 
-// addGapEntries shortens the last gap by covered. entries include all of the member's in it, and their proofs are archived.
+// addGapEntries shortens a gap by covered. entries include all of the member's in it, and their proofs are archived.
 func (s *Store) addGapEntries(covered memberhistory.Range, entries []ledger.Entry) error {
 	if err := s.indexDecisions(slices.Values(entries), pebble.Sync); err != nil {
 		return err
@@ -158,20 +173,22 @@ func (s *Store) addGapEntries(covered memberhistory.Range, entries []ledger.Entr
 	return s.shortenGaps()
 }
 
-func checkPageEndsGap(entries []ledger.Entry, gaps []Gap) error {
-	if len(entries) == 0 || len(gaps) == 0 {
-		return fmt.Errorf("it has %d entries for %d gaps, expected at least one of each", len(entries), len(gaps))
+// findEndedGap returns the gap of which entries are the last.
+func findEndedGap(entries []ledger.Entry, gaps []Gap) (Gap, error) {
+	gapIndex := slices.IndexFunc(gaps, func(gap Gap) bool { return len(entries) > 0 && gap.EndPosition-1 == entries[len(entries)-1].Position })
+	if gapIndex < 0 {
+		return Gap{}, fmt.Errorf("its %d entries end none of the gaps %+v", len(entries), gaps)
 	}
-	gap := gaps[len(gaps)-1]
+	gap := gaps[gapIndex]
 	minSlot := gap.FirstSlot
 	for index, entry := range entries {
 		isInGap := gap.FirstPosition <= entry.Position && entry.Position < gap.EndPosition && minSlot <= entry.Slot && entry.Slot < gap.EndSlot
 		if !isInGap || gap.EndPosition-entry.Position != uint64(len(entries)-index) {
-			return fmt.Errorf("entry %d of %d has position %d and slot %d, expected ordered entries that end the gap %+v", index, len(entries), entry.Position, entry.Slot, gap)
+			return gap, fmt.Errorf("entry %d of %d has position %d and slot %d, expected ordered entries that end the gap %+v", index, len(entries), entry.Position, entry.Slot, gap)
 		}
 		minSlot = entry.Slot
 	}
-	return nil
+	return gap, nil
 }
 
 // archivePage rebuilds the root of certificate from page, and archives the audit paths of the own entries.
@@ -194,12 +211,18 @@ func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate 
 	return s.commitArchiveStep(writer, certificate)
 }
 
-// readBalanceBefore returns the balance of an own account before the entry at position, after which there is no gap.
+// readBalanceBefore returns the balance of an own account before the entry at position, which ends a gap, or ErrUnknownBalance.
 func (s *Store) readBalanceBefore(name []byte, position uint64) (uint64, error) {
 	// The history never lags the account table, so it has every posting that this balance includes.
 	account, _, _ := s.ReadAccount(s.config.Self, name)
 	_, next, err := s.history.ReadLines(name, position, position, 0)
-	if next != nil {
+	isHidden := slices.ContainsFunc(s.GetCoverage().Gaps, func(gap Gap) bool {
+		return gap.FirstPosition >= position && (next == nil || next.Entry.Position >= gap.FirstPosition)
+	})
+	switch {
+	case err == nil && isHidden:
+		return 0, ErrUnknownBalance
+	case next != nil:
 		return next.GetBalanceBefore(), nil
 	}
 	return account.Balance, err

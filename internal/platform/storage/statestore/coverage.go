@@ -40,6 +40,14 @@ type Gap struct {
 	FirstSlot, EndSlot         protocol.Slot // EndPosition and EndSlot are exclusive.
 }
 
+func (g Gap) appendTo(buffer []byte) []byte {
+	return appendUints(buffer, g.FirstPosition, g.EndPosition, uint64(g.FirstSlot), uint64(g.EndSlot))
+}
+
+func readGap(reader *codec.Reader) Gap {
+	return Gap{reader.ReadUint("first position"), reader.ReadUint("end position"), protocol.ReadSlot(reader), protocol.ReadSlot(reader)}
+}
+
 func (g Gap) newError() *PrunedError {
 	return &PrunedError{FirstPosition: g.EndPosition, FirstSlot: g.EndSlot}
 }
@@ -84,9 +92,7 @@ func appendUints(buffer []byte, values ...uint64) []byte {
 
 func (c *Coverage) appendTo(buffer []byte) []byte {
 	buffer = appendUints(buffer, c.BaseHeight, uint64(c.BaseSlot), c.FirstPosition, c.FirstIndexedPosition, uint64(c.FirstIndexedSlot))
-	buffer = codec.AppendList(buffer, c.Gaps, func(gap Gap, buffer []byte) []byte {
-		return appendUints(buffer, gap.FirstPosition, gap.EndPosition, uint64(gap.FirstSlot), uint64(gap.EndSlot))
-	})
+	buffer = codec.AppendList(buffer, c.Gaps, Gap.appendTo)
 	return codec.AppendUint(codec.AppendList(buffer, c.frontier, protocol.Hash.AppendTo), c.snapshotHeight)
 }
 
@@ -94,9 +100,7 @@ func readCoverage(reader *codec.Reader) *Coverage {
 	return &Coverage{
 		BaseHeight: reader.ReadUint("base height"), BaseSlot: protocol.ReadSlot(reader), FirstPosition: reader.ReadUint("first position"),
 		FirstIndexedPosition: reader.ReadUint("first indexed position"), FirstIndexedSlot: protocol.ReadSlot(reader),
-		Gaps: codec.ReadList(reader, "gap count", math.MaxInt, func(reader *codec.Reader) Gap {
-			return Gap{reader.ReadUint("first position"), reader.ReadUint("end position"), protocol.ReadSlot(reader), protocol.ReadSlot(reader)}
-		}),
+		Gaps:     codec.ReadList(reader, "gap count", math.MaxInt, readGap),
 		frontier: codec.ReadList(reader, "frontier size", 64, protocol.ReadHash), snapshotHeight: reader.ReadUint("snapshot height"),
 	}
 }

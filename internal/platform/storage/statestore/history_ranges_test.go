@@ -258,3 +258,24 @@ func TestPruningContinuesWithinARangeFromBeforeASnapshot(t *testing.T) {
 	require.NotContains(t, listFiles(t, fs, testDirectory), testDirectory+"/chain/0000000001.log")
 	comparePartialStore(t, chain, complete, chain.openStore(t, fs))
 }
+
+func TestEarlierGapIsFilledUnlessALaterOneHidesItsBalances(t *testing.T) {
+	t.Parallel()
+	f := newGapFixture(t)
+	later, certificate := f.store.GetCoverage().Gaps[1], f.store.GetHead().Certificate
+	fillFirstGap := func(store *Store) error {
+		gap := store.GetCoverage().Gaps[0]
+		page, err := f.complete.ReadProvenPage(gap.FirstPosition, gap.EndPosition, certificate.Checkpoint.LedgerSize, math.MaxInt)
+		return errors.Join(err, store.FillGap(page, certificate))
+	}
+	gaps, widened := f.store.GetCoverage().Gaps, later
+	widened.FirstPosition = gaps[0].EndPosition + 1 // No posting between the gaps shows a balance.
+	f.store.updateCoverage(func(next *Coverage) { next.Gaps = []Gap{gaps[0], widened} })
+	require.ErrorIs(t, fillFirstGap(f.store), ErrUnknownBalance)
+	f.store.updateCoverage(func(next *Coverage) { next.Gaps = gaps })
+	require.NoError(t, fillFirstGap(f.store))
+	require.Equal(t, []Gap{later}, f.store.GetCoverage().Gaps)
+	comparePartialStore(t, f.chain, f.complete, f.store)
+	f.fillGaps(t, f.store)
+	requireCompleteHistory(t, f.chain, f.complete, f.store)
+}

@@ -87,6 +87,9 @@ func openWithLimits(config Config, limits limits) (*Store, error) {
 	startTime := time.Now()
 	err := store.openFiles()
 	if err == nil {
+		err = store.loadDisputedRanges()
+	}
+	if err == nil {
 		err = store.recoverState()
 	}
 	if err == nil {

@@ -21,6 +21,8 @@ type StatementQuery struct {
 	Cursor uint64
 	// Limit is the maximum number of entries. Zero means DefaultStatementEntryCount.
 	Limit int
+	// AcceptsDisputedTimes selects StatementPage.HasDisputedTimes instead of a PrunedError.
+	AcceptsDisputedTimes bool
 }
 
 // StatementLine is one posting with its entry and the balance after it. An entry that debits and
@@ -34,6 +36,7 @@ type StatementPage struct {
 	OpeningBalance, ClosingBalance uint64
 	Lines                          []StatementLine
 	HasMore                        bool
+	HasDisputedTimes               bool   // The period overlaps one of GetDisputedRanges.
 	NextCursor                     uint64 // Set if HasMore.
 	Head                           Head   // The page covers the ledger up to this head.
 }
@@ -55,6 +58,10 @@ func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 	if err != nil {
 		return StatementPage{}, err
 	}
+	disputed := s.findDisputedRange(query) // The backfill marks a range before it shortens the gap.
+	if disputed != nil && !query.AcceptsDisputedTimes {
+		return StatementPage{}, disputed.newError()
+	}
 	end := head.Checkpoint.LedgerSize
 	from, err := s.findFirstPosition(head, query.FromSlot)
 	if err == nil && query.ToSlot != 0 {
@@ -73,7 +80,7 @@ func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 	if err != nil {
 		return StatementPage{}, err
 	}
-	page := StatementPage{Currency: account.Currency, Lines: lines, Head: head}
+	page := StatementPage{Currency: account.Currency, Lines: lines, HasDisputedTimes: disputed != nil, Head: head}
 	switch {
 	case len(lines) > 0:
 		page.OpeningBalance, page.ClosingBalance = lines[0].GetBalanceBefore(), lines[len(lines)-1].Balance

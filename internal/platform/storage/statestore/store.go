@@ -106,10 +106,11 @@ type Store struct {
 	archive       archive
 	decisions     archive
 
-	coverage      atomic.Pointer[Coverage]
-	coverageMutex sync.Mutex // Serializes updateCoverage.
-	captures      chan *Capture
-	isCapturing   atomic.Bool
+	coverage       atomic.Pointer[Coverage]
+	coverageMutex  sync.Mutex // Serializes updateCoverage.
+	disputedRanges atomic.Pointer[[]Gap]
+	captures       chan *Capture
+	isCapturing    atomic.Bool
 
 	head atomic.Pointer[headState]
 	// applyMutex is held while accounts and IDs are ahead of head.

@@ -79,6 +79,9 @@ func readWholeStatement(command *cobra.Command, apiClient *client.Client, query 
 		}
 		statement = page
 	}
+	if statement.HasDisputedTimes {
+		command.PrintErrln("The period overlaps backfilled history with disputed times, so an entry may belong to another period")
+	}
 	warnOfStaleNode(command, &statement)
 	return statement, nil
 }
