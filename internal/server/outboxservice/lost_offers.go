@@ -35,8 +35,8 @@ func readLostOffersTime(config *Config) (timeMs int64, _ error) {
 		return int64(reader.ReadBounded("time", math.MaxInt64))
 	})
 	_, storeErr := fs.Stat(fs.PathJoin(config.Directory, expiryDirectoryName))
-	_, directoryErr := fs.Stat(config.Directory)
-	isNew := directoryErr != nil && config.IsInitialized
+	_, logErr := fs.Stat(fs.PathJoin(config.Directory, logDirectoryName))
+	isNew := config.IsInitialized && logErr != nil && errors.Is(err, os.ErrNotExist)
 	if isNew || (storeErr == nil && (timeMs > 0 || errors.Is(err, os.ErrNotExist))) {
 		return timeMs, nil
 	}

@@ -67,7 +67,7 @@ type Config struct {
 	Directory string
 	FS        vfs.FS
 	Store     Store
-	// IsInitialized states that an absent Directory is that of a new node, and was not lost.
+	// IsInitialized states that an absent or empty Directory is that of a new node, and was not lost.
 	IsInitialized bool
 	// Send must not block for long. The recipients may include Self.
 	Send func(protocol.Envelope)

@@ -95,7 +95,7 @@ func (l *Ledger) runNode(node *Node) {
 			Network: l.network, Self: member, PaymentSigner: paymentSigner, Keyring: keyring, Peers: l, Registerer: registry,
 			GetTime: time.Now, IsReady: func() bool { return node.GetStatus().State == client.NodeReady },
 		},
-		Directory: node.outboxDirectory, FS: vfs.Default, Store: node.store, Send: l.receiveBatches, Logger: logger,
+		Directory: node.outboxDirectory, FS: vfs.Default, IsInitialized: true, Store: node.store, Send: l.receiveBatches, Logger: logger,
 	})
 	l.checkError(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
