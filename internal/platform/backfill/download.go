@@ -147,11 +147,9 @@ func (s *Service) addPage(ctx context.Context, gap statestore.Gap, source protoc
 		verdict = s.confirmSlots(ctx, holders, buildRequest(gap, entryCount, 0), page.Entries)
 	}
 	switch {
-	case ctx.Err() != nil:
-		return false, nil
 	case verdict == slotsConfirmed:
 		err = s.State.FillGap(page, certificate)
-	case verdict >= s.getMinVerdict():
+	case verdict >= s.getMinVerdict() && ctx.Err() == nil: // The end of ctx makes holders look silent.
 		err = s.State.FillGapWithDisputedSlots(page, certificate)
 	case verdict == slotsRefuted:
 		err = fmt.Errorf("%w: more than a third of the signers have other times for its entries", statestore.ErrInvalidPage)

@@ -25,8 +25,8 @@ var ErrNeedsRepair = errors.New("the backfill has replaced entries of the member
 // of gaps. Release 0.2.0 and ConvertFormat1 write records across gaps. It reads the whole log once per
 // snapshotHeight, which is that of the last installed snapshot. The history must be closed.
 func RepairLog(config Config, gaps []Range, snapshotHeight uint64) error {
-	if snapshotHeight == 0 && len(gaps) == 0 {
-		return nil
+	if err := finishRewrite(config); err != nil || (snapshotHeight == 0 && len(gaps) == 0) {
+		return err
 	}
 	path := config.FS.PathJoin(config.Directory, checkedFileName)
 	checkedHeight, err := durablefile.DecodeFile(config.FS, path, func(reader *codec.Reader) uint64 { return reader.ReadUint("snapshot height") })
