@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -52,7 +53,10 @@ func (n *node) openTokens() error {
 	n.tokens, err = tokenstore.Open(tokenstore.Config{
 		FS: vfs.Default, Directory: n.TokensDirectory, RootSecret: n.APIToken, GetTime: n.clock.GetTime,
 		GetLedgerTime: func() time.Time { return n.network.GetSlotTime(n.state.GetHead().Checkpoint.Slot) },
-		CountNodes:    n.newNodeCounter(), ListPeers: n.listTokenPeerKeys, ComputeProof: keyring.ComputeNodeProof, AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs,
+		IsCurrent: func() bool {
+			return n.status.Load() != nil && n.GetStatus().State == client.NodeReady && !n.network.IsFinalityBehind(n.clock.GetTime(), n.state.GetHead().Checkpoint.Slot)
+		},
+		CountNodes: n.newNodeCounter(), ListPeers: n.listTokenPeerKeys, ComputeProof: keyring.ComputeNodeProof, AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs,
 	})
 	metrics := promauto.With(n.registry)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_tokens", Help: "Named tokens, including revoked ones."},
@@ -129,6 +133,7 @@ func (n *node) runTokenReplication(ctx context.Context) error {
 	var sentVersion uint64
 	var sentAt time.Time
 	for {
+		n.tokens.ConfirmTime()
 		peers, version, interval := n.listTokenPeers(), n.tokens.GetVersion(), tokenPollInterval
 		if len(peers) == 0 {
 			interval = tokenResendInterval

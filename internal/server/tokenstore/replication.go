@@ -33,8 +33,13 @@ func (s *Store) captureState() sharedState {
 	return state
 }
 
-// GetVersion returns a number that changes whenever the result of ExportState gains information.
-func (s *Store) GetVersion() uint64 { return s.stateFile.version.Load() }
+// GetVersion returns a number that changes whenever ExportState has something new to send, or a start time to store.
+func (s *Store) GetVersion() uint64 {
+	if s.isTimeConfirmed.Load() {
+		return s.stateFile.version.Load() + 1
+	}
+	return s.stateFile.version.Load()
+}
 
 // ExportState returns the tokens and approvals in independent parts, for ImportState on the member's other nodes.
 func (s *Store) ExportState() (encodedParts [][]byte, _ error) {

@@ -35,6 +35,7 @@ type Spending struct {
 
 // BeginSpending starts a request of token. Unless it fails, ReleaseHolds must follow.
 func (s *Store) BeginSpending(token *Token, payments []Payment) (*Spending, error) {
+	s.ConfirmTime()
 	spending := &Spending{s, token, payments, map[int]protocol.Hash{}, map[protocol.CurrencyCode]*usage{}, s.countShares(token)}
 	sums := map[protocol.CurrencyCode]uint64{}
 	for index, payment := range payments {

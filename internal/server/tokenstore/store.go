@@ -38,6 +38,8 @@ type Config struct {
 	RootSecret string
 	// GetTime returns the node's time, and GetLedgerTime that of its last checkpoint.
 	GetTime, GetLedgerTime func() time.Time
+	// IsCurrent, unless nil, reports whether those two times agree with the network's.
+	IsCurrent func() bool
 	// CountNodes returns the number of the member's nodes, including removed ones. It decreases only in a replay of the ledger.
 	CountNodes func() int
 	// ListPeers returns the identity keys of the member's other nodes that are not removed.
@@ -53,9 +55,10 @@ type Store struct {
 	config Config
 	root   *Token
 	// tokensByHash is replaced on each change, so that authentication takes no lock.
-	tokensByHash         atomic.Pointer[map[protocol.Hash]*Token]
-	stateFile, usageFile stateFile
-	wasShared            atomic.Bool
+	tokensByHash               atomic.Pointer[map[protocol.Hash]*Token]
+	stateFile, usageFile       stateFile
+	wasShared, isTimeConfirmed atomic.Bool
+	openedAt                   time.Time // Only its monotonic reading is used.
 
 	mutex     sync.Mutex
 	approvals map[protocol.Hash]Approval
@@ -68,6 +71,7 @@ type Store struct {
 	importTimes map[protocol.PublicKey]time.Time
 	peerProofs  map[protocol.PublicKey]protocol.Hash
 	// startTime is when this store began to record usage. It knows nothing of an older token's earlier payments.
+	// It is zero until ConfirmTime has determined it.
 	startTime   time.Time
 	activeNodes activeNodes
 }
@@ -75,7 +79,7 @@ type Store struct {
 // Open reads the store in config.Directory, which may be absent.
 func Open(config Config) (*Store, error) {
 	s := &Store{
-		config: config, approvals: map[protocol.Hash]Approval{}, waitingCounts: map[protocol.Hash]int{}, approvalHolds: map[*Spending][]protocol.Hash{},
+		config: config, openedAt: time.Now(), approvals: map[protocol.Hash]Approval{}, waitingCounts: map[protocol.Hash]int{}, approvalHolds: map[*Spending][]protocol.Hash{},
 		usages: map[usageKey]*usage{}, importTimes: map[protocol.PublicKey]time.Time{}, peerProofs: map[protocol.PublicKey]protocol.Hash{},
 	}
 	s.root = newToken(definition{Hash: hashSecret(config.RootSecret), Request: client.TokenRequest{Name: RootName}})
@@ -83,7 +87,7 @@ func Open(config Config) (*Store, error) {
 	s.tokensByHash.Store(&map[protocol.Hash]*Token{})
 	s.stateFile = stateFile{config: &s.config, name: "tokens", capture: func() any { return s.captureState() }}
 	s.usageFile = stateFile{config: &s.config, name: "usage", capture: func() any { return s.captureUsage() }}
-	state, usage := sharedState{}, usageState{StartTime: config.GetTime()}
+	state, usage := sharedState{}, usageState{}
 	if err := errors.Join(s.stateFile.readValue(&state), s.usageFile.readValue(&usage)); err != nil {
 		return nil, fmt.Errorf("open the tokens in %s: %w", config.Directory, err)
 	}

@@ -21,10 +21,11 @@ type member struct {
 	nodeCount int
 	// removedCount of the nodes are removed.
 	removedCount int
+	isSyncing    bool
 }
 
 func newMember(t *testing.T, nodeCount int) *member {
-	return &member{t, time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC), nodeCount, 0}
+	return &member{t, time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC), nodeCount, 0, false}
 }
 
 func (m *member) requireError(expected, actual error) {
@@ -38,10 +39,11 @@ func (m *member) openStore(fs *vfs.MemFS) *Store {
 	m.now = m.now.Add(time.Second)
 	getTime := func() time.Time { return m.now }
 	store, err := Open(Config{
-		FS: fs, Directory: "/tokens", RootSecret: "secret", GetTime: getTime, GetLedgerTime: getTime,
+		FS: fs, Directory: "/tokens", RootSecret: "secret", GetTime: getTime, GetLedgerTime: getTime, IsCurrent: func() bool { return !m.isSyncing },
 		CountNodes: func() int { return m.nodeCount }, ListPeers: func() []protocol.PublicKey { return make([]protocol.PublicKey, m.nodeCount-m.removedCount-1) },
 	})
 	m.requireError(nil, err)
+	store.ConfirmTime()
 	return store
 }
 

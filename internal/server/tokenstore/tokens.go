@@ -187,8 +187,9 @@ func (s *Store) addToken(defined definition) error {
 	if len(tokens) >= maxTokenCount {
 		return fmt.Errorf("%w: the member has the maximum of %d tokens, including revoked ones", ErrLimitExceeded, maxTokenCount)
 	}
-	if defined.CreatedAt.Before(s.startTime) { // The clock was ahead at the first start.
-		s.startTime = defined.CreatedAt
+	for _, key := range defined.listUsageKeys() {
+		s.usages[key] = &usage{holds: map[*Spending]uint64{}}
+		s.usageFile.version.Add(1)
 	}
 	s.mergeTokensLocked([]tokenRecord{{Definition: defined}})
 	return nil

@@ -17,14 +17,17 @@ type usageKey struct {
 type usage struct {
 	day   int64 // Days since 1970. It never decreases, even if the node replays an old ledger.
 	spent uint64
+	// isUndecided is set, and the whole limit spent, until ConfirmTime knows whether the token is older than the store.
+	isUndecided bool
 	// holds are the amounts that requests in progress may still spend. The file counts them as spent.
 	holds map[*Spending]uint64
 }
 
 type usageRecord struct {
-	Key   usageKey
-	Day   int64
-	Spent uint64
+	Key         usageKey
+	Day         int64
+	Spent       uint64
+	IsUndecided bool `json:",omitzero"`
 }
 
 // activeNodes is the number of the member's nodes that are not removed, and when this store first saw that number.
@@ -47,17 +50,25 @@ func getDay(instant time.Time) int64 { return instant.Unix() / secondsPerDay }
 
 func addSaturating(left, right uint64) uint64 { return left + min(right, unlimited-left) }
 
-// initializeUsageLocked starts the sums of a token that is new to this store. If the token is older than
-// the store, a lost predecessor or the other nodes may have spent today's share, so none of it is left.
+// listUsageKeys returns a key for each daily limit of the token.
+func (d *definition) listUsageKeys() (keys []usageKey) {
+	for _, bounds := range d.Limits {
+		if bounds.Daily != unlimited {
+			keys = append(keys, usageKey{d.Hash, bounds.Currency})
+		}
+	}
+	return keys
+}
+
+// initializeUsageLocked starts the sums of a token that this store has not created.
 func (s *Store) initializeUsageLocked(token *Token) {
-	for _, bounds := range token.Limits {
-		key := usageKey{token.Hash, bounds.Currency}
-		if bounds.Daily == unlimited || s.usages[key] != nil {
+	for _, key := range token.listUsageKeys() {
+		if s.usages[key] != nil {
 			continue
 		}
-		s.usages[key] = &usage{holds: map[*Spending]uint64{}}
-		if token.CreatedAt.Before(s.startTime) {
-			s.usages[key].day, s.usages[key].spent = getDay(s.config.GetTime()), bounds.Daily
+		s.usages[key] = &usage{spent: token.findLimit(key.Currency).Daily, isUndecided: true, holds: map[*Spending]uint64{}}
+		if s.isTimeConfirmed.Load() {
+			s.decideShareLocked(token, s.usages[key], s.config.GetTime())
 		}
 		s.usageFile.version.Add(1)
 	}
@@ -90,13 +101,14 @@ func (s *Store) countShares(token *Token) uint64 {
 // findUsageLocked returns the usage of the current day, or nil without a daily limit.
 func (s *Store) findUsageLocked(token *Token, currency protocol.CurrencyCode) *usage {
 	found, today := s.usages[usageKey{token.Hash, currency}], getDay(s.config.GetLedgerTime())
-	if found != nil && found.day < today {
+	if found != nil && !found.isUndecided && found.day < today {
 		found.day, found.spent = today, 0
 	}
 	return found
 }
 
 func (s *Store) describeUsage(token *Token) map[string]string {
+	s.ConfirmTime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	amounts := map[string]string{}
@@ -117,7 +129,7 @@ func (s *Store) captureUsage() usageState {
 		state.HeldApprovalIDs = append(state.HeldApprovalIDs, ids...)
 	}
 	for key, current := range s.usages {
-		record := usageRecord{key, current.day, current.spent}
+		record := usageRecord{key, current.day, current.spent, current.isUndecided}
 		for _, amount := range current.holds {
 			record.Spent = addSaturating(record.Spent, amount)
 		}
@@ -132,6 +144,6 @@ func (s *Store) restoreUsage(state usageState) {
 	s.startTime, s.activeNodes = state.StartTime, state.ActiveNodes
 	s.wasShared.Store(state.WasShared)
 	for _, record := range state.Records {
-		s.usages[record.Key] = &usage{record.Day, record.Spent, map[*Spending]uint64{}}
+		s.usages[record.Key] = &usage{record.Day, record.Spent, record.IsUndecided, map[*Spending]uint64{}}
 	}
 }

@@ -1,0 +1,41 @@
+package tokenstore
+
+import "time"
+
+// A new store has no share of an older token's limit on its first day. A node can start with a wrong clock, so it
+// knows when the store began, and which day it is, only once its ledger is current.
+
+// ConfirmTime corrects the times of the store, if the node's ledger is current for the first time since Open.
+func (s *Store) ConfirmTime() {
+	if s.isTimeConfirmed.Load() || (s.config.IsCurrent != nil && !s.config.IsCurrent()) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isTimeConfirmed.Swap(true) {
+		return
+	}
+	now, ledgerTime := s.config.GetTime(), s.config.GetLedgerTime()
+	if now.Before(ledgerTime) {
+		now = ledgerTime
+	}
+	if s.startTime.IsZero() || s.startTime.After(now) {
+		s.startTime = now.Add(-time.Since(s.openedAt))
+	}
+	tokens := *s.tokensByHash.Load()
+	for key, current := range s.usages {
+		current.day = min(current.day, getDay(now))
+		if token := tokens[key.Token]; current.isUndecided && token != nil {
+			s.decideShareLocked(token, current, now)
+		}
+	}
+	s.usageFile.version.Add(1)
+}
+
+// decideShareLocked starts the sum of a token from another node. If the token is older than the store, a lost
+// predecessor or the other nodes may have spent today's share, so none of it is left.
+func (s *Store) decideShareLocked(token *Token, current *usage, now time.Time) {
+	if current.day, current.isUndecided = getDay(now), false; !token.CreatedAt.Before(s.startTime) {
+		current.spent = 0
+	}
+}
