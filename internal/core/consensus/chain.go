@@ -21,6 +21,8 @@ type selectedChain struct {
 	epoch *protocol.Epoch
 	// descendants are the blocks with anchorBlock on their chain, itself included.
 	descendants []*dag.Block
+	// contenders, unless nil, are the descendants of one old block of the best chain, which is the first.
+	contenders []*dag.Block
 	// blocks is the chain from final, exclusive, to the best descendant.
 	blocks []*dag.Block
 	// acceptedAt has the arrival time of unfinalized blocks. An absent block arrived long ago.
@@ -54,10 +56,7 @@ func (s *selectedChain) containsBlock(block *dag.Block) bool {
 func (s *selectedChain) setAnchor(network *protocol.Network, anchor protocol.Anchor, block *dag.Block) {
 	s.anchor, s.anchorBlock = anchor, block
 	s.epoch, _ = network.GetEpoch(anchor.View.Epoch) // The anchor's certificate was verified against it.
-	s.descendants = append(s.descendants[:0], block)
-	for index := 0; index < len(s.descendants); index++ {
-		s.descendants = append(s.descendants, s.descendants[index].ChainChildren...)
-	}
+	s.descendants, s.contenders = listChainDescendants(s.descendants, block), nil
 	switch best := s.getBest(); {
 	case !s.epoch.IsVersion2():
 		s.setBest(slices.MaxFunc(s.descendants, dag.CompareScore))
@@ -72,6 +71,11 @@ func (s *selectedChain) addBlock(now time.Time, block *dag.Block) {
 	s.acceptedAt[block] = now
 	if block.HasOnChain(s.anchorBlock) {
 		s.descendants = append(s.descendants, block)
+		if s.contenders != nil && block.HasOnChain(s.contenders[0]) {
+			s.contenders = append(s.contenders, block)
+		} else {
+			s.contenders = nil
+		}
 		if s.version++; !s.epoch.IsVersion2() && dag.CompareScore(block, s.getBest()) > 0 {
 			s.setBest(block)
 		}

@@ -55,7 +55,7 @@ func (c *Core) sendInventoryIfDue(now time.Time) {
 	if epoch.IsSigner(c.config.Self) && !now.Before(inventory.nextConfirmationAt) && c.isAnchorLagging(state) {
 		inventory.nextConfirmationAt = now.Add(confirmationInterval)
 		recipients = append(recipients, epoch.Signers...)
-		c.selector.ConfirmBlocks(state)
+		c.selector.ConfirmBlocks(c.getContenderState(now))
 		c.chain.version++
 	}
 	if len(recipients) > 0 && !c.isStalled(now) && !c.IsLagging() {

@@ -30,7 +30,9 @@ type productionState struct {
 	nextSlot protocol.Slot
 	epoch    *protocol.Epoch
 	dueAt    time.Time
-	delegate func(protocol.Header, []*protocol.Batch) bool
+	// Slots that are due before nextChoiceAt are skipped.
+	nextChoiceAt time.Time
+	delegate     func(protocol.Header, []*protocol.Batch) bool
 	// hasLostBlocks is true if the disk may lack blocks that were produced before startedAt.
 	hasLostBlocks bool
 	startedAt     time.Time
@@ -77,9 +79,14 @@ func (c *Core) getProductionTime(now time.Time, epoch *protocol.Epoch, slot prot
 
 func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) {
 	isThrottled := c.isStalled(now) && !c.config.IgnoresStalls
+	isSkipped := (isThrottled && slot%stalledSlotStride != 0) || now.Before(c.production.nextChoiceAt)
+	if isSkipped || c.chain.isUncertified || c.mayHaveSigned(slot) || c.progress.isFarBehind {
+		return
+	}
+	c.production.nextChoiceAt = now.Add(getChoiceInterval(len(c.chain.descendants)))
 	availability := c.selector.GetAvailability(c.getForkChoiceState(now), slot)
 	best, quota := c.findBestParent(now, epoch, slot, availability)
-	if best == nil || c.chain.isUncertified || c.mayHaveSigned(slot) || c.progress.isFarBehind || (isThrottled && slot%stalledSlotStride != 0) {
+	if best == nil {
 		return
 	}
 	var batches []*protocol.Batch

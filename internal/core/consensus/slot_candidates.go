@@ -19,7 +19,10 @@ type forkChoiceState struct {
 	// The selected chain is valid for chainVersion and until retryAt.
 	chainVersion uint64
 	retryAt      time.Time
-	isOverloaded bool
+	// nextChoiceAt and nextSelectionAt keep the chain of chosenAnchor, and selection, whatever their versions.
+	nextChoiceAt, nextSelectionAt time.Time
+	chosenAnchor                  protocol.Anchor
+	isOverloaded                  bool
 	// limitsSlot is the last slot in which the relay limits and the quarantined producers were updated.
 	limitsSlot protocol.Slot
 	// selection is the response to request, and valid for selectionVersion and until its RetryAt.
@@ -55,12 +58,17 @@ func (c *Core) updateForkChoice(now time.Time) {
 	if cache.chainVersion == c.chain.version && now.Before(cache.retryAt) {
 		return
 	}
+	if cache.chosenAnchor == c.chain.anchor && now.Before(cache.nextChoiceAt) {
+		cache.retryAt = cache.nextChoiceAt
+		return
+	}
 	var ready *dag.Block
-	ready, cache.retryAt = c.selector.FindReady(state, math.MaxUint64)
+	ready, cache.retryAt = c.selector.FindReady(c.getContenderState(now), math.MaxUint64)
 	if ready != c.chain.getBest() {
 		c.chain.setBest(ready)
 	}
-	cache.chainVersion = c.chain.version
+	c.narrowContenders(now)
+	cache.chainVersion, cache.chosenAnchor, cache.nextChoiceAt = c.chain.version, c.chain.anchor, now.Add(getChoiceInterval(len(c.chain.getContenders())))
 }
 
 // Extends implements finality.SlotChain.
@@ -78,9 +86,14 @@ func (c votingChain) GetBlockDelayBound(now time.Time, networkDelayBound time.Du
 func (c votingChain) SelectVotes(now time.Time, request finality.VoteRequest) finality.VoteSelection {
 	cache := &c.forkChoice
 	c.adoptAnchor(request.Anchor)
-	if cache.request != request || cache.selectionVersion != c.chain.version || !now.Before(cache.selection.RetryAt) {
+	switch {
+	case cache.request == request && cache.selectionVersion == c.chain.version && now.Before(cache.selection.RetryAt):
+	case cache.request == request && now.Before(cache.nextSelectionAt):
+		cache.selection.RetryAt = cache.nextSelectionAt
+	default:
 		cache.selection = c.computeVoteSelection(now, request)
 		cache.request, cache.selectionVersion = request, c.chain.version
+		cache.nextSelectionAt = now.Add(getChoiceInterval(len(c.chain.getContenders())))
 	}
 	return cache.selection
 }
@@ -92,7 +105,7 @@ func (c *Core) computeVoteSelection(now time.Time, request finality.VoteRequest)
 	}
 	var best *dag.Block
 	if request.ContestedInterval == 0 {
-		best, selection.RetryAt = c.selector.FindReady(state, request.AfterSlot)
+		best, selection.RetryAt = c.selector.FindReady(c.getContenderState(now), request.AfterSlot)
 	} else {
 		best, selection.PostponesFinalize, selection.RetryAt = c.selector.FindContested(state, request.ContestedInterval, func(block *dag.Block) bool {
 			view := block.Anchor.View

@@ -20,6 +20,8 @@ const (
 	deadlineFactor = 2
 	// A block may be in transit for transitPercent of the median delay of blocks. With more, a minority keeps to its own chain.
 	transitPercent = 150
+	// maxComparedRoundCount shortens maxOpenAge for short slots, because the cost of a choice grows with its square.
+	maxComparedRoundCount = 40
 )
 
 // Config holds the dependencies of a Selector.
@@ -119,7 +121,10 @@ func (s *State) dropOldDescendants(slot protocol.Slot, best *dag.Block) {
 
 // getFirstComparedSlot returns the last slot of the first round whose best block findBestUpTo should protect.
 func (s *Selector) getFirstComparedSlot(state State) protocol.Slot {
-	return s.schedule.GetRound(max(state.Descendants[0].Slot, s.Network.GetSlotAt(state.Now.Add(-maxOpenAge)))).LastSlot
+	currentSlot := s.Network.GetSlotAt(state.Now)
+	comparedSlotCount := protocol.Slot(maxComparedRoundCount * s.schedule.GetRound(currentSlot).GetStride())
+	openSlot := max(s.Network.GetSlotAt(state.Now.Add(-maxOpenAge)), currentSlot-min(currentSlot, comparedSlotCount))
+	return s.schedule.GetRound(max(state.Descendants[0].Slot, openSlot)).LastSlot
 }
 
 // findBestUpTo returns the best usable descendant up to slot, given previous, the best one of the earlier rounds, or nil.
