@@ -165,6 +165,7 @@ type request struct {
 	allowFailover bool
 	coalescer     *coalescer    // Nil unless the request may be merged with others.
 	waitTimeout   time.Duration // How long the node may hold the response.
+	isInDoubt     *bool         // Nil unless the request is a submission. See Problem.IsInDoubt.
 }
 
 // verifier reduces the response of an untrusted node to what that node proves, or fails.
@@ -199,8 +200,12 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 			err = filterFailoverError(endpoint, err)
 		}
 		if !isRetryable(err) {
+			if problem, isProblem := errors.AsType[*Problem](err); isProblem && request.isInDoubt != nil && *request.isInDoubt {
+				err = markInDoubt(problem)
+			}
 			return none, err
 		}
+		request.recordFailure(err)
 		if request.allowFailover && !errors.Is(ctx.Err(), context.Canceled) {
 			c.advanceEndpoint(endpointIndex)
 		}

@@ -70,6 +70,7 @@ func (g *ownNodes) openResponse(ctx context.Context, request request) (response 
 		if ctx.Err() != nil || (isProblem && problem.Status < http.StatusInternalServerError) {
 			break
 		}
+		request.recordFailure(err)
 		index = g.advanceFrom(index)
 	}
 	return nil, err

@@ -42,6 +42,8 @@ type Problem struct {
 	Checkpoint        *Checkpoint   `json:"checkpoint,omitzero" doc:"The checkpoint up to which the node searched."`
 	AvailableFrom     *HistoryStart `json:"available_from,omitzero" doc:"Where the node's history continues after the pruned range."`
 	Position          *uint64       `json:"position,omitzero" doc:"The final position of an operation whose entry is pruned."`
+	// IsInDoubt is set by the client if an earlier attempt of the same call may have been stored, and so may still pay.
+	IsInDoubt bool `json:"-"`
 }
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s (HTTP %d, %s)", p.Detail, p.Status, p.Code) }

@@ -136,7 +136,7 @@ func encodeBody(value any) ([]byte, error) {
 
 func (c *Client) submitOperation(ctx context.Context, path string, body any, options Options) (_ Operation, err error) {
 	request := c.newOperationRequest(path, false, options)
-	request.coalescer = c.coalescers[coalescerKey{path, options}]
+	request.coalescer, request.isInDoubt = c.coalescers[coalescerKey{path, options}], new(bool)
 	if request.body, err = encodeBody(body); err != nil {
 		return Operation{}, err
 	}
@@ -210,9 +210,13 @@ func (c *Client) postItems(ctx context.Context, request request, body any, itemC
 	if request.body, err = encodeBody(body); err != nil {
 		return nil, err
 	}
+	request.isInDoubt = new(bool)
 	response, err := fetchResponse(ctx, c, request, decodeJSON[Results], verify)
 	if err != nil {
 		return nil, err
+	}
+	for index := 0; index < len(response.Results) && *request.isInDoubt; index++ {
+		response.Results[index].Error = markInDoubt(response.Results[index].Error)
 	}
 	return response.Results, checkResults(response.Results, itemCount)
 }
@@ -242,6 +246,9 @@ func (c *Client) repeatUntilResolved(ctx context.Context, results []Result, opti
 		unresolved, refusedCount := indexes[:0], 0
 		for responseIndex, index := range indexes {
 			c.attempts.reconcileOperation(responses[responseIndex].Operation)
+			if earlier := results[index]; earlier.Operation != nil || (earlier.Error != nil && mayHaveStored(earlier.Error)) {
+				responses[responseIndex].Error = markInDoubt(responses[responseIndex].Error)
+			}
 			switch results[index] = responses[responseIndex]; {
 			case results[index].Error != nil && results[index].Error.IsRetryable:
 				refusal, refusedCount = results[index].Error, refusedCount+1

@@ -93,6 +93,8 @@ type File struct {
 	newSegment []int
 	// segments has the indexes of the payments of each segment that an earlier run has labeled.
 	segments [][]int
+	// retryEndTimes has, by the first index of a segment, the time until which the label of an unfinished retry fixes its content.
+	retryEndTimes map[int]time.Time
 }
 
 // Payment is one CSV row or pacs.008 transaction.

@@ -82,7 +82,7 @@ func (r *Result) setResponse(response client.Result) {
 	switch problem := response.Error; {
 	case response.Operation != nil:
 		r.setOperation(response.Operation)
-	case problem != nil && (problem.Code == client.CodeIDConflict || (!problem.IsRetryable && !isStateKnown)):
+	case problem != nil && (problem.Code == client.CodeIDConflict || (!problem.IsRetryable && !problem.IsInDoubt && r.Status == StatusUnsent)):
 		r.setOperation(&client.Operation{ID: r.ID, Status: StatusRefused, Reason: cmp.Or(problem.Reason, "NARR"), ReasonDetail: problem.Detail})
 	case !isStateKnown:
 		if r.Status = StatusUnknown; problem != nil {

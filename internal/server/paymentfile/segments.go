@@ -109,7 +109,13 @@ func (p *Plan) planStages() {
 	unlabeled := p.file.listDerivedIndexes()
 	for _, indexes := range p.file.segments {
 		if retries := listRetries(indexes); len(retries) > 0 {
-			p.file.Payments[retries[0]].isStageEnd, p.segmentsByLabelIndex[retries[0]] = true, indexes
+			// An approval covers the label, so the rest of an unfinished retry stays without one while that retry's label covers it.
+			needsLabel := func(index int) bool {
+				return p.history[index].last.Label != "" || p.requests[index].ExpiresAt.After(p.file.retryEndTimes[indexes[0]])
+			}
+			if slices.ContainsFunc(retries, needsLabel) {
+				p.file.Payments[retries[0]].isStageEnd, p.segmentsByLabelIndex[retries[0]] = true, indexes
+			}
 		}
 		unlabeled = unlabeled[len(indexes):]
 	}
@@ -147,6 +153,7 @@ func (f *File) listDerivedIndexes() (indexes []int) {
 // planSegments compares the file with the segments of earlier runs, and sets the stage ends. It reports
 // whether labels cover every payment without an ID.
 func (f *File) planSegments(ctx context.Context, node Node, history []attempts) (isLabeled bool, _ error) {
+	f.retryEndTimes = map[int]time.Time{}
 	isKnown := func(index int) bool { return history[index].last != nil }
 	for indexes := f.listDerivedIndexes(); len(indexes) > 0; {
 		first := &f.Payments[indexes[0]]
@@ -184,6 +191,7 @@ func (f *File) checkSegment(ctx context.Context, node Node, history []attempts, 
 		return isUnpaid(last) && *cmp.Or(last.DecisionPosition, new(getFinalPosition(last))) < getFinalPosition(labeled)
 	}
 	if labeled.Status != client.StatusExpired && !f.network.Reference.Time.After(endTime) && slices.ContainsFunc(indexes, mayBeRetried) {
+		f.retryEndTimes[indexes[0]] = endTime
 		return f.checkLabel(ctx, node, labeled.Label, indexes)
 	}
 	if !slices.ContainsFunc(indexes, func(index int) bool { return history[index].last == nil }) || f.checkLabel(ctx, node, labeled.Label, indexes) == nil {

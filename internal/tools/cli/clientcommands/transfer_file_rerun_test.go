@@ -304,3 +304,26 @@ func TestTokenWithoutReadMemosContinuesItsFile(t *testing.T) {
 		expectError(t, newFileCommand(t, payrollHeader+strings.Replace(payrollRows, "=Bo", memo, 1)), "row 4: it was sent with another memo")
 	}
 }
+
+func TestRefusalAfterALostResponseIsUnknown(t *testing.T) {
+	const refusal = `{"status": 403, "code": "limit_exceeded"}`
+	for _, responses := range [][]string{
+		{"", `{"results": [{"error": ` + refusal + `}]}`},
+		{`{"results": [{"error": {"status": 503, "code": "unavailable", "retryable": true}}]}`, `{"results": [{"error": ` + refusal + `}]}`},
+		{`{"results": [{"error": ` + refusal + `}]}`},
+	} {
+		ledger := startLedger(t, 1)
+		var submissionCount atomic.Int64
+		startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method != http.MethodPost {
+				ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+			} else if response := responses[min(int(submissionCount.Add(1)), len(responses))-1]; response != "" {
+				fmt.Fprint(writer, response)
+			} else {
+				panic(http.ErrAbortHandler)
+			}
+		})
+		expected := map[bool]client.Status{true: paymentfile.StatusUnknown, false: paymentfile.StatusRefused}[len(responses) > 1]
+		require.Equal(t, expected, runFile(t, newFileCommand(t, formatRows("1")))[0].Status, responses)
+	}
+}
