@@ -10,4 +10,4 @@ Found by an independent tester (a model), testing the ledger. The reproducer is 
 
 **Cost.** Such an ID gets 422 until the entry has left the duplicate window, because the ledger would discard the attempt. It can be paid afterwards.
 
-**Tests.** `TestMarkerOfAMarkerLeavesTheTransferExpired`, `TestNodeTakesNoMarkerAndNoCollidingID`, `TestPendingTransferExpiresIfAMarkerTakesItsID`.
+**Tests.** `TestMarkerOfAMarkerLeavesTheTransferExpired`, `TestNodeTakesNoMarkerAndNoCollidingID`, `TestPendingTransferExpiresIfAMarkerTakesItsID`, `TestForwardedMarkerGetsNoMarker`.

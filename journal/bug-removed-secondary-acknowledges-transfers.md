@@ -10,4 +10,4 @@ Found by an independent tester (a model), testing upgrades. The reproducer is `r
 
 **Cost.** An attempt that was acknowledged before the removal and is in no block by then needs a repeat at another node, as after any failover.
 
-**Tests.** `TestRemovedSecondaryAcknowledgesNothingAndSendsClientsElsewhere`.
+**Tests.** `TestRemovedSecondaryAcknowledgesNothingAndSendsClientsElsewhere`, `TestRemovedSecondaryIsNotReady`.

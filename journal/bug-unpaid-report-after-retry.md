@@ -12,4 +12,4 @@ Found by an independent tester (a model), testing a record of clients' requests.
 
 **Cost.** A write with a retry takes one more round trip between the member's nodes, and one write takes a second more after a node has failed. A node that is cut off or restarts meanwhile, and the nodes of other members, still report the earlier outcome unless the look-up has `retry_of`.
 
-**Tests.** `TestNoNodeOfAMemberReportsAnOutcomeThatAnAcknowledgedAttemptFollows`, `TestAnnouncementEndsWithItsAttempt`, `TestSilentNodeDelaysOnlyOneAcknowledgment`.
+**Tests.** `TestNoNodeOfAMemberReportsAnOutcomeThatAnAcknowledgedAttemptFollows`, `TestAnnouncementEndsWithItsAttempt`, `TestSilentNodeDelaysOnlyOneAcknowledgment`, `TestOtherNodeOfTheMemberWaitsForAnAcknowledgedRetry`.

@@ -8,6 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/server/signerhealth"
 )
 
@@ -15,5 +16,5 @@ import (
 // transport advertises them; a new type is neither sent to this node nor delivered until it is listed.
 var optionalMessageTypes = []protocol.MessageType{
 	typeTokens, typeTokenProof, signerhealth.TypeReport, backfill.TypeRequest, backfill.TypeResponse, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard,
-	submission.QuotaMessageType, replica.TypeLagNotice,
+	submission.QuotaMessageType, replica.TypeLagNotice, outboxservice.TypeAnnouncements, outboxservice.TypeConfirmation,
 }

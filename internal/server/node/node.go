@@ -263,7 +263,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 			IdentitySigner:         protocol.NewKeySet(n.Keys.Identity, n.Keys.Rotated.Identity...),
 			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls, CoreCount: cmp.Or(n.CoreCount, runtime.GOMAXPROCS(0)),
 		},
-		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendEnvelope, Logger: n.Logger,
+		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendEnvelope, ListOtherNodes: n.listAnnouncementPeers, Logger: n.Logger,
 	}); err != nil {
 		return nil, err
 	}

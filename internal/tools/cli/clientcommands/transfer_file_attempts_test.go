@@ -83,7 +83,7 @@ func TestFileOfRelease010IsRefusedAfterTheDuplicateWindow(t *testing.T) {
 }
 
 func TestRowWithADeadlineIsNoNewAttemptAfterALostExpiry(t *testing.T) {
-	ledger := startLedger(t, 1)
+	ledger := connectLedger(t, apitest.NewVersion1Ledger(t, 1)) // A marker of version 2 holds the attempt, so no node can lose it.
 	const row = transferID + ",usd,member-001,usd,10,USD,\n"
 	expectOutput(t, newFileCommand(t, "id,"+payrollHeader+row)+" --no-wait", "pending")
 	expireTransfer(ledger, transferID)
