@@ -166,6 +166,8 @@ type request struct {
 	coalescer     *coalescer    // Nil unless the request may be merged with others.
 	waitTimeout   time.Duration // How long the node may hold the response.
 	isInDoubt     *bool         // Nil unless the request is a submission. See Problem.IsInDoubt.
+
+	ignoresLaterExpiry bool // See Options.
 }
 
 // verifier reduces the response of an untrusted node to what that node proves, or fails.
@@ -266,6 +268,9 @@ func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request req
 	httpRequest.Header.Set("Authorization", "Bearer "+endpoint.Token)
 	if request.body != nil {
 		httpRequest.Header.Set("Content-Type", cmp.Or(request.contentType, "application/json"))
+	}
+	if request.ignoresLaterExpiry {
+		httpRequest.Header.Set(IgnoreLaterExpiryHeader, "true")
 	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil || response.StatusCode/100 == 2 {

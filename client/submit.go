@@ -40,7 +40,12 @@ type Options struct {
 	// NotSentBefore is the caller's assurance to SubmitBatch that no ID of the batch was sent before this time.
 	// Another member's node that lacks older IDs refuses a batch without it, since the ledger could pay one again.
 	NotSentBefore time.Time
+	// IgnoresLaterExpiry makes ExpiresAt apply only to an unused ID. It then extends no attempt and follows no expired one.
+	IgnoresLaterExpiry bool
 }
+
+// IgnoreLaterExpiryHeader with the value true is Options.IgnoresLaterExpiry. It is no parameter, which release 0.2.0 would refuse.
+const IgnoreLaterExpiryHeader = "Lindqvist-Ignore-Later-Expiry"
 
 // isWaiting reports whether a call goes on after a response with status.
 func (o Options) isWaiting(status Status) bool {
@@ -48,7 +53,7 @@ func (o Options) isWaiting(status Status) bool {
 }
 
 func (c *Client) newOperationRequest(path string, allowFailover bool, options Options) request {
-	request := request{path: path, query: url.Values{}, allowFailover: allowFailover}
+	request := request{path: path, query: url.Values{}, allowFailover: allowFailover, ignoresLaterExpiry: options.IgnoresLaterExpiry}
 	if options.Wait {
 		request.query.Set("wait", "final")
 		if options.SkipDecisions {

@@ -29,6 +29,8 @@ type SubmitOptions struct {
 	// WaitTimeout is how long to wait for terminal states. With zero, the response follows the fsync.
 	WaitTimeout time.Duration
 	Authorize   Authorizer
+	// IgnoresLaterExpiry keeps an explicit expiry from extending an attempt or from following an expired one.
+	IgnoresLaterExpiry bool
 	// EndAdmission, unless nil, is called outside the machine once every operation is stored or refused.
 	EndAdmission func()
 }
@@ -38,8 +40,9 @@ type SubmitOptions struct {
 type Submission struct {
 	// Results has one result for each operation. The outcomes are those of the operations' order.
 	Results []Result
-	// Authorize may be set before the first Machine.AdmitRows.
-	Authorize Authorizer
+	// Authorize and IgnoresLaterExpiry may be set before the first Machine.AdmitRows.
+	Authorize          Authorizer
+	IgnoresLaterExpiry bool
 
 	machine                      *Machine
 	operations                   []protocol.Operation
@@ -153,6 +156,9 @@ func (m *Machine) verifyCounterLeg(operation *protocol.Operation) error {
 
 func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	operation, explicitExpiryMs, times, refusal := attempt.operation, s.operations[s.admittedCount].ExpiresAtMs, s.times, s.refusal
+	if s.IgnoresLaterExpiry {
+		explicitExpiryMs = 0
+	}
 	known, isAttempt := m.classifyRequest(operation, explicitExpiryMs, false)
 	if !isAttempt {
 		return known

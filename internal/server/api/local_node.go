@@ -51,7 +51,7 @@ func (n *localNode) GetAccount(_ context.Context, member, name string) (client.A
 func (n *localNode) GetTransfer(ctx context.Context, debtor, id string, options client.Options) (operation client.Operation, _ error) {
 	var state outbox.State
 	key, err := n.findOperationKey(debtor, id)
-	waitOptions := n.getWaitOptions(options)
+	waitOptions := n.convertOptions(options)
 	if err = cmp.Or(ctx.Err(), err); err == nil {
 		state, err = n.waitForState(ctx, key, waitOptions.waitTimeout)
 	}
@@ -62,8 +62,9 @@ func (n *localNode) GetTransfer(ctx context.Context, debtor, id string, options 
 	return operation, n.convertError(err)
 }
 
-// getWaitOptions limits the wait of options to that of the request.
-func (n *localNode) getWaitOptions(options client.Options) (waitOptions responseOptions) {
+// convertOptions limits the wait of options to that of the request.
+func (n *localNode) convertOptions(options client.Options) (waitOptions responseOptions) {
+	waitOptions.ignoresLaterExpiry = options.IgnoresLaterExpiry
 	if options.Wait {
 		waitOptions.waitTimeout = max(0, time.Until(n.deadline))
 	}
@@ -111,7 +112,7 @@ func (n *localNode) submitLinked(ctx context.Context, kind protocol.OperationKin
 
 // submitItems returns one result per item, with errWaitEnded if options wait for one that is still open.
 func (n *localNode) submitItems(ctx context.Context, itemCount int, options client.Options, build func(index int) (protocol.Operation, error)) (_ []client.Result, waitErr error) {
-	bulk := bulkRequest{readiness: n.getReadiness(), options: n.getWaitOptions(options)}
+	bulk := bulkRequest{readiness: n.getReadiness(), options: n.convertOptions(options)}
 	for index := range itemCount {
 		bulk.addItem(build(index))
 	}

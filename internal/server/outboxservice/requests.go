@@ -34,7 +34,7 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 		submission.IgnoreRowOrder()
 	}
 	var synced outbox.Signal
-	submission.Authorize = options.Authorize
+	submission.Authorize, submission.IgnoresLaterExpiry = options.Authorize, options.IgnoresLaterExpiry
 	for !submission.IsComplete() {
 		submission.PrepareRows()
 		s.runStep(func() {

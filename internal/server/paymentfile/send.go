@@ -145,7 +145,8 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	options.OmitMemos = true
+	// A node that learns of an expiry only after the plan must not take the request for a retry.
+	options.OmitMemos, options.IgnoresLaterExpiry = true, !p.file.options.RetriesRejected
 	responses, err := p.submitRequests(ctx, indexes, options)
 	err = cmp.Or(err, p.resubmitUnderNextID(ctx, indexes, responses, options), p.resolveConflicts(ctx, indexes, responses, options))
 	for responseIndex, response := range responses {

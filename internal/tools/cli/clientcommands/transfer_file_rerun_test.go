@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
@@ -326,4 +327,14 @@ func TestRefusalAfterALostResponseIsUnknown(t *testing.T) {
 		expected := map[bool]client.Status{true: paymentfile.StatusUnknown, false: paymentfile.StatusRefused}[len(responses) > 1]
 		require.Equal(t, expected, runFile(t, newFileCommand(t, formatRows("1")))[0].Status, responses)
 	}
+}
+
+func TestRowWhoseExpiryTheNodeLearnsAfterThePlanStaysUnpaid(t *testing.T) {
+	ledger := startLedger(t, 1)
+	send := newFileCommand(t, formatRows("1"))
+	id := runFile(t, send+" --no-wait")[0].ID
+	expireTransfer(ledger, id)
+	hideOperations(t, ledger.Nodes[0], id, protocol.OperationKey{ID: uuid.MustParse(id)}.ToggleExpiryMarker().ID.String())
+	require.Equal(t, "expired/AB03", formatStatuses(runFile(t, send+" --expires-at "+time.Now().Add(20*time.Minute).Format(time.RFC3339))))
+	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
 }
