@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -60,5 +61,7 @@ func TestRemovedSecondaryIsNotReady(t *testing.T) {
 	}, testTimeout, 20*time.Millisecond)
 	require.Contains(t, status.Reason, "has left the ledger")
 	_, err := secondary.SubmitTransfer(t.Context(), newTransferRequest(uuid.NewString()), client.Options{})
-	require.True(t, client.HasCode(err, client.CodeStalled), "error %v", err)
+	var problem *client.Problem
+	require.ErrorAs(t, err, &problem)
+	require.Equal(t, []any{http.StatusServiceUnavailable, true}, []any{problem.Status, problem.IsRetryable})
 }
