@@ -67,7 +67,11 @@ func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entr
 		}
 	}
 	// These kinds pay nothing, and must work without the payment key and the history.
-	if operation.Kind == protocol.KindGovernance || operation.Kind == protocol.KindTokenRevocation {
+	if !needsMarker(operation.Kind) {
+		// Otherwise a payment under the toggled ID could block a revocation. The ledger takes it for a marker.
+		if collision := entries.Collision; collision.Operation != nil && collision.Operation.GetKey() != entries.Key && m.final.Configuration.IsVersion2() {
+			facts.hasCollision, facts.latest = false, max(facts.latest, collision.ConvertToPredecessor())
+		}
 		return facts
 	}
 	isOwn := operation.Member == m.config.Self
@@ -80,6 +84,11 @@ func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entr
 	facts.hasMarker = entries.getLastMarker() > cmp.Or(stored.Operation, operation).GetPredecessor() ||
 		facts.hasCollision || (entries.Collision.Operation != nil && facts.phase == phaseExpired)
 	return facts
+}
+
+// needsMarker reports whether an attempt of kind expires with a marker.
+func needsMarker(kind protocol.OperationKind) bool {
+	return kind != protocol.KindGovernance && kind != protocol.KindTokenRevocation
 }
 
 // canPayTwice reports whether operation would move money again if its ID has an entry before the duplicate window.
@@ -128,7 +137,7 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryM
 		return Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, err)}, false
 	}
 	facts := m.collectFacts(operation, stored.State, &entries, hasHistoryGap)
-	facts.hasCollision = facts.hasCollision || m.records[key.ToggleExpiryMarker()] != nil
+	facts.hasCollision = facts.hasCollision || (needsMarker(operation.Kind) && m.records[key.ToggleExpiryMarker()] != nil)
 	if pending := stored.record; pending != nil {
 		facts.awaitsMarker, facts.isDiscarded = m.final.Configuration.IsVersion2() && m.awaitsMarker(pending), m.isDiscarded(pending.operation, &entries)
 		if pending.isWithheld {

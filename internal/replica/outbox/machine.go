@@ -189,5 +189,5 @@ func (m *Machine) SelectCounterLegKey(exchange *protocol.Operation) (protocol.Pu
 	}
 	currentMs := m.getLedgerTimes().currentMs
 	expiryErr := checkExpiry(exchange.ExpiresAtMs, currentMs, currentMs+m.config.Network.Timing.MaxLifetimeMs)
-	return m.getSigningKey(), cmp.Or(m.checkAuthority(exchange.Kind), expiryErr)
+	return m.getSigningKey(), cmp.Or(m.checkNodeIsListed(), m.checkAuthority(exchange.Kind), expiryErr)
 }

@@ -78,7 +78,7 @@ func (m *Machine) addRecord(added *record) *record {
 		}
 		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
 		existing.sizeBytes, existing.submitter = existing.sizeBytes+added.sizeBytes, added.submitter
-		added, existing.awaitsHistory = existing, false
+		added, existing.awaitsHistory, existing.isWithheld = existing, false, false
 	} else if m.config.Observer != nil {
 		m.config.Observer.ObserveAttempt(m.config.GetTime(), added.operation, added.group == nil)
 	}

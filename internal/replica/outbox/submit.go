@@ -168,7 +168,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 		refusal = loadErr
 	}
 	attempt.sizeBytes, attempt.group, attempt.explicitExpiryMs = operation.GetMaxSizeBytes(), m.openGroup, explicitExpiryMs
-	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkAttemptExpiry(operation.ExpiresAtMs, times))
+	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(), m.checkAttemptExpiry(operation.ExpiresAtMs, times))
 	if err == nil && operation.Kind != protocol.KindTokenRevocation { // That token may have filled the outbox.
 		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
 	}
@@ -194,9 +194,6 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 
 // checkAuthority returns an ErrUnauthorized unless the node can sign an operation of kind.
 func (m *Machine) checkAuthority(kind protocol.OperationKind) error {
-	if err := m.checkNodeIsListed(); err != nil {
-		return err
-	}
 	if m.config.PaymentSigner == nil && !kind.IsSignableByNode() {
 		return ErrNoPaymentKey
 	}

@@ -242,3 +242,18 @@ func TestExpiredBatchIsForwardedToALiveNodeOfItsDebtor(t *testing.T) {
 	message := receiveValue(t, forwards).Message.(*submission.BatchMessage)
 	require.True(t, message.IsRelevantTo(f.config.Network.GetCurrentEpoch(), secondaryIndex))
 }
+
+func TestPaymentUnderTheToggledIDBlocksNoTokenRevocation(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		c.activateVersion2()
+		paid, pending := newTransfer(1, 5, 0), newTransfer(2, 5, 0)
+		c.commitBulk([]protocol.Operation{paid, *new(newTransfer(3, 5, 0)).BuildExpiryMarker(0, true)})
+		requireResults(t, own.submitOperations(pending), outbox.StatusPending)
+		for _, transfer := range []protocol.Operation{pending, paid} {
+			revocation := protocol.Operation{Kind: protocol.KindTokenRevocation, ID: transfer.GetKey().ToggleExpiryMarker().ID}
+			requireResults(t, own.submitOperations(revocation), outbox.StatusPending)
+		}
+		c.commitAllBatches(2)
+		requireResults(t, own.lookUpOperation(protocol.Operation{ID: paid.GetKey().ToggleExpiryMarker().ID}), outbox.StatusFinal)
+	})
+}
