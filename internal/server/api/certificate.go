@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"math"
@@ -29,7 +30,8 @@ type Certificate struct {
 	warning  string
 }
 
-// NewCertificate fails if the first call of load does. After a later failure, the previous certificate stays.
+// NewCertificate fails if the first call of load does. The previous certificate stays after a later
+// failure, and while it is valid and the loaded one is not.
 func NewCertificate(load func() (tls.Certificate, error), logger *slog.Logger) (*Certificate, error) {
 	initial, err := load()
 	if err != nil {
@@ -57,6 +59,9 @@ func (c *Certificate) refreshCertificate() (_ *tls.Certificate, warning string) 
 		return c.current, c.warning
 	}
 	loaded, err := c.load()
+	if err == nil && checkValidity(c.current.Leaf) == nil {
+		err = checkValidity(loaded.Leaf)
+	}
 	if err == nil && !loaded.Leaf.Equal(c.current.Leaf) {
 		c.logger.Info("loaded a new API certificate", "expires_at", loaded.Leaf.NotAfter)
 	}
@@ -68,6 +73,8 @@ func (c *Certificate) refreshCertificate() (_ *tls.Certificate, warning string) 
 	switch {
 	case err != nil:
 		warning = fmt.Sprintf("the API still uses its previous certificate, which is valid until %s: %v", expiry, err)
+	case time.Now().Before(leaf.NotBefore):
+		warning = fmt.Sprintf("clients refuse the API certificate, which is not valid before %s", leaf.NotBefore.UTC().Format(time.RFC3339))
 	case time.Until(leaf.NotAfter) < min(maxExpiryNotice, leaf.NotAfter.Sub(leaf.NotBefore)/4):
 		warning = fmt.Sprintf("the API certificate is valid only until %s: replace api.tls_certificate_file and api.tls_key_file", expiry)
 	}
@@ -76,6 +83,13 @@ func (c *Certificate) refreshCertificate() (_ *tls.Certificate, warning string) 
 	}
 	c.loadedAt, c.warning = time.Now(), warning
 	return c.current, warning
+}
+
+func checkValidity(leaf *x509.Certificate) error {
+	if now := time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		return fmt.Errorf("the certificate in api.tls_certificate_file is valid only from %s until %s", leaf.NotBefore.UTC().Format(time.RFC3339), leaf.NotAfter.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 func (c *Certificate) newExpiryGauge() prometheus.Collector {

@@ -35,5 +35,11 @@ func TestCertificateWarnsBeforeExpiryAndSurvivesAnIncompleteRenewal(t *testing.T
 		expectAfter(certificateReloadInterval, first, "the key does not match")
 		loadErr = nil
 		expectAfter(certificateReloadInterval, stored, "")
+		second := stored
+		stored = &x509.Certificate{NotBefore: time.Now().Add(-2 * day), NotAfter: time.Now().Add(-day)}
+		expectAfter(certificateReloadInterval, second, "valid only from")
+		stored = &x509.Certificate{NotBefore: time.Now().Add(day), NotAfter: time.Now().Add(90 * day)}
+		expectAfter(certificateReloadInterval, second, "valid only from")
+		expectAfter(day, stored, "")
 	})
 }
