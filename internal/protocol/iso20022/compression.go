@@ -30,6 +30,12 @@ func compressMemo(document []byte) ([]byte, error) {
 	return json.Marshal(compressedMemo{memoFormatVersion, stream.Bytes()})
 }
 
+// MeasureExpansion returns by how many bytes the decompression of memo enlarges it.
+func MeasureExpansion(memo string) int {
+	document, _ := decompressMemo([]byte(memo)) // An invalid memo stays as it is.
+	return max(0, len(document)-len(memo))
+}
+
 // decompressMemo returns a memo that is not compressed unchanged.
 func decompressMemo(memo []byte) ([]byte, error) {
 	if !bytes.Contains(memo, []byte(`"deflate"`)) {

@@ -238,8 +238,12 @@ func (m *fieldMapping) decodeValue(element *Element, value reflect.Value) {
 		value.Set(reflect.New(value.Type().Elem()))
 		m.decodeValue(element, value.Elem())
 	case reflect.Slice:
-		value.Set(reflect.Append(value, reflect.Zero(value.Type().Elem())))
-		m.decodeValue(element, value.Index(value.Len()-1))
+		index := value.Len()
+		value.Grow(1)
+		value.SetLen(index + 1)
+		if m.decodeValue(element, value.Index(index)); value.Index(index).IsZero() {
+			value.SetLen(index) // An item without data takes far more as a struct and as JSON than in a memo.
+		}
 	default:
 		for index := range m.fields {
 			m.fields[index].decodeField(element, value.Field(index))

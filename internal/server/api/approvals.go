@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -20,15 +21,25 @@ func (s *server) listApprovals(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	var list client.ApprovalList
-	for _, approval := range s.Tokens.ListApprovals() {
-		description, err := s.describeApproval(approval, options.omitMemos)
-		if err != nil {
-			return err
+	// The list has no cursor, and each memo can expand, so it is streamed.
+	stream := newResponseStream(writer, jsonContentType)
+	defer stream.finishResponse()
+	stream.appendStrings(`{"approvals":[`)
+	for index, approval := range s.Tokens.ListApprovals() {
+		if index > 0 {
+			stream.appendStrings(",")
 		}
-		list.Approvals = append(list.Approvals, description)
+		stream.err = cmp.Or(stream.err, s.historyWorkers.runStep(request.Context(), func() error {
+			description, err := s.describeApproval(approval, options.omitMemos)
+			stream.appendJSON(&description)
+			return cmp.Or(err, stream.err)
+		}))
+		if stream.writeChunkIfFull(); stream.err != nil {
+			break
+		}
 	}
-	return writeJSON(writer, http.StatusOK, &list)
+	stream.appendStrings("]}\n")
+	return nil
 }
 
 func (s *server) decideApproval(writer http.ResponseWriter, request *http.Request) error {

@@ -123,37 +123,26 @@ func (s *server) listReservations(writer http.ResponseWriter, request *http.Requ
 	if query.err != nil {
 		return query.err
 	}
-	isCurrent, err := s.checkSynced()
-	if err != nil {
-		return err
-	}
-	head := s.Store.GetHead()
-	page := client.ReservationPage{Reservations: []client.Operation{}, Checkpoint: s.describeCheckpoint(head, isCurrent)}
-	memory := memoryReservation{budget: s.budget}
-	defer memory.setSize(0)
-	if err := memory.growToSize(int64(limit)*protocol.MaxMemoBytes, historyMemoryLimitBytes); err != nil {
-		return err
-	}
-	err = s.historyWorkers.runStep(request.Context(), func() error {
+	return s.writePage(writer, request, limit, func(isCurrent bool) (any, error) {
+		head := s.Store.GetHead()
+		page := client.ReservationPage{Reservations: []client.Operation{}, Checkpoint: s.describeCheckpoint(head, isCurrent)}
+		var meter pageMeter
 		for reservation := range head.Records.IterateReservations(s.Self, cursor) {
-			if len(page.Reservations) == limit {
+			if len(page.Reservations) == limit || meter.isFull() {
 				page.NextCursor = strconv.FormatUint(reservation.Position, 10)
 				break
 			}
 			entry, err := s.Store.ReadOwnEntry(reservation.Position)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			description := s.describeState(outbox.NewFinalState(entry), omitMemos)
 			description.DecisionDeadline = s.Network.GetSlotTime(head.Records.GetDeadlineSlot(reservation))
+			meter.addRow(&description)
 			page.Reservations = append(page.Reservations, description)
 		}
-		return nil
+		return &page, nil
 	})
-	if err != nil {
-		return err
-	}
-	return writeJSON(writer, http.StatusOK, &page)
 }
 
 // proveState returns the evidence for the receipt of state, with the decision of a decided transfer.

@@ -91,22 +91,13 @@ func (s *server) searchTransfers(writer http.ResponseWriter, request *http.Reque
 	if scopeErr != nil && !isID {
 		return scopeErr
 	}
-	memory := memoryReservation{budget: s.budget}
-	defer memory.setSize(0)
-	var page client.SearchPage
-	err := s.historyWorkers.runStep(request.Context(), func() (err error) {
-		if err = memory.growToSize(int64(query.Limit)*protocol.MaxMemoBytes, historyMemoryLimitBytes); err == nil {
-			page, err = s.readSearchPage(request.Context(), query, cursor, omitMemos)
+	return s.writePage(writer, request, query.Limit, func(bool) (any, error) {
+		page, err := s.readSearchPage(request.Context(), query, cursor, omitMemos)
+		if scopeErr != nil { // An EndToEndId can have the form of an ID.
+			page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return transfer.ID != id.String() })
 		}
-		return err
+		return &page, err
 	})
-	if err != nil {
-		return err
-	}
-	if scopeErr != nil { // An EndToEndId can have the form of an ID.
-		page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return transfer.ID != id.String() })
-	}
-	return writeJSON(writer, http.StatusOK, &page)
 }
 
 // checkMemoScope refuses feature, which discloses the content of memos, unless the request's token may read them.
@@ -149,12 +140,14 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 			states = append(states, outbox.NewFinalState(entry))
 		}
 	}
-	page = client.SearchPage{Transfers: make([]client.Operation, len(states)), Checkpoint: s.describeCheckpoint(found.Head, isCurrent)}
+	page = client.SearchPage{Checkpoint: s.describeCheckpoint(found.Head, isCurrent)}
 	if found.NextCursor != nil {
 		page.NextCursor = strconv.FormatUint(*found.NextCursor, 10)
 	}
-	for index := 0; index < len(states) && err == nil; index++ {
-		page.Transfers[index], err = s.describeStateAtHead(states[index], omitMemos)
+	page.Transfers, err = s.describePage(states, omitMemos, true)
+	if err == nil && len(page.Transfers) < len(states) {
+		query.Limit = len(page.Transfers) - 1 // One row can come from the outbox.
+		return s.readSearchPage(ctx, query, cursor, omitMemos)
 	}
 	return page, err
 }

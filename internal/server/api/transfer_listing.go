@@ -56,15 +56,17 @@ func (s *server) listTransfers(writer http.ResponseWriter, request *http.Request
 		return query.err
 	}
 	return s.writePage(writer, request, listing.limit, func(isCurrent bool) (any, error) {
-		listing.head = s.Store.GetHead()
-		err := readStates()
-		page := client.TransferPage{
-			Transfers: make([]client.Operation, len(listing.states)), NextCursor: listing.nextCursor, Checkpoint: s.describeCheckpoint(listing.head, isCurrent),
+		for {
+			listing.head, listing.states, listing.examinedCount, listing.nextCursor = s.Store.GetHead(), nil, 0, ""
+			if err := readStates(); err != nil {
+				return nil, err
+			}
+			rows, err := s.describePage(listing.states, omitMemos, query.Get("id") == "") // A listing by ID has no cursor.
+			if err != nil || len(rows) == len(listing.states) {
+				return &client.TransferPage{Transfers: rows, NextCursor: listing.nextCursor, Checkpoint: s.describeCheckpoint(listing.head, isCurrent)}, err
+			}
+			listing.limit = min(len(rows), listing.limit-1)
 		}
-		for index := 0; index < len(listing.states) && err == nil; index++ {
-			page.Transfers[index], err = s.describeStateAtHead(listing.states[index], omitMemos)
-		}
-		return &page, err
 	})
 }
 
