@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
 // requestClass selects a limit on requests in progress, so that no class can displace another.
@@ -21,20 +23,18 @@ const (
 	classInteractive requestClass = iota // Submissions and look-ups, nearly all of which wait for finality.
 	classHistory
 	classEvents
-	classDocument // Large responses that need no token.
-	classHealth   // Small responses that need no token.
-	classCount
+	classRevocation // Revocations of tokens, whose holders may cause the load.
+	classHealth     // Needs no token. It has no limit, which anyone could exhaust; boundedWriter bounds its memory.
 )
 
-var requestClasses = [classCount]struct {
+var requestClasses = [classHealth]struct {
 	name     string
 	maxCount int64
 }{
 	classInteractive: {"interactive", 20_000},
 	classHistory:     {"history", 128},
 	classEvents:      {"events", 256},
-	classDocument:    {"document", 16},
-	classHealth:      {"health", maxConnectionCount},
+	classRevocation:  {"revocation", 1024},
 }
 
 // maxWaitingRequestCount is the number of interactive requests above which a request gets its
@@ -47,12 +47,16 @@ const (
 	historyMemoryLimitBytes   = 64 << 20
 	largeBodyMemoryLimitBytes = 128 << 20
 	smallBodyMemoryLimitBytes = 160 << 20
+	// rootBodyMemoryLimitBytes is for the small bodies of the root token, such as the revocation of a payment key.
+	rootBodyMemoryLimitBytes = 176 << 20
 )
 
 // budget bounds what all clients together can take from consensus and storage (journal/api-budget.md).
 type budget struct {
 	connections   *connectionTable
-	requestCounts [classCount]atomic.Int64
+	requestCounts [classHealth]atomic.Int64
+	shareMutex    sync.Mutex
+	requestShares [classHealth]tokenShares
 	memoryBytes   atomic.Int64
 	// liveWorkers serve the event streams that follow the head, so that they never queue behind history.
 	historyWorkers, liveWorkers *workerPool
@@ -68,6 +72,9 @@ func newBudget(registerer prometheus.Registerer, connectionLimit int) *budget {
 		historyWorkers: newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("history")),
 		liveWorkers:    newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("live")),
 	}
+	for class := range b.requestShares {
+		b.requestShares[class] = tokenShares{}
+	}
 	addGauge := func(name, help string, value *atomic.Int64) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) })
 	}
@@ -78,17 +85,30 @@ func newBudget(registerer prometheus.Registerer, connectionLimit int) *budget {
 	return b
 }
 
-// admitRequest counts a request until releaseRequest, or refuses it.
-func (b *budget) admitRequest(class requestClass) error {
+// admitRequest counts a request of token, which may be nil, until releaseRequest, or refuses it.
+func (b *budget) admitRequest(class requestClass, token *tokenstore.Token) (err error) {
 	count, limit := b.requestCounts[class].Add(1), requestClasses[class]
-	if count <= limit.maxCount {
-		return nil
+	if count > limit.maxCount {
+		err = newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%d %s requests are in progress", limit.maxCount, limit.name)
+	} else if isNamedToken(token) {
+		b.shareMutex.Lock()
+		defer b.shareMutex.Unlock()
+		err = b.requestShares[class].acquireShare(token, int(count-1), int(limit.maxCount), class == classInteractive, "requests in progress")
 	}
-	b.releaseRequest(class)
-	return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%d %s requests are in progress", limit.maxCount, limit.name)
+	if err != nil {
+		b.requestCounts[class].Add(-1)
+	}
+	return err
 }
 
-func (b *budget) releaseRequest(class requestClass) { b.requestCounts[class].Add(-1) }
+func (b *budget) releaseRequest(class requestClass, token *tokenstore.Token) {
+	b.requestCounts[class].Add(-1)
+	if isNamedToken(token) {
+		b.shareMutex.Lock()
+		defer b.shareMutex.Unlock()
+		b.requestShares[class].releaseShare(token)
+	}
+}
 
 // canWait reports whether a request may wait for finality. Waiting ends well before refusals begin, so
 // requests that wait through a stall never keep out another, such as the governance action that ends it.

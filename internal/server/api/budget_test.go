@@ -148,7 +148,7 @@ func TestWaitingRequestsLeaveRoomForAnother(t *testing.T) {
 			isWaiting = b.canWait()
 			added := &connection{table: b.connections}
 			b.connections.addConnection(added)
-			if err := cmp.Or(added.beginRequest(), b.admitRequest(classInteractive)); err != nil {
+			if err := cmp.Or(added.beginRequest(nil), b.admitRequest(classInteractive, nil)); err != nil {
 				t.Fatalf("connection limit %d: %v", connectionLimit, err)
 			}
 		}

@@ -37,7 +37,7 @@ func (s *server) serveConcurrently(writer http.ResponseWriter, request *http.Req
 		}
 	}
 	flushResults := func() {
-		if stream.Len() > 0 {
+		if stream.Len() > 0 || stream.hasUnflushedOutput {
 			stream.flushOutput()
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/pacedsocket"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
 // maxConnectionCount bounds the memory of connections, each of which takes up to about 50 KB.
@@ -28,6 +29,11 @@ const (
 	shortWriteSizeBytes = 2 << 10
 	// minMultiplexedRequestCount is the number of requests on a connection from which one commit resolves several.
 	minMultiplexedRequestCount = 32
+	// maxActiveAnonymousCount bounds the HTTP/2 connections that have open streams and never presented a token. net/http
+	// responds to a malformed request without the handler, so only this limit counts such streams.
+	maxActiveAnonymousCount = 128
+	// http2PrefacePrefix starts a cleartext HTTP/2 connection.
+	http2PrefacePrefix = "PRI"
 )
 
 // getConnectionLimit leaves at least half of the process's file descriptors to storage and peers.
@@ -46,11 +52,15 @@ type connectionTable struct {
 	mutex sync.Mutex
 	// Each open connection is in one list, oldest first. Those in anonymous never presented the token.
 	anonymous, idle, busy list.List
+	// activeAnonymous is the part of anonymous that has open HTTP/2 streams, oldest first.
+	activeAnonymous                      list.List
+	busyShares                           tokenShares
+	anonymousWrites, authenticatedWrites writeQueue
 }
 
 func newConnectionTable(metrics promauto.Factory, limit int) *connectionTable {
-	t := &connectionTable{limit: limit, evictions: metrics.NewCounter(prometheus.CounterOpts{
-		Name: "lindqvist_api_evicted_connections_total", Help: "Idle or unauthenticated connections that were closed at the limit."})}
+	t := &connectionTable{limit: limit, busyShares: tokenShares{}, evictions: metrics.NewCounter(prometheus.CounterOpts{
+		Name: "lindqvist_api_evicted_connections_total", Help: "Connections that were closed at a limit: idle or unauthenticated ones, and those with unread responses."})}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_connections", Help: "Open API connections."}, func() float64 {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -79,8 +89,7 @@ func (t *connectionTable) addConnection(added *connection) (evicted *connection)
 			oldest = cmp.Or(t.idle.Front(), oldest)
 		}
 		evicted = oldest.Value.(*connection)
-		evicted.moveToListLocked(nil)
-		t.evictions.Inc()
+		evicted.evictLocked()
 	}
 	added.list, added.element = &t.anonymous, t.anonymous.PushBack(added)
 	return evicted
@@ -128,14 +137,28 @@ type connection struct {
 	// reader spares the cleartext HTTP/2 server two system calls per frame.
 	reader *bufio.Reader
 	table  *connectionTable
+	// The first Read sets these, which precedes every request.
+	hasRead, isCleartextHTTP2 bool
 
 	// Guarded by table.mutex:
-	list         *list.List // Nil once the connection is closed.
-	element      *list.Element
-	requestCount int // Authenticated requests in progress.
+	list              *list.List // Nil once the connection is closed.
+	element           *list.Element
+	requestCount      int               // Authenticated requests in progress.
+	activeElement     *list.Element     // In table.activeAnonymous, or nil.
+	busyToken         *tokenstore.Token // The token whose share the connection takes while it is busy.
+	hasPresentedToken bool
 }
 
-func (c *connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+func (c *connection) Read(buffer []byte) (int, error) {
+	if !c.hasRead {
+		prefix, err := c.reader.Peek(len(http2PrefacePrefix))
+		if err != nil {
+			return 0, err
+		}
+		c.hasRead, c.isCleartextHTTP2 = true, string(prefix) == http2PrefacePrefix
+	}
+	return c.reader.Read(buffer)
+}
 
 // Write yields after a short write of a multiplexed connection. net/http flushes whenever no frame is queued, so the
 // yield lets the responses of one commit share a system call. A backlog makes the writes long, and ends the yields.
@@ -160,11 +183,59 @@ func (c *connection) Close() error {
 	return c.socket.Close()
 }
 
+// evictLocked reports whether c was open. If so, the caller must close it.
+func (c *connection) evictLocked() bool {
+	if c.list == nil {
+		return false
+	}
+	c.moveToListLocked(nil)
+	c.table.evictions.Inc()
+	return true
+}
+
+func (c *connection) clearActiveLocked() {
+	if c.activeElement != nil {
+		c.table.activeAnonymous.Remove(c.activeElement)
+		c.activeElement = nil
+	}
+}
+
+// setActive records whether c has open HTTP/2 streams. It returns the connection that the caller must close, or nil.
+func (c *connection) setActive(isActive bool) (evicted *connection) {
+	t := c.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	c.clearActiveLocked()
+	if !isActive || c.list != &t.anonymous {
+		return nil
+	}
+	if t.activeAnonymous.Len() == maxActiveAnonymousCount {
+		evicted = t.activeAnonymous.Front().Value.(*connection)
+		evicted.evictLocked()
+	}
+	c.activeElement = t.activeAnonymous.PushBack(c)
+	return evicted
+}
+
+// handleConnectionState is http.Server.ConnState.
+func handleConnectionState(accepted net.Conn, state http.ConnState) {
+	if state != http.StateActive && state != http.StateIdle {
+		return
+	}
+	changed := unwrapConnection(accepted)
+	if session, isTLS := accepted.(*tls.Conn); changed.isCleartextHTTP2 || (isTLS && session.ConnectionState().NegotiatedProtocol == "h2") {
+		if evicted := changed.setActive(state == http.StateActive); evicted != nil {
+			evicted.Close()
+		}
+	}
+}
+
 // moveToListLocked ignores a closed connection. A nil destination marks c as closed.
 func (c *connection) moveToListLocked(destination *list.List) {
 	if c.list == nil || c.list == destination {
 		return
 	}
+	c.clearActiveLocked()
 	c.list.Remove(c.element)
 	c.list = destination
 	if destination != nil {
@@ -172,13 +243,21 @@ func (c *connection) moveToListLocked(destination *list.List) {
 	}
 }
 
-// beginRequest exempts c from eviction until endRequest, or refuses the request.
-func (c *connection) beginRequest() error {
+// beginRequest exempts c from eviction until endRequest, or refuses the request. A nil token has no share.
+func (c *connection) beginRequest(token *tokenstore.Token) error {
 	t := c.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if c.requestCount == 0 && t.busy.Len() >= t.limit*7/8 {
-		return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%d connections have requests in progress; use HTTP/2 or bulk requests", t.busy.Len())
+	c.hasPresentedToken = true
+	if c.requestCount == 0 {
+		maxBusyCount := t.limit * 7 / 8
+		if t.busy.Len() >= maxBusyCount {
+			return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%d connections have requests in progress; use HTTP/2 or bulk requests", t.busy.Len())
+		}
+		if err := t.busyShares.acquireShare(token, t.busy.Len(), maxBusyCount, true, "connections with requests in progress"); err != nil {
+			return err
+		}
+		c.busyToken = token
 	}
 	c.requestCount++
 	c.moveToListLocked(&t.busy)
@@ -190,6 +269,7 @@ func (c *connection) endRequest() {
 	defer c.table.mutex.Unlock()
 	c.requestCount--
 	if c.requestCount == 0 {
+		c.table.busyShares.releaseShare(c.busyToken)
 		c.moveToListLocked(&c.table.idle)
 	}
 }
@@ -198,8 +278,12 @@ type connectionKey struct{}
 
 // addConnectionToContext is http.Server.ConnContext.
 func addConnectionToContext(ctx context.Context, accepted net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, unwrapConnection(accepted))
+}
+
+func unwrapConnection(accepted net.Conn) *connection {
 	if session, isTLS := accepted.(*tls.Conn); isTLS {
 		accepted = session.NetConn()
 	}
-	return context.WithValue(ctx, connectionKey{}, accepted)
+	return accepted.(*connection)
 }

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -18,6 +19,8 @@ func TestDenialByAHandlerIsLoggedDespiteAFloodWithoutAToken(t *testing.T) {
 	s := &server{budget: newBudget(nil, 1), Config: Config{
 		Network: newVersion1Network(), Tokens: openTokenStore(t), Logger: slog.New(slog.NewTextHandler(&log, nil)),
 	}}
+	s.problemCounter = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "problems"}, []string{"code"})
+	s.registerMonitoring()
 	token, err := s.Tokens.CreateToken(s.Tokens.FindToken("token"), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeRead}}, nil, 0)
 	require.NoError(t, err)
 	for _, handle := range []handlerFunc{
@@ -27,12 +30,17 @@ func TestDenialByAHandlerIsLoggedDespiteAFloodWithoutAToken(t *testing.T) {
 	} {
 		denying := &route{method: http.MethodGet, path: "/v1/test", scope: client.ScopeRead, handle: handle}
 		request := httptest.NewRequest(http.MethodGet, denying.path, nil)
+		requireDenial := func() {
+			recorder := httptest.NewRecorder()
+			s.serveRequest(recorder, request, denying)
+			require.Contains(t, []int{http.StatusUnauthorized, http.StatusForbidden}, recorder.Code)
+		}
 		for range 2 * maxDenialLogsPerSecond {
-			require.Error(t, s.dispatchRequest(httptest.NewRecorder(), request, denying))
+			requireDenial()
 		}
 		log.Reset()
 		request.Header.Set("Authorization", "Bearer "+token.Secret)
-		require.Error(t, s.dispatchRequest(httptest.NewRecorder(), request, denying))
+		requireDenial()
 		require.Contains(t, log.String(), `msg="request denied" token=clerk`)
 	}
 }

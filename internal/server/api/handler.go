@@ -14,9 +14,11 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
 type server struct {
@@ -28,6 +30,7 @@ type server struct {
 	drain          drainState
 	batchVerifier  batchVerifier
 	submissionLog  *submissionLog
+	metricsGroup   singleflight.Group
 	problemCounter *prometheus.CounterVec
 
 	responseCounter *prometheus.CounterVec
@@ -50,7 +53,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.ProtoMajor == 2 {
 		growStack()
 	}
-	h.Handler.ServeHTTP(writer, request)
+	bounded := wrapWriter(writer, request)
+	h.Handler.ServeHTTP(bounded, request)
+	bounded.finishResponse(request)
 }
 
 // NewHandler returns the handler for Serve.
@@ -84,7 +89,7 @@ func NewHandler(config Config) *Handler {
 		})
 	}
 	describeRoutes := sync.OnceValues(func() ([]byte, error) { return buildOpenAPI(api.OpenAPI(), routes) })
-	mux.Handle("GET /openapi.json", server.newRouteHandler(route{class: classDocument, handle: func(writer http.ResponseWriter, _ *http.Request) error {
+	mux.Handle("GET /openapi.json", server.newRouteHandler(route{class: classHealth, handle: func(writer http.ResponseWriter, _ *http.Request) error {
 		document, err := describeRoutes()
 		if err == nil {
 			writeBody(writer, http.StatusOK, jsonContentType, document)
@@ -104,23 +109,31 @@ func (s *server) newRouteHandler(route route) http.HandlerFunc {
 
 // serveRequest turns errors into problems.
 func (s *server) serveRequest(writer http.ResponseWriter, request *http.Request, route *route) {
+	err := s.dispatchRequest(wrapWriter(writer, request), request, route)
+	if err != nil {
+		s.reportResult(writer, request, err)
+	}
+}
+
+// reportResult counts the response to request, and writes it if err is not nil.
+func (s *server) reportResult(writer http.ResponseWriter, request *http.Request, err error) {
 	var problem *client.Problem
-	if err := s.dispatchRequest(writer, request, route); err != nil {
+	if err != nil {
 		problem = s.recordProblem(err)
 		writeProblem(writer, problem)
 	}
 	s.countResponse(request, problem)
 }
 
-// dispatchRequest applies what every route shares: the token, the parameter names and the budget.
-func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Request, route *route) (err error) {
-	isRevocableRead := false
+// dispatchRequest applies what every route shares: the token, the parameter names and the budget. It returns
+// a refusal. An admitted request holds its part of the budget until the client has room for its response.
+func (s *server) dispatchRequest(writer *boundedWriter, request *http.Request, route *route) (err error) {
+	var token *tokenstore.Token
 	if strings.HasPrefix(request.URL.Path, "/v1") {
 		if request, err = s.authorizeRequest(writer, request, route); err != nil {
 			return err
 		}
-		defer func() { s.logHandlerDenial(request, err) }()
-		isRevocableRead = route.method == http.MethodGet && !getToken(request).IsRoot()
+		token = getToken(request)
 		isWaiting := parseQuery(request.URL.RawQuery).Has("wait")
 		if request.Method == http.MethodPost || isWaiting {
 			s.drain.openRequestCount.Add(1)
@@ -132,8 +145,12 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 		if err := s.checkLedgerIsAuthentic(route); err != nil {
 			return err
 		}
-		if connection, hasConnection := request.Context().Value(connectionKey{}).(*connection); hasConnection {
-			if err := connection.beginRequest(); err != nil {
+		if connection := writer.connection; connection != nil {
+			shareHolder := token
+			if route.class == classRevocation {
+				shareHolder = nil
+			}
+			if err := connection.beginRequest(shareHolder); err != nil {
 				return err
 			}
 			defer connection.endRequest()
@@ -146,10 +163,24 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 	if err := route.checkParameters(request.URL.RawQuery); err != nil {
 		return err
 	}
-	if err := s.admitRequest(route.class); err != nil {
-		return err
+	if route.class != classHealth {
+		if err := s.admitRequest(route.class, token); err != nil {
+			return err
+		}
+		defer s.releaseRequest(route.class, token)
+		writer.isAdmitted, writer.isMetered = true, route.class == classHistory || route.class == classEvents
 	}
-	defer s.releaseRequest(route.class)
+	err = s.callHandler(writer, request, route, token)
+	if token != nil {
+		s.logHandlerDenial(request, err)
+	}
+	s.reportResult(writer, request, err)
+	writer.finishResponse(request)
+	return nil
+}
+
+// callHandler takes a nil token outside /v1.
+func (s *server) callHandler(writer http.ResponseWriter, request *http.Request, route *route, token *tokenstore.Token) error {
 	if request.Method == http.MethodPost {
 		body := s.meterBody(writer, request)
 		defer body.setSize(0)
@@ -157,7 +188,7 @@ func (s *server) dispatchRequest(writer http.ResponseWriter, request *http.Reque
 		request = request.WithContext(request.Context())
 		request.Body = body
 	}
-	if isRevocableRead {
+	if route.method == http.MethodGet && isNamedToken(token) {
 		return s.serveRevocableRead(writer, request, route.handle)
 	}
 	return route.handle(writer, request)

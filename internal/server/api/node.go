@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -53,12 +51,6 @@ func (s *server) checkReadiness(writer http.ResponseWriter, _ *http.Request) err
 	}
 	writer.Header().Set(client.CheckpointSlotHeader, strconv.FormatUint(uint64(s.Store.GetHead().Checkpoint.Slot), 10))
 	writeBody(writer, http.StatusOK, textContentType, []byte("ready\n"))
-	return nil
-}
-
-func (s *server) getMetrics(writer http.ResponseWriter, request *http.Request) error {
-	extendWriteDeadline(writer)
-	promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(writer, request)
 	return nil
 }
 

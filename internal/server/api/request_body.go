@@ -45,6 +45,8 @@ func (b *meteredBody) Read(buffer []byte) (sizeBytes int, _ error) {
 	heldBytes, limitBytes := min(b.sizeBytes+int64(sizeBytes), maxBulkMemoryBytes), int64(smallBodyMemoryLimitBytes)
 	if heldBytes > maxItemBodyBytes {
 		limitBytes = largeBodyMemoryLimitBytes
+	} else if b.token != nil && b.token.IsRoot() {
+		limitBytes = rootBodyMemoryLimitBytes
 	}
 	if err := b.growToSize(heldBytes, limitBytes); err != nil {
 		sizeBytes, b.err = 0, err

@@ -35,18 +35,16 @@ func releaseBuffer(buffer *bytes.Buffer) {
 	}
 }
 
-// extendWriteDeadline ignores a failure, after which the server's WriteTimeout still applies.
-func extendWriteDeadline(writer http.ResponseWriter) {
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+// clearWriteDeadline must precede any wait after a write, because HTTP/2 resets a stream at its deadline even if no
+// write is pending. boundedWriter sets the deadline of each write. A failure means that the client is gone.
+func clearWriteDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{})
 }
 
 // writeBody ignores write errors, which mean that the client is gone.
 func writeBody(writer http.ResponseWriter, status int, contentType []string, body []byte) {
 	writer.Header()["Content-Type"] = contentType
 	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
-	if len(body) > chunkSizeBytes {
-		extendWriteDeadline(writer)
-	}
 	writer.WriteHeader(status)
 	_, _ = writer.Write(body)
 }
@@ -83,6 +81,8 @@ type responseStream struct {
 	*bytes.Buffer
 	writer http.ResponseWriter
 	err    error
+	// hasUnflushedOutput is set while net/http may buffer the end of a chunk.
+	hasUnflushedOutput bool
 }
 
 func newResponseStream(writer http.ResponseWriter, contentType []string) *responseStream {
@@ -111,8 +111,9 @@ func (s *responseStream) writeChunkIfFull() {
 
 func (s *responseStream) writeChunk() {
 	if s.err == nil {
-		extendWriteDeadline(s.writer)
 		_, s.err = s.writer.Write(s.Bytes())
+		s.hasUnflushedOutput = true
+		clearWriteDeadline(s.writer)
 	}
 	s.Reset()
 }
@@ -120,9 +121,9 @@ func (s *responseStream) writeChunk() {
 // flushOutput sends everything written so far to the client.
 func (s *responseStream) flushOutput() {
 	if s.writeChunk(); s.err == nil {
-		controller := http.NewResponseController(s.writer)
-		s.err = controller.Flush()
-		_ = controller.SetWriteDeadline(time.Time{}) // HTTP/2 resets a stream at its deadline even if no write is pending.
+		s.err = http.NewResponseController(s.writer).Flush()
+		s.hasUnflushedOutput = false
+		clearWriteDeadline(s.writer)
 	}
 }
 

@@ -145,6 +145,6 @@ func (s *server) listNodeRoutes() []route {
 		{id: "checkLiveness", method: http.MethodGet, path: "/healthz", summary: "Check that the process runs", handle: checkLiveness, class: classHealth, textMediaType: "text/plain"},
 		{id: "checkReadiness", method: http.MethodGet, path: "/readyz", summary: "Check that the node is ready", handle: s.checkReadiness, class: classHealth, textMediaType: "text/plain",
 			responseHeaders: []headerField{{client.CheckpointSlotHeader, huma.TypeInteger, "The slot of the node's last final checkpoint."}}},
-		{id: "getMetrics", method: http.MethodGet, path: "/metrics", summary: "Get Prometheus metrics", handle: s.getMetrics, class: classDocument, textMediaType: "text/plain"},
+		{id: "getMetrics", method: http.MethodGet, path: "/metrics", summary: "Get Prometheus metrics", handle: s.getMetrics, class: classHealth, textMediaType: "text/plain"},
 	}
 }

@@ -24,6 +24,8 @@ const (
 	// maxHTTP2StreamCount makes a client spread its waiting requests over connections, because
 	// net/http scans a connection's open streams for every frame that it writes (journal/api-cost.md).
 	maxHTTP2StreamCount = 250
+	// maxHTTP2FrameSizeBytes bounds the read buffer that each connection keeps.
+	maxHTTP2FrameSizeBytes = 16 << 10
 	// http2WindowSizeBytes lets a bulk upload fill a link with a round trip of tens of milliseconds.
 	http2WindowSizeBytes = 2 << 20
 )
@@ -52,10 +54,12 @@ func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConf
 		MaxHeaderBytes:    maxHeaderSizeBytes,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       addConnectionToContext,
+		ConnState:         handleConnectionState,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			WriteByteTimeout:              writeTimeout,
+			MaxReadFrameSize:              maxHTTP2FrameSizeBytes,
 			MaxConcurrentStreams:          maxHTTP2StreamCount,
 			MaxReceiveBufferPerConnection: http2WindowSizeBytes,
 			MaxReceiveBufferPerStream:     http2WindowSizeBytes / 2,

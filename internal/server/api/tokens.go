@@ -15,7 +15,7 @@ func (s *server) listTokenRoutes() []route {
 		{id: "listTokens", method: http.MethodGet, path: "/v1/tokens", summary: "List the named tokens", scope: client.ScopeOperate,
 			handle: s.listTokens, response: client.TokenList{}},
 		{id: "revokeToken", method: http.MethodDelete, path: "/v1/tokens/{name}", summary: "Revoke a token", scope: client.ScopeOperate,
-			handle: s.revokeToken, response: client.Token{}},
+			handle: s.revokeToken, class: classRevocation, response: client.Token{}},
 		{id: "listApprovals", method: http.MethodGet, path: "/v1/approvals", summary: "List the payments that exceeded an approval threshold", scope: client.ScopeRead,
 			handle: s.listApprovals, class: classHistory, parameters: []queryParameter{omitMemosParameter}, response: client.ApprovalList{}},
 		{id: "decideApproval", method: http.MethodPost, path: "/v1/approvals/{approval_id}", summary: "Approve or decline another token's payment", scope: client.ScopeApprove,

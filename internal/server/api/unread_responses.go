@@ -1,0 +1,143 @@
+package api
+
+import (
+	"container/list"
+	"net/http"
+	"time"
+)
+
+const (
+	// bufferedSizeBytes is what net/http buffers of a response.
+	bufferedSizeBytes = 4 << 10
+	// streamSizeBytes is the memory of a request that is blocked in a write, without the data.
+	streamSizeBytes = 24 << 10
+	// The limits of the unread responses on connections that never presented a token, and on the others.
+	anonymousUnreadLimitBytes     = 64 << 20
+	authenticatedUnreadLimitBytes = 256 << 20
+	// deadlineRefreshInterval spares consecutive writes a message to the goroutine of an HTTP/2 connection.
+	deadlineRefreshInterval = time.Second
+)
+
+// writeQueue holds the blocked writes that no other limit bounds, oldest first. connectionTable.mutex guards it.
+type writeQueue struct {
+	writes    list.List // Of *blockedWrite.
+	sizeBytes int
+}
+
+type blockedWrite struct {
+	connection *connection
+	sizeBytes  int
+	queue      *writeQueue
+	element    *list.Element // Nil once the write has left queue.
+}
+
+func (w *blockedWrite) removeLocked() {
+	if w.element != nil {
+		w.queue.writes.Remove(w.element)
+		w.queue.sizeBytes -= w.sizeBytes
+		w.element = nil
+	}
+}
+
+// beginWrite counts a write until endWrite. Beyond the limit it closes the connections of the oldest writes, because
+// a refusal would be one more unread response, and a stream cannot be reset while the client reads nothing.
+func (c *connection) beginWrite(sizeBytes int) *blockedWrite {
+	t := c.table
+	t.mutex.Lock()
+	added, limitBytes := &blockedWrite{connection: c, sizeBytes: streamSizeBytes + sizeBytes, queue: &t.anonymousWrites}, anonymousUnreadLimitBytes
+	if c.hasPresentedToken {
+		added.queue, limitBytes = &t.authenticatedWrites, authenticatedUnreadLimitBytes
+	}
+	var evicted []*connection
+	for added.queue.sizeBytes+added.sizeBytes > limitBytes && added.queue.writes.Len() > 0 {
+		oldest := added.queue.writes.Front().Value.(*blockedWrite)
+		oldest.removeLocked()
+		if oldest.connection.evictLocked() {
+			evicted = append(evicted, oldest.connection)
+		}
+	}
+	added.element = added.queue.writes.PushBack(added)
+	added.queue.sizeBytes += added.sizeBytes
+	t.mutex.Unlock()
+	for _, connection := range evicted {
+		connection.Close()
+	}
+	return added
+}
+
+func (c *connection) endWrite(write *blockedWrite) {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	write.removeLocked()
+}
+
+// boundedWriter bounds the duration of every write, and the memory that unread responses hold.
+type boundedWriter struct {
+	http.ResponseWriter
+	connection *connection // Nil without Serve.
+	isHTTP2    bool
+	// isAdmitted is set while the request holds a slot of its class. isMetered is set if the budget also covers its response.
+	isAdmitted, isMetered bool
+	isFinished            bool
+	deadline              time.Time
+}
+
+// wrapWriter returns writer itself if it is a boundedWriter.
+func wrapWriter(writer http.ResponseWriter, request *http.Request) *boundedWriter {
+	if bounded, isBounded := writer.(*boundedWriter); isBounded {
+		return bounded
+	}
+	connection, _ := request.Context().Value(connectionKey{}).(*connection)
+	return &boundedWriter{ResponseWriter: writer, connection: connection, isHTTP2: request.ProtoMajor == 2}
+}
+
+// Unwrap serves http.ResponseController.
+func (w *boundedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// SetWriteDeadline serves http.ResponseController.
+func (w *boundedWriter) SetWriteDeadline(deadline time.Time) error {
+	w.deadline = deadline
+	return http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)
+}
+
+// refreshDeadline ignores a failure, after which the server's WriteTimeout still applies.
+func (w *boundedWriter) refreshDeadline() {
+	if deadline := time.Now().Add(writeTimeout); deadline.Sub(w.deadline) > deadlineRefreshInterval {
+		_ = w.SetWriteDeadline(deadline)
+	}
+}
+
+func (w *boundedWriter) isCounted(sizeBytes int) bool {
+	return w.connection != nil && (!w.isAdmitted || (!w.isMetered && sizeBytes > bufferedSizeBytes))
+}
+
+func (w *boundedWriter) Write(data []byte) (int, error) {
+	w.refreshDeadline()
+	if w.isCounted(len(data)) {
+		defer w.connection.endWrite(w.connection.beginWrite(len(data)))
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// FlushError serves http.ResponseController.
+func (w *boundedWriter) FlushError() error {
+	w.refreshDeadline()
+	if w.isCounted(0) {
+		defer w.connection.endWrite(w.connection.beginWrite(0))
+	}
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+// finishResponse waits until the client has room for the rest of an HTTP/2 response. net/http would do so after the
+// handler's return, where no limit counts the stream. The limit on connections bounds HTTP/1.1 responses.
+func (w *boundedWriter) finishResponse(request *http.Request) {
+	if w.isFinished {
+		return
+	}
+	w.isFinished = true
+	w.refreshDeadline()
+	if w.isHTTP2 {
+		request.Body.Close() // Frees the unread part.
+		_ = w.FlushError()   // An error means that the client is gone.
+	}
+}
