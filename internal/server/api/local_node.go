@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -74,14 +75,18 @@ func (n *localNode) convertOptions(options client.Options) (waitOptions response
 	return waitOptions
 }
 
-// SearchTransfers returns the first page. As in a return, the scope submit suffices to name a transfer by its ID.
+// SearchTransfers needs only the scope submit to find a transfer by its ID, as a return does.
 func (n *localNode) SearchTransfers(ctx context.Context, query client.SearchQuery) (client.SearchPage, error) {
 	id, isID := parseIDReference(query.Reference)
 	scopeErr := checkMemoScope(n.request, "a search by EndToEndId")
 	if scopeErr != nil && !isID {
 		return client.SearchPage{}, scopeErr
 	}
-	page, err := n.readSearchPage(ctx, query, nil, scopeErr != nil)
+	var cursor *uint64
+	if position, err := strconv.ParseUint(query.Cursor, 10, 63); err == nil { // The first page has none.
+		cursor = &position
+	}
+	page, err := n.readSearchPage(ctx, query, cursor, scopeErr != nil)
 	if scopeErr != nil { // An EndToEndId can have the form of an ID.
 		page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return transfer.ID != id.String() })
 	}

@@ -91,3 +91,18 @@ func TestMessageDisclosesNoMoreThanItsTokenMayRead(t *testing.T) {
 	require.Equal(t, http.StatusConflict, status)
 	require.NotContains(t, body, "10.00")
 }
+
+func TestReturnFindsItsOriginalAmongManyWithItsEndToEndID(t *testing.T) {
+	r := newMessageLedger(t)
+	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
+	transfers := make([]client.TransferRequest, 150)
+	for index := range transfers {
+		transfers[index] = newRemittance()
+		transfers[index].Memo, transfers[index].Payment = "", newPaymentDetails()
+		transfers[index].Payment.EndToEndID = "E2E-1"
+	}
+	must(r.other.SubmitTransfers(t.Context(), transfers, untilTerminal))
+	r.AdvanceTime(0)
+	r.expectReport(r.creditor, formatReturnOf("<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId>"), "more than one transfer")
+	r.expectReport(r.creditor, formatReturnOf("<OrgnlGrpInf><OrgnlMsgId>M1</OrgnlMsgId></OrgnlGrpInf><OrgnlEndToEndId>E2E-1</OrgnlEndToEndId>"), "ACSC: ACSC/")
+}

@@ -84,3 +84,30 @@ func TestNodeDoesNotGuessTheTimeZoneOfADeadline(t *testing.T) {
 	r.expectReport(r.debtor, formatMessage("", east.Add(-time.Minute)), "unknown time zone")
 	r.expectReport(r.debtor, formatMessage("-12:00", west.Add(10*time.Minute)), "ACSC: ACSC/")
 }
+
+func TestReferenceRefusesOnlyItsOwnTransactionsWithAddedUETRs(t *testing.T) {
+	r := newMessageLedger(t)
+	for _, request := range []struct {
+		message        string
+		expectedStatus int
+	}{
+		{uetrPattern.ReplaceAllString(formatTransferMessage(2), ""), http.StatusOK},
+		{apitest.FormatTransferMessage(apitest.FormatCreditTransfer(2)), http.StatusUnprocessableEntity},
+		{apitest.FormatTransferMessage(apitest.FormatCreditTransfer(3)), http.StatusOK},
+	} {
+		status, body := postMessage(r.Nodes[0], "reference=17&wait=final", request.message)
+		require.Equal(t, request.expectedStatus, status, body)
+	}
+	r.assertBalance(remitter, "999970.00", "0.00")
+}
+
+func TestRepeatOnAnotherDayHasTheTimesOfTheFirstRequest(t *testing.T) {
+	r := newMessageLedger(t)
+	// The message was created in 2020.
+	r.expectReport(r.debtor, formatEditedTransfer(1, "<ChrgBr>", "<SttlmTmReq><RjctTm>23:59:59Z</RjctTm></SttlmTmReq><ChrgBr>"), "2020-01-25T23:59:59Z, has passed")
+	future := formatEditedTransfer(2, "<ChrgBr>", "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><ChrgBr>")
+	for _, query := range []string{"wait=final&ignore_settlement_date=true", ""} {
+		_, report := postMessage(r.Nodes[0], query, future)
+		require.Contains(t, report, "<TxSts>ACSC")
+	}
+}

@@ -107,10 +107,10 @@ type Payment struct {
 	// ordinal counts the payments without a stated ID from 1. It is 0 for the others.
 	ordinal int
 	// isStageEnd is set if later payments leave only once this one has a position.
-	isStageEnd bool
-	deadline   timeLimit
-	isCopy     bool
-	link       link
+	isStageEnd      bool
+	start, deadline timeLimit
+	isCopy          bool
+	link            link
 }
 
 // InvalidFileError lists why nothing of a file was sent.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
 
 const lookupConcurrency = 16
@@ -199,7 +201,7 @@ func (f *File) loadDerivedHistory(ctx context.Context, node Node, history []atte
 			lastOrdinal = MaxPaymentCount
 		}
 	}
-	return f.checkUnusedOrdinals(ctx, node, lastOrdinal)
+	return f.checkUnusedOrdinals(ctx, node, len(indexes), lastOrdinal)
 }
 
 // checkAddedIDs is loadDerivedHistory for a file in which every payment has an ID. A new ID under a reference that
@@ -220,7 +222,36 @@ func (f *File) checkAddedIDs(ctx context.Context, node Node, history []attempts)
 	if len(newIDs) == 0 {
 		return nil
 	}
-	return f.checkUnusedOrdinals(ctx, node, firstStageLength)
+	otherCount, err := f.countOtherTransactions(ctx, node)
+	if err != nil {
+		return err
+	}
+	return f.checkUnusedOrdinals(ctx, node, otherCount, otherCount+firstStageLength)
+}
+
+// countOtherTransactions returns how many of the first ordinals are known to have an EndToEndId that this message lacks.
+// It fails if a label states further ones.
+func (f *File) countOtherTransactions(ctx context.Context, node Node) (count int, _ error) {
+	if f.Message == nil {
+		return 0, nil
+	}
+	isAmbiguous := map[string]bool{"": true, iso20022.NotProvided: true}
+	for index := range f.Message.Transactions {
+		isAmbiguous[strings.TrimSpace(f.Message.Transactions[index].EndToEndID)] = true
+	}
+	for labeledCount := 0; ; count++ {
+		var earlier attempts
+		switch err := f.loadAttempts(ctx, node, &Payment{ordinal: count + 1}, &earlier); {
+		case err != nil:
+			return count, err
+		case earlier.last == nil && count < labeledCount:
+			return count, f.newLongerFileError()
+		case earlier.last == nil || isAmbiguous[strings.TrimSpace(iso20022.FindEndToEndID([]byte(earlier.last.Memo)))]:
+			return count, nil
+		case count >= labeledCount:
+			labeledCount = count + parseLabelCount(earlier.last)
+		}
+	}
 }
 
 // loadAttempts follows the derived IDs of payment. Release 0.2.0 also went on to the next one after a lack of funds, so
@@ -248,10 +279,10 @@ func (f *File) loadAttempts(ctx context.Context, node Node, payment *Payment, ea
 	}
 }
 
-// checkUnusedOrdinals fails if a run has sent a payment after this file's last, up to lastOrdinal.
-func (f *File) checkUnusedOrdinals(ctx context.Context, node Node, lastOrdinal int) error {
+// checkUnusedOrdinals fails if a run has sent a payment after checkedOrdinal, up to lastOrdinal.
+func (f *File) checkUnusedOrdinals(ctx context.Context, node Node, checkedOrdinal, lastOrdinal int) error {
 	var ids []string
-	for ordinal := f.ordinalCount + 1; ordinal <= lastOrdinal; ordinal++ {
+	for ordinal := checkedOrdinal + 1; ordinal <= lastOrdinal; ordinal++ {
 		ids = append(ids, (&Payment{ordinal: ordinal}).listLookupIDs(f.deriveID(ordinal, 0))...)
 	}
 	id, err := f.findUsedID(ctx, node, ids)

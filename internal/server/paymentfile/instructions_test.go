@@ -59,10 +59,12 @@ func TestDirectSettlementInstructionsAreAccepted(t *testing.T) {
 		addToTransactions(t, "<IntrBkSttlmDt>2020-01-31+01:00</IntrBkSttlmDt><SttlmTmReq><FrTm>23:00:00Z</FrTm></SttlmTmReq>"),
 		addBusinessHeader(t, "<PssblDplct>false</PssblDplct>"),
 	} {
-		parseText(t, text)
+		if invalid := findDefects(text, Options{Reference: "a"}); invalid != nil {
+			t.Error(invalid)
+		}
 	}
 	future := addToTransactions(t, "<IntrBkSttlmDt>2030-01-01</IntrBkSttlmDt>")
-	if _, invalid := parseFile([]byte(future), testNetwork, Options{Reference: "a", IgnoresSettlementDate: true}, nil); invalid != nil {
+	if invalid := findDefects(future, Options{Reference: "a", IgnoresSettlementDate: true}); invalid != nil {
 		t.Error(invalid)
 	}
 }

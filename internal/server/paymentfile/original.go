@@ -11,8 +11,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
 
-// maxCandidateCount bounds the transfers that one transaction compares. With more, its reference is refused as ambiguous.
-const maxCandidateCount = 100
+// One transaction compares at most maxCandidateCount transfers. With more, its reference is refused as ambiguous.
+const (
+	maxCandidateCount   = 5000
+	candidatePageLength = 100
+)
 
 // searchFunc is Node.SearchTransfers.
 type searchFunc func(client.SearchQuery) (client.SearchPage, error)
@@ -46,18 +49,24 @@ func (p *parser) findOriginal(source *iso20022.Payment) (*client.Operation, erro
 
 // searchOriginal returns nil if no transfer with reference matches source.
 func (p *parser) searchOriginal(source *iso20022.Payment, reference string) (*client.Operation, error) {
-	query := client.SearchQuery{Reference: reference, Debtor: p.findOriginalDebtor(source), Limit: maxCandidateCount}
-	page, err := p.searchTransfers(query)
-	if err != nil {
-		return nil, err
+	query := client.SearchQuery{Reference: reference, Debtor: p.findOriginalDebtor(source), Limit: candidatePageLength}
+	var matches []client.Operation
+	for range maxCandidateCount / candidatePageLength {
+		page, err := p.searchTransfers(query)
+		if err != nil {
+			return nil, err
+		}
+		matches = omitReplacedAttempts(append(matches, slices.DeleteFunc(page.Transfers, func(candidate client.Operation) bool { return !p.isOriginal(source, &candidate) })...))
+		if query.Cursor = page.NextCursor; query.Cursor == "" || len(matches) > 1 {
+			break
+		}
 	}
-	matches := omitReplacedAttempts(slices.DeleteFunc(page.Transfers, func(candidate client.Operation) bool { return !p.isOriginal(source, &candidate) }))
 	// A rejected transfer counts only where it may be the one that is meant.
 	if len(matches) > 0 && isNamedByID(source.Transaction, &matches[0]) {
 		matches = slices.DeleteFunc(matches, func(match client.Operation) bool { return match.Status == client.StatusRejected })
 	}
 	switch {
-	case len(matches) > 1 || (page.NextCursor != "" && (len(matches) == 0 || !isNamedByID(source.Transaction, &matches[0]) || query.Debtor == "")):
+	case len(matches) > 1 || (query.Cursor != "" && (len(matches) == 0 || !isNamedByID(source.Transaction, &matches[0]) || query.Debtor == "")):
 		return nil, iso20022.NewError("NOOR", "%.40q can identify more than one transfer; state OrgnlUETR or OrgnlClrSysRef, and OrgnlTxRef/DbtrAgt", reference)
 	case len(matches) == 0:
 		return nil, nil

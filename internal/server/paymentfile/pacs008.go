@@ -76,7 +76,7 @@ func (p *parser) convertTransaction(index int, payment *Payment) error {
 	var debitErr, creditErr, timeErr error
 	transfer.DebitAccount, debitErr = getAccount(source.Transaction.FindChild("DbtrAgtAcct"), p.options.DebitAccount, summary.Currency)
 	transfer.CreditAccount, creditErr = getAccount(source.Transaction.FindChild("CdtrAgtAcct"), p.options.CreditAccount, summary.Currency)
-	payment.deadline, timeErr = p.checkTimes(source)
+	payment.start, payment.deadline, timeErr = p.checkTimes(source)
 	return cmp.Or(p.setStatedMoney(transfer, summary), p.checkRoute(source, creditor.Name), debitErr, creditErr, timeErr)
 }
 

@@ -47,9 +47,23 @@ func parseText(t *testing.T, text string) *File {
 	return parseWithNetwork(t, text, testNetwork)
 }
 
+// findDefects returns the defects of a new file that need no look-up, or nil.
+func findDefects(text string, options Options) *InvalidFileError {
+	file, invalid := parseFile([]byte(text), testNetwork, options, nil)
+	if invalid != nil {
+		return invalid
+	}
+	count := len(file.Payments)
+	plan := &Plan{file: file, history: make([]attempts, count), Results: make([]Result, count), requests: make([]client.TransferRequest, count)}
+	if plan.planPayments(0, count); plan.invalid.DefectCount > 0 {
+		return &plan.invalid
+	}
+	return nil
+}
+
 func expectDefects(t *testing.T, text string, expectedTexts ...string) {
 	t.Helper()
-	_, invalid := parseFile([]byte(text), testNetwork, Options{Reference: "2030-01"}, nil)
+	invalid := findDefects(text, Options{Reference: "2030-01"})
 	for _, expected := range expectedTexts {
 		if invalid == nil || !strings.Contains(invalid.Error(), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, invalid)

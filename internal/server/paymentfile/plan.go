@@ -233,7 +233,7 @@ func (p *Plan) addDefect(index int, err error) {
 	p.invalid.addDefect(p.file.formatLabel(p.Results[index].Number), err)
 }
 
-// refusePayment handles a payment that can no longer be sent. That is a defect of a new file, but it must not keep a
+// refusePayment handles a payment that cannot be sent now. That is a defect of a new file, but it must not keep a
 // started one from its report and its other payments. A payment without an attempt then gets status.
 func (p *Plan) refusePayment(index int, status client.Status, cause error) {
 	defect, _ := errors.AsType[*iso20022.Error](cause)
@@ -264,7 +264,10 @@ func (p *Plan) prepareRequest(index int, id string) {
 		return iso20022.NewError("DT01", "expires_at %s is outside the range from the ledger time %s to %s",
 			expiresAt.Format(time.RFC3339), now.Format(time.RFC3339), latest.Format(time.RFC3339))
 	}
-	switch {
+	switch start := p.file.Payments[index].start; {
+	case start.instant.After(now) && !p.file.options.IgnoresSettlementDate:
+		p.refusePayment(index, StatusRefused, iso20022.NewError("DT01",
+			"%s, which is %s, is in the future, and the ledger settles at once; send the file then, or pass --ignore-settlement-date", start.path, start.instant.Format(time.RFC3339)))
 	case deadline.path != "" && deadline.instant.Before(now):
 		// No run has given it a later expiry, so it can never be applied.
 		p.refusePayment(index, client.StatusExpired, iso20022.NewError("TM01", "%s, which is %s, has passed", deadline.path, deadline.instant.Format(time.RFC3339)))

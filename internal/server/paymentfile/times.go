@@ -18,10 +18,10 @@ type timeLimit struct {
 	isUndated bool
 }
 
-// moveToDay returns an undated l on the day of instant, so that a rerun does not postpone it. It returns any other l unchanged.
+// moveToDay returns an undated l on the day of instant if that is earlier, so that a rerun does not postpone it.
 func (l timeLimit) moveToDay(instant time.Time) timeLimit {
-	if l.isUndated {
-		l.instant = setDate(l.instant, instant.In(l.instant.Location()))
+	if moved := setDate(l.instant, instant.In(l.instant.Location())); l.isUndated && moved.Before(l.instant) {
+		l.instant = moved
 	}
 	return l
 }
@@ -72,24 +72,28 @@ func (r *timeReader) readTime(path, layout string) timeLimit {
 	return timeLimit{}
 }
 
-// readTimeOfDay returns the time on settlementDate, or without one on the current day in the value's time zone.
+// readTimeOfDay returns the time on settlementDate, or without one on the day of CreDtTm or an earlier current day, in the value's time zone.
 func (r *timeReader) readTimeOfDay(name string, settlementDate timeLimit) timeLimit {
 	limit := r.readTime(r.transactionName+"/SttlmTmReq/"+name, time.TimeOnly)
 	if limit.path != "" {
 		limit.instant, limit.isUndated = setDate(limit.instant, cmp.Or(settlementDate.instant, r.now.In(limit.instant.Location()))), settlementDate.path == ""
+		for _, zoneLayout := range []string{"Z07:00", ""} {
+			if createdAt, err := time.ParseInLocation(dateTimeLayout+zoneLayout, r.root.GetValue("GrpHdr/CreDtTm"), limit.instant.Location()); err == nil {
+				limit = limit.moveToDay(createdAt)
+			}
+		}
 	}
 	return limit
 }
 
-// checkTimes refuses a payment that must not settle yet, and returns its earliest deadline.
-func (p *parser) checkTimes(source *iso20022.Payment) (deadline timeLimit, _ error) {
+// checkTimes returns the latest start and the earliest deadline of a payment.
+func (p *parser) checkTimes(source *iso20022.Payment) (latestStart, deadline timeLimit, _ error) {
 	reader := &timeReader{root: joinSections(source), transactionName: source.Transaction.Name, now: p.network.Reference.Time, location: p.findLocation(source)}
 	groupDate, ownDate := reader.readTime("GrpHdr/IntrBkSttlmDt", time.DateOnly), reader.readTime(reader.transactionName+"/IntrBkSttlmDt", time.DateOnly)
 	date := cmp.Or(ownDate, groupDate)
 	for _, start := range []timeLimit{date, reader.readTime("AppHdr/BizPrcgDt", dateTimeLayout), reader.readTimeOfDay("FrTm", date)} {
-		if start.instant.After(reader.now) && !p.options.IgnoresSettlementDate {
-			return deadline, iso20022.NewError("DT01", "%s, which is %s, is in the future, and the ledger settles at once; send the file then, or pass --ignore-settlement-date",
-				start.path, start.instant.Format(time.RFC3339))
+		if start.instant.After(latestStart.instant) {
+			latestStart = start
 		}
 	}
 	for _, end := range []timeLimit{
@@ -99,5 +103,5 @@ func (p *parser) checkTimes(source *iso20022.Payment) (deadline timeLimit, _ err
 			deadline = end
 		}
 	}
-	return deadline, reader.err
+	return latestStart, deadline, reader.err
 }
