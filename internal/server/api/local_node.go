@@ -99,6 +99,11 @@ func (n *localNode) SubmitTransfers(ctx context.Context, transfers []client.Tran
 	})
 }
 
+// SubmitOrderedTransfers makes one submission, which keeps the order.
+func (n *localNode) SubmitOrderedTransfers(ctx context.Context, transfers []client.TransferRequest, options client.Options) ([]client.Result, error) {
+	return n.SubmitTransfers(ctx, transfers, options)
+}
+
 func (n *localNode) ReturnTransfer(ctx context.Context, request client.ReturnRequest, options client.Options) (client.Operation, error) {
 	return n.submitLinked(ctx, protocol.KindReturn, operationbuilder.LinkedFields(request), options)
 }

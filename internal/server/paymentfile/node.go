@@ -15,6 +15,7 @@ type Node interface {
 	ComputeKeyedDigest(ctx context.Context, digest string) (string, error)
 	SearchTransfers(ctx context.Context, query client.SearchQuery) (client.SearchPage, error)
 	SubmitTransfers(ctx context.Context, transfers []client.TransferRequest, options client.Options) ([]client.Result, error)
+	SubmitOrderedTransfers(ctx context.Context, transfers []client.TransferRequest, options client.Options) ([]client.Result, error)
 	ReturnTransfer(ctx context.Context, request client.ReturnRequest, options client.Options) (client.Operation, error)
 	RecallTransfer(ctx context.Context, request client.RecallRequest, options client.Options) (client.Operation, error)
 }

@@ -35,6 +35,8 @@ type Plan struct {
 	segmentsByLabelIndex map[int][]int
 	// debitAccounts holds the accounts that the open transfers debit, by name.
 	debitAccounts map[string]*accountUse
+	// isOrderDependent is set while Send submits a chunk whose payments the balances do not cover. No waiting request reads it.
+	isOrderDependent bool
 }
 
 // NewPlan validates the file in data, and looks up its accounts and what earlier runs sent. It sends nothing.

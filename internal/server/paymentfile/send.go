@@ -97,6 +97,7 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 			checkedStageEnd, overdrawn = current.stageEnd, p.subtractDebits(current.indexes, overdrawn)
 		}
 		if err == nil {
+			p.isOrderDependent = len(overdrawn) > 0
 			err = p.submitChunk(ctx, current.indexes, client.Options{})
 		}
 		if err != nil {
@@ -168,6 +169,9 @@ func (p *Plan) submitRequests(ctx context.Context, indexes []int, options client
 	requests := make([]client.TransferRequest, len(indexes))
 	for requestIndex, index := range indexes {
 		requests[requestIndex] = p.requests[index]
+	}
+	if !options.Wait && p.isOrderDependent {
+		return p.node.SubmitOrderedTransfers(ctx, requests, options)
 	}
 	return p.node.SubmitTransfers(ctx, requests, options)
 }

@@ -338,3 +338,23 @@ func TestRowWhoseExpiryTheNodeLearnsAfterThePlanStaysUnpaid(t *testing.T) {
 	require.Equal(t, "expired/AB03", formatStatuses(runFile(t, send+" --expires-at "+time.Now().Add(20*time.Minute).Format(time.RFC3339))))
 	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
 }
+
+func TestDependentRowsKeepTheirOrderInRequestsThatAProxySplits(t *testing.T) {
+	ledger := startLedger(t, 1)
+	var isLastRowSent atomic.Bool
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		body := readBody(request)
+		if strings.Count(body, `"id"`) > 1 {
+			writer.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		} else if strings.Contains(body, transferID) {
+			isLastRowSent.Store(true)
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	send := newFileCommand(t, "id,"+payrollHeader+uuid.NewString()+",usd,member-001,usd,1000000,USD,\n"+transferID+",usd,member-001,usd,1,USD,\n")
+	expectError(t, send+" --no-wait --timeout 1s", "is not known yet")
+	require.False(t, isLastRowSent.Load())
+	ledger.StartFinalizing()
+	require.Equal(t, "final rejected/AM04", formatStatuses(runFile(t, send)))
+}

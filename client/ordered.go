@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+	"slices"
+)
+
+// SubmitOrderedTransfers is SubmitTransfers without Options.Wait, for transfers whose outcomes depend on their order. The node
+// keeps the order only within a request. So each retry repeats the whole request, and where the transfers take several,
+// the next one waits until the earlier transfers have positions.
+func (c *Client) SubmitOrderedTransfers(ctx context.Context, transfers []TransferRequest, options Options) ([]Result, error) {
+	results := make([]Result, len(transfers))
+	for start, maxItemCount := 0, MaxBulkTransferCount; start < len(transfers); {
+		end := min(len(transfers), start+maxItemCount)
+		options.Wait, options.SkipDecisions = end < len(transfers), true
+		err := c.repeatUntilResolved(ctx, results[start:end], options, func(indexes []int) ([]Result, error) {
+			responses, err := c.postItems(ctx, c.newOperationRequest("/v1/transfers/bulk", false, options), BulkRequest{Transfers: transfers[start:end]}, end-start, nil)
+			if err != nil {
+				return nil, err
+			}
+			for responseIndex, index := range indexes {
+				responses[responseIndex] = responses[index]
+			}
+			return responses, nil
+		})
+		switch {
+		case HasCode(err, CodeRequestTooLarge) && end-start > 1:
+			maxItemCount = (end - start + 1) / 2
+		case err != nil || slices.ContainsFunc(results[start:end], func(result Result) bool { return result.Error != nil && result.Error.IsRetryable }):
+			return results, err
+		default:
+			start = end
+		}
+	}
+	return results, nil
+}
