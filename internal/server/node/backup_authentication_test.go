@@ -69,8 +69,10 @@ func TestAlteredBackupCannotMakeTheNodeSignATransfer(t *testing.T) {
 
 func TestUnsignedBackupWithoutOldHistoryGivesNoBalanceUntilTheSignersAttestIt(t *testing.T) {
 	testtier.RequireFull(t)
-	c := startCluster(t, func(_ protocol.MemberIndex, config *Config) {
-		config.Genesis.Timing.MergeDepthMs, config.Genesis.Timing.EpochGraceMs = 4000, 4000
+	c := startCluster(t, func(member protocol.MemberIndex, config *Config) {
+		if member == 0 { // The nodes share the genesis, and each reads it once it has started.
+			config.Genesis.Timing.MergeDepthMs, config.Genesis.Timing.EpochGraceMs = 4000, 4000
+		}
 	})
 	c.waitForFinality(6 * time.Second)
 	c.nodes[testPlainMember].stopNode()

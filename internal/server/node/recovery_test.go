@@ -53,3 +53,10 @@ func TestNodeThatNeverConnectedNamesTheEpochsFile(t *testing.T) {
 		}
 	}
 }
+
+func TestReadOnlyDataDirectoryNamesTheConfigurationFirst(t *testing.T) {
+	actual := addRecoveryStep(durablefile.NewPathError("mkdir", "/etc/lindqvist/data", syscall.EROFS), "/etc/lindqvist/data")
+	if !strings.Contains(actual.Error(), "; check that data_directory is right") {
+		t.Errorf("expected a step that names data_directory, actual %v", actual)
+	}
+}

@@ -1,6 +1,7 @@
 package operatorcommands
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -30,7 +31,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&file.GenesisFile, "genesis", file.GenesisFile, "the genesis `FILE`")
 	flags.StringVar(&file.EpochsFile, "epochs", "", "`FILE` from 'governance export-epochs', for a member or secondary node added after genesis")
 	flags.StringVar(&file.BalancesFile, "balances", file.BalancesFile, "the opening balances `FILE` that genesis wrote")
-	flags.StringVar(&file.DataDirectory, "data-dir", file.DataDirectory, "the node's data `DIRECTORY`")
+	flags.StringVar(&file.DataDirectory, "data-dir", "", "the node's data `DIRECTORY` (default: "+packagedDataDirectory+" for "+packagedConfigDirectory+", otherwise data)")
 	flags.StringVar(&file.Peer.ListenAddress, "peer-listen-address", "", "`HOST:PORT` for other members (default: the registered port)")
 	flags.StringVar(&file.API.ListenAddress, "api-listen-address", file.API.ListenAddress, "`HOST:PORT` of the API")
 	flags.StringVar(&file.API.TLSCertificateFile, "tls-certificate", "", "PEM certificate `FILE`, required unless the API is on loopback")
@@ -40,6 +41,7 @@ func newInitCommand() *cobra.Command {
 		if err := config.CheckAbsent(configPath); err != nil {
 			return fmt.Errorf("%w; after a lost disk, start the node without init", err)
 		}
+		file.DataDirectory = cmp.Or(file.DataDirectory, getDefaultDataDirectory(*directory))
 		genesis, err := config.ReadGenesis(config.ResolvePath(*directory, file.GenesisFile))
 		if err != nil {
 			return err
@@ -69,6 +71,19 @@ func newInitCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// The systemd unit of the package cannot write below packagedConfigDirectory, except to its tokens.
+const (
+	packagedConfigDirectory = "/etc/lindqvist"
+	packagedDataDirectory   = "/var/lib/lindqvist"
+)
+
+func getDefaultDataDirectory(configDirectory string) string {
+	if path, err := filepath.Abs(configDirectory); err == nil && path == packagedConfigDirectory {
+		return packagedDataDirectory
+	}
+	return config.GetDefaultFile().DataDirectory
 }
 
 // completeFromConfiguration fills in the member and its peer address.
