@@ -79,3 +79,15 @@ func TestRepeatOfAnExchangeKeepsItsStateAcrossTheActivation(t *testing.T) {
 	ahead.CounterLeg.Signature = offered.CounterLeg.Signature + fmt.Sprintf("%064x0003", 1)
 	s.requireResponse("503 retryable", s.debtor, "/v1/exchanges", ahead)
 }
+
+func TestAnnouncedRetryHidesOnlyItsOwnExpiry(t *testing.T) {
+	s := newIDScenario(t)
+	expired := newScenarioTransfer(1, 500)
+	s.commitExpiry(expired)
+	retry := newFollowingAttempt(s.newLongTransfer(2, 500), s.commitExpiry(newScenarioTransfer(2, 500)))
+	s.AnnounceAttempt(s.debtor, retry)
+	s.requireLookup("503 retryable", retry, s.debtor)
+	page := must(s.debtor.Client.ListTransfers(t.Context(), client.TransferQuery{Status: client.StatusExpired}))
+	require.Len(t, page.Transfers, 1)
+	require.Equal(t, expired.ID.String(), page.Transfers[0].ID)
+}

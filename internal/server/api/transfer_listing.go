@@ -334,6 +334,12 @@ func (l *transferListing) examineAttempt(attempt *protocol.Operation, isListed f
 		return nil
 	}
 	state, isFound, err := l.Submissions.GetState(attempt.GetKey())
+	switch {
+	case errors.Is(err, outbox.ErrAnnounced): // A later attempt follows it.
+		return nil
+	case errors.Is(err, outbox.ErrNodeRemoved): // The operator needs these to repeat them at another node.
+		state, isFound, err = outbox.State{Operation: attempt}, true, nil
+	}
 	if err != nil && !errors.Is(err, outbox.ErrUndetermined) {
 		return errors.Join(outbox.ErrInterrupted, err)
 	}

@@ -111,7 +111,11 @@ func (l *Ledger) GetRoundTripTime(protocol.MemberIndex) (time.Duration, bool) {
 func (l *Ledger) receiveBatches(envelope protocol.Envelope) {
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()
-	for _, batch := range envelope.Message.(*submission.BatchMessage).Batches {
+	message, hasBatches := envelope.Message.(*submission.BatchMessage)
+	if !hasBatches {
+		return
+	}
+	for _, batch := range message.Batches {
 		if !l.received[batch.Digest] {
 			l.received[batch.Digest], l.queue = true, append(l.queue, batch)
 		}

@@ -10,7 +10,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 )
 
 // The functions of this file must not run after StartFinalizing, and must not stop the first node, whose store the executor reads.
@@ -158,4 +160,12 @@ func (l *Ledger) FillGaps(node *Node) {
 		l.checkError(err)
 		l.checkError(node.store.FillGap(page, head.Certificate))
 	}
+}
+
+// AnnounceAttempt tells node of an attempt that another node of its member has stored.
+func (l *Ledger) AnnounceAttempt(node *Node, attempt protocol.Operation) {
+	const sequence, announcementCount = 0, 1
+	payload := append([]byte{sequence, announcementCount}, attempt.ID[:]...)
+	payload = codec.AppendUint(codec.AppendUint(payload, uint64(attempt.GetPredecessor())), uint64(attempt.ExpiresAtMs))
+	l.checkError(node.submissions.HandleFrame(memberCount, outboxservice.TypeAnnouncements, payload))
 }
