@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -83,4 +84,14 @@ func TestPrefixesCannotMultiplyANamespace(t *testing.T) {
 		_, err := Parse([]byte(formatMessage(`<SplmtryData xmlns:x="` + strings.Repeat("n", 1000) + `">` + strings.Repeat(element, 9000) + "</SplmtryData>")))
 		require.ErrorContains(t, err, "namespaces")
 	}
+}
+
+func TestVerifiedPaymentHasOneTransactionInACurrencyOfAnyCase(t *testing.T) {
+	verifyMessage := func(old, replacement string) error {
+		transfer := &Transfer{Money: Money{"1", "USD"}, Memo: encodeFirstMemo(t, strings.Replace(formatMessage(""), old, replacement, 1))}
+		_, err := transfer.BuildVerifiedPayment(func(Agent, string) bool { return true })
+		return err
+	}
+	assert.NoError(t, verifyMessage("USD", "usd"))
+	assert.ErrorContains(t, verifyMessage("</GrpHdr>", `<CdtTrfTxInf><IntrBkSttlmAmt Ccy="USD">9</IntrBkSttlmAmt></CdtTrfTxInf></GrpHdr>`), "a header contains")
 }

@@ -51,6 +51,9 @@ func (t *Transfer) BuildVerifiedPayment(isMember func(agent Agent, name string) 
 	if amount := payment.Transaction.FindChild("IntrBkSttlmAmt"); !amount.HasAmount(t.Money) {
 		return nil, fmt.Errorf("IntrBkSttlmAmt is %.40q in %.10q, but the transfer moved %s %s", amount.Text, amount.getCurrency(), t.Amount, t.Currency)
 	}
+	if slices.ContainsFunc([]*Element{payment.BusinessHeader, payment.GroupHeader}, containsTransaction) {
+		return nil, fmt.Errorf("a header contains a %s, which a reader could take for the transfer's", transactionElement)
+	}
 	if uetr := payment.Transaction.GetValue("PmtId/UETR"); uetr != "" && !strings.EqualFold(uetr, t.ID) {
 		return nil, fmt.Errorf("PmtId/UETR is %.40q, but the transfer has the ID %s", uetr, t.ID)
 	}
@@ -76,14 +79,18 @@ func (t *Transfer) BuildVerifiedPayment(isMember func(agent Agent, name string) 
 	return payment, nil
 }
 
+func containsTransaction(element *Element) bool {
+	return element != nil && (element.Name == transactionElement || slices.ContainsFunc(element.Children, containsTransaction))
+}
+
 // HasAmount reports whether e, which may be nil, is numerically equal to money and has no other currency.
 func (e *Element) HasAmount(money Money) bool {
-	if e.getCurrency() != money.Currency {
+	if e == nil || !strings.EqualFold(e.getCurrency(), money.Currency) {
 		return false
 	}
 	actual, isActualValid := ParseDecimal(e.Text)
 	expected, isExpectedValid := ParseDecimal(money.Amount)
 	return isActualValid && isExpectedValid && actual.Cmp(expected) == 0 && !slices.ContainsFunc(e.Attributes, func(attribute xml.Attr) bool {
-		return attribute.Name.Local == "Ccy" && strings.TrimSpace(attribute.Value) != money.Currency
+		return attribute.Name.Local == "Ccy" && !strings.EqualFold(strings.TrimSpace(attribute.Value), money.Currency)
 	})
 }
