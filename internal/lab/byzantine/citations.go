@@ -32,7 +32,7 @@ func (m *machine) citeEquivocations(header *protocol.Header) {
 		return
 	}
 	signer := protocol.SelectSigner(m.config.Keys[equivocator].Consensus, epoch.GetMemberKeys(equivocator).Consensus)
-	variantHeader := protocol.Header{Producer: equivocator, Slot: slot, Anchor: base.Anchor, Parents: []protocol.Hash{base.Hash}}
+	variantHeader := protocol.Header{Producer: equivocator, Slot: slot, Anchor: base.Anchor, Parents: []protocol.Hash{base.Hash}, PreferredStride: header.PreferredStride}
 	variantCount := citedVariantCounts[m.random.IntN(len(citedVariantCounts))]
 	for range min(variantCount, epoch.Parameters.MaxParents-len(header.Parents)) {
 		variant := protocol.SignBlock(m.node.Network.GenesisHash, signer, variantHeader, []*protocol.Batch{m.signFillerBatch(1)})

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 )
 
 // attackRecord is the result of a run, with what the Byzantine members were seen to send.
@@ -25,17 +27,31 @@ type attackRecord struct {
 	oldNominationCount, lateVoteCount, historyResponseCount, wrappedCertificateCount uint64
 	// doubleVoteCount counts the messages to other signers with a finalize vote and a skip vote of one view.
 	doubleVoteCount uint64
+	// conflictingVoteCount and conflictingNominationCount count those that differ from an earlier one of their sender and position.
+	conflictingVoteCount, conflictingNominationCount uint64
+	// unknownBlockVoteCount counts the notarize votes for a block that their sender lacks, and revelationCount the
+	// notarizations that go to one signer alone.
+	unknownBlockVoteCount, revelationCount uint64
+	// announcementCount counts the headers that replace a block, and partialDeliveryCount the blocks sent outside the
+	// broadcast to some but not all honest members.
+	announcementCount, partialDeliveryCount uint64
 }
 
+// quorumPause is how long the setting "nominations" has no quorum of honest signers.
+const quorumPause = 15 * time.Second
+
 // runAttack runs ten nodes of which three have fault. For the behaviors that need it, every regular
-// view is split, or five plain members are cut off and then fetch history.
-func runAttack(t *testing.T, seed uint64, fault, setting string) attackRecord {
+// view is split, or five plain members are cut off and then fetch history, or two honest signers
+// pause until the nominators take turns.
+func runAttack(t *testing.T, version uint32, seed uint64, fault, setting string) attackRecord {
 	var record attackRecord
 	config := newAttackConfig(seed, "wan", fault, 10, 10, 30*time.Second)
 	config.TransfersPerSecond = 20
 	switch setting {
 	case "split views":
 		config.SplitsRegularViews = true
+	case "nominations":
+		config.Faults = []Fault{{Kind: FaultPause, At: faultStart, Duration: quorumPause, Members: listMemberRange(8, 2)}}
 	case "catch-up":
 		config.MemberCount += 5
 		config.Faults = []Fault{{Kind: FaultPartition, At: faultStart, Duration: 20 * time.Second, Members: listMemberRange(10, 5)}}
@@ -45,15 +61,34 @@ func runAttack(t *testing.T, seed uint64, fault, setting string) attackRecord {
 			return record.observeHooks(member, newHooks(member, startTime))
 		}
 	}
-	record.Result = runOrFail(t, config)
+	record.Result = runVersion(t, version, config)
 	return record
 }
 
 func (r *attackRecord) observeHooks(self protocol.MemberIndex, hooks Hooks) Hooks {
 	var core *consensus.Core
+	firstAttackSlot := protocol.GetDefaultTiming().CountSlots(faultStart.Milliseconds())
+	votedBlocks, nominatedBlocks := map[protocol.View]protocol.Hash{}, map[protocol.View]protocol.Hash{}
+	countConflict := func(count *uint64, firstBlocks map[protocol.View]protocol.Hash, position protocol.View, block protocol.Hash) {
+		if firstBlocks[position] = cmp.Or(firstBlocks[position], block); firstBlocks[position] != block {
+			*count++
+		}
+	}
 	observe := func(envelope protocol.Envelope) {
 		switch message := envelope.Message.(type) {
+		case *broadcast.AnnounceMessage:
+			r.announcementCount++
+		case *byzantine.BlockMessage:
+			isHonest := func(member protocol.MemberIndex) bool { return !slices.Contains(listFaultyThird(10, 10), member) }
+			if len(envelope.Recipients) < 7 && slices.ContainsFunc(envelope.Recipients, isHonest) {
+				r.partialDeliveryCount++
+			}
+		case *finality.CertificateMessage:
+			if len(envelope.Recipients) == 1 && message.Certificates[0].Kind == protocol.VoteNotarize && message.Certificates[0].Checkpoint.Slot > firstAttackSlot {
+				r.revelationCount++
+			}
 		case *finality.NominationMessage:
+			countConflict(&r.conflictingNominationCount, nominatedBlocks, message.Nomination.View, message.Nomination.Block)
 			_, _, best := core.GetForkChoice()
 			if block := core.GetDAG().GetBlock(message.Nomination.Block); message.Nomination.Nominator == self && block.Slot+3 < best.Slot {
 				r.oldNominationCount++
@@ -64,6 +99,12 @@ func (r *attackRecord) observeHooks(self protocol.MemberIndex, hooks Hooks) Hook
 			}
 			if len(envelope.Recipients) > 1 && isDoubleVote(message.Votes) {
 				r.doubleVoteCount++
+			}
+			if vote := message.Votes[0]; vote.Kind == protocol.VoteNotarize && vote.Signer == self {
+				countConflict(&r.conflictingVoteCount, votedBlocks, vote.View, vote.Checkpoint.Block)
+				if core.GetDAG().GetBlock(vote.Checkpoint.Block) == nil {
+					r.unknownBlockVoteCount++
+				}
 			}
 		case *finality.RestartReply:
 			if message.Nonce == (finality.Nonce{}) {
@@ -129,12 +170,36 @@ var attackEffects = map[string]attackEffect{
 	"mixed":                 {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount/100 + r.EvidenceCount) }},
 }
 
+// version2AttackEffects replaces the counts that version 2 lacks, since it has no views that fail, and those that
+// its quarantine of late producers keeps low.
+var version2AttackEffects = map[string]attackEffect{
+	"withhold-shards":       {"", "censor", func(r attackRecord) int64 { return int64(r.announcementCount / 10) }},
+	"partial-delivery":      {"", "censor", func(r attackRecord) int64 { return int64(r.partialDeliveryCount / 10) }},
+	"sponsor-equivocations": {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
+	"double-vote":           {"", "censor", func(r attackRecord) int64 { return int64(r.conflictingVoteCount / 100) }},
+	"invalid-vote":          {"", "silent", func(r attackRecord) int64 { return int64(r.unknownBlockVoteCount / 100) }},
+	"late-vote":             {"", "healthy", func(r attackRecord) int64 { return r.GetLatency(500, faultStart, forever).Milliseconds() / 20 }},
+	"late-notarization":     {"", "balance", func(r attackRecord) int64 { return int64(r.revelationCount) }},
+	"split-nomination":      {"nominations", "balance", func(r attackRecord) int64 { return int64(r.conflictingNominationCount) }},
+	"stale-nomination":      {"nominations", "balance", func(r attackRecord) int64 { return int64(r.oldNominationCount) }},
+}
+
 func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 	testtier.RequireFull(t)
+	runOnEachVersion(t, checkEveryAttack)
+}
+
+func checkEveryAttack(t *testing.T, version uint32) {
 	for _, behavior := range byzantine.Behaviors {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
 			effect, seedCount := attackEffects[behavior], uint64(1)
+			if replacement, isReplaced := version2AttackEffects[behavior]; isReplaced && version >= protocol.Version2 {
+				effect = replacement
+			}
+			if effect.setting == "nominations" {
+				seedCount = 4 // A run has few turns, and a third of them are a Byzantine member's.
+			}
 			if behavior == "late-branch" {
 				seedCount = 4 // In about one run of ten, the Byzantine members fail no view for long enough to reorder more.
 			}
@@ -143,12 +208,18 @@ func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 			}
 			var actual, baseline int64
 			for seed := uint64(1); seed <= seedCount; seed++ {
-				attacked, control := runAttack(t, seed, behavior, effect.setting), runAttack(t, seed, effect.control, effect.setting)
+				attacked, control := runAttack(t, version, seed, behavior, effect.setting), runAttack(t, version, seed, effect.control, effect.setting)
 				actual, baseline = actual+effect.count(attacked), baseline+effect.count(control)
-				if latency := attacked.GetLatency(1000, 0, forever); effect.setting != "catch-up" && latency > 12*time.Second {
-					t.Errorf("a transfer took %s of simulated time with seed %d, expected at most 12 s", latency, seed)
+				limit := 12 * time.Second
+				if effect.setting == "nominations" {
+					limit += quorumPause
+					checkStall(t, attacked.Result, faultStart, faultStart+quorumPause)
+				}
+				if latency := attacked.GetLatency(1000, 0, forever); effect.setting != "catch-up" && latency > limit {
+					t.Errorf("a transfer took %s of simulated time with seed %d, expected at most %s", latency, seed, limit)
 				}
 			}
+			t.Logf("count %d, and %d with %s", actual, baseline, effect.control)
 			if actual <= baseline {
 				t.Errorf("the attack's count is %d, expected more than the %d of %s", actual, baseline, effect.control)
 			}
@@ -161,14 +232,16 @@ func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 func TestTimelyDoubleVotesBecomeEvidence(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	const honestCount = 7
-	for seed := uint64(1); seed <= 6; seed++ {
-		config := newAttackConfig(seed, "wan", "healthy", 10, 10, 10*time.Second)
-		attack := Attack{Members: listFaultyThird(10, 10), Behaviors: []string{"double-vote", "invalid-vote"}, At: faultStart}
-		require.NoError(t, config.SetAttack(attack))
-		maxEvidenceCount := uint64(honestCount * len(attack.Members))
-		require.Greater(t, runOrFail(t, config).EvidenceCount, maxEvidenceCount/2, "seed %d", seed)
-	}
+	runOnEachVersion(t, func(t *testing.T, version uint32) {
+		const honestCount = 7
+		for seed := uint64(1); seed <= 6; seed++ {
+			config := newAttackConfig(seed, "wan", "healthy", 10, 10, 10*time.Second)
+			attack := Attack{Members: listFaultyThird(10, 10), Behaviors: []string{"double-vote", "invalid-vote"}, At: faultStart}
+			require.NoError(t, config.SetAttack(attack))
+			maxEvidenceCount := uint64(honestCount * len(attack.Members))
+			require.Greater(t, runVersion(t, version, config).EvidenceCount, maxEvidenceCount/2, "seed %d", seed)
+		}
+	})
 }
 
 // The control behaves the same, except that it nominates one block. Its late blocks also cause some demotions.
@@ -177,13 +250,13 @@ func TestSplitNominationsDemoteEveryByzantineNominator(t *testing.T) {
 	t.Parallel()
 	var attackedCount, controlCount uint64
 	for seed := uint64(1); seed <= 8; seed++ {
-		attacked := runAttack(t, seed, "split-nomination", "split views")
+		attacked := runAttack(t, protocol.Version1, seed, "split-nomination", "split views")
 		require.Len(t, attacked.DemotedSigners, 7)
 		for _, demoted := range attacked.DemotedSigners {
 			require.Subset(t, demoted, listFaultyThird(10, 10), "seed %d", seed)
 		}
 		attackedCount += attacked.DemotionCount
-		controlCount += runAttack(t, seed, "balance", "split views").DemotionCount
+		controlCount += runAttack(t, protocol.Version1, seed, "balance", "split views").DemotionCount
 	}
 	t.Logf("%d demotions with the split, and %d without", attackedCount, controlCount)
 	require.Greater(t, 2*attackedCount, 3*controlCount)
@@ -193,8 +266,7 @@ func TestSplitNominationsDemoteEveryByzantineNominator(t *testing.T) {
 func TestLateBranchReordersSecondsOfTransfers(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	t.Run("version 1", func(t *testing.T) { checkLateBranch(t, protocol.Version1) })
-	t.Run("version 2", func(t *testing.T) { checkLateBranch(t, protocol.Version2) })
+	runOnEachVersion(t, checkLateBranch)
 }
 
 func checkLateBranch(t *testing.T, version uint32) {
@@ -226,24 +298,26 @@ func TestTieBreakWindowsFollowFastSplitViews(t *testing.T) {
 
 // The Byzantine members are a third of both committees, and attack while each replaces the other.
 func TestEpochsChangeWhileAThirdIsByzantine(t *testing.T) {
-	for _, behavior := range []string{"mixed", "equivocate", "double-vote", "late-branch", "late-notarization", "split-nomination", "false-history"} {
-		t.Run(behavior, func(t *testing.T) {
-			t.Parallel()
-			config := newAttackConfig(1, "wan", behavior, 7, 7, 30*time.Second)
-			config.MemberCount, config.TransfersPerSecond = 12, 5
-			for step, firstHonest := range []int{7, 2, 7} {
-				change := &governance.Change{}
-				for _, member := range listMemberRange(2, 10) {
-					hasRoles := slices.Contains(listMemberRange(firstHonest, 5), member)
-					change.Roles = append(change.Roles, governance.Roles{Member: protocoltest.NewMember(member).Name, IsSigner: hasRoles, IsProducer: hasRoles})
+	runOnEachVersion(t, func(t *testing.T, version uint32) {
+		for _, behavior := range []string{"mixed", "equivocate", "double-vote", "late-branch", "late-notarization", "split-nomination", "false-history"} {
+			t.Run(behavior, func(t *testing.T) {
+				t.Parallel()
+				config := newAttackConfig(1, "wan", behavior, 7, 7, 30*time.Second)
+				config.MemberCount, config.TransfersPerSecond = 12, 5
+				for step, firstHonest := range []int{7, 2, 7} {
+					change := &governance.Change{}
+					for _, member := range listMemberRange(2, 10) {
+						hasRoles := slices.Contains(listMemberRange(firstHonest, 5), member)
+						change.Roles = append(change.Roles, governance.Roles{Member: protocoltest.NewMember(member).Name, IsSigner: hasRoles, IsProducer: hasRoles})
+					}
+					config.Faults = append(config.Faults, Fault{Kind: FaultEpochChange, At: faultStart + time.Duration(1+9*step)*time.Second, Change: change})
 				}
-				config.Faults = append(config.Faults, Fault{Kind: FaultEpochChange, At: faultStart + time.Duration(1+9*step)*time.Second, Change: change})
-			}
-			if result := runOrFail(t, config); result.FinalEpoch != 3 {
-				t.Errorf("the last epoch is %d, expected 3", result.FinalEpoch)
-			}
-		})
-	}
+				if result := runVersion(t, version, config); result.FinalEpoch != 3 {
+					t.Errorf("the last epoch is %d, expected 3", result.FinalEpoch)
+				}
+			})
+		}
+	})
 }
 
 func TestAttackRejectsUnknownBehavior(t *testing.T) {

@@ -56,22 +56,24 @@ func TestRelaysReduceMessagesWithoutFallbacks(t *testing.T) {
 func TestRegionWithSilentRelaysStillVotes(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	hasFallback := false
-	for seed := range uint64(3) {
-		config := newDisseminationConfig(seed, "wan", "silent-relays", 10, 31, 20*time.Second)
-		config.TransfersPerSecond, config.ByzantineMembers = 5, nil
-		for _, member := range listMemberRange(0, 31) {
-			if member%5 <= 1 && len(config.ByzantineMembers) < 10 {
-				config.ByzantineMembers = append(config.ByzantineMembers, member)
+	runOnEachVersion(t, func(t *testing.T, version uint32) {
+		hasFallback := false
+		for seed := range uint64(3) {
+			config := newDisseminationConfig(seed, "wan", "silent-relays", 10, 31, 20*time.Second)
+			config.TransfersPerSecond, config.ByzantineMembers = 5, nil
+			for _, member := range listMemberRange(0, 31) {
+				if member%5 <= 1 && len(config.ByzantineMembers) < 10 {
+					config.ByzantineMembers = append(config.ByzantineMembers, member)
+				}
+			}
+			result := runVersion(t, version, enableRelays(config))
+			hasFallback = hasFallback || result.VoteFallbackCount > 0
+			if actual := result.GetLatency(1000, 0, forever); actual > 12*time.Second {
+				t.Errorf("seed %d: a highest latency of %s, expected at most 12 s", seed, actual)
 			}
 		}
-		result := runOrFail(t, enableRelays(config))
-		hasFallback = hasFallback || result.VoteFallbackCount > 0
-		if actual := result.GetLatency(1000, 0, forever); actual > 12*time.Second {
-			t.Errorf("seed %d: a highest latency of %s, expected at most 12 s", seed, actual)
+		if !hasFallback {
+			t.Error("expected a fallback, actual none")
 		}
-	}
-	if !hasFallback {
-		t.Error("expected a fallback, actual none")
-	}
+	})
 }

@@ -53,25 +53,27 @@ func (f *mergeRootForker) Advance(now time.Time) (consensus.Output, error) {
 // TestForkAtTheMergeRootAbandonsNoHonestBlock has one Byzantine producer of 50, and a merge depth of 6 s instead of 20 minutes.
 func TestForkAtTheMergeRootAbandonsNoHonestBlock(t *testing.T) {
 	testtier.RequireFull(t)
-	for _, forkOffset := range []protocol.Slot{15, 0} {
-		t.Run(fmt.Sprint("offset", forkOffset), func(t *testing.T) {
-			config := newAttackConfig(1, "wan", "healthy", 50, 50, time.Minute)
-			config.ByzantineMembers, config.LateMessagesPerMille = listMemberRange(0, 1), 0
-			config.AdjustGenesis = func(genesis *protocol.Genesis) { genesis.Timing.MergeDepthMs, genesis.Timing.EpochGraceMs = 6000, 6000 }
-			config.NewHooks = func(protocol.MemberIndex, time.Time) Hooks {
-				return Hooks{WrapMachine: func(core *consensus.Core, coreConfig consensus.Config) consensus.Machine {
-					forker := &mergeRootForker{Core: core, config: coreConfig, forkOffset: forkOffset}
-					core.DelegateProduction(forker.produceBlock)
-					return forker
-				}}
-			}
-			result := runOrFail(t, config)
-			const latencyLimit = 2500 * time.Millisecond
-			delayed := slices.DeleteFunc(slices.Clone(result.Samples), func(sample Sample) bool { return sample.Latency <= latencyLimit })
-			if len(delayed) > 0 {
-				t.Errorf("%d of %d transfers took more than %s, expected none; the maximum is %s",
-					len(delayed), len(result.Samples), latencyLimit, result.GetLatency(1000, 0, math.MaxInt64))
-			}
-		})
-	}
+	runOnEachVersion(t, func(t *testing.T, version uint32) {
+		for _, forkOffset := range []protocol.Slot{15, 0} {
+			t.Run(fmt.Sprint("offset", forkOffset), func(t *testing.T) {
+				config := newAttackConfig(1, "wan", "healthy", 50, 50, time.Minute)
+				config.ByzantineMembers, config.LateMessagesPerMille = listMemberRange(0, 1), 0
+				config.AdjustGenesis = func(genesis *protocol.Genesis) { genesis.Timing.MergeDepthMs, genesis.Timing.EpochGraceMs = 6000, 6000 }
+				config.NewHooks = func(protocol.MemberIndex, time.Time) Hooks {
+					return Hooks{WrapMachine: func(core *consensus.Core, coreConfig consensus.Config) consensus.Machine {
+						forker := &mergeRootForker{Core: core, config: coreConfig, forkOffset: forkOffset}
+						core.DelegateProduction(forker.produceBlock)
+						return forker
+					}}
+				}
+				result := runVersion(t, version, config)
+				const latencyLimit = 2500 * time.Millisecond
+				delayed := slices.DeleteFunc(slices.Clone(result.Samples), func(sample Sample) bool { return sample.Latency <= latencyLimit })
+				if len(delayed) > 0 {
+					t.Errorf("%d of %d transfers took more than %s, expected none; the maximum is %s",
+						len(delayed), len(result.Samples), latencyLimit, result.GetLatency(1000, 0, math.MaxInt64))
+				}
+			})
+		}
+	})
 }

@@ -10,19 +10,21 @@ import (
 
 func TestVotesOfTheNextEpochAreDeferred(t *testing.T) {
 	t.Parallel()
-	var faults []Fault
-	for step := range 8 {
-		faults = append(faults, Fault{Kind: FaultEpochChange, At: time.Duration(2+3*step) * time.Second, Change: &governance.Change{
-			Roles: []governance.Roles{{Member: "member-005", IsSigner: step%2 == 0, IsProducer: step%4 < 2}},
-		}})
-	}
-	config := newWANConfig(6, 5, 5, 26*time.Second, faults...)
-	// Short round trips let votes arrive between a commit and its event.
-	config.GetRoundTripTime = func(_, _ protocol.MemberIndex) time.Duration { return time.Millisecond }
-	config.MaxEpochEntryDelay = 1500 * time.Millisecond
-	if result := runOrFail(t, config); result.EarlyVoteCount < 10 {
-		t.Errorf("%d votes arrived early in %d epoch changes, expected at least 10", result.EarlyVoteCount, result.FinalEpoch)
-	}
+	runOnEachVersion(t, func(t *testing.T, version uint32) {
+		var faults []Fault
+		for step := range 8 {
+			faults = append(faults, Fault{Kind: FaultEpochChange, At: time.Duration(2+3*step) * time.Second, Change: &governance.Change{
+				Roles: []governance.Roles{{Member: "member-005", IsSigner: step%2 == 0, IsProducer: step%4 < 2}},
+			}})
+		}
+		config := newWANConfig(6, 5, 5, 26*time.Second, faults...)
+		// Short round trips let votes arrive between a commit and its event.
+		config.GetRoundTripTime = func(_, _ protocol.MemberIndex) time.Duration { return time.Millisecond }
+		config.MaxEpochEntryDelay = 1500 * time.Millisecond
+		if result := runVersion(t, version, config); result.EarlyVoteCount < 10 {
+			t.Errorf("%d votes arrived early in %d epoch changes, expected at least 10", result.EarlyVoteCount, result.FinalEpoch)
+		}
+	})
 }
 
 // Thirty-five members have seven per region, so the full rate's blocks travel as shards.
@@ -42,5 +44,7 @@ func TestShardsCostOneAndAHalfTimesTheBlocks(t *testing.T) {
 
 func TestPausedNodeIsReadyOnlyAfterANewCheckpoint(t *testing.T) {
 	t.Parallel()
-	runOrFail(t, newWANConfig(4, 4, 4, 12*time.Second, Fault{Kind: FaultPause, At: 3 * time.Second, Duration: 7 * time.Second, Members: listMemberRange(0, 1)}))
+	runOnEachVersion(t, func(t *testing.T, version uint32) {
+		runVersion(t, version, newWANConfig(4, 4, 4, 12*time.Second, Fault{Kind: FaultPause, At: 3 * time.Second, Duration: 7 * time.Second, Members: listMemberRange(0, 1)}))
+	})
 }
