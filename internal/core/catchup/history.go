@@ -29,6 +29,9 @@ type history struct {
 	isQueued      map[protocol.Hash]bool
 	finalSlot     protocol.Slot
 	request       request
+	// source, if hasSource, is the last peer that supplied old history, and has not failed since. Every peer has the recent one.
+	source    protocol.MemberIndex
+	hasSource bool
 }
 
 func (h *history) getLastSlot() protocol.Slot {
@@ -46,14 +49,20 @@ func sumCostBytes(segments []queuedSegment) (costBytes int) {
 }
 
 // PollHistory asks a peer for finalized history if no request is in flight, and returns when to call
-// it again. Every request goes to another peer, so a slow or Byzantine one delays one response only.
+// it again. Few peers may hold an old range, so every second request goes to the one that last supplied some.
+// The others go to random peers, so a slow or Byzantine one cannot set the pace.
 func (f *Fetcher) PollHistory(now time.Time) time.Time {
 	segments, state := f.history.segments, &f.history.request
 	if len(segments) > 0 && (segments[len(segments)-1].Certificate.Checkpoint.EndsEpoch() || sumCostBytes(segments) >= maxQueuedBytes) {
 		return now.Add(idlePollInterval)
 	}
 	if !now.Before(state.dueAt) {
-		peer := f.peers.chooseLive(f.Network.GetPeerEpoch().Peers)
+		h := &f.history
+		peer := h.source
+		if !h.hasSource || state.peer == h.source {
+			h.hasSource = h.hasSource && !state.isInFlight // Its request has timed out.
+			peer = f.peers.chooseLive(f.Network.GetPeerEpoch().Peers)
+		}
 		f.startRequest(now, state, peer, assumedBlockSizeBytes)
 		f.outgoing = append(f.outgoing, protocol.NewEnvelope(peer, &HistoryRequest{AfterSlot: f.history.getLastSlot()}))
 	}
@@ -82,7 +91,12 @@ func (f *Fetcher) handleHistory(now time.Time, from protocol.MemberIndex, segmen
 	}
 	if state := &f.history.request; state.isInFlight && state.peer == from {
 		state.isInFlight, state.dueAt = false, now.Add(idlePollInterval)
-		if f.isHistoryOnly || f.history.getLastSlot() > previousSlot {
+		hasAdvanced := f.history.getLastSlot() > previousSlot
+		if hasAdvanced || from == f.history.source {
+			f.history.source, f.history.hasSource = from, hasAdvanced && now.Sub(f.Network.GetSlotTime(f.history.getLastSlot())) > protocol.MaxFinalityLag
+		}
+		// A node that is epochs behind can verify no live certificate, so isHistoryOnly may be false.
+		if f.isHistoryOnly || hasAdvanced || f.history.hasSource || f.Network.IsBeforeProvenEpoch(f.epochNumber) {
 			state.dueAt = now.Add(retryPollInterval)
 		}
 	}

@@ -89,17 +89,8 @@ func TestNodesRefuseAnUnknownVersionAndHaltIfItIsActivated(t *testing.T) {
 }
 
 func TestSecondaryThatLostItsVoteLogIsPromotedOnlyOnceItCanVote(t *testing.T) {
-	testtier.RequireFull(t)
-	t.Parallel()
-	const secondary = testSignerCount
-	fixture := protocoltest.NewVersion2Fixture(testSignerCount, testSignerCount, testSignerCount)
-	members, own := &fixture.Genesis.Configuration.Members, protocoltest.NewMember(secondary)
-	*members = append(*members, (*members)[0].NewSecondary(1, own.Address, own.Keys.Identity, own.Keys.Consensus))
-	c := startFixtureCluster(t, fixture, func(member protocol.MemberIndex, config *Config) {
-		if member == secondary {
-			config.Member, config.Keys.Payment, config.Keys.Memo = "member-000", new(protocoltest.GetSeed(0, "payment")), [][32]byte{protocoltest.GetSeed(0, "memo")}
-		}
-	})
+	const secondary = testSecondary
+	c := startClusterWithSecondaryOf(t, 0)
 	config := c.nodes[secondary].config
 	restartSecondary := func(config Config, isExpectedProblem func(string) bool) {
 		c.nodes[secondary] = c.startNode(secondary, config)

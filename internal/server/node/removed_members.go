@@ -27,12 +27,13 @@ func (n *node) isPermitted(request peerRequest) bool {
 	if !isRemovedIn(n.network.GetPeerEpoch().Configuration) {
 		return true
 	}
-	for _, transition := range n.state.GetTransitions() {
-		if isRemovedIn(transition.Configuration) {
-			return n.isWithinSlot(request.message, transition.Certificate.Checkpoint.Slot)
-		}
+	// The latest removal counts, because a new secondary node reuses the index of a removed one.
+	transitions := n.state.GetTransitions()
+	removalIndex := len(transitions)
+	for removalIndex > 0 && isRemovedIn(transitions[removalIndex-1].Configuration) {
+		removalIndex--
 	}
-	return false
+	return removalIndex < len(transitions) && n.isWithinSlot(request.message, transitions[removalIndex].Certificate.Checkpoint.Slot)
 }
 
 // isWithinSlot reports whether the response to request ends by lastSlot, which is the end of an epoch.

@@ -1,0 +1,13 @@
+# Bug: promoted-node-takes-itself-for-removed
+
+**Found by** an independent tester (a model), testing the core.
+
+**Symptom.** After a failover and the removal of the former primary, the new primary stayed `syncing` without peers when it started with an empty disk.
+
+**Cause.** It kept its old index while peers proved later epochs, in which that index is removed.
+
+**Fix.** The node checks its role whenever later epochs are proven, and reopens under its new index. A node also keeps its peers until it has executed its removal; see [the removed signer](bug-removed-signer-keeps-last-certificate.md).
+
+**Cost.** None.
+
+**Tests.** `TestPromotedNodeRecoversFromAnEmptyDiskAfterTheFormerPrimaryIsRemoved`.
