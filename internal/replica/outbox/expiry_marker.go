@@ -97,8 +97,9 @@ func (m *Machine) IsForwarded(batch *protocol.Batch) bool {
 	if batch.Member != m.config.Self {
 		return false
 	}
-	nowMs := m.config.GetTime().UnixMilli()
-	return slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.ExpiresAtMs < nowMs })
+	nowMs, head := m.config.GetTime().UnixMilli(), m.config.Store.GetHead()
+	return slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.ExpiresAtMs < nowMs }) &&
+		(submission.HasAuthority(head.Configuration, batch) || m.hadAuthority(batch, head))
 }
 
 // adoptForwarded stores the passed attempts of the forwarded batches.
@@ -106,7 +107,7 @@ func (m *Machine) adoptForwarded(forwarded []*protocol.Batch) {
 	var retired []*protocol.Batch
 	for _, batch := range forwarded {
 		head := m.config.Store.GetHead()
-		if batch.Key != head.Configuration.GetMemberKeys(batch.Member).Payment && m.hadAuthority(batch) {
+		if batch.Key != head.Configuration.GetMemberKeys(batch.Member).Payment && m.hadAuthority(batch, head) {
 			retired = append(retired, batch)
 			continue
 		}

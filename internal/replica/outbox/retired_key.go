@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -12,10 +13,11 @@ import (
 const maxRetiredAttemptCount = 256
 
 // hadAuthority reports whether another node can have accepted batch under an earlier payment key, and still forward it.
-func (m *Machine) hadAuthority(batch *protocol.Batch) bool {
+// It is safe for concurrent use.
+func (m *Machine) hadAuthority(batch *protocol.Batch, head *ledger.Summary) bool {
 	network := m.config.Network
-	minEndTimeMs := m.getFinalTimeMs() - network.Timing.MaxLifetimeMs - MaxForwardCount*ForwardIntervalMs
-	for number := m.final.Configuration.Number; number > 0 && network.GetSlotTimeMs(m.config.Store.GetEpochEndSlot(number-1)) >= minEndTimeMs; number-- {
+	minEndTimeMs := network.GetSlotTimeMs(head.Checkpoint.Slot) - network.Timing.MaxLifetimeMs - MaxForwardCount*ForwardIntervalMs
+	for number := head.Configuration.Number; number > 0 && network.GetSlotTimeMs(m.config.Store.GetEpochEndSlot(number-1)) >= minEndTimeMs; number-- {
 		epoch, _ := network.GetEpoch(number - 1)
 		if submission.HasAuthority(epoch.Configuration, batch) && batch.Key == epoch.Members[batch.Member].Keys.Payment {
 			return true

@@ -67,10 +67,13 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
 		expiryErr := checkExpiry(operation.ExpiresAtMs, minExpiryMs, maxExpiryMs)
-		result, isAttempt := m.classifyRequest(operation, operation.ExpiresAtMs, true)
 		// A comparison of plaintexts would let any key confirm a guessed memo. checkBatch refuses the attempt.
-		isCompared := errors.Is(result.Err, ErrConflict) || (result.Operation != nil && result.Operation.Hash != operation.Hash)
-		isAttempt = isAttempt || (isCompared && !hasAuthority)
+		result, isAttempt := Result{}, true
+		if hasAuthority || !m.differsFromStored(operation) {
+			result, isAttempt = m.classifyRequest(operation, operation.ExpiresAtMs, true)
+			isCompared := errors.Is(result.Err, ErrConflict) || (result.Operation != nil && result.Operation.Hash != operation.Hash)
+			isAttempt = isAttempt || (isCompared && !hasAuthority) // The store can have advanced.
+		}
 		if first := firstAttempts[operation.ID]; first != nil && isAttempt && hasAuthority {
 			result = Result{Err: m.compareContent(operation, first)}
 			isAttempt = result.Err == nil
@@ -96,6 +99,12 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 		}
 	}
 	return results, newIndexes, obstacle
+}
+
+// differsFromStored reports whether the ID of operation has a known attempt with other bytes.
+func (m *Machine) differsFromStored(operation *protocol.Operation) bool {
+	stored, _, err := m.findAttempt(operation.GetKey())
+	return err == nil && stored.Operation != nil && stored.Operation.Hash != operation.Hash
 }
 
 // isLedgerDuplicate reports whether execution would discard operation as a duplicate at any

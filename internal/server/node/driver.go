@@ -34,7 +34,7 @@ func (d driver) TransmitEnvelope(envelope protocol.Envelope) {
 func (d driver) EnqueuePeerEvent(event consensus.Event) {
 	if received, isMessage := event.(consensus.MessageEvent); isMessage {
 		if message, hasBatches := received.Message.GetMessage().(*submission.BatchMessage); hasBatches {
-			d.submissions.HandleBatches(message.Batches)
+			d.submissions.HandleBatches(received.From, message.Batches)
 		}
 	}
 	select {

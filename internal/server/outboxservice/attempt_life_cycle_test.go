@@ -100,7 +100,7 @@ func TestForwardedMarkerGetsNoMarker(t *testing.T) {
 		transfer := newTransfer(1, 5, c.getLedgerTimeMs())
 		stale := own.signBatch(*transfer.BuildExpiryMarker(c.getLedgerTimeMs()+1, true))
 		c.commitBlock(nil)
-		own.HandleBatches([]*protocol.Batch{stale})
+		own.HandleBatches(1, []*protocol.Batch{stale})
 		c.commitAllBatches(5)
 		require.Zero(t, c.ledger.head.Checkpoint.LedgerSize)
 	})

@@ -77,7 +77,7 @@ func (c *cluster) collectBatches() []*protocol.Batch {
 		for len(node.sent) > 0 {
 			batch := <-node.sent
 			if index == 1 {
-				c.nodes[0].HandleBatches([]*protocol.Batch{batch})
+				c.nodes[0].HandleBatches(1, []*protocol.Batch{batch})
 			}
 			if !slices.ContainsFunc(c.inTransit, func(known *protocol.Batch) bool { return known.Digest == batch.Digest }) {
 				c.inTransit = append(c.inTransit, batch)

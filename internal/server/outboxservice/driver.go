@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -89,10 +88,7 @@ func (s *Service) runResolver() error {
 			s.runStep(func() { s.machine.ShareOperations(batches) })
 			continue
 		case diffs := <-s.commits:
-			forwarded := make([]*protocol.Batch, len(s.forwarded))
-			for index := range forwarded {
-				forwarded[index] = <-s.forwarded
-			}
+			forwarded := s.forwarded.TakeBatches()
 			s.runStep(func() {
 				s.machine.ApplyCommit(diffs, forwarded)
 				firstSegment = s.machine.GetFirstSegment()

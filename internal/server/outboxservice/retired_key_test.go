@@ -32,7 +32,7 @@ func newRotatedFixture(t *testing.T, pending ...protocol.Operation) *fixture {
 
 // countAdopted forwards batch to the node, and returns how many of its operations the node then knows.
 func (f *fixture) countAdopted(batch *protocol.Batch) (count int) {
-	f.HandleBatches([]*protocol.Batch{batch})
+	f.HandleBatches(1, []*protocol.Batch{batch})
 	f.commitBatches(1)
 	for index := range batch.Operations {
 		_, isFound, err := f.GetState(batch.Operations[index].GetKey())

@@ -27,10 +27,9 @@ import (
 // Limits of the event queues. On overflow the event is dropped: a lost block, notice or batch costs a resend, and a
 // lost commit is recovered from the store.
 const (
-	maxQueuedBlockCount    = 1024
-	maxQueuedNoticeCount   = 256
-	maxQueuedCommitCount   = 64
-	maxForwardedBatchCount = 64
+	maxQueuedBlockCount  = 1024
+	maxQueuedNoticeCount = 256
+	maxQueuedCommitCount = 64
 )
 
 const segmentSizeBytes = 8 << 20
@@ -94,7 +93,7 @@ type Service struct {
 	routerItems   chan []outbox.Item // Holds all queued items as one slice. The outbox's limits bound it.
 	quotaNotices  chan submission.QuotaNotice
 	commits       chan []*ledger.Diff
-	forwarded     chan *protocol.Batch // From other members' nodes.
+	forwarded     outbox.ForwardQueue // From other members' nodes.
 	sentBatches   chan []*protocol.Batch
 	writes        chan *outbox.Write
 	wakeups       chan []outbox.Signal // Like routerItems. The waiting requests bound it.
@@ -125,7 +124,6 @@ func Open(config Config) (*Service, error) {
 		routerItems:   make(chan []outbox.Item, 1),
 		quotaNotices:  make(chan submission.QuotaNotice, maxQueuedNoticeCount),
 		commits:       make(chan []*ledger.Diff, maxQueuedCommitCount),
-		forwarded:     make(chan *protocol.Batch, maxForwardedBatchCount),
 		sentBatches:   make(chan []*protocol.Batch, maxQueuedBlockCount),
 		wakeups:       make(chan []outbox.Signal, 1),
 		writes:        make(chan *outbox.Write, 1),
@@ -225,10 +223,10 @@ func (s *Service) HandleCommit(diffs []*ledger.Diff) {
 
 // HandleBatches reports batches from a peer, whose signatures are verified. The service writes the
 // markers of its member's expired attempts among them. It does not block.
-func (s *Service) HandleBatches(batches []*protocol.Batch) {
+func (s *Service) HandleBatches(from protocol.MemberIndex, batches []*protocol.Batch) {
 	for _, batch := range batches {
-		if s.machine.IsForwarded(batch) {
-			offerEvent(s, s.forwarded, batch)
+		if s.machine.IsForwarded(batch) && s.forwarded.AddBatch(from, batch) {
+			s.droppedEvents.Inc()
 		}
 	}
 }
