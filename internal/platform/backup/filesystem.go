@@ -46,7 +46,10 @@ func (f *FileSystem) openForWriting(open func() (vfs.File, error)) (vfs.File, er
 
 // Create implements vfs.FS.
 func (f *FileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.openForWriting(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	return f.openForWriting(func() (vfs.File, error) {
+		f.pinFiles(name)
+		return f.FS.Create(name, category)
+	})
 }
 
 // OpenReadWrite implements vfs.FS.
@@ -60,6 +63,7 @@ func (f *FileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWri
 	f.barrier.RLock()
 	defer f.barrier.RUnlock()
 	if f.image != nil {
+		f.pinFiles(oldName, newName)
 		// Create unlinks the file that the image holds, and leaves an empty one to recycle.
 		empty, err := f.FS.Create(oldName, category)
 		if err != nil {
@@ -97,17 +101,17 @@ func (f *FileSystem) Link(oldName, newName string) error {
 
 // Rename implements vfs.FS.
 func (f *FileSystem) Rename(oldName, newName string) error {
-	return f.applyChange(func() error { return f.FS.Rename(oldName, newName) })
+	return f.applyUnlinkingChange(func() error { return f.FS.Rename(oldName, newName) }, oldName, newName)
 }
 
 // Remove implements vfs.FS.
 func (f *FileSystem) Remove(name string) error {
-	return f.applyChange(func() error { return f.FS.Remove(name) })
+	return f.applyUnlinkingChange(func() error { return f.FS.Remove(name) }, name)
 }
 
 // RemoveAll implements vfs.FS.
 func (f *FileSystem) RemoveAll(name string) error {
-	return f.applyChange(func() error { return f.FS.RemoveAll(name) })
+	return f.applyUnlinkingChange(func() error { return f.FS.RemoveAll(name) }, name)
 }
 
 // MkdirAll implements vfs.FS.

@@ -25,8 +25,8 @@ const (
 // ErrInProgress reports that the FileSystem already has an image.
 var ErrInProgress = errors.New("another backup is in progress")
 
-// Image is the content of a directory at one instant. It holds every file open, so that renames and
-// removals do not affect it, and copies a page before the page is overwritten.
+// Image is the content of a directory at one instant. It opens a file before that is renamed or
+// removed, and copies a page before the page is overwritten.
 type Image struct {
 	// WritePause is how long CaptureImage blocked the writers.
 	WritePause time.Duration
@@ -39,7 +39,7 @@ type Image struct {
 	// filesByInode has one file for all hard links to it.
 	filesByInode map[inode]*fileContent
 
-	mutex          sync.Mutex // Guards the fields below and every preservedPages.
+	mutex          sync.Mutex // Guards the fields below and every file and preservedPages.
 	preservedBytes int
 	err            error
 }
@@ -58,7 +58,8 @@ type imageFile struct {
 
 type fileContent struct {
 	image          *Image
-	file           *os.File // Nil if sizeBytes is 0.
+	path           string
+	file           *os.File // Nil unless the file is pinned.
 	sizeBytes      int64
 	preservedPages map[int64][]byte // By offset.
 }
@@ -73,7 +74,7 @@ func (f *FileSystem) CaptureImage(directory string, isExcluded func(name string)
 		return nil, ErrInProgress
 	}
 	if err := image.addDirectory(directory, "", isExcluded); err != nil {
-		return nil, errors.Join(fmt.Errorf("capture an image of %s: %w", directory, err), image.closeFiles())
+		return nil, fmt.Errorf("capture an image of %s: %w", directory, err)
 	}
 	f.image, image.WritePause = image, time.Since(image.capturedAt)
 	return image, nil
@@ -94,7 +95,7 @@ func (i *Image) addDirectory(directory, prefix string, isExcluded func(name stri
 		if err == nil && info.IsDir() {
 			err = i.addDirectory(path, prefix+entry.Name()+"/", isExcluded)
 		} else if err == nil {
-			err = i.addFile(path, prefix+entry.Name(), info)
+			i.addFile(path, prefix+entry.Name(), info)
 		}
 		if err != nil {
 			return err
@@ -103,21 +104,17 @@ func (i *Image) addDirectory(directory, prefix string, isExcluded func(name stri
 	return nil
 }
 
-// addFile does not open an empty file. Lock files are empty, and closing any descriptor of one would
+// addFile lets the image never open an empty file. Lock files are empty, and closing any descriptor of one would
 // release this process's POSIX lock on it.
-func (i *Image) addFile(path, name string, info fs.FileInfo) (err error) {
+func (i *Image) addFile(path, name string, info fs.FileInfo) {
 	content := i.filesByInode[getInode(info)]
 	if content == nil {
-		content = &fileContent{image: i, sizeBytes: i.fileSystem.getUsedSize(info), preservedPages: map[int64][]byte{}}
+		content = &fileContent{image: i, path: path, sizeBytes: i.fileSystem.getUsedSize(info), preservedPages: map[int64][]byte{}}
 		if content.sizeBytes > 0 {
-			if content.file, err = os.Open(path); err != nil {
-				return err
-			}
 			i.filesByInode[getInode(info)] = content
 		}
 	}
 	i.files = append(i.files, &imageFile{name, content})
-	return nil
 }
 
 // preserveRange copies the image's pages of file that a write is about to change. A failure fails the
@@ -145,7 +142,9 @@ func (i *Image) preserveRange(file vfs.File, offset, sizeBytes int64) {
 			return
 		}
 		page := make([]byte, min(pageSizeBytes, content.sizeBytes-pageOffset))
-		_, i.err = content.file.ReadAt(page, pageOffset)
+		if i.err = content.pinLocked(); i.err == nil {
+			_, i.err = content.file.ReadAt(page, pageOffset)
+		}
 		content.preservedPages[pageOffset] = page
 	}
 }
@@ -153,7 +152,7 @@ func (i *Image) preserveRange(file vfs.File, offset, sizeBytes int64) {
 // ReadAt reads the file first and the preserved pages second: a write that the first step saw had
 // preserved its pages before.
 func (c *fileContent) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := c.file.ReadAt(buffer, offset)
+	count, err := c.readFile(buffer, offset)
 	c.image.mutex.Lock()
 	defer c.image.mutex.Unlock()
 	if c.image.err != nil {
@@ -180,7 +179,9 @@ func (i *Image) Close() error {
 
 func (i *Image) closeFiles() (err error) {
 	for _, content := range i.filesByInode {
-		err = errors.Join(err, content.file.Close())
+		if content.file != nil {
+			err = errors.Join(err, content.file.Close())
+		}
 	}
 	return err
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/descriptorlimit"
 )
 
 // pendingHandshake is an inbound connection that has not authenticated yet.
@@ -65,7 +67,8 @@ func (s *handshakeSet) removeHandshakeLocked(removed *pendingHandshake) {
 // acceptConnections keeps connections that have sent no ClientHello apart. They cost no CPU, so they
 // take nothing from the rate limit, and they cannot evict a handshake in progress.
 func (t *Transport) acceptConnections() {
-	silent, started := newHandshakeSet(maxInboundHandshakeCount), newHandshakeSet(maxStartedHandshakeCount)
+	share := descriptorlimit.GetLimit().GetHandshakeShare()
+	silent, started := newHandshakeSet(min(share, maxInboundHandshakeCount)), newHandshakeSet(min(share, maxStartedHandshakeCount))
 	limiter := rate.NewLimiter(maxInboundHandshakesPerSecond, maxInboundHandshakeCount)
 	for t.ctx.Err() == nil {
 		conn, err := t.listener.Accept()

@@ -11,12 +11,12 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
-	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/descriptorlimit"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/pacedsocket"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
@@ -36,11 +36,8 @@ const (
 	http2PrefacePrefix = "PRI"
 )
 
-// getConnectionLimit leaves at least half of the process's file descriptors to storage and peers.
-func getConnectionLimit() int {
-	var limit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
-	return int(min(limit.Cur/2, maxConnectionCount))
+func getConnectionLimit(peerCount int) int {
+	return min(descriptorlimit.GetLimit().GetAPIShare(peerCount), maxConnectionCount)
 }
 
 // connectionTable bounds the open connections. A new one always gets in, because it evicts one that

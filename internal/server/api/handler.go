@@ -65,7 +65,7 @@ func NewHandler(config Config) *Handler {
 	metrics := promauto.With(config.Registerer)
 	server := &server{
 		Config: config,
-		budget: newBudget(config.Registerer, getConnectionLimit()),
+		budget: newBudget(config.Registerer, getConnectionLimit(len(config.Network.GetCurrentEpoch().Members))),
 		problemCounter: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"}),
 	}

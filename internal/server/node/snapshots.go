@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/descriptorlimit"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/hostclock"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -19,6 +20,9 @@ const snapshotDirectoryName = "snapshots"
 // Run runs a node until ctx ends, when it returns nil, or until an error that needs the operator.
 // It rebuilds a corrupt index once; repeated corruption indicates a failing disk.
 func Run(ctx context.Context, config Config) error {
+	if err := descriptorlimit.GetLimit().CheckMinimum(); err != nil {
+		return err
+	}
 	err := runAcrossRestarts(ctx, &config)
 	isRemoved, removalErr := removeCorruptIndex(config, err)
 	if !isRemoved || removalErr != nil {

@@ -16,12 +16,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/descriptorlimit"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 )
 
 const (
 	defaultMemtableSizeBytes = 2 << 20
 	blockCacheSizeBytes      = 4 << 20
+	maxLevel0TableCount      = 32
+	maxOpenFileCount         = 1000
 )
 
 // Options configures a DB. The zero value suits a small derived index.
@@ -81,6 +84,8 @@ func (d *DB) buildOptions(fs vfs.FS, logger *slog.Logger) *pebble.Options {
 		// Pebble charges its memtables to its cache.
 		MemTableSize: memtableSizeBytes, CacheSize: int64(2*memtableSizeBytes) + blockCacheSizeBytes,
 		L0CompactionThreshold: 4, L0StopWritesThreshold: 64,
+		// L0CompactionThreshold counts sublevels, so it never applies to tables with disjoint keys.
+		L0CompactionFileThreshold: maxLevel0TableCount, MaxOpenFiles: min(maxOpenFileCount, descriptorlimit.GetLimit().GetDatabaseShare()),
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				// A compaction that read corrupt data blocks nothing, so Close can still release the directory's lock.

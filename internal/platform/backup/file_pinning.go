@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// applyUnlinkingChange is applyChange for a change after which paths no longer name their files.
+func (f *FileSystem) applyUnlinkingChange(change func() error, paths ...string) error {
+	return f.applyChange(func() error {
+		f.pinFiles(paths...)
+		return change()
+	})
+}
+
+// pinFiles makes the image in progress, if any, hold its files at and under paths open. It needs the barrier. A
+// failure fails the image, never the change.
+func (f *FileSystem) pinFiles(paths ...string) {
+	if f.image == nil {
+		return
+	}
+	f.image.mutex.Lock()
+	defer f.image.mutex.Unlock()
+	for _, path := range paths {
+		if err := f.image.pinTreeLocked(path); f.image.err == nil {
+			f.image.err = err
+		}
+	}
+}
+
+func (i *Image) pinTreeLocked(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if content := i.filesByInode[getInode(info)]; content != nil {
+		return content.pinLocked()
+	} else if !info.IsDir() {
+		return nil
+	}
+	entries, err := os.ReadDir(path)
+	for index := 0; index < len(entries) && err == nil; index++ {
+		err = i.pinTreeLocked(filepath.Join(path, entries[index].Name()))
+	}
+	return err
+}
+
+func (c *fileContent) pinLocked() (err error) {
+	if c.file == nil && c.image.err == nil {
+		c.file, err = c.openLocked()
+	}
+	return err
+}
+
+// openLocked fails if the file was replaced without the FileSystem.
+func (c *fileContent) openLocked() (*os.File, error) {
+	file, err := os.Open(c.path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && c.image.filesByInode[getInode(info)] != c {
+		err = fmt.Errorf("%s was replaced during the backup", c.path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// readFile reads the current content, and keeps no descriptor unless the file is pinned.
+func (c *fileContent) readFile(buffer []byte, offset int64) (_ int, err error) {
+	c.image.mutex.Lock()
+	file := c.file
+	if file == nil {
+		if file, err = c.openLocked(); err == nil {
+			defer file.Close()
+		}
+	}
+	c.image.mutex.Unlock()
+	if err != nil {
+		return 0, err
+	}
+	return file.ReadAt(buffer, offset)
+}
