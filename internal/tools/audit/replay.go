@@ -113,16 +113,10 @@ func (r *replayer) executePending() error {
 // buildBatches gives each run of one member's operations the key that is in force for them, so the
 // executor still refuses those of an inactive member or a revoked key.
 func (r *replayer) buildBatches(entries []ledger.Entry) (batches []*protocol.Batch) {
-	members := r.head.Configuration.Members
 	operations := make([]protocol.Operation, len(entries))
 	for index, entry := range entries {
 		operations[index] = *entry.Operation
-		var key protocol.PublicKey
-		if member := int(entry.Operation.Member); member < len(members) && entry.Operation.Kind == protocol.KindGovernance {
-			key = members[member].Keys.Administration
-		} else if member < len(members) {
-			key = members[member].Keys.Payment
-		}
+		key := selectSigningKey(r.head.Configuration, entry.Operation)
 		if len(batches) == 0 || batches[len(batches)-1].Key != key {
 			reference := protocol.Reference{Slot: r.head.Checkpoint.Slot, Block: r.head.Checkpoint.Block}
 			batches = append(batches, &protocol.Batch{Key: key, Reference: reference, Operations: operations[index:index]})
@@ -131,6 +125,19 @@ func (r *replayer) buildBatches(entries []ledger.Entry) (batches []*protocol.Bat
 		batch.Operations = batch.Operations[:len(batch.Operations)+1]
 	}
 	return batches
+}
+
+// selectSigningKey returns a key with authority for operation, or the zero key if its member has none.
+func selectSigningKey(configuration *protocol.Configuration, operation *protocol.Operation) protocol.PublicKey {
+	if int(operation.Member) < len(configuration.Members) {
+		keys := &configuration.Members[operation.Member].Keys
+		for _, key := range []protocol.PublicKey{keys.Payment, keys.Administration, keys.Identity} {
+			if ledger.HasAuthority(configuration, operation.Member, key, operation.Kind) {
+				return key
+			}
+		}
+	}
+	return protocol.PublicKey{}
 }
 
 func (r *replayer) executeBlock(slot protocol.Slot, batches []*protocol.Batch) (*ledger.Diff, error) {
