@@ -157,11 +157,18 @@ func (s *server) readStatementPage(account accountRequest, query statementQuery)
 	if errors.Is(err, statestore.ErrUnknownAccount) {
 		return page, s.describeUnknownAccount(account, s.Store.GetHead())
 	}
-	// Later chain blocks have higher slots than the checkpoint.
-	if err == nil && page.Head.Checkpoint.Slot+1 < query.ToSlot {
-		return page, describeOpenPeriod(query.to, s.describeCheckpoint(page.Head, account.isCurrent))
+	if err != nil {
+		return page, err
 	}
-	return page, err
+	// Later chain blocks have higher slots than the checkpoint.
+	switch checkpoint := s.describeCheckpoint(page.Head, account.isCurrent); {
+	case page.Head.Checkpoint.Slot+1 < query.ToSlot:
+		return page, describeOpenPeriod(query.to, checkpoint)
+	case page.Head.Checkpoint.Slot+1 < query.FromSlot:
+		return page, describeOpenBalance("from", query.from, checkpoint)
+	default:
+		return page, checkPageCursor(&query.Cursor, checkpoint)
+	}
 }
 
 // encodeStatement writes one page to document, and the fields that CSV lacks to header.
@@ -185,17 +192,15 @@ func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, acc
 		header.Set("Next-Cursor", statement.NextCursor)
 	}
 	header.Set("Checkpoint-Ledger-Size", strconv.FormatUint(statement.Checkpoint.LedgerSize, 10))
-	header.Set("Checkpoint-Is-Current", strconv.FormatBool(account.isCurrent))
+	header.Set("Checkpoint-Is-Current", strconv.FormatBool(statement.Checkpoint.IsCurrent))
 	header.Set("Period-Is-Closed", strconv.FormatBool(statement.IsPeriodClosed))
 	return nil
 }
 
 // describeOpenPeriod refuses a statement whose closing balance can still change.
 func describeOpenPeriod(to time.Time, checkpoint client.Checkpoint) error {
-	problem := newProblem(http.StatusConflict, client.CodeNotFinal, "to: the period before %s is not closed, since the ledger is final only up to %s; repeat the request later, or omit to",
+	return newBeyondCheckpointProblem("to", checkpoint, "the period before %s is not closed, since the ledger is final only up to %s; repeat the request later, or omit to",
 		to.UTC().Format(time.RFC3339Nano), checkpoint.Time.Format(time.RFC3339Nano))
-	problem.Field, problem.Checkpoint, problem.IsRetryable = "to", &checkpoint, true
-	return problem
 }
 
 func (s *server) describeStatement(account accountRequest, page *statestore.StatementPage, omitMemos bool) (_ client.Statement, err error) {

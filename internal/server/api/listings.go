@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -15,6 +16,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
+
+// positionCursorSeparator lies between the last account of a page of positions and its default day. It sorts before
+// every character of a name, so the whole cursor sorts between that account and the next.
+const positionCursorSeparator = ","
 
 func (s *server) listListingRoutes() []route {
 	newRoute := func(id, path, summary string, handle handlerFunc, response any, parameters ...queryParameter) route {
@@ -103,13 +108,25 @@ func (s *server) listAccounts(writer http.ResponseWriter, request *http.Request)
 func (s *server) listPositions(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	limit, from := query.parsePageSize(), query.parseTime("from")
+	_, dayText, hasDay := strings.Cut(query.Get("cursor"), positionCursorSeparator)
+	day, err := time.Parse(time.DateOnly, dayText)
+	if hasDay && err != nil {
+		query.rejectParameter("cursor", "the next_cursor of the previous page")
+	}
 	if query.err != nil {
 		return query.err
 	}
 	return s.writePage(writer, request, limit, func(isCurrent bool) (any, error) {
 		balances, accounts, head := s.readAccountPage(query.Get("cursor"), limit, isCurrent)
 		if query.Get("from") == "" {
-			from = balances.Checkpoint.Time.Truncate(24 * time.Hour)
+			if from = day; !hasDay {
+				from = balances.Checkpoint.Time.Truncate(24 * time.Hour)
+			} else if from.After(balances.Checkpoint.Time) {
+				return nil, describeOpenBalance("cursor", from, balances.Checkpoint)
+			}
+			if balances.NextCursor != "" {
+				balances.NextCursor = string(accounts[len(accounts)-1].Name) + positionCursorSeparator + from.Format(time.DateOnly)
+			}
 		} else if from.After(balances.Checkpoint.Time) {
 			query.rejectParameter("from", "at or before the ledger time "+balances.Checkpoint.Time.Format(time.RFC3339Nano))
 			return nil, query.err
