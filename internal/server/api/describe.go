@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/hex"
 	"errors"
+	"sort"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -22,11 +23,34 @@ func (s *server) getMemberName(member protocol.MemberIndex) string {
 
 // formatMoney shows minor units if the currency is not on the ledger.
 func (s *server) formatMoney(minorUnits uint64, code protocol.CurrencyCode) string {
+	return formatMoneyIn(s.Network.GetCurrentEpoch().Configuration, minorUnits, code)
+}
+
+func formatMoneyIn(configuration *protocol.Configuration, minorUnits uint64, code protocol.CurrencyCode) string {
 	var exponent uint8
-	if currency := s.Network.GetCurrentEpoch().FindCurrency(code); currency != nil {
+	if currency := configuration.FindCurrency(code); currency != nil {
 		exponent = currency.Exponent
 	}
 	return protocol.FormatAmount(minorUnits, exponent)
+}
+
+// selectConfiguration returns the configuration that describes state. A rejected or expired operation can name
+// a currency or member that only a later epoch has, so it keeps the configuration of its own epoch.
+func (s *server) selectConfiguration(state *outbox.State) *protocol.Configuration {
+	if state.Status == outbox.StatusRejected || state.Status == outbox.StatusExpired {
+		transitions := s.Store.GetTransitions()
+		number := sort.Search(len(transitions), func(index int) bool {
+			end := &transitions[index].Certificate.Checkpoint
+			if state.Status == outbox.StatusExpired {
+				return state.Slot <= end.Slot
+			}
+			return state.Position < end.LedgerSize
+		})
+		if epoch, err := s.Network.GetEpoch(uint32(number)); err == nil {
+			return epoch.Configuration
+		}
+	}
+	return s.Network.GetCurrentEpoch().Configuration
 }
 
 // openMemo returns no text for a memo of other members or an unreadable one. A client that signs its
@@ -75,18 +99,18 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 		ExpiresAt: time.UnixMilli(operation.ExpiresAtMs).UTC(),
 		Status:    client.Status(state.Status.String()),
 	}
-	configuration := s.Network.GetCurrentEpoch().Configuration
+	configuration := s.selectConfiguration(&state)
 	description.DebitAccount, description.Creditor, description.CreditAccount = receiptbuilder.DescribeAccounts(configuration, operation)
 	details, statedReason := receiptbuilder.DescribeDetails(configuration, operation)
 	description.Details, description.Reason = client.Details(details), statedReason
 	if operation.Kind == protocol.KindTransfer {
-		description.Creditor = s.getMemberName(operation.Creditor)
+		description.Creditor = configuration.GetMemberName(operation.Creditor)
 	}
 	if operation.Kind.HasAmount() {
-		description.Amount = s.formatMoney(operation.Amount, operation.Currency)
+		description.Amount = formatMoneyIn(configuration, operation.Amount, operation.Currency)
 	}
 	if operation.Kind == protocol.KindExchange {
-		description.CounterLeg = s.describeCounterLeg(operation.Payload)
+		description.CounterLeg = describeCounterLegIn(configuration, operation.Payload)
 	}
 	if !omitMemo {
 		description.Memo, description.IsMemoUnreadable = s.openMemo(operation)
@@ -107,13 +131,17 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 }
 
 func (s *server) describeCounterLeg(payload []byte) *client.CounterLeg {
+	return describeCounterLegIn(s.Network.GetCurrentEpoch().Configuration, payload)
+}
+
+func describeCounterLegIn(configuration *protocol.Configuration, payload []byte) *client.CounterLeg {
 	leg, err := protocol.DecodeCounterLeg(payload)
 	if err != nil {
 		return nil
 	}
 	return &client.CounterLeg{
 		DebitAccount: string(leg.DebitAccount), CreditAccount: string(leg.CreditAccount),
-		Amount: s.formatMoney(leg.Amount, leg.Currency), Currency: leg.Currency.String(),
+		Amount: formatMoneyIn(configuration, leg.Amount, leg.Currency), Currency: leg.Currency.String(),
 		Key: leg.Key.String(), Signature: hex.EncodeToString(leg.Signature[:]),
 	}
 }
