@@ -22,6 +22,13 @@ type Cursor struct {
 
 var cursorPattern = regexp.MustCompile(`^(\d+)(?:-(\d+)(?:-([0-9a-f]{8}))?)?$`)
 
+// GetSlotSequence returns the sequence that precedes the expiries of the checkpoint at slot, and follows earlier ones.
+// It is the same on every node, so sequences still increase after a lost disk.
+func GetSlotSequence(slot protocol.Slot) uint64 {
+	const sequenceSlotShift = 18
+	return uint64(slot) << sequenceSlotShift
+}
+
 // GetLedgerID returns the Cursor.LedgerID of a ledger.
 func GetLedgerID(genesisHash protocol.Hash) string { return hex.EncodeToString(genesisHash[:4]) }
 

@@ -171,6 +171,9 @@ func (m *Machine) Stop(err error) { m.err = cmp.Or(m.err, err) }
 // CountPending returns the number of accepted operations that are not terminal.
 func (m *Machine) CountPending() int { return len(m.records) }
 
+// GetAppliedSlot returns the slot of the last commit that the machine has applied. No later expiry has a lower one.
+func (m *Machine) GetAppliedSlot() protocol.Slot { return m.final.Checkpoint.Slot }
+
 // ObserveBlock reports a block that the DAG accepted. It may run concurrently with the other methods.
 func (m *Machine) ObserveBlock(block *protocol.Block) {
 	if uint64(block.Slot) > m.newestSlot.Load() {

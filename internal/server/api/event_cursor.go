@@ -18,12 +18,7 @@ const cursorWaitTimeout = 2 * time.Second
 func (s *server) resolveCursor(ctx context.Context, member protocol.MemberIndex, field, text string) (memberevent.Cursor, error) {
 	ledgerID := memberevent.GetLedgerID(s.Network.GenesisHash)
 	if text == client.CursorLatest {
-		_, err := s.checkSynced()
-		cursor := memberevent.Cursor{Position: s.Store.GetHead().Checkpoint.LedgerSize, LedgerID: ledgerID}
-		if member == s.Self {
-			cursor.ExpirySequence = s.Submissions.GetLastExpirySequence()
-		}
-		return cursor, err
+		return s.getLatestCursor(member)
 	}
 	cursor, isValid := memberevent.ParseCursor(text)
 	if !isValid {
@@ -35,6 +30,23 @@ func (s *server) resolveCursor(ctx context.Context, member protocol.MemberIndex,
 	err := s.waitForCursor(ctx, field, cursor)
 	cursor.LedgerID = ledgerID
 	return cursor, err
+}
+
+// getLatestCursor refuses an outdated checkpoint, after which old events would pass for new ones.
+func (s *server) getLatestCursor(member protocol.MemberIndex) (cursor memberevent.Cursor, _ error) {
+	if status := s.Node.GetStatus(); status.State != client.NodeReady {
+		return cursor, describeUnreadiness(&status)
+	}
+	head := s.Store.GetHead().Checkpoint
+	if s.Network.IsFinalityBehind(s.GetTime(), head.Slot) {
+		return cursor, newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "cursor: the node cannot tell the latest position, since its checkpoint of %s is not current",
+			s.Network.GetSlotTime(head.Slot).Format(time.RFC3339Nano))
+	}
+	cursor = memberevent.Cursor{Position: head.LedgerSize, ExpirySequence: memberevent.GetSlotSequence(head.Slot), LedgerID: memberevent.GetLedgerID(s.Network.GenesisHash)}
+	if member == s.Self {
+		cursor.ExpirySequence = s.Submissions.GetLastExpirySequence()
+	}
+	return cursor, nil
 }
 
 // waitForCursor refuses a position beyond the ledger, which would hide every entry before it.

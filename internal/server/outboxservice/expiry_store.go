@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -24,8 +25,6 @@ const (
 	exchangeKeyPrefix = 'c'
 	// offerRequestKeyPrefix is that of the authorized requests for counter legs.
 	offerRequestKeyPrefix = 'a'
-	// A sequence starts at the slot shifted by this many bits, so it still increases after a lost disk.
-	sequenceSlotShift = 18
 )
 
 // expiryStore keeps expired attempts forever. The ledger holds at most their markers, which lack
@@ -93,7 +92,7 @@ func (e *expiryStore) StoreExpiries(operations []*protocol.Operation, checkpoint
 	}
 	batch := e.database.NewBatch()
 	defer batch.Close()
-	e.isEmpty, e.lastSequence = false, max(e.lastSequence, uint64(checkpoint.Slot)<<sequenceSlotShift)
+	e.isEmpty, e.lastSequence = false, max(e.lastSequence, memberevent.GetSlotSequence(checkpoint.Slot))
 	var value []byte
 	for _, operation := range operations {
 		value = codec.AppendUint(codec.AppendUint(value[:0], expiryFormatVersion), checkpoint.Slot)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -155,11 +156,12 @@ func (s *Service) ReadExpiries(afterSequence uint64, limit int) ([]outbox.Expiry
 	return s.expiries.readOwn(afterSequence, limit)
 }
 
-// GetLastExpirySequence returns the sequence after which ReadExpiries returns only future expiries.
+// GetLastExpirySequence returns the sequence after which ReadExpiries returns only future expiries. It also
+// follows the earlier expiries of the member's other nodes.
 func (s *Service) GetLastExpirySequence() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.expiries.lastSequence
+	return max(s.expiries.lastSequence, memberevent.GetSlotSequence(s.machine.GetAppliedSlot()))
 }
 
 // WaitUntilTerminal updates results, which Submit or SubmitBatch returned, until each is terminal
