@@ -195,6 +195,16 @@ func TestFileWaitsForACurrentCheckpoint(t *testing.T) {
 	expectOutput(t, stated, transferID+" final")
 }
 
+// expireFirstStage runs the file command line, and lets its first stageLength rows expire.
+func expireFirstStage(t *testing.T, ledger *apitest.Ledger, line string, stageLength int) {
+	stageEndID := runFile(t, line+" --dry-run")[stageLength-1].ID
+	var run sync.WaitGroup
+	defer run.Wait()
+	run.Go(func() { expectError(t, line, "but it is expired") })
+	ledger.WaitUntilStatus(ledger.Nodes[0], stageEndID, client.StatusPending)
+	expireTransfer(ledger, stageEndID)
+}
+
 func TestRowsAfterAnExpiredStageEndAreSent(t *testing.T) {
 	for _, test := range []struct {
 		name        string
@@ -204,10 +214,7 @@ func TestRowsAfterAnExpiredStageEndAreSent(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			ledger := connectLedger(t, test.newLedger(t, 1))
 			send := newFileCommand(t, formatRows(strings.Fields(strings.Repeat("1 ", test.stageLength+2))...))
-			stageEndID := runFile(t, send+" --dry-run")[test.stageLength-1].ID
-			_, _ = runCommand(t, send+" --timeout 500ms") // The status shows that the stage was sent.
-			ledger.WaitUntilStatus(ledger.Nodes[0], stageEndID, client.StatusPending)
-			expireTransfer(ledger, stageEndID)
+			expireFirstStage(t, ledger, send, test.stageLength)
 			require.Equal(t, "expired/AB03 final final", formatStatuses(runFile(t, send)[test.stageLength-1:]))
 			expectOutput(t, "account usd", "Balance: 999998.00 USD")
 		})
@@ -216,7 +223,7 @@ func TestRowsAfterAnExpiredStageEndAreSent(t *testing.T) {
 
 func TestExpiredFirstRowCanBeCorrectedButTheOthersCannotMove(t *testing.T) {
 	ledger := startLedger(t, 1)
-	expireTransfer(ledger, runFile(t, newFileCommand(t, formatRows("1", "2", "4"))+" --timeout 500ms")[0].ID)
+	expireFirstStage(t, ledger, newFileCommand(t, formatRows("1", "2", "4")), 1)
 	expectError(t, newFileCommand(t, formatRows("1", "4", "2"))+" --retry-rejected", "may still be in transit")
 	require.Equal(t, "final final final", formatStatuses(runFile(t, newFileCommand(t, formatRows("8", "2", "4"))+" --retry-rejected")))
 	expectOutput(t, "account usd", "Balance: 999986.00 USD")
