@@ -6,8 +6,8 @@ Found by an independent tester (a model), testing by code review. The reproducer
 
 **Cause.** The ledger admits a marker under a key that has another kind of entry, and readers took the last entry under a key.
 
-**Fix.** [`Store.ResolveID`](id-resolution.md) never takes a marker for an entry, and finds the replaced one through the member history or the position that the marker names. Nodes refuse the colliding ID with 422, and accept no client-signed marker.
+**Fix.** [`Store.ResolveID`](id-resolution.md) never takes a marker for an entry, and finds the replaced one in the ID index or the member history. Nodes refuse the colliding ID with 422, and accept no client-signed marker.
 
-**Cost.** The node of a third member gives 410 if the marker does not name the replaced entry.
+**Cost.** None beyond that of the look-up.
 
 **Tests.** `TestMarkerUnderTheIDOfATransferHidesNothing`, `TestCreditorKeepsItsCreditWithoutTheMarkerThatReplacedIt`, `TestMarkerAfterTheDuplicateWindowHidesNoPayment`, `TestNodeTakesNoMarkerAndNoCollidingID`.

@@ -10,6 +10,6 @@ Found by an independent tester (a model), testing known issues. The reproducer i
 
 **Rejected or failed.** "The first entry that consumed the ID" would report `rejected` for an ID that a later use paid.
 
-**Cost.** The node of a third member has no index of earlier uses, and still reports the last. A second payment under one ID cannot be returned by that ID.
+**Cost.** A node that has pruned or not yet recovered the first payment reports the last use. A second payment under one ID cannot be returned by that ID.
 
-**Tests.** `TestIDThatIsUsedAgainKeepsItsFirstPayment`.
+**Tests.** `TestIDThatIsUsedAgainKeepsItsFirstPayment`, `TestFirstPaymentOfAnIDIsFoundBeforeTheIDIndex`, `TestReleasedReservationHidesNoLaterPaymentOfItsID`.

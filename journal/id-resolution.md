@@ -14,8 +14,8 @@ or to name a predecessor, so the node refuses only what it cannot know.
 
 | Question | Option | Verdict |
 |---|---|---|
-| How to find an entry that another has replaced in the ID index | Keep every position in the index | Changes the index and the snapshots, and repairs no stored ledger. |
-| | The member history, and the positions that entries name | Chosen. Exact at the nodes of both parties. Other nodes see only one chain within the duplicate window. |
+| How to find an entry that a later one hides | The member history, and the positions that entries name | Built first, on the wrong guess that the ID index drops a replaced position. A third member's node still reported the last use of an ID. |
+| | Every position in the ID index, and the member history before it | Chosen. The runs have always kept them all, so stored ledgers need no change. Retries within one window are skipped by their slots, unread. |
 | An ID under which only a marker exists | Always 404 | Payment files look up the marker of protocol version 1 to learn of an expiry. They would have paid the row. |
 | | `expired` if the marker holds no attempt | Chosen. It is true under both readings of the ID. |
 | A pending attempt whose ID collides | Write its marker | That marker is a duplicate, or replaces the other entry for nodes of 0.2.0. |
@@ -27,7 +27,7 @@ The first version broke `audit export`, which asked for the receipt of the last 
 
 ## Cost
 
-A look-up or repeat of an ID with an entry makes one more query of the member history's index. A new ID makes none. This was not measured.
+A look-up or repeat of an ID with an entry also searches every older run of the ID index, as a new ID always did, and a pruning node its member history. This was not measured.
 
 ## What remains
 

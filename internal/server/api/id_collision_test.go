@@ -58,15 +58,14 @@ func TestMarkerAfterTheDuplicateWindowHidesNoPayment(t *testing.T) {
 	s.PassDuplicateWindow()
 	s.commitExpiry(newCollidingTransfer(paid))
 	s.commitExpiry(newScenarioTransfer(2, 1))
-	require.Equal(t, "transfer", s.requireLookup("200 final", paid, s.debtor, s.creditor).Type)
-	s.requireLookup("410 retryable", paid, s.archive)
+	require.Equal(t, "transfer", s.requireLookup("200 final", paid, s.Nodes...).Type)
 }
 
 func TestMarkerNeverPassesForAPayment(t *testing.T) {
 	s := newIDScenario(t)
 	expired := newScenarioTransfer(1, 500)
 	marker, unsent := s.commitExpiry(expired), newCollidingTransfer(expired)
-	s.requireLookup("404 retryable", unsent, s.debtor)
+	s.requireLookup("404 retryable", unsent, s.Nodes...)
 	s.requireResponse("404 retryable", s.debtor, getOperationPath(unsent)+"/receipt", nil)
 	s.requireResponse("422 id", s.debtor, "/v1/transfers", convertToTransferRequest(unsent))
 	proven := s.requireResponse("200 final", s.archive, fmt.Sprint(getOperationPath(unsent), "/receipt?position=", marker.Position), nil)
@@ -136,7 +135,7 @@ func TestIDThatIsUsedAgainKeepsItsFirstPayment(t *testing.T) {
 	s.commitExpiry(newScenarioTransfer(4, 1))
 	for number := range uint64(reuseCount) {
 		paid := newScenarioTransfer(number+1, 500)
-		for _, node := range []*apitest.Node{s.debtor, s.creditor} {
+		for _, node := range s.Nodes {
 			require.Equal(t, number, *s.requireLookup("200 final", paid, node).Position)
 		}
 		body, payment := newLinkedRequest(number+1, paid, "amount", "5.00", "reason", "FOCR")
@@ -144,6 +143,36 @@ func TestIDThatIsUsedAgainKeepsItsFirstPayment(t *testing.T) {
 		s.finalizeUntilLookup("200 final", payment, s.creditor)
 	}
 	s.requireLookup("200 final", rejectedFirst, s.Nodes...)
+}
+
+func TestFirstPaymentOfAnIDIsFoundBeforeTheIDIndex(t *testing.T) {
+	s := newIDScenario(t)
+	credit, foreign := newScenarioTransfer(1, 500), newScenarioTransfer(2, 500)
+	foreign.Creditor = 3
+	s.CommitOperations(credit, foreign)
+	s.StopNode(s.creditor)
+	s.StopNode(s.debtor)
+	s.DeleteState(s.debtor)
+	s.PassDuplicateWindow()
+	s.StartFromSnapshot(s.creditor)
+	s.StartFromSnapshot(s.debtor)
+	s.FillGaps(s.debtor)
+	credit.CreditAccount, foreign.CreditAccount = []byte("absent"), []byte("absent")
+	require.Len(t, s.CommitOperations(credit, foreign), 2)
+	s.requireLookup("200 final", credit, s.Nodes...)
+	s.requireLookup("200 final", foreign, s.Nodes...)
+}
+
+func TestReleasedReservationHidesNoLaterPaymentOfItsID(t *testing.T) {
+	s := newIDScenario(t)
+	s.requireAcceptance()
+	transfer := newScenarioTransfer(1, 500)
+	s.commitOperation(transfer)
+	s.PassDuplicateWindow()
+	s.requireLookup("200 rejected", transfer, s.Nodes...)
+	transfer.Creditor = 3
+	s.commitOperation(transfer)
+	s.requireLookup("200 final", transfer, s.Nodes...)
 }
 
 func TestAuditPassesWithIDsThatDifferByTheMarkerMask(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// maxEarlierEntryCount bounds the entries that one look-up reads by following the positions that they name.
-const maxEarlierEntryCount = 64
+// maxEarlierEntryCount bounds the earlier entries under one key that a look-up reads. Beyond it, an unpaid ID is unknown.
+const maxEarlierEntryCount = 256
 
 // ResolveID returns what the final ledger holds about the ID of key: its deciding entries, their proven absence, or
 // that the store cannot tell. Missing history is no error.
@@ -18,14 +18,14 @@ func (s *Store) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error
 	isOwnMember := key.Member == s.config.Self
 	uncovered := s.GetCoverage().findUncoveredIDs(isOwnMember)
 	resolution := ledger.IDResolution{Key: key}
-	missingEntry, err := s.addKeyEntries(&resolution, key)
+	missingEntry, unread, err := s.addKeyEntries(&resolution, key)
 	if err != nil || resolution.IsApplied() {
 		return resolution, err
 	}
-	missingMarker, err := s.addKeyEntries(&resolution, key.ToggleExpiryMarker())
+	missingMarker, _, err := s.addKeyEntries(&resolution, key.ToggleExpiryMarker())
 	// In protocol version 1, no attempt can follow any entry.
 	isLast := resolution.IsConsumed() || (resolution.Entry.Operation != nil && !s.GetHead().Configuration.IsVersion2())
-	if err != nil || resolution.IsApplied() || (missingEntry == nil && isLast) {
+	if err != nil || resolution.IsApplied() || (missingEntry == nil && unread == nil && isLast) {
 		return resolution, err
 	}
 	// Prune may have run during the search.
@@ -63,54 +63,92 @@ func (s *Store) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error
 		resolution.Missing = missingEntry.omitPosition()
 	case resolution.MissingMarker > lastHeld:
 		resolution.Missing = missingMarker.omitPosition()
-	case last == protocol.NoPredecessor && !isOwnMember && mayHideEntry(&resolution):
-		resolution.Missing = &PrunedError{FirstPosition: resolution.Collision.Position, FirstSlot: resolution.Collision.Slot}
+	case unread != nil:
+		resolution.Missing = unread
 	}
 	return resolution, nil
 }
 
-// mayHideEntry reports whether a marker has taken the ID's key in the ID index, and may have replaced an entry that it does not name.
-func mayHideEntry(resolution *ledger.IDResolution) bool {
-	marker := resolution.Collision.Operation
-	if marker == nil || marker.GetKey() != resolution.Key {
-		return false
-	}
-	attempt := marker.DecodeExpiredAttempt()
-	return attempt == nil || attempt.Kind != protocol.KindExpiryMarker
-}
-
-// addKeyEntries adds the entries under key to resolution. It returns the PrunedError of FindEntry, if any, as its first result.
-func (s *Store) addKeyEntries(resolution *ledger.IDResolution, key protocol.OperationKey) (*PrunedError, error) {
+// addKeyEntries adds the entries under key to resolution. missing is the PrunedError of FindEntry, and unread that of an
+// earlier entry which may have paid the ID.
+func (s *Store) addKeyEntries(resolution *ledger.IDResolution, key protocol.OperationKey) (missing, unread *PrunedError, _ error) {
 	last, isFound, err := s.FindEntry(key)
 	missing, isPruned := errors.AsType[*PrunedError](err)
+	var entries []ledger.Entry
 	switch {
 	case isFound:
+		entries = append(entries, last)
 	case !isPruned:
-		return nil, err
+		return nil, nil, err
 	case missing.EntryPosition == nil:
-		return missing, nil
+		return missing, nil, nil
 	default:
 		last.Position = *missing.EntryPosition
 	}
-	var entries []ledger.Entry
-	isMarker := isFound && last.Operation.Kind == protocol.KindExpiryMarker
 	// The last marker of the ID supersedes its earlier ones.
-	if key == resolution.Key || (isFound && !isMarker) {
-		if entries, err = s.listOwnEntries(key, last.Position); err != nil {
-			return nil, err
+	if key == resolution.Key || (isFound && last.Operation.Kind != protocol.KindExpiryMarker) {
+		if entries, unread, err = s.appendEarlierEntries(entries, key, last); err != nil {
+			return nil, nil, err
 		}
 	}
-	if isFound {
-		entries = slices.Insert(entries, 0, last)
+	return missing, unread, s.addEntries(resolution, entries)
+}
+
+// appendEarlierEntries appends the entries under key that last may hide, the latest first. last has no Operation if it is not held.
+func (s *Store) appendEarlierEntries(entries []ledger.Entry, key protocol.OperationKey, last ledger.Entry) (_ []ledger.Entry, unread *PrunedError, _ error) {
+	consumptions, err := s.listConsumptions(key)
+	if err != nil {
+		return nil, nil, err
 	}
-	if isFound && isMarker == (key == resolution.Key) {
-		named, err := s.listNamedEntries(last)
-		if err != nil {
-			return nil, err
+	// Within the duplicate window, only a marker can follow an entry other than a retriable rejection.
+	followsRejection := s.GetHead().Records.IsRetriable(last.Position) || (last.Operation != nil && last.Operation.Kind != protocol.KindExpiryMarker)
+	timing, next := s.config.Network.Timing, ledger.Consumption{Position: last.Position, Slot: last.Slot}
+	for _, earlier := range consumptions {
+		if earlier.Position > next.Position {
+			continue
 		}
-		entries = append(entries, named...)
+		isSuperseded := earlier.Position == next.Position || (followsRejection && int64(next.Slot-earlier.Slot)*timing.SlotMs < timing.DuplicateWindowMs)
+		if next = earlier; isSuperseded {
+			continue
+		}
+		if len(entries) > maxEarlierEntryCount {
+			return entries, &PrunedError{FirstPosition: last.Position, FirstSlot: last.Slot}, nil
+		}
+		entry, err := s.ReadOwnEntry(earlier.Position)
+		if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned {
+			if followsRejection = s.GetHead().Records.IsRetriable(earlier.Position); !followsRejection {
+				unread = pruned.omitPosition()
+			}
+			continue
+		} else if err != nil {
+			return nil, nil, err
+		}
+		entries, followsRejection = append(entries, entry), entry.Operation.Kind != protocol.KindExpiryMarker
 	}
-	return missing, s.addEntries(resolution, entries)
+	// Before the ID index, the member history has the entries of which the member is a party.
+	for end := min(last.Position, s.GetCoverage().FirstIndexedPosition); end > 0; {
+		entry, isFound, err := s.history.FindEntry(key, end)
+		if err != nil || !isFound {
+			return entries, unread, err
+		}
+		if len(entries) > maxEarlierEntryCount {
+			return entries, &PrunedError{FirstPosition: last.Position, FirstSlot: last.Slot}, nil
+		}
+		entries, end = append(entries, entry), entry.Position
+	}
+	return entries, unread, nil
+}
+
+// listConsumptions returns those of key in the ID index and then in the indexes of the earlier ranges, each the latest first.
+func (s *Store) listConsumptions(key protocol.OperationKey) ([]ledger.Consumption, error) {
+	return readCovered(s, func(coverage *Coverage) ([]ledger.Consumption, error) {
+		consumptions, err := s.ids.ListInHistory(key)
+		for _, earlier := range slices.Backward(coverage.earlierRanges) {
+			earlierConsumptions, earlierErr := earlier.ids.ListInHistory(key)
+			consumptions, err = append(consumptions, earlierConsumptions...), errors.Join(err, earlierErr)
+		}
+		return consumptions, err
+	})
 }
 
 // addEntries omits a released reservation that a later use of its ID follows. It paid nothing, and that use may have.
@@ -128,39 +166,6 @@ func (s *Store) addEntries(resolution *ledger.IDResolution, entries []ledger.Ent
 		resolution.AddEntry(entry)
 	}
 	return nil
-}
-
-// listOwnEntries returns the entries under key before position end of which the member is a party, the last one first.
-func (s *Store) listOwnEntries(key protocol.OperationKey, end uint64) (entries []ledger.Entry, _ error) {
-	for {
-		entry, isFound, err := s.history.FindEntry(key, end)
-		if err != nil || !isFound {
-			return entries, err
-		}
-		entries, end = append(entries, entry), entry.Position
-	}
-}
-
-// listNamedEntries returns the held entries that precede entry in the chain of its key and the toggled key, the last one first.
-func (s *Store) listNamedEntries(entry ledger.Entry) (entries []ledger.Entry, _ error) {
-	key := entry.Operation.GetKey()
-	for len(entries) < maxEarlierEntryCount {
-		position := entry.Operation.GetPredecessor().GetPosition()
-		if position == nil || *position >= entry.Position {
-			break
-		}
-		var err error
-		if entry, err = s.ReadOwnEntry(*position); IsPruned(err) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		if namedKey := entry.Operation.GetKey(); namedKey != key && namedKey != key.ToggleExpiryMarker() {
-			break
-		}
-		entries = append(entries, entry)
-	}
-	return entries, nil
 }
 
 // getPredecessor returns the value that names EntryPosition. e may be nil.

@@ -7,6 +7,7 @@
 package idindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,16 +104,47 @@ func (i *Index) findConsumption(key protocol.OperationKey, includesHistory bool)
 			return consumption, true, nil
 		}
 	}
-	var candidates []*run
+	candidates := i.acquireRunsLocked(&probe, includesHistory)
+	i.mutex.Unlock()
+	return i.searchRuns(candidates, probe.hash, &target)
+}
+
+// ListInHistory returns every consumption of key, the latest first. It reads what FindInHistory does for an absent key.
+func (i *Index) ListInHistory(key protocol.OperationKey) (consumptions []ledger.Consumption, err error) {
+	target := newEntry(key, ledger.Consumption{})
+	var probe filterProbe
+	probe.setHash(i.hashKey.computeHash(&target))
+	i.mutex.Lock()
+	if err := i.err; err != nil {
+		i.mutex.Unlock()
+		return nil, err
+	}
+	for _, table := range i.memtables {
+		consumptions = table.appendConsumptions(consumptions, probe.hash, &target)
+	}
+	candidates := i.acquireRunsLocked(&probe, true)
+	i.mutex.Unlock()
+	for _, candidate := range candidates {
+		if err == nil {
+			i.pageReadCount.Add(1)
+			err = candidate.visitConsumptions(probe.hash, &target, func(found ledger.Consumption) { consumptions = append(consumptions, found) })
+		}
+		candidate.readers.Done()
+	}
+	slices.SortFunc(consumptions, func(left, right ledger.Consumption) int { return cmp.Compare(right.Position, left.Position) })
+	return consumptions, err
+}
+
+// acquireRunsLocked returns the runs that may have the key of probe, newest first. The caller must end its use of each.
+func (i *Index) acquireRunsLocked(probe *filterProbe, includesHistory bool) (candidates []*run) {
 	for _, candidate := range slices.Backward(i.runs) {
-		if hasFilter := candidate.filter != nil; (hasFilter && candidate.filter.mayContain(&probe)) ||
+		if hasFilter := candidate.filter != nil; (hasFilter && candidate.filter.mayContain(probe)) ||
 			(!hasFilter && (includesHistory || i.isInWindow(candidate.LastSlot))) {
 			candidate.readers.Add(1)
 			candidates = append(candidates, candidate)
 		}
 	}
-	i.mutex.Unlock()
-	return i.searchRuns(candidates, probe.hash, &target)
+	return candidates
 }
 
 // searchRuns searches candidates, newest first, and ends the look-up's use of each.

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/offheap"
 )
 
@@ -20,10 +21,12 @@ type memtable struct {
 	// A slot is zero if empty. Otherwise its bits in entryIndexMask are an index into entries plus
 	// one, and the others are bits of the entry's hash.
 	slots []uint32
+	// hiddenIndexes maps the index of an entry to that of the previous one with its key.
+	hiddenIndexes map[uint32]uint32
 }
 
 func newMemtable(firstPosition uint64, capacity int) *memtable {
-	return &memtable{firstPosition, offheap.Allocate[entry](capacity)[:0], offheap.Allocate[uint32](1 << bits.Len(uint(2*capacity-1)))}
+	return &memtable{firstPosition, offheap.Allocate[entry](capacity)[:0], offheap.Allocate[uint32](1 << bits.Len(uint(2*capacity-1))), map[uint32]uint32{}}
 }
 
 func (m *memtable) getEndPosition() uint64 { return m.firstPosition + uint64(len(m.entries)) }
@@ -48,7 +51,20 @@ func (m *memtable) findEntry(hash uint64, target *entry) *entry {
 // addEntry appends added, which hides an earlier entry with the same key.
 func (m *memtable) addEntry(hash uint64, added *entry) {
 	m.entries = append(m.entries, *added)
-	*m.findSlot(hash, added) = uint32(hash)&^entryIndexMask | uint32(len(m.entries))
+	slot := m.findSlot(hash, added)
+	if *slot != 0 {
+		m.hiddenIndexes[uint32(len(m.entries)-1)] = *slot&entryIndexMask - 1
+	}
+	*slot = uint32(hash)&^entryIndexMask | uint32(len(m.entries))
+}
+
+// appendConsumptions appends every consumption of target's key.
+func (m *memtable) appendConsumptions(consumptions []ledger.Consumption, hash uint64, target *entry) []ledger.Consumption {
+	slot := *m.findSlot(hash, target)
+	for index, isFound := slot&entryIndexMask-1, slot != 0; isFound; index, isFound = m.hiddenIndexes[index] {
+		consumptions = append(consumptions, m.entries[index].getConsumption())
+	}
+	return consumptions
 }
 
 // iterateInRunOrder yields each entry with its hash.

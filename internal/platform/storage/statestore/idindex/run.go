@@ -148,19 +148,29 @@ func (r *run) readPages(buffer []byte, firstIndex uint64) error {
 
 // findConsumption returns the latest consumption of target's key.
 func (r *run) findConsumption(hash uint64, target *entry) (latest ledger.Consumption, isFound bool, err error) {
+	err = r.visitConsumptions(hash, target, func(consumption ledger.Consumption) {
+		if consumption.Position >= latest.Position {
+			latest, isFound = consumption, true
+		}
+	})
+	return latest, isFound && err == nil, err
+}
+
+// visitConsumptions calls visit for each consumption of target's key, in any order.
+func (r *run) visitConsumptions(hash uint64, target *entry, visit func(ledger.Consumption)) error {
 	current := pagePool.Get().(*page)
 	defer pagePool.Put(current)
 	for pageIndex := r.Positions.getHomePage(hash); ; pageIndex++ {
 		if err := r.readPages(current[:], pageIndex); err != nil {
-			return ledger.Consumption{}, false, err
+			return err
 		}
 		for index := range current.getEntryCount() {
-			if candidate := current.getEntry(index); candidate.hasSameKey(target) && candidate.getConsumption().Position >= latest.Position {
-				latest, isFound = candidate.getConsumption(), true
+			if candidate := current.getEntry(index); candidate.hasSameKey(target) {
+				visit(candidate.getConsumption())
 			}
 		}
 		if current[pageOverflowOffset] == 0 {
-			return latest, isFound, nil
+			return nil
 		}
 	}
 }
