@@ -48,6 +48,19 @@ func (w *Write) ListAnnouncements(member protocol.MemberIndex) (list []Announcem
 	return list
 }
 
+// ListPendingAnnouncements returns those of up to limit durable attempts of the node's member, in no order.
+func (m *Machine) ListPendingAnnouncements(limit int) (list []Announcement) {
+	for retry := range m.retries {
+		if attempt := retry.operation; retry.group.isDurable() && !m.isPassed(attempt) {
+			list = append(list, Announcement{attempt.ID, attempt.GetPredecessor(), attempt.ExpiresAtMs})
+		}
+		if len(list) == limit {
+			break
+		}
+	}
+	return list
+}
+
 // AddAnnouncements reports attempts that another node of the member has stored. It returns how many exceeded maxAnnouncementCount.
 func (m *Machine) AddAnnouncements(list []Announcement) (droppedCount int) {
 	if m.announced.byID == nil {

@@ -128,6 +128,7 @@ type Machine struct {
 	peak             submission.PeakBucket
 	debits           debitSums
 	announced        announcements
+	retries          map[*record]bool // The records of the node's member that name a predecessor.
 	markerPacer      markerPacer
 	orderedRequests  []*orderedRequest
 	restoredRequest  *orderedRequest         // The rows of the log, until startRestoredRequest.
@@ -149,7 +150,7 @@ func New(config Config, scanLog LogScanner) (*Machine, *Router, error) {
 	m := &Machine{
 		config: config, metrics: newMetrics(config.Registerer, router), router: router, final: final,
 		records: map[protocol.OperationKey]*record{}, debits: debitSums{}, forwardedDigests: map[protocol.Hash]bool{},
-		segmentCounts: map[uint32]int{}, coveredRowCounts: map[string]int{}, openGroup: newWriteGroup(0),
+		segmentCounts: map[uint32]int{}, coveredRowCounts: map[string]int{}, retries: map[*record]bool{}, openGroup: newWriteGroup(0),
 	}
 	return m, router, m.restoreRecords(scanLog)
 }

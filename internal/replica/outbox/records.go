@@ -95,6 +95,9 @@ func (m *Machine) addRecord(added *record) *record {
 	}
 	if key.Member == m.config.Self {
 		m.debits.addDebit(added.operation)
+		if added.operation.GetPredecessor() != protocol.NoPredecessor {
+			m.retries[added] = true
+		}
 	}
 	return added
 }
@@ -116,6 +119,7 @@ func (m *Machine) uncountRecord(counted *record) {
 	}
 	if operation.Member == m.config.Self {
 		m.debits.removeDebit(operation)
+		delete(m.retries, counted)
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 	// confirmationTimeout bounds how long a node that is down or cut off delays a write. It then delays none
 	// until it has confirmed a message again.
 	confirmationTimeout = time.Second
+	// announcementInterval is the time between two messages of runAnnouncer.
+	announcementInterval = 200 * time.Millisecond
 )
 
 // announcementMessage has no announcements if it is the confirmation of sequence.
@@ -72,10 +74,10 @@ func (c *confirmations) startWait(sequence uint64, nodes []protocol.MemberIndex)
 	return c.complete
 }
 
-func (c *confirmations) listSilentNodes() []protocol.MemberIndex {
+func (c *confirmations) hasSilentNode() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.Clone(c.silent)
+	return len(c.silent) > 0
 }
 
 func (c *confirmations) recordTimeout() {
@@ -124,11 +126,27 @@ func (s *Service) announceAttempts(write *outbox.Write) {
 	}
 }
 
-// probeSilentNodes asks them for a confirmation, so that a node that returns is awaited again before it is ready.
-func (s *Service) probeSilentNodes() {
-	if silent := s.confirmations.listSilentNodes(); len(silent) > 0 {
-		nodes := slices.DeleteFunc(s.config.ListOtherNodes(), func(node protocol.MemberIndex) bool { return !slices.Contains(silent, node) })
-		s.config.Send(protocol.Envelope{Recipients: nodes, Message: &announcementMessage{messageType: TypeAnnouncements, sequence: math.MaxUint64}})
+// runAnnouncer repeats the announcements of the pending attempts, for a node that was cut off or has restarted. The
+// confirmation of a silent node also makes it awaited again, before it is ready.
+func (s *Service) runAnnouncer() error {
+	if s.config.ListOtherNodes == nil {
+		return nil
+	}
+	for ticks := time.Tick(announcementInterval); ; {
+		select {
+		case <-s.stopped:
+			return nil
+		case <-ticks:
+		}
+		nodes := s.config.ListOtherNodes()
+		if len(nodes) == 0 {
+			continue
+		}
+		var list []outbox.Announcement
+		s.runStep(func() { list = s.machine.ListPendingAnnouncements(maxMessageAnnouncementCount) })
+		if len(list) > 0 || s.confirmations.hasSilentNode() {
+			s.config.Send(protocol.Envelope{Recipients: nodes, Message: &announcementMessage{messageType: TypeAnnouncements, sequence: math.MaxUint64, announcements: list}})
+		}
 	}
 }
 

@@ -104,3 +104,16 @@ func TestSilentNodeDelaysOnlyOneAcknowledgment(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeThatWasCutOffLearnsOfAPendingRetry(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
+		var isCutOff atomic.Bool
+		secondary, retry := c.connectSecondary(time.Millisecond, &isCutOff), c.commitRejection(1)
+		retry.ExpiresAtMs = c.getLedgerTimeMs() + 60_000
+		isCutOff.Store(true)
+		requireResults(t, primary.submitOperations(retry), outbox.StatusPending)
+		isCutOff.Store(false)
+		time.Sleep(2 * announcementInterval)
+		requireResults(t, secondary.lookUpOperation(retry), outbox.ErrUndetermined)
+	})
+}

@@ -95,7 +95,6 @@ func (s *Service) runResolver() error {
 				close(s.commitSignal)
 				s.commitSignal = make(chan struct{})
 			})
-			s.probeSilentNodes()
 		}
 		if err := s.log.DeleteBefore(recordlog.Location{Segment: firstSegment}); err != nil {
 			return fmt.Errorf("truncate the outbox: %w", err)

@@ -167,7 +167,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.timer.Stop()
 	s.advanceMachine()
 	var group errgroup.Group
-	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver, s.runWakeups} {
+	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver, s.runWakeups, s.runAnnouncer} {
 		group.Go(func() error {
 			if err := run(); err != nil {
 				s.stopService(err)
