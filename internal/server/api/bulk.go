@@ -139,9 +139,16 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	// Every member has the encrypted operation, so repeating it under another key proves no right to its memo.
 	options.omitMemos = options.omitMemos || !submission.HasAuthority(s.Store.GetHead().Configuration, batch)
 	historyErr := s.checkIDHistory(batch, notSentBefore, s.Store.CheckIDCoverage(batch.Member))
-	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), historyErr, s.tryGovernanceAction(batch))
+	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), checkUnusedExtensions(batch), historyErr, s.tryGovernanceAction(batch))
 	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginSubmission(request, batch.Operations, options, refusal))
 	return s.writeResults(request.Context(), writer, results, options, readiness)
+}
+
+func checkUnusedExtensions(batch *protocol.Batch) error {
+	if err := batch.CheckUnusedExtensions(); err != nil {
+		return &operationbuilder.FieldError{Field: "batch", Reason: "FF01", Detail: err.Error()}
+	}
+	return nil
 }
 
 // writeResults responds with one problem if every item was refused retryably, so that generic HTTP
