@@ -16,7 +16,7 @@ const (
 	// quotaBytesPerSecond is the refill for each unit of weight, which the producers share.
 	quotaBytesPerSecond = 200 << 10
 	// Below quotaReserveBytes a producer notifies the sender. The reserve carries what that has
-	// already accepted, and its governance actions.
+	// already accepted.
 	quotaReserveBytes = 8 << 20
 	// rejectionCostFactor multiplies the cost of an operation that the ledger rejects.
 	rejectionCostFactor = 8
@@ -70,8 +70,9 @@ type byteQuotas struct {
 }
 
 type quotaBucket struct {
-	usedBytes float64
-	updatedAt time.Time
+	usedBytes   float64
+	exemptBytes [classNotExempt]float64
+	updatedAt   time.Time
 }
 
 type includedBatch struct {
@@ -93,6 +94,9 @@ func (q *byteQuotas) refillBucket(now time.Time, node protocol.MemberIndex) (_ *
 	bucket := q.buckets[member]
 	if elapsed := now.Sub(bucket.updatedAt); elapsed > 0 {
 		bucket.usedBytes, bucket.updatedAt = max(0, bucket.usedBytes-elapsed.Seconds()*bytesPerSecond), now
+		for class, usedBytes := range bucket.exemptBytes {
+			bucket.exemptBytes[class] = max(0, usedBytes-elapsed.Seconds()*bytesPerSecond/exemptRateDivisor)
+		}
 	}
 	return bucket, bytesPerSecond
 }
@@ -111,7 +115,7 @@ func (q *byteQuotas) chargeInclusion(slot protocol.Slot, sender protocol.MemberI
 }
 
 // limitMessage returns the batches of message that the peak rates admit and that sender's quota covers besides its
-// queuedBytes, and the notice that is due.
+// queuedBytes, the exempt ones, and the notice that is due.
 func (q *byteQuotas) limitMessage(now time.Time, sender protocol.MemberIndex, queuedBytes int, message *BatchMessage) ([]*protocol.Batch, []protocol.Envelope) {
 	epoch := q.network.GetCurrentEpoch()
 	if !epoch.IsVersion2() {
@@ -123,7 +127,8 @@ func (q *byteQuotas) limitMessage(now time.Time, sender protocol.MemberIndex, qu
 	for ; count < len(batches) && len(batches[count].Encoded) <= availableBytes; count++ {
 		availableBytes -= len(batches[count].Encoded)
 	}
-	isRefused := count < len(message.Batches)
+	batches = bucket.appendExempt(batches[:count], message.Batches)
+	isRefused := len(batches) < len(message.Batches)
 	if availableBytes >= quotaReserveBytes && !isRefused {
 		return batches, nil
 	}
@@ -132,7 +137,7 @@ func (q *byteQuotas) limitMessage(now time.Time, sender protocol.MemberIndex, qu
 	if q.peaks.exceedsRate(now, epoch, epoch.GetOwner(sender)) {
 		notice.Delay = max(notice.Delay, refusalDelay)
 	}
-	return batches[:count], []protocol.Envelope{protocol.NewEnvelope(sender, notice)}
+	return batches, []protocol.Envelope{protocol.NewEnvelope(sender, notice)}
 }
 
 // HandleCommit charges the peak rates for final entries. For those in own blocks, it also charges the sender for
@@ -152,6 +157,8 @@ func (q *Queue) HandleCommit(now time.Time, diffs []*ledger.Diff) {
 			if sender, isKnown := q.quotas.senders[includedBatch{block.Slot, batch.Digest}]; isKnown {
 				refundBytes := min(decisionRefundBytes, len(batch.Encoded)/len(outcomes)) * countAppliedDecisions(batch, outcomes)
 				q.quotas.chargeBytes(now, sender, (rejectionCostFactor-1)*countRejectedBytes(batch, outcomes)-refundBytes)
+				decisionBytes := &q.quotas.buckets[epoch.GetOwner(sender)].exemptBytes[classDecision]
+				*decisionBytes = max(0, *decisionBytes-float64(refundBytes))
 			}
 		})
 	}
@@ -210,7 +217,9 @@ func (r *Router) HandleQuotaNotice(now time.Time, notice QuotaNotice) {
 		r.history.avoidProducer(now, notice.Producer)
 	}
 	for _, awaited := range r.dispatches {
-		awaited.attempts = slices.DeleteFunc(awaited.attempts, func(pending attempt) bool { return pending.target == target{notice.Slot, notice.Producer} })
+		if !awaited.isExempt { // The notice may concern another message, so the block decides.
+			awaited.attempts = slices.DeleteFunc(awaited.attempts, func(pending attempt) bool { return pending.target == target{notice.Slot, notice.Producer} })
+		}
 	}
 }
 

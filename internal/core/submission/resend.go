@@ -39,6 +39,8 @@ type dispatch struct {
 	failureCount int
 	// hasFailed is set if a producer of the latest round failed for a reason other than a full block.
 	hasFailed bool
+	// isExempt is set if every batch is exempt from the quota. isSeparated is set once no exempt batch needs to leave it.
+	isExempt, isSeparated bool
 }
 
 type attempt struct {
@@ -212,6 +214,8 @@ func (r *Router) scheduleResend(now time.Time, failed *dispatch) {
 	}
 	if r.isStalled(now) || failed.failureCount > maxFailureCount {
 		r.deferred.dispatches = append(r.deferred.dispatches, failed)
+	} else if failed.isExempt {
+		r.exemptResends = append(r.exemptResends, failed)
 	} else {
 		r.resends = append(r.resends, failed)
 	}
@@ -238,18 +242,20 @@ func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) boo
 	return true
 }
 
-func (r *Router) sendResends(now time.Time) {
-	for ; len(r.resends) > 0; r.resends[0], r.resends = nil, r.resends[1:] {
-		if failed := r.resends[0]; r.pruneDispatch(failed) {
+// sendResends returns the part of resends that has no route yet.
+func (r *Router) sendResends(now time.Time, resends []*dispatch) []*dispatch {
+	for ; len(resends) > 0; resends[0], resends = nil, resends[1:] {
+		if failed := resends[0]; r.pruneDispatch(failed) {
 			fanOut := 1
 			if failed.failureCount > 0 && failed.usage.SizeBytes <= maxCopiedSizeBytes && !r.isBusy() {
 				fanOut = 2
 			}
 			if !r.resendDispatch(now, failed, fanOut) {
-				return
+				break
 			}
 		}
 	}
+	return resends
 }
 
 // sendDeferred resends to one producer at a time and at a bounded rate, so that a stall does not multiply traffic.

@@ -49,6 +49,8 @@ type trackedBatch struct {
 	// round changes whenever the batch is included, which invalidates its handles.
 	round      int
 	isIncluded bool
+	// isCopied is set once the exempt operations of the batch also have a batch of their own.
+	isCopied bool
 }
 
 // Router sends a node's operations to the producers. Call Advance after every group of events and at
@@ -86,9 +88,12 @@ type Router struct {
 	reservations map[target]usage
 	dispatches   []*dispatch // Those that await a block, oldest first.
 	resends      []*dispatch // Those that failed and leave at once.
-	deferred     deferredQueue
-	inclusions   []inclusion // Oldest first.
-	unauthorized []*trackedBatch
+	// exemptResends hold only exempt batches, and leave before resends. The new work is searched for those at separationDueAt.
+	exemptResends   []*dispatch
+	separationDueAt time.Time
+	deferred        deferredQueue
+	inclusions      []inclusion // Oldest first.
+	unauthorized    []*trackedBatch
 	// overQuota are the batches that found their member's entry bucket empty, oldest first. None is resent before overQuotaDueMs.
 	overQuota      []overQuotaBatch
 	overQuotaDueMs int64
@@ -229,7 +234,9 @@ func (r *Router) Advance(now time.Time) []protocol.Envelope {
 	})
 	r.expireAttempts(now)
 	r.collectOldBranch(now)
-	r.sendResends(now)
+	r.separateExemptWork(now)
+	r.exemptResends = r.sendResends(now, r.exemptResends)
+	r.resends = r.sendResends(now, r.resends)
 	r.sendNewBatches(now)
 	r.sendDeferred(now)
 	for _, awaited := range r.dispatches {
