@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -95,9 +96,10 @@ type Client struct {
 	maxAttemptCount int
 	requestTimeout  time.Duration
 	coalescers      map[coalescerKey]*coalescer
-	// failoverIndex is the endpoint at which requests that allow failover start.
-	failoverIndex atomic.Int64
-	isProbing     atomic.Bool
+	// While isOwnNodeDown, calls that allow failover start at the element failoverOffset of Config.FailoverNodes.
+	failoverOffset           atomic.Int64
+	isOwnNodeDown, isProbing atomic.Bool
+	ownNodeCurrentAt         atomic.Pointer[time.Time] // The time of the latest successful probe.
 
 	trustsFailoverNodes bool
 	root                trustRoot
@@ -167,6 +169,9 @@ type request struct {
 	waitTimeout   time.Duration // How long the node may hold the response.
 	isInDoubt     *bool         // Nil unless the request is a submission. See Problem.IsInDoubt.
 
+	// endpoints, unless nil, continues the iteration of the call's earlier requests.
+	endpoints *endpointSelector
+
 	ignoresLaterExpiry bool // See Options.
 }
 
@@ -176,19 +181,24 @@ type verifier[T any] func(ctx context.Context, endpoint Endpoint, response *T) e
 // fetchResponse sends a request with retries. Without verify, it fails over only to trusted nodes.
 func fetchResponse[T any](ctx context.Context, c *Client, request request, decode func([]byte) (T, error), verify verifier[T]) (T, error) {
 	var none T
-	request.allowFailover = request.allowFailover && (verify != nil || c.trustsFailoverNodes)
+	selector := request.endpoints
+	if selector == nil {
+		selector = c.newEndpointSelector(request.allowFailover && (verify != nil || c.trustsFailoverNodes))
+	}
+	// failoverResult is a failover node's permanent problem. It is the result once no other failover node does better.
+	var failoverResult error
+	failoverAttemptCount := 0
 	for failureCount := 1; ; failureCount++ {
-		endpointIndex := c.selectEndpoint(request.allowFailover)
-		hasUntriedNode, responseTimeout := request.allowFailover && failureCount < len(c.endpoints), c.requestTimeout
-		if hasUntriedNode {
-			responseTimeout = failoverResponseTimeout
-		}
-		endpoint := c.endpoints[endpointIndex]
-		body, err := request.coalescer.fetchOnce(ctx, request.body, func() ([]byte, error) { return c.fetchOnce(ctx, endpoint, request, responseTimeout) })
+		index, responseTimeout := selector.index, selector.getResponseTimeout(c.maxAttemptCount-failureCount)
+		endpoint := c.endpoints[index]
+		body, err := request.coalescer.fetchOnce(ctx, request, func() ([]byte, error) { return c.fetchOnce(ctx, endpoint, request, responseTimeout) })
 		switch {
-		case err == nil && c.isTrusted(endpointIndex):
+		case err == nil && c.isTrusted(index):
 			c.refreshTrustRoot(ctx)
-			return decode(body)
+			var response T
+			if response, err = decode(body); !isTruncated(err) {
+				return response, err
+			}
 		case err == nil:
 			response, cause := decode(body)
 			if cause == nil {
@@ -198,23 +208,38 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 				return response, nil
 			}
 			err = newUnverifiedError(endpoint, cause)
-		case !c.isTrusted(endpointIndex):
-			err = filterFailoverError(endpoint, err)
+		case !c.isTrusted(index):
+			err = filterFailoverError(endpoint, err, request.body != nil)
 		}
-		if !isRetryable(err) {
-			if problem, isProblem := errors.AsType[*Problem](err); isProblem && request.isInDoubt != nil && *request.isInDoubt {
-				err = markInDoubt(problem)
+		err = request.qualifyRefusal(err)
+		request.recordFailure(err)
+		isPermanent := !isRetryable(err) && (!selector.canFailOver || !isCertificateError(err))
+		if isPermanent && index == 0 {
+			return none, err
+		}
+		if ctx.Err() != nil {
+			if selector.canFailOver && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				selector.recordDeadline()
 			}
 			return none, err
 		}
-		request.recordFailure(err)
-		if request.allowFailover && !errors.Is(ctx.Err(), context.Canceled) {
-			c.advanceEndpoint(endpointIndex)
+		if index != 0 {
+			failoverAttemptCount++
 		}
-		if failureCount >= c.maxAttemptCount || ctx.Err() != nil {
+		if isPermanent {
+			failoverResult = err
+		}
+		if failoverResult != nil && (failoverAttemptCount >= len(c.endpoints)-1 || failureCount >= c.maxAttemptCount) {
+			return none, request.qualifyRefusal(failoverResult)
+		}
+		if failoverResult != nil {
+			selector.advanceIndex(func(index int) bool { return index == 0 })
+			continue
+		}
+		if selector.recordFailure(err); failureCount >= c.maxAttemptCount {
 			return none, err
 		}
-		if !hasUntriedNode {
+		if hasUntriedNode := selector.canFailOver && failureCount < len(c.endpoints); !hasUntriedNode {
 			if sleepErr := sleepBeforeRetry(ctx, failureCount, err); sleepErr != nil {
 				return none, sleepErr
 			}
@@ -232,7 +257,7 @@ func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request reque
 	}
 	response, err := c.openResponse(ctx, endpoint, request)
 	if isTimely := stopTimer(); err != nil && !isTimely {
-		return nil, fmt.Errorf("%s did not respond within %s", endpoint.URL, responseTimeout+request.waitTimeout)
+		return nil, fmt.Errorf("%s %w within %s", endpoint.URL, errResponseTimeout, responseTimeout+request.waitTimeout)
 	}
 	if err != nil {
 		return nil, err
@@ -253,7 +278,7 @@ func (c *Client) openResponse(ctx context.Context, endpoint Endpoint, request re
 	return c.sendRequest(ctx, endpoint, request)
 }
 
-func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
+func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
 	method, address := cmp.Or(request.method, http.MethodGet), strings.TrimRight(endpoint.URL, "/")+request.path
 	if request.body != nil {
 		method = http.MethodPost
@@ -281,16 +306,24 @@ func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request req
 }
 
 // readProblem also describes responses that are no problem documents, such as a load balancer's.
-func readProblem(response *http.Response) *Problem {
-	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemSizeBytes))
+func readProblem(response *http.Response) error {
+	body, readErr := io.ReadAll(io.LimitReader(response.Body, maxProblemSizeBytes))
 	problem := &Problem{}
-	if json.Unmarshal(body, problem) != nil || problem.Code == "" {
+	decodeErr := json.Unmarshal(body, problem)
+	if readErr == nil && isTruncated(decodeErr) && strings.Contains(response.Header.Get("Content-Type"), "json") {
+		readErr = decodeErr
+	}
+	// A proxy closes the connection after a 413, which can interrupt its body.
+	if readErr != nil && response.StatusCode != http.StatusRequestEntityTooLarge {
+		return fmt.Errorf("read the response with HTTP status %d: %w", response.StatusCode, readErr)
+	}
+	if decodeErr != nil || problem.Code == "" {
 		problem = &Problem{
 			Title:       http.StatusText(response.StatusCode),
 			Status:      response.StatusCode,
 			Detail:      fmt.Sprintf("unexpected response %.200q", bytes.TrimSpace(body)),
 			Code:        CodeUnavailable,
-			IsRetryable: response.StatusCode >= 500 || response.StatusCode == http.StatusTooManyRequests,
+			IsRetryable: response.StatusCode >= 500 || response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusRequestTimeout,
 		}
 		if response.StatusCode == http.StatusRequestEntityTooLarge {
 			problem.Code = CodeRequestTooLarge
@@ -307,8 +340,14 @@ func isRetryable(err error) bool {
 		// Absence and pending finality are valid results, which only a waiting caller asks for again.
 		return problem.IsRetryable && !IsAbsent(problem) && problem.Code != CodeNotFinal
 	}
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return !isUntrusted
+	return !isCertificateError(err)
+}
+
+// isTruncated reports whether err is that of decoding an incomplete body. Behind a proxy that uses HTTP/1.0, the
+// transport takes a closed connection for the end of the body.
+func isTruncated(err error) bool {
+	syntaxErr, isXML := errors.AsType[*xml.SyntaxError](err)
+	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || (isXML && strings.HasPrefix(syntaxErr.Msg, "unexpected EOF"))
 }
 
 // sleepBeforeRetry backs off exponentially with jitter, and for at least the Retry-After of cause.

@@ -60,7 +60,9 @@ type coalescedCall struct {
 	body []byte
 	// response is set before a nil is sent to done.
 	response []byte
-	done     chan error
+	// isInDoubt is set before anything is sent to done, if the group's request failed at another own node.
+	isInDoubt bool
+	done      chan error
 }
 
 // encodedResult is an IndexedResult whose transfer the calling goroutine decodes.
@@ -87,8 +89,8 @@ func newCoalescers(client *Client) map[coalescerKey]*coalescer {
 }
 
 // fetchOnce has the results of Client.fetchOnce for the request of one operation. g may be nil.
-func (g *coalescer) fetchOnce(ctx context.Context, body []byte, fetchAlone func() ([]byte, error)) ([]byte, error) {
-	if g == nil || len(body) > maxCoalescedBodyBytes {
+func (g *coalescer) fetchOnce(ctx context.Context, single request, fetchAlone func() ([]byte, error)) ([]byte, error) {
+	if g == nil || len(single.body) > maxCoalescedBodyBytes {
 		return fetchAlone()
 	}
 	callCount := g.callCount.Add(1)
@@ -96,16 +98,22 @@ func (g *coalescer) fetchOnce(ctx context.Context, body []byte, fetchAlone func(
 	if callCount == 1 {
 		return fetchAlone()
 	}
-	call := &coalescedCall{ctx: ctx, body: body, done: make(chan error, 1)}
+	call := &coalescedCall{ctx: ctx, body: single.body, done: make(chan error, 1)}
 	g.enqueueCall(call)
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case err := <-call.done:
+		if call.isInDoubt {
+			*single.isInDoubt = true
+		}
 		problem, isProblem := errors.AsType[*Problem](err)
 		canFailOver := isProblem && problem.Status >= http.StatusInternalServerError && g.client.ownNodes != nil
 		// Only the request of a single decision waits for an original that the node does not have yet.
 		lacksOriginal := isProblem && isOriginalMissing(problem)
+		if canFailOver {
+			single.recordFailure(err)
+		}
 		if canFailOver || lacksOriginal || errors.Is(err, errNotCoalesced) {
 			return fetchAlone()
 		}
@@ -190,7 +198,11 @@ func (g *coalescer) streamResults(calls []*coalescedCall) error {
 		defer stopFunctions[index]()
 	}
 	request.body = append(request.body[:len(request.body)-1], "]}"...)
+	request.isInDoubt = new(bool)
 	response, err := g.client.openResponse(ctx, endpoint, request)
+	for _, call := range calls {
+		call.isInDoubt = *request.isInDoubt
+	}
 	if err != nil {
 		return err
 	}

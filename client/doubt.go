@@ -11,11 +11,24 @@ func mayHaveStored(err error) bool {
 	return !isProblem || problem.Status >= http.StatusInternalServerError || problem.IsInDoubt
 }
 
+// mayBeStored reports whether the attempts that led to r may have stored its operation.
+func (r Result) mayBeStored() bool {
+	return r.Operation != nil || (r.Error != nil && mayHaveStored(r.Error))
+}
+
 // recordFailure notes that an attempt at r failed with err.
 func (r request) recordFailure(err error) {
 	if r.isInDoubt != nil && mayHaveStored(err) {
 		*r.isInDoubt = true
 	}
+}
+
+// qualifyRefusal returns err, with IsInDoubt if it is a Problem and an earlier attempt at r may have been stored.
+func (r request) qualifyRefusal(err error) error {
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem && r.isInDoubt != nil && *r.isInDoubt {
+		return markInDoubt(problem)
+	}
+	return err
 }
 
 // markInDoubt returns a copy of problem with IsInDoubt, or nil for nil.

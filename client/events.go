@@ -22,10 +22,15 @@ import (
 )
 
 const (
-	// CursorLatest starts an event stream at the node's current checkpoint.
+	// CursorLatest starts an event stream at the node's current checkpoint, with an EventStart.
 	CursorLatest = "latest"
 	// eventIdleTimeout is several heartbeat intervals of the node.
 	eventIdleTimeout = 20 * time.Second
+	// minStableDuration is how long a connection without progress must deliver heartbeats to count as a success.
+	minStableDuration = 1500 * time.Millisecond
+	// maxEventSizeBytes is several times the largest event, which has the party data of a compressed memo.
+	maxEventSizeBytes = 4 << 20
+	eventsPath        = "/v1/events"
 )
 
 // EventQuery selects an event stream.
@@ -40,41 +45,96 @@ type EventQuery struct {
 	IncludeTentative bool
 }
 
-// StreamEvents yields events without gaps, and reconnects from the last cursor. It ends with an
-// error when ctx ends, a problem is not retryable, or MaxAttemptCount connections fail in a row.
+// ErrStreamInterrupted ends a stream after MaxAttemptCount failures in a row, none of which rules out a later success.
+var ErrStreamInterrupted = errors.New("the event stream could not connect")
+
+var errInvalidEvent = errors.New("invalid message in the event stream")
+
+// StreamEvents yields events without gaps, and reconnects from the last cursor. It ends with an error when ctx ends,
+// a problem is not retryable, or MaxAttemptCount connections fail in a row. If any node has responded, the
+// Event beside that error has the Cursor from which to resume.
 func (c *Client) StreamEvents(ctx context.Context, query EventQuery) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		stream := eventStream{client: c, query: query, yield: yield, tentative: map[operationKey]Event{}}
-		for {
-			// Nothing proves which position is the latest.
-			allowsFailover := query.Member != "" && (stream.query.Cursor != CursorLatest || c.trustsFailoverNodes)
-			endpointIndex := c.selectEndpoint(allowsFailover)
-			err := stream.readConnection(ctx, endpointIndex, &heartbeatMonitor{hasFailoverNodes: allowsFailover && len(c.endpoints) > 1})
-			if err == nil || !stream.reverseTentativeEvents() {
+		var err error
+		for err == nil {
+			monitor := &heartbeatMonitor{hasFailoverNodes: stream.canFailOver(), staleTime: stream.ownStaleTime}
+			if err = stream.readConnection(ctx, monitor); err == nil || !stream.reverseTentativeEvents() {
 				return
 			}
-			if errors.Is(err, errFailoverEnded) {
-				continue
-			}
-			if !c.isTrusted(endpointIndex) {
-				err = filterFailoverError(c.endpoints[endpointIndex], err)
-			}
-			if allowsFailover && ctx.Err() == nil {
-				c.advanceEndpoint(endpointIndex)
-			}
-			if errors.Is(err, errStaleNode) { // A stall of the whole network must not end the stream.
-				time.Sleep(initialRetryDelay)
-				continue
-			}
-			if stream.failureCount++; (isRetryable(err) || isNodeBehindCursor(err)) && stream.failureCount < c.maxAttemptCount {
-				err = sleepBeforeRetry(ctx, stream.failureCount, err)
-			}
-			if err != nil {
-				yield(Event{}, err)
-				return
-			}
+			err = stream.prepareReconnection(ctx, monitor, err)
+		}
+		var last Event
+		if stream.hasConnected {
+			last.Cursor = stream.query.Cursor
+		}
+		yield(last, err)
+	}
+}
+
+// canFailOver is false at CursorLatest, because nothing proves which position is the latest.
+func (s *eventStream) canFailOver() bool {
+	return len(s.client.endpoints) > 1 && s.query.Member != "" && (s.query.Cursor != CursorLatest || s.client.trustsFailoverNodes)
+}
+
+// prepareReconnection selects the next endpoint after a connection that ended with err, and waits for the retry.
+// It returns the error that ends the stream, if any.
+func (s *eventStream) prepareReconnection(ctx context.Context, monitor *heartbeatMonitor, err error) error {
+	c, isOwn := s.client, s.endpointIndex == 0
+	s.ownStaleTime = time.Time{}
+	if !c.isTrusted(s.endpointIndex) {
+		if err = filterFailoverError(c.endpoints[s.endpointIndex], err, false); errors.Is(err, errInvalidEvent) {
+			err = newUnverifiedError(c.endpoints[s.endpointIndex], err)
 		}
 	}
+	isStale := errors.Is(err, errStaleNode)
+	if isStale || (monitor.lastMessageAfter >= minStableDuration && !errors.Is(err, ErrUnverified)) {
+		s.recordProgress()
+	}
+	switch {
+	case ctx.Err() != nil:
+		return fmt.Errorf("%w; the last attempt failed: %w", ctx.Err(), err)
+	case errors.Is(err, errFailoverEnded):
+		s.endpointIndex = 0
+		return nil
+	case !s.canFailOver():
+	case isOwn && monitor.hasMessage && !isStale && !errors.Is(err, errResponseTimeout) && !s.hasRetriedOwnNode:
+		// One broken connection does not show that the member has no node, and only its nodes have the memos.
+		s.hasRetriedOwnNode = true
+	case isOwn:
+		if s.endpointIndex = 1; isStale {
+			s.ownStaleTime = monitor.checkpointTime
+		}
+		s.leftOwnNodeAt = time.Now()
+	default:
+		if s.endpointIndex = (s.endpointIndex + 1) % len(c.endpoints); isStale && s.endpointIndex != 0 {
+			s.ownStaleTime = monitor.staleTime
+		}
+	}
+	if isStale { // A stall of the whole network must not end the stream.
+		time.Sleep(initialRetryDelay)
+		return nil
+	}
+	isTransient := (isRetryable(err) || isNodeBehindCursor(err)) && !errors.Is(err, errInvalidEvent)
+	if !isTransient && isOwn && (!s.canFailOver() || !isCertificateError(err)) {
+		return err
+	}
+	if s.failureCount++; s.failureCount < c.maxAttemptCount {
+		return sleepBeforeRetry(ctx, s.failureCount, err)
+	}
+	if isTransient {
+		return fmt.Errorf("%w: %w", ErrStreamInterrupted, err)
+	}
+	return err
+}
+
+func (s *eventStream) recordProgress() { s.failureCount, s.hasRetriedOwnNode = 0, false }
+
+// isOwnNodeBack reports whether a probe has found the own node current since the stream left it.
+func (s *eventStream) isOwnNodeBack() bool {
+	s.client.scheduleProbe(ownNodeProbeInterval)
+	currentAt := s.client.ownNodeCurrentAt.Load()
+	return currentAt != nil && currentAt.After(s.leftOwnNodeAt)
 }
 
 func isNodeBehindCursor(err error) bool {
@@ -91,6 +151,12 @@ type eventStream struct {
 	query        EventQuery // Its cursor advances.
 	yield        func(Event, error) bool
 	failureCount int
+	// endpointIndex starts at the own node, whatever other calls have seen, since only that has the memos.
+	endpointIndex int
+	leftOwnNodeAt time.Time
+	// ownStaleTime is the heartbeatMonitor.staleTime of the next connection.
+	ownStaleTime                    time.Time
+	hasConnected, hasRetriedOwnNode bool
 	// tentative holds the tentative events that are neither final nor reversed.
 	tentative map[operationKey]Event
 }
@@ -121,11 +187,16 @@ func (s *eventStream) reverseTentativeEvents() bool {
 }
 
 // readConnection returns nil once the consumer stops.
-func (s *eventStream) readConnection(ctx context.Context, endpointIndex int, monitor *heartbeatMonitor) error {
+func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMonitor) error {
+	endpointIndex := s.endpointIndex
 	endpoint := s.client.endpoints[endpointIndex]
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	idleTimer := time.AfterFunc(eventIdleTimeout, cancel)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	responseTimeout := eventIdleTimeout
+	if monitor.hasFailoverNodes {
+		responseTimeout = min(responseTimeout, maxCheckpointSilence<<min(s.failureCount/len(s.client.endpoints), 10))
+	}
+	idleTimer := time.AfterFunc(responseTimeout, func() { cancel(fmt.Errorf("the node %w", errResponseTimeout)) })
 	defer idleTimer.Stop()
 	values := url.Values{"cursor": {s.query.Cursor}, "member": {s.query.Member}, "include_tentative": {strconv.FormatBool(s.query.IncludeTentative)}}
 	var verifier *eventVerifier
@@ -137,32 +208,37 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int, mon
 		verifier = &eventVerifier{client: s.client, endpoint: endpoint, member: s.query.Member, cursor: start}
 		values = url.Values{"cursor": {strconv.FormatUint(start.Position, 10)}, "member": {s.query.Member}}
 	}
-	response, err := s.client.openResponse(ctx, endpoint, request{path: "/v1/events", query: values})
+	response, err := s.client.openResponse(ctx, endpoint, request{path: eventsPath, query: values})
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	if idleTimer.Stop(); verifier != nil {
+		verifier.member = s.client.resolveMemberName(ctx, s.query.Member)
+	}
 	var event *Event
 	var decoded Event
 	cursor := s.query.Cursor
 	scanner := bufio.NewScanner(timedReader{response.Body, idleTimer, monitor})
-	scanner.Buffer(make([]byte, bufio.MaxScanTokenSize), bufio.MaxScanTokenSize)
+	scanner.Buffer(make([]byte, bufio.MaxScanTokenSize), maxEventSizeBytes)
+	// The end of a broken connection is no line.
+	scanner.Split(func(data []byte, _ bool) (int, []byte, error) { return bufio.ScanLines(data, false) })
 	for scanner.Scan() {
 		switch field, value, _ := bytes.Cut(scanner.Bytes(), []byte(": ")); {
 		case string(field) == "id":
 			cursor = string(value)
 		case string(field) == "checkpoint":
 			heartbeat, err := decodeJSON[Heartbeat](value)
-			if err == nil {
-				err = monitor.recordHeartbeat(heartbeat, time.Now())
-			}
 			if err != nil {
+				return fmt.Errorf("%w after cursor %q: %w", errInvalidEvent, s.query.Cursor, err)
+			}
+			if err := monitor.recordHeartbeat(heartbeat); err != nil {
 				return err
 			}
 		case string(field) == "data":
 			event, decoded = &decoded, Event{}
 			if err := decodeEvent(value, event, verifier == nil); err != nil {
-				return fmt.Errorf("decode the event after cursor %q: %w", s.query.Cursor, err)
+				return fmt.Errorf("%w after cursor %q: %w", errInvalidEvent, s.query.Cursor, err)
 			}
 		case len(scanner.Bytes()) == 0: // Only a complete message advances the cursor.
 			if verifier == nil {
@@ -173,19 +249,26 @@ func (s *eventStream) readConnection(ctx context.Context, endpointIndex int, mon
 					return err
 				}
 			}
+			monitor.hasMessage, monitor.lastMessageAfter, s.hasConnected = true, monitor.readDuration, true
+			if event == nil && s.query.Cursor == CursorLatest && cursor != CursorLatest {
+				event = &Event{Event: EventStart, Cursor: cursor}
+			}
 			if event != nil && !s.deliverEvent(*event) {
 				return nil
 			}
-			if verifier == nil || event != nil { // A heartbeat before each false event must not allow endless attempts.
-				s.failureCount = 0
+			if event != nil || cursor != s.query.Cursor { // A heartbeat before each failure must not allow endless attempts.
+				s.recordProgress()
 			}
 			event, s.query.Cursor = nil, cursor
-			if endpointIndex != 0 && s.client.selectEndpoint(true) == 0 {
+			if endpointIndex != 0 && s.isOwnNodeBack() {
 				return errFailoverEnded
 			}
 		}
 	}
-	return fmt.Errorf("read events from %s: %w", endpoint.URL, cmp.Or(scanner.Err(), io.ErrUnexpectedEOF))
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return fmt.Errorf("%w after cursor %q: a line exceeds %d bytes", errInvalidEvent, s.query.Cursor, maxEventSizeBytes)
+	}
+	return fmt.Errorf("read events from %s: %w", endpoint.URL, cmp.Or(context.Cause(ctx), scanner.Err(), io.ErrUnexpectedEOF))
 }
 
 // decodeEvent keeps the data of other members' nodes from the faster decoder, which uses package unsafe.
@@ -196,7 +279,7 @@ func decodeEvent(data []byte, event *Event, isTrusted bool) error {
 	return json.Unmarshal(data, event)
 }
 
-// timedReader runs idleTimer only during a read, so that the consumer's time does not count as the node's.
+// timedReader runs idleTimer and the monitor's clock only during a read, so that the consumer's time does not count as the node's.
 type timedReader struct {
 	body      io.Reader
 	idleTimer *time.Timer
@@ -206,5 +289,8 @@ type timedReader struct {
 func (r timedReader) Read(buffer []byte) (int, error) {
 	r.idleTimer.Reset(r.monitor.getIdleTimeout())
 	defer r.idleTimer.Stop()
-	return r.body.Read(buffer)
+	startTime := time.Now()
+	count, err := r.body.Read(buffer)
+	r.monitor.readDuration += time.Since(startTime)
+	return count, err
 }

@@ -5,9 +5,13 @@ import (
 	"time"
 )
 
-// maxCheckpointSilence is how long a stream that could use another node waits for a heartbeat with a later
-// checkpoint. An idle network finalizes one every 2 s.
-const maxCheckpointSilence = 4 * time.Second
+const (
+	// maxCheckpointSilence is how long a stream that could use another node waits for a heartbeat with a later
+	// checkpoint. An idle network finalizes one every 2 s.
+	maxCheckpointSilence = 4 * time.Second
+	// staleReconnectInterval is how often a stream lets a load balancer select again while its node is not current.
+	staleReconnectInterval = 2500 * time.Millisecond
+)
 
 // Heartbeat is the field "checkpoint" of an event stream's heartbeat.
 type Heartbeat struct {
@@ -21,19 +25,25 @@ var errStaleNode = errors.New("the node's checkpoint has stopped advancing")
 // heartbeatMonitor detects a node that keeps a stream open but no longer follows the ledger.
 type heartbeatMonitor struct {
 	hasFailoverNodes bool
-	checkpointTime   time.Time
-	advancedAt       time.Time
-	wasCurrent       bool
+	// staleTime is the checkpoint time at which the stream has just left the own node. A failover node without
+	// a later one is in the same stall, and its events would only lack memos.
+	staleTime      time.Time
+	checkpointTime time.Time
+	// readDuration is the time spent waiting for the node, which excludes the consumer's. The other durations are values of it.
+	readDuration, advancedAfter, lastMessageAfter time.Duration
+	wasCurrent, hasMessage                        bool
 }
 
-// recordHeartbeat returns errStaleNode if another connection may do better. Without failover nodes that is so
-// only once, when a load balancer can select another node.
-func (m *heartbeatMonitor) recordHeartbeat(heartbeat Heartbeat, now time.Time) error {
+// recordHeartbeat returns errStaleNode if another connection may do better.
+func (m *heartbeatMonitor) recordHeartbeat(heartbeat Heartbeat) error {
 	m.wasCurrent = m.wasCurrent || heartbeat.IsCurrent
-	switch {
+	switch silence := m.readDuration - m.advancedAfter; {
+	case !m.staleTime.IsZero() && !heartbeat.Time.After(m.staleTime):
+		return errStaleNode
 	case heartbeat.Time.After(m.checkpointTime):
-		m.checkpointTime, m.advancedAt = heartbeat.Time, now
-	case !heartbeat.IsCurrent && (m.wasCurrent || m.hasFailoverNodes), m.hasFailoverNodes && now.Sub(m.advancedAt) >= maxCheckpointSilence:
+		m.checkpointTime, m.advancedAfter = heartbeat.Time, m.readDuration
+	case !heartbeat.IsCurrent && (m.wasCurrent || silence >= staleReconnectInterval || m.hasFailoverNodes),
+		m.hasFailoverNodes && silence >= maxCheckpointSilence:
 		return errStaleNode
 	}
 	return nil
@@ -41,7 +51,7 @@ func (m *heartbeatMonitor) recordHeartbeat(heartbeat Heartbeat, now time.Time) e
 
 // getIdleTimeout is long until a heartbeat has had a checkpoint, because release 0.1.0 sends one only every 5 s.
 func (m *heartbeatMonitor) getIdleTimeout() time.Duration {
-	if m.hasFailoverNodes && !m.advancedAt.IsZero() {
+	if m.hasFailoverNodes && !m.checkpointTime.IsZero() {
 		return maxCheckpointSilence
 	}
 	return eventIdleTimeout

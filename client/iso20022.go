@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/xml"
 	"fmt"
@@ -150,8 +151,23 @@ func (c *Client) WriteStatementMessage(ctx context.Context, output io.Writer, qu
 		return err
 	}
 	defer response.Body.Close()
-	if _, err := io.Copy(output, response.Body); err != nil {
+	var tail tailWriter
+	_, err = io.Copy(io.MultiWriter(output, &tail), response.Body)
+	// Behind a proxy that uses HTTP/1.0, the transport does not report a truncation.
+	if err == nil && !bytes.HasSuffix(bytes.TrimSpace(tail), []byte("</Document>")) {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
 		return fmt.Errorf("the statement of %s/%s is incomplete: %w", query.Member, query.Account, err)
 	}
 	return nil
+}
+
+// tailWriter keeps the last bytes written to it.
+type tailWriter []byte
+
+func (w *tailWriter) Write(data []byte) (int, error) {
+	const sizeBytes = 64
+	*w = append((*w)[max(0, len(*w)-sizeBytes):], data[max(0, len(data)-sizeBytes):]...)
+	return len(data), nil
 }

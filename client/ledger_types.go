@@ -108,6 +108,8 @@ const (
 	EventReservation EventType = "reservation"
 	EventRejection   EventType = "rejection"
 	EventExpiry      EventType = "expiry"
+	// EventStart is the first event of a stream from CursorLatest. It has a Cursor to store, and no operation.
+	EventStart EventType = "start"
 	// EventTentative and EventReversal are opt-in. A reversal withdraws an earlier tentative event.
 	EventTentative EventType = "tentative"
 	EventReversal  EventType = "reversal"

@@ -136,6 +136,8 @@ type Operation struct {
 	Details
 	DecisionDeadline time.Time `json:"decision_deadline,omitzero" doc:"The ledger time after which a reserved transfer is released. A stall postpones it."`
 	ReturnedAmount   string    `json:"returned_amount,omitzero" doc:"The sum of the transfer's final returns."`
+	// OmitsUnprovenFields marks a result from another member's node, in which an absent field may be unknown.
+	OmitsUnprovenFields bool `json:"omits_unproven_fields,omitzero" doc:"Set only by the Go client, on a result from another member's node: returned_amount and other fields that no receipt proves are unknown."`
 
 	Timeline *Timeline `json:"timeline,omitzero" doc:"Only in a look-up, at the node that recently accepted the operation."`
 }

@@ -13,7 +13,7 @@ func (c *Client) SubmitOrderedTransfers(ctx context.Context, transfers []Transfe
 	for start, maxItemCount := 0, MaxBulkTransferCount; start < len(transfers); {
 		end := min(len(transfers), start+maxItemCount)
 		options.Wait, options.SkipDecisions = end < len(transfers), true
-		err := c.repeatUntilResolved(ctx, results[start:end], options, func(indexes []int) ([]Result, error) {
+		err := c.repeatUntilResolved(ctx, results[start:end], listIndexes(end-start), options, func(indexes []int) ([]Result, error) {
 			responses, err := c.postItems(ctx, c.newOperationRequest("/v1/transfers/bulk", false, options), BulkRequest{Transfers: transfers[start:end]}, end-start, nil)
 			if err != nil {
 				return nil, err

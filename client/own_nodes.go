@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -33,6 +35,19 @@ type ownNode struct {
 	targetSlot         uint64
 	targetSetAt        time.Time
 	isReady, isProbing bool
+	// isSilent is set if the latest probe got no response at all.
+	isSilent bool
+}
+
+// isBetterThan prefers a ready node, and in a stall, when none is ready, one that responds.
+func (n *ownNode) isBetterThan(other *ownNode) bool {
+	return (n.isReady && !other.isReady) || (!n.isSilent && other.isSilent)
+}
+
+// cancelRequests ends the open requests to the node.
+func (n *ownNode) cancelRequests() {
+	n.cancel()
+	n.ctx, n.cancel = context.WithCancel(context.Background())
 }
 
 // ownNodes presents a member's primary and secondary nodes as one. Requests stay with the active node until it
@@ -58,6 +73,7 @@ func (g *ownNodes) openResponse(ctx context.Context, request request) (response 
 	g.mutex.Lock()
 	index := g.activeIndex
 	g.mutex.Unlock()
+	var prunedErr error
 	for range g.nodes {
 		attemptCtx, endAttempt := g.beginAttempt(ctx, g.nodes[index])
 		response, err = g.sendRequest(attemptCtx, g.nodes[index].endpoint, request)
@@ -67,13 +83,17 @@ func (g *ownNodes) openResponse(ctx context.Context, request request) (response 
 		}
 		endAttempt()
 		problem, isProblem := errors.AsType[*Problem](err)
+		if isProblem && problem.Code == CodeHistoryPruned && request.body == nil { // Another node may have that history.
+			prunedErr, index = cmp.Or(prunedErr, err), (index+1)%len(g.nodes)
+			continue
+		}
 		if ctx.Err() != nil || (isProblem && problem.Status < http.StatusInternalServerError) {
 			break
 		}
 		request.recordFailure(err)
 		index = g.advanceFrom(index)
 	}
-	return nil, err
+	return nil, cmp.Or(prunedErr, err)
 }
 
 func (g *ownNodes) advanceFrom(failedIndex int) (nextIndex int) {
@@ -97,7 +117,7 @@ func (g *ownNodes) beginAttempt(ctx context.Context, node *ownNode) (_ context.C
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	stopWatching := context.AfterFunc(node.ctx, func() {
-		cancel(fmt.Errorf("the node was behind another node of its member for %s", maxOwnNodeLag))
+		cancel(fmt.Errorf("the node was silent, or behind another node of its member for %s", maxOwnNodeLag))
 	})
 	return ctx, sync.OnceFunc(func() {
 		stopWatching()
@@ -138,8 +158,7 @@ func (g *ownNodes) checkNodes(now time.Time) bool {
 	for index, node := range g.nodes {
 		isLagging := node.slot < node.targetSlot && now.Sub(node.targetSetAt) >= maxOwnNodeLag && index != leaderIndex && g.nodes[leaderIndex].isReady
 		if isLagging {
-			node.cancel()
-			node.ctx, node.cancel = context.WithCancel(context.Background())
+			node.cancelRequests()
 		}
 		if index == g.activeIndex && (isLagging || !node.isReady) {
 			g.activeIndex = leaderIndex
@@ -171,4 +190,16 @@ func (g *ownNodes) probeNode(node *ownNode) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	node.isProbing, node.isReady, node.slot = false, err == nil, max(node.slot, slot)
+	_, isProblem := errors.AsType[*Problem](err)
+	node.isSilent = response == nil && !isProblem
+	betterIndex := slices.IndexFunc(g.nodes, func(other *ownNode) bool { return other.isBetterThan(node) })
+	if betterIndex < 0 {
+		return
+	}
+	if g.nodes[g.activeIndex] == node {
+		g.activeIndex = betterIndex
+	}
+	if ctx.Err() != nil && node.isSilent {
+		node.cancelRequests()
+	}
 }

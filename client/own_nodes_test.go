@@ -83,7 +83,7 @@ func TestStaleHeartbeatsFailOverAndMissingMemosAreMarked(t *testing.T) {
 	cutOff.Handle("/", ledger.Nodes[1].Handler)
 	cutOff.HandleFunc("/v1/events", func(writer http.ResponseWriter, request *http.Request) {
 		for range 2 {
-			fmt.Fprint(writer, ": heartbeat\nid: 0\ncheckpoint: {\"time\":\"2027-01-01T00:00:00Z\",\"is_current\":false}\n\n")
+			fmt.Fprint(writer, ": heartbeat\nid: 0\ncheckpoint: {\"time\":\"2020-01-01T00:00:00Z\",\"is_current\":false}\n\n")
 		}
 		writer.(http.Flusher).Flush()
 		holdRequest(writer, request)

@@ -4,16 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 )
 
 // ErrUnverified means that a failover node said something that it did not prove. The outcome is unknown.
@@ -29,13 +31,13 @@ func (c *Client) isTrusted(endpointIndex int) bool {
 }
 
 // filterFailoverError keeps of a failover node's problem only what cannot mislead: that it should be
-// asked again later. A node could refuse a batch for good and still have it paid.
-func filterFailoverError(endpoint Endpoint, err error) error {
+// asked again later. A node could refuse a batch for good and still have it paid. Absence is a result only of a look-up.
+func filterFailoverError(endpoint Endpoint, err error, isSubmission bool) error {
 	problem, isProblem := errors.AsType[*Problem](err)
 	if !isProblem {
 		return err
 	}
-	if !problem.IsRetryable {
+	if !problem.IsRetryable || (isSubmission && !isRetryable(problem)) {
 		return newUnverifiedError(endpoint, err)
 	}
 	problem.removeUnprovenFields()
@@ -44,6 +46,7 @@ func filterFailoverError(endpoint Endpoint, err error) error {
 
 func (p *Problem) removeUnprovenFields() {
 	p.RetryAfterSeconds = min(p.RetryAfterSeconds, int(maxRetryDelay.Seconds()))
+	p.IsInDoubt = true // The node may have stored what it refuses.
 	p.Reason, p.Checkpoint, p.AvailableFrom, p.Position = "", nil, nil, nil
 	if !IsAbsent(p) && p.Code != CodeNotFinal {
 		p.Code = CodeUnavailable
@@ -166,8 +169,8 @@ func (c *Client) verifyReceipt(ctx context.Context, encoded []byte, debtor, id s
 		return provenEntry{}, fmt.Errorf("invalid receipt: %w", err)
 	}
 	operation, err := codec.Decode(document.Proof.Operation, protocol.ReadOperation)
-	parsedID, idErr := operationbuilder.ParseID(id)
-	if err != nil || idErr != nil || document.Debtor != debtor || operation.ID != parsedID {
+	parsedID, idErr := uuid.Parse(strings.TrimSpace(id)) // A ClrSysRef has no hyphens.
+	if err != nil || idErr != nil || operation.ID != parsedID || (document.Debtor != debtor && document.Debtor != c.resolveMemberName(ctx, debtor)) {
 		return provenEntry{}, fmt.Errorf("the receipt is for %s/%s, expected %s/%s", document.Debtor, document.ID, debtor, id)
 	}
 	return provenEntry{Document: document, entry: ledger.Entry{Position: document.Position, Operation: &operation, Outcome: document.Proof.Outcome}}, nil
@@ -183,12 +186,27 @@ func (c *Client) fetchProvenEntry(ctx context.Context, endpoint Endpoint, debtor
 	return proven, err
 }
 
+// checkSelection requires the entry that options select. No receipt proves that an entry is its ID's last, so only
+// Position selects one that an attempt can follow.
+func (p provenEntry) checkSelection(options Options) error {
+	switch {
+	case options.Position != nil && p.Position != *options.Position:
+		return fmt.Errorf("the receipt is for position %d, expected %d", p.Position, *options.Position)
+	case options.RetryOf != nil && p.Position <= *options.RetryOf:
+		return fmt.Errorf("the receipt is for position %d, expected an attempt after position %d", p.Position, *options.RetryOf)
+	case options.Position == nil && p.entry.IsRetriable():
+		return fmt.Errorf("the receipt is for the lack of funds at position %d, which a paid attempt may have followed; Options.Position selects it", p.Position)
+	}
+	return nil
+}
+
 // describeOperation has no Time for an entry of protocol version 1, whose receipt does not prove it.
 func (p provenEntry) describeOperation() Operation {
 	operation := Operation{
 		Type: p.Type, ID: p.ID, Debtor: p.Debtor, DebitAccount: p.DebitAccount, Creditor: p.Creditor, CreditAccount: p.CreditAccount,
 		Amount: p.Amount, Currency: p.Currency, Memo: p.Memo, ExpiresAt: p.ExpiresAt, Status: Status(p.Status), Position: new(p.Position), Time: p.Time,
 	}
+	operation.OmitsUnprovenFields = true
 	operation.IsMemoUnreadable, operation.Payment = p.isMemoUnreadable, iso20022.DecodeDetails(p.Memo)
 	operation.Reason, operation.ReasonDetail, operation.Details = p.Reason, p.ReasonDetail, Details(p.Details)
 	if p.entry.Outcome.IsRejection() {

@@ -20,23 +20,33 @@ func formatAccountPath(member, account string) string {
 // GetTransfer looks up the operation with the given debtor and ID. CodeNotFound does not mean that
 // it failed. With options.Wait, it also waits for an operation that the node has not seen yet.
 func (c *Client) GetTransfer(ctx context.Context, debtor, id string, options Options) (Operation, error) {
-	return c.fetchOperation(ctx, c.newLookupRequest(formatTransferPath(debtor, id), options), options,
-		func(ctx context.Context, endpoint Endpoint, operation *Operation) error {
-			return c.verifyLookup(ctx, endpoint, operation, debtor, id, options.OmitMemos)
-		})
+	return c.lookUpOperation(ctx, c.newEndpointSelector(true), debtor, id, options)
+}
+
+func (c *Client) lookUpOperation(ctx context.Context, endpoints *endpointSelector, debtor, id string, options Options) (Operation, error) {
+	request := c.newLookupRequest(formatTransferPath(debtor, id), options)
+	request.endpoints = endpoints
+	return c.fetchOperation(ctx, request, options, func(ctx context.Context, endpoint Endpoint, operation *Operation) error {
+		return c.verifyLookup(ctx, endpoint, operation, debtor, id, options)
+	})
 }
 
 // GetReceipt returns the JSON receipt of a final or rejected operation, for receipt.Verify. The
 // debtor's and the creditor's nodes disclose the memo in it, unless options.OmitMemos is set.
 func (c *Client) GetReceipt(ctx context.Context, debtor, id string, options Options) ([]byte, error) {
+	request := c.newReceiptRequest(debtor, id, options)
+	request.endpoints = c.newEndpointSelector(true)
 	if options.Wait {
-		if _, err := c.GetTransfer(ctx, debtor, id, options); err != nil {
+		if _, err := c.lookUpOperation(ctx, request.endpoints, debtor, id, options); err != nil {
 			return nil, err
 		}
 	}
-	return fetchResponse(ctx, c, c.newReceiptRequest(debtor, id, options), keepBody, func(_ context.Context, _ Endpoint, encoded *[]byte) error {
-		_, err := c.verifyReceipt(ctx, *encoded, debtor, id)
-		return err
+	return fetchResponse(ctx, c, request, keepBody, func(_ context.Context, _ Endpoint, encoded *[]byte) error {
+		proven, err := c.verifyReceipt(ctx, *encoded, debtor, id)
+		if err != nil {
+			return err
+		}
+		return proven.checkSelection(options)
 	})
 }
 

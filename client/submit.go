@@ -89,12 +89,18 @@ func (c *Client) fetchOperation(ctx context.Context, request request, options Op
 		if err == nil {
 			c.attempts.reconcileOperation(&latest)
 			operation = latest
+			if request.isInDoubt != nil {
+				*request.isInDoubt = true // A refusal of the repeat does not undo the acknowledgment.
+			}
 		}
 		if !options.isWaiting(operation.Status) || (err != nil && !IsAbsent(err)) {
 			return operation, err
 		}
 		if err := sleepBeforeRepeat(ctx, sentAt); err != nil {
 			return operation, err
+		}
+		if request.endpoints != nil {
+			request.endpoints.recordOpenWait(ctx, false)
 		}
 	}
 }
@@ -150,33 +156,10 @@ func (c *Client) submitOperation(ctx context.Context, path string, body any, opt
 
 // SubmitTransfers has the member's node sign and send any number of transfers, in requests of up to
 // MaxBulkTransferCount, or fewer if a proxy refuses their size. It retries the items that were refused
-// retryably. There is one result per transfer; with an error, those without a response are empty.
+// retryably. There is one result per transfer; with an error, those without a response are empty. An acknowledged
+// transfer keeps its last known state if its repeat is refused, and the call then returns that refusal.
 func (c *Client) SubmitTransfers(ctx context.Context, transfers []TransferRequest, options Options) ([]Result, error) {
 	return submitBulk(ctx, c, "transfers", transfers, options)
-}
-
-// submitBulk sends items to the bulk route whose path and body have arrayName.
-func submitBulk[T any](ctx context.Context, c *Client, arrayName string, items []T, options Options) ([]Result, error) {
-	results := make([]Result, len(items))
-	for start, maxItemCount := 0, MaxBulkTransferCount; start < len(items); {
-		end := min(len(items), start+maxItemCount)
-		err := c.repeatUntilResolved(ctx, results[start:end], options, func(indexes []int) ([]Result, error) {
-			bulk := make([]T, len(indexes))
-			for bulkIndex, index := range indexes {
-				bulk[bulkIndex] = items[start+index]
-			}
-			return c.postItems(ctx, c.newOperationRequest("/v1/"+arrayName+"/bulk", false, options), map[string][]T{arrayName: bulk}, len(indexes), nil)
-		})
-		switch {
-		case err == nil:
-			start = end
-		case HasCode(err, CodeRequestTooLarge) && end-start > 1:
-			maxItemCount = (end - start + 1) / 2
-		default:
-			return results, err
-		}
-	}
-	return results, nil
 }
 
 // SubmitBatch sends a signed batch and returns one result per operation. When a node fails, refuses
@@ -190,13 +173,16 @@ func (c *Client) SubmitBatch(ctx context.Context, batch SignedBatch, options Opt
 		return c.verifyBatchResults(ctx, endpoint, response.Results, decoded, options.OmitMemos)
 	}
 	results := make([]Result, len(decoded.Operations))
-	endpointIndex := -1
-	return results, c.repeatUntilResolved(ctx, results, options, func(indexes []int) ([]Result, error) {
-		if endpointIndex >= 0 {
-			c.advanceEndpoint(endpointIndex)
+	endpoints, isRepeat := c.newEndpointSelector(true), false
+	return results, c.repeatUntilResolved(ctx, results, listIndexes(len(results)), options, func(indexes []int) ([]Result, error) {
+		if isRepeat { // Only its creditor can end a reservation.
+			isWithheld := func(index int) bool {
+				return results[index].Operation == nil || results[index].Status != StatusReserved
+			}
+			endpoints.recordOpenWait(ctx, slices.ContainsFunc(indexes, isWithheld))
 		}
-		endpointIndex = c.selectEndpoint(true)
 		request := c.newOperationRequest("/v1/batches", true, options)
+		request.endpoints, isRepeat = endpoints, true
 		if !options.NotSentBefore.IsZero() {
 			request.query.Set("not_sent_before", options.NotSentBefore.UTC().Format(time.RFC3339Nano))
 		}
@@ -232,52 +218,4 @@ func checkResults(results []Result, itemCount int) error {
 		return fmt.Errorf("the response has %d results, expected %d that are each an operation or an error", len(results), itemCount)
 	}
 	return nil
-}
-
-// repeatUntilResolved fills results by calling send with the ascending indexes of the unresolved
-// items. A round in which every item is refused counts as a failed attempt.
-func (c *Client) repeatUntilResolved(ctx context.Context, results []Result, options Options, send func(indexes []int) ([]Result, error)) error {
-	indexes := make([]int, len(results))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	for failureCount := 0; ; {
-		sentAt := time.Now()
-		responses, err := send(indexes)
-		if err != nil {
-			return err
-		}
-		var refusal *Problem
-		unresolved, refusedCount := indexes[:0], 0
-		for responseIndex, index := range indexes {
-			c.attempts.reconcileOperation(responses[responseIndex].Operation)
-			if earlier := results[index]; earlier.Operation != nil || (earlier.Error != nil && mayHaveStored(earlier.Error)) {
-				responses[responseIndex].Error = markInDoubt(responses[responseIndex].Error)
-			}
-			switch results[index] = responses[responseIndex]; {
-			case results[index].Error != nil && results[index].Error.IsRetryable:
-				refusal, refusedCount = results[index].Error, refusedCount+1
-				unresolved = append(unresolved, index)
-			case results[index].Error == nil && options.isWaiting(results[index].Status):
-				unresolved = append(unresolved, index)
-			}
-		}
-		if refusedCount < len(indexes) {
-			failureCount = 0
-		}
-		if indexes = unresolved; refusal != nil {
-			failureCount++
-		}
-		if len(indexes) == 0 || (failureCount >= c.maxAttemptCount && refusedCount == len(indexes)) {
-			return nil
-		}
-		if refusal != nil {
-			err = sleepBeforeRetry(ctx, failureCount, refusal)
-		} else {
-			err = sleepBeforeRepeat(ctx, sentAt)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }

@@ -18,22 +18,19 @@ func (s Status) hasReceipt() bool {
 	return s == StatusReserved || s == StatusFinal || s == StatusRejected
 }
 
-// verifyLookup replaces operation by what a receipt proves. Any status without a receipt becomes pending. So
-// does a lack of funds in protocol version 2, because no receipt proves that it was the ID's last attempt.
-func (c *Client) verifyLookup(ctx context.Context, endpoint Endpoint, operation *Operation, debtor, id string, omitMemos bool) error {
+// verifyLookup replaces operation by what a receipt proves. Any status without a receipt becomes pending, and so
+// does an entry that may not be the requested attempt's.
+func (c *Client) verifyLookup(ctx context.Context, endpoint Endpoint, operation *Operation, debtor, id string, options Options) error {
 	hasReceipt := operation.Status.hasReceipt()
-	*operation = Operation{ID: id, Debtor: debtor, Status: StatusPending}
+	*operation = Operation{ID: id, Debtor: debtor, Status: StatusPending, OmitsUnprovenFields: true}
 	if !hasReceipt {
 		return nil
 	}
-	proven, err := c.fetchProvenEntry(ctx, endpoint, debtor, id, Options{OmitMemos: omitMemos})
-	if err != nil {
-		return err
-	}
-	if isVersion2 := !proven.Time.IsZero(); !isVersion2 || !proven.entry.IsRetriable() {
+	proven, err := c.fetchProvenEntry(ctx, endpoint, debtor, id, Options{OmitMemos: options.OmitMemos})
+	if err == nil && proven.checkSelection(Options{RetryOf: options.RetryOf}) == nil {
 		*operation = proven.describeOperation()
 	}
-	return nil
+	return err
 }
 
 // verifyBatchResults is verifyLookup for each result, and also requires the content that was signed.
@@ -62,7 +59,7 @@ func (c *Client) verifyBatchResult(ctx context.Context, endpoint Endpoint, resul
 		result.Error.removeUnprovenFields()
 		return nil //nolint:nilerr // A retryable refusal stays the item's result.
 	case !result.Status.hasReceipt():
-		*result.Operation = Operation{Type: signed.Kind.String(), ID: signed.ID.String(), Status: StatusPending}
+		*result.Operation = Operation{Type: signed.Kind.String(), ID: signed.ID.String(), Status: StatusPending, OmitsUnprovenFields: true}
 		if position := signed.GetPredecessor().GetPosition(); position != nil {
 			result.RetryOf, result.ExpiresAt = position, time.UnixMilli(signed.ExpiresAtMs).UTC()
 		}

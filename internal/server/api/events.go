@@ -105,7 +105,7 @@ func (s *server) streamEvents(writer http.ResponseWriter, request *http.Request)
 func (e *eventStream) sendUntilDone(ctx context.Context) error {
 	if e.startsAtLatest {
 		// Some clients record an ID only from a message with data, and would reconnect to a later "latest".
-		// Without the optional space after "data:", the Go client does not take this for an operation.
+		// Without the optional space after "data:", the Go client of release 0.1.0 does not take this for an operation.
 		fmt.Fprintf(e.output, "id: %[1]s\nevent: start\ndata:{\"event\":\"start\",\"cursor\":\"%[1]s\"}\n\n", e.cursor)
 	}
 	if e.cursor.Position+readChunkSize >= e.Store.GetHead().Checkpoint.LedgerSize {
@@ -339,11 +339,22 @@ func (e *eventStream) appendEvent(eventType client.EventType, state outbox.State
 	}
 	cursor := e.cursor.String()
 	// The consumer of another member's stream expects that member's memos, so their absence must show too.
-	if operation := state.Operation; !e.omitMemos && len(operation.Memo) > 0 && operation.Member != e.Self && operation.GetCounterparty() != e.Self {
+	if operation := state.Operation; !e.omitMemos && operation.Member != e.Self && operation.GetCounterparty() != e.Self && e.mayHaveMemo(state) {
 		description.IsMemoUnreadable = true
 	}
 	e.output.appendStrings("id: ", cursor, "\nevent: ", string(eventType), "\ndata: ")
 	e.output.appendEvent(eventType, cursor, &description)
 	e.output.WriteString("\n\n")
 	return nil
+}
+
+// mayHaveMemo reports whether the event of state can have a memo at its parties' nodes. That of an applied decision is
+// its transfer's, which this node may have pruned.
+func (e *eventStream) mayHaveMemo(state outbox.State) bool {
+	if !state.Operation.Kind.IsDecision() || state.Outcome != protocol.OutcomeApplied {
+		return len(state.Operation.Memo) > 0
+	}
+	link, _ := state.Operation.DecodeLink() // Execution decoded it.
+	originals, err := e.Store.ReadEntries(link.Position, 1)
+	return err != nil || len(originals) == 0 || len(originals[0].Operation.Memo) > 0
 }

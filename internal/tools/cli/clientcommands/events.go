@@ -1,8 +1,10 @@
 package clientcommands
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -16,6 +18,7 @@ func newEventsCommand() *cobra.Command {
 		Use:   "events",
 		Short: "Print a member's credits, debits, rejections and expiries as they become final",
 		Long: "Print a member's events, one per line, until interrupted. Each line starts with the cursor that resumes after it, on any node. " +
+			"With --cursor latest, the first line is a start event, which --count ignores. The command reconnects after any outage of the node. " +
 			"With --json each line is a JSON object.",
 		Example: "  lindqvist events --devnet devnet --member member-001 --cursor latest",
 		Args:    cobra.NoArgs,
@@ -28,14 +31,14 @@ func newEventsCommand() *cobra.Command {
 	maxCount := command.Flags().Uint64("count", 0, "exit after `N` events")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
 		var count uint64
-		for event, err := range apiClient.StreamEvents(command.Context(), query) {
-			if command.Context().Err() != nil {
-				break
-			}
+		for event, err := range followEvents(command, apiClient, query) {
 			if err == nil {
 				err = environment.printEvent(command.OutOrStdout(), &event)
 			}
-			if count++; err != nil || count == *maxCount {
+			if event.Event != client.EventStart {
+				count++
+			}
+			if err != nil || (count == *maxCount && count > 0) {
 				return err
 			}
 		}
@@ -47,7 +50,38 @@ func newEventsCommand() *cobra.Command {
 	return command
 }
 
+// followEvents is StreamEvents, but once it has connected it outlasts any outage. It ends without an error when the command is interrupted.
+func followEvents(command *cobra.Command, apiClient *client.Client, query client.EventQuery) iter.Seq2[client.Event, error] {
+	return func(yield func(client.Event, error) bool) {
+		for ctx, hasConnected := command.Context(), false; ctx.Err() == nil; {
+			for event, err := range apiClient.StreamEvents(ctx, query) {
+				if err != nil && event.Cursor != "" {
+					query.Cursor, hasConnected = event.Cursor, true
+				}
+				switch {
+				case ctx.Err() != nil:
+					return
+				case !hasConnected || !errors.Is(err, client.ErrStreamInterrupted):
+					if !yield(event, err) || err != nil {
+						return
+					}
+				case event.Cursor != "": // The first failure of an outage.
+					command.PrintErrf("Reconnecting from cursor %s: %v\n", query.Cursor, err)
+				}
+			}
+		}
+	}
+}
+
 func (e *environment) printEvent(output io.Writer, event *client.Event) error {
+	if event.Event == client.EventStart {
+		format := "%s  start\n"
+		if e.isJSON {
+			format = `{"event":"start","cursor":%q}` + "\n"
+		}
+		_, err := fmt.Fprintf(output, format, event.Cursor)
+		return err
+	}
 	if e.isJSON {
 		line, err := json.Marshal(event)
 		if err == nil {

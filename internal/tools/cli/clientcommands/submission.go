@@ -75,11 +75,14 @@ func (e *environment) submitOperation(command *cobra.Command, flags *submissionF
 			operation = latest
 		}
 	}
-	if client.HasCode(err, client.CodeApprovalRequired) {
-		return fmt.Errorf("nothing was sent, and an approval applies only with --id %s: %w", id, err)
-	}
-	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Status < http.StatusInternalServerError && !problem.IsRetryable {
-		return err
+	// A refusal decides nothing after an attempt that was, or may have been, stored.
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && operation.Status == "" && !problem.IsInDoubt {
+		if problem.Code == client.CodeApprovalRequired {
+			return fmt.Errorf("nothing was sent, and an approval applies only with --id %s: %w", id, err)
+		}
+		if problem.Status < http.StatusInternalServerError && !problem.IsRetryable {
+			return flags.describeRefusal(problem)
+		}
 	}
 	if operation.Status != "" {
 		if err := e.printResult(command, &operation, describeOperation(&operation)); err != nil {
@@ -95,6 +98,14 @@ func (e *environment) submitOperation(command *cobra.Command, flags *submissionF
 		return fmt.Errorf("the outcome is not known yet; repeat the command with --id %s, which cannot execute twice: %w", id, err)
 	}
 	return checkOutcome(&operation)
+}
+
+// describeRefusal names the limit of a refusal that depends on the token, the node or the time: the command may be a repeat.
+func (f *submissionFlags) describeRefusal(problem *client.Problem) error {
+	if f.id == "" || (problem.Status != http.StatusUnauthorized && problem.Status != http.StatusForbidden && problem.Field != "expires_at") {
+		return problem
+	}
+	return fmt.Errorf("%w; an earlier command with --id %s may still execute, so keep that ID", problem, f.id)
 }
 
 func checkOutcome(operation *client.Operation) error {

@@ -1,0 +1,68 @@
+package client_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+func TestFailoverNodeCannotPassOffAnEarlierAttempt(t *testing.T) {
+	f := newFailoverFixture(t)
+	transfer := newTransfer("")
+	transfer.Amount = "2000000"
+	rejection := must(f.Nodes[0].Client.SubmitTransfer(f.ctx, transfer, wait))
+	transfer.Amount, transfer.RetryOf = "1", rejection.Position
+	payment := must(f.Nodes[0].Client.SubmitTransfer(f.ctx, transfer, wait))
+	receipt := must(f.Nodes[0].Client.GetReceipt(f.ctx, "member-000", transfer.ID, client.Options{Position: rejection.Position}))
+	node := newFailoverClient(t, f.Ledger, map[string]http.HandlerFunc{"/v1/transfers/{debtor}/{id}/receipt": respondWithText("%s", receipt)})
+	for _, options := range []client.Options{{}, {RetryOf: rejection.Position}, {Position: payment.Position}} {
+		_, err := node.GetReceipt(f.ctx, "member-000", transfer.ID, options)
+		require.Error(t, err, "options %+v", options)
+	}
+	_, err := node.GetReceipt(f.ctx, "member-000", transfer.ID, client.Options{Position: rejection.Position})
+	require.NoError(t, err)
+}
+
+func TestLackOfFundsInProtocolVersion1IsPendingAtAFailoverNode(t *testing.T) {
+	ledger, transfer := apitest.NewVersion1Ledger(t, 3), newTransfer("")
+	ledger.StartFinalizing()
+	transfer.Amount = "2000000"
+	must(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, wait))
+	must(ledger.Nodes[2].Client.GetTransfer(t.Context(), "member-000", transfer.ID, wait))
+	require.Equal(t, client.StatusPending, must(newFailoverClient(t, ledger, nil).GetTransfer(t.Context(), "member-000", transfer.ID, client.Options{})).Status)
+}
+
+func TestFailoverLookupSaysThatItOmitsFields(t *testing.T) {
+	f := newFailoverFixture(t)
+	require.True(t, must(newFailoverClient(t, f.Ledger, nil).GetTransfer(f.ctx, "member-000", f.paid.ID, wait)).OmitsUnprovenFields)
+	require.False(t, must(f.Nodes[0].Client.GetTransfer(f.ctx, "member-000", f.paid.ID, wait)).OmitsUnprovenFields)
+}
+
+func TestDecisionEventOfAnotherNodeSaysWhetherItsMemoIsMissing(t *testing.T) {
+	f := newFailoverFixture(t)
+	creditor := f.Nodes[1].Client
+	must(creditor.SetAccountPolicy(f.ctx, client.AccountPolicyRequest{ID: uuid.NewString(), Account: "usd", Incoming: "require_acceptance"}, wait))
+	for _, memo := range []string{"memo", ""} {
+		for _, isAccepted := range []bool{true, false} {
+			id := must(f.Nodes[0].Client.SubmitTransfer(f.ctx, newTransfer(memo), client.Options{Wait: true, SkipDecisions: true})).ID
+			var decision client.Operation
+			if isAccepted {
+				decision = must(creditor.AcceptTransfer(f.ctx, client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: "member-000", OriginalID: id}, wait))
+			} else {
+				decision = must(creditor.RefuseTransfer(f.ctx, client.RefusalRequest{ID: uuid.NewString(), OriginalDebtor: "member-000", OriginalID: id, Reason: "AC04"}, wait))
+			}
+			for _, node := range []*client.Client{f.Nodes[2].Client, newFailoverClient(t, f.Ledger, nil)} {
+				for _, member := range []string{"member-000", "member-001"} {
+					event := readFirstEvent(f.ctx, node, client.EventQuery{Member: member, Cursor: formatPosition(decision.Position)})
+					require.Equal(t, decision.ID, event.ID)
+					require.Equal(t, memo != "", event.IsMemoUnreadable, "%s of %s", event.Type, member)
+				}
+			}
+		}
+	}
+}

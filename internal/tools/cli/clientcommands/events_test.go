@@ -1,0 +1,32 @@
+package clientcommands_test
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEventsPrintsItsStartCursorAndOutlastsAnOutage(t *testing.T) {
+	startLedger(t, 1)
+	const failedConnectionCount = 5
+	var connectionCount atomic.Int64
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		switch count := connectionCount.Add(1); {
+		case count == 1:
+			fmt.Fprint(writer, "id: 7\nevent: start\ndata:{\"event\":\"start\",\"cursor\":\"7\"}\n\n")
+		case count <= 1+failedConnectionCount:
+			writer.WriteHeader(http.StatusBadGateway)
+		default:
+			fmt.Fprintf(writer, "id: 8\ndata: {\"event\":\"credit\",\"id\":\"after-%s\"}\n\n", request.URL.Query().Get("cursor"))
+		}
+	})
+	output, err := runCommand(t, "events --json --cursor latest --count 1")
+	require.NoError(t, err)
+	require.Regexp(t, `^\{"event":"start","cursor":"7"\}\n.*"after-7".*\n$`, output)
+
+	startProxy(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) })
+	expectError(t, "events --cursor 7", "502")
+}
