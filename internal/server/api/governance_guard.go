@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -48,6 +49,9 @@ func (s *server) guardAction(current *protocol.Configuration, proposals []govern
 	if err != nil {
 		return err
 	}
+	if err := s.guardInterference(current, proposals, member, action); err != nil {
+		return err
+	}
 	change := action.GetChange(current, member)
 	if change == nil {
 		return nil
@@ -66,6 +70,25 @@ func (s *server) guardAction(current *protocol.Configuration, proposals []govern
 		return err
 	}
 	return s.guardCombinations(current, governance.ListCompetingProposals(proposals, change.ComputeHash(), current), change)
+}
+
+// guardInterference keeps member, whose key may be stolen, from voiding the others' votes for a proposal against it.
+func (s *server) guardInterference(current *protocol.Configuration, proposals []governance.Proposal, member protocol.MemberIndex, action governance.Action) error {
+	name := current.Members[member].Name
+	for _, proposal := range proposals {
+		switch {
+		case action.Type == governance.ActionWithdraw && action.Change.TakesAuthorityFrom(name):
+			if proposal.Hash == action.Change.ComputeHash() && slices.ContainsFunc(proposal.Voters, func(voter protocol.MemberIndex) bool { return voter != member }) {
+				return fmt.Errorf("proposal %s suspends, removes or rekeys %q, which cannot withdraw it once another member has voted", proposal.Hash, name)
+			}
+		case action.Type == governance.ActionUpdate && action.Update.MemoKey != protocol.PublicKey{}:
+			// A memo key needs no proof of possession, and no key can be registered twice.
+			if change, err := s.Store.ReadProposedChange(&proposal); err == nil && change.AssignsKey(name, action.Update.MemoKey) {
+				return fmt.Errorf("memo_key %s is a key of the open proposal %s, which the update would invalidate", action.Update.MemoKey, proposal.Hash)
+			}
+		}
+	}
+	return nil
 }
 
 // guardPromotion refuses to make this node a signer while it could not vote.

@@ -70,3 +70,30 @@ func TestVoteIsRefusedIfItIsUnsafeAfterANearlyDecidedProposal(t *testing.T) {
 	require.NoError(t, submitAction(0, governance.ActionWithdraw, earlier))
 	require.NoError(t, submitAction(2, governance.ActionVote, later))
 }
+
+func TestMemberCannotVoidTheVotesForAProposalAgainstIt(t *testing.T) {
+	ledger := apitest.NewLedger(t, 1)
+	ledger.StartFinalizing()
+	node := ledger.Nodes[0]
+	submitAction := func(member protocol.MemberIndex, action governance.Action) error {
+		batch := must(must(administration.FetchState(t.Context(), node.Client)).SignAction(protocoltest.GetSigner(member, "administration"), action))
+		_, err := administration.SubmitAction(t.Context(), node.Client, batch)
+		return err
+	}
+	const target = 3
+	newKeys := protocoltest.NewMember(7).Keys
+	replacement := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-003", Update: governance.Update{AdministrationKey: newKeys.Administration, MemoKey: newKeys.Memo[0]}}}}
+	proposal, withdrawal := governance.Action{Type: governance.ActionPropose, Change: replacement}, governance.Action{Type: governance.ActionWithdraw, Change: replacement}
+	require.NoError(t, submitAction(target, proposal))
+	require.NoError(t, submitAction(target, withdrawal))
+	require.NoError(t, submitAction(target, proposal))
+	require.NoError(t, submitAction(0, proposal))
+	require.ErrorContains(t, submitAction(target, withdrawal), "cannot withdraw")
+
+	update := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{MemoKey: newKeys.Memo[0]}}
+	require.ErrorContains(t, submitAction(target, update), "would invalidate")
+	update.Update.MemoKey = protocoltest.NewMember(8).Keys.Memo[0]
+	require.NoError(t, submitAction(target, update))
+	require.NoError(t, submitAction(1, proposal))
+	require.Equal(t, newKeys.Administration, must(administration.FetchState(t.Context(), node.Client)).Current.Members[target].Keys.Administration)
+}

@@ -1,0 +1,22 @@
+package governance
+
+import (
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// TakesAuthorityFrom reports whether c suspends or removes the named member, or replaces its administration key.
+func (c *Change) TakesAuthorityFrom(memberName string) bool {
+	return slices.Contains(c.Suspend, memberName) || slices.Contains(c.Remove, memberName) || slices.ContainsFunc(c.Updates, func(update MemberUpdate) bool {
+		return update.Member == memberName && update.AdministrationKey != protocol.PublicKey{}
+	})
+}
+
+// AssignsKey reports whether c gives key to the named member, for any purpose.
+func (c *Change) AssignsKey(memberName string, key protocol.PublicKey) bool {
+	return slices.ContainsFunc(c.Updates, func(update MemberUpdate) bool {
+		keys := []protocol.PublicKey{update.IdentityKey, update.ConsensusKey, update.PaymentKey, update.AdministrationKey, update.MemoKey}
+		return update.Member == memberName && slices.Contains(keys, key)
+	})
+}
