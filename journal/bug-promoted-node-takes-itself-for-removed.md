@@ -6,7 +6,7 @@
 
 **Cause.** It kept its old index while peers proved later epochs, in which that index is removed.
 
-**Fix.** The node checks its role whenever later epochs are proven, and reopens under its new index. A node also keeps its peers until it has executed its removal; see [the removed signer](bug-removed-signer-keeps-last-certificate.md).
+**Fix.** A node keeps its peers until it has executed its removal; see [the removed signer](bug-removed-signer-keeps-last-certificate.md). It then takes its new index at the next epoch's end or snapshot. A periodic check of its role was tried too, and removed because no test needed it.
 
 **Cost.** None.
 

@@ -14,12 +14,15 @@ func TestShortSlotsAddNoComparisons(t *testing.T) {
 	for slot := protocol.Slot(1); slot <= 250; slot++ {
 		tip = f.addBlock(slot, 0, 0, tip)
 	}
-	visitCount := 0
-	actual := f.FindParent(f.state, func(*dag.Block) bool {
-		visitCount++
+	isVisited, revisited := map[*dag.Block]bool{}, map[*dag.Block]bool{}
+	actual := f.FindParent(f.state, func(block *dag.Block) bool {
+		if isVisited[block] {
+			revisited[block] = true
+		}
+		isVisited[block] = true
 		return true
 	})
-	if limit := 40 * 40; actual != tip || visitCount > limit {
-		t.Errorf("expected slot %d after at most %d visits, actual slot %d after %d", tip.Slot, limit, actual.Slot, visitCount)
+	if limit := 40; actual != tip || len(revisited) > limit {
+		t.Errorf("expected slot %d and at most %d blocks that are compared again, actual slot %d and %d", tip.Slot, limit, actual.Slot, len(revisited))
 	}
 }

@@ -1,16 +1,12 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
-
-const roleCheckInterval = 200 * time.Millisecond
 
 // RotatedKeys holds the signing keys that the member has rotated to, or is about to. In each epoch the
 // node uses the key that the ledger lists, so a rotation takes effect without a restart.
@@ -55,27 +51,6 @@ func (k *Keys) hasConsensusKey(key protocol.PublicKey) bool {
 	return protocol.SelectSigner(k.newConsensusSigner(), key).GetPublicKey() == key
 }
 
-// checkRole returns errRoleChange if the peer epoch lists this node's identity key at another index.
-func (n *node) checkRole() error {
-	if index := n.findNodeIndex(); index != n.self {
-		n.Logger.Info("restarting in a new role", "node", n.network.GetPeerEpoch().GetMemberName(index))
-		return errRoleChange
-	}
-	return nil
-}
-
-// runRoleChecks follows the epochs that peers prove, by which they identify this node before it has executed any.
-func (n *node) runRoleChecks(ctx context.Context) error {
-	var checked *protocol.ProvenEpochs
-	return consumeQueue(ctx, time.Tick(roleCheckInterval), func(time.Time) error {
-		if proven := n.network.GetProvenEpochs(); proven != checked {
-			checked = proven
-			return n.checkRole()
-		}
-		return nil
-	})
-}
-
 // checkMembership logs a new epoch. It fails if the ledger contradicts ProvenEpochs or the index from findSelf.
 func (n *node) checkMembership() error {
 	for _, transition := range n.state.GetTransitions() {
@@ -83,8 +58,9 @@ func (n *node) checkMembership() error {
 			return fmt.Errorf("the stored ledger contradicts epochs_file, so one of them is forged; compare both with other members: %w", err)
 		}
 	}
-	if err := n.checkRole(); err != nil {
-		return err
+	if index := n.findNodeIndex(); index != n.self {
+		n.Logger.Info("restarting in a new role", "node", n.network.GetPeerEpoch().GetMemberName(index))
+		return errRoleChange
 	}
 	epoch := n.network.GetCurrentEpoch()
 	if int(n.self) >= len(epoch.Members) {

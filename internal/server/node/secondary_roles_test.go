@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,7 +43,9 @@ func TestPromotedNodeRecoversFromAnEmptyDiskAfterTheFormerPrimaryIsRemoved(t *te
 	c.nodes[testSecondary].stopNode()
 	c.requireUpdate(0, governance.Update{PromoteSecondary: 1})
 	c.requireUpdate(0, governance.Update{RemoveSecondary: 1})
-	config.DataDirectory, config.History.MaxReplayEntryCount = t.TempDir(), 0
+	c.nodes = c.nodes[1:testSecondary]
+	c.waitForFinality(5 * time.Second) // Only a node whose head is that old asks its peers for their epochs.
+	config.DataDirectory = t.TempDir()
 	c.nodes = []*testNode{c.startNode(0, config)}
 	c.waitForStatus("a voting signer", func(status client.StatusReport) bool {
 		return status.State == client.NodeReady && status.Finality.SignerState == "voting"
