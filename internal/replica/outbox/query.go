@@ -35,6 +35,16 @@ func (m *Machine) CopyResolution(result *Result) {
 	}
 }
 
+// IsTentativeElsewhere reports whether r is a tentative attempt of another node, which no record follows.
+func (r *Result) IsTentativeElsewhere() bool { return r.record == nil && r.Status == StatusTentative }
+
+// RefreshTentative updates result, which IsTentativeElsewhere, if its ID now has a terminal state.
+func (m *Machine) RefreshTentative(result *Result) {
+	if current, _, err := m.FindState(result.Operation.GetKey()); err == nil && current.Status.IsTerminal() {
+		*result = m.matchState(result.Operation, current)
+	}
+}
+
 // RefreshResults gives each unresolved result its current state. It keeps the previous state,
 // which is not terminal, if the machine has stopped.
 func (m *Machine) RefreshResults(results []Result) {

@@ -49,7 +49,9 @@ func (n *node) publishStatus(now time.Time) {
 	if reason := n.diagnoseCutOff(now.Sub(snapshot.committedAt)); reason != "" && status.State != consensus.StateSyncing {
 		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, reason, status.RefusesSubmissions || !n.IgnoresStalls
 	}
-	if members := snapshot.epoch.Members; n.isSecondary() && int(n.self) < len(members) && members[n.self].State == protocol.MemberRemoved {
+	// A node that is syncing may be in an epoch in which an earlier node with its number was removed.
+	if members := snapshot.epoch.Members; status.State != consensus.StateSyncing && int(n.self) < len(members) &&
+		members[n.self].State == protocol.MemberRemoved && members[n.member].State != protocol.MemberRemoved {
 		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, "this secondary node has left the ledger; use another node of the member", true
 	}
 	snapshot.core, snapshot.report = status, n.buildReport(status, n.clock.GetWallClockOffset())

@@ -3,10 +3,12 @@ package outboxservice
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
@@ -115,5 +117,26 @@ func TestNodeThatWasCutOffLearnsOfAPendingRetry(t *testing.T) {
 		isCutOff.Store(false)
 		time.Sleep(2 * announcementInterval)
 		requireResults(t, secondary.lookUpOperation(retry), outbox.ErrUndetermined)
+	})
+}
+
+func TestRepeatWaitsForTheTentativeRetryOfAnotherNode(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		c.activateVersion2()
+		retry, first := c.commitRejection(1), newTransfer(1, 5, 0)
+		batch, head := c.chain.SignBatch(retry), c.ledger.head.Checkpoint
+		diff, err := c.chain.Executor.Execute(head.Block, []*protocol.Block{c.chain.BuildBlock(head.Block, head.Slot+1, batch)})
+		require.NoError(t, err)
+		own.HandleTentativeChain([]*ledger.Diff{diff})
+		startTime := time.Now()
+		requireResults(t, own.Submit(t.Context(), []protocol.Operation{first}, outbox.SubmitOptions{WaitTimeout: time.Second}), outbox.StatusTentative)
+		require.Equal(t, time.Second, time.Since(startTime))
+
+		options, results := outbox.SubmitOptions{WaitTimeout: time.Minute}, make(chan outbox.Result, 2)
+		go func() { results <- own.Submit(t.Context(), []protocol.Operation{first}, options)[0] }()
+		go own.SubmitConcurrently(t.Context(), []protocol.Operation{first}, options, func(_ int, result outbox.Result) { results <- result }, func() {})
+		synctest.Wait()
+		c.commitBlock([]*protocol.Batch{batch})
+		requireResults(t, []outbox.Result{<-results, <-results}, outbox.StatusFinal, outbox.StatusFinal)
 	})
 }

@@ -21,7 +21,7 @@ func (s *Service) SubmitConcurrently(ctx context.Context, operations []protocol.
 	reportEndedResults := func() {
 		remaining := unreported[:0]
 		for _, index := range unreported {
-			if results[index].IsUnresolved() {
+			if results[index].IsUnresolved() || (options.WaitTimeout > 0 && results[index].IsTentativeElsewhere()) {
 				remaining = append(remaining, index)
 			} else {
 				report(index, results[index])
@@ -43,6 +43,7 @@ func (s *Service) SubmitConcurrently(ctx context.Context, operations []protocol.
 			s.machine.CopyResolution(&results[index])
 		}
 		s.mutex.Unlock()
+		s.refreshTentative(results)
 		reportEndedResults()
 		if len(unreported) == 0 {
 			return

@@ -33,10 +33,11 @@ type idModel struct {
 	// lostExpiries are those of such attempts that were in transit when the node lost its record of them.
 	// Protocol version 1 cannot cancel them.
 	lostExpiries []int64
-	// version1Expiries are the explicitExpiries from before the activation. Such an attempt could not name a marker,
-	// so it stays pending behind one until its own expiry.
+	// version1Expiries are the signedExpiries from before the activation. Such an attempt could not name a marker, and
+	// no node can sign it again, so it stays pending behind one until its own expiry.
 	version1Expiries []int64
 	lastBatch        *protocol.Batch
+	signedExpiries   []int64
 	// paidAtHeight is 0 while the ID is unpaid.
 	paidAtHeight uint64
 	// lastEntry names the ID's last entry on the ledger, and lastMarker its last marker of protocol version 2.
@@ -148,6 +149,7 @@ func (r *lifeCycleRun) sendRequest(number int) {
 		model.explicitExpiries = append(model.explicitExpiries, r.getLedgerTimeMs()+clusterLifetimeMs+1)
 		if kind == "signed" || kind == "resend" {
 			model.lastBatch = node.signBatch(newTransfer(uint64(number), 5, slices.Max(model.explicitExpiries)))
+			model.signedExpiries = append(model.signedExpiries, slices.Max(model.explicitExpiries))
 		}
 	}
 	var result outbox.Result
@@ -263,7 +265,7 @@ func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
 					if step == activationStep {
 						r.activateVersion2()
 						for _, model := range r.models {
-							model.version1Expiries = slices.Clone(model.explicitExpiries)
+							model.version1Expiries = slices.Clone(model.signedExpiries)
 						}
 						r.commitRandomBlock(0.15)
 						for range 2 {

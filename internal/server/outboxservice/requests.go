@@ -181,4 +181,22 @@ func (s *Service) WaitUntilTerminal(ctx context.Context, results []outbox.Result
 			}
 		}
 	}
+	for err == nil && slices.ContainsFunc(results, func(result outbox.Result) bool { return result.IsTentativeElsewhere() }) {
+		var commitSignal outbox.Signal
+		s.runStep(func() { commitSignal = s.commitSignal })
+		if s.refreshTentative(results) {
+			err = s.waitForSignal(ctx, commitSignal, timeout)
+		}
+	}
+}
+
+// refreshTentative updates the results that are tentative attempts of other nodes, and reports whether any remains.
+func (s *Service) refreshTentative(results []outbox.Result) (hasRemainder bool) {
+	for index := range results {
+		if result := &results[index]; result.IsTentativeElsewhere() {
+			s.runStep(func() { s.machine.RefreshTentative(result) })
+			hasRemainder = hasRemainder || result.IsTentativeElsewhere()
+		}
+	}
+	return hasRemainder
 }
