@@ -132,12 +132,15 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryM
 	if err := m.checkPredecessor(request.predecessor); err != nil {
 		return Result{Err: err}, false
 	}
+	chain := m.tentativeChain.Load()
 	stored, entries, err := m.findAttempt(key)
 	if err != nil {
 		return Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, err)}, false
 	}
 	facts := m.collectFacts(operation, stored.State, &entries, hasHistoryGap)
 	facts.hasCollision = facts.hasCollision || (needsMarker(operation.Kind) && m.records[key.ToggleExpiryMarker()] != nil)
+	// The announced attempt may be tentative already, and is then the response.
+	facts.isAnnounced = facts.isAnnounced && m.addTentativeState(chain, key, stored).Status != StatusTentative
 	if pending := stored.record; pending != nil {
 		facts.awaitsMarker, facts.isDiscarded = m.final.Configuration.IsVersion2() && m.awaitsMarker(pending), m.isDiscarded(pending.operation, &entries)
 		if pending.isWithheld {
@@ -172,7 +175,7 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryM
 		stored.record.isRepeatedWhileBehind = stored.record.isRepeatedWhileBehind || !facts.isCurrent
 	}
 	if facts.phase != phaseConsumed {
-		stored = m.addTentativeState(m.tentativeChain.Load(), key, stored)
+		stored = m.addTentativeState(chain, key, stored)
 	}
 	if err := m.checkCanResolve(stored); err != nil {
 		return Result{Err: err}, false

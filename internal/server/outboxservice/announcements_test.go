@@ -127,6 +127,9 @@ func TestRepeatWaitsForTheTentativeRetryOfAnotherNode(t *testing.T) {
 		batch, head := c.chain.SignBatch(retry), c.ledger.head.Checkpoint
 		diff, err := c.chain.Executor.Execute(head.Block, []*protocol.Block{c.chain.BuildBlock(head.Block, head.Slot+1, batch)})
 		require.NoError(t, err)
+		own.runStep(func() {
+			own.machine.AddAnnouncements([]outbox.Announcement{{ID: retry.ID, Predecessor: retry.GetPredecessor(), ExpiresAtMs: batch.Operations[0].ExpiresAtMs}})
+		})
 		own.HandleTentativeChain([]*ledger.Diff{diff})
 		startTime := time.Now()
 		requireResults(t, own.Submit(t.Context(), []protocol.Operation{first}, outbox.SubmitOptions{WaitTimeout: time.Second}), outbox.StatusTentative)
