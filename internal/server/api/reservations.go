@@ -126,6 +126,9 @@ func (s *server) listReservations(writer http.ResponseWriter, request *http.Requ
 	return s.writePage(writer, request, limit, func(isCurrent bool) (any, error) {
 		head := s.Store.GetHead()
 		page := client.ReservationPage{Reservations: []client.Operation{}, Checkpoint: s.describeCheckpoint(head, isCurrent)}
+		if err := checkPageCursor(&cursor, page.Checkpoint); err != nil {
+			return nil, err
+		}
 		var meter pageMeter
 		for reservation := range head.Records.IterateReservations(s.Self, cursor) {
 			if len(page.Reservations) == limit || meter.isFull() {

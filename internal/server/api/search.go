@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
@@ -118,27 +119,42 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return page, err
 	}
-	var states []outbox.State
+	if err = checkPageCursor(cursor, s.describeCheckpoint(s.Store.GetHead(), isCurrent)); err != nil {
+		return page, err
+	}
+	var unindexed outbox.State
+	id, isID := parseIDReference(query.Reference)
+	key := protocol.OperationKey{Member: debtor, ID: id}
 	// The index has only final entries. The outbox is read first, so that an operation which becomes final meanwhile is found.
-	if id, isID := parseIDReference(query.Reference); isID && cursor == nil && debtor == s.Self {
-		if state, err := s.findState(protocol.OperationKey{Member: s.Self, ID: id}); err == nil && (!state.Status.IsTerminal() || state.Status == outbox.StatusExpired) {
-			states = append(states, state)
+	if isID {
+		state, err := s.findState(key)
+		if errors.Is(err, outbox.ErrUndetermined) && debtor == s.Self {
+			return page, err
+		}
+		if err == nil && (!state.Status.IsTerminal() || state.Status == outbox.StatusExpired) && memberhistory.IsParty(s.Self, state.Operation) {
+			unindexed = state
 		}
 	}
 	found, err := s.Store.FindByReference(normalizeReference(query.Reference), statestore.PageQuery{Cursor: cursor, IsDescending: true, Limit: query.Limit})
 	if err != nil {
 		return page, err
 	}
-	states = slices.DeleteFunc(states, func(open outbox.State) bool {
-		return slices.ContainsFunc(found.Entries, func(entry ledger.Entry) bool {
-			// A rejection can belong to an earlier attempt.
-			return entry.Operation.GetKey() == open.Operation.GetKey() && !entry.Outcome.IsRejection()
-		})
-	})
+	var states []outbox.State
+	listedKeys := map[protocol.OperationKey]bool{key: cursor != nil && unindexed.Operation != nil} // The first page has that.
 	for _, entry := range found.Entries {
-		if query.Debtor == "" || entry.Operation.Member == debtor {
-			states = append(states, outbox.NewFinalState(entry))
+		if query.Debtor != "" && entry.Operation.Member != debtor {
+			continue
 		}
+		row, hasRow, err := s.resolveRow(entry, found.Head.Checkpoint.LedgerSize)
+		if err != nil {
+			return page, err
+		}
+		if rowKey := entry.Operation.GetKey(); hasRow && (!entry.Outcome.IsRejection() || !listedKeys[rowKey]) {
+			states, listedKeys[rowKey] = append(states, row), true
+		}
+	}
+	if unindexed.Operation != nil && !listedKeys[key] {
+		states = slices.Insert(states, 0, unindexed)
 	}
 	page = client.SearchPage{Checkpoint: s.describeCheckpoint(found.Head, isCurrent)}
 	if found.NextCursor != nil {

@@ -58,6 +58,9 @@ func (s *server) listTransfers(writer http.ResponseWriter, request *http.Request
 	return s.writePage(writer, request, listing.limit, func(isCurrent bool) (any, error) {
 		for {
 			listing.head, listing.states, listing.examinedCount, listing.nextCursor = s.Store.GetHead(), nil, 0, ""
+			if err := checkPageCursor(listing.getPositionCursor(query.Get("status")), s.describeCheckpoint(listing.head, isCurrent)); err != nil {
+				return nil, err
+			}
 			if err := readStates(); err != nil {
 				return nil, err
 			}
@@ -83,6 +86,14 @@ func (l *transferListing) parseCursor(query *queryParser) {
 	case cursor != "":
 		l.cursorNumber = new(query.parseUint("cursor", 0, math.MaxInt64))
 	}
+}
+
+// getPositionCursor returns the cursor if it is a position in the listing of status, or nil.
+func (l *transferListing) getPositionCursor(status string) *uint64 {
+	if client.Status(status) == client.StatusExpired {
+		return l.markerCursor
+	}
+	return l.cursorNumber
 }
 
 // parseQuery returns the function that reads the source of the requested status.
@@ -177,14 +188,15 @@ func (l *transferListing) readHistory() error {
 		l.nextCursor = strconv.FormatUint(*page.NextCursor, 10)
 	}
 	for _, entry := range page.Entries {
-		if entry.Operation.Kind.IsDecision() {
-			link, _ := entry.Operation.DecodeLink() // Execution decoded it.
-			err = cmp.Or(err, l.addEntryAt(link.Position))
-		} else {
-			l.states = append(l.states, outbox.NewFinalState(entry))
+		if err := l.addHistoryEntry(entry); err != nil {
+			if len(l.states) == 0 {
+				return err
+			}
+			l.nextCursor = strconv.FormatUint(entry.Position, 10) // The next page reports the error.
+			break
 		}
 	}
-	return err
+	return nil
 }
 
 // readID looks id up for every debtor, and so finds at most one transfer per member.

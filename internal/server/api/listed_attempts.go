@@ -1,0 +1,47 @@
+package api
+
+import (
+	"errors"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+// resolveRow returns the row of a listing or search for entry, which is one of the member's history below ledgerSize.
+// An entry that moved money is always its own row. An unpaid one is only if the look-up of its ID gives it. Otherwise
+// the ID's last entry below ledgerSize stands for the state of the look-up, and its other entries have no row.
+func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64) (row outbox.State, hasRow bool, _ error) {
+	row, key := outbox.NewFinalState(entry), entry.Operation.GetKey()
+	if s.mayBePaid(row) {
+		return row, true, nil
+	}
+	resolution, err := s.Store.ResolveID(key)
+	if last := resolution.Entry; err != nil || (last.Operation != nil && last.Position != entry.Position && last.Position < ledgerSize) {
+		return row, false, err
+	}
+	current, err := s.findState(key)
+	// No node keeps every entry of another member's ID. The member's own history has all that pay it.
+	if statestore.IsPruned(err) && key.Member != s.Self && s.Store.CountGaps() == 0 {
+		return row, true, nil
+	}
+	return current, err == nil, err
+}
+
+// addHistoryEntry adds entry, or the transfer that it decides, unless another attempt of that ID supersedes it.
+func (l *transferListing) addHistoryEntry(entry ledger.Entry) (err error) {
+	if entry.Operation.Kind.IsDecision() {
+		link, _ := entry.Operation.DecodeLink() // Execution decoded it.
+		if entry, err = l.Store.ReadOwnEntry(link.Position); err != nil {
+			return err
+		}
+	}
+	row, hasRow, err := l.resolveRow(entry, l.head.Checkpoint.LedgerSize)
+	if errors.Is(err, outbox.ErrAnnounced) { // A later attempt follows it.
+		return nil
+	}
+	if hasRow && row.Status.HasPosition() && row.Position == entry.Position {
+		l.states = append(l.states, row)
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package api_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+// listStatuses returns the statuses that all pages of path give, followed by the HTTP status of a refused page.
+func listStatuses(node *apitest.Node, path string) (statuses []string) {
+	for cursor := ""; ; {
+		response := sendRequest(node, http.MethodGet, path+"&cursor="+cursor, "")
+		if response.status != http.StatusOK {
+			return append(statuses, fmt.Sprint(response.status))
+		}
+		page := decodeResponse[client.TransferPage](response)
+		for _, transfer := range page.Transfers {
+			statuses = append(statuses, string(transfer.Status))
+		}
+		if cursor = page.NextCursor; cursor == "" {
+			return statuses
+		}
+	}
+}
+
+// requireViews compares the listing without a status, that of rejections, and the search for transfer.
+func (s *idScenario) requireViews(expected string, transfer protocol.Operation, nodes ...*apitest.Node) {
+	s.t.Helper()
+	for _, node := range nodes {
+		for _, limit := range []string{"limit=1", "limit=10"} {
+			require.Equal(s.t, expected, fmt.Sprint(listStatuses(node, "/v1/transfers?"+limit), listStatuses(node, "/v1/transfers?status=rejected&"+limit),
+				listStatuses(node, "/v1/transfers/search?reference="+transfer.ID.String()+"&"+limit)), "%s with %s", node.Member, limit)
+		}
+	}
+}
+
+func TestListingsAndSearchShowOnlyTheLatestAttempt(t *testing.T) {
+	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
+	rejection := s.commitOperation(transfer)
+	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.debtor, s.creditor)
+	rejection = s.commitOperation(newFollowingAttempt(transfer, rejection))
+	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.debtor, s.creditor)
+	marker := s.commitExpiry(newFollowingAttempt(transfer, rejection))
+	s.requireViews("[] [] [expired]", transfer, s.debtor, s.creditor)
+	transfer.Amount = 1
+	s.commitOperation(newFollowingAttempt(transfer, marker))
+	s.requireViews("[final] [] [final]", transfer, s.debtor, s.creditor)
+	s.PruneHistory(s.creditor)
+	s.requireViews("[final] [] [final]", transfer, s.creditor)
+}
+
+func TestRejectionWithAPendingRetryIsNotListed(t *testing.T) {
+	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
+	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(newFollowingAttempt(transfer, s.commitOperation(transfer))))
+	s.requireViews("[] [] [pending]", transfer, s.debtor)
+}
+
+func TestRejectionWhoseIDWasPaidAfterTheDuplicateWindowIsNotListed(t *testing.T) {
+	s, transfer := newIDScenario(t), newScenarioTransfer(1, 1)
+	misdirected := transfer
+	misdirected.CreditAccount = []byte("unknown")
+	s.commitOperation(misdirected)
+	s.PassDuplicateWindow()
+	s.commitOperation(transfer)
+	s.requireViews("[final] [] [final]", transfer, s.debtor, s.creditor)
+}
+
+func TestListingEndsAtARejectionWhoseLookUpIsUndetermined(t *testing.T) {
+	s, transfer, expired := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, 1)
+	s.commitOperation(transfer)
+	s.commitExpiry(expired)
+	s.commitOperation(newScenarioTransfer(3, 1))
+	s.debtor.SetState(client.NodeStalled)
+	s.requireLookup("503 retryable", transfer, s.debtor)
+	s.requireViews("[final 503] [503] [503]", transfer, s.debtor)
+	s.requireViews("[final 503] [503] [503]", expired, s.debtor)
+}
+
+func TestPrunedNodeStillListsItsRejections(t *testing.T) {
+	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
+	s.commitOperation(transfer)
+	s.PassDuplicateWindow()
+	s.PruneHistory(s.debtor)
+	s.PruneHistory(s.creditor)
+	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.debtor, s.creditor)
+}
+
+func TestListingRefusesACursorBeyondTheLedger(t *testing.T) {
+	s := newIDScenario(t)
+	s.commitOperation(newScenarioTransfer(1, 1))
+	for _, path := range []string{
+		"/v1/transfers?cursor=1", "/v1/transfers?type=return&cursor=1", "/v1/transfers?status=reserved&cursor=1", "/v1/transfers?status=expired&cursor=marker-1",
+		"/v1/transfers/search?reference=E2E&cursor=1", "/v1/reservations?cursor=1",
+	} {
+		s.requireResponse("409 cursor retryable", s.debtor, path, nil)
+	}
+}
