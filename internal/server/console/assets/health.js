@@ -55,7 +55,7 @@ function listFailedMembers({ signers, evidence }, peers) {
 /** @param {string} state @param {Verdict[]} verdicts @param {string[]} notices */
 function renderVerdicts(state, verdicts, notices) {
   updateChildren(getElement("state"), [createHTML("span", { class: `badge ${state}` }, state)]);
-  getElement("dashboard").classList.toggle("outdated", state === "offline");
+  getElement("dashboard").classList.toggle("outdated", ["offline", "loading"].includes(state));
   updateChildren(
     getElement("verdicts"),
     verdicts.map(([level, sentence]) => createHTML("li", { class: `panel ${level}` }, sentence)),
@@ -73,6 +73,8 @@ export function renderHealth(status, peers) {
   const notices = [...listFailedMembers(status, peers), ...(status.reason ? [status.reason] : []), ...(status.warnings ?? [])];
   renderVerdicts(status.state === "ready" && node[0] !== "healthy" ? "stalled" : status.state, [node, network], notices);
 }
+
+export const renderLoading = () => renderVerdicts("loading", [["unknown", "Loading the node's state. The figures below are not current."]], []);
 
 /** @param {string} cause */
 export function renderOutage(cause) {

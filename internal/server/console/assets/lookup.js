@@ -1,13 +1,14 @@
-// Looks up one transfer, and follows it until its status is terminal.
+// Looks up one transfer, and follows it for as long as it is shown: a retry can follow a rejection, and a return a payment.
 
 /** @import {Account, Operation, Party} from "./api.js" */
 
-import { describeError, fetchJSON } from "./api.js";
+import { describeError, fetchJSON, ProblemError } from "./api.js";
 import { createHTML, formatAmount, getElement, getInput, updateChildren } from "./dom.js";
 
 /** @typedef {[label: string, value: Element | string | undefined]} Field */
 
-const idPattern = /^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i;
+// An ID with or without dashes, and optionally its debtor before it.
+const idPattern = /^(?:([^/]+)\/)?([\da-f]{8})-?([\da-f]{4})-?([\da-f]{4})-?([\da-f]{4})-?([\da-f]{12})$/i;
 
 /** @type {{debtor: string, id: string} | undefined} */
 let followed;
@@ -64,13 +65,27 @@ export function clearLookup() {
   renderFields([]);
 }
 
-/** @param {{debtor: string, id: string}} query @returns {Promise<Operation[]>} */
-async function fetchOperations({ debtor, id }) {
-  const isID = idPattern.test(id);
-  if (isID && debtor) return [await fetchJSON(`transfers/${encodeURIComponent(debtor)}/${id}`)];
-  /** @type {{transfers: Operation[]}} */
-  const page = await fetchJSON(isID ? `transfers?id=${id}` : `transfers/search?${new URLSearchParams({ reference: id, debtor })}`);
-  return page.transfers;
+/** @param {string} path @returns {Promise<Operation[]>} */
+const fetchTransfers = async (path) => /** @type {{transfers: Operation[]}} */ (await fetchJSON(path)).transfers;
+
+/** Tries the text as an ID, and then as any reference. @param {{debtor: string, id: string}} query @returns {Promise<Operation[]>} */
+async function fetchOperations({ debtor, id: text }) {
+  const searchTransfers = () => fetchTransfers(`transfers/search?${new URLSearchParams({ reference: text, debtor })}`);
+  const [isID, owner = debtor, ...groups] = idPattern.exec(text) ?? [];
+  if (!isID) return searchTransfers();
+  const id = groups.join("-");
+  if (!owner) {
+    const transfers = await fetchTransfers(`transfers?id=${id}`);
+    return transfers.length > 0 ? transfers : searchTransfers();
+  }
+  try {
+    return [await fetchJSON(`transfers/${encodeURIComponent(owner)}/${id}`)];
+  } catch (error) {
+    const isAbsent = error instanceof ProblemError && [400, 404, 422].includes(error.status);
+    const matches = isAbsent ? await searchTransfers().catch(() => []) : [];
+    if (matches.length === 0) throw error;
+    return matches;
+  }
 }
 
 /** @param {Operation[]} operations @returns {Field[]} */
@@ -96,9 +111,7 @@ export async function refreshLookup() {
   if (!query) return;
   try {
     const operations = await fetchOperations(query);
-    if (query !== followed) return;
-    renderFields(describeMatches(operations));
-    if (["final", "rejected"].includes(operations[0]?.status)) followed = undefined; // An expired ID can have a new attempt.
+    if (query === followed) renderFields(describeMatches(operations));
   } catch (error) {
     if (query === followed) renderFields([["No result", describeError(error)]]);
   }

@@ -5,7 +5,7 @@
 import { describeError, fetchJSON, getToken, ProblemError, setToken } from "./api.js";
 import { createHTML, getElement, getInput, updateChildren } from "./dom.js";
 import { updateGraph } from "./graph.js";
-import { renderHealth, renderOutage } from "./health.js";
+import { renderHealth, renderLoading, renderOutage } from "./health.js";
 import { renderLatency } from "./latency.js";
 import { clearLookup, refreshLookup } from "./lookup.js";
 import { renderFigures, renderRegions } from "./overview.js";
@@ -19,6 +19,7 @@ const refusedTokenMessage = "The node refused this token.";
 
 /** @type {{status?: Status, snapshot?: Snapshot, peers?: Peer[], requestedAtMs?: number, error?: unknown}} */
 let session = {};
+let visibleSinceMs = 0;
 
 /** @param {boolean} isSignedIn */
 function showDashboard(isSignedIn) {
@@ -61,7 +62,10 @@ function renderStatus() {
   if (!status && !error) return;
   showDashboard(true);
   if (!status || error) return renderOutage(describeError(error));
-  if (Date.now() - requestedAtMs > maxStatusAgeMs) return renderOutage("The node is slow to respond, so its state is unknown.");
+  if (Date.now() - requestedAtMs > maxStatusAgeMs) {
+    // A hidden tab sends no request, so the node is not the cause.
+    return Date.now() - visibleSinceMs > maxStatusAgeMs ? renderOutage("The node is slow to respond, so its state is unknown.") : renderLoading();
+  }
   document.title = `${status.member} · Lindqvist`;
   getElement("identity").textContent = [snapshot?.ledger, status.member].filter(Boolean).join(" · ");
   renderHealth(status, peers);
@@ -117,7 +121,10 @@ getElement("sign-in").addEventListener("submit", (event) => {
 });
 getElement("sign-out").addEventListener("click", () => signOut(""));
 addEventListener("hashchange", takeTokenFromAddress);
-document.addEventListener("visibilitychange", renderStatus);
+document.addEventListener("visibilitychange", () => {
+  visibleSinceMs = Date.now();
+  renderStatus();
+});
 
 takeTokenFromAddress();
 if (!getToken()) showDashboard(false);

@@ -45,6 +45,7 @@ function createTable(id, emptyText, getPath, listRows) {
     next.toggleAttribute("hidden", !nextCursor);
   }
 
+  /** @returns {Promise<void>} */
   async function refreshTable() {
     const requestNumber = ++requestCount;
     try {
@@ -53,6 +54,8 @@ function createTable(id, emptyText, getPath, listRows) {
       if (requestNumber !== requestCount) return;
       const rows = listRows(page);
       nextCursor = page.next_cursor ?? "";
+      // The rows of the last page can vanish, which says nothing about earlier pages.
+      if (rows.length === 0 && !nextCursor && cursors.length > 0) return selectPage(cursors.slice(0, -1));
       if (page.checkpoint?.is_current === false) renderRows(rows, `As of ${formatTime(page.checkpoint.time)} UTC, which is not current.`);
       else renderRows(rows, rows.length === 0 && !nextCursor ? emptyText : "");
     } catch (error) {
@@ -134,4 +137,15 @@ export function resetTables() {
   for (const table of tables) table.resetTable();
 }
 
-getElement("filters").addEventListener("change", payments.resetTable);
+/** Only transfers are listed by a status other than final and rejected. */
+function restrictStatuses() {
+  for (const option of getElement("status").querySelectorAll("option")) {
+    option.disabled = getInput("type").value !== "" && !["", "final", "rejected"].includes(option.value);
+    if (option.disabled && option.selected) getInput("status").value = "";
+  }
+}
+
+getElement("filters").addEventListener("change", () => {
+  restrictStatuses();
+  payments.resetTable();
+});
