@@ -194,7 +194,9 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 		return err
 	}
 	m.restoredRequest = request
-	return m.sweepAndResume(true)
+	err = m.sweepAndResume(true)
+	m.metrics.setBacklog(&m.backlog, &m.blocked)
+	return err
 }
 
 // restoreItem adds the keys of the attempts that follow a marker of protocol version 1 to markedKeys.

@@ -40,17 +40,19 @@ type paymentMonitor struct {
 	outcomes        *prometheus.CounterVec
 	finalOutcomes   prometheus.Counter // The usual element of outcomes.
 
-	mutex         sync.Mutex
-	pending       map[protocol.OperationKey]*timeline // The outbox's limits bound it.
-	pendingCounts [protocol.MaxMemberCount]int32
-	fast, slow    timelineCache
-	accounts      accountWatch
+	mutex sync.Mutex
+	// restoredTimesMs estimates when each restored operation of pending was accepted, which the log does not hold.
+	restoredTimesMs map[protocol.OperationKey]int64
+	pending         map[protocol.OperationKey]*timeline // The outbox's limits bound it.
+	pendingCounts   [protocol.MaxMemberCount]int32
+	fast, slow      timelineCache
+	accounts        accountWatch
 }
 
 func newPaymentMonitor(config *Config) *paymentMonitor {
 	factory := promauto.With(config.Registerer)
 	m := &paymentMonitor{
-		config: config, startTimeMs: config.GetTime().UnixMilli(), pending: map[protocol.OperationKey]*timeline{},
+		config: config, startTimeMs: config.GetTime().UnixMilli(), pending: map[protocol.OperationKey]*timeline{}, restoredTimesMs: map[protocol.OperationKey]int64{},
 		accounts: accountWatch{accounts: map[string]*watchedAccount{}, getBalance: func(name string) (uint64, bool) {
 			account, exists := config.Store.GetAccount(config.Self, []byte(name))
 			return account.Balance, exists
@@ -69,7 +71,7 @@ func newPaymentMonitor(config *Config) *paymentMonitor {
 			m.outcomes.WithLabelValues(outbox.StatusRejected.String(), reason)
 		}
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_oldest_pending_transfer_seconds", Help: "Age of the oldest accepted operation that is not terminal."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_oldest_pending_transfer_seconds", Help: "Age of the oldest accepted operation that is not terminal. After a restart, estimated from its expiry."},
 		func() float64 { return m.getOldestPendingAge().Seconds() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_low_balance_accounts", Help: "Frequently debited accounts that are nearly empty. The status names them."},
 		func() float64 { return float64(len(m.listLowAccounts())) })
@@ -81,7 +83,10 @@ func (m *paymentMonitor) ObserveAttempt(now time.Time, operation *protocol.Opera
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var times timeline
-	if !isRestored {
+	if isRestored {
+		lifetimeMs := m.config.Network.GetCurrentEpoch().Parameters.DefaultLifetimeMs
+		m.restoredTimesMs[operation.GetKey()] = min(m.startTimeMs, operation.ExpiresAtMs-lifetimeMs)
+	} else {
 		times[stageAccepted] = now.UnixMilli()
 	}
 	m.pending[operation.GetKey()] = &times
@@ -98,6 +103,7 @@ func (m *paymentMonitor) ObserveResolution(operation *protocol.Operation, resolu
 	key, nowMs := operation.GetKey(), m.config.GetTime().UnixMilli()
 	times, hasPosition := *cmp.Or(m.pending[key], &timeline{}), resolution.Err == nil && resolution.Status.HasPosition()
 	delete(m.pending, key)
+	delete(m.restoredTimesMs, key)
 	m.pendingCounts[operation.Member]--
 	durationMs := nowMs - m.getAcceptanceTimeMs(times)
 	if hasPosition {
@@ -163,8 +169,8 @@ func (m *paymentMonitor) getOldestPendingAge() (age time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	nowMs := m.config.GetTime().UnixMilli()
-	for _, times := range m.pending {
-		age = max(age, time.Duration(nowMs-m.getAcceptanceTimeMs(*times))*time.Millisecond)
+	for key, times := range m.pending {
+		age = max(age, time.Duration(nowMs-cmp.Or(times[stageAccepted], m.restoredTimesMs[key]))*time.Millisecond)
 	}
 	return age
 }
