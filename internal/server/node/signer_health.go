@@ -23,12 +23,17 @@ func (n *node) newSignerTracker() *signerhealth.Tracker {
 }
 
 // runSignerReports samples this node and, while it is a signer, reports to its connected peers.
-// A change of its own state or of the recipients is reported at once, because the governance guard relies on it.
+// A change of its own state, of the failures or of the recipients is reported at once, because the governance guard relies on it.
 func (n *node) runSignerReports(ctx context.Context) error {
 	var reportedAt time.Time
-	var wasVoting bool
+	var previous signerhealth.Report
+	var wasPaused bool
 	var informedPeers []protocol.MemberIndex
-	return consumeQueue(ctx, time.Tick(signerhealth.SampleInterval), func(now time.Time) error {
+	return consumeQueue(ctx, time.Tick(signerhealth.SampleInterval), func(time.Time) error {
+		now := time.Now() // A tick that a pause delayed has an earlier time.
+		// The first report after a pause has an outdated slot, so the next sample replaces it.
+		isReportOutdated := wasPaused
+		wasPaused = n.signerTracker.RecordSampleTime(now)
 		report := &signerhealth.Report{
 			IsVoting:  n.status.Load().core.Voting.Mode == finality.ModeVoting && n.GetStatus().State != client.NodeSyncing,
 			FinalSlot: n.state.GetHead().Checkpoint.Slot,
@@ -43,8 +48,8 @@ func (n *node) runSignerReports(ctx context.Context) error {
 			isLive, handlesReports := n.signerTracker.GetConnection(peer)
 			return peer == n.self || !isLive || !handlesReports
 		})
-		if now.Sub(reportedAt) >= signerhealth.ReportInterval || report.IsVoting != wasVoting {
-			reportedAt, wasVoting, informedPeers = now, report.IsVoting, nil
+		if now.Sub(reportedAt) >= signerhealth.ReportInterval || isReportOutdated || report.IsVoting != previous.IsVoting || !slices.Equal(report.Failures, previous.Failures) {
+			reportedAt, previous, informedPeers = now, *report, nil
 		}
 		recipients := slices.DeleteFunc(slices.Clone(connectedPeers), func(peer protocol.MemberIndex) bool {
 			_, isInformed := slices.BinarySearch(informedPeers, peer)
@@ -71,13 +76,13 @@ func (n *node) handleSignerReport(sender protocol.MemberIndex, payload []byte) e
 // GetSignerHealth implements api.NodeView.
 func (n *node) GetSignerHealth() client.SignerHealth {
 	epoch := n.network.GetCurrentEpoch()
-	failures, unknownCount := n.signerTracker.AssessSigners(time.Now(), epoch.Signers)
-	health := client.SignerHealth{UnknownCount: unknownCount}
-	for _, failure := range failures {
+	summary := n.signerTracker.SummarizeSigners(time.Now(), epoch.Signers, epoch.Quorum, n.state.GetHead().Checkpoint.Slot)
+	health := client.SignerHealth{UnknownCount: summary.UnknownCount}
+	for _, failure := range summary.Failures {
 		health.Failed = append(health.Failed, client.FailedSigner{Member: epoch.GetMemberName(failure.Signer), Cause: failure.Cause.String()})
 	}
-	if unknownCount == 0 {
-		health.ToleratedFailureCount = new(len(epoch.Signers) - len(failures) - epoch.Quorum)
+	if summary.UnknownCount == 0 {
+		health.ToleratedFailureCount = &summary.ToleratedCount
 	}
 	return health
 }

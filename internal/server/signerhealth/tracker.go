@@ -37,6 +37,8 @@ type Tracker struct {
 	isVoting   bool
 	finalSlots [lagSampleCount]protocol.Slot // Oldest first.
 	reports    [protocol.MaxMemberCount]receivedReport
+	// sampleTime is that of the last sample, and resumeTime that of the first one after a pause of this process.
+	sampleTime, resumeTime time.Time
 }
 
 // RecordOwnState samples this node.
