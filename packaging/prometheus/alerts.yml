@@ -105,7 +105,10 @@ groups:
           summary: The node refuses transfers, or its producer queue overflows.
           description: See "A node that stops or is behind".
       - alert: LindqvistTransfersExpire
-        expr: increase(lindqvist_outbox_expired_operations_total[10m]) > 0
+        # The second condition covers expiries before the first scrape after an outage.
+        expr: >-
+          increase(lindqvist_outbox_expired_operations_total[10m]) > 0
+          or (lindqvist_outbox_expired_operations_total > 0 unless lindqvist_outbox_expired_operations_total offset 10m)
         labels: {severity: warning}
         annotations:
           summary: Accepted transfers expired.
@@ -124,6 +127,8 @@ groups:
         expr: >-
           increase(lindqvist_transfer_outcomes_total{status="rejected"}[1m]) >= 3
           > ignoring (status, reason) group_left 0.1 * sum without (status, reason) (increase(lindqvist_transfer_outcomes_total[1m]))
+          or increase(lindqvist_transfer_outcomes_total{status="rejected"}[90s])
+          > ignoring (status, reason) group_left 0.5 * sum without (status, reason) (increase(lindqvist_transfer_outcomes_total[90s]))
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -136,7 +141,8 @@ groups:
           summary: The node refuses transfers because their payment key has no authority.
           description: See "Failing payments".
       - alert: LindqvistTokenRefused
-        expr: increase(lindqvist_api_responses_total{status="401"}[1m]) >= 3
+        # Extrapolation makes one response count as slightly more than 1.
+        expr: increase(lindqvist_api_responses_total{status="401"}[15m]) > 1.5 and increase(lindqvist_api_responses_total{status="401"}[90s]) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -146,13 +152,18 @@ groups:
         expr: >-
           increase(lindqvist_api_responses_total{status!~"2xx|401|404|409"}[1m]) >= 3
           > ignoring (status) group_left 0.1 * sum without (status) (increase(lindqvist_api_responses_total[1m]))
+          or (increase(lindqvist_api_responses_total{status!~"2xx|401|404|409|503"}[5m]) > 1.5
+          unless ignoring (status, reason) increase(lindqvist_transfer_outcomes_total[5m]) > 0)
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: More than a tenth of the API requests get HTTP status {{ $labels.status }}.
+          summary: More than a tenth of the API requests get HTTP status {{ $labels.status }}, or several do while no transfer is accepted.
           description: See "Failing payments".
       - alert: LindqvistInvalidTransfers
-        expr: increase(lindqvist_api_problems_total{code=~"invalid_field|invalid_signature|malformed_request|id_conflict"}[1m]) >= 10
+        expr: >-
+          increase(lindqvist_api_problems_total{code=~"invalid_field|invalid_signature|malformed_request|id_conflict"}[1m]) >= 10
+          or (increase(lindqvist_api_problems_total{code=~"invalid_field|invalid_signature|malformed_request|id_conflict"}[5m]) > 1.5
+          unless ignoring (code, status, reason) increase(lindqvist_transfer_outcomes_total[5m]) > 0)
         for: 1m
         labels: {severity: warning}
         annotations:

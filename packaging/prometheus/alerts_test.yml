@@ -149,3 +149,31 @@ tests:
         exp_samples:
           - {labels: '{alertname="LindqvistTransferPending"}', value: 1}
           - {labels: '{alertname="LindqvistTransfersSlow"}', value: 1}
+  - name: an empty account and an outdated token at one payment per 30 s
+    interval: 15s
+    input_series:
+      - {series: 'lindqvist_transfer_outcomes_total{status="final"}', values: 0+0.5x40 20x20}
+      - {series: 'lindqvist_transfer_outcomes_total{status="rejected", reason="AM04"}', values: 0x40 1 1 2 2 3 3 4 4 5 5}
+      - {series: 'lindqvist_api_responses_total{status="2xx"}', values: 0+2x60}
+      - {series: 'lindqvist_api_responses_total{status="401"}', values: 0x40 1 1 2 2 3 3 4 4 5 5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="LindqvistTransfersRejected"}', value: 1}
+          - {labels: '{alertname="LindqvistTokenRefused"}', value: 1}
+  - name: only refused requests at one per 30 s, and expiries before the first scrape
+    interval: 15s
+    input_series:
+      - {series: 'lindqvist_transfer_outcomes_total{status="final"}', values: 20x60}
+      - {series: 'lindqvist_api_responses_total{status="2xx"}', values: 0+100x60}
+      - {series: 'lindqvist_api_responses_total{status="422"}', values: 0x40 1 1 2 2 3 3 4 4 5 5}
+      - {series: 'lindqvist_api_problems_total{code="invalid_field"}', values: 0x40 1 1 2 2 3 3 4 4 5 5}
+      - {series: lindqvist_outbox_expired_operations_total, values: _x44 7x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="LindqvistRequestsFail"}', value: 1}
+          - {labels: '{alertname="LindqvistInvalidTransfers"}', value: 1}
+          - {labels: '{alertname="LindqvistTransfersExpire"}', value: 1}
