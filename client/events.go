@@ -248,6 +248,9 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 				if err != nil {
 					return err
 				}
+				if verifier.separateDebit != nil && !s.deliverEvent(*verifier.separateDebit) {
+					return nil
+				}
 			}
 			monitor.hasMessage, monitor.lastMessageAfter, s.hasConnected = true, monitor.readDuration, true
 			if event == nil && s.query.Cursor == CursorLatest && cursor != CursorLatest {

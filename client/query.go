@@ -159,15 +159,19 @@ func (c *Client) ReadStatement(ctx context.Context, query StatementQuery) (State
 // IterateStatement yields every page of a statement. It ends after an error.
 func (c *Client) IterateStatement(ctx context.Context, query StatementQuery) iter.Seq2[Statement, error] {
 	return func(yield func(Statement, error) bool) {
-		for query := query; ; {
+		for query, closingBalance := query, ""; ; {
 			page, err := c.ReadStatement(ctx, query)
+			// A node of release 0.2.0 serves a cursor beyond its ledger.
+			if err == nil && closingBalance != "" && (page.OpeningBalance != closingBalance || len(page.Entries) == 0) {
+				page, err = Statement{}, fmt.Errorf("the page at cursor %s does not continue the previous one, which closed with %s; its node may be behind", query.Cursor, closingBalance)
+			}
 			if err != nil {
 				err = fmt.Errorf("read the statement of %s/%s: %w", query.Member, query.Account, err)
 			}
 			if !yield(page, err) || err != nil || page.NextCursor == "" {
 				return
 			}
-			query.Cursor = page.NextCursor
+			query.Cursor, closingBalance = page.NextCursor, page.ClosingBalance
 		}
 	}
 }

@@ -33,12 +33,16 @@ type eventVerifier struct {
 	prefix *compact.Range
 	// logFormat is that of the latest receipt.
 	logFormat protocol.LogFormat
+	// separateDebit is the event that precedes the last result of verifyMessage, or nil.
+	separateDebit *Event
 }
 
 // verifyMessage returns the proven event and the cursor after it. A heartbeat has no event and proves
 // nothing, so it leaves the cursor at previousCursor.
 func (v *eventVerifier) verifyMessage(ctx context.Context, claimed *Event, previousCursor string) (_ *Event, cursor string, _ error) {
-	if claimed == nil {
+	v.separateDebit = nil
+	// The reservation that follows such a debit proves both. Release 0.2.0 sends only that.
+	if claimed == nil || (claimed.Event == EventDebit && claimed.Status == StatusReserved && claimed.Debtor == claimed.Creditor) {
 		return nil, previousCursor, nil
 	}
 	event, err := v.verifyEvent(ctx, claimed)
@@ -80,10 +84,17 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 	if err != nil {
 		return nil, err
 	}
-	v.prefix, v.cursor.Position, v.cursor.LedgerID = prefix, proven.Position+1, ledgerID
+	v.prefix, v.cursor.LedgerID = prefix, ledgerID
+	v.cursor.AdvanceTo(proven.Position)
+	debitCursor := v.cursor
+	v.cursor.AdvanceTo(proven.Position + 1)
 	event := &Event{Event: EventType(memberevent.ClassifyEntry(proven.entry, member)), Cursor: v.cursor.String(), Operation: proven.describeOperation()}
 	if proven.entry.Outcome == protocol.OutcomeReserved { // Its decision is a later event.
 		event.Status, event.Reason, event.ReasonDetail, event.Details = StatusReserved, "", "", Details{RetryOf: event.RetryOf, Label: event.Label}
+	}
+	if memberevent.HasSeparateDebit(proven.entry) && !debitCursor.IsDebitSent {
+		debitCursor.IsDebitSent = true
+		v.separateDebit = &Event{Event: EventDebit, Cursor: debitCursor.String(), Operation: event.Operation}
 	}
 	if operation.Kind.IsDecision() && proven.entry.Outcome == protocol.OutcomeApplied {
 		v.addOriginalMemo(ctx, event, operation)

@@ -18,6 +18,9 @@ type Cursor struct {
 	ExpirySequence uint64
 	// LedgerID keeps a cursor of one ledger from skipping the entries of another.
 	LedgerID string
+	// IsDebitSent is set between the two events of the entry at Position, if it HasSeparateDebit. Its text is a leading
+	// zero in SEQUENCE. Releases up to 0.2.0 ignore that, and send exactly the second event.
+	IsDebitSent bool
 }
 
 var cursorPattern = regexp.MustCompile(`^(\d+)(?:-(\d+)(?:-([0-9a-f]{8}))?)?$`)
@@ -32,8 +35,17 @@ func GetSlotSequence(slot protocol.Slot) uint64 {
 // GetLedgerID returns the Cursor.LedgerID of a ledger.
 func GetLedgerID(genesisHash protocol.Hash) string { return hex.EncodeToString(genesisHash[:4]) }
 
+// AdvanceTo moves c before the first event of the entry at position, unless it is at that entry already.
+func (c *Cursor) AdvanceTo(position uint64) {
+	c.Position, c.IsDebitSent = position, c.IsDebitSent && position == c.Position
+}
+
 func (c Cursor) String() string {
-	return strconv.FormatUint(c.Position, 10) + "-" + strconv.FormatUint(c.ExpirySequence, 10) + "-" + c.LedgerID
+	separator := "-"
+	if c.IsDebitSent {
+		separator = "-0"
+	}
+	return strconv.FormatUint(c.Position, 10) + separator + strconv.FormatUint(c.ExpirySequence, 10) + "-" + c.LedgerID
 }
 
 // ParseCursor returns position 0 for empty text.
@@ -44,5 +56,5 @@ func ParseCursor(text string) (_ Cursor, isValid bool) {
 	}
 	position, positionErr := strconv.ParseUint(parts[1], 10, 63)
 	sequence, sequenceErr := strconv.ParseUint(cmp.Or(parts[2], "0"), 10, 64)
-	return Cursor{position, sequence, parts[3]}, positionErr == nil && sequenceErr == nil
+	return Cursor{position, sequence, parts[3], len(parts[2]) > 1 && parts[2][0] == '0'}, positionErr == nil && sequenceErr == nil
 }

@@ -15,7 +15,13 @@ func InvolvesMember(operation *protocol.Operation, member protocol.MemberIndex) 
 	return operation.Member == member || (operation.Creditor == member && len(operation.CreditAccount) > 0)
 }
 
-// ClassifyEntry returns the client.EventType of a final entry that involves member.
+// HasSeparateDebit reports whether a debit event precedes the event of entry. That is so for a reserved transfer
+// between the accounts of one member, which is both its debit and its reservation.
+func HasSeparateDebit(entry ledger.Entry) bool {
+	return entry.Outcome == protocol.OutcomeReserved && entry.Operation.Member == entry.Operation.Creditor
+}
+
+// ClassifyEntry returns the client.EventType of the last event of a final entry that involves member.
 func ClassifyEntry(entry ledger.Entry, member protocol.MemberIndex) string {
 	if entry.Operation.Kind == protocol.KindExpiryMarker {
 		return "expiry"

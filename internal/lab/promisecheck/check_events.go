@@ -33,6 +33,7 @@ func (c *checker) checkEvents() {
 
 func (c *checker) checkStream(member string, received *stream) {
 	var expected []*entry
+	var debited *entry
 	for index := range min(received.position, int64(len(c.ledger))) {
 		if item := &c.ledger[index]; item.involvesMember(member) && c.isHonestDebtor(item.content) && !item.isExpiryMarker {
 			expected = append(expected, item)
@@ -41,6 +42,12 @@ func (c *checker) checkStream(member string, received *stream) {
 	for index := range received.events {
 		actual := &received.events[index]
 		if actual.kind == client.EventTentative || actual.kind == client.EventReversal || actual.kind == client.EventExpiry || !c.isHonestDebtor(actual.content) {
+			continue
+		}
+		// A reservation between the member's own accounts is a debit first.
+		if len(expected) > 0 && expected[0] != debited && expected[0].status == client.StatusReserved && expected[0].getDebtor() == expected[0].getCreditor() {
+			debited = expected[0]
+			c.assertTrue(actual.position == debited.position && actual.kind == client.EventDebit, actual.origin, "%s received %s for %v, expected the debit of its own reservation", member, actual.kind, actual)
 			continue
 		}
 		isNext := len(expected) > 0 && actual.position == expected[0].position && actual.kind == classifyEntry(expected[0], member)

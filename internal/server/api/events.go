@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -40,6 +41,7 @@ type eventStream struct {
 	member                      protocol.MemberIndex
 	includeTentative, omitMemos bool
 	startsAtLatest              bool
+	replaysExpiries             bool // The stream started at a plain position.
 	cursor                      memberevent.Cursor
 	// readLimit follows the number of entries that fit in a step, because the others would be read again.
 	readLimit int
@@ -63,6 +65,7 @@ func (s *server) newEventStream(request *http.Request) (*eventStream, error) {
 		cursorField, cursorText = "Last-Event-ID", lastEventID
 	}
 	stream.member, stream.startsAtLatest = member, cursorText == client.CursorLatest
+	stream.replaysExpiries = !stream.startsAtLatest && !strings.Contains(cursorText, "-")
 	stream.cursor, err = s.resolveCursor(request.Context(), member, cursorField, cursorText)
 	if err == nil {
 		_, err = s.Store.FindCoveredEnd(member, stream.cursor.Position)
@@ -201,12 +204,28 @@ func (e *eventStream) appendExpiries() (_ uint64, err error) {
 		if e.expiries[0].LedgerSize > e.cursor.Position {
 			return e.expiries[0].LedgerSize, nil
 		}
-		e.cursor.ExpirySequence = e.expiries[0].Sequence
+		isSuperseded, err := e.isSuperseded(&e.expiries[0])
+		if err != nil {
+			return 0, err
+		}
+		if e.cursor.ExpirySequence = e.expiries[0].Sequence; isSuperseded {
+			continue
+		}
 		if err := e.appendEvent(client.EventExpiry, e.expiries[0].State); err != nil {
 			return 0, err
 		}
 	}
 	return e.cursor.Position, nil
+}
+
+// isSuperseded reports whether the consumer has passed the payment of expiry's ID, at a node that lacks the expiry.
+// It would take that expiry for the ID's outcome.
+func (e *eventStream) isSuperseded(expiry *outbox.Expiry) (bool, error) {
+	if e.replaysExpiries || expiry.LedgerSize == e.cursor.Position {
+		return false, nil
+	}
+	resolution, err := e.Store.ResolveID(expiry.Operation.GetKey())
+	return resolution.IsApplied() && resolution.Entry.Position < e.cursor.Position, err
 }
 
 // sendReversals leaves in announced only a prefix of chain.
@@ -290,7 +309,7 @@ func (e *eventStream) appendFinalChunk(ledgerSize uint64) error {
 	case consumedCount < len(entries):
 		e.readLimit = consumedCount
 	case consumedCount < limit:
-		e.cursor.Position = ledgerSize
+		e.cursor.AdvanceTo(ledgerSize)
 	default:
 		e.readLimit = min(limit+limit/8+1, readChunkSize)
 	}
@@ -300,18 +319,39 @@ func (e *eventStream) appendFinalChunk(ledgerSize uint64) error {
 // appendEntries stops at the end of the step, and returns the number of entries that the cursor has passed.
 func (e *eventStream) appendEntries(entries []ledger.Entry) (int, error) {
 	for index, entry := range entries {
-		e.cursor.Position = entry.Position + 1
-		if memberevent.InvolvesMember(entry.Operation, e.member) {
-			if err := e.appendEvent(client.EventType(memberevent.ClassifyEntry(entry, e.member)), outbox.NewEventState(entry)); err != nil {
-				e.cursor.Position = entry.Position
-				return index, err
-			}
+		if err := e.appendEntryEvents(entry); err != nil {
+			return index, err
 		}
 		if e.output.Len() >= stepSizeBytes {
 			return index + 1, nil
 		}
 	}
 	return len(entries), nil
+}
+
+// appendEntryEvents advances the cursor past entry. After an error, the cursor precedes the event that failed.
+func (e *eventStream) appendEntryEvents(entry ledger.Entry) error {
+	e.cursor.AdvanceTo(entry.Position)
+	next := e.cursor
+	next.AdvanceTo(entry.Position + 1)
+	if !memberevent.InvolvesMember(entry.Operation, e.member) {
+		e.cursor = next
+		return nil
+	}
+	appendEventAt := func(cursor memberevent.Cursor, eventType client.EventType) (err error) {
+		cursor, e.cursor = e.cursor, cursor
+		if err = e.appendEvent(eventType, outbox.NewEventState(entry)); err != nil {
+			e.cursor = cursor
+		}
+		return err
+	}
+	if afterDebit := e.cursor; memberevent.HasSeparateDebit(entry) && !afterDebit.IsDebitSent {
+		afterDebit.IsDebitSent = true
+		if err := appendEventAt(afterDebit, client.EventDebit); err != nil {
+			return err
+		}
+	}
+	return appendEventAt(next, client.EventType(memberevent.ClassifyEntry(entry, e.member)))
 }
 
 // appendEntriesInParallel is appendEntries with a second goroutine for the second half.

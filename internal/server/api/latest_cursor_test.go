@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bufio"
+	"fmt"
 	"net/http"
 	"net/textproto"
 	"testing"
@@ -66,4 +67,17 @@ func TestLatestCursorNeedsACurrentCheckpoint(t *testing.T) {
 	for _, node := range []*apitest.Node{stalled, outdated} {
 		require.Equal(t, "503 Service Unavailable", fetchLatestCursor(t, node))
 	}
+}
+
+func TestLocalExpiryDoesNotFollowThePaymentOfItsID(t *testing.T) {
+	t.Parallel()
+	ledger := apitest.NewVersion1Ledger(t, 2)
+	paid, unpaid := expireTransfer(t, ledger), expireTransfer(t, ledger)
+	ledger.StartFinalizing()
+	paid.ExpiresAt = paid.ExpiresAt.Add(5 * time.Minute)
+	must(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), paid, wait))
+	debit := openEvents(t, ledger.Nodes[1], client.EventQuery{Member: "member-000"})()
+	require.Equal(t, client.EventDebit, debit.Event)
+	require.Equal(t, unpaid.ID, openEvents(t, ledger.Nodes[0], client.EventQuery{Cursor: debit.Cursor})().ID)
+	require.Equal(t, paid.ID, openEvents(t, ledger.Nodes[0], client.EventQuery{Cursor: fmt.Sprint(*debit.Position + 1)})().ID, "a plain position replays every expiry")
 }
