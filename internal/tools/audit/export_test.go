@@ -12,6 +12,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/audit"
 )
@@ -56,5 +57,14 @@ func TestDamagedExportIsKeptIfTheNodeCannotReplaceIt(t *testing.T) {
 	exportErr = exportLedger(t, node.Client, path)
 	if actual, _ := os.ReadFile(path); exportErr != nil || !bytes.Equal(actual, intact) {
 		t.Errorf("expected a node with all history to repair the file, actual error %v", exportErr)
+	}
+}
+
+func TestStalledNodeExportsALedgerThatEndsWithALackOfFunds(t *testing.T) {
+	ledger := apitest.NewLedger(t, 1)
+	ledger.CommitOperations(protocoltest.NewTransfer(1, 1, 2, 1<<60, 0))
+	ledger.Nodes[0].SetState(client.NodeStalled)
+	if err := exportLedger(t, ledger.Nodes[0].Client, filepath.Join(t.TempDir(), "ledger.export")); err != nil {
+		t.Fatal(err)
 	}
 }
