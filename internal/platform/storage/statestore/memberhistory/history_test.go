@@ -26,7 +26,7 @@ func openHistory(t testing.TB, config Config) *History {
 
 // newAmountReferences makes the remainder of an entry's amount its reference.
 func newAmountReferences(modulus uint64) References {
-	return References{fmt.Sprint(modulus), func(entry ledger.Entry) []string { return []string{fmt.Sprint(entry.Operation.Amount % modulus)} }}
+	return References{Version: fmt.Sprint(modulus), Extract: func(entry ledger.Entry) []string { return []string{fmt.Sprint(entry.Operation.Amount % modulus)} }}
 }
 
 func generateEntries(random *rand.Rand, count int) (entries []ledger.Entry) {
@@ -128,5 +128,23 @@ func TestRestartIndexesOnlyTheTailOfTheLog(t *testing.T) {
 	require.NoError(t, openHistory(t, config).Close())
 	if actual := extractionCount.Load(); actual > 2*memtableElementCount {
 		t.Fatalf("expected at most %d entries to be indexed again, actual %d", 2*memtableElementCount, actual)
+	}
+}
+
+func TestStoredIndexConfirmsNoReferenceWithoutTheSecret(t *testing.T) {
+	entries := generateEntries(rand.New(rand.NewPCG(3, 0)), 500)
+	config := Config{FS: vfs.NewMem(), Directory: "/history", References: newAmountReferences(7), MemtableElementCount: 50}
+	config.References.Secret = [16]byte{1}
+	history := openHistory(t, config)
+	require.NoError(t, history.Add(slices.Values(entries), testAccounts, uint64(len(entries))))
+	require.NoError(t, history.Close())
+	for secret, isConfirmed := range map[[16]byte]bool{{1}: true, {}: false} {
+		config.References.Secret = secret
+		history, err := Open(config) // Without StartIndexing, it has only the stored runs.
+		require.NoError(t, err)
+		found, err := history.FindByReference("3", Page{End: uint64(len(entries)), Limit: 1})
+		require.NoError(t, err)
+		require.Equal(t, isConfirmed, len(found) > 0)
+		require.NoError(t, history.Close())
 	}
 }

@@ -5,13 +5,15 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/dchest/siphash"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // keySchemeVersion must rise with every change to the keys of an existing entry. The next start then
 // rebuilds the index from the log.
-const keySchemeVersion = 1
+const keySchemeVersion = 2
 
 // The first byte of an index key.
 const (
@@ -32,6 +34,8 @@ type References struct {
 	// Extract returns the keys of entry. It is called concurrently, and during commits. Only keyed
 	// hashes of its results are stored. Nil means that no entry has any.
 	Extract func(entry ledger.Entry) []string
+	// Secret keys those hashes, and must change only with Version. It is never stored, unlike the index's own hash key.
+	Secret [16]byte
 }
 
 func (r References) listKeys(entry ledger.Entry) []string {
@@ -97,6 +101,12 @@ func hashName[T string | []byte](h *History, prefix byte, name T) uint64 {
 	return h.index.HashKey(append(key, name...))
 }
 
+func (h *History) hashReference(reference string) uint64 {
+	secret := &h.config.References.Secret
+	digest := siphash.Hash(binary.LittleEndian.Uint64(secret[:8]), binary.LittleEndian.Uint64(secret[8:]), []byte(reference))
+	return hashName(h, referenceKeyPrefix, binary.BigEndian.AppendUint64(make([]byte, 0, 8), digest))
+}
+
 func (h *History) hashOperationKey(key protocol.OperationKey) uint64 {
 	encoded := append(make([]byte, 0, len(key.ID)+2), key.ID[:]...)
 	return hashName(h, operationKeyPrefix, binary.BigEndian.AppendUint16(encoded, uint16(key.Member)))
@@ -128,7 +138,7 @@ func (h *History) appendKeys(keys []uint64, stored *record, references []string)
 		}
 	}
 	for _, reference := range references {
-		keys = append(keys, hashName(h, referenceKeyPrefix, reference))
+		keys = append(keys, h.hashReference(reference))
 	}
 	return keys
 }

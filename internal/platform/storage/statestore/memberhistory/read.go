@@ -178,7 +178,7 @@ func (h *History) ListEntries(filter Filter, page Page) ([]ledger.Entry, error) 
 func (h *History) FindByReference(reference string, page Page) ([]ledger.Entry, error) {
 	return h.readMatchingEntries(page, func(candidate item) bool {
 		return slices.Contains(h.config.References.listKeys(candidate.Entry), reference)
-	}, hashName(h, referenceKeyPrefix, reference))
+	}, h.hashReference(reference))
 }
 
 // FindEntry returns the latest entry with key before position end.
