@@ -23,6 +23,7 @@ const (
 	dropSignatureLimit = "signature_limit"
 	dropUnknownEpoch   = "unknown_epoch"
 	dropDuplicateBlock = "duplicate_block"
+	dropOversized      = "oversized"
 )
 
 // peerHandler decodes and verifies peers' messages, in parallel and outside Consensus. It is safe for
@@ -67,8 +68,11 @@ func (h *peerHandler) handleFrame(arrivalTime time.Time, from protocol.MemberInd
 			return nil
 		}
 	}
-	message, err := frame.DecodeMessage()
-	if err != nil {
+	message, err := decodeFrame(frame, epoch)
+	if errors.Is(err, submission.ErrOversized) { // The sender may be in an epoch with higher limits.
+		h.driver.CountDrop(dropOversized)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	err = h.handleMessage(from, message)

@@ -5,7 +5,9 @@
 package submission
 
 import (
+	"errors"
 	"fmt"
+	"math"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -58,7 +60,22 @@ func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.M
 	if messageType != BatchMessageType {
 		return nil, fmt.Errorf("unknown submission message type %d", messageType)
 	}
+	return DecodeBatchMessage(payload, math.MaxInt)
+}
+
+// ErrOversized reports a BatchMessage that is well-formed as far as it was read, but exceeds its receiver's limits.
+var ErrOversized = errors.New("the batches exceed the limits of a block")
+
+// DecodeBatchMessage stops with ErrOversized at the batch that exceeds maxOperationCount in total.
+func DecodeBatchMessage(payload []byte, maxOperationCount int) (protocol.Message, error) {
+	operationCount := 0
 	return codec.Decode(payload, func(reader *codec.Reader) protocol.Message {
-		return &BatchMessage{protocol.ReadSlot(reader), codec.ReadList(reader, "batch count", maxMessageBatchCount, protocol.ReadBatch)}
+		return &BatchMessage{protocol.ReadSlot(reader), codec.ReadList(reader, "batch count", maxMessageBatchCount, func(reader *codec.Reader) *protocol.Batch {
+			batch := protocol.ReadBatch(reader)
+			if operationCount += len(batch.Operations); operationCount > maxOperationCount {
+				reader.Fail("%w", ErrOversized)
+			}
+			return batch
+		})}
 	})
 }
