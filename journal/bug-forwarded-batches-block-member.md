@@ -10,4 +10,4 @@
 
 **Cost.** A node adopts at most 2,000 forwarded attempts per commit.
 
-**Tests.** `TestBatchWithoutAuthorityIsNotQueued`, `TestReplayingPeerNeitherFillsACommitNorDisplacesAnotherPeer`, and the reproducer.
+**Tests.** `TestBatchWithoutAuthorityIsNotQueued`, `TestBatchWithoutAuthorityLeavesAPendingAttemptAlone`, `TestReplayingPeerNeitherFillsACommitNorDisplacesAnotherPeer`, and the reproducer.

@@ -60,17 +60,19 @@ type budget struct {
 	memoryBytes   atomic.Int64
 	// liveWorkers serve the event streams that follow the head, so that they never queue behind history.
 	historyWorkers, liveWorkers *workerPool
+	handshakes                  *handshakeScheduler
 }
 
 func newBudget(registerer prometheus.Registerer, connectionLimit int) *budget {
 	metrics := promauto.With(registerer)
 	workSeconds := metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "lindqvist_api_worker_seconds_total", Help: "Time spent reading and encoding history and events."}, []string{"pool"})
+		Name: "lindqvist_api_worker_seconds_total", Help: "Time spent reading and encoding history and events, and signing TLS handshakes."}, []string{"pool"})
 	meter := &cpuMeter{coreCount: runtime.GOMAXPROCS(0)}
 	b := &budget{
 		connections:    newConnectionTable(metrics, connectionLimit),
 		historyWorkers: newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("history")),
 		liveWorkers:    newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("live")),
+		handshakes:     newHandshakeScheduler(newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("handshake"))),
 	}
 	for class := range b.requestShares {
 		b.requestShares[class] = tokenShares{}

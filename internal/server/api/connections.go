@@ -144,6 +144,7 @@ type connection struct {
 	activeElement     *list.Element     // In table.activeAnonymous, or nil.
 	busyToken         *tokenstore.Token // The token whose share the connection takes while it is busy.
 	hasPresentedToken bool
+	cancelHandshake   context.CancelFunc // Nil without TLS.
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
@@ -176,6 +177,9 @@ func (c *connection) countRequests() int {
 func (c *connection) Close() error {
 	c.table.mutex.Lock()
 	c.moveToListLocked(nil)
+	if c.cancelHandshake != nil {
+		c.cancelHandshake()
+	}
 	c.table.mutex.Unlock()
 	return c.socket.Close()
 }

@@ -43,6 +43,7 @@ type handlerFunc func(writer http.ResponseWriter, request *http.Request) error
 type Handler struct {
 	http.Handler
 	connections   *connectionTable
+	handshakes    *handshakeScheduler
 	drain         *drainState
 	submissionLog *submissionLog
 	// republishRevocations runs until its context ends.
@@ -100,7 +101,7 @@ func NewHandler(config Config) *Handler {
 	mux.Handle("/", server.newRouteHandler(route{class: classHealth, ignoresParameters: true, handle: func(writer http.ResponseWriter, request *http.Request) error {
 		return describeUnroutedRequest(mux, writer, request)
 	}}))
-	return &Handler{mux, server.connections, &server.drain, server.submissionLog, server.republishRevocations}
+	return &Handler{mux, server.connections, server.handshakes, &server.drain, server.submissionLog, server.republishRevocations}
 }
 
 func (s *server) newRouteHandler(route route) http.HandlerFunc {

@@ -46,7 +46,7 @@ func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConf
 	background.Go(func() { handler.republishRevocations(ctx) })
 	server := &http.Server{
 		Handler:           handler,
-		TLSConfig:         tlsConfig.Clone(),
+		TLSConfig:         handler.handshakes.scheduleSignatures(tlsConfig),
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      readTimeout + maxWaitTimeout + writeTimeout,
@@ -55,7 +55,7 @@ func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConf
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       addConnectionToContext,
 		ConnState:         handleConnectionState,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(newServerLogHandler(), slog.LevelWarn),
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			WriteByteTimeout:              writeTimeout,

@@ -3,6 +3,7 @@ package outboxservice
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,14 +29,17 @@ func TestBatchWithoutAuthorityIsNotQueued(t *testing.T) {
 
 func TestBatchWithoutAuthorityLeavesAPendingAttemptAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
+		f := newFixture(t, func(config *Config) { config.Network.Configuration.ProtocolVersion = protocol.Version2 })
 		transfer := newTransfer(1, 5, f.getExpiryMs(3))
-		results := f.submitOperations(transfer)
+		results := make(chan []outbox.Result, 1)
+		go func() {
+			results <- f.Submit(t.Context(), []protocol.Operation{transfer}, outbox.SubmitOptions{WaitTimeout: time.Minute})
+		}()
 		receiveValue(t, f.sent)
 		requireError(t, outbox.ErrUnauthorized, f.SubmitBatch(t.Context(), f.signWithoutAuthority(newTransfer(1, 5, f.getExpiryMs(100))), outbox.SubmitOptions{})[0].Err)
 		f.commitBatches(5)
 		f.commitBatches(1, f.receiveMarker())
-		requireResults(t, f.waitForResults(results), outbox.StatusExpired)
+		requireResults(t, <-results, outbox.StatusExpired)
 	})
 }
 
