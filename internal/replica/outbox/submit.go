@@ -198,6 +198,9 @@ func (m *Machine) checkAuthority(kind protocol.OperationKind) error {
 		return ErrNoPaymentKey
 	}
 	if !ledger.HasAuthority(m.final.Configuration, m.config.Self, m.getSigningKey(), kind) {
+		if err := m.config.CheckPaymentKey(m.final.Configuration); err != nil && kind != protocol.KindGovernance {
+			return err
+		}
 		return fmt.Errorf("%w: this node's payment key cannot sign an operation of type %s in epoch %d", ErrUnauthorized, kind, m.final.Configuration.Number)
 	}
 	return nil

@@ -47,6 +47,9 @@ func (s *server) countResponse(request *http.Request, problem *client.Problem) {
 // getNodeStatus adds the API's own warning to the node's status.
 func (s *server) getNodeStatus() NodeStatus {
 	status := s.Node.GetStatus()
+	for _, fault := range s.listPaymentFaults() {
+		status.Warnings = append(slices.Clip(status.Warnings), "this node cannot pay: "+fault.Error())
+	}
 	if s.Certificate != nil {
 		_, warning := s.Certificate.refreshCertificate()
 		if warning != "" {

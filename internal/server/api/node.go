@@ -46,7 +46,7 @@ func (s *server) checkReadiness(writer http.ResponseWriter, _ *http.Request) err
 	if status := s.Node.GetStatus(); status.State != client.NodeReady {
 		return describeUnreadiness(&status)
 	}
-	if err := s.drain.checkIsServing(); err != nil {
+	if err := cmp.Or(s.drain.checkIsServing(), s.checkCanPay()); err != nil {
 		return err
 	}
 	writer.Header().Set(client.CheckpointSlotHeader, strconv.FormatUint(uint64(s.Store.GetHead().Checkpoint.Slot), 10))

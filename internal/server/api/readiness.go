@@ -29,6 +29,9 @@ type readiness struct {
 
 func (s *server) getReadiness() (result readiness) {
 	status := s.Node.GetStatus()
+	if s.Submissions.CheckWrites() != nil {
+		result.refusal = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the node cannot store new operations, because a write to its disk has not returned")
+	}
 	if status.State == client.NodeReady && !status.IsRefusingSubmissions {
 		if age := s.GetTime().Sub(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)); age > protocol.MaxFinalityLag {
 			result.unreadiness = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,

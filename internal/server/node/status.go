@@ -24,6 +24,7 @@ type statusSnapshot struct {
 	// committedAt is when the ledger was first seen at committedHeight.
 	committedAt     time.Time
 	committedHeight uint64
+	connectivity    connectivity
 	// membershipProblems is computed once for each epoch.
 	epoch              *protocol.Epoch
 	membershipProblems []string
@@ -46,7 +47,12 @@ func (n *node) publishStatus(now time.Time) {
 	if previous != nil && previous.committedHeight == snapshot.committedHeight {
 		snapshot.committedAt = previous.committedAt
 	}
-	if reason := n.diagnoseCutOff(now.Sub(snapshot.committedAt)); reason != "" && status.State != consensus.StateSyncing {
+	if previous != nil {
+		snapshot.connectivity = previous.connectivity
+	}
+	snapshot.connectivity = n.measureConnectivity(snapshot.connectivity)
+	checkpointTime := n.network.GetSlotTime(n.state.GetHead().Checkpoint.Slot)
+	if reason := snapshot.connectivity.diagnoseCutOff(now.Sub(snapshot.committedAt), checkpointTime); reason != "" && status.State != consensus.StateSyncing {
 		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, reason, status.RefusesSubmissions || !n.IgnoresStalls
 	}
 	// A node that is syncing may be in an epoch in which an earlier node with its number was removed.
@@ -56,7 +62,7 @@ func (n *node) publishStatus(now time.Time) {
 	}
 	snapshot.core, snapshot.report = status, n.buildReport(status, n.clock.GetWallClockOffset())
 	if status.State == consensus.StateReady { // A node that is behind may be in an epoch with replaced keys.
-		snapshot.report.Warnings = append(snapshot.report.Warnings, snapshot.membershipProblems...)
+		snapshot.report.Warnings = slices.Concat(snapshot.report.Warnings, snapshot.membershipProblems, snapshot.connectivity.listWarnings())
 	}
 	if n.status.Store(snapshot); previous != nil && previous.core.State != status.State {
 		n.Logger.Info("state changed", "state", status.State, "reason", snapshot.report.Reason)

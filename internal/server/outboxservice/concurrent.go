@@ -33,7 +33,7 @@ func (s *Service) SubmitConcurrently(ctx context.Context, operations []protocol.
 		}
 	}
 	reportEndedResults()
-	if err := s.waitForSignal(ctx, synced, nil); err != nil {
+	if err := s.waitForSync(ctx, synced); err != nil {
 		outbox.InterruptResults(results, err)
 	}
 	for isWaiting := options.WaitTimeout > 0; isWaiting; {

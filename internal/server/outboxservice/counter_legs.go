@@ -86,7 +86,7 @@ func (e *expiryStore) storeExchange(exchange *protocol.Operation, requestID prot
 	if err := errors.Join(batch.Set(getExchangeKey(exchange), exchange.AppendTo(nil), nil), batch.Set(getOfferRequestKey(requestID), nil, nil)); err != nil {
 		return e.describeError(err)
 	}
-	return e.describeError(batch.Commit(pebble.Sync))
+	return e.describeError(e.exchangeWrites.RunWrite(e.directory, func() error { return batch.Commit(pebble.Sync) }))
 }
 
 func (e *expiryStore) readExchanges(cursor []byte, limit int) (exchanges []protocol.Operation, nextCursor []byte, _ error) {

@@ -58,7 +58,11 @@ func (s *Service) runWriter() error {
 		case <-s.stopped:
 			return nil
 		case write := <-s.writes:
-			location, err := s.syncWrite(write, &buffer)
+			var location recordlog.Location
+			err := s.logWrites.RunWrite(s.config.Directory, func() (err error) {
+				location, err = s.syncWrite(write, &buffer)
+				return err
+			})
 			if err != nil {
 				return fmt.Errorf("write the outbox: %w", err)
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/writemonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -30,6 +31,8 @@ const (
 // expiryStore keeps expired attempts forever. The ledger holds at most their markers, which lack
 // the content that a repeat or an event needs. It also keeps the counter legs that the node signed.
 type expiryStore struct {
+	expiryWrites, exchangeWrites writemonitor.Monitor
+
 	database     *pebbledb.DB
 	directory    string
 	self         protocol.MemberIndex
@@ -106,7 +109,7 @@ func (e *expiryStore) StoreExpiries(operations []*protocol.Operation, checkpoint
 			return e.describeError(err)
 		}
 	}
-	return e.describeError(batch.Commit(pebble.Sync))
+	return e.describeError(e.expiryWrites.RunWrite(e.directory, func() error { return batch.Commit(pebble.Sync) }))
 }
 
 func (e *expiryStore) FindExpiry(key protocol.OperationKey) (outbox.State, bool, error) {

@@ -76,7 +76,7 @@ func (s *Service) finishSubmission(ctx context.Context, results []outbox.Result,
 		defer timer.Stop()
 		s.WaitUntilTerminal(ctx, results, timer.C)
 	}
-	if err := s.waitForSignal(ctx, synced, nil); err != nil {
+	if err := s.waitForSync(ctx, synced); err != nil {
 		outbox.InterruptResults(results, err)
 	}
 	return results
@@ -115,7 +115,7 @@ func (s *Service) GetState(key protocol.OperationKey) (_ outbox.State, isFound b
 		result, isFound, err = s.machine.FindState(key)
 		synced = s.machine.RequestSync([]outbox.Result{result}, 0)
 	})
-	return result.State, isFound, cmp.Or(err, s.waitForSignal(context.Background(), synced, nil))
+	return result.State, isFound, cmp.Or(err, s.waitForSync(context.Background(), synced))
 }
 
 // WaitForKey is GetState, but it waits until the key is known and terminal, or until ctx ends.

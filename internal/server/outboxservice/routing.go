@@ -30,8 +30,10 @@ func (s *Service) runRouter() error {
 			handleBlock(arrived)
 		case diffs := <-s.routerCommits:
 			s.router.HandleCommit(s.config.GetTime(), diffs)
+			s.delivery.recordCommit(s.config.Network, s.config.Self, diffs)
 		case notice := <-s.quotaNotices:
 			s.router.HandleQuotaNotice(s.config.GetTime(), notice)
+			s.delivery.recordDelivery()
 		case items := <-s.routerItems:
 			s.router.AddItems(items)
 		}
@@ -43,6 +45,7 @@ func (s *Service) runRouter() error {
 			s.monitor.recordEnvelope(envelope)
 			s.config.Send(envelope)
 			if message, hasBatches := envelope.Message.(*submission.BatchMessage); hasBatches {
+				s.delivery.recordSend(s.config.GetTime(), s.config.Self, message.Batches)
 				offerEvent(s, s.sentBatches, message.Batches)
 			}
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/writemonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
@@ -81,6 +82,8 @@ type Service struct {
 	droppedEvents prometheus.Counter
 	log           *recordlog.Log
 	monitor       *paymentMonitor
+	logWrites     writemonitor.Monitor
+	delivery      deliveryMonitor
 
 	confirmations  confirmations
 	announcedCount uint64 // The messages that runWriter has sent.

@@ -1,17 +1,23 @@
 package tokenstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/writemonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
+
+// writeRetryDelay separates the repeats of a failed write.
+const writeRetryDelay = time.Second
 
 // stateFile is one checksummed JSON value that is replaced atomically. Concurrent changes share a write.
 type stateFile struct {
@@ -23,6 +29,8 @@ type stateFile struct {
 
 	writeMutex   sync.Mutex
 	savedVersion uint64
+	writes       writemonitor.Monitor
+	isRetrying   atomic.Bool
 }
 
 func (f *stateFile) getPath() string { return f.config.FS.PathJoin(f.config.Directory, f.name) }
@@ -33,9 +41,12 @@ func (f *stateFile) readValue(value any) error {
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	if err != nil {
+	if errors.Is(err, durablefile.ErrCorrupt) {
 		// The node repairs a wrapped ErrCorrupt by replacing ledger data, which cannot restore this file.
 		return errors.New(err.Error())
+	}
+	if err != nil {
+		return err
 	}
 	return json.Unmarshal(payload, value)
 }
@@ -48,6 +59,10 @@ func (f *stateFile) syncChanges() error {
 	if f.savedVersion >= requiredVersion {
 		return nil
 	}
+	return f.writes.RunWrite(f.getPath(), f.writeValueLocked)
+}
+
+func (f *stateFile) writeValueLocked() error {
 	version := f.version.Load()
 	payload, err := json.Marshal(f.capture())
 	if err == nil && f.savedVersion == 0 {
@@ -61,4 +76,23 @@ func (f *stateFile) syncChanges() error {
 	}
 	f.savedVersion = version
 	return nil
+}
+
+// checkWrites repeats a failed write in the background, because a node that reports the fault gets no request that would.
+func (f *stateFile) checkWrites() error {
+	fault := f.writes.GetFault()
+	if fault != nil && f.isRetrying.CompareAndSwap(false, true) {
+		go func() {
+			if f.syncChanges() != nil {
+				time.Sleep(writeRetryDelay)
+			}
+			f.isRetrying.Store(false)
+		}()
+	}
+	return fault
+}
+
+// CheckWrites fails while the latest write of a file has failed or is blocked.
+func (s *Store) CheckWrites() error {
+	return cmp.Or(s.stateFile.checkWrites(), s.usageFile.checkWrites())
 }

@@ -1,0 +1,28 @@
+package outbox
+
+import (
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// ErrMissingPaymentKey is the ErrUndetermined of a node that lacks a key with which another node of its member may pay.
+var ErrMissingPaymentKey = fmt.Errorf("%w: this node lacks the registered payment key; repeat the request at another node of the member", ErrUndetermined)
+
+// CanMemberPay reports whether member is active and has a payment key that is not revoked.
+func CanMemberPay(configuration *protocol.Configuration, member protocol.MemberIndex) bool {
+	return configuration.IsActive(member) && configuration.Members[member].Keys.Payment != protocol.PublicKey{}
+}
+
+// CheckPaymentKey returns ErrMissingPaymentKey or nil. A suspension, a revocation, and a node that is the member's only one or
+// is meant to have no payment key, remain an ErrUnauthorized.
+func (s *Settings) CheckPaymentKey(configuration *protocol.Configuration) error {
+	if s.PaymentSigner == nil || !CanMemberPay(configuration, s.Self) {
+		return nil
+	}
+	key := configuration.Members[s.Self].Keys.Payment
+	if protocol.SelectSigner(s.PaymentSigner, key).GetPublicKey() != key && len(configuration.ListIdentityKeys(s.Self)) > 1 {
+		return ErrMissingPaymentKey
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+var errMissingMemoKey = errors.New("this node lacks the registered memo key, so it cannot decrypt new memos")
+
+// listPaymentFaults returns the failures of disks and of the network that keep a current node from paying.
+func (s *server) listPaymentFaults() (faults []error) {
+	for _, err := range []error{s.Submissions.CheckWrites(), s.Tokens.CheckWrites(), s.Submissions.CheckDelivery()} {
+		if err != nil {
+			faults = append(faults, err)
+		}
+	}
+	return faults
+}
+
+// checkCanPay returns the 503 of /readyz at a current node that cannot serve its member's payments. Missing keys and
+// history count only if the member has another node, since the node still serves every other request.
+func (s *server) checkCanPay() error {
+	head := s.Store.GetHead()
+	var cause error
+	if len(s.listPaymentFaults()) > 0 { // /readyz needs no token, and a fault can name files.
+		cause = errors.New("its disk or its network fails; see the warnings in its status")
+	} else if len(head.Configuration.ListIdentityKeys(s.Self)) > 1 {
+		if s.Keyring.LacksNewestKey() {
+			cause = errMissingMemoKey
+		}
+		cause = cmp.Or(s.Submissions.CheckAdmission(), cause)
+	}
+	if cause == nil {
+		return nil
+	}
+	problem := newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the node cannot serve its member's payments: %v", cause)
+	problem.Checkpoint = new(s.describeCheckpoint(head, true))
+	return problem
+}

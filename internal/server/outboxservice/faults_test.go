@@ -1,0 +1,122 @@
+package outboxservice
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/writemonitor"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
+
+func TestBlockedSyncIsAFaultAndEndsWaitingRequests(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	var isBlocking atomic.Bool
+	released := make(chan struct{})
+	f := newFixture(t, func(config *Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && isBlocking.CompareAndSwap(true, false) {
+				select {
+				case <-released:
+				case <-t.Context().Done():
+				}
+			}
+			return nil
+		}))
+	})
+	isBlocking.Store(true)
+	transfer, results := newTransfer(1, 5, 0), make(chan []outbox.Result, 1)
+	go func() { results <- f.submitOperations(transfer) }()
+	requireResults(t, receiveValue(t, results), outbox.ErrInterrupted)
+	requireError(t, writemonitor.ErrBlocked, f.CheckWrites())
+	_, _, err := f.GetState(transfer.GetKey())
+	requireError(t, outbox.ErrInterrupted, err)
+	f.SubmitConcurrently(t.Context(), []protocol.Operation{transfer}, outbox.SubmitOptions{}, func(_ int, result outbox.Result) {
+		requireError(t, outbox.ErrInterrupted, result.Err)
+	}, func() {})
+
+	close(released)
+	require.Eventually(t, func() bool { return f.CheckWrites() == nil }, testTimeout, time.Millisecond)
+	requireResults(t, f.submitOperations(transfer), outbox.StatusPending)
+}
+
+func TestMissingPaymentKeyIsRetryableOnlyIfAnotherNodeCanPay(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasSecondary, isRevoked bool
+		expected                error
+	}{
+		"secondary": {true, false, outbox.ErrUndetermined},
+		"only node": {false, false, outbox.ErrUnauthorized},
+		"revoked":   {true, true, outbox.ErrUnauthorized},
+	} {
+		f := newFixture(t, func(config *Config) {
+			config.PaymentSigner = protocoltest.GetSigner(0, "retired payment")
+			members := &config.Store.GetHead().Configuration.Members
+			if test.hasSecondary {
+				*members = append(*members, (*members)[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
+			}
+			if test.isRevoked {
+				(*members)[0].Keys.Payment = protocol.PublicKey{}
+			}
+		})
+		requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), test.expected)
+		require.Equal(t, name == "secondary", f.CheckAdmission() != nil, name)
+	}
+}
+
+func TestUndeliveredBatchesAreAFaultUntilOneIsFinal(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	f := newFixture(t)
+	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusPending)
+	batch := receiveValue(t, f.sent)
+	network := f.config.Network
+	for number, deadline := uint64(2), time.Now().Add(testTimeout); f.CheckDelivery() == nil; number++ {
+		require.True(t, time.Now().Before(deadline), "no fault while the ledger advances without the node's batches")
+		f.submitOperations(newTransfer(number, 5, 0))
+		time.Sleep(100 * time.Millisecond)
+		f.commitBatches(network.GetSlotAt(time.Now()) - f.GetHead().Checkpoint.Slot)
+	}
+	f.commitBatches(1, batch)
+	require.Eventually(t, func() bool { return f.CheckDelivery() == nil }, deliveryFaultDuration/2, time.Millisecond)
+}
+
+func TestOnlyResendsThatTheLedgerPassesAreADeliveryFault(t *testing.T) {
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
+	start := network.GetSlotTime(0)
+	for name, test := range map[string]struct {
+		member                    protocol.MemberIndex
+		sendSeconds               []time.Duration
+		ledgerSeconds             time.Duration
+		isPaidElsewhere, expected bool
+	}{
+		"resends":                {0, []time.Duration{0, 1, 2, 3}, 4, false, true},
+		"paid by the other node": {0, []time.Duration{0, 1, 2, 3}, 4, true, true},
+		"stall":                  {0, []time.Duration{0, 1, 2, 3, 8, 12}, 1, false, false},
+		"one redundant resend":   {0, []time.Duration{0}, 10, false, false},
+		"sends far apart":        {0, []time.Duration{0, 10, 20}, 21, false, false},
+		"another member's batch": {1, []time.Duration{0, 1, 2, 3}, 4, false, false},
+	} {
+		var monitor deliveryMonitor
+		var now time.Time
+		for _, seconds := range test.sendSeconds {
+			now = start.Add(seconds * time.Second)
+			monitor.recordSend(now, 0, []*protocol.Batch{{Member: test.member, Digest: protocol.Hash{1}}})
+		}
+		diff := &ledger.Diff{Summary: &ledger.Summary{Checkpoint: protocol.Checkpoint{Slot: network.GetSlotAt(start.Add(test.ledgerSeconds * time.Second))}}}
+		if test.isPaidElsewhere {
+			diff.Blocks = []*protocol.Block{{Batches: []*protocol.Batch{{Digest: protocol.Hash{2}}}}}
+		}
+		monitor.recordCommit(network, 0, []*ledger.Diff{diff})
+		require.Equal(t, test.expected, monitor.isFailing(now), name)
+		require.False(t, monitor.isFailing(now.Add(deliveryFaultDuration)), name)
+	}
+}
