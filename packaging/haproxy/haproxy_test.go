@@ -1,0 +1,178 @@
+// Package haproxy_test runs the packaged configuration in front of mock nodes on loopback.
+package haproxy_test
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"log"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/loopback"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+)
+
+const testTimeout = 20 * time.Second
+
+// mockNode responds with its name, and at /v1/events with an endless stream.
+type mockNode struct {
+	*httptest.Server
+	isReady                        atomic.Bool
+	requestCount, streamWriteCount atomic.Int64
+}
+
+func newMockNode(t *testing.T, name string) *mockNode {
+	node := &mockNode{}
+	node.isReady.Store(true)
+	node.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch request.URL.Path {
+		case "/healthz":
+		case "/readyz":
+			if !node.isReady.Load() {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+		case "/v1/events":
+			for err := error(nil); err == nil; {
+				_, err = io.WriteString(writer, strings.Repeat(name, 1000))
+				node.streamWriteCount.Add(1)
+			}
+		default:
+			node.requestCount.Add(1)
+			_, _ = io.WriteString(writer, name)
+		}
+	}))
+	node.Config.ErrorLog, node.Config.Protocols, node.EnableHTTP2 = log.New(io.Discard, "", 0), &http.Protocols{}, true
+	node.Config.Protocols.SetHTTP1(true)
+	node.Config.Protocols.SetHTTP2(true)
+	node.Config.Protocols.SetUnencryptedHTTP2(true)
+	t.Cleanup(node.Close)
+	return node
+}
+
+// startProxy returns the URL of a HAProxy with one thread.
+func startProxy(t *testing.T, primary, secondary *mockNode, environment ...string) string {
+	ports := loopback.NewPortReservations()
+	t.Cleanup(ports.ReleaseAll)
+	address, err := ports.ReserveFreeAddress()
+	require.NoError(t, err)
+	globalPath := filepath.Join(t.TempDir(), "global.cfg")
+	require.NoError(t, os.WriteFile(globalPath, []byte("global\n    nbthread 1\n    maxconn 100\n"), 0o600))
+	command := exec.CommandContext(t.Context(), "haproxy", "-db", "-q", "-f", globalPath, "-f", "haproxy.cfg")
+	command.Env = append([]string{
+		"LINDQVIST_LISTEN=" + address, "LINDQVIST_PRIMARY=" + primary.Listener.Addr().String(), "LINDQVIST_SECONDARY=" + secondary.Listener.Addr().String(),
+	}, environment...)
+	command.Stderr = t.Output()
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the test kills it.
+	return "http://" + address
+}
+
+func requireHAProxy(t *testing.T) {
+	testtier.RequireFull(t)
+	if _, err := exec.LookPath("haproxy"); err != nil {
+		t.Skip("haproxy is not installed")
+	}
+	t.Parallel()
+}
+
+// fetchText sends one request on a new connection, and returns "" after a failure.
+func fetchText(method, url string) string {
+	request, err := http.NewRequest(method, url, nil)
+	if err != nil {
+		return ""
+	}
+	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: testTimeout}).Do(request)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body) // The caller compares the text.
+	return string(body)
+}
+
+func waitForNode(t *testing.T, url, expected string) {
+	t.Helper()
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		require.Eventually(t, func() bool { return strings.Contains(fetchText(method, url+"/v1/status"), expected) }, testTimeout, 20*time.Millisecond, "no response to %s has %q", method, expected)
+	}
+}
+
+func startCleartextNodes(t *testing.T) (primary, secondary *mockNode, url string) {
+	requireHAProxy(t)
+	primary, secondary = newMockNode(t, "primary"), newMockNode(t, "secondary")
+	primary.Start()
+	secondary.Start()
+	url = startProxy(t, primary, secondary)
+	waitForNode(t, url, "primary")
+	return primary, secondary, url
+}
+
+func TestUnreadStreamBlocksNoOtherClient(t *testing.T) {
+	primary, _, url := startCleartextNodes(t)
+	stream, err := http.Get(url + "/v1/events")
+	require.NoError(t, err)
+	defer stream.Body.Close()
+	previous := int64(-1)
+	require.Eventually(t, func() bool {
+		current := primary.streamWriteCount.Load()
+		defer func() { previous = current }()
+		return current == previous
+	}, testTimeout, 300*time.Millisecond, "the stream's buffers do not fill")
+	for range 5 {
+		require.NotEmpty(t, fetchText(http.MethodPost, url+"/v1/transfers"))
+	}
+}
+
+func TestStreamOfAnUnreadyNodeEndsOnceAnotherIsReady(t *testing.T) {
+	primary, secondary, url := startCleartextNodes(t)
+	primary.isReady.Store(false)
+	waitForNode(t, url, "secondary")
+	secondary.isReady.Store(false)
+	waitForNode(t, url, "primary")
+	stream, err := (&http.Client{Timeout: testTimeout}).Get(url + "/v1/events")
+	require.NoError(t, err)
+	defer stream.Body.Close()
+	secondary.isReady.Store(true)
+	_, err = io.Copy(io.Discard, stream.Body)
+	require.False(t, os.IsTimeout(err), "the stream stays at the primary")
+	waitForNode(t, url, "secondary")
+}
+
+func TestOnlyANodeWithItsHostInItsCertificateGetsRequests(t *testing.T) {
+	requireHAProxy(t)
+	var issuers []byte
+	startNode := func(name, host string) *mockNode {
+		publicKey, privateKey, err := ed25519.GenerateKey(nil)
+		require.NoError(t, err)
+		template := &x509.Certificate{SerialNumber: big.NewInt(1), DNSNames: []string{host}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour)}
+		template.Subject.CommonName = host
+		encoded, err := x509.CreateCertificate(nil, template, template, publicKey, privateKey)
+		require.NoError(t, err)
+		issuers = append(issuers, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})...)
+		node := newMockNode(t, name)
+		node.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}}, NextProtos: []string{"h2", "http/1.1"}}
+		node.StartTLS()
+		return node
+	}
+	primary, secondary := startNode("primary", "printer.example"), startNode("secondary", "127.0.0.1")
+	issuerPath := filepath.Join(t.TempDir(), "issuers.pem")
+	require.NoError(t, os.WriteFile(issuerPath, issuers, 0o600))
+	url := startProxy(t, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath)
+	waitForNode(t, url, "503 Service Unavailable")
+	primary.isReady.Store(false)
+	waitForNode(t, url, "secondary")
+	require.Zero(t, primary.requestCount.Load())
+}
