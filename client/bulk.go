@@ -104,8 +104,9 @@ func (c *Client) repeatUntilResolved(ctx context.Context, results []Result, inde
 			if results[index].mayBeStored() {
 				response.Error = markInDoubt(response.Error)
 			}
-			// Only a conflict says something about an acknowledged item: other content has its ID.
 			switch {
+			case response.isBehind(results[index].Operation):
+			// Only a conflict says something about an acknowledged item: other content has its ID.
 			case response.Error == nil || results[index].Operation == nil || response.Error.Code == CodeIDConflict:
 				results[index] = response
 			case response.Error.IsRetryable:

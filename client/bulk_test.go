@@ -104,6 +104,21 @@ func TestRefusedRepeatKeepsTheAcknowledgedState(t *testing.T) {
 	require.Equal(t, client.StatusPending, operation.Status)
 }
 
+func TestWaitKeepsAReservationThatALaterNodeHasNotSeen(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	node := newScriptedClient(t, func(writer http.ResponseWriter, _ *http.Request) {
+		if count := requestCount.Add(1); count <= 2 {
+			fmt.Fprintf(writer, `{"status":%q}`, []string{"reserved", "pending"}[count-1])
+		} else {
+			writer.WriteHeader(http.StatusUnauthorized)
+		}
+	})
+	operation, err := node.GetTransfer(t.Context(), "member-000", "a", wait)
+	require.Error(t, err)
+	require.Equal(t, client.StatusReserved, operation.Status)
+}
+
 func TestRefusalOfACoalescedCallIsInDoubtAfterALostResponse(t *testing.T) {
 	t.Parallel()
 	const callCount = 40

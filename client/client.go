@@ -96,10 +96,11 @@ type Client struct {
 	maxAttemptCount int
 	requestTimeout  time.Duration
 	coalescers      map[coalescerKey]*coalescer
-	// While isOwnNodeDown, calls that allow failover start at the element failoverOffset of Config.FailoverNodes.
-	failoverOffset           atomic.Int64
-	isOwnNodeDown, isProbing atomic.Bool
-	ownNodeCurrentAt         atomic.Pointer[time.Time] // The time of the latest successful probe.
+	// While the own node is down, calls that allow failover start at the element failoverOffset of Config.FailoverNodes.
+	failoverOffset   atomic.Int64
+	isProbing        atomic.Bool
+	ownNodeFailedAt  atomic.Pointer[time.Time] // Nil after a successful probe.
+	ownNodeCurrentAt atomic.Pointer[time.Time] // The time of the latest successful probe.
 
 	trustsFailoverNodes bool
 	root                trustRoot

@@ -14,6 +14,8 @@ const (
 	failoverResponseTimeout = 2 * time.Second
 	// ownNodeProbeInterval is the least time between readiness checks of the member's own node.
 	ownNodeProbeInterval = 2 * time.Second
+	// maxOwnNodeFailureAge ends a failover that no probe has confirmed, because the client was idle.
+	maxOwnNodeFailureAge = 10 * time.Second
 )
 
 // errResponseTimeout is the failure of a node that stayed silent.
@@ -61,7 +63,7 @@ func (s *endpointSelector) recordFailure(err error) {
 	if s.index != 0 {
 		s.client.recordFailoverNodeFailure(s.index)
 	} else if isOwnNodeFailure(err) {
-		s.client.isOwnNodeDown.Store(true)
+		s.client.ownNodeFailedAt.Store(new(time.Now()))
 	}
 	_, isRefusal := errors.AsType[*Problem](err)
 	s.advanceIndex(func(index int) bool {
@@ -130,7 +132,8 @@ func (c *Client) recordFailoverNodeFailure(index int) {
 // isFailedOver reports whether the own node is taken to be down. It then schedules a probe, because other nodes
 // know neither the member's memos nor its expiries.
 func (c *Client) isFailedOver() bool {
-	isDown := c.isOwnNodeDown.Load()
+	failedAt := c.ownNodeFailedAt.Load()
+	isDown := failedAt != nil && time.Since(*failedAt) < maxOwnNodeFailureAge
 	if isDown {
 		c.scheduleProbe(ownNodeProbeInterval)
 	}
@@ -154,9 +157,9 @@ func (c *Client) probeOwnNode(ctx context.Context) (isCurrent bool) {
 	isCurrent = err == nil || (isProblem && problem.Checkpoint != nil && problem.Checkpoint.IsCurrent)
 	if isCurrent {
 		c.ownNodeCurrentAt.Store(new(time.Now()))
-	}
-	if ctx.Err() == nil {
-		c.isOwnNodeDown.Store(!isCurrent)
+		c.ownNodeFailedAt.Store(nil)
+	} else if ctx.Err() == nil {
+		c.ownNodeFailedAt.Store(new(time.Now()))
 	}
 	return isCurrent
 }

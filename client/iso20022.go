@@ -94,7 +94,7 @@ func (c *Client) SubmitMessage(ctx context.Context, message []byte, messageOptio
 		return report, fmt.Errorf("the message has %d bytes, expected 1 to %d", len(message), MaxMessageSizeBytes)
 	}
 	request := c.newOperationRequest("/v1/iso20022", false, Options{Wait: options.Wait, SkipDecisions: options.SkipDecisions})
-	request.body, request.contentType = message, "application/xml"
+	request.body, request.contentType, request.isInDoubt = message, "application/xml", new(bool)
 	request.query.Set("reference", messageOptions.Reference)
 	request.query.Set("debit_account", messageOptions.DebitAccount)
 	request.query.Set("credit_account", messageOptions.CreditAccount)
@@ -108,7 +108,7 @@ func (c *Client) SubmitMessage(ctx context.Context, message []byte, messageOptio
 		if err != nil {
 			return report, err
 		}
-		report = latest
+		report, *request.isInDoubt = latest, true
 		request.query.Set("retry_rejected", "false") // The node has stored the retry, and a repeat only waits for it.
 		if !slices.ContainsFunc(report.Transactions, options.isWaitingForTransaction) {
 			return report, nil

@@ -88,7 +88,9 @@ func (c *Client) fetchOperation(ctx context.Context, request request, options Op
 		latest, err := fetchResponse(ctx, c, request, decodeJSON[Operation], verify)
 		if err == nil {
 			c.attempts.reconcileOperation(&latest)
-			operation = latest
+			if !latest.isBehind(&operation) {
+				operation = latest
+			}
 			if request.isInDoubt != nil {
 				*request.isInDoubt = true // A refusal of the repeat does not undo the acknowledgment.
 			}
@@ -103,6 +105,11 @@ func (c *Client) fetchOperation(ctx context.Context, request request, options Op
 			request.endpoints.recordOpenWait(ctx, false)
 		}
 	}
+}
+
+// isBehind reports whether o is the state at a node that has not seen the reservation in known, which may be nil.
+func (o *Operation) isBehind(known *Operation) bool {
+	return o != nil && known != nil && known.Status == StatusReserved && (o.Status == StatusPending || o.Status == StatusTentative)
 }
 
 // SubmitTransfer has the member's node sign and send one transfer. Concurrent calls share HTTP requests,

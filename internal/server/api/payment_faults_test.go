@@ -15,7 +15,7 @@ import (
 
 func TestHistoryGapFailsReadinessOnlyIfTheMemberHasAnotherNode(t *testing.T) {
 	for expected, ledger := range map[int]*apitest.Ledger{http.StatusServiceUnavailable: apitest.NewLedgerWithSecondary(t), http.StatusOK: apitest.NewLedger(t, 2)} {
-		node := ledger.Nodes[0]
+		node := ledger.Nodes[1]
 		ledger.StopNode(node)
 		ledger.PassDuplicateWindow()
 		ledger.StartFromSnapshot(node)

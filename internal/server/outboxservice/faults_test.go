@@ -94,24 +94,24 @@ func TestOnlyResendsThatTheLedgerPassesAreADeliveryFault(t *testing.T) {
 	start := network.GetSlotTime(0)
 	for name, test := range map[string]struct {
 		member                    protocol.MemberIndex
-		sendSeconds               []time.Duration
-		ledgerSeconds             time.Duration
+		sendSeconds               []int
+		ledgerSeconds             int
 		isPaidElsewhere, expected bool
 	}{
-		"resends":                {0, []time.Duration{0, 1, 2, 3}, 4, false, true},
-		"paid by the other node": {0, []time.Duration{0, 1, 2, 3}, 4, true, true},
-		"stall":                  {0, []time.Duration{0, 1, 2, 3, 8, 12}, 1, false, false},
-		"one redundant resend":   {0, []time.Duration{0}, 10, false, false},
-		"sends far apart":        {0, []time.Duration{0, 10, 20}, 21, false, false},
-		"another member's batch": {1, []time.Duration{0, 1, 2, 3}, 4, false, false},
+		"resends":                {0, []int{0, 1, 2, 3}, 4, false, true},
+		"paid by the other node": {0, []int{0, 1, 2, 3}, 4, true, true},
+		"stall":                  {0, []int{0, 1, 2, 3, 8, 12}, 1, false, false},
+		"one redundant resend":   {0, []int{0}, 10, false, false},
+		"sends far apart":        {0, []int{0, 10, 20}, 21, false, false},
+		"another member's batch": {1, []int{0, 1, 2, 3}, 4, false, false},
 	} {
 		var monitor deliveryMonitor
 		var now time.Time
 		for _, seconds := range test.sendSeconds {
-			now = start.Add(seconds * time.Second)
+			now = start.Add(time.Duration(seconds) * time.Second)
 			monitor.recordSend(now, 0, []*protocol.Batch{{Member: test.member, Digest: protocol.Hash{1}}})
 		}
-		diff := &ledger.Diff{Summary: &ledger.Summary{Checkpoint: protocol.Checkpoint{Slot: network.GetSlotAt(start.Add(test.ledgerSeconds * time.Second))}}}
+		diff := &ledger.Diff{Summary: &ledger.Summary{Checkpoint: protocol.Checkpoint{Slot: network.GetSlotAt(start.Add(time.Duration(test.ledgerSeconds) * time.Second))}}}
 		if test.isPaidElsewhere {
 			diff.Blocks = []*protocol.Block{{Batches: []*protocol.Batch{{Digest: protocol.Hash{2}}}}}
 		}
