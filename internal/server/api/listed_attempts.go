@@ -2,9 +2,12 @@ package api
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -26,6 +29,17 @@ func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64) (row outbox.S
 		return row, true, nil
 	}
 	return current, err == nil, err
+}
+
+// isOwnOutcomeUndetermined reports whether lookupErr hides the outcome of an ID whose debtor or known creditor is the member.
+func (s *server) isOwnOutcomeUndetermined(key protocol.OperationKey, lookupErr error) bool {
+	if !errors.Is(lookupErr, outbox.ErrUndetermined) {
+		return false
+	}
+	resolution, err := s.Store.ResolveID(key)
+	return key.Member == s.Self || err != nil || slices.ContainsFunc([]ledger.Entry{resolution.Entry, resolution.Marker}, func(entry ledger.Entry) bool {
+		return entry.Operation != nil && memberhistory.IsParty(s.Self, outbox.NewEventState(entry).Operation)
+	})
 }
 
 // addHistoryEntry adds entry, or the transfer that it decides, unless another attempt of that ID supersedes it.

@@ -5,10 +5,12 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -100,4 +102,32 @@ func TestListingRefusesACursorBeyondTheLedger(t *testing.T) {
 	} {
 		s.requireResponse("409 cursor retryable", s.debtor, path, nil)
 	}
+}
+
+func TestCreditorDoesNotOmitAnUndeterminedID(t *testing.T) {
+	s, rejected, expired := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, 1)
+	s.commitOperation(rejected)
+	s.commitExpiry(expired)
+	s.creditor.SetState(client.NodeStalled)
+	s.archive.SetState(client.NodeStalled)
+	for _, transfer := range []protocol.Operation{rejected, expired} {
+		for _, path := range []string{"/v1/transfers?id=", "/v1/transfers/search?debtor=member-001&reference="} {
+			s.requireResponse("503 retryable", s.creditor, path+transfer.ID.String(), nil)
+			s.requireResponse("200", s.archive, path+transfer.ID.String(), nil)
+		}
+	}
+}
+
+func TestReturnIgnoresAnotherDebtorsExpiredRetryOfItsUETR(t *testing.T) {
+	ledger := apitest.NewMessageLedger(t, 2)
+	r := remittances{Ledger: ledger, t: t, debtor: ledger.Nodes[0].Client, creditor: ledger.Nodes[1].Client}
+	other := protocoltest.NewTransfer(0, 2, 1, uncoveredAmount, 0)
+	other.ID = uuid.MustParse(apitest.FormatUETR(1))
+	rejection := r.CommitOperations(other)[0]
+	retry := newFollowingAttempt(other, rejection)
+	retry.ExpiresAtMs = r.GetTime().UnixMilli()
+	require.Len(t, r.CommitOperations(*retry.BuildExpiryMarker(0, true)), 1)
+	r.StartFinalizing()
+	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
+	r.expectReport(r.creditor, formatReturnOf("<OrgnlUETR>"+apitest.FormatUETR(1)+"</OrgnlUETR>"), "ACSC: ACSC/")
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"net/http"
 	"slices"
@@ -128,7 +127,7 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 	// The index has only final entries. The outbox is read first, so that an operation which becomes final meanwhile is found.
 	if isID {
 		state, err := s.findState(key)
-		if errors.Is(err, outbox.ErrUndetermined) && debtor == s.Self {
+		if s.isOwnOutcomeUndetermined(key, err) {
 			return page, err
 		}
 		if err == nil && (!state.Status.IsTerminal() || state.Status == outbox.StatusExpired) && memberhistory.IsParty(s.Self, state.Operation) {

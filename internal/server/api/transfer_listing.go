@@ -206,8 +206,9 @@ func (l *transferListing) readID(id protocol.OperationID) error {
 		return err
 	}
 	for debtor := range protocol.MemberIndex(len(l.head.Configuration.Members)) {
-		state, isFound, err := l.Submissions.GetState(protocol.OperationKey{Member: debtor, ID: id})
-		if debtor == l.Self && (statestore.IsPruned(err) || errors.Is(err, outbox.ErrUndetermined)) {
+		key := protocol.OperationKey{Member: debtor, ID: id}
+		state, isFound, err := l.Submissions.GetState(key)
+		if (debtor == l.Self && statestore.IsPruned(err)) || l.isOwnOutcomeUndetermined(key, err) {
 			return err
 		}
 		if err != nil && !statestore.IsPruned(err) && !errors.Is(err, outbox.ErrUndetermined) {

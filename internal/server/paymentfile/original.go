@@ -61,9 +61,11 @@ func (p *parser) searchOriginal(source *iso20022.Payment, reference string) (*cl
 			break
 		}
 	}
-	// A rejected transfer counts only where it may be the one that is meant.
+	// An unpaid transfer counts only where it may be the one that is meant.
 	if len(matches) > 0 && isNamedByID(source.Transaction, &matches[0]) {
-		matches = slices.DeleteFunc(matches, func(match client.Operation) bool { return match.Status == client.StatusRejected })
+		matches = slices.DeleteFunc(matches, func(match client.Operation) bool {
+			return match.Status == client.StatusRejected || (isUnpaid(&match) && match.Debtor != p.network.Member)
+		})
 	}
 	switch {
 	case len(matches) > 1 || (query.Cursor != "" && (len(matches) == 0 || !isNamedByID(source.Transaction, &matches[0]) || query.Debtor == "")):
