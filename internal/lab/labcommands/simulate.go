@@ -49,6 +49,7 @@ func NewSimulateCommand() *cobra.Command {
 	latencyFlags.IntVar(&scenario.ProducerCount, "producers", 0, "number of producers (default: every signer, up to 50)")
 	latencyFlags.IntVar(&scenario.TransfersPerSecond, "rate", 8000, "transfers per second that the block sizes correspond to")
 	latencyFlags.IntVar(&scenario.LateMessagesPerMille, "late-per-mille", 0, "messages in 1,000 that wait for a TCP retransmission")
+	latencyFlags.Float64Var(&scenario.LossPercent, "loss-percent", 0, "packet loss between regions")
 	latencyFlags.DurationVar(&scenario.Duration, "duration", time.Minute, "simulated time after the warm-up")
 	flags.AddFlagSet(latencyFlags)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -44,23 +44,28 @@ func (l *link) getOutageEnd(instant time.Time) time.Time {
 	return instant
 }
 
-// drawTransitTime returns the delay of one write. A lost segment costs a round trip, for the fast
-// retransmission. The last segment costs two, because only a tail loss probe reveals its loss. The
-// congestion window does not shrink, which matches BBR at low loss.
+// DrawLossRoundTripCount returns the round trips that packet loss adds to one write. A lost segment costs one, for the
+// fast retransmission. The last segment costs two, because only a tail loss probe reveals its loss. The
+// congestion window does not shrink, which matches BBR at low loss. drawRatio returns a uniform value in [0, 1).
+func DrawLossRoundTripCount(lossRatio float64, sizeBytes int, drawRatio func() float64) int {
+	switch {
+	case lossRatio == 0:
+	case drawRatio() < lossRatio:
+		return 2
+	case drawRatio() >= math.Pow(1-lossRatio, float64((sizeBytes-1)/segmentSizeBytes)):
+		return 1
+	}
+	return 0
+}
+
+// drawTransitTime returns the delay of one write.
 func (l *link) drawTransitTime(sizeBytes int) time.Duration {
 	delay, lossRatio := l.getConditions()
 	roundTripTime := 2 * (delay + l.hostDelay)
 	if l.jitter > 0 {
 		delay += rand.N(l.jitter)
 	}
-	switch {
-	case lossRatio == 0:
-	case rand.Float64() < lossRatio:
-		return delay + 2*roundTripTime
-	case rand.Float64() >= math.Pow(1-lossRatio, float64((sizeBytes-1)/segmentSizeBytes)):
-		return delay + roundTripTime
-	}
-	return delay
+	return delay + time.Duration(DrawLossRoundTripCount(lossRatio, sizeBytes, rand.Float64))*roundTripTime
 }
 
 // getConditions returns the emulated delay and loss under the current degradation.

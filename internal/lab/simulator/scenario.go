@@ -70,6 +70,7 @@ type Scenario struct {
 	// TransfersPerSecond sets the block sizes. Fewer transfers are simulated, and each is larger.
 	TransfersPerSecond   int
 	LateMessagesPerMille int
+	LossPercent          float64
 	// Duration is the time after the warm-up.
 	Duration time.Duration
 }
@@ -82,7 +83,7 @@ func (s Scenario) NewConfig(seed uint64) (Config, error) {
 	config := Config{
 		Seed: seed, MemberCount: s.MemberCount, ProducerCount: s.ProducerCount, SignerCount: s.SignerCount, MeasuresOrdering: true,
 		GetRoundTripTime: GetNamedNetwork(s.Network), LateMessagesPerMille: s.LateMessagesPerMille, MinimumLead: consensus.DefaultMinimumLead,
-		Duration: faultStart + s.Duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: min(s.TransfersPerSecond, simulatedTransfersPerSecond),
+		LossPercent: s.LossPercent, Duration: faultStart + s.Duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: min(s.TransfersPerSecond, simulatedTransfersPerSecond),
 	}
 	if err := s.validateParameters(); err != nil {
 		return config, err
@@ -174,6 +175,8 @@ func (s Scenario) validateParameters() error {
 		return fmt.Errorf("network %q is not one of %q", s.Network, labnet.Networks)
 	case s.ProducerCount < 4 || s.SignerCount < s.ProducerCount || s.MemberCount < s.SignerCount:
 		return fmt.Errorf("%d producers, %d signers and %d nodes: expected 4 <= producers <= signers <= nodes", s.ProducerCount, s.SignerCount, s.MemberCount)
+	case !(s.LossPercent >= 0 && s.LossPercent <= 100):
+		return fmt.Errorf("loss percent %g is outside the range 0 to 100", s.LossPercent)
 	case s.TransfersPerSecond <= 0 || s.Duration <= 0:
 		return fmt.Errorf("rate %d and duration %s must be positive", s.TransfersPerSecond, s.Duration)
 	}
