@@ -57,8 +57,10 @@ func DecodeAction(payload []byte, protocolVersion uint32) (Action, error) {
 		return Action{}, fmt.Errorf("action size %d exceeds the maximum %d", len(payload), MaxActionSizeBytes)
 	}
 	var action Action
-	if err := json.Unmarshal(payload, &action); err != nil {
-		return Action{}, fmt.Errorf("decode action: %w", err)
+	for _, target := range []any{&actionLists{}, &action} {
+		if err := json.Unmarshal(payload, target); err != nil {
+			return Action{}, fmt.Errorf("decode action: %w", err)
+		}
 	}
 	if !bytes.Equal(canonicaljson.Encode(action, protocolVersion), payload) {
 		return Action{}, fmt.Errorf("the action is not in its canonical encoding for protocol version %d", protocolVersion)
