@@ -36,7 +36,11 @@ func (a Action) GetChange(current *protocol.Configuration, member protocol.Membe
 
 // CheckGenesis returns why a ledger should not start from genesis, although that is valid.
 func CheckGenesis(genesis *protocol.Genesis) error {
-	return CheckConfiguration(&protocol.Configuration{Parameters: protocol.GetDefaultParameters()}, &genesis.Configuration)
+	return errors.Join(
+		CheckConfiguration(&protocol.Configuration{Parameters: protocol.GetDefaultParameters()}, &genesis.Configuration),
+		CheckMergeCapacity(&protocol.Parameters{}, &genesis.Configuration.Parameters, genesis.Timing),
+		checkSlotDuration(genesis.Timing),
+	)
 }
 
 // CheckConfiguration returns why next should not follow current, whichever nodes run.
