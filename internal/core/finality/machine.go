@@ -69,6 +69,8 @@ type epochState struct {
 type peerState struct {
 	heardUntil                     time.Duration
 	nextRequestTime, nextQueryTime time.Duration
+	// votedAt is when its latest notarize or finalize vote arrived.
+	votedAt time.Duration
 	// latestVotes has the member's highest notarize, finalize and skip vote, for restart replies.
 	latestVotes      []protocol.Vote
 	latestNomination *Nomination

@@ -14,6 +14,9 @@ type nominatorTurn struct {
 	position     uint64
 	nominator    protocol.MemberIndex
 	hasNominated bool
+	// liveSigners were live at startedAt.
+	liveSigners []protocol.MemberIndex
+	startedAt   time.Duration
 }
 
 // followNominator votes only for the turn's nomination. It raises no lock from before the turn, so an
@@ -36,15 +39,43 @@ func (m *Machine) followNominator(slot protocol.Slot, delayBound time.Duration) 
 
 func (m *Machine) startNominatorTurn(position uint64) {
 	live := slices.DeleteFunc(m.committee.computePriorityOrder(position), func(signer protocol.MemberIndex) bool { return !m.isLive(signer) })
-	m.slotVoter.turn = nominatorTurn{isActive: true, position: position, nominator: live[0]}
-	// A turn without a quorum says nothing about Δ.
-	if len(live) >= m.epoch.Quorum {
+	// A turn in which no quorum has voted says nothing about Δ: a connected signer may be unable to vote.
+	if m.countVotersSince(m.slotVoter.turn.startedAt) >= m.epoch.Quorum {
 		m.slotVoter.failedTurnCount++
 		m.delay.recordViewStart(m.clock.elapsed, m.slotVoter.failedTurnCount)
+	}
+	m.slotVoter.turn = nominatorTurn{isActive: true, position: position, nominator: live[0], liveSigners: live, startedAt: m.clock.elapsed}
+	if len(live) >= m.epoch.Quorum {
 		m.statistics.TieBreakViewCount++
 	}
 	if notarization := m.views[m.anchorView].getNotarization(); notarization != nil {
 		m.sendMessage(live[:1], NewCertificateMessage(notarization))
+	}
+}
+
+// countVotersSince counts this signer, and those from which a notarize or finalize vote arrived after since. A signer
+// whose last vote has no certificate repeats it, so it counts even if the turns are too short for new ones.
+func (m *Machine) countVotersSince(since time.Duration) (count int) {
+	for _, signer := range m.epoch.Signers {
+		if signer == m.config.Self || m.peers[signer].votedAt > since {
+			count++
+		}
+	}
+	return count
+}
+
+// resetDelayIfSignerReturned shortens the turns for a signer whose absence may have made them fail. Each signer
+// can do that once per stall, so Byzantine ones cannot keep Δ low.
+func (m *Machine) resetDelayIfSignerReturned() {
+	voter := m.slotVoter
+	if !voter.turn.isActive || m.delay.raiseCount == 0 {
+		return
+	}
+	for _, signer := range m.epoch.Signers {
+		if m.isLive(signer) && !slices.Contains(voter.turn.liveSigners, signer) && !slices.Contains(voter.returnedSigners, signer) {
+			voter.returnedSigners = append(voter.returnedSigners, signer)
+			m.delay.raiseCount, voter.failedTurnCount = 0, 0
+		}
 	}
 }
 

@@ -67,6 +67,8 @@ type slotVoter struct {
 	turn          nominatorTurn
 	// failedTurnCount counts the nominators' turns since the last finalization.
 	failedTurnCount uint64
+	// returnedSigners have reset the raise of Δ since the last finalization.
+	returnedSigners []protocol.MemberIndex
 	// deadline is the next timer, and maintenanceDeadline the next periodic work.
 	deadline, maintenanceDeadline time.Duration
 	nextPruningTime               time.Duration
@@ -74,6 +76,9 @@ type slotVoter struct {
 
 func (m *Machine) newSlotVoter() *slotVoter {
 	voter := &slotVoter{history: slotvote.NewHistory(m.config.SlotChain.Extends), pacer: slotvote.NewPacer(m.config.Network, m.clock.now)}
+	if m.transition != nil {
+		voter.pacer.RecordProgress(m.clock.now, m.transition.Checkpoint.Slot)
+	}
 	for key, vote := range m.log.votes {
 		if key.view.Epoch == m.epoch.Number {
 			voter.recordVote(vote.Statement, m.log.isAdoptable(key.view))
@@ -102,7 +107,7 @@ func (m *Machine) recordSlotCertificate(certificate *protocol.Certificate) {
 		voter.unfinalized = slices.Insert(voter.unfinalized, index, position)
 	case protocol.VoteFinalize:
 		voter.pacer.RecordProgress(m.clock.now, slotvote.GetSlot(position))
-		voter.failedTurnCount = 0
+		voter.failedTurnCount, voter.returnedSigners = 0, nil
 	}
 	if view := slotvote.GetView(m.view); view > voter.enteredView {
 		voter.enteredView, voter.nextGrantTime = view, m.clock.elapsed+viewChangeInterval
@@ -119,6 +124,7 @@ func (m *Machine) advanceSlotVoting() {
 		voter.maintenanceDeadline = m.clock.elapsed + retransmissionInterval
 		m.retransmitSlotVotes()
 		m.requestViewIfBlocked()
+		m.resetDelayIfSignerReturned()
 	}
 	voter.deadline = voter.maintenanceDeadline
 	if !m.log.isViewOpen(m.qualifyView(m.view)) {

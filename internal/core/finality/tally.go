@@ -55,6 +55,9 @@ func (m *Machine) handleVotes(from protocol.MemberIndex, message *VoteMessage) {
 			continue
 		}
 		m.peers[vote.Signer].recordLatestVote(vote)
+		if vote.Kind.HasCheckpoint() {
+			m.peers[vote.Signer].votedAt = m.clock.elapsed
+		}
 		votes := m.selectTally(from, vote)
 		if votes == nil {
 			continue

@@ -27,13 +27,15 @@ const (
 // Pacer selects the slots at which a signer votes. It has no part in safety.
 type Pacer struct {
 	network *protocol.Network
-	// progressTime is that of the last finalization, or of the start of voting.
+	// progressTime is that of the last finalization, or without hasProgress that of the start of voting.
 	progressTime   time.Time
+	hasProgress    bool
 	contestedUntil time.Time
 	lastVoteTime   time.Time
 }
 
-// NewPacer returns the pacer of a signer that starts to vote at now.
+// NewPacer returns the pacer of a signer that starts to vote at now. That time counts only until RecordProgress gets
+// a finalization of any age, so a signer that restarts in a stall joins the others' turns.
 func NewPacer(network *protocol.Network, now time.Time) Pacer {
 	return Pacer{network: network, progressTime: now}
 }
@@ -42,8 +44,8 @@ func NewPacer(network *protocol.Network, now time.Time) Pacer {
 // partition, must not end this signer's turns while theirs continue.
 func (p *Pacer) RecordProgress(now time.Time, slot protocol.Slot) {
 	progressTime := now.Add(min(0, p.network.GetSlotTime(slot).Add(maxProgressDelay).Sub(now)))
-	if progressTime.After(p.progressTime) {
-		p.progressTime = progressTime
+	if progressTime.After(p.progressTime) || !p.hasProgress {
+		p.progressTime, p.hasProgress = progressTime, true
 	}
 }
 
