@@ -62,6 +62,8 @@ type Allowance struct {
 	WindowUsage float64
 	// QueueDelay is the node's own, or that of more than a third of the producers if it is higher.
 	QueueDelay time.Duration
+	// DistanceDelay is the part of a checkpoint's age that unusually distant producers cause.
+	DistanceDelay time.Duration
 }
 
 // admissionWindow is the state behind an Allowance.
@@ -102,7 +104,8 @@ func (r *Router) updateAllowance(now time.Time) {
 	window.updateAverages(now, finalizedCost, !wasOverloaded && allowance.WindowUsage < maxBaselineUsage)
 	allowance.QueueDelay, allowance.AdmittedPerSecond = max(r.queueDelay, r.getReportedDelay()), window.admissionRate
 
-	visibleLoad, baseLatency := r.sampleBlocks()
+	visibleLoad, baseLatency, oneWayDelay := r.sampleBlocks()
+	allowance.DistanceDelay = computeDistanceDelay(oneWayDelay)
 	visibleBacklog += visibleLoad * max(0, now.Sub(r.history.getStartTime(r.newestSlot))).Seconds()
 	meanLoad := r.load.decayLoads(elapsed)
 	ownShare := max(1, r.load.memberLoads[r.config.Self]) / max(1, meanLoad)

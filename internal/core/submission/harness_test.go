@@ -49,6 +49,7 @@ type harness struct {
 
 	faults                     map[protocol.MemberIndex]producerFault
 	clockOffset, maxTimerDelay time.Duration
+	minRoundTripTime           time.Duration
 	isStalled                  bool
 	unfinalized                []*protocol.Block
 
@@ -80,7 +81,7 @@ func newHarnessFrom(genesis *protocol.Genesis) *harness {
 }
 
 func (h *harness) GetRoundTripTime(member protocol.MemberIndex) (time.Duration, bool) {
-	return [...]time.Duration{20, 90, 200, 150, 300}[member%5] * time.Millisecond, true
+	return max(h.minRoundTripTime, [...]time.Duration{20, 90, 200, 150, 300}[member%5]*time.Millisecond), true
 }
 
 func (h *harness) drawDelay(member protocol.MemberIndex) time.Duration {

@@ -115,8 +115,9 @@ func (r *Router) getBlockRate() float64 {
 	return float64(r.epoch.Parameters.ProducersPerSlot) / r.config.Network.GetSlotDuration().Seconds()
 }
 
-// sampleBlocks returns the cost per second in the latest blocks, and estimates the time to finality without a queue.
-func (r *Router) sampleBlocks() (load float64, baseLatency time.Duration) {
+// sampleBlocks returns the cost per second in the latest blocks, and estimates the time to finality without a queue from
+// the median delay to their producers.
+func (r *Router) sampleBlocks() (load float64, baseLatency, oneWayDelay time.Duration) {
 	// The hops are one to a producer, two of its block, one of the merging block, and two of votes.
 	const baseSlotCount, baseHopCount = 2, 6
 	blockCount := max(r.epoch.Parameters.ProducersPerSlot, int(r.getBlockRate()*sampleInterval.Seconds()))
@@ -131,7 +132,8 @@ func (r *Router) sampleBlocks() (load float64, baseLatency time.Duration) {
 	scheduledCount := min(max(blockCount, int(r.newestSlot-firstSlot+1)*r.epoch.Parameters.ProducersPerSlot), blockCount*3/2)
 	load = cost * r.getBlockRate() / float64(scheduledCount)
 	slices.Sort(delays)
-	return load, baseSlotCount*r.config.Network.GetSlotDuration() + baseHopCount*delays[len(delays)/2]
+	oneWayDelay = delays[len(delays)/2]
+	return load, baseSlotCount*r.config.Network.GetSlotDuration() + baseHopCount*oneWayDelay, oneWayDelay
 }
 
 // getReportedDelay returns a queue delay that at least one honest producer has recently reported.

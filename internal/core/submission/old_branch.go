@@ -15,7 +15,7 @@ func (r *Router) collectOldBranch(now time.Time) {
 	if !now.Before(r.oldBranchDueAt) {
 		const slotCount = 2
 		r.oldBranchLag = r.getCheckpointAge(now)
-		r.oldBranchDueAt = now.Add(time.Duration(float64(slotCount*r.config.Network.GetSlotDuration()) / GetBacklogSpeed(r.oldBranchLag)))
+		r.oldBranchDueAt = now.Add(time.Duration(float64(slotCount*r.config.Network.GetSlotDuration()) / GetBacklogSpeed(r.oldBranchLag-r.allowance.DistanceDelay)))
 		r.collectOldSlots(slotCount)
 	}
 	r.lowerDeadline(r.oldBranchDueAt)

@@ -35,3 +35,24 @@ func TestOldBranchIsResentAtAMultipleOfItsOwnRate(t *testing.T) {
 		}
 	}
 }
+
+func TestDistanceAloneDoesNotSlowTheOldBranch(t *testing.T) {
+	const splitSlotCount = 300
+	h := newVersion2Harness()
+	slotDuration := h.network.GetSlotDuration()
+	h.isStalled, h.minRoundTripTime = true, 600*time.Millisecond
+	for producer := range protocol.MemberIndex(50) {
+		h.faults[producer] = faultPrivate
+	}
+	for range splitSlotCount {
+		h.submitTransfers(1, 450)
+		h.runFor(slotDuration)
+	}
+	h.runFor(2 * protocol.MaxFinalityLag)
+	h.isStalled = false
+	clear(h.faults)
+	h.runFor(splitSlotCount * slotDuration / 3)
+	if h.includedCount < h.operationCount {
+		t.Errorf("expected %d inclusions after a third of the split's duration, actual %d", h.operationCount, h.includedCount)
+	}
+}

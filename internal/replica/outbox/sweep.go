@@ -49,7 +49,8 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 	if len(due) == 0 {
 		return m.expireRecords(nil, hasHistoryGap)
 	}
-	m.markerPacer.advanceLimit(finalTimeMs, submission.GetBacklogSpeed(m.config.GetTime().Sub(time.UnixMilli(finalTimeMs))), due)
+	finalityLag := m.config.GetTime().Sub(time.UnixMilli(finalTimeMs)) - m.router.getStatus().allowance.DistanceDelay
+	m.markerPacer.advanceLimit(finalTimeMs, submission.GetBacklogSpeed(finalityLag), due)
 	if !checksAll && m.markerPacer.maxExpiryMs < finalTimeMs {
 		due, m.minExpiryMs = slices.DeleteFunc(due, m.markerPacer.isPostponed), m.markerPacer.maxExpiryMs
 	}
