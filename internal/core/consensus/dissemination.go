@@ -46,12 +46,16 @@ func (c *Core) sendInventoryIfDue(now time.Time) {
 	if c.forkChoice.roundExtension > 0 || c.IsLagging() {
 		c.selector.ForgetMissingBlocks()
 	}
+	leadTime := state.DelayBound
+	if c.selector.HasPacketLoss() { // An inventory is too small to lose a packet often, and most blocks arrive just before it is due.
+		leadTime = c.voting.GetDelayBound()
+	}
 	var recipients []protocol.MemberIndex
-	nextSlot := c.GetSchedule().GetRound(c.network.GetSlotAt(now.Add(state.DelayBound)) + 1).FirstSlot
+	nextSlot := c.GetSchedule().GetRound(c.network.GetSlotAt(now.Add(leadTime)) + 1).FirstSlot
 	for slot := max(inventory.reportedSlot+1, c.GetSchedule().GetRound(c.network.GetSlotAt(now)).FirstSlot); slot < nextSlot && !c.forkChoice.isOverloaded; slot++ {
 		recipients = append(recipients, epoch.GetSlotProducers(slot)...)
 	}
-	inventory.reportedSlot, inventory.dueAt = max(nextSlot, 1)-1, c.selector.GetStartTime(nextSlot).Add(-state.DelayBound)
+	inventory.reportedSlot, inventory.dueAt = max(nextSlot, 1)-1, c.selector.GetStartTime(nextSlot).Add(-leadTime)
 	if epoch.IsSigner(c.config.Self) && !now.Before(inventory.nextConfirmationAt) && c.isAnchorLagging(state) {
 		inventory.nextConfirmationAt = now.Add(confirmationInterval)
 		recipients = append(recipients, epoch.Signers...)

@@ -35,7 +35,7 @@ type forkChoiceState struct {
 
 func (c *Core) getForkChoiceState(now time.Time) forkchoice.State {
 	return forkchoice.State{
-		Now: now, DelayBound: votingChain{c}.GetBlockDelayBound(now, c.voting.GetDelayBound()) + c.forkChoice.roundExtension,
+		Now: now, DelayBound: max(votingChain{c}.GetBlockDelayBound(now, c.voting.GetDelayBound()), c.selector.GetLossDelay()) + c.forkChoice.roundExtension,
 		Epoch: c.chain.epoch, DAG: c.dag, Descendants: c.chain.descendants,
 	}
 }
@@ -47,6 +47,7 @@ func (c *Core) updateForkChoice(now time.Time) {
 		return
 	}
 	cache := &c.forkChoice
+	c.updatePacketLoss(now)
 	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
 	state := c.getForkChoiceState(now)
 	c.selector.DiscardReportsIfStalled(state, c.isStalled(now))

@@ -55,9 +55,11 @@ type Availability struct {
 	freshSlot, oversizedSlot protocol.Slot
 	medianSizeBytes          uint32
 	maxRebroadcastBytes      int
+	hasPacketLoss            bool
 	isSpreader               bool
 	hasHighestRank           bool
 	quarantinedProducers     []protocol.MemberIndex
+	suspectedProducers       map[protocol.MemberIndex][]protocol.MemberIndex
 	lacking                  map[*dag.Block][]report
 }
 
@@ -80,7 +82,8 @@ func (s *Selector) GetAvailability(state State, slot protocol.Slot) *Availabilit
 		epoch:      state.Epoch, reports: s.resolveInventories(state, state.Now.Add(-2*state.DelayBound)), lacking: map[*dag.Block][]report{},
 		freshSlot: freshSlot, oversizedSlot: round.FirstSlot - min(round.FirstSlot, protocol.Slot(oversizedRoundCount*round.GetStride())),
 		medianSizeBytes: s.medianSizeBytes, hasHighestRank: s.hasHighestRank(state, slot), quarantinedProducers: s.schedule.GetLateProducers(),
-		maxRebroadcastBytes: state.Epoch.GetBlockLimits(s.Network.Timing).SizeBytes,
+		maxRebroadcastBytes: state.Epoch.GetBlockLimits(s.Network.Timing).SizeBytes, hasPacketLoss: s.HasPacketLoss(),
+		suspectedProducers: s.regional.suspectedProducers,
 	}
 }
 
@@ -161,9 +164,13 @@ func (a *Availability) isLackedByRegion(block *dag.Block) bool {
 }
 
 // ListRebroadcastRegions returns the regions that lack block. A fresh block goes only to degraded ones, unless it is tiny.
+// Under packet loss it goes to none: every region is then degraded, and the copies would triple the traffic.
 func (a *Availability) ListRebroadcastRegions(block *dag.Block) []string {
 	reports := a.selectLacking(block)
 	if block.Slot >= a.freshSlot && block.BodySizeBytes >= a.medianSizeBytes/tinySizeDivisor {
+		if a.hasPacketLoss {
+			return nil
+		}
 		reports = selectDegraded(reports)
 	}
 	return a.listRegions(reports)

@@ -23,12 +23,12 @@ func (f *fixture) runSlots(firstSlot, lastSlot protocol.Slot, isTimely func(prot
 	}
 }
 
-func TestLateProducersAreReportedForALimitedTime(t *testing.T) {
+func TestProducerWithMissingBlocksIsReportedUntilShortlyAfterItsReturn(t *testing.T) {
 	const late, lastSlot = 3, 1000
 	f := newFixture(t)
 	f.runSlots(1, lastSlot, func(producer protocol.MemberIndex) bool { return producer != late })
-	require.Equal(t, []protocol.MemberIndex{late}, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(minReportDuration)-2*signerCount))
-	require.Empty(t, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(minReportDuration)))
+	require.Equal(t, []protocol.MemberIndex{late}, f.ListLateProducers(f.state.Epoch, lastSlot+1))
+	require.Empty(t, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(6*time.Second)))
 }
 
 func TestReportLastsLongerAfterEachRelapse(t *testing.T) {
@@ -36,16 +36,42 @@ func TestReportLastsLongerAfterEachRelapse(t *testing.T) {
 	f := newFixture(t)
 	slot := protocol.Slot(1)
 	for _, expected := range []time.Duration{30 * time.Second, time.Minute, 2 * time.Minute, 4 * time.Minute, 8 * time.Minute, maxReportDuration, maxReportDuration} {
-		f.recordLateBlock(slot, late)
-		f.recordLateBlock(slot+1, late)
+		f.recordSelectiveBlock(slot, late, time.Second, false)
+		f.recordSelectiveBlock(slot+1, late, time.Second, false)
 		slot += 1 + f.countSlots(expected)
 		require.NotEmpty(t, f.ListLateProducers(f.state.Epoch, slot))
 		slot++
 		require.Empty(t, f.ListLateProducers(f.state.Epoch, slot))
 	}
 	slot += f.countSlots(maxReportDuration)
-	f.recordLateBlock(slot, late)
+	f.recordSelectiveBlock(slot, late, time.Second, false)
 	require.Empty(t, f.ListLateProducers(f.state.Epoch, slot+1+f.countSlots(minReportDuration)))
+}
+
+func TestOnlyOutliersAreReportedWhileEveryProducerIsSometimesLate(t *testing.T) {
+	const outlier, lastSlot = 0, 2000
+	f := newFixture(t)
+	for slot := protocol.Slot(signerCount); slot <= lastSlot; slot += signerCount {
+		for producer := range protocol.MemberIndex(signerCount) {
+			f.recordLateBlock(slot, producer)
+		}
+		f.recordLateBlock(slot, outlier)
+		f.recordLateBlock(slot, outlier)
+	}
+	require.Equal(t, []protocol.MemberIndex{outlier}, f.ListLateProducers(f.state.Epoch, lastSlot))
+}
+
+func TestEqualScoresFavorNoMemberIndex(t *testing.T) {
+	epoch, scores, isSelected := newFixture(t).state.Epoch, map[protocol.MemberIndex]int{}, map[protocol.MemberIndex]bool{}
+	for _, producer := range epoch.Producers {
+		scores[producer] = 1
+	}
+	for period := range protocol.Slot(32) {
+		for _, producer := range selectWorstProducers(epoch, period*tieBreakPeriodSlots, scores) {
+			isSelected[producer] = true
+		}
+	}
+	require.Len(t, isSelected, signerCount)
 }
 
 func TestAtMostAThirdOfTheProducersAreReported(t *testing.T) {
@@ -83,11 +109,11 @@ func TestLateProducerNeedsMoreReportersThanCanBeByzantine(t *testing.T) {
 	epoch := newFixture(t).state.Epoch
 	var blocks []*dag.Block
 	for producer := range protocol.MemberIndex(signerCount/3 + 1) {
-		require.Empty(t, computeLateProducers(epoch, blocks), "%d reporters", len(blocks))
+		require.Empty(t, countReporters(epoch, blocks), "%d reporters", len(blocks))
 		blocks = append(blocks, &dag.Block{Producer: producer, LateProducers: []protocol.MemberIndex{reported, producer, reported}})
 	}
 	require.Greater(t, 3*len(blocks), signerCount)
-	require.Equal(t, []protocol.MemberIndex{reported}, computeLateProducers(epoch, blocks))
+	require.Equal(t, map[protocol.MemberIndex]int{reported: len(blocks)}, countReporters(epoch, blocks))
 }
 
 func TestLateProducerLosesTiesAndIsNotAwaited(t *testing.T) {
@@ -141,6 +167,7 @@ func TestRecentSingleLateBlocksDisplaceNoRepeatedOnes(t *testing.T) {
 	const repeated = 0
 	f := newFixture(t)
 	f.recordLateBlock(1, repeated)
+	f.recordLateBlock(2, repeated)
 	for producer := range protocol.MemberIndex(signerCount) {
 		f.recordLateBlock(2+protocol.Slot(producer), producer)
 	}

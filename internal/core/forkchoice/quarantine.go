@@ -19,10 +19,8 @@ func (s *Selector) GetLateBlockLimit() int { return int(s.medianSizeBytes) + lat
 // GetRelayLimits returns, for each producer that has one, the size of the largest block whose shards this node relays.
 func (s *Selector) GetRelayLimits(slot protocol.Slot) map[protocol.MemberIndex]int {
 	limits := map[protocol.MemberIndex]int{}
-	for producer, report := range s.lateness.reports {
-		if report.isActive(slot) {
-			limits[producer] = int(getRegularSizeLimit(s.medianSizeBytes))
-		}
+	for producer := range s.computeReportScores(s.Network.GetCurrentEpoch(), slot) {
+		limits[producer] = int(getRegularSizeLimit(s.medianSizeBytes))
 	}
 	for _, producer := range s.schedule.GetLateProducers() {
 		limits[producer] = 2 * s.GetLateBlockLimit() // Nodes differ in their medians.
@@ -32,11 +30,15 @@ func (s *Selector) GetRelayLimits(slot protocol.Slot) map[protocol.MemberIndex]i
 
 // IsExtensible reports whether block may be the selected parent of the own block.
 func (a *Availability) IsExtensible(block *dag.Block) bool {
-	return !slices.Contains(a.quarantinedProducers, block.Producer) || !a.isLackedByRegion(block)
+	return !slices.Contains(a.quarantinedProducers, block.Producer) || a.isHeldEverywhere(block)
 }
 
 // IsMergeable reports whether block may be an additional parent of the own block. Only the best block of a round merges a
 // quarantined one. Another would then have the higher blue score, and the next round could not merge it.
 func (a *Availability) IsMergeable(block *dag.Block) bool {
-	return !slices.Contains(a.quarantinedProducers, block.Producer) || (a.hasHighestRank && !a.isLackedByRegion(block))
+	return !slices.Contains(a.quarantinedProducers, block.Producer) || (a.hasHighestRank && a.isHeldEverywhere(block))
+}
+
+func (a *Availability) isHeldEverywhere(block *dag.Block) bool {
+	return !a.isLackedByRegion(block) && !a.isLackedByReporters(block)
 }

@@ -22,6 +22,8 @@ const (
 	transitPercent = 150
 	// maxComparedRoundCount shortens maxOpenAge for short slots, because the cost of a choice grows with its square.
 	maxComparedRoundCount = 40
+	// Under packet loss, it may be in transit for lossTransitPercent of the delay with one retransmission.
+	lossTransitPercent = 210
 )
 
 // Config holds the dependencies of a Selector.
@@ -35,14 +37,18 @@ type Config struct {
 // Selector is one node's fork choice. It is not safe for concurrent use.
 type Selector struct {
 	Config
-	schedule protocol.Schedule
-	lateness latenessState
+	schedule   protocol.Schedule
+	lateness   latenessState
+	deliveries deliveryState
+	regional   regionalState
+	loss       lossState
 	// slots has the accepted blocks above the final block.
 	slots       map[protocol.Slot]*slotBlocks
 	inventories map[protocol.MemberIndex]receivedInventory
 	// recentBlocks are the latest accepted blocks, in the order of their arrival.
-	recentBlocks    []*dag.Block
-	degradedUntil   time.Time
+	recentBlocks  []*dag.Block
+	degradedUntil time.Time
+	// medianSizeBytes is that of the producers' peak sizes, because many of their latest blocks are empty.
 	medianSizeBytes uint32
 	activity        activity
 	// confirmed has the unfinalized blocks that a quorum of inventories has listed.
@@ -71,7 +77,8 @@ func NewSelector(config Config) *Selector {
 	return &Selector{
 		Config: config, slots: map[protocol.Slot]*slotBlocks{}, inventories: map[protocol.MemberIndex]receivedInventory{},
 		confirmed: map[*dag.Block]bool{}, strides: strideState{samples: map[protocol.MemberIndex]blockSample{}},
-		lateness: latenessState{reports: map[protocol.MemberIndex]latenessReport{}, unawaitedSlots: map[protocol.MemberIndex]protocol.Slot{}},
+		lateness:   latenessState{reports: map[protocol.MemberIndex]latenessReport{}, unawaitedSlots: map[protocol.MemberIndex]protocol.Slot{}},
+		deliveries: newDeliveryState(), regional: regionalState{reportSlots: map[withholdingReport]protocol.Slot{}},
 	}
 }
 
@@ -79,6 +86,7 @@ func NewSelector(config Config) *Selector {
 func (s *Selector) AddBlock(now time.Time, block *dag.Block) {
 	s.recordActivity(now, block)
 	s.recordIfUnawaited(now, block)
+	s.recordWithholdingReports(block)
 	if s.slots[block.Slot] == nil {
 		s.slots[block.Slot] = &slotBlocks{firstArrivalTime: now}
 	}
@@ -130,14 +138,14 @@ func (s *Selector) getFirstComparedSlot(state State) protocol.Slot {
 // findBestUpTo returns the best usable descendant up to slot, given previous, the best one of the earlier rounds, or nil.
 func (s *Selector) findBestUpTo(state State, slot protocol.Slot, previous *dag.Block, getScore func(*dag.Block) uint64, isUsable func(*dag.Block) bool) *dag.Block {
 	return s.findBest(state, state.Descendants, getScore, func(block *dag.Block) bool {
-		return block.Slot <= slot && (previous == nil || !s.bypassesInTransit(block, previous)) && isUsable(block)
+		return block.Slot <= slot && (previous == nil || s.mayReplace(block, previous)) && isUsable(block)
 	})
 }
 
 // bypassesInTransit reports whether block bypasses the chain of best, but only blocks that may have been in transit to its
 // producer. The next producers hold those, and so do the signers: switching to block would waste their votes.
 func (s *Selector) bypassesInTransit(block, best *dag.Block) bool {
-	deliveredTime := s.GetStartTime(block.Slot).Add(-s.strides.medianDelay * transitPercent / 100)
+	deliveredTime := s.GetStartTime(block.Slot).Add(-max(s.strides.medianDelay*transitPercent, s.loss.delay*lossTransitPercent) / 100)
 	firstTransitSlot := s.schedule.GetRound(s.Network.GetSlotAt(deliveredTime) + 1).FirstSlot
 	delivered := best
 	for delivered.Slot >= firstTransitSlot && delivered.SelectedParent != nil {

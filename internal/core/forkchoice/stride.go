@@ -26,6 +26,8 @@ const (
 	// The latest blocks of sizeSampleCount producers give the median size, and the latest delaySampleCount of those the median delay.
 	sizeSampleCount  = 35
 	delaySampleCount = 21
+	// A producer's peak delay and size are the highest among its latest peakBlockCount blocks.
+	peakBlockCount = 3
 )
 
 type strideState struct {
@@ -37,25 +39,31 @@ type strideState struct {
 	final *dag.Block
 }
 
+// blockSample describes a producer's latest blocks, the newest first. slot is that of the newest.
 type blockSample struct {
-	slot      protocol.Slot
-	delay     time.Duration
-	sizeBytes uint32
+	slot       protocol.Slot
+	delays     [peakBlockCount]time.Duration
+	sizesBytes [peakBlockCount]uint32
 }
 
 // GetSchedule returns the schedule for reading. UpdateSchedule changes it.
 func (s *Selector) GetSchedule() *protocol.Schedule { return &s.schedule }
 
 // UpdateSchedule computes the late producers and the strides around now from the final chain, so nodes agree on them.
-// Only DiscardReportsIfStalled makes their late producers differ.
+// Only DiscardReportsIfStalled, and a region's reports in transit, make their late producers differ.
 func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *dag.Block) {
 	const pastPeriodCount = 2
-	firstPeriod := max(uint64(s.Network.GetSlotAt(now)/protocol.StridePeriodSlots), pastPeriodCount) - pastPeriodCount
+	slot := s.Network.GetSlotAt(now)
+	firstPeriod := max(uint64(slot/protocol.StridePeriodSlots), pastPeriodCount) - pastPeriodCount
 	if firstPeriod == s.schedule.FirstPeriod && s.strides.final == final {
+		if slot != s.regional.updatedSlot && len(s.regional.reportSlots) > 0 {
+			s.updateLateProducers(epoch, slot)
+		}
 		return
 	}
 	s.schedule.FirstPeriod, s.strides.final = firstPeriod, final
-	s.schedule.SetLateProducers(computeLateProducers(epoch, s.listReportingBlocks(epoch, final)))
+	s.lateness.reporterCounts = countReporters(epoch, s.listReportingBlocks(epoch, final))
+	s.updateLateProducers(epoch, slot)
 	for index := range s.schedule.Strides {
 		cutoffSlot := protocol.Slot(max(firstPeriod+uint64(index), leadPeriodCount)-leadPeriodCount) * protocol.StridePeriodSlots
 		block := final
@@ -95,23 +103,41 @@ func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBo
 	if delay > deadlineFactor*delayBound && s.medianSizeBytes < maxRedundantMedianBytes {
 		s.RecordMissingBlock(now)
 	}
-	if header.Slot > s.strides.samples[header.Producer].slot && header.Slot <= s.Network.GetSlotAt(now) {
-		s.strides.samples[header.Producer] = blockSample{header.Slot, delay, header.BodySizeBytes}
+	s.recordDelivery(now, header, delay, delayBound)
+	if previous := s.strides.samples[header.Producer]; header.Slot > previous.slot && header.Slot <= s.Network.GetSlotAt(now) {
+		sample := blockSample{header.Slot, [peakBlockCount]time.Duration{delay}, [peakBlockCount]uint32{header.BodySizeBytes}}
+		copy(sample.delays[1:], previous.delays[:])
+		copy(sample.sizesBytes[1:], previous.sizesBytes[:])
+		s.strides.samples[header.Producer] = sample
 		s.updateMedians()
 	}
 }
 
+// updateMedians leaves out the late producers, whose blocks are empty or oversized.
 func (s *Selector) updateMedians() {
-	samples := slices.SortedFunc(maps.Values(s.strides.samples), func(a, b blockSample) int {
-		return cmp.Or(cmp.Compare(b.slot, a.slot), cmp.Compare(a.sizeBytes, b.sizeBytes), cmp.Compare(a.delay, b.delay))
+	timelySamples := maps.Clone(s.strides.samples)
+	maps.DeleteFunc(timelySamples, func(producer protocol.MemberIndex, _ blockSample) bool { return s.schedule.IsLateProducer(producer) })
+	if len(timelySamples) == 0 {
+		return
+	}
+	samples := slices.SortedFunc(maps.Values(timelySamples), func(a, b blockSample) int {
+		return cmp.Or(cmp.Compare(b.slot, a.slot), slices.Compare(a.sizesBytes[:], b.sizesBytes[:]), slices.Compare(a.delays[:], b.delays[:]))
 	})
-	// delaySamples is a prefix of sizeSamples, so it must be sorted first.
 	delaySamples, sizeSamples := samples[:min(len(samples), delaySampleCount)], samples[:min(len(samples), sizeSampleCount)]
-	slices.SortFunc(delaySamples, func(a, b blockSample) int { return cmp.Compare(a.delay, b.delay) })
-	medianDelay := max(0, delaySamples[len(delaySamples)/2].delay)
-	slices.SortFunc(sizeSamples, func(a, b blockSample) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
-	s.medianSizeBytes = sizeSamples[len(sizeSamples)/2].sizeBytes
-	s.strides.medianDelay = medianDelay + min(time.Duration(s.medianSizeBytes)*spreadPerByte, medianDelay/2)
+	medianDelay := max(0, computePercentile(delaySamples, 50, func(sample blockSample) time.Duration { return sample.delays[0] }))
+	latestSizeBytes := computePercentile(sizeSamples, 50, func(sample blockSample) uint32 { return sample.sizesBytes[0] })
+	s.strides.medianDelay = medianDelay + min(time.Duration(latestSizeBytes)*spreadPerByte, medianDelay/2)
+	s.medianSizeBytes = computePercentile(sizeSamples, 50, func(sample blockSample) uint32 { return slices.Max(sample.sizesBytes[:]) })
+	s.loss.recordSamples(sizeSamples)
+}
+
+func computePercentile[Value cmp.Ordered](samples []blockSample, percent int, getValue func(blockSample) Value) Value {
+	values := make([]Value, len(samples))
+	for index, sample := range samples {
+		values[index] = getValue(sample)
+	}
+	slices.Sort(values)
+	return values[len(values)*percent/100]
 }
 
 // GetDelayBound returns Δ for blocks. It follows their measured delay at once, because the stride needs
@@ -131,7 +157,7 @@ func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
 	if len(s.strides.samples) == 0 {
 		return uint8(stride)
 	}
-	delay, slotDuration := s.strides.medianDelay, s.Network.GetSlotDuration()
+	delay, slotDuration := max(s.strides.medianDelay, s.loss.delay), s.Network.GetSlotDuration()
 	for stride < protocol.MaxStride && delay > stride*slotDuration+slotDuration*raiseMarginPercent/100 {
 		stride++
 	}

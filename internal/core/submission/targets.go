@@ -108,6 +108,9 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 		for _, producer := range epoch.GetSlotProducers(slot) {
 			delay, isConnected := r.getOneWayDelay(producer)
 			sendDeadline := startTime.Add(-delay - delay/jitterDivisor - getTransferTime(load.SizeBytes, delay) - margin)
+			if r.history.schedule.HasPacketLoss { // One retransmission costs less than a missed block and a resend.
+				sendDeadline = sendDeadline.Add(-2 * delay)
+			}
 			candidate := route{target{slot, producer}, sendDeadline}
 			reserved, isReserved := r.reservations[candidate.target]
 			isEligible := isConnected && !r.history.schedule.IsLateProducer(producer) && !slices.Contains(excluded, producer)

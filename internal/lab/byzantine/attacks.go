@@ -46,6 +46,8 @@ const (
 	falseReports
 	// falseLagNotice claims to be far behind, so that honest nodes do not expect this producer's blocks.
 	falseLagNotice
+	// falseRegionReports reports honest producers as withholding. The Byzantine members should hold most of some regions.
+	falseRegionReports
 )
 
 const (
@@ -84,6 +86,8 @@ var attacks = map[string]behavior{
 	"evasive-flip":             obstruction | toMajority | flipAnchors | timelyIfReported,
 	"evasive-large":            obstruction | heaviestParents | toMajority | inBursts | splitInventory | largeBlocks | timelyIfReported,
 	"false-reports-large":      obstruction | toNextProducer | largeBlocks | falseReports | falseLagNotice | emptyInventory,
+	"false-region":             obstruction | toEveryone | falseRegionReports | emptyInventory,
+	"false-region-large":       obstruction | toAllButOneRegion | largeBlocks | falseRegionReports | emptyInventory | flipAnchors,
 	"unreported-large":         obstruction | toAllButOneRegion | largeBlocks | fullInventory | flipAnchors,
 	"false-inventory-large":    obstruction | heaviestParents | toAllButOneRegion | largeBlocks | emptyInventory | flipAnchors,
 }
@@ -105,7 +109,7 @@ func SelectThird(behaviors []string, producerCount, signerCount, regionCount int
 	for member := range bothRolesCount {
 		members = append(members, member)
 	}
-	if slices.Contains(behaviors, regionAttack) {
+	if slices.ContainsFunc(behaviors, func(name string) bool { return name == regionAttack || attacks[name].hasAny(falseRegionReports) }) {
 		slices.SortStableFunc(members, func(a, b int) int { return b%regionCount - a%regionCount })
 	}
 	members = members[:(bothRolesCount-1)/3]

@@ -47,6 +47,9 @@ func (m *machine) produceBlock(header protocol.Header, batches []*protocol.Batch
 	if m.behaviors.hasAny(falseReports) && m.getEpoch().IsVersion2() {
 		header.LateProducers = m.listFalselyReportedProducers()
 	}
+	if m.behaviors.hasAny(falseRegionReports) && m.getEpoch().IsVersion2() {
+		header.LateProducers = m.listFalseWithholdingReports()
+	}
 	if m.behaviors.hasAny(timelyIfReported) && m.core.GetSchedule().IsLateProducer(m.config.Self) {
 		block := m.signBlock(header, nil)
 		m.runAfter(0, func() {

@@ -38,3 +38,11 @@ func (m *machine) listFalselyReportedProducers() []protocol.MemberIndex {
 	slices.SortStableFunc(honest, func(a, b protocol.MemberIndex) int { return reportCounts[b] - reportCounts[a] })
 	return honest[:min(len(honest), (len(epoch.Producers)-1)/3, protocol.MaxLateProducerCount)]
 }
+
+// listFalseWithholdingReports lists the last honest producers twice, which reports them as withholding. They are a
+// third of all producers, because nodes ignore a region that reports more.
+func (m *machine) listFalseWithholdingReports() []protocol.MemberIndex {
+	producers := m.getEpoch().Producers
+	honest := m.selectHonest(producers)
+	return slices.Repeat(honest[len(honest)-min(len(honest), (len(producers)-1)/3, protocol.MaxLateProducerCount/2):], 2)
+}

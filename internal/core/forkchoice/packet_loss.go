@@ -1,0 +1,68 @@
+package forkchoice
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A lost packet delays a block by one or two round trips, and almost every large block loses one on its way to some signer.
+// The median delay does not show that, so Δ and the stride follow the producers' peak delays while those indicate loss.
+const (
+	// lossPercentile of the peak delays decides. A Byzantine third alone cannot raise it, or hide the loss.
+	lossPercentile = 60
+	// A peak delay of minLossDelayPercent of the network's Δ includes a retransmission. At maxLossDelayPercent, 2Δ covers two.
+	minLossDelayPercent = 225
+	maxLossDelayPercent = 275
+	// lossHoldDuration keeps Δ through a run of small blocks, which lose few packets.
+	lossHoldDuration = 20 * time.Second
+	// Most blocks reach every producer within switchIntervalPercent of the delay with one retransmission.
+	switchIntervalPercent = 145
+)
+
+type lossState struct {
+	// peakDelay is lossPercentile of the producers' peak delays.
+	peakDelay time.Duration
+	// delay is that of a block with one retransmission, or 0 without loss. It lapses after heldUntil.
+	delay     time.Duration
+	heldUntil time.Time
+}
+
+func (l *lossState) recordSamples(samples []blockSample) {
+	l.peakDelay = computePercentile(samples, lossPercentile, func(sample blockSample) time.Duration { return slices.Max(sample.delays[:]) })
+}
+
+// UpdateLossDelay compares the blocks' delays with networkDelayBound, which the round trips of small messages give.
+func (s *Selector) UpdateLossDelay(now time.Time, networkDelayBound time.Duration) {
+	if loss := &s.loss; loss.peakDelay >= networkDelayBound*minLossDelayPercent/100 {
+		if loss.delay == 0 {
+			clear(s.lateness.reports) // The lower Δ has made many honest blocks late.
+		}
+		loss.delay, loss.heldUntil = min(loss.peakDelay, networkDelayBound*maxLossDelayPercent/100), now.Add(lossHoldDuration)
+	} else if now.After(loss.heldUntil) {
+		loss.delay = 0
+	}
+	s.schedule.HasPacketLoss = s.HasPacketLoss()
+}
+
+// mayReplace reports whether block competes with best, the best block of the earlier rounds. Under packet loss, a round's
+// producers lack the previous round's blocks, so the even and the odd rounds could each keep to a chain of their own. Only the
+// rounds that contain a multiple of an interval may then change the chain. Nodes with different intervals share such rounds.
+func (s *Selector) mayReplace(block, best *dag.Block) bool {
+	interval := protocol.Slot(1)
+	for time.Duration(interval)*s.Network.GetSlotDuration() < s.loss.delay*switchIntervalPercent/100 {
+		interval *= 2
+	}
+	if round := s.schedule.GetRound(block.Slot); round.FirstSlot > max(best.Slot, round.LastSlot-round.LastSlot%interval) {
+		return block.HasOnChain(best)
+	}
+	return !s.bypassesInTransit(block, best)
+}
+
+// GetLossDelay returns the least Δ with which rounds close after their blocks' retransmissions, or 0 without packet loss.
+func (s *Selector) GetLossDelay() time.Duration { return s.loss.delay }
+
+// HasPacketLoss reports whether the delays of the recent blocks indicate retransmissions.
+func (s *Selector) HasPacketLoss() bool { return s.loss.delay > 0 }

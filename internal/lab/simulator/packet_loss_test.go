@@ -1,0 +1,50 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+)
+
+// requirePromisedLatency runs three seeds of scenario on harsh, and checks each 10 s interval.
+func requirePromisedLatency(t *testing.T, scenario Scenario) {
+	const interval, maxLatency = 10 * time.Second, 12 * time.Second
+	scenario.Network, scenario.Duration = "harsh", 40*time.Second
+	scenario.ProducerCount, scenario.SignerCount = scenario.MemberCount, scenario.MemberCount
+	for seed := range uint64(3) {
+		config, err := scenario.NewConfig(seed)
+		require.NoError(t, err)
+		config.ProtocolVersion = protocol.Version2
+		result := runOrFail(t, config)
+		require.Zero(t, result.CountScenarioRefusals(), "refusals in seed %d", seed)
+		for start := time.Duration(0); start < config.Duration; start += interval {
+			require.Less(t, result.GetLatency(990, start, start+interval), maxLatency, "p99 from %s in seed %d", start, seed)
+		}
+	}
+}
+
+func TestPacketLossBesideAFaultyThirdKeepsThePromisedLatency(t *testing.T) {
+	testtier.RequireFull(t)
+	for _, scenario := range []Scenario{
+		{Name: "crash", TransfersPerSecond: 20_000},
+		{Name: "byzantine", Behaviors: []string{"evasive-flip"}, TransfersPerSecond: 8000},
+		{Name: "byzantine", Behaviors: []string{"unreported-large"}, TransfersPerSecond: 8000},
+	} {
+		t.Run(fmt.Sprint(scenario.Name, scenario.Behaviors), func(t *testing.T) {
+			t.Parallel()
+			scenario.MemberCount, scenario.LossPercent = 10, 1
+			requirePromisedLatency(t, scenario)
+		})
+	}
+}
+
+func TestBlocksThatOneRegionLacksKeepThePromisedLatency(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	requirePromisedLatency(t, Scenario{Name: "byzantine", Behaviors: []string{"unreported-large"}, MemberCount: 10, TransfersPerSecond: 20_000})
+}
