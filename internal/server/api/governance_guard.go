@@ -60,7 +60,8 @@ func (s *server) guardAction(current *protocol.Configuration, proposals []govern
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(governance.CheckConfiguration(current, next), governance.CheckNewKeys(s.Network, current, next)); err != nil {
+	if err := errors.Join(governance.CheckConfiguration(current, next), governance.CheckNewKeys(s.Network, current, next),
+		governance.CheckMergeCapacity(&current.Parameters, &next.Parameters, s.Network.Timing)); err != nil {
 		return err
 	}
 	if action.Type == governance.ActionUpdate { // It affects one member, and may be replacing a stolen key.

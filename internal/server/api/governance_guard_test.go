@@ -29,6 +29,9 @@ func TestNodeGuardsEveryClientsGovernanceActions(t *testing.T) {
 	parameters := protocol.GetDefaultParameters()
 	parameters.DefaultLifetimeMs = 300
 	submitAction(0, governance.Action{Type: governance.ActionPropose, Change: &governance.Change{Parameters: &parameters}}, "default_lifetime_ms would be 300")
+	parameters = protocol.GetDefaultParameters()
+	parameters.BlockDelayBoundMs, parameters.MaxParents = 200, 3
+	submitAction(0, governance.Action{Type: governance.ActionPropose, Change: &governance.Change{Parameters: &parameters}}, "max_parents would be 3")
 
 	// A member fails between the proposal and the votes.
 	admission := &governance.Change{Admit: []protocol.Member{protocoltest.NewMember(4)}}
