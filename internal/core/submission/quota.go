@@ -72,6 +72,7 @@ type byteQuotas struct {
 type quotaBucket struct {
 	usedBytes   float64
 	exemptBytes [classNotExempt]float64
+	actionBytes float64
 	updatedAt   time.Time
 }
 
@@ -94,6 +95,7 @@ func (q *byteQuotas) refillBucket(now time.Time, node protocol.MemberIndex) (_ *
 	bucket := q.buckets[member]
 	if elapsed := now.Sub(bucket.updatedAt); elapsed > 0 {
 		bucket.usedBytes, bucket.updatedAt = max(0, bucket.usedBytes-elapsed.Seconds()*bytesPerSecond), now
+		bucket.actionBytes = max(0, bucket.actionBytes-elapsed.Seconds()*actionBytesPerSecond/float64(len(epoch.Producers)))
 		for class, usedBytes := range bucket.exemptBytes {
 			bucket.exemptBytes[class] = max(0, usedBytes-elapsed.Seconds()*bytesPerSecond/exemptRateDivisor)
 		}
@@ -127,7 +129,7 @@ func (q *byteQuotas) limitMessage(now time.Time, sender protocol.MemberIndex, qu
 	for ; count < len(batches) && len(batches[count].Encoded) <= availableBytes; count++ {
 		availableBytes -= len(batches[count].Encoded)
 	}
-	batches = bucket.appendExempt(batches[:count], message.Batches)
+	batches = bucket.selectWithinActionQuota(bucket.appendExempt(batches[:count], message.Batches))
 	isRefused := len(batches) < len(message.Batches)
 	if availableBytes >= quotaReserveBytes && !isRefused {
 		return batches, nil
