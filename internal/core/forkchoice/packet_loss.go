@@ -17,7 +17,8 @@ const (
 	minLossDelayPercent = 225
 	maxLossDelayPercent = 275
 	// lossHoldDuration keeps Δ through a run of small blocks, which lose few packets.
-	lossHoldDuration = 20 * time.Second
+	lossHoldDuration   = 20 * time.Second
+	saturationDuration = 500 * time.Millisecond
 	// Most blocks reach every producer within switchIntervalPercent of the delay with one retransmission.
 	switchIntervalPercent = 145
 )
@@ -28,10 +29,24 @@ type lossState struct {
 	// delay is that of a block with one retransmission, or 0 without loss. It lapses after heldUntil.
 	delay     time.Duration
 	heldUntil time.Time
+	// saturatedUntil follows the last time that messages waited for this node's CPU.
+	saturatedUntil time.Time
+}
+
+// RecordSaturation keeps the next blocks' delays from counting as packet loss, because this node is short of CPU time.
+func (s *Selector) RecordSaturation(now time.Time) {
+	s.loss.saturatedUntil = now.Add(saturationDuration)
+}
+
+func (l *lossState) getLinkDelay(now time.Time, delay time.Duration) time.Duration {
+	if now.Before(l.saturatedUntil) {
+		return 0
+	}
+	return delay
 }
 
 func (l *lossState) recordSamples(samples []blockSample) {
-	l.peakDelay = computePercentile(samples, lossPercentile, func(sample blockSample) time.Duration { return slices.Max(sample.delays[:]) })
+	l.peakDelay = computePercentile(samples, lossPercentile, func(sample blockSample) time.Duration { return slices.Max(sample.linkDelays[:]) })
 }
 
 // UpdateLossDelay compares the blocks' delays with networkDelayBound, which the round trips of small messages give.

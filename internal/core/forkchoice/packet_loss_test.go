@@ -41,6 +41,13 @@ func TestLossDelayFollowsRetransmissionsThatTheMedianMisses(t *testing.T) {
 	require.False(t, f.GetSchedule().HasPacketLoss)
 }
 
+func TestOwnQueuesDoNotCountAsPacketLoss(t *testing.T) {
+	f := newFixture(t)
+	f.RecordSaturation(f.Network.GetSlotTime(1).Add(retransmittedDelay))
+	f.recordRotation(1, signerCount)
+	require.False(t, f.HasPacketLoss())
+}
+
 func TestAlternatingChainsConvergeUnderPacketLoss(t *testing.T) {
 	f := newFixture(t)
 	f.recordRotation(1, signerCount)

@@ -41,8 +41,10 @@ type strideState struct {
 
 // blockSample describes a producer's latest blocks, the newest first. slot is that of the newest.
 type blockSample struct {
-	slot       protocol.Slot
-	delays     [peakBlockCount]time.Duration
+	slot  protocol.Slot
+	delay time.Duration
+	// linkDelays has 0 for a block that may have waited in this node's own queues.
+	linkDelays [peakBlockCount]time.Duration
 	sizesBytes [peakBlockCount]uint32
 }
 
@@ -105,8 +107,8 @@ func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBo
 	}
 	s.recordDelivery(now, header, delay, delayBound)
 	if previous := s.strides.samples[header.Producer]; header.Slot > previous.slot && header.Slot <= s.Network.GetSlotAt(now) {
-		sample := blockSample{header.Slot, [peakBlockCount]time.Duration{delay}, [peakBlockCount]uint32{header.BodySizeBytes}}
-		copy(sample.delays[1:], previous.delays[:])
+		sample := blockSample{header.Slot, delay, [peakBlockCount]time.Duration{s.loss.getLinkDelay(now, delay)}, [peakBlockCount]uint32{header.BodySizeBytes}}
+		copy(sample.linkDelays[1:], previous.linkDelays[:])
 		copy(sample.sizesBytes[1:], previous.sizesBytes[:])
 		s.strides.samples[header.Producer] = sample
 		s.updateMedians()
@@ -121,10 +123,10 @@ func (s *Selector) updateMedians() {
 		return
 	}
 	samples := slices.SortedFunc(maps.Values(timelySamples), func(a, b blockSample) int {
-		return cmp.Or(cmp.Compare(b.slot, a.slot), slices.Compare(a.sizesBytes[:], b.sizesBytes[:]), slices.Compare(a.delays[:], b.delays[:]))
+		return cmp.Or(cmp.Compare(b.slot, a.slot), slices.Compare(a.sizesBytes[:], b.sizesBytes[:]), cmp.Compare(a.delay, b.delay), slices.Compare(a.linkDelays[:], b.linkDelays[:]))
 	})
 	delaySamples, sizeSamples := samples[:min(len(samples), delaySampleCount)], samples[:min(len(samples), sizeSampleCount)]
-	medianDelay := max(0, computePercentile(delaySamples, 50, func(sample blockSample) time.Duration { return sample.delays[0] }))
+	medianDelay := max(0, computePercentile(delaySamples, 50, func(sample blockSample) time.Duration { return sample.delay }))
 	latestSizeBytes := computePercentile(sizeSamples, 50, func(sample blockSample) uint32 { return sample.sizesBytes[0] })
 	s.strides.medianDelay = medianDelay + min(time.Duration(latestSizeBytes)*spreadPerByte, medianDelay/2)
 	s.medianSizeBytes = computePercentile(sizeSamples, 50, func(sample blockSample) uint32 { return slices.Max(sample.sizesBytes[:]) })
