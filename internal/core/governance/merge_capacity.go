@@ -18,6 +18,7 @@ const (
 // parallel, and a chain block must merge several rounds if its predecessors are missing. Like CheckConfiguration, it refuses
 // only what is worse than before. It is no rule of the ledger: nodes and commands apply it before they accept an action.
 func CheckMergeCapacity(current, next *protocol.Parameters, timing protocol.Timing) error {
+	timing.SlotMs = max(1, timing.SlotMs) // A genesis is checked here before it is known to be valid.
 	countRoundBlocks := func(parameters *protocol.Parameters) int {
 		return min(protocol.MaxStride, int(timing.CountSlots(distantRoundMs))) * parameters.ProducersPerSlot
 	}
