@@ -149,13 +149,16 @@ func (c *Client) scheduleProbe(delay time.Duration) {
 	}
 }
 
-// probeOwnNode records and returns whether the own node follows the ledger. One that fails /readyz only because
-// it cannot pay still does.
+// isCurrentProbe reports whether a node whose /readyz ended with err follows the ledger, as one that only cannot pay does.
+func isCurrentProbe(err error) bool {
+	problem, isProblem := errors.AsType[*Problem](err)
+	return err == nil || (isProblem && problem.Checkpoint != nil && problem.Checkpoint.IsCurrent)
+}
+
+// probeOwnNode records and returns whether the own node follows the ledger.
 func (c *Client) probeOwnNode(ctx context.Context) (isCurrent bool) {
 	_, err := c.fetchOnce(ctx, c.endpoints[0], request{path: "/readyz"}, failoverResponseTimeout)
-	problem, isProblem := errors.AsType[*Problem](err)
-	isCurrent = err == nil || (isProblem && problem.Checkpoint != nil && problem.Checkpoint.IsCurrent)
-	if isCurrent {
+	if isCurrent = isCurrentProbe(err); isCurrent {
 		c.ownNodeCurrentAt.Store(new(time.Now()))
 		c.ownNodeFailedAt.Store(nil)
 	} else if ctx.Err() == nil {

@@ -35,13 +35,13 @@ type ownNode struct {
 	targetSlot         uint64
 	targetSetAt        time.Time
 	isReady, isProbing bool
-	// isSilent is set if the latest probe got no response at all.
-	isSilent bool
+	// By the latest probe, the node follows the ledger, whether or not it can pay, or it sent no response at all.
+	isCurrent, isSilent bool
 }
 
-// isBetterThan prefers a ready node, and in a stall, when none is ready, one that responds.
+// isBetterThan prefers a ready node, then a current one, and then one that responds.
 func (n *ownNode) isBetterThan(other *ownNode) bool {
-	return (n.isReady && !other.isReady) || (!n.isSilent && other.isSilent)
+	return (n.isReady && !other.isReady) || (n.isCurrent && !other.isCurrent) || (!n.isSilent && other.isSilent)
 }
 
 // cancelRequests ends the open requests to the node.
@@ -191,7 +191,7 @@ func (g *ownNodes) probeNode(node *ownNode) {
 	defer g.mutex.Unlock()
 	node.isProbing, node.isReady, node.slot = false, err == nil, max(node.slot, slot)
 	_, isProblem := errors.AsType[*Problem](err)
-	node.isSilent = response == nil && !isProblem
+	node.isCurrent, node.isSilent = isCurrentProbe(err), response == nil && !isProblem
 	betterIndex := slices.IndexFunc(g.nodes, func(other *ownNode) bool { return other.isBetterThan(node) })
 	if betterIndex < 0 {
 		return
@@ -199,7 +199,8 @@ func (g *ownNodes) probeNode(node *ownNode) {
 	if g.nodes[g.activeIndex] == node {
 		g.activeIndex = betterIndex
 	}
-	if ctx.Err() != nil && node.isSilent {
+	// checkNodes detects lag only behind a ready node.
+	if better := g.nodes[betterIndex]; (ctx.Err() != nil && node.isSilent) || (isProblem && better.isCurrent && !better.isReady) {
 		node.cancelRequests()
 	}
 }

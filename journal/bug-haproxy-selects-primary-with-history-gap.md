@@ -8,6 +8,6 @@
 
 **Fix.** `/readyz` now also asks whether the node can pay (`checkCanPay`). The state stays `ready`, since reads are current, and the 503 has a current `checkpoint`, by which the Go client still prefers the node to another member's. A gap fails it only if the member has another node: otherwise a load balancer would lose the reads too. The Go client also takes a read that gets 410 to the member's other nodes.
 
-**Cost.** If no node passes, HAProxy uses the first that runs.
+**Cost.** A first version made a cut-off primary precede a current secondary with a gap. HAProxy and the client now prefer a ready node, then a current one, then one that runs.
 
-**Tests.** `TestHistoryGapFailsReadinessOnlyIfTheMemberHasAnotherNode`, `TestReadMovesToAnOwnNodeThatHasTheHistory`.
+**Tests.** `TestHistoryGapFailsReadinessOnlyIfTheMemberHasAnotherNode`, `TestCurrentNodeThatCannotPayPrecedesOneThatOnlyRuns`, `TestLookupMovesFromACutOffPrimaryToASecondaryThatCannotPay`, `TestReadMovesToAnOwnNodeThatHasTheHistory`.

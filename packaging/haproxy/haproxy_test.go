@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"log"
 	"math/big"
@@ -30,7 +31,7 @@ const testTimeout = 20 * time.Second
 // mockNode responds with its name, and at /v1/events with an endless stream.
 type mockNode struct {
 	*httptest.Server
-	isReady                        atomic.Bool
+	isReady, isCurrent             atomic.Bool
 	requestCount, streamWriteCount atomic.Int64
 }
 
@@ -41,9 +42,12 @@ func newMockNode(t *testing.T, name string) *mockNode {
 		switch request.URL.Path {
 		case "/healthz":
 		case "/readyz":
-			if !node.isReady.Load() {
-				writer.WriteHeader(http.StatusServiceUnavailable)
+			if node.isReady.Load() {
+				_, _ = io.WriteString(writer, "ready\n")
+				return
 			}
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			fmt.Fprintf(writer, `{"checkpoint":{"is_current":%t}}`, node.isCurrent.Load())
 		case "/v1/events":
 			for err := error(nil); err == nil; {
 				_, err = io.WriteString(writer, strings.Repeat(name, 1000))
@@ -149,6 +153,15 @@ func TestStreamOfAnUnreadyNodeEndsOnceAnotherIsReady(t *testing.T) {
 	_, err = io.Copy(io.Discard, stream.Body)
 	require.False(t, os.IsTimeout(err), "the stream stays at the primary")
 	waitForNode(t, url, "secondary")
+}
+
+func TestCurrentNodeThatCannotPayPrecedesOneThatOnlyRuns(t *testing.T) {
+	primary, secondary, url := startCleartextNodes(t)
+	secondary.isCurrent.Store(true)
+	secondary.isReady.Store(false)
+	primary.isReady.Store(false)
+	waitForNode(t, url, "secondary")
+	require.Never(t, func() bool { return fetchText(http.MethodGet, url+"/v1/status") == "primary" }, time.Second, 50*time.Millisecond)
 }
 
 func TestOnlyANodeWithItsHostInItsCertificateGetsRequests(t *testing.T) {

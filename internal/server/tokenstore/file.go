@@ -53,6 +53,9 @@ func (f *stateFile) readValue(value any) error {
 
 // syncChanges makes every earlier change durable. The caller must not hold Store.mutex.
 func (f *stateFile) syncChanges() error {
+	if fault := f.writes.GetFault(); errors.Is(fault, writemonitor.ErrBlocked) { // That write holds writeMutex.
+		return fault
+	}
 	requiredVersion := f.version.Load()
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
