@@ -15,8 +15,9 @@ compares each page with them. If they differ, it logs the right ones and the nod
 (`TestReleasedBackupRestores`). Now the first start makes it, unless the operator has deleted `snapshots/unconfirmed`, which was
 already the way to vouch for a backup.
 
-**Open.** The backup's ID index is still trusted until the backfill ends. A forger who also removes the ID from it can have it paid
-again in that time, if it is outside the duplicate window and no older ID was pruned from the index (reasoned).
+**Open.** The backup's ID index is still trusted. A forger who also removes the ID from it can have it paid again if it is outside the
+duplicate window and the index claims to cover it: until the backfill ends, or for good if the index claims all history (reasoned).
+The index would have to be compared with the IDs of the attested snapshot.
 
 **Cost.** Such a node downloads the pruned ledger again. Until then it has the limits of any gap, and they stay if no member holds the
 range. Each altered page costs one rewrite of the log.
