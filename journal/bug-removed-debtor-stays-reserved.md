@@ -11,3 +11,6 @@ Found by an independent tester (a model), testing the ledger. The reproducer is 
 **Cost.** None.
 
 **Tests.** `TestRemovedMemberDoesNotReportAReservationAsOpen`.
+
+The reproducer sometimes fails its set-up, also on release 0.2.0: it asks a third node for the acceptance without waiting for that node's commit.
+With `wait=final` in that request it showed the bug on 0.2.0, and passed 4 of 4 runs with the fix.
