@@ -11,3 +11,6 @@ Found by an independent tester (a model), testing payment files and ISO 20022. T
 **Cost.** After the first row has expired, the unsent rows can no longer be edited under that reference.
 
 **Tests.** `TestRowsAfterAnExpiredStageEndAreSent`, `TestExpiredFirstRowCanBeCorrectedButTheOthersCannotMove`.
+
+**Reproducer.** It stops the peers before its first run. A node that is cut off now refuses submissions at once, so it ends without a verdict. A copy that
+pauses the peers instead passes, and shows the bug in release 0.2.0.

@@ -11,3 +11,6 @@ Found by an independent tester (a model), testing payment files and ISO 20022. T
 **Cost.** A look-up per conflict.
 
 **Tests.** `TestResentMessageIsReportedAsPaidAfterAConflict`.
+
+**Reproducer.** It stops the peers before its first run. A node that is cut off now refuses submissions at once, so it ends without a verdict. A copy that
+pauses the peers instead passes, and shows the bug in release 0.2.0.
