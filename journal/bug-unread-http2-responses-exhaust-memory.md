@@ -10,6 +10,6 @@
 
 net/http responds to a malformed request without calling the handler. Only `ConnState` shows those streams, so at most 128 HTTP/2 connections without a token may have open streams. A connection that has presented a token is outside that limit, so the holder of a token can still take gigabytes this way. Counting streams through the context of a connection fails, because net/http wraps it; a fix must count frames above TLS. The frame buffer of a connection is 16 KiB instead of 1 MiB.
 
-**Cost.** Each HTTP/2 response has one more empty frame and one more deadline. The effect on throughput was not measured.
+**Cost.** Each HTTP/2 response has one more empty frame and one more deadline. In two alternating runs of `BenchmarkSubmit` on a loaded machine, a single transfer over HTTP/2 took 243 and 249 µs of CPU instead of 229, and `/healthz` 110 µs instead of 80.
 
 **Tests.** `TestUnreadResponsesWithoutATokenAreBounded`, `TestUnreadResponsesToMalformedRequestsAreBounded`, `TestEveryResponseHasAWriteDeadline`. The reproducer peaks at 249 MiB.

@@ -33,7 +33,7 @@ type producerState struct {
 	lastOverdueSlot, lastTimelySlot protocol.Slot
 	omissionLevel                   int
 	avoidedUntil                    time.Time
-	// The producer has reported a low quota until lowQuotaUntil, and gets nothing until refusedUntil.
+	// The producer has reported a low quota until lowQuotaUntil, and gets only exempt batches until refusedUntil.
 	lowQuotaUntil, refusedUntil time.Time
 }
 

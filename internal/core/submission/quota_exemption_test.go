@@ -40,9 +40,8 @@ func TestEmptyQuotaHoldsBackOnlyPayments(t *testing.T) {
 		require.Equal(t, 4*round, len(h.latencies), "round %d", round)
 		require.Equal(t, transferCount*round, len(h.submitTimes))
 	}
-	t.Log(h.latencies)
 	require.LessOrEqual(t, h.includedCount, 2*len(h.latencies))
-	require.Less(t, slices.Max(h.latencies[4:]), refusalDelay+time.Second)
+	require.Less(t, slices.Max(h.latencies[4:]), 2*time.Second)
 }
 
 func TestExemptBucketsAreBoundedAndSeparate(t *testing.T) {

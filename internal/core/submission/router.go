@@ -285,7 +285,7 @@ func (r *Router) sendNewBatches(now time.Time) {
 		limits = r.getRoom()
 	}
 	for len(r.operations) > 0 || len(r.unsent) > 0 {
-		found, isFound := r.findRoute(now, r.newUsage.clampLimits(limits), limits, r.closedSlot+1, nil)
+		found, isFound := r.findRoute(now, r.newUsage.clampLimits(limits), limits, r.closedSlot+1, nil, false)
 		if !isFound {
 			r.lowerDeadline(now.Add(r.config.Network.GetSlotDuration()))
 			return

@@ -88,8 +88,8 @@ func (r *Router) getRoom() usage {
 }
 
 // findRoute returns a block of the earliest round from minSlot on that load can still reach, preferring the
-// latest getRandomizedDeadline and passing over suspect producers.
-func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slot, excluded []protocol.MemberIndex) (route, bool) {
+// latest getRandomizedDeadline and passing over suspect producers. A load that is exempt from the quota ignores refusals.
+func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slot, excluded []protocol.MemberIndex, isExempt bool) (route, bool) {
 	network := r.config.Network
 	epoch := network.GetCurrentEpoch()
 	// The extra eighth lets ordinary traffic pass a large file that has reserved the next blocks.
@@ -116,7 +116,7 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 			isEligible := isConnected && !r.history.schedule.IsLateProducer(producer) && !slices.Contains(excluded, producer)
 			isDeadlineMissed := now.Sub(sendDeadline) > sendDeadlineTolerance+r.timerDelay
 			switch {
-			case !isEligible, isDeadlineMissed, now.Before(r.history.getState(producer).refusedUntil):
+			case !isEligible, isDeadlineMissed, !isExempt && now.Before(r.history.getState(producer).refusedUntil):
 			case isReserved && !reserved.addLimits(load).isWithin(budget):
 			case r.history.isSuspect(now, producer):
 				if fallback.slot == 0 {
