@@ -8,6 +8,6 @@
 
 **Fix.** A rejected or expired operation is described with the configuration of its own epoch, which also fixes the name of a creditor that is admitted later. No other entry can name what its epoch lacks.
 
-**Cost.** A binary search over the epochs per unpaid entry. Receipts are unchanged, since issued ones must stay valid: their readable fields follow the certificate's epoch.
+**Cost.** A binary search over the epochs per unpaid entry. Receipts are unchanged, since issued ones must stay valid: the readable amount of such an entry can differ between two receipts.
 
 **Tests.** `TestEntryKeepsItsDescriptionWhenItsCurrencyIsAdded`.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
@@ -24,8 +25,10 @@ func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64) (row outbox.S
 		return row, false, err
 	}
 	current, err := s.findState(key)
-	// No node keeps every entry of another member's ID. The member's own history has all that pay it.
-	if statestore.IsPruned(err) && key.Member != s.Self && s.Store.CountGaps() == 0 {
+	problem, _ := errors.AsType[*client.Problem](err)
+	isPruned := statestore.IsPruned(err) || (problem != nil && problem.Code == client.CodeHistoryPruned)
+	// A node may lack later entries of another member's ID. Outside its gaps, the member's history has all that pay the member.
+	if isPruned && key.Member != s.Self && !slices.ContainsFunc(s.Store.GetCoverage().Gaps, func(gap statestore.Gap) bool { return gap.EndPosition > entry.Position }) {
 		return row, true, nil
 	}
 	return current, err == nil, err

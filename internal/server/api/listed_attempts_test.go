@@ -131,3 +131,14 @@ func TestReturnIgnoresAnotherDebtorsExpiredRetryOfItsUETR(t *testing.T) {
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	r.expectReport(r.creditor, formatReturnOf("<OrgnlUETR>"+apitest.FormatUETR(1)+"</OrgnlUETR>"), "ACSC: ACSC/")
 }
+
+func TestBackfilledRejectionsBeforeTheIDIndexAreListed(t *testing.T) {
+	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
+	s.StopNode(s.creditor)
+	s.commitOperation(transfer)
+	s.PassDuplicateWindow()
+	s.StartFromSnapshot(s.creditor)
+	s.FillGaps(s.creditor)
+	s.requireLookup("410 retryable", transfer, s.creditor)
+	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.creditor)
+}

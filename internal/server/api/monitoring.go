@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -14,7 +15,7 @@ import (
 
 var (
 	warningsMetric          = prometheus.NewDesc("lindqvist_status_warnings", "Warnings in the node's status.", nil, nil)
-	toleratedFailuresMetric = prometheus.NewDesc("lindqvist_tolerated_signer_failures", "How many more signers may fail before finality stops.", nil, nil)
+	toleratedFailuresMetric = prometheus.NewDesc("lindqvist_tolerated_signer_failures", "How many more signers may fail before finality stops. NaN while a signer is unknown.", nil, nil)
 	failedSignerMetric      = prometheus.NewDesc("lindqvist_failed_signer", "1 for each signer that is unreachable, lags or does not vote.", []string{"member", "cause"}, nil)
 )
 
@@ -71,9 +72,11 @@ func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(warningsMetric, prometheus.GaugeValue, float64(len(c.getNodeStatus().Warnings)))
 	signers := c.Node.GetSignerHealth()
+	toleratedCount := math.NaN()
 	if count := signers.ToleratedFailureCount; count != nil {
-		metrics <- prometheus.MustNewConstMetric(toleratedFailuresMetric, prometheus.GaugeValue, float64(*count))
+		toleratedCount = float64(*count)
 	}
+	metrics <- prometheus.MustNewConstMetric(toleratedFailuresMetric, prometheus.GaugeValue, toleratedCount)
 	metrics <- prometheus.MustNewConstMetric(failedSignerMetric, prometheus.GaugeValue, 0, "", "") // Defines the sum without failures.
 	for _, failed := range signers.Failed {
 		metrics <- prometheus.MustNewConstMetric(failedSignerMetric, prometheus.GaugeValue, 1, failed.Member, failed.Cause)
