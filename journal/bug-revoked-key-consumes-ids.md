@@ -8,7 +8,7 @@ Found by an independent tester (a model), testing known issues. The reproducer i
 
 **Fix.** [`Store.ResolveID`](id-resolution.md) reports that ID as absent, and a payment with it gets 422 with the cause. This is partial: the ID stays unusable for one duplicate window, until markers have their own key space.
 
-**Rejected or failed.** Adopting no batch of a revoked key would leave honest relayed transfers without a terminal status, which `TestForwardedBatchOfARevokedKeyGetsItsMarker` requires.
+**Rejected or failed.** Adopting no batch of a revoked key would leave honest relayed transfers without a terminal status, which `TestForwardedBatchOfARevokedKeyGetsItsMarkerAfterTheRotation` requires.
 
 **Cost.** None.
 
