@@ -192,15 +192,17 @@ func TestSignersReturningAtDifferentTimesResumeFinality(t *testing.T) {
 func TestMessageRateStaysBoundedThroughDayWithoutQuorum(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	const start, end = time.Minute, 24 * time.Hour
-	config := newWANConfig(4, 4, 4, end+time.Minute, Fault{Kind: FaultPowerLoss, At: start, Duration: end - start, Members: listMemberRange(0, 2)})
-	config.TransfersPerSecond = 0
-	config.AdjustGenesis = func(genesis *protocol.Genesis) { genesis.Timing.SlotMs = 2000 }
-	result := runOrFail(t, config)
-	checkStall(t, result, start, end)
-	if messagesPerSecond := result.MessageCount / uint64(end/time.Second); messagesPerSecond > 40 {
-		t.Errorf("two nodes sent %d messages per second, expected at most 40", messagesPerSecond)
-	}
+	runOnEachVersion(t, func(t *testing.T, version uint32) {
+		const start, end = time.Minute, 24 * time.Hour
+		config := newWANConfig(4, 4, 4, end+time.Minute, Fault{Kind: FaultPowerLoss, At: start, Duration: end - start, Members: listMemberRange(0, 2)})
+		config.TransfersPerSecond = 0
+		config.AdjustGenesis = func(genesis *protocol.Genesis) { genesis.Timing.SlotMs = 2000 }
+		result := runVersion(t, version, config)
+		checkStall(t, result, start, end)
+		if messagesPerSecond := result.MessageCount / uint64(end/time.Second); messagesPerSecond > 40 {
+			t.Errorf("two nodes sent %d messages per second, expected at most 40", messagesPerSecond)
+		}
+	})
 }
 
 func TestSplitWithSignersAndProducersOnOppositeSides(t *testing.T) {
