@@ -51,7 +51,11 @@ func TestOperatorSeesWhatIsWrong(t *testing.T) {
 	}
 
 	t.Run("every metric of the alert rules and the manual exists", func(t *testing.T) {
-		metrics := fetchWithoutToken(t, nodes[0].APIURL+"/metrics", http.StatusOK)
+		var metrics string
+		devnettest.WaitUntil(t, "the metric that needs a report of every signer", func() bool {
+			metrics = fetchWithoutToken(t, nodes[0].APIURL+"/metrics", http.StatusOK)
+			return strings.Contains(metrics, "\nlindqvist_tolerated_signer_failures ")
+		})
 		for _, path := range []string{"../../packaging/prometheus/alerts.yml", "../../docs/operations.md"} {
 			names := regexp.MustCompile(`lindqvist_[a-z]\w+`).FindAllString(string(readFile(t, path)), -1)
 			if len(names) == 0 {
