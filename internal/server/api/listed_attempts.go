@@ -31,12 +31,21 @@ func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64) (row outbox.S
 	if isPruned && key.Member != s.Self && !slices.ContainsFunc(s.Store.GetCoverage().Gaps, func(gap statestore.Gap) bool { return gap.EndPosition > entry.Position }) {
 		return row, true, nil
 	}
+	// The ledger of a removed member never becomes current, and no later attempt can pay the member.
+	if errors.Is(err, outbox.ErrNotCurrent) && s.isRemoved() {
+		return row, true, nil
+	}
 	return current, err == nil, err
+}
+
+func (s *server) isRemoved() bool {
+	members := s.Store.GetHead().Configuration.Members
+	return int(s.Self) < len(members) && members[s.Self].State == protocol.MemberRemoved
 }
 
 // isOwnOutcomeUndetermined reports whether lookupErr hides the outcome of an ID whose debtor or known creditor is the member.
 func (s *server) isOwnOutcomeUndetermined(key protocol.OperationKey, lookupErr error) bool {
-	if !errors.Is(lookupErr, outbox.ErrUndetermined) {
+	if !errors.Is(lookupErr, outbox.ErrUndetermined) || (key.Member != s.Self && s.isRemoved()) {
 		return false
 	}
 	resolution, err := s.Store.ResolveID(key)
@@ -54,7 +63,7 @@ func (l *transferListing) addHistoryEntry(entry ledger.Entry) (err error) {
 		}
 	}
 	row, hasRow, err := l.resolveRow(entry, l.head.Checkpoint.LedgerSize)
-	if errors.Is(err, outbox.ErrAnnounced) { // A later attempt follows it.
+	if errors.Is(err, outbox.ErrAnnounced) || errors.Is(err, outbox.ErrUnconfirmedExpiry) { // A later attempt follows it.
 		return nil
 	}
 	if hasRow && row.Status.HasPosition() && row.Position == entry.Position {

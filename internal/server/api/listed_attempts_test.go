@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
@@ -136,9 +138,41 @@ func TestBackfilledRejectionsBeforeTheIDIndexAreListed(t *testing.T) {
 	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
 	s.StopNode(s.creditor)
 	s.commitOperation(transfer)
+	paid := newFollowingAttempt(newScenarioTransfer(2, 1), s.commitOperation(newScenarioTransfer(2, uncoveredAmount)))
+	s.commitOperation(paid)
 	s.PassDuplicateWindow()
 	s.StartFromSnapshot(s.creditor)
 	s.FillGaps(s.creditor)
 	s.requireLookup("410 retryable", transfer, s.creditor)
+	s.requireViews("[final rejected] [rejected] [rejected]", transfer, s.creditor)
+	s.requireViews("[final rejected] [rejected] [final]", paid, s.creditor)
+}
+
+func TestListingPassesARejectionWhoseRetryHasAnUnconfirmedExpiry(t *testing.T) {
+	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
+	s.StopNode(s.debtor)
+	retry := newFollowingAttempt(transfer, s.commitOperation(transfer))
+	retry.ExpiresAtMs = s.GetTime().Add(time.Minute).UnixMilli()
+	require.Nil(t, s.submitBatch(s.creditor, retry).Error)
+	s.AdvanceTime(2 * time.Minute)
+	s.FinalizeUntil("the look-up is undetermined", func() bool {
+		s.AdvanceTime(time.Minute)
+		return s.sendRequest(s.creditor, getOperationPath(transfer), nil).summary == "503 retryable"
+	})
+	s.requireViews("[] [] [503]", transfer, s.creditor)
+}
+
+func TestRemovedMemberListsItsIncomingRejections(t *testing.T) {
+	t.Parallel()
+	s, transfer := convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion2Fixture(5, 4, 4))), newScenarioTransfer(1, uncoveredAmount)
+	s.commitOperation(transfer)
+	change := &governance.Change{Remove: []string{"member-002"}, Roles: []governance.Roles{{Member: "member-004", IsProducer: true, IsSigner: true}}}
+	for _, actionType := range []governance.ActionType{governance.ActionPropose, governance.ActionReady} {
+		for _, member := range []protocol.MemberIndex{4, 0, 1, 3} {
+			s.CommitOperations(governance.Action{Type: actionType, Change: change}.BuildOperation(member, uuid.NewSHA1(uuid.Nil, []byte(actionType)), 0))
+		}
+	}
+	require.Equal(t, "removed", must(s.archive.Client.GetNetwork(t.Context())).Members[creditorMember].State)
+	s.creditor.SetState(client.NodeStalled)
 	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.creditor)
 }
