@@ -15,7 +15,7 @@
 | Put creations on the ledger | The revoking node can be 12 s behind, and no token could be created in a stall. |
 | Key the ID with the memo key | Nodes can hold different keys, and the revocation would then succeed without effect. |
 
-Three details came from trying to break it. Anyone can compute the ID, so an entry of another kind only uses up its index. A node that is behind can find an older entry under its index, so it succeeds only if the final entry has its own random expiry. A pending entry would end a token that is created meanwhile, so the name cannot be reused until it is final.
+Three details came from trying to break it. Anyone can compute the ID, so an entry of another kind only uses up its index. A node that is behind can find an older entry under its index, so it succeeds only if the final entry has its own random expiry. A pending entry would end a token that is created meanwhile, so the name cannot be reused until it is final. A review found a fourth: a later marker under that ID hid the entry (`TestMarkerUnderTheIDOfARevocationDoesNotHideIt`).
 
 **Cost.** One more entry per request, and one more ID look-up per commit in which a token is used. Other members can confirm a guess of a revoked name. The promise check counts the entries for hashes as before, and permits one entry for the name per request.
 

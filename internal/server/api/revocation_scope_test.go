@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
@@ -154,4 +155,13 @@ func TestRevocationEndsAWaitingLookUp(t *testing.T) {
 		must(secondary.Client.SubmitTransfer(t.Context(), transfer, untilTerminal))
 		assertCode(t, client.CodeUnauthenticated, <-result)
 	}
+}
+
+func TestMarkerUnderTheIDOfARevocationDoesNotHideIt(t *testing.T) {
+	ledger := apitest.NewLedgerWithSecondary(t)
+	clerk, id := connectWithToken(t, ledger.Nodes[1], clerkRequest).Client, tokenstore.ComputeNameRevocationID("clerk", 0)
+	ledger.CommitOperations(protocol.Operation{Kind: protocol.KindTokenRevocation, ID: id})
+	ledger.PassDuplicateWindow()
+	require.Len(t, ledger.CommitOperations(protocol.Operation{Kind: protocol.KindExpiryMarker, ID: id}), 1)
+	assertCode(t, client.CodeUnauthenticated, getError(clerk.GetStatus(t.Context())))
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
@@ -22,7 +23,14 @@ func (l tokenLedger) FindGapEnd() *tokenstore.LedgerEntry {
 }
 
 func (l tokenLedger) FindEntry(id protocol.OperationID) (*tokenstore.LedgerEntry, error) {
-	entry, isFound, err := l.Store.FindEntry(protocol.OperationKey{Member: l.Self, ID: id})
+	key := protocol.OperationKey{Member: l.Self, ID: id}
+	entry, isFound, err := l.Store.FindEntry(key)
+	if isFound && entry.Operation.Kind != protocol.KindTokenRevocation { // It may hide an earlier revocation.
+		var resolution ledger.IDResolution
+		if resolution, err = l.Store.ResolveID(key); resolution.Entry.Operation != nil {
+			entry = resolution.Entry
+		}
+	}
 	pruned, isPruned := errors.AsType[*statestore.PrunedError](err)
 	switch {
 	case isPruned && pruned.EntryPosition != nil: // Only its position is known, so assume the kind that its ID indicates.

@@ -80,14 +80,15 @@ func (s *State) checkUpdate(member protocol.MemberIndex, update *governance.Upda
 			nodeName = secondary.Name
 		}
 		keys := []protocol.PublicKey{update.MemoKey}
-		// A secondary whose keys are both replaced may be a new machine, which cannot run yet.
-		isReplaced := number > 0 && update.IdentityKey != (protocol.PublicKey{}) && update.ConsensusKey != (protocol.PublicKey{})
+		stateIndex := slices.IndexFunc(states, func(state *State) bool { return state.getNodeName() == nodeName })
+		// A secondary whose keys are both replaced is a new machine, which cannot run yet, unless it runs at the same address.
+		isReplaced := number > 0 && update.IdentityKey != (protocol.PublicKey{}) && update.ConsensusKey != (protocol.PublicKey{}) &&
+			(stateIndex < 0 || update.Address != "")
 		if number == update.Secondary && !isReplaced {
 			keys = append(keys, update.IdentityKey, update.ConsensusKey)
 		}
-		stateIndex := slices.IndexFunc(states, func(state *State) bool { return state.getNodeName() == nodeName })
 		node := &states[max(0, stateIndex)].Node
-		if node.HasPaymentKey {
+		if stateIndex < 0 || node.HasPaymentKey {
 			keys = append(keys, update.PaymentKey)
 		}
 		keys = slices.DeleteFunc(keys, func(key protocol.PublicKey) bool { return key == protocol.PublicKey{} })

@@ -115,6 +115,9 @@ func validateMember(member *protocol.Member) error {
 	if member.State != protocol.MemberActive {
 		return fmt.Errorf("state is %q, expected none", member.State)
 	}
+	if member.QuotaWeight != 0 {
+		return fmt.Errorf("quota_weight is %d, expected none: only a vote sets it", member.QuotaWeight)
+	}
 	for _, key := range member.Keys.Memo {
 		if !key.IsSafeMemoKey() {
 			return fmt.Errorf("memo key %s is not an X25519 point of large order", key)

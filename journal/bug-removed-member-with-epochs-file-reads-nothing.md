@@ -1,0 +1,3 @@
+# removed-member-with-epochs-file-reads-nothing
+
+It shares its cause and its fix with [removed-signer-keeps-last-certificate](bug-removed-signer-keeps-last-certificate.md), whose entry has its finder, how it showed, and its tests.

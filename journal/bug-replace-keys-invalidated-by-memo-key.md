@@ -1,0 +1,3 @@
+# replace-keys-invalidated-by-memo-key
+
+It shares its cause and its fix with [member-withdraws-own-suspension](bug-member-withdraws-own-suspension.md), whose entry has its finder, how it showed, and its tests.
