@@ -136,3 +136,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Review of the schedule, the quotas and the changed checks](schedule-and-quota-review.md)
 - [Release review](release-review.md)
 - [Review of the quarantine of late producers](quarantine-review.md)
+
+## Bugs
+
+Each file `bug-NAME.md` says who found a bug, how it showed, its cause, its fix or the attempts that failed, and its test.
