@@ -103,9 +103,9 @@ type accountUse struct {
 
 // findContendedAccounts returns the accounts on which the order of rows can change an outcome. It cannot if only
 // one row uses the account, if the balance covers every pending debit, or if no row can be covered. Another
-// request's debit that alone exceeds the balance takes nothing from it. debits includes those of rows. covered are the accounts
-// on which the order is irrelevant only because the balance covers every debit.
-func findContendedAccounts(rows []*record, debits debitSums, getBalance func(account string) uint64) (contended, covered accountSet) {
+// request's debit that alone exceeds the balance takes nothing from it. debits includes those of rows. On covered and
+// unfunded, the order is irrelevant only while the balance covers every debit, or none.
+func findContendedAccounts(rows []*record, debits debitSums, getBalance func(account string) uint64) (contended, covered, unfunded accountSet) {
 	indexes, uses := make(map[string]int, len(rows)), make([]accountUse, 0, len(rows))
 	getUse := func(account []byte) *accountUse {
 		index, isKnown := indexes[string(account)]
@@ -124,7 +124,7 @@ func findContendedAccounts(rows []*record, debits debitSums, getBalance func(acc
 			getUse(row.CreditAccount).hasCredit = true
 		}
 	}
-	contended, covered = accountSet{}, accountSet{}
+	contended, covered, unfunded = accountSet{}, accountSet{}, accountSet{}
 	for account, index := range indexes {
 		use := uses[index]
 		if !use.hasDebit || use.postingCount == 1 {
@@ -134,11 +134,14 @@ func findContendedAccounts(rows []*record, debits debitSums, getBalance func(acc
 		if !use.hasCredit && use.maxDebit <= balance {
 			maxAmount = balance
 		}
-		if debits.isCovered(account, balance, maxAmount) {
+		switch {
+		case debits.isCovered(account, balance, maxAmount):
 			covered[account] = true
-		} else if use.hasCredit || use.minDebit <= balance {
+		case use.hasCredit || use.minDebit <= balance:
 			contended[account] = true
+		default:
+			unfunded[account] = true
 		}
 	}
-	return contended, covered
+	return contended, covered, unfunded
 }

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -59,8 +60,13 @@ func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []It
 		}
 		return row.isResolved || isSkipped
 	})
-	contended, covered := findContendedAccounts(request.rows, m.debits, m.getBalance)
+	contended, covered, unfunded := findContendedAccounts(request.rows, m.debits, m.getBalance)
 	m.addReservingAccounts(contended, request.rows)
+	// Other members and nodes can change a balance before the rows execute. One batch keeps their order even then, without a delay.
+	if len(contended)+len(unfunded) > 0 && submission.CountSequenceCapacity(m.config.Network, iterateOperations(request.rows)) == len(request.rows) {
+		maps.Copy(contended, covered)
+		maps.Copy(contended, unfunded)
+	}
 	// Those rows may take the funds on which the covered rows of another request rely.
 	for _, row := range request.rows {
 		if row.holder == request && m.overtakesCoveredRows(row.operation) {

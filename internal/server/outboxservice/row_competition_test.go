@@ -148,3 +148,17 @@ func TestOperationThatFindsTheEntryBucketEmptyIsResent(t *testing.T) {
 		requireResults(t, own.waitForResults(results), slices.Repeat([]any{outbox.StatusRejected}, len(results))...)
 	})
 }
+
+// A credit can arrive before the rows execute, so the order also matters on an account that covers none of them.
+func TestRowsThatFitOneBatchAreNotSplitOnAnAccountThatTheyShare(t *testing.T) {
+	for _, sharedBalance := range []uint64{0, 1000} {
+		runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+			own.balances = map[string]uint64{"shared": sharedBalance, "low": 5}
+			own.submitOperations(own.newRow(1, "shared", "", 10), own.newRow(2, "shared", "low", 10), own.newRow(3, "low", "", 10))
+			c.commitBlock(nil)
+			batches := c.collectBatches()
+			require.Len(t, batches, 1)
+			require.Len(t, batches[0].Operations, 3)
+		})
+	}
+}
