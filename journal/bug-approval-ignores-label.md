@@ -6,6 +6,6 @@
 
 **Cause.** The API had its own definition of an operation's content, which dropped every extension.
 
-**Fix.** `outbox.EncodeContent` defines it, in the package that compares repeats. IDs of approvals without a label stay the same. One with a label that 0.2.0 stored must be approved again.
+**Fix.** `outbox.EncodeContent` defines it, in the package that compares repeats. IDs of approvals without a label stay the same. Those with a label that 0.2.0 stored [needed a second fix](bug-upgrade-forgets-labeled-approval.md).
 
 **Tests.** `TestApprovalCoversOnlyItsLabel` failed before. The reproducer gets 403.

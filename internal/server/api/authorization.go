@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
@@ -57,13 +58,13 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 	return nil, problem
 }
 
-// readsMemos reports whether request asks for stored memos.
+// readsMemos reports whether request asks for stored memos, or searches them.
 func readsMemos(request *http.Request, route *route) bool {
 	if route.method != http.MethodGet || !slices.Contains(route.parameters, omitMemosParameter) {
 		return false
 	}
 	query := newQueryParser(request)
-	return !query.parseBool("omit_memos")
+	return !query.parseBool("omit_memos") || query.Get("reference") != "" || query.Get("format") == iso20022.TypeTransfer
 }
 
 // logHandlerDenial logs err if the handler of request has denied its token.

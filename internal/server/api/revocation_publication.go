@@ -50,10 +50,6 @@ func (s *server) revokeOnLedger(ctx context.Context, name string, ids []protocol
 	if s.Node.GetStatus().State == client.NodeSyncing {
 		return errors.New("this node is syncing")
 	}
-	if (tokenLedger{s}).FindGapEnd() != nil {
-		_, err := s.submitRevocations(ctx, s.newRevocationExpiryMs(), ids...)
-		return cmp.Or(err, errors.New("this node lacks history, so it has revoked only the tokens that it knows"))
-	}
 	for {
 		nameID, err := tokenstore.FindNextNameRevocationID(tokenLedger{s}, name)
 		if err != nil {
@@ -127,7 +123,7 @@ func (s *server) republishRevocations(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		if s.Tokens.CountTokens() == 0 || !s.canPublishRevocations() || (tokenLedger{s}).FindGapEnd() != nil {
+		if s.Tokens.CountTokens() == 0 || !s.canPublishRevocations() {
 			continue
 		}
 		ids, err := s.Tokens.ListUnpublishedRevocationIDs(tokenLedger{s}, "")

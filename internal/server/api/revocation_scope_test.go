@@ -130,6 +130,7 @@ func TestNodeThatCouldMissARevocationServesNoMemoToANamedToken(t *testing.T) {
 		require.Equal(t, http.StatusOK, sendRequest(clerk, http.MethodGet, path+"?omit_memos=true", "").status, path)
 		require.Equal(t, http.StatusOK, sendRequest(secondary, http.MethodGet, path, "").status, path)
 	}
+	require.Equal(t, http.StatusServiceUnavailable, sendRequest(clerk, http.MethodGet, "/v1/transfers/search?reference=E2E&omit_memos=true", "").status)
 	must(primary.Client.CreateToken(ctx, client.TokenRequest{Name: "other", Scopes: clerkRequest.Scopes}))
 	ledger.SendTokens(primary, secondary)
 	require.NoError(t, getError(clerk.Client.ReadLedger(ctx, client.LedgerQuery{})), "the member's nodes reach each other in a stall")
@@ -163,5 +164,20 @@ func TestMarkerUnderTheIDOfARevocationDoesNotHideIt(t *testing.T) {
 	ledger.CommitOperations(protocol.Operation{Kind: protocol.KindTokenRevocation, ID: id})
 	ledger.PassDuplicateWindow()
 	require.Len(t, ledger.CommitOperations(protocol.Operation{Kind: protocol.KindExpiryMarker, ID: id}), 1)
+	assertCode(t, client.CodeUnauthenticated, getError(clerk.GetStatus(t.Context())))
+}
+
+func TestNodeWithAHistoryGapRevokesATokenThatOnlyAnotherNodeKnows(t *testing.T) {
+	ledger := apitest.NewLedgerWithSecondary(t)
+	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
+	connectWithToken(t, primary, clerkRequest)
+	ledger.SendTokens(primary, secondary)
+	ledger.StopNode(secondary)
+	revokeWhileFinalizing(t, ledger, primary)
+	clerk := connectWithToken(t, primary, clerkRequest).Client
+	ledger.PassDuplicateWindow()
+	ledger.StartFromSnapshot(secondary)
+	must(clerk.GetStatus(t.Context()))
+	revokeWhileFinalizing(t, ledger, secondary)
 	assertCode(t, client.CodeUnauthenticated, getError(clerk.GetStatus(t.Context())))
 }

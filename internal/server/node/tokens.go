@@ -163,6 +163,8 @@ func (n *node) handleTokenFrame(from protocol.MemberIndex, messageType protocol.
 		return err
 	case isPeer && n.isTrustedTokenPeer(from):
 		return n.tokens.ImportState(n.getIdentityKey(from), payload)
+	case isPeer: // It may be a node of release 0.2.0, which sends no proof.
+		return n.tokens.ImportRestrictions(payload)
 	}
 	driver{n}.CountDrop("foreign_tokens")
 	return nil

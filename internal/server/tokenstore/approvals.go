@@ -1,6 +1,7 @@
 package tokenstore
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 const (
@@ -54,6 +56,22 @@ func (t *Token) ComputePaymentID(payment Payment) protocol.Hash {
 	hasher := hmac.New(sha256.New, t.Hash[:])
 	hasher.Write(payment.EncodeContent(payment.Operation))
 	return protocol.Hash(hasher.Sum(nil))
+}
+
+// findApprovalID is ComputePaymentID, unless release 0.2.0, whose IDs omit the label, has stored the approval of payment.
+func (s *Store) findApprovalID(token *Token, payment Payment) protocol.Hash {
+	id, label := token.ComputePaymentID(payment), payment.Operation.Extensions.GetValue(protocol.ExtensionLabel)
+	if _, err := s.FindApproval(id); err == nil || len(label) == 0 {
+		return id
+	}
+	payment.Operation = new(*payment.Operation)
+	payment.Operation.Extensions = payment.Operation.Extensions.ReplaceValue(protocol.ExtensionLabel, nil)
+	stored, _ := s.FindApproval(token.ComputePaymentID(payment))
+	operation, err := codec.Decode(stored.EncodedOperation, protocol.ReadOperation)
+	if err == nil && bytes.Equal(operation.Extensions.GetValue(protocol.ExtensionLabel), label) {
+		return stored.ID
+	}
+	return id
 }
 
 // requestApprovalLocked returns nil if payment is approved, and otherwise records that it waits.

@@ -18,6 +18,9 @@ import (
 // ErrRevocationUnknown means that the node lacks a part of the ledger that may have a token's revocation.
 var ErrRevocationUnknown = errors.New("the node lacks history that may have the token's revocation")
 
+// A node with a history gap can use one of a name's first reusableIndexCount IDs again, so every search reads those.
+const reusableIndexCount = 16
+
 // LedgerEntry is an entry of the member on the final ledger.
 type LedgerEntry struct {
 	Position     uint64
@@ -58,11 +61,15 @@ func (d *definition) wasCreatedBefore(entry *LedgerEntry) bool {
 	return entry.Position >= *d.LedgerSize
 }
 
-// FindNextNameRevocationID returns the ID of the next entry that revokes name. It is certain only if ledger has no gap.
+// FindNextNameRevocationID returns the ID of the next entry that revokes name.
 func FindNextNameRevocationID(ledger Ledger, name string) (protocol.OperationID, error) {
+	hasGap := ledger.FindGapEnd() != nil
 	for index := uint64(0); ; index++ {
 		id := ComputeNameRevocationID(name, index)
-		if entry, err := ledger.FindEntry(id); entry == nil {
+		entry, err := ledger.FindEntry(id)
+		if entry == nil && index >= reusableIndexCount && hasGap {
+			return id, ErrRevocationUnknown
+		} else if entry == nil {
 			return id, err
 		}
 	}
@@ -90,7 +97,10 @@ func (t *Token) findRevocation(ledger Ledger) (isRevoked bool, nextNameIndex uin
 	if entry, err := ledger.FindEntry(t.computeRevocationID()); err != nil || entry != nil {
 		return entry != nil, 0, err
 	}
-	for index := t.nextNameIndex.Load(); ; index++ {
+	for index := uint64(0); ; index++ {
+		if index == reusableIndexCount {
+			index = max(index, t.nextNameIndex.Load())
+		}
 		entry, err := ledger.FindEntry(ComputeNameRevocationID(t.GetName(), index))
 		// Anyone can compute that ID, so a transfer with it must not revoke.
 		if entry == nil || (entry.IsRevocation && t.wasCreatedBefore(entry)) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 func TestImportedOrStoredTokenWithAnUnaddressableNameIsRevoked(t *testing.T) {
@@ -116,4 +117,45 @@ func TestTokenFromAfterARemovalHasItsWholeDailyLimit(t *testing.T) {
 	store := m.openStore(vfs.NewCrashableMem())
 	m.removedCount = 1
 	require.NoError(t, m.payAmount(store, m.createToken(store, client.TokenLimit{Daily: "100"}), 100))
+}
+
+func TestUntrustedPeerCanOnlyRemoveAuthority(t *testing.T) {
+	m, store, secret := newApprovedPayment(t)
+	peer := m.restartAfterPowerLoss(store)
+	importRestrictions := func() {
+		parts, err := peer.ExportState()
+		require.NoError(t, err)
+		for _, part := range parts {
+			require.NoError(t, store.ImportRestrictions(part))
+		}
+	}
+	m.decidePayment(peer, client.ApprovalDeclined)
+	importRestrictions()
+	m.requireError(ErrApprovalDeclined, m.payAmount(store, secret, 6))
+	_, err := peer.RevokeToken("clerk")
+	require.NoError(t, err)
+	planted := m.createToken(peer, client.TokenLimit{})
+	importRestrictions()
+	require.True(t, store.FindToken(secret).IsRevoked())
+	require.Nil(t, store.FindToken(planted))
+}
+
+// Release 0.2.0 left the label out of an approval's ID.
+func TestDecisionOfTheLastReleaseCoversItsLabel(t *testing.T) {
+	m := newMember(t, 1)
+	store := m.openStore(vfs.NewCrashableMem())
+	token := store.FindToken(m.createToken(store, client.TokenLimit{ApprovalThreshold: "5"}))
+	newPayment := func(label string) Payment {
+		operation := protocoltest.NewTransfer(1, 0, 1, 6, 0)
+		operation.Extensions = operation.Extensions.ReplaceValue(protocol.ExtensionLabel, []byte(label))
+		return Payment{Amount: 6, Currency: currencies[0].Code, Operation: &operation, EncodeContent: func(operation *protocol.Operation) []byte { return operation.AppendTo(nil) }}
+	}
+	store.mergeState(sharedState{Approvals: []Approval{{
+		ID: token.ComputePaymentID(newPayment("")), Decision: Approved, ExpiresAt: m.now.Add(time.Hour), EncodedOperation: newPayment("invoice 17").Operation.AppendTo(nil),
+	}}})
+	for label, expected := range map[string]error{"invoice 17": nil, "invoice 18": ErrApprovalRequired} {
+		spending, err := store.BeginSpending(token, []Payment{newPayment(label)})
+		require.NoError(t, err)
+		m.requireError(expected, spending.AuthorizePayments(0))
+	}
 }

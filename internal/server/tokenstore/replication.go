@@ -66,11 +66,41 @@ func (s *Store) ExportState() (encodedParts [][]byte, _ error) {
 	return encodedParts, nil
 }
 
+func decodePart(encodedPart []byte) (part sharedState, _ error) {
+	if err := json.Unmarshal(encodedPart, &part); err != nil {
+		return part, fmt.Errorf("decode the tokens of another node: %w", err)
+	}
+	return part, nil
+}
+
+// ImportRestrictions is ImportState for a sender that is not trusted. It takes only the revocations of known tokens
+// and the declines of known approvals.
+func (s *Store) ImportRestrictions(encodedPart []byte) error {
+	part, err := decodePart(encodedPart)
+	if err != nil {
+		return err
+	}
+	restrictions, tokens := sharedState{}, *s.tokensByHash.Load()
+	for _, record := range part.Tokens {
+		if record.IsRevoked && tokens[record.Definition.Hash] != nil {
+			restrictions.Tokens = append(restrictions.Tokens, record)
+		}
+	}
+	for _, received := range part.Approvals {
+		if known, err := s.FindApproval(received.ID); err == nil && received.Decision == Declined {
+			known.Decision, known.DecidedBy = Declined, received.DecidedBy
+			restrictions.Approvals = append(restrictions.Approvals, known)
+		}
+	}
+	s.mergeState(restrictions)
+	return s.syncFiles()
+}
+
 // ImportState durably merges one part of ExportState. sender is the identity key of a node of the same member.
 func (s *Store) ImportState(sender protocol.PublicKey, encodedPart []byte) error {
-	var part sharedState
-	if err := json.Unmarshal(encodedPart, &part); err != nil {
-		return fmt.Errorf("decode the tokens of another node: %w", err)
+	part, err := decodePart(encodedPart)
+	if err != nil {
+		return err
 	}
 	for index := range part.Approvals {
 		if approval := &part.Approvals[index]; approval.Decision == Declined {

@@ -45,7 +45,7 @@ func (s *Store) BeginSpending(token *Token, payments []Payment) (*Spending, erro
 		}
 		sums[payment.Currency] = addSaturating(sums[payment.Currency], payment.Amount)
 		if payment.Amount > bounds.ApprovalThreshold {
-			spending.approvalIDs[index] = token.ComputePaymentID(payment)
+			spending.approvalIDs[index] = s.findApprovalID(token, payment)
 		}
 	}
 	spending.addHolds(sums)
