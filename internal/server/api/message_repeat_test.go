@@ -66,11 +66,27 @@ func TestRepeatOfARetryMakesNoFurtherAttempt(t *testing.T) {
 	}
 }
 
-func TestPassedDeadlineRejectsOnlyItsUnsentTransaction(t *testing.T) {
+func TestPassedDeadlineRefusesOnlyItsUnsentTransaction(t *testing.T) {
 	r := newMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	late := strings.Replace(apitest.FormatCreditTransfer(2), "<ChrgBr>", "<IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt><SttlmTmReq><RjctTm>10:00:00Z</RjctTm></SttlmTmReq><ChrgBr>", 1)
-	r.expectReport(r.debtor, apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1), late, apitest.FormatCreditTransfer(3)), ": ACSC/ RJCT/TM01 ACSC/")
+	r.expectReport(r.debtor, apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1), late, apitest.FormatCreditTransfer(3)), ": ACSC/ PDNG/TM01 ACSC/")
+	// RJCT would be false, since a later deadline pays the transaction without retry_rejected.
+	postponed := strings.Replace(late, "2020-01-01", time.Now().AddDate(0, 0, 2).Format(time.DateOnly), 1)
+	_, report := postMessage(r.Nodes[0], "wait=final&ignore_settlement_date=true", apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1), postponed))
+	require.Contains(t, report, "<GrpSts>ACSC")
+}
+
+func TestUnknownTimeZoneRefusesOnlyUnsentTransactions(t *testing.T) {
+	r := newMessageLedger(t)
+	formatMessage := func(offset string, transactions ...string) string {
+		return strings.Replace(apitest.FormatTransferMessage(transactions...), "Z</CreDtTm>", offset+"</CreDtTm><XpryDtTm>2999-01-01T00:00:00</XpryDtTm>", 1)
+	}
+	first := apitest.FormatCreditTransfer(1)
+	r.expectReport(r.debtor, formatMessage("+01:00", first), "ACSC: ACSC/")
+	r.expectReport(r.debtor, formatMessage("Z", first), "ACSC: ACSC/")
+	r.expectReport(r.debtor, formatMessage("Z", first, apitest.FormatCreditTransfer(2)), ": ACSC/ PDNG/DT01")
+	r.assertBalance(remitter, "999990.00", "0.00")
 }
 
 func TestNodeDoesNotGuessTheTimeZoneOfADeadline(t *testing.T) {

@@ -35,7 +35,7 @@ func (p *Plan) checkCreditors() {
 	}
 	for index := range p.Results {
 		if result := &p.Results[index]; result.Status == StatusUnsent && inactiveStates[result.Creditor] != "" {
-			p.refusePayment(index, StatusRefused, iso20022.NewError("CNOR", "creditor %s is %s", result.Creditor, inactiveStates[result.Creditor]))
+			p.refusePayment(index, iso20022.NewError("CNOR", "creditor %s is %s", result.Creditor, inactiveStates[result.Creditor]))
 		}
 	}
 }

@@ -109,8 +109,10 @@ type Payment struct {
 	// isStageEnd is set if later payments leave only once this one has a position.
 	isStageEnd      bool
 	start, deadline timeLimit
-	isCopy          bool
-	link            link
+	// zoneErr is set if a time has an unknown time zone. The payment can then be reported, but not sent.
+	zoneErr error
+	isCopy  bool
+	link    link
 }
 
 // InvalidFileError lists why nothing of a file was sent.

@@ -84,7 +84,7 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	if err := cmp.Or(checkInstructions(source, p.network.Name), memoErr, reasonErr); err != nil {
 		return permanentError{err}
 	}
-	payment.start, payment.deadline, err = p.checkTimes(source)
+	err = p.checkTimes(source, payment)
 	if p.getKind() == protocol.KindRecall {
 		transfer.Creditor, transfer.CreditAccount, transfer.DebitAccount = original.Creditor, original.CreditAccount, original.DebitAccount
 		transfer.Amount, transfer.Currency = original.Amount, original.Currency

@@ -73,11 +73,10 @@ func (p *parser) convertTransaction(index int, payment *Payment) error {
 		return iso20022.NewError("CNOR", "CdtrAgt %.40q is not the BIC or clearing ID of a member", summary.CreditorAgent.GetIdentifier())
 	}
 	transfer.Creditor = creditor.Name
-	var debitErr, creditErr, timeErr error
+	var debitErr, creditErr error
 	transfer.DebitAccount, debitErr = getAccount(source.Transaction.FindChild("DbtrAgtAcct"), p.options.DebitAccount, summary.Currency)
 	transfer.CreditAccount, creditErr = getAccount(source.Transaction.FindChild("CdtrAgtAcct"), p.options.CreditAccount, summary.Currency)
-	payment.start, payment.deadline, timeErr = p.checkTimes(source)
-	return cmp.Or(p.setStatedMoney(transfer, summary), p.checkRoute(source, creditor.Name), debitErr, creditErr, timeErr)
+	return cmp.Or(p.setStatedMoney(transfer, summary), p.checkRoute(source, creditor.Name), debitErr, creditErr, p.checkTimes(source, payment))
 }
 
 func (p *parser) setStatedMoney(transfer *client.TransferRequest, summary *iso20022.Transaction) error {

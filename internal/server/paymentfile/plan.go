@@ -236,8 +236,9 @@ func (p *Plan) addDefect(index int, err error) {
 }
 
 // refusePayment handles a payment that cannot be sent now. That is a defect of a new file, but it must not keep a
-// started one from its report and its other payments. A payment without an attempt then gets status.
-func (p *Plan) refusePayment(index int, status client.Status, cause error) {
+// started one from its report and its other payments. A payment without an attempt is not reported as expired, since
+// nothing is stored that would keep a run with other times from paying it.
+func (p *Plan) refusePayment(index int, cause error) {
 	defect, _ := errors.AsType[*iso20022.Error](cause)
 	switch result := &p.Results[index]; {
 	case p.startTime.IsZero():
@@ -247,7 +248,7 @@ func (p *Plan) refusePayment(index int, status client.Status, cause error) {
 		result.setOperation(p.history[index].last)
 		result.appendDetail("it was not sent again: " + defect.Detail)
 	default:
-		result.Status, result.Reason, result.ReasonDetail = status, defect.Reason, defect.Detail
+		result.Status, result.Reason, result.ReasonDetail = StatusRefused, defect.Reason, defect.Detail
 	}
 }
 
@@ -267,14 +268,15 @@ func (p *Plan) prepareRequest(index int, id string) {
 			expiresAt.Format(time.RFC3339), now.Format(time.RFC3339), latest.Format(time.RFC3339))
 	}
 	switch start := p.file.Payments[index].start; {
+	case p.file.Payments[index].zoneErr != nil:
+		p.refusePayment(index, p.file.Payments[index].zoneErr)
 	case start.instant.After(now) && !p.file.options.IgnoresSettlementDate:
-		p.refusePayment(index, StatusRefused, iso20022.NewError("DT01",
+		p.refusePayment(index, iso20022.NewError("DT01",
 			"%s, which is %s, is in the future, and the ledger settles at once; send the file then, or pass --ignore-settlement-date", start.path, start.instant.Format(time.RFC3339)))
 	case deadline.path != "" && deadline.instant.Before(now):
-		// No run has given it a later expiry, so it can never be applied.
-		p.refusePayment(index, client.StatusExpired, iso20022.NewError("TM01", "%s, which is %s, has passed", deadline.path, deadline.instant.Format(time.RFC3339)))
+		p.refusePayment(index, iso20022.NewError("TM01", "%s, which is %s, has passed", deadline.path, deadline.instant.Format(time.RFC3339)))
 	case expiresAt.Before(now):
-		p.refusePayment(index, StatusRefused, newRangeError())
+		p.refusePayment(index, newRangeError())
 	case expiresAt.After(latest):
 		p.addDefect(index, newRangeError())
 	case deadline.path != "" && deadline.instant.Before(expiresAt):

@@ -133,7 +133,7 @@ func (p *Plan) refuseAfterUnsentStageEnd() {
 	var cause error
 	for _, index := range p.file.listDerivedIndexes() {
 		if payment, result := &p.file.Payments[index], &p.Results[index]; cause != nil && result.Status == StatusUnsent {
-			p.refusePayment(index, StatusRefused, cause)
+			p.refusePayment(index, cause)
 		} else if cause == nil && payment.isStageEnd && !result.isOpen() && p.history[index].last == nil {
 			cause = iso20022.NewError("NARR", "it can only follow %s, which cannot be sent; correct that, or send this payment under its own reference", p.file.formatLabel(payment.Number))
 		}

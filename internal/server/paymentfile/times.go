@@ -38,7 +38,8 @@ type timeReader struct {
 	now             time.Time
 	// location is that of a value without a UTC offset, or nil if it is unknown.
 	location *time.Location
-	err      error
+	// zoneErr is the first error for a time in an unknown time zone, and err the first other one.
+	zoneErr, err error
 }
 
 // findLocation returns the UTC offset of the message's CreDtTm, or else Options.Location. Z does not count, since
@@ -52,7 +53,7 @@ func (p *parser) findLocation(source *iso20022.Payment) *time.Location {
 	return p.options.Location
 }
 
-// readTime takes a date without a UTC offset as UTC if r.location is unknown, and refuses such a time.
+// readTime takes a value without a UTC offset as UTC if r.location is unknown, and sets r.zoneErr unless it is a date.
 func (r *timeReader) readTime(path, layout string) timeLimit {
 	if r.root.FindChild(path) == nil {
 		return timeLimit{}
@@ -61,15 +62,15 @@ func (r *timeReader) readTime(path, layout string) timeLimit {
 	if instant, err := time.ParseInLocation(layout+"Z07:00", text, time.UTC); err == nil {
 		return timeLimit{path: path, instant: instant}
 	}
-	switch instant, err := time.ParseInLocation(layout, text, cmp.Or(r.location, time.UTC)); {
-	case err != nil:
+	instant, err := time.ParseInLocation(layout, text, cmp.Or(r.location, time.UTC))
+	if err != nil {
 		r.err = cmp.Or[error](r.err, iso20022.NewError("DT01", "%s %.40q is not a date or time such as %s+01:00", path, text, layout))
-	case r.location == nil && layout != time.DateOnly:
-		r.err = cmp.Or[error](r.err, iso20022.NewError("DT01", "%s %.40q is in an unknown time zone; add a UTC offset such as +01:00 to it or to CreDtTm", path, text))
-	default:
-		return timeLimit{path: path, instant: instant}
+		return timeLimit{}
 	}
-	return timeLimit{}
+	if r.location == nil && layout != time.DateOnly {
+		r.zoneErr = cmp.Or[error](r.zoneErr, iso20022.NewError("DT01", "%s %.40q is in an unknown time zone; add a UTC offset such as +01:00 to it or to CreDtTm", path, text))
+	}
+	return timeLimit{path: path, instant: instant}
 }
 
 // readTimeOfDay returns the time on settlementDate, or without one on the day of CreDtTm or an earlier current day, in the value's time zone.
@@ -86,8 +87,9 @@ func (r *timeReader) readTimeOfDay(name string, settlementDate timeLimit) timeLi
 	return limit
 }
 
-// checkTimes returns the latest start and the earliest deadline of a payment.
-func (p *parser) checkTimes(source *iso20022.Payment) (latestStart, deadline timeLimit, _ error) {
+// checkTimes sets the latest start, the earliest deadline and the zoneErr of payment.
+func (p *parser) checkTimes(source *iso20022.Payment, payment *Payment) error {
+	var latestStart, deadline timeLimit
 	reader := &timeReader{root: joinSections(source), transactionName: source.Transaction.Name, now: p.network.Reference.Time, location: p.findLocation(source)}
 	groupDate, ownDate := reader.readTime("GrpHdr/IntrBkSttlmDt", time.DateOnly), reader.readTime(reader.transactionName+"/IntrBkSttlmDt", time.DateOnly)
 	date := cmp.Or(ownDate, groupDate)
@@ -103,5 +105,6 @@ func (p *parser) checkTimes(source *iso20022.Payment) (latestStart, deadline tim
 			deadline = end
 		}
 	}
-	return latestStart, deadline, reader.err
+	payment.start, payment.deadline, payment.zoneErr = latestStart, deadline, reader.zoneErr
+	return reader.err
 }
