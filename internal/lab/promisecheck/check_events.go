@@ -108,6 +108,8 @@ func (c *checker) checkTentativeStates() {
 				if c.assertTrue(match >= 0, connection, "%v was reversed without a tentative event", actual); match >= 0 {
 					announced = slices.Delete(announced, match, match+1)
 				}
+			case actual.kind == client.EventReservation && actual.getDebtor() == actual.getCreditor():
+				// Its debit, which checkStream requires before it, has ended the tentative event.
 			case actual.hasFinalPosition() && len(announced) > 0:
 				c.assertTrue(match == 0 && announced[0].position == actual.position && announced[0].reason == actual.reason,
 					connection, "%v is final, but %v was not reversed", actual, announced[0])

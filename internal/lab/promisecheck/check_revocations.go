@@ -31,6 +31,8 @@ func (c *checker) checkTokens() {
 			nameRevocationIDs = append(nameRevocationIDs, token.nameRevocationIDs...)
 			if token.revocation != nil {
 				succeededCounts[member]++
+				hasNameEntry := slices.ContainsFunc(c.ledger, func(item entry) bool { return slices.Contains(token.nameRevocationIDs, item.id) })
+				c.assertTrue(hasNameEntry, token.revocation, "the ledger has no revocation of the token's name")
 			}
 		}
 	}

@@ -54,6 +54,9 @@ func newRevocationRecord() *record {
 	}
 	r.responses[validTokenResponse].secret, r.responses[revokedTokenResponse].secret = "secret", "secret"
 	r.tokens = []tokenReport{{secret: "secret", revocationSentAt: getTime(4), revocation: newOrigin(0, 5), revokedSize: tokenRevocationPosition + 1}}
+	nameRevocation := r.ledger[tokenRevocationPosition]
+	nameRevocation.id, nameRevocation.position = uuid.UUID{4}, int64(len(r.ledger))
+	r.ledger, r.tokens[0].nameRevocationIDs = append(r.ledger, nameRevocation), []uuid.UUID{nameRevocation.id}
 	for node := range r.nodeCount {
 		r.checkpoints = append(r.checkpoints, checkpointReport{newOrigin(node, 10), client.Checkpoint{LedgerSize: keyRotationPosition, Time: getTime(9), IsCurrent: true}})
 	}
@@ -69,6 +72,7 @@ func acceptRevokedToken(r *record, node, seconds int) {
 
 var plantedRevocationFaults = map[string]map[string]func(*record){
 	"tokens": {
+		"no entry for the name":         func(r *record) { r.ledger = r.ledger[:len(r.ledger)-1] },
 		"accepted after 12 s":           func(r *record) { r.checkpoints = nil; acceptRevokedToken(r, 1, 18) },
 		"accepted after the entry":      func(r *record) { acceptRevokedToken(r, 1, 11) },
 		"accepted by the revoking node": func(r *record) { acceptRevokedToken(r, 0, 6) },

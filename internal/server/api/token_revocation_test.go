@@ -31,7 +31,9 @@ func TestRevocationReachesAnotherNodeThroughTheLedger(t *testing.T) {
 	require.ErrorContains(t, getError(clerk.SubmitTransfer(t.Context(), newRemittance(), untilTerminal)), `token "clerk" is revoked`)
 	entries := must(ledger.Nodes[1].Client.ReadLedger(t.Context(), client.LedgerQuery{})).Entries
 	require.Len(t, entries, 4, "the transfer, the token's revocation, and that of its name for each request")
-	require.Equal(t, []any{"token_revocation", client.StatusFinal}, []any{entries[1].Type, entries[1].Status})
+	for _, entry := range entries[1:] {
+		require.Equal(t, []any{"token_revocation", client.StatusFinal}, []any{entry.Type, entry.Status})
+	}
 }
 
 func TestCutOffNodeLetsNoNamedTokenCauseAPayment(t *testing.T) {
