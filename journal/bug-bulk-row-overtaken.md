@@ -11,6 +11,6 @@ Found by an independent tester (a model), testing a record of clients' requests.
 Recorded runs then still showed one overtaken row in about 3,000. Its account had covered no row, so it left by itself, while a later row of that account
 left in the sequence of another account, and a credit arrived in between. If the remaining rows fit one batch, the rows of every shared account now join that sequence.
 
-**Cost.** Such a debit waits for one finalization. A client-signed debit, or one through another node, can still overtake the rows. A credit can still fund arbitrary rows of an unfunded request that exceeds one batch: sending those a batch at a time would delay every rejected file.
+**Cost.** Such a debit waits for one finalization. A client-signed debit, or one through another node, can still overtake the rows. See also [funding-in-transit-reorders-rows](bug-funding-in-transit-reorders-rows.md).
 
 **Tests.** `TestLaterDebitDoesNotOvertakeCoveredRows`, `TestRowsThatFitOneBatchAreNotSplitOnAnAccountThatTheyShare`.

@@ -6,10 +6,10 @@ Found by an independent tester (a model), testing a record of clients' requests.
 
 **Cause.** The outbox extended an attempt whose marker it had already requested.
 
-**Fix.** On version 2 such an extension gets 503, and its repeat is a new attempt. Another member's node does the same during its first forward to a live node of the debtor.
+**Fix.** On version 2 such an extension gets 503, as do the later new rows of its request, and its repeat is a new attempt. Another member's node does the same during its first forward to a live node of the debtor.
 
 **Rejected or failed.** Refusing on version 1 too failed `TestLaterAttemptExtendsARestoredPendingOne`, rightly: that marker cancels nothing.
 
 **Cost.** One more request.
 
-**Tests.** `TestExtensionIsNotAcknowledgedWhileItsMarkerIsInTransit`, `TestRelayTakesAnExtensionWhileTheDebtorDoesNotRespond`.
+**Tests.** `TestExtensionIsNotAcknowledgedWhileItsMarkerIsInTransit`, `TestNoRowIsAdmittedAfterOneThatAwaitsItsMarker`, `TestRelayTakesAnExtensionWhileTheDebtorDoesNotRespond`.

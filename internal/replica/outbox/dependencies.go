@@ -96,21 +96,20 @@ func (a accountSet) isUsedBy(operation *protocol.Operation) bool {
 
 // accountUse summarizes the rows of a request that post to one account.
 type accountUse struct {
-	minDebit, maxDebit  uint64
+	maxDebit            uint64
 	postingCount        int
 	hasDebit, hasCredit bool
 }
 
-// findContendedAccounts returns the accounts on which the order of rows can change an outcome. It cannot if only
-// one row uses the account, if the balance covers every pending debit, or if no row can be covered. Another
-// request's debit that alone exceeds the balance takes nothing from it. debits includes those of rows. On covered and
-// unfunded, the order is irrelevant only while the balance covers every debit, or none.
-func findContendedAccounts(rows []*record, debits debitSums, getBalance func(account string) uint64) (contended, covered, unfunded accountSet) {
+// findContendedAccounts returns the accounts on which the order of rows can change an outcome, as it can on an empty one that
+// gets a credit. It cannot if only one row uses the account, or on covered, whose balances cover every pending debit. Another
+// request's debit that alone exceeds the balance takes nothing from it. debits includes those of rows.
+func findContendedAccounts(rows []*record, debits debitSums, getBalance func(account string) uint64) (contended, covered accountSet) {
 	indexes, uses := make(map[string]int, len(rows)), make([]accountUse, 0, len(rows))
 	getUse := func(account []byte) *accountUse {
 		index, isKnown := indexes[string(account)]
 		if !isKnown {
-			index, uses = len(uses), append(uses, accountUse{minDebit: math.MaxUint64})
+			index, uses = len(uses), append(uses, accountUse{})
 			indexes[string(account)] = index
 		}
 		uses[index].postingCount++
@@ -118,13 +117,13 @@ func findContendedAccounts(rows []*record, debits debitSums, getBalance func(acc
 	}
 	for row := range iterateOperations(rows) {
 		use := getUse(row.DebitAccount)
-		use.minDebit, use.maxDebit = min(use.minDebit, row.Amount), max(use.maxDebit, row.Amount)
+		use.maxDebit = max(use.maxDebit, row.Amount)
 		use.hasDebit = use.hasDebit || isDebit(row)
 		if row.Creditor == row.Member {
 			getUse(row.CreditAccount).hasCredit = true
 		}
 	}
-	contended, covered, unfunded = accountSet{}, accountSet{}, accountSet{}
+	contended, covered = accountSet{}, accountSet{}
 	for account, index := range indexes {
 		use := uses[index]
 		if !use.hasDebit || use.postingCount == 1 {
@@ -134,14 +133,11 @@ func findContendedAccounts(rows []*record, debits debitSums, getBalance func(acc
 		if !use.hasCredit && use.maxDebit <= balance {
 			maxAmount = balance
 		}
-		switch {
-		case debits.isCovered(account, balance, maxAmount):
+		if debits.isCovered(account, balance, maxAmount) {
 			covered[account] = true
-		case use.hasCredit || use.minDebit <= balance:
+		} else {
 			contended[account] = true
-		default:
-			unfunded[account] = true
 		}
 	}
-	return contended, covered, unfunded
+	return contended, covered
 }

@@ -14,7 +14,7 @@ func TestOnlyPendingDebitsMakeAnAccountContended(t *testing.T) {
 		debits := debitSums{}
 		debits.addDebit(row)
 		debits.addDebit(&protocol.Operation{Kind: kind, DebitAccount: row.DebitAccount, Amount: 60})
-		contended, _, _ := findContendedAccounts([]*record{{operation: row}, {operation: row}}, debits, func(string) uint64 { return 100 })
+		contended, _ := findContendedAccounts([]*record{{operation: row}, {operation: row}}, debits, func(string) uint64 { return 100 })
 		if actual := contended["usd"]; actual != expected {
 			t.Errorf("contention with a pending %s: expected %t, actual %t", kind, expected, actual)
 		}

@@ -60,12 +60,11 @@ func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []It
 		}
 		return row.isResolved || isSkipped
 	})
-	contended, covered, unfunded := findContendedAccounts(request.rows, m.debits, m.getBalance)
+	contended, covered := findContendedAccounts(request.rows, m.debits, m.getBalance)
 	m.addReservingAccounts(contended, request.rows)
 	// Other members and nodes can change a balance before the rows execute. One batch keeps their order even then, without a delay.
-	if len(contended)+len(unfunded) > 0 && submission.CountSequenceCapacity(m.config.Network, iterateOperations(request.rows)) == len(request.rows) {
+	if len(contended) > 0 && len(covered) > 0 && submission.CountSequenceCapacity(m.config.Network, iterateOperations(request.rows)) == len(request.rows) {
 		maps.Copy(contended, covered)
-		maps.Copy(contended, unfunded)
 	}
 	// Those rows may take the funds on which the covered rows of another request rely.
 	for _, row := range request.rows {

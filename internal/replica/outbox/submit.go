@@ -95,7 +95,7 @@ func (m *Machine) AdmitRows(s *Submission) {
 		}
 		attempt := &record{operation: result.Operation, holder: s.request}
 		*result = m.admitOperation(attempt, s)
-		if !s.isUnordered && (errors.Is(result.Err, ErrOverloaded) || errors.Is(result.Err, ErrHistoryGap)) {
+		if !s.isUnordered && isPostponement(result.Err) {
 			s.rowRefusal = result.Err
 		}
 		if s.request != nil {
@@ -107,6 +107,11 @@ func (m *Machine) AdmitRows(s *Submission) {
 	if s.IsComplete() && s.request != nil {
 		m.startRequest(s.request)
 	}
+}
+
+// isPostponement reports whether err refuses an attempt that a repeat of the request will start.
+func isPostponement(err error) bool {
+	return err != nil && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrHistoryGap) || errors.Is(err, ErrExpiryInProgress) || errors.Is(err, ErrExpiryAhead))
 }
 
 func (m *Machine) getLedgerTimes() ledgerTimes {
@@ -210,7 +215,7 @@ func (m *Machine) checkAuthority(kind protocol.OperationKind) error {
 // execute until a checkpoint has passed the expiry, and that node's checkpoint may be later than this one's.
 func (m *Machine) checkAttemptExpiry(expiresAtMs int64, times ledgerTimes) error {
 	if expiresAtMs > times.maxExpiryMs && expiresAtMs <= m.config.GetTime().UnixMilli()+m.config.Network.Timing.MaxLifetimeMs {
-		return fmt.Errorf("%w: expires_at is %d ms beyond the maximum lifetime of this node's last checkpoint, but within that of the next ones", ErrUndetermined, expiresAtMs-times.maxExpiryMs)
+		return fmt.Errorf("%w, by %d ms", ErrExpiryAhead, expiresAtMs-times.maxExpiryMs)
 	}
 	return checkExpiry(expiresAtMs, times.finalMs, times.maxExpiryMs)
 }

@@ -184,3 +184,19 @@ func TestAuditPassesWithIDsThatDifferByTheMarkerMask(t *testing.T) {
 	s.requireLookup("200 final", first, s.Nodes...)
 	remittances{t: t, other: s.archive.Client}.assertAuditPasses()
 }
+
+func TestIDWithManyRetriesKeepsItsStateBeforeTheIDIndex(t *testing.T) {
+	s := newIDScenario(t)
+	s.StopNode(s.debtor)
+	transfer := newScenarioTransfer(1, uncoveredAmount)
+	last := s.commitOperation(transfer)
+	for range 260 {
+		last = s.commitOperation(newFollowingAttempt(transfer, last))
+	}
+	s.PassDuplicateWindow()
+	s.StartFromSnapshot(s.debtor)
+	s.FillGaps(s.debtor)
+	require.Equal(t, last.Position, *s.requireLookup("200 rejected", transfer, s.archive, s.debtor).Position)
+	s.requireResponse("200 rejected", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
+	s.requireResponse("200", s.debtor, "/v1/transfers?direction=outgoing", nil)
+}

@@ -53,8 +53,8 @@ func TestExpiryIsPermanentlyInvalidOnlyIfNoNodeCanPayIt(t *testing.T) {
 		f.HandleBlock(&protocol.Block{Header: &protocol.Header{Slot: 90}})
 		lifetimeMs := f.config.Network.Timing.MaxLifetimeMs
 		executed := newTransfer(2, 5, f.getExpiryMs(60))
-		results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(50)-1), executed, newTransfer(3, 5, f.getExpiryMs(100)+lifetimeMs), newTransfer(4, 5, f.getExpiryMs(100)+lifetimeMs+1))
-		requireResults(t, results, outbox.ErrInvalidExpiry, outbox.StatusPending, outbox.ErrUndetermined, outbox.ErrInvalidExpiry)
+		results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(50)-1), executed, newTransfer(3, 5, f.getExpiryMs(100)+lifetimeMs+1), newTransfer(4, 5, f.getExpiryMs(100)+lifetimeMs))
+		requireResults(t, results, outbox.ErrInvalidExpiry, outbox.StatusPending, outbox.ErrInvalidExpiry, outbox.ErrUndetermined)
 		f.commitBatches(5, f.signBatch(executed))
 		requireResults(t, f.waitForResults(results[1:2]), outbox.StatusFinal)
 	})

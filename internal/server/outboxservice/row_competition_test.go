@@ -162,3 +162,33 @@ func TestRowsThatFitOneBatchAreNotSplitOnAnAccountThatTheyShare(t *testing.T) {
 		})
 	}
 }
+
+func TestRowsOfAnEmptyAccountKeepTheirOrderIfACreditArrives(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		const fundedCount, rowCount = 7, 15
+		account, _ := c.chain.State.GetAccount(0, []byte("usd"))
+		c.commitBulk([]protocol.Operation{newTransfer(100, account.Balance, 0)})
+		own.config.Network.GetCurrentEpoch().Parameters.MaxBlockOperations = 10
+		own.balances = map[string]uint64{"usd": 0}
+		var rows []protocol.Operation
+		for number := range rowCount {
+			rows = append(rows, own.newRow(number+1, "usd", "", 1))
+		}
+		results := own.submitOperations(rows...)
+		c.commitBulk([]protocol.Operation{protocoltest.NewTransfer(100, 1, 0, fundedCount, 0)})
+		c.commitInReverse(5)
+		expected := slices.Concat(slices.Repeat([]any{outbox.StatusFinal}, fundedCount), slices.Repeat([]any{outbox.StatusRejected}, rowCount-fundedCount))
+		requireResults(t, own.waitForResults(results), expected...)
+	})
+}
+
+func TestNoRowIsAdmittedAfterOneThatAwaitsItsMarker(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		c.activateVersion2()
+		c.commitBlock(nil)
+		own.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+1))
+		c.commitBlock(nil)
+		expiresAtMs := c.getLedgerTimeMs() + 60_000
+		requireResults(t, own.submitOperations(newTransfer(1, 5, expiresAtMs), newTransfer(2, 5, expiresAtMs)), outbox.ErrUndetermined, outbox.ErrUndetermined)
+	})
+}

@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// maxEarlierEntryCount bounds the earlier entries under one key that a look-up reads. Beyond it, an unpaid ID is unknown.
+// maxEarlierEntryCount bounds the markers under an ID's own key that a look-up reads from blocks. Beyond it, the ID is unknown.
 const maxEarlierEntryCount = 256
 
 // ResolveID returns what the final ledger holds about the ID of key: its deciding entries, their proven absence, or
@@ -111,7 +111,7 @@ func (s *Store) appendEarlierEntries(entries []ledger.Entry, key protocol.Operat
 		if next = earlier; isSuperseded {
 			continue
 		}
-		if len(entries) > maxEarlierEntryCount {
+		if !followsRejection && len(entries) > maxEarlierEntryCount {
 			return entries, &PrunedError{FirstPosition: last.Position, FirstSlot: last.Slot}, nil
 		}
 		entry, err := s.ReadOwnEntry(earlier.Position)
@@ -130,9 +130,6 @@ func (s *Store) appendEarlierEntries(entries []ledger.Entry, key protocol.Operat
 		entry, isFound, err := s.history.FindEntry(key, end)
 		if err != nil || !isFound {
 			return entries, unread, err
-		}
-		if len(entries) > maxEarlierEntryCount {
-			return entries, &PrunedError{FirstPosition: last.Position, FirstSlot: last.Slot}, nil
 		}
 		entries, end = append(entries, entry), entry.Position
 	}
