@@ -8,6 +8,7 @@ Found by an independent tester (a model), testing the fixes of storage and IDs. 
 
 **Fix.** They compete for the balance like any uncovered rows, and leave one batch at a time.
 
-**Cost.** A request without funds is rejected at one batch per finalization, no longer all at once. It can take longer than 12 s if it fills many batches.
+**Cost.** A request without funds is rejected at one batch per finalization, no longer all at once. For 20,000 rows with memos of 400 bytes,
+on 7 nodes with the `wan` profile and a loaded machine, that took 13.4 s against 2.2 s on release 0.2.0, in one run each.
 
 **Tests.** `TestRowsOfAnEmptyAccountKeepTheirOrderIfACreditArrives`.
