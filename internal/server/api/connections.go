@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -32,6 +33,8 @@ const (
 	// maxActiveAnonymousCount bounds the HTTP/2 connections that have open streams and never presented a token. net/http
 	// responds to a malformed request without the handler, so only this limit counts such streams.
 	maxActiveAnonymousCount = 128
+	// authenticationTimeout is how long the oldest of those has to reach its handler while another connection waits.
+	authenticationTimeout = 2 * time.Second
 	// http2PrefacePrefix starts a cleartext HTTP/2 connection.
 	http2PrefacePrefix = "PRI"
 )
@@ -45,6 +48,8 @@ func getConnectionLimit(peerCount int) int {
 type connectionTable struct {
 	limit     int
 	evictions prometheus.Counter
+	// activeRemovals wakes one waiting connection for each that leaves activeAnonymous.
+	activeRemovals chan struct{}
 
 	mutex sync.Mutex
 	// Each open connection is in one list, oldest first. Those in anonymous never presented the token.
@@ -58,6 +63,7 @@ type connectionTable struct {
 func newConnectionTable(metrics promauto.Factory, limit int) *connectionTable {
 	t := &connectionTable{limit: limit, busyShares: tokenShares{}, evictions: metrics.NewCounter(prometheus.CounterOpts{
 		Name: "lindqvist_api_evicted_connections_total", Help: "Connections that were closed at a limit: idle or unauthenticated ones, and those with unread responses."})}
+	t.activeRemovals = make(chan struct{}, maxActiveAnonymousCount)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_connections", Help: "Open API connections."}, func() float64 {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -140,11 +146,13 @@ type connection struct {
 	// Guarded by table.mutex:
 	list              *list.List // Nil once the connection is closed.
 	element           *list.Element
-	requestCount      int               // Authenticated requests in progress.
-	activeElement     *list.Element     // In table.activeAnonymous, or nil.
+	requestCount      int           // Authenticated requests in progress.
+	activeElement     *list.Element // In table.activeAnonymous, or nil.
+	activeSince       time.Time
 	busyToken         *tokenstore.Token // The token whose share the connection takes while it is busy.
 	hasPresentedToken bool
 	cancelHandshake   context.CancelFunc // Nil without TLS.
+	cancelWait        context.CancelFunc // Nil until the first waitForActiveSlotLocked.
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
@@ -180,6 +188,9 @@ func (c *connection) Close() error {
 	if c.cancelHandshake != nil {
 		c.cancelHandshake()
 	}
+	if c.cancelWait != nil {
+		c.cancelWait()
+	}
 	c.table.mutex.Unlock()
 	return c.socket.Close()
 }
@@ -198,6 +209,28 @@ func (c *connection) clearActiveLocked() {
 	if c.activeElement != nil {
 		c.table.activeAnonymous.Remove(c.activeElement)
 		c.activeElement = nil
+		select {
+		case c.table.activeRemovals <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// waitForActiveSlotLocked waits while activeAnonymous is full, until its now oldest connection has had authenticationTimeout
+// or c is closed. It releases the mutex meanwhile. The caller is the goroutine that would open the streams of c.
+func (c *connection) waitForActiveSlotLocked() {
+	t := c.table
+	oldest := t.activeAnonymous.Front().Value.(*connection)
+	ctx, cancel := context.WithDeadline(context.Background(), oldest.activeSince.Add(authenticationTimeout))
+	defer cancel()
+	c.cancelWait = cancel
+	for t.activeAnonymous.Len() == maxActiveAnonymousCount && ctx.Err() == nil {
+		t.mutex.Unlock()
+		select {
+		case <-t.activeRemovals:
+		case <-ctx.Done():
+		}
+		t.mutex.Lock()
 	}
 }
 
@@ -207,6 +240,9 @@ func (c *connection) setActive(isActive bool) (evicted *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	c.clearActiveLocked()
+	if isActive && c.list == &t.anonymous && t.activeAnonymous.Len() == maxActiveAnonymousCount {
+		c.waitForActiveSlotLocked()
+	}
 	if !isActive || c.list != &t.anonymous {
 		return nil
 	}
@@ -214,7 +250,7 @@ func (c *connection) setActive(isActive bool) (evicted *connection) {
 		evicted = t.activeAnonymous.Front().Value.(*connection)
 		evicted.evictLocked()
 	}
-	c.activeElement = t.activeAnonymous.PushBack(c)
+	c.activeElement, c.activeSince = t.activeAnonymous.PushBack(c), time.Now()
 	return evicted
 }
 
