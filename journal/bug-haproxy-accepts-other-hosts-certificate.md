@@ -8,6 +8,6 @@
 
 **Fix.** `sni` has the host of the node's address, so no new variable is needed.
 
-**Cost.** HAProxy does not match IP addresses among a certificate's alternative names. Its health checks, which have no token, check no name, so a primary with a wrong certificate gives 503 instead of a failover.
+**Cost.** HAProxy does not match IP addresses among a certificate's alternative names. Its health checks, which have no token, check no name, so a primary with a wrong certificate gives 503 instead of a failover. [Optional names](bug-haproxy-refuses-ip-certificate.md) came later.
 
 **Tests.** `TestOnlyANodeWithItsHostInItsCertificateGetsRequests`.

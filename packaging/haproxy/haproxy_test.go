@@ -187,5 +187,12 @@ func TestOnlyANodeWithItsHostInItsCertificateGetsRequests(t *testing.T) {
 	waitForNode(t, url, "503 Service Unavailable")
 	primary.isReady.Store(false)
 	waitForNode(t, url, "secondary")
+	primary.isReady.Store(true)
+	url = startProxy(t, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=primary.example")
+	waitForNode(t, url, "secondary") // The health checks fail at a certificate without the configured name.
 	require.Zero(t, primary.requestCount.Load())
+	url = startProxy(t, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=printer.example")
+	waitForNode(t, url, "primary")
+	url = startProxy(t, secondary, primary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=primary.example", "LINDQVIST_SECONDARY_NAME=printer.example")
+	waitForNode(t, url, "primary")
 }

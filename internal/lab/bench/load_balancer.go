@@ -40,7 +40,8 @@ func (r *run) startLoadBalancer(ctx context.Context, primaryURL, secondaryURL st
 	command.ExtraFiles, command.Stderr = []*os.File{socket}, r.progress
 	if len(r.Spec.Hosts) > 0 {
 		certificatePath := filepath.Join(directory, "api.crt")
-		command.Env = append(command.Env, "LINDQVIST_CA_FILE="+certificatePath)
+		command.Env = append(command.Env, "LINDQVIST_CA_FILE="+certificatePath,
+			"LINDQVIST_PRIMARY_NAME="+labnet.CertificateCommonName, "LINDQVIST_SECONDARY_NAME="+labnet.CertificateCommonName)
 		err = labnet.WriteCertificate(&r.Spec, certificatePath, filepath.Join(directory, "api.key"))
 	}
 	if err == nil {

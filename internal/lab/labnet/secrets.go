@@ -44,13 +44,16 @@ func getToken(seed uint64, member int) string {
 	return hex.EncodeToString(secret[:16])
 }
 
+// CertificateCommonName is the subject of the API certificate of every host.
+const CertificateCommonName = "lindqvist-lab"
+
 // buildCertificate returns the self-signed API certificate of every host. Ed25519 signatures are
 // deterministic, so all machines derive the same bytes.
 func buildCertificate(spec *Spec) (*x509.Certificate, error) {
 	seed := deriveSecret(spec.Seed, 0, purposeTLS)
 	key := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: "lindqvist-lab"},
+		SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: CertificateCommonName},
 		NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
