@@ -135,3 +135,24 @@ func TestStreamDeliversALargeEventAndEndsAtOneThatItCannotRead(t *testing.T) {
 		}
 	}
 }
+
+func TestStallDoesNotRepeatTheReversalOfATentativeEvent(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	apiClient := newScriptedClient(t, func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, "id: 0\ndata: {\"event\":\"tentative\",\"id\":\"first\"}\n\n")
+		for range 5 { // Longer than the interval at which a stream without tentative events reconnects.
+			sendHeartbeats(writer, 1, false)
+			time.Sleep(time.Second)
+		}
+		fmt.Fprint(writer, "id: 1\ndata: {\"event\":\"credit\",\"id\":\"first\"}\n\n")
+	})
+	var actual []client.EventType
+	for event, err := range apiClient.StreamEvents(t.Context(), client.EventQuery{IncludeTentative: true}) {
+		require.NoError(t, err)
+		if actual = append(actual, event.Event); len(actual) == 2 {
+			break
+		}
+	}
+	require.Equal(t, []client.EventType{client.EventTentative, client.EventCredit}, actual)
+}

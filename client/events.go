@@ -232,7 +232,7 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 			if err != nil {
 				return fmt.Errorf("%w after cursor %q: %w", errInvalidEvent, s.query.Cursor, err)
 			}
-			if err := monitor.recordHeartbeat(heartbeat); err != nil {
+			if err := monitor.recordHeartbeat(heartbeat, len(s.tentative) > 0); err != nil {
 				return err
 			}
 		case string(field) == "data":

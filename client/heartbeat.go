@@ -34,15 +34,16 @@ type heartbeatMonitor struct {
 	wasCurrent, hasMessage                        bool
 }
 
-// recordHeartbeat returns errStaleNode if another connection may do better.
-func (m *heartbeatMonitor) recordHeartbeat(heartbeat Heartbeat) error {
+// recordHeartbeat returns errStaleNode if another connection may do better. hasTentativeEvents suspends
+// staleReconnectInterval, because each reconnection would reverse them.
+func (m *heartbeatMonitor) recordHeartbeat(heartbeat Heartbeat, hasTentativeEvents bool) error {
 	m.wasCurrent = m.wasCurrent || heartbeat.IsCurrent
 	switch silence := m.readDuration - m.advancedAfter; {
 	case !m.staleTime.IsZero() && !heartbeat.Time.After(m.staleTime):
 		return errStaleNode
 	case heartbeat.Time.After(m.checkpointTime):
 		m.checkpointTime, m.advancedAfter = heartbeat.Time, m.readDuration
-	case !heartbeat.IsCurrent && (m.wasCurrent || silence >= staleReconnectInterval || m.hasFailoverNodes),
+	case !heartbeat.IsCurrent && (m.wasCurrent || (silence >= staleReconnectInterval && !hasTentativeEvents) || m.hasFailoverNodes),
 		m.hasFailoverNodes && silence >= maxCheckpointSilence:
 		return errStaleNode
 	}

@@ -8,6 +8,6 @@
 
 **Fix.** The running nodes are backup servers of the ready ones, and their sessions are closed once a node is ready. The Go client also reconnects every 3 s while its node is not current, for other load balancers.
 
-**Cost.** In a long stall, tentative events are reversed and announced again at each reconnection.
+**Cost.** In a long stall, tentative events are reversed and announced again at each reconnection. [That was a regression](bug-stall-repeats-reversals.md).
 
 **Tests.** `TestStreamOfAnUnreadyNodeEndsOnceAnotherIsReady`, `TestStreamLetsALoadBalancerLeaveANodeThatWasNeverCurrent`.
