@@ -74,8 +74,8 @@ func TestAlteredBackupFailsVerification(t *testing.T) {
 		alter    func(*testCluster, *ledger.Diff)
 		expected string
 	}{
-		"balance":                    {false, 1, alterUnusedBalance, "minor units of EUR, but the blocks give"},
-		"balance after the snapshot": {true, 29, alterUnusedBalance, "minor units of EUR, but the blocks give"},
+		"balance":                    {false, 1, alterUnusedBalance, "account member-001/eur has 1 minor units"},
+		"balance after the snapshot": {true, 29, alterUnusedBalance, "account member-001/eur has 1 minor units"},
 		"outcome":                    {false, 1, alterOutcome, "have the log root"},
 		"outcome after the snapshot": {true, 29, alterOutcome, "have the log root"},
 		"statement":                  {false, 4, alterRunningBalance, "but its entries give"},

@@ -2,6 +2,7 @@ package statestore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -93,17 +94,30 @@ func (s *Store) compareState(reference *Store) error {
 	if !bytes.Equal(hashSummary(s.GetHead().Summary), hashSummary(head.Summary)) {
 		return fmt.Errorf("the totals, proposals or keyed state at height %d differ from those that the blocks give", head.Height)
 	}
-	for expected := range reference.accounts.IterateAccounts() {
+	if expected, isFound := s.findFirstDifferingAccount(reference); isFound {
 		actual, _ := s.GetAccount(expected.Member, expected.Name)
-		if actual != expected.Account {
-			return fmt.Errorf("account %s/%s has %d minor units of %s, but the blocks give %d of %s",
-				head.Configuration.GetMemberName(expected.Member), expected.Name, actual.Balance, actual.Currency, expected.Balance, expected.Currency)
-		}
+		return fmt.Errorf("account %s/%s has %d minor units of %s, but the blocks give %d of %s",
+			head.Configuration.GetMemberName(expected.Member), expected.Name, actual.Balance, actual.Currency, expected.Balance, expected.Currency)
 	}
 	if actual, expected := s.accounts.GetCount(), reference.accounts.GetCount(); actual != expected {
 		return fmt.Errorf("there are %d accounts, but the blocks give %d", actual, expected)
 	}
 	return nil
+}
+
+// findFirstDifferingAccount returns the first account of reference, by member and name, that differs in s. The
+// table's own order is random.
+func (s *Store) findFirstDifferingAccount(reference *Store) (first ledger.AccountChange, isFound bool) {
+	for expected := range reference.accounts.IterateAccounts() {
+		if actual, _ := s.GetAccount(expected.Member, expected.Name); actual == expected.Account {
+			continue
+		}
+		if !isFound || cmp.Or(cmp.Compare(expected.Member, first.Member), bytes.Compare(expected.Name, first.Name)) < 0 {
+			first, isFound = expected, true
+			first.Name = bytes.Clone(expected.Name)
+		}
+	}
+	return first, isFound
 }
 
 func hashSummary(summary *ledger.Summary) []byte {
