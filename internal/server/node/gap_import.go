@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 )
@@ -24,7 +25,8 @@ type GapImport struct {
 }
 
 // FillGaps adds the member's entries in a backup to the gaps of the stopped node of config, and changes nothing else.
-func FillGaps(ctx context.Context, config Config, archive io.Reader) (result GapImport, err error) {
+// The pruned history of an unauthenticated backup counts only with isAssumedUnaltered, because nothing proves it complete.
+func FillGaps(ctx context.Context, config Config, archive io.Reader, isAssumedUnaltered bool) (result GapImport, err error) {
 	if _, err := os.Stat(filepath.Join(config.DataDirectory, stateDirectoryName)); err != nil {
 		return result, errors.Join(errors.New("the data directory has no ledger whose gaps a backup could fill"), err)
 	}
@@ -41,6 +43,11 @@ func FillGaps(ctx context.Context, config Config, archive io.Reader) (result Gap
 	defer func() { err = errors.Join(err, os.RemoveAll(sourceConfig.DataDirectory)) }()
 	if result.RestoreResult, err = extractArchive(ctx, sourceConfig, archive); err != nil {
 		return result, err
+	}
+	if isAssumedUnaltered {
+		if err := os.RemoveAll(filepath.Join(sourceConfig.DataDirectory, snapshotDirectoryName, snapshot.UnconfirmedFileName)); err != nil {
+			return result, err
+		}
 	}
 	err = useOfflineState(sourceConfig, func(source *statestore.Store) error {
 		result.BackupLedgerSize = source.GetHead().Checkpoint.LedgerSize

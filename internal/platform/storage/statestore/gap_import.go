@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -35,7 +37,11 @@ func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		if len(entries) > 0 {
+		isDisputed, err := s.importDisputedRanges(source, entries)
+		if err != nil {
+			return err
+		}
+		if len(entries) > 0 && !isDisputed { // A false slot must not make the earlier pages invalid.
 			covered.FirstSlot = entries[0].Slot
 		}
 		if err := s.addGapEntries(covered, entries); err != nil {
@@ -43,6 +49,22 @@ func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 		}
 	}
 	return nil
+}
+
+// importDisputedRanges durably marks the disputed ranges of source that hold one of entries, and reports whether any does.
+func (s *Store) importDisputedRanges(source *Store, entries []ledger.Entry) (isDisputed bool, _ error) {
+	for _, disputed := range source.GetDisputedRanges() {
+		if !slices.ContainsFunc(entries, func(entry ledger.Entry) bool {
+			return disputed.FirstPosition <= entry.Position && entry.Position < disputed.EndPosition
+		}) {
+			continue
+		}
+		if err := s.addDisputedRange(disputed, entries); err != nil {
+			return false, err
+		}
+		isDisputed = true
+	}
+	return isDisputed, nil
 }
 
 // findImportableRange returns the end of the last gap, with an upper bound of its first slot, if source covers it.

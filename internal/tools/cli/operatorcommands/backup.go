@@ -3,6 +3,7 @@ package operatorcommands
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -103,13 +104,17 @@ func newRestoreCommand() *cobra.Command {
 	}
 	configPath := addConfigFlag(command)
 	fillsGaps := command.Flags().Bool("fill-gaps", false, "keep the data directory, and only fill the gaps in the member's history from the backup")
+	isAssumedUnaltered := command.Flags().Bool("assume-unaltered", false, "with --fill-gaps, take the pruned history of a backup that this node's keys did not sign for complete")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *isAssumedUnaltered && !*fillsGaps {
+			return errors.New("--assume-unaltered requires --fill-gaps")
+		}
 		nodeConfig, err := config.Load(*configPath, io.Discard)
 		if err != nil {
 			return err
 		}
 		if *fillsGaps {
-			return fillGaps(command, nodeConfig, arguments[0])
+			return fillGaps(command, nodeConfig, arguments[0], *isAssumedUnaltered)
 		}
 		var quarantine *node.Quarantine
 		summary, err := readBackupFile(command.Context(), arguments[0], func(archive io.Reader) (backup.Summary, error) {
@@ -130,10 +135,10 @@ func newRestoreCommand() *cobra.Command {
 	return command
 }
 
-func fillGaps(command *cobra.Command, nodeConfig node.Config, backupPath string) error {
+func fillGaps(command *cobra.Command, nodeConfig node.Config, backupPath string, isAssumedUnaltered bool) error {
 	var result node.GapImport
 	_, err := readBackupFile(command.Context(), backupPath, func(archive io.Reader) (_ backup.Summary, err error) {
-		result, err = node.FillGaps(command.Context(), nodeConfig, archive)
+		result, err = node.FillGaps(command.Context(), nodeConfig, archive, isAssumedUnaltered)
 		return result.Summary, err
 	})
 	if err != nil {
@@ -142,8 +147,8 @@ func fillGaps(command *cobra.Command, nodeConfig node.Config, backupPath string)
 	if count := len(result.RemainingGaps); count > 0 {
 		last := result.RemainingGaps[count-1]
 		cause := fmt.Sprintf("it ends at ledger size %d or has a gap there", result.BackupLedgerSize)
-		if result.Quarantine != nil {
-			cause += ", and without a signature of this node's keys its pruned history counts as one"
+		if result.Quarantine != nil && result.Quarantine.IsPruned && !isAssumedUnaltered {
+			cause += ", and without a signature of this node's keys its pruned history counts as one; if you know that the file is unaltered, add --assume-unaltered"
 		}
 		return fmt.Errorf("filled %d positions, but the backup lacks the end of the gap from position %d to %d: %s", result.FilledEntryCount, last.FirstPosition, last.EndPosition, cause)
 	}

@@ -1,0 +1,29 @@
+package statestore
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestGapsFilledFromABackupKeepItsDisputedTimes(t *testing.T) {
+	t.Parallel()
+	f := newGapFixture(t)
+	source := f.chain.openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 0))}))
+	f.chain.commitRemainder(t, source)
+	lastGap := source.GetCoverage().Gaps[1]
+	for len(source.GetCoverage().Gaps) == 2 {
+		require.NoError(t, source.FillGapWithDisputedSlots(f.readPage(t, source, 50), source.GetHead().Certificate))
+	}
+	f.fillGaps(t, source)
+	expected := source.GetDisputedRanges()
+	require.Len(t, expected, 1)
+	require.Equal(t, lastGap.FirstPosition, expected[0].FirstPosition)
+
+	require.NoError(t, f.store.FillGapsFrom(t.Context(), source))
+	require.Empty(t, f.store.GetCoverage().Gaps)
+	require.NoError(t, f.store.Close())
+	require.Equal(t, expected, f.chain.openStore(t, f.fs).GetDisputedRanges())
+}
