@@ -139,7 +139,7 @@ func TestStreamDeliversALargeEventAndEndsAtOneThatItCannotRead(t *testing.T) {
 func TestStallDoesNotRepeatTheReversalOfATentativeEvent(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	apiClient := newScriptedClient(t, func(writer http.ResponseWriter, request *http.Request) {
+	apiClient := newScriptedClient(t, func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(writer, "id: 0\ndata: {\"event\":\"tentative\",\"id\":\"first\"}\n\n")
 		for range 5 { // Longer than the interval at which a stream without tentative events reconnects.
 			sendHeartbeats(writer, 1, false)
