@@ -30,11 +30,7 @@ const (
 	coresPerReproducer = 4
 )
 
-var (
-	issueNamePattern = regexp.MustCompile("(?m)^\\| `([a-z0-9-]+)`( \\((timing|no test)\\))? \\|")
-	// A reproducer states its arguments in such a line if its default case is fixed.
-	argumentsPattern = regexp.MustCompile(`(?m)^# Arguments: (.*)$`)
-)
+var issueNamePattern = regexp.MustCompile("(?m)^\\| `([a-z0-9-]+)`( \\((timing|no test)\\))? \\|")
 
 // readKnownIssues maps each name in the README's section to its note: "", "timing" or "no test".
 func readKnownIssues(t *testing.T) map[string]string {
@@ -97,12 +93,6 @@ func createSharedDirectory(t *testing.T) string {
 }
 
 func runReproducer(t *testing.T, script string, environment []string) (exitCode int, output string) {
-	source, err := os.ReadFile(script)
-	require.NoError(t, err)
-	arguments := []string{"-B", "-u", script}
-	if match := argumentsPattern.FindSubmatch(source); match != nil {
-		arguments = append(arguments, strings.Fields(string(match[1]))...)
-	}
 	ctx, cancel := context.WithTimeout(t.Context(), runTimeout)
 	defer cancel()
 	directory := createSharedDirectory(t)
@@ -110,7 +100,7 @@ func runReproducer(t *testing.T, script string, environment []string) (exitCode 
 	log, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	require.NoError(t, err)
 	defer log.Close()
-	command := exec.CommandContext(ctx, "python3", arguments...)
+	command := exec.CommandContext(ctx, "python3", "-B", "-u", script)
 	command.Env, command.Stdout, command.Stderr = append(slices.Clip(environment), "TMPDIR="+directory), log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, command.Start())
@@ -143,8 +133,8 @@ func TestKnownIssuesStillShow(t *testing.T) {
 					return
 				case notes[name] == "timing":
 					t.Skipf("the bug depends on a race or on latency, and this run exited with %d:\n%s", exitCode, output)
-				case strings.Contains(output, "LINDQVIST_RELEASED_BIN is not set"):
-					t.Skip("set LINDQVIST_RELEASED_BINARY to the program of release 0.1.0")
+				case strings.Contains(output, "LINDQVIST_RELEASED_BIN is not set"), strings.Contains(output, "KeyError('LINDQVIST_PREVIOUS_BIN')"):
+					t.Skip("set LINDQVIST_RELEASED_BINARY to the program of release 0.1.0, and LINDQVIST_PREVIOUS_BIN to the directory of those of 0.2.0")
 				}
 			}
 			require.NotEqual(t, promiseHeldCode, exitCode, "the bug is gone; remove its script and its row in README.md:\n%s", output)
