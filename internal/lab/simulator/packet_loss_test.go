@@ -11,8 +11,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
-// requirePromisedLatency runs three seeds of scenario on harsh, and checks each 10 s interval.
-func requirePromisedLatency(t *testing.T, scenario Scenario) {
+// requirePromisedLatency runs three seeds of scenario on harsh, and checks each 10 s interval. maxSettledLatency bounds
+// the p99 from 20 s after the fault on.
+func requirePromisedLatency(t *testing.T, scenario Scenario, maxSettledLatency time.Duration) {
 	const interval, maxLatency = 10 * time.Second, 12 * time.Second
 	scenario.Network, scenario.Duration = "harsh", 40*time.Second
 	scenario.ProducerCount, scenario.SignerCount = scenario.MemberCount, scenario.MemberCount
@@ -22,6 +23,7 @@ func requirePromisedLatency(t *testing.T, scenario Scenario) {
 		config.ProtocolVersion = protocol.Version2
 		result := runOrFail(t, config)
 		require.Zero(t, result.CountScenarioRefusals(), "refusals in seed %d", seed)
+		require.Less(t, result.GetLatency(990, faultStart+2*interval, forever), maxSettledLatency, "settled p99 in seed %d", seed)
 		for start := time.Duration(0); start < config.Duration; start += interval {
 			require.Less(t, result.GetLatency(990, start, start+interval), maxLatency, "p99 from %s in seed %d", start, seed)
 		}
@@ -38,7 +40,7 @@ func TestPacketLossBesideAFaultyThirdKeepsThePromisedLatency(t *testing.T) {
 		t.Run(fmt.Sprint(scenario.Name, scenario.Behaviors), func(t *testing.T) {
 			t.Parallel()
 			scenario.MemberCount, scenario.LossPercent = 10, 1
-			requirePromisedLatency(t, scenario)
+			requirePromisedLatency(t, scenario, 9*time.Second)
 		})
 	}
 }
@@ -46,5 +48,5 @@ func TestPacketLossBesideAFaultyThirdKeepsThePromisedLatency(t *testing.T) {
 func TestBlocksThatOneRegionLacksKeepThePromisedLatency(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	requirePromisedLatency(t, Scenario{Name: "byzantine", Behaviors: []string{"unreported-large"}, MemberCount: 10, TransfersPerSecond: 20_000})
+	requirePromisedLatency(t, Scenario{Name: "byzantine", Behaviors: []string{"unreported-large"}, MemberCount: 10, TransfersPerSecond: 20_000}, 4*time.Second)
 }
