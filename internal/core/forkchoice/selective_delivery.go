@@ -2,6 +2,7 @@ package forkchoice
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -25,6 +26,8 @@ type deliveryState struct {
 	citations map[protocol.Hash]time.Time
 	// missingSlots has each producer's latest slot whose body did not arrive in time.
 	missingSlots map[protocol.MemberIndex]protocol.Slot
+	// awaitedSlot is the last slot that recordAwaitedBlocks has examined.
+	awaitedSlot protocol.Slot
 }
 
 type scheduledBlock struct {
@@ -33,7 +36,9 @@ type scheduledBlock struct {
 }
 
 func newDeliveryState() deliveryState {
-	return deliveryState{map[scheduledBlock]bool{}, map[protocol.Hash]time.Time{}, map[protocol.MemberIndex]protocol.Slot{}}
+	return deliveryState{
+		timelyBodies: map[scheduledBlock]bool{}, citations: map[protocol.Hash]time.Time{}, missingSlots: map[protocol.MemberIndex]protocol.Slot{},
+	}
 }
 
 // recordDelivery examines a body that arrived delay after the start of its round.
@@ -75,6 +80,27 @@ func (s *Selector) wasConnected(lastSlot protocol.Slot) bool {
 	return balance > 0
 }
 
+// recordAwaitedBlocks counts the bodies that are still missing Δ before the overdue slot as withheld, if a timely body
+// of that slot waits for its past. Which of them it cites shows only once they arrive, and a long branch takes seconds to fetch.
+func (s *Selector) recordAwaitedBlocks(state State, overdueSlot protocol.Slot) {
+	slot := overdueSlot - min(overdueSlot, s.countSlots(state.DelayBound))
+	isWaiting := func(producer protocol.MemberIndex) bool {
+		return s.deliveries.timelyBodies[scheduledBlock{overdueSlot, producer}] && !s.hasBlock(overdueSlot, producer)
+	}
+	if slot <= s.lateness.stalledSlot || !slices.ContainsFunc(state.Epoch.GetSlotProducers(overdueSlot), isWaiting) || !s.wasConnected(slot) {
+		return
+	}
+	firstSlot := max(s.deliveries.awaitedSlot, s.lateness.stalledSlot, slot-min(slot, s.countSlots(connectedDuration))) + 1
+	for missingSlot := firstSlot; missingSlot <= slot; missingSlot++ {
+		for _, producer := range state.Epoch.GetSlotProducers(missingSlot) {
+			if producer != s.Self && s.isLive(producer) && s.strides.samples[producer].slot < missingSlot && !s.IsIdle(missingSlot) {
+				s.recordSelectiveBlock(missingSlot, producer, state.Now.Sub(s.GetStartTime(missingSlot)), true)
+			}
+		}
+	}
+	s.deliveries.awaitedSlot = slot
+}
+
 // checkDeliveries records the producers whose bodies of the overdue slot are missing, and forgets the old bodies.
 func (s *Selector) checkDeliveries(state State, slot protocol.Slot) {
 	deliveries := &s.deliveries
@@ -83,6 +109,7 @@ func (s *Selector) checkDeliveries(state State, slot protocol.Slot) {
 			deliveries.missingSlots[producer] = slot
 		}
 	}
+	s.recordAwaitedBlocks(state, slot)
 	oldestSlot := slot - min(slot, s.countSlots(maxOpenAge+connectedDuration))
 	maps.DeleteFunc(deliveries.timelyBodies, func(block scheduledBlock, _ bool) bool { return block.slot < oldestSlot })
 	maps.DeleteFunc(deliveries.citations, func(_ protocol.Hash, citedAt time.Time) bool { return state.Now.Sub(citedAt).Abs() > maxOpenAge })

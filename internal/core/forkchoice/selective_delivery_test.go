@@ -1,6 +1,7 @@
 package forkchoice
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,4 +64,19 @@ func TestProducersThatWereCutOffTogetherAreReportedBriefly(t *testing.T) {
 	f.RecordArrival(f.state.Now, &protocol.Header{Hash: lateHash, Slot: lateSlot, Producer: late}, delayBound)
 	require.ElementsMatch(t, []protocol.MemberIndex{late, neighbor}, f.ListLateProducers(f.state.Epoch, healSlot))
 	require.Empty(t, f.ListLateProducers(f.state.Epoch, healSlot+f.countSlots(7*time.Second)))
+}
+
+func TestMissingBodyIsReportedAsWithheldWhileATimelyOneWaitsForItsPast(t *testing.T) {
+	const missingSlot, waitingSlot, lastSlot = 40, 42, 46
+	for isWaiting, expectedReportCount := range map[bool]int{false: 1, true: 2} {
+		f := newFixture(t)
+		late, waiting := f.getProducer(missingSlot, 0), f.getProducer(waitingSlot, 0)
+		f.deliverBodies(1, missingSlot-1, protocol.Hash{}, func(protocol.MemberIndex) bool { return false })
+		f.deliverBodies(missingSlot, waitingSlot, protocol.Hash{}, func(producer protocol.MemberIndex) bool {
+			return producer == late || (isWaiting && producer == waiting)
+		})
+		f.RecordArrival(f.state.Now, &protocol.Header{Slot: waitingSlot, Producer: waiting}, delayBound)
+		f.deliverBodies(waitingSlot+1, lastSlot, protocol.Hash{}, func(producer protocol.MemberIndex) bool { return producer == late })
+		require.Equal(t, slices.Repeat([]protocol.MemberIndex{late}, expectedReportCount), f.ListLateProducers(f.state.Epoch, lastSlot))
+	}
 }
