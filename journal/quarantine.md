@@ -52,6 +52,8 @@ Excusing a block once if only its parents were late did not help (4.82 against 4
 
 ## Attacks on one region
 
+A regional rule has [since been built](bug-withheld-large-blocks.md), and reports [follow other rules](bug-honest-producers-quarantined.md).
+
 `unreported-large` and `false-inventory-large` withhold full blocks from one region. Its producers are fewer than a third, so the quarantine is
 late or absent, while every certificate needs that region's signers. On 50 real nodes on `harsh`, the first attack had 10 s intervals with a p99 of
 8 to 16 s for its whole length, and 1.9% of the transfers were refused. **This breaks the 12 s that members expect, and is open.** The review's runs
