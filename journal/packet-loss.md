@@ -56,7 +56,31 @@ The remaining rows are over eight attacks with nine seeds each.
 
 ## Results
 
-RESULTS
+The worst 10 s of the worst of 8 simulated seeds, with the number of seeds over 12 s or with refusals. Runs with 50 nodes cover the first 15 to 20 s of the fault.
+All rows but those marked † precede the last change, which reports a withheld block before it arrives.
+
+| Fault | 10 nodes | With loss | 50 nodes | With loss |
+|---|---|---|---|---|
+| None | 2.2 | 5.4 | | 7.1 † |
+| Crash | 3.0 | 6.9 | | 9.5 † |
+| `silent` | 3.2 | 8.5 | | 8.7 † |
+| `mixed` | 4.2 | 9.8 | | **12.4** (1) † |
+| `evasive-flip` | 5.6 | 9.2 | 5.9 | **13.8** (2) |
+| `evasive-large` | 4.9 | **13.4** | | **24.0** (1) |
+| `unreported-large` | 6.3 | 10.1 | 10.0 † | **23.3** (4) |
+| `false-inventory-large` | 6.3 | 11.0 | **17.7** (1) † | 11.6 |
+| `large` | 4.3 | 11.8 | 7.0 | **19.5** (6) |
+| `boundary-listed` | 5.4 | 10.6 | 8.3 | **21.1** (5) |
+| `boundary` | 5.2 | 10.6 | | **20.4** (3) |
+| `adapted` | 3.7 | 6.4 | | **19.0** (4) |
+| `false-reports-large` | 5.6 | 9.6 | | **14.6** (2) |
+| `liar-region` | 3.9 | 8.9 | | **22.0** (4) † |
+| `false-region` | 7.5 | **13.4** | 7.2 | **21.8** (4 or more) |
+| `false-region-large` | **13.8** | **17.8** | **40.3** (4) | |
+| The 13 other combined attacks | 5.4 | 11.7 | | |
+
+A healthy network without loss is unchanged in the simulator: with 16 nodes and three seeds, 1.0 s on `wan` and 2.2 s on `harsh`, before and after.
+With loss and 10 nodes, it went from 9.8 to 5.3 s.
 
 ## What is left
 
