@@ -69,6 +69,8 @@ type epochState struct {
 type peerState struct {
 	heardUntil                     time.Duration
 	nextRequestTime, nextQueryTime time.Duration
+	// stallSlot is that of its latest vote that was cast in a stall before this node started, or 0.
+	stallSlot protocol.Slot
 	// votedAt is when its latest notarize or finalize vote arrived.
 	votedAt time.Duration
 	// latestVotes has the member's highest notarize, finalize and skip vote, for restart replies.

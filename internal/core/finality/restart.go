@@ -75,6 +75,7 @@ func (m *Machine) tryResume() bool {
 	firstSafeView := m.qualifyView(m.view - 1 + recoveryViewMargin)
 	if m.slotVoter != nil {
 		firstSafeView.Number = slotvote.PackPosition(slotvote.GetView(m.view)+slotvote.RecoveryViewMargin, 0)
+		m.slotVoter.pacer.RecordVotingStart(m.clock.now)
 	}
 	switch m.log.trust {
 	case trustRecovering:

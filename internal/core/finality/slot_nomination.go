@@ -53,6 +53,28 @@ func (m *Machine) startNominatorTurn(position uint64) {
 	}
 }
 
+func (m *Machine) recordIfStallVote(vote protocol.Vote) {
+	if slot := slotvote.GetSlot(vote.View.Number); m.slotVoter != nil && m.slotVoter.pacer.IsStallSlot(slot) {
+		m.peers[vote.Signer].stallSlot = max(m.peers[vote.Signer].stallSlot, slot)
+	}
+}
+
+// isStallOlderThanStart reports whether other signers have kept running since the last finalization: one
+// of them nominates, or more than can be Byzantine have voted between it and this signer's start.
+func (m *Machine) isStallOlderThanStart() bool {
+	voterCount := 0
+	for _, signer := range m.epoch.Signers {
+		peer := &m.peers[signer]
+		if peer.latestNomination != nil && peer.latestNomination.View.Compare(m.qualifyView(m.finalView)) > 0 {
+			return true
+		}
+		if peer.stallSlot > 0 && m.slotVoter.pacer.IsStallSlot(peer.stallSlot) {
+			voterCount++
+		}
+	}
+	return voterCount > len(m.epoch.Signers)-m.epoch.Quorum
+}
+
 // countVotersSince counts this signer, and those from which a notarize or finalize vote arrived after since. A signer
 // whose last vote has no certificate repeats it, so it counts even if the turns are too short for new ones.
 func (m *Machine) countVotersSince(since time.Duration) (count int) {

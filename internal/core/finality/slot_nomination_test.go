@@ -18,12 +18,28 @@ func (d *driver) runStall(duration time.Duration, voters ...protocol.MemberIndex
 	}
 }
 
-func TestRestartedSignerFollowsNominatorsOnlyIfTheLastFinalizationIsOld(t *testing.T) {
-	for finalSlot, expected := range map[protocol.Slot]bool{10: true, 95: false} {
+func TestRestartedSignerFollowsNominatorsOnlyIfOthersRanInTheStall(t *testing.T) {
+	const finalSlot, stallSlot, startSlot = 10, 90, 100
+	for name, testCase := range map[string]struct {
+		voteSlots               []protocol.Slot
+		hasNomination, expected bool
+	}{
+		"all signers restarted":          {voteSlots: []protocol.Slot{finalSlot + 2, finalSlot + 2}},
+		"they have voted since":          {voteSlots: []protocol.Slot{startSlot, startSlot}},
+		"one signer voted in the stall":  {voteSlots: []protocol.Slot{stallSlot}},
+		"two signers voted in the stall": {voteSlots: []protocol.Slot{stallSlot, stallSlot}, expected: true},
+		"a signer nominates":             {hasNomination: true, expected: true},
+	} {
 		d := newSlotDriver(t, GetInitialLog())
 		d.deliverCertificate(newStatement(protocol.VoteFinalize, slotvote.PackPosition(0, finalSlot), 1))
+		for index, slot := range testCase.voteSlots {
+			d.deliverVote(protocol.MemberIndex(1+index), newStatement(protocol.VoteNotarize, slotvote.PackPosition(0, slot), 2))
+		}
 		d.respondToQuery(RestartReply{})
-		expectEqual(t, "a nominator's turn is active", expected, d.slotVoter.turn.isActive)
+		if testCase.hasNomination {
+			d.deliver(1, &NominationMessage{Nomination: Nomination{View: protocol.View{Number: slotvote.PackPosition(0, startSlot-4)}, Nominator: 1}})
+		}
+		expectEqual(t, name+": a nominator's turn is active", testCase.expected, d.slotVoter.turn.isActive)
 	}
 }
 

@@ -135,6 +135,9 @@ func (m *Machine) advanceSlotVoting() {
 		m.castVote(protocol.Statement{Kind: protocol.VoteSkip, View: m.qualifyView(slotvote.GetSkipPosition(view))})
 	}
 	delayBound := m.config.SlotChain.GetBlockDelayBound(m.clock.now, m.delay.getBound())
+	if m.isStallOlderThanStart() {
+		voter.pacer.JoinStall()
+	}
 	turnSlot, nextTurnSlot, isNominated := voter.pacer.GetNominatorTurn(m.clock.now, delayBound)
 	m.scheduleSlotVoting(m.config.Network.GetSlotTime(nextTurnSlot))
 	if voter.turn.isActive = isNominated; isNominated {

@@ -57,6 +57,7 @@ func (m *Machine) handleVotes(from protocol.MemberIndex, message *VoteMessage) {
 		m.peers[vote.Signer].recordLatestVote(vote)
 		if vote.Kind.HasCheckpoint() {
 			m.peers[vote.Signer].votedAt = m.clock.elapsed
+			m.recordIfStallVote(vote)
 		}
 		votes := m.selectTally(from, vote)
 		if votes == nil {

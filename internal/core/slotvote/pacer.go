@@ -27,25 +27,44 @@ const (
 // Pacer selects the slots at which a signer votes. It has no part in safety.
 type Pacer struct {
 	network *protocol.Network
-	// progressTime is that of the last finalization, or without hasProgress that of the start of voting.
-	progressTime   time.Time
-	hasProgress    bool
-	contestedUntil time.Time
-	lastVoteTime   time.Time
+	// progressTime is the later of finalTime, that of the last finalization, and the start of voting.
+	progressTime, finalTime time.Time
+	createdAt               time.Time
+	contestedUntil          time.Time
+	lastVoteTime            time.Time
 }
 
-// NewPacer returns the pacer of a signer that starts to vote at now. That time counts only until RecordProgress gets
-// a finalization of any age, so a signer that restarts in a stall joins the others' turns.
+// NewPacer returns the pacer of a signer that starts at now.
 func NewPacer(network *protocol.Network, now time.Time) Pacer {
-	return Pacer{network: network, progressTime: now}
+	return Pacer{network: network, progressTime: now, createdAt: now}
+}
+
+// RecordVotingStart counts the time without a finalization from now. Signers that restart together thus cast regular
+// votes, as those of release 0.2.0 do.
+func (p *Pacer) RecordVotingStart(now time.Time) { p.progressTime = now }
+
+// IsStallSlot reports whether a vote at slot shows that its signer ran in a stall that began before this signer started.
+func (p *Pacer) IsStallSlot(slot protocol.Slot) bool {
+	slotTime := p.network.GetSlotTime(slot)
+	return slotTime.After(p.finalTime) && slotTime.Before(p.createdAt)
+}
+
+// JoinStall counts the time without a finalization from the last one, as the signers that kept running do.
+func (p *Pacer) JoinStall() {
+	if !p.finalTime.IsZero() {
+		p.progressTime = p.finalTime
+	}
 }
 
 // RecordProgress notes a new finalization at slot. One that other signers have had for long, as after a
 // partition, must not end this signer's turns while theirs continue.
 func (p *Pacer) RecordProgress(now time.Time, slot protocol.Slot) {
 	progressTime := now.Add(min(0, p.network.GetSlotTime(slot).Add(maxProgressDelay).Sub(now)))
-	if progressTime.After(p.progressTime) || !p.hasProgress {
-		p.progressTime, p.hasProgress = progressTime, true
+	if progressTime.After(p.finalTime) {
+		p.finalTime = progressTime
+	}
+	if progressTime.After(p.progressTime) {
+		p.progressTime = progressTime
 	}
 }
 
