@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Tests.** `TestNodeThatReachesOnlyItsSecondaryStaysUnready`, `TestCutOffFollowsFromWhatTheNodeHears`.
+
+**A later correction.** The first version refused at the instant at which the last producer's connection closed, where 0.2.0 waited for 2.2 s without a
+checkpoint. Three other reproducers then failed in their set-up, and a reset of all connections would have ended every session at HAProxy. A node with a recent
+checkpoint now gets 700 ms to redial (`TestNodeIsNotCutOffWhileItRedialsAfterAReset`). Those three pass unchanged, and so does this bug's.

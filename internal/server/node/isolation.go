@@ -11,6 +11,9 @@ import (
 // cutOffTimeout is above the transport's heartbeat interval, and above the time between the checkpoints of an idle network.
 const cutOffTimeout = 2200 * time.Millisecond
 
+// redialTimeout lets a node replace connections that were reset together. With cutOffTimeout, it stays below 3 s.
+const redialTimeout = 700 * time.Millisecond
+
 // connectivity is what a node has heard within cutOffTimeout. Every node exchanges heartbeats with every
 // producer, and a stall of finality does not stop those.
 type connectivity struct {
@@ -22,6 +25,8 @@ type connectivity struct {
 	hearsSigners bool
 	// producerLostAt is the node's time when heardProducerCount last fell, or its start.
 	producerLostAt time.Time
+	// isRedialing is set for redialTimeout from then on.
+	isRedialing bool
 }
 
 // measureConnectivity takes the previous result, which is zero at first.
@@ -44,6 +49,7 @@ func (n *node) measureConnectivity(previous connectivity) connectivity {
 	if current.producerLostAt.IsZero() || current.heardProducerCount < previous.heardProducerCount || (previous.hasOwnProducer && !current.hasOwnProducer) {
 		current.producerLostAt = n.clock.GetTime()
 	}
+	current.isRedialing = n.clock.GetTime().Sub(current.producerLostAt) < redialTimeout
 	return current
 }
 
@@ -56,7 +62,7 @@ func (c connectivity) diagnoseCutOff(timeSinceCommit time.Duration, checkpointTi
 	switch {
 	case !c.hearsFewProducers(), c.hearsSigners && (hearsProducer || c.isProducer):
 		return ""
-	case !hearsProducer: // It may still fetch checkpoints from another peer.
+	case !hearsProducer && (!c.isRedialing || timeSinceCommit >= cutOffTimeout): // It may still fetch checkpoints from another peer.
 		return fmt.Sprintf("this node is cut off: it hears from none of %d other producers", c.producerCount)
 	case timeSinceCommit < cutOffTimeout, checkpointTime.After(c.producerLostAt): // The producers that it hears are enough.
 		return ""

@@ -93,7 +93,7 @@ func (s *Store) ListUnpublishedRevocationIDs(ledger Ledger, name string) (ids []
 }
 
 // findRevocation reports whether ledger revokes t. If not, no entry for its name below nextNameIndex can.
-func (t *Token) findRevocation(ledger Ledger) (isRevoked bool, nextNameIndex uint64, _ error) {
+func (t *Token) findRevocation(ledger Ledger, hasGap bool) (isRevoked bool, nextNameIndex uint64, _ error) {
 	if entry, err := ledger.FindEntry(t.computeRevocationID()); err != nil || entry != nil {
 		return entry != nil, 0, err
 	}
@@ -102,6 +102,9 @@ func (t *Token) findRevocation(ledger Ledger) (isRevoked bool, nextNameIndex uin
 			index = max(index, t.nextNameIndex.Load())
 		}
 		entry, err := ledger.FindEntry(ComputeNameRevocationID(t.GetName(), index))
+		if entry == nil && err == nil && hasGap && index < reusableIndexCount {
+			continue // The gap may hold it.
+		}
 		// Anyone can compute that ID, so a transfer with it must not revoke.
 		if entry == nil || (entry.IsRevocation && t.wasCreatedBefore(entry)) {
 			return entry != nil, index, err
@@ -116,7 +119,7 @@ func (s *Store) ApplyLedgerRevocation(token *Token, ledger Ledger) error {
 		return nil
 	}
 	gapEnd := ledger.FindGapEnd() // It precedes the search, during which a gap can close.
-	isRevoked, nextNameIndex, err := token.findRevocation(ledger)
+	isRevoked, nextNameIndex, err := token.findRevocation(ledger, gapEnd != nil)
 	switch {
 	case err != nil:
 		return err

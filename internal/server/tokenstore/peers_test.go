@@ -159,3 +159,18 @@ func TestDecisionOfTheLastReleaseCoversItsLabel(t *testing.T) {
 		m.requireError(expected, spending.AuthorizePayments(0))
 	}
 }
+
+// gapLedger lacks position 0.
+type gapLedger struct{ singleEntryLedger }
+
+func (*gapLedger) FindGapEnd() *LedgerEntry { return &LedgerEntry{} }
+
+func TestSearchForARevocationOfANameContinuesBehindAGap(t *testing.T) {
+	m := newMember(t, 2)
+	store := m.openStore(vfs.NewCrashableMem())
+	token := store.FindToken(m.createToken(store, client.TokenLimit{}))
+	token.LedgerSize = new(uint64(5))
+	ledger := &gapLedger{singleEntryLedger{ComputeNameRevocationID("clerk", 1), LedgerEntry{Position: 5, IsRevocation: true}}}
+	require.NoError(t, store.ApplyLedgerRevocation(token, ledger))
+	require.True(t, token.IsRevoked())
+}
