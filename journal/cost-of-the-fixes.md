@@ -1,0 +1,17 @@
+# What the fixes after 0.2.0 cost a healthy network
+
+Commit 42e0c8e (0.2.0) and commit eaa8ff3 ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores:
+
+    lindqvist-lab bench --scenario steady --nodes 10 --duration 25s --accounts 100000
+
+| At 8,000 transfers/s | 42e0c8e | eaa8ff3 |
+|---|---|---|
+| p50, s | 0.68, 0.68, 0.66 | 0.68, 0.68, 0.69 |
+| p99 of the worst region, s | 0.98, 0.97, 0.98 | 0.98, 0.98, 0.97 |
+| CPU per transfer, mean node, µs | 44.9, 43.1, 39.7 | 48.9, 40.6, 44.4 |
+| Peak resident memory, MiB | 233, 228, 228 | 241, 243, 239 |
+
+The median CPU is 3% higher, which is inside the range of 0.2.0's runs. Memory is 5% higher. No run had a violation.
+
+This load uses the root token, and has no retries, files or rejections. The costs on those paths, and the refusals that replace wrong
+answers, are in each bug's entry.
