@@ -107,12 +107,13 @@ func compareStatements(t *testing.T, expected *expectedState, complete, store *S
 // recordCrashPoints returns a file system over fs that simulates a power loss before one in every interval writes.
 func recordCrashPoints(fs *vfs.MemFS, interval int, points *[]*vfs.MemFS) vfs.FS {
 	var mutex sync.Mutex
-	random := rand.New(rand.NewPCG(2, 0))
+	// A clone draws a varying count of numbers, so it must not share the generator that selects the writes.
+	random, cloneRandom := rand.New(rand.NewPCG(2, 0)), rand.New(rand.NewPCG(2, 1))
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && random.IntN(interval) == 0 {
-			*points = append(*points, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
+			*points = append(*points, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: cloneRandom}))
 		}
 		return nil
 	}))
