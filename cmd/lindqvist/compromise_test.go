@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 
@@ -19,7 +20,7 @@ func TestNoTokenOfACompromisedSecondaryOutlastsTheRunbook(t *testing.T) {
 	require.NoError(t, err)
 	devnettest.WaitUntil(t, "the primary has the token", func() bool {
 		tokens, err := primary.client.ListTokens(t.Context())
-		return err == nil && len(tokens) == 1
+		return err == nil && slices.ContainsFunc(tokens, func(token client.Token) bool { return token.Name == planted.Name })
 	})
 	secrets := []string{planted.Secret, primary.APIToken}
 
