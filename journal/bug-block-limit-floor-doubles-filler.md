@@ -8,3 +8,5 @@ Found by an independent tester (a model), testing under stress. The reproducer i
 
 **Why it is not fixed.** Such blocks are valid and timely, so the limit is a rule of the ledger. A later protocol version should count a producer's operations and bytes over its blocks
 of the last rotation in the block's past. A block above the scaled limit is then valid only while that sum is within the scaled limits plus one batch.
+
+**Expected failure.** `TestKnownIssuesStillShow` runs the script `block-limit-floor-doubles-filler.py` of `internal/lab/knownissues`.

@@ -9,7 +9,7 @@ Found by an independent tester (a model), testing under stress. The reproducer i
 **Fix.** Only a late block that another producer's timely block cites has split the votes, so only that causes the long report. Any other lapses one rotation and 4 s after
 the last late block, however often it recurs. A citation counts only if its producer has missed no block lately, and if this node was getting most blocks. The gap is now 5.5 s.
 
-**Changed tests.** `TestLateProducersAreReportedForALimitedTime` required the 30 s for missing blocks, and is replaced. The test of relapses now uses selective deliveries.
+**Changed tests.** The earlier test of a report's duration required the 30 s for missing blocks, and is replaced by `TestProducerWithMissingBlocksIsReportedUntilShortlyAfterItsReturn`. The test of relapses now uses selective deliveries.
 `TestRecentSingleLateBlocksDisplaceNoRepeatedOnes` needs three late blocks, because two are no outlier when every producer has one.
 
 **Cost.** An attacker whose late blocks nobody cites is listed only briefly each time.

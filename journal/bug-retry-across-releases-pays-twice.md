@@ -18,3 +18,5 @@ Found by an independent tester (a model), testing the fixes of payment files. Th
 **What a fix needs.** A protocol rule by which an operation consumes a predecessor under another ID. The retry could then have the ID of 0.2.0.
 
 **Until then.** docs/payment-files.md has the upgrade rule. A later run of the command fails and names both IDs; a pacs.002 over HTTP names only the first.
+
+**Expected failure.** `TestKnownIssuesStillShow` runs the script `retry-across-releases-pays-twice.py` of `internal/lab/knownissues`.

@@ -18,3 +18,5 @@ Found by an independent tester (a model), testing earlier leads. The reproducer 
 | Refusing new files without IDs until version 2 | Complete for new files, but stops every such job on a ledger of version 1. |
 
 None helps a file that 0.2.0 has already paid. The manual names the limit.
+
+**Expected failure.** `TestKnownIssuesStillShow` runs the script `rollback-pays-file-twice.py` of `internal/lab/knownissues`.

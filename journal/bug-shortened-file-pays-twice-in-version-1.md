@@ -7,3 +7,5 @@ Found by an independent tester (a model), testing the known issues. The reproduc
 **Cause.** Version 1 has no label, so nothing on the ledger states what the first run sent.
 
 **Open.** Nothing was built. Sending the first row alone would catch the deletion of leading rows but not of inner ones. Refusing for `max_lifetime_ms` after an empty start is complete, but the node would have to store and report when its outbox began, and could not tell a new member from a lost disk. Activating version 2 ends the bug.
+
+**Expected failure.** `TestKnownIssuesStillShow` runs the script `shortened-file-pays-twice-in-version-1.py` of `internal/lab/knownissues`.

@@ -10,3 +10,5 @@ Found by an independent tester (a model), testing known issues. The reproducer i
 could then pay first, and so could a plain repeat after a lost disk. Both turn a delay into a payment after `expired`.
 
 **Fix needed.** A protocol version in which a suspended member may sign expiry markers, within its entry quota.
+
+**Expected failure.** `TestKnownIssuesStillShow` runs the script `suspended-attempt-stays-pending.py` of `internal/lab/knownissues`.
