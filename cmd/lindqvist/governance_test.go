@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
@@ -168,8 +170,8 @@ func removeFounder(t *testing.T, operators []*operator, account string) {
 }
 
 func requireRefusalOfUnknownVersion(t *testing.T, member *operator) {
-	devnettest.RequireText(t, member.runGovernance(1, "propose --protocol-version 3"), "upgrade it first")
-	devnettest.RequireText(t, member.runGovernance(1, "propose --force --protocol-version 3"), "0 of 4 signers")
+	devnettest.RequireText(t, member.runGovernance(1, fmt.Sprint("propose --protocol-version ", protocol.LatestVersion+1)), "upgrade it first")
+	devnettest.RequireText(t, member.runGovernance(1, fmt.Sprint("propose --force --protocol-version ", protocol.LatestVersion+1)), "0 of 4 signers")
 }
 
 func TestMembersFollowTheGovernanceManual(t *testing.T) {

@@ -1,14 +1,18 @@
 package protocol
 
 // The protocol versions. An epoch's version selects its encodings and its rules of validity, voting and execution.
-// Both are frozen: changing an encoding or a rule needs a new version.
+// A released version is frozen: changing an encoding or a rule needs a new version.
 const (
 	Version1 = 1
 	Version2 = 2
+	Version3 = 3
 
 	// LatestVersion is the highest version that this build runs and advertises. New ledgers start on it.
-	LatestVersion = Version2
+	LatestVersion = Version3
 )
 
 // IsVersion2 reports whether the rules of version 2 apply to the epoch.
 func (c *Configuration) IsVersion2() bool { return c.ProtocolVersion >= Version2 }
+
+// IsVersion3 reports whether the rules of version 3 apply to the epoch. They include those of version 2.
+func (c *Configuration) IsVersion3() bool { return c.ProtocolVersion >= Version3 }

@@ -63,6 +63,13 @@ func NewVersion2Fixture(memberCount, producerCount, signerCount int) *Fixture {
 	return fixture
 }
 
+// NewVersion3Fixture is NewFixture for a network that starts on protocol version 3.
+func NewVersion3Fixture(memberCount, producerCount, signerCount int) *Fixture {
+	fixture := NewFixture(memberCount, producerCount, signerCount)
+	fixture.Genesis.Configuration.ProtocolVersion = protocol.Version3
+	return fixture
+}
+
 // NewMember returns a member without roles, with the keys that GetSeed derives for index.
 func NewMember(index protocol.MemberIndex) protocol.Member {
 	memoSeed := GetSeed(index, "memo")
