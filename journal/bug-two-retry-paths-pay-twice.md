@@ -8,6 +8,8 @@ Found by an independent tester (a model), testing payment files and ISO 20022. T
 
 **Fix.** The file retries under the same ID with `retry_of`. If the node refuses that, because version 1 rejected the transfer, it takes the next ID. The look-up still follows the IDs that 0.2.0 used, and the command fails and names both IDs if two are paid. An `AM04` ID that 0.2.0 has left behind can still be paid by a manual `retry_of`: the ledger has no link between the two.
 
+That fix caused [a double payment across releases](bug-retry-across-releases-pays-twice.md). The file now consumes the rejected ID first, and then takes the next one.
+
 **Cost.** One more look-up per retried row.
 
 **Tests.** `TestRowThatLackedFundsHasOneChainOfAttempts`, `TestRowWhoseRetryOfIsRefusedTakesItsNextID`.

@@ -7,27 +7,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 )
 
-// resubmitUnderNextID replaces the responses that refuse a retry_of by those to the payments' next IDs. A look-up does
-// not show that protocol version 1 rejected a transfer, which consumed its ID also for a lack of funds.
-func (p *Plan) resubmitUnderNextID(ctx context.Context, indexes []int, responses []client.Result, options client.Options) error {
-	var offsets, refusedIndexes []int
-	for offset, response := range responses {
-		index := indexes[offset]
-		if nextID := p.history[index].nextID; nextID != "" && !p.Results[index].IsRepeat && response.Error != nil && response.Error.Field == "retry_of" {
-			p.requests[index].ID, p.requests[index].RetryOf, p.Results[index].ID, responses[offset] = nextID, nil, nextID, client.Result{}
-			offsets, refusedIndexes = append(offsets, offset), append(refusedIndexes, index)
-		}
-	}
-	if len(offsets) == 0 {
-		return nil
-	}
-	replacements, err := p.submitRequests(ctx, refusedIndexes, options)
-	for replacementIndex, replacement := range replacements {
-		responses[offsets[replacementIndex]] = replacement
-	}
-	return err
-}
-
 // resolveConflicts replaces each conflict by the state of the stored attempt, if that is the same payment. The node
 // also compares the label and the headers of the message, so its conflict does not prove that the payment is unpaid.
 // A conflict that it could not check becomes an empty response.

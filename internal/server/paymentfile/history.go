@@ -28,8 +28,10 @@ type attempts struct {
 	last *client.Operation
 	// id is the stated ID, or the first derived one that no rejection has consumed.
 	id string
-	// nextID is the derived ID after id, if last lacked funds under id.
-	nextID string
+	// tombstones consume the derived IDs before id that a retry_of can still pay.
+	tombstones []client.TransferRequest
+	// isRestored is set if last is a result of restoreRejection.
+	isRestored bool
 	// isRetry is set if last is known to follow another attempt.
 	isRetry bool
 	// duplicateID is a second derived ID that pays the payment too, which release 0.2.0 permitted.
@@ -254,22 +256,29 @@ func (f *File) countOtherTransactions(ctx context.Context, node Node) (count int
 	}
 }
 
-// loadAttempts follows the derived IDs of payment. Release 0.2.0 also went on to the next one after a lack of funds, so
-// an ID with a retry can have a successor too.
+// loadAttempts follows the derived IDs of payment. Release 0.2.0 sent no tombstones, so
+// an ID that a retry_of has paid can have a successor too.
 func (f *File) loadAttempts(ctx context.Context, node Node, payment *Payment, earlier *attempts) error {
 	for rejectionCount := 0; ; rejectionCount++ {
 		id := f.deriveID(payment.ordinal, rejectionCount)
 		operation, err := f.findAttempt(ctx, node, payment, id)
-		switch {
-		case operation == nil:
-			if f.lackedFunds(earlier.last) {
-				earlier.nextID = id
-			} else if earlier.last == nil || earlier.last.Status == client.StatusRejected {
+		if operation == nil {
+			if earlier.last == nil || earlier.last.Status == client.StatusRejected {
 				earlier.id = id
 			}
 			return err
+		}
+		if tombstone := f.buildTombstone(operation, f.deriveID(payment.ordinal, rejectionCount+1)); tombstone != nil {
+			earlier.tombstones = append(earlier.tombstones, *tombstone)
+		}
+		isRestored := isTombstone(operation)
+		if isRestored {
+			operation = restoreRejection(payment, operation)
+		}
+		switch {
 		case earlier.last == nil || isUnpaid(earlier.last):
-			earlier.last, earlier.id, earlier.isRetry = operation, id, rejectionCount > 0 || operation.RetryOf != nil
+			earlier.last, earlier.id, earlier.isRestored = operation, id, isRestored
+			earlier.isRetry = !isRestored && (rejectionCount > 0 || operation.RetryOf != nil)
 		case !isUnpaid(operation):
 			earlier.duplicateID = id
 		}

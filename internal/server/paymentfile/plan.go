@@ -167,7 +167,7 @@ func (p *Plan) planPayment(index int, earlier attempts) {
 	}
 	result := &p.Results[index]
 	result.IsRepeat = true
-	result.setOperation(last)
+	result.setAttempt(earlier)
 	if canRetry && p.file.options.RetriesRejected {
 		result.appendDetail("this message has retried it, so a further retry needs a new MsgId")
 	}
@@ -220,6 +220,8 @@ func (p *Plan) describeConflict(index int, attempt *client.Operation, field stri
 	switch {
 	case canRetry:
 		advice = "To send it as it is now, add --retry-rejected"
+	case isTombstone(attempt):
+		advice = "A file has retried it under the ID " + strings.TrimPrefix(attempt.DebitAccount, tombstoneAccountPrefix)
 	case p.file.Message != nil && strings.HasPrefix(attempt.Memo, `{"format_version":1,`):
 		advice = "Release 0.1.0 sent it; finish the file with that release"
 	case p.file.Payments[index].ordinal == 0 && attempt.Status == client.StatusRejected:
@@ -245,7 +247,7 @@ func (p *Plan) refusePayment(index int, cause error) {
 		p.addDefect(index, cause)
 	case p.history[index].last != nil:
 		result.IsRepeat = true
-		result.setOperation(p.history[index].last)
+		result.setAttempt(p.history[index])
 		result.appendDetail("it was not sent again: " + defect.Detail)
 	default:
 		result.Status, result.Reason, result.ReasonDetail = StatusRefused, defect.Reason, defect.Detail

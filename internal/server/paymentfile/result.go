@@ -75,6 +75,13 @@ func (r *Result) setOperation(operation *client.Operation) {
 	r.Reason, r.ReasonDetail = operation.Reason, operation.ReasonDetail
 }
 
+// setAttempt reports what earlier runs sent.
+func (r *Result) setAttempt(earlier attempts) {
+	if r.setOperation(earlier.last); earlier.isRestored {
+		r.Position, r.Time = nil, time.Time{}
+	}
+}
+
 // setResponse keeps a known state unless the response has a newer one. A refusal says nothing about an
 // earlier attempt, except that a conflict which resolveConflicts has kept proves that this payment has none.
 func (r *Result) setResponse(response client.Result) {

@@ -64,6 +64,9 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 	if err := p.completeLabels(ctx); err != nil {
 		return err
 	}
+	if err := p.sendTombstones(ctx); err != nil {
+		return err
+	}
 	chunks, err := p.splitIntoChunks()
 	closedCount := len(p.Results)
 	for _, current := range chunks {
@@ -149,7 +152,7 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 	// A node that learns of an expiry only after the plan must not take the request for a retry.
 	options.OmitMemos, options.IgnoresLaterExpiry = true, !p.file.options.RetriesRejected
 	responses, err := p.submitRequests(ctx, indexes, options)
-	err = cmp.Or(err, p.resubmitUnderNextID(ctx, indexes, responses, options), p.resolveConflicts(ctx, indexes, responses, options))
+	err = cmp.Or(err, p.resolveConflicts(ctx, indexes, responses, options))
 	for responseIndex, response := range responses {
 		p.Results[indexes[responseIndex]].setResponse(response)
 		if err == nil && response.Error != nil && (response.Error.IsRetryable || response.Error.Code == client.CodeIDConflict) {

@@ -111,8 +111,9 @@ func rejectForLackOfFunds(t *testing.T) (line string, rejection paymentfile.Resu
 func TestRowThatLackedFundsHasOneChainOfAttempts(t *testing.T) {
 	startLedger(t, 1).StartFinalizing()
 	send, rejection := rejectForLackOfFunds(t)
-	expectOutput(t, send+" --retry-rejected", rejection.ID+" final")
+	expectOutput(t, send+" --retry-rejected", " final ")
 	_, _ = runCommand(t, fmt.Sprintf("transfer --from payroll --to member-001/usd --amount 1 --currency USD --id %s --retry-of %d", rejection.ID, *rejection.Position)) // The balance shows its effect.
+	expectOutput(t, send+" --retry-rejected", "(already sent)")
 	expectOutput(t, "account payroll", "Balance: 9.00 USD")
 }
 
