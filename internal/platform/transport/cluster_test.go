@@ -58,9 +58,10 @@ type testNode struct {
 
 func newTestCluster(t testing.TB, memberCount, producerCount, signerCount int) *testCluster {
 	timing := defaultTiming
+	// The timeouts keep their defaults: a shorter one expires while a loaded machine does not schedule
+	// the peer, and a closed connection loses the messages in flight.
 	for _, duration := range []*time.Duration{
-		&timing.tickInterval, &timing.probeInterval, &timing.heartbeatInterval, &timing.livenessTimeout, &timing.replyTimeout,
-		&timing.connectTimeout, &timing.redialInterval, &timing.rejectedRedialInterval,
+		&timing.tickInterval, &timing.probeInterval, &timing.heartbeatInterval, &timing.redialInterval, &timing.rejectedRedialInterval,
 	} {
 		*duration /= 5
 	}

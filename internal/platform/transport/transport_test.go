@@ -71,7 +71,7 @@ func TestTrafficOnOneLaneReplacesTheHeartbeatsOfTheOther(t *testing.T) {
 func TestConnectionOnDemandClosesWhenIdle(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 8, 1, 4)
-	cluster.timing.idleTimeout = 500 * time.Millisecond
+	cluster.timing.idleTimeout = 2 * time.Second
 	sender, receiver := cluster.startNode(6), cluster.startNode(7)
 	for range 2 {
 		sender.sendPayload(LaneHistory, 7, []byte("segment"))
@@ -119,6 +119,7 @@ func getActiveSocket(node *testNode, member protocol.MemberIndex) *socket {
 func TestQueuedMessagesShareOneWrite(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 8, 1, 4)
+	cluster.timing.heartbeatInterval = waitTimeout // Heartbeats would add writes on a slow machine.
 	sender := cluster.startNode(6)
 	const messageCount = 1000
 	for range messageCount {
@@ -128,7 +129,7 @@ func TestQueuedMessagesShareOneWrite(t *testing.T) {
 	for range messageCount {
 		receiver.receiveMessage(t)
 	}
-	// Three writes are the handshake, and one is the 13 records. The rest allows for heartbeats.
+	// Three writes are the handshake, and one is the 13 records. The rest allows for probes.
 	if actual := cluster.writeCount.Load(); actual > 8 {
 		t.Fatalf("the sender made %d writes, expected at most 8", actual)
 	}
@@ -172,6 +173,7 @@ func TestRestartedPeerReplacesEveryConnection(t *testing.T) {
 func TestBackpressureBoundsTheQueueAndKeepsTheConnection(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 4, 4, 4)
+	cluster.timing.replyTimeout = limits[LaneBlock].maxQueueAge / 5 // The queued messages must outlast two timeouts.
 	release, handledBytes := make(chan struct{}), make(chan int, 1024)
 	sender := cluster.startNode(0)
 	receiver := cluster.startNode(1, disableDial, func(config *Config) {
