@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
@@ -31,6 +33,8 @@ type Signer struct {
 	reference   protocol.Reference
 	sealer      *memo.Sealer
 	timing      protocol.Timing // Has only the duplicate window.
+
+	verifiableLimiter *rate.Limiter
 
 	referenceTime, createdAt     time.Time
 	defaultLifetime, maxLifetime time.Duration
@@ -54,6 +58,7 @@ func NewSigner(network Network, member string, key crypto.Signer) (*Signer, erro
 		return nil, fmt.Errorf("invalid network description: %w", err)
 	}
 	signer.epoch, signer.sealer = protocol.NewEpoch(signer.genesisHash, configuration), memo.NewSealer(signer.genesisHash)
+	signer.verifiableLimiter = memo.NewVerifiableLimiter()
 	var isMember bool
 	if signer.member, isMember = signer.epoch.FindMember(member); !isMember {
 		return nil, fmt.Errorf("%q is not a member of %s", member, network.Name)
@@ -215,7 +220,12 @@ func (s *Signer) completeOperation(operation protocol.Operation, err error) (pro
 		return operation, err
 	}
 	members := s.epoch.Members
-	operation.Memo, err = s.sealer.Seal(&operation, members[s.member].Keys.Memo, members[operation.Creditor].Keys.Memo, operation.Memo)
+	debtorKeys, creditorKeys := members[s.member].Keys.Memo, members[operation.Creditor].Keys.Memo
+	if len(operation.Memo) > 0 && s.epoch.IsVersion3() && s.verifiableLimiter.Allow() {
+		operation.Memo, err = memo.SealVerifiable(s.genesisHash, &operation, debtorKeys, creditorKeys, operation.Memo)
+	} else {
+		operation.Memo, err = s.sealer.Seal(&operation, debtorKeys, creditorKeys, operation.Memo)
+	}
 	return operation, err
 }
 

@@ -27,10 +27,12 @@ type Receipt struct {
 	Ledger      string `json:"ledger"` // The name in the genesis file.
 	GenesisHash string `json:"genesis_hash"`
 	Entry
-	// MemoSigners lists the members that signed the memo, if there is one. Only if it includes the creditor does the
-	// receipt show that the creditor could decrypt the memo.
-	MemoSigners []string   `json:"memo_signers,omitempty"`
-	Checkpoint  Checkpoint `json:"checkpoint"`
+	// MemoSigners lists the members that signed the memo, if there is one.
+	MemoSigners []string `json:"memo_signers,omitempty"`
+	// IsMemoDecryptable is set if the receipt proves that the creditor can decrypt the memo. Otherwise the memo
+	// is only what the debtor signed.
+	IsMemoDecryptable bool       `json:"is_memo_decryptable,omitempty"`
+	Checkpoint        Checkpoint `json:"checkpoint"`
 }
 
 // Entry is an operation with its position and outcome. Fields that its type does not use are empty.
@@ -125,5 +127,5 @@ func verifyDocument(genesisJSON, receiptJSON []byte, checkTrust func(*protocol.G
 	proven := document.Checkpoint
 	checkpoint := Checkpoint{LedgerSize: proven.LedgerSize, LogRoot: proven.LogRoot, Time: proven.Time, Block: proven.Block, Epoch: proven.Epoch}
 	checkpoint.members, checkpoint.currencies = document.EncodeNames()
-	return &Receipt{document.Ledger, document.GenesisHash.String(), Entry(document.Entry), document.ListMemoSigners(), checkpoint}, nil
+	return &Receipt{document.Ledger, document.GenesisHash.String(), Entry(document.Entry), document.ListMemoSigners(), document.IsMemoDecryptable(), checkpoint}, nil
 }

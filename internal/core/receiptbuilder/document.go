@@ -185,7 +185,7 @@ func (d *Document) discloseMemo(operation *protocol.Operation, memoKey []byte) e
 }
 
 // ListMemoSigners returns the members whose signatures cover the memo. The creditor signs it by an acceptance or
-// a counter leg. No third party can check that the debtor encrypted it for the creditor.
+// a counter leg.
 func (d *Document) ListMemoSigners() []string {
 	isAgreed := d.operation.Kind == protocol.KindExchange && d.operation.HasAgreedMemo()
 	switch {
@@ -195,6 +195,17 @@ func (d *Document) ListMemoSigners() []string {
 		return []string{d.Debtor, d.Creditor}
 	}
 	return []string{d.Debtor}
+}
+
+// IsMemoDecryptable reports whether the receipt proves that the creditor can decrypt the memo: the creditor
+// signed it, or the disclosed key is wrapped for a public key that protocol version 3 checked.
+func (d *Document) IsMemoDecryptable() bool {
+	if len(d.ListMemoSigners()) > 1 {
+		return true
+	}
+	hasPassedChecks := d.Proof.Outcome == protocol.OutcomeApplied || d.Proof.Outcome == protocol.OutcomeReserved
+	return hasPassedChecks && len(d.Proof.MemoKey) > 0 && d.chain.findProtocolVersion(d.Position) >= protocol.Version3 &&
+		memo.IsWrappedForCreditor(d.GenesisHash, d.operation, memo.Key(d.Proof.MemoKey))
 }
 
 // describeEntry may use any configuration from the entry's own on: names and exponents never change.

@@ -63,6 +63,12 @@ type chain struct {
 
 func (c *chain) getLast() link { return c.links[len(c.links)-1] }
 
+// findProtocolVersion returns the version that executed the entry at position. A new version starts a new committee.
+func (c *chain) findProtocolVersion(position uint64) uint32 {
+	index := slices.IndexFunc(c.links, func(candidate link) bool { return position < candidate.Checkpoint.LedgerSize })
+	return c.links[index].committee.ProtocolVersion
+}
+
 // buildChain selects the certificates of evidence that a receipt needs.
 func buildChain(network *protocol.Network, evidence Evidence) (*chain, error) {
 	lastNumber := evidence.Certificate.View.Epoch

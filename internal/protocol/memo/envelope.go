@@ -36,6 +36,9 @@ const (
 	formatPairwise = 1
 	// formatEphemeral holds an ephemeral public key, then the memo key wrapped for each member.
 	formatEphemeral = 2
+	// formatVerifiablePairwise and formatVerifiableEphemeral are the forms of protocol version 3; see verifiable.go.
+	formatVerifiablePairwise  = 3
+	formatVerifiableEphemeral = 4
 )
 
 const (
@@ -123,6 +126,10 @@ func parseEnvelope(genesisHash protocol.Hash, operation *protocol.Operation) (en
 		endOffset += saltSizeBytes
 	case len(encoded) > 0 && encoded[0] == formatEphemeral:
 		endOffset += ephemeralMaterialSizeBytes
+	case len(encoded) > 0 && encoded[0] == formatVerifiablePairwise:
+		endOffset += len(protocol.PublicKey{}) + saltSizeBytes + creditorPartSizeBytes
+	case len(encoded) > 0 && encoded[0] == formatVerifiableEphemeral:
+		endOffset += len(protocol.PublicKey{}) + len(Key{}) + creditorPartSizeBytes
 	default:
 		return envelope{}, fmt.Errorf("%w: unknown envelope format", ErrUnreadable)
 	}
@@ -154,16 +161,25 @@ func OpenWithKey(genesisHash protocol.Hash, operation *protocol.Operation, key K
 }
 
 // NamesUnlistedKey reports whether the envelope of operation names a key generation that configuration does not
-// list. Such a memo would be unreadable when its operation executes, and readable after a later rotation.
+// list. Such a memo would be unreadable when its operation executes, and readable after a later rotation. From protocol
+// version 3 on, it also reports a verifiable envelope for another public key than the creditor's.
 func NamesUnlistedKey(configuration *protocol.Configuration, operation *protocol.Operation) bool {
 	header := operation.Memo
+	if len(header) > 0 && isVerifiableFormat(header[0]) {
+		return configuration.IsVersion3() && namesWrongCreditorKey(configuration, operation)
+	}
 	if len(header) < headerSizeBytes || (header[0] != formatPairwise && header[0] != formatEphemeral) {
 		return false
 	}
+	return !areGenerationsListed(configuration, operation)
+}
+
+// areGenerationsListed requires an operation whose memo has a header.
+func areGenerationsListed(configuration *protocol.Configuration, operation *protocol.Operation) bool {
 	isListed := func(member protocol.MemberIndex, generation byte) bool {
 		return int(member) < len(configuration.Members) && int(generation) < len(configuration.Members[member].Keys.Memo)
 	}
-	return !isListed(operation.Member, header[1]) || !isListed(operation.GetCounterparty(), header[2])
+	return isListed(operation.Member, operation.Memo[1]) && isListed(operation.GetCounterparty(), operation.Memo[2])
 }
 
 func checkPlaintextSize(plaintext []byte) error {

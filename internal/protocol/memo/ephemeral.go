@@ -47,22 +47,33 @@ func (s *Sealer) sealWithKey(operation *protocol.Operation, debtorKeys, creditor
 	if err := checkPlaintextSize(plaintext); err != nil || len(plaintext) == 0 {
 		return nil, err
 	}
-	if min(len(debtorKeys), len(creditorKeys)) < 1 || max(len(debtorKeys), len(creditorKeys)) > math.MaxUint8 {
-		return nil, fmt.Errorf("the debtor has %d memo keys and the creditor %d, expected 1 to %d", len(debtorKeys), len(creditorKeys), math.MaxUint8)
-	}
 	binding := newContext(s.genesisHash, operation, formatEphemeral)
-	binding.debtorGeneration, binding.creditorGeneration = byte(len(debtorKeys)-1), byte(len(creditorKeys)-1)
+	if err := binding.selectNewestKeys(debtorKeys, creditorKeys); err != nil {
+		return nil, err
+	}
 	commitment := binding.deriveValue(purposeCommitment, key, sha256.Sum256(plaintext))
 	keyMaterial := append(make([]byte, 0, ephemeralMaterialSizeBytes), s.publicKey[:]...)
 	for _, recipientKey := range []protocol.PublicKey{debtorKeys[binding.debtorGeneration], creditorKeys[binding.creditorGeneration]} {
-		secret, err := s.secrets.getSecret(keyPair{s.privateKey, recipientKey})
+		wrapped, err := s.wrapKey(&binding, recipientKey, commitment, key)
 		if err != nil {
 			return nil, err
 		}
-		wrapped := binding.maskKey(secret, commitment, key)
 		keyMaterial = append(keyMaterial, wrapped[:]...)
 	}
 	return binding.buildEnvelope(key, commitment, keyMaterial, plaintext), nil
+}
+
+func (c *memoContext) selectNewestKeys(debtorKeys, creditorKeys []protocol.PublicKey) error {
+	if min(len(debtorKeys), len(creditorKeys)) < 1 || max(len(debtorKeys), len(creditorKeys)) > math.MaxUint8 {
+		return fmt.Errorf("the debtor has %d memo keys and the creditor %d, expected 1 to %d", len(debtorKeys), len(creditorKeys), math.MaxUint8)
+	}
+	c.debtorGeneration, c.creditorGeneration = byte(len(debtorKeys)-1), byte(len(creditorKeys)-1)
+	return nil
+}
+
+func (s *Sealer) wrapKey(binding *memoContext, recipientKey protocol.PublicKey, commitment, key Key) (Key, error) {
+	secret, err := s.secrets.getSecret(keyPair{s.privateKey, recipientKey})
+	return binding.maskKey(secret, commitment, key), err
 }
 
 // sealWithSecret is Sealer.Seal with an ephemeral key and a memo key that secret and plaintext determine.
@@ -80,9 +91,16 @@ func (c *memoContext) maskKey(secret, commitment, key Key) Key {
 	return key
 }
 
-// unwrapKey returns the memo key of an ephemeral envelope for one of its two recipients.
+// unwrapKey returns the memo key that an envelope with an ephemeral key has wrapped for one of its two recipients.
 func (e *envelope) unwrapKey(secrets *secretCache, privateKey *ecdh.PrivateKey, isDebtor bool) (Key, error) {
 	ephemeralKey, wrappedKeys := protocol.PublicKey(e.keyMaterial), e.keyMaterial[len(protocol.PublicKey{}):]
+	if isVerifiableFormat(e.format) {
+		if !isDebtor {
+			wrappedKeys = wrappedKeys[len(e.getDebtorPart()):]
+		}
+		secret, err := agreeOnSecret(privateKey, ephemeralKey) // No other memo has this secret, so it is not cached.
+		return e.maskKey(secret, Key(e.commitment), Key(wrappedKeys)), err
+	}
 	if !isDebtor {
 		wrappedKeys = wrappedKeys[len(Key{}):]
 	}

@@ -45,10 +45,19 @@ func NewKeyring(network *protocol.Network, self protocol.MemberIndex, privateKey
 // Seal encrypts plaintext for an operation of the keyring's member. Until a key is rotated, equal
 // members, ID and plaintext give an equal envelope. An empty plaintext stays empty.
 func (k *Keyring) Seal(operation *protocol.Operation, plaintext []byte) ([]byte, error) {
+	return k.sealInFormat(formatPairwise, operation, plaintext)
+}
+
+// SealVerifiable is Seal for protocol version 3. While the keyring lacks its newest key, it equals Seal.
+func (k *Keyring) SealVerifiable(operation *protocol.Operation, plaintext []byte) ([]byte, error) {
+	return k.sealInFormat(formatVerifiablePairwise, operation, plaintext)
+}
+
+func (k *Keyring) sealInFormat(format byte, operation *protocol.Operation, plaintext []byte) ([]byte, error) {
 	if err := checkPlaintextSize(plaintext); err != nil || len(plaintext) == 0 {
 		return nil, err
 	}
-	binding := newContext(k.network.GenesisHash, operation, formatPairwise)
+	binding := newContext(k.network.GenesisHash, operation, format)
 	if binding.debtor != k.self {
 		return nil, fmt.Errorf("member %d cannot seal a memo of member %d", k.self, binding.debtor)
 	}
@@ -65,6 +74,7 @@ func (k *Keyring) Seal(operation *protocol.Operation, plaintext []byte) ([]byte,
 		// A retired key must not open a later memo, so encrypt to the newest public keys as a client does.
 		// The secrets are derived, because the node can compare a repeat only by its envelope.
 		secret := Key(sha256.Sum256(slices.Concat(privateKey.Bytes(), k.SealingSecret[:])))
+		binding.format = formatPairwise
 		return binding.sealWithSecret(operation, ownKeys, creditorKeys, secret, plaintext)
 	}
 	binding.debtorGeneration, binding.creditorGeneration = generation, byte(len(creditorKeys)-1)
@@ -76,7 +86,11 @@ func (k *Keyring) Seal(operation *protocol.Operation, plaintext []byte) ([]byte,
 	derived := binding.deriveValue(purposeSalt, secret, digest)
 	salt := derived[:saltSizeBytes]
 	key := binding.deriveMemoKey(secret, salt)
-	return binding.buildEnvelope(key, binding.deriveValue(purposeCommitment, key, digest), salt, plaintext), nil
+	commitment, keyMaterial := binding.deriveValue(purposeCommitment, key, digest), salt
+	if format == formatVerifiablePairwise {
+		keyMaterial, err = binding.deriveSealer(key, commitment).buildVerifiableMaterial(&binding, salt, creditorKeys[binding.creditorGeneration], commitment, key)
+	}
+	return binding.buildEnvelope(key, commitment, keyMaterial, plaintext), err
 }
 
 func (c *memoContext) deriveMemoKey(secret Key, salt []byte) Key {
@@ -188,11 +202,21 @@ func (k *Keyring) recoverKey(parsed *envelope) (Key, error) {
 	switch {
 	case privateKey == nil:
 		return Key{}, fmt.Errorf("the keyring lacks the private key of %s", ownKey)
-	case parsed.format == formatEphemeral:
+	case parsed.format == formatEphemeral || parsed.format == formatVerifiableEphemeral:
 		return parsed.unwrapKey(&k.secrets, privateKey, isDebtor)
 	}
 	secret, err := k.secrets.getSecret(keyPair{privateKey, peerKey})
-	return parsed.deriveMemoKey(secret, parsed.keyMaterial), err
+	if parsed.format == formatPairwise {
+		return parsed.deriveMemoKey(secret, parsed.keyMaterial), err
+	}
+	// The salt spares a key agreement, but a receipt proves only the wrapped key.
+	key := parsed.deriveMemoKey(secret, parsed.getDebtorPart())
+	if isDebtor {
+		return key, err
+	} else if _, saltErr := parsed.decryptWithKey(key); err == nil && saltErr == nil {
+		return key, nil
+	}
+	return parsed.unwrapKey(&k.secrets, privateKey, false)
 }
 
 // getMemberKeys returns every generation of a member's public key, or nil for an unknown member.

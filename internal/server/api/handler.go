@@ -15,9 +15,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
@@ -33,7 +35,8 @@ type server struct {
 	metricsGroup   singleflight.Group
 	problemCounter *prometheus.CounterVec
 
-	responseCounter *prometheus.CounterVec
+	responseCounter       *prometheus.CounterVec
+	verifiableMemoLimiter *rate.Limiter
 }
 
 // handlerFunc either writes a response and returns nil, or writes nothing and returns an error.
@@ -70,6 +73,7 @@ func NewHandler(config Config) *Handler {
 		problemCounter: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"}),
 	}
+	server.verifiableMemoLimiter = memo.NewVerifiableLimiter()
 	server.submissionLog = newSubmissionLog(config.Logger)
 	server.registerMonitoring()
 	requestCounter := metrics.NewCounterVec(prometheus.CounterOpts{

@@ -27,7 +27,11 @@ func (s *server) sealMemo(operation protocol.Operation, err error) (protocol.Ope
 		err = s.checkVersion2()
 	}
 	if err == nil {
-		if operation.Memo, err = s.Keyring.Seal(&operation, operation.Memo); err != nil {
+		seal := s.Keyring.Seal
+		if len(operation.Memo) > 0 && s.Network.GetCurrentEpoch().IsVersion3() && s.verifiableMemoLimiter.Allow() {
+			seal = s.Keyring.SealVerifiable
+		}
+		if operation.Memo, err = seal(&operation, operation.Memo); err != nil {
 			err = fmt.Errorf("%w: %w", errMemoEncryption, err)
 		}
 	}

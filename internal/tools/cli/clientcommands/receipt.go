@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -68,6 +67,7 @@ func newVerifyCommand(environment *environment) *cobra.Command {
 	}
 	trust := addTrustFlags(command)
 	expectedFields := command.Flags().StringArray("expect", nil, "require `FIELD=VALUE`, with a field of --json; status is final by default, and can be rejected or any; a type other than a payment must be named (repeatable)")
+	allowsUnverifiedMemo := command.Flags().Bool("allow-unverified-memo", false, "with --expect memo=TEXT, accept a memo that the debtor signed, without proof that the creditor can decrypt it")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		command.SilenceUsage = true
 		expected, err := parseExpectations(*expectedFields)
@@ -83,6 +83,9 @@ func newVerifyCommand(environment *environment) *cobra.Command {
 		}
 		if err := expected.checkEntry(verified.Entry); err != nil {
 			return fmt.Errorf("%s is a valid receipt, but %w; see --expect", arguments[0], err)
+		}
+		if expected["memo"]+expected["binary_memo"] != "" && !verified.IsMemoDecryptable && !*allowsUnverifiedMemo {
+			return fmt.Errorf("%s is a valid receipt and the debtor signed this memo, but it does not prove that the creditor can decrypt the memo; to accept that, add --allow-unverified-memo", arguments[0])
 		}
 		return nil
 	}
@@ -186,7 +189,7 @@ func describeReceipt(verified *receipt.Receipt) []field {
 	fields := append([]field{{"Receipt", "valid for ledger " + verified.Ledger}}, describeOperation(&operation)...)
 	if len(verified.MemoSigners) > 0 {
 		signers := strings.Join(verified.MemoSigners, " and ")
-		if verified.Creditor != "" && !slices.Contains(verified.MemoSigners, verified.Creditor) {
+		if verified.Creditor != "" && !verified.IsMemoDecryptable {
 			signers += "; this receipt does not show that " + verified.Creditor + " could decrypt it"
 		}
 		fields = append(fields, field{"Memo signed by", signers})
