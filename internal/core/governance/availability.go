@@ -25,16 +25,20 @@ type duty struct {
 	spareCount int
 	// minUpgradedPercent is how many must advertise a protocol version before a node accepts a vote for it.
 	minUpgradedPercent int
+	// needsNode is false if a member can perform the duty through another member's node.
+	needsNode bool
 }
 
-var signerDuty = duty{"signers", "a checkpoint", isSigner, computeSupermajority, 1, 90}
+var signerDuty = duty{"signers", "a checkpoint", isSigner, computeSupermajority, 1, 90, true}
 
 var duties = []duty{
 	signerDuty,
-	{"producers", "a block", isProducer, func(int) int { return 1 }, 1, 90},
+	{"producers", "a block", isProducer, func(int) int { return 1 }, 1, 90, true},
 	// A member can vote without its node, so an outage needs no spare.
-	{"active members", "a proposal", func(member *protocol.Member) bool { return member.State == protocol.MemberActive }, computeSupermajority, 0, 0},
+	{"active members", "a proposal", isActive, computeSupermajority, 0, 0, false},
 }
+
+func isActive(member *protocol.Member) bool { return member.State == protocol.MemberActive }
 
 func isSigner(member *protocol.Member) bool { return member.IsSigner }
 
@@ -63,6 +67,9 @@ func CheckAvailability(current, next *protocol.Configuration, isAvailable Availa
 	var errs []error
 	for _, d := range duties {
 		currentSpareCount := d.countAvailable(current, isAvailableNow).getSpareCount()
+		if !d.needsNode && admitsSuccessor(current, next) {
+			currentSpareCount = min(currentSpareCount, 0) - 1 // The candidate votes, although it cannot connect yet.
+		}
 		err := d.checkSpares(next, isAvailableNext, min(currentSpareCount, d.spareCount))
 		if err == nil {
 			err = d.checkSpares(next, isUnaffected, min(currentSpareCount, 0))
@@ -73,6 +80,11 @@ func CheckAvailability(current, next *protocol.Configuration, isAvailable Availa
 		errs = append(errs, err)
 	}
 	return errors.Join(errs...)
+}
+
+// admitsSuccessor reports whether next admits one member to a cooperative that is too small to remove a lost one first.
+func admitsSuccessor(current, next *protocol.Configuration) bool {
+	return len(listMembers(current, isActive)) == protocol.MinSignerCount && len(next.Members) == len(current.Members)+1 && isActive(&next.Members[len(current.Members)])
 }
 
 // CheckQuorum refuses a change of the signers or of their nodes that leaves no quorum of unaffected available

@@ -6,22 +6,19 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// The votes of minConcurrentVoteCount members, or of one in concurrentVoteDivisor, can be in flight at once.
-const minConcurrentVoteCount, concurrentVoteDivisor = 2, 10
-
 // ListCompetingProposals returns those of the open proposals that could be enacted just before the one with hash,
 // between the guard's check of a vote and its execution. Only earlier proposals count, so two never block each other.
+// In protocol version 3 there are none, because the ledger then rejects the vote with ErrOutdatedReference.
 func ListCompetingProposals(proposals []Proposal, hash protocol.Hash, current *protocol.Configuration) []Proposal {
 	index := slices.IndexFunc(proposals, func(proposal Proposal) bool { return proposal.Hash == hash })
-	if index < 0 || !proposals[index].isNearlyDecided(current) {
+	if index < 0 || current.IsVersion3() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(proposals[:index]), func(proposal Proposal) bool { return !proposal.isNearlyDecided(current) })
 }
 
-// isNearlyDecided also requires the votes of more than a third, so that Byzantine members cannot block a proposal with one of theirs.
+// isNearlyDecided requires the votes of more than a third, so that Byzantine members cannot block a proposal with one
+// of theirs. All other votes can be in flight at once.
 func (p *Proposal) isNearlyDecided(current *protocol.Configuration) bool {
-	activeCount := len(listMembers(current, func(member *protocol.Member) bool { return member.State == protocol.MemberActive }))
-	votes := p.CountVotes(current)
-	return 3*votes.Count > activeCount && votes.RequiredCount-votes.Count <= max(minConcurrentVoteCount, activeCount/concurrentVoteDivisor)
+	return 3*p.CountVotes(current).Count > len(listMembers(current, isActive))
 }

@@ -52,6 +52,8 @@ func TestGuardsKeepGovernanceAndFaultTolerance(t *testing.T) {
 		"suspended live signer":       {currentRoles: "bbbbsss", nextRoles: "bbbbssx", down: members{4}, expected: "5 of 6 signers"},
 		"unrelated change in outage":  {currentRoles: "bbbb", nextRoles: "bbbb", down: members{3}, edit: func(next *configuration) { next.Parameters.K++ }},
 		"one admission":               {currentRoles: "bbbb", nextRoles: "bbbb-"},
+		"successor of one of four":    {currentRoles: "bbbb", nextRoles: "bbbb-", down: members{3}},
+		"second absent candidate":     {currentRoles: "bbbb-", nextRoles: "bbbb--", down: members{4}, expected: "4 of 6 active members"},
 		"admissions that block votes": {currentRoles: "bbbb", nextRoles: "bbbb--", expected: "4 of 6 active members"},
 		"one rekeyed signer":          {currentRoles: "bbbb", nextRoles: "bbbb", edit: func(next *configuration) { next.Members[0].Keys.Consensus[0]++ }},
 		"two rekeyed signers": {currentRoles: "bbbb", nextRoles: "bbbb", expected: "2 of 4 signers", edit: func(next *configuration) {

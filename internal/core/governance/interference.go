@@ -8,7 +8,11 @@ import (
 
 // TakesAuthorityFrom reports whether c suspends or removes the named member, or replaces its administration key.
 func (c *Change) TakesAuthorityFrom(memberName string) bool {
-	return slices.Contains(c.Suspend, memberName) || slices.Contains(c.Remove, memberName) || slices.ContainsFunc(c.Updates, func(update MemberUpdate) bool {
+	return slices.Contains(c.Suspend, memberName) || slices.Contains(c.Remove, memberName) || c.replacesAdministrationKey(memberName)
+}
+
+func (c *Change) replacesAdministrationKey(memberName string) bool {
+	return slices.ContainsFunc(c.Updates, func(update MemberUpdate) bool {
 		return update.Member == memberName && update.AdministrationKey != protocol.PublicKey{}
 	})
 }
@@ -19,4 +23,17 @@ func (c *Change) AssignsKey(memberName string, key protocol.PublicKey) bool {
 		keys := []protocol.PublicKey{update.IdentityKey, update.ConsensusKey, update.PaymentKey, update.AdministrationKey, update.MemoKey}
 		return update.Member == memberName && slices.Contains(keys, key)
 	})
+}
+
+// removeReplacedSecondaries removes from next the secondary nodes that a member had in current, if change replaces
+// its administration key. The thief of that key may have registered them.
+func removeReplacedSecondaries(change *Change, current, next *protocol.Configuration) {
+	for index := range next.Members {
+		if node := &next.Members[index]; node.State == protocol.MemberSecondary && change.replacesAdministrationKey(node.GetOwnerName()) {
+			ownerIndex := findNode(current.Members, node.GetOwnerName())
+			if ownerIndex >= 0 && slices.Contains(current.ListIdentityKeys(protocol.MemberIndex(ownerIndex)), node.Keys.Identity) {
+				node.State = protocol.MemberRemoved
+			}
+		}
+	}
 }

@@ -65,14 +65,24 @@ func (u *Update) verifyProofs(network *protocol.Network, memberName string) erro
 // tentativeEpochs has listed it for the same member. A key that was revoked or replaced may be compromised.
 // Other members do not count: a memo key has no proof, so anyone could list a proposed key as one.
 func CheckNewKeys(network *protocol.Network, current, next *protocol.Configuration, tentativeEpochs ...*protocol.Configuration) error {
-	recentEpochs := append(slices.Clip(tentativeEpochs), current)
-	for index := range next.Members {
-		memberName := next.Members[index].GetOwnerName()
-		for _, key := range listNewKeys(current, &next.Members[index], index) {
-			number, isListed := network.FindKeyEpoch(memberName, key, current.Number)
+	return checkKeyHistory(network, current, next, false, tentativeEpochs)
+}
+
+func checkKeyHistory(network *protocol.Network, current, next *protocol.Configuration, ignoresMemoKeys bool, tentativeEpochs []*protocol.Configuration) error {
+	recentEpochs, findEpoch := append(slices.Clip(tentativeEpochs), current), network.FindKeyEpoch
+	if ignoresMemoKeys {
+		findEpoch = network.FindSigningKeyEpoch
+	}
+	for index, node := range next.Members {
+		memberName := node.GetOwnerName()
+		if ignoresMemoKeys {
+			node.Keys.Memo = nil
+		}
+		for _, key := range listNewKeys(current, &node, index) {
+			number, isListed := findEpoch(memberName, key, current.Number)
 			for _, epoch := range recentEpochs {
 				if !isListed {
-					number, isListed = epoch.Number, hasKey(epoch, memberName, key)
+					number, isListed = epoch.Number, hasKey(epoch, memberName, key, ignoresMemoKeys)
 				}
 			}
 			if isListed {
@@ -84,8 +94,11 @@ func CheckNewKeys(network *protocol.Network, current, next *protocol.Configurati
 	return nil
 }
 
-func hasKey(configuration *protocol.Configuration, memberName string, key protocol.PublicKey) bool {
+func hasKey(configuration *protocol.Configuration, memberName string, key protocol.PublicKey, ignoresMemoKeys bool) bool {
 	return slices.ContainsFunc(configuration.Members, func(node protocol.Member) bool {
+		if ignoresMemoKeys {
+			node.Keys.Memo = nil
+		}
 		return node.GetOwnerName() == memberName && slices.Contains(node.Keys.ListKeys(), key)
 	})
 }

@@ -16,7 +16,8 @@ const (
 
 // CheckMergeCapacity returns why the chain could not merge all honest blocks under next. The blocks of a round are
 // parallel, and a chain block must merge several rounds if its predecessors are missing. Like CheckConfiguration, it refuses
-// only what is worse than before. It is no rule of the ledger: nodes and commands apply it before they accept an action.
+// only what is worse than before. It is a rule of the ledger from protocol version 3 on. In any version, nodes
+// apply it before they accept an action.
 func CheckMergeCapacity(current, next *protocol.Parameters, timing protocol.Timing) error {
 	timing.SlotMs = max(1, timing.SlotMs) // A genesis is checked here before it is known to be valid.
 	countRoundBlocks := func(parameters *protocol.Parameters) int {

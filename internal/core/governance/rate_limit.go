@@ -34,21 +34,28 @@ func copyActiveUsage(usages []rateUsage, timeMs int64) []rateUsage {
 
 // checkToken returns an error if the bucket of member is empty.
 func (l rateLimit) checkToken(usages []rateUsage, member protocol.MemberIndex, timeMs int64) error {
-	if index := findUsage(usages, member); index >= 0 {
-		if waitMs := usages[index].fullAtMs - timeMs - (l.burstCount-1)*l.refillIntervalMs; waitMs > 0 {
-			return fmt.Errorf("%w: member %d used its %d %s; the next is allowed in %d ms", ErrRateLimited, member, l.burstCount, l.name, waitMs)
-		}
+	if waitMs := l.computeWaitMs(usages, member, 1, timeMs); waitMs > 0 {
+		return fmt.Errorf("%w: member %d used its %d %s; the next is allowed in %d ms", ErrRateLimited, member, l.burstCount, l.name, waitMs)
 	}
 	return nil
 }
 
-// takeToken removes one token from the bucket of member. usages holds no full bucket.
-func (l rateLimit) takeToken(usages []rateUsage, member protocol.MemberIndex, timeMs int64) []rateUsage {
+// computeWaitMs returns a positive number unless the bucket of member holds tokenCount tokens.
+func (l rateLimit) computeWaitMs(usages []rateUsage, member protocol.MemberIndex, tokenCount, timeMs int64) int64 {
+	fullAtMs := timeMs
+	if index := findUsage(usages, member); index >= 0 {
+		fullAtMs = usages[index].fullAtMs
+	}
+	return fullAtMs - timeMs - (l.burstCount-tokenCount)*l.refillIntervalMs
+}
+
+// takeTokens removes tokenCount tokens from the bucket of member. usages holds no full bucket.
+func (l rateLimit) takeTokens(usages []rateUsage, member protocol.MemberIndex, tokenCount, timeMs int64) []rateUsage {
 	index := findUsage(usages, member)
 	if index < 0 {
-		return append(usages, rateUsage{member, timeMs + l.refillIntervalMs})
+		return append(usages, rateUsage{member, timeMs + tokenCount*l.refillIntervalMs})
 	}
-	usages[index].fullAtMs += l.refillIntervalMs
+	usages[index].fullAtMs += tokenCount * l.refillIntervalMs
 	return usages
 }
 

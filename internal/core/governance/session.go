@@ -27,6 +27,9 @@ type Session struct {
 	network          *protocol.Network
 	timeMs           int64
 	validationCount  int
+	// position and referenceTimeMs describe the action that is being applied.
+	position        uint64
+	referenceTimeMs int64
 }
 
 // NewSession starts a chain block at the ledger time timeMs. It modifies none of its arguments, so
@@ -38,16 +41,19 @@ func NewSession(state State, configuration *protocol.Configuration, network *pro
 			tentativeEpochs = append(tentativeEpochs, epoch)
 		}
 	}
-	return &Session{
-		state:   State{state.GetOpenProposals(timeMs), copyActiveUsage(state.updateUsage, timeMs), copyActiveUsage(state.validationUsage, timeMs), tentativeEpochs},
-		initial: configuration, current: configuration, network: network, timeMs: timeMs,
+	state.Proposals, state.revisions, state.tentativeEpochs = state.GetOpenProposals(timeMs), slices.Clone(state.revisions), tentativeEpochs
+	state.updateUsage, state.validationUsage = copyActiveUsage(state.updateUsage, timeMs), copyActiveUsage(state.validationUsage, timeMs)
+	for index, usages := range state.version3Usage {
+		state.version3Usage[index] = copyActiveUsage(usages, timeMs)
 	}
+	state.isVersion3 = configuration.IsVersion3()
+	return &Session{state: state, initial: configuration, current: configuration, network: network, timeMs: timeMs, referenceTimeMs: timeMs - 1}
 }
 
 // Finish ends the session. It returns the state after the block, and the next epoch's configuration
 // or nil.
 func (s *Session) Finish() (State, *protocol.Configuration) {
-	if s.current == s.initial {
+	if s.pruneRevisions(); s.current == s.initial {
 		return s.state, nil
 	}
 	s.current.Number = s.initial.Number + 1
@@ -67,6 +73,10 @@ func (s *Session) ApplyAction(member protocol.MemberIndex, position uint64, payl
 	if int(member) < len(s.initial.Members) && !keepsAuthority(s.initial, s.current, member) {
 		return fmt.Errorf("the administration key of member %d was replaced earlier in this chain block", member)
 	}
+	if err := s.chargePayload(member, len(payload)); err != nil {
+		return err
+	}
+	s.position = position
 	action, err := DecodeAction(payload, s.initial.ProtocolVersion)
 	if err != nil {
 		return err
@@ -79,18 +89,24 @@ func (s *Session) ApplyAction(member protocol.MemberIndex, position uint64, payl
 	}
 	hash := action.Change.ComputeHash()
 	index := slices.IndexFunc(s.state.Proposals, func(proposal Proposal) bool { return proposal.Hash == hash })
+	proposal := Proposal{Hash: hash, Proposer: member, Position: position, ExpiresAtMs: s.timeMs + ProposalLifetimeMs}
 	switch {
 	case index < 0 && action.Type == ActionPropose:
-		return s.openProposal(action.Change, Proposal{Hash: hash, Proposer: member, Position: position, ExpiresAtMs: s.timeMs + ProposalLifetimeMs})
+		return s.openProposal(action.Change, proposal)
 	case index < 0:
 		return fmt.Errorf("proposal %s is not open: it was enacted, withdrawn, expired or never proposed", hash)
-	case action.Type != ActionWithdraw:
-		return s.recordSupport(member, index, action)
-	case s.state.Proposals[index].Proposer != member:
-		return fmt.Errorf("proposal %s belongs to member %d, not to member %d", hash, s.state.Proposals[index].Proposer, member)
+	case action.Type == ActionWithdraw:
+		return s.withdrawProposal(member, index, action.Change)
 	}
-	s.state.Proposals = slices.Delete(s.state.Proposals, index, index+1)
-	return nil
+	if err = s.state.CheckRevisions(&s.state.Proposals[index], action.Change, s.current); err == nil {
+		return s.recordSupport(member, index, action)
+	}
+	if action.Type == ActionPropose { // It replaces the outdated proposal, whose proposer could otherwise block the change.
+		if err = s.openProposal(action.Change, proposal); err == nil {
+			s.state.Proposals = slices.Delete(s.state.Proposals, index, index+1)
+		}
+	}
+	return err
 }
 
 // revokePaymentKey needs no limit, because only a rate-limited update or a vote sets a key again.
@@ -102,15 +118,18 @@ func (s *Session) revokePaymentKey(member protocol.MemberIndex) error {
 	next := *s.current
 	next.Members = slices.Clone(next.Members)
 	next.Members[member].Keys.Payment = protocol.PublicKey{}
-	s.current = &next
+	s.setConfiguration(&next, false)
 	return nil
 }
 
 func (s *Session) updateMember(member protocol.MemberIndex, change *Change) error {
-	if err := updateLimit.checkToken(s.state.updateUsage, member, s.timeMs); err != nil {
-		return err
+	limit, usages := s.selectUpdateLimit(member, &change.Updates[0])
+	if usages != nil {
+		if err := limit.checkToken(*usages, member, s.timeMs); err != nil {
+			return err
+		}
 	}
-	next, err := s.validateChange(member, change)
+	next, err := s.validateChange(member, change, false)
 	if err != nil {
 		return err
 	}
@@ -119,23 +138,29 @@ func (s *Session) updateMember(member protocol.MemberIndex, change *Change) erro
 			return err
 		}
 	}
-	s.state.updateUsage = updateLimit.takeToken(s.state.updateUsage, member, s.timeMs)
-	s.setConfiguration(next)
+	if usages != nil {
+		*usages = limit.takeTokens(*usages, member, 1, s.timeMs)
+	}
+	s.setConfiguration(next, false)
 	return nil
+}
+
+func (s *Session) canOpenProposal(member protocol.MemberIndex) bool {
+	openCount := 0
+	for index := range s.state.Proposals {
+		if s.state.Proposals[index].Proposer == member {
+			openCount++
+		}
+	}
+	return openCount < MaxOpenProposalsPerMember
 }
 
 // openProposal never enacts: one member is at most a quarter of the active members.
 func (s *Session) openProposal(change *Change, proposal Proposal) error {
-	openCount := 0
-	for index := range s.state.Proposals {
-		if s.state.Proposals[index].Proposer == proposal.Proposer {
-			openCount++
-		}
-	}
-	if openCount >= MaxOpenProposalsPerMember {
+	if !s.canOpenProposal(proposal.Proposer) {
 		return fmt.Errorf("member %d has the maximum of %d open proposals", proposal.Proposer, MaxOpenProposalsPerMember)
 	}
-	if _, err := s.validateChange(proposal.Proposer, change); err != nil {
+	if _, err := s.validateChange(proposal.Proposer, change, true); err != nil {
 		return err
 	}
 	proposal.Voters = []protocol.MemberIndex{proposal.Proposer}
@@ -151,6 +176,9 @@ func (s *Session) recordSupport(member protocol.MemberIndex, index int, action A
 	if action.Type == ActionReady {
 		supporters = &proposal.ReadyMembers
 	}
+	if action.Type == ActionPropose && member != proposal.Proposer && s.initial.IsVersion3() {
+		proposal.coproposers, _ = addMember(proposal.coproposers, member)
+	}
 	var isNew bool
 	if *supporters, isNew = addMember(*supporters, member); !isNew {
 		if err := s.takeValidationToken(member); err != nil {
@@ -165,18 +193,30 @@ func (s *Session) recordSupport(member protocol.MemberIndex, index int, action A
 		s.state.Proposals[index] = proposal
 		return nil
 	}
-	next, err := s.validateChange(member, action.Change)
+	next, err := s.validateChange(member, action.Change, true)
 	if err != nil {
 		return err
 	}
+	// The log does not hold the reference. This is the last check, so that an audit reproduces the rate limits without it.
+	if err := s.checkReference(next); err != nil {
+		return err
+	}
+	if s.initial.IsVersion3() {
+		removeReplacedSecondaries(action.Change, s.current, next)
+	}
 	s.state.Proposals = slices.Delete(s.state.Proposals, index, index+1)
-	s.setConfiguration(next)
+	s.setConfiguration(next, true)
 	return nil
 }
 
 // setConfiguration makes next current. It removes the votes and declarations of readiness of each
 // member that next deactivates or gives another administration key, since the key may have been stolen.
-func (s *Session) setConfiguration(next *protocol.Configuration) {
+func (s *Session) setConfiguration(next *protocol.Configuration, isVoted bool) {
+	if s.initial.IsVersion3() {
+		if s.recordRevisions(next, isVoted); changesAvailability(s.current, next) {
+			s.state.nodesChangedAtMs = s.timeMs
+		}
+	}
 	var revokedMembers []protocol.MemberIndex
 	for index := range s.current.Members {
 		if member := protocol.MemberIndex(index); s.current.IsActive(member) && !keepsAuthority(s.current, next, member) {
@@ -187,8 +227,7 @@ func (s *Session) setConfiguration(next *protocol.Configuration) {
 		return
 	}
 	for index := range s.state.Proposals {
-		proposal := &s.state.Proposals[index]
-		proposal.Voters, proposal.ReadyMembers = removeMembers(proposal.Voters, revokedMembers), removeMembers(proposal.ReadyMembers, revokedMembers)
+		s.state.Proposals[index].removeSupport(revokedMembers)
 	}
 }
 
@@ -219,7 +258,7 @@ func (s *Session) isDecided(proposal *Proposal, change *Change) (bool, error) {
 }
 
 // validateChange is Change.Apply with the rules of the epoch, within the limits of the block and of member.
-func (s *Session) validateChange(member protocol.MemberIndex, change *Change) (*protocol.Configuration, error) {
+func (s *Session) validateChange(member protocol.MemberIndex, change *Change, isVoted bool) (*protocol.Configuration, error) {
 	if s.validationCount == maxValidationsPerBlock {
 		return nil, fmt.Errorf("%w: the chain block used its %d %s", ErrRateLimited, maxValidationsPerBlock, validationLimit.name)
 	}
@@ -231,13 +270,19 @@ func (s *Session) validateChange(member protocol.MemberIndex, change *Change) (*
 	if err != nil || !s.initial.IsVersion2() {
 		return next, err
 	}
-	return next, errors.Join(CheckConfiguration(s.current, next), CheckNewKeys(s.network, s.current, next, append(slices.Clip(s.state.tentativeEpochs), s.initial)...))
+	// A memo key has no proof of possession, so the thief of an administration key can register any proposed key as one.
+	ignoresMemoKeys := isVoted && s.initial.IsVersion3()
+	err = errors.Join(CheckConfiguration(s.current, next), checkKeyHistory(s.network, s.current, next, ignoresMemoKeys, append(slices.Clip(s.state.tentativeEpochs), s.initial)))
+	if err == nil && s.initial.IsVersion3() {
+		err = CheckMergeCapacity(&s.current.Parameters, &next.Parameters, s.network.Timing)
+	}
+	return next, err
 }
 
 func (s *Session) takeValidationToken(member protocol.MemberIndex) error {
 	if err := validationLimit.checkToken(s.state.validationUsage, member, s.timeMs); err != nil {
 		return err
 	}
-	s.state.validationUsage = validationLimit.takeToken(s.state.validationUsage, member, s.timeMs)
+	s.state.validationUsage = validationLimit.takeTokens(s.state.validationUsage, member, 1, s.timeMs)
 	return nil
 }

@@ -24,6 +24,16 @@ type harness struct {
 	configuration *protocol.Configuration
 	network       *protocol.Network
 	timeMs        int64
+	// Every action has position 0 unless countsPositions is set.
+	countsPositions bool
+	position        uint64
+}
+
+func (h *harness) takePosition() uint64 {
+	if h.countsPositions {
+		h.position++
+	}
+	return h.position
 }
 
 // newHarness has seven members, of which the first four are producers and signers. Five votes decide.
@@ -58,7 +68,9 @@ func (h *harness) runBlock(applyActions func(*governance.Session)) {
 
 func (h *harness) tryAction(member protocol.MemberIndex, action governance.Action) (err error) {
 	h.t.Helper()
-	h.runBlock(func(session *governance.Session) { err = session.ApplyAction(member, 0, action.Encode()) })
+	h.runBlock(func(session *governance.Session) {
+		err = session.ApplyAction(member, h.takePosition(), action.Encode())
+	})
 	return err
 }
 

@@ -17,7 +17,20 @@ type State struct {
 	validationUsage []rateUsage
 	// tentativeEpochs have ended on this chain before the network knew them. A final state needs none, so they are not encoded.
 	tentativeEpochs []*protocol.Configuration
+
+	// isVersion3 is set once protocol version 3 has executed an action. Until then the following fields are zero, and not encoded.
+	isVersion3 bool
+	// nodesChangedAtMs is the ledger time of the last change for which changesAvailability holds.
+	nodesChangedAtMs int64
+	revisions        []revision // In order of position.
+	version3Usage    [limitCount][]rateUsage
 }
+
+const (
+	maxProposalCount = MaxOpenProposalsPerMember * protocol.MaxMemberCount
+	// version3Marker starts the encoding of protocol version 3. No earlier encoding starts with it, because it is no proposal count.
+	version3Marker = maxProposalCount + 1
+)
 
 // Proposal is the tally of an open proposal. The change itself is in the entry at Position and in
 // every vote, which keeps the state small.
@@ -28,6 +41,8 @@ type Proposal struct {
 	ExpiresAtMs int64 // The last ledger time at which it accepts a vote.
 	// Voters and ReadyMembers are in ascending order.
 	Voters, ReadyMembers []protocol.MemberIndex
+	// coproposers are the other members that have sent ActionPropose in protocol version 3, in ascending order.
+	coproposers []protocol.MemberIndex
 }
 
 // GetOpenProposals returns the proposals that have not expired at the ledger time timeMs.
@@ -37,17 +52,53 @@ func (s State) GetOpenProposals(timeMs int64) []Proposal {
 
 // AppendTo appends the encoding of s.
 func (s State) AppendTo(buffer []byte) []byte {
+	if s.isVersion3 {
+		buffer = codec.AppendUint(buffer, uint64(version3Marker))
+	}
 	buffer = codec.AppendList(buffer, s.Proposals, appendProposal)
-	return codec.AppendList(codec.AppendList(buffer, s.updateUsage, appendRateUsage), s.validationUsage, appendRateUsage)
+	buffer = codec.AppendList(codec.AppendList(buffer, s.updateUsage, appendRateUsage), s.validationUsage, appendRateUsage)
+	if !s.isVersion3 {
+		return buffer
+	}
+	for index := range s.Proposals {
+		buffer = codec.AppendList(buffer, s.Proposals[index].coproposers, appendMember)
+	}
+	for _, usages := range s.version3Usage {
+		buffer = codec.AppendList(buffer, usages, appendRateUsage)
+	}
+	return codec.AppendList(codec.AppendUint(buffer, uint64(s.nodesChangedAtMs)), s.revisions, appendRevision)
 }
 
 // ReadState decodes a state. The result does not alias the buffer.
-func ReadState(reader *codec.Reader) State {
-	return State{
-		Proposals:       codec.ReadList(reader, "proposal count", MaxOpenProposalsPerMember*protocol.MaxMemberCount, readProposal),
-		updateUsage:     codec.ReadList(reader, "update usage count", protocol.MaxMemberCount, readRateUsage),
-		validationUsage: codec.ReadList(reader, "validation usage count", protocol.MaxMemberCount, readRateUsage),
+func ReadState(reader *codec.Reader) (s State) {
+	if lookahead := *reader; lookahead.ReadUint("proposal count") == version3Marker {
+		*reader, s.isVersion3 = lookahead, true
 	}
+	s.Proposals = codec.ReadList(reader, "proposal count", maxProposalCount, readProposal)
+	s.updateUsage = codec.ReadList(reader, "update usage count", protocol.MaxMemberCount, readRateUsage)
+	s.validationUsage = codec.ReadList(reader, "validation usage count", protocol.MaxMemberCount, readRateUsage)
+	if !s.isVersion3 {
+		return s
+	}
+	for index := range s.Proposals {
+		s.Proposals[index].coproposers = codec.ReadList(reader, "coproposer count", protocol.MaxMemberCount, protocol.ReadMemberIndex)
+	}
+	for index := range s.version3Usage {
+		s.version3Usage[index] = codec.ReadList(reader, "usage count", protocol.MaxMemberCount, readRateUsage)
+	}
+	s.nodesChangedAtMs = int64(reader.ReadBounded("time of the last change of nodes", math.MaxInt64))
+	s.revisions = codec.ReadList(reader, "revision count", 2*int(fieldCount)*protocol.MaxMemberCount, readRevision)
+	return s
+}
+
+func appendRevision(value revision, buffer []byte) []byte {
+	buffer = codec.AppendUint(appendMember(value.node, buffer), value.field)
+	return codec.AppendUint(codec.AppendBool(buffer, value.isVoted), value.position)
+}
+
+func readRevision(reader *codec.Reader) revision {
+	key := fieldKey{protocol.ReadMemberIndex(reader), nodeField(reader.ReadBounded("field", uint64(fieldCount-1)))}
+	return revision{key, reader.ReadBool("is voted"), reader.ReadUint("position")}
 }
 
 func appendProposal(proposal Proposal, buffer []byte) []byte {

@@ -15,6 +15,8 @@ type execution struct {
 	timeMs  int64
 	// session is nil until the first governance operation.
 	session *governance.Session
+	// referenceTimeMs is the ledger time of the block that the executing batch cites.
+	referenceTimeMs int64
 	// ownsAmounts reports whether the layer's supply maps are copies of the parent's.
 	ownsAmounts bool
 	// entryBuckets is indexed by member. It and poolUsages are loaded on first use.
@@ -84,7 +86,8 @@ func HasAuthority(configuration *protocol.Configuration, member protocol.MemberI
 }
 
 func (e *execution) executeBatch(batch *protocol.Batch) error {
-	maxExpiryMs := e.network.GetSlotTimeMs(batch.Reference.Slot) + e.network.Timing.MaxLifetimeMs
+	e.referenceTimeMs = e.network.GetSlotTimeMs(batch.Reference.Slot)
+	maxExpiryMs := e.referenceTimeMs + e.network.Timing.MaxLifetimeMs
 	isReferenceKnown := batch.Reference.Slot < e.layer.Checkpoint.Slot && e.branch.hasChainBlock(batch.Reference)
 	for index := range batch.Operations {
 		e.cursor.advanceOperation(e.branch)

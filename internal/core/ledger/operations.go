@@ -221,6 +221,7 @@ func (e *execution) applyGovernance(operation *protocol.Operation) protocol.Outc
 	if e.session == nil {
 		e.session = governance.NewSession(e.layer.Governance, e.layer.Configuration, e.network, e.timeMs)
 	}
+	e.session.SetReferenceTime(e.referenceTimeMs)
 	position := e.getNextPosition()
 	if e.session.ApplyAction(operation.Member, position, operation.Payload) != nil {
 		return protocol.OutcomeInvalidOperation

@@ -1,12 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -35,12 +37,13 @@ func (s *server) getGovernance(writer http.ResponseWriter, _ *http.Request) erro
 	}
 	response.Node.Member, response.Node.ProtocolVersion = s.getMemberName(s.Self), protocol.LatestVersion
 	for _, proposal := range head.Governance.GetOpenProposals(s.Network.GetSlotTimeMs(head.Checkpoint.Slot)) {
-		response.Proposals = append(response.Proposals, s.describeProposal(&proposal, head.Configuration))
+		response.Proposals = append(response.Proposals, s.describeProposal(&proposal, head.Summary))
 	}
 	return writeJSON(writer, http.StatusOK, &response)
 }
 
-func (s *server) describeProposal(proposal *governance.Proposal, current *protocol.Configuration) client.Proposal {
+func (s *server) describeProposal(proposal *governance.Proposal, head *ledger.Summary) client.Proposal {
+	current := head.Configuration
 	votes := proposal.CountVotes(current)
 	description := client.Proposal{
 		Hash: proposal.Hash.String(), Proposer: s.getMemberName(proposal.Proposer), Position: proposal.Position,
@@ -53,7 +56,8 @@ func (s *server) describeProposal(proposal *governance.Proposal, current *protoc
 		return description
 	}
 	description.Change = change.Encode()
-	if next, err := change.ApplyUnchecked(current); err != nil {
+	next, err := change.ApplyUnchecked(current)
+	if err = cmp.Or(err, head.Governance.CheckRevisions(proposal, change, current), s.guardOpenProposal(current, proposal, change)); err != nil {
 		description.Problem = err.Error()
 	} else {
 		signers, producers := proposal.CountReadyMembers(current, next)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -32,11 +33,11 @@ func (s *server) tryGovernanceAction(batch *protocol.Batch) error {
 		return nil // The outbox names the key.
 	}
 	session := governance.NewSession(head.Governance, head.Configuration, s.Network, s.Network.GetSlotTimeMs(head.Checkpoint.Slot))
+	session.SetReferenceTime(s.Network.GetSlotTimeMs(batch.Reference.Slot))
 	if err := session.ApplyAction(batch.Member, head.Checkpoint.LedgerSize, payloads[0]); err != nil {
 		return fmt.Errorf("%w, because the ledger would reject this action: %w", errRejectedAction, err)
 	}
-	proposals := head.Governance.GetOpenProposals(s.Network.GetSlotTimeMs(head.Checkpoint.Slot))
-	if err := s.guardAction(head.Configuration, proposals, batch.Member, payloads[0]); err != nil {
+	if err := s.guardAction(head.Summary, batch.Member, payloads[0]); err != nil {
 		return fmt.Errorf("%w, because the change is unsafe: %w", errRejectedAction, err)
 	}
 	return nil
@@ -44,7 +45,8 @@ func (s *server) tryGovernanceAction(batch *protocol.Batch) error {
 
 // guardAction judges the configuration that would result if payload enacted its change now. Every vote
 // and declaration of readiness is checked, since any can be the deciding one.
-func (s *server) guardAction(current *protocol.Configuration, proposals []governance.Proposal, member protocol.MemberIndex, payload []byte) error {
+func (s *server) guardAction(head *ledger.Summary, member protocol.MemberIndex, payload []byte) error {
+	current, proposals := head.Configuration, head.Governance.GetOpenProposals(s.Network.GetSlotTimeMs(head.Checkpoint.Slot))
 	action, err := governance.DecodeAction(payload, current.ProtocolVersion)
 	if err != nil {
 		return err
@@ -60,7 +62,11 @@ func (s *server) guardAction(current *protocol.Configuration, proposals []govern
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(governance.CheckConfiguration(current, next), governance.CheckNewKeys(s.Network, current, next),
+	historyErr := governance.CheckNewKeys(s.Network, current, next)
+	if proposal := findProposal(proposals, change); proposal != nil && action.Change != nil && head.Governance.CheckRevisions(proposal, change, current) == nil {
+		historyErr = s.guardOpenProposal(current, proposal, change)
+	}
+	if err := errors.Join(governance.CheckConfiguration(current, next), historyErr,
 		governance.CheckMergeCapacity(&current.Parameters, &next.Parameters, s.Network.Timing)); err != nil {
 		return err
 	}
@@ -73,15 +79,43 @@ func (s *server) guardAction(current *protocol.Configuration, proposals []govern
 	return s.guardCombinations(current, governance.ListCompetingProposals(proposals, change.ComputeHash(), current), change)
 }
 
+func findProposal(proposals []governance.Proposal, change *governance.Change) *governance.Proposal {
+	hash := change.ComputeHash()
+	if index := slices.IndexFunc(proposals, func(proposal governance.Proposal) bool { return proposal.Hash == hash }); index >= 0 {
+		return &proposals[index]
+	}
+	return nil
+}
+
+// guardOpenProposal stands in for the rules of protocol version 3 if an earlier version opened proposal. It compares the
+// proposed keys only with those that were registered before that, so that a stolen key cannot invalidate its replacement.
+func (s *server) guardOpenProposal(current *protocol.Configuration, proposal *governance.Proposal, change *governance.Change) error {
+	transitions := s.Store.GetTransitions()
+	number := sort.Search(int(current.Number), func(number int) bool {
+		return transitions[number].Certificate.Checkpoint.LedgerSize > proposal.Position
+	})
+	opening, err := s.Network.GetEpoch(uint32(number))
+	if err != nil || opening.IsVersion3() {
+		return err
+	}
+	base := opening.Configuration
+	next, err := change.ApplyUnchecked(base)
+	if err != nil { // It depends on an earlier action of its chain block.
+		base = current
+		if next, err = change.ApplyUnchecked(base); err != nil {
+			return err
+		}
+	}
+	return errors.Join(governance.CheckOverwrites(opening.Configuration, change, current), governance.CheckNewKeys(s.Network, base, next))
+}
+
 // guardInterference keeps member, whose key may be stolen, from voiding the others' votes for a proposal against it.
 func (s *server) guardInterference(current *protocol.Configuration, proposals []governance.Proposal, member protocol.MemberIndex, action governance.Action) error {
 	name := current.Members[member].Name
 	for _, proposal := range proposals {
 		switch {
-		case action.Type == governance.ActionWithdraw && action.Change.TakesAuthorityFrom(name):
-			if proposal.Hash == action.Change.ComputeHash() && slices.ContainsFunc(proposal.Voters, func(voter protocol.MemberIndex) bool { return voter != member }) {
-				return fmt.Errorf("proposal %s suspends, removes or rekeys %q, which cannot withdraw it once another member has voted", proposal.Hash, name)
-			}
+		case action.Type == governance.ActionWithdraw && proposal.Hash == action.Change.ComputeHash():
+			return proposal.CheckWithdrawal(current, member, action.Change)
 		case action.Type == governance.ActionUpdate && action.Update.MemoKey != protocol.PublicKey{}:
 			// A memo key needs no proof of possession, and no key can be registered twice.
 			if change, err := s.Store.ReadProposedChange(&proposal); err == nil && change.AssignsKey(name, action.Update.MemoKey) {

@@ -34,12 +34,12 @@ func TestNodeGuardsEveryClientsGovernanceActions(t *testing.T) {
 	submitAction(0, governance.Action{Type: governance.ActionPropose, Change: &governance.Change{Parameters: &parameters}}, "max_parents would be 3")
 
 	// A member fails between the proposal and the votes.
-	admission := &governance.Change{Admit: []protocol.Member{protocoltest.NewMember(4)}}
-	submitAction(0, governance.Action{Type: governance.ActionPropose, Change: admission}, "")
+	move := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-002", Update: governance.Update{Address: "127.0.0.1:101"}}}}
+	submitAction(0, governance.Action{Type: governance.ActionPropose, Change: move}, "")
 	node.SetUnreachable(3)
-	submitAction(1, governance.Action{Type: governance.ActionVote, Change: admission}, "3 of 5 active members")
-	submitAction(1, governance.Action{Type: governance.ActionReady, Change: admission}, "3 of 5 active members")
-	submitAction(0, governance.Action{Type: governance.ActionWithdraw, Change: admission}, "")
+	submitAction(1, governance.Action{Type: governance.ActionVote, Change: move}, "2 of 4 signers")
+	submitAction(1, governance.Action{Type: governance.ActionReady, Change: move}, "2 of 4 signers")
+	submitAction(0, governance.Action{Type: governance.ActionWithdraw, Change: move}, "")
 
 	submitAction(1, governance.Action{Type: governance.ActionRevokePaymentKey}, "")
 	update := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{PaymentKey: protocoltest.NewMember(1).Keys.Payment}}

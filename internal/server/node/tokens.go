@@ -107,8 +107,8 @@ func (n *node) listTokenPeerKeys() (keys []protocol.PublicKey) {
 func (n *node) isTrustedTokenPeer(peer protocol.MemberIndex) bool {
 	epoch, identityKey := n.network.GetPeerEpoch(), n.getIdentityKey(peer)
 	name := epoch.GetMemberName(n.member)
-	registration, isRegistered := n.network.FindKeyEpoch(name, identityKey, epoch.Number+1)
-	replacement, isKnown := n.network.FindKeyEpoch(name, epoch.GetMemberKeys(n.member).Administration, epoch.Number+1)
+	registration, isRegistered := n.network.FindSigningKeyEpoch(name, identityKey, epoch.Number+1)
+	replacement, isKnown := n.network.FindSigningKeyEpoch(name, epoch.GetMemberKeys(n.member).Administration, epoch.Number+1)
 	return (isRegistered && isKnown && registration >= replacement) || n.tokens.IsPeerProven(identityKey)
 }
 

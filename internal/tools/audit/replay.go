@@ -3,6 +3,7 @@ package audit
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/accounttable"
@@ -36,6 +37,7 @@ func (s replayState) ListTimeouts(slot protocol.Slot) (keys []protocol.Operation
 // replayer runs entries through the executor that the nodes run. The entries of one slot were one
 // chain block, so it rebuilds one block per slot.
 type replayer struct {
+	network   *protocol.Network
 	accounts  *accounttable.Table
 	executor  *ledger.Executor
 	head      *ledger.Summary
@@ -45,7 +47,7 @@ type replayer struct {
 
 func newReplayer(network *protocol.Network, accounts *accounttable.Table, supply map[protocol.CurrencyCode]uint64) *replayer {
 	head := ledger.NewGenesisSummary(network, supply)
-	r := &replayer{accounts: accounts, head: head}
+	r := &replayer{network: network, accounts: accounts, head: head}
 	r.executor = ledger.NewExecutor(network, replayState{r}, head)
 	return r
 }
@@ -116,15 +118,25 @@ func (r *replayer) buildBatches(entries []ledger.Entry) (batches []*protocol.Bat
 	operations := make([]protocol.Operation, len(entries))
 	for index, entry := range entries {
 		operations[index] = *entry.Operation
-		key := selectSigningKey(r.head.Configuration, entry.Operation)
-		if len(batches) == 0 || batches[len(batches)-1].Key != key {
-			reference := protocol.Reference{Slot: r.head.Checkpoint.Slot, Block: r.head.Checkpoint.Block}
+		key, reference := selectSigningKey(r.head.Configuration, entry.Operation), r.selectReference(entry)
+		if len(batches) == 0 || batches[len(batches)-1].Key != key || batches[len(batches)-1].Reference != reference {
 			batches = append(batches, &protocol.Batch{Key: key, Reference: reference, Operations: operations[index:index]})
 		}
 		batch := batches[len(batches)-1]
 		batch.Operations = batch.Operations[:len(batch.Operations)+1]
 	}
 	return batches
+}
+
+// selectReference returns the previous chain block. A rejected governance action gets the earliest block that its
+// expiry allows, because governance.ErrOutdatedReference may be the reason for the rejection.
+func (r *replayer) selectReference(entry ledger.Entry) protocol.Reference {
+	reference := protocol.Reference{Slot: r.head.Checkpoint.Slot, Block: r.head.Checkpoint.Block}
+	if timing := r.network.Timing; entry.Operation.Kind == protocol.KindGovernance && entry.Outcome.IsRejection() {
+		earliestSlot := r.network.GetSlotAt(time.UnixMilli(entry.Operation.ExpiresAtMs - timing.MaxLifetimeMs + timing.SlotMs - 1))
+		reference.Slot = min(reference.Slot, earliestSlot)
+	}
+	return reference
 }
 
 // selectSigningKey returns a key with authority for operation, or the zero key if its member has none.

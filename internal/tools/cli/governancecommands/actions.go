@@ -114,7 +114,7 @@ func (e *environment) runAction(command *cobra.Command, state *administration.St
 		fmt.Fprintf(command.ErrOrStderr(), "Signed as %s: %s\n", state.Current.Members[member].Name, action.Encode())
 		return config.CreateJSONFile(e.outputFile, batch)
 	}
-	result, state, err := e.submitAction(command, batch)
+	result, state, err := e.submitSupport(command, state, key, action, batch)
 	if err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func (e *environment) declareReadiness(command *cobra.Command, state *administra
 	if err != nil {
 		return voteResult, err
 	}
-	result, _, err := e.submitAction(command, batch)
+	result, _, err := e.submitSupport(command, state, key, action, batch)
 	if err != nil {
 		// Another member's action may have enacted the proposal in the meantime.
 		if latest, fetchErr := e.fetchState(command); fetchErr == nil && latest.FindProposal(voteResult.Hash) == nil {
@@ -162,6 +162,30 @@ func printWarnings(command *cobra.Command, state *administration.State, change *
 	if next, err := change.ApplyUnchecked(state.Current); err == nil {
 		for _, warning := range ceremony.ListWarnings(next) {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: after this change, %s.\n", warning)
+		}
+	}
+}
+
+// maxSupportAttemptCount bounds how often one vote or declaration of readiness is signed.
+const maxSupportAttemptCount = 5
+
+// submitSupport is submitAction for the batch of action, which was signed on state. If a vote or a declaration of readiness
+// is refused, and the configuration has changed since, it signs it again, so that the node judges it on the new one.
+func (e *environment) submitSupport(command *cobra.Command, state *administration.State, key protocol.Signer,
+	action governance.Action, batch client.SignedBatch) (actionResult, *administration.State, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		result, latest, err := e.submitAction(command, batch)
+		isRefused := errors.Is(err, administration.ErrRejected) || client.HasCode(err, client.CodeBatchRefused)
+		if !isRefused || action.Change == nil || action.Type == governance.ActionWithdraw || attemptCount == maxSupportAttemptCount {
+			return result, latest, err
+		}
+		latest, fetchErr := e.fetchState(command)
+		if fetchErr != nil || latest.Current.Number <= state.Current.Number || latest.FindProposal(action.Change.ComputeHash().String()) == nil {
+			return result, nil, err
+		}
+		state = latest
+		if batch, err = state.SignAction(key, action); err != nil {
+			return result, nil, err
 		}
 	}
 }

@@ -1,0 +1,79 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/administration"
+)
+
+// governanceSender submits the actions of any member through one node.
+type governanceSender struct {
+	t      *testing.T
+	ledger *apitest.Ledger
+	node   *apitest.Node
+}
+
+func newGovernanceSender(t *testing.T, protocolVersion uint32) governanceSender {
+	fixture := protocoltest.NewFixture(4, 4, 4)
+	fixture.Genesis.Configuration.ProtocolVersion = protocolVersion
+	ledger := apitest.NewLedgerFrom(t, 1, fixture)
+	ledger.StartFinalizing()
+	return governanceSender{t, ledger, ledger.Nodes[0]}
+}
+
+func (s governanceSender) fetchState() *administration.State {
+	return must(administration.FetchState(s.t.Context(), s.node.Client))
+}
+
+func (s governanceSender) submitAction(member protocol.MemberIndex, action governance.Action) error {
+	_, err := administration.SubmitAction(s.t.Context(), s.node.Client, must(s.fetchState().SignAction(protocoltest.GetSigner(member, "administration"), action)))
+	return err
+}
+
+func (s governanceSender) submitChange(actionType governance.ActionType, change *governance.Change, members ...protocol.MemberIndex) {
+	s.t.Helper()
+	for _, member := range members {
+		require.NoError(s.t, s.submitAction(member, governance.Action{Type: actionType, Change: change}))
+	}
+}
+
+func TestNodeRefusesVotesThatRevertALaterKeyInEveryVersion(t *testing.T) {
+	for _, version := range []uint32{protocol.Version1, protocol.Version2, protocol.Version3} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			sender := newGovernanceSender(t, version)
+			change := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-003", Update: governance.Update{PaymentKey: protocoltest.NewMember(7).Keys.Payment}}}}
+			sender.submitChange(governance.ActionPropose, change, 0, 1)
+			require.NoError(t, sender.submitAction(3, governance.Action{Type: governance.ActionRevokePaymentKey}))
+			require.Contains(t, sender.fetchState().Proposals[0].Problem, `the payment_key of "member-003" has changed`)
+			require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: change}), "is outdated")
+			if version < protocol.Version3 {
+				sender.submitChange(governance.ActionWithdraw, change, 0)
+			}
+			sender.submitChange(governance.ActionPropose, change, 2, 1, 0)
+			require.Equal(t, change.Updates[0].PaymentKey, sender.fetchState().Current.Members[3].Keys.Payment)
+		})
+	}
+}
+
+// The update passes no guard, as through a modified node.
+func TestProposedKeyThatIsRegisteredAfterTheProposalDoesNotInvalidateIt(t *testing.T) {
+	for _, version := range []uint32{protocol.Version1, protocol.Version3} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			sender, keys := newGovernanceSender(t, version), protocoltest.NewMember(7).Keys
+			change := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-003", Update: governance.Update{AdministrationKey: keys.Administration, MemoKey: keys.Memo[0]}}}}
+			sender.submitChange(governance.ActionPropose, change, 0)
+			update := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{MemoKey: keys.Memo[0]}}
+			sender.ledger.CommitOperations(update.BuildOperation(3, protocol.OperationID{1}, 0))
+			require.EqualValues(t, 1, sender.fetchState().Current.Number)
+			sender.submitChange(governance.ActionVote, change, 1, 2)
+			require.Equal(t, keys.Administration, sender.fetchState().Current.Members[3].Keys.Administration)
+		})
+	}
+}
