@@ -1,6 +1,6 @@
 """Nodes accept no votes that stop the ledger.
 
-Two of 8 signers vote for two proposals and then go down. Each proposal removes another running signer, which leaves a quorum, and lacks 4 votes.
+In protocol version 2, two of 8 signers vote for two proposals and then go down. Each proposal removes another running signer, which leaves a quorum, and lacks 4 votes.
 The running members send those votes at the same time, with 300 ms between regions. With --control the second proposal's votes follow the first one's enactment.
 """
 
@@ -15,7 +15,7 @@ from support import require_governance, run_governance
 
 PROPOSALS = (("member-004", 6, (0, 1, 2, 5)), ("member-005", 7, (0, 1, 3, 4)))  # The removed signer, the proposer and the last voters.
 FAILED_SIGNERS = (6, 7)
-with start_devnet(8, "--network", "harsh", "--seed", time.time_ns() % 10**9, is_lab=True) as devnet, ThreadPoolExecutor(8) as executor:
+with start_devnet(8, "--protocol-version", 2, "--network", "harsh", "--seed", time.time_ns() % 10**9, is_lab=True) as devnet, ThreadPoolExecutor(8) as executor:
     def wait_for_vote_counts(expected_counts):
         def list_vote_counts(index):
             return [proposal["vote_count"] for proposal in devnet.send_request(index, "/v1/governance")[1].get("proposals") or []]
