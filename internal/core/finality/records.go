@@ -19,6 +19,8 @@ const (
 	recordOverride
 	// recordRollbackProof follows the state record of a recovery that only revealed votes have started.
 	recordRollbackProof
+	// recordCopyFlag sets or clears voteLog.isCopy.
+	recordCopyFlag
 )
 
 // logTrust says whether the log holds every vote that matters.
@@ -49,6 +51,7 @@ type logRecord struct {
 	vote        protocol.Vote
 	certificate *protocol.Certificate
 	view        protocol.View
+	isCopy      bool
 }
 
 // GetInitialLog returns the vote log of a key that has never voted.
@@ -59,6 +62,13 @@ func GetInitialLog() [][]byte { return [][]byte{encodeStateRecord(logState{})} }
 // replies that an intact log needs, adopts the own votes that they reveal, and votes in the current
 // view. It may contradict a lost vote, so it counts toward the Byzantine third for those views.
 func GetOverrideRecords() [][]byte { return [][]byte{startRecord(recordOverride)} }
+
+// GetCopyRecords returns the records to append to an intact vote log whose files were copied, so that it may be outdated.
+func GetCopyRecords() [][]byte { return [][]byte{encodeCopyFlagRecord(true)} }
+
+func encodeCopyFlagRecord(isCopy bool) []byte {
+	return codec.AppendBool(startRecord(recordCopyFlag), isCopy)
+}
 
 func startRecord(recordType recordType) []byte { return []byte{logFormatVersion, byte(recordType)} }
 
@@ -93,7 +103,7 @@ func readRecord(reader *codec.Reader) (record logRecord) {
 	if version := reader.ReadUint("format version"); version != logFormatVersion {
 		reader.Fail("format version %d is not the supported version %d", version, logFormatVersion)
 	}
-	switch record.recordType = recordType(reader.ReadBounded("record type", uint64(recordRollbackProof))); record.recordType {
+	switch record.recordType = recordType(reader.ReadBounded("record type", uint64(recordCopyFlag))); record.recordType {
 	case recordState:
 		record.state = logState{logTrust(reader.ReadBounded("trust", uint64(trustOverridden))),
 			protocol.ReadView(reader), protocol.ReadView(reader), protocol.ReadView(reader)}
@@ -103,6 +113,8 @@ func readRecord(reader *codec.Reader) (record logRecord) {
 		record.certificate = protocol.ReadCertificate(reader)
 	case recordRollbackProof:
 		record.view = protocol.ReadView(reader)
+	case recordCopyFlag:
+		record.isCopy = reader.ReadBool("copy flag")
 	}
 	return record
 }

@@ -38,9 +38,21 @@ func (m *Machine) getReplyProgress() (counted []protocol.MemberIndex, requiredCo
 	return m.query.replied, m.epoch.Quorum - 1
 }
 
+// countMissingWitnesses returns the number of further reliable replies that a copied log needs. If more than a third of the
+// signers return to old copies, a quorum of replies can lack every later vote. The reliable signers must therefore
+// intersect every certificate, unless all signers have replied.
+func (m *Machine) countMissingWitnesses() int {
+	if !m.log.isCopy || m.log.trust != trustComplete || len(m.query.replied) == len(m.epoch.Signers)-1 {
+		return 0
+	}
+	return max(0, len(m.epoch.Signers)-m.epoch.Quorum+1-len(m.query.reliable))
+}
+
 func (m *Machine) advanceRestart() {
 	counted, requiredCount := m.getReplyProgress()
-	if len(counted) >= requiredCount && !m.awaitsLateReplies() && m.tryResume() {
+	if m.countMissingWitnesses() > 0 {
+		counted = m.query.reliable // The others may have become reliable since their reply.
+	} else if len(counted) >= requiredCount && !m.awaitsLateReplies() && m.tryResume() {
 		return
 	}
 	if m.clock.elapsed < m.query.retryDeadline {
@@ -91,6 +103,10 @@ func (m *Machine) tryResume() bool {
 		m.log.firstVotingView = m.qualifyView(m.view)
 		m.logTrust(trustComplete)
 	}
+	if m.log.isCopy {
+		m.log.isCopy = false
+		m.appendRecord(encodeCopyFlagRecord(false))
+	}
 	// A member that is no signer queries again once it is one, like any member with an intact log.
 	m.isResumed, m.query.firstSafeView = m.isSigner, firstSafeView
 	m.voter = voterState{retransmissionDeadline: m.clock.elapsed, hasNewNotarization: true}
@@ -129,7 +145,7 @@ func (m *Machine) handleRestartQuery(from protocol.MemberIndex, query *RestartQu
 	}
 	// A recovering peer relies on this signer never having voted above its current view.
 	view := m.qualifyView(m.view)
-	isReliable := m.isSigner && m.log.trust == trustComplete && m.log.isViewOpen(view) && view.Compare(m.log.adoptionEndView) >= 0
+	isReliable := m.isSigner && m.log.trust == trustComplete && !m.log.isCopy && m.log.isViewOpen(view) && view.Compare(m.log.adoptionEndView) >= 0
 	m.sendMessage([]protocol.MemberIndex{from}, &RestartReply{
 		Nonce: query.Nonce, Epoch: m.epoch.Number, IsRecovering: !isReliable,
 		Certificates: certificates, Votes: slices.Clone(m.peers[from].latestVotes),

@@ -20,6 +20,8 @@ type voteLog struct {
 	pendingCertificates []*protocol.Certificate
 	// rollbackProofView is set during a recovery that revealed own votes have started, and is the view of one in their latest epoch.
 	rollbackProofView *protocol.View
+	// isCopy is set from the start on a copy of the log's files until a restart query has completed.
+	isCopy bool
 	// restoredEpoch is the result of getLastEpoch at the start.
 	restoredEpoch uint32
 
@@ -112,6 +114,8 @@ func (m *Machine) restoreLog(records [][]byte, isIntact bool) error {
 			m.log.trust, m.log.rollbackProofView = trustOverridden, nil
 		case recordRollbackProof:
 			m.log.rollbackProofView = &record.view
+		case recordCopyFlag:
+			m.log.isCopy = record.isCopy
 		case recordCertificate:
 			m.log.pendingCertificates = append(m.log.pendingCertificates, record.certificate)
 		case recordVote:
@@ -175,6 +179,9 @@ func (m *Machine) compactLog() {
 	records := [][]byte{encodeStateRecord(m.log.logState)}
 	if m.log.rollbackProofView != nil {
 		records = append(records, encodeRollbackProofRecord(*m.log.rollbackProofView))
+	}
+	if m.log.isCopy {
+		records = append(records, encodeCopyFlagRecord(true))
 	}
 	for _, vote := range slices.SortedFunc(maps.Values(m.log.votes), func(a, b protocol.Vote) int {
 		return cmp.Or(a.View.Compare(b.View), cmp.Compare(a.Kind, b.Kind))

@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/votelog"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -21,12 +23,23 @@ func newWatermark(tokensDirectory string, genesisHash protocol.Hash) *votelog.Wa
 	return votelog.NewWatermark(vfs.Default, filepath.Join(tokensDirectory, watermarkFileName), genesisHash)
 }
 
-// openVoteLog treats a log that precedes its watermark as corrupt.
+// openVoteLog treats a log that precedes its watermark as corrupt, and flags one whose files were copied.
 func (n *node) openVoteLog() (*votelog.Log, votelog.Contents, error) {
 	if n.TokensDirectory != "" {
 		n.watermark = newWatermark(n.TokensDirectory, n.network.GenesisHash)
 	}
-	return votelog.OpenWithWatermark(n.fileSystem.Unwrap(), n.getPath(votesDirectoryName), n.watermark)
+	log, contents, err := votelog.OpenWithWatermark(n.fileSystem.Unwrap(), n.getPath(votesDirectoryName), n.watermark)
+	if err != nil {
+		return nil, contents, err
+	}
+	isCopy, err := log.FlagCopy(&contents, finality.GetCopyRecords())
+	if err != nil {
+		return nil, contents, errors.Join(err, log.Close())
+	}
+	if isCopy {
+		n.Logger.Warn("the vote log is a copy, which may be outdated: as a signer, this node needs more replies before it votes")
+	}
+	return log, contents, nil
 }
 
 // runWatermark never fails: an outdated watermark only exposes fewer rollbacks.

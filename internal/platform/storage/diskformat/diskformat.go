@@ -28,6 +28,13 @@ type Migration struct {
 	CleanUp func() error
 }
 
+// NewAdditiveMigration returns the migration to a format that only adds files and records. It converts nothing, and makes
+// a release that would ignore or misread those refuse the directory.
+func NewAdditiveMigration() Migration {
+	doNothing := func() error { return nil }
+	return Migration{Prepare: doNothing, CleanUp: doNothing}
+}
+
 // Directory is a data directory with the identity that it must have.
 type Directory struct {
 	FS          vfs.FS

@@ -30,6 +30,8 @@ type Contents struct {
 // Log is an open vote log. Each write is one atomic entry, and its contents are the records from the
 // last replacing entry on. It is not safe for concurrent use.
 type Log struct {
+	fs          vfs.FS
+	directory   string
 	log         *recordlog.Log
 	watermark   *Watermark
 	last        recordlog.Location // The last written entry.
@@ -90,7 +92,7 @@ func openExisting(fs vfs.FS, directory string, watermark *Watermark) (*Log, Cont
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, log.Close())
 	}
-	return &Log{log: log, watermark: watermark}, contents, nil
+	return &Log{fs: fs, directory: directory, log: log, watermark: watermark}, contents, nil
 }
 
 // Write appends records, or replaces the log's contents with them. They are durable after Sync.

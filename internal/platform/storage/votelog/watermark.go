@@ -35,14 +35,22 @@ func NewWatermark(fs vfs.FS, path string, genesisHash protocol.Hash) *Watermark 
 	return &Watermark{fs: fs, path: path, genesisHash: genesisHash, isChanged: make(chan struct{}, 1)}
 }
 
-// checkLogEnd returns ErrCorrupt if the log's last entry, at last, precedes the watermark. An unreadable one proves nothing.
-func (w *Watermark) checkLogEnd(last recordlog.Location) error {
-	expected, err := durablefile.DecodeFile(w.fs, w.path, func(reader *codec.Reader) recordlog.Location {
+// readContent returns the stored location, and the result of readFileID when that was written.
+func (w *Watermark) readContent() (location recordlog.Location, fileID uint64, err error) {
+	location, err = durablefile.DecodeFile(w.fs, w.path, func(reader *codec.Reader) recordlog.Location {
 		if protocol.ReadHash(reader) != w.genesisHash {
 			reader.Fail("it belongs to another ledger")
 		}
-		return recordlog.ReadLocation(reader)
+		stored := recordlog.ReadLocation(reader)
+		fileID = reader.ReadUint("file ID")
+		return stored
 	})
+	return location, fileID, err
+}
+
+// checkLogEnd returns ErrCorrupt if the log's last entry, at last, precedes the watermark. An unreadable one proves nothing.
+func (w *Watermark) checkLogEnd(last recordlog.Location) error {
+	expected, _, err := w.readContent()
 	if err == nil && last.Compare(expected) < 0 {
 		return fmt.Errorf("%w: the vote log is an old copy: it ends at %+v, but %s shows that it had reached %+v", recordlog.ErrCorrupt, last, w.path, expected)
 	}
@@ -81,9 +89,10 @@ func (w *Watermark) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, w.writeLatest(file), file.SyncData(), file.Close()) }()
+	fileID := readFileID(w.path)
+	defer func() { err = errors.Join(err, w.writeLatest(file, fileID), file.SyncData(), file.Close()) }()
 	for syncTime := (time.Time{}); err == nil; {
-		if err = w.writeLatest(file); err == nil && time.Since(syncTime) >= watermarkSyncInterval {
+		if err = w.writeLatest(file, fileID); err == nil && time.Since(syncTime) >= watermarkSyncInterval {
 			err, syncTime = file.SyncData(), time.Now()
 		}
 		select {
@@ -96,9 +105,9 @@ func (w *Watermark) Run(ctx context.Context) (err error) {
 }
 
 // writeLatest overwrites the frame with one write within one sector.
-func (w *Watermark) writeLatest(file vfs.File) error {
+func (w *Watermark) writeLatest(file vfs.File, fileID uint64) error {
 	var frame bytes.Buffer
-	if err := durablefile.WriteFrame(&frame, w.latest.Load().AppendTo(w.genesisHash.AppendTo(nil))); err != nil {
+	if err := durablefile.WriteFrame(&frame, codec.AppendUint(w.latest.Load().AppendTo(w.genesisHash.AppendTo(nil)), fileID)); err != nil {
 		return err
 	}
 	_, err := file.WriteAt(frame.Bytes(), 0)
