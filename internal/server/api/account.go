@@ -63,8 +63,10 @@ func (s *server) getAccount(writer http.ResponseWriter, request *http.Request) e
 
 func (s *server) describeAccount(account accountRequest) (client.Account, error) {
 	chain := s.Node.GetTentativeChain()
-	final, exists, head := s.Store.ReadAccount(account.member, []byte(account.name))
-	if !exists {
+	final, exists, head, err := s.Store.ReadAccount(account.member, []byte(account.name))
+	if err != nil {
+		return client.Account{}, err
+	} else if !exists {
 		return client.Account{}, s.describeUnknownAccount(account, head)
 	}
 	tentativeBalance := findTentativeBalance(trimTentativeChain(chain, head), ledger.AccountChange{Member: account.member, Name: []byte(account.name), Account: final})

@@ -76,9 +76,12 @@ func findTentativeBalance(chain []*ledger.Diff, final ledger.AccountChange) uint
 }
 
 // readAccountPage also returns the accounts of the page in minor units, and their head.
-func (s *server) readAccountPage(cursor string, limit int, isCurrent bool) (client.AccountPage, []ledger.AccountChange, statestore.Head) {
+func (s *server) readAccountPage(cursor string, limit int, isCurrent bool) (client.AccountPage, []ledger.AccountChange, statestore.Head, error) {
 	chain := s.Node.GetTentativeChain()
-	accounts, head := s.Store.ListAccounts(cursor, limit+1)
+	accounts, head, err := s.Store.ListAccounts(cursor, limit+1)
+	if err != nil {
+		return client.AccountPage{}, nil, head, err
+	}
 	chain, page := trimTentativeChain(chain, head), client.AccountPage{Checkpoint: s.describeCheckpoint(head, isCurrent)}
 	if len(accounts) > limit {
 		accounts, page.NextCursor = accounts[:limit], string(accounts[limit].Name)
@@ -90,7 +93,7 @@ func (s *server) readAccountPage(cursor string, limit int, isCurrent bool) (clie
 			ReservedAmount:   s.formatMoney(head.Records.GetReservedAmount(s.Self, account.Name), account.Currency),
 		})
 	}
-	return page, accounts, head
+	return page, accounts, head, nil
 }
 
 func (s *server) listAccounts(writer http.ResponseWriter, request *http.Request) error {
@@ -100,8 +103,8 @@ func (s *server) listAccounts(writer http.ResponseWriter, request *http.Request)
 		return query.err
 	}
 	return s.writePage(writer, request, limit, func(isCurrent bool) (any, error) {
-		page, _, _ := s.readAccountPage(query.Get("cursor"), limit, isCurrent)
-		return &page, nil
+		page, _, _, err := s.readAccountPage(query.Get("cursor"), limit, isCurrent)
+		return &page, err
 	})
 }
 
@@ -117,7 +120,10 @@ func (s *server) listPositions(writer http.ResponseWriter, request *http.Request
 		return query.err
 	}
 	return s.writePage(writer, request, limit, func(isCurrent bool) (any, error) {
-		balances, accounts, head := s.readAccountPage(query.Get("cursor"), limit, isCurrent)
+		balances, accounts, head, err := s.readAccountPage(query.Get("cursor"), limit, isCurrent)
+		if err != nil {
+			return nil, err
+		}
 		if query.Get("from") == "" {
 			if from = day; !hasDay {
 				from = balances.Checkpoint.Time.Truncate(24 * time.Hour)

@@ -41,7 +41,8 @@ func (s *server) checkIDHistory(batch *protocol.Batch, notSentBefore time.Time, 
 // describeHistory returns the ranges of the ledger that the node serves.
 func (s *server) describeHistory() client.History {
 	coverage := s.Store.GetCoverage()
-	history := client.History{FirstPosition: coverage.FirstPosition, FirstIndexedPosition: coverage.FirstIndexedPosition}
+	history := client.History{FirstPosition: coverage.FirstPosition}
+	history.FirstIndexedPosition, _ = coverage.GetFirstKnownID()
 	for _, gap := range coverage.Gaps {
 		history.MemberGaps = append(history.MemberGaps, client.HistoryGap{
 			From: client.HistoryStart{Position: gap.FirstPosition, Time: s.Network.GetSlotTime(gap.FirstSlot)},

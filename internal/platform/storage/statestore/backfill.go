@@ -214,7 +214,10 @@ func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate 
 // readBalanceBefore returns the balance of an own account before the entry at position, which ends a gap, or ErrUnknownBalance.
 func (s *Store) readBalanceBefore(name []byte, position uint64) (uint64, error) {
 	// The history never lags the account table, so it has every posting that this balance includes.
-	account, _, _ := s.ReadAccount(s.config.Self, name)
+	account, _, _, err := s.ReadAccount(s.config.Self, name)
+	if err != nil {
+		return 0, err
+	}
 	_, next, err := s.history.ReadLines(name, position, position, 0)
 	isHidden := slices.ContainsFunc(s.GetCoverage().Gaps, func(gap Gap) bool {
 		return gap.FirstPosition >= position && (next == nil || next.Entry.Position >= gap.FirstPosition)

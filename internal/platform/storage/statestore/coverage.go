@@ -69,6 +69,7 @@ type Coverage struct {
 	snapshotHeight uint64          // Of the last installed snapshot, or 0.
 	// earlierRanges precede the base, in ascending order. They are stored in their own file.
 	earlierRanges []earlierRange
+	unverifiedIDs unverifiedIDs // Stored in its own file.
 }
 
 func (c *Coverage) newError() *PrunedError {

@@ -13,7 +13,9 @@ import (
 // means that the key has, or may have, an entry that is not held. Only ResolveID gives the state of an ID.
 func (s *Store) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
 	consumption, isFound, err := s.ids.FindInHistory(key)
-	if err == nil && !isFound && s.GetCoverage().FirstIndexedPosition > 0 {
+	coverage := s.GetCoverage()
+	isFound = isFound && consumption.Position >= coverage.unverifiedIDs.endPosition
+	if firstKnownPosition, _ := coverage.GetFirstKnownID(); err == nil && !isFound && firstKnownPosition > 0 {
 		return s.findUnindexedEntry(key)
 	}
 	if err != nil || !isFound {

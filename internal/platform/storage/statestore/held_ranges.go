@@ -55,7 +55,7 @@ func (s *Store) checkOldestChainBlock() error {
 
 // MarkPrunedHistoryUnverified makes a gap of each range of which the store holds only the member's entries.
 // VerifyContent proves those entries, but not that none is missing. They stay, and the backfill compares them with
-// the ledger. The caller must then close the store.
+// the ledger. Look-ups no longer use the ID index for those ranges. The caller must then close the store.
 func (s *Store) MarkPrunedHistoryUnverified() error {
 	coverage := s.GetCoverage()
 	var gaps []Gap
@@ -70,5 +70,5 @@ func (s *Store) MarkPrunedHistoryUnverified() error {
 		return nil
 	}
 	s.updateCoverage(func(next *Coverage) { next.Gaps = gaps })
-	return errors.Join(s.writeSavepoint(s.head.Load()), s.history.ResetBackfill())
+	return errors.Join(s.markPrunedIDsUnverified(), s.writeSavepoint(s.head.Load()), s.history.ResetBackfill())
 }

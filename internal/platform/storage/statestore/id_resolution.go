@@ -126,7 +126,8 @@ func (s *Store) appendEarlierEntries(entries []ledger.Entry, key protocol.Operat
 		entries, followsRejection = append(entries, entry), entry.Operation.Kind != protocol.KindExpiryMarker
 	}
 	// Before the ID index, the member history has the entries of which the member is a party.
-	for end := min(last.Position, s.GetCoverage().FirstIndexedPosition); end > 0; {
+	firstKnownPosition, _ := s.GetCoverage().GetFirstKnownID()
+	for end := min(last.Position, firstKnownPosition); end > 0; {
 		entry, isFound, err := s.history.FindEntry(key, end)
 		if err != nil || !isFound {
 			return entries, unread, err
@@ -140,6 +141,7 @@ func (s *Store) appendEarlierEntries(entries []ledger.Entry, key protocol.Operat
 func (s *Store) listConsumptions(key protocol.OperationKey) ([]ledger.Consumption, error) {
 	return readCovered(s, func(coverage *Coverage) ([]ledger.Consumption, error) {
 		consumptions, err := s.ids.ListInHistory(key)
+		consumptions = slices.DeleteFunc(consumptions, func(found ledger.Consumption) bool { return found.Position < coverage.unverifiedIDs.endPosition })
 		for _, earlier := range slices.Backward(coverage.earlierRanges) {
 			earlierConsumptions, earlierErr := earlier.ids.ListInHistory(key)
 			consumptions, err = append(consumptions, earlierConsumptions...), errors.Join(err, earlierErr)
@@ -180,17 +182,18 @@ func (e *PrunedError) omitPosition() *PrunedError {
 
 // findUncoveredIDs returns where the history starts from which on FindEntry misses no entry of a member, or nil for all history.
 func (c *Coverage) findUncoveredIDs(isOwnMember bool) *PrunedError {
-	if c.FirstIndexedPosition == 0 {
+	firstPosition, firstSlot := c.GetFirstKnownID()
+	if firstPosition == 0 {
 		return nil
 	}
-	unindexed := &PrunedError{FirstPosition: c.FirstIndexedPosition, FirstSlot: c.FirstIndexedSlot}
+	unindexed := &PrunedError{FirstPosition: firstPosition, FirstSlot: firstSlot}
 	if !isOwnMember {
 		return unindexed
 	}
 	for _, gap := range slices.Backward(c.Gaps) {
-		if gap.EndPosition < c.FirstIndexedPosition {
+		if gap.EndPosition < firstPosition {
 			return gap.newError()
-		} else if gap.FirstPosition < c.FirstIndexedPosition {
+		} else if gap.FirstPosition < firstPosition {
 			return unindexed
 		}
 	}

@@ -158,6 +158,9 @@ func (s *Store) recoverState() error {
 		err = s.loadPrunedCoverage()
 	}
 	if err == nil {
+		err = s.loadUnverifiedIDs()
+	}
+	if err == nil {
 		err = s.openEarlierRanges()
 	}
 	if err == nil {

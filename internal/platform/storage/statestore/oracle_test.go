@@ -70,7 +70,7 @@ func (e *expectedState) compareHead(t testing.TB, store *Store) {
 	for member := range protocol.MemberIndex(testMemberCount + 1) {
 		for _, name := range append([]string{"eur", "absent"}, testAccountNames...) {
 			expectedAccount, exists := e.GetAccount(member, []byte(name))
-			actual, isFound, _ := store.ReadAccount(member, []byte(name))
+			actual, isFound, _, _ := store.ReadAccount(member, []byte(name))
 			requireEqual(t, "account "+name, []any{expectedAccount, exists}, []any{actual, isFound})
 		}
 	}

@@ -6,15 +6,18 @@ import (
 )
 
 // ListAccounts returns up to limit of the member's own accounts at one head, by name from firstName on.
-func (s *Store) ListAccounts(firstName string, limit int) (accounts []ledger.AccountChange, _ Head) {
+func (s *Store) ListAccounts(firstName string, limit int) (accounts []ledger.AccountChange, _ Head, _ error) {
 	s.accounts.ListNames(s.config.Self, firstName, 1) // Its first scan must not delay a commit.
 	s.applyMutex.RLock()
 	defer s.applyMutex.RUnlock()
 	for _, name := range s.accounts.ListNames(s.config.Self, firstName, limit) {
-		account, _ := s.accounts.Get(s.config.Self, []byte(name))
+		account, _, err := s.accounts.GetVerified(s.config.Self, []byte(name))
+		if err != nil {
+			return nil, Head{}, s.stopOnError(err)
+		}
 		accounts = append(accounts, ledger.AccountChange{Member: s.config.Self, Name: []byte(name), Account: account})
 	}
-	return accounts, s.GetHead()
+	return accounts, s.GetHead(), nil
 }
 
 // ReadOpeningBalances returns the balance before fromSlot of each account that ListAccounts returned with head,

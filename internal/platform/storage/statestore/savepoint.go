@@ -20,8 +20,8 @@ import (
 )
 
 // The savepoint file is checksummed frames: a head, the image of the account table, the height that the
-// store had reached after the image, and the head's keyed state. It also states that every other derived
-// file is durable up to its head.
+// store had reached after the image with the image's digest, and the head's keyed state. It also states that every other
+// derived file is durable up to its head.
 //
 // Commits continue while the image is written, so an account in it may be newer than the head. That
 // is harmless: the log has the commit already, it stores absolute balances, and Open replays all of it.
@@ -105,10 +105,11 @@ func (s *Store) writeSavepoint(head *headState) error {
 		return err
 	}
 	return s.replaceSavepoint(head, s.GetCoverage(), func(output io.Writer) error {
-		if err := s.accounts.WriteImage(output); err != nil {
+		digest, err := s.accounts.WriteImage(output)
+		if err != nil {
 			return err
 		}
-		return durablefile.WriteFrame(output, codec.AppendUint(nil, s.waitForAppliedHead().Height))
+		return durablefile.WriteFrame(output, appendUints(nil, s.waitForAppliedHead().Height, digest))
 	})
 }
 
@@ -149,7 +150,7 @@ func (s *Store) readSavepoint() (head *headState, imageHeight uint64, err error)
 		s.accounts, err = accounttable.ReadImage(input)
 	}
 	if err == nil {
-		imageHeight, err = durablefile.DecodeFrame(input, func(reader *codec.Reader) uint64 { return reader.ReadUint("image height") })
+		imageHeight, err = durablefile.DecodeFrame(input, s.readImageTrailer)
 	}
 	if err == nil {
 		err = readRecordImage(input, head.Summary)
@@ -158,6 +159,17 @@ func (s *Store) readSavepoint() (head *headState, imageHeight uint64, err error)
 		return nil, 0, durablefile.NewPathError("read", s.getPath(savepointFileName), err)
 	}
 	return head, imageHeight, nil
+}
+
+// readImageTrailer returns the image height, and compares the loaded table with its digest. An installed snapshot and a
+// savepoint from before disk format 3 have no digest.
+func (s *Store) readImageTrailer(reader *codec.Reader) (imageHeight uint64) {
+	if imageHeight = reader.ReadUint("image height"); reader.HasMore() {
+		if expected, actual := reader.ReadUint("account digest"), s.accounts.ComputeDigest(); actual != expected {
+			reader.Fail("%w: the accounts have the digest %016x, expected %016x", ErrCorrupt, actual, expected)
+		}
+	}
+	return imageHeight
 }
 
 func (s *Store) readSavepointHead(input io.Reader) (*headState, error) {

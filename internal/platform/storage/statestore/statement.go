@@ -50,8 +50,10 @@ func (s *Store) ReadMemberEntries(from uint64, limit int) ([]ledger.Entry, error
 
 // ReadStatement returns one page of a statement, ErrUnknownAccount, or a PrunedError if the range has a gap.
 func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
-	account, isFound, head := s.ReadAccount(s.config.Self, query.Account)
-	if !isFound {
+	account, isFound, head, err := s.ReadAccount(s.config.Self, query.Account)
+	if err != nil {
+		return StatementPage{}, err
+	} else if !isFound {
 		return StatementPage{}, fmt.Errorf("%w %q", ErrUnknownAccount, query.Account)
 	}
 	nextGap, err := s.findGapAfter(query)

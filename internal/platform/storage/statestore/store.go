@@ -168,12 +168,12 @@ func (s *Store) PrefetchKeys(keys []protocol.OperationKey) {
 	runtime.KeepAlive(s)
 }
 
-// ReadAccount returns an account as of the returned head.
-func (s *Store) ReadAccount(member protocol.MemberIndex, name []byte) (ledger.Account, bool, Head) {
+// ReadAccount returns an account as of the returned head. After an error, which is a memory error, every Commit fails.
+func (s *Store) ReadAccount(member protocol.MemberIndex, name []byte) (ledger.Account, bool, Head, error) {
 	s.applyMutex.RLock()
 	defer s.applyMutex.RUnlock()
-	account, isFound := s.accounts.Get(member, name)
-	return account, isFound, s.GetHead()
+	account, isFound, err := s.accounts.GetVerified(member, name)
+	return account, isFound, s.GetHead(), s.stopOnError(err)
 }
 
 // FindConsumption implements ledger.FinalState. It may omit a consumption that is older than the

@@ -56,7 +56,7 @@ func TestReadersSeeWholeCommits(t *testing.T) {
 	var readers sync.WaitGroup
 	readers.Go(func() {
 		for height := uint64(0); height < chain.head.Height; {
-			account, _, head := store.ReadAccount(testSelf, []byte("usd"))
+			account, _, head, _ := store.ReadAccount(testSelf, []byte("usd"))
 			if height = head.Height; account.Balance != balances[height] {
 				t.Errorf("height %d: expected balance %d, actual %d", height, balances[height], account.Balance)
 			}

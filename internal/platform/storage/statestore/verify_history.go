@@ -2,6 +2,7 @@ package statestore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,7 +61,7 @@ func (s *Store) appendVerifiedPage(log *compact.Range) error {
 	entries, err := s.ReadEntries(first, verifiedPageEntryCount)
 	for _, entry := range entries {
 		leaf := entry.ComputeLeafHash(format)
-		err = errors.Join(err, log.Append(leaf[:], nil))
+		err = cmp.Or(err, log.Append(leaf[:], nil), s.verifyConsumption(entry))
 	}
 	if err != nil {
 		return err
@@ -72,6 +73,18 @@ func (s *Store) appendVerifiedPage(log *compact.Range) error {
 	})
 	if err == nil && !isEqual {
 		return fmt.Errorf("the member history differs from the ledger between the positions %d and %d", first, log.End())
+	}
+	return err
+}
+
+// verifyConsumption checks that the ID index has entry, if that follows the base.
+func (s *Store) verifyConsumption(entry ledger.Entry) error {
+	if entry.Position < s.GetCoverage().FirstPosition {
+		return nil
+	}
+	consumptions, err := s.ids.ListInHistory(entry.Operation.GetKey())
+	if err == nil && !slices.Contains(consumptions, ledger.Consumption{Position: entry.Position, Slot: entry.Slot}) {
+		return fmt.Errorf("the ID index lacks %s at position %d", entry.Operation.ID, entry.Position)
 	}
 	return err
 }

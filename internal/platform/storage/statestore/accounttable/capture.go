@@ -20,7 +20,7 @@ type overwrittenBalance struct {
 
 // saveBalance records the balance of a record of the shard that is about to be updated.
 func (s *shard) saveBalance(updated record) {
-	if offset := cap(s.records) - cap(updated); s.capture != nil && offset < s.capture.sizeBytes {
+	if offset := s.getOffset(updated); s.capture != nil && offset < s.capture.sizeBytes {
 		s.capture.overwritten = append(s.capture.overwritten, overwrittenBalance{offset, updated.getAccount().Balance})
 	}
 }

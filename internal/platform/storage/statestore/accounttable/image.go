@@ -1,6 +1,7 @@
 package accounttable
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -9,17 +10,19 @@ import (
 )
 
 // WriteImage writes all accounts, as frames of records and then an empty frame. Updates may run
-// concurrently: an account that changes meanwhile has its old or its new value.
-func (t *Table) WriteImage(output io.Writer) error {
-	for records := range t.iterateShards() {
+// concurrently: an account that changes meanwhile has its old or its new value. It returns the result of
+// ComputeDigest for the table that ReadImage must give, or ErrMemoryCorrupt.
+func (t *Table) WriteImage(output io.Writer) (digest uint64, _ error) {
+	for records, checksums := range t.iterateShards() {
 		if len(records) == 0 {
 			continue
 		}
-		if err := durablefile.WriteFrame(output, records); err != nil {
-			return err
+		if err := cmp.Or(checksums.verifyRange(records, 0, len(records)), durablefile.WriteFrame(output, records)); err != nil {
+			return 0, err
 		}
+		digest = checksums.extendDigest(digest)
 	}
-	return durablefile.WriteFrame(output, nil)
+	return digest, durablefile.WriteFrame(output, nil)
 }
 
 // ReadImage returns the table that WriteImage wrote.

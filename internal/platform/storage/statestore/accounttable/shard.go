@@ -59,7 +59,18 @@ type shard struct {
 	slots      []uint32
 	offsetMask uint32
 	count      int
+	checksums  blockChecksums
 	capture    *shardCapture // Nil unless a capture has yet to read the shard.
+}
+
+func (s *shard) getOffset(stored record) int { return cap(s.records) - cap(stored) }
+
+// updateRecord changes the account of a record of the shard.
+func (s *shard) updateRecord(stored record, account ledger.Account) {
+	s.saveBalance(stored)
+	s.checksums.removeBytes(s.getOffset(stored), stored[:memberOffset])
+	stored.setAccount(account)
+	s.checksums.addBytes(s.getOffset(stored), stored[:memberOffset])
 }
 
 func (s *shard) getHomeIndex(hash uint64) int { return int(hash >> 32 * uint64(len(s.slots)) >> 32) }
@@ -111,6 +122,7 @@ func (s *shard) appendRecord(member protocol.MemberIndex, name []byte, account l
 	added.setAccount(account)
 	binary.LittleEndian.PutUint16(added[memberOffset:], uint16(member))
 	added[nameSizeOffset] = byte(copy(added[nameOffset:], name))
+	s.checksums.addBytes(offset, added)
 	s.count++
 	return offset
 }

@@ -113,8 +113,7 @@ func (t *Table) Apply(changes []ledger.AccountChange) {
 func (t *Table) setAccount(shard *shard, hash uint64, change *ledger.AccountChange) {
 	found, index := shard.findRecord(hash, change.Member, change.Name)
 	if found != nil {
-		shard.saveBalance(found)
-		found.setAccount(change.Account)
+		shard.updateRecord(found, change.Account)
 		return
 	}
 	if offset := shard.appendRecord(change.Member, change.Name, change.Account); shard.needsNewIndex() {
@@ -129,15 +128,16 @@ func (t *Table) setAccount(shard *shard, hash uint64, change *ledger.AccountChan
 	t.recordBytes.Add(int64(nameOffset + len(change.Name)))
 }
 
-// iterateShards yields a copy of each shard's records, valid until the next one.
-func (t *Table) iterateShards() iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
+// iterateShards yields a copy of each shard's records and checksums, valid until the next one.
+func (t *Table) iterateShards() iter.Seq2[[]byte, blockChecksums] {
+	return func(yield func([]byte, blockChecksums) bool) {
 		var buffer []byte
+		var checksums blockChecksums
 		for index := range t.shards {
 			t.mutex.Lock()
-			buffer = append(buffer[:0], t.shards[index].records...)
+			buffer, checksums = append(buffer[:0], t.shards[index].records...), append(checksums[:0], t.shards[index].checksums...)
 			t.mutex.Unlock()
-			if !yield(buffer) {
+			if !yield(buffer, checksums) {
 				return
 			}
 		}
@@ -171,7 +171,7 @@ func (t *Table) Release() {
 	t.updateShards(func(shard *shard) {
 		offheap.Free(shard.records)
 		offheap.Free(shard.slots)
-		shard.records, shard.slots, shard.count = nil, nil, 0
+		shard.records, shard.slots, shard.checksums, shard.count = nil, nil, nil, 0
 	})
 	t.count.Store(0)
 	t.recordBytes.Store(0)

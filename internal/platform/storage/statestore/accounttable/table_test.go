@@ -69,7 +69,7 @@ func TestImageWrittenDuringUpdatesConvergesOnReplay(t *testing.T) {
 	var updates sync.WaitGroup
 	updates.Go(func() { table.Apply(replayed) })
 	var image bytes.Buffer
-	writeErr := table.WriteImage(&image)
+	_, writeErr := table.WriteImage(&image)
 	updates.Wait()
 	requireAccounts(t, table, expected)
 
@@ -88,7 +88,7 @@ func TestDamagedImageIsRefused(t *testing.T) {
 		table.Apply([]ledger.AccountChange{newRandomChange(random, 10)})
 	}
 	var image bytes.Buffer
-	if err := table.WriteImage(&image); err != nil {
+	if _, err := table.WriteImage(&image); err != nil {
 		t.Fatal(err)
 	}
 	for offset := range image.Len() {
