@@ -59,7 +59,7 @@ func buildRequest(gap statestore.Gap, entryCount, ledgerSize uint64) Request {
 	return Request{FirstPosition: gap.EndPosition - min(entryCount, gap.EndPosition-gap.FirstPosition), EndPosition: gap.EndPosition, LedgerSize: ledgerSize}
 }
 
-// fillGaps tries each gap, so that one which no member holds blocks an earlier one only if it hides its balances.
+// fillGaps tries each gap, so that one which no member holds does not block an earlier one.
 func (s *Service) fillGaps(ctx context.Context) error {
 	// The node has executed up to this certificate itself, so no signature of a past epoch is trusted.
 	certificate := s.State.GetHead().Certificate
@@ -69,7 +69,11 @@ func (s *Service) fillGaps(ctx context.Context) error {
 	previousCount := s.countMissingEntries()
 	s.isRoundDisputed = false
 	for _, gap := range slices.Backward(s.State.GetCoverage().Gaps) {
-		if err := s.fillGap(ctx, gap, certificate); err != nil && !errors.Is(err, statestore.ErrUnknownBalance) {
+		err := s.fillGap(ctx, gap, certificate)
+		if errors.Is(err, statestore.ErrUnknownBalance) {
+			err = s.scanAndFillGap(ctx, gap.FirstPosition, certificate)
+		}
+		if err != nil && !errors.Is(err, statestore.ErrUnknownBalance) {
 			return err
 		}
 	}
@@ -94,6 +98,31 @@ func (s *Service) fillGap(ctx context.Context, gap statestore.Gap, certificate *
 		}
 	}
 	return nil
+}
+
+// scanAndFillGap downloads the gap that starts at firstPosition twice, because its balances follow only from its start.
+func (s *Service) scanAndFillGap(ctx context.Context, firstPosition uint64, certificate *protocol.Certificate) error {
+	gap, _ := s.findGap(firstPosition)
+	remaining, isIncomplete := s.State.GetUnscannedRange(gap)
+	if !isIncomplete {
+		return nil // An earlier gap hides the balances too.
+	}
+	for sources := s.findHolders(ctx, remaining); isIncomplete; remaining, isIncomplete = s.State.GetUnscannedRange(gap) {
+		if len(sources) == 0 || ctx.Err() != nil {
+			return nil
+		}
+		index := rand.IntN(len(sources))
+		page, err := s.fetchPage(ctx, remaining, sources[index], certificate.Checkpoint.LedgerSize)
+		if err == nil {
+			err = s.State.ScanGapPage(gap, page, certificate)
+		}
+		if errors.Is(err, statestore.ErrInvalidPage) {
+			sources = slices.Delete(sources, index, index+1)
+		} else if err != nil {
+			return err
+		}
+	}
+	return s.fillGap(ctx, gap, certificate)
 }
 
 // findHolders returns the members, with or without a role, that claim the last entry of gap.
@@ -146,7 +175,16 @@ func (s *Service) addPage(ctx context.Context, gap statestore.Gap, source protoc
 	if page.Entries[0].Position < s.State.GetLogFormat().UntimedEntryCount {
 		verdict = s.confirmSlots(ctx, holders, buildRequest(gap, entryCount, 0), page.Entries)
 	}
+	var certifiedRanges []statestore.Gap
+	if verdict == slotsUnopposed {
+		if certifiedRanges, err = s.fetchCertifiedRanges(ctx, source, gap, page.Entries); certifiedRanges == nil {
+			verdict = slotsDisputed
+		}
+	}
 	switch {
+	case err != nil:
+	case verdict == slotsUnopposed:
+		err = s.fillGapWithinRanges(page, certificate, certifiedRanges)
 	case verdict == slotsConfirmed:
 		err = s.State.FillGap(page, certificate)
 	case verdict >= s.getMinVerdict() && ctx.Err() == nil: // The end of ctx makes holders look silent.
@@ -156,7 +194,7 @@ func (s *Service) addPage(ctx context.Context, gap statestore.Gap, source protoc
 	default:
 		s.isRoundDisputed = true
 		s.falseResponses.Inc()
-		s.Logger.Warn("the holders of a page of the backfill disagree on its times, or one is silent", "peer", peerName)
+		s.Logger.Warn("the holders of a page of the backfill disagree on its times, one is silent, or the only one sends no certificates", "peer", peerName)
 		return false, nil
 	}
 	if errors.Is(err, statestore.ErrInvalidPage) {

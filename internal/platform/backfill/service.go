@@ -83,7 +83,7 @@ func NewService(config Config) *Service {
 	}
 }
 
-// HandleFrame processes a frame of TypeRequest or TypeResponse without blocking. An error is the sender's fault.
+// HandleFrame processes a frame of one of the message types without blocking. An error is the sender's fault.
 func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
 	if messageType == TypeResponse {
 		return s.handleResponse(from, payload)
@@ -92,6 +92,7 @@ func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.Me
 	if err != nil {
 		return err
 	}
+	request.isForCertificates = messageType == TypeCertificateRequest
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.requestCounts[from] == maxPeerRequestCount || len(s.requests) == maxQueuedRequestCount {
@@ -176,9 +177,12 @@ func (s *Service) RunServer(ctx context.Context) error {
 
 func (s *Service) buildResponse(request *Request) (_ *Response, err error) {
 	response := &Response{ID: request.ID}
-	if request.LedgerSize == 0 {
+	switch {
+	case request.isForCertificates:
+		response.Certificates, err = s.State.ReadBoundingFinalizations(request.FirstPosition, request.EndPosition, maxCertificateCount)
+	case request.LedgerSize == 0:
 		response.SlotHash, err = s.State.ReadSlotHash(request.FirstPosition, request.EndPosition)
-	} else {
+	default:
 		response.Page, err = s.State.ReadProvenPage(request.FirstPosition, request.EndPosition, request.LedgerSize, maxPageSizeBytes)
 	}
 	if statestore.IsPruned(err) || errors.Is(err, statestore.ErrOutOfRange) {

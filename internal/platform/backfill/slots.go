@@ -19,7 +19,9 @@ const (
 	slotsOutvoted
 	// slotsDisputed means that no other slots have more support, but a holder disagrees or is silent.
 	slotsDisputed
-	// slotsConfirmed means that more than a third of the signers agree, or else every holder.
+	// slotsUnopposed means that only one holder has the slots, so that its certificates must bound them.
+	slotsUnopposed
+	// slotsConfirmed means that more than a third of the signers agree, or else each of several holders.
 	slotsConfirmed
 )
 
@@ -65,8 +67,11 @@ func (s *Service) confirmSlots(ctx context.Context, holders []protocol.MemberInd
 			return slotsOutvoted
 		}
 	}
-	if len(supports) == 1 && responseCount == len(holders) {
-		return slotsConfirmed
+	switch {
+	case len(supports) != 1 || responseCount < len(holders):
+		return slotsDisputed
+	case own.holderCount == 1:
+		return slotsUnopposed
 	}
-	return slotsDisputed
+	return slotsConfirmed
 }

@@ -22,7 +22,7 @@ import (
 
 // runBackfill runs the backfill of the first of nodes for up to an hour. alterPage changes the pages of
 // the second, which confirms their slots.
-func runBackfill(t *testing.T, nodes []*testNode, alterPage func(*statestore.ProvenPage)) {
+func runBackfill(t *testing.T, nodes []*testNode, alterPage func(*statestore.ProvenPage), alterResponses ...func(*backfill.Response)) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	var servers sync.WaitGroup
 	defer servers.Wait()
@@ -36,6 +36,9 @@ func runBackfill(t *testing.T, nodes []*testNode, alterPage func(*statestore.Pro
 					falseSlotHash = statestore.HashSlots(response.Page.Entries)
 				}
 				response.SlotHash = falseSlotHash
+				for _, alterResponse := range alterResponses {
+					alterResponse(response)
+				}
 			}
 			for _, recipient := range envelope.Recipients {
 				if service := services[recipient]; service != nil {
@@ -71,12 +74,9 @@ func TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder(t *testing.T) {
 				joiner = cluster.restartNode(joiner)
 				cluster.commitUpTo(joiner, len(cluster.diffs))
 
-				// Only other holders can expose a false time.
-				if name != "false time" {
-					runBackfill(t, []*testNode{joiner, signers[0]}, alterPage)
-					_, err = joiner.State.ReadStatement(query)
-					requireEqual(t, "the gap remains", true, statestore.IsPruned(err))
-				}
+				runBackfill(t, []*testNode{joiner, signers[0]}, alterPage)
+				_, err = joiner.State.ReadStatement(query)
+				requireEqual(t, "the gap remains", true, statestore.IsPruned(err))
 
 				runBackfill(t, append([]*testNode{joiner}, signers[:3]...), alterPage)
 				actual, err := joiner.State.ReadStatement(query)

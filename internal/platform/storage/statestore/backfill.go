@@ -19,7 +19,8 @@ import (
 // ErrInvalidPage reports a ProvenPage that fails verification. The store is then unchanged.
 var ErrInvalidPage = errors.New("invalid page")
 
-// ErrUnknownBalance reports a page whose running balances depend on a later gap. The member history is then unchanged.
+// ErrUnknownBalance reports a page whose running balances depend on a later gap, and do not follow from
+// those before its own gap by ScanGapPage. The member history is then unchanged.
 var ErrUnknownBalance = errors.New("a later gap hides the balance of an account")
 
 // ProvenPage is consecutive entries of all members, with the Merkle nodes that cover every other position
@@ -130,16 +131,17 @@ func (s *Store) ReadSlotHash(first, end uint64) (protocol.Hash, error) {
 // with their balances and proofs. certificate is that of a head of this store, and page is proven in its
 // ledger. The caller vouches for the entries' slots. One goroutine may call it.
 func (s *Store) FillGap(page ProvenPage, certificate *protocol.Certificate) error {
-	return s.fillGap(page, certificate, false)
+	return s.fillGap(page, certificate, func(Gap) (protocol.Slot, []Gap) { return page.Entries[0].Slot, nil })
 }
 
-func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, areSlotsDisputed bool) error {
+// fillGap takes from boundSlots an upper bound of the page's first slot, and the ranges whose times are disputed.
+func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, boundSlots func(Gap) (protocol.Slot, []Gap)) error {
 	gap, err := findEndedGap(page.Entries, s.GetCoverage().Gaps)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidPage, err)
 	}
 	// The archive comes first, so that every entry of the member history has its proof after a crash.
-	if err := s.archive.useDatabase(func(database *pebbledb.DB) error { return s.archivePage(database, page, certificate) }); err != nil {
+	if err := s.archive.useDatabase(func(database *pebbledb.DB) error { return s.archivePage(database, page, certificate, false) }); err != nil {
 		return err
 	}
 	first := page.Entries[0].Position
@@ -152,14 +154,13 @@ func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, areS
 			return err
 		}
 	}
-	covered := memberhistory.Range{FirstPosition: first, EndPosition: end, FirstSlot: page.Entries[0].Slot}
-	if areSlotsDisputed {
-		covered.FirstSlot = gap.EndSlot - 1 // A false slot must not make the earlier pages invalid.
-		if err := s.addDisputedRange(gap, page.Entries); err != nil {
+	maxFirstSlot, disputedRanges := boundSlots(gap) // A false slot must not make the earlier pages invalid.
+	for _, disputed := range disputedRanges {
+		if err := s.addDisputedRange(disputed, page.Entries); err != nil {
 			return err
 		}
 	}
-	return s.addGapEntries(covered, page.Entries)
+	return s.addGapEntries(memberhistory.Range{FirstPosition: first, EndPosition: end, FirstSlot: maxFirstSlot}, page.Entries)
 }
 
 // addGapEntries shortens a gap by covered. entries include all of the member's in it, and their proofs are archived.
@@ -192,7 +193,7 @@ func findEndedGap(entries []ledger.Entry, gaps []Gap) (Gap, error) {
 }
 
 // archivePage rebuilds the root of certificate from page, and archives the audit paths of the own entries.
-func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate *protocol.Certificate) error {
+func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate *protocol.Certificate, omitsSlots bool) error {
 	first, checkpoint := page.Entries[0].Position, certificate.Checkpoint
 	before, after := listSubtrees(0, first), listSubtrees(first+uint64(len(page.Entries)), checkpoint.LedgerSize)
 	if len(page.Hashes) != len(before)+len(after) {
@@ -200,6 +201,7 @@ func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate 
 	}
 	writer := newArchiveWriter(database.NewBatch(), s.config.Self, s.GetLogFormat(), &Coverage{FirstPosition: first, frontier: page.Hashes[:len(before)]})
 	defer writer.batch.Close()
+	writer.omitsSlots = omitsSlots
 	writer.addEntries(page.Entries)
 	for index, node := range after {
 		node.Hash = page.Hashes[len(before)+index]
@@ -224,7 +226,7 @@ func (s *Store) readBalanceBefore(name []byte, position uint64) (uint64, error) 
 	})
 	switch {
 	case err == nil && isHidden:
-		return 0, ErrUnknownBalance
+		return s.deriveBalanceForward(name, position)
 	case next != nil:
 		return next.GetBalanceBefore(), nil
 	}

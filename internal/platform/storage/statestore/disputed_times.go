@@ -31,16 +31,24 @@ func (s *Store) loadDisputedRanges() error {
 
 // FillGapWithDisputedSlots is FillGap for a page whose slots nobody vouches for. The log root proves all else.
 func (s *Store) FillGapWithDisputedSlots(page ProvenPage, certificate *protocol.Certificate) error {
-	return s.fillGap(page, certificate, true)
+	return s.fillGap(page, certificate, func(gap Gap) (protocol.Slot, []Gap) { return gap.EndSlot - 1, []Gap{gap} })
 }
 
-// addDisputedRange durably marks all of gap if entries have one of the member, since its true slot can be any in gap.
+// FillGapWithBoundedSlots is FillGap for a page whose first slot is at most maxFirstSlot, and whose slots nobody vouches
+// for within disputedRanges.
+func (s *Store) FillGapWithBoundedSlots(page ProvenPage, certificate *protocol.Certificate, maxFirstSlot protocol.Slot, disputedRanges []Gap) error {
+	return s.fillGap(page, certificate, func(gap Gap) (protocol.Slot, []Gap) { return min(maxFirstSlot, gap.EndSlot-1), disputedRanges })
+}
+
+// addDisputedRange durably marks all of gap if entries have one of the member in it, since its true slot can be any in gap.
 func (s *Store) addDisputedRange(gap Gap, entries []ledger.Entry) error {
 	ranges := s.GetDisputedRanges()
 	isMarked := slices.ContainsFunc(ranges, func(marked Gap) bool {
 		return marked.FirstPosition <= gap.FirstPosition && gap.EndPosition <= marked.EndPosition
 	})
-	if isMarked || !slices.ContainsFunc(entries, func(entry ledger.Entry) bool { return memberhistory.IsParty(s.config.Self, entry.Operation) }) {
+	if isMarked || !slices.ContainsFunc(entries, func(entry ledger.Entry) bool {
+		return gap.FirstPosition <= entry.Position && entry.Position < gap.EndPosition && memberhistory.IsParty(s.config.Self, entry.Operation)
+	}) {
 		return nil
 	}
 	ranges = append(slices.Clone(ranges), gap)

@@ -139,6 +139,7 @@ type archiveWriter struct {
 	batch       *pebbledb.Batch
 	self        protocol.MemberIndex
 	frontier    []subtree
+	omitsSlots  bool
 	hasOwnEntry bool
 	err         error
 }
@@ -166,10 +167,11 @@ func (w *archiveWriter) addEntries(entries []ledger.Entry) {
 	for _, entry := range entries {
 		leaf := ledger.MerkleNode{Index: entry.Position, Hash: entry.ComputeLeafHash(w.format)}
 		isOwn := memberhistory.IsParty(w.self, entry.Operation)
-		if isOwn && entry.Slot != lastOwnSlot {
+		if isOwn && entry.Slot != lastOwnSlot && !w.omitsSlots {
 			w.setValue(getNumberKey(slotKeyPrefix, uint64(entry.Slot)), codec.AppendUint(nil, entry.Position))
-			lastOwnSlot, w.hasOwnEntry = entry.Slot, true
+			lastOwnSlot = entry.Slot
 		}
+		w.hasOwnEntry = w.hasOwnEntry || isOwn
 		w.appendSubtree(subtree{leaf, isOwn})
 	}
 }

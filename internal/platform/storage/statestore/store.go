@@ -109,6 +109,7 @@ type Store struct {
 	coverage       atomic.Pointer[Coverage]
 	coverageMutex  sync.Mutex // Serializes updateCoverage.
 	disputedRanges atomic.Pointer[[]Gap]
+	gapScans       map[uint64]*gapScan // By the gap's first position.
 	captures       chan *Capture
 	isCapturing    atomic.Bool
 
@@ -133,6 +134,9 @@ var (
 	_ ledger.FinalState = (*Store)(nil)
 	_ ledger.Prefetcher = (*Store)(nil)
 )
+
+// GetSelf returns the member whose history the store holds.
+func (s *Store) GetSelf() protocol.MemberIndex { return s.config.Self }
 
 // GetHead returns the latest committed chain block.
 func (s *Store) GetHead() Head { return s.head.Load().Head }

@@ -171,18 +171,7 @@ func (s *Store) verifyIndexes(entry ledger.Entry) error {
 
 // verifyStatements checks that the postings of each own account lead from its opening balance to its balance.
 func (s *Store) verifyStatements(ctx context.Context) error {
-	file, err := s.config.OpenBalances()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	openingBalances := map[string]uint64{}
-	err = s.config.Network.ReadOpeningBalances(file, func(row protocol.OpeningBalance) error {
-		if row.Member == s.config.Self {
-			openingBalances[string(row.Account)] = row.Balance
-		}
-		return nil
-	})
+	openingBalances, err := s.readOwnOpeningBalances()
 	if err != nil {
 		return err
 	}

@@ -213,6 +213,23 @@ func (h *History) ReadLines(account []byte, from, end uint64, limit int) (lines 
 	return lines, nil, nil
 }
 
+// FindLastLine returns the last posting to account before position end, or nil.
+func (h *History) FindLastLine(account []byte, end uint64) (*Line, error) {
+	for stored, err := range h.iterateRecords([]uint64{hashName(h, accountKeyPrefix, account)}, Page{End: end, IsDescending: true}) {
+		if err != nil {
+			return nil, err
+		}
+		for _, candidate := range slices.Backward(stored.items) {
+			for _, line := range slices.Backward(candidate.lines) {
+				if candidate.Position < end && bytes.Equal(line.Posting.Account, account) {
+					return &line, nil
+				}
+			}
+		}
+	}
+	return nil, nil
+}
+
 // FindLowestBackfill returns the lowest range within [first, end) that Backfill has added, or nil.
 func (h *History) FindLowestBackfill(first, end uint64) (*Range, error) {
 	elements, err := h.index.Find(keyindex.Query{Keys: []uint64{h.hashPrefix(backfillKeyPrefix)}, LowPosition: first, HighPosition: end - 1, Limit: 1})
