@@ -15,11 +15,14 @@ compares each page with them. If they differ, it logs the right ones and the nod
 (`TestReleasedBackupRestores`). Now the first start makes it, unless the operator has deleted `snapshots/unconfirmed`, which was
 already the way to vouch for a backup.
 
-**Open.** The backup's ID index is still trusted. A forger who also removes the ID from it can have it paid again if it is outside the
-duplicate window and the index claims to cover it: until the backfill ends, or for good if the index claims all history (reasoned).
-The index would have to be compared with the IDs of the attested snapshot.
+**The ID index.** At first the backup's index was still trusted, so a forger who also removed the ID from it had it paid again. Now
+look-ups ignore the index below the base (`state/unverified-ids`), and use the member history once the backfill has compared it. From the
+base on, the restore checks the index against every entry. Taking the IDs of the attested snapshot was rejected: a later attestation does not
+cover IDs that have left the duplicate window since. Execution still uses the whole index, and a forged one there stops the node at the
+first certificate that differs. Such a node refuses new payments until its backfill ends, also on a ledger younger than that window.
 
 **Cost.** Such a node downloads the pruned ledger again. Until then it has the limits of any gap, and they stay if no member holds the
 range. Each altered page costs one rewrite of the log.
 
-**Tests.** `TestBackfillCompletesAnUnverifiedHistory`, `TestPrunedHistoryOfAnUnauthenticatedBackupIsAGapFromTheFirstStart`.
+**Tests.** `TestBackfillCompletesAnUnverifiedHistory`, `TestPrunedHistoryOfAnUnauthenticatedBackupIsAGapFromTheFirstStart`,
+`TestForgedIDIndexNeitherHidesNorInventsAPrunedPayment`, `TestIDIndexThatLacksAHeldEntryFailsVerification`.

@@ -14,9 +14,13 @@ works with a lagging holder, and needs no new message.
 
 The backfill also tries every gap, not only the last.
 
-**Open.** Running balances are derived backward. A later gap that nobody holds still blocks an earlier one from the first page with an
-account that has no posting between the two.
+Running balances are derived backward, so a later gap that nobody holds still blocked an earlier one if an account had no posting between
+them. The node now scans such a gap first, sums each account's postings, and adds them to its last earlier balance or its opening balance.
 
-**Cost.** A second request for each such page.
+**Open.** If history that nobody holds lies on both sides, with no posting of the account between, no node can know that balance. The
+entries could be stored without one, but every line of the history has a balance, and correcting it later rewrites the log once per page.
 
-**Tests.** `TestBackfillUsesARangeFromBeforeTheHoldersSnapshot`, `TestEarlierGapIsFilledUnlessALaterOneHidesItsBalances`.
+**Cost.** A second request for each page from an earlier range. A scanned gap is downloaded twice, and the first one needs `balances_file`.
+
+**Tests.** `TestBackfillUsesARangeFromBeforeTheHoldersSnapshot`, `TestEarlierGapIsFilledUnlessALaterOneHidesItsBalances`,
+`TestScannedGapIsFilledAlthoughALaterOneHidesItsBalances`, `TestBalanceBetweenTwoOpenGapsStaysUnknown`.

@@ -18,3 +18,20 @@ can expose it. **Rejected.** The log's inode would expose a copy of files, but a
 stalls finality until `override-recovery`.
 
 **Tests.** `TestLogThatPrecedesItsWatermarkIsNotIntact`.
+
+## Copies of both directories (`old-machine-images-fork-ledger`)
+
+**Fix.** The watermark holds its own file's creation time, and `votes/origin` that of the log's directory, for a log without a
+watermark. A mismatch flags the log as a copy, in a record of its own. Such a signer is no witness for others. It votes once every
+signer has replied, or more than a third whose logs are neither lost nor copies, since those intersect every certificate. That removes
+the objection to the inode: a planned move of one signer, or of all, costs nothing.
+
+**Cost.** If more than a third of the signers start from copies while another is down, finality can wait for it or for `override-recovery`.
+
+**No fix for block-level images.** Take signers A and B that return to images from time T, C that has been down since T, and D that is down
+now. Their disks, messages and clocks equal those after a power loss of all four at T, from which D never returns. In that case a quorum with
+intact disks runs, and finality must resume. Treating every reboot as a copy was rejected: it would break that promise to protect an
+action that the runbook forbids. A tokens directory on a volume outside the image does expose it.
+
+**Tests.** `TestCopiedLogIsFlaggedUnlessItsOriginalWatermarkConfirmsIt`, `TestOldCopiesOfLogsWaitForTheOnlyWitness`, `TestCurrentCopiesOfLogsVote`.
+The reproducer that copied files printed OK. The one that remains overwrites the watermark in place.

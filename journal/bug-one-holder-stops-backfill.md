@@ -16,7 +16,7 @@ A disputed slot never narrows the rest of the gap, or its source could make the 
 **Rejected.** A proof of version 1 times from chain blocks and certificates needs a new message, which no holder on 0.2.0 serves. Keeping
 the gap and recording only its IDs would let one member withhold the credits from events for good.
 
-**Open.** A sole holder can still shift version 1 times unnoticed (`sole-holder-shifts-times`).
+The times of a sole holder are [bounded by certificates](bug-sole-holder-shifts-times.md).
 
 **Cost.** In a disputed range, a look-up or an event can have a wrong time. The mark stays even if the holders agree later.
 

@@ -1,7 +1,7 @@
 """A node recovers its member's entries if any member holds them.
 
-member-004 has two gaps. member-005 holds the earlier one, which has a payment of member-004, and no member holds the later one.
-The paying account has no posting between the gaps. With --control it has one.
+member-004 has two gaps. member-005 holds the end of the earlier one, which has a credit to member-004. No member holds its start, or the later gap.
+The credited account has no posting between the gaps. With --control it has one.
 """
 
 import signal
@@ -35,10 +35,15 @@ def list_gaps(devnet):
 
 settings = {index: {"retention": "15s", "max_replay_entries": 1} for index in SIGNERS}
 with found_ledger(6, settings=settings | {index: {"retention": "87600h", "max_replay_entries": 1} for index in (NODE, HOLDER)}) as devnet:
-    payment = create_transfer(1)
-    outcome = devnet.submit_transfer(NODE, payment)[1]
+    for index in (NODE, HOLDER):
+        devnet.wipe_disk(index)
+    advance_pruning(devnet)
+    start_ready_node(devnet, HOLDER)
+    for _ in range(3):
+        require(devnet.submit_transfer(0, create_transfer(2))[1].get("status") == "final", "a transfer is not final")
+    payment = create_transfer(NODE)
+    outcome = devnet.submit_transfer(1, payment)[1]
     require(outcome.get("status") == "final", f"the payment is not final: {outcome}")
-    devnet.wipe_disk(NODE)
     advance_pruning(devnet)
     devnet.stop_node(HOLDER, signal.SIGTERM)
     start_ready_node(devnet, NODE)
@@ -53,9 +58,9 @@ with found_ledger(6, settings=settings | {index: {"retention": "87600h", "max_re
     require(len(list_gaps(devnet)) == 2, f"expected 2 gaps: {list_gaps(devnet)}")
     start_ready_node(devnet, HOLDER)
     gap_end = list_gaps(devnet)[0][1] if len(list_gaps(devnet)) == 2 else 1
-    status, page = devnet.send_request(HOLDER, f"/v1/ledger?from=0&limit={gap_end}")
-    require(status == 200 and len(page["entries"]) == gap_end, f"member-005 does not serve the positions below {gap_end}")
+    status, page = devnet.send_request(HOLDER, f"/v1/ledger?from={outcome['position']}&limit={gap_end}")
+    require(status == 200 and outcome["position"] + len(page["entries"]) >= gap_end, f"member-005 does not serve the positions from the credit to {gap_end}")
     restart_node(devnet, NODE)  # The search for holders starts without a backoff.
-    is_recovered = wait_until(lambda: get_transfer(devnet, NODE, payment, "member-004")[1].get("status") == "final", 15)
-    report_result(not is_recovered, f"member-005 serves the earlier gap; after up to 15 s the gaps are {list_gaps(devnet)}, and the look-up of the own payment at position "
-                  f"{outcome['position']} returns {get_transfer(devnet, NODE, payment, 'member-004')[0]}")
+    is_recovered = wait_until(lambda: get_transfer(devnet, NODE, payment, "member-001")[1].get("status") == "final", 15)
+    report_result(not is_recovered, f"member-005 serves the end of the earlier gap; after up to 15 s the gaps are {list_gaps(devnet)}, and the look-up of the credit at position "
+                  f"{outcome['position']} returns {get_transfer(devnet, NODE, payment, 'member-001')[0]}")

@@ -1,7 +1,7 @@
 """A signer with an old vote log recovers before it votes, so a final transfer stays final.
 
-member-003 is down. member-000 and member-001 return to copies of their data and tokens directories, as after the rollback of a whole machine, while member-002,
-which holds their later votes, is down. With --control their directory votes/ is deleted after the rollback, as `lindqvist restore` would leave it.
+member-003 is down. member-000 and member-001 return to block-level images of their data and tokens directories, while member-002, which holds their later
+votes, is down. Such an image keeps each file's creation time, so the script overwrites the watermark in place. With --control their directory votes/ is deleted after the rollback, as `lindqvist restore` would leave it.
 """
 
 import shutil
@@ -15,6 +15,7 @@ from devnet import IS_CONTROL, create_transfer, report_result, require, start_de
 ROLLED_BACK, WITNESS, STALE = (0, 1), 2, 3
 with start_devnet(4) as devnet:
     devnet.stop_node(STALE)
+    require(wait_until(lambda: all(devnet.get_path(index, "tokens/votes.watermark").exists() for index in ROLLED_BACK), 30), "a signer has no watermark")
     for index in ROLLED_BACK:
         devnet.signal_node(index, signal.SIGSTOP)
     for index in ROLLED_BACK:
@@ -29,8 +30,7 @@ with start_devnet(4) as devnet:
         devnet.wipe_disk(index)
     for index in ROLLED_BACK:
         devnet.get_path(index, "image").rename(devnet.nodes[index]["data_dir"])
-        shutil.rmtree(devnet.get_path(index, "tokens"))
-        devnet.get_path(index, "tokens-image").rename(devnet.get_path(index, "tokens"))
+        shutil.copytree(devnet.get_path(index, "tokens-image"), devnet.get_path(index, "tokens"), dirs_exist_ok=True)
         if IS_CONTROL:
             shutil.rmtree(Path(devnet.nodes[index]["data_dir"], "votes"))
     for index in (*ROLLED_BACK, STALE):

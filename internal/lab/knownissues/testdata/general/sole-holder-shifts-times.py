@@ -1,7 +1,7 @@
 """After the backfill, look-ups and statements are as after a replay, and no peer can alter an entry.
 
 In protocol version 1, the signers prune, and only member-005 keeps all history. The slot of one chain block is lowered in its state/heights.v1 and its chain log,
-with valid checksums. member-004, which has a payment in that block, recovers from a lost disk. With --control no file is altered.
+with valid checksums, and it hides the certificates of the three blocks before that one. member-004, which has a payment in that block, recovers from a lost disk. With --control no file is altered.
 """
 
 import re
@@ -12,7 +12,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "lib"))
 from ceremony_ledger import found_ledger, get_history, wait_for_backfill
-from devnet import IS_CONTROL, create_transfer, get_binary, report_result, require
+from devnet import IS_CONTROL, create_transfer, get_binary, report_result, require, wait_until
 from support import compute_checksum, encode_uint, get_transfer, restart_node, send_transfers_until
 
 NODE, HOLDER, ELEMENT_SIZE_BYTES, RECORD_HEADER_SIZE_BYTES = 4, 5, 64, 16
@@ -25,14 +25,21 @@ def write_at(path, offset, content):
 
 
 def lower_slot(state_directory, position):
-    """Lower the slot of the chain block that holds position by 1, or raise it by 1 if its encoding would become shorter."""
+    """Lower the slot of the chain block that holds position by 1, and hide the preceding certificates."""
     heights = bytearray((state_directory / "heights.v1").read_bytes())
     start = next(start for start in range(0, len(heights), ELEMENT_SIZE_BYTES) if int.from_bytes(heights[start + 40:start + 48], "little") > position)
     block_hash, slot, _, segment_number, offset, size_bytes = struct.unpack_from("<32sQQIII", heights, start)
-    false_slot = slot - 1 if len(encode_uint(slot - 1)) == len(encode_uint(slot)) else slot + 1
+    false_slot = slot - 1
+    require(len(encode_uint(false_slot)) == len(encode_uint(slot)), f"the encoding of slot {slot} would become shorter")
     struct.pack_into("<Q", heights, start + 32, false_slot)
     heights[start + 60:start + 64] = compute_checksum(start // ELEMENT_SIZE_BYTES, heights[start:start + 60])
     write_at(state_directory / "heights.v1", start, heights[start:start + ELEMENT_SIZE_BYTES])
+    earlier_start = start - 4 * ELEMENT_SIZE_BYTES
+    require(earlier_start >= 0, "fewer than four chain blocks precede the payment")
+    for hidden in range(earlier_start + ELEMENT_SIZE_BYTES, start, ELEMENT_SIZE_BYTES):  # Each gets the location of the earlier record.
+        heights[hidden + 48:hidden + 60] = heights[earlier_start + 48:earlier_start + 60]
+        heights[hidden + 60:hidden + 64] = compute_checksum(hidden // ELEMENT_SIZE_BYTES, heights[hidden:hidden + 60])
+        write_at(state_directory / "heights.v1", hidden, heights[hidden:hidden + ELEMENT_SIZE_BYTES])
 
     segment_file = next(path for path in (state_directory / "chain").iterdir() if path.read_bytes()[:8] == b"LRL\1" + struct.pack("<I", segment_number))
     segment, payload_offset = bytearray(segment_file.read_bytes()), offset + RECORD_HEADER_SIZE_BYTES
@@ -53,6 +60,7 @@ with found_ledger(6, is_released=True) as devnet:
     for index in range(6):
         devnet.start_node(index)
     require(all(map(devnet.wait_until_ready, range(6))), "an upgraded node is not ready")
+    require(wait_until(lambda: devnet.get_status(NODE)["checkpoint"]["height"] > 8, 30), "the chain has no 8 blocks")
     payment = create_transfer(1)
     outcome = devnet.submit_transfer(NODE, payment)[1]
     require(outcome.get("status") == "final", f"the payment is not final: {outcome}")

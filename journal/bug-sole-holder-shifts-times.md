@@ -1,0 +1,22 @@
+# The only holder of a gap shifted the times of its entries
+
+Found by an independent tester (a model), testing the known issues. The reproducer is `sole-holder-shifts-times`.
+
+**Symptom.** With one altered slot at the only archive, a node that backfilled from it served that time as right.
+
+**Cause.** The log root of protocol version 1 omits the slots, and one holder always agrees with itself. Any time in the gap passed.
+
+**Fix.** A sole holder must also send the finalizations before and after each entry of the member. They state a ledger size and a slot, so
+they bound the entry's slot. A page outside those bounds is invalid. Bounds more than 12 s apart mark that range as disputed. A holder
+that sends none, as one of 0.2.0, counts as a dispute.
+
+**Open.** A holder that hides certificates can still move a time within 12 s. A tighter limit would mark honest history after each slow
+checkpoint, and a mark refuses CSV and camt.053 statements for good. An exact proof does not exist in the stored data: a chain block between
+two certificates has no signed ledger size, and its header does not name its selected parent. Only a replay of GHOSTDAG and of the execution from an
+earlier state gives them, which a node with a gap lacks.
+
+**Cost.** Up to two certificates per checkpoint with entries, for version 1 pages from a sole holder only. Statements across a stall in such a
+range have `has_disputed_times`. From a sole holder on 0.2.0, the backfill waits, or marks the gap if that blocks payments.
+
+**Tests.** `TestCertificatesBoundTheTimesOfASoleHolder`. `TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder` now also refuses the false
+time from one holder. The reproducer printed OK, and now also hides three certificates.
