@@ -26,7 +26,7 @@ type Config struct {
 	// ProvenEpochs, unless nil, are checkpoints that the ledger must have. The last epoch supplies the peers,
 	// and the index of a member admitted later, until the node has executed up to it.
 	ProvenEpochs *protocol.ProvenEpochs
-	// BalancesFile is the opening balances file. Only a node with an empty data directory reads it.
+	// BalancesFile is the opening balances file. A node with a state reads it only for some backfills.
 	BalancesFile string
 	// Member is the name of the member that runs this node.
 	Member        string
