@@ -107,10 +107,7 @@ func (s *Service) scanAndFillGap(ctx context.Context, firstPosition uint64, cert
 	if !isIncomplete {
 		return nil // An earlier gap hides the balances too.
 	}
-	for sources := s.findHolders(ctx, remaining); isIncomplete; remaining, isIncomplete = s.State.GetUnscannedRange(gap) {
-		if len(sources) == 0 || ctx.Err() != nil {
-			return nil
-		}
+	for sources := s.findHolders(ctx, remaining); isIncomplete && len(sources) > 0 && ctx.Err() == nil; remaining, isIncomplete = s.State.GetUnscannedRange(gap) {
 		index := rand.IntN(len(sources))
 		page, err := s.fetchPage(ctx, remaining, sources[index], certificate.Checkpoint.LedgerSize)
 		if err == nil {
@@ -121,6 +118,9 @@ func (s *Service) scanAndFillGap(ctx context.Context, firstPosition uint64, cert
 		} else if err != nil {
 			return err
 		}
+	}
+	if isIncomplete {
+		return nil
 	}
 	return s.fillGap(ctx, gap, certificate)
 }
