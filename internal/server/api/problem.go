@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/writemonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -86,7 +87,7 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
 	case errors.Is(err, outbox.ErrOverloaded):
 		return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%v", err)
-	case errors.Is(err, outbox.ErrInterrupted), errors.Is(err, statestore.ErrClosed):
+	case errors.Is(err, outbox.ErrInterrupted), errors.Is(err, statestore.ErrClosed), errors.Is(err, writemonitor.ErrBlocked):
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the request was interrupted; repeat it to learn its outcome")
 	}
 	s.Logger.Error("API request failed", "error", err)

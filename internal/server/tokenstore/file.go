@@ -24,11 +24,13 @@ type stateFile struct {
 	config  *Config
 	name    string
 	capture func() any
+	// lossConsequence completes the recovery step for a corrupt file.
+	lossConsequence string
 	// version counts the changes of the value that capture returns.
 	version atomic.Uint64
 
 	writeMutex   sync.Mutex
-	savedVersion uint64
+	savedVersion atomic.Uint64
 	writes       writemonitor.Monitor
 	isRetrying   atomic.Bool
 }
@@ -43,7 +45,7 @@ func (f *stateFile) readValue(value any) error {
 	}
 	if errors.Is(err, durablefile.ErrCorrupt) {
 		// The node repairs a wrapped ErrCorrupt by replacing ledger data, which cannot restore this file.
-		return errors.New(err.Error())
+		return fmt.Errorf("%s; move %q out of %s and start the node again; %s", err.Error(), f.name, f.config.Directory, f.lossConsequence)
 	}
 	if err != nil {
 		return err
@@ -51,15 +53,29 @@ func (f *stateFile) readValue(value any) error {
 	return json.Unmarshal(payload, value)
 }
 
-// syncChanges makes every earlier change durable. The caller must not hold Store.mutex.
+// syncChanges makes every earlier change durable, or fails once a write is blocked. The caller must not hold Store.mutex.
 func (f *stateFile) syncChanges() error {
 	if fault := f.writes.GetFault(); errors.Is(fault, writemonitor.ErrBlocked) { // That write holds writeMutex.
 		return fault
 	}
 	requiredVersion := f.version.Load()
+	if f.savedVersion.Load() >= requiredVersion {
+		return nil
+	}
+	blockedSignal, result := f.writes.GetBlockedSignal(), make(chan error, 1)
+	go func() { result <- f.writeVersion(requiredVersion) }()
+	select {
+	case err := <-result:
+		return err
+	case <-blockedSignal:
+		return fmt.Errorf("write %s: %w", f.getPath(), writemonitor.ErrBlocked)
+	}
+}
+
+func (f *stateFile) writeVersion(requiredVersion uint64) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
-	if f.savedVersion >= requiredVersion {
+	if f.savedVersion.Load() >= requiredVersion {
 		return nil
 	}
 	return f.writes.RunWrite(f.getPath(), f.writeValueLocked)
@@ -67,9 +83,13 @@ func (f *stateFile) syncChanges() error {
 
 func (f *stateFile) writeValueLocked() error {
 	version := f.version.Load()
-	payload, err := json.Marshal(f.capture())
-	if err == nil && f.savedVersion == 0 {
+	var payload []byte
+	var err error
+	if f.savedVersion.Load() == 0 {
 		err = durablefile.CreateDirectory(f.config.FS, f.config.Directory)
+	}
+	if err == nil {
+		payload, err = json.Marshal(f.capture())
 	}
 	if err == nil {
 		err = durablefile.ReplaceFrame(f.config.FS, f.getPath(), payload)
@@ -77,7 +97,7 @@ func (f *stateFile) writeValueLocked() error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", f.getPath(), err)
 	}
-	f.savedVersion = version
+	f.savedVersion.Store(version)
 	return nil
 }
 
@@ -95,7 +115,10 @@ func (f *stateFile) checkWrites() error {
 	return fault
 }
 
-// CheckWrites fails while the latest write of a file has failed or is blocked.
+// CheckWrites fails while the latest write of a file has failed or is blocked. Without a named token, no payment needs a write.
 func (s *Store) CheckWrites() error {
+	if len(*s.tokensByHash.Load()) == 0 {
+		return nil
+	}
 	return cmp.Or(s.stateFile.checkWrites(), s.usageFile.checkWrites())
 }

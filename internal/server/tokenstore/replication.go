@@ -96,7 +96,9 @@ func (s *Store) ImportRestrictions(encodedPart []byte) error {
 	return s.syncFiles()
 }
 
-// ImportState durably merges one part of ExportState. sender is the identity key of a node of the same member.
+// ImportState merges one part of ExportState. sender is the identity key of a node of the same member. Tokens are
+// durable at once. Approvals become so in the next ExportState, which precedes the confirmation of a decline,
+// because a write of the whole file for each part would take quadratic time.
 func (s *Store) ImportState(sender protocol.PublicKey, encodedPart []byte) error {
 	part, err := decodePart(encodedPart)
 	if err != nil {
@@ -112,6 +114,9 @@ func (s *Store) ImportState(sender protocol.PublicKey, encodedPart []byte) error
 	s.mutex.Lock()
 	s.importTimes[sender] = s.config.GetTime()
 	s.mutex.Unlock()
+	if len(part.Tokens) == 0 {
+		return nil
+	}
 	return s.syncFiles()
 }
 

@@ -85,16 +85,31 @@ func Open(config Config) (*Store, error) {
 	s.root = newToken(definition{Hash: hashSecret(config.RootSecret), Request: client.TokenRequest{Name: RootName}})
 	s.root.isRoot = true
 	s.tokensByHash.Store(&map[protocol.Hash]*Token{})
-	s.stateFile = stateFile{config: &s.config, name: "tokens", capture: func() any { return s.captureState() }}
-	s.usageFile = stateFile{config: &s.config, name: "usage", capture: func() any { return s.captureUsage() }}
+	s.stateFile = stateFile{
+		config: &s.config, name: "tokens", capture: func() any { return s.captureState() },
+		lossConsequence: "then create the named tokens again, unless another node of the member has them",
+	}
+	s.usageFile = stateFile{
+		config: &s.config, name: "usage", capture: func() any { return s.captureUsage() },
+		lossConsequence: "tokens with a daily limit can then pay through this node from the next day",
+	}
 	state, usage := sharedState{}, usageState{}
 	if err := errors.Join(s.stateFile.readValue(&state), s.usageFile.readValue(&usage)); err != nil {
 		return nil, fmt.Errorf("open the tokens in %s: %w", config.Directory, err)
+	}
+	isCopy := s.isCopy(usage)
+	if isCopy {
+		usage.StartTime, usage.Records = time.Time{}, nil
 	}
 	s.restoreUsage(usage)
 	s.mergeState(state)
 	for _, id := range usage.HeldApprovalIDs {
 		s.markApprovalUsedLocked(id)
+	}
+	if isCopy { // This precedes the next write of the usage file, after which the directory no longer counts as a copy.
+		if err := s.resetApprovals(); err != nil {
+			return nil, fmt.Errorf("reset the approvals in the copied directory %s: %w", config.Directory, err)
+		}
 	}
 	return s, nil
 }

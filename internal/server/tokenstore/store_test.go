@@ -35,11 +35,13 @@ func (m *member) requireError(expected, actual error) {
 	}
 }
 
-func (m *member) openStore(fs *vfs.MemFS) *Store {
+func (m *member) openStore(fs vfs.FS) *Store { return m.openDirectory(fs, "/tokens") }
+
+func (m *member) openDirectory(fs vfs.FS, directory string) *Store {
 	m.now = m.now.Add(time.Second)
 	getTime := func() time.Time { return m.now }
 	store, err := Open(Config{
-		FS: fs, Directory: "/tokens", RootSecret: "secret", GetTime: getTime, GetLedgerTime: getTime, IsCurrent: func() bool { return !m.isSyncing },
+		FS: fs, Directory: directory, RootSecret: "secret", GetTime: getTime, GetLedgerTime: getTime, IsCurrent: func() bool { return !m.isSyncing },
 		CountNodes: func() int { return m.nodeCount }, ListPeers: func() []protocol.PublicKey { return make([]protocol.PublicKey, m.nodeCount-m.removedCount-1) },
 	})
 	m.requireError(nil, err)

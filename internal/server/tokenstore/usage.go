@@ -44,6 +44,8 @@ type usageState struct {
 	WasShared       bool            `json:",omitzero"`
 	ActiveNodes     activeNodes     `json:",omitzero"`
 	HeldApprovalIDs []protocol.Hash `json:",omitempty"`
+	// DirectoryID is the getDirectoryID of the directory in which the file was written.
+	DirectoryID string `json:",omitzero"`
 }
 
 func getDay(instant time.Time) int64 { return instant.Unix() / secondsPerDay }
@@ -122,9 +124,10 @@ func (s *Store) describeUsage(token *Token) map[string]string {
 }
 
 func (s *Store) captureUsage() usageState {
+	directoryID := getDirectoryID(s.config.Directory)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state, tokens := usageState{StartTime: s.startTime, WasShared: s.wasShared.Load(), ActiveNodes: s.activeNodes}, *s.tokensByHash.Load()
+	state, tokens := usageState{StartTime: s.startTime, WasShared: s.wasShared.Load(), ActiveNodes: s.activeNodes, DirectoryID: directoryID}, *s.tokensByHash.Load()
 	for _, ids := range s.approvalHolds {
 		state.HeldApprovalIDs = append(state.HeldApprovalIDs, ids...)
 	}

@@ -124,7 +124,11 @@ func newListOffersCommand(environment *environment) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				accepted = client.OfferPage{Offers: append(accepted.Offers, page.Offers...), NextCursor: page.NextCursor}
+				accepted.Offers, accepted.NextCursor = append(accepted.Offers, page.Offers...), page.NextCursor
+				accepted.IncompleteReason = cmp.Or(accepted.IncompleteReason, page.IncompleteReason)
+			}
+			if accepted.IncompleteReason != "" {
+				fmt.Fprintln(command.ErrOrStderr(), "The list is incomplete:", accepted.IncompleteReason)
 			}
 			if environment.isJSON {
 				return printJSON(command.OutOrStdout(), &accepted)

@@ -1,0 +1,22 @@
+package tokenstore
+
+// A copy of the directory lacks the payments and declines since it was taken, so neither its daily sums nor its
+// approvals may be used. The usage file names the directory in which it was written, which identifies a copy.
+
+// isCopy reports whether usage was written in another directory. Release 0.2.0 recorded none.
+func (s *Store) isCopy(usage usageState) bool {
+	return usage.DirectoryID != "" && usage.DirectoryID != getDirectoryID(s.config.Directory)
+}
+
+// resetApprovals durably requires a new decision for every approved payment. Another node of the member
+// that has the decision sends it again.
+func (s *Store) resetApprovals() error {
+	for _, approval := range s.ListApprovals() {
+		if approval.Decision == Approved {
+			s.deleteApprovalLocked(approval)
+			approval.Decision, approval.DecidedBy = Waiting, ""
+			s.mergeApprovalLocked(approval)
+		}
+	}
+	return s.stateFile.syncChanges()
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package tokenstore
+
+func getDirectoryID(string) string { return "" }
