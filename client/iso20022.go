@@ -47,10 +47,11 @@ type (
 // MessageOptions supplies what a message leaves open. Each field is the flag of that name of transfer --file.
 type MessageOptions struct {
 	// Reference names the message in every repeat of it. A pacs.008 needs it unless every transaction has a UETR.
-	Reference                              string
-	DebitAccount, CreditAccount            string
-	ExpiresAt, NotSentBefore               time.Time
-	RetriesRejected, IgnoresSettlementDate bool
+	Reference                                string
+	DebitAccount, CreditAccount              string
+	ExpiresAt, NotSentBefore                 time.Time
+	RetriesRejected, IgnoresSettlementDate   bool
+	AllowsSimilarReference, AssumesUnchanged bool
 }
 
 // MessageReport is a pacs.002. docs/iso20022.md explains its statuses.
@@ -100,6 +101,11 @@ func (c *Client) SubmitMessage(ctx context.Context, message []byte, messageOptio
 	request.query.Set("credit_account", messageOptions.CreditAccount)
 	request.query.Set("retry_rejected", strconv.FormatBool(messageOptions.RetriesRejected))
 	request.query.Set("ignore_settlement_date", strconv.FormatBool(messageOptions.IgnoresSettlementDate))
+	for name, isSet := range map[string]bool{"allow_similar_reference": messageOptions.AllowsSimilarReference, "assume_unchanged": messageOptions.AssumesUnchanged} {
+		if isSet { // A node of release 0.2.0 refuses these names.
+			request.query.Set(name, "true")
+		}
+	}
 	setTimeParameter(request.query, "expires_at", messageOptions.ExpiresAt)
 	setTimeParameter(request.query, "not_sent_before", messageOptions.NotSentBefore)
 	for {

@@ -7,6 +7,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+const institutionBICLength = 8
+
 // resolveMemberName returns the name of the one member whose BIC or clearing ID is identifier, or else identifier.
 // It uses only proven configurations, so a failover node cannot substitute another member.
 func (c *Client) resolveMemberName(ctx context.Context, identifier string) string {
@@ -20,12 +22,13 @@ func (c *Client) resolveMemberName(ctx context.Context, identifier string) strin
 			configuration = epochs.Last.Configuration
 		}
 	}
+	bic := resolveBranchBIC(configuration, identifier)
 	var activeNames, removedNames []string
 	for index := range configuration.Members {
 		switch member := &configuration.Members[index]; {
 		case member.Name == identifier:
 			return identifier
-		case identifier == "" || (member.ClearingID != identifier && expandBIC(member.BIC) != expandBIC(identifier)):
+		case identifier == "" || (member.ClearingID != identifier && expandBIC(member.BIC) != bic):
 		case member.State == protocol.MemberRemoved:
 			removedNames = append(removedNames, member.Name)
 		default:
@@ -41,9 +44,26 @@ func (c *Client) resolveMemberName(ctx context.Context, identifier string) strin
 	return activeNames[0]
 }
 
+// resolveBranchBIC is expandBIC, except that a branch means its head office if none of the institution's branches
+// is a member, as at a node.
+func resolveBranchBIC(configuration *protocol.Configuration, identifier string) string {
+	bic := expandBIC(identifier)
+	if !protocol.IsBIC(bic) {
+		return bic
+	}
+	headOffice := expandBIC(bic[:institutionBICLength])
+	for index := range configuration.Members {
+		for _, registered := range []string{expandBIC(configuration.Members[index].BIC), expandBIC(configuration.Members[index].Name)} {
+			if len(registered) == len(headOffice) && registered != headOffice && registered[:institutionBICLength] == bic[:institutionBICLength] {
+				return bic
+			}
+		}
+	}
+	return headOffice
+}
+
 // expandBIC adds the branch code XXX, which names the same office as no branch code.
 func expandBIC(bic string) string {
-	const institutionBICLength = 8
 	if len(bic) == institutionBICLength {
 		bic += "XXX"
 	}

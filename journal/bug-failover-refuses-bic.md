@@ -8,6 +8,8 @@
 
 **Fix.** It resolves a BIC or clearing ID in the latest proven configuration, and accepts a `ClrSysRef`.
 
-**Cost.** A BIC with an unregistered branch code, which a node maps to the institution, is still unverified.
+The first fix missed a BIC with an unregistered branch code. The client now maps it to the head office by the node's rule.
 
-**Tests.** `TestFailoverTakesABICAndAClearingReference`.
+**Cost.** None.
+
+**Tests.** `TestFailoverTakesABICAndAClearingReference`, `TestFailoverTakesAnUnregisteredBranchBIC`.

@@ -6,17 +6,26 @@ Found by an independent tester (a model), testing earlier leads. The reproducer 
 
 **Cause.** That command looks only under IDs that it derives from the content.
 
-**Open.** Its code stops for a whole file only if a row's content ID has an entry with other content that is neither rejected nor expired. These were compared by reading that code; none was built.
+**Options.** Its code stops for a whole file only if a row's content ID has an entry with other content that is neither rejected nor expired. These were compared by reading that code.
 
 | Option | Why not |
 |---|---|
 | A transfer to the same account under that ID | A false debit and credit in every statement and event stream, within the token's limits. |
-| An account opened under that ID | A permanent account per file or message. |
 | An expiry marker under that ID | An upgraded node reports it as expired, and 0.1.0 then pays the other rows. |
 | The first row under its content ID | 0.1.0 advises `--resume`, which pays the others again, and 0.2.0 advises to use 0.1.0. |
 | Every row under its content ID | Brings back the faults of the [first design](payment-file-ids.md). |
 | Refusing new files without IDs until version 2 | Complete for new files, but stops every such job on a ledger of version 1. |
 
-None helps a file that 0.2.0 has already paid. The manual names the limit.
+**Fix.** Partial. While the node or a peer runs 0.1.0, a run that sends a payment without an ID first opens an empty account under the content ID of the last such payment.
+The command of 0.1.0 then sends nothing, at a node of any release.
 
-**Expected failure.** `TestKnownIssuesStillShow` runs the script `rollback-pays-file-twice.py` of `internal/lab/knownissues`.
+Opening the account on every ledger of version 1 was built too. It leaves permanent accounts for as long as the activation is postponed, and the reproducer
+`shortened-file-pays-twice-in-version-1` then failed on an entry without an amount, as other readers of the ledger may.
+
+**Open.** A file is unprotected if it was paid after the last upgrade and before the activation, or by 0.2.0. The refusal of 0.1.0 also advises to delete the row, after which it
+pays the others; only an account per row would stop that.
+
+**Cost.** One permanent account per file during the upgrade. Its public ID confirms a guess of the last transaction's references, as the IDs of 0.1.0 did. The command of
+0.2.0 takes it for a payment of 0.1.0, and refuses to continue a file of at most 128 payments without an ID.
+
+**Tests.** `TestFileLeavesAFinalEntryUnderTheIDThatRelease010Derives`. The script `rollback-pays-file-twice.py` of `internal/lab/knownissues` shows the rest.

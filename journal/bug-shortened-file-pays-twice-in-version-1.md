@@ -6,6 +6,13 @@ Found by an independent tester (a model), testing the known issues. The reproduc
 
 **Cause.** Version 1 has no label, so nothing on the ledger states what the first run sent.
 
-**Open.** Nothing was built. Sending the first row alone would catch the deletion of leading rows but not of inner ones. Refusing for `max_lifetime_ms` after an empty start is complete, but the node would have to store and report when its outbox began, and could not tell a new member from a lost disk. Activating version 2 ends the bug.
+**Fix.** The node already recorded until when a lost or restored outbox can debit its member, for the signed offers. In version 1, `/v1/network` now states that time.
+Until then a run sends no payment without an ID, unless `--assume-unchanged` states that no row has moved.
 
-**Expected failure.** `TestKnownIssuesStillShow` runs the script `shortened-file-pays-twice-in-version-1.py` of `internal/lab/knownissues`.
+**Rejected.** Sending the first row alone would catch the deletion of leading rows but not of inner ones. Ending the refusal once every producer has a newer final block
+would spare most flags, but a faulty producer can hold a batch until it expires.
+
+**Cost.** In version 1, files need the flag for an hour by default after a lost disk, a restore, or the first start of a node without an initialized directory.
+The check needs a node and a command of this release, and ends at the activation of version 2.
+
+**Tests.** `TestFileWithoutLabelsIsNotSentWhileLostAttemptsMayBeInTransit`.

@@ -6,8 +6,13 @@ Found by an independent tester (a model), testing the core. The reproducer is `t
 
 **Cause.** A time without a settlement date was on the day of each run, and the start was checked before the look-up.
 
-**Fix.** The start is checked only for a payment to send. The day is the earliest of today, that of `CreDtTm`, and that of the file's first payment. The reproducer's `CreDtTm` is years ahead, so its unpaid message has no day and still pays; a copy with a true `CreDtTm` shows the fix. Refusing every undated time would refuse messages that the manual permits.
+**Fix.** The start is checked only for a payment to send. The day is the earliest of today, that of `CreDtTm`, and that of the file's first payment.
 
-**Cost.** An undated deadline in a message from an earlier day has passed.
+The reproducer's `CreDtTm` is years ahead, so its unpaid message has no day. Such a deadline is now refused as ambiguous, unless it is within the maximum lifetime.
 
-**Tests.** `TestRepeatOnAnotherDayHasTheTimesOfTheFirstRequest`.
+**Open.** In that hour the message pays on any day. A refusal stores nothing, so every rule that pays it at some time of one day pays it at that time of the next. Refusing it always
+was built, and refused the valid message of the reproducer `deadline-hides-paid-transactions`, whose deadline is seconds ahead.
+
+**Cost.** An undated deadline in a message from an earlier day has passed. One in a message from a later day needs `IntrBkSttlmDt`.
+
+**Tests.** `TestRepeatOnAnotherDayHasTheTimesOfTheFirstRequest`, `TestDeadlineWithoutADayIsRefusedUnlessItIsImminent`.

@@ -104,6 +104,12 @@ func (n *localNode) SubmitOrderedTransfers(ctx context.Context, transfers []clie
 	return n.SubmitTransfers(ctx, transfers, options)
 }
 
+func (n *localNode) OpenAccount(ctx context.Context, account client.OpenAccountRequest, options client.Options) (client.Operation, error) {
+	return n.submitItem(ctx, options, func(int) (protocol.Operation, error) {
+		return n.buildOperation(protocol.KindOpenAccount, operationbuilder.Fields{ID: account.ID, CreditAccount: account.Account, Currency: account.Currency, ExpiresAt: account.ExpiresAt})
+	})
+}
+
 func (n *localNode) ReturnTransfer(ctx context.Context, request client.ReturnRequest, options client.Options) (client.Operation, error) {
 	return n.submitLinked(ctx, protocol.KindReturn, operationbuilder.LinkedFields(request), options)
 }
@@ -113,7 +119,11 @@ func (n *localNode) RecallTransfer(ctx context.Context, request client.RecallReq
 }
 
 func (n *localNode) submitLinked(ctx context.Context, kind protocol.OperationKind, fields operationbuilder.LinkedFields, options client.Options) (client.Operation, error) {
-	results, err := n.submitItems(ctx, 1, options, func(int) (protocol.Operation, error) { return n.buildLinked(n.newWaitingFinder(ctx), kind, fields) })
+	return n.submitItem(ctx, options, func(int) (protocol.Operation, error) { return n.buildLinked(n.newWaitingFinder(ctx), kind, fields) })
+}
+
+func (n *localNode) submitItem(ctx context.Context, options client.Options, build func(index int) (protocol.Operation, error)) (client.Operation, error) {
+	results, err := n.submitItems(ctx, 1, options, build)
 	if results[0].Error != nil {
 		return client.Operation{}, results[0].Error
 	}

@@ -28,7 +28,8 @@ var xmlContentType = []string{"application/xml"}
 
 // flagReplacer names the query parameters in the errors of paymentfile, which name the flags of transfer --file.
 var flagReplacer = strings.NewReplacer("--reference", "?reference", "--not-sent-before ", "?not_sent_before=",
-	"--retry-rejected", "?retry_rejected=true", "--ignore-settlement-date", "?ignore_settlement_date=true", ":\n ", ":", "\n ", ";")
+	"--retry-rejected", "?retry_rejected=true", "--ignore-settlement-date", "?ignore_settlement_date=true",
+	"--allow-similar-reference", "?allow_similar_reference=true", "--assume-unchanged", "?assume_unchanged=true", ":\n ", ":", "\n ", ";")
 
 func (s *server) listMessageRoutes() []route {
 	return []route{
@@ -41,6 +42,8 @@ func (s *server) listMessageRoutes() []route {
 				{"not_sent_before", huma.TypeString, "States that no transaction was sent before this time, for a node that lacks older history."},
 				{"retry_rejected", huma.TypeBoolean, "Sends again the transactions that expired or lacked funds, and the other rejected ones without a UETR. A further retry needs a new MsgId."},
 				{"ignore_settlement_date", huma.TypeBoolean, "Also settles now the transactions whose settlement date is in the future."},
+				{"allow_similar_reference", huma.TypeBoolean, "Sends a new message although a recent one with the same first transaction has a reference that is one typing error away."},
+				{"assume_unchanged", huma.TypeBoolean, "States that no earlier request had the transactions in another order, for a node of protocol version 1 that lost its outbox."},
 			}, slices.DeleteFunc(slices.Clone(responseParameters), func(parameter queryParameter) bool { return parameter == omitMemosParameter })...)},
 		{id: "searchTransfers", method: http.MethodGet, path: "/v1/transfers/search", summary: "Find this member's transfers by a reference",
 			handle: s.searchTransfers, requiredParameter: "reference", scope: client.ScopeRead, class: classHistory, response: client.SearchPage{}, parameters: []queryParameter{
@@ -58,6 +61,7 @@ func parseMessageOptions(request *http.Request) (paymentfile.Options, error) {
 		Reference: query.Get("reference"), DebitAccount: query.Get("debit_account"), CreditAccount: query.Get("credit_account"),
 		ExpiresAt: query.parseTime("expires_at"), NotSentBefore: query.parseTime("not_sent_before"),
 		RetriesRejected: query.parseBool("retry_rejected"), IgnoresSettlementDate: query.parseBool("ignore_settlement_date"),
+		AllowsSimilarReference: query.parseBool("allow_similar_reference"), AssumesUnchanged: query.parseBool("assume_unchanged"),
 		RetriesOncePerMessage: true, OmitsEarlierContent: !getToken(request).HasScope(client.ScopeRead),
 	}
 	return options, query.err
@@ -130,8 +134,8 @@ func (n *localNode) planMessage(data []byte, options paymentfile.Options, memory
 }
 
 func describePlanError(err error) error {
-	if errors.Is(err, paymentfile.ErrNotCurrent) {
-		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
+	if errors.Is(err, paymentfile.ErrNotCurrent) || errors.Is(err, paymentfile.ErrLostAttempts) {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%s", flagReplacer.Replace(err.Error()))
 	} else if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
 		return problem
 	} else if errors.Is(err, context.Canceled) {

@@ -161,9 +161,10 @@ func (n *node) GetPeers() []api.PeerStatus {
 	var peers []api.PeerStatus
 	for _, peer := range n.transport.GetPeers() {
 		member := &n.network.GetPeerEpoch().Members[peer.Member]
+		capabilities, _ := n.transport.GetCapabilities(peer.Member)
 		peers = append(peers, api.PeerStatus{
 			Member: member.Name, Region: member.Region, Address: member.Address, IsConnected: peer.IsLive, LastError: peer.LastError,
-			RoundTripTimeMs: float64(peer.RoundTripTime) / float64(time.Millisecond), ClockOffsetMs: peer.ClockOffset.Milliseconds(),
+			RoundTripTimeMs: float64(peer.RoundTripTime) / float64(time.Millisecond), ClockOffsetMs: peer.ClockOffset.Milliseconds(), ProtocolVersion: capabilities.ProtocolVersion,
 		})
 	}
 	return peers

@@ -49,6 +49,10 @@ type Options struct {
 	ControlSum *big.Rat
 	// IgnoresSettlementDate permits a pacs.008 transaction whose earliest settlement time is in the future.
 	IgnoresSettlementDate bool
+	// AllowsSimilarReference permits a new file that starts like a recent one whose reference is one typing error away.
+	AllowsSimilarReference bool
+	// AssumesUnchanged is the user's statement that no earlier run had the payments without an ID at other ordinals.
+	AssumesUnchanged bool
 	// RetriesRejected sends again the payments that expired, and those without a stated ID that the ledger rejected.
 	RetriesRejected bool
 	// RetriesOncePerMessage exempts from RetriesRejected a payment whose last attempt is a retry by an equal message.

@@ -313,7 +313,7 @@ func (f *File) checkContentID(ctx context.Context, node Node, index int) error {
 		if err != nil {
 			return err
 		}
-		if operation == nil {
+		if operation == nil || operation.Type == protocol.KindOpenAccount.String() { // See submitGuard.
 			continue
 		}
 		sentAt, advice := cmp.Or(operation.Time, operation.ExpiresAt), "give it its own --reference"

@@ -16,6 +16,7 @@ type Node interface {
 	SearchTransfers(ctx context.Context, query client.SearchQuery) (client.SearchPage, error)
 	SubmitTransfers(ctx context.Context, transfers []client.TransferRequest, options client.Options) ([]client.Result, error)
 	SubmitOrderedTransfers(ctx context.Context, transfers []client.TransferRequest, options client.Options) ([]client.Result, error)
+	OpenAccount(ctx context.Context, account client.OpenAccountRequest, options client.Options) (client.Operation, error)
 	ReturnTransfer(ctx context.Context, request client.ReturnRequest, options client.Options) (client.Operation, error)
 	RecallTransfer(ctx context.Context, request client.RecallRequest, options client.Options) (client.Operation, error)
 }

@@ -86,6 +86,12 @@ func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Pla
 		}
 		return nil, &plan.invalid
 	}
+	if err := file.checkSimilarReferences(ctx, node, history); err != nil {
+		return nil, fmt.Errorf("nothing was sent: %w", err)
+	}
+	if err := plan.checkLostAttempts(); err != nil {
+		return nil, err
+	}
 	return plan, nil
 }
 
@@ -277,6 +283,9 @@ func (p *Plan) prepareRequest(index int, id string) {
 			"%s, which is %s, is in the future, and the ledger settles at once; send the file then, or pass --ignore-settlement-date", start.path, start.instant.Format(time.RFC3339)))
 	case deadline.path != "" && deadline.instant.Before(now):
 		p.refusePayment(index, iso20022.NewError("TM01", "%s, which is %s, has passed", deadline.path, deadline.instant.Format(time.RFC3339)))
+	case deadline.hasUnknownDay && p.startTime.IsZero() && deadline.instant.After(latest):
+		p.refusePayment(index, iso20022.NewError("DT01",
+			"%s has no day, since IntrBkSttlmDt is absent and CreDtTm is not today or earlier, so it may have passed yesterday; state IntrBkSttlmDt, or correct CreDtTm", deadline.path))
 	case expiresAt.Before(now):
 		p.refusePayment(index, newRangeError())
 	case expiresAt.After(latest):

@@ -67,6 +67,9 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 	if err := p.sendTombstones(ctx); err != nil {
 		return err
 	}
+	if err := p.submitGuard(ctx); err != nil {
+		return err
+	}
 	chunks, err := p.splitIntoChunks()
 	closedCount := len(p.Results)
 	for _, current := range chunks {

@@ -16,6 +16,8 @@ type timeLimit struct {
 	instant time.Time
 	// isUndated is set for a time of day without a settlement date.
 	isUndated bool
+	// hasUnknownDay is set if CreDtTm does not give it a day either, so that instant is on the day of each run.
+	hasUnknownDay bool
 }
 
 // moveToDay returns an undated l on the day of instant if that is earlier, so that a rerun does not postpone it.
@@ -78,8 +80,10 @@ func (r *timeReader) readTimeOfDay(name string, settlementDate timeLimit) timeLi
 	limit := r.readTime(r.transactionName+"/SttlmTmReq/"+name, time.TimeOnly)
 	if limit.path != "" {
 		limit.instant, limit.isUndated = setDate(limit.instant, cmp.Or(settlementDate.instant, r.now.In(limit.instant.Location()))), settlementDate.path == ""
+		limit.hasUnknownDay = limit.isUndated
 		for _, zoneLayout := range []string{"Z07:00", ""} {
 			if createdAt, err := time.ParseInLocation(dateTimeLayout+zoneLayout, r.root.GetValue("GrpHdr/CreDtTm"), limit.instant.Location()); err == nil {
+				limit.hasUnknownDay = limit.isUndated && setDate(limit.instant, createdAt.In(limit.instant.Location())).After(limit.instant)
 				limit = limit.moveToDay(createdAt)
 			}
 		}

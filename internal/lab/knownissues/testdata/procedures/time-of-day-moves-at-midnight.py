@@ -1,4 +1,4 @@
-"""After midnight, a paid pacs.008 with a FrTm no longer gets its report, and one that was refused as past its RjctTm pays.
+"""A pacs.008 with a future CreDtTm that was refused as past its RjctTm pays in the hour before that time on the next day.
 
 The UTC offset of the message's times is chosen so that their midnight is at the start of the next minute.
 """
@@ -24,7 +24,7 @@ with start_devnet(4) as devnet:
     midnight_s = (int(time.time() + 15) // 60 + 1) * 60
     offset_minutes = (-midnight_s // 60 + 720) % 1440 - 720
     zone = f"{'+' if offset_minutes >= 0 else '-'}{abs(offset_minutes) // 60:02d}:{abs(offset_minutes) % 60:02d}"
-    paid_message, late_message = build_message("FrTm", f"09:00:00{zone}"), build_message("RjctTm", f"17:00:00{zone}")
+    paid_message, late_message = build_message("FrTm", f"09:00:00{zone}"), build_message("RjctTm", f"00:30:00{zone}")
     outcomes = get_outcome(devnet, paid_message), get_outcome(devnet, late_message)
     require(outcomes == ("ACSC", "TM01"), f"before midnight, the outcomes are {outcomes}")
     time.sleep(0 if IS_CONTROL else midnight_s + 5 - time.time())
