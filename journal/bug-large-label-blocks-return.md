@@ -11,3 +11,5 @@
 **Cost.** None known.
 
 **Tests.** `TestBatchWithALabelThatNoReturnCouldHoldIsRefused`, `TestProducerOmitsATransferThatNoReturnCouldHold`. The reproducer gets 422.
+
+**Protocol version 3** rejects such an operation with `FF01` (`TestVersion3RejectsALabelThatNoReturnCouldHold`). One that an earlier version applied still cannot be returned.

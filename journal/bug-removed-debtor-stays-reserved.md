@@ -14,3 +14,13 @@ Found by an independent tester (a model), testing the ledger. The reproducer is 
 
 The reproducer sometimes fails its set-up, also on release 0.2.0: it asks a third node for the acceptance without waiting for that node's commit.
 With `wait=final` in that request it showed the bug on 0.2.0, and passed 4 of 4 runs with the fix.
+
+## Listings
+
+The reproducer of the remainder is `removed-debtor-lists-stale-reservation`.
+
+**Fix.** On every protocol version, a listing at that node ends before such a transfer, and the page that starts with it gets the same 410 with its position. The cursor one below continues the listing. Balances and `reserved_amount` name their checkpoint, at which they are true.
+
+**Rejected.** Releasing the reservations with the removal. The removed node reads only up to that chain block, whose timeouts precede its votes and are limited to 2,000, while one debtor can have 87,000 reservations. It would also take from creditors the payments that they are about to accept. Omitting the row would suggest that the transfer was never made.
+
+**Tests.** `TestRemovedMemberDoesNotReportAReservationAsOpen` now has a transfer on each side of the reserved one. The reproducer passes.

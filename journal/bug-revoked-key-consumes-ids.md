@@ -13,3 +13,15 @@ Found by an independent tester (a model), testing known issues. The reproducer i
 **Cost.** None.
 
 **Tests.** `TestMarkerNeverPassesForAPayment`.
+
+## Protocol version 3
+
+The reproducer of the remainder is `revoked-key-blocks-id`.
+
+**Fix.** The ledger records one bit per entry for the markers of the duplicate window, like those for a lack of funds. An operation may follow a marker under its own key, and a marker never replaces another operation. The hidden marker still cancels its attempts, because they do not name the operation that now has its key.
+
+**Rejected.** A key space of its own changes the ID index, snapshots, the member history and every reader, which would all have to keep the old keys too. A hashed marker ID has the same cost, and a debtor can still pay under it.
+
+**Cost.** One record per chain block with a marker. Earlier entries have no bit, and a marker may have replaced one, so markers keep blocking their keys until the last entry of an earlier version has left the window.
+
+**Tests.** `TestMarkerDoesNotConsumeItsOwnIDInVersion3`, `TestMarkerReplacesNoEntryInVersion3`, `TestChainsOfVersion2ContinueInVersion3`, `TestMarkerBlocksNoPaymentInVersion3`, `TestReplayAcceptsAPaymentUnderTheIDOfAMarkerInVersion3`. The reproducer looked only for the marker, which the relayed transfer needs. It now sends the payment, and passes with `--version-3`.

@@ -1,6 +1,6 @@
 # An expired attempt stays pending during a suspension
 
-Found by an independent tester (a model), testing known issues. The reproducer is `suspended-attempt-stays-pending`. This bug is open.
+Found by an independent tester (a model), testing known issues. The reproducer is `suspended-attempt-stays-pending`. It is fixed in protocol version 3.
 
 **Symptom.** An attempt past its expiry stays `pending` while its member is suspended, or lacks a payment key in protocol version 1.
 
@@ -9,6 +9,10 @@ Found by an independent tester (a model), testing known issues. The reproducer i
 **Rejected.** The node could store the expiry, report it, and write the marker after the reinstatement. An attempt at the member's other node
 could then pay first, and so could a plain repeat after a lost disk. Both turn a delay into a payment after `expired`.
 
-**Fix needed.** A protocol version in which a suspended member may sign expiry markers, within its entry quota.
+**Fix.** In protocol version 3, a suspended member may sign expiry markers. Its router no longer puts them in one batch with token revocations, which stay unauthorized.
 
-**Expected failure.** `TestKnownIssuesStillShow` runs the script `suspended-attempt-stays-pending.py` of `internal/lab/knownissues`.
+**Cost.** A suspended member can still add markers, within its entry and byte quotas. A lower quota weight or a removal ends that.
+
+**Tests.** `TestSuspendedMemberWritesOnlyMarkersInVersion3`, `TestAttemptExpiresInVersion3WhileItsNodeCannotPay`. The reproducer passes with `--version-3`.
+
+**Expected failure on version 2.** `TestKnownIssuesStillShow` runs the script `suspended-attempt-stays-pending.py` of `internal/lab/knownissues`.

@@ -31,5 +31,4 @@ A look-up or repeat of an ID with an entry also searches every older run of the 
 
 ## What remains
 
-The ledger still lets a marker take a payment's key, and so blocks that ID for one duplicate window. That needs a protocol version in which
-markers have their own key space.
+Versions 1 and 2 let a marker take a payment's key, and so block that ID for one duplicate window. [Version 3](bug-revoked-key-consumes-ids.md) does not.

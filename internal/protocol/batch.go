@@ -24,6 +24,8 @@ type Batch struct {
 	Extensions Extensions
 	Operations []Operation
 	Signature  Signature
+	// AttemptProof is set only in protocol version 3, for a batch of expiry markers without Extensions.
+	AttemptProof *AttemptProof
 
 	// Digest is the signed content and the batch's identity: the SHA-256 of the encoded key,
 	// reference and operation count, followed by each operation's hash.
@@ -49,20 +51,33 @@ func BuildBatch(genesisHash Hash, key PublicKey, reference Reference, operations
 // BuildExtendedBatch is BuildBatch for a batch with extensions.
 func BuildExtendedBatch(genesisHash Hash, key PublicKey, reference Reference, extensions Extensions, operations []Operation,
 	sign func(message []byte) (Signature, error)) (*Batch, error) {
+	return buildBatch(genesisHash, key, reference, encodeExtensionsSection(extensions), operations, sign)
+}
+
+func encodeExtensionsSection(extensions Extensions) []byte {
+	if len(extensions) == 0 {
+		return nil
+	}
+	return codec.AppendBytes([]byte{extensionsMarker}, extensions)
+}
+
+// appendBatchHeader receives the encoded extensions or AttemptProof, with their marker, as section.
+func appendBatchHeader(buffer []byte, key PublicKey, reference Reference, section []byte, operationCount int) []byte {
+	buffer = reference.Block.AppendTo(codec.AppendUint(append(buffer, key[:]...), reference.Slot))
+	return codec.AppendUint(append(buffer, section...), operationCount)
+}
+
+func buildBatch(genesisHash Hash, key PublicKey, reference Reference, section []byte, operations []Operation,
+	sign func(message []byte) (Signature, error)) (*Batch, error) {
 	if len(operations) == 0 {
 		return nil, errEmptyBatch
 	}
 	const maxFixedSizeBytes = 192
-	sizeBytes := maxFixedSizeBytes + len(extensions)
+	sizeBytes := maxFixedSizeBytes + len(section)
 	for index := range operations {
 		sizeBytes += operations[index].GetMaxSizeBytes()
 	}
-	encoded := append(make([]byte, 0, sizeBytes), key[:]...)
-	encoded = reference.Block.AppendTo(codec.AppendUint(encoded, reference.Slot))
-	if len(extensions) > 0 {
-		encoded = codec.AppendBytes(append(encoded, extensionsMarker), extensions)
-	}
-	encoded = codec.AppendUint(encoded, len(operations))
+	encoded := appendBatchHeader(make([]byte, 0, sizeBytes), key, reference, section, len(operations))
 	for index := range operations {
 		encoded = operations[index].AppendTo(encoded)
 	}
@@ -90,14 +105,7 @@ func DecodeBatch(data []byte) (*Batch, error) { return codec.Decode(data, ReadBa
 func ReadBatch(reader *codec.Reader) *Batch {
 	batch := &Batch{}
 	startOffset := reader.GetOffset()
-	reader.ReadInto(batch.Key[:])
-	batch.Reference = Reference{Slot: ReadSlot(reader), Block: ReadHash(reader)}
-	operationCount := reader.ReadCount("operation count", MaxBatchOperationCount)
-	if operationCount == extensionsMarker {
-		batch.Extensions, batch.NeedsVersion2 = readExtensions(reader, maxExtensionsBytes), true
-		operationCount = reader.ReadCount("operation count", MaxBatchOperationCount)
-	}
-	batch.Operations = make([]Operation, operationCount)
+	batch.Operations = make([]Operation, batch.readHeader(reader, true))
 	if len(batch.Operations) == 0 {
 		reader.Fail("%w", errEmptyBatch)
 		return batch
@@ -116,6 +124,9 @@ func ReadBatch(reader *codec.Reader) *Batch {
 		hasher.Write(operation.Hash[:])
 		batch.NeedsVersion2 = batch.NeedsVersion2 || operation.NeedsVersion2()
 	}
+	if batch.AttemptProof != nil {
+		batch.AttemptProof.checkMarkers(reader, batch.Operations)
+	}
 	hasher.Sum(batch.Digest[:0])
 	batch.Member = batch.Operations[0].Member
 	batch.Signature = ReadSignature(reader)
@@ -125,17 +136,36 @@ func ReadBatch(reader *codec.Reader) *Batch {
 	return batch
 }
 
+// readHeader decodes what precedes the operations.
+func (b *Batch) readHeader(reader *codec.Reader, allowsProof bool) (operationCount int) {
+	reader.ReadInto(b.Key[:])
+	b.Reference = Reference{Slot: ReadSlot(reader), Block: ReadHash(reader)}
+	if operationCount = reader.ReadCount("operation count", MaxBatchOperationCount); operationCount != extensionsMarker {
+		return operationCount
+	}
+	b.NeedsVersion2 = true
+	if encoded := reader.ReadBytes("extensions size", maxExtensionsBytes); len(encoded) == 0 && allowsProof && reader.GetError() == nil {
+		b.AttemptProof = readAttemptProof(reader)
+	} else {
+		b.Extensions = checkExtensions(reader, encoded)
+	}
+	return reader.ReadCount("operation count", MaxBatchOperationCount)
+}
+
 // AppendTo appends the encoding of b.
 func (b *Batch) AppendTo(buffer []byte) []byte { return append(buffer, b.Encoded...) }
 
 // IsValidIn reports whether the protocol version of configuration has every kind and extension that b uses.
 func (b *Batch) IsValidIn(configuration *Configuration) bool {
-	return !b.NeedsVersion2 || configuration.IsVersion2()
+	return (!b.NeedsVersion2 || configuration.IsVersion2()) && (b.AttemptProof == nil || configuration.IsVersion3())
 }
 
 // CountSignatures returns the signatures in b, which count toward Parameters.MaxBlockSignatures.
 func (b *Batch) CountSignatures() int {
 	count := 1
+	if b.AttemptProof != nil {
+		count++
+	}
 	for index := range b.Operations {
 		if b.Operations[index].Kind == KindExchange {
 			count++
@@ -147,6 +177,9 @@ func (b *Batch) CountSignatures() int {
 // CollectSignatures implements Signed.
 func (b *Batch) CollectSignatures(checks *SignatureChecks) error {
 	checks.Add(b.Key, DomainBatch, b.Digest[:], b.Signature)
+	if proof := b.AttemptProof; proof != nil {
+		checks.Add(proof.Key, DomainBatch, proof.Digest[:], proof.Signature)
+	}
 	for index := range b.Operations {
 		if operation := &b.Operations[index]; operation.Kind == KindExchange {
 			leg, err := DecodeCounterLeg(operation.Payload)

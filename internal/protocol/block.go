@@ -87,7 +87,7 @@ func (b *Block) CollectSignatures(checks *SignatureChecks) error {
 	signatureCount, limits := 0, epoch.GetBlockLimits(checks.Network.Timing)
 	for _, batch := range b.Batches {
 		if !batch.IsValidIn(epoch.Configuration) {
-			return fmt.Errorf("block %s of protocol version %d has batch %s, which needs version 2", b.Hash, epoch.ProtocolVersion, batch.Digest)
+			return fmt.Errorf("block %s of protocol version %d has batch %s, which needs version %d", b.Hash, epoch.ProtocolVersion, batch.Digest, epoch.ProtocolVersion+1)
 		}
 		if signatureCount += batch.CountSignatures(); signatureCount > limits.SignatureCount {
 			return fmt.Errorf("block %s exceeds max_block_signatures %d", b.Hash, limits.SignatureCount)

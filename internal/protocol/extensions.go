@@ -13,9 +13,9 @@ const (
 	ExtensionAgreedMemo
 	// ExtensionPredecessor holds, as a varint, the position of the marker or rejection that an operation follows.
 	ExtensionPredecessor
-	// ExtensionLabel holds a public label that the debtor chose. No rule reads it.
+	// ExtensionLabel holds a public label that the debtor chose, or the preimage of a token revocation's ID.
 	ExtensionLabel
-	// ExtensionExpiredAttempt holds the operation whose expiry a marker records. No rule reads it.
+	// ExtensionExpiredAttempt holds the operation whose expiry a marker records.
 	ExtensionExpiredAttempt
 
 	extensionTagCount
@@ -63,7 +63,11 @@ func readExtensionValues(reader *codec.Reader) (values [extensionTagCount][]byte
 
 // readExtensions decodes extensions that a flag announced, so they must not be empty.
 func readExtensions(reader *codec.Reader, maxSizeBytes int) Extensions {
-	encoded := reader.ReadBytes("extensions size", maxSizeBytes)
+	return checkExtensions(reader, reader.ReadBytes("extensions size", maxSizeBytes))
+}
+
+// checkExtensions fails reader unless encoded holds at least one valid extension.
+func checkExtensions(reader *codec.Reader, encoded []byte) Extensions {
 	if len(encoded) == 0 {
 		reader.Fail("extensions size is 0, expected at least one extension")
 	}

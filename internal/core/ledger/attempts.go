@@ -36,7 +36,7 @@ func (e *execution) executeUnlessDuplicate(operation *protocol.Operation) (proto
 	consumption, err := e.branch.loadConsumption(operation.GetKey())
 	var isDuplicate bool
 	if err == nil {
-		isDuplicate, err = e.isDuplicate(operation, e.selectWithinWindow(&consumption))
+		isDuplicate, err = e.isDuplicate(operation, &consumption)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("find operation %s of member %d: %w", operation.ID, operation.Member, err)
@@ -61,12 +61,16 @@ func (e *execution) selectWithinWindow(consumption *loadedConsumption) protocol.
 	return protocol.NewPredecessor(consumption.Position)
 }
 
-// isDuplicate receives the last entry with the key of operation.
-func (e *execution) isDuplicate(operation *protocol.Operation, sameKeyEntry protocol.Predecessor) (bool, error) {
+// isDuplicate receives the consumption of the key of operation.
+func (e *execution) isDuplicate(operation *protocol.Operation, consumption *loadedConsumption) (bool, error) {
+	sameKeyEntry := e.selectWithinWindow(consumption)
 	if !e.layer.Configuration.IsVersion2() {
 		return sameKeyEntry != protocol.NoPredecessor, nil
 	}
 	key, isMarker := operation.GetKey(), operation.Kind == protocol.KindExpiryMarker
+	if isMarker && e.wouldReplaceEntry(consumption) {
+		return true, nil
+	}
 	history := IDHistory{LastEntry: sameKeyEntry}
 	if isMarker || e.mayHaveMarker(key.Member) {
 		toggled, err := e.branch.loadConsumption(key.ToggleExpiryMarker())
@@ -77,6 +81,9 @@ func (e *execution) isDuplicate(operation *protocol.Operation, sameKeyEntry prot
 	}
 	if isMarker {
 		key, history.LastEntry, history.LastMarker = key.ToggleExpiryMarker(), history.LastMarker, history.LastEntry
+	}
+	if e.ignoresMarkerKeys && e.isVersion3Marker(history.LastEntry) {
+		history.LastEntry = protocol.NoPredecessor
 	}
 	if e.checksReservedIDs && e.layer.Records.IsReserved(key) {
 		return true, nil
@@ -126,24 +133,18 @@ func (e *execution) recordAttempt(entry Entry) {
 	case entry.Operation.Kind == protocol.KindExpiryMarker:
 		e.setNumber(tableMarkerSlots, encodeMemberKey(entry.Operation.Member, nil), uint64(e.layer.Checkpoint.Slot))
 		e.markerCheck.isValid = false
+		if e.layer.Configuration.IsVersion3() {
+			e.markerBits = e.setNextBit(e.markerBits)
+		}
 	case entry.IsRetriable():
-		index := len(e.layer.consumptions)
-		e.retriableBits = append(e.retriableBits, make([]byte, index/8+1-len(e.retriableBits))...)
-		e.retriableBits[index/8] |= 1 << (index % 8)
+		e.retriableBits = e.setNextBit(e.retriableBits)
 	}
 }
 
 // IsRetriable reports whether protocol version 2 executed a retriable rejection at position, which must be
 // within the duplicate window.
 func (r *Records) IsRetriable(position uint64) bool {
-	const firstPositionOffset, bitsOffset = 8, 16
-	_, value := r.findFirst(tableRetriable, encodeNumberKey(position+1))
-	if value == "" {
-		return false
-	}
-	// A position before the chain block wraps around to an index beyond its bits.
-	index, bits := position-decodeNumberKey(value[firstPositionOffset:bitsOffset]), value[bitsOffset:]
-	return index/8 < uint64(len(bits)) && bits[index/8]&(1<<(index%8)) != 0
+	return r.hasEntryBit(tableRetriable, position)
 }
 
 // storeAttempts ends a chain block of protocol version 2 that has entries.
@@ -152,9 +153,12 @@ func (e *execution) storeAttempts() {
 	if e.layer.Records.isAfterVersion1Entry(e.layer.FirstPosition) {
 		e.setNumber(tableMarkerSlots, allMembersKey, slot)
 	}
-	if len(e.retriableBits) > 0 {
-		e.setValue(tableRetriable, encodeNumberKey(e.getNextPosition()), encodeNumberKey(slot)+encodeNumberKey(e.layer.FirstPosition)+string(e.retriableBits))
+	e.storeEntryBits(tableRetriable, e.retriableBits)
+	if e.layer.Configuration.IsVersion3() {
+		e.storeEntryBits(tableMarkers, e.markerBits)
+		if e.layer.Records.GetNumber(tableFirstVersion3Slot, "") == 0 {
+			e.setNumber(tableFirstVersion3Slot, "", uint64(e.firstVersion3Slot))
+		}
 	}
-	e.deleteBeforeWindow(tableRetriable)
 	e.advanceWindow()
 }

@@ -27,12 +27,20 @@ type execution struct {
 	checksReservedIDs bool
 	windowStart       protocol.Slot
 	markerCheck       markerCheck
-	retriableBits     []byte // Indexed by the entries of the layer.
+	retriableBits     []byte // Indexed by the entries of the layer, like markerBits.
+	// These are zero before protocol version 3.
+	markerBits        []byte
+	firstVersion3Slot protocol.Slot
+	ignoresMarkerKeys bool
 }
 
 func executeLayer(network *protocol.Network, branch *branch, target *layer) error {
 	e := execution{network: network, branch: branch, layer: target, timeMs: network.GetSlotTimeMs(target.Checkpoint.Slot)}
 	e.windowStart = target.GetWindowStart(network.Timing)
+	if target.Configuration.IsVersion3() {
+		e.firstVersion3Slot = target.Records.GetFirstVersion3Slot(target.Checkpoint.Slot, target.FirstPosition)
+		e.ignoresMarkerKeys = HasOnlyVersion3Entries(e.firstVersion3Slot, e.windowStart)
+	}
 	e.cursor.blocks = target.Blocks
 	if err := e.releaseOverdue(); err != nil {
 		return err
@@ -70,8 +78,10 @@ func (e *execution) getNextPosition() uint64 {
 // HasAuthority reports whether key may sign operations of the given kind for member: the
 // administration key for governance, the payment key otherwise, and only for an active member.
 // From protocol version 2 on, the identity key of each of the member's nodes may also sign expiry markers and token revocations.
+// From version 3 on, a suspended member may sign expiry markers, and an identity key also needs HasProvenID.
 func HasAuthority(configuration *protocol.Configuration, member protocol.MemberIndex, key protocol.PublicKey, kind protocol.OperationKind) bool {
-	if !configuration.IsActive(member) {
+	isSuspended := int(member) < len(configuration.Members) && configuration.Members[member].State == protocol.MemberSuspended
+	if !configuration.IsActive(member) && (!isSuspended || kind != protocol.KindExpiryMarker || !configuration.IsVersion3()) {
 		return false
 	}
 	keys := &configuration.Members[member].Keys
@@ -89,6 +99,7 @@ func (e *execution) executeBatch(batch *protocol.Batch) error {
 	e.referenceTimeMs = e.network.GetSlotTimeMs(batch.Reference.Slot)
 	maxExpiryMs := e.referenceTimeMs + e.network.Timing.MaxLifetimeMs
 	isReferenceKnown := batch.Reference.Slot < e.layer.Checkpoint.Slot && e.branch.hasChainBlock(batch.Reference)
+	hasValidProofKey := e.hasValidProofKey(batch)
 	for index := range batch.Operations {
 		e.cursor.advanceOperation(e.branch)
 		var outcome protocol.Outcome
@@ -103,7 +114,8 @@ func (e *execution) executeBatch(batch *protocol.Batch) error {
 			outcome = protocol.OutcomeUnknownReference
 		case operation.NeedsVersion2() && !e.layer.Configuration.IsVersion2():
 			outcome = protocol.OutcomeUnsupportedVersion
-		case !HasAuthority(e.layer.Configuration, operation.Member, batch.Key, operation.Kind):
+		case !HasAuthority(e.layer.Configuration, operation.Member, batch.Key, operation.Kind),
+			!hasValidProofKey, !HasProvenID(e.layer.Configuration, batch, operation), e.isPrematureMarker(operation):
 			outcome = protocol.OutcomeUnauthorized
 		default:
 			var err error

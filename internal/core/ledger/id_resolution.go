@@ -25,6 +25,8 @@ type IDResolution struct {
 	Marker Entry
 	// Collision is the last marker under Key, or other operation under the key of the ID's markers.
 	Collision Entry
+	// IsMarkerKeyUsed is set if any Collision, also an earlier one, is under the key of the ID's markers.
+	IsMarkerKeyUsed bool
 
 	// Missing wraps ErrPruned, and is set if and only if the result is IDUnknown. Entry and Marker may then be outdated.
 	Missing error
@@ -66,7 +68,7 @@ func (r *IDResolution) AddEntry(entry Entry) {
 	attempt := entry.Operation.DecodeExpiredAttempt()
 	switch {
 	case isMarker == hasKey, attempt != nil && attempt.Kind == protocol.KindExpiryMarker:
-		r.Collision = selectLaterEntry(r.Collision, entry)
+		r.Collision, r.IsMarkerKeyUsed = selectLaterEntry(r.Collision, entry), r.IsMarkerKeyUsed || !hasKey
 	case isMarker:
 		r.Marker = selectLaterEntry(r.Marker, entry)
 	case entry.Outcome.IsRejection():

@@ -39,6 +39,8 @@ func (e *execution) applyOperation(operation *protocol.Operation) protocol.Outco
 	switch {
 	case kindRules[kind] == nil || !operation.IsWellFormed():
 		return protocol.OutcomeInvalidOperation
+	case e.layer.Configuration.IsVersion3() && operation.CountUnusedExtensionBytes() > protocol.MaxUnusedExtensionBytes:
+		return protocol.OutcomeInvalidOperation
 	case kind.HasAmount() && operation.Amount == 0:
 		return protocol.OutcomeZeroAmount
 	case needsActiveCreditor && !e.layer.Configuration.IsActive(operation.Creditor):

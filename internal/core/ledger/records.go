@@ -34,6 +34,8 @@ const (
 	tableMarkerSlots                    // Member -> the slot of its last expiry marker.
 	tableLastEntrySlot                  // The empty key -> the slot of the last entry.
 	tableWindowPauses                   // First slot -> end slot of a windowPause.
+	tableMarkers                        // Like tableRetriable, with a bit per expiry marker of protocol version 3.
+	tableFirstVersion3Slot              // The empty key -> the result of GetFirstVersion3Slot.
 
 	tableCount
 )

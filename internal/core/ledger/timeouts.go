@@ -19,6 +19,8 @@ const (
 // The keys of tableClock.
 const (
 	pausedSlotsKey = "p"
+	// lastPausedSlotKey maps to the slot of the last chain block of protocol version 3 that paused the clock.
+	lastPausedSlotKey = "q"
 	// startedKey exists from the first reservation on.
 	startedKey = "s"
 	// slotCountKeyPrefix and a slot map to the count of that slot's open reservations. These keys sort last.
@@ -50,18 +52,33 @@ func (e *execution) getReservationClock() uint64 {
 	return uint64(e.layer.Checkpoint.Slot) - e.layer.Records.GetNumber(tableClock, pausedSlotsKey)
 }
 
-// pauseReservationClock discounts the slots since the parent in which the chain block's anchor was too old.
+// pauseReservationClock discounts the slots since the parent in which the chain block's anchor was too old. Protocol
+// version 3 then discounts the stall from its start.
 func (e *execution) pauseReservationClock() {
-	header := e.layer.Blocks[len(e.layer.Blocks)-1].Header
-	stallStart := max(e.layer.parent.Checkpoint.Slot, header.Anchor.Slot+e.network.Timing.CountSlots(maxAnchorAgeMs))
-	if header.Slot > stallStart {
-		e.addNumber(tableClock, pausedSlotsKey, uint64(header.Slot-stallStart))
+	header, parentSlot := e.layer.Blocks[len(e.layer.Blocks)-1].Header, e.layer.parent.Checkpoint.Slot
+	maxAnchorAge := e.network.Timing.CountSlots(maxAnchorAgeMs)
+	stallStart := max(parentSlot, header.Anchor.Slot+maxAnchorAge)
+	if header.Slot <= stallStart {
+		return
 	}
+	if e.layer.Configuration.IsVersion3() {
+		stallStart = max(stallStart-maxAnchorAge, e.getConfirmedSlot())
+		e.setNumber(tableClock, lastPausedSlotKey, uint64(header.Slot))
+	}
+	e.addNumber(tableClock, pausedSlotsKey, uint64(header.Slot-stallStart))
+}
+
+// getConfirmedSlot returns the slot up to which no later chain block of protocol version 3 pauses the clock.
+func (e *execution) getConfirmedSlot() protocol.Slot {
+	return max(e.layer.Blocks[len(e.layer.Blocks)-1].Anchor.Slot, protocol.Slot(e.layer.Records.GetNumber(tableClock, lastPausedSlotKey)))
 }
 
 // listOverdueKeys returns the transfers to time out, by deadline and position.
 func (e *execution) listOverdueKeys() (keys []protocol.OperationKey) {
 	records, clock := e.layer.Records, e.getReservationClock()
+	if e.layer.Configuration.IsVersion3() { // The slots after the anchor may be the start of a stall.
+		clock -= min(clock, uint64(e.layer.Checkpoint.Slot-e.getConfirmedSlot()))
+	}
 	for deadlineKey, reservationKey := range records.IterateTable(tableDeadlines, "") {
 		if decodeNumberKey(deadlineKey) >= clock || len(keys) == MaxTimeoutsPerBlock {
 			break

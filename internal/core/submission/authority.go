@@ -28,7 +28,8 @@ func SelectSigner(configuration *protocol.Configuration, member protocol.MemberI
 func (r *Router) iterateBatchable(yield func(*protocol.Operation) bool) {
 	hasPaymentKey := ledger.HasAuthority(r.epoch.Configuration, r.config.Self, r.signer.GetPublicKey(), protocol.KindTransfer)
 	for _, operation := range r.operations {
-		isBatchable := hasPaymentKey || operation.Kind.IsSignableByNode() == r.operations[0].Kind.IsSignableByNode()
+		first := r.operations[0]
+		isBatchable := hasPaymentKey || operation.Kind == first.Kind || (!operation.Kind.IsSignableByNode() && !first.Kind.IsSignableByNode())
 		if !isBatchable || !yield(operation) {
 			return
 		}

@@ -69,6 +69,9 @@ func (l BlockLimits) getShare(limits BlockLimits) int {
 func HasAuthority(configuration *protocol.Configuration, batch *protocol.Batch) bool {
 	for index := range batch.Operations {
 		kind := batch.Operations[index].Kind
+		if kind.IsSignableByNode() && !ledger.HasProvenID(configuration, batch, &batch.Operations[index]) {
+			return false
+		}
 		if (index == 0 || kind != batch.Operations[index-1].Kind) && !ledger.HasAuthority(configuration, batch.Member, batch.Key, kind) {
 			return false
 		}

@@ -31,6 +31,8 @@ func (m *Machine) requestMarker(passed *record) bool {
 	case passed.markerDeadlineMs >= finalTimeMs, m.markerPacer.isPostponed(passed):
 	case key.Member == m.config.Self && !ledger.HasAuthority(m.final.Configuration, key.Member, m.getSigningKey(), protocol.KindExpiryMarker):
 		passed.markerDeadlineMs = untilNextEpochMs
+	case key.Member == m.config.Self && m.needsAttemptProof():
+		passed.markerDeadlineMs, m.unproven = m.getProvenMarkerExpiryMs(), append(m.unproven, passed)
 	case key.Member == m.config.Self:
 		passed.markerDeadlineMs = m.getLedgerTimes().defaultExpiryMs
 		m.effects.Items = append(m.effects.Items, Item{operation: passed.operation.BuildExpiryMarker(passed.markerDeadlineMs, m.final.Configuration.IsVersion2())})

@@ -107,6 +107,9 @@ func (m *Machine) hasCollision(entries *idEntries) bool {
 	if collision.Operation == nil {
 		return false
 	}
+	if m.final.IgnoresMarkerKeys(m.config.Network.Timing) {
+		return entries.IsMarkerKeyUsed
+	}
 	return collision.Operation.Kind != protocol.KindExpiryMarker || collision.Slot >= m.config.Store.GetHead().GetWindowStart(m.config.Network.Timing)
 }
 
@@ -138,7 +141,10 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryM
 		return Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, err)}, false
 	}
 	facts := m.collectFacts(operation, stored.State, &entries, hasHistoryGap)
-	facts.hasCollision = facts.hasCollision || (needsMarker(operation.Kind) && m.records[key.ToggleExpiryMarker()] != nil)
+	// An attempt that has passed can only add its marker.
+	if toggled := m.records[key.ToggleExpiryMarker()]; toggled != nil && needsMarker(operation.Kind) {
+		facts.hasCollision = facts.hasCollision || !m.isPassed(toggled.operation) || !m.final.IgnoresMarkerKeys(m.config.Network.Timing)
+	}
 	// The announced attempt may be tentative already, and is then the response.
 	facts.isAnnounced = facts.isAnnounced && m.addTentativeState(chain, key, stored).Status != StatusTentative
 	if pending := stored.record; pending != nil {

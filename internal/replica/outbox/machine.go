@@ -135,6 +135,7 @@ type Machine struct {
 	coveredRowCounts map[string]int          // The records with isCoveredRow, by debit account.
 	listedIn         *protocol.Configuration // The last one in which checkNodeIsListed found the node.
 	forwardedDigests map[protocol.Hash]bool  // Of the current sweep.
+	unproven         []*record               // The records of the current sweep whose markers need a protocol.AttemptProof.
 	sweptHistory     historyState            // Of the last sweep.
 
 	openGroup, writtenGroup *writeGroup

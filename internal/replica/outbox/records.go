@@ -209,7 +209,9 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 		})
 	}
 	checksAll := diffs[0].Height > m.final.Height+1 || last.Configuration.Number != m.final.Configuration.Number
-	m.final = last.Summary
+	if m.final = last.Summary; checksAll {
+		m.renewMarkerRequests()
+	}
 	if err := m.sweepAndResume(checksAll); err != nil {
 		m.Stop(err)
 		return

@@ -74,7 +74,7 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 			m.minExpiryMs = min(m.minExpiryMs, pending.getCheckTimeMs())
 		}
 	}
-	if err := m.config.Store.StoreUnknownOutcomes(unknownKeys); err != nil {
+	if err := cmp.Or(m.requestProvenMarkers(), m.config.Store.StoreUnknownOutcomes(unknownKeys)); err != nil {
 		return err
 	}
 	return m.expireRecords(expired, hasHistoryGap)

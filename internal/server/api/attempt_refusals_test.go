@@ -43,12 +43,22 @@ func TestRemovedMemberDoesNotReportAReservationAsOpen(t *testing.T) {
 	s := convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion2Fixture(5, 5, 5)))
 	s.requireAcceptance()
 	transfer := newScenarioTransfer(1, 500)
-	s.commitOperation(transfer)
+	s.commitOperation(newScenarioTransfer(2, uncoveredAmount))
+	reserved := s.commitOperation(transfer)
+	s.commitOperation(newScenarioTransfer(3, uncoveredAmount))
 	s.requireLookup("200 reserved", transfer, s.debtor)
 	s.enactChange(&governance.Change{Remove: []string{s.debtor.Member}}, governance.ActionPropose, governance.ActionReady)
 	s.requireLookup("410 consumed", transfer, s.debtor)
 	s.requireLookup("200 reserved", transfer, s.creditor)
-	s.requireResponse("200", s.debtor, "/v1/transfers", nil)
+	for _, query := range []string{"status=reserved", "id=" + transfer.ID.String(), fmt.Sprint("cursor=", reserved.Position)} {
+		s.requireResponse("410 consumed", s.debtor, "/v1/transfers?"+query, nil)
+	}
+	// The listing continues on both sides of that transfer.
+	for query, expectedID := range map[string]protocol.OperationID{"": newScenarioTransfer(3, 0).ID, fmt.Sprint("cursor=", reserved.Position-1): newScenarioTransfer(2, 0).ID} {
+		body := string(s.requireResponse("200", s.debtor, "/v1/transfers?"+query, nil).body)
+		require.Contains(t, body, expectedID.String())
+		require.NotContains(t, body, transfer.ID.String())
+	}
 }
 
 func (s *idScenario) signExchange(number uint64) client.ExchangeRequest {

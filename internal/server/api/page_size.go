@@ -33,6 +33,13 @@ func (s *server) describePage(states []outbox.State, omitMemos, canEndEarly bool
 		if err != nil {
 			return nil, err
 		}
+		if row.Status == client.StatusReserved {
+			if err := s.checkLedgerContinues(state); err != nil && canEndEarly && len(rows) > 0 {
+				break // The next page reports the error.
+			} else if err != nil {
+				return nil, err
+			}
+		}
 		meter.addRow(&row)
 		rows = append(rows, row)
 	}

@@ -139,6 +139,9 @@ func (s *server) listReservations(writer http.ResponseWriter, request *http.Requ
 			if err != nil {
 				return nil, err
 			}
+			if err := s.checkLedgerContinues(outbox.NewFinalState(entry)); err != nil {
+				return nil, err
+			}
 			description := s.describeState(outbox.NewFinalState(entry), omitMemos)
 			description.DecisionDeadline = s.Network.GetSlotTime(head.Records.GetDeadlineSlot(reservation))
 			meter.addRow(&description)

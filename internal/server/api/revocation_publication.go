@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -33,7 +34,7 @@ func (s *server) newRevocationExpiryMs() int64 {
 func (s *server) submitRevocations(ctx context.Context, expiresAtMs int64, ids ...protocol.OperationID) ([]outbox.Result, error) {
 	revocations := make([]protocol.Operation, len(ids))
 	for index, id := range ids {
-		revocations[index] = protocol.Operation{Kind: protocol.KindTokenRevocation, Member: s.Self, Creditor: s.Self, ID: id, ExpiresAtMs: expiresAtMs}
+		revocations[index] = protocol.BuildTokenRevocation(s.Store.GetHead().Configuration, s.Self, id, expiresAtMs)
 	}
 	results := s.Submissions.Submit(ctx, revocations, outbox.SubmitOptions{WaitTimeout: revocationTimeout})
 	for _, result := range results {
@@ -104,8 +105,10 @@ func (s *server) checkNameIsReusable(ctx context.Context, name string) error {
 }
 
 func (s *server) isPendingRevocation(id protocol.OperationID) bool {
-	state, isFound, err := s.Submissions.GetState(protocol.OperationKey{Member: s.Self, ID: id})
-	return err == nil && isFound && !state.Status.IsTerminal()
+	return slices.ContainsFunc([]protocol.OperationID{id, protocol.DeriveRevocationID(id)}, func(entryID protocol.OperationID) bool {
+		state, isFound, err := s.Submissions.GetState(protocol.OperationKey{Member: s.Self, ID: entryID})
+		return err == nil && isFound && !state.Status.IsTerminal()
+	})
 }
 
 func (s *server) canPublishRevocations() bool {

@@ -22,7 +22,20 @@ func (l tokenLedger) FindGapEnd() *tokenstore.LedgerEntry {
 	return &tokenstore.LedgerEntry{Position: gap.FirstPosition - 1, Time: l.Network.GetSlotTime(gap.FirstSlot)}
 }
 
+// FindEntry prefers a revocation, and then the later entry, if id has one in each form of protocol.BuildTokenRevocation.
 func (l tokenLedger) FindEntry(id protocol.OperationID) (*tokenstore.LedgerEntry, error) {
+	entry, err := l.findEntryByID(id)
+	if err != nil || !l.Store.GetHead().Configuration.IsVersion3() {
+		return entry, err
+	}
+	derived, err := l.findEntryByID(protocol.DeriveRevocationID(id))
+	if entry == nil || (derived != nil && derived.IsRevocation && (!entry.IsRevocation || derived.Position > entry.Position)) {
+		return derived, err
+	}
+	return entry, err
+}
+
+func (l tokenLedger) findEntryByID(id protocol.OperationID) (*tokenstore.LedgerEntry, error) {
 	key := protocol.OperationKey{Member: l.Self, ID: id}
 	entry, isFound, err := l.Store.FindEntry(key)
 	if isFound && entry.Operation.Kind != protocol.KindTokenRevocation { // It may hide an earlier revocation.

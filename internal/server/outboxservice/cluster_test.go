@@ -59,10 +59,12 @@ func (c *cluster) addNode(member protocol.MemberIndex) {
 }
 
 // activateVersion2 changes the rules of execution from the next block on.
-func (c *cluster) activateVersion2() {
+func (c *cluster) activateVersion2() { c.activateVersion(protocol.Version2) }
+
+func (c *cluster) activateVersion(version uint32) {
 	head := *c.chain.State.GetHead()
 	head.Configuration = new(*head.Configuration)
-	head.Configuration.ProtocolVersion = protocol.Version2
+	head.Configuration.ProtocolVersion = version
 	c.chain.Executor = ledger.NewExecutor(c.chain.Network, c.chain.State, &head)
 }
 

@@ -248,13 +248,22 @@ func (r *lifeCycleRun) toggleFunds() *protocol.Batch {
 	return r.chain.SignBatch(transfer)
 }
 
-func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
+func TestOutboxFollowsTheLifeCycleModel(t *testing.T) { checkLifeCycleModel(t, protocol.Version2) }
+
+func TestOutboxFollowsTheLifeCycleModelInVersion3(t *testing.T) {
+	checkLifeCycleModel(t, protocol.Version3)
+}
+
+func checkLifeCycleModel(t *testing.T, activatedVersion uint32) {
 	const stepCount, activeIDCount = 250, 24
 	seedCount := 6
 	if testtier.IsFull() {
 		seedCount = 90
 	}
 	for seed := range uint64(seedCount) {
+		if activatedVersion == protocol.Version3 && seed%3 == 0 {
+			continue // It stays on version 1.
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := &lifeCycleRun{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 0)), models: map[protocol.OperationID]*idModel{}}
@@ -263,7 +272,7 @@ func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
 				activationStep := []int{stepCount, 0, stepCount / 3}[seed%3]
 				for step := range stepCount {
 					if step == activationStep {
-						r.activateVersion2()
+						r.activateVersion(activatedVersion)
 						for _, model := range r.models {
 							model.version1Expiries = slices.Clone(model.signedExpiries)
 						}

@@ -30,6 +30,8 @@ const (
 	flagMarker
 	flagRetriable
 	flagMayHaveMarker // The ledger read the toggled ID.
+	flagVersion3
+	flagIgnoresMarkerKeys // The window had only entries of protocol version 3.
 )
 
 // duplicateChecker finds an entry that the duplicate window should have refused. A day's IDs do
@@ -88,13 +90,19 @@ func (c *duplicateChecker) addEntry(entry ledger.Entry, parent *ledger.Summary, 
 	if c.markerSlots[key.Member] == entry.Slot || parent.Records.MayHaveMarker(key.Member, parent.Checkpoint.LedgerSize, windowStart) {
 		flags |= flagMayHaveMarker
 	}
+	if parent.Configuration.IsVersion3() {
+		flags |= flagVersion3
+		if ledger.HasOnlyVersion3Entries(parent.Records.GetFirstVersion3Slot(entry.Slot, parent.Checkpoint.LedgerSize), windowStart) {
+			flags |= flagIgnoresMarkerKeys
+		}
+	}
 	_, err := writer.Write(append(record, flags))
 	return err
 }
 
 type latestEntry struct {
 	ledger.Consumption
-	isRetriable bool
+	flags byte
 }
 
 // checkRecord applies the ledger's duplicate rule to record, and adds it to latest.
@@ -115,16 +123,20 @@ func checkRecord(record []byte, latest map[protocol.OperationKey]latestEntry) er
 		if flags&flagMarker != 0 {
 			attemptKey = key.ToggleExpiryMarker()
 		}
-		history := ledger.IDHistory{LastEntry: findLatest(attemptKey), IsRetriable: latest[attemptKey].isRetriable}
+		history := ledger.IDHistory{LastEntry: findLatest(attemptKey), IsRetriable: latest[attemptKey].flags&flagRetriable != 0}
+		if flags&flagIgnoresMarkerKeys != 0 && latest[attemptKey].flags&flagMarker != 0 {
+			history.LastEntry = protocol.NoPredecessor
+		}
+		replacesEntry := flags&flagMarker != 0 && previous != protocol.NoPredecessor && latest[key].flags&(flagVersion3|flagMarker) == flagVersion3
 		if flags&flagMayHaveMarker != 0 {
 			history.LastMarker = findLatest(attemptKey.ToggleExpiryMarker())
 		}
-		previous, isAdmitted = max(history.LastEntry, history.LastMarker), history.IsAdmitted(predecessor)
+		previous, isAdmitted = max(previous, history.LastEntry, history.LastMarker), history.IsAdmitted(predecessor) && !replacesEntry
 	}
 	if !isAdmitted {
 		return fmt.Errorf("position %d: ID %s was already executed at position %d, within the duplicate window", position, key.ID, *previous.GetPosition())
 	}
-	latest[key] = latestEntry{ledger.Consumption{Position: position, Slot: slot}, flags&flagRetriable != 0}
+	latest[key] = latestEntry{ledger.Consumption{Position: position, Slot: slot}, flags}
 	return nil
 }
 

@@ -107,6 +107,9 @@ func (s *Store) appendEarlierEntries(entries []ledger.Entry, key protocol.Operat
 		if earlier.Position > next.Position {
 			continue
 		}
+		if s.GetHead().Records.IsMarker(earlier.Position) { // In protocol version 3, any operation can follow it.
+			followsRejection = false
+		}
 		isSuperseded := earlier.Position == next.Position || (followsRejection && int64(next.Slot-earlier.Slot)*timing.SlotMs < timing.DuplicateWindowMs)
 		if next = earlier; isSuperseded {
 			continue

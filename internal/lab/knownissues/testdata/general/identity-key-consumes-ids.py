@@ -2,7 +2,7 @@
 
 A mock peer replaces the stopped node of member-004, which has a working payment key. It sends the producers a batch with two expiry markers under the identity key.
 One holds an invented attempt of a future ID, and the other has a future ID as its own. The node then restarts, and submits both IDs.
-With --control the markers name other IDs. Needs go, LINDQVIST_SOURCE, which it does not modify, and the Python package `cryptography`.
+With --control the markers name other IDs, and --version-3 runs that protocol version instead of 2. Needs go, LINDQVIST_SOURCE, which it does not modify, and the Python package `cryptography`.
 """
 
 import base64
@@ -35,7 +35,7 @@ def build_batch_sender(output_directory):
     return binary
 
 
-with start_devnet(5, "--signers", 4, "--producers", 4) as devnet:
+with start_devnet(5, "--signers", 4, "--producers", 4, "--protocol-version", 3 if "--version-3" in sys.argv else 2, is_lab=True) as devnet:
     binary = build_batch_sender(devnet.directory)
     transfers = [create_transfer(1, "500.00") for _ in range(2)]
     canceled_id, consumed_id = (str(uuid.uuid4()) if IS_CONTROL else transfer["id"] for transfer in transfers)

@@ -2,6 +2,7 @@
 
 A node acknowledges a transfer and stops. The transfer's expiry passes, its member is suspended, and the node starts again.
 With --version-1 the ledger is on protocol version 1, and the payment key is revoked instead. --control leaves out the suspension or revocation.
+--version-3 runs that protocol version instead of 2.
 """
 
 import signal
@@ -14,7 +15,7 @@ from devnet import IS_CONTROL, create_transfer, report_result, require, start_de
 from support import enact_change, format_time, get_transfer, parse_time, require_governance, signal_nodes
 
 NODE, SIGNERS, IS_VERSION_1 = 4, [0, 1, 2, 3], "--version-1" in sys.argv
-with start_devnet(5, "--signers", 4, "--producers", 4, "--protocol-version", 1 if IS_VERSION_1 else 2, is_lab=True) as devnet:
+with start_devnet(5, "--signers", 4, "--producers", 4, "--protocol-version", 1 if IS_VERSION_1 else 3 if "--version-3" in sys.argv else 2, is_lab=True) as devnet:
     signal_nodes(devnet, SIGNERS, signal.SIGSTOP)
     expires_at_s = time.time() + 1
     transfer = create_transfer(1, expires_at=format_time(expires_at_s))

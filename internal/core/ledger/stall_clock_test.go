@@ -1,0 +1,45 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+func TestStallUsesNoneOfATimeoutInVersion3(t *testing.T) {
+	const timeoutSeconds = 5
+	for name, test := range map[string]struct{ stallSeconds, blockIntervalSeconds, reservedAfterSeconds int64 }{
+		"no stall":              {0, 1, 0},
+		"outage of all nodes":   {20, 20, 0},
+		"outage of the signers": {600, 1, 0},
+		"reserved in the stall": {20, 1, 600},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain := newVersion3Chain(t)
+			second := chain.Network.Timing.CountSlots(1000)
+			chain.CommitOperations(protocoltest.NewPolicy(0, 2, requireAcceptance(timeoutSeconds)))
+			chain.CommitBlock(1 + protocol.Slot(test.reservedAfterSeconds)*second)
+			reserved := chain.CommitOperations(newTransfer(1, 1, 2, 5))
+			maxSeconds := int64(timeoutSeconds + 2)
+			if test.reservedAfterSeconds == 0 {
+				chain.AnchorSlot = reserved.Checkpoint.Slot
+			} else {
+				maxSeconds += 12
+			}
+			for range test.stallSeconds / test.blockIntervalSeconds {
+				require.Empty(t, chain.CommitBlock(protocol.Slot(test.blockIntervalSeconds)*second).Timeouts)
+			}
+			for elapsedSeconds := int64(1); ; elapsedSeconds++ {
+				chain.AnchorSlot = chain.State.GetHead().Checkpoint.Slot
+				if len(chain.CommitBlock(second).Timeouts) > 0 {
+					require.Greater(t, elapsedSeconds, int64(timeoutSeconds))
+					return
+				}
+				require.Less(t, elapsedSeconds, maxSeconds)
+			}
+		})
+	}
+}
