@@ -19,16 +19,21 @@ const (
 type BlockLimits struct{ SizeBytes, OperationCount, SignatureCount int }
 
 // GetBlockLimits returns the limits that a block may always use. In version 2, a block rate above the reference rate
-// divides them, so that more producers per second cannot make a node do more work per second. A block
-// always has room for the bytes and operations of one batch.
+// divides them, so that more producers per second cannot make a node do more work per second. In version 2, a block
+// always has room for the bytes and operations of one batch. In version 3, see AddBatchRoom.
 func (c *Configuration) GetBlockLimits(timing Timing) BlockLimits {
 	parameters := &c.Parameters
 	scaleLimit := func(limit, divisor, minLimit int) int {
 		if !c.IsVersion2() {
 			return limit
 		}
-		scaled := int64(limit) * timing.SlotMs / (referenceBlockIntervalMs * int64(parameters.ProducersPerSlot))
-		return min(limit, max(minLimit, min(limit, int(scaled))/divisor))
+		scaleByRate := func(value int) int {
+			return min(value, int(int64(value)*timing.SlotMs/(referenceBlockIntervalMs*int64(parameters.ProducersPerSlot))))
+		}
+		if c.IsVersion3() {
+			minLimit = max(scaleByRate(minLimit), minLimit/minLimitDivisor)
+		}
+		return min(limit, max(minLimit, scaleByRate(limit)/divisor))
 	}
 	return BlockLimits{
 		SizeBytes:      scaleLimit(parameters.MaxBlockBytes, BlockLimitFactor, MaxBatchSizeBytes),

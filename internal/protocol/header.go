@@ -118,7 +118,7 @@ func (h *Header) CollectSignatures(checks *SignatureChecks) error {
 	if err != nil {
 		return err
 	}
-	limits := epoch.GetGrownBlockLimits(checks.Network.Timing, MaxBlockGrowthPercent)
+	limits := epoch.GetSlotLimits(checks.Network.Timing, h.Slot, h.Producer, MaxBlockGrowthPercent)
 	switch parameters := &epoch.Parameters; {
 	case epoch.IsVersion2() != (h.PreferredStride > 0):
 		return fmt.Errorf("the header is not in the encoding of protocol version %d", epoch.ProtocolVersion)

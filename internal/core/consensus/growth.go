@@ -4,7 +4,7 @@ import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
 // GetBlockLimits returns the limits of the own block of slot.
 func (c *Core) GetBlockLimits(epoch *protocol.Epoch, slot protocol.Slot) protocol.BlockLimits {
-	return epoch.GetGrownBlockLimits(c.network.Timing, c.dag.ComputeGrowthPercent(c.chain.anchor, slot))
+	return epoch.GetSlotLimits(c.network.Timing, slot, c.config.Self, c.dag.ComputeGrowthPercent(c.chain.anchor, slot))
 }
 
 // PredictBlockGrowthPercent returns the growth that blocks will have once the selected chain's tip is their anchor.

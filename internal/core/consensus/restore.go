@@ -41,6 +41,10 @@ func NewDAGConfig(network *protocol.Network) dag.Config {
 			epoch, _ := network.GetEpoch(number) // GetParameters has found it.
 			return epoch.GetGrowthRule(network.Timing)
 		},
+		GetSlotLimits: func(header *protocol.Header) protocol.BlockLimits {
+			epoch, _ := network.GetEpoch(header.Anchor.View.Epoch)
+			return epoch.GetSlotLimits(network.Timing, header.Slot, header.Producer, 0)
+		},
 		GetParameters: func(number uint32) *protocol.Parameters {
 			if epoch, err := network.GetEpoch(number); err == nil {
 				return &epoch.Parameters

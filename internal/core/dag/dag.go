@@ -33,6 +33,8 @@ type Config struct {
 	GetParameters func(epoch uint32) *protocol.Parameters
 	// GetGrowthRule returns the rule of a known epoch. If it is nil, the DAG does not check sizes.
 	GetGrowthRule func(epoch uint32) protocol.GrowthRule
+	// GetSlotLimits returns the limits that header has without growth. If it is nil, they are GrowthRule.BaseLimits.
+	GetSlotLimits func(header *protocol.Header) protocol.BlockLimits
 	// GetPriority returns the tie-break value of a slot's producer. The higher value wins.
 	GetPriority func(protocol.Slot, protocol.MemberIndex) uint64
 }

@@ -50,6 +50,10 @@ func (dag *DAG) checkSize(header *protocol.Header, selectedParent *Block) error 
 	if anchorBlock := dag.GetBlock(header.Anchor.Block); anchorBlock != nil && selectedParent.HasOnChain(anchorBlock) {
 		limits = limits.AddGrowth(dag.ComputeGrowthPercent(header.Anchor, header.Slot))
 	}
+	if dag.config.GetSlotLimits != nil {
+		slotLimits := dag.config.GetSlotLimits(header)
+		limits.SizeBytes, limits.OperationCount = max(limits.SizeBytes, slotLimits.SizeBytes), max(limits.OperationCount, slotLimits.OperationCount)
+	}
 	if !isWithin(limits) {
 		return fmt.Errorf("%w: body size %d or operation count %d exceeds the limits %d and %d that the anchor's past gives",
 			ErrInvalid, header.BodySizeBytes, header.OperationCount, limits.SizeBytes, limits.OperationCount)

@@ -113,7 +113,7 @@ func (h *harness) scheduleSlot(slot protocol.Slot) {
 }
 
 func (h *harness) produceBlock(slot protocol.Slot, producer protocol.MemberIndex) {
-	batches := h.queues[producer].TakeBatches(slot, getBlockLimits(h.network))
+	batches := h.queues[producer].TakeBatches(slot, BlockLimits(h.network.GetCurrentEpoch().GetSlotLimits(h.network.Timing, slot, producer, 0)))
 	if h.faults[producer] == faultRefusing && len(batches) > 0 {
 		h.scheduleEvent(h.now.Add(h.drawDelay(producer)), func() {
 			h.router.HandleQuotaNotice(h.getLocalTime(), QuotaNotice{producer, QuotaMessage{Slot: slot, IsRefused: true}})

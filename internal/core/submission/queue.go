@@ -81,7 +81,7 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 		lastSlot = min(lastSlot, message.Slot)
 	}
 	const nominalGrowthPercent = 100*protocol.BlockLimitFactor - 100
-	limits := BlockLimits(epoch.GetGrownBlockLimits(q.network.Timing, nominalGrowthPercent)).scaleLimits(maxQueueBlockCount, 1)
+	limits := BlockLimits(epoch.AddBatchRoom(q.network.Timing, epoch.GetGrownBlockLimits(q.network.Timing, nominalGrowthPercent))).scaleLimits(maxQueueBlockCount, 1)
 	var queuedBytes int
 	if index, isFound := q.findSender(from); isFound {
 		queuedBytes = q.senders[index].usage.SizeBytes

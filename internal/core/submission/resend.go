@@ -227,7 +227,7 @@ func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) boo
 	// Only first attempts raise the learned margin, so without new batches every resend could stay late.
 	extraMargin := min(skewedArrivalDelay, time.Duration(max(0, failed.failureCount-lateOmissionCount))*resendMarginIncrement)
 	for range fanOut {
-		found, isFound := r.findRoute(now.Add(extraMargin), failed.usage, r.getRoom(), 0, recipients, failed.isExempt)
+		found, isFound := r.findRoute(now.Add(extraMargin), failed.usage, r.getRoom(), 0, recipients, failed.isExempt, r.needsBatchRoom(failed))
 		if !isFound {
 			break
 		}

@@ -285,7 +285,7 @@ func (r *Router) sendNewBatches(now time.Time) {
 		limits = r.getRoom()
 	}
 	for len(r.operations) > 0 || len(r.unsent) > 0 {
-		found, isFound := r.findRoute(now, r.newUsage.clampLimits(limits), limits, r.closedSlot+1, nil, false)
+		found, isFound := r.findRoute(now, r.newUsage.clampLimits(limits), limits, r.closedSlot+1, nil, false, false)
 		if !isFound {
 			r.lowerDeadline(now.Add(r.config.Network.GetSlotDuration()))
 			return
@@ -298,7 +298,9 @@ func (r *Router) sendNewBatches(now time.Time) {
 			}
 			r.closedSlot = r.history.schedule.GetRound(found.slot).LastSlot
 		}
-		if taken := r.takeDispatch(limits); len(taken.handles) > 0 {
+		if taken := r.takeDispatch(limits); r.needsBatchRoom(taken) {
+			r.resends = r.sendResends(now, append(r.resends, taken))
+		} else if len(taken.handles) > 0 {
 			r.sendAttempt(taken, found.target)
 			r.dispatches = append(r.dispatches, taken)
 		}

@@ -87,9 +87,16 @@ func (r *Router) getRoom() usage {
 	return getDispatchLimits(r.getGrownLimits()).scaleLimits(r.roomShare, maxRoomShare)
 }
 
+// needsBatchRoom reports whether sent is one batch that would take over half of any block but one with protocol.Epoch.HasBatchRoom.
+func (r *Router) needsBatchRoom(sent *dispatch) bool {
+	limits := r.getGrownLimits()
+	extended := BlockLimits(r.epoch.AddBatchRoom(r.config.Network.Timing, protocol.BlockLimits(limits)))
+	return len(sent.handles) == 1 && extended != limits && !sent.usage.isWithin(limits.scaleLimits(1, 2))
+}
+
 // findRoute returns a block of the earliest round from minSlot on that load can still reach, preferring the
 // latest getRandomizedDeadline and passing over suspect producers. A load that is exempt from the quota ignores refusals.
-func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slot, excluded []protocol.MemberIndex, isExempt bool) (route, bool) {
+func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slot, excluded []protocol.MemberIndex, isExempt, needsBatchRoom bool) (route, bool) {
 	network := r.config.Network
 	epoch := network.GetCurrentEpoch()
 	// The extra eighth lets ordinary traffic pass a large file that has reserved the next blocks.
@@ -113,7 +120,8 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 			}
 			candidate := route{target{slot, producer}, sendDeadline}
 			reserved, isReserved := r.reservations[candidate.target]
-			isEligible := isConnected && !r.history.schedule.IsLateProducer(producer) && !slices.Contains(excluded, producer)
+			isEligible := isConnected && !r.history.schedule.IsLateProducer(producer) && !slices.Contains(excluded, producer) &&
+				(!needsBatchRoom || epoch.HasBatchRoom(network.Timing, slot, producer))
 			isDeadlineMissed := now.Sub(sendDeadline) > sendDeadlineTolerance+r.timerDelay
 			switch {
 			case !isEligible, isDeadlineMissed, !isExempt && now.Before(r.history.getState(producer).refusedUntil):

@@ -12,9 +12,8 @@ import (
 // largeBatchOperationCount operations with the largest memo fit in one batch.
 const largeBatchOperationCount = 50
 
-// buildFiller returns a body with as many operations and signatures as a block may have.
-func (m *machine) buildFiller() (batches []*protocol.Batch) {
-	limits := m.getEpoch().GetBlockLimits(m.node.Network.Timing)
+// buildFiller returns a body with as many operations and signatures as limits allow.
+func (m *machine) buildFiller(limits protocol.BlockLimits) (batches []*protocol.Batch) {
 	remainingCount, remainingBytes := limits.OperationCount, limits.SizeBytes
 	if m.config.MaxFillerCount > 0 {
 		remainingCount = min(remainingCount, m.config.MaxFillerCount)

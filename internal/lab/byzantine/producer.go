@@ -34,7 +34,7 @@ type producerState struct {
 	blockCount int
 	// extraParents are own blocks that nodes accept only as dependencies. The next block cites them.
 	extraParents []protocol.Hash
-	filler       []*protocol.Batch // The body of a full block. Expired operations can be repeated.
+	fillers      map[protocol.BlockLimits][]*protocol.Batch // The bodies of full blocks. Expired operations can be repeated.
 	fillerCount  int
 	largeBlock   *protocol.Block
 }
@@ -59,7 +59,7 @@ func (m *machine) produceBlock(header protocol.Header, batches []*protocol.Batch
 	} else if !m.behaviors.hasAny(silent) {
 		m.producer.blockCount++
 		m.selectParents(&header)
-		block := m.signBlock(header, m.selectBody(batches))
+		block := m.signBlock(header, m.selectBody(header.Slot, batches))
 		m.runAfter(0, func() { m.deliverBlock(block) })
 	}
 	return true
@@ -99,15 +99,19 @@ func (m *machine) selectParents(header *protocol.Header) {
 	}
 }
 
-func (m *machine) selectBody(batches []*protocol.Batch) []*protocol.Batch {
+func (m *machine) selectBody(slot protocol.Slot, batches []*protocol.Batch) []*protocol.Batch {
 	switch {
 	case m.behaviors.hasAny(largeBlocks):
 		return m.getLargeBlock().Batches
 	case m.behaviors.hasAny(fullBlocks):
-		if m.producer.filler == nil {
-			m.producer.filler = m.buildFiller()
+		if m.producer.fillers == nil {
+			m.producer.fillers = map[protocol.BlockLimits][]*protocol.Batch{}
 		}
-		return m.producer.filler
+		limits := m.getEpoch().GetSlotLimits(m.node.Network.Timing, slot, m.config.Self, 0)
+		if m.producer.fillers[limits] == nil {
+			m.producer.fillers[limits] = m.buildFiller(limits)
+		}
+		return m.producer.fillers[limits]
 	case m.behaviors.hasAny(censor | balance | lateBranch):
 		return nil
 	}

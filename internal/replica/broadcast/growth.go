@@ -10,7 +10,7 @@ func (b *Broadcaster) SetBlockGrowth(growthPercent int) { b.growthPercent.Store(
 func (b *Broadcaster) exceedsGrowth(epoch *protocol.Epoch, proof protocol.Signed) bool {
 	const toleranceFactor = 2 // The producer's anchor may give more than this node's tip.
 	growthPercent := min(toleranceFactor*int(b.growthPercent.Load()), protocol.MaxBlockGrowthPercent)
-	limits := epoch.GetGrownBlockLimits(b.config.Network.Timing, growthPercent)
+	limits := epoch.AddBatchRoom(b.config.Network.Timing, epoch.GetGrownBlockLimits(b.config.Network.Timing, growthPercent))
 	switch proof := proof.(type) {
 	case *protocol.Header:
 		return int(proof.BodySizeBytes) > limits.SizeBytes || int(proof.OperationCount) > limits.OperationCount

@@ -130,7 +130,8 @@ func (c *Commitment) CollectSignatures(checks *protocol.SignatureChecks) error {
 	if !slices.Contains(epoch.GetSlotProducers(c.Slot), c.Producer) {
 		return fmt.Errorf("producer %d does not own slot %d", c.Producer, c.Slot)
 	}
-	if maxSizeBytes := epoch.GetGrownBlockLimits(checks.Network.Timing, protocol.MaxBlockGrowthPercent).SizeBytes + maxHeaderSizeBytes; c.SizeBytes > maxSizeBytes {
+	limits := epoch.AddBatchRoom(checks.Network.Timing, epoch.GetGrownBlockLimits(checks.Network.Timing, protocol.MaxBlockGrowthPercent))
+	if maxSizeBytes := limits.SizeBytes + maxHeaderSizeBytes; c.SizeBytes > maxSizeBytes {
 		return fmt.Errorf("encoded block size %d exceeds the maximum %d", c.SizeBytes, maxSizeBytes)
 	}
 	checks.Add(epoch.Members[c.Producer].Keys.Consensus, protocol.DomainShards, c.getSignedContent(), c.Signature)

@@ -131,7 +131,7 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 	}
 	canExecute := slices.ContainsFunc(newIndexes, func(index int) bool { return !m.isPassed(&batch.Operations[index]) })
 	hasPayment := slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.Kind != protocol.KindGovernance })
-	maxSignatureCount := head.Configuration.GetBlockLimits(m.config.Network.Timing).SignatureCount
+	maxSignatureCount := head.Configuration.AddBatchRoom(m.config.Network.Timing, head.Configuration.GetBlockLimits(m.config.Network.Timing)).SignatureCount
 	switch {
 	case batch.CountSignatures() > maxSignatureCount:
 		return fmt.Errorf("%w: the batch has %d signatures, and a block holds at most %d", ErrInvalidOperation, batch.CountSignatures(), maxSignatureCount)

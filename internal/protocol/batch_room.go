@@ -1,0 +1,45 @@
+package protocol
+
+// In protocol version 3, a high block rate scales a block's limits below the size of one batch. A few blocks per
+// second then have room for one batch on top of their limits, so that every batch can still be included.
+// See journal/bug-block-limit-floor-doubles-filler.md.
+
+const (
+	// batchRoomIntervalMs is the time between those blocks.
+	batchRoomIntervalMs = 200
+	// minLimitDivisor divides the lowest limits of version 2 to give those of version 3.
+	minLimitDivisor = 8
+)
+
+// AddBatchRoom returns limits, or more if a block for which HasBatchRoom holds may have more.
+func (c *Configuration) AddBatchRoom(timing Timing, limits BlockLimits) BlockLimits {
+	if !c.IsVersion3() {
+		return limits
+	}
+	addRoom := func(limit, baseLimit, room int) int {
+		if baseLimit >= room {
+			return limit
+		}
+		return max(limit, baseLimit+room)
+	}
+	base := c.GetBlockLimits(timing)
+	return BlockLimits{
+		SizeBytes:      addRoom(limits.SizeBytes, base.SizeBytes, MaxBatchSizeBytes),
+		OperationCount: addRoom(limits.OperationCount, base.OperationCount, MaxBatchOperationCount),
+		SignatureCount: addRoom(limits.SignatureCount, base.SignatureCount, minBlockSignatureCount),
+	}
+}
+
+// HasBatchRoom reports whether AddBatchRoom applies to the block of producer in slot.
+func (e *Epoch) HasBatchRoom(timing Timing, slot Slot, producer MemberIndex) bool {
+	return e.IsVersion3() && slot%timing.CountSlots(batchRoomIntervalMs) == 0 && e.GetSlotProducers(slot)[0] == producer
+}
+
+// GetSlotLimits is GetGrownBlockLimits for the block of producer in slot.
+func (e *Epoch) GetSlotLimits(timing Timing, slot Slot, producer MemberIndex, growthPercent int) BlockLimits {
+	limits := e.GetGrownBlockLimits(timing, growthPercent)
+	if e.HasBatchRoom(timing, slot, producer) {
+		return e.AddBatchRoom(timing, limits)
+	}
+	return limits
+}
