@@ -1,12 +1,22 @@
-# The block limits stop scaling at high block rates
+# The block limits stopped scaling at high block rates
 
-Found by an independent tester (a model), testing under stress. The reproducer is `block-limit-floor-doubles-filler`. **It is open.**
+Found by an independent tester (a model), testing under stress. The reproducer is `block-limit-floor-doubles-filler`.
 
-**Symptom.** At 50 blocks/s, a third of the producers can make every node execute 30,000 operations/s, twice as many as at the default rate.
+**Symptom.** At 50 blocks/s, a third of the producers could make every node execute 30,000 operations/s, twice as many as at the default rate.
 
-**Cause.** A block always has room for one full batch, and that floor binds above 25 blocks/s.
+**Cause.** A block always had room for one full batch, and that floor binds above 25 blocks/s. The floor of the signatures binds above 80.
 
-**Why it is not fixed.** Such blocks are valid and timely, so the limit is a rule of the ledger. A later protocol version should count a producer's operations and bytes over its blocks
-of the last rotation in the block's past. A block above the scaled limit is then valid only while that sum is within the scaled limits plus one batch.
+**Fix.** In protocol version 3, the limits scale down to an eighth of those floors. The first producer of one slot per 200 ms has room for a full batch on top, and routers send a batch that
+would take over half of a block only there. With liars that use that room too, the reproducer measures 17,800 operations/s; its limit is 19,500.
 
-**Expected failure.** `TestKnownIssuesStillShow` runs the script `block-limit-floor-doubles-filler.py` of `internal/lab/knownissues`.
+| Option | Verdict |
+|---|---|
+| Limit the sum of a producer's blocks in the block's past | A Byzantine producer chooses its past, and can leave its own blocks out. |
+| Scale the batch limit too | Clients that sign 2,000 operations, as the manual allows, would be refused. |
+| Room for one batch instead of on top | Any other operation in the queue would keep a full batch out. |
+
+**Cost.** Above 25 blocks/s, the network carries five large client-signed batches per second until the limits grow, and the limits start lower. The default rate is unchanged.
+Version 2 keeps the floor, since it is a rule of validity. The script `old-versions-lack-governance-rules.py` shows that.
+
+**Tests.** `TestLimitsPerSecondOfVersion3DoNotRiseWithTheBlockRate`, `TestOneBlockPerSlotHoldsAFullBatchAt50BlocksPerSecond`, `TestOnlyABlockWithBatchRoomMayExceedTheSignatureLimit`,
+`TestFullClientBatchReachesABlockWithRoomAt50BlocksPerSecond`.

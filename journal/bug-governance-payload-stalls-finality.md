@@ -20,7 +20,19 @@ refill at 64 KiB/s.
 
 **Cost.** Lists of objects are decoded twice.
 
-**Open.** A Byzantine producer can fill its own blocks with such payloads, many colluding members multiply the quota, and version 1 has no quotas.
+**Open on versions 1 and 2.** A Byzantine producer can fill its own blocks with such payloads, many colluding members multiply the quota, and version 1 has no quotas.
 That needs a rule of the ledger: charge each governance operation's bytes to a limit per member and chain block before it is decoded, and reject the excess.
 
 **Tests.** `TestListOfIncompleteItemsIsRefusedAtItsFirstItem`, `TestGovernancePayloadsHaveAQuotaOfTheirOwn`, `BenchmarkDecodeActionOfMaximumSize`.
+
+## Protocol version 3
+
+The ledger charges each payload before it decodes it: to a bucket of 1 MiB that all members share and that refills at 128 kB/s, or else to one of 16 KiB per member.
+At the worst measured rate, 43 ms per 64 KiB, that is 0.7 s at once and 8% of a core after that. Each colluding member adds 11 ms once.
+
+A limit per member and chain block was rejected: it must admit one action of 64 KiB, so 133 members would take 6 s per chain block. A shared limit alone would let
+one member block every vote, including those for its suspension.
+
+**Cost.** While a member keeps the shared bucket empty, actions above 16 KiB are rejected until it is suspended. So is a part of the votes if hundreds of members vote for a large change within seconds.
+
+**Tests.** `TestInvalidPayloadsAreLimitedBeforeTheyAreDecoded`, which also shows that version 2 decodes every payload. No script runs a Byzantine producer with such payloads.

@@ -10,6 +10,6 @@
 
 Requiring the proof from every node would stop the exchange with a node of 0.2.0 during every upgrade, and gains nothing: the current administration key can replace the payment key anyway. Distrusting all earlier secondaries without a proof would silently cut off the genuine ones at a routine rotation.
 
-**What remains.** Until it is removed, the foreign node is a peer, and its identity key can sign markers and revocations. Removing secondaries with the vote needs a new protocol version.
+**What remains.** Until it is removed, the foreign node is a peer, and its identity key can sign markers and revocations. In protocol version 3, the vote removes all secondaries of the member, also genuine ones (`TestReplacementOfTheAdministrationKeyRemovesTheSecondaries`).
 
 **Tests.** `TestNodeThatAReplacedAdministrationKeyRegisteredSharesTokensOnlyWithTheMemoKey`. The reproducer gets 401.

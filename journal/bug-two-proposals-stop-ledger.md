@@ -13,3 +13,25 @@ This is partial. It does not cover more than two votes, or a tenth of the member
 **Cost.** A proposal waits for the enactment, withdrawal or expiry of an earlier, nearly decided one if the two together are unsafe.
 
 **Tests.** `TestVoteIsRefusedIfItIsUnsafeAfterANearlyDecidedProposal`.
+
+## Protocol version 3
+
+A second tester (a model) stopped the ledger with three votes in flight (`concurrent-votes-bypass-combination-check`). On versions 1 and 2, every earlier proposal
+with over a third of the votes now counts. Proposals with fewer votes remain, and the expected-failure script shows that on version 2.
+
+In version 3, the ledger rejects an action that would enact a change of the members or their nodes if its batch cites a block before the last such change. The node
+that accepted it has executed the cited block, so the guard's checks are sequential. The command signs the vote again, and the guard then refuses it or lets it pass.
+
+| Option | Verdict |
+|---|---|
+| The vote counts but does not enact, as the report suggests | The log holds no references, so an audit could not tell which of two applied votes enacted. |
+| Derive the cited time from the expiry, which the log has | A client with a lifetime of 5 minutes could enact nothing for 55 minutes after each change. |
+| The vote takes no position | It would stay pending for an hour. |
+| Clear all declarations of readiness at each change | Every signer would need its offline key again, and a voted change of node keys needs no readiness. |
+| Any new epoch outdates a vote | Each of 400 members could delay a suspension with its updates. Only members with a role can now. |
+| Reject with `FF01`, as the last check | Chosen. The audit replays each rejected action with the earliest reference that its expiry allows, which gives the same outcome and rate limits. |
+
+**Cost.** A deciding vote that was signed offline before another such change must be signed again. A Byzantine signer can delay an enactment by one attempt per update that its limits allow.
+A signer that fails after the guard's check is still not seen, like one that fails just after the enactment.
+
+**Tests.** `TestDecidingVoteMustCiteTheLastChangeOfNodes`, `TestChainBlockEnactsOneChangeOfNodes`, `TestReplayReproducesAVoteWithAnOutdatedReference`, `TestCommandSignsARejectedDecidingVoteAgain`. The first two also assert the old behavior on version 2.

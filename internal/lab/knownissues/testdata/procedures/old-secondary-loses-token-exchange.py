@@ -1,6 +1,6 @@
 """While one node of a member runs 0.2.0 (LINDQVIST_PREVIOUS_BIN) and the other this build, they share tokens and declines.
 
-The member replaced its administration key in the ordinary way before the upgrade. Both nodes hold its newest memo key.
+The member replaced its administration key in the ordinary way before the upgrade, and has created no token since. Both nodes hold its newest memo key.
 --control omits the replacement. --no-upgrade keeps 0.2.0 on both nodes.
 """
 
@@ -13,6 +13,7 @@ from operator_steps import *  # noqa: E402,F403
 PRIMARY, SECONDARY, new_binary = 0, 4, get_binary()
 os.environ["LINDQVIST_BIN"] = os.environ["LINDQVIST_PREVIOUS_BIN"]
 with start_devnet(4, "--secondaries", 1) as devnet:
+    token = devnet.send_request(PRIMARY, "/v1/tokens", {"name": "payroll", "scopes": ["submit"], "limits": [{"currency": "USD", "approval_threshold": "100"}]})[1]["token"]
     if not IS_CONTROL:
         new_key, keys_file = devnet.directory / "new-administration.key", devnet.directory / "administration.json"
         run_program("keygen", "rotate", "--config", devnet.get_path(PRIMARY, "node.toml"), "--administration-key", new_key, "--output", keys_file)
@@ -20,7 +21,6 @@ with start_devnet(4, "--secondaries", 1) as devnet:
         run = devnet.run_command(PRIMARY, "governance", "update", "--key", get_administration_key(devnet, PRIMARY), "--keys", keys_file, "--new-key", new_key)
         require(run.returncode == 0, run.stderr)
         require(wait_until(lambda: devnet.get_status(SECONDARY)["checkpoint"]["epoch"] > epoch, 40), "the epoch did not change")
-    token = devnet.send_request(PRIMARY, "/v1/tokens", {"name": "payroll", "scopes": ["submit"], "limits": [{"currency": "USD", "approval_threshold": "100"}]})[1]["token"]
     transfer = create_transfer(1, "5000.00")
     require(devnet.submit_transfer(PRIMARY, transfer, token=token)[1].get("code") == "approval_required", "the payment needs no approval")
     approval_path = "/v1/approvals/" + devnet.send_request(PRIMARY, "/v1/approvals")[1]["approvals"][0]["approval_id"]
