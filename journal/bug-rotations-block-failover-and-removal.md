@@ -11,6 +11,6 @@ payment keys after a revocation. Both fall back to the bucket of updates. An ove
 
 The limit is a rule of the ledger, so version 2 keeps it. The script `old-versions-lack-governance-rules.py` shows that.
 
-**Cost.** Each epoch takes memory on every node, so the new buckets refill only once a day. A member can start 12 epochs a day instead of 8, and 24 at once instead of 9.
+**Cost.** Each epoch takes memory on every node, so the new buckets refill only once a day. A member can start 12 epochs a day instead of 8, and about 25 at once instead of 9.
 
 **Tests.** `TestRoutineUpdatesDoNotBlockAFailoverOrTheResponseToATheft`, `TestEpochsWithoutAVoteStayBounded`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""At 50 blocks/s, a third of the producers can inject twice as many operations per second as at the default 10 blocks/s.
+"""In protocol version 2 at 50 blocks/s, a third of the producers can inject twice as many operations per second as at the default 10 blocks/s.
 
 10 nodes with 10 producers per 200 ms slot have the block rate and the block limits of `wide` on 50 nodes. Takes 40 s and 3 cores.
 The control has the default 2 producers per slot.
@@ -19,7 +19,7 @@ MEASUREMENT_DURATION_S = 15
 MAX_OPERATIONS_PER_SECOND = 1.3 * 3 * 5000
 
 schedule = [{"at_seconds": 1, "action": "lie", "members": [0, 1, 2], "behaviors": ["full-blocks"]}]
-flags = f"--scenario steady --network lan --nodes 10 --producers-per-slot {2 if IS_CONTROL else 10} --rate 100 --duration 40s --accounts 1000"
+flags = f"--protocol-version 2 --scenario steady --network lan --nodes 10 --producers-per-slot {2 if IS_CONTROL else 10} --rate 100 --duration 40s --accounts 1000"
 with start_benchmark(flags, schedule) as benchmark:
     devnet = benchmark.wait_for_devnet()
     time.sleep(12)
