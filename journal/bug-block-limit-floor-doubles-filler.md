@@ -16,7 +16,7 @@ would take over half of a block only there. With liars that use that room too, t
 | Room for one batch instead of on top | Any other operation in the queue would keep a full batch out. |
 
 **Cost.** Above 25 blocks/s, the network carries five large client-signed batches per second until the limits grow, and the limits start lower. The default rate is unchanged.
-Version 2 keeps the floor, since it is a rule of validity. The script `old-versions-lack-governance-rules.py` shows that.
+Version 2 keeps the floor, since it is a rule of validity. The expected-failure script shows that.
 
 **Tests.** `TestLimitsPerSecondOfVersion3DoNotRiseWithTheBlockRate`, `TestOneBlockPerSlotHoldsAFullBatchAt50BlocksPerSecond`, `TestOnlyABlockWithBatchRoomMayExceedTheSignatureLimit`,
 `TestFullClientBatchReachesABlockWithRoomAt50BlocksPerSecond`.

@@ -84,7 +84,7 @@ func (b *Block) CollectSignatures(checks *SignatureChecks) error {
 	if err != nil {
 		return err
 	}
-	signatureCount, limits := 0, epoch.GetBlockLimits(checks.Network.Timing)
+	signatureCount, limits := 0, epoch.GetSlotLimits(checks.Network.Timing, b.Slot, b.Producer, 0)
 	for _, batch := range b.Batches {
 		if !batch.IsValidIn(epoch.Configuration) {
 			return fmt.Errorf("block %s of protocol version %d has batch %s, which needs version %d", b.Hash, epoch.ProtocolVersion, batch.Digest, epoch.ProtocolVersion+1)
