@@ -73,6 +73,7 @@ func (s *server) decideApproval(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	s.Logger.Info("approval decided", "token", getToken(request).GetName(), "status", approval.Decision.String(), "approval_id", id, "id", state.Operation.ID.String())
+	s.submissionLog.syncRecords()
 	if approval.Decision == tokenstore.Declined {
 		if err := s.confirmDecline(request.Context(), id); err != nil {
 			return err

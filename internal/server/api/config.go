@@ -40,6 +40,8 @@ type Config struct {
 	Logger                 *slog.Logger
 	// ReportError, unless nil, receives each unexpected error, such as a read of a corrupt file.
 	ReportError func(error)
+	// SyncLog, unless nil, returns once the records of Logger have left the process, or its output is blocked.
+	SyncLog func()
 	// Console and CaptureImage are optional. They serve /v1/console and /v1/backup.
 	Console      *console.Monitor
 	CaptureImage func() (*backup.Image, error)

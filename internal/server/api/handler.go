@@ -75,6 +75,7 @@ func NewHandler(config Config) *Handler {
 	}
 	server.verifiableMemoLimiter = memo.NewVerifiableLimiter()
 	server.submissionLog = newSubmissionLog(config.Logger)
+	server.submissionLog.syncOutput = config.SyncLog
 	server.registerMonitoring()
 	requestCounter := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "lindqvist_api_requests_total", Help: "Requests received, by operation."}, []string{"operation"})

@@ -108,6 +108,7 @@ func (s *server) describeOffer(exchange protocol.Operation, leg protocol.Counter
 // as a payment, so it is charged unless the same token has had one for the same offer.
 func (s *server) signLimitedCounterLeg(request *http.Request, exchange protocol.Operation, leg protocol.CounterLeg) (protocol.CounterLeg, error) {
 	s.logSubmission(request, []protocol.Operation{exchange})
+	s.submissionLog.syncRecords()
 	token, payment := getToken(request), s.describeOffer(exchange, leg)
 	var requestID protocol.Hash
 	if token.HasLimits() { // A backup holds it, and must confirm no guess of the root token.

@@ -13,7 +13,7 @@ import (
 const (
 	// maxLoggedIDCount keeps one log record below journald's line limit.
 	maxLoggedIDCount = 1000
-	// submissionLogInterval is the longest delay of an ID's record. It keeps a busy node below journald's rate limit.
+	// submissionLogInterval is the longest delay of an ID's record. It lets the requests of a busy node share one.
 	submissionLogInterval = 20 * time.Millisecond
 )
 
@@ -22,7 +22,8 @@ type submissionSource struct{ tokenName, path string }
 // submissionLog records which token submitted each ID. It logs the first submission at once, and those that follow
 // within submissionLogInterval as one record for each source.
 type submissionLog struct {
-	logger *slog.Logger
+	logger     *slog.Logger
+	syncOutput func() // Config.SyncLog.
 
 	mutex sync.Mutex
 	// queuedIDs has at most maxLoggedIDCount IDs for each source.
@@ -39,7 +40,20 @@ func (s *server) logSubmission(request *http.Request, operations []protocol.Oper
 	if s.Logger.Enabled(request.Context(), slog.LevelInfo) {
 		s.submissionLog.addOperations(submissionSource{getToken(request).GetName(), request.URL.Path}, operations)
 	}
+	if len(operations) > 0 && operations[0].Member != s.Self {
+		s.submissionLog.syncRecords() // No write of the outbox precedes the effect of another member's operation.
+	}
 }
+
+// syncRecords makes every earlier record of the logger survive a crash of the process.
+func (l *submissionLog) syncRecords() {
+	if l.flushRecords(); l.syncOutput != nil {
+		l.syncOutput()
+	}
+}
+
+// SyncLog must precede each write of the outbox, so that no stored operation lacks its record after a crash.
+func (h *Handler) SyncLog() { h.submissionLog.syncRecords() }
 
 func (l *submissionLog) addOperations(source submissionSource, operations []protocol.Operation) {
 	l.mutex.Lock()

@@ -63,6 +63,7 @@ func (s *server) createToken(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	s.Logger.Info("token created", "token", token.CreatedBy, "name", token.Name, "scopes", token.Scopes, "limits", token.Limits)
+	s.submissionLog.syncRecords()
 	writer.Header().Set("Cache-Control", "no-store")
 	return writeJSON(writer, http.StatusOK, &token)
 }
@@ -82,6 +83,7 @@ func (s *server) revokeToken(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	s.Logger.Info("token revoked", "token", getToken(request).GetName(), "name", token.Name)
+	s.submissionLog.syncRecords()
 	if err := s.publishRevocation(request.Context(), token.Name); err != nil {
 		return err
 	}

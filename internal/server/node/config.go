@@ -58,7 +58,9 @@ type Config struct {
 	History snapshot.Settings
 
 	Logger *slog.Logger
-	Hooks  Hooks
+	// SyncLog is that of api.Config.
+	SyncLog func()
+	Hooks   Hooks
 }
 
 // Keys holds the private keys that a node uses. The administration key is never among them.

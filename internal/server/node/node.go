@@ -264,6 +264,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls, CoreCount: cmp.Or(n.CoreCount, runtime.GOMAXPROCS(0)),
 		},
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendEnvelope, ListOtherNodes: n.listAnnouncementPeers, Logger: n.Logger,
+		BeforeWrite: func() { n.apiHandler.Load().SyncLog() },
 	}); err != nil {
 		return nil, err
 	}
@@ -278,7 +279,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 	handler := api.NewHandler(api.Config{
 		Network: n.network, Self: n.member, Tokens: n.tokens, Store: n.state, Submissions: n.submissions, Keyring: keyring, Scheduler: n.scheduler,
 		Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger,
-		GetTime: n.clock.GetTime, Certificate: n.APICertificate, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError,
+		GetTime: n.clock.GetTime, Certificate: n.APICertificate, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError, SyncLog: n.SyncLog,
 	})
 	n.apiHandler.Store(handler)
 	return func(ctx context.Context) error {

@@ -58,6 +58,9 @@ func (s *Service) runWriter() error {
 		case <-s.stopped:
 			return nil
 		case write := <-s.writes:
+			if s.config.BeforeWrite != nil {
+				s.config.BeforeWrite()
+			}
 			var location recordlog.Location
 			err := s.logWrites.RunWrite(s.config.Directory, func() (err error) {
 				location, err = s.syncWrite(write, &buffer)

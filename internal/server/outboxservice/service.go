@@ -73,7 +73,9 @@ type Config struct {
 	Send func(protocol.Envelope)
 	// ListOtherNodes, unless nil, returns the member's other nodes, except those known not to handle TypeAnnouncements.
 	ListOtherNodes func() []protocol.MemberIndex
-	Logger         *slog.Logger
+	// BeforeWrite, unless nil, is called before each write to the log.
+	BeforeWrite func()
+	Logger      *slog.Logger
 }
 
 // Service is a node's outbox. Its methods are safe for concurrent use.

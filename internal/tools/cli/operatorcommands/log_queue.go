@@ -3,6 +3,7 @@ package operatorcommands
 import (
 	"bytes"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +14,9 @@ const (
 	logFlushTimeout         = 2 * time.Second
 	// logWriteInterval lets the records of many requests share one wakeup and one system call.
 	logWriteInterval = 20 * time.Millisecond
+	// After a syncRecords that exceeds logSyncTimeout, none waits for logSyncBackoff.
+	logSyncTimeout = time.Second
+	logSyncBackoff = time.Minute
 )
 
 // logQueue is a writer that never blocks, so that a log reader that has stopped cannot stop consensus.
@@ -21,17 +25,22 @@ type logQueue struct {
 	tasks          chan func()
 	output         io.Writer
 	droppedRecords prometheus.Counter
-	batch          [][]byte // Owned by the queue's goroutine.
+	batch          [][]byte      // Owned by the queue's goroutine.
+	flushRequests  chan struct{} // Ends the wait for logWriteInterval.
+	syncResumeTime atomic.Pointer[time.Time]
 }
 
 // newLogQueue starts a goroutine that lasts as long as the process, because libraries log until its exit.
 func newLogQueue(output io.Writer) *logQueue {
-	q := &logQueue{tasks: make(chan func(), maxQueuedLogRecordCount), output: output, droppedRecords: prometheus.NewCounter(prometheus.CounterOpts{
+	q := &logQueue{tasks: make(chan func(), maxQueuedLogRecordCount), flushRequests: make(chan struct{}, 1), output: output, droppedRecords: prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "lindqvist_log_dropped_records_total", Help: "Log records that were lost because standard error was full or closed."})}
 	go func() {
 		var writtenAt time.Time
 		for runTask := range q.tasks {
-			time.Sleep(time.Until(writtenAt.Add(logWriteInterval)))
+			select {
+			case <-time.After(time.Until(writtenAt.Add(logWriteInterval))):
+			case <-q.flushRequests:
+			}
 			runTask()
 			for range len(q.tasks) {
 				(<-q.tasks)()
@@ -71,10 +80,24 @@ func (q *logQueue) flushRecords(timeout time.Duration) bool {
 	for tasks := q.tasks; ; tasks = nil {
 		select {
 		case tasks <- func() { q.writeBatch(); close(flushed) }:
+			select {
+			case q.flushRequests <- struct{}{}:
+			default:
+			}
 		case <-flushed:
 			return true
 		case <-timedOut:
 			return false
 		}
+	}
+}
+
+// syncRecords waits for the queued records, unless the output has recently been blocked.
+func (q *logQueue) syncRecords() {
+	if resumeTime := q.syncResumeTime.Load(); resumeTime != nil && time.Now().Before(*resumeTime) {
+		return
+	}
+	if !q.flushRecords(logSyncTimeout) {
+		q.syncResumeTime.Store(new(time.Now().Add(logSyncBackoff)))
 	}
 }

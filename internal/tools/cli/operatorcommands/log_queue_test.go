@@ -2,13 +2,16 @@ package operatorcommands
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"strconv"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
 )
 
 func TestBlockedLogOutputDropsTheOverflowAndKeepsTheOrder(t *testing.T) {
@@ -38,5 +41,28 @@ func TestBlockedLogOutputDropsTheOverflowAndKeepsTheOrder(t *testing.T) {
 		if !isFlushed {
 			t.Error("an empty queue was not flushed")
 		}
+	})
+}
+
+func TestSyncWritesAtOnceAndWaitsOnlyOnceForABlockedOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output bytes.Buffer
+		reader, writer := io.Pipe()
+		working, blocked := newLogQueue(&output), newLogQueue(writer)
+		defer close(working.tasks)
+		defer close(blocked.tasks)
+		defer reader.Close()
+		startTime := time.Now()
+		for index := range 3 {
+			fmt.Fprint(working, index)
+			working.syncRecords()
+			require.Equal(t, "012"[:index+1], output.String())
+		}
+		require.Zero(t, time.Since(startTime))
+		for index := range 3 {
+			fmt.Fprint(blocked, index)
+			blocked.syncRecords()
+		}
+		require.Equal(t, logSyncTimeout, time.Since(startTime))
 	})
 }

@@ -41,6 +41,7 @@ func NewNodeCommand(prepare func(command *cobra.Command, configPath string, conf
 			return err
 		}
 		nodeConfig.Collectors = append(nodeConfig.Collectors, logs.droppedRecords)
+		nodeConfig.SyncLog = logs.syncRecords
 		slog.SetDefault(nodeConfig.Logger) // Libraries log through the default logger.
 		if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" {
 			machineBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
