@@ -47,7 +47,7 @@ func (s *Service) compareLatestSnapshot(ctx context.Context) error {
 	if !isDue && !s.IsStateUnconfirmed() {
 		return nil
 	}
-	s.epochs.addStoredTransitions(s.State)
+	s.epochs.addStoredTransitions(s.State, s.Network)
 	offered := s.epochs.countOffers(s.collectOffers(ctx, comparisonProbeCount), own.Height)
 	if len(offered.selectConflict(own).attesters) > 0 || s.IsStateUnconfirmed() {
 		offered = s.epochs.countOffers(s.collectOffers(ctx, math.MaxInt), own.Height)

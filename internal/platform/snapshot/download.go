@@ -14,7 +14,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 const (
@@ -40,15 +39,15 @@ func (s *Service) downloadSnapshot(ctx context.Context, attested tally) error {
 		return err
 	}
 	descriptor := attested.snapshot
-	return s.Directory.writeRecord(installFileName, codec.AppendList(descriptor.appendTo(nil), s.epochs.transitions[:descriptor.Epoch], statestore.Transition.AppendTo))
+	return s.Directory.writeRecord(installFileName, statestore.AppendTransitions(descriptor.appendTo(nil), s.epochs.transitions[:descriptor.Epoch]))
 }
 
 // replaceLostSnapshots downloads a snapshot of a height that this node has passed. A pruned node
 // needs one to take the next, since it cannot read the duplicate window's IDs from its chain log.
 func (s *Service) replaceLostSnapshots(ctx context.Context) error {
 	offers := s.collectLatestOffers(ctx)
-	isLatest := s.confirmLatestEpoch(ctx, offers)
-	attested := s.epochs.countOffers(offers, s.State.GetCoverage().BaseHeight)
+	baseHeight := s.State.GetCoverage().BaseHeight
+	attested, isLatest := s.confirmSnapshot(ctx, offers, s.epochs.countOffers(offers, baseHeight), baseHeight)
 	if len(attested.attesters) == 0 || attested.snapshot.Height > s.State.GetHead().Height || !isLatest {
 		return errors.New("the stored snapshots are lost, and the current signers attest none at or below this node's height")
 	}

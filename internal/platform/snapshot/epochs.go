@@ -62,9 +62,12 @@ func (c *epochChain) addTrustedTransition(transition statestore.Transition) {
 	c.transitions = append(c.transitions, transition)
 }
 
-func (c *epochChain) addStoredTransitions(state *statestore.Store) {
+func (c *epochChain) addStoredTransitions(state *statestore.Store, network *protocol.Network) {
 	for stored := state.GetTransitions(); len(c.transitions) < len(stored); {
-		c.addTrustedTransition(stored[len(c.transitions)])
+		transition := stored[len(c.transitions)]
+		epoch, _ := network.GetEpoch(transition.Configuration.Number) // The store has added it.
+		c.network.ShareEpoch(epoch)
+		c.transitions = append(c.transitions, transition)
 	}
 }
 
@@ -87,11 +90,11 @@ func (s *Service) collectLatestOffers(ctx context.Context) map[protocol.MemberIn
 	}
 }
 
-// confirmLatestEpoch reports whether the last verified epoch is the ledger's current one, given the result
-// of collectLatestOffers. A third of an ended epoch's keys could attest any snapshot, so a quorum of the
-// signers must know of no later epoch, and no other connected peer may prove one. This node counts only with an
-// intact vote log, with which its vote would complete a quorum with the same signers.
-func (s *Service) confirmLatestEpoch(ctx context.Context, signerOffers map[protocol.MemberIndex]*Offer) bool {
+// confirmSnapshot returns attested with a snapshot above minHeight that the node may install, given the result of
+// collectLatestOffers. A third of an ended epoch's keys could attest any snapshot, so a quorum of the other signers must
+// know of no later epoch, and no other connected peer may prove one. If this node's vote would complete the quorum, one
+// fewer suffices, together with a recent epochs file or a quorum's attestations of the snapshot.
+func (s *Service) confirmSnapshot(ctx context.Context, signerOffers map[protocol.MemberIndex]*Offer, attested tally, minHeight uint64) (_ tally, isConfirmed bool) {
 	epoch, confirmationCount, otherSignerCount := s.epochs.network.GetCurrentEpoch(), 0, 0
 	var otherPeers []protocol.MemberIndex
 	for _, peer := range epoch.Peers {
@@ -110,22 +113,25 @@ func (s *Service) confirmLatestEpoch(ctx context.Context, signerOffers map[proto
 	}
 	s.followEpochs(ctx, s.requestOffers(ctx, otherPeers))
 	requiredCount := min(epoch.Quorum, otherSignerCount)
-	if epoch.IsSigner(s.Self) && s.CanVoteIn != nil && s.CanVoteIn(epoch) {
-		requiredCount = epoch.Quorum - 1
+	isConfirmed = confirmationCount >= requiredCount
+	if !isConfirmed && confirmationCount == epoch.Quorum-1 && epoch.IsSigner(s.Self) && s.CanVoteIn != nil && s.CanVoteIn(epoch) {
+		if isConfirmed = time.Since(s.EpochsFileTime).Abs() < maxEpochsFileAge; !isConfirmed {
+			attested, isConfirmed = s.selectQuorumSnapshot(ctx, attested, minHeight)
+		}
 	}
-	if confirmationCount < requiredCount && time.Since(s.join.warnedAt) >= confirmationWarningInterval {
+	if !isConfirmed && time.Since(s.join.warnedAt) >= confirmationWarningInterval {
 		s.join.warnedAt = time.Now()
-		s.Logger.Warn("a snapshot is needed, but too few other signers confirm that its epoch is the latest",
+		s.Logger.Warn("a snapshot is needed, but too few other signers confirm that its epoch is the latest; a newly exported epochs_file replaces one of them",
 			"epoch", epoch.Number, "confirmation_count", confirmationCount, "required_count", requiredCount)
 	}
-	return confirmationCount >= requiredCount && epoch.Number >= s.Network.GetPeerEpoch().Number
+	return attested, isConfirmed && epoch.Number >= s.Network.GetPeerEpoch().Number
 }
 
 // followEpochs fetches later epochs until each of offers has proven its claim or failed to. It reports
 // whether it verified any.
 func (s *Service) followEpochs(ctx context.Context, offers map[protocol.MemberIndex]*Offer) bool {
 	chain := &s.epochs
-	chain.addStoredTransitions(s.State)
+	chain.addStoredTransitions(s.State, s.Network)
 	initialCount, claims := len(chain.transitions), maps.Clone(offers)
 	for fanOut := 1; ctx.Err() == nil; {
 		knownCount := len(chain.transitions)

@@ -135,6 +135,9 @@ func (s *Service) RunServer(ctx context.Context) error {
 func (s *Service) buildResponse(request protocol.Message) (_ protocol.Message, sizeBytes int) {
 	if request, isChunk := request.(*ChunkRequest); isChunk {
 		data, _ := s.Directory.readChunk(request.Hash) // Another peer has an absent or damaged chunk.
+		if request.Hash == attestationsHash {
+			data = s.Directory.readAttestations()
+		}
 		return &ChunkResponse{Hash: request.Hash, Data: data}, len(data)
 	}
 	transitions := s.State.GetTransitions()

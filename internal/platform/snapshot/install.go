@@ -3,7 +3,6 @@ package snapshot
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"time"
 
@@ -21,7 +20,7 @@ type installation struct {
 }
 
 func readInstallation(reader *codec.Reader) installation {
-	return installation{readDescriptor(reader), codec.ReadList(reader, "transition count", math.MaxInt, statestore.ReadTransition)}
+	return installation{readDescriptor(reader), statestore.ReadTransitions(reader)}
 }
 
 // InstallPending installs the snapshot that a Service has downloaded, if any. Call it at every start,

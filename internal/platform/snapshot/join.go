@@ -31,7 +31,7 @@ type joinState struct {
 	undecidedSince time.Time
 	headHeight     uint64
 	advancedAt     time.Time // When headHeight last changed.
-	warnedAt       time.Time // When confirmLatestEpoch last logged that confirmations are missing.
+	warnedAt       time.Time // When confirmSnapshot last logged that confirmations are missing.
 }
 
 // GetActivity says why the node must not replay history now, or returns "".
@@ -95,11 +95,11 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 	}
 	attested := s.epochs.countOffers(offers, join.headHeight)
 	if len(attested.attesters) > 0 && (s.isReplayLong(attested.snapshot) || s.isHistoryUnavailable(attested)) {
-		isLatest := s.confirmLatestEpoch(ctx, offers)
-		if !isLatest {
+		confirmed, isConfirmed := s.confirmSnapshot(ctx, offers, attested, join.headHeight)
+		if !isConfirmed {
 			return nil
 		}
-		return s.joinUnlessReplayable(ctx, attested)
+		return s.joinUnlessReplayable(ctx, confirmed)
 	}
 	if attested.validCount >= attested.threshold && !s.hasUsefulOffer(offers) {
 		s.isUndecided.Store(false)

@@ -32,7 +32,7 @@ type Offer struct {
 	Signature  protocol.Signature // By the consensus key.
 }
 
-// ChunkRequest asks for a chunk or a manifest.
+// ChunkRequest asks for a chunk, a manifest, or with attestationsHash for the stored offers.
 type ChunkRequest struct {
 	protocol.Unsigned
 	Hash protocol.Hash
@@ -137,12 +137,16 @@ func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.M
 	return protocol.DecodeMessage(messageType, payload, readMessage)
 }
 
+func readOffer(reader *codec.Reader) *Offer {
+	return &Offer{Epoch: readEpochNumber(reader), BaseHeight: reader.ReadUint("base height"), Snapshots: readDescriptors(reader), Signature: protocol.ReadSignature(reader)}
+}
+
 func readMessage(messageType protocol.MessageType, reader *codec.Reader) protocol.Message {
 	switch messageType {
 	case typeOfferRequest:
 		return &OfferRequest{}
 	case typeOffer:
-		return &Offer{Epoch: readEpochNumber(reader), BaseHeight: reader.ReadUint("base height"), Snapshots: readDescriptors(reader), Signature: protocol.ReadSignature(reader)}
+		return readOffer(reader)
 	case typeChunkRequest:
 		return &ChunkRequest{Hash: protocol.ReadHash(reader)}
 	case typeChunkResponse:

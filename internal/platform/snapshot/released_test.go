@@ -12,7 +12,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 func TestReleasedSnapshotInstalls(t *testing.T) {
@@ -43,7 +42,7 @@ func installReleasedSnapshot(t *testing.T, release string, expectedEpoch uint32,
 	}
 	source, joiner := cluster.startNode(1, copyDirectory("/")), cluster.startNode(testJoiner, copyDirectory("/snapshots"))
 	descriptor := source.GetSnapshots()[1]
-	require.NoError(t, joiner.Directory.writeRecord(installFileName, codec.AppendList(descriptor.appendTo(nil), source.State.GetTransitions(), statestore.Transition.AppendTo)))
+	require.NoError(t, joiner.Directory.writeRecord(installFileName, statestore.AppendTransitions(descriptor.appendTo(nil), source.State.GetTransitions())))
 	joiner = cluster.restartNode(joiner)
 
 	requireEqual(t, "checkpoint", descriptor.Checkpoint, joiner.State.GetHead().Checkpoint)

@@ -41,6 +41,8 @@ type Settings struct {
 	Retention time.Duration
 	// MaxReplayEntryCount is the longest history that a node with an empty state prefers to a snapshot.
 	MaxReplayEntryCount uint64
+	// EpochsFileTime is when the epochs file was written, or zero without one.
+	EpochsFileTime time.Time
 }
 
 // Config connects a Service to a node.
@@ -82,6 +84,7 @@ type Service struct {
 	join                         joinState
 	comparison                   comparisonState
 	scrub                        scrubState
+	attestations                 attestationState
 	isUndecided, isDownloading   atomic.Bool
 	isUnconfirmed                atomic.Bool
 	chunkCount, storedChunkCount atomic.Int64 // Of the download.
@@ -141,7 +144,7 @@ func (s *Service) Run(ctx context.Context) error {
 		if errors.Is(err, ErrStateDiverged) {
 			return err
 		}
-		if timeout, err = maintenanceInterval, errors.Join(err, s.scrubKeyChunks(ctx), s.pruneHistory(ctx)); err != nil && ctx.Err() == nil {
+		if timeout, err = maintenanceInterval, errors.Join(err, s.collectAttestationsIfDue(ctx), s.scrubKeyChunks(ctx), s.pruneHistory(ctx)); err != nil && ctx.Err() == nil {
 			s.Logger.Error("snapshot or pruning work failed, and is repeated later", "error", err)
 			s.metrics.failures.Inc()
 			timeout = failureBackoff

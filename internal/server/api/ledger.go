@@ -28,6 +28,9 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 	}
 	isCurrent, head := s.isCurrent(), s.Store.GetHead()
 	end := min(from+uint64(limit), head.Checkpoint.LedgerSize)
+	if err := s.Store.GetCoverage().CheckRangeIsHeld(from, end); err != nil {
+		return err // A later error could only abort the response.
+	}
 	stream := newResponseStream(writer, binaryContentType)
 	appendEntry := func(entry ledger.Entry) error {
 		stream.Write(ledger.AppendEntry(stream.AvailableBuffer(), entry))

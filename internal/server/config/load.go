@@ -68,6 +68,9 @@ func (f *File) Resolve(directory string, logOutput io.Writer) (node.Config, erro
 	r.recordError("peer.listen_address", ValidateAddress(f.Peer.ListenAddress))
 	r.resolveConsensus(f, &config)
 	config.History = r.resolveHistory(f, config.Genesis)
+	if config.ProvenEpochs != nil {
+		config.History.EpochsFileTime = readFileAtKey(r, "epochs_file", f.EpochsFile, readModificationTime)
+	}
 	return config, errors.Join(r.errors...)
 }
 

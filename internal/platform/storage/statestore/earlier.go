@@ -150,3 +150,11 @@ func (s *Store) advanceBase(earlier earlierRange, lastSlot protocol.Slot) (*Cove
 	}
 	return &next, nil
 }
+
+// CheckRangeIsHeld returns a PrunedError if [first, end) starts in an earlier range and continues beyond it.
+func (c *Coverage) CheckRangeIsHeld(first, end uint64) error {
+	if selected, head := c.selectRange(first, Head{}); selected != c && end > head.Checkpoint.LedgerSize && head.Checkpoint.LedgerSize < c.FirstPosition {
+		return c.newError()
+	}
+	return nil
+}

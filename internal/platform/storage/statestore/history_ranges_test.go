@@ -279,3 +279,14 @@ func TestEarlierGapIsFilledUnlessALaterOneHidesItsBalances(t *testing.T) {
 	f.fillGaps(t, f.store)
 	requireCompleteHistory(t, f.chain, f.complete, f.store)
 }
+
+func TestRangeFromAnEarlierRangeIntoAGapIsRefusedBeforeAnyRead(t *testing.T) {
+	t.Parallel()
+	f := newGapFixture(t)
+	coverage := f.store.GetCoverage()
+	for _, gap := range coverage.Gaps {
+		require.NoError(t, coverage.CheckRangeIsHeld(gap.FirstPosition-2, gap.FirstPosition))
+		require.True(t, IsPruned(coverage.CheckRangeIsHeld(gap.FirstPosition-2, gap.FirstPosition+1)))
+	}
+	require.NoError(t, coverage.CheckRangeIsHeld(coverage.FirstPosition, coverage.FirstPosition+1000))
+}

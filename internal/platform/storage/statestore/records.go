@@ -183,16 +183,6 @@ func readCommitRecord(reader *codec.Reader) *commitRecord {
 	return record
 }
 
-// AppendTo appends the encoding of t.
-func (t Transition) AppendTo(buffer []byte) []byte {
-	return appendConfiguration(t.Certificate.AppendTo(buffer), t.Configuration)
-}
-
-// ReadTransition decodes a transition.
-func ReadTransition(reader *codec.Reader) Transition {
-	return Transition{protocol.ReadCertificate(reader), readConfiguration(reader)}
-}
-
 func appendConfiguration(buffer []byte, configuration *protocol.Configuration) []byte {
 	encoded, err := json.Marshal(configuration)
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"slices"
 
@@ -43,7 +42,7 @@ type savepointHead struct {
 
 func (h *savepointHead) appendTo(buffer []byte) []byte {
 	buffer = h.location.AppendTo(h.genesisHash.AppendTo(codec.AppendUint(buffer, savepointFormatVersion)))
-	buffer = codec.AppendList(appendOptionalCertificate(buffer, h.certificate), h.transitions, Transition.AppendTo)
+	buffer = AppendTransitions(appendOptionalCertificate(buffer, h.certificate), h.transitions)
 	return append(h.coverage.appendTo(buffer), h.summary...)
 }
 
@@ -55,7 +54,7 @@ func readSavepointHead(reader *codec.Reader) *savepointHead {
 		genesisHash: protocol.ReadHash(reader),
 		location:    recordlog.ReadLocation(reader),
 		certificate: readOptionalCertificate(reader),
-		transitions: codec.ReadList(reader, "transition count", math.MaxInt, ReadTransition),
+		transitions: ReadTransitions(reader),
 		coverage:    *readCoverage(reader),
 		summary:     reader.ReadRemainder(),
 	}
