@@ -109,6 +109,8 @@ type Config struct {
 	State   ledger.FinalState
 	// GetClockOffset, if set, returns how far the peers' clocks are ahead, and false until that is measured.
 	GetClockOffset func() (time.Duration, bool)
+	// IsClockCorroborated, if set, reports whether the signers have shown that the node's time is not ahead.
+	IsClockCorroborated func() bool
 	// Nonce is random, and new at every start.
 	Nonce [16]byte
 	// StallTimeout is the time without a finalization after which the node is stalled.

@@ -80,7 +80,7 @@ func (c *Core) getProductionTime(now time.Time, epoch *protocol.Epoch, slot prot
 func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) {
 	isThrottled := c.isStalled(now) && !c.config.IgnoresStalls
 	isSkipped := (isThrottled && slot%stalledSlotStride != 0) || now.Before(c.production.nextChoiceAt)
-	if isSkipped || c.chain.isUncertified || c.mayHaveSigned(slot) || c.progress.isFarBehind {
+	if isSkipped || c.chain.isUncertified || c.mayHaveSigned(slot) || c.mayBeFutureSlot() || c.progress.isFarBehind {
 		return
 	}
 	c.production.nextChoiceAt = now.Add(getChoiceInterval(len(c.chain.descendants)))

@@ -23,6 +23,12 @@ func (c *Core) mayHaveSigned(slot protocol.Slot) bool {
 	return !isMeasured || slot <= c.network.GetSlotAt(c.production.startedAt.Add(offset))
 }
 
+// mayBeFutureSlot reports whether a slot that is due may not have begun. After a lost disk, a later process could not
+// tell that a block was signed for it.
+func (c *Core) mayBeFutureSlot() bool {
+	return c.config.IsClockCorroborated != nil && !c.config.IsClockCorroborated()
+}
+
 func newProductionState(network *protocol.Network, now time.Time, stored StoredState) productionState {
 	// A block for the current slot may have been signed before the restart.
 	// The recovery step for a corrupt store keeps the vote log, and leaves genesis or a snapshot, which have no certificate.

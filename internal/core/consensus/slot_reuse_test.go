@@ -21,7 +21,7 @@ type unreachablePeers struct{}
 func (unreachablePeers) GetRoundTripTime(protocol.MemberIndex) (time.Duration, bool) { return 0, false }
 
 // listProducedSlots runs member 0 alone on disk, from start to end of its clock's time since genesis.
-func listProducedSlots(t *testing.T, disk vfs.FS, hasVoteLog bool, start, end time.Duration, getClockOffset func() (time.Duration, bool)) (slots []protocol.Slot) {
+func listProducedSlots(t *testing.T, disk vfs.FS, hasVoteLog bool, start, end time.Duration, getClockOffset func() (time.Duration, bool), options ...func(*consensus.Config)) (slots []protocol.Slot) {
 	t.Helper()
 	requireNoError := func(err error) {
 		if t.Helper(); err != nil {
@@ -39,10 +39,14 @@ func listProducedSlots(t *testing.T, disk vfs.FS, hasVoteLog bool, start, end ti
 	if hasVoteLog {
 		stored.VoteLog = finality.GetInitialLog()
 	}
-	core, err := consensus.NewCore(consensus.Config{
+	config := consensus.Config{
 		Network: network, Signer: protocoltest.GetSigner(0, "consensus"), Peers: unreachablePeers{}, Blocks: blocks, State: state,
 		StallTimeout: time.Hour, MinimumLead: consensus.DefaultMinimumLead, GetClockOffset: getClockOffset,
-	}, genesisTime.Add(start), stored)
+	}
+	for _, applyOption := range options {
+		applyOption(&config)
+	}
+	core, err := consensus.NewCore(config, genesisTime.Add(start), stored)
 	requireNoError(err)
 	for elapsed := start; elapsed < end; elapsed += 50 * time.Millisecond {
 		output, err := core.Advance(genesisTime.Add(elapsed))
@@ -86,5 +90,16 @@ func TestBlockSignedUnderAClockAheadCostsOnlyItsSlot(t *testing.T) {
 	actual := listProducedSlots(t, disk, true, 2*time.Second, 10*time.Second, nil)
 	if len(futureSlots) == 0 || len(actual) == 0 || !slices.Equal(actual, expected) {
 		t.Fatalf("produced slots %v after the future slots %v, expected %v", actual, futureSlots, expected)
+	}
+}
+
+func TestNoBlockIsSignedUntilTheClockIsCorroborated(t *testing.T) {
+	for _, isCorroborated := range []bool{false, true} {
+		slots := listProducedSlots(t, vfs.NewMem(), true, 0, 10*time.Second, nil, func(config *consensus.Config) {
+			config.IsClockCorroborated = func() bool { return isCorroborated }
+		})
+		if len(slots) > 0 != isCorroborated {
+			t.Errorf("produced slots %v with IsClockCorroborated %t", slots, isCorroborated)
+		}
 	}
 }

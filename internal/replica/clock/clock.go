@@ -68,6 +68,10 @@ type Clock struct {
 
 	mutex sync.RWMutex
 	trust wallClockTrust
+	// isWallClockRefuted is set while the latest step was back from the wall clock, to the time of a quorum.
+	isWallClockRefuted bool
+	// isCorroborated is the result of IsCorroborated.
+	isCorroborated bool
 	// The node's time is the reference time plus a correction, which slews from startCorrection at
 	// slewStartTime to targetCorrection.
 	slewStartTime                     time.Time
@@ -98,13 +102,14 @@ func (c *Clock) GetReferenceTime() time.Time { return c.origin.Add(c.host.GetEla
 
 // GetReportedTime returns the time to send to peers: the wall time, kept near the node's time. A step of
 // most signers' wall clocks thus only slews the network. An unconfirmed wall clock that is ahead is reported
-// whole, since it may be the correction of a time that the whole network took from an old checkpoint.
+// whole, since it may be the correction of a time that the whole network took from an old checkpoint. One that
+// a quorum has refuted is not, or a rolling restart would confirm a step.
 func (c *Clock) GetReportedTime() time.Time {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	now := c.getTimeLocked()
 	offset := max(c.host.GetWallTime().Sub(now), -maxInfluence)
-	if c.trust == wallClockConfirmed {
+	if c.trust == wallClockConfirmed || c.isWallClockRefuted {
 		offset = min(offset, maxInfluence)
 	}
 	return now.Add(offset)
@@ -125,6 +130,14 @@ func (c *Clock) GetSignerOffset() (time.Duration, bool) {
 		return 0, false
 	}
 	return c.signerOffset - c.getCorrectionLocked(c.GetReferenceTime()), true
+}
+
+// IsCorroborated reports whether more than a third of the signers have shown, since the latest step, that the node's time is
+// not ahead.
+func (c *Clock) IsCorroborated() bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.isCorroborated
 }
 
 // GetMissingSampleCount returns how many further signers the driver should measure, because those of the
@@ -168,6 +181,9 @@ func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex
 	observed := newObservation(network.GetPeerEpoch(), self, samples, correction, wallTime.Sub(now))
 	observed.isWallBeforeLedger = isBeforeLedger(network, certifiedSlot, wallTime)
 	c.missingSampleCount = observed.countMissingSamples(c.trust)
+	if !c.isCorroborated && observed.epoch.IsProducer(self) {
+		c.missingSampleCount = max(c.missingSampleCount, observed.getHonestThreshold()-len(observed.signerOffsets))
+	}
 	if c.trust == wallClockConfirmed && !isSlewable(observed.peerMedian) {
 		observed.peerMedian = 0 // Signers that are too few for a step must not delay readiness either.
 	}
@@ -189,12 +205,14 @@ func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex
 			c.trust = wallClockConfirmed
 		}
 	default:
-		c.pendingStep = step
+		c.pendingStep, c.isCorroborated = step, false
+		c.isWallClockRefuted = step < 0 && observed.wallOffset-step > stepThreshold
 		if c.trust == wallClockConfirmed || !isSlewable(step-observed.wallOffset) {
 			c.trust = wallClockOverridden
 		}
 		return fmt.Errorf("%w by %s", ErrStep, step.Round(time.Millisecond))
 	}
+	c.isCorroborated = c.isCorroborated || observed.isTimeCorroborated()
 	return nil
 }
 

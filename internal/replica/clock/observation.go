@@ -133,6 +133,12 @@ func (o *observation) isWallClockConfirmed() bool {
 	return isSlewable(o.wallOffset) && agreeingCount >= overrideCount
 }
 
+// isTimeCorroborated reports whether an honest signer's time is not behind the node's by more than a slew.
+func (o *observation) isTimeCorroborated() bool {
+	index := len(o.signerOffsets) - o.getHonestThreshold()
+	return index >= 0 && o.signerOffsets[index] >= -stepThreshold
+}
+
 func isSlewable(offset time.Duration) bool { return offset.Abs() <= stepThreshold }
 
 func limitMagnitude(value, limit time.Duration) time.Duration { return max(-limit, min(value, limit)) }

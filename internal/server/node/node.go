@@ -232,6 +232,7 @@ func (n *node) openReplica(consensusSigner protocol.Signer, stored consensus.Sto
 	config := consensus.Config{
 		Network: n.network, Self: n.self, Signer: consensusSigner, Peers: n.transport, Blocks: n.blocks, State: n.state,
 		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, MinimumLead: n.MinimumLead, GetClockOffset: n.clock.GetSignerOffset, VoteDissemination: n.VoteDissemination,
+		IsClockCorroborated: n.clock.IsCorroborated,
 	}
 	rand.Read(config.Nonce[:])
 	n.replica, err = replica.New(replica.Config{
