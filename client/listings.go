@@ -71,9 +71,16 @@ type TransferQuery struct {
 
 // TransferPage holds transfers in their current state.
 type TransferPage struct {
-	Transfers  []Operation `json:"transfers" nullable:"false"`
-	NextCursor string      `json:"next_cursor,omitzero" doc:"Absent on the last page. A short page need not be the last."`
-	Checkpoint Checkpoint  `json:"checkpoint"`
+	Transfers    []Operation   `json:"transfers" nullable:"false"`
+	Undetermined []TransferKey `json:"undetermined,omitzero" doc:"Transfers of this page that lacked funds, and are omitted because a later attempt may have paid beyond the checkpoint, which is not current."`
+	NextCursor   string        `json:"next_cursor,omitzero" doc:"Absent on the last page. A short page need not be the last."`
+	Checkpoint   Checkpoint    `json:"checkpoint"`
+}
+
+// TransferKey identifies a transfer.
+type TransferKey struct {
+	Debtor string `json:"debtor"`
+	ID     string `json:"id"`
 }
 
 // ListAccounts returns a page of the accounts of the node's member.

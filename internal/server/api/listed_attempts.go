@@ -12,16 +12,32 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
+// lastPositions caches, for one page, the position of each ID's deciding entry. Resolving an ID takes time in proportion to its attempts.
+type lastPositions map[protocol.OperationKey]*uint64
+
+// findLastPosition returns nil for an ID without an entry.
+func (s *server) findLastPosition(key protocol.OperationKey, cache lastPositions) (*uint64, error) {
+	if position, isCached := cache[key]; isCached {
+		return position, nil
+	}
+	resolution, err := s.Store.ResolveID(key)
+	if err != nil || resolution.Entry.Operation == nil {
+		return nil, err
+	}
+	cache[key] = new(resolution.Entry.Position)
+	return cache[key], nil
+}
+
 // resolveRow returns the row of a listing or search for entry, which is one of the member's history below ledgerSize.
 // An entry that moved money is always its own row. An unpaid one is only if the look-up of its ID gives it. Otherwise
 // the ID's last entry below ledgerSize stands for the state of the look-up, and its other entries have no row.
-func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64) (row outbox.State, hasRow bool, _ error) {
+func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64, cache lastPositions) (row outbox.State, hasRow bool, _ error) {
 	row, key := outbox.NewFinalState(entry), entry.Operation.GetKey()
 	if s.mayBePaid(row) {
 		return row, true, nil
 	}
-	resolution, err := s.Store.ResolveID(key)
-	if last := resolution.Entry; err != nil || (last.Operation != nil && last.Position != entry.Position && last.Position < ledgerSize) {
+	last, err := s.findLastPosition(key, cache)
+	if err != nil || (last != nil && *last != entry.Position && *last < ledgerSize) {
 		return row, false, err
 	}
 	current, err := s.findState(key)
@@ -55,15 +71,19 @@ func (s *server) isOwnOutcomeUndetermined(key protocol.OperationKey, lookupErr e
 }
 
 // addHistoryEntry adds entry, or the transfer that it decides, unless another attempt of that ID supersedes it.
-func (l *transferListing) addHistoryEntry(entry ledger.Entry) (err error) {
+func (l *transferListing) addHistoryEntry(entry ledger.Entry, cache lastPositions) (err error) {
 	if entry.Operation.Kind.IsDecision() {
 		link, _ := entry.Operation.DecodeLink() // Execution decoded it.
 		if entry, err = l.Store.ReadOwnEntry(link.Position); err != nil {
 			return err
 		}
 	}
-	row, hasRow, err := l.resolveRow(entry, l.head.Checkpoint.LedgerSize)
+	row, hasRow, err := l.resolveRow(entry, l.head.Checkpoint.LedgerSize, cache)
 	if errors.Is(err, outbox.ErrAnnounced) || errors.Is(err, outbox.ErrUnconfirmedExpiry) { // A later attempt follows it.
+		return nil
+	}
+	if errors.Is(err, outbox.ErrNotCurrent) {
+		l.undetermined = append(l.undetermined, client.TransferKey{Debtor: l.getMemberName(entry.Operation.Member), ID: entry.Operation.ID.String()})
 		return nil
 	}
 	if hasRow && row.Status.HasPosition() && row.Position == entry.Position {

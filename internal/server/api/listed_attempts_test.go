@@ -75,15 +75,21 @@ func TestRejectionWhoseIDWasPaidAfterTheDuplicateWindowIsNotListed(t *testing.T)
 	s.requireViews("[final] [] [final]", transfer, s.debtor, s.creditor)
 }
 
-func TestListingEndsAtARejectionWhoseLookUpIsUndetermined(t *testing.T) {
+func TestListingNamesAndPassesARejectionWhoseLookUpIsUndetermined(t *testing.T) {
 	s, transfer, expired := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, 1)
+	s.commitOperation(newScenarioTransfer(4, 1))
 	s.commitOperation(transfer)
 	s.commitExpiry(expired)
 	s.commitOperation(newScenarioTransfer(3, 1))
 	s.debtor.SetState(client.NodeStalled)
 	s.requireLookup("503 retryable", transfer, s.debtor)
-	s.requireViews("[final 503] [503] [503]", transfer, s.debtor)
-	s.requireViews("[final 503] [503] [503]", expired, s.debtor)
+	s.requireViews("[final final] [] [503]", transfer, s.debtor)
+	s.requireViews("[final final] [] [503]", expired, s.debtor)
+	for _, path := range []string{"/v1/transfers", "/v1/transfers?status=rejected"} {
+		page := decodeResponse[client.TransferPage](sendRequest(s.debtor, http.MethodGet, path, ""))
+		require.Equal(t, []client.TransferKey{{Debtor: s.debtor.Member, ID: transfer.ID.String()}}, page.Undetermined)
+		require.False(t, page.Checkpoint.IsCurrent)
+	}
 }
 
 func TestPrunedNodeStillListsItsRejections(t *testing.T) {

@@ -139,12 +139,13 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 		return page, err
 	}
 	var states []outbox.State
+	cache := lastPositions{}
 	listedKeys := map[protocol.OperationKey]bool{key: cursor != nil && unindexed.Operation != nil} // The first page has that.
 	for _, entry := range found.Entries {
 		if query.Debtor != "" && entry.Operation.Member != debtor {
 			continue
 		}
-		row, hasRow, err := s.resolveRow(entry, found.Head.Checkpoint.LedgerSize)
+		row, hasRow, err := s.resolveRow(entry, found.Head.Checkpoint.LedgerSize, cache)
 		if err != nil {
 			return page, err
 		}

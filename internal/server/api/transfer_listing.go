@@ -40,6 +40,7 @@ type transferListing struct {
 
 	head          statestore.Head
 	states        []outbox.State
+	undetermined  []client.TransferKey
 	examinedCount int
 	nextCursor    string
 }
@@ -58,6 +59,7 @@ func (s *server) listTransfers(writer http.ResponseWriter, request *http.Request
 	return s.writePage(writer, request, listing.limit, func(isCurrent bool) (any, error) {
 		for {
 			listing.head, listing.states, listing.examinedCount, listing.nextCursor = s.Store.GetHead(), nil, 0, ""
+			listing.undetermined = nil
 			if err := checkPageCursor(listing.getPositionCursor(query.Get("status")), s.describeCheckpoint(listing.head, isCurrent)); err != nil {
 				return nil, err
 			}
@@ -66,7 +68,8 @@ func (s *server) listTransfers(writer http.ResponseWriter, request *http.Request
 			}
 			rows, err := s.describePage(listing.states, omitMemos, query.Get("id") == "") // A listing by ID has no cursor.
 			if err != nil || len(rows) == len(listing.states) {
-				return &client.TransferPage{Transfers: rows, NextCursor: listing.nextCursor, Checkpoint: s.describeCheckpoint(listing.head, isCurrent)}, err
+				checkpoint := s.describeCheckpoint(listing.head, isCurrent && len(listing.undetermined) == 0)
+				return &client.TransferPage{Transfers: rows, Undetermined: listing.undetermined, NextCursor: listing.nextCursor, Checkpoint: checkpoint}, err
 			}
 			listing.limit = min(len(rows), listing.limit-1)
 		}
@@ -187,8 +190,9 @@ func (l *transferListing) readHistory() error {
 	if page.NextCursor != nil {
 		l.nextCursor = strconv.FormatUint(*page.NextCursor, 10)
 	}
+	cache := lastPositions{}
 	for _, entry := range page.Entries {
-		if err := l.addHistoryEntry(entry); err != nil {
+		if err := l.addHistoryEntry(entry, cache); err != nil {
 			if len(l.states) == 0 {
 				return err
 			}

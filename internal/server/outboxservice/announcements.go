@@ -60,6 +60,7 @@ type confirmations struct {
 	// awaited are the nodes that have not confirmed sequence, and silent those that have missed a timeout since their last confirmation.
 	awaited, silent []protocol.MemberIndex
 	complete        chan struct{} // Closed when awaited becomes empty.
+	contacts        contacts
 }
 
 // startWait returns the channel that closes when the responsive ones of nodes have confirmed sequence, or nil if there are none.
@@ -74,10 +75,10 @@ func (c *confirmations) startWait(sequence uint64, nodes []protocol.MemberIndex)
 	return c.complete
 }
 
-func (c *confirmations) hasSilentNode() bool {
+func (c *confirmations) isAnySilent(nodes []protocol.MemberIndex) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.silent) > 0
+	return slices.ContainsFunc(nodes, func(node protocol.MemberIndex) bool { return slices.Contains(c.silent, node) })
 }
 
 func (c *confirmations) recordTimeout() {
@@ -127,7 +128,7 @@ func (s *Service) announceAttempts(write *outbox.Write) {
 }
 
 // runAnnouncer repeats the announcements of the pending attempts, for a node that was cut off or has restarted. The
-// confirmation of a silent node also makes it awaited again, before it is ready.
+// confirmation of a silent node also makes it awaited again, before it is ready. An empty list shows that this node is reachable.
 func (s *Service) runAnnouncer() error {
 	if s.config.ListOtherNodes == nil {
 		return nil
@@ -144,9 +145,7 @@ func (s *Service) runAnnouncer() error {
 		}
 		var list []outbox.Announcement
 		s.runStep(func() { list = s.machine.ListPendingAnnouncements(maxMessageAnnouncementCount) })
-		if len(list) > 0 || s.confirmations.hasSilentNode() {
-			s.config.Send(protocol.Envelope{Recipients: nodes, Message: &announcementMessage{messageType: TypeAnnouncements, sequence: math.MaxUint64, announcements: list}})
-		}
+		s.config.Send(protocol.Envelope{Recipients: nodes, Message: &announcementMessage{messageType: TypeAnnouncements, sequence: math.MaxUint64, announcements: list}})
 	}
 }
 
@@ -161,6 +160,7 @@ func (s *Service) HandleFrame(sender protocol.MemberIndex, messageType protocol.
 		return nil
 	}
 	s.runStep(func() { s.droppedEvents.Add(float64(s.machine.AddAnnouncements(message.announcements))) })
+	s.confirmations.contacts.recordMessage(sender)
 	s.config.Send(protocol.NewEnvelope(sender, &announcementMessage{messageType: TypeConfirmation, sequence: message.sequence}))
 	return nil
 }

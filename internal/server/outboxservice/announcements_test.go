@@ -1,6 +1,7 @@
 package outboxservice
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -86,24 +87,64 @@ func TestAnnouncementEndsWithItsAttempt(t *testing.T) {
 	})
 }
 
-func TestSilentNodeDelaysOnlyOneAcknowledgment(t *testing.T) {
+func TestRetryIsAcknowledgedOnlyOnceACutOffNodeCannotReportTheEarlierOutcome(t *testing.T) {
+	submitFunctions := map[string]func(*fixture, protocol.Operation) outbox.Result{
+		"ordered": func(node *fixture, retry protocol.Operation) outbox.Result { return node.submitOperations(retry)[0] },
+		"signed":  func(node *fixture, retry protocol.Operation) outbox.Result { return node.submitSigned(retry)[0] },
+		"concurrent": func(node *fixture, retry protocol.Operation) (result outbox.Result) {
+			node.SubmitConcurrently(context.Background(), []protocol.Operation{retry}, outbox.SubmitOptions{}, func(_ int, reported outbox.Result) { result = reported }, func() {})
+			return result
+		},
+	}
+	for name, submit := range submitFunctions {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
+				var isCutOff atomic.Bool
+				secondary, retry := c.connectSecondary(time.Millisecond, &isCutOff), c.commitRejection(1)
+				retry.ExpiresAtMs = c.getLedgerTimeMs() + 60_000
+				isCutOff.Store(true)
+				startTime, results := time.Now(), make(chan outbox.Result, 1)
+				go func() { results <- submit(primary, retry) }()
+				for len(results) == 0 {
+					c.commitBlock(c.collectBatches(), secondary)
+					synctest.Wait()
+				}
+				requireResults(t, append(secondary.lookUpOperation(retry), secondary.submitOperations(newTransfer(1, 1<<40, 0))...), outbox.ErrUndetermined, outbox.ErrUndetermined)
+				requireResults(t, []outbox.Result{<-results}, outbox.StatusFinal)
+				require.Less(t, time.Since(startTime), 10*time.Second)
+			})
+		})
+	}
+}
+
+func TestUnreachableNodeBlocksNoReportAndDelaysNoFirstAttempt(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
 		const delay = 100 * time.Millisecond
 		var isCutOff atomic.Bool
+		isCutOff.Store(true)
 		c.connectSecondary(delay, &isCutOff)
-		for number, test := range []struct {
-			isCutOff bool
-			expected time.Duration
-		}{{true, confirmationTimeout}, {true, 0}, {false, 2 * delay}} {
-			isCutOff.Store(test.isCutOff)
-			for range 3 {
-				c.commitBlock(nil)
-			}
-			retry := c.commitRejection(uint64(number + 1))
-			startTime := time.Now()
-			requireResults(t, primary.submitOperations(retry), outbox.StatusPending)
-			require.InDelta(t, test.expected, time.Since(startTime), float64(delay/2), "request %d", number)
+		retry, startTime := c.commitRejection(1), time.Now()
+		requireResults(t, append(primary.lookUpOperation(retry), primary.submitOperations(newTransfer(2, 5, 0))...), outbox.StatusRejected, outbox.StatusPending)
+		require.Less(t, time.Since(startTime), delay)
+		isCutOff.Store(false)
+		for range 3 {
+			c.commitBlock(nil)
 		}
+		startTime = time.Now()
+		requireResults(t, primary.submitOperations(retry), outbox.StatusPending)
+		require.InDelta(t, 2*delay, time.Since(startTime), float64(delay/2))
+	})
+}
+
+func TestNodeInContactReportsAnUnpaidOutcomeAtAnyCurrentCheckpoint(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, _ *fixture) {
+		secondary := c.connectSecondary(time.Millisecond, new(atomic.Bool))
+		for startTime := time.Now(); time.Since(startTime) < minContactDuration; {
+			c.commitBlock(nil)
+		}
+		retry := c.commitRejection(1)
+		time.Sleep(acknowledgmentDelay)
+		requireResults(t, secondary.lookUpOperation(retry), outbox.StatusRejected)
 	})
 }
 
@@ -113,10 +154,10 @@ func TestNodeThatWasCutOffLearnsOfAPendingRetry(t *testing.T) {
 		secondary, retry := c.connectSecondary(time.Millisecond, &isCutOff), c.commitRejection(1)
 		retry.ExpiresAtMs = c.getLedgerTimeMs() + 60_000
 		isCutOff.Store(true)
-		requireResults(t, primary.submitOperations(retry), outbox.StatusPending)
+		requireResults(t, primary.submitOperations(retry), outbox.ErrInterrupted)
 		isCutOff.Store(false)
 		time.Sleep(2 * announcementInterval)
-		requireResults(t, secondary.lookUpOperation(retry), outbox.ErrUndetermined)
+		requireResults(t, secondary.lookUpOperation(retry), outbox.ErrAnnounced)
 	})
 }
 

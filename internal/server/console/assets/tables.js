@@ -95,8 +95,10 @@ const payments = createTable(
     const filters = ["type", "status", "direction", "counterparty"].map((name) => [name, getInput(name).value.trim()]);
     return `transfers?${new URLSearchParams([...Object.entries(paging), ...filters])}`;
   },
-  (/** @type {{transfers: Operation[]}} */ page) =>
-    page.transfers.map((transfer) => [drawLink(transfer), formatTime(transfer.time), drawStatus(transfer), ...listPaymentCells(transfer)]),
+  (/** @type {{transfers: Operation[], undetermined?: {debtor: string, id: string}[]}} */ page) => [
+    ...page.transfers.map((transfer) => [drawLink(transfer), formatTime(transfer.time), drawStatus(transfer), ...listPaymentCells(transfer)]),
+    ...(page.undetermined ?? []).map(({ debtor, id }) => [id, "", "undetermined", debtor, "", "", ""]),
+  ],
 );
 
 const tables = [

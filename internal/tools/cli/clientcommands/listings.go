@@ -97,6 +97,9 @@ func newTransferListCommand(environment *environment) *cobra.Command {
 			rows = append(rows, slices.Concat([]string{formatTime(transfer.Time), status}, listPaymentCells(&transfer),
 				[]string{transfer.ReturnedAmount, formatAccount(transfer.OriginalDebtor, transfer.OriginalID)}))
 		}
+		for _, key := range page.Undetermined {
+			rows = append(rows, []string{"", "undetermined", key.ID, key.Debtor, "", "", "", ""})
+		}
 		return environment.printPage(command, &page, rows, page.NextCursor, page.Checkpoint)
 	})
 	return command
