@@ -6,7 +6,7 @@ Found by an independent tester (a model), testing under stress. The reproducer i
 
 **Cause.** A block always had room for one full batch, and that floor binds above 25 blocks/s. The floor of the signatures binds above 80.
 
-**Fix.** In protocol version 3, the limits scale down to an eighth of those floors. The first producer of one slot per 200 ms has room for a full batch on top, and routers send a batch that
+**Fix.** In protocol version 3, the limits scale down to an eighth of those floors. One block per 200 ms has room for a full batch on top, and routers send a batch that
 would take over half of a block only there. With liars that use that room too, the reproducer measures 17,800 operations/s; its limit is 19,500.
 
 | Option | Verdict |

@@ -1,11 +1,13 @@
 package protocol
 
+import "slices"
+
 // In protocol version 3, a high block rate scales a block's limits below the size of one batch. A few blocks per
 // second then have room for one batch on top of their limits, so that every batch can still be included.
 // See journal/bug-block-limit-floor-doubles-filler.md.
 
 const (
-	// batchRoomIntervalMs is the time between those blocks.
+	// batchRoomIntervalMs is the mean time between those blocks. They are those of the first producers of a slot.
 	batchRoomIntervalMs = 200
 	// minLimitDivisor divides the lowest limits of version 2 to give those of version 3.
 	minLimitDivisor = 8
@@ -32,7 +34,11 @@ func (c *Configuration) AddBatchRoom(timing Timing, limits BlockLimits) BlockLim
 
 // HasBatchRoom reports whether AddBatchRoom applies to the block of producer in slot.
 func (e *Epoch) HasBatchRoom(timing Timing, slot Slot, producer MemberIndex) bool {
-	return e.IsVersion3() && slot%timing.CountSlots(batchRoomIntervalMs) == 0 && e.GetSlotProducers(slot)[0] == producer
+	if !e.IsVersion3() || slot%timing.CountSlots(batchRoomIntervalMs) != 0 {
+		return false
+	}
+	index := slices.Index(e.GetSlotProducers(slot), producer)
+	return index == 0 || (index > 0 && int64(index) < timing.SlotMs/batchRoomIntervalMs)
 }
 
 // GetSlotLimits is GetGrownBlockLimits for the block of producer in slot.

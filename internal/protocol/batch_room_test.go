@@ -39,7 +39,7 @@ func TestLimitsPerSecondOfVersion3DoNotRiseWithTheBlockRate(t *testing.T) {
 	for _, rate := range [][2]int{{200, 2}, {200, 5}, {200, 6}, {200, 10}, {1000, 50}, {50, 5}, {200, 25}} {
 		network := newNetworkAtRate(int64(rate[0]), rate[1])
 		sum, fullBatchCount := sumLimits(network)
-		require.Positive(t, fullBatchCount, "rate %v", rate)
+		require.GreaterOrEqual(t, fullBatchCount, 5, "rate %v", rate)
 		require.LessOrEqual(t, 5*sum.SizeBytes, 6*reference.SizeBytes, "rate %v", rate)
 		require.LessOrEqual(t, 5*sum.OperationCount, 6*reference.OperationCount, "rate %v", rate)
 		require.LessOrEqual(t, 5*sum.SignatureCount, 6*reference.SignatureCount, "rate %v", rate)

@@ -237,7 +237,7 @@ func (e *environment) newProposalCommands() (commands []*cobra.Command) {
 	for actionType, summary := range map[governance.ActionType]string{
 		governance.ActionVote:     "Vote for an open proposal; a signer or producer with a healthy node also declares readiness",
 		governance.ActionReady:    "Declare, without voting, that the member's node can sign after a proposal",
-		governance.ActionWithdraw: "Close the member's own proposal",
+		governance.ActionWithdraw: "Close the member's own proposal, or leave it to another member that has also proposed it",
 	} {
 		command := &cobra.Command{Use: string(actionType) + " --key FILE HASH", Short: summary, Args: usage.RequireArguments(1)}
 		commands = append(commands, e.addSigning(command, func(state *administration.State, hashes []string) (governance.Action, error) {
