@@ -35,3 +35,10 @@ action that the runbook forbids. A tokens directory on a volume outside the imag
 
 **Tests.** `TestCopiedLogIsFlaggedUnlessItsOriginalWatermarkConfirmsIt`, `TestOldCopiesOfLogsWaitForTheOnlyWitness`, `TestCurrentCopiesOfLogsVote`.
 The reproducer that copied files printed OK. The one that remains overwrites the watermark in place.
+
+## A watermark that outlived its log (`rollback-leaves-stale-watermark`)
+
+Found by an independent tester (a model), testing the operator's tools. After a return to 0.2.0 with a restore, the new log's locations
+started again, and the second upgrade took it for an old copy. With another signer down, finality stalled. A log that precedes the
+watermark and has no `origin` file is now only flagged as a copy. Deleting the watermark at the upgrade was rejected, since that would hide a
+return to an image from before it. The test is `TestLogThatAnEarlierReleaseStartedAfterTheWatermarkStaysIntact`.

@@ -1,11 +1,13 @@
 package tokenstore
 
+import "github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+
 // A copy of the directory lacks the payments and declines since it was taken, so neither its daily sums nor its
 // approvals may be used. The usage file names the directory in which it was written, which identifies a copy.
 
 // isCopy reports whether usage was written in another directory. Release 0.2.0 recorded none.
 func (s *Store) isCopy(usage usageState) bool {
-	return usage.DirectoryID != "" && usage.DirectoryID != getDirectoryID(s.config.Directory)
+	return usage.DirectoryID != "" && usage.DirectoryID != durablefile.GetFileID(s.config.Directory)
 }
 
 // resetApprovals durably requires a new decision for every approved payment. Another node of the member

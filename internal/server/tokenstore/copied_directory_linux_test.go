@@ -9,13 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 )
 
 func copyDirectory(t *testing.T, source string) string {
 	for {
 		target := filepath.Join(t.TempDir(), "tokens")
 		require.NoError(t, os.CopyFS(target, os.DirFS(source)))
-		if getDirectoryID(target) != getDirectoryID(source) { // Birth times have the resolution of a kernel tick.
+		if durablefile.GetFileID(target) != durablefile.GetFileID(source) { // Birth times have the resolution of a kernel tick.
 			return target
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 )
 
 const secondsPerDay = 24 * 60 * 60
@@ -44,7 +46,7 @@ type usageState struct {
 	WasShared       bool            `json:",omitzero"`
 	ActiveNodes     activeNodes     `json:",omitzero"`
 	HeldApprovalIDs []protocol.Hash `json:",omitempty"`
-	// DirectoryID is the getDirectoryID of the directory in which the file was written.
+	// DirectoryID is the durablefile.GetFileID of the directory in which the file was written.
 	DirectoryID string `json:",omitzero"`
 }
 
@@ -124,7 +126,7 @@ func (s *Store) describeUsage(token *Token) map[string]string {
 }
 
 func (s *Store) captureUsage() usageState {
-	directoryID := getDirectoryID(s.config.Directory)
+	directoryID := durablefile.GetFileID(s.config.Directory)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state, tokens := usageState{StartTime: s.startTime, WasShared: s.wasShared.Load(), ActiveNodes: s.activeNodes, DirectoryID: directoryID}, *s.tokensByHash.Load()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -54,7 +55,7 @@ func TestCopiedLogIsFlaggedUnlessItsOriginalWatermarkConfirmsIt(t *testing.T) {
 			require.False(t, writeVoteInDirectories(t, source), "a restart")
 			// Creation times have the resolution of the kernel's tick.
 			require.Eventually(t, func() bool {
-				return readFileID(t.TempDir()) != readFileID(filepath.Join(source, "tokens/watermark"))
+				return durablefile.GetFileID(t.TempDir()) != durablefile.GetFileID(filepath.Join(source, "tokens/watermark"))
 			}, time.Minute, time.Millisecond)
 			for _, name := range test.copiedNames {
 				require.NoError(t, os.CopyFS(filepath.Join(target, name), os.DirFS(filepath.Join(source, name))))
@@ -66,4 +67,19 @@ func TestCopiedLogIsFlaggedUnlessItsOriginalWatermarkConfirmsIt(t *testing.T) {
 			require.False(t, writeVoteInDirectories(t, target), "the second start")
 		})
 	}
+}
+
+func TestLogThatAnEarlierReleaseStartedAfterTheWatermarkStaysIntact(t *testing.T) {
+	root := t.TempDir()
+	directory := filepath.Join(root, "data/votes")
+	for range 3 {
+		writeVoteInDirectories(t, root)
+	}
+	require.NoError(t, os.RemoveAll(directory))
+	log, _, err := Open(vfs.Default, directory)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(log.Write([][]byte{{2}}, true), log.Sync(), log.Close()))
+	require.True(t, writeVoteInDirectories(t, root), "it may also be a copy from before the first upgrade")
+	require.False(t, writeVoteInDirectories(t, root))
+	require.NoDirExists(t, directory+corruptSuffix)
 }

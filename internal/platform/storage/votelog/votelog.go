@@ -37,6 +37,8 @@ type Log struct {
 	last        recordlog.Location // The last written entry.
 	isDirty     bool
 	replacement recordlog.Location // The last replacing entry, until the older ones are deleted.
+	// precedesWatermark is set for a log of an earlier release, which is either newer than the watermark or an old copy.
+	precedesWatermark bool
 }
 
 // Open opens the log in directory, or an empty one in place of a missing or corrupt log.
@@ -44,8 +46,8 @@ func Open(fs vfs.FS, directory string) (*Log, Contents, error) {
 	return OpenWithWatermark(fs, directory, nil)
 }
 
-// OpenWithWatermark is Open, but also takes a log that precedes watermark for corrupt, and advances watermark
-// with each Sync. watermark may be nil.
+// OpenWithWatermark is Open, but also takes a log that precedes watermark for corrupt, once FlagCopy has seen that log, and
+// advances watermark with each Sync. watermark may be nil.
 func OpenWithWatermark(fs vfs.FS, directory string, watermark *Watermark) (*Log, Contents, error) {
 	log, contents, err := openExisting(fs, directory, watermark)
 	if !errors.Is(err, recordlog.ErrCorrupt) {
@@ -72,6 +74,7 @@ func openExisting(fs vfs.FS, directory string, watermark *Watermark) (*Log, Cont
 	}
 	var contents Contents
 	var last recordlog.Location
+	precedesWatermark := false
 	err = log.Scan(recordlog.Location{}, func(location recordlog.Location, payload []byte) error {
 		last = location
 		reader := codec.NewReader(payload)
@@ -87,12 +90,15 @@ func openExisting(fs vfs.FS, directory string, watermark *Watermark) (*Log, Cont
 		return nil
 	})
 	if err == nil && contents.IsIntact && watermark != nil {
-		err = watermark.checkLogEnd(last)
+		// An earlier release may have started this log after a rollback of the release. Its locations then start again.
+		if err = watermark.checkLogEnd(last); err != nil && !hasOriginFile(fs, directory) {
+			precedesWatermark, err = true, nil
+		}
 	}
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, log.Close())
 	}
-	return &Log{fs: fs, directory: directory, log: log, watermark: watermark}, contents, nil
+	return &Log{fs: fs, directory: directory, log: log, watermark: watermark, precedesWatermark: precedesWatermark}, contents, nil
 }
 
 // Write appends records, or replaces the log's contents with them. They are durable after Sync.

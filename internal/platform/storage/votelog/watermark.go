@@ -35,14 +35,14 @@ func NewWatermark(fs vfs.FS, path string, genesisHash protocol.Hash) *Watermark 
 	return &Watermark{fs: fs, path: path, genesisHash: genesisHash, isChanged: make(chan struct{}, 1)}
 }
 
-// readContent returns the stored location, and the result of readFileID when that was written.
-func (w *Watermark) readContent() (location recordlog.Location, fileID uint64, err error) {
+// readContent returns the stored location, and the result of durablefile.GetFileID when that was written.
+func (w *Watermark) readContent() (location recordlog.Location, fileID string, err error) {
 	location, err = durablefile.DecodeFile(w.fs, w.path, func(reader *codec.Reader) recordlog.Location {
 		if protocol.ReadHash(reader) != w.genesisHash {
 			reader.Fail("it belongs to another ledger")
 		}
 		stored := recordlog.ReadLocation(reader)
-		fileID = reader.ReadUint("file ID")
+		fileID = readFileID(reader)
 		return stored
 	})
 	return location, fileID, err
@@ -89,7 +89,7 @@ func (w *Watermark) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	fileID := readFileID(w.path)
+	fileID := durablefile.GetFileID(w.path)
 	defer func() { err = errors.Join(err, w.writeLatest(file, fileID), file.SyncData(), file.Close()) }()
 	for syncTime := (time.Time{}); err == nil; {
 		if err = w.writeLatest(file, fileID); err == nil && time.Since(syncTime) >= watermarkSyncInterval {
@@ -105,9 +105,9 @@ func (w *Watermark) Run(ctx context.Context) (err error) {
 }
 
 // writeLatest overwrites the frame with one write within one sector.
-func (w *Watermark) writeLatest(file vfs.File, fileID uint64) error {
+func (w *Watermark) writeLatest(file vfs.File, fileID string) error {
 	var frame bytes.Buffer
-	if err := durablefile.WriteFrame(&frame, codec.AppendUint(w.latest.Load().AppendTo(w.genesisHash.AppendTo(nil)), fileID)); err != nil {
+	if err := durablefile.WriteFrame(&frame, codec.AppendBytes(w.latest.Load().AppendTo(w.genesisHash.AppendTo(nil)), []byte(fileID))); err != nil {
 		return err
 	}
 	_, err := file.WriteAt(frame.Bytes(), 0)

@@ -1,6 +1,6 @@
 """A wrong clock costs time only while it is wrong (docs/guarantees.md). The trigger is outside assumption S7.
 
-The wall clocks of 3 of 4 running signers step one hour ahead, and 2 of those signers restart. All clocks are then corrected, and all nodes restart.
+The wall clocks of 3 of 4 running signers step one hour ahead, and 2 of those signers restart at once. All clocks are then corrected, and all nodes restart.
 Ledger time must be near the real time again. With --control no signer restarts before the correction.
 """
 
@@ -25,8 +25,8 @@ with start_faulty_devnet(4, [create_clock_fault([0, 1, 2], OFFSET_S, STEP_AT_S)]
     if not IS_CONTROL:
         for index in (0, 1):
             devnet.stop_node(index, signal.SIGTERM)
+        for index in (0, 1):
             devnet.start_node(index)
-            devnet.wait_until_ready(index, 10)
     wait_until(lambda: get_ledger_offset_s() > TOLERANCE_S, 5 if IS_CONTROL else 40)
     for index in NODES:
         devnet.stop_node(index)

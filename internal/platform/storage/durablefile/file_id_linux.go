@@ -1,4 +1,4 @@
-package tokenstore
+package durablefile
 
 import (
 	"fmt"
@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// getDirectoryID returns a value that a restart, a rename or a new owner keeps and that a copy of the directory at
-// path changes, or "" if the host has no such directory. It prefers the birth time, because inode numbers are reused.
-func getDirectoryID(path string) string {
+// GetFileID returns a value that a restart, a rename or a new owner keeps and that a copy of the file or directory at
+// path changes, or "" if the host has no such entry. It prefers the birth time, because inode numbers are reused.
+func GetFileID(path string) string {
 	var status unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status) != nil {
 		return ""

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package tokenstore
-
-func getDirectoryID(string) string { return "" }
