@@ -1,0 +1,13 @@
+# A quorum of retired keys gives a new node another ledger
+
+Found by an independent tester (a model), testing the known issues. The reproducer is `retired-keys-deceive-new-node`.
+
+**Symptom.** Copies of the signers from before a key rotation finalize a credit, and an empty node that reaches only them reports it as final.
+
+**Cause.** The node's only trusted input is the genesis file, which lists those keys.
+
+**No fix.** In the reproducer, the copies send exactly what the real signers would have sent had they never rotated. That ledger is valid, and
+the node must accept it. Only an input from after the rotation separates the two, which is `epochs_file`. Requiring that file was rejected, because the
+node cannot tell a recent one from an old one either. Keys that can no longer sign past epochs would need another signature scheme.
+
+A neighboring case is fixed: [fewer retired keys than a quorum](bug-quorum-returns-but-snapshot-is-refused.md).
