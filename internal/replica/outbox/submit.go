@@ -50,6 +50,7 @@ type Submission struct {
 	times                        ledgerTimes
 	refusal, loadErr             error
 	rowRefusal                   error // That of an earlier row, which the later ones must not overtake.
+	postponed                    postponedRows
 	isUnordered                  bool
 	request                      *orderedRequest // Nil if the operations have no order.
 }
@@ -178,7 +179,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
 	}
 	if err == nil {
-		attempt.submitter, err = s.Authorize.authorizeAttempts(newAttempt(s.admittedCount, known.record))
+		attempt.submitter, err = m.authorizeRow(s, known.record)
 	}
 	if err != nil {
 		return Result{Err: err}

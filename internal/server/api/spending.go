@@ -62,6 +62,9 @@ func authorizeAttempts(token *tokenstore.Token, spending *tokenstore.Spending, a
 	if err != nil && hasExtension {
 		return fmt.Errorf("%w; the earlier attempt stays pending until its own expires_at, and can still pay", err)
 	}
+	if errors.Is(err, tokenstore.ErrApprovalRequired) {
+		return fmt.Errorf("%w; %w", err, outbox.ErrPostponedRow)
+	}
 	return err
 }
 

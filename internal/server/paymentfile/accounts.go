@@ -19,7 +19,9 @@ type accountUse struct {
 	member, account, currency string
 	absenceReason             string
 	paymentIndex              int
+	isCredited                bool
 	actualCurrency            string // Empty if the account does not exist.
+	requiresAcceptance        bool
 	// balance is the lesser of the final and the tentative balance, minus the payments sent since.
 	balance big.Rat
 }
@@ -63,13 +65,14 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 	for index := range p.Results {
 		if result := &p.Results[index]; result.isOpen() {
 			p.debitAccounts[result.DebitAccount] = addUse(index, p.file.network.Member, result.DebitAccount, "AC02")
-			addUse(index, result.Creditor, result.CreditAccount, "AC03")
+			addUse(index, result.Creditor, result.CreditAccount, "AC03").isCredited = true
 		}
 	}
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("nothing was sent, because the lookup of the accounts failed: %w", err)
 	}
 	for _, use := range uses {
+		p.mayReserve = p.mayReserve || (use.requiresAcceptance && use.isCredited)
 		if use.actualCurrency == "" {
 			p.addDefect(use.paymentIndex, iso20022.NewError(use.absenceReason, "account %s/%s does not exist", use.member, use.account))
 		} else if use.actualCurrency != use.currency {
@@ -94,6 +97,21 @@ func (p *Plan) subtractDebits(indexes []int, accounts map[string]*accountUse) ma
 	return overdrawn
 }
 
+// findUncoveredAccounts returns the names of the accounts whose balances do not cover all payments of chunks.
+func (p *Plan) findUncoveredAccounts(chunks []*chunk) map[string]bool {
+	copies, uncovered := map[string]*accountUse{}, map[string]bool{}
+	for name, use := range p.debitAccounts {
+		copies[name] = &accountUse{account: name}
+		copies[name].balance.Set(&use.balance)
+	}
+	for _, current := range chunks {
+		for name := range p.subtractDebits(current.indexes, copies) {
+			uncovered[name] = true
+		}
+	}
+	return uncovered
+}
+
 func (p *Plan) reloadBalances(ctx context.Context, accounts map[string]*accountUse) error {
 	uses := slices.Collect(maps.Values(accounts))
 	return lookUpRange(ctx, 0, len(uses), func(ctx context.Context, index int) error { return uses[index].loadAccount(ctx, p.node) })
@@ -104,7 +122,7 @@ func (u *accountUse) loadAccount(ctx context.Context, node Node) error {
 	if client.HasCode(err, client.CodeNotFound) {
 		return nil
 	}
-	u.actualCurrency = account.Currency
+	u.actualCurrency, u.requiresAcceptance = account.Currency, account.Incoming == protocol.IncomingRequireAcceptance.String()
 	final, hasFinal := iso20022.ParseDecimal(account.Balance)
 	tentative, hasTentative := iso20022.ParseDecimal(account.TentativeBalance)
 	if hasFinal && hasTentative {

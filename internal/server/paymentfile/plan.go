@@ -35,7 +35,13 @@ type Plan struct {
 	segmentsByLabelIndex map[int][]int
 	// debitAccounts holds the accounts that the open transfers debit, by name.
 	debitAccounts map[string]*accountUse
-	// isOrderDependent is set while Send submits a chunk whose payments the balances do not cover. No waiting request reads it.
+	// mayReserve is set if an open transfer needs acceptance, so that the limit on open reservations can decide its outcome.
+	mayReserve bool
+	// uncoveredAccounts has the names of the debit accounts whose balances did not cover the open transfers when Send began.
+	uncoveredAccounts map[string]bool
+	// unapprovedResult is the first payment on one of those that needs an approval, or nil. No waiting request writes it.
+	unapprovedResult *Result
+	// isOrderDependent is set while Send submits a chunk whose order can change an outcome. No waiting request reads it.
 	isOrderDependent bool
 }
 

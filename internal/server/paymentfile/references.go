@@ -34,7 +34,7 @@ func listCaseVariants(reference string) ([]string, error) {
 			continue
 		}
 		if count := len(variants) * len(forms); count > maxVariantCount || count*len(reference) > maxVariantsSizeBytes {
-			return nil, fmt.Errorf("--reference %.80q has too many spellings in lower case to search for an earlier run; use a shorter one, or lower case", reference)
+			return nil, newVariantCountError(reference)
 		}
 		var extended []string
 		for _, variant := range variants {
@@ -47,12 +47,20 @@ func listCaseVariants(reference string) ([]string, error) {
 	for index := range variants {
 		variants[index] += rest
 	}
-	variants = append(variants, cases.Upper(language.Und).String(reference))
+	accented, isComplete := listAccentedVariants(normalizeReference(reference))
+	if !isComplete {
+		return nil, newVariantCountError(reference)
+	}
+	variants = slices.Concat(variants, accented, listUnaccentedVariants(reference), []string{cases.Upper(language.Und).String(reference)})
 	for index, variant := range variants {
 		variants[index] = normalizeReference(variant)
 	}
 	slices.Sort(variants)
 	return slices.Compact(variants), nil
+}
+
+func newVariantCountError(reference string) error {
+	return fmt.Errorf("--reference %.80q has too many spellings in lower case to search for an earlier run; use a shorter one, or lower case", reference)
 }
 
 // findLowerCaseForms returns the size of the first letter or digraph of text, and its forms in lower case if it has several.

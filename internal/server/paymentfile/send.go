@@ -91,19 +91,20 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 		}
 		unawaited = nil
 	}
+	p.uncoveredAccounts = p.findUncoveredAccounts(chunks)
 	var checkedStageEnd *Result
 	var overdrawn map[string]*accountUse
 	for _, current := range chunks {
-		// The node keeps the order only within one request. It changes no outcome while the balances cover every payment in transit.
+		// The node keeps the order only within one request. It changes no outcome while the balances cover every payment in transit, and none is reserved.
 		wasOverdrawn := len(overdrawn) > 0
 		overdrawn = p.subtractDebits(current.indexes, p.debitAccounts)
-		if wasOverdrawn || len(overdrawn) > 0 || current.stageEnd != checkedStageEnd {
+		if wasOverdrawn || len(overdrawn) > 0 || p.mayReserve || p.unapprovedResult != nil || current.stageEnd != checkedStageEnd {
 			startWaiting()
-			err = cmp.Or(waiters.Wait(), p.checkStageEnd(current.stageEnd), p.reloadBalances(ctx, overdrawn))
+			err = cmp.Or(waiters.Wait(), p.checkStageEnd(current.stageEnd), p.checkApprovals(), p.reloadBalances(ctx, overdrawn))
 			checkedStageEnd, overdrawn = current.stageEnd, p.subtractDebits(current.indexes, overdrawn)
 		}
 		if err == nil {
-			p.isOrderDependent = len(overdrawn) > 0
+			p.isOrderDependent = len(overdrawn) > 0 || p.mayReserve
 			err = p.submitChunk(ctx, current.indexes, client.Options{})
 		}
 		if err != nil {
@@ -146,6 +147,18 @@ func (p *Plan) checkStageEnd(stageEnd *Result) error {
 	return fmt.Errorf("the payments after %s are sent only once it is final or rejected, but it is %s", p.file.formatLabel(stageEnd.Number), stageEnd.Status)
 }
 
+// checkApprovals keeps later requests from taking the funds of a payment that needs an approval, or from lacking those that it provides.
+func (p *Plan) checkApprovals() error {
+	if p.unapprovedResult == nil {
+		return nil
+	}
+	return fmt.Errorf("the later payments compete for funds with %s, so they are sent only once it is approved or declined", p.file.formatLabel(p.unapprovedResult.Number))
+}
+
+func (p *Plan) usesUncoveredAccount(result *Result) bool {
+	return p.uncoveredAccounts[result.DebitAccount] || (result.Creditor == p.file.network.Member && p.uncoveredAccounts[result.CreditAccount])
+}
+
 // submitChunk fails if a payment must be sent again, since later ones must not overtake it, and on a
 // conflict, which means that a concurrent run is sending other content under these IDs.
 func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Options) error {
@@ -157,7 +170,11 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 	responses, err := p.submitRequests(ctx, indexes, options)
 	err = cmp.Or(err, p.resolveConflicts(ctx, indexes, responses, options))
 	for responseIndex, response := range responses {
-		p.Results[indexes[responseIndex]].setResponse(response)
+		result := &p.Results[indexes[responseIndex]]
+		result.setResponse(response)
+		if !options.Wait && response.Error != nil && response.Error.Code == client.CodeApprovalRequired && p.usesUncoveredAccount(result) {
+			p.unapprovedResult = cmp.Or(p.unapprovedResult, result)
+		}
 		if err == nil && response.Error != nil && (response.Error.IsRetryable || response.Error.Code == client.CodeIDConflict) {
 			err = response.Error
 		}

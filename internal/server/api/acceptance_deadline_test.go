@@ -1,0 +1,34 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+func TestAcceptanceDoesNotSettleAfterTheDeadlineOfItsMessage(t *testing.T) {
+	r, ctx := newMessageLedger(t), t.Context()
+	r.setPolicy(client.IncomingRequireAcceptance)
+	deadline := must(r.debtor.GetNetwork(ctx)).Reference.Time.Add(50 * time.Second).Truncate(time.Second).UTC()
+	timing := deadline.Format("<IntrBkSttlmDt>2006-01-02</IntrBkSttlmDt><SttlmTmReq><RjctTm>15:04:05Z</RjctTm></SttlmTmReq><ChrgBr>")
+	var acceptances []client.AcceptanceRequest
+	for number := 1; number <= 2; number++ {
+		must(r.debtor.SubmitMessage(ctx, []byte(formatEditedTransfer(number, "<ChrgBr>", timing)), client.MessageOptions{}, client.Options{Wait: true, SkipDecisions: true}))
+		must(r.creditor.GetTransfer(ctx, remitter, apitest.FormatUETR(number), client.Options{Wait: true, SkipDecisions: true}))
+		acceptances = append(acceptances, client.AcceptanceRequest{ID: newRemittance().ID, OriginalDebtor: remitter, OriginalID: apitest.FormatUETR(number)})
+	}
+	timely := r.expectState(client.StatusFinal, "")(r.creditor.AcceptTransfer(ctx, acceptances[0], untilTerminal))
+	require.False(t, timely.ExpiresAt.After(deadline))
+
+	r.AdvanceTime(time.Minute)
+	must(r.creditor.OpenAccount(ctx, client.OpenAccountRequest{ID: newRemittance().ID, Account: "later", Currency: "USD"}, untilTerminal))
+	_, err := r.creditor.AcceptTransfer(ctx, acceptances[1], untilTerminal)
+	require.ErrorContains(t, err, "RjctTm")
+	acceptances[1].ExpiresAt = deadline.Add(2 * time.Minute)
+	r.expectProblem(client.CodeInvalidField, "original_id")(r.creditor.AcceptTransfer(ctx, acceptances[1], untilTerminal))
+	r.expectState(client.StatusFinal, "")(r.creditor.AcceptTransfer(ctx, acceptances[0], untilTerminal))
+}

@@ -1,0 +1,67 @@
+package clientcommands_test
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+)
+
+func TestGreekReferenceInCapitalsHasNoAccents(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	for index, references := range [][2]string{
+		{"Μισθοδοσία-Νοεμβρίου", "ΜΙΣΘΟΔΟΣΙΑ-ΝΟΕΜΒΡΙΟΥ"}, {"Μάιος", "ΜΑΪΟΣ"}, {"δώρο-Μαΐου", "ΔΩΡΟ-ΜΑΪΟΥ"}, {"Αύγουστος", "ΑΥΓΟΥΣΤΟΣ"},
+		{"επίδομα-αδείας-του-Ιουλίου", "ΕΠΙΔΟΜΑ-ΑΔΕΙΑΣ-ΤΟΥ-ΙΟΥΛΙΟΥ"},
+	} {
+		for firstIndex := range references {
+			send := "transfer --file " + writeFile(t, "payments", []byte(formatRows(fmt.Sprint(2*index+firstIndex+1)))) + fmt.Sprintf(" --reference %d-", firstIndex)
+			require.False(t, runFile(t, send+references[firstIndex])[0].IsRepeat, references[firstIndex])
+			require.True(t, runFile(t, send+references[1-firstIndex])[0].IsRepeat, references[1-firstIndex])
+		}
+	}
+}
+
+// runWithApprovals returns the statuses of a run with a token that needs an approval above 10 USD, and those of the
+// run after the approvals. The account payroll has balance.
+func runWithApprovals(t *testing.T, balance, rows string) (firstStatuses, secondStatuses string) {
+	startLedger(t, 1).StartFinalizing()
+	expectOutput(t, "account open payroll --currency USD", "Status: final")
+	expectOutput(t, "transfer --from usd --to member-000/payroll --currency USD --amount "+balance, "Status: final")
+	output := expectOutput(t, "token create payroll --scopes submit,read --approval-threshold USD=10")
+	send := newFileCommand(t, payrollHeader+rows) + " --token-file " + writeFile(t, "payroll", regexp.MustCompile(`Token: +(\S+)`).FindSubmatch([]byte(output))[1])
+	firstStatuses = formatStatuses(runFile(t, send))
+	expectOutput(t, "token approve "+strings.Join(regexp.MustCompile(`[0-9a-f]{64}`).FindAllString(expectOutput(t, "token approvals"), -1), " "))
+	return firstStatuses, formatStatuses(runFile(t, send))
+}
+
+func TestRowThatNeedsAnApprovalKeepsItsOrder(t *testing.T) {
+	const fee, tax, bonus = "payroll,member-001,usd,1,USD,\n", "payroll,member-001,usd,15,USD,\n", "payroll,member-001,usd,6,USD,\n"
+	const otherAccount, funding = "usd,member-002,usd,2,USD,\n", "usd,member-000,payroll,12,USD,\n"
+	largeRows := strings.Repeat("usd,member-002,usd,1,USD,"+strings.Repeat("x", 2000)+"\n", 450)
+	for name, testCase := range map[string]struct{ balance, rows, expectedFirst, expectedSecond string }{
+		"competing":    {"20", fee + tax + bonus + otherAccount, "final refused/AM02 refused/AM02 final", "final final rejected/AM04 final"},
+		"funding":      {"1", fee + funding + bonus, "final refused/AM02 refused/AM02", "final final final"},
+		"covered":      {"22", fee + tax + bonus, "final refused/AM02 final", "final final final"},
+		"next request": {"20", fee + tax + largeRows + bonus, "unsent unsent", "final final rejected/AM04"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first, second := runWithApprovals(t, testCase.balance, testCase.rows)
+			require.True(t, strings.HasSuffix(first, testCase.expectedFirst), first)
+			require.True(t, strings.HasSuffix(second, testCase.expectedSecond), second)
+		})
+	}
+}
+
+func TestRequestToAnAccountWithAcceptanceWaitsForTheEarlierOne(t *testing.T) {
+	ledger := startLedger(t, 1)
+	policy := protocoltest.NewPolicy(1, 1, protocol.AccountPolicy{Incoming: protocol.IncomingRequireAcceptance, TimeoutSeconds: 600})
+	require.Equal(t, protocol.OutcomeApplied, ledger.CommitOperations(policy)[0].Outcome)
+	submittedCount := startLimitingProxy(t, ledger.Nodes[0])
+	expectError(t, newFileCommand(t, "id,"+payrollHeader+formatLargeRows(600, "usd"))+" --no-wait --timeout 2s", "is not known yet")
+	require.Less(t, submittedCount.Load(), int64(500))
+}
