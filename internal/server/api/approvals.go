@@ -67,7 +67,7 @@ func (s *server) decideApproval(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	if body.Status == client.ApprovalDeclined && state.Status.IsTerminal() && !isUnpaid(state) {
-		return describeLateDecline(approval, state.Status.String()) // It keeps the name of its approver.
+		return s.describeDeclineOfSentPayment(approval, state) // It keeps the name of its approver.
 	}
 	if approval, err = s.Tokens.DecideApproval(getToken(request), id, body.Status); err != nil {
 		return err
@@ -95,6 +95,14 @@ func describeLateDecline(approval tokenstore.Approval, status string) error {
 		"the payment of approval %s was sent before the decline, which cannot stop it; its status is %s", approval.ID, status)
 }
 
+func (s *server) describeDeclineOfSentPayment(approval tokenstore.Approval, state outbox.State) error {
+	description, err := s.describeCurrentState(state, true)
+	if err != nil {
+		return describeLateDecline(approval, "not known at this node")
+	}
+	return describeLateDecline(approval, string(description.Status))
+}
+
 // confirmDecline returns nil once no node of the member can pay under the declined approval with id.
 func (s *server) confirmDecline(ctx context.Context, id protocol.Hash) error {
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
@@ -111,7 +119,7 @@ func (s *server) confirmDecline(ctx context.Context, id protocol.Hash) error {
 	case err != nil:
 		return err
 	case isSent && !isUnpaid(state):
-		return describeLateDecline(approval, state.Status.String())
+		return s.describeDeclineOfSentPayment(approval, state)
 	case approval.IsUsed && (!isSent || !s.isOnlyNode()): // Another node, or the debtor of an offer, may hold an attempt.
 		return describeLateDecline(approval, "not known at this node")
 	case !isConfirmed || s.Node.GetStatus().State == client.NodeSyncing:
@@ -141,12 +149,18 @@ func (s *server) findApprovedState(approval tokenstore.Approval) (_ outbox.State
 }
 
 func (s *server) describeApproval(approval tokenstore.Approval, omitMemo bool) (client.Approval, error) {
-	state, _, err := s.findApprovedState(approval)
+	state, isSent, err := s.findApprovedState(approval)
 	if err != nil {
 		return client.Approval{}, err
 	}
+	var operation client.Operation
+	if isSent {
+		operation, err = s.describeCurrentState(state, omitMemo)
+	} else {
+		operation = s.describeState(state, omitMemo)
+	}
 	return client.Approval{
 		ID: approval.ID.String(), Status: approval.Decision.String(), RequestedBy: approval.RequestedBy, DecidedBy: approval.DecidedBy,
-		ExpiresAt: approval.ExpiresAt.UTC(), Operation: s.describeState(state, omitMemo),
-	}, nil
+		ExpiresAt: approval.ExpiresAt.UTC(), Operation: operation,
+	}, err
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -93,4 +94,17 @@ func TestDeclineIsNotConfirmedWhileAnotherNodeIsUnreachable(t *testing.T) {
 	_, approvalID := approvePayment(t, node, newTransfer("5"))
 	assertCode(t, client.CodeUnavailable, declinePayment(t, node, approvalID))
 	require.Equal(t, client.ApprovalDeclined, must(node.Client.ListApprovals(t.Context()))[0].Status)
+}
+
+func TestApprovalShowsTheDecisionOfItsReservedPayment(t *testing.T) {
+	r, transfer := newRemittances(t), newTransfer("5")
+	node := r.Nodes[0]
+	secret, approvalID := approvePayment(t, node, transfer)
+	r.expectState(client.StatusReserved, "")(connectWithSecret(node, secret).SubmitTransfer(t.Context(), transfer, client.Options{Wait: true, SkipDecisions: true}))
+	require.Equal(t, client.StatusReserved, must(node.Client.ListApprovals(t.Context()))[0].Operation.Status)
+
+	must(r.creditor.RefuseTransfer(t.Context(), client.RefusalRequest{ID: uuid.NewString(), OriginalDebtor: remitter, OriginalID: transfer.ID, Reason: "AC04"}, untilTerminal))
+	must(node.Client.GetTransfer(t.Context(), remitter, transfer.ID, untilTerminal))
+	require.Equal(t, client.StatusRejected, must(node.Client.ListApprovals(t.Context()))[0].Operation.Status)
+	require.ErrorContains(t, declinePayment(t, node, approvalID), "its status is rejected")
 }
