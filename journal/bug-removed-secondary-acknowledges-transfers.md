@@ -11,3 +11,15 @@ Found by an independent tester (a model), testing upgrades. The reproducer is `r
 **Cost.** An attempt that was acknowledged before the removal and is in no block by then needs a repeat at another node, as after any failover.
 
 **Tests.** `TestRemovedSecondaryAcknowledgesNothingAndSendsClientsElsewhere`, `TestRemovedSecondaryIsNotReady`.
+
+## The attempts that were pending at the removal
+
+**Fix.** Once such an attempt has expired, the removed node signs it into a batch and forwards that to its member's other nodes, at growing intervals, for as long as it runs. They treat it like a batch that another member forwards: they write its marker unless the ID was paid, and then report `expired` with an event. That needs no protocol rule.
+
+**Rejected.** Letting the other nodes pay the attempts. A removed machine may be compromised and holds the payment key, so it would pay through the peer port without a token. Rows would also lose their order. Reporting `expired` at the removed node is false if the transfer was repeated elsewhere.
+
+**Cost.** The status comes only after the attempt's expiry, and the removed node must run until then.
+
+**What remains.** `replaced-secondary-strands-transfers`: peers no longer know the identity key of a node that was replaced under its number, so it neither learns of that nor reaches them. For its attempts it is a lost disk.
+
+**Tests.** `TestTransferAtARemovedSecondaryExpiresAtThePrimary`. The reproducer passes.

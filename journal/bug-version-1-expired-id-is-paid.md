@@ -13,3 +13,10 @@ Found by an independent tester (a model), testing a record of clients' requests.
 **Cost.** After a restart on version 1, resends wait for the catch-up. A copy that is in transit, or a client-signed batch with a later expiry, can still pay: only the rule of version 2 cancels those, so the model keeps its exemption for them.
 
 **Tests.** `TestRestoredAttemptIsNotSentAfterAMarkerOfVersion1`, `TestAttemptAfterAMarkerOfVersion1OutlastsARestartAndTheActivation`.
+
+## Why the remainder stays
+
+No node can stop a copy that is in a block or at a node of an earlier release, and execution in version 1 admits it. Considered, not built:
+
+- Report `expired` only `max_lifetime_ms` after the marker. That is complete, but delays every expiry on version 1 by an hour.
+- Let producers omit a batch that cites a block before the marker of one of its IDs. That misses concurrent blocks and older producers, costs a look-up per operation, and drops the batch's other operations.

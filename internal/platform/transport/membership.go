@@ -41,7 +41,7 @@ func (t *Transport) refreshMembership() *membership {
 	for index := range protocol.MemberIndex(len(epoch.Members)) {
 		member := &epoch.Members[index]
 		isRemoved := member.State == protocol.MemberRemoved
-		isNeeded := !isSelfRemoved || (epoch.IsSigner(t.config.Self) && epoch.IsSigner(index))
+		isNeeded := !isSelfRemoved || (epoch.IsSigner(t.config.Self) && epoch.IsSigner(index)) || t.isRemainingOwnNode(index)
 		if index == t.config.Self || !isNeeded || (isRemoved && t.config.HandleRemoved == nil) {
 			continue
 		}
@@ -75,6 +75,12 @@ func isRemovedIn(epoch *protocol.Epoch, member protocol.MemberIndex) bool {
 // isSelfRemoved reports whether this node has executed its removal, and no proven epoch registers it again.
 func (t *Transport) isSelfRemoved() bool {
 	return isRemovedIn(t.config.Network.GetCurrentEpoch(), t.config.Self) && isRemovedIn(t.config.Network.GetPeerEpoch(), t.config.Self)
+}
+
+// isRemainingOwnNode reports whether node is of this node's member, and is not removed. A removed secondary node hands its attempts to it.
+func (t *Transport) isRemainingOwnNode(node protocol.MemberIndex) bool {
+	epoch := t.config.Network.GetCurrentEpoch()
+	return epoch.GetOwner(node) == epoch.GetOwner(t.config.Self) && !isRemovedIn(epoch, node)
 }
 
 // findLastEpochOfSelf returns the latest executed epoch in which this node is not removed.

@@ -106,8 +106,8 @@ func (p *peer) enqueueFrame(lane Lane, frame []byte, now time.Duration) {
 
 func (p *peer) canDialLocked(lane Lane, now time.Duration) bool {
 	l := &p.links[lane]
-	if p.transport.membership.Load().isSelfRemoved && (lane != LaneHistory || p.liveRoundTripNs.Load() == 0) {
-		return false // A removed node only responds, and the peer has opened every lane but that of history.
+	if p.transport.membership.Load().isSelfRemoved && (lane != LaneHistory || (p.liveRoundTripNs.Load() == 0 && !p.transport.isRemainingOwnNode(p.index))) {
+		return false // A removed node only responds or hands off, and the peer has opened every lane but that of history.
 	}
 	return !p.isRemoved && l.active == nil && !l.isDialing && now >= l.nextDialAt && p.transport.isRunning.Load()
 }

@@ -36,6 +36,9 @@ type record struct {
 	// markerDeadlineMs is the ledger time after which the marker is requested again, or 0.
 	markerDeadlineMs int64
 	forwardCount     int
+	// nextHandoffMs is the time of the node's clock before which a removed secondary node does not forward the attempt again.
+	nextHandoffMs int64
+	handoffCount  int
 	// isCanceled is set once a marker may have ended the attempt before its expiry.
 	isCanceled bool
 	// awaitsHistory is set while the attempt can no longer execute, and only a backfill can show how it ended.

@@ -154,7 +154,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 		return nil, err
 	}
 	return []func(context.Context) error{
-		n.runCore, n.runBlockLog, n.runVoteLog, n.runCommits, n.runLiveServer, n.runHistoryServer, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
+		n.runCore, n.runBlockLog, n.runVoteLog, n.runCommits, n.runLiveServer, n.runHistoryServer, n.runHandoff, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
 		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runWatermark, n.runTokenReplication, n.runSignerReports,
 	}, nil
 }

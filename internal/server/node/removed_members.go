@@ -4,14 +4,18 @@ import (
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // A removed member's node may read the ledger up to its removal, because it needs the outcomes of its
 // last payments and credits. It can do nothing else. See journal/id-life-cycle.md.
 
-// handleRemovedMemberFrame drops every frame other than a catch-up request.
+// handleRemovedMemberFrame drops every frame other than a catch-up request, or the handoff of a node of this member.
 func (n *node) handleRemovedMemberFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
+	if messageType == submission.BatchMessageType && n.network.GetPeerEpoch().GetOwner(from) == n.member {
+		return n.handleHandoffFrame(from, payload)
+	}
 	if !catchup.IsRequest(messageType) {
 		driver{n}.CountDrop("removed_member")
 		return nil

@@ -1,9 +1,11 @@
 """An acknowledged transfer reaches a terminal status with no further request.
 
-The secondary node acknowledges a transfer, and is paused before any producer has it. The member removes that node, which then resumes.
-With --control it is not removed.
+The secondary node acknowledges a transfer, and is paused before any producer has it. The member registers another node under its number, and the first resumes.
+With --control it is removed instead.
 """
 
+import json
+import shutil
 import signal
 import sys
 import time
@@ -11,7 +13,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "lib"))
 from devnet import IS_CONTROL, TERMINAL_STATUSES, create_transfer, report_result, require, start_devnet, wait_until
-from support import format_time, get_transfer, require_governance, signal_nodes
+from support import format_time, get_transfer, require_governance, run_offline, signal_nodes
 
 PRIMARY, SECONDARY, PRODUCERS, LIFETIME_S = 0, 4, range(4), 10
 with start_devnet(4, "--secondaries", 1) as devnet:
@@ -28,9 +30,17 @@ with start_devnet(4, "--secondaries", 1) as devnet:
     for index in PRODUCERS:
         devnet.start_node(index)
     require(all(map(devnet.wait_until_ready, PRODUCERS)), "the producers are not ready")
-    if not IS_CONTROL:
+    if IS_CONTROL:
         require_governance(devnet, PRIMARY, "remove-secondary", 1)
-        require(wait_until(lambda: all(devnet.get_status(index).get("checkpoint", {}).get("epoch") == 1 for index in PRODUCERS), 30), "the removal was not enacted")
+    else:
+        directory = devnet.directory / "replacement"
+        directory.mkdir()
+        shutil.copy(devnet.genesis_file, directory)
+        address = json.loads(Path(devnet.genesis_file).read_text())["configuration"]["members"][SECONDARY]["address"]
+        keygen = run_offline("keygen", "secondary", "--member", "member-000", "--address", address, directory=directory)
+        require(keygen.returncode == 0, f"keygen secondary failed: {keygen.stderr}")
+        require_governance(devnet, PRIMARY, "update", "--keys", directory / "secondary.json")
+    require(wait_until(lambda: all(devnet.get_status(index).get("checkpoint", {}).get("epoch") == 1 for index in PRODUCERS), 30), "the change was not enacted")
     devnet.signal_node(SECONDARY, signal.SIGCONT)
 
     def list_reports():

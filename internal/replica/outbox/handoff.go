@@ -1,0 +1,68 @@
+package outbox
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A removed secondary node can neither send its pending attempts nor learn their outcomes. Once they have expired, it forwards
+// them to its member's other nodes, which write the markers of those that are unpaid. It gets no response, so it repeats that.
+
+const (
+	// maxHandoffDoublingCount bounds the interval between two handoffs of an attempt, which starts at ForwardIntervalMs.
+	maxHandoffDoublingCount = 7
+	// maxHandoffBatchCount bounds the batches of one call, so that they fit a ForwardQueue.
+	maxHandoffBatchCount = maxQueuedForwardCount / 4
+)
+
+// TakeHandoffBatches returns batches with the member's attempts that have expired by the node's clock and are due for a handoff.
+// It returns none unless the final ledger has removed this secondary node.
+func (m *Machine) TakeHandoffBatches() (batches []*protocol.Batch, _ error) {
+	if !m.config.IsSecondary || m.config.IdentitySigner == nil || m.isListed(m.final.Configuration) {
+		return nil, nil
+	}
+	nowMs := m.config.GetTime().UnixMilli()
+	var due []*record
+	for key, pending := range m.records {
+		canSign := pending.batch != nil || m.config.PaymentSigner != nil
+		if key.Member == m.config.Self && needsMarker(pending.operation.Kind) && canSign && max(pending.operation.ExpiresAtMs, pending.nextHandoffMs) < nowMs {
+			due = append(due, pending)
+		}
+	}
+	slices.SortFunc(due, func(a, b *record) int {
+		return cmp.Or(cmp.Compare(a.nextHandoffMs, b.nextHandoffMs), bytes.Compare(a.operation.ID[:], b.operation.ID[:]))
+	})
+	var unsigned []*record
+	for _, pending := range due[:min(len(due), maxForwardedOperationCount)] {
+		switch {
+		case pending.batch == nil:
+			unsigned = append(unsigned, pending)
+		case slices.Contains(batches, pending.batch):
+		case len(batches) == maxHandoffBatchCount:
+			continue
+		default:
+			batches = append(batches, pending.batch)
+		}
+		pending.nextHandoffMs = nowMs + ForwardIntervalMs<<min(pending.handoffCount, maxHandoffDoublingCount)
+		pending.handoffCount++
+	}
+	for len(unsigned) > 0 {
+		count := max(1, submission.CountSequenceCapacity(m.config.Network, iterateOperations(unsigned)))
+		operations := make([]protocol.Operation, count)
+		for index, pending := range unsigned[:count] {
+			operations[index] = *pending.operation
+		}
+		signer := protocol.SelectSigner(m.config.PaymentSigner, m.config.Network.ListPaymentKeys(m.final.Configuration, m.config.Self)...)
+		// No block has this reference, so the batch cannot pay even if the node's clock is ahead.
+		batch, err := protocol.SignBatch(m.config.Network.GenesisHash, signer, protocol.Reference{}, operations)
+		if err != nil {
+			return nil, err
+		}
+		batches, unsigned = append(batches, batch), unsigned[count:]
+	}
+	return batches, nil
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+)
+
+func TestTransferAtARemovedSecondaryExpiresAtThePrimary(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	c, _, secondary := startClusterWithSecondary(t)
+	stranded, repeated := newTransferRequest(uuid.NewString()), newTransferRequest(uuid.NewString())
+	// The signers lose both transfers, which the secondary keeps in its outbox.
+	for _, signer := range c.nodes[:testSignerCount] {
+		signer.stopNode()
+	}
+	for _, transfer := range []client.TransferRequest{stranded, repeated} {
+		transfer.ExpiresAt = time.Now().Add(2 * time.Second)
+		_, err := secondary.SubmitTransfer(t.Context(), transfer, client.Options{})
+		require.NoError(t, err)
+	}
+	secondary.stopNode()
+	c.nodes = c.nodes[:testSignerCount]
+	for index, signer := range c.nodes {
+		c.nodes[index] = c.startNode(protocol.MemberIndex(index), signer.config)
+	}
+	c.waitUntilReady()
+	c.requireUpdate(0, governance.Update{RemoveSecondary: 1})
+	primary := c.nodes[0]
+	paid, err := primary.SubmitTransfer(t.Context(), repeated, client.Options{Wait: true})
+	require.NoError(t, err)
+	require.Equal(t, client.StatusFinal, paid.Status)
+
+	c.startNode(testSignerCount, secondary.config)
+	require.Eventually(t, func() bool {
+		actual, err := primary.GetTransfer(t.Context(), "member-000", stranded.ID, client.Options{})
+		return err == nil && actual.Status == client.StatusExpired
+	}, testTimeout, 50*time.Millisecond)
+	expired, err := primary.ListTransfers(t.Context(), client.TransferQuery{Status: client.StatusExpired})
+	require.NoError(t, err)
+	require.Len(t, expired.Transfers, 1)
+}
