@@ -14,6 +14,7 @@ func (s *Service) SubmitConcurrently(ctx context.Context, operations []protocol.
 	var indexes []int
 	var delayed []outbox.Result
 	start := s.startRequest()
+	s.refusePaidIDs(ctx, operations, &options)
 	s.submitUnconfirmed(ctx, operations, options, func(index int, result outbox.Result) {
 		if s.needsDelay(&result) || s.checkMissedAnnouncements(result.State, start) != nil {
 			indexes, delayed = append(indexes, index), append(delayed, result)

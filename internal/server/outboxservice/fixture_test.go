@@ -121,6 +121,9 @@ func (f *fixture) GetAccount(_ protocol.MemberIndex, name []byte) (ledger.Accoun
 func (f *fixture) startService() {
 	sent := make(chan *protocol.Batch, 4096)
 	f.sent, f.config.Send = sent, func(envelope protocol.Envelope) {
+		if envelope.Message.GetType() == TypePaymentQuery {
+			return
+		}
 		for _, batch := range envelope.Message.(*submission.BatchMessage).Batches {
 			select {
 			case sent <- batch:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -18,6 +19,7 @@ import (
 // the order of operations.
 func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions) []outbox.Result {
 	start := s.startRequest()
+	s.refusePaidIDs(ctx, operations, &options)
 	results, synced := s.admitOperations(operations, options, true)
 	return s.finishSubmission(ctx, results, synced, start, options.WaitTimeout)
 }
@@ -56,11 +58,20 @@ func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, option
 	var results []outbox.Result
 	var synced outbox.Signal
 	start := s.startRequest()
+	var refusals map[int]error
+	if submission.HasAuthority(s.config.Store.GetHead().Configuration, batch) {
+		refusals = s.refusePaidIDs(ctx, batch.Operations, &options)
+	}
 	s.runStep(func() {
 		results = s.machine.AdmitBatch(batch, options.Refusal, options.Authorize)
 		synced = s.machine.RequestSync(results, options.WaitTimeout)
 	})
 	endAdmission(options)
+	for index, refusal := range refusals {
+		if errors.Is(results[index].Err, outbox.ErrBatchRefused) {
+			results[index].Err = refusal
+		}
+	}
 	return s.finishSubmission(ctx, results, synced, start, options.WaitTimeout)
 }
 

@@ -87,6 +87,7 @@ type Service struct {
 	logWrites     writemonitor.Monitor
 	delivery      deliveryMonitor
 
+	paymentQueries *paymentQueries
 	confirmations  confirmations
 	announcedCount uint64 // The messages that runWriter has sent.
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
@@ -135,7 +136,7 @@ func Open(config Config) (*Service, error) {
 		stopped:       make(chan struct{}),
 		commitSignal:  make(chan struct{}),
 	}
-	s.monitor = newPaymentMonitor(&s.config)
+	s.monitor, s.paymentQueries = newPaymentMonitor(&s.config), newPaymentQueries()
 	var err error
 	if s.lostOffersTimeMs, err = readLostOffersTime(&config); err != nil {
 		return nil, err
