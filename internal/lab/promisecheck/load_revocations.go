@@ -12,6 +12,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
@@ -35,7 +36,7 @@ type tokenReport struct {
 	revocation       *origin
 	// revokedSize is a ledger size that the node of revocation reported afterwards, or 0.
 	revokedSize int64
-	// nameRevocationIDs has, for each request to revoke it, the ID of the entry that this may add for its name.
+	// nameRevocationIDs has, for each request to revoke it, the IDs, in protocol versions 2 and 3, of the entry that this may add for its name.
 	nameRevocationIDs []uuid.UUID
 }
 
@@ -96,7 +97,8 @@ func (s session) useAndRevokeToken(ctx context.Context) {
 func (s session) revokeToken(ctx context.Context, name string, report *tokenReport) {
 	report.revocationSentAt = time.Now()
 	for node := s.pickOwnNode(); ctx.Err() == nil && time.Now().Before(s.loadEnd); s.sleepUpTo(ctx, 2*time.Second) {
-		report.nameRevocationIDs = append(report.nameRevocationIDs, tokenstore.ComputeNameRevocationID(name, uint64(len(report.nameRevocationIDs))))
+		id := tokenstore.ComputeNameRevocationID(name, uint64(len(report.nameRevocationIDs)/2))
+		report.nameRevocationIDs = append(report.nameRevocationIDs, id, protocol.DeriveRevocationID(id))
 		source, err := s.executeRequest(ctx, node, apiRequest{method: http.MethodDelete, path: "/v1/tokens/" + name}, &client.Token{})
 		if err == nil {
 			report.revocation, report.revokedSize = source, int64(s.readStatus(ctx, node).Checkpoint.LedgerSize)
