@@ -6,10 +6,10 @@ Found by an independent tester (a model), testing the ledger. The reproducer is 
 
 **Cause.** The reservation clock paused only from 12 s after a block's anchor.
 
-**Fix.** Protocol version 3 discounts a stall from the anchor on, once it is 12 s old. That alone covers only an outage of all nodes: while producers run, their tentative blocks release the transfer within those 12 s. So a timeout also waits for a chain block whose anchor has passed the deadline.
+**Fix.** Protocol version 3 discounts a stall from the anchor on, once it is 12 s old. A transfer that is reserved within a stall gains up to 12 s. Version 2 keeps its rule.
 
-**Rejected.** A threshold of 4 s instead of the wait. It still loses timeouts below that, and stops the clock for good on a ledger with long slots.
+**What remains.** While producers run, their tentative blocks release a transfer whose deadline lies in the first 12 s, before the stall is known. Its creditor can decide in those blocks too, but only if the reservation was final before the stall.
 
-**Cost.** A timeout comes later by the age of the anchor, which is about 2 s on an idle ledger, and a decision in that time still applies. A stall of less than 12 s still counts. A transfer that is reserved within a stall gains up to 12 s. Version 2 keeps its rule.
+**Tried and undone.** A timeout also waited for a chain block whose anchor had passed the deadline. That covered the remainder. But on a healthy ledger every timeout then came late by the anchor's age, and a decision after the deadline applied, which `check-promises` forbids. No rule has both properties: a block cannot tell slow finality from the start of a stall. A threshold of 4 s only moves that boundary.
 
-**Tests.** `TestStallUsesNoneOfATimeoutInVersion3`. The reproducer passes with `--version-3`.
+**Tests.** `TestStallUsesNoneOfATimeoutInVersion3`. The original reproducer passes. The expected failure now stops only half of the signers.

@@ -10,20 +10,19 @@ import (
 )
 
 func TestStallUsesNoneOfATimeoutInVersion3(t *testing.T) {
-	const timeoutSeconds = 5
-	for name, test := range map[string]struct{ stallSeconds, blockIntervalSeconds, reservedAfterSeconds int64 }{
-		"no stall":              {0, 1, 0},
-		"outage of all nodes":   {20, 20, 0},
-		"outage of the signers": {600, 1, 0},
-		"reserved in the stall": {20, 1, 600},
+	for name, test := range map[string]struct{ timeoutSeconds, stallSeconds, blockIntervalSeconds, reservedAfterSeconds int64 }{
+		"no stall":              {5, 0, 1, 0},
+		"outage of all nodes":   {5, 20, 20, 0},
+		"outage of the signers": {13, 600, 1, 0},
+		"reserved in the stall": {5, 20, 1, 600},
 	} {
 		t.Run(name, func(t *testing.T) {
 			chain := newVersion3Chain(t)
 			second := chain.Network.Timing.CountSlots(1000)
-			chain.CommitOperations(protocoltest.NewPolicy(0, 2, requireAcceptance(timeoutSeconds)))
+			chain.CommitOperations(protocoltest.NewPolicy(0, 2, requireAcceptance(test.timeoutSeconds)))
 			chain.CommitBlock(1 + protocol.Slot(test.reservedAfterSeconds)*second)
 			reserved := chain.CommitOperations(newTransfer(1, 1, 2, 5))
-			maxSeconds := int64(timeoutSeconds + 2)
+			maxSeconds := test.timeoutSeconds + 1
 			if test.reservedAfterSeconds == 0 {
 				chain.AnchorSlot = reserved.Checkpoint.Slot
 			} else {
@@ -35,7 +34,7 @@ func TestStallUsesNoneOfATimeoutInVersion3(t *testing.T) {
 			for elapsedSeconds := int64(1); ; elapsedSeconds++ {
 				chain.AnchorSlot = chain.State.GetHead().Checkpoint.Slot
 				if len(chain.CommitBlock(second).Timeouts) > 0 {
-					require.Greater(t, elapsedSeconds, int64(timeoutSeconds))
+					require.Greater(t, elapsedSeconds, test.timeoutSeconds)
 					return
 				}
 				require.Less(t, elapsedSeconds, maxSeconds)

@@ -62,23 +62,15 @@ func (e *execution) pauseReservationClock() {
 		return
 	}
 	if e.layer.Configuration.IsVersion3() {
-		stallStart = max(stallStart-maxAnchorAge, e.getConfirmedSlot())
+		stallStart = max(stallStart-maxAnchorAge, protocol.Slot(e.layer.Records.GetNumber(tableClock, lastPausedSlotKey)))
 		e.setNumber(tableClock, lastPausedSlotKey, uint64(header.Slot))
 	}
 	e.addNumber(tableClock, pausedSlotsKey, uint64(header.Slot-stallStart))
 }
 
-// getConfirmedSlot returns the slot up to which no later chain block of protocol version 3 pauses the clock.
-func (e *execution) getConfirmedSlot() protocol.Slot {
-	return max(e.layer.Blocks[len(e.layer.Blocks)-1].Anchor.Slot, protocol.Slot(e.layer.Records.GetNumber(tableClock, lastPausedSlotKey)))
-}
-
 // listOverdueKeys returns the transfers to time out, by deadline and position.
 func (e *execution) listOverdueKeys() (keys []protocol.OperationKey) {
 	records, clock := e.layer.Records, e.getReservationClock()
-	if e.layer.Configuration.IsVersion3() { // The slots after the anchor may be the start of a stall.
-		clock -= min(clock, uint64(e.layer.Checkpoint.Slot-e.getConfirmedSlot()))
-	}
 	for deadlineKey, reservationKey := range records.IterateTable(tableDeadlines, "") {
 		if decodeNumberKey(deadlineKey) >= clock || len(keys) == MaxTimeoutsPerBlock {
 			break
