@@ -3,12 +3,14 @@ package protocol
 import "slices"
 
 // In protocol version 3, a high block rate scales a block's limits below the size of one batch. A few blocks per
-// second then have room for one batch on top of their limits, so that every batch can still be included.
+// second then have room for one batch beside other operations, so that every batch can still be included.
 // See journal/bug-block-limit-floor-doubles-filler.md.
 
 const (
 	// batchRoomIntervalMs is the mean time between those blocks. They are those of the first producers of a slot.
 	batchRoomIntervalMs = 200
+	// otherBytesDivisor divides the bytes that such a block has beside the batch, because large Byzantine blocks delay a round.
+	otherBytesDivisor = 4
 	// minLimitDivisor divides the lowest limits of version 2 to give those of version 3.
 	minLimitDivisor = 8
 )
@@ -18,17 +20,17 @@ func (c *Configuration) AddBatchRoom(timing Timing, limits BlockLimits) BlockLim
 	if !c.IsVersion3() {
 		return limits
 	}
-	addRoom := func(limit, baseLimit, room int) int {
+	addRoom := func(limit, baseLimit, room, baseDivisor int) int {
 		if baseLimit >= room {
 			return limit
 		}
-		return max(limit, baseLimit+room)
+		return max(limit, baseLimit/baseDivisor+room)
 	}
 	base := c.GetBlockLimits(timing)
 	return BlockLimits{
-		SizeBytes:      addRoom(limits.SizeBytes, base.SizeBytes, MaxBatchSizeBytes),
-		OperationCount: addRoom(limits.OperationCount, base.OperationCount, MaxBatchOperationCount),
-		SignatureCount: addRoom(limits.SignatureCount, base.SignatureCount, minBlockSignatureCount),
+		SizeBytes:      addRoom(limits.SizeBytes, base.SizeBytes, MaxBatchSizeBytes, otherBytesDivisor),
+		OperationCount: addRoom(limits.OperationCount, base.OperationCount, MaxBatchOperationCount, 1),
+		SignatureCount: addRoom(limits.SignatureCount, base.SignatureCount, minBlockSignatureCount, 1),
 	}
 }
 
