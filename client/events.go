@@ -115,7 +115,8 @@ func (s *eventStream) prepareReconnection(ctx context.Context, monitor *heartbea
 		time.Sleep(initialRetryDelay)
 		return nil
 	}
-	isTransient := (isRetryable(err) || isNodeBehindCursor(err)) && !errors.Is(err, errInvalidEvent)
+	isAwaitingBackfill := IsAbsent(err) && HasCode(err, CodeHistoryPruned)
+	isTransient := (isRetryable(err) || isNodeBehindCursor(err) || isAwaitingBackfill) && !errors.Is(err, errInvalidEvent)
 	if !isTransient && isOwn && (!s.canFailOver() || !isCertificateError(err)) {
 		return err
 	}

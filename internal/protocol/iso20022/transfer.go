@@ -94,3 +94,6 @@ func (e *Element) HasAmount(money Money) bool {
 		return attribute.Name.Local == "Ccy" && !strings.EqualFold(strings.TrimSpace(attribute.Value), money.Currency)
 	})
 }
+
+// GetMoney returns the text and the currency of the amount e.
+func (e *Element) GetMoney() Money { return Money{Amount: e.Text, Currency: e.getCurrency()} }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -69,6 +70,9 @@ func (s *server) newEventStream(request *http.Request) (*eventStream, error) {
 	stream.cursor, err = s.resolveCursor(request.Context(), member, cursorField, cursorText)
 	if err == nil {
 		_, err = s.Store.FindCoveredEnd(member, stream.cursor.Position)
+		if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned && member == s.Self {
+			err = s.markAwaitingBackfill(s.describePruned(pruned))
+		}
 	}
 	if err == nil {
 		err = stream.checkNextMemo()

@@ -134,11 +134,7 @@ func (s *server) buildWithoutBasis(kind protocol.OperationKind, key protocol.Ope
 	problem := newProblem(http.StatusGone, client.CodeHistoryPruned, "original_id: this node does not hold operation %s, so it has not sent this request", key.ID)
 	cause := s.convertToProblem(pruned)
 	problem.Field, problem.AvailableFrom, problem.IsRetryable = "original_id", cause.AvailableFrom, cause.IsRetryable
-	if s.Store.CountGaps() > 0 {
-		problem.Detail += "; repeat it when history.member_gaps in the node's status is empty"
-		problem.IsRetryable, problem.RetryAfterSeconds = true, retryAfterSeconds
-	}
-	return protocol.Operation{}, problem
+	return protocol.Operation{}, s.markAwaitingBackfill(problem)
 }
 
 // buildFromBasis is buildLinked for the original with key, with the plaintext memo.

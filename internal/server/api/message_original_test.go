@@ -106,3 +106,38 @@ func TestReturnFindsItsOriginalAmongManyWithItsEndToEndID(t *testing.T) {
 	r.expectReport(r.creditor, formatReturnOf("<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId>"), "more than one transfer")
 	r.expectReport(r.creditor, formatReturnOf("<OrgnlGrpInf><OrgnlMsgId>M1</OrgnlMsgId></OrgnlGrpInf><OrgnlEndToEndId>E2E-1</OrgnlEndToEndId>"), "ACSC: ACSC/")
 }
+
+func TestReturnWithoutAnIDNeedsEachStatedAccountAndAmount(t *testing.T) {
+	r := newMessageLedger(t)
+	r.expectReport(r.debtor, formatEditedTransfer(1, "<ChrgBr>", `<InstdAmt Ccy="SEK">95</InstdAmt><ChrgBr>`), "ACSC: ACSC/")
+	formatReturn := func(reference string) string {
+		return formatReturnOf("<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId><OrgnlTxRef>" + reference + "</OrgnlTxRef>")
+	}
+	formatAccount := func(name, id string) string {
+		return fmt.Sprintf("<%[1]s><Id><Othr><Id>%s</Id></Othr></Id></%[1]s>", name, id)
+	}
+	for _, reference := range []string{
+		formatAccount("CdtrAcct", "99999"), formatAccount("DbtrAcct", "99999"), formatAccount("CdtrAgtAcct", "savings"), formatAccount("DbtrAgtAcct", "savings"),
+		`<Amt><InstdAmt Ccy="SEK">96</InstdAmt></Amt>`,
+	} {
+		r.expectReport(r.creditor, formatReturn(reference), "no transfer that member-001 can return")
+	}
+	r.expectReport(r.creditor, formatReturn(`<Amt><InstdAmt Ccy="SEK">95.00</InstdAmt></Amt>`+
+		formatAccount("CdtrAgtAcct", "usd")+formatAccount("CdtrAcct", "se4550000000058398257466")), "ACSC: ACSC/")
+}
+
+func TestReturnByIDNeedsNoHistoryBeforeItsOriginal(t *testing.T) {
+	ledger := apitest.NewMessageLedger(t, 2)
+	creditor := ledger.Nodes[1]
+	ledger.StopNode(creditor)
+	must(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), newTransfer("5"), client.Options{}))
+	ledger.ExecuteBlock(1)
+	ledger.Commit()
+	ledger.StartFromSnapshot(creditor)
+	ledger.StartFinalizing()
+	r := remittances{Ledger: ledger, t: t}
+	r.expectReport(ledger.Nodes[0].Client, formatTransferMessage(1), "ACSC: ACSC/")
+	require.NotEmpty(t, must(creditor.Client.GetStatus(t.Context())).History.MemberGaps)
+	r.expectReport(creditor.Client, formatReturnOf("<OrgnlUETR>"+apitest.FormatUETR(1)+"</OrgnlUETR><OrgnlTxRef><DbtrAgt><FinInstnId><BICFI>"+
+		apitest.DebtorBIC+"</BICFI></FinInstnId></DbtrAgt></OrgnlTxRef>"), "ACSC: ACSC/")
+}

@@ -21,6 +21,15 @@ func (s *server) describePruned(pruned *statestore.PrunedError) *client.Problem 
 	return problem
 }
 
+// markAwaitingBackfill makes the 410 problem, which concerns the member's own history, retryable while that has a gap.
+func (s *server) markAwaitingBackfill(problem *client.Problem) *client.Problem {
+	if s.Store.CountGaps() > 0 {
+		problem.Detail += "; repeat it when history.member_gaps in the node's status is empty"
+		problem.IsRetryable, problem.RetryAfterSeconds = true, retryAfterSeconds
+	}
+	return problem
+}
+
 // checkIDHistory returns the reason to refuse the new attempts of another member's batch, if one of their IDs may
 // have been paid in history that this node lacks. Beyond the duplicate window, the ledger would pay it again.
 // pruned is the result of CheckIDCoverage.

@@ -52,6 +52,9 @@ func (s *server) createToken(writer http.ResponseWriter, request *http.Request) 
 	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
 		return err
 	}
+	if status := s.Node.GetStatus(); status.State == client.NodeSyncing { // An older revocation of the name, once replayed, would end the token.
+		return describeUnreadiness(&status)
+	}
 	if err := s.checkNameIsReusable(request.Context(), body.Name); err != nil {
 		return err
 	}

@@ -57,7 +57,9 @@ func (p *parser) searchOriginal(source *iso20022.Payment, reference string) (*cl
 			return nil, err
 		}
 		matches = omitReplacedAttempts(append(matches, slices.DeleteFunc(page.Transfers, func(candidate client.Operation) bool { return !p.isOriginal(source, &candidate) })...))
-		if query.Cursor = page.NextCursor; query.Cursor == "" || len(matches) > 1 {
+		// A debtor pays an ID once, so older pages, which may be in a gap, cannot change that result.
+		isDecided := query.Debtor != "" && len(matches) == 1 && matches[0].Status == client.StatusFinal && isNamedByID(source.Transaction, &matches[0])
+		if query.Cursor = page.NextCursor; query.Cursor == "" || len(matches) > 1 || isDecided {
 			break
 		}
 	}
@@ -164,6 +166,9 @@ func (p *parser) isOriginal(source *iso20022.Payment, candidate *client.Operatio
 	// A debtor can have repeated a payment in a message with another MsgId, so that only narrows a search without an ID.
 	// So do the names, which a creditor's system can shorten.
 	if !hasID {
+		if !hasStatedAccountsAndAmount(stated.FindChild("TxInf/OrgnlTxRef"), actual.FindChild("CdtTrfTxInf"), candidate) {
+			return false
+		}
 		for _, name := range []string{"Dbtr", "Cdtr"} {
 			party := stated.FindChild("TxInf/OrgnlTxRef/" + name)
 			if actualName := actual.GetValue("CdtTrfTxInf/" + name + "/Nm"); actualName != "" {
@@ -176,6 +181,26 @@ func (p *parser) isOriginal(source *iso20022.Payment, candidate *client.Operatio
 	return !slices.ContainsFunc(pairs, func(pair [2]string) bool {
 		return pair[0] != "" && pair[0] != iso20022.NotProvided && pair[0] != pair[1]
 	})
+}
+
+// hasStatedAccountsAndAmount reports whether candidate, whose transaction is actual, has each account and the
+// instructed amount of the OrgnlTxRef stated, which may be nil. An account that candidate lacks does not match.
+func hasStatedAccountsAndAmount(stated, actual *iso20022.Element, candidate *client.Operation) bool {
+	getAccountID := func(account *iso20022.Element) string {
+		return cmp.Or(account.GetValue("Id/IBAN"), account.GetValue("Id/Othr/Id"))
+	}
+	for name, ledgerAccount := range map[string]string{"DbtrAcct": "", "CdtrAcct": "", "DbtrAgtAcct": candidate.DebitAccount, "CdtrAgtAcct": candidate.CreditAccount} {
+		id := getAccountID(stated.FindChild(name))
+		if id != "" && id != iso20022.NotProvided && id != ledgerAccount && !strings.EqualFold(id, getAccountID(actual.FindChild(name))) {
+			return false
+		}
+	}
+	amount := stated.FindChild("Amt/InstdAmt")
+	if amount == nil || amount.HasAmount(iso20022.Money{Amount: candidate.Amount, Currency: candidate.Currency}) {
+		return true
+	}
+	instructed := actual.FindChild("InstdAmt")
+	return instructed != nil && amount.HasAmount(instructed.GetMoney())
 }
 
 // listSettlementDates returns the dates that a return or recall can state for candidate, whose pacs.008 is actual. Without

@@ -65,9 +65,15 @@ func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Pla
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
+	if invalid != nil && file.mayResultFromLag(invalid) {
+		return nil, ErrNotCurrent
+	}
 	if invalid != nil {
 		invalid.isRejected = invalid.isPermanent && !file.hasUnidentifiedLink() && file.isWhollyUnpaid(ctx, node)
 		return nil, invalid
+	}
+	if err := file.waitForStartTimes(ctx, node); err != nil {
+		return nil, err
 	}
 	history, err := file.loadHistory(ctx, node)
 	if err != nil {

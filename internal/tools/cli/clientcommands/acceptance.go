@@ -108,15 +108,12 @@ func newReservedCommand(environment *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if environment.isJSON {
-			return printJSON(command.OutOrStdout(), &all)
-		}
 		rows := [][]string{{"TRANSFER", "TO", "AMOUNT", "DEADLINE", "MEMO"}}
 		for _, transfer := range all.Reservations {
 			rows = append(rows, []string{transfer.Debtor + "/" + transfer.ID, transfer.CreditAccount, transfer.Amount + " " + transfer.Currency,
 				formatTime(transfer.DecisionDeadline), formatMemo(transfer.Memo, transfer.IsMemoUnreadable)})
 		}
-		return printTable(command.OutOrStdout(), rows)
+		return environment.printPage(command, &all, rows, "", all.Checkpoint)
 	})
 	return command
 }

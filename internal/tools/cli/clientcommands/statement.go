@@ -37,7 +37,7 @@ func newStatementCommand() *cobra.Command {
 			return err
 		}
 		if *isMessage {
-			return apiClient.WriteStatementMessage(command.Context(), command.OutOrStdout(), query)
+			return printStatementMessage(command, apiClient, query)
 		}
 		if *isCSV {
 			return printStatementCSV(command, apiClient, query)
@@ -52,6 +52,16 @@ func newStatementCommand() *cobra.Command {
 		return printStatement(command, &statement)
 	})
 	return command
+}
+
+// printStatementMessage reads the node's checkpoint first, because a camt.053 does not say whether that is current.
+func printStatementMessage(command *cobra.Command, apiClient *client.Client, query client.StatementQuery) error {
+	network, err := apiClient.GetNetwork(command.Context())
+	if err != nil {
+		return err
+	}
+	warnOfStaleNode(command, &client.Statement{To: query.To, Checkpoint: network.Reference})
+	return apiClient.WriteStatementMessage(command.Context(), command.OutOrStdout(), query)
 }
 
 func printStatementCSV(command *cobra.Command, apiClient *client.Client, query client.StatementQuery) error {
