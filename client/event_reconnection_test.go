@@ -156,3 +156,16 @@ func TestStallDoesNotRepeatTheReversalOfATentativeEvent(t *testing.T) {
 	}
 	require.Equal(t, []client.EventType{client.EventTentative, client.EventCredit}, actual)
 }
+
+func TestStreamLeavesAFailoverNodeThatSendsOnlyHeartbeats(t *testing.T) {
+	testtier.RequireFull(t)
+	f := newFailoverFixture(t)
+	withholding := startNodeWithRoutes(t, f.Nodes[2], map[string]http.HandlerFunc{"/v1/events": func(writer http.ResponseWriter, request *http.Request) {
+		for ticks := time.Tick(100 * time.Millisecond); request.Context().Err() == nil; <-ticks {
+			fmt.Fprintf(writer, ": heartbeat\nid: 0\ncheckpoint: {\"time\":%q,\"is_current\":true}\n\n", time.Now().Format(time.RFC3339Nano))
+			writer.(http.Flusher).Flush()
+		}
+	}})
+	own := f.startMock(abortRequest)
+	require.Equal(t, f.paid.ID, readFirstEvent(f.ctx, f.newClient(own, withholding, f.Nodes[0].Endpoint), client.EventQuery{Member: "member-001"}).ID)
+}

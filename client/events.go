@@ -28,6 +28,9 @@ const (
 	eventIdleTimeout = 20 * time.Second
 	// minStableDuration is how long a connection without progress must deliver heartbeats to count as a success.
 	minStableDuration = 1500 * time.Millisecond
+	// failoverTurnDuration is how long a stream waits for one of several unverified nodes, whose heartbeats
+	// do not prove that it withholds no event.
+	failoverTurnDuration = 6 * time.Second
 	// maxEventSizeBytes is several times the largest event, which has the party data of a compressed memo.
 	maxEventSizeBytes = 4 << 20
 	eventsPath        = "/v1/events"
@@ -97,6 +100,9 @@ func (s *eventStream) prepareReconnection(ctx context.Context, monitor *heartbea
 	case errors.Is(err, errFailoverEnded):
 		s.endpointIndex = 0
 		return nil
+	case errors.Is(err, errFailoverTurnEnded):
+		s.endpointIndex = s.endpointIndex%(len(c.endpoints)-1) + 1
+		return nil
 	case !s.canFailOver():
 	case isOwn && monitor.hasMessage && !isStale && !errors.Is(err, errResponseTimeout) && !s.hasRetriedOwnNode:
 		// One broken connection does not show that the member has no node, and only its nodes have the memos.
@@ -143,7 +149,10 @@ func isNodeBehindCursor(err error) bool {
 	return isProblem && problem.Code == CodeNotFinal && problem.IsRetryable
 }
 
-var errFailoverEnded = errors.New("the member's own node is ready again")
+var (
+	errFailoverEnded     = errors.New("the member's own node is ready again")
+	errFailoverTurnEnded = errors.New("the stream moves to the next failover node")
+)
 
 type operationKey struct{ debtor, id string }
 
@@ -266,6 +275,9 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 			event, s.query.Cursor = nil, cursor
 			if endpointIndex != 0 && s.isOwnNodeBack() {
 				return errFailoverEnded
+			}
+			if verifier != nil && len(s.client.endpoints) > 2 && monitor.readDuration >= failoverTurnDuration {
+				return errFailoverTurnEnded
 			}
 		}
 	}

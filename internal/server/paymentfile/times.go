@@ -75,11 +75,20 @@ func (r *timeReader) readTime(path, layout string) timeLimit {
 	return timeLimit{path: path, instant: instant}
 }
 
-// readTimeOfDay returns the time on settlementDate, or without one on the day of CreDtTm or an earlier current day, in the value's time zone.
+// readTimeOfDay returns the time on settlementDate, or without one on the current day, in the value's time zone.
 func (r *timeReader) readTimeOfDay(name string, settlementDate timeLimit) timeLimit {
 	limit := r.readTime(r.transactionName+"/SttlmTmReq/"+name, time.TimeOnly)
 	if limit.path != "" {
 		limit.instant, limit.isUndated = setDate(limit.instant, cmp.Or(settlementDate.instant, r.now.In(limit.instant.Location()))), settlementDate.path == ""
+	}
+	return limit
+}
+
+// readDeadline is readTimeOfDay, except that an earlier day of CreDtTm replaces the current day. That makes a
+// deadline stricter, but would let a start time pass too early.
+func (r *timeReader) readDeadline(name string, settlementDate timeLimit) timeLimit {
+	limit := r.readTimeOfDay(name, settlementDate)
+	if limit.path != "" {
 		limit.hasUnknownDay = limit.isUndated
 		for _, zoneLayout := range []string{"Z07:00", ""} {
 			if createdAt, err := time.ParseInLocation(dateTimeLayout+zoneLayout, r.root.GetValue("GrpHdr/CreDtTm"), limit.instant.Location()); err == nil {
@@ -103,7 +112,7 @@ func (p *parser) checkTimes(source *iso20022.Payment, payment *Payment) error {
 		}
 	}
 	for _, end := range []timeLimit{
-		reader.readTimeOfDay("RjctTm", date), reader.readTimeOfDay("TillTm", date), reader.readTimeOfDay("CLSTm", date), reader.readTime("GrpHdr/XpryDtTm", dateTimeLayout),
+		reader.readDeadline("RjctTm", date), reader.readDeadline("TillTm", date), reader.readDeadline("CLSTm", date), reader.readTime("GrpHdr/XpryDtTm", dateTimeLayout),
 	} {
 		if end.path != "" && (deadline.path == "" || end.instant.Before(deadline.instant)) {
 			deadline = end

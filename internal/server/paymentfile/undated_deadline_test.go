@@ -23,3 +23,11 @@ func TestDeadlineWithoutADayIsRefusedUnlessItIsImminent(t *testing.T) {
 	}
 	require.Nil(t, findMessageDefects("2027-01-07T23:00:00Z", evening))
 }
+
+func TestStartTimeWithoutADayIsToday(t *testing.T) {
+	text := addToTransactions(t, "<SttlmTmReq><FrTm>15:00:00Z</FrTm></SttlmTmReq>")
+	start, end := strings.Index(text, "<CreDtTm>"), strings.Index(text, "</CreDtTm>")
+	invalid := findDefects(text[:start]+"<CreDtTm>2027-01-06T18:00:00Z"+text[end:], Options{Reference: "a"})
+	require.NotNil(t, invalid)
+	require.ErrorContains(t, invalid, "FrTm, which is 2027-01-07T15:00:00Z, is in the future")
+}
