@@ -27,6 +27,7 @@ type Announcement struct {
 type announcements struct {
 	byID       map[protocol.OperationID]Announcement
 	prunedAtMs int64
+	surpluses  map[string]announcedSurplus // By account.
 }
 
 // ListAnnouncements returns those of the attempts of member in w. The driver delivers them before Machine.CompleteWrite.

@@ -134,6 +134,9 @@ func (m *Machine) clearCoveredRow(row *record) {
 
 // overtakesCoveredRows reports whether operation, which is among m.debits, could take the funds of a covered row in transit.
 func (m *Machine) overtakesCoveredRows(operation *protocol.Operation) bool {
+	if m.exceedsSurplus(operation) {
+		return true
+	}
 	if m.coveredRowCounts[string(operation.DebitAccount)] == 0 || !isDebit(operation) {
 		return false
 	}

@@ -33,13 +33,17 @@ type announcementMessage struct {
 	messageType   protocol.MessageType
 	sequence      uint64
 	announcements []outbox.Announcement
+	surpluses     []outbox.Surplus
 }
 
 func (m *announcementMessage) GetType() protocol.MessageType { return m.messageType }
 
 func (m *announcementMessage) AppendTo(buffer []byte) []byte {
-	return codec.AppendList(codec.AppendUint(buffer, m.sequence), m.announcements, func(announced outbox.Announcement, buffer []byte) []byte {
+	buffer = codec.AppendList(codec.AppendUint(buffer, m.sequence), m.announcements, func(announced outbox.Announcement, buffer []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(append(buffer, announced.ID[:]...), uint64(announced.Predecessor)), uint64(announced.ExpiresAtMs))
+	})
+	return codec.AppendList(buffer, m.surpluses, func(surplus outbox.Surplus, buffer []byte) []byte {
+		return codec.AppendUint(codec.AppendBytes(buffer, []byte(surplus.Account)), surplus.Amount)
 	})
 }
 
@@ -49,6 +53,9 @@ func readAnnouncementMessage(reader *codec.Reader) (message announcementMessage)
 		reader.ReadInto(announced.ID[:])
 		announced.Predecessor, announced.ExpiresAtMs = protocol.Predecessor(reader.ReadUint("predecessor")), int64(reader.ReadBounded("expiry", math.MaxInt64))
 		return announced
+	})
+	message.surpluses = codec.ReadList(reader, "surplus count", maxMessageAnnouncementCount, func(reader *codec.Reader) outbox.Surplus {
+		return outbox.Surplus{Account: string(reader.ReadBytes("account size", protocol.MaxAccountNameBytes)), Amount: reader.ReadUint("amount")}
 	})
 	return message
 }
@@ -99,22 +106,31 @@ func (c *confirmations) recordConfirmation(sender protocol.MemberIndex, sequence
 	}
 }
 
-// announceAttempts returns once the member's other nodes know the new attempts of write, or are silent. Only runWriter calls it.
+// announceAttempts returns once the member's other nodes know the new attempts of write and the surpluses of its accounts, or are silent. Only runWriter calls it.
 func (s *Service) announceAttempts(write *outbox.Write) {
-	list := write.ListAnnouncements(s.config.Self)
-	if len(list) == 0 || s.config.ListOtherNodes == nil {
-		return
-	}
-	nodes := s.config.ListOtherNodes()
+	nodes := s.listOtherNodes()
 	if len(nodes) == 0 {
 		return
 	}
+	var messages []*announcementMessage
+	for chunk := range slices.Chunk(write.ListAnnouncements(s.config.Self), maxMessageAnnouncementCount) {
+		messages = append(messages, &announcementMessage{announcements: chunk})
+	}
+	if accounts := write.ListOrderedAccounts(); accounts != nil {
+		s.runStep(func() {
+			messages = append(messages, &announcementMessage{surpluses: s.machine.ListSurpluses(accounts, maxMessageAnnouncementCount)})
+		})
+	}
+	if len(messages) == 0 {
+		return
+	}
 	// A connection delivers in order, so the confirmation of the last message covers them all.
-	chunks, firstSequence := slices.Collect(slices.Chunk(list, maxMessageAnnouncementCount)), s.announcedCount
-	s.announcedCount += uint64(len(chunks))
+	firstSequence := s.announcedCount
+	s.announcedCount += uint64(len(messages))
 	complete := s.confirmations.startWait(s.announcedCount-1, nodes)
-	for index, chunk := range chunks {
-		s.config.Send(protocol.Envelope{Recipients: nodes, Message: &announcementMessage{messageType: TypeAnnouncements, sequence: firstSequence + uint64(index), announcements: chunk}})
+	for index, message := range messages {
+		message.messageType, message.sequence = TypeAnnouncements, firstSequence+uint64(index)
+		s.config.Send(protocol.Envelope{Recipients: nodes, Message: message})
 	}
 	if complete == nil {
 		return
@@ -143,9 +159,11 @@ func (s *Service) runAnnouncer() error {
 		if len(nodes) == 0 {
 			continue
 		}
-		var list []outbox.Announcement
-		s.runStep(func() { list = s.machine.ListPendingAnnouncements(maxMessageAnnouncementCount) })
-		s.config.Send(protocol.Envelope{Recipients: nodes, Message: &announcementMessage{messageType: TypeAnnouncements, sequence: math.MaxUint64, announcements: list}})
+		message := &announcementMessage{messageType: TypeAnnouncements, sequence: math.MaxUint64}
+		s.runStep(func() {
+			message.announcements, message.surpluses = s.machine.ListPendingAnnouncements(maxMessageAnnouncementCount), s.machine.ListCoveredSurpluses(maxMessageAnnouncementCount)
+		})
+		s.config.Send(protocol.Envelope{Recipients: nodes, Message: message})
 	}
 }
 
@@ -159,7 +177,10 @@ func (s *Service) HandleFrame(sender protocol.MemberIndex, messageType protocol.
 		s.confirmations.recordConfirmation(sender, message.sequence)
 		return nil
 	}
-	s.runStep(func() { s.droppedEvents.Add(float64(s.machine.AddAnnouncements(message.announcements))) })
+	s.runStep(func() {
+		s.droppedEvents.Add(float64(s.machine.AddAnnouncements(message.announcements)))
+		s.machine.AddSurpluses(message.surpluses)
+	})
 	s.confirmations.contacts.recordMessage(sender)
 	s.config.Send(protocol.NewEnvelope(sender, &announcementMessage{messageType: TypeConfirmation, sequence: message.sequence}))
 	return nil

@@ -18,6 +18,7 @@ import (
 func (c *cluster) connectSecondary(delay time.Duration, isCutOff *atomic.Bool) *fixture {
 	c.addNode(0)
 	nodes := []*fixture{c.nodes[0], c.nodes[len(c.nodes)-1]}
+	opened := make(chan struct{})
 	for index, node := range nodes {
 		require.NoError(c.t, node.stopService())
 		sendBatches := node.config.Send
@@ -27,6 +28,7 @@ func (c *cluster) connectSecondary(delay time.Duration, isCutOff *atomic.Bool) *
 				sendBatches(envelope)
 			} else if !isCutOff.Load() {
 				time.AfterFunc(delay, func() {
+					<-opened
 					if err := nodes[1-index].HandleFrame(protocol.MemberIndex(index), message.GetType(), message.AppendTo(nil)); err != nil {
 						c.t.Error(err)
 					}
@@ -35,6 +37,7 @@ func (c *cluster) connectSecondary(delay time.Duration, isCutOff *atomic.Bool) *
 		}
 		node.openService()
 	}
+	close(opened)
 	c.activateVersion2()
 	c.commitBlock(nil)
 	return nodes[1]
