@@ -19,13 +19,10 @@ with start_devnet(7, "--network", "wan", "--seed", time.time_ns() % 10**9, is_la
         account = f"payroll-{attempt}"
         devnet.send_request(PRIMARY, "/v1/accounts?wait=final", {"id": str(uuid.uuid4()), "account": account, "currency": "USD"})
         devnet.send_request(2, "/v1/accounts?wait=final", {"id": str(uuid.uuid4()), "account": account, "currency": "USD"})
-        devnet.send_request(2, "/v1/accounts?wait=final", {"id": str(uuid.uuid4()), "account": account, "currency": "USD"})
         funding = create_transfer(0, f"{ROW_COUNT}.00", credit_account=account)
         require(devnet.submit_transfer(PRIMARY, funding)[1].get("status") == "final", "the funding is not final")
         require(wait_until(lambda: get_transfer(devnet, OTHER_NODE, funding)[1].get("status") == "final", 30), "the other node lacks the funding")
         rows = [create_transfer(1, debit_account=account, memo="x" * 600) for _ in range(ROW_COUNT)]
-        debit = encode_operation(0, str(uuid.uuid4()), time.time() + 120, 2, ROW_COUNT * 50, account=account.encode())
-        batch = sign_batch(devnet.get_path(PRIMARY, "keys/payment.key"), devnet.send_request(OTHER_NODE, "/v1/network")[1], [debit])
         debit = encode_operation(0, str(uuid.uuid4()), time.time() + 120, 2, ROW_COUNT * 50, account=account.encode())
         batch = sign_batch(devnet.get_path(PRIMARY, "keys/payment.key"), devnet.send_request(OTHER_NODE, "/v1/network")[1], [debit])
         require(devnet.send_request(PRIMARY, "/v1/transfers/bulk?omit_memos=true", {"transfers": rows})[0] in (200, 202), "the bulk request was refused")
