@@ -36,3 +36,4 @@ one member block every vote, including those for its suspension.
 **Cost.** While a member keeps the shared bucket empty, actions above 16 KiB are rejected until it is suspended. So is a part of the votes if hundreds of members vote for a large change within seconds.
 
 **Tests.** `TestInvalidPayloadsAreLimitedBeforeTheyAreDecoded`, which also shows that version 2 decodes every payload. No script runs a Byzantine producer with such payloads.
+In one run each with a patched lab producer, one of four, that put 28 payloads of 64 KiB into each block, the slowest transfer took 22 s on version 2 and 0.8 s on version 3.
