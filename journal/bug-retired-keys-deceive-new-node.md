@@ -6,7 +6,12 @@ Found by an independent tester (a model), testing the known issues. The reproduc
 
 **Cause.** The node's only trusted input is the genesis file, which lists those keys.
 
-**No fix.** In the reproducer, the copies send exactly what the real signers would have sent had they never rotated. That ledger is valid, and
+**Fix, if an honest signer is reachable.** The node followed the first chain of epochs that verified, and ignored peers that claimed no later one. It now
+compares the last end of each, and searches for the first that differs. If that one is valid too, and neither executed nor in the epochs file, the node
+stops and asks for that file. Retired keys can thus stop a new node that lacks the file, instead of deceiving it. The cost is one request per signer
+and join. The tests are `TestJoinStopsIfOneSignerProvesAnotherEndOfAnEpoch`, `TestConflictingEndOfAnExecutedEpochStopsNoNode` and `TestUncertifiedEndOfAnEpochStopsNoJoin`.
+
+**No fix otherwise.** In the reproducer, the copies send exactly what the real signers would have sent had they never rotated. That ledger is valid, and
 the node must accept it. Only an input from after the rotation separates the two, which is `epochs_file`. Requiring that file was rejected, because the
 node cannot tell a recent one from an old one either. Keys that can no longer sign past epochs would need another signature scheme.
 

@@ -124,7 +124,7 @@ func (s *Service) confirmSnapshot(ctx context.Context, signerOffers map[protocol
 		s.Logger.Warn("a snapshot is needed, but too few other signers confirm that its epoch is the latest; a newly exported epochs_file replaces one of them",
 			"epoch", epoch.Number, "confirmation_count", confirmationCount, "required_count", requiredCount)
 	}
-	return attested, isConfirmed && epoch.Number >= s.Network.GetPeerEpoch().Number
+	return attested, isConfirmed && s.conflicts.err == nil && epoch.Number >= s.Network.GetPeerEpoch().Number
 }
 
 // followEpochs fetches later epochs until each of offers has proven its claim or failed to. It reports
@@ -154,6 +154,9 @@ func (s *Service) followEpochs(ctx context.Context, offers map[protocol.MemberIn
 		if len(chain.transitions) > knownCount {
 			fanOut = 1
 		}
+	}
+	if s.compareEpochs(ctx, offers); s.conflicts.err != nil {
+		return false
 	}
 	if len(chain.transitions) > int(s.Network.GetPeerEpoch().Number) {
 		s.Network.SetProvenEpochs(chain.getProvenEpochs())

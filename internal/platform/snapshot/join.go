@@ -90,6 +90,9 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 		}
 	}
 	offers := s.collectLatestOffers(ctx)
+	if s.conflicts.err != nil {
+		return s.conflicts.err
+	}
 	if s.epochs.network.GetCurrentEpoch().Number < s.Network.GetPeerEpoch().Number {
 		return nil // Earlier signers may since have lost their keys.
 	}

@@ -83,6 +83,7 @@ type Service struct {
 	epochs                       epochChain
 	join                         joinState
 	comparison                   comparisonState
+	conflicts                    conflictState
 	scrub                        scrubState
 	attestations                 attestationState
 	isUndecided, isDownloading   atomic.Bool
@@ -116,6 +117,10 @@ func Open(config Config) (*Service, error) {
 	s.isUndecided.Store(s.join.isJoining && s.isHeadOld())
 	_, err = directory.FS.Stat(directory.getPath(UnconfirmedFileName))
 	s.isUnconfirmed.Store(!errors.Is(err, os.ErrNotExist))
+	s.conflicts.comparedCounts = map[protocol.MemberIndex]int{}
+	if proven := config.Network.GetProvenEpochs(); proven != nil {
+		s.conflicts.trustedCount = len(proven.Ends)
+	}
 	s.metrics = newMetrics(s)
 	return s, nil
 }
@@ -123,7 +128,8 @@ func Open(config Config) (*Service, error) {
 // GetSnapshots returns the complete snapshots, oldest first. The caller must not modify them.
 func (s *Service) GetSnapshots() []Descriptor { return *s.snapshots.Load() }
 
-// Run returns nil when ctx ends, ErrRestart or an ErrStateDiverged. Other errors are logged: the ledger does not depend on this work.
+// Run returns nil when ctx ends, ErrRestart, an ErrConflictingEpochs or an ErrStateDiverged. Other errors are logged:
+// the ledger does not depend on this work.
 func (s *Service) Run(ctx context.Context) error {
 	for timeout := time.Duration(0); ; {
 		var err error
@@ -139,6 +145,8 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 		if err = errors.Join(err, s.joinIfBehind(ctx)); errors.Is(err, ErrRestart) {
 			return ErrRestart
+		} else if s.conflicts.err != nil {
+			return s.conflicts.err
 		}
 		err = errors.Join(err, s.compareIfDue(ctx))
 		if errors.Is(err, ErrStateDiverged) {
