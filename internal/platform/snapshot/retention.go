@@ -45,6 +45,17 @@ func (s *Service) pruneHistory(ctx context.Context) error {
 	return err
 }
 
+// PruneBeforeCommits is PruneWhile for a store without a commit since Open. It writes the savepoint that pruning needs.
+func (s *Service) PruneBeforeCommits(isNeeded func() bool, yield func() error) error {
+	if err := s.PruneWhile(isNeeded, yield); err != nil || !isNeeded() {
+		return err
+	}
+	if err := s.State.WriteRequestedSavepoint(); err != nil {
+		return err
+	}
+	return s.PruneWhile(isNeeded, yield)
+}
+
 // PruneWhile deletes what is older than both the retention period and the oldest snapshot, from which
 // a peer may have to continue. The period must have passed by the ledger time and by the node's clocks.
 // It checks isNeeded before each step. It must not overlap with Run.

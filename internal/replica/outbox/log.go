@@ -228,17 +228,17 @@ func (m *Machine) restoreRecord(logged *record) *record {
 	if operation.Kind == protocol.KindExpiryMarker { // Release 0.2.0 logged forwarded markers as attempts.
 		return nil
 	}
-	if !m.isLedgerAuthentic() {
-		return m.addRecord(logged)
-	}
-	if entries, err := m.readEntries(operation.GetKey()); err != nil || entries.hasEnded(operation) {
-		return nil
-	}
 	expired, isFound, err := m.findExpiry(operation.GetKey())
 	if err != nil || (isFound && !isLaterAttempt(operation, expired.Operation)) {
 		return nil
 	}
 	// Earlier releases logged no marker, but they stored an expiry only after it.
 	logged.followsMarker = logged.followsMarker || isFound
+	if !m.isLedgerAuthentic() {
+		return m.addRecord(logged)
+	}
+	if entries, err := m.readEntries(operation.GetKey()); err != nil || entries.hasEnded(operation) {
+		return nil
+	}
 	return m.addRecord(logged)
 }

@@ -61,7 +61,7 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 		return err
 	}
 	// Consensus has not started, so no new block competes for the remaining space.
-	err = n.snapshots.PruneWhile(n.disk.IsSpaceCritical, n.checkIsRunning)
+	err = n.snapshots.PruneBeforeCommits(n.disk.IsSpaceCritical, n.checkIsRunning)
 	if errors.Is(err, context.Canceled) {
 		err = nil // Every component stops as soon as it runs.
 	}

@@ -34,3 +34,21 @@ func TestEntriesBeforeTheTrustedEpochResolveNothing(t *testing.T) {
 	f.commitBatches(1)
 	requirePendingCount(0)
 }
+
+func TestStartBeforeTheTrustedEpochRepeatsNoExpiry(t *testing.T) {
+	f := newFixture(t)
+	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
+	f.commitBatches(10)
+	f.commitBatches(1)
+	f.commitBatches(1, f.receiveMarker())
+	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
+	network := f.config.Network
+	trusted := network.Configuration
+	trusted.Number = 1
+	network.SetProvenEpochs(&protocol.ProvenEpochs{Last: protocol.NewEpoch(network.GenesisHash, &trusted)})
+	f.restartAfterPowerLoss()
+	var pendingCount int
+	if f.runStep(func() { pendingCount = f.machine.CountPending() }); pendingCount != 0 {
+		t.Fatalf("%d operations are pending again after their expiry, expected 0", pendingCount)
+	}
+}

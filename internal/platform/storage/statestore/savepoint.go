@@ -99,6 +99,16 @@ func (s *Store) startSavepointIfDue() {
 	})
 }
 
+// WriteRequestedSavepoint writes the savepoint for which Prune waits, if any. Call it only before the first Commit,
+// which would otherwise start that savepoint.
+func (s *Store) WriteRequestedSavepoint() error {
+	if !s.isSavepointRequested.Load() {
+		return nil
+	}
+	s.bytesSinceLastSavepoint = 0
+	return s.writeSavepoint(s.head.Load())
+}
+
 func (s *Store) writeSavepoint(head *headState) error {
 	if err := errors.Join(s.ids.Flush(), s.history.Sync(), s.heights.Sync(), s.merkleNodes.Sync()); err != nil {
 		return err
