@@ -105,7 +105,9 @@ func TestFileLeavesAFinalEntryUnderTheIDThatRelease010Derives(t *testing.T) {
 	expectOutput(t, send, "(already sent)")
 	// The command of release 0.1.0 derives this ID for the second row.
 	const contentID = "9ec9ee33-2bc5-4b3c-b746-1b20f88585f5"
-	guard, err := ledger.Nodes[0].Client.GetTransfer(t.Context(), "member-000", contentID, client.Options{Wait: true})
+	guard, err := ledger.Nodes[0].Client.GetTransfer(t.Context(), "member-000", contentID, client.Options{})
+	require.NoError(t, err)
+	guard, err = ledger.Nodes[0].Client.GetTransfer(t.Context(), "member-000", guard.ID, client.Options{Wait: true})
 	require.NoError(t, err)
 	require.Equal(t, []any{protocol.KindOpenAccount.String(), client.StatusFinal}, []any{guard.Type, guard.Status})
 	require.Equal(t, 1, strings.Count(expectOutput(t, "account list"), "file-"))
