@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -157,15 +158,44 @@ func TestStallDoesNotRepeatTheReversalOfATentativeEvent(t *testing.T) {
 	require.Equal(t, []client.EventType{client.EventTentative, client.EventCredit}, actual)
 }
 
-func TestStreamLeavesAFailoverNodeThatSendsOnlyHeartbeats(t *testing.T) {
-	testtier.RequireFull(t)
-	f := newFailoverFixture(t)
-	withholding := startNodeWithRoutes(t, f.Nodes[2], map[string]http.HandlerFunc{"/v1/events": func(writer http.ResponseWriter, request *http.Request) {
+// startWithholdingNode returns a node whose event stream has only current heartbeats.
+func (f *failoverFixture) startWithholdingNode() client.Endpoint {
+	return startNodeWithRoutes(f.t, f.Nodes[2], map[string]http.HandlerFunc{"/v1/events": func(writer http.ResponseWriter, request *http.Request) {
 		for ticks := time.Tick(100 * time.Millisecond); request.Context().Err() == nil; <-ticks {
 			fmt.Fprintf(writer, ": heartbeat\nid: 0\ncheckpoint: {\"time\":%q,\"is_current\":true}\n\n", time.Now().Format(time.RFC3339Nano))
 			writer.(http.Flusher).Flush()
 		}
 	}})
+}
+
+func TestStreamLeavesAFailoverNodeThatSendsOnlyHeartbeats(t *testing.T) {
+	testtier.RequireFull(t)
+	f := newFailoverFixture(t)
+	withholding := f.startWithholdingNode()
 	own := f.startMock(abortRequest)
 	require.Equal(t, f.paid.ID, readFirstEvent(f.ctx, f.newClient(own, withholding, f.Nodes[0].Endpoint), client.EventQuery{Member: "member-001"}).ID)
+}
+
+func TestStreamLeavesAFailoverNodeOnlyForOneThatResponds(t *testing.T) {
+	testtier.RequireFull(t)
+	f := newFailoverFixture(t)
+	paths, withholding := make(chan string, 1000), f.startWithholdingNode()
+	unavailable := f.startMock(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/readyz" || request.URL.Path == "/v1/events" {
+			paths <- request.URL.Path
+		}
+		abortRequest(writer, request)
+	})
+	ctx, cancel := context.WithCancel(f.ctx)
+	var stream sync.WaitGroup
+	stream.Go(func() {
+		for range f.newClient(f.startMock(abortRequest), withholding, unavailable).StreamEvents(ctx, client.EventQuery{Member: "member-001"}) {
+		}
+		paths <- "the stream has ended"
+	})
+	defer stream.Wait()
+	defer cancel()
+	for range 3 {
+		require.Equal(t, "/readyz", <-paths)
+	}
 }

@@ -101,7 +101,6 @@ func (s *eventStream) prepareReconnection(ctx context.Context, monitor *heartbea
 		s.endpointIndex = 0
 		return nil
 	case errors.Is(err, errFailoverTurnEnded):
-		s.endpointIndex = s.endpointIndex%(len(c.endpoints)-1) + 1
 		return nil
 	case !s.canFailOver():
 	case isOwn && monitor.hasMessage && !isStale && !errors.Is(err, errResponseTimeout) && !s.hasRetriedOwnNode:
@@ -142,6 +141,24 @@ func (s *eventStream) isOwnNodeBack() bool {
 	s.client.scheduleProbe(ownNodeProbeInterval)
 	currentAt := s.client.ownNodeCurrentAt.Load()
 	return currentAt != nil && currentAt.After(s.leftOwnNodeAt)
+}
+
+// findResponsiveSuccessor returns a channel that gets the index of the first failover node after currentIndex
+// that follows the ledger. It probes them until one does or ctx ends.
+func (c *Client) findResponsiveSuccessor(ctx context.Context, currentIndex int) <-chan int {
+	successor, failoverCount := make(chan int, 1), len(c.endpoints)-1
+	go func() {
+		for ticks := time.Tick(ownNodeProbeInterval); failoverCount > 1 && ctx.Err() == nil; <-ticks {
+			for offset := range failoverCount - 1 {
+				index := (currentIndex+offset)%failoverCount + 1
+				if _, err := c.fetchOnce(ctx, c.endpoints[index], request{path: "/readyz"}, failoverResponseTimeout); isCurrentProbe(err) {
+					successor <- index
+					return
+				}
+			}
+		}
+	}()
+	return successor
 }
 
 func isNodeBehindCursor(err error) bool {
@@ -228,6 +245,7 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 	}
 	var event *Event
 	var decoded Event
+	var successor <-chan int
 	cursor := s.query.Cursor
 	scanner := bufio.NewScanner(timedReader{response.Body, idleTimer, monitor})
 	scanner.Buffer(make([]byte, bufio.MaxScanTokenSize), maxEventSizeBytes)
@@ -276,8 +294,14 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 			if endpointIndex != 0 && s.isOwnNodeBack() {
 				return errFailoverEnded
 			}
-			if verifier != nil && len(s.client.endpoints) > 2 && monitor.readDuration >= failoverTurnDuration {
-				return errFailoverTurnEnded
+			if verifier != nil && monitor.readDuration >= failoverTurnDuration {
+				if successor == nil {
+					successor = s.client.findResponsiveSuccessor(ctx, endpointIndex)
+				}
+				if len(successor) > 0 {
+					s.endpointIndex = <-successor
+					return errFailoverTurnEnded
+				}
 			}
 		}
 	}

@@ -10,6 +10,6 @@
 
 **Considered and not built.** Distrusting the file whenever the data directory is new would block limited tokens for a day after every restore, although their directory survived. The change time of a file would also detect a copy over the existing files, but `chown`, a relabeling or a volume mount changes it at every start. The inode number alone is reused at once by ext4.
 
-**What remains.** Files that overwrite those of the same directory, a machine image, and a copy from before the first payment of a limited token under this release are not detected. A planned move of the directory to another disk costs the rest of that day's limits.
+**What remains.** Files that overwrite those of the same directory, a machine image, and a copy from before the upgrade are not detected. A planned move of the directory to another disk costs the rest of that day's limits.
 
 **Test.** `TestCopiedDirectoryHasNoShareOfTodaysLimit`. The reproducer gets 403.

@@ -57,3 +57,20 @@ func TestCopiedDirectoryRequiresNewApprovals(t *testing.T) {
 	require.NoError(t, err)
 	m.requireError(nil, m.payAmount(m.openDirectory(vfs.Default, copied), secret, 6))
 }
+
+func TestDirectoryOfTheLastReleaseIsIdentifiedAtTheFirstStart(t *testing.T) {
+	m, directory := newMember(t, 1), filepath.Join(t.TempDir(), "tokens")
+	store := m.openDirectory(vfs.Default, directory)
+	secret := m.createToken(store, client.TokenLimit{Daily: "100"})
+	store.usageFile.capture = func() any {
+		usage := store.captureUsage()
+		usage.DirectoryID = ""
+		return usage
+	}
+	m.requireError(nil, m.payAmount(store, secret, 1))
+
+	store = m.openDirectory(vfs.Default, directory)
+	copied := copyDirectory(t, directory)
+	m.requireError(nil, m.payAmount(store, secret, 99))
+	m.requireError(ErrLimitExceeded, m.payAmount(m.openDirectory(vfs.Default, copied), secret, 1))
+}

@@ -111,6 +111,10 @@ func Open(config Config) (*Store, error) {
 			return nil, fmt.Errorf("reset the approvals in the copied directory %s: %w", config.Directory, err)
 		}
 	}
+	if len(state.Tokens) > 0 && (isCopy || usage.DirectoryID == "") {
+		s.usageFile.version.Add(1)
+		_ = s.usageFile.syncChanges() // CheckWrites reports and repeats a failed write.
+	}
 	return s, nil
 }
 

@@ -164,8 +164,8 @@ func (l *Ledger) FillGaps(node *Node) {
 
 // AnnounceAttempt tells node of an attempt that another node of its member has stored.
 func (l *Ledger) AnnounceAttempt(node *Node, attempt protocol.Operation) {
-	const sequence, announcementCount = 0, 1
+	const sequence, announcementCount, surplusCount = 0, 1, 0
 	payload := append([]byte{sequence, announcementCount}, attempt.ID[:]...)
 	payload = codec.AppendUint(codec.AppendUint(payload, uint64(attempt.GetPredecessor())), uint64(attempt.ExpiresAtMs))
-	l.checkError(node.submissions.HandleFrame(memberCount, outboxservice.TypeAnnouncements, payload))
+	l.checkError(node.submissions.HandleFrame(memberCount, outboxservice.TypeAnnouncements, append(payload, surplusCount)))
 }
