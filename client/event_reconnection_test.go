@@ -189,9 +189,9 @@ func TestStreamLeavesAFailoverNodeOnlyForOneThatResponds(t *testing.T) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	var stream sync.WaitGroup
 	stream.Go(func() {
-		for range f.newClient(f.startMock(abortRequest), withholding, unavailable).StreamEvents(ctx, client.EventQuery{Member: "member-001"}) {
+		for _, err := range f.newClient(f.startMock(abortRequest), withholding, unavailable).StreamEvents(ctx, client.EventQuery{Member: "member-001"}) {
+			paths <- fmt.Sprint("the stream yielded the error ", err)
 		}
-		paths <- "the stream has ended"
 	})
 	defer stream.Wait()
 	defer cancel()
