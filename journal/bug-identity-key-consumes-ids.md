@@ -28,3 +28,5 @@ Found by an independent tester (a model), testing known issues. The reproducer i
 **What remains.** Versions 1 and 2 keep their rules. While the payment key is revoked, markers need no proof, since a member deletes a stolen key. A thief of the identity key can then make a future ID `expired`, and `retry_of` pays it.
 
 **Tests.** `TestIdentityKeyWritesOnlyProvenIDsInVersion3`, `TestIdentityKeyCannotAlterAnAttemptProof`, `TestNodeWithoutPaymentKeyProvesItsMarkers`, `TestMarkerInTransitAtTheActivationOfVersion3GetsAProof`, `TestRevocationOfEitherFormEndsATokenInVersion3`. The reproducer passes with `--version-3`.
+
+**A bug of the first fix.** An independent tester (a model), testing protocol version 3, found `revocation-across-activation-ends-new-token`. A revocation from before the activation is no duplicate of its repeat under the new ID. Nodes took the later entry, so a late one ended a token that was created in between. They now take that of version 3 (`TestLateRevocationOfVersion2EndsNoNewToken`).

@@ -23,3 +23,5 @@ Found by an independent tester (a model), testing upgrades. The reproducer is `r
 **What remains.** `replaced-secondary-strands-transfers`: peers no longer know the identity key of a node that was replaced under its number, so it neither learns of that nor reaches them. For its attempts it is a lost disk.
 
 **Tests.** `TestTransferAtARemovedSecondaryExpiresAtThePrimary`. The reproducer passes.
+
+**After a change of the payment key.** A node takes only 256 attempts of a retired key at once, and only for about `max_lifetime_ms`. An independent tester (a model), testing protocol version 3, saw batches of 2,000 exceed that while their intervals grew. The handoff now sends 128 attempts per second, and that reproducer ends 3,000 in 29 s. A node that first runs again after that period hands off nothing.

@@ -13,3 +13,7 @@ Found by an independent tester (a model), by reading the code. It has no reprodu
 - Move the table to disk. It is then unbounded state in every snapshot, which one member can grow.
 
 **Until then.** The creditor pays the amount back as a transfer.
+
+## Transfers that release 0.1.0 pruned
+
+An independent tester (a model), testing the operator's tools, showed this half as `transfer-pruned-by-0-1-0-cannot-be-returned`. The return gets 410. The inferred cause is that the archive of that release lacks the later hashes of the entry's path. No fix was tried: the node has no gap, so it would need a new request for those hashes from a peer that holds them.

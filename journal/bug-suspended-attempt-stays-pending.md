@@ -16,3 +16,5 @@ could then pay first, and so could a plain repeat after a lost disk. Both turn a
 **Tests.** `TestSuspendedMemberWritesOnlyMarkersInVersion3`, `TestAttemptExpiresInVersion3WhileItsNodeCannotPay`. The reproducer passes with `--version-3`.
 
 **Expected failure on version 2.** `TestKnownIssuesStillShow` runs the script `suspended-attempt-stays-pending.py` of `internal/lab/knownissues`.
+
+**A hole in the first fix.** An independent tester (a model), testing protocol version 3, found that an attempt at another member's node still stayed pending (`suspended-relayed-attempt-stays-pending`). The debtor's node refused the forwarded batch, whose key cannot pay. It now takes expired attempts under the registered payment key during a suspension, also from a client (`TestSuspendedMemberConfirmsAnExpiryAtAnotherNodeInVersion3`).

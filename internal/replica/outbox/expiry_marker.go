@@ -101,7 +101,15 @@ func (m *Machine) IsForwarded(batch *protocol.Batch) bool {
 	}
 	nowMs, head := m.config.GetTime().UnixMilli(), m.config.Store.GetHead()
 	return slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.ExpiresAtMs < nowMs }) &&
-		(submission.HasAuthority(head.Configuration, batch) || m.hadAuthority(batch, head))
+		(submission.HasAuthority(head.Configuration, batch) || m.canOnlyExpire(batch, head) || m.hadAuthority(batch, head))
+}
+
+// canOnlyExpire reports whether batch has the payment key of the node's member, which is suspended and may still write markers.
+func (m *Machine) canOnlyExpire(batch *protocol.Batch, head *ledger.Summary) bool {
+	configuration := head.Configuration
+	return batch.Member == m.config.Self && !configuration.IsActive(batch.Member) && batch.Key == configuration.GetMemberKeys(batch.Member).Payment &&
+		ledger.HasAuthority(configuration, batch.Member, batch.Key, protocol.KindExpiryMarker) &&
+		!slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.Kind == protocol.KindGovernance })
 }
 
 // adoptForwarded stores the passed attempts of the forwarded batches.

@@ -15,6 +15,8 @@ import (
 const (
 	// maxHandoffDoublingCount bounds the interval between two handoffs of an attempt, which starts at ForwardIntervalMs.
 	maxHandoffDoublingCount = 7
+	// maxHandoffAttemptCount bounds the attempts of one call, so that the recipient also takes them after a change of the payment key.
+	maxHandoffAttemptCount = maxRetiredAttemptCount / 2
 	// maxHandoffBatchCount bounds the batches of one call, so that they fit a ForwardQueue.
 	maxHandoffBatchCount = maxQueuedForwardCount / 4
 )
@@ -37,7 +39,7 @@ func (m *Machine) TakeHandoffBatches() (batches []*protocol.Batch, _ error) {
 		return cmp.Or(cmp.Compare(a.nextHandoffMs, b.nextHandoffMs), bytes.Compare(a.operation.ID[:], b.operation.ID[:]))
 	})
 	var unsigned []*record
-	for _, pending := range due[:min(len(due), maxForwardedOperationCount)] {
+	for _, pending := range due[:min(len(due), maxHandoffAttemptCount)] {
 		switch {
 		case pending.batch == nil:
 			unsigned = append(unsigned, pending)

@@ -137,7 +137,7 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 		return fmt.Errorf("%w: the batch has %d signatures, and a block holds at most %d", ErrInvalidOperation, batch.CountSignatures(), maxSignatureCount)
 	case batch.Reference.Slot > head.Checkpoint.Slot:
 		return fmt.Errorf("%w: reference slot %d is after this node's final slot %d", ErrReferenceAhead, batch.Reference.Slot, head.Checkpoint.Slot)
-	case !submission.HasAuthority(head.Configuration, batch):
+	case !submission.HasAuthority(head.Configuration, batch) && (canExecute || !m.canOnlyExpire(batch, head)):
 		return fmt.Errorf("%w: key %s cannot sign these operations of member %d in epoch %d", ErrUnauthorized, batch.Key, batch.Member, head.Configuration.Number)
 	case canExecute && !m.config.Store.HasChainBlock(batch.Reference):
 		return fmt.Errorf("%w: block %s of slot %d is not a final block within the maximum lifetime", ErrUnknownReference, batch.Reference.Block, batch.Reference.Slot)

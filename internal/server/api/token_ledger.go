@@ -22,14 +22,15 @@ func (l tokenLedger) FindGapEnd() *tokenstore.LedgerEntry {
 	return &tokenstore.LedgerEntry{Position: gap.FirstPosition - 1, Time: l.Network.GetSlotTime(gap.FirstSlot)}
 }
 
-// FindEntry prefers a revocation, and then the later entry, if id has one in each form of protocol.BuildTokenRevocation.
+// FindEntry reads both forms of protocol.BuildTokenRevocation, and prefers a revocation of version 3. One of version 2 was
+// requested before it, but can execute later, and must not end the tokens that were created in between.
 func (l tokenLedger) FindEntry(id protocol.OperationID) (*tokenstore.LedgerEntry, error) {
 	entry, err := l.findEntryByID(id)
 	if err != nil || !l.Store.GetHead().Configuration.IsVersion3() {
 		return entry, err
 	}
 	derived, err := l.findEntryByID(protocol.DeriveRevocationID(id))
-	if entry == nil || (derived != nil && derived.IsRevocation && (!entry.IsRevocation || derived.Position > entry.Position)) {
+	if entry == nil || (derived != nil && derived.IsRevocation) {
 		return derived, err
 	}
 	return entry, err

@@ -47,3 +47,12 @@ func TestRevocationOfEitherFormEndsATokenInVersion3(t *testing.T) {
 		require.ErrorContains(t, err, "revoked", "version %d", version)
 	}
 }
+
+func TestLateRevocationOfVersion2EndsNoNewToken(t *testing.T) {
+	s, id := newVersion3Scenario(t), tokenstore.ComputeNameRevocationID("gateway", 0)
+	s.commitOperation(protocol.BuildTokenRevocation(&protocol.Configuration{ProtocolVersion: protocol.Version3}, debtorMember, id, 0))
+	reader := connectWithToken(t, s.debtor, client.TokenRequest{Name: "gateway", Scopes: []client.Scope{client.ScopeRead}})
+	s.commitOperation(protocol.BuildTokenRevocation(&protocol.Configuration{ProtocolVersion: protocol.Version2}, debtorMember, id, 0))
+	_, err := reader.Client.GetNetwork(t.Context())
+	require.NoError(t, err)
+}

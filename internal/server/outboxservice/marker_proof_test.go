@@ -109,3 +109,16 @@ func TestAttemptExpiresInVersion3WhileItsNodeCannotPay(t *testing.T) {
 		})
 	}
 }
+
+func TestSuspendedMemberConfirmsAnExpiryAtAnotherNodeInVersion3(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.changeEpoch(setVersion3)
+		own, other, expiresAtMs := c.nodes[0], c.nodes[1], c.getLedgerTimeMs()+2*clusterBlockMs
+		relayed := other.submitSigned(newTransfer(1, 5, expiresAtMs))
+		c.changeEpoch(func(configuration *protocol.Configuration) { configuration.Members[0].State = protocol.MemberSuspended })
+		requireResults(t, own.submitSigned(newTransfer(2, 5, expiresAtMs)), outbox.ErrUnauthorized)
+		c.requireExpiries(other, relayed)
+		c.requireExpiries(own, own.submitSigned(newTransfer(2, 5, expiresAtMs)))
+	})
+}
