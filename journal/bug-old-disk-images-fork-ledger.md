@@ -42,3 +42,12 @@ Found by an independent tester (a model), testing the operator's tools. After a 
 started again, and the second upgrade took it for an old copy. With another signer down, finality stalled. A log that precedes the
 watermark and has no `origin` file is now only flagged as a copy. Deleting the watermark at the upgrade was rejected, since that would hide a
 return to an image from before it. The test is `TestLogThatAnEarlierReleaseStartedAfterTheWatermarkStaysIntact`.
+
+The same tester then broke that fix with a start that failed before the watermark was rewritten (`failed-start-discards-vote-log`). The stale watermark is now
+removed before `origin` is written.
+
+## A flag that no query cleared (`moved-non-signers-stall-new-committee`)
+
+Found by an independent tester (a model), checking the fix for copies. A member that was no signer kept its flag, and several such members stalled the
+committee that they later joined. Such a member now queries at once, and clears the flag on the evidence that a recovery needs, because an old
+copy may precede an epoch that listed it. The test is `TestMemberThatIsNoSignerConfirmsItsCopiedLog`.

@@ -25,14 +25,18 @@ type queryState struct {
 }
 
 // isQuerying reports whether the restart query is running. A member that is no signer queries only to
-// recover, so that it can vote from the first view of an epoch that lists it.
+// recover or to confirm a copied log, so that it can vote from the first view of an epoch that lists it.
 func (m *Machine) isQuerying() bool {
-	return !m.isResumed && (m.isSigner || (m.log.trust == trustRecovering && !m.epoch.IsSigner(m.config.Self)))
+	return !m.isResumed && (m.isSigner || ((m.log.trust == trustRecovering || m.log.isCopy) && !m.epoch.IsSigner(m.config.Self)))
 }
+
+// isObserverWithCopy reports whether the log is a copy of a member that is no signer. Only the evidence that a recovery
+// needs shows that no later epoch has listed it.
+func (m *Machine) isObserverWithCopy() bool { return m.log.isCopy && !m.isSigner }
 
 // getReplyProgress returns the signers whose replies count toward resuming, and how many are required.
 func (m *Machine) getReplyProgress() (counted []protocol.MemberIndex, requiredCount int) {
-	if m.log.trust == trustRecovering {
+	if m.log.trust == trustRecovering || m.isObserverWithCopy() {
 		return m.query.reliable, m.epoch.Quorum
 	}
 	return m.query.replied, m.epoch.Quorum - 1
@@ -84,6 +88,9 @@ func (m *Machine) awaitsLateReplies() bool {
 
 // tryResume completes the restart once enough replies have arrived.
 func (m *Machine) tryResume() bool {
+	if m.isObserverWithCopy() && m.mayEpochHaveEnded() {
+		return false
+	}
 	firstSafeView := m.qualifyView(m.view - 1 + recoveryViewMargin)
 	if m.slotVoter != nil {
 		firstSafeView.Number = slotvote.PackPosition(slotvote.GetView(m.view)+slotvote.RecoveryViewMargin, 0)

@@ -76,3 +76,17 @@ func TestCurrentCopiesOfLogsVote(t *testing.T) {
 		})
 	}
 }
+
+func TestMemberThatIsNoSignerConfirmsItsCopiedLog(t *testing.T) {
+	c := newCluster(t, 1, 5, 4)
+	observer := c.nodes[4]
+	c.flagLogAsCopy(observer)
+	for _, node := range c.nodes[2:] {
+		c.startNode(node)
+	}
+	c.runFor(5 * time.Second)
+	expectEqual(t, "flag without a quorum of replies", true, observer.machine.log.isCopy)
+	c.startNode(c.nodes[0])
+	c.waitUntil("a cleared flag", 5*time.Second, func() bool { return !observer.machine.log.isCopy })
+	expectEqual(t, "mode", ModeObserving, observer.machine.GetStatus().Mode)
+}

@@ -14,8 +14,9 @@ import (
 
 const (
 	certificateTimeout = 5 * time.Second
-	// maxUnmarkedRangeMs is the longest time between two certificates within which an entry's time is not marked as disputed.
-	maxUnmarkedRangeMs = 12_000
+	// maxUnmarkedSlotCount is the longest distance between two certificates within which an entry's time is not marked as
+	// disputed. A holder that has caught up stores only one certificate per segment of about 512 blocks.
+	maxUnmarkedSlotCount = 1024
 )
 
 // fetchCertifiedRanges returns, for the first of entries and each of the member in protocol version 1, the part of gap
@@ -79,6 +80,6 @@ func (s *Service) verifyRange(certificates []*protocol.Certificate) (statestore.
 func (s *Service) fillGapWithinRanges(page statestore.ProvenPage, certificate *protocol.Certificate, ranges []statestore.Gap) error {
 	maxFirstSlot := ranges[0].EndSlot - 1
 	return s.State.FillGapWithBoundedSlots(page, certificate, maxFirstSlot, slices.DeleteFunc(ranges, func(certified statestore.Gap) bool {
-		return certified.EndSlot-certified.FirstSlot <= s.Network.Timing.CountSlots(maxUnmarkedRangeMs)
+		return certified.EndSlot-certified.FirstSlot <= maxUnmarkedSlotCount
 	}))
 }

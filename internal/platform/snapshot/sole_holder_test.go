@@ -24,8 +24,13 @@ func TestCertificatesBoundTheTimesOfASoleHolder(t *testing.T) {
 		"true time":                        {slot: trueSlot},
 		"later time":                       {slot: trueSlot + 1, hasGap: true},
 		"time of the previous certificate": {slot: trueSlot - testBlockSlots, hasGap: true},
-		"omitted certificate": {slot: trueSlot + 1, isDisputed: true, alterCertificates: func(certificates []*protocol.Certificate) []*protocol.Certificate {
-			return slices.DeleteFunc(certificates, func(certificate *protocol.Certificate) bool { return certificate.Checkpoint.Slot == trueSlot })
+		"certificates of a holder that has caught up": {slot: trueSlot, alterCertificates: func(certificates []*protocol.Certificate) []*protocol.Certificate {
+			return slices.DeleteFunc(certificates, func(certificate *protocol.Certificate) bool {
+				return certificate.Checkpoint.Slot%(12*testBlockSlots) != 0
+			})
+		}},
+		"only the last certificate": {slot: trueSlot + 1, isDisputed: true, alterCertificates: func(certificates []*protocol.Certificate) []*protocol.Certificate {
+			return certificates[max(0, len(certificates)-1):]
 		}},
 		"forged certificate": {slot: trueSlot + 1, hasGap: true, alterCertificates: func(certificates []*protocol.Certificate) []*protocol.Certificate {
 			for _, certificate := range certificates {
@@ -39,7 +44,7 @@ func TestCertificatesBoundTheTimesOfASoleHolder(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := newTestCluster(t)
 				time.Sleep(time.Until(cluster.fixture.Genesis.StartTime.Add(time.Hour)))
-				signers, joiner := cluster.startSigners(22), cluster.startNode(testJoiner, vfs.NewMem())
+				signers, joiner := cluster.startSigners(26), cluster.startNode(testJoiner, vfs.NewMem())
 				requireDownload(t, joiner)
 				joiner = cluster.restartNode(joiner)
 				cluster.commitUpTo(joiner, len(cluster.diffs))

@@ -47,7 +47,7 @@ func (n *node) listStorageWarnings() (warnings []string) {
 		warnings = append(warnings, warning)
 	}
 	for _, disputed := range n.state.GetDisputedRanges() {
-		warnings = append(warnings, fmt.Sprintf("the members that supplied the positions %d to %d disagreed on their times, so the times of this member's entries there may be wrong",
+		warnings = append(warnings, fmt.Sprintf("the backfill of the positions %d to %d could not confirm their times, so the times of this member's entries there may be wrong",
 			disputed.FirstPosition, disputed.EndPosition-1))
 	}
 	return warnings

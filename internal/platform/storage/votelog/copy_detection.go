@@ -42,7 +42,9 @@ func (l *Log) FlagCopy(contents *Contents, flagRecords [][]byte) (isCopy bool, _
 			return true, err
 		}
 	}
-	if originErr == nil && storedID == directoryID {
+	// Beside an origin file, a watermark of an earlier log would make the next start discard this one.
+	hasStaleWatermark := l.precedesWatermark && l.watermark.Remove() != nil
+	if hasStaleWatermark || (originErr == nil && storedID == directoryID) {
 		return isCopy, nil
 	}
 	return isCopy, durablefile.ReplaceFrame(l.fs, originPath, codec.AppendBytes(nil, []byte(directoryID)))

@@ -79,7 +79,12 @@ func TestLogThatAnEarlierReleaseStartedAfterTheWatermarkStaysIntact(t *testing.T
 	log, _, err := Open(vfs.Default, directory)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(log.Write([][]byte{{2}}, true), log.Sync(), log.Close()))
-	require.True(t, writeVoteInDirectories(t, root), "it may also be a copy from before the first upgrade")
+	// This start fails before the watermark runs.
+	log, contents, err := OpenWithWatermark(vfs.Default, directory, NewWatermark(vfs.Default, filepath.Join(root, "tokens/watermark"), protocol.Hash{}))
+	require.NoError(t, err)
+	isCopy, err := log.FlagCopy(&contents, [][]byte{{3}})
+	require.NoError(t, errors.Join(err, log.Close()))
+	require.True(t, isCopy, "it may also be a copy from before the first upgrade")
 	require.False(t, writeVoteInDirectories(t, root))
 	require.NoDirExists(t, directory+corruptSuffix)
 }
