@@ -34,11 +34,33 @@ func (n *node) CheckAvailability(current, next *protocol.Configuration) error {
 	}
 	return n.retryCheck(signerReportTimeout, func() error {
 		nonVoters := n.signerTracker.ListNonVoters(time.Now(), n.network.GetCurrentEpoch().Signers)
+		nonVoters = append(nonVoters, n.listUnconfirmedSigners()...)
 		isVoting := func(member protocol.MemberIndex, protocolVersion uint32) bool {
 			return n.isAvailable(member, protocolVersion) && !slices.Contains(nonVoters, member)
 		}
 		return cmp.Or(governance.CheckAvailability(current, next, isVoting), governance.CheckQuorum(current, next, isVoting))
 	})
+}
+
+// listUnconfirmedSigners returns the signers whose node or key an epoch has replaced since their latest report.
+// It searches the epochs of the last signerhealth.MaxReportAge, beyond which a report counts as missing anyway.
+func (n *node) listUnconfirmedSigners() (signers []protocol.MemberIndex) {
+	head := n.state.GetHead()
+	earliestTime := n.network.GetSlotTime(head.Checkpoint.Slot).Add(-signerhealth.MaxReportAge)
+	for next := head.Configuration; next.Number > 0; {
+		endSlot := n.state.GetEpochEndSlot(next.Number - 1)
+		previous, err := n.network.GetEpoch(next.Number - 1)
+		if err != nil || n.network.GetSlotTime(endSlot).Before(earliestTime) {
+			break
+		}
+		for _, signer := range governance.ListReplacedSigners(previous.Configuration, next) {
+			if n.signerTracker.IsReportOutdated(signer, endSlot) {
+				signers = append(signers, signer)
+			}
+		}
+		next = previous.Configuration
+	}
+	return signers
 }
 
 // retryCheck repeats check, and dials the unconnected peers, until it succeeds or timeout has passed.

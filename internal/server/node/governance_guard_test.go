@@ -119,3 +119,18 @@ func TestSecondaryThatLostItsVoteLogIsPromotedOnlyOnceItCanVote(t *testing.T) {
 	c.waitForFinality(time.Second)
 	c.waitForStatus("epoch 1", func(status client.StatusReport) bool { return status.Checkpoint.Epoch == 1 })
 }
+
+func TestGuardCountsNoRekeyedSignerByItsReportFromTheEarlierEpoch(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	c := startCluster(t, func(protocol.MemberIndex, *Config) {})
+	proposeKey := func(signer protocol.MemberIndex) governance.Action {
+		update := governance.Update{ConsensusKey: protocoltest.GetSigner(signer, "unloaded consensus").GetPublicKey()}
+		name := c.network.GetCurrentEpoch().GetMemberName(signer)
+		return governance.Action{Type: governance.ActionPropose, Change: &governance.Change{Updates: []governance.MemberUpdate{{Member: name, Update: update}}}}
+	}
+	for voter := range protocol.MemberIndex(testSignerCount) {
+		require.NoError(t, c.submitAction(0, voter, proposeKey(3)))
+	}
+	require.ErrorContains(t, c.submitAction(0, 0, proposeKey(2)), "2 of 4 signers would be available")
+}

@@ -43,6 +43,10 @@ func (n *node) runSignerReports(ctx context.Context) error {
 		if !epoch.IsSigner(n.self) {
 			return nil
 		}
+		if head := n.state.GetHead(); head.Configuration.Number > 0 { // The guard needs a report from within the epoch.
+			endSlot := n.state.GetEpochEndSlot(head.Configuration.Number - 1)
+			isReportOutdated = isReportOutdated || (previous.FinalSlot <= endSlot && report.FinalSlot > endSlot)
+		}
 		report.Failures, _ = n.signerTracker.AssessSigners(now, epoch.Signers)
 		connectedPeers := slices.DeleteFunc(slices.Clone(n.network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool {
 			isLive, handlesReports := n.signerTracker.GetConnection(peer)
