@@ -17,8 +17,8 @@ Found by an independent tester (a model), testing the fixes of payment files. Th
 - A rule of version 3 by which an operation consumes a predecessor under another ID. It saves the wait, but nodes of 0.2.0 run only on the versions that lack it.
 - A tombstone with the amount zero, which no limit counts. Every released node refuses that amount.
 
-**Cost.** One more entry and rejection event per retried row, one minor unit of a token's daily limit, and one more wait for finality per run, also with `--no-wait`. The paid retry has another ID than the rejection, as in 0.2.0.
+**Cost.** One more entry and rejection event per retried row, and one more wait for finality per run, also with `--no-wait`. The paid retry has another ID than the rejection, as in 0.2.0.
 
-**What remains.** Release 0.2.0 sends no tombstone, so its own retry and a manual `retry_of` can both pay, as they always could. It also takes an expired tombstone for the row's expiry, and retries that under the first ID. A tombstone hides the content of its rejection. If a run stops between the two, a file with unsent rows must have that row as it was first sent.
+**What remains.** Release 0.2.0 sends no tombstone, so its own retry and a manual `retry_of` can both pay, as they always could. It also takes an expired tombstone for the row's expiry, and retries that under the first ID. A tombstone hides its rejection from look-ups, which caused [further bugs](bug-corrected-retry-blocks-file.md).
 
 **Tests.** `TestRetryOfRelease020InTransitPaysNoRowTwice`, `TestManualRetryBeforeTheTombstoneStopsTheFile`, `TestFileContinuesAfterItsTombstone`, `TestRetryWaitsForItsTombstoneAndRepeatsAnExpiredOne`. The reproducer passes, also with `--http`. `TestRowThatLackedFundsHasOneChainOfAttempts` no longer expects the retry under the first ID.

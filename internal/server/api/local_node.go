@@ -63,6 +63,16 @@ func (n *localNode) GetTransfer(ctx context.Context, debtor, id string, options 
 	return operation, n.convertError(err)
 }
 
+// ReadLedger returns only the member's entry at query.From, which is all that a plan reads.
+func (n *localNode) ReadLedger(_ context.Context, query client.LedgerQuery) (client.LedgerPage, error) {
+	entry, err := n.Store.ReadOwnEntry(query.From)
+	if err != nil {
+		return client.LedgerPage{}, n.convertError(err)
+	}
+	operation, err := n.describeCurrentState(outbox.NewFinalState(entry), query.OmitMemos)
+	return client.LedgerPage{Entries: []client.Entry{{Operation: operation}}}, n.convertError(err)
+}
+
 // convertOptions limits the wait of options to that of the request.
 func (n *localNode) convertOptions(options client.Options) (waitOptions responseOptions) {
 	waitOptions.ignoresLaterExpiry = options.IgnoresLaterExpiry

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -82,6 +83,10 @@ func (s *server) endSpending(request *http.Request, spending *tokenstore.Spendin
 func (s *server) describePayment(operation *protocol.Operation) tokenstore.Payment {
 	memberEffect, _ := operation.Kind.GetEffects()
 	if operation.Member != s.Self || (memberEffect != protocol.EffectDebit && operation.Kind != protocol.KindIssue) {
+		return tokenstore.Payment{}
+	}
+	// The tombstone of a payment file takes nothing. A larger amount could be reserved.
+	if operation.Kind == protocol.KindTransfer && operation.Amount == 1 && operation.Creditor == s.Self && bytes.Equal(operation.DebitAccount, operation.CreditAccount) {
 		return tokenstore.Payment{}
 	}
 	return tokenstore.Payment{Amount: operation.Amount, Currency: operation.Currency, Operation: operation, EncodeContent: s.encodeContent}

@@ -19,8 +19,12 @@ func FindDeadline(memo string, sentAt time.Time) (deadline time.Time, path strin
 	}
 	p := &parser{File: &File{network: &client.Network{Reference: client.Checkpoint{Time: sentAt}}, options: Options{Location: latestTimeZone}}}
 	var payment Payment
-	// A deadline before the entry is none that the debtor's node applied, such as an undated one in an unknown time zone.
+	// A deadline before the entry is none that the debtor's node applied.
 	if p.checkTimes(source, &payment) != nil || payment.deadline.instant.Before(sentAt) {
+		return deadline, ""
+	}
+	// The day of an undated time depends on the unknown time zone too.
+	if payment.deadline.isUndated && payment.deadline.instant.Location() == latestTimeZone {
 		return deadline, ""
 	}
 	return payment.deadline.instant, payment.deadline.path

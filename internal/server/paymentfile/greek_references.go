@@ -20,6 +20,7 @@ const (
 var (
 	greekWordPattern     = regexp.MustCompile(`\p{Greek}+`)
 	brokenDigraphPattern = regexp.MustCompile(`([αεο])` + combiningAcute + `([ιυ])`)
+	greekAccentPattern   = regexp.MustCompile(`(\p{Greek}` + combiningDiaeresis + `?)` + combiningAcute)
 	// greekVowelPattern matches the vowel of a syllable, of which the last letter takes the accent.
 	greekVowelPattern = regexp.MustCompile(`[αεου]ι|[αεηο]υ|[αεηιουωϊϋ]`)
 )
@@ -27,7 +28,7 @@ var (
 // listUnaccentedVariants returns reference in Greek capitals, with and without those diaereses.
 func listUnaccentedVariants(reference string) []string {
 	separated := brokenDigraphPattern.ReplaceAllString(norm.NFD.String(normalizeReference(reference)), "$1$2"+combiningDiaeresis)
-	return []string{cases.Upper(language.Greek).String(reference), strings.ToUpper(strings.ReplaceAll(separated, combiningAcute, ""))}
+	return []string{cases.Upper(language.Greek).String(reference), strings.ToUpper(greekAccentPattern.ReplaceAllString(separated, "$1"))}
 }
 
 // listAccentedForms returns the words in lower case that have the normalized word as their form in capitals, except word itself.

@@ -11,6 +11,7 @@ type Node interface {
 	GetNetwork(ctx context.Context) (client.Network, error)
 	GetAccount(ctx context.Context, member, account string) (client.Account, error)
 	GetTransfer(ctx context.Context, debtor, id string, options client.Options) (client.Operation, error)
+	ReadLedger(ctx context.Context, query client.LedgerQuery) (client.LedgerPage, error)
 	FilterKnownIDs(ctx context.Context, ids []string) ([]string, error)
 	ComputeKeyedDigest(ctx context.Context, digest string) (string, error)
 	SearchTransfers(ctx context.Context, query client.SearchQuery) (client.SearchPage, error)

@@ -197,7 +197,11 @@ func (f *File) checkSegment(ctx context.Context, node Node, history []attempts, 
 	if !slices.ContainsFunc(indexes, func(index int) bool { return history[index].last == nil }) || f.checkLabel(ctx, node, labeled.Label, indexes) == nil {
 		return nil
 	}
-	return f.revertUnpaidPayments(history, indexes).checkLabel(ctx, node, labeled.Label, indexes)
+	reverted := f.revertUnpaidPayments(history, indexes)
+	if err := reverted.revertHiddenPayments(ctx, node, history, indexes); err != nil {
+		return err
+	}
+	return reverted.checkLabel(ctx, node, labeled.Label, indexes)
 }
 
 // getFinalPosition returns the position of attempt or of its expiry marker, or the maximum if it has none yet.

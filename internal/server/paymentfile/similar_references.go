@@ -10,6 +10,8 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/lindqvist-cooperative/ledger/client"
 )
 
 // A new reference makes new payments, so a mistyped one would pay a file again. The ledger has no references, only IDs.
@@ -28,9 +30,10 @@ const (
 )
 
 var (
-	numberPattern    = regexp.MustCompile(`[0-9]+`)
-	separatorPattern = regexp.MustCompile(`[` + referenceSeparators + `]`)
-	tokenPattern     = regexp.MustCompile(`[0-9]+|\pL+|.`)
+	numberPattern      = regexp.MustCompile(`[0-9]+`)
+	separatorPattern   = regexp.MustCompile(`[` + referenceSeparators + `]`)
+	counterWordPattern = regexp.MustCompile(`^(\pL{1,2}|[0-9a-f]{1,2}|[ivx]+)$`)
+	tokenPattern       = regexp.MustCompile(`[0-9]+|\pL+|.`)
 )
 
 // listSimilarReferences returns the texts that differ from the normalized reference by one inserted, deleted, replaced or
@@ -64,8 +67,26 @@ func listSimilarReferences(reference string) []string {
 	return slices.DeleteFunc(slices.Compact(similar), func(text string) bool { return text == reference })
 }
 
-// areInOneSeries reports whether two references differ only in a counter: a number or a single letter, which one may lack.
+// differInCounterWord reports whether two references differ only in one word that is a counter with letters in at least one of them.
+func differInCounterWord(first, second string) bool {
+	left, right := separatorPattern.Split(first, -1), separatorPattern.Split(second, -1)
+	if len(left) != len(right) {
+		return false
+	}
+	for index, word := range left {
+		if other := right[index]; word != other {
+			return slices.Equal(left[index+1:], right[index+1:]) && counterWordPattern.MatchString(word) && counterWordPattern.MatchString(other) &&
+				strings.ContainsFunc(word+other, unicode.IsLetter)
+		}
+	}
+	return false
+}
+
+// areInOneSeries reports whether two references differ only in a counter: a counter word, or a number or a single letter, which one may lack.
 func areInOneSeries(first, second string) bool {
+	if differInCounterWord(first, second) {
+		return true
+	}
 	left, right := tokenPattern.FindAllString(first, -1), tokenPattern.FindAllString(second, -1)
 	for len(left) > 0 && len(right) > 0 && left[0] == right[0] {
 		left, right = left[1:], right[1:]
@@ -92,6 +113,20 @@ func areInOneSeries(first, second string) bool {
 	return isLetter(left[0]) && isLetter(right[0])
 }
 
+// findEqualAttempt returns an attempt of the first ordinal under reference that may equal payment, or nil. A tombstone hides
+// the content of its rejection, so it counts.
+func (f *File) findEqualAttempt(ctx context.Context, node Node, payment *Payment, reference string) (*client.Operation, error) {
+	for rejectionCount := 0; ; rejectionCount++ {
+		attempt, err := f.findAttempt(ctx, node, payment, f.deriveIDUnder(reference, 1, rejectionCount))
+		if attempt == nil || err != nil || isTombstone(attempt) || f.findChangedField(&payment.Transfer, attempt) == "" {
+			return attempt, err
+		}
+		if attempt.Status != client.StatusRejected {
+			return nil, nil
+		}
+	}
+}
+
 // checkSimilarReferences fails if the reference is unused, and a recent file under a similar one starts with the same payment.
 func (f *File) checkSimilarReferences(ctx context.Context, node Node, history []attempts) error {
 	indexes := f.listDerivedIndexes()
@@ -113,8 +148,8 @@ func (f *File) checkSimilarReferences(ctx context.Context, node Node, history []
 		if index < 0 || areInOneSeries(f.options.Reference, references[index]) {
 			return nil
 		}
-		earlier, err := f.findAttempt(ctx, node, first, ids[index])
-		if earlier == nil || err != nil || f.findChangedField(&first.Transfer, earlier) != "" {
+		earlier, err := f.findEqualAttempt(ctx, node, first, references[index])
+		if earlier == nil || err != nil {
 			return err
 		}
 		if now := f.network.Reference.Time; now.Sub(cmp.Or(earlier.Time, earlier.ExpiresAt, now)) > similarReferenceWindow {

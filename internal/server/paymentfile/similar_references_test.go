@@ -21,6 +21,7 @@ func TestTypingErrorsAreSimilarAndCountersAreNot(t *testing.T) {
 	for _, series := range [][2]string{
 		{"payroll-2030-01", "payroll-2030-02"}, {"payroll-2030-01", "payroll-2031-01"}, {"run-12", "run-21"}, {"run-1", "run-10"}, {"run-0", "run-10"},
 		{"batch-a", "batch-b"}, {"payroll", "payroll2"}, {"payroll-01", "payroll-01b"}, {"january", "february"}, {"1", "2"},
+		{"sweep-0108-am", "sweep-0108-pm"}, {"fee-09", "fee-0a"}, {"lot-aa", "lot-ab"}, {"rate-i", "rate-ii"}, {"rate-vii", "rate-viii"},
 	} {
 		require.False(t, isSimilar(series[0], series[1]) || isSimilar(series[1], series[0]), series)
 	}

@@ -60,6 +60,30 @@ func restoreRejection(payment *Payment, tombstone *client.Operation) *client.Ope
 	return rejection
 }
 
+// revertHiddenPayments gives the payments at indexes whose rejections a tombstone hides the accounts and amounts of those
+// entries, unless the node has pruned them.
+func (f *File) revertHiddenPayments(ctx context.Context, node Node, history []attempts, indexes []int) error {
+	return lookUpRange(ctx, 0, len(indexes), func(ctx context.Context, offset int) error {
+		earlier, transfer := history[indexes[offset]], &f.Payments[indexes[offset]].Transfer
+		if !earlier.isRestored {
+			return nil
+		}
+		page, err := node.ReadLedger(ctx, client.LedgerQuery{From: *earlier.last.Position, Limit: 1, OmitMemos: true})
+		if client.IsAbsent(err) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("the search for earlier payments failed: %w", err)
+		}
+		for _, entry := range page.Entries {
+			if entry.ID == earlier.last.ID && f.lackedFunds(&entry.Operation) {
+				transfer.DebitAccount, transfer.Creditor, transfer.CreditAccount = entry.DebitAccount, entry.Creditor, entry.CreditAccount
+				transfer.Amount, transfer.Currency = entry.Amount, entry.Currency
+			}
+		}
+		return nil
+	})
+}
+
 // sendTombstones returns once no earlier ID of a payment to send can pay.
 func (p *Plan) sendTombstones(ctx context.Context) error {
 	var indexes []int

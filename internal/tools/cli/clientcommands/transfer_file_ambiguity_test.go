@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -111,5 +112,21 @@ func TestFileLeavesAFinalEntryUnderTheIDThatRelease010Derives(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{protocol.KindOpenAccount.String(), client.StatusFinal}, []any{guard.Type, guard.Status})
 	require.Equal(t, 1, strings.Count(expectOutput(t, "account list"), "file-"))
+	expectOutput(t, "account usd", "Balance: 999997.00 USD")
+}
+
+func TestMistypedReferenceDoesNotPayARetriedFileAgain(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	send, _ := rejectForLackOfFunds(t)
+	expectOutput(t, send+" --retry-rejected", " final ")
+	expectError(t, strings.Replace(send, "--reference January", "--reference January.", 1), "similar reference")
+	expectOutput(t, "account payroll", "Balance: 9.00 USD")
+}
+
+func TestAccentOfALatinLetterMakesAnotherReference(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	for index, reference := range []string{"bonus-Mara", "bonus-Mára"} {
+		expectOutput(t, "transfer --reference "+reference+" --file "+writeFile(t, "payments", []byte(formatRows(strconv.Itoa(index+1)))), "final")
+	}
 	expectOutput(t, "account usd", "Balance: 999997.00 USD")
 }

@@ -65,3 +65,23 @@ func TestRequestToAnAccountWithAcceptanceWaitsForTheEarlierOne(t *testing.T) {
 	expectError(t, newFileCommand(t, "id,"+payrollHeader+formatLargeRows(600, "usd"))+" --no-wait --timeout 2s", "is not known yet")
 	require.Less(t, submittedCount.Load(), int64(500))
 }
+
+func TestCorrectedRetryNeedsOnlyItsOwnApproval(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	expectOutput(t, "account open empty --currency USD", "Status: final")
+	output := expectOutput(t, "token create clerk --scopes submit,read --approval-threshold USD=0")
+	token := " --token-file " + writeFile(t, "clerk", regexp.MustCompile(`Token: +(\S+)`).FindSubmatch([]byte(output))[1])
+	runAndApprove := func(debitAccount, flags string) string {
+		statuses := formatStatuses(runFile(t, newFileCommand(t, payrollHeader+debitAccount+",member-001,usd,5,USD,\nusd,member-002,usd,6,USD,\n")+token+flags))
+		approvals := expectOutput(t, "token approvals")
+		require.NotContains(t, approvals, "retried-as-")
+		for _, match := range regexp.MustCompile(`([0-9a-f]{64}) +waiting`).FindAllStringSubmatch(approvals, -1) {
+			expectOutput(t, "token approve "+match[1])
+		}
+		return statuses
+	}
+	runAndApprove("empty", "")
+	require.Equal(t, "rejected/AM04 refused/AM02", runAndApprove("empty", ""))
+	require.Equal(t, "refused/AM02 unsent", runAndApprove("usd", " --retry-rejected"))
+	require.Equal(t, "final final", runAndApprove("usd", " --retry-rejected"))
+}

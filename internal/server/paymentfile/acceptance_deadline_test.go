@@ -1,0 +1,23 @@
+package paymentfile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCreditorAppliesNoDeadlineWithoutBothADayAndATimeZone(t *testing.T) {
+	sentAt := time.Date(2027, time.January, 7, 5, 59, 0, 0, time.UTC)
+	for timing, expected := range map[string]string{
+		"<SttlmTmReq><RjctTm>18:00:00</RjctTm></SttlmTmReq>":                                          "",
+		"<SttlmTmReq><RjctTm>18:00:00Z</RjctTm></SttlmTmReq>":                                         "2027-01-07T18:00:00Z",
+		"<IntrBkSttlmDt>2027-01-07</IntrBkSttlmDt><SttlmTmReq><RjctTm>18:00:00</RjctTm></SttlmTmReq>": "2027-01-08T06:00:00Z",
+	} {
+		actual := ""
+		if deadline, path := FindDeadline(parseText(t, addToTransactions(t, timing)).Payments[0].Transfer.Memo, sentAt); path != "" {
+			actual = deadline.UTC().Format(time.RFC3339)
+		}
+		require.Equal(t, expected, actual, timing)
+	}
+}
