@@ -41,7 +41,7 @@ type EventQuery struct {
 	// Cursor is that of the last event processed, or CursorLatest. Empty starts at position 0.
 	Cursor string
 	// Member defaults to the member of the client's own node. Setting it allows failover; other
-	// members' nodes know neither its memos nor its expiries, and cannot prove tentative events.
+	// members' nodes cannot read its memos, know only its expiries that have a marker, and cannot prove tentative events.
 	Member string
 	// IncludeTentative adds tentative events. Each is followed by its operation's final event or by a
 	// reversal. A lost connection reverses all of them, and the next announces those that still hold.

@@ -130,7 +130,7 @@ func (c *Client) recordFailoverNodeFailure(index int) {
 }
 
 // isFailedOver reports whether the own node is taken to be down. It then schedules a probe, because other nodes
-// know neither the member's memos nor its expiries.
+// cannot read the member's memos, and prove none of its expiries in a look-up.
 func (c *Client) isFailedOver() bool {
 	failedAt := c.ownNodeFailedAt.Load()
 	isDown := failedAt != nil && time.Since(*failedAt) < maxOwnNodeFailureAge

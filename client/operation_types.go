@@ -102,11 +102,12 @@ const (
 	StatusFinal Status = "final"
 	// StatusRejected is at its position, forever, and moved no money.
 	StatusRejected Status = "rejected"
-	// StatusExpired has no position and can never be applied.
+	// StatusExpired has no position, and this attempt can never be applied.
 	StatusExpired Status = "expired"
 )
 
-// IsTerminal reports whether the status can no longer change.
+// IsTerminal reports whether the status of this attempt can no longer change. After an expiry or a lack of
+// funds, the debtor can send a new attempt with the ID, which look-ups then return.
 func (s Status) IsTerminal() bool {
 	return s == StatusFinal || s == StatusRejected || s == StatusExpired
 }
