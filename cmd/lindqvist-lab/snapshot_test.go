@@ -59,8 +59,9 @@ func requireReceipt(t *testing.T, node *client.Client, transfer client.Operation
 }
 
 // requireExplicitGap checks the responses of member-003's node about the range that a snapshot skipped.
-func requireExplicitGap(t *testing.T, node *client.Client, gap client.HistoryGap) {
+func requireExplicitGap(t *testing.T, joiner devnet.Node, gap client.HistoryGap) {
 	t.Helper()
+	node := devnettest.NewClient(t, joiner, nil)
 	ctx, query := t.Context(), client.StatementQuery{Member: "member-003", Account: "usd"}
 	_, err := node.ReadLedger(ctx, client.LedgerQuery{})
 	_ = requireGone(t, "the ledger from position 0", err)
@@ -70,7 +71,10 @@ func requireExplicitGap(t *testing.T, node *client.Client, gap client.HistoryGap
 	devnettest.RequireNoError(t, err)
 	// Every entry of this ledger concerns member-003.
 	var eventCount uint64
-	for _, err = range node.StreamEvents(ctx, client.EventQuery{}) {
+	// A stream repeats its request while a gap lasts, and no peer can fill this one.
+	limitedClient, err := client.New(client.Config{Node: client.Endpoint{URL: joiner.APIURL, Token: joiner.APIToken}, MaxAttemptCount: 3})
+	devnettest.RequireNoError(t, err)
+	for _, err = range limitedClient.StreamEvents(ctx, client.EventQuery{}) {
 		if err != nil {
 			break
 		}
@@ -147,7 +151,7 @@ func TestNodeStartsFromASnapshotUnderLoadBesideAByzantinePeer(t *testing.T) {
 	// A node that is less than 15 s behind asks for blocks by hash, which the peers' last log segment still has.
 	waitForStatus(t, peer, "a distant checkpoint", func(status client.StatusReport) bool { return status.Checkpoint.Time.Sub(killedAt) > 16*time.Second })
 	devnettest.RequireNoError(t, cluster.StartNode(3))
-	requireExplicitGap(t, joiner, waitForLastingGap(t, cluster))
+	requireExplicitGap(t, cluster.Nodes[3], waitForLastingGap(t, cluster))
 	devnettest.RequireTransfer(t, joiner, early)
 	requireReceipt(t, joiner, early)
 	_, err = joiner.GetTransfer(t.Context(), missed.Debtor, missed.ID, client.Options{})
@@ -155,7 +159,7 @@ func TestNodeStartsFromASnapshotUnderLoadBesideAByzantinePeer(t *testing.T) {
 
 	// The node loses its disk, and must not pay a repeated request again.
 	devnettest.RequireNoError(t, errors.Join(cluster.KillNode(3), os.RemoveAll(cluster.Nodes[3].DataDirectory), cluster.StartNode(3)))
-	requireExplicitGap(t, joiner, waitForLastingGap(t, cluster))
+	requireExplicitGap(t, cluster.Nodes[3], waitForLastingGap(t, cluster))
 	_, err = joiner.SubmitTransfer(t.Context(), earlyRequest, client.Options{Wait: true})
 	if problem := requireGone(t, "a repeated transfer", err); problem.IsRetryable || problem.Position == nil || *problem.Position != *early.Position {
 		t.Fatalf("problem %+v, expected the position %d", problem, *early.Position)
