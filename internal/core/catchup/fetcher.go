@@ -90,7 +90,7 @@ type root struct {
 }
 
 // Fetcher holds the blocks that cannot enter the DAG yet, and requests what they lack. A block is
-// kept only while a root needs it: a certificate, or one of a member's latest live blocks.
+// kept only while a root needs it: a certificate, the signers' inventories, or one of a member's latest live blocks.
 type Fetcher struct {
 	Config
 	peers    peerSelector
@@ -100,6 +100,7 @@ type Fetcher struct {
 	outgoing []protocol.Envelope
 
 	certifiedRoots []root
+	listedRoots    []root
 	memberRoots    map[protocol.MemberIndex][]root
 	// blocked holds the blocks with a body and all parents that wait for their slot or anchor.
 	blocked        []*pendingBlock
@@ -429,7 +430,7 @@ func (f *Fetcher) RequireNominated(now time.Time, hash protocol.Hash, nominator 
 func (f *Fetcher) SetHistoryOnly(isHistoryOnly bool) {
 	f.isHistoryOnly, f.peers.rankedAt = isHistoryOnly, time.Time{}
 	if isHistoryOnly {
-		f.certifiedRoots = nil
+		f.certifiedRoots, f.listedRoots = nil, nil
 		clear(f.memberRoots)
 	}
 }

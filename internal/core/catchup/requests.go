@@ -112,6 +112,7 @@ func (f *Fetcher) Advance(now time.Time) {
 			f.visitPast(current, live, member)
 		}
 	}
+	f.visitListedRoots(current)
 	f.requestBulk(current)
 	f.discardUnneeded(now)
 	f.RetryBlocked(now)

@@ -145,13 +145,14 @@ type Core struct {
 	queue      *submission.Queue
 	selector   *forkchoice.Selector
 
-	chain      selectedChain
-	anchors    anchorRegistry
-	progress   finalityProgress
-	tentative  tentativeState
-	production productionState
-	forkChoice forkChoiceState
-	inventory  inventoryState
+	chain        selectedChain
+	anchors      anchorRegistry
+	progress     finalityProgress
+	tentative    tentativeState
+	production   productionState
+	forkChoice   forkChoiceState
+	inventory    inventoryState
+	coordination coordinationState
 	// contested has the accepted blocks that other nodes may refuse, until they are final or abandoned.
 	contested map[*dag.Block]contestReason
 
@@ -180,9 +181,10 @@ func (c *Core) handleMessage(now time.Time, from protocol.MemberIndex, verified 
 	switch message := verified.GetMessage(); message.GetType().GetRange() {
 	case protocol.FirstFinalityMessageType:
 		if inventory, isInventory := message.(*forkchoice.Inventory); !isInventory {
+			c.recordFinalizeVotes(now, message)
 			c.voting.HandleMessage(now, from, voterelay.UnwrapMessage(verified))
 		} else if c.chain.epoch.IsSigner(from) || c.chain.epoch.IsProducer(from) {
-			c.selector.AddInventory(now, from, inventory)
+			c.handleInventory(now, from, inventory)
 		}
 	case protocol.FirstSubmissionMessageType:
 		c.output.Messages = append(c.output.Messages, c.queue.HandleMessage(now, from, verified)...)
@@ -202,6 +204,7 @@ func (c *Core) Advance(now time.Time) (Output, error) {
 	if c.err == nil {
 		// A certificate can unblock blocks, and a block can complete a vote, so voting runs around them.
 		c.collectVotingOutput(now)
+		c.evaluateInventoriesIfDue(now)
 		c.fetcher.Advance(now)
 		c.adoptHighestAnchor()
 		c.produceIfDue(now)
@@ -243,7 +246,7 @@ func (c *Core) collectVotingOutput(now time.Time) {
 // GetDeadline implements Machine.
 func (c *Core) GetDeadline() time.Time {
 	deadline := c.progress.nextPollAt
-	for _, other := range [...]time.Time{c.voting.GetDeadline(), c.voteRouter.GetDeadline(), c.fetcher.GetDeadline(), c.production.dueAt, c.tentative.dueAt, c.chain.retryAt, c.forkChoice.retryAt, c.inventory.dueAt} {
+	for _, other := range [...]time.Time{c.voting.GetDeadline(), c.voteRouter.GetDeadline(), c.fetcher.GetDeadline(), c.production.dueAt, c.tentative.dueAt, c.chain.retryAt, c.forkChoice.retryAt, c.inventory.dueAt, c.coordination.evaluationAt} {
 		if !other.IsZero() && other.Before(deadline) {
 			deadline = other
 		}

@@ -23,6 +23,7 @@ type inventoryState struct {
 	reportedSlot       protocol.Slot
 	dueAt              time.Time
 	nextConfirmationAt time.Time
+	nextPreferenceAt   time.Time
 	// pulledCount is the fetcher's count of requested blocks at the last report.
 	pulledCount uint64
 }
@@ -57,14 +58,27 @@ func (c *Core) sendInventoryIfDue(now time.Time) {
 	}
 	inventory.reportedSlot, inventory.dueAt = max(nextSlot, 1)-1, c.selector.GetStartTime(nextSlot).Add(-leadTime)
 	if epoch.IsSigner(c.config.Self) && !now.Before(inventory.nextConfirmationAt) && c.isAnchorLagging(state) {
-		inventory.nextConfirmationAt = now.Add(confirmationInterval)
-		recipients = append(recipients, epoch.Signers...)
+		if inventory.nextConfirmationAt = now.Add(confirmationInterval); !c.isCoordinating() {
+			recipients = append(recipients, epoch.Signers...)
+		}
 		c.selector.ConfirmBlocks(c.getContenderState(now))
 		c.chain.version++
 	}
+	if c.isCoordinating() {
+		if waitTime := inventory.nextPreferenceAt.Sub(now); waitTime <= 0 || waitTime > preferenceInterval {
+			inventory.nextPreferenceAt, recipients = now.Add(preferenceInterval), append(recipients, epoch.Signers...)
+		}
+		if inventory.nextPreferenceAt.Before(inventory.dueAt) {
+			inventory.dueAt = inventory.nextPreferenceAt
+		}
+	}
 	if len(recipients) > 0 && !c.isStalled(now) && !c.IsLagging() {
+		message := c.selector.BuildInventory(state)
+		if c.isCoordinating() {
+			message.SetPreference(c.selector.FindPreferred(state).Hash)
+		}
 		slices.Sort(recipients)
-		c.output.Messages = append(c.output.Messages, protocol.Envelope{Recipients: slices.Compact(recipients), Message: c.selector.BuildInventory(state)})
+		c.output.Messages = append(c.output.Messages, protocol.Envelope{Recipients: slices.Compact(recipients), Message: message})
 	}
 }
 

@@ -7,6 +7,7 @@ func (c *Core) updatePacketLoss(now time.Time) {
 	if c.forkChoice.roundExtension > 0 {
 		c.selector.RecordSaturation(now)
 	}
+	c.detectFinalityLag(now)
 	var retransmissionDelay time.Duration
 	if c.selector.UpdateLossDelay(now, c.voting.GetDelayBound()); c.selector.HasPacketLoss() {
 		retransmissionDelay = 2 * c.voting.GetDelayBound()

@@ -104,10 +104,13 @@ func (c *Core) computeVoteSelection(now time.Time, request finality.VoteRequest)
 	extendsAnchor := func(block *dag.Block) bool {
 		return request.Anchor == chain.anchor && block.HasOnChain(chain.anchorBlock)
 	}
-	var best *dag.Block
-	if request.ContestedInterval == 0 {
+	best := c.selector.FindSupported(state)
+	switch {
+	case best != nil: // The preferences of most signers leave no contest to resolve.
+		selection.RetryAt, request.ContestedInterval = now.Add(state.DelayBound), 0
+	case request.ContestedInterval == 0:
 		best, selection.RetryAt = c.selector.FindReady(c.getContenderState(now), request.AfterSlot)
-	} else {
+	default:
 		best, selection.PostponesFinalize, selection.RetryAt = c.selector.FindContested(state, request.ContestedInterval, func(block *dag.Block) bool {
 			view := block.Anchor.View
 			return extendsAnchor(block) || (view.Compare(request.Lock) >= 0 && view.Compare(request.Anchor.View) <= 0 && block.HasOnChain(chain.final))

@@ -59,7 +59,7 @@ type Availability struct {
 	isSpreader               bool
 	hasHighestRank           bool
 	quarantinedProducers     []protocol.MemberIndex
-	suspectedProducers       map[protocol.MemberIndex][]protocol.MemberIndex
+	isAvailable              func(*dag.Block) bool
 	lacking                  map[*dag.Block][]report
 }
 
@@ -83,7 +83,7 @@ func (s *Selector) GetAvailability(state State, slot protocol.Slot) *Availabilit
 		freshSlot: freshSlot, oversizedSlot: round.FirstSlot - min(round.FirstSlot, protocol.Slot(oversizedRoundCount*round.GetStride())),
 		medianSizeBytes: s.medianSizeBytes, hasHighestRank: s.hasHighestRank(state, slot), quarantinedProducers: s.schedule.GetLateProducers(),
 		maxRebroadcastBytes: state.Epoch.GetBlockLimits(s.Network.Timing).SizeBytes, hasPacketLoss: s.HasPacketLoss(),
-		suspectedProducers: s.regional.suspectedProducers,
+		isAvailable: s.newAvailabilityCheck(state),
 	}
 }
 
@@ -147,6 +147,8 @@ func (a *Availability) isRare(block *dag.Block) bool {
 // GetCostBytes returns what citing block takes of MaxRareBytes.
 func (a *Availability) GetCostBytes(block *dag.Block) uint64 {
 	switch isOversized := isOversized(block, a.medianSizeBytes); {
+	case !a.isAvailable(block):
+		return MaxRareBytes + 1
 	case isOversized && (a.isRare(block) || (a.isLackedByRegion(block) && block.Slot >= a.oversizedSlot)):
 		return MaxRareBytes + 1
 	case isOversized && a.isLackedByRegion(block):

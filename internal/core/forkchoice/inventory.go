@@ -17,12 +17,27 @@ const TypeInventory = protocol.FirstFinalityMessageType + 14
 const maxInventoryBlockCount = 128
 
 // Inventory lists the block of its sender's anchor, and the accepted blocks outside that block's past. A
-// listed block implies its past.
+// listed block implies its past. A coordinating signer ends the list with two copies of its preferred block, which
+// release 0.2.0 reads as any other entries.
 type Inventory struct {
 	protocol.Unsigned
 	Blocks []protocol.Hash
 	// IsDegraded means that the sender has recently lacked a block.
 	IsDegraded bool
+}
+
+// SetPreference states block as the sender's preferred one. It displaces the oldest entries of a full list.
+func (i *Inventory) SetPreference(block protocol.Hash) {
+	i.Blocks = append(i.Blocks[:min(len(i.Blocks), maxInventoryBlockCount-2)], block, block)
+}
+
+// GetPreference returns the block of SetPreference, or false.
+func (i *Inventory) GetPreference() (protocol.Hash, bool) {
+	count := len(i.Blocks)
+	if count < 2 || i.Blocks[count-1] != i.Blocks[count-2] {
+		return protocol.Hash{}, false
+	}
+	return i.Blocks[count-1], true
 }
 
 // GetType implements protocol.Message.

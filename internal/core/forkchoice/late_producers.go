@@ -46,8 +46,6 @@ type latenessState struct {
 	unawaitedSlots map[protocol.MemberIndex]protocol.Slot
 	// stalledSlot is the last slot whose reports are void, and whose blocks are not checked.
 	stalledSlot protocol.Slot
-	// reporterCounts has the producers that enough final blocks report.
-	reporterCounts map[protocol.MemberIndex]int
 }
 
 // latenessReport is what this node has observed of one producer's late blocks.
@@ -57,8 +55,8 @@ type latenessReport struct {
 	lateSlot protocol.Slot
 	// The report lasts for slotCount slots after selectiveSlot, that of the latest block that was delivered selectively.
 	selectiveSlot, slotCount protocol.Slot
-	// selectiveDelay and withheldDelay are the highest delays of such a block and of a withheld one since the report began.
-	selectiveDelay, withheldDelay time.Duration
+	// selectiveDelay is the highest delay of such a block since the report began.
+	selectiveDelay time.Duration
 }
 
 func (s *Selector) isReportActive(report latenessReport, slot protocol.Slot) bool {
@@ -88,14 +86,14 @@ func (s *Selector) recordLateBlock(slot protocol.Slot, producer protocol.MemberI
 		weight = lateParentWeight
 	}
 	if !s.isReportActive(report, slot) {
-		report.selectiveDelay, report.withheldDelay = 0, 0
+		report.selectiveDelay = 0
 	}
 	report.score, report.lateSlot = s.getLatenessScore(report, slot)+weight, max(slot, report.lateSlot)
 	s.lateness.reports[producer] = report
 }
 
 // recordSelectiveBlock adds to the record of a late block, once its body has arrived after delay.
-func (s *Selector) recordSelectiveBlock(slot protocol.Slot, producer protocol.MemberIndex, delay time.Duration, isWithheld bool) {
+func (s *Selector) recordSelectiveBlock(slot protocol.Slot, producer protocol.MemberIndex, delay time.Duration) {
 	report, maxSlotCount := s.lateness.reports[producer], s.countSlots(maxReportDuration)
 	switch endSlot := report.selectiveSlot + report.slotCount; {
 	case report.slotCount == 0 || slot > endSlot+maxSlotCount:
@@ -105,9 +103,6 @@ func (s *Selector) recordSelectiveBlock(slot protocol.Slot, producer protocol.Me
 	}
 	report.score, report.lateSlot = s.getLatenessScore(report, slot)+selectiveWeight, max(slot, report.lateSlot)
 	report.selectiveSlot, report.selectiveDelay = max(slot, report.selectiveSlot), max(delay, report.selectiveDelay)
-	if isWithheld {
-		report.withheldDelay = max(delay, report.withheldDelay)
-	}
 	s.lateness.reports[producer] = report
 }
 
@@ -141,7 +136,7 @@ func (s *Selector) DiscardReportsIfStalled(state State, isStalled bool) {
 		s.lateness.stalledSlot = min(s.lateness.stalledSlot, currentSlot) // The clock may have moved back.
 		return
 	}
-	s.lateness.stalledSlot, s.lateness.reporterCounts = currentSlot, nil
+	s.lateness.stalledSlot = currentSlot
 	s.schedule.SetLateProducers(nil)
 }
 
@@ -208,13 +203,9 @@ func (s *Selector) computeReportScores(epoch *protocol.Epoch, slot protocol.Slot
 	return scores
 }
 
-// ListLateProducers returns what the own block of slot reports. A producer that has withheld a block appears twice.
+// ListLateProducers returns what the own block of slot reports.
 func (s *Selector) ListLateProducers(epoch *protocol.Epoch, slot protocol.Slot) []protocol.MemberIndex {
-	producers := selectWorstProducers(epoch, slot, s.computeReportScores(epoch, slot))
-	withholders := slices.DeleteFunc(slices.Clone(producers), func(producer protocol.MemberIndex) bool {
-		return s.lateness.reports[producer].withheldDelay <= s.lateness.deadline
-	})
-	return append(producers, withholders[:min(len(withholders), protocol.MaxLateProducerCount-len(producers))]...)
+	return selectWorstProducers(epoch, slot, s.computeReportScores(epoch, slot))
 }
 
 // countReporters returns the producers that enough of blocks report, each with the number of those blocks.

@@ -10,9 +10,14 @@ import (
 
 // A lost packet delays a block by one or two round trips, and almost every large block loses one on its way to some signer.
 // The median delay does not show that, so Δ and the stride follow the producers' peak delays while those indicate loss.
+// A finality lag counts as packet loss: it shows that blocks reach some signers late, and all nodes see it at once.
 const (
 	// lossPercentile of the peak delays decides. A Byzantine third alone cannot raise it, or hide the loss.
 	lossPercentile = 60
+	// From SlowNetworkDelayBound on, undetected loss can cost the promised latency, so slowLossPercentile decides. A
+	// Byzantine third can then feign loss, which costs less.
+	SlowNetworkDelayBound = 300 * time.Millisecond
+	slowLossPercentile    = 80
 	// A peak delay of minLossDelayPercent of the network's Δ includes a retransmission. At maxLossDelayPercent, 2Δ covers two.
 	minLossDelayPercent = 225
 	maxLossDelayPercent = 275
@@ -24,11 +29,13 @@ const (
 )
 
 type lossState struct {
-	// peakDelay is lossPercentile of the producers' peak delays.
-	peakDelay time.Duration
+	// peakDelay and slowPeakDelay are lossPercentile and slowLossPercentile of the producers' peak delays.
+	peakDelay, slowPeakDelay time.Duration
 	// delay is that of a block with one retransmission, or 0 without loss. It lapses after heldUntil.
 	delay     time.Duration
 	heldUntil time.Time
+	// laggingUntil follows the last finality lag by lossHoldDuration.
+	laggingUntil time.Time
 	// saturatedUntil follows the last time that messages waited for this node's CPU.
 	saturatedUntil time.Time
 }
@@ -36,6 +43,13 @@ type lossState struct {
 // RecordSaturation keeps the next blocks' delays from counting as packet loss, because this node is short of CPU time.
 func (s *Selector) RecordSaturation(now time.Time) {
 	s.loss.saturatedUntil = now.Add(saturationDuration)
+}
+
+// SetFinalityLag makes the next lossHoldDuration count as packet loss if isLagging, and otherwise ends that.
+func (s *Selector) SetFinalityLag(now time.Time, isLagging bool) {
+	if s.loss.laggingUntil = (time.Time{}); isLagging {
+		s.loss.laggingUntil = now.Add(lossHoldDuration)
+	}
 }
 
 func (l *lossState) getLinkDelay(now time.Time, delay time.Duration) time.Duration {
@@ -46,16 +60,23 @@ func (l *lossState) getLinkDelay(now time.Time, delay time.Duration) time.Durati
 }
 
 func (l *lossState) recordSamples(samples []blockSample) {
-	l.peakDelay = computePercentile(samples, lossPercentile, func(sample blockSample) time.Duration { return slices.Max(sample.linkDelays[:]) })
+	getPeakDelay := func(sample blockSample) time.Duration { return slices.Max(sample.linkDelays[:]) }
+	l.peakDelay, l.slowPeakDelay = computePercentile(samples, lossPercentile, getPeakDelay), computePercentile(samples, slowLossPercentile, getPeakDelay)
 }
 
 // UpdateLossDelay compares the blocks' delays with networkDelayBound, which the round trips of small messages give.
 func (s *Selector) UpdateLossDelay(now time.Time, networkDelayBound time.Duration) {
-	if loss := &s.loss; loss.peakDelay >= networkDelayBound*minLossDelayPercent/100 {
+	loss, peakDelay := &s.loss, s.loss.peakDelay
+	if networkDelayBound >= SlowNetworkDelayBound {
+		peakDelay = loss.slowPeakDelay
+	}
+	if peakDelay >= networkDelayBound*minLossDelayPercent/100 {
 		if loss.delay == 0 {
 			clear(s.lateness.reports) // The lower Δ has made many honest blocks late.
 		}
-		loss.delay, loss.heldUntil = min(loss.peakDelay, networkDelayBound*maxLossDelayPercent/100), now.Add(lossHoldDuration)
+		loss.delay, loss.heldUntil = min(peakDelay, networkDelayBound*maxLossDelayPercent/100), now.Add(lossHoldDuration)
+	} else if now.Before(loss.laggingUntil) {
+		loss.delay = networkDelayBound * maxLossDelayPercent / 100
 	} else if now.After(loss.heldUntil) {
 		loss.delay = 0
 	}
@@ -79,5 +100,5 @@ func (s *Selector) mayReplace(block, best *dag.Block) bool {
 // GetLossDelay returns the least Δ with which rounds close after their blocks' retransmissions, or 0 without packet loss.
 func (s *Selector) GetLossDelay() time.Duration { return s.loss.delay }
 
-// HasPacketLoss reports whether the delays of the recent blocks indicate retransmissions.
+// HasPacketLoss reports whether the delays of the recent blocks indicate retransmissions, or finality has lagged.
 func (s *Selector) HasPacketLoss() bool { return s.loss.delay > 0 }

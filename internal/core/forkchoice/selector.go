@@ -40,7 +40,6 @@ type Selector struct {
 	schedule   protocol.Schedule
 	lateness   latenessState
 	deliveries deliveryState
-	regional   regionalState
 	loss       lossState
 	// slots has the accepted blocks above the final block.
 	slots       map[protocol.Slot]*slotBlocks
@@ -54,6 +53,8 @@ type Selector struct {
 	// confirmed has the unfinalized blocks that a quorum of inventories has listed.
 	confirmed map[*dag.Block]bool
 	strides   strideState
+	// finalizeVoteTimes has the arrival of each signer's latest finalize vote.
+	finalizeVoteTimes map[protocol.MemberIndex]time.Time
 }
 
 type slotBlocks struct {
@@ -78,7 +79,7 @@ func NewSelector(config Config) *Selector {
 		Config: config, slots: map[protocol.Slot]*slotBlocks{}, inventories: map[protocol.MemberIndex]receivedInventory{},
 		confirmed: map[*dag.Block]bool{}, strides: strideState{samples: map[protocol.MemberIndex]blockSample{}},
 		lateness:   latenessState{reports: map[protocol.MemberIndex]latenessReport{}, unawaitedSlots: map[protocol.MemberIndex]protocol.Slot{}},
-		deliveries: newDeliveryState(), regional: regionalState{reportSlots: map[withholdingReport]protocol.Slot{}},
+		deliveries: newDeliveryState(), finalizeVoteTimes: map[protocol.MemberIndex]time.Time{},
 	}
 }
 
@@ -86,7 +87,6 @@ func NewSelector(config Config) *Selector {
 func (s *Selector) AddBlock(now time.Time, block *dag.Block) {
 	s.recordActivity(now, block)
 	s.recordIfUnawaited(now, block)
-	s.recordWithholdingReports(block)
 	if s.slots[block.Slot] == nil {
 		s.slots[block.Slot] = &slotBlocks{firstArrivalTime: now}
 	}
@@ -108,7 +108,7 @@ func (s *Selector) SetFinal(final *dag.Block) {
 // FindParent returns the best descendant of the anchor that isUsable, by its blue score, or nil.
 func (s *Selector) FindParent(state State, isUsable func(*dag.Block) bool) *dag.Block {
 	getScore := func(block *dag.Block) uint64 { return block.BlueScore }
-	slot := s.getFirstComparedSlot(state)
+	slot, isUsable := s.getFirstComparedSlot(state), s.restrictToSupported(state, isUsable)
 	best := s.findBestUpTo(state, slot, nil, getScore, isUsable)
 	state.dropOldDescendants(slot, best)
 	for slot < s.Network.GetSlotAt(state.Now) {
@@ -165,8 +165,11 @@ func (s *Selector) findBest(state State, blocks []*dag.Block, getScore func(*dag
 			highestScore = max(highestScore, getScore(block))
 		}
 	}
-	stride := s.schedule.GetRound(s.Network.GetSlotAt(state.Now)).GetStride()
-	tolerance := uint64(tiedRoundCount * stride * state.Epoch.Parameters.ProducersPerSlot)
+	tiedSlotCount := tiedRoundCount * s.schedule.GetRound(s.Network.GetSlotAt(state.Now)).GetStride()
+	if s.HasPacketLoss() {
+		tiedSlotCount = coordinatedTiedSlotCount
+	}
+	tolerance := uint64(tiedSlotCount * state.Epoch.Parameters.ProducersPerSlot)
 	for _, block := range eligible {
 		if getScore(block)+tolerance >= highestScore && (best == nil || s.outranks(block.Slot, block.Producer, best)) {
 			best = block

@@ -10,6 +10,8 @@ import (
 const (
 	// After a failure, a message of at most maxCopiedSizeBytes is resent to two producers.
 	maxCopiedSizeBytes = 256 << 10
+	// Under packet loss, each further round adds a producer, up to maxLossFanOut.
+	maxLossFanOut = 3
 	// maxFailureCount is the number of failed rounds after which a dispatch is rate-limited.
 	maxFailureCount = 8
 	// resendMarginIncrement is added to a dispatch's margin for each failed round above lateOmissionCount.
@@ -242,15 +244,25 @@ func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) boo
 	return true
 }
 
+// selectFanOut returns the number of producers that get a resend. Under packet loss, a failed round costs seconds. A full
+// block or a long queue then prevents no copies unless admission confirms an overload, because Byzantine blocks cause both.
+func (r *Router) selectFanOut(now time.Time, failed *dispatch) int {
+	switch {
+	case failed.usage.SizeBytes > maxCopiedSizeBytes:
+		return 1
+	case r.history.schedule.HasPacketLoss && !now.Before(r.allowance.LimitedUntil):
+		return min(1+failed.roundCount, maxLossFanOut)
+	case failed.failureCount > 0 && !r.isBusy():
+		return 2
+	}
+	return 1
+}
+
 // sendResends returns the part of resends that has no route yet.
 func (r *Router) sendResends(now time.Time, resends []*dispatch) []*dispatch {
 	for ; len(resends) > 0; resends[0], resends = nil, resends[1:] {
 		if failed := resends[0]; r.pruneDispatch(failed) {
-			fanOut := 1
-			if failed.failureCount > 0 && failed.usage.SizeBytes <= maxCopiedSizeBytes && !r.isBusy() {
-				fanOut = 2
-			}
-			if !r.resendDispatch(now, failed, fanOut) {
+			if !r.resendDispatch(now, failed, r.selectFanOut(now, failed)) {
 				break
 			}
 		}

@@ -15,7 +15,7 @@ const (
 	// Without one of these three, a member that withholds votes also withholds its inventory.
 	fullInventory
 	splitInventory // Only every second member gets it.
-	emptyInventory // It lists only the anchor, and asks for redundancy.
+	emptyInventory // It lists and prefers only the anchor, and asks for redundancy.
 
 	// rivalParents bypasses the honest chain, and heaviestParents extends the block with the highest blue score.
 	rivalParents

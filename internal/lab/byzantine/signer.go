@@ -84,7 +84,9 @@ func (m *machine) rewriteVoting(envelopes []protocol.Envelope) (kept []protocol.
 			if m.behaviors.hasAny(splitInventory) {
 				envelope.Recipients = slices.DeleteFunc(slices.Clone(envelope.Recipients), func(member protocol.MemberIndex) bool { return member%2 == 1 })
 			} else if m.behaviors.hasAny(emptyInventory) {
-				envelope.Message = &forkchoice.Inventory{Blocks: message.Blocks[:1], IsDegraded: true}
+				empty := &forkchoice.Inventory{Blocks: slices.Clone(message.Blocks[:1]), IsDegraded: true}
+				empty.SetPreference(message.Blocks[0])
+				envelope.Message = empty
 			} else if m.behaviors.hasAny(voteWithholders) && !m.behaviors.hasAny(fullInventory) {
 				continue
 			}

@@ -1,0 +1,177 @@
+package forkchoice
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A certificate may need every honest signer. Under packet loss, and after a finality lag, nodes therefore coordinate:
+//
+//   - No producer cites a block, and no signer prefers it, while a region that the quorum needs lacks it. That region
+//     fetches it meanwhile, so a withheld block delays only its own transfers.
+//   - Signers exchange the blocks that they prefer, and vote for what most of those extend. A notarize vote bars all
+//     lower positions, while a preference can be revised.
+//
+// Neither rule trusts a region or blames a producer. journal/bug-byzantine-region-voids-reports.md has the alternatives.
+const (
+	// availabilityTimeout is the age from which a block may be cited although a region lacks it. It covers a fetch under packet loss.
+	availabilityTimeout = 5 * time.Second
+	// A signer is a voter if its latest finalize vote arrived at most voterMargin before the last of a quorum's.
+	voterMargin = 1500 * time.Millisecond
+	// preferenceLifetime exceeds the interval between two inventories by two retransmissions.
+	preferenceLifetime = 2 * time.Second
+	// coordinatedTiedSlotCount slots give the blocks by which scores may differ in a tie. Blocks that had to wait are merged in bursts.
+	coordinatedTiedSlotCount = 16
+)
+
+// RecordFinalizeVote records that a finalize vote of signer has arrived, by itself or in a certificate.
+func (s *Selector) RecordFinalizeVote(now time.Time, signer protocol.MemberIndex) {
+	s.finalizeVoteTimes[signer] = now
+}
+
+// listVoters returns at least a quorum of signers. The inventories of the others, which may be false, say nothing about the next certificate.
+func (s *Selector) listVoters(epoch *protocol.Epoch) []protocol.MemberIndex {
+	voters := slices.SortedStableFunc(slices.Values(epoch.Signers), func(a, b protocol.MemberIndex) int {
+		return s.finalizeVoteTimes[b].Compare(s.finalizeVoteTimes[a])
+	})
+	oldestTime := s.finalizeVoteTimes[voters[epoch.Quorum-1]].Add(-voterMargin)
+	return slices.DeleteFunc(voters, func(signer protocol.MemberIndex) bool { return s.finalizeVoteTimes[signer].Before(oldestTime) })
+}
+
+// newAvailabilityCheck returns a function that reports whether a quorum of the voters is in regions that hold a block. A region
+// lacks it if over two thirds of its voters' inventories do. Otherwise they get it from each other within milliseconds.
+func (s *Selector) newAvailabilityCheck(state State) func(*dag.Block) bool {
+	if !s.HasPacketLoss() {
+		return func(*dag.Block) bool { return true }
+	}
+	voters, reportsByRegion, results := s.listVoters(state.Epoch), map[string][]report{}, map[*dag.Block]bool{state.Descendants[0]: true}
+	for _, report := range s.resolveInventories(state, state.Now.Add(-2*state.DelayBound)) {
+		if region := state.Epoch.Members[report.member].Region; slices.Contains(voters, report.member) {
+			reportsByRegion[region] = append(reportsByRegion[region], report)
+		}
+	}
+	return func(block *dag.Block) bool {
+		if state.Now.Sub(s.GetStartTime(block.Slot)) > availabilityTimeout {
+			return true
+		}
+		if _, isKnown := results[block]; !isKnown {
+			results[block] = len(voters)-countRegionalLackers(reportsByRegion, block) >= state.Epoch.Quorum
+		}
+		return results[block]
+	}
+}
+
+func countRegionalLackers(reportsByRegion map[string][]report, block *dag.Block) (totalCount int) {
+	for _, reports := range reportsByRegion {
+		lackerCount := 0
+		for _, report := range reports {
+			if !report.includesBlock(block) {
+				lackerCount++
+			}
+		}
+		if 3*lackerCount > 2*len(reports) {
+			totalCount += lackerCount
+		}
+	}
+	return totalCount
+}
+
+// FindPreferred returns the best available block of a timely producer, or the anchor's.
+func (s *Selector) FindPreferred(state State) *dag.Block {
+	anchorBlock, isAvailable := state.Descendants[0], s.newAvailabilityCheck(state)
+	preferred := s.FindParent(state, func(block *dag.Block) bool {
+		return block == anchorBlock || (!s.schedule.IsLateProducer(block.Producer) && isAvailable(block))
+	})
+	if preferred == nil {
+		return anchorBlock
+	}
+	return preferred
+}
+
+// FindSupported returns the highest block that the preferences of more than half of the signers extend, which may be the
+// anchor's. It returns nil if too few state one, or if they have agreed on nothing for availabilityTimeout.
+func (s *Selector) FindSupported(state State) *dag.Block {
+	signers, majority := s.listCoordinatingSigners(state), len(state.Epoch.Signers)/2+1
+	if len(signers) < majority {
+		return nil
+	}
+	anchorBlock, supporterCounts := state.Descendants[0], map[*dag.Block]int{}
+	supported := anchorBlock
+	for _, signer := range signers {
+		hash, _ := s.inventories[signer].GetPreference()
+		block := state.DAG.GetBlock(hash)
+		if block == nil || !block.HasOnChain(anchorBlock) {
+			continue
+		}
+		for ; block.Slot > supported.Slot; block = block.SelectedParent {
+			if supporterCounts[block]++; supporterCounts[block] == majority {
+				supported = block
+				break
+			}
+		}
+	}
+	if supported == anchorBlock && s.isAnchorOverdue(state) {
+		return nil
+	}
+	return supported
+}
+
+func (s *Selector) isAnchorOverdue(state State) bool {
+	return slices.ContainsFunc(state.Descendants[1:], func(block *dag.Block) bool {
+		return state.Now.Sub(s.GetStartTime(block.Slot)) > availabilityTimeout
+	})
+}
+
+// restrictToSupported limits isUsable to the descendants of the supported block, which is about to be the anchor. That
+// ends once the anchor is overdue, because Byzantine signers can make nodes see different supported blocks.
+func (s *Selector) restrictToSupported(state State, isUsable func(*dag.Block) bool) func(*dag.Block) bool {
+	if !s.HasPacketLoss() || s.isAnchorOverdue(state) {
+		return isUsable
+	}
+	supported := s.FindSupported(state)
+	if supported == nil || supported == state.Descendants[0] || !isUsable(supported) {
+		return isUsable
+	}
+	return func(block *dag.Block) bool { return block.HasOnChain(supported) && isUsable(block) }
+}
+
+// listCoordinatingSigners returns the signers whose latest inventory is recent and states a preference.
+func (s *Selector) listCoordinatingSigners(state State) []protocol.MemberIndex {
+	return slices.DeleteFunc(slices.Clone(state.Epoch.Signers), func(signer protocol.MemberIndex) bool {
+		inventory, isKnown := s.inventories[signer]
+		if !isKnown || state.Now.Sub(inventory.time).Abs() > preferenceLifetime {
+			return true
+		}
+		_, hasPreference := inventory.GetPreference()
+		return !hasPreference
+	})
+}
+
+// MissingBlock is a block that this node lacks and that Holders list.
+type MissingBlock struct {
+	Hash    protocol.Hash
+	Holders []protocol.MemberIndex
+}
+
+// ListMissingBlocks returns the unknown blocks that most coordinating signers list, and more than can be Byzantine.
+func (s *Selector) ListMissingBlocks(state State) (missing []MissingBlock) {
+	signers, holders := s.listCoordinatingSigners(state), map[protocol.Hash][]protocol.MemberIndex{}
+	requiredCount := 1 + max(len(signers)/2, len(state.Epoch.Signers)-state.Epoch.Quorum)
+	for _, signer := range signers {
+		for _, hash := range s.inventories[signer].Blocks {
+			if state.DAG.GetBlock(hash) != nil || slices.Contains(holders[hash], signer) {
+				continue
+			}
+			if holders[hash] = append(holders[hash], signer); len(holders[hash]) == requiredCount {
+				missing = append(missing, MissingBlock{Hash: hash})
+			}
+		}
+	}
+	for index := range missing {
+		missing[index].Holders = holders[missing[index].Hash]
+	}
+	return missing
+}
