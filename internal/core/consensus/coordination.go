@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A node coordinates with the others once a block of its chain has waited maxFinalityWait for finality, which covers
-	// an overload. A slow network has less time to lose, so maxSlowFinalityWait covers only a crashed third.
+	// A node coordinates with the others once a block of its chain has waited maxFinalityWait for finality. A slow
+	// network has less time to lose, so maxSlowFinalityWait applies there, which just covers a crashed third.
 	maxFinalityWait     = 4 * time.Second
 	maxSlowFinalityWait = 2500 * time.Millisecond
 	// preferenceInterval is the longest time between a coordinating signer's inventories.
@@ -32,12 +32,13 @@ type coordinationState struct {
 // CPU time, or has no live quorum.
 func (c *Core) detectFinalityLag(now time.Time) {
 	state, chain := &c.coordination, &c.chain
-	if chain.final.Slot <= c.progress.startSlot || c.IsLagging() || state.epoch != chain.epoch {
-		state.excusedAt, state.epoch = now, chain.epoch
+	maxWait, mayBeOverload := maxSlowFinalityWait, false
+	if c.voting.GetDelayBound() < forkchoice.SlowNetworkDelayBound {
+		// A node without a role cannot tell whether the signers are short of CPU time.
+		maxWait, mayBeOverload = maxFinalityWait, c.forkChoice.isOverloaded || !chain.epoch.HasRole(c.config.Self)
 	}
-	maxWait := maxFinalityWait
-	if c.voting.GetDelayBound() >= forkchoice.SlowNetworkDelayBound {
-		maxWait = maxSlowFinalityWait
+	if chain.final.Slot <= c.progress.startSlot || c.IsLagging() || state.epoch != chain.epoch || mayBeOverload {
+		state.excusedAt, state.epoch = now, chain.epoch
 	}
 	if len(chain.blocks) == 0 || c.forkChoice.roundExtension > 0 || min(now.Sub(chain.acceptedAt[chain.blocks[0]]), now.Sub(state.excusedAt).Abs()) <= maxWait {
 		return

@@ -50,3 +50,29 @@ func TestBlocksThatOneRegionLacksKeepThePromisedLatency(t *testing.T) {
 	t.Parallel()
 	requirePromisedLatency(t, Scenario{Name: "byzantine", Behaviors: []string{"unreported-large"}, MemberCount: 10, TransfersPerSecond: 20_000}, 4*time.Second)
 }
+
+func TestAttacksOnManyProducersKeepThePromisedLatencyFromTheirOnset(t *testing.T) {
+	testtier.RequireFull(t)
+	const seedCount, interval, maxLatency = 6, 10 * time.Second, 12 * time.Second
+	for _, scenario := range []Scenario{
+		{Behaviors: []string{"large"}, MemberCount: 50, LossPercent: 1, Duration: 20 * time.Second},
+		{Behaviors: []string{"false-region-large"}, MemberCount: 30, LossPercent: 1, Duration: 30 * time.Second},
+		{Behaviors: []string{"false-region-large"}, MemberCount: 30, Duration: 30 * time.Second},
+	} {
+		scenario.Name, scenario.Network, scenario.TransfersPerSecond = "byzantine", "harsh", 8000
+		scenario.ProducerCount, scenario.SignerCount = scenario.MemberCount, scenario.MemberCount
+		for seed := range uint64(seedCount) {
+			t.Run(fmt.Sprintf("%s with %g%% loss, seed %d", scenario.Behaviors[0], scenario.LossPercent, seed), func(t *testing.T) {
+				t.Parallel()
+				config, err := scenario.NewConfig(seed)
+				require.NoError(t, err)
+				config.ProtocolVersion = protocol.LatestVersion
+				result := runOrFail(t, config)
+				require.Zero(t, result.CountScenarioRefusals())
+				for start := time.Duration(0); start < config.Duration; start += interval {
+					require.Less(t, result.GetLatency(990, start, start+interval), maxLatency, "p99 from %s", start)
+				}
+			})
+		}
+	}
+}
