@@ -84,6 +84,8 @@ With loss and 10 nodes, it went from 9.8 to 5.3 s.
 
 ## What is left
 
+[Coordination](bug-attack-onset-with-loss.md) has since addressed this.
+
 With 50 producers, each makes a block every 5 s. Reports therefore take 8 to 10 s to list the attackers, and a stall delays both the list and the
 longer stride, which come from the final chain. That onset exceeds 12 s under loss in many seeds. An attack that starts 30 s after the load, not 10 s, is no
 better: 8 of 18 runs against 9. A region also needs up to 10 s to fetch a withheld branch, which was not traced.
