@@ -2,8 +2,6 @@
 
 Found by an independent tester (a model), testing under stress, and [known before](quarantine.md#attacks-on-one-region). The reproducer is `withheld-large-blocks`.
 
-[Coordination](bug-byzantine-region-voids-reports.md) has since replaced this fix and its tests in `regional_reports_test.go`.
-
 **Symptom.** A third that withheld 2 MiB blocks from one region delayed transfers by 10 to 20 s, for as long as it ran.
 
 **Cause.** The region's producers were too few to have the attackers quarantined.

@@ -32,6 +32,9 @@ type coordinationState struct {
 // CPU time, or has no live quorum.
 func (c *Core) detectFinalityLag(now time.Time) {
 	state, chain := &c.coordination, &c.chain
+	if !forkchoice.CanCoordinate(chain.epoch) {
+		return
+	}
 	maxWait, mayBeOverload := maxSlowFinalityWait, false
 	if c.voting.GetDelayBound() < forkchoice.SlowNetworkDelayBound {
 		// A node without a role cannot tell whether the signers are short of CPU time.
@@ -60,7 +63,7 @@ func (c *Core) countLiveSigners() (count int) {
 
 // isCoordinating reports whether this node states its preferred block to all signers. A backlog makes that choice expensive.
 func (c *Core) isCoordinating() bool {
-	return c.selector.HasPacketLoss() && c.chain.epoch.IsSigner(c.config.Self) && len(c.chain.descendants) <= smallBacklogBlockCount
+	return c.selector.IsCoordinating() && c.chain.epoch.IsSigner(c.config.Self) && len(c.chain.descendants) <= smallBacklogBlockCount
 }
 
 func (c *Core) handleInventory(now time.Time, from protocol.MemberIndex, inventory *forkchoice.Inventory) {

@@ -59,6 +59,7 @@ type Availability struct {
 	isSpreader               bool
 	hasHighestRank           bool
 	quarantinedProducers     []protocol.MemberIndex
+	suspectedProducers       map[protocol.MemberIndex][]protocol.MemberIndex
 	isAvailable              func(*dag.Block) bool
 	lacking                  map[*dag.Block][]report
 }
@@ -83,7 +84,7 @@ func (s *Selector) GetAvailability(state State, slot protocol.Slot) *Availabilit
 		freshSlot: freshSlot, oversizedSlot: round.FirstSlot - min(round.FirstSlot, protocol.Slot(oversizedRoundCount*round.GetStride())),
 		medianSizeBytes: s.medianSizeBytes, hasHighestRank: s.hasHighestRank(state, slot), quarantinedProducers: s.schedule.GetLateProducers(),
 		maxRebroadcastBytes: state.Epoch.GetBlockLimits(s.Network.Timing).SizeBytes, hasPacketLoss: s.HasPacketLoss(),
-		isAvailable: s.newAvailabilityCheck(state),
+		suspectedProducers: s.regional.suspectedProducers, isAvailable: s.newAvailabilityCheck(state),
 	}
 }
 

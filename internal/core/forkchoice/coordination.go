@@ -17,6 +17,9 @@ import (
 //
 // Neither rule trusts a region or blames a producer. journal/bug-byzantine-region-voids-reports.md has the alternatives.
 const (
+	// With fewer than minCoordinatedProducerCount producers, reports quarantine an attacker within seconds, and
+	// coordination costs more time than it saves.
+	minCoordinatedProducerCount = 25
 	// availabilityTimeout is the age from which a block may be cited although a region lacks it. It covers a fetch under packet loss.
 	availabilityTimeout = 5 * time.Second
 	// A signer is a voter if its latest finalize vote arrived at most voterMargin before the last of a quorum's.
@@ -26,6 +29,16 @@ const (
 	// coordinatedTiedSlotCount slots give the blocks by which scores may differ in a tie. Blocks that had to wait are merged in bursts.
 	coordinatedTiedSlotCount = 16
 )
+
+// CanCoordinate reports whether the nodes of epoch coordinate under packet loss and after a finality lag.
+func CanCoordinate(epoch *protocol.Epoch) bool {
+	return len(epoch.Producers) >= minCoordinatedProducerCount
+}
+
+// IsCoordinating reports whether this node does so now.
+func (s *Selector) IsCoordinating() bool {
+	return s.HasPacketLoss() && CanCoordinate(s.Network.GetCurrentEpoch())
+}
 
 // RecordFinalizeVote records that a finalize vote of signer has arrived, by itself or in a certificate.
 func (s *Selector) RecordFinalizeVote(now time.Time, signer protocol.MemberIndex) {
@@ -44,7 +57,7 @@ func (s *Selector) listVoters(epoch *protocol.Epoch) []protocol.MemberIndex {
 // newAvailabilityCheck returns a function that reports whether a quorum of the voters is in regions that hold a block. A region
 // lacks it if over two thirds of its voters' inventories do. Otherwise they get it from each other within milliseconds.
 func (s *Selector) newAvailabilityCheck(state State) func(*dag.Block) bool {
-	if !s.HasPacketLoss() {
+	if !s.IsCoordinating() {
 		return func(*dag.Block) bool { return true }
 	}
 	voters, reportsByRegion, results := s.listVoters(state.Epoch), map[string][]report{}, map[*dag.Block]bool{state.Descendants[0]: true}
@@ -128,7 +141,7 @@ func (s *Selector) isAnchorOverdue(state State) bool {
 // restrictToSupported limits isUsable to the descendants of the supported block, which is about to be the anchor. That
 // ends once the anchor is overdue, because Byzantine signers can make nodes see different supported blocks.
 func (s *Selector) restrictToSupported(state State, isUsable func(*dag.Block) bool) func(*dag.Block) bool {
-	if !s.HasPacketLoss() || s.isAnchorOverdue(state) {
+	if !s.IsCoordinating() || s.isAnchorOverdue(state) {
 		return isUsable
 	}
 	supported := s.FindSupported(state)

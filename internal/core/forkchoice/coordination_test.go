@@ -18,7 +18,7 @@ const regionCount = 5
 func isAnySigner(protocol.MemberIndex) bool { return true }
 
 func newCoordinatingFixture(t *testing.T) *fixture {
-	f := newFixture(t)
+	f := newFixtureWithProducers(t, minCoordinatedProducerCount)
 	f.state.Now = f.Network.GetSlotTime(1)
 	f.SetFinalityLag(f.state.Now, true)
 	f.UpdateLossDelay(f.state.Now, delayBound)
@@ -119,8 +119,8 @@ func TestFullInventoryWithAPreferenceKeepsItsEncoding(t *testing.T) {
 	require.Equal(t, preferred, actual)
 }
 
-func TestReportsOfOneRegionMakeNoProducerLate(t *testing.T) {
-	f := newFixture(t)
+func TestReportsOfOneRegionMakeNoProducerLateWhereNodesCanCoordinate(t *testing.T) {
+	f := newFixtureWithProducers(t, minCoordinatedProducerCount)
 	for reporter := protocol.MemberIndex(0); reporter < signerCount; reporter += regionCount {
 		f.AddBlock(f.Network.GetSlotTime(1), &dag.Block{Slot: 1, Producer: reporter, LateProducers: []protocol.MemberIndex{1, 1}})
 	}

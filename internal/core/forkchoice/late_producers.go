@@ -46,6 +46,8 @@ type latenessState struct {
 	unawaitedSlots map[protocol.MemberIndex]protocol.Slot
 	// stalledSlot is the last slot whose reports are void, and whose blocks are not checked.
 	stalledSlot protocol.Slot
+	// reporterCounts has the producers that enough final blocks report.
+	reporterCounts map[protocol.MemberIndex]int
 }
 
 // latenessReport is what this node has observed of one producer's late blocks.
@@ -55,8 +57,8 @@ type latenessReport struct {
 	lateSlot protocol.Slot
 	// The report lasts for slotCount slots after selectiveSlot, that of the latest block that was delivered selectively.
 	selectiveSlot, slotCount protocol.Slot
-	// selectiveDelay is the highest delay of such a block since the report began.
-	selectiveDelay time.Duration
+	// selectiveDelay and withheldDelay are the highest delays of such a block and of a withheld one since the report began.
+	selectiveDelay, withheldDelay time.Duration
 }
 
 func (s *Selector) isReportActive(report latenessReport, slot protocol.Slot) bool {
@@ -86,14 +88,14 @@ func (s *Selector) recordLateBlock(slot protocol.Slot, producer protocol.MemberI
 		weight = lateParentWeight
 	}
 	if !s.isReportActive(report, slot) {
-		report.selectiveDelay = 0
+		report.selectiveDelay, report.withheldDelay = 0, 0
 	}
 	report.score, report.lateSlot = s.getLatenessScore(report, slot)+weight, max(slot, report.lateSlot)
 	s.lateness.reports[producer] = report
 }
 
 // recordSelectiveBlock adds to the record of a late block, once its body has arrived after delay.
-func (s *Selector) recordSelectiveBlock(slot protocol.Slot, producer protocol.MemberIndex, delay time.Duration) {
+func (s *Selector) recordSelectiveBlock(slot protocol.Slot, producer protocol.MemberIndex, delay time.Duration, isWithheld bool) {
 	report, maxSlotCount := s.lateness.reports[producer], s.countSlots(maxReportDuration)
 	switch endSlot := report.selectiveSlot + report.slotCount; {
 	case report.slotCount == 0 || slot > endSlot+maxSlotCount:
@@ -103,6 +105,9 @@ func (s *Selector) recordSelectiveBlock(slot protocol.Slot, producer protocol.Me
 	}
 	report.score, report.lateSlot = s.getLatenessScore(report, slot)+selectiveWeight, max(slot, report.lateSlot)
 	report.selectiveSlot, report.selectiveDelay = max(slot, report.selectiveSlot), max(delay, report.selectiveDelay)
+	if isWithheld {
+		report.withheldDelay = max(delay, report.withheldDelay)
+	}
 	s.lateness.reports[producer] = report
 }
 
@@ -136,7 +141,7 @@ func (s *Selector) DiscardReportsIfStalled(state State, isStalled bool) {
 		s.lateness.stalledSlot = min(s.lateness.stalledSlot, currentSlot) // The clock may have moved back.
 		return
 	}
-	s.lateness.stalledSlot = currentSlot
+	s.lateness.stalledSlot, s.lateness.reporterCounts = currentSlot, nil
 	s.schedule.SetLateProducers(nil)
 }
 
@@ -203,9 +208,13 @@ func (s *Selector) computeReportScores(epoch *protocol.Epoch, slot protocol.Slot
 	return scores
 }
 
-// ListLateProducers returns what the own block of slot reports.
+// ListLateProducers returns what the own block of slot reports. A producer that has withheld a block appears twice.
 func (s *Selector) ListLateProducers(epoch *protocol.Epoch, slot protocol.Slot) []protocol.MemberIndex {
-	return selectWorstProducers(epoch, slot, s.computeReportScores(epoch, slot))
+	producers := selectWorstProducers(epoch, slot, s.computeReportScores(epoch, slot))
+	withholders := slices.DeleteFunc(slices.Clone(producers), func(producer protocol.MemberIndex) bool {
+		return s.lateness.reports[producer].withheldDelay <= s.lateness.deadline
+	})
+	return append(producers, withholders[:min(len(withholders), protocol.MaxLateProducerCount-len(producers))]...)
 }
 
 // countReporters returns the producers that enough of blocks report, each with the number of those blocks.

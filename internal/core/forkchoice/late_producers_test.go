@@ -36,15 +36,15 @@ func TestReportLastsLongerAfterEachRelapse(t *testing.T) {
 	f := newFixture(t)
 	slot := protocol.Slot(1)
 	for _, expected := range []time.Duration{30 * time.Second, time.Minute, 2 * time.Minute, 4 * time.Minute, 8 * time.Minute, maxReportDuration, maxReportDuration} {
-		f.recordSelectiveBlock(slot, late, time.Second)
-		f.recordSelectiveBlock(slot+1, late, time.Second)
+		f.recordSelectiveBlock(slot, late, time.Second, false)
+		f.recordSelectiveBlock(slot+1, late, time.Second, false)
 		slot += 1 + f.countSlots(expected)
 		require.NotEmpty(t, f.ListLateProducers(f.state.Epoch, slot))
 		slot++
 		require.Empty(t, f.ListLateProducers(f.state.Epoch, slot))
 	}
 	slot += f.countSlots(maxReportDuration)
-	f.recordSelectiveBlock(slot, late, time.Second)
+	f.recordSelectiveBlock(slot, late, time.Second, false)
 	require.Empty(t, f.ListLateProducers(f.state.Epoch, slot+1+f.countSlots(minReportDuration)))
 }
 

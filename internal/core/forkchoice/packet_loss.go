@@ -14,8 +14,8 @@ import (
 const (
 	// lossPercentile of the peak delays decides. A Byzantine third alone cannot raise it, or hide the loss.
 	lossPercentile = 60
-	// From SlowNetworkDelayBound on, undetected loss can cost the promised latency, so slowLossPercentile decides. A
-	// Byzantine third can then feign loss, which costs less.
+	// From SlowNetworkDelayBound on, undetected loss can cost the promised latency, so slowLossPercentile decides if
+	// nodes can coordinate. A Byzantine third can then feign loss, which costs less.
 	SlowNetworkDelayBound = 300 * time.Millisecond
 	slowLossPercentile    = 80
 	// A peak delay of minLossDelayPercent of the network's Δ includes a retransmission. At maxLossDelayPercent, 2Δ covers two.
@@ -67,7 +67,7 @@ func (l *lossState) recordSamples(samples []blockSample) {
 // UpdateLossDelay compares the blocks' delays with networkDelayBound, which the round trips of small messages give.
 func (s *Selector) UpdateLossDelay(now time.Time, networkDelayBound time.Duration) {
 	loss, peakDelay := &s.loss, s.loss.peakDelay
-	if networkDelayBound >= SlowNetworkDelayBound {
+	if networkDelayBound >= SlowNetworkDelayBound && CanCoordinate(s.Network.GetCurrentEpoch()) {
 		peakDelay = loss.slowPeakDelay
 	}
 	if peakDelay >= networkDelayBound*minLossDelayPercent/100 {
@@ -80,7 +80,7 @@ func (s *Selector) UpdateLossDelay(now time.Time, networkDelayBound time.Duratio
 	} else if now.After(loss.heldUntil) {
 		loss.delay = 0
 	}
-	s.schedule.HasPacketLoss = s.HasPacketLoss()
+	s.schedule.HasPacketLoss, s.schedule.IsCoordinated = s.HasPacketLoss(), s.IsCoordinating()
 }
 
 // mayReplace reports whether block competes with best, the best block of the earlier rounds. Under packet loss, a round's

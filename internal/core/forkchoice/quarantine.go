@@ -30,11 +30,15 @@ func (s *Selector) GetRelayLimits(slot protocol.Slot) map[protocol.MemberIndex]i
 
 // IsExtensible reports whether block may be the selected parent of the own block.
 func (a *Availability) IsExtensible(block *dag.Block) bool {
-	return !slices.Contains(a.quarantinedProducers, block.Producer) || !a.isLackedByRegion(block)
+	return !slices.Contains(a.quarantinedProducers, block.Producer) || a.isHeldEverywhere(block)
 }
 
 // IsMergeable reports whether block may be an additional parent of the own block. Only the best block of a round merges a
 // quarantined one. Another would then have the higher blue score, and the next round could not merge it.
 func (a *Availability) IsMergeable(block *dag.Block) bool {
-	return !slices.Contains(a.quarantinedProducers, block.Producer) || (a.hasHighestRank && !a.isLackedByRegion(block))
+	return !slices.Contains(a.quarantinedProducers, block.Producer) || (a.hasHighestRank && a.isHeldEverywhere(block))
+}
+
+func (a *Availability) isHeldEverywhere(block *dag.Block) bool {
+	return !a.isLackedByRegion(block) && !a.isLackedByReporters(block)
 }

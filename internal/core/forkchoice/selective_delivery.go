@@ -11,8 +11,13 @@ import (
 // A late block splits the votes only if other nodes had it in time. It was then delivered selectively, which shows when
 // a timely producer's block cites it. The blocks of a producer that was cut off, or that this node missed in an outage of
 // its own, lack that evidence.
-// connectedDuration is the time before a late block in which most bodies must have reached this node in time.
-const connectedDuration = 2 * time.Second
+const (
+	// connectedDuration is the time before a late block in which most bodies must have reached this node in time.
+	connectedDuration = 2 * time.Second
+	// A block was withheld if it arrives after withheldDelayPercent of Δ, and a timely block has waited Δ/2 for it.
+	// Packet loss alone rarely causes that.
+	withheldDelayPercent = 260
+)
 
 // deliveryState has the recent bodies that arrived in time, whether or not their parents did.
 type deliveryState struct {
@@ -43,8 +48,9 @@ func (s *Selector) recordDelivery(now time.Time, header *protocol.Header, delay,
 	}
 	deliveries := &s.deliveries
 	if delay > deadlineFactor*delayBound {
-		if _, isCited := deliveries.citations[header.Hash]; isCited && s.wasConnected(header.Slot) {
-			s.recordSelectiveBlock(header.Slot, header.Producer, delay)
+		if citedAt, isCited := deliveries.citations[header.Hash]; isCited && s.wasConnected(header.Slot) {
+			isWithheld := delay > delayBound*withheldDelayPercent/100 && now.Sub(citedAt) > delayBound/2
+			s.recordSelectiveBlock(header.Slot, header.Producer, delay, isWithheld)
 		}
 		return
 	}
@@ -74,8 +80,8 @@ func (s *Selector) wasConnected(lastSlot protocol.Slot) bool {
 	return balance > 0
 }
 
-// recordAwaitedBlocks counts the bodies that are still missing Δ before the overdue slot as delivered selectively, if a timely
-// body of that slot waits for its past. Which of them it cites shows only once they arrive, and a long branch takes seconds to fetch.
+// recordAwaitedBlocks counts the bodies that are still missing Δ before the overdue slot as withheld, if a timely body
+// of that slot waits for its past. Which of them it cites shows only once they arrive, and a long branch takes seconds to fetch.
 func (s *Selector) recordAwaitedBlocks(state State, overdueSlot protocol.Slot) {
 	slot := overdueSlot - min(overdueSlot, s.countSlots(state.DelayBound))
 	isWaiting := func(producer protocol.MemberIndex) bool {
@@ -88,7 +94,7 @@ func (s *Selector) recordAwaitedBlocks(state State, overdueSlot protocol.Slot) {
 	for missingSlot := firstSlot; missingSlot <= slot; missingSlot++ {
 		for _, producer := range state.Epoch.GetSlotProducers(missingSlot) {
 			if producer != s.Self && s.isLive(producer) && s.strides.samples[producer].slot < missingSlot && !s.IsIdle(missingSlot) {
-				s.recordSelectiveBlock(missingSlot, producer, state.Now.Sub(s.GetStartTime(missingSlot)))
+				s.recordSelectiveBlock(missingSlot, producer, state.Now.Sub(s.GetStartTime(missingSlot)), true)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package forkchoice
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ func TestOnlyALateBlockThatATimelyOneCitesCausesALongReport(t *testing.T) {
 		laterDelayBound     time.Duration
 		expectedReportCount int
 	}{
-		"withheld":                 {parent: lateHash, laterDelayBound: delayBound, expectedReportCount: 1},
+		"withheld":                 {parent: lateHash, laterDelayBound: delayBound, expectedReportCount: 2},
 		"uncited":                  {laterDelayBound: delayBound},
 		"this node was cut off":    {parent: lateHash, wasCutOff: true, laterDelayBound: delayBound},
 		"a higher Δ tolerates it ": {parent: lateHash, laterDelayBound: time.Second},
@@ -67,7 +68,7 @@ func TestProducersThatWereCutOffTogetherAreReportedBriefly(t *testing.T) {
 
 func TestMissingBodyIsReportedAsWithheldWhileATimelyOneWaitsForItsPast(t *testing.T) {
 	const missingSlot, waitingSlot, lastSlot = 40, 42, 46
-	for isWaiting, expectedReportCount := range map[bool]int{false: 0, true: 1} {
+	for isWaiting, expectedReportCount := range map[bool]int{false: 1, true: 2} {
 		f := newFixture(t)
 		late, waiting := f.getProducer(missingSlot, 0), f.getProducer(waitingSlot, 0)
 		f.deliverBodies(1, missingSlot-1, protocol.Hash{}, func(protocol.MemberIndex) bool { return false })
@@ -76,7 +77,6 @@ func TestMissingBodyIsReportedAsWithheldWhileATimelyOneWaitsForItsPast(t *testin
 		})
 		f.RecordArrival(f.state.Now, &protocol.Header{Slot: waitingSlot, Producer: waiting}, delayBound)
 		f.deliverBodies(waitingSlot+1, lastSlot, protocol.Hash{}, func(producer protocol.MemberIndex) bool { return producer == late })
-		require.Equal(t, []protocol.MemberIndex{late}, f.ListLateProducers(f.state.Epoch, lastSlot))
-		require.Len(t, f.ListLateProducers(f.state.Epoch, lastSlot+f.countSlots(20*time.Second)), expectedReportCount, "the long report")
+		require.Equal(t, slices.Repeat([]protocol.MemberIndex{late}, expectedReportCount), f.ListLateProducers(f.state.Epoch, lastSlot))
 	}
 }

@@ -40,6 +40,7 @@ type Selector struct {
 	schedule   protocol.Schedule
 	lateness   latenessState
 	deliveries deliveryState
+	regional   regionalState
 	loss       lossState
 	// slots has the accepted blocks above the final block.
 	slots       map[protocol.Slot]*slotBlocks
@@ -79,7 +80,8 @@ func NewSelector(config Config) *Selector {
 		Config: config, slots: map[protocol.Slot]*slotBlocks{}, inventories: map[protocol.MemberIndex]receivedInventory{},
 		confirmed: map[*dag.Block]bool{}, strides: strideState{samples: map[protocol.MemberIndex]blockSample{}},
 		lateness:   latenessState{reports: map[protocol.MemberIndex]latenessReport{}, unawaitedSlots: map[protocol.MemberIndex]protocol.Slot{}},
-		deliveries: newDeliveryState(), finalizeVoteTimes: map[protocol.MemberIndex]time.Time{},
+		deliveries: newDeliveryState(), regional: regionalState{reportSlots: map[withholdingReport]protocol.Slot{}},
+		finalizeVoteTimes: map[protocol.MemberIndex]time.Time{},
 	}
 }
 
@@ -87,6 +89,7 @@ func NewSelector(config Config) *Selector {
 func (s *Selector) AddBlock(now time.Time, block *dag.Block) {
 	s.recordActivity(now, block)
 	s.recordIfUnawaited(now, block)
+	s.recordWithholdingReports(block)
 	if s.slots[block.Slot] == nil {
 		s.slots[block.Slot] = &slotBlocks{firstArrivalTime: now}
 	}
@@ -166,7 +169,7 @@ func (s *Selector) findBest(state State, blocks []*dag.Block, getScore func(*dag
 		}
 	}
 	tiedSlotCount := tiedRoundCount * s.schedule.GetRound(s.Network.GetSlotAt(state.Now)).GetStride()
-	if s.HasPacketLoss() {
+	if s.IsCoordinating() {
 		tiedSlotCount = coordinatedTiedSlotCount
 	}
 	tolerance := uint64(tiedSlotCount * state.Epoch.Parameters.ProducersPerSlot)

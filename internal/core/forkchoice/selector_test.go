@@ -31,15 +31,17 @@ func (f *fixture) GetRoundTripTime(member protocol.MemberIndex) (time.Duration, 
 	return time.Millisecond, !f.isDown[member]
 }
 
-func newFixture(t *testing.T) *fixture {
-	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(signerCount+1, signerCount, signerCount).Genesis)
+func newFixture(t *testing.T) *fixture { return newFixtureWithProducers(t, signerCount) }
+
+func newFixtureWithProducers(t *testing.T, producerCount int) *fixture {
+	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(producerCount+1, producerCount, signerCount).Genesis)
 	graph := dag.New(dag.Config{
 		GenesisHash: network.GenesisHash, MergeDepthSlots: 1000, GetPriority: network.GetBlockPriority,
 		GetParameters: func(uint32) *protocol.Parameters { return &network.Configuration.Parameters },
 	})
 	f := &fixture{t: t, genesis: graph.GetBlock(network.GenesisHash), isDown: map[protocol.MemberIndex]bool{}}
 	f.state = State{DelayBound: delayBound, Epoch: network.GetCurrentEpoch(), DAG: graph, Descendants: []*dag.Block{f.genesis}}
-	f.Selector = NewSelector(Config{Network: network, Self: signerCount, Peers: f, IsEquivocator: func(time.Time, protocol.MemberIndex) bool { return false }})
+	f.Selector = NewSelector(Config{Network: network, Self: protocol.MemberIndex(producerCount), Peers: f, IsEquivocator: func(time.Time, protocol.MemberIndex) bool { return false }})
 	return f
 }
 

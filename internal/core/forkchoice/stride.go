@@ -52,16 +52,20 @@ type blockSample struct {
 func (s *Selector) GetSchedule() *protocol.Schedule { return &s.schedule }
 
 // UpdateSchedule computes the late producers and the strides around now from the final chain, so nodes agree on them.
-// Only DiscardReportsIfStalled makes their late producers differ.
+// Only DiscardReportsIfStalled, and a region's reports in transit, make their late producers differ.
 func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *dag.Block) {
 	const pastPeriodCount = 2
 	slot := s.Network.GetSlotAt(now)
 	firstPeriod := max(uint64(slot/protocol.StridePeriodSlots), pastPeriodCount) - pastPeriodCount
 	if firstPeriod == s.schedule.FirstPeriod && s.strides.final == final {
+		if slot != s.regional.updatedSlot && len(s.regional.reportSlots) > 0 {
+			s.updateLateProducers(epoch, slot)
+		}
 		return
 	}
 	s.schedule.FirstPeriod, s.strides.final = firstPeriod, final
-	s.schedule.SetLateProducers(selectWorstProducers(epoch, slot, countReporters(epoch, s.listReportingBlocks(epoch, final))))
+	s.lateness.reporterCounts = countReporters(epoch, s.listReportingBlocks(epoch, final))
+	s.updateLateProducers(epoch, slot)
 	for index := range s.schedule.Strides {
 		cutoffSlot := protocol.Slot(max(firstPeriod+uint64(index), leadPeriodCount)-leadPeriodCount) * protocol.StridePeriodSlots
 		block := final

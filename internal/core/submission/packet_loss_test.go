@@ -19,7 +19,7 @@ func TestBusyRouterCopiesResendsUnderPacketLossUnlessAdmissionIsLimited(t *testi
 		"overload": {hasPacketLoss: true, isLimited: true, expectedCounts: []int{1, 1, 1, 1}},
 	} {
 		h := newVersion2Harness()
-		h.router.SetConditions(Conditions{Schedule: protocol.Schedule{HasPacketLoss: testCase.hasPacketLoss}, QueueDelay: 2 * busyQueueDelay})
+		h.router.SetConditions(Conditions{Schedule: protocol.Schedule{HasPacketLoss: testCase.hasPacketLoss, IsCoordinated: testCase.hasPacketLoss}, QueueDelay: 2 * busyQueueDelay})
 		if testCase.isLimited {
 			h.router.allowance.LimitedUntil = h.now.Add(time.Minute)
 		}

@@ -10,7 +10,7 @@ import (
 const (
 	// After a failure, a message of at most maxCopiedSizeBytes is resent to two producers.
 	maxCopiedSizeBytes = 256 << 10
-	// Under packet loss, each further round adds a producer, up to maxLossFanOut.
+	// While nodes coordinate, each further round adds a producer, up to maxLossFanOut.
 	maxLossFanOut = 3
 	// maxFailureCount is the number of failed rounds after which a dispatch is rate-limited.
 	maxFailureCount = 8
@@ -244,13 +244,13 @@ func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) boo
 	return true
 }
 
-// selectFanOut returns the number of producers that get a resend. Under packet loss, a failed round costs seconds. A full
+// selectFanOut returns the number of producers that get a resend. While nodes coordinate, a failed round costs seconds. A full
 // block or a long queue then prevents no copies unless admission confirms an overload, because Byzantine blocks cause both.
 func (r *Router) selectFanOut(now time.Time, failed *dispatch) int {
 	switch {
 	case failed.usage.SizeBytes > maxCopiedSizeBytes:
 		return 1
-	case r.history.schedule.HasPacketLoss && !now.Before(r.allowance.LimitedUntil):
+	case r.history.schedule.IsCoordinated && !now.Before(r.allowance.LimitedUntil):
 		return min(1+failed.roundCount, maxLossFanOut)
 	case failed.failureCount > 0 && !r.isBusy():
 		return 2

@@ -46,7 +46,7 @@ const (
 	falseReports
 	// falseLagNotice claims to be far behind, so that honest nodes do not expect this producer's blocks.
 	falseLagNotice
-	// falseRegionReports reports honest producers as late. The Byzantine members should hold most of some regions.
+	// falseRegionReports reports honest producers as withholding. The Byzantine members should hold most of some regions.
 	falseRegionReports
 )
 

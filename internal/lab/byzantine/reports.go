@@ -39,8 +39,8 @@ func (m *machine) listFalselyReportedProducers() []protocol.MemberIndex {
 	return honest[:min(len(honest), (len(epoch.Producers)-1)/3, protocol.MaxLateProducerCount)]
 }
 
-// listFalseWithholdingReports lists the last honest producers twice, which must count as one report. They are a
-// third of all producers.
+// listFalseWithholdingReports lists the last honest producers twice, which reports them as withholding. They are a
+// third of all producers, because nodes ignore a region that reports more.
 func (m *machine) listFalseWithholdingReports() []protocol.MemberIndex {
 	producers := m.getEpoch().Producers
 	honest := m.selectHonest(producers)

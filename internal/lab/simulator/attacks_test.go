@@ -105,7 +105,7 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 		"boundary":                 {regionCount: 3, hasLargeBlock: true, hasRevelation: true},
 		"boundary-listed":          {regionCount: 3, hasLargeBlock: true, hasRevelation: true},
 		"timely-large":             {regionCount: 5, hasLargeBlock: true},
-		"evasive-flip":             {regionCount: 3, hasRevelation: true}, // It is not quarantined within this run.
+		"evasive-flip":             {regionCount: 3, hasMixedDelivery: true, hasRevelation: true},
 		"evasive-large":            {regionCount: 3, hasMixedDelivery: true, hasLargeBlock: true},
 		"false-reports-large":      {regionCount: 1, hasLargeBlock: true},
 		"false-region":             {regionCount: 4}, // The fifth has no honest member.

@@ -1,0 +1,102 @@
+package forkchoice
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A producer can withhold its blocks from one region, whose producers are too few to make it late, while every certificate
+// needs that region's signers. A header therefore lists a producer twice if it has withheld a block. Release 0.2.0 reads
+// that as one report.
+//
+// A producer is suspected while more than a third of one region's producers report it so, and is then late unless a third
+// have more reporters. Those reporters may all be Byzantine, so the regions' reports are void while they name clearly
+// more producers than can be Byzantine. They count once their blocks are accepted, because a lagging region delays finality.
+// They do not count where nodes can coordinate, which needs no trust in a region.
+
+// regionalReportMargin is how much longer than one rotation a report counts. Byzantine reporters thus cannot change
+// the late producers often.
+const regionalReportMargin = 15 * time.Second
+
+// maxSuspectedPercent of the producers may be suspected. The excess over a third allows for an honest region's errors.
+const maxSuspectedPercent = 50
+
+type regionalState struct {
+	// reportSlots has the slot of the latest accepted block with each report.
+	reportSlots map[withholdingReport]protocol.Slot
+	// suspectedProducers is as of updatedSlot, and has each one's reporters in the regions that suspect it.
+	suspectedProducers map[protocol.MemberIndex][]protocol.MemberIndex
+	updatedSlot        protocol.Slot
+}
+
+type withholdingReport struct{ reporter, producer protocol.MemberIndex }
+
+func (s *Selector) recordWithholdingReports(block *dag.Block) {
+	for index, producer := range block.LateProducers {
+		if slices.Contains(block.LateProducers[:index], producer) && s.Network.GetCurrentEpoch().IsProducer(producer) {
+			report := withholdingReport{block.Producer, producer}
+			s.regional.reportSlots[report] = max(s.regional.reportSlots[report], block.Slot)
+		}
+	}
+}
+
+// updateSuspectedProducers drops the reports that have lapsed by slot or that a stall has voided, and counts the rest.
+func (s *Selector) updateSuspectedProducers(epoch *protocol.Epoch, slot protocol.Slot) {
+	regional, lifetimeSlots := &s.regional, countRotationSlots(epoch)+s.countSlots(regionalReportMargin)
+	maps.DeleteFunc(regional.reportSlots, func(report withholdingReport, reportSlot protocol.Slot) bool {
+		return reportSlot+lifetimeSlots < slot || reportSlot <= s.lateness.stalledSlot || !epoch.IsProducer(report.reporter)
+	})
+	if regional.updatedSlot, regional.suspectedProducers = slot, nil; len(regional.reportSlots) == 0 || CanCoordinate(epoch) {
+		return
+	}
+	type regionalReport struct {
+		region   string
+		producer protocol.MemberIndex
+	}
+	producerCounts, reporters := map[string]int{}, map[regionalReport][]protocol.MemberIndex{}
+	for _, producer := range epoch.Producers {
+		producerCounts[epoch.Members[producer].Region]++
+	}
+	for report := range regional.reportSlots {
+		key := regionalReport{epoch.Members[report.reporter].Region, report.producer}
+		reporters[key] = append(reporters[key], report.reporter)
+	}
+	regional.suspectedProducers = map[protocol.MemberIndex][]protocol.MemberIndex{}
+	for key, members := range reporters {
+		if 3*len(members) > producerCounts[key.region] {
+			regional.suspectedProducers[key.producer] = append(regional.suspectedProducers[key.producer], members...)
+		}
+	}
+	if 100*len(regional.suspectedProducers) > maxSuspectedPercent*len(epoch.Producers) {
+		regional.suspectedProducers = nil
+	}
+}
+
+// isLackedByReporters reports whether most of those that suspect the producer of block have not listed it. The
+// Byzantine members of their region may claim to have it.
+func (a *Availability) isLackedByReporters(block *dag.Block) bool {
+	reporters, holderCount := a.suspectedProducers[block.Producer], 0
+	for _, report := range a.reports {
+		if slices.Contains(reporters, report.member) && report.includesBlock(block) {
+			holderCount++
+		}
+	}
+	return 2*holderCount < len(reporters)
+}
+
+// updateLateProducers ranks the suspected producers, and those that the final chain reports, by their reporters.
+func (s *Selector) updateLateProducers(epoch *protocol.Epoch, slot protocol.Slot) {
+	s.updateSuspectedProducers(epoch, slot)
+	scores := map[protocol.MemberIndex]int{}
+	for producer, reporters := range s.regional.suspectedProducers {
+		scores[producer] = len(reporters)
+	}
+	for producer, reporterCount := range s.lateness.reporterCounts {
+		scores[producer] += reporterCount
+	}
+	s.schedule.SetLateProducers(selectWorstProducers(epoch, slot, scores))
+}
