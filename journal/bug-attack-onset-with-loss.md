@@ -1,0 +1,56 @@
+# Under packet loss, an attack's onset delayed transfers
+
+Found in [the measurements under packet loss](packet-loss.md#what-is-left).
+
+**Symptom.** With 50 producers and 1% loss on `harsh`, the first 20 s of many attacks exceeded 12 s in half of the seeds, with up to 24 s.
+
+**Causes.** Traces of each block's arrivals and votes showed four:
+
+- Nodes disagreed on whether there was loss, for 10 s and more, and so selected chains by different rules. Empty blocks and those of a node's own region show none.
+- One signer's vote for another block barred all lower positions, and every honest signer was needed.
+- Honest blocks cited blocks that [a region lacked](bug-byzantine-region-voids-reports.md).
+- Large Byzantine blocks made routers look busy, so they resent one copy at a time, to a censoring producer in one case of three.
+
+**Fix.** [Coordination](../docs/architecture.md#coordination), which a finality lag also starts. On a slow network, a fifth of the producers' delays suffice to detect loss. Resends go to two and then three producers.
+
+Figures continue [the other entry's](bug-byzantine-region-voids-reports.md): six attacks with three seeds each.
+
+| Change | Mean | Worst |
+|---|---|---|
+| Coordination, and detection by a fifth | 9.4 | 11.9 |
+| And the latest round always wins (dropped) | 10.4 | 15.3 |
+| Or rounds of four slots at once (dropped) | 9.6 | 13.1 |
+| Both (dropped) | 10.1 | 12.8 |
+| Producers extend the supported block | 8.8 | 10.5 |
+| And inventories every 0.2 s (dropped) | 9.4 | 13.2 |
+| Other seeds: copies although the router is busy, without and with extending the supported block | 8.9; 8.3 | 11.7; 11.0 |
+
+## Results
+
+The worst 10 s in seeds 0 to 7, with 50 nodes on `harsh`, 8,000/s and 1% loss, over 20 s of the fault. No transfer was refused. "Before" is the worst seed of
+[the earlier measurement](packet-loss.md#results). Rows marked † precede the limit of 25 producers and the exemption of overloads, which do not apply to them.
+
+| Fault | Mean | Worst | Before |
+|---|---|---|---|
+| None | 5.4 | 5.7 | 7.1 |
+| Crash | 8.6 | 10.0 | 9.5 |
+| `mixed` | 9.1 | 10.5 | 12.4 |
+| `large` † | 9.0 | 11.0 | 19.5 |
+| `unreported-large` † | 8.6 | 9.9 | 23.3 |
+| `boundary-listed` † | 9.3 | 10.9 | 21.1 |
+| `boundary` † | 9.6 | **12.3** | 20.4 |
+| `adapted` † | 8.9 | 10.6 | 19.0 |
+| `liar-region` † | 8.5 | 10.1 | 22.0 |
+| `evasive-large` | 9.5 | 11.6 | 24.0 |
+| `false-inventory-large` | 9.6 | 11.6 | 11.6 |
+| `false-region` | 8.4 | 10.8 | 21.8 |
+| `false-region-large` † | 8.9 | 11.3 | 19.5, in 6 seeds |
+
+RESULTS
+
+**Open.** The margin is thin: one of these 104 runs exceeded 12 s.
+
+**Cost.** A coordinating signer sends an inventory to every other one 2.5 times a second, and votes about 0.5 s later. With loss and 2 KB transfers, a crashed third went from
+7.1 to 8.8 s in three seeds. Without loss or faults nothing changes: 2.1 s on `harsh`. `unreported-large` on `wan` took 3.7 to 5.5 s.
+
+**Tests.** `TestAttacksOnManyProducersKeepThePromisedLatencyFromTheirOnset` has the seeds of the reproducer. Also `TestBusyRouterCopiesResendsUnderPacketLossUnlessAdmissionIsLimited`.
