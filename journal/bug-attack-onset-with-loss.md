@@ -46,9 +46,11 @@ The worst 10 s in seeds 0 to 7, with 50 nodes on `harsh`, 8,000/s and 1% loss, o
 | `false-region` | 8.4 | 10.8 | 21.8 |
 | `false-region-large` † | 8.9 | 11.3 | 19.5, in 6 seeds |
 
-RESULTS
+Without loss, `false-region-large` took at most 9.8 s (40.3 before), and `false-inventory-large` 9.7 s (17.7).
 
-**Open.** The margin is thin: one of these 104 runs exceeded 12 s.
+**Open.** The margin is thin: one of these 104 runs exceeded 12 s. In a screen of every behavior with one more seed, `equivocation-flood` took 12.6 s and `withhold-shards` 12.2 s.
+With 100 signers and relayed votes, `false-region-large` took 14.4 and 14.3 s in two seeds. In those, the p99 until a block included the transfer was 7 to 9 s.
+The probable cause, not traced, is a batch in a Byzantine block that is never merged, which its router resends only once finality has passed that block.
 
 **Cost.** A coordinating signer sends an inventory to every other one 2.5 times a second, and votes about 0.5 s later. With loss and 2 KB transfers, a crashed third went from
 7.1 to 8.8 s in three seeds. Without loss or faults nothing changes: 2.1 s on `harsh`. `unreported-large` on `wan` took 3.7 to 5.5 s.
