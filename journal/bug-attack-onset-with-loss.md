@@ -48,11 +48,14 @@ The worst 10 s in seeds 0 to 7, with 50 nodes on `harsh`, 8,000/s and 1% loss, o
 
 Without loss, `false-region-large` took at most 9.8 s (40.3 before), and `false-inventory-large` 9.7 s (17.7).
 
-**Open.** The margin is thin: one of these 104 runs exceeded 12 s. In a screen of every behavior with one more seed, `equivocation-flood` took 12.6 s and `withhold-shards` 12.2 s.
-With 100 signers and relayed votes, `false-region-large` took 14.4 and 14.3 s in two seeds. In those, the p99 until a block included the transfer was 7 to 9 s.
+One run of `harsh-lossy-byzantine` with `false-region` on 25 real nodes at 1,000/s had 7.9 s in its worst 10 s. Its lead-in had 5.6 s, against a limit of 5.
+
+**Open.** The margin is thin: one of these 104 runs exceeded 12 s. In a screen of 44 of the 55 faults with one more seed, `equivocation-flood` took 12.6 s, `sponsor-equivocations` 12.3 s and `withhold-shards` 12.2 s.
+With 100 signers and relayed votes, `false-region-large` took 14.4 and 14.3 s in two seeds, against 22.0 and 41.2 before. In those runs, the p99 until a block included the transfer was 5 to 9 s.
 The probable cause, not traced, is a batch in a Byzantine block that is never merged, which its router resends only once finality has passed that block.
 
 **Cost.** A coordinating signer sends an inventory to every other one 2.5 times a second, and votes about 0.5 s later. With loss and 2 KB transfers, a crashed third went from
 7.1 to 8.8 s in three seeds. Without loss or faults nothing changes: 2.1 s on `harsh`. `unreported-large` on `wan` took 3.7 to 5.5 s.
+`wide-byzantine` took 3.0 to 4.7 s in three seeds, so its slow run of release 0.2.0 did not recur at this size.
 
 **Tests.** `TestAttacksOnManyProducersKeepThePromisedLatencyFromTheirOnset` has the seeds of the reproducer. Also `TestBusyRouterCopiesResendsUnderPacketLossUnlessAdmissionIsLimited`.
