@@ -25,3 +25,5 @@ Found by an independent tester (a model), testing upgrades. The reproducer is `r
 **Tests.** `TestTransferAtARemovedSecondaryExpiresAtThePrimary`. The reproducer passes.
 
 **After a change of the payment key.** A node takes only 256 attempts of a retired key at once, and only for about `max_lifetime_ms`. An independent tester (a model), testing protocol version 3, saw batches of 2,000 exceed that while their intervals grew. The handoff now sends 128 attempts per second, and that reproducer ends 3,000 in 29 s. A node that first runs again after that period hands off nothing.
+
+**Other members' batches.** The same tester found that a client-signed batch of another member was not handed off (`removed-secondary-strands-relayed-batch`). The recipient now passes each such handoff to the debtor's nodes, and the test covers it.

@@ -10,7 +10,8 @@ import (
 )
 
 // A removed secondary node can neither send its pending attempts nor learn their outcomes. Once they have expired, it forwards
-// them to its member's other nodes, which write the markers of those that are unpaid. It gets no response, so it repeats that.
+// them to its member's other nodes, which write the markers of those that are unpaid, or pass another member's batch to its debtor.
+// It gets no response, so it repeats that.
 
 const (
 	// maxHandoffDoublingCount bounds the interval between two handoffs of an attempt, which starts at ForwardIntervalMs.
@@ -21,7 +22,7 @@ const (
 	maxHandoffBatchCount = maxQueuedForwardCount / 4
 )
 
-// TakeHandoffBatches returns batches with the member's attempts that have expired by the node's clock and are due for a handoff.
+// TakeHandoffBatches returns batches with the attempts that have expired by the node's clock and are due for a handoff.
 // It returns none unless the final ledger has removed this secondary node.
 func (m *Machine) TakeHandoffBatches() (batches []*protocol.Batch, _ error) {
 	if !m.config.IsSecondary || m.config.IdentitySigner == nil || m.isListed(m.final.Configuration) {
@@ -29,9 +30,9 @@ func (m *Machine) TakeHandoffBatches() (batches []*protocol.Batch, _ error) {
 	}
 	nowMs := m.config.GetTime().UnixMilli()
 	var due []*record
-	for key, pending := range m.records {
+	for _, pending := range m.records {
 		canSign := pending.batch != nil || m.config.PaymentSigner != nil
-		if key.Member == m.config.Self && needsMarker(pending.operation.Kind) && canSign && max(pending.operation.ExpiresAtMs, pending.nextHandoffMs) < nowMs {
+		if needsMarker(pending.operation.Kind) && canSign && max(pending.operation.ExpiresAtMs, pending.nextHandoffMs) < nowMs {
 			due = append(due, pending)
 		}
 	}

@@ -31,7 +31,7 @@ func (n *node) runHandoff(ctx context.Context) error {
 	}
 }
 
-// handleHandoffFrame processes the batches of a removed node of this member. They get markers, and never reach a producer.
+// handleHandoffFrame processes the batches of a removed node of this member. They get markers from their debtors, and enter no block.
 func (n *node) handleHandoffFrame(from protocol.MemberIndex, payload []byte) error {
 	if len(payload) > 2*protocol.MaxBatchSizeBytes {
 		return submission.ErrOversized
@@ -47,5 +47,12 @@ func (n *node) handleHandoffFrame(from protocol.MemberIndex, payload []byte) err
 		return err
 	}
 	n.submissions.HandleBatches(from, message.Batches)
+	for _, batch := range message.Batches {
+		if epoch := n.network.GetCurrentEpoch(); batch.Member != n.member && int(batch.Member) < len(epoch.Members) {
+			// It names a slot that has begun, so that a producer's queue discards the message.
+			forwarded := &submission.BatchMessage{Slot: n.network.GetSlotAt(n.clock.GetTime()), Batches: []*protocol.Batch{batch}}
+			n.sendEnvelope(protocol.Envelope{Recipients: epoch.ListNodes(batch.Member), Message: forwarded})
+		}
+	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
@@ -18,7 +19,7 @@ func TestTransferAtARemovedSecondaryExpiresAtThePrimary(t *testing.T) {
 	t.Parallel()
 	c, _, secondary := startClusterWithSecondary(t)
 	stranded, repeated := newTransferRequest(uuid.NewString()), newTransferRequest(uuid.NewString())
-	// The signers lose both transfers, which the secondary keeps in its outbox.
+	// The signers lose the transfers, which the secondary keeps in its outbox.
 	for _, signer := range c.nodes[:testSignerCount] {
 		signer.stopNode()
 	}
@@ -27,6 +28,12 @@ func TestTransferAtARemovedSecondaryExpiresAtThePrimary(t *testing.T) {
 		_, err := secondary.SubmitTransfer(t.Context(), transfer, client.Options{})
 		require.NoError(t, err)
 	}
+	relayed := protocoltest.NewTransfer(1, 2, 1, 5, time.Now().Add(2*time.Second).UnixMilli())
+	batch, err := protocol.SignBatch(c.network.GenesisHash, protocoltest.GetSigner(2, "payment"), protocol.Reference{Block: c.network.GenesisHash}, []protocol.Operation{relayed})
+	require.NoError(t, err)
+	results, err := secondary.SubmitBatch(t.Context(), client.SignedBatch{Encoded: batch.Encoded}, client.Options{})
+	require.NoError(t, err)
+	require.Nil(t, results[0].Error)
 	secondary.stopNode()
 	c.nodes = c.nodes[:testSignerCount]
 	for index, signer := range c.nodes {
@@ -42,6 +49,10 @@ func TestTransferAtARemovedSecondaryExpiresAtThePrimary(t *testing.T) {
 	c.startNode(testSignerCount, secondary.config)
 	require.Eventually(t, func() bool {
 		actual, err := primary.GetTransfer(t.Context(), "member-000", stranded.ID, client.Options{})
+		return err == nil && actual.Status == client.StatusExpired
+	}, testTimeout, 50*time.Millisecond)
+	require.Eventually(t, func() bool {
+		actual, err := c.nodes[2].GetTransfer(t.Context(), "member-002", relayed.ID.String(), client.Options{})
 		return err == nil && actual.Status == client.StatusExpired
 	}, testTimeout, 50*time.Millisecond)
 	expired, err := primary.ListTransfers(t.Context(), client.TransferQuery{Status: client.StatusExpired})
