@@ -96,8 +96,7 @@ func (c *checker) checkTentativeStates() {
 				connection, announced = actual.origin, nil
 			}
 			match := slices.IndexFunc(announced, func(other *event) bool { // A rejection and its retry can both be tentative.
-				isRetry := other.reason == "AM04" && actual.predecessor == other.position+1
-				return other.id == actual.id && other.getDebtor() == actual.getDebtor() && !isRetry
+				return other.id == actual.id && other.getDebtor() == actual.getDebtor() && !c.isRetryOfRejection(actual, other)
 			})
 			switch {
 			case actual.kind == client.EventTentative:
@@ -120,13 +119,18 @@ func (c *checker) checkTentativeStates() {
 }
 
 // checkExpiryEvents requires an event for each expiry that a member's own node reported, unless its
-// disk was lost afterwards.
+// disk was lost afterwards. No such event may follow that of the ID's payment.
 func (c *checker) checkExpiryEvents() {
-	hasEvent := map[uuid.UUID]bool{}
-	for _, received := range c.streams {
+	hasEvent, payments := map[uuid.UUID]bool{}, map[uuid.UUID]*event{}
+	for member, received := range c.streams {
+		memberName := c.getMemberName(member)
 		for index := range received.events {
-			if item := &received.events[index]; item.kind == client.EventExpiry {
+			switch item := &received.events[index]; {
+			case item.kind == client.EventExpiry:
 				hasEvent[item.id] = true
+				c.assertTrue(payments[item.id] == nil, item.origin, "the expiry event of %v follows the event of its payment", &item.state)
+			case (item.kind == client.EventDebit || item.kind == client.EventDebitAndCredit) && item.getDebtor() == memberName && c.isHonestDebtor(item.content):
+				payments[item.id] = item
 			}
 		}
 	}
@@ -134,7 +138,7 @@ func (c *checker) checkExpiryEvents() {
 		item := &c.responses[index]
 		if schedule := &c.schedules[item.node]; item.state.status == client.StatusExpired && item.request.getDebtor() == c.getMemberName(item.node) &&
 			!schedule.isDown && !schedule.losesDisk(item.sentAt, c.loadStart.Add(maxDuration)) {
-			c.assertTrue(hasEvent[item.request.id], item.origin, "%v has no expiry event", &item.state)
+			c.assertTrue(hasEvent[item.request.id] || c.isLocalExpirySuperseded(item, payments[item.request.id]), item.origin, "%v has no expiry event", &item.state)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package promisecheck
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -26,11 +25,6 @@ func (a *response) isAbsent() bool {
 	return a.hasCode(client.CodeNotFound) && a.requestedPredecessor == 0 && (a.isLookup || a.request.isTransfer())
 }
 
-// isBeforeProvenEpoch reports the retryable refusal of a node that serves no entry until it reaches its last proven epoch.
-func (a *response) isBeforeProvenEpoch() bool {
-	return a.hasCode(client.CodeSyncing) && a.problem.IsRetryable && strings.Contains(a.problem.Detail, "catching up from epoch")
-}
-
 func (a *response) isAcknowledged() bool { return !a.isLookup && a.state.status != "" }
 
 // isRememberedBy reports whether the node of later gave the response a before, and has kept its disk.
@@ -44,16 +38,13 @@ func (c *checker) findUnresolvedResponses() (unresolved []response) {
 	for id, responses := range c.responsesByID {
 		executed := c.entriesByID[id]
 		index := slices.IndexFunc(responses, func(item *response) bool {
-			isCanceled := slices.ContainsFunc(c.markersByID[id], func(marker *entry) bool {
-				return marker.isVersion2 && !item.state.isAfterEntry(marker) && marker.executedAtMs <= item.state.expiresAtMs
-			})
-			if isCanceled || (executed != nil && !item.state.isAfterEntry(executed)) {
+			if executed != nil && !item.state.isAfterEntry(executed) {
 				return false
 			}
 			schedule := &c.schedules[item.node]
 			return item.isAcknowledged() && !schedule.isDown && !schedule.losesDisk(item.sentAt, c.loadStart.Add(maxDuration)) &&
 				!slices.ContainsFunc(responses, func(other *response) bool {
-					return other.state.status == client.StatusExpired && other.state.expiresAtMs >= item.state.expiresAtMs
+					return other.state.status == client.StatusExpired && (other.state.expiresAtMs >= item.state.expiresAtMs || c.reportsCancellation(other, item))
 				})
 		})
 		if index >= 0 {
@@ -121,9 +112,10 @@ func (c *checker) checkIDs() {
 			case item.hasCode(client.CodeIDConflict):
 				c.assertTrue(slices.ContainsFunc(responses, func(other *response) bool { return other.request != item.request }),
 					item.origin, "ID %s has a conflict, but was sent with one content only: %s", item.request.id, item.problem.Detail)
-			case !item.isLookup && !item.isRetry && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded) && !item.isBeforeProvenEpoch():
+			case !item.isLookup && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded) && !c.isBeforeProvenEpoch(item):
 				c.assertTrue(!slices.ContainsFunc(responses, func(earlier *response) bool {
-					return earlier.state.hasFinalPosition() && earlier.state.content == item.request && c.isRememberedBy(earlier.origin, item.origin)
+					isNewAttempt := item.isRetry && earlier.state.status == client.StatusRejected
+					return earlier.state.hasFinalPosition() && !isNewAttempt && earlier.state.content == item.request && c.isRememberedBy(earlier.origin, item.origin)
 				}), item.origin, "a repeat of the final transfer %s was refused: %s", item.request.id, item.problem.Detail)
 			}
 		}

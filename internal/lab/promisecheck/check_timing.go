@@ -107,7 +107,7 @@ func (c *checker) checkFreshness() {
 		if item := &c.responses[index]; item.isAbsent() {
 			found := c.firstEntriesByID[item.request.id]
 			markers := c.markersByID[item.request.id]
-			hasMarker := len(markers) > 0 && c.holdsAttempt(markers[0])
+			hasMarker := len(markers) > 0 && !c.isVersion1Marker(markers[0])
 			if hasMarker && (found == nil || markers[0].position < found.position) {
 				found = markers[0]
 			}
@@ -115,13 +115,6 @@ func (c *checker) checkFreshness() {
 				item.origin, "404 at checkpoint %+v for %v", item.problem.Checkpoint, found)
 		}
 	}
-}
-
-// holdsAttempt is false for a marker that its node may have requested in protocol version 1, even if it executed later.
-// Such a marker tells no other node what expired.
-func (c *checker) holdsAttempt(marker *entry) bool {
-	requestedAtMs := marker.expiresAtMs - c.defaultLifetimeMs
-	return marker.isVersion2 && (c.version1Size == 0 || requestedAtMs > c.ledger[c.version1Size].executedAtMs+maxCurrentAge.Milliseconds())
 }
 
 // checkCompletion requires the end state of every node that the schedule leaves running with a quorum.

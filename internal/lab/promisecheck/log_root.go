@@ -1,6 +1,7 @@
 package promisecheck
 
 import (
+	"bytes"
 	"encoding/hex"
 	"slices"
 
@@ -12,6 +13,8 @@ import (
 // the status, so that the root also certifies the status.
 func convertEntry(source *client.Entry) entry {
 	converted := entry{state: convertOperation(&source.Operation), isExpiryMarker: source.Type == kindExpiryMarker, isVersion2: source.LeafSlot != 0}
+	markedID := converted.getMarkedID()
+	converted.hasAttemptCopy = converted.isExpiryMarker && bytes.Contains(source.Encoded, markedID[:])
 	operationHash, err := hex.DecodeString(source.OperationHash)
 	if err == nil && (source.Outcome == 1) == (source.Status == client.StatusFinal) {
 		converted.leafHash = history.HashLeaf(uint64(converted.position), operationHash, history.Outcome(source.Outcome), source.LeafSlot)

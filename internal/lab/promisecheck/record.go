@@ -98,6 +98,8 @@ type entry struct {
 	// isExpiryMarker is set if the entry is no transfer, and stands for the expiry of getMarkedID.
 	isExpiryMarker bool
 	isVersion2     bool
+	// hasAttemptCopy is set if the encoding of a marker contains the ID of the expired transfer. Only record.ledger has it.
+	hasAttemptCopy bool
 }
 
 // expiryMarkerMask is the value of docs/ledger.md.

@@ -216,7 +216,7 @@ func (r *recorder) extendLedger(ctx context.Context) error {
 	// The checkpoints of these pages are not recorded: they could exceed size.
 	for index, failureCount := 0, 0; int64(len(r.ledger)) < size; index++ {
 		var page client.LedgerPage
-		_, err := r.sendRequest(ctx, r.honestNodes[index%len(r.honestNodes)], fmt.Sprintf("/v1/ledger?from=%d&limit=5000", len(r.ledger)), nil, &page)
+		_, err := r.sendRequest(ctx, r.honestNodes[index%len(r.honestNodes)], fmt.Sprintf("/v1/ledger?from=%d&limit=5000&include_encoding=true", len(r.ledger)), nil, &page)
 		if failureCount++; err == nil && len(page.Entries) > 0 {
 			for index := range page.Entries {
 				r.ledger = append(r.ledger, convertEntry(&page.Entries[index]))
