@@ -39,18 +39,21 @@ type revision struct {
 	position uint64
 }
 
+func compareFields(before, after *protocol.Member) (isChanged [fieldCount]bool) {
+	return [fieldCount]bool{
+		fieldAddress:           before.Address != after.Address,
+		fieldIdentityKey:       before.Keys.Identity != after.Keys.Identity,
+		fieldConsensusKey:      before.Keys.Consensus != after.Keys.Consensus,
+		fieldPaymentKey:        before.Keys.Payment != after.Keys.Payment,
+		fieldAdministrationKey: before.Keys.Administration != after.Keys.Administration,
+		fieldMemoKey:           len(before.Keys.Memo) != len(after.Keys.Memo),
+		fieldQuotaWeight:       before.QuotaWeight != after.QuotaWeight,
+	}
+}
+
 func listChangedFields(current, next *protocol.Configuration) (keys []fieldKey) {
 	for index := range min(len(current.Members), len(next.Members)) {
-		before, after := &current.Members[index], &next.Members[index]
-		for field, isChanged := range [fieldCount]bool{
-			fieldAddress:           before.Address != after.Address,
-			fieldIdentityKey:       before.Keys.Identity != after.Keys.Identity,
-			fieldConsensusKey:      before.Keys.Consensus != after.Keys.Consensus,
-			fieldPaymentKey:        before.Keys.Payment != after.Keys.Payment,
-			fieldAdministrationKey: before.Keys.Administration != after.Keys.Administration,
-			fieldMemoKey:           len(before.Keys.Memo) != len(after.Keys.Memo),
-			fieldQuotaWeight:       before.QuotaWeight != after.QuotaWeight,
-		} {
+		for field, isChanged := range compareFields(&current.Members[index], &next.Members[index]) {
 			if isChanged {
 				keys = append(keys, fieldKey{protocol.MemberIndex(index), nodeField(field)})
 			}
@@ -84,14 +87,44 @@ func (s State) CheckRevisions(proposal *Proposal, change *Change, current *proto
 	return checkOverwrites(change, current, s.revisions[firstIndex:])
 }
 
-// CheckOverwrites is CheckRevisions for a proposal that was opened under the configuration opening, in a protocol
-// version that records no revisions. It is no rule of the ledger.
-func CheckOverwrites(opening *protocol.Configuration, change *Change, current *protocol.Configuration) error {
+// CheckOverwrites is CheckRevisions for a proposal of a protocol version that records no revisions. It is no rule of the ledger.
+// epochs are the configurations from the proposal's opening to the current one. mayHaveUpdated is false if the named
+// member is known not to have ended the epoch with that number by an update or a revocation.
+func CheckOverwrites(epochs []*protocol.Configuration, change *Change, mayHaveUpdated func(epochNumber uint32, memberName string) bool) error {
+	current := epochs[len(epochs)-1]
 	var revisions []revision
-	for _, key := range listChangedFields(opening, current) {
-		revisions = append(revisions, revision{fieldKey: key, isVoted: key.field == fieldQuotaWeight})
+	for _, key := range listOverwrittenFields(change, current) {
+		ownerName := current.Members[key.node].GetOwnerName()
+		isProtected := key.field == fieldQuotaWeight || !change.replacesAdministrationKey(ownerName) || hasProposedAdministrationKey(epochs, change, ownerName)
+		for index, before := range epochs[:len(epochs)-1] {
+			isChanged := int(key.node) < len(before.Members) && compareFields(&before.Members[key.node], &epochs[index+1].Members[key.node])[key.field]
+			if isChanged && (isProtected || !mayHaveUpdated(before.Number, ownerName)) {
+				revisions = append(revisions, revision{fieldKey: key, isVoted: true})
+				break
+			}
+		}
 	}
 	return checkOverwrites(change, current, revisions)
+}
+
+// hasProposedAdministrationKey reports whether one of epochs has the administration key that change gives to the named
+// member. The old key, which may be stolen, has then lost its authority without the proposal.
+func hasProposedAdministrationKey(epochs []*protocol.Configuration, change *Change, memberName string) bool {
+	index := findNode(epochs[len(epochs)-1].Members, memberName)
+	return index >= 0 && slices.ContainsFunc(change.Updates, func(update MemberUpdate) bool {
+		return update.Member == memberName && slices.ContainsFunc(epochs, func(epoch *protocol.Configuration) bool {
+			return index < len(epoch.Members) && epoch.Members[index].Keys.Administration == update.AdministrationKey
+		})
+	})
+}
+
+// listOverwrittenFields returns nil for an invalid change, whose enactment reports the error.
+func listOverwrittenFields(change *Change, current *protocol.Configuration) []fieldKey {
+	next, err := change.ApplyUnchecked(current)
+	if err != nil {
+		return nil
+	}
+	return listChangedFields(current, next)
 }
 
 // checkOverwrites lets a change that replaces an administration key overwrite what that key, which may be stolen, has written.
@@ -99,10 +132,7 @@ func checkOverwrites(change *Change, current *protocol.Configuration, revisions 
 	if len(revisions) == 0 {
 		return nil
 	}
-	var overwrittenKeys []fieldKey
-	if next, err := change.ApplyUnchecked(current); err == nil { // The enactment reports any error.
-		overwrittenKeys = listChangedFields(current, next)
-	}
+	overwrittenKeys := listOverwrittenFields(change, current)
 	for _, later := range revisions {
 		node := &current.Members[later.node]
 		if slices.Contains(overwrittenKeys, later.fieldKey) && (later.isVoted || !change.replacesAdministrationKey(node.GetOwnerName())) {

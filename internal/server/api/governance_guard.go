@@ -106,7 +106,15 @@ func (s *server) guardOpenProposal(current *protocol.Configuration, proposal *go
 			return err
 		}
 	}
-	return errors.Join(governance.CheckOverwrites(opening.Configuration, change, current), governance.CheckNewKeys(s.Network, base, next))
+	var epochs []*protocol.Configuration
+	for laterNumber := opening.Number; laterNumber < current.Number; laterNumber++ {
+		epoch, err := s.Network.GetEpoch(laterNumber)
+		if err != nil {
+			return err
+		}
+		epochs = append(epochs, epoch.Configuration)
+	}
+	return errors.Join(governance.CheckOverwrites(append(epochs, current), change, s.mayHaveUpdated), governance.CheckNewKeys(s.Network, base, next))
 }
 
 // guardInterference keeps member, whose key may be stolen, from voiding the others' votes for a proposal against it.

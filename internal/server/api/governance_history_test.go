@@ -77,3 +77,43 @@ func TestProposedKeyThatIsRegisteredAfterTheProposalDoesNotInvalidateIt(t *testi
 		})
 	}
 }
+
+func newKeyReplacement(keyIndex protocol.MemberIndex) *governance.Change {
+	keys := protocoltest.NewMember(keyIndex).Keys
+	return &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-003", Update: governance.Update{AdministrationKey: keys.Administration, PaymentKey: keys.Payment}}}}
+}
+
+func TestOpenProposalDoesNotRestoreARevokedKey(t *testing.T) {
+	for _, replacesAdministrationKey := range []bool{true, false} {
+		t.Run(fmt.Sprint("replaces the administration key: ", replacesAdministrationKey), func(t *testing.T) {
+			sender, change, signer := newGovernanceSender(t, protocol.Version1), newKeyReplacement(7), protocoltest.GetSigner(7, "administration")
+			revocation := governance.Action{Type: governance.ActionRevokePaymentKey}
+			if !replacesAdministrationKey { // The payment key is then zero both at the opening and at the vote.
+				change.Updates[0].AdministrationKey, signer = protocol.PublicKey{}, protocoltest.GetSigner(3, "administration")
+				require.NoError(t, sender.submitAction(3, revocation))
+			}
+			sender.submitChange(governance.ActionPropose, change, 0, 1)
+			require.NoError(t, sender.submitAction(3, governance.Action{Type: governance.ActionUpdate, Update: &change.Updates[0].Update}))
+			_, err := administration.SubmitAction(t.Context(), sender.node.Client, must(sender.fetchState().SignAction(signer, revocation)))
+			require.NoError(t, err)
+			require.Contains(t, sender.fetchState().Proposals[0].Problem, `the payment_key of "member-003" has changed`)
+			require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: change}), "is outdated")
+		})
+	}
+}
+
+func TestKeyReplacementOverridesTheOldKeyButNotALaterVote(t *testing.T) {
+	for _, version := range []uint32{protocol.Version1, protocol.Version2, protocol.Version3} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			sender, older, newer := newGovernanceSender(t, version), newKeyReplacement(7), newKeyReplacement(8)
+			sender.submitChange(governance.ActionPropose, older, 0, 1)
+			sender.submitChange(governance.ActionPropose, newer, 0, 1)
+			require.NoError(t, sender.submitAction(3, governance.Action{Type: governance.ActionRevokePaymentKey}))
+			require.Empty(t, sender.fetchState().Proposals[0].Problem)
+			sender.submitChange(governance.ActionVote, newer, 2)
+			require.Equal(t, newer.Updates[0].PaymentKey, sender.fetchState().Current.Members[3].Keys.Payment)
+			require.Contains(t, sender.fetchState().Proposals[0].Problem, "is outdated")
+			require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: older}), "is outdated")
+		})
+	}
+}

@@ -26,6 +26,7 @@ import (
 type server struct {
 	Config
 	denialLogLimiters sync.Map // From *tokenstore.Token, which is nil for an unknown one, to *rate.Limiter.
+	updatersByEpoch   sync.Map // From an epoch's number to the result of readUpdaters.
 	*budget
 	pacing         pacingPolicy
 	directory      atomic.Pointer[memberDirectory]
