@@ -20,8 +20,6 @@ import (
 // the member's own payments, and the terms are durable before the signature is returned. requestID identifies
 // the submitter and the whole offer. authorize can refuse every request, and learns whether it has permitted that one before.
 func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.CounterLeg, requestID protocol.Hash, authorize func(isRepeat bool) error) (protocol.CounterLeg, error) {
-	s.closeMutex.RLock()
-	defer s.closeMutex.RUnlock()
 	var err error
 	s.runStep(func() { leg.Key, err = s.machine.SelectCounterLegKey(&exchange) })
 	if err != nil {
@@ -30,20 +28,63 @@ func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.Count
 	message := protocol.BuildSignedMessage(protocol.DomainExchange, s.config.Network.GenesisHash, protocol.GetExchangeTerms(&exchange, &leg))
 	leg.Signature = protocol.SelectSigner(s.config.PaymentSigner, leg.Key).Sign(message)
 	exchange.Memo, exchange.Payload = nil, leg.AppendTo(nil) // The memo is plaintext in protocol version 1.
-	s.expiries.exchangeMutex.Lock()
-	defer s.expiries.exchangeMutex.Unlock()
-	isRepeat, err := s.expiries.hasOfferRequest(requestID)
-	if err == nil {
-		if err := authorize(isRepeat); err != nil {
-			return protocol.CounterLeg{}, err
-		}
-		err = s.expiries.storeExchange(&exchange, requestID)
-	}
-	if err != nil {
-		s.stopService(err)
-		return protocol.CounterLeg{}, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
+	if err := s.recordOffer(&exchange, requestID, authorize); err != nil {
+		return protocol.CounterLeg{}, err
 	}
 	return leg, nil
+}
+
+// recordOffer stores exchange if authorize permits it. It does not wait for a blocked write, which then continues in the background.
+func (s *Service) recordOffer(exchange *protocol.Operation, requestID protocol.Hash, authorize func(isRepeat bool) error) error {
+	select {
+	case s.expiries.exchangeSemaphore <- struct{}{}:
+	case <-s.expiries.exchangeWrites.GetBlockedSignal():
+		return errWriteBlocked
+	}
+	s.closeMutex.RLock()
+	releaseLocks := func() {
+		s.closeMutex.RUnlock()
+		<-s.expiries.exchangeSemaphore
+	}
+	isWriting := false
+	defer func() {
+		if !isWriting {
+			releaseLocks()
+		}
+	}()
+	select {
+	case <-s.stopped: // The database may be closed.
+		return fmt.Errorf("%w: %w", outbox.ErrInterrupted, s.err)
+	default:
+	}
+	isRepeat, err := s.expiries.hasOfferRequest(requestID)
+	if err != nil {
+		return s.stopOnStoreError(err)
+	}
+	if err := authorize(isRepeat); err != nil {
+		return err
+	}
+	isWriting = true
+	blockedSignal, result := s.expiries.exchangeWrites.GetBlockedSignal(), make(chan error, 1)
+	go func() {
+		defer releaseLocks()
+		result <- s.stopOnStoreError(s.expiries.storeExchange(exchange, requestID))
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-blockedSignal:
+		return errWriteBlocked
+	}
+}
+
+// stopOnStoreError stops the service unless err is nil, and returns the error of the request.
+func (s *Service) stopOnStoreError(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.stopService(err)
+	return fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
 }
 
 // ReadSignedExchanges returns up to limit exchanges whose counter leg the node signed, latest expiry

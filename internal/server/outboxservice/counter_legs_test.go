@@ -3,11 +3,17 @@ package outboxservice
 import (
 	"bytes"
 	"errors"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/writemonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -37,4 +43,42 @@ func TestCursorReachesEverySignedExchange(t *testing.T) {
 	secondPage, cursor, secondErr := f.ReadSignedExchanges(cursor, 2)
 	require.NoError(t, errors.Join(firstErr, secondErr))
 	require.Equal(t, []int{2, 1, 0}, []int{len(firstPage), len(secondPage), len(cursor)})
+}
+
+func TestBlockedCounterLegWriteEndsItsRequests(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	var isBlocking atomic.Bool
+	released := make(chan struct{})
+	f := newFixture(t, func(config *Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
+			if isSync && strings.Contains(operation.Path, expiryDirectoryName) && isBlocking.Load() {
+				select {
+				case <-released:
+				case <-t.Context().Done():
+				}
+			}
+			return nil
+		}))
+	})
+	isBlocking.Store(true)
+	errs := make(chan error, 3)
+	signLeg := func() {
+		exchange := protocol.Operation{Kind: protocol.KindExchange, Member: 1, ExpiresAtMs: f.getExpiryMs(10)}
+		_, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, protocol.Hash{}, func(bool) error { return nil })
+		errs <- err
+	}
+	for _, requestCount := range []int{2, 1} { // The last request starts after the timeout.
+		for range requestCount {
+			go signLeg()
+		}
+		for range requestCount {
+			require.ErrorIs(t, receiveValue(t, errs), writemonitor.ErrBlocked)
+		}
+	}
+	close(released)
+	require.Eventually(t, func() bool { return f.CheckWrites() == nil }, testTimeout, time.Millisecond)
+	signLeg()
+	require.NoError(t, <-errs)
 }

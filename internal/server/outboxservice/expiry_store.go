@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -38,12 +37,12 @@ type expiryStore struct {
 	self         protocol.MemberIndex
 	isEmpty      bool
 	lastSequence uint64
-	// exchangeMutex keeps concurrent repeats of an offer from being charged twice.
-	exchangeMutex sync.Mutex
+	// exchangeSemaphore has capacity 1. It keeps concurrent repeats of an offer from being charged twice.
+	exchangeSemaphore chan struct{}
 }
 
 func openExpiryStore(config Config) (*expiryStore, error) {
-	store := &expiryStore{directory: config.FS.PathJoin(config.Directory, expiryDirectoryName), self: config.Self}
+	store := &expiryStore{directory: config.FS.PathJoin(config.Directory, expiryDirectoryName), self: config.Self, exchangeSemaphore: make(chan struct{}, 1)}
 	var err error
 	if store.database, err = pebbledb.Open(config.FS, store.directory, config.Logger, pebbledb.Options{FlushesOnSync: true}); err != nil {
 		return nil, err
