@@ -19,7 +19,7 @@ const redialTimeout = 700 * time.Millisecond
 type connectivity struct {
 	// The counts exclude the node's member, whose nodes may be cut off together.
 	heardProducerCount, producerCount int
-	// hasOwnProducer is set at a secondary node that hears its member's producer.
+	// hasOwnProducer is set at a secondary node that hears its member's producer, unless the ledger advances without that one's blocks.
 	hasOwnProducer, isProducer bool
 	// hearsSigners is set if the node hears over a third of the signers, without which no other node finalizes either.
 	hearsSigners bool
@@ -35,7 +35,7 @@ func (n *node) measureConnectivity(previous connectivity) connectivity {
 	isHeard := func(peer protocol.MemberIndex) bool { return n.transport.WasHeardWithin(peer, cutOffTimeout) }
 	for _, producer := range epoch.Producers {
 		if producer == n.member {
-			current.isProducer, current.hasOwnProducer = producer == n.self, producer != n.self && isHeard(producer)
+			current.isProducer, current.hasOwnProducer = producer == n.self, producer != n.self && isHeard(producer) && !n.ownProducer.isExcluded(n.network)
 			continue
 		}
 		if current.producerCount++; isHeard(producer) {

@@ -95,6 +95,7 @@ func (n *node) reportProgress(progress replica.Progress) {
 	n.submissions.HandleConditions(progress.Conditions, progress.QuotaNotices)
 	for _, block := range progress.AcceptedBlocks {
 		n.submissions.HandleBlock(block)
+		n.ownProducer.recordBlock(n.member, block)
 		n.metrics.blockDelaySeconds.Observe(n.getSlotAge(block.Slot).Seconds())
 	}
 	if progress.HasTentativeChain {
@@ -186,6 +187,7 @@ func (n *node) runCommits(ctx context.Context) error {
 					return err
 				}
 			}
+			n.ownProducer.recordCommit(n.member, commit.Diffs)
 			n.submissions.HandleCommit(commit.Diffs)
 			n.submissions.WaitForResolver(ctx)
 			n.replica.CompleteWrite(replica.FinalState)

@@ -94,6 +94,7 @@ type node struct {
 	tentativeChain atomic.Pointer[[]*ledger.Diff]
 
 	signerTracker *signerhealth.Tracker
+	ownProducer   ownProducerMonitor
 }
 
 // runUntilRestart opens and runs every component, and closes them before it returns.
