@@ -56,6 +56,12 @@ func TestDecisionEventOfAnotherNodeSaysWhetherItsMemoIsMissing(t *testing.T) {
 			} else {
 				decision = must(creditor.RefuseTransfer(f.ctx, client.RefusalRequest{ID: uuid.NewString(), OriginalDebtor: "member-000", OriginalID: id, Reason: "AC04"}, wait))
 			}
+			must(f.Nodes[2].Client.GetTransfer(f.ctx, decision.Debtor, decision.ID, wait))
+			for _, omitsMemos := range []bool{false, true} {
+				lookup := must(newFailoverClient(t, f.Ledger, nil).GetTransfer(f.ctx, decision.Debtor, decision.ID, client.Options{OmitMemos: omitsMemos}))
+				require.Equal(t, client.StatusFinal, lookup.Status)
+				require.Equal(t, memo != "" && !omitsMemos, lookup.IsMemoUnreadable, "look-up of the %s", lookup.Type)
+			}
 			for _, node := range []*client.Client{f.Nodes[2].Client, newFailoverClient(t, f.Ledger, nil)} {
 				for _, member := range []string{"member-000", "member-001"} {
 					event := readFirstEvent(f.ctx, node, client.EventQuery{Member: member, Cursor: formatPosition(decision.Position)})

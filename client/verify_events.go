@@ -96,9 +96,7 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 		debitCursor.IsDebitSent = true
 		v.separateDebit = &Event{Event: EventDebit, Cursor: debitCursor.String(), Operation: event.Operation}
 	}
-	if operation.Kind.IsDecision() && proven.entry.Outcome == protocol.OutcomeApplied {
-		v.addOriginalMemo(ctx, event, operation)
-	}
+	v.client.addOriginalMemo(ctx, v.endpoint, &event.Operation, proven)
 	if attempt := operation.DecodeExpiredAttempt(); attempt != nil {
 		event.Operation = Operation{
 			Type: attempt.Kind.String(), ID: attempt.ID.String(), Debtor: proven.Debtor, IsMemoUnreadable: len(attempt.Memo) > 0,
@@ -106,20 +104,6 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 		}
 	}
 	return event, v.appendLeaf(operation, proven.entry.Outcome, proven.Proof.Slot)
-}
-
-// addOriginalMemo gives the event of an applied decision the memo of its transfer. The memo is unreadable
-// unless the transfer's receipt discloses it or proves that there is none.
-func (v *eventVerifier) addOriginalMemo(ctx context.Context, event *Event, decision *protocol.Operation) {
-	link, _ := decision.DecodeLink() // Execution decoded it.
-	options := Options{Position: &link.Position}
-	original, err := v.client.fetchProvenEntry(ctx, v.endpoint, event.OriginalDebtor, event.OriginalID, options)
-	if err != nil || original.checkSelection(options) != nil {
-		event.IsMemoUnreadable = true
-		return
-	}
-	transfer := original.describeOperation()
-	event.Memo, event.Payment, event.IsMemoUnreadable = transfer.Memo, transfer.Payment, transfer.IsMemoUnreadable
 }
 
 // getLogPrefix returns the Merkle nodes that cover the earlier entries: the left siblings in the inclusion path.

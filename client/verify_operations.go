@@ -28,7 +28,9 @@ func (c *Client) verifyLookup(ctx context.Context, endpoint Endpoint, operation 
 	}
 	proven, err := c.fetchProvenEntry(ctx, endpoint, debtor, id, Options{OmitMemos: options.OmitMemos})
 	if err == nil && proven.checkSelection(Options{RetryOf: options.RetryOf}) == nil {
-		*operation = proven.describeOperation()
+		if *operation = proven.describeOperation(); !options.OmitMemos {
+			c.addOriginalMemo(ctx, endpoint, operation, proven)
+		}
 	}
 	return err
 }
@@ -77,6 +79,25 @@ func (c *Client) verifyBatchResult(ctx context.Context, endpoint Endpoint, resul
 	if !bytes.Equal(signed.AppendTo(nil), proven.Proof.Operation) {
 		return fmt.Errorf("the entry of %s/%s at position %d differs from the signed operation", proven.Debtor, proven.ID, proven.Position)
 	}
-	*result.Operation = proven.describeOperation()
+	if *result.Operation = proven.describeOperation(); !omitMemos {
+		c.addOriginalMemo(ctx, endpoint, result.Operation, proven)
+	}
 	return nil
+}
+
+// addOriginalMemo gives operation the memo of its transfer if proven is an applied decision. The memo is unreadable
+// unless the transfer's receipt discloses it or proves that there is none.
+func (c *Client) addOriginalMemo(ctx context.Context, endpoint Endpoint, operation *Operation, proven provenEntry) {
+	if !proven.entry.Operation.Kind.IsDecision() || proven.entry.Outcome != protocol.OutcomeApplied {
+		return
+	}
+	link, _ := proven.entry.Operation.DecodeLink() // Execution decoded it.
+	options := Options{Position: &link.Position}
+	original, err := c.fetchProvenEntry(ctx, endpoint, operation.OriginalDebtor, operation.OriginalID, options)
+	if err != nil || original.checkSelection(options) != nil {
+		operation.IsMemoUnreadable = true
+		return
+	}
+	transfer := original.describeOperation()
+	operation.Memo, operation.Payment, operation.IsMemoUnreadable = transfer.Memo, transfer.Payment, transfer.IsMemoUnreadable
 }
