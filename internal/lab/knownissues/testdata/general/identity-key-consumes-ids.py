@@ -7,6 +7,7 @@ With --control the markers name other IDs, and --version-3 runs that protocol ve
 
 import base64
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -16,7 +17,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "lib"))
 from devnet import IS_CONTROL, create_transfer, report_result, require, start_devnet, wait_until
-from programs import get_source_directory
 from support import encode_operation, sign_batch
 
 NODE, MARKER_MASK, MARKER_KIND, EXPIRED_ATTEMPT_TAG = 4, uuid.UUID("6b1de752-93ac-c83f-25d1-7a0eb649f384").int, 7, 5
@@ -29,8 +29,9 @@ def encode_marker(marker_id, extensions=None):
 def build_batch_sender(output_directory):
     overlay_file, binary = output_directory / "overlay.json", output_directory / "batch-sender"
     source_file = Path(__file__).resolve().with_name("batch-sender") / "main.go"
-    overlay_file.write_text(json.dumps({"Replace": {str(get_source_directory() / "cmd/batch-sender/main.go"): str(source_file)}}))
-    build = subprocess.run(["go", "build", "-overlay", overlay_file, "-o", binary, "./cmd/batch-sender"], cwd=get_source_directory(), capture_output=True, text=True)
+    source_directory = Path(os.environ["LINDQVIST_SOURCE"]).resolve()
+    overlay_file.write_text(json.dumps({"Replace": {str(source_directory / "cmd/batch-sender/main.go"): str(source_file)}}))
+    build = subprocess.run(["go", "build", "-overlay", overlay_file, "-o", binary, "./cmd/batch-sender"], cwd=source_directory, capture_output=True, text=True)
     require(build.returncode == 0, f"go build failed: {build.stderr}")
     return binary
 
