@@ -131,7 +131,7 @@ func (s *server) buildWithoutBasis(kind protocol.OperationKind, key protocol.Ope
 			return operationbuilder.BuildLinkedRepeat(s.Network.GetCurrentEpoch(), kind, s.Self, fields, link.Original)
 		}
 	}
-	problem := newProblem(http.StatusGone, client.CodeHistoryPruned, "original_id: this node does not hold operation %s, so it has not sent this request", key.ID)
+	problem := newProblem(http.StatusGone, client.CodeHistoryPruned, "original_id: this node lacks operation %s or the later history that its proof needs, so it has not sent this request", key.ID)
 	cause := s.convertToProblem(pruned)
 	problem.Field, problem.AvailableFrom, problem.IsRetryable = "original_id", cause.AvailableFrom, cause.IsRetryable
 	return protocol.Operation{}, s.markAwaitingBackfill(problem)

@@ -40,7 +40,7 @@ func (s *server) listMessageRoutes() []route {
 				{"credit_account", huma.TypeString, "For the transactions without CdtrAgtAcct; the currency in lower case by default."},
 				{"expires_at", huma.TypeString, "The last ledger time at which a transaction can execute, in RFC 3339."},
 				{"not_sent_before", huma.TypeString, "States that no transaction was sent before this time, for a node that lacks older history."},
-				{"retry_rejected", huma.TypeBoolean, "Sends again the transactions that expired or lacked funds, and the other rejected ones without a UETR. A further retry needs a new MsgId."},
+				{"retry_rejected", huma.TypeBoolean, "Sends again the transactions that expired, and the rejected ones of a pacs.008 that lacked funds or have no UETR. A further retry needs a new MsgId."},
 				{"ignore_settlement_date", huma.TypeBoolean, "Also settles now the transactions whose settlement date is in the future."},
 				{"allow_similar_reference", huma.TypeBoolean, "Sends a new message although a recent one with the same first transaction has a reference that is one typing error away."},
 				{"assume_unchanged", huma.TypeBoolean, "States that no earlier request had the transactions in another order, for a node of protocol version 1 that lost its outbox."},

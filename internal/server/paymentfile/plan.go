@@ -231,6 +231,10 @@ func (f *File) isSameMemo(memo, earlierMemo string) bool {
 }
 
 func (p *Plan) describeConflict(index int, attempt *client.Operation, field string, canRetry bool) error {
+	if field == "memo" && attempt.IsMemoUnreadable && attempt.MemoDigest == "" { // With a digest, restoreMemo has found a difference.
+		return iso20022.NewError("AM05", "it may have been sent as %s, but this node cannot decrypt its memo to compare it. "+
+			"Use a node that has the memo key of that time, or look up that ID; a new ID can pay it twice", attempt.ID)
+	}
 	if p.file.options.OmitsEarlierContent {
 		return iso20022.NewError("AM05", "it was sent with another %s as %s", field, attempt.ID)
 	}

@@ -47,6 +47,21 @@ func TestConflictOfAStatedIDWarnsAgainstANewID(t *testing.T) {
 	require.ErrorContains(t, &plan.invalid, "only an additional payment needs a new ID")
 }
 
+func TestUndecryptableMemoIsNotReportedAsChanged(t *testing.T) {
+	for digest, expected := range map[string]string{"": "cannot decrypt its memo", "01": "sent with another memo"} {
+		for _, omitsEarlierContent := range []bool{false, true} {
+			file := parseText(t, csvHeader+plainRow)
+			file.options.OmitsEarlierContent = omitsEarlierContent
+			row := &file.Payments[0].Transfer
+			paid := &client.Operation{
+				Type: "transfer", ID: "id", Status: client.StatusFinal, DebitAccount: row.DebitAccount, Creditor: row.Creditor, CreditAccount: row.CreditAccount,
+				Amount: row.Amount, Currency: row.Currency, IsMemoUnreadable: true, MemoDigest: digest,
+			}
+			require.ErrorContains(t, &planFirstPayment(file, attempts{last: paid, id: paid.ID}).invalid, expected)
+		}
+	}
+}
+
 type nodeWithPayments struct {
 	Node
 	paidIDs []string

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -127,6 +128,29 @@ func (f *File) findEqualAttempt(ctx context.Context, node Node, payment *Payment
 	}
 }
 
+func (f *File) isRecent(attempt *client.Operation) bool {
+	now := f.network.Reference.Time
+	return now.Sub(cmp.Or(attempt.Time, attempt.ExpiresAt, now)) <= similarReferenceWindow
+}
+
+// continuesCounter reports whether the reference differs from similarReference only in one number without leading
+// zeros, and a recent file has used the preceding number, as run-999 precedes run-1000, which is similar to run-100.
+func (f *File) continuesCounter(ctx context.Context, node Node, similarReference string) (bool, error) {
+	reference := f.options.Reference
+	for _, bounds := range numberPattern.FindAllStringIndex(reference, -1) {
+		prefix, digits, suffix := reference[:bounds[0]], reference[bounds[0]:bounds[1]], reference[bounds[1]:]
+		remainder, hasPrefix := strings.CutPrefix(similarReference, prefix)
+		similarDigits, hasSuffix := strings.CutSuffix(remainder, suffix)
+		counter, err := strconv.ParseUint(digits, 10, 64)
+		similarCounter, similarErr := strconv.ParseUint(similarDigits, 10, 64)
+		if hasPrefix && hasSuffix && err == nil && similarErr == nil && digits[0] != '0' && similarDigits[0] != '0' && similarCounter < counter {
+			previous, err := f.findOperation(ctx, node, f.deriveIDUnder(prefix+strconv.FormatUint(counter-1, 10)+suffix, 1, 0))
+			return previous != nil && f.isRecent(previous), err
+		}
+	}
+	return false, nil
+}
+
 // checkSimilarReferences fails if the reference is unused, and a recent file under a similar one starts with the same payment.
 func (f *File) checkSimilarReferences(ctx context.Context, node Node, history []attempts) error {
 	indexes := f.listDerivedIndexes()
@@ -152,8 +176,11 @@ func (f *File) checkSimilarReferences(ctx context.Context, node Node, history []
 		if earlier == nil || err != nil {
 			return err
 		}
-		if now := f.network.Reference.Time; now.Sub(cmp.Or(earlier.Time, earlier.ExpiresAt, now)) > similarReferenceWindow {
+		if !f.isRecent(earlier) {
 			return nil
+		}
+		if isContinued, err := f.continuesCounter(ctx, node, references[index]); isContinued || err != nil {
+			return err
 		}
 		return fmt.Errorf("--reference %q is new, but a payment equal to %s was sent as %s under the similar reference %q. "+
 			"If this is that file, run it with that reference. If it holds new payments, add --allow-similar-reference",

@@ -40,7 +40,7 @@ func addFileFlags(command *cobra.Command) *fileFlags {
 	flags.StringVar(&file.decimalSeparator, "decimal-separator", "", "with a CSV file, the `CHARACTER` before the decimals: . or , (default: inferred where unambiguous)")
 	flags.StringVar(&file.notSentBefore, "not-sent-before", "", "with --file, state that none of the payments was sent before `TIME`, for a node that lacks older history")
 	flags.StringVar(&file.controlSum, "control-sum", "", "with --file, send nothing unless all amounts add up to `SUM`")
-	flags.BoolVar(&file.options.RetriesRejected, "retry-rejected", false, "with --file, send again the payments that expired or lacked funds, and the other rejected ones without an ID")
+	flags.BoolVar(&file.options.RetriesRejected, "retry-rejected", false, "with --file, send again the payments that expired, and the rejected transfers that lacked funds or have no ID")
 	flags.BoolVar(&file.options.IgnoresSettlementDate, "ignore-settlement-date", false, "with a pacs.008 file, also pay now the transactions whose settlement date or time is in the future")
 	flags.BoolVar(&file.options.AllowsSimilarReference, "allow-similar-reference", false, "with --file, send a new file although a recent one with the same first payment has a reference that is one typing error away")
 	flags.BoolVar(&file.options.AssumesUnchanged, "assume-unchanged", false, "with --file, state that no row was moved or deleted since any earlier run, for a node of protocol version 1 that lost its outbox")
@@ -212,7 +212,8 @@ func printFileSummary(command *cobra.Command, results []paymentfile.Result) {
 		command.PrintErrf("%d of %d were already sent by an earlier run, and were NOT paid again.\n", repeatCount, len(results))
 	}
 	if counts[client.StatusExpired]+counts[client.StatusRejected] > 0 {
-		command.PrintErrln("Expired and rejected payments stay unpaid unless a run has --retry-rejected. A rejected payment with a stated ID needs a new ID, unless it lacked funds.")
+		command.PrintErrln("Expired and rejected payments stay unpaid unless a run has --retry-rejected. A rejected transfer with a stated ID needs a new ID, unless it lacked funds. " +
+			"A rejected return or recall always needs a new RtrId or CxlId.")
 	}
 }
 

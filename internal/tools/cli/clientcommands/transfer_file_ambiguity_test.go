@@ -37,6 +37,35 @@ func TestMistypedReferenceDoesNotPayAFileAgain(t *testing.T) {
 	}
 }
 
+func TestCounterOfAReferenceContinuesBeyondThreeDigits(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	send := "transfer --file " + writeFile(t, "sweep.csv", []byte(formatRows("1"))) + " --reference "
+	expectOutput(t, send+"run-100-eur", "final")
+	expectError(t, send+"run-1000-eur", "similar reference")
+	expectOutput(t, send+"run-999-eur", "final")
+	expectOutput(t, send+"run-1000-eur", "final")
+	expectError(t, send+"rnu-1000-eur", "similar reference")
+	expectOutput(t, "account usd", "Balance: 999997.00 USD")
+}
+
+func TestRejectedReturnIsRetriedOnlyUnderANewID(t *testing.T) {
+	ledger := apitest.NewMessageLedger(t, 2)
+	ledger.StartFinalizing()
+	selectNode(t, ledger.Nodes[0])
+	expectOutput(t, newFileCommand(t, apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))), "final")
+	ledger.AdvanceTime(0) // It returns once the commit in progress has reached every node.
+	selectNode(t, ledger.Nodes[1])
+	expectOutput(t, "transfer --from usd --to member-000/usd --amount 1000010 --currency USD --id "+transferID, "final")
+	send := newFileCommand(t, apitest.FormatReturnMessage(apitest.FormatReturn("R1", 1, "4")))
+	for _, flags := range []string{"", " --retry-rejected"} {
+		var stderr strings.Builder
+		output, err := runCommandWithStderr(t, send+flags, &stderr)
+		require.Error(t, err)
+		require.Contains(t, output, "AM04")
+		require.Contains(t, stderr.String(), "A rejected return or recall always needs a new RtrId or CxlId.")
+	}
+}
+
 func TestMistypedReferenceDoesNotPayAMessageAgain(t *testing.T) {
 	ledger := apitest.NewMessageLedger(t, 1)
 	ledger.StartFinalizing()
