@@ -47,12 +47,8 @@ func runOrFail(t *testing.T, config Config) Result {
 }
 
 // runOnEachVersion runs test in parallel for each protocol version that a ledger can have.
-// Version 3 orders and finalizes like version 2, so the full tier does not repeat its long runs.
 func runOnEachVersion(t *testing.T, test func(t *testing.T, version uint32)) {
 	for version := uint32(protocol.Version1); version <= protocol.LatestVersion; version++ {
-		if version == protocol.Version3 && testtier.IsFull() {
-			continue
-		}
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			t.Parallel()
 			test(t, version)
