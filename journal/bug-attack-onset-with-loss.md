@@ -51,7 +51,7 @@ Without loss, `false-region-large` took at most 9.8 s (40.3 before), and `false-
 One run of `harsh-lossy-byzantine` with `false-region` on 25 real nodes at 1,000/s had 7.9 s in its worst 10 s. Its lead-in had 5.6 s, against a limit of 5.
 
 **Open.** The margin is thin: one of these 104 runs exceeded 12 s. In a screen of 44 of the 55 faults with one more seed, `equivocation-flood` took 12.6 s, `sponsor-equivocations` 12.3 s and `withhold-shards` 12.2 s.
-With 100 signers and relayed votes, `false-region-large` took 14.4 and 14.3 s in two seeds, against 22.0 and 41.2 before. In those runs, the p99 until a block included the transfer was 5 to 9 s.
+With 100 signers and relayed votes, `false-region-large` took 14.4 and 14.3 s in two seeds, against 22.0 and 41.2 before. The expected-failure script, with 100 nodes and its first seed, took 20.1 s. In those runs, the p99 until a block included the transfer was 5 to 9 s.
 The probable cause, not traced, is a batch in a Byzantine block that is never merged, which its router resends only once finality has passed that block.
 
 **Cost.** A coordinating signer sends an inventory to every other one 2.5 times a second, and votes about 0.5 s later. With loss and 2 KB transfers, a crashed third went from

@@ -56,8 +56,8 @@ with found_ledger(6, settings=settings | {index: {"retention": "87600h", "max_re
     advance_pruning(devnet)
     start_ready_node(devnet, NODE)
     require(len(list_gaps(devnet)) == 2, f"expected 2 gaps: {list_gaps(devnet)}")
+    gap_end = list_gaps(devnet)[0][1]
     start_ready_node(devnet, HOLDER)
-    gap_end = list_gaps(devnet)[0][1] if len(list_gaps(devnet)) == 2 else 1
     status, page = devnet.send_request(HOLDER, f"/v1/ledger?from={outcome['position']}&limit={gap_end - outcome['position']}")
     require(status == 200 and outcome["position"] + len(page["entries"]) >= gap_end, f"member-005 does not serve the positions from the credit to {gap_end}: {str(page)[:300]}")
     restart_node(devnet, NODE)  # The search for holders starts without a backoff.
