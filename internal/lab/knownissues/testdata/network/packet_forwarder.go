@@ -31,7 +31,7 @@ func writePackets(device int, queue <-chan queuedPacket) {
 	for packet := range queue {
 		time.Sleep(time.Until(packet.dueAt))
 		maxLateness.Store(max(maxLateness.Load(), int64(time.Since(packet.dueAt))))
-		syscall.Write(device, packet.data)
+		_, _ = syscall.Write(device, packet.data) // A packet that the device refuses is lost.
 	}
 }
 
@@ -59,7 +59,9 @@ func readPackets(device int) {
 
 func main() {
 	device, _ := strconv.Atoi(os.Args[1])
-	syscall.SetNonblock(device, false)
+	if err := syscall.SetNonblock(device, false); err != nil {
+		panic(err)
+	}
 	links.Store(&map[[2]byte]link{})
 	go readPackets(device)
 	go func() {
