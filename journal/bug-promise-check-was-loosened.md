@@ -44,4 +44,5 @@ a later attempt. It also has a new rule: no expiry event follows the event of it
 
 **Cost.** On version 1, a consumer that changes nodes can miss the expiry of an attempt whose ID is paid. From version 2 on, every node sends the marker's event.
 
-**Runs.** With the new rules, all 25 verdicts held in both scenarios with seed 1. The run with 65 nodes was not repeated, and has never passed.
+**Runs.** With the new rules, all 25 verdicts held in both scenarios with seed 1, and in the activation with seed 2. `mixed-faults` with seed 3
+failed, and was not repeated: the machine's disk filled up and six nodes exited. The later faults then left four of seven signers without a vote log, so finality stopped. The run with 65 nodes was not repeated, and has never passed.
