@@ -52,14 +52,15 @@ func (s *server) revokeOnLedger(ctx context.Context, name string, ids []protocol
 		return errors.New("this node is syncing")
 	}
 	for {
+		version := s.Store.GetHead().Configuration.ProtocolVersion
 		nameID, err := tokenstore.FindNextNameRevocationID(tokenLedger{s}, name)
 		if err != nil {
 			return err
 		}
 		expiresAtMs := s.newRevocationExpiryMs()
 		results, err := s.submitRevocations(ctx, expiresAtMs, append([]protocol.OperationID{nameID}, ids...)...)
-		// An earlier request's entry may precede the creation of a token.
-		if err != nil || results[0].Operation.ExpiresAtMs == expiresAtMs {
+		// An earlier request's entry may precede the creation of a token. So may one in the form of a later protocol version, which takes precedence.
+		if err != nil || (results[0].Operation.ExpiresAtMs == expiresAtMs && version == s.Store.GetHead().Configuration.ProtocolVersion) {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
@@ -55,4 +56,25 @@ func TestLateRevocationOfVersion2EndsNoNewToken(t *testing.T) {
 	s.commitOperation(protocol.BuildTokenRevocation(&protocol.Configuration{ProtocolVersion: protocol.Version2}, debtorMember, id, 0))
 	_, err := reader.Client.GetNetwork(t.Context())
 	require.NoError(t, err)
+}
+
+func TestRevocationAcrossTheActivationEndsATokenThatWasCreatedAgain(t *testing.T) {
+	t.Parallel()
+	ledger, id := apitest.NewLedgerWithSecondary(t), tokenstore.ComputeNameRevocationID("clerk", 0)
+	staleNode, result := ledger.Nodes[1], make(chan error, 1)
+	connectWithToken(t, staleNode, clerkRequest)
+	go func() { result <- getError(staleNode.Client.RevokeToken(t.Context(), "clerk")) }()
+	ledger.WaitUntilStatus(staleNode, id.String(), client.StatusPending)
+
+	s := &idScenario{Ledger: ledger, t: t, archive: ledger.Nodes[0]}
+	s.enactChange(&governance.Change{ProtocolVersion: protocol.Version3}, governance.ActionPropose, governance.ActionReady)
+	require.EqualValues(t, protocol.Version3, must(staleNode.Client.GetNetwork(t.Context())).ProtocolVersion)
+	s.commitOperation(protocol.BuildTokenRevocation(&protocol.Configuration{ProtocolVersion: protocol.Version3}, 0, id, 0))
+	clerk := connectWithToken(t, ledger.Nodes[0], clerkRequest).Client
+	ledger.FinalizeUntil("the revocation", func() bool { return len(result) > 0 })
+	if err := <-result; err != nil { // The request's timeout can pass on a loaded machine, and then it promises nothing.
+		assertCode(t, client.CodeUnavailable, err)
+		return
+	}
+	assertCode(t, client.CodeUnauthenticated, sendPayment(t, clerk))
 }

@@ -135,7 +135,8 @@ func (f *File) isRecent(attempt *client.Operation) bool {
 
 // continuesCounter reports whether the reference differs from similarReference only in one number without leading
 // zeros, and a recent file has used the preceding number, as run-999 precedes run-1000, which is similar to run-100.
-func (f *File) continuesCounter(ctx context.Context, node Node, similarReference string) (bool, error) {
+// That file must follow similarAttempt, which is otherwise a mistyped run of this file.
+func (f *File) continuesCounter(ctx context.Context, node Node, similarReference string, similarAttempt *client.Operation) (bool, error) {
 	reference := f.options.Reference
 	for _, bounds := range numberPattern.FindAllStringIndex(reference, -1) {
 		prefix, digits, suffix := reference[:bounds[0]], reference[bounds[0]:bounds[1]], reference[bounds[1]:]
@@ -145,10 +146,15 @@ func (f *File) continuesCounter(ctx context.Context, node Node, similarReference
 		similarCounter, similarErr := strconv.ParseUint(similarDigits, 10, 64)
 		if hasPrefix && hasSuffix && err == nil && similarErr == nil && digits[0] != '0' && similarDigits[0] != '0' && similarCounter < counter {
 			previous, err := f.findOperation(ctx, node, f.deriveIDUnder(prefix+strconv.FormatUint(counter-1, 10)+suffix, 1, 0))
-			return previous != nil && f.isRecent(previous), err
+			return previous != nil && f.isRecent(previous) && precedesInLedger(similarAttempt, previous), err
 		}
 	}
 	return false, nil
+}
+
+func precedesInLedger(first, second *client.Operation) bool {
+	firstPosition, secondPosition := cmp.Or(first.Position, first.MarkerPosition), cmp.Or(second.Position, second.MarkerPosition)
+	return firstPosition != nil && (secondPosition == nil || *firstPosition < *secondPosition)
 }
 
 // checkSimilarReferences fails if the reference is unused, and a recent file under a similar one starts with the same payment.
@@ -179,7 +185,7 @@ func (f *File) checkSimilarReferences(ctx context.Context, node Node, history []
 		if !f.isRecent(earlier) {
 			return nil
 		}
-		if isContinued, err := f.continuesCounter(ctx, node, references[index]); isContinued || err != nil {
+		if isContinued, err := f.continuesCounter(ctx, node, references[index], earlier); isContinued || err != nil {
 			return err
 		}
 		return fmt.Errorf("--reference %q is new, but a payment equal to %s was sent as %s under the similar reference %q. "+

@@ -67,7 +67,8 @@ func NewLedgerWithSecondary(t testing.TB) *Ledger { return NewLedgerWithSecondar
 func NewLedgerWithSecondaryAt(t testing.TB, startTime time.Time) *Ledger {
 	fixture := protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount)
 	members := &fixture.Genesis.Configuration.Members
-	*members = append(*members, (*members)[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
+	*members = append(*members, (*members)[0].NewSecondary(1, "127.0.0.1:1",
+		protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), protocoltest.GetSigner(0, "secondary consensus").GetPublicKey()))
 	l := newLedger(t, 1, startTime, fixture)
 	l.Nodes = append(l.Nodes, l.startNode(0))
 	t.Cleanup(l.stopGoroutines) // It must precede the cleanups of that node.

@@ -48,6 +48,14 @@ func TestCounterOfAReferenceContinuesBeyondThreeDigits(t *testing.T) {
 	expectOutput(t, "account usd", "Balance: 999997.00 USD")
 }
 
+func TestCorrectedDateOfADailyReferenceDoesNotPayAgain(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	send := "transfer --file " + writeFile(t, "suppliers.csv", []byte(formatRows("1"))) + " --reference "
+	expectOutput(t, send+"suppliers-20300107", "final")
+	expectOutput(t, send+"suppliers-2030108", "final")
+	expectError(t, send+"suppliers-20300108", "similar reference")
+}
+
 func TestRejectedReturnIsRetriedOnlyUnderANewID(t *testing.T) {
 	ledger := apitest.NewMessageLedger(t, 2)
 	ledger.StartFinalizing()
