@@ -10,4 +10,4 @@ Found by an independent tester (a model), testing a record of clients. The repro
 
 **Cost.** Such a node only polls for checkpoints. In two runs, `/readyz` alternated for 8 to 10 s before it failed for good.
 
-**Test.** `TestOwnProducerIsExcludedWhileTheLedgerAdvancesWithoutItsBlocks` covers the rule; only the reproducer covers the whole node.
+**Test.** `TestOwnProducerIsExcludedWhileTheLedgerAdvancesWithoutItsBlocks` covers the rule; only the reproducer covers the whole node. Narrowed to the 3 s that are promised, it is the expected-failure script.

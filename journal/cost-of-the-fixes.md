@@ -15,3 +15,16 @@ The median CPU is 3% higher, which is inside the range of 0.2.0's runs. Memory i
 
 This load uses the root token, and has no retries, files or rejections. The costs on those paths, and the refusals that replace wrong
 answers, are in each bug's entry.
+
+## With protocol version 3
+
+The same method, with commit 37c2b81, whose new ledgers use version 3:
+
+| At 8,000 transfers/s | 42e0c8e | 37c2b81 |
+|---|---|---|
+| p50, s | 0.67, 0.67, 0.68 | 0.68, 0.68, 0.68 |
+| p99 of the worst region, s | 0.97, 0.97, 0.97 | 0.98, 0.98, 0.98 |
+| CPU per transfer, mean node, µs | 41.0, 40.3, 40.9 | 50.6, 52.4, 50.5 |
+| Peak resident memory, MiB | 232, 229, 234 | 250, 250, 248 |
+
+CPU is 24% higher and memory 8%. No run had a violation. The CPU was not profiled; the key agreements of verifiable memos are the first suspect.

@@ -1,0 +1,7 @@
+# A removed secondary's handoff stalled after a key revocation
+
+**Found by** an independent tester (a model), testing protocol version 3.
+
+Its rounds exceeded what a retired key is granted, at growing intervals, and 952 of 3,000 attempts got no marker. It now sends 128 attempts per second. [The entry of the fix](bug-removed-secondary-acknowledges-transfers.md) has the details.
+
+**Test.** No Go test covers the pace; only the reproducer does.

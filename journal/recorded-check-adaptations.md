@@ -1,0 +1,14 @@
+# Where the independent recorded check disagrees with the fixes
+
+The recorded check was written against 0.2.0, and reports violations on the fixed code. An independent tester (a model) who wrote neither
+the fixes nor the adaptations reviewed the first two rows.
+
+| Its rule | Why it is wrong now | Adaptation | Review |
+|---|---|---|---|
+| A listing has every rejection | That is the bug `listing-rejected-after-paid-retry`. | A rejection may be absent once a later attempt is known. | Looser: it would miss that bug's return. The reviewer's stricter check found no superseded row in three runs without pruning. |
+| An entry has one event | The fix of `own-reservation-has-no-debit-event` needs two. | A `debit` precedes the `reservation`. | Nearly as strict: it would miss a duplicate `debit`. |
+| A listing is complete or fails | In a stall it names rows in `undetermined`. | Not adapted | |
+| An acceptance has the requested expiry | The deadline of its pacs.008 caps it. | Not adapted | |
+
+Seven runs covered version 3, its activation from versions 1 and 2, and networks mixed with 0.2.0. The planted run detected 31 of 31 violations. Five
+runs exited with 1: for the last two rows, and once for a 503 after an announced retry whose outbox was then lost.
