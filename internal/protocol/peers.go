@@ -8,3 +8,9 @@ type PeerView interface {
 	// connection that responded recently.
 	GetRoundTripTime(member MemberIndex) (time.Duration, bool)
 }
+
+// SendWindowView is implemented by a PeerView whose connections have a slow start.
+type SendWindowView interface {
+	// GetSendWindow returns the bytes that the connection for batches to member carries in its next round trip, or 0 if unknown.
+	GetSendWindow(member MemberIndex) int
+}

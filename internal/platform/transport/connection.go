@@ -33,6 +33,7 @@ type connection struct {
 	awaitsReplySince                       time.Duration // The first write that awaits a reply, or zero.
 	receivedProbe                          probe         // The latest, which the next probe echoes.
 	probeReceivedAt                        time.Duration
+	restartPolicy                          restartPolicy
 }
 
 // getLastHeardAt returns when bytes last arrived. Backpressure from Handle is not the peer's silence.

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ type peer struct {
 	resolved  resolvedAddresses
 
 	liveRoundTripNs atomic.Int64                          // Zero while the peer is not live.
+	sendWindowBytes atomic.Int64                          // That of the block lane, or zero if unknown.
 	capabilities    atomic.Pointer[protocol.Capabilities] // From the latest handshake; nil before the first.
 
 	mutex       sync.Mutex // Guards the fields below, and the marked fields of the peer's connections.
@@ -30,6 +32,7 @@ type peer struct {
 	lastError   error
 	// hasReplyTimedOut is set from a reply timeout until the next handshake.
 	hasReplyTimedOut bool
+	readTCPState     func(net.Conn) (state tcpState, isKnown bool) // Tests replace it.
 }
 
 // link is the state of one lane to one peer. It outlives its connections.
@@ -45,7 +48,7 @@ type link struct {
 }
 
 func newPeer(t *Transport, index protocol.MemberIndex, member *protocol.Member) *peer {
-	p := &peer{transport: t, index: index, key: member.Keys.Identity, address: member.Address, isRemoved: member.State == protocol.MemberRemoved}
+	p := &peer{transport: t, index: index, key: member.Keys.Identity, address: member.Address, isRemoved: member.State == protocol.MemberRemoved, readTCPState: readTCPState}
 	for lane := range laneCount {
 		p.links[lane].queue = sendQueue{limits: &limits[lane], totalBytes: &t.queuedBytes}
 	}
@@ -267,6 +270,7 @@ var errReplyTimeout = errors.New("the peer did not respond within the reply time
 
 func (p *peer) maintainConnectionLocked(c *connection, now, resumedAt time.Duration) {
 	timing := &p.transport.timing
+	c.maintainCongestionControlLocked(now)
 	if c.getLastHeardAt(now) >= c.awaitsReplySince {
 		c.awaitsReplySince = 0
 	}

@@ -31,6 +31,14 @@ func (t *Transport) GetRoundTripTime(member protocol.MemberIndex) (time.Duration
 	return roundTrip, roundTrip != 0
 }
 
+// GetSendWindow implements protocol.SendWindowView without taking a lock.
+func (t *Transport) GetSendWindow(member protocol.MemberIndex) int {
+	if p := t.membership.Load().findPeer(member); p != nil {
+		return int(p.sendWindowBytes.Load())
+	}
+	return 0
+}
+
 // IsKeptConnected reports whether a connection to member stays open while it is idle.
 func (t *Transport) IsKeptConnected(member protocol.MemberIndex) bool {
 	p := t.membership.Load().findPeer(member)
