@@ -28,13 +28,14 @@ type server struct {
 	denialLogLimiters sync.Map // From *tokenstore.Token, which is nil for an unknown one, to *rate.Limiter.
 	updatersByEpoch   sync.Map // From an epoch's number to the result of readUpdaters.
 	*budget
-	pacing         pacingPolicy
-	directory      atomic.Pointer[memberDirectory]
-	drain          drainState
-	batchVerifier  batchVerifier
-	submissionLog  *submissionLog
-	metricsGroup   singleflight.Group
-	problemCounter *prometheus.CounterVec
+	pacing           pacingPolicy
+	directory        atomic.Pointer[memberDirectory]
+	drain            drainState
+	batchVerifier    batchVerifier
+	outboxReferences outboxReferences
+	submissionLog    *submissionLog
+	metricsGroup     singleflight.Group
+	problemCounter   *prometheus.CounterVec
 
 	responseCounter       *prometheus.CounterVec
 	verifiableMemoLimiter *rate.Limiter

@@ -22,7 +22,7 @@ import (
 )
 
 // referenceSchemeVersion must rise with every change to the result of listReferences.
-const referenceSchemeVersion = "1"
+const referenceSchemeVersion = "2"
 
 // NewReferenceFactory returns the statestore.Config.NewReferences that searches need. A change of memoKeys
 // rebuilds the index, since a new key can open memos that were unreadable.
@@ -39,16 +39,25 @@ func NewReferenceFactory(self protocol.MemberIndex, memoKeys [][32]byte) func(*p
 	}
 }
 
+// listReferences gives an expiry marker the EndToEndId of its attempt.
 func listReferences(keyring *memo.Keyring, operation *protocol.Operation) []string {
 	references := []string{formatIDReference(operation.ID)}
-	if !keyring.HasPrefix(operation, iso20022.MemoPrefix) {
-		return references
-	}
-	plaintext, _ := keyring.Open(operation) // An unreadable memo has no EndToEndId.
-	if reference := normalizeReference(iso20022.FindEndToEndID(plaintext)); reference != "" && reference != iso20022.NotProvided {
+	if reference := readEndToEndReference(keyring, cmp.Or(operation.DecodeExpiredAttempt(), operation)); reference != "" {
 		references = append(references, reference)
 	}
 	return references
+}
+
+// readEndToEndReference returns the normalized EndToEndId in the memo of operation, or "".
+func readEndToEndReference(keyring *memo.Keyring, operation *protocol.Operation) string {
+	if !keyring.HasPrefix(operation, iso20022.MemoPrefix) {
+		return ""
+	}
+	plaintext, _ := keyring.Open(operation) // An unreadable memo has no EndToEndId.
+	if reference := normalizeReference(iso20022.FindEndToEndID(plaintext)); reference != iso20022.NotProvided {
+		return reference
+	}
+	return ""
 }
 
 // formatIDReference starts with a byte that no UTF-8 text has.
@@ -121,49 +130,57 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 	if err = checkPageCursor(cursor, s.describeCheckpoint(s.Store.GetHead(), isCurrent)); err != nil {
 		return page, err
 	}
-	var unindexed outbox.State
-	id, isID := parseIDReference(query.Reference)
-	key := protocol.OperationKey{Member: debtor, ID: id}
 	// The index has only final entries. The outbox is read first, so that an operation which becomes final meanwhile is found.
-	if isID {
-		state, err := s.findState(key)
-		if s.isOwnOutcomeUndetermined(key, err) {
-			return page, err
-		}
-		if err == nil && (!state.Status.IsTerminal() || state.Status == outbox.StatusExpired) && memberhistory.IsParty(s.Self, state.Operation) {
-			unindexed = state
-		}
+	unindexed, err := s.findUnindexedStates(query.Reference, debtor)
+	if err != nil {
+		return page, err
 	}
-	found, err := s.Store.FindByReference(normalizeReference(query.Reference), statestore.PageQuery{Cursor: cursor, IsDescending: true, Limit: query.Limit})
+	reference := normalizeReference(query.Reference)
+	found, err := s.Store.FindByReference(reference, statestore.PageQuery{Cursor: cursor, IsDescending: true, Limit: query.Limit})
 	if err != nil {
 		return page, err
 	}
 	var states []outbox.State
-	cache := lastPositions{}
-	listedKeys := map[protocol.OperationKey]bool{key: cursor != nil && unindexed.Operation != nil} // The first page has that.
+	cache, listedKeys := lastPositions{}, map[protocol.OperationKey]bool{}
+	if cursor != nil { // The first page has those.
+		for _, state := range unindexed {
+			listedKeys[state.Operation.GetKey()] = true
+		}
+		unindexed = nil
+	}
 	for _, entry := range found.Entries {
 		if query.Debtor != "" && entry.Operation.Member != debtor {
 			continue
 		}
-		row, hasRow, err := s.resolveRow(entry, found.Head.Checkpoint.LedgerSize, cache)
+		row, hasRow, err := s.resolveSearchRow(entry, reference, found.Head.Checkpoint.LedgerSize, cache)
 		if err != nil {
 			return page, err
 		}
-		if rowKey := entry.Operation.GetKey(); hasRow && (!entry.Outcome.IsRejection() || !listedKeys[rowKey]) {
-			states, listedKeys[rowKey] = append(states, row), true
+		if isUnpaid := entry.Outcome.IsRejection() || row.Status == outbox.StatusExpired; hasRow && (!isUnpaid || !listedKeys[row.Operation.GetKey()]) {
+			states, listedKeys[row.Operation.GetKey()] = append(states, row), true
 		}
 	}
-	if unindexed.Operation != nil && !listedKeys[key] {
-		states = slices.Insert(states, 0, unindexed)
-	}
+	unindexed = slices.DeleteFunc(unindexed, func(state outbox.State) bool { return listedKeys[state.Operation.GetKey()] })
+	states = append(unindexed, states...)
 	page = client.SearchPage{Checkpoint: s.describeCheckpoint(found.Head, isCurrent)}
 	if found.NextCursor != nil {
 		page.NextCursor = strconv.FormatUint(*found.NextCursor, 10)
 	}
-	page.Transfers, err = s.describePage(states, omitMemos, true)
+	page.Transfers, err = s.describePage(states, omitMemos, query.Limit > 1)
 	if err == nil && len(page.Transfers) < len(states) {
-		query.Limit = len(page.Transfers) - 1 // One row can come from the outbox.
+		query.Limit = max(1, min(len(page.Transfers)-len(unindexed), query.Limit-1))
 		return s.readSearchPage(ctx, query, cursor, omitMemos)
 	}
 	return page, err
+}
+
+// resolveSearchRow is resolveRow, except that a marker which reference does not name by its own ID stands for its
+// attempt, while that is the latest one of its ID.
+func (s *server) resolveSearchRow(entry ledger.Entry, reference string, ledgerSize uint64, cache lastPositions) (row outbox.State, hasRow bool, _ error) {
+	attempt := entry.Operation.DecodeExpiredAttempt()
+	if attempt == nil || reference == formatIDReference(entry.Operation.ID) {
+		return s.resolveRow(entry, ledgerSize, cache)
+	}
+	row, err := s.findState(attempt.GetKey())
+	return row, err == nil && row.Status == outbox.StatusExpired && row.Marker == protocol.NewPredecessor(entry.Position), err
 }

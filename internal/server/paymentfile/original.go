@@ -26,10 +26,12 @@ func (p *parser) findOriginal(source *iso20022.Payment) (*client.Operation, erro
 	references := []string{stated.GetValue("OrgnlUETR")}
 	if references[0] == "" {
 		// An OrgnlClrSysRef is the ledger's ID, or else the debtor's own reference, which no index has.
-		references = slices.DeleteFunc([]string{stated.GetValue("OrgnlClrSysRef"), stated.GetValue("OrgnlEndToEndId")}, func(reference string) bool { return reference == "" })
+		references = slices.DeleteFunc([]string{stated.GetValue("OrgnlClrSysRef"), stated.GetValue("OrgnlEndToEndId")}, func(reference string) bool {
+			return reference == "" || reference == iso20022.NotProvided
+		})
 	}
 	if len(references) == 0 {
-		return nil, iso20022.NewError("CH21", "there is no OrgnlUETR, OrgnlClrSysRef or OrgnlEndToEndId")
+		return nil, iso20022.NewError("CH21", "there is no OrgnlUETR, OrgnlClrSysRef or OrgnlEndToEndId other than NOTPROVIDED; state one, since the other identifiers only narrow a search")
 	}
 	for _, reference := range references {
 		original, err := p.searchOriginal(source, reference)
