@@ -1,12 +1,14 @@
 package api_test
 
 import (
+	"crypto/ed25519"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -31,4 +33,26 @@ func TestAcceptanceDoesNotSettleAfterTheDeadlineOfItsMessage(t *testing.T) {
 	acceptances[1].ExpiresAt = deadline.Add(2 * time.Minute)
 	r.expectProblem(client.CodeInvalidField, "original_id")(r.creditor.AcceptTransfer(ctx, acceptances[1], untilTerminal))
 	r.expectState(client.StatusFinal, "")(r.creditor.AcceptTransfer(ctx, acceptances[0], untilTerminal))
+}
+
+func TestClientSignedAcceptanceIsRefusedAfterTheDeadlineOfItsMessage(t *testing.T) {
+	r, ctx, seed := newMessageLedger(t), t.Context(), protocoltest.GetSeed(1, "payment")
+	r.setPolicy(client.IncomingRequireAcceptance)
+	deadline := must(r.debtor.GetNetwork(ctx)).Reference.Time.Add(50 * time.Second).UTC()
+	timing := deadline.Format("<IntrBkSttlmDt>2006-01-02</IntrBkSttlmDt><SttlmTmReq><RjctTm>15:04:05Z</RjctTm></SttlmTmReq><ChrgBr>")
+	var batches []client.SignedBatch
+	for number := 1; number <= 2; number++ {
+		must(r.debtor.SubmitMessage(ctx, []byte(formatEditedTransfer(number, "<ChrgBr>", timing)), client.MessageOptions{}, client.Options{Wait: true, SkipDecisions: true}))
+		proof := must(r.creditor.GetOriginalProof(ctx, remitter, apitest.FormatUETR(number)))
+		signer := must(client.NewSigner(must(r.creditor.GetNetwork(ctx)), "member-001", ed25519.NewKeyFromSeed(seed[:])))
+		batches = append(batches, must(signer.SignAcceptance(client.AcceptanceRequest{ID: newRemittance().ID, OriginalDebtor: remitter, OriginalID: apitest.FormatUETR(number)}, proof)))
+	}
+	require.Equal(t, client.StatusFinal, must(r.creditor.SubmitBatch(ctx, batches[0], untilTerminal))[0].Status)
+
+	r.AdvanceTime(time.Minute)
+	must(r.creditor.OpenAccount(ctx, client.OpenAccountRequest{ID: newRemittance().ID, Account: "later", Currency: "USD"}, untilTerminal))
+	late := must(r.creditor.SubmitBatch(ctx, batches[1], untilTerminal))[0]
+	require.NotNil(t, late.Error)
+	require.Equal(t, "TM01", late.Error.Reason)
+	require.Equal(t, client.StatusFinal, must(r.creditor.SubmitBatch(ctx, batches[0], untilTerminal))[0].Status)
 }

@@ -139,7 +139,7 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	// Every member has the encrypted operation, so repeating it under another key proves no right to its memo.
 	options.omitMemos = options.omitMemos || !submission.HasAuthority(s.Store.GetHead().Configuration, batch)
 	historyErr := s.checkIDHistory(batch, notSentBefore, s.Store.CheckIDCoverage(batch.Member))
-	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), checkUnusedExtensions(batch), historyErr, s.tryGovernanceAction(batch))
+	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), checkUnusedExtensions(batch), historyErr, s.checkBatchDeadlines(batch), s.tryGovernanceAction(batch))
 	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginSubmission(request, batch.Operations, options, refusal))
 	return s.writeResults(request.Context(), writer, results, options, readiness)
 }

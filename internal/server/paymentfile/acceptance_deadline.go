@@ -3,7 +3,6 @@ package paymentfile
 import (
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
 
@@ -17,15 +16,25 @@ func FindDeadline(memo string, sentAt time.Time) (deadline time.Time, path strin
 	if err != nil || source.GroupHeader == nil || source.Transaction == nil {
 		return deadline, ""
 	}
-	p := &parser{File: &File{network: &client.Network{Reference: client.Checkpoint{Time: sentAt}}, options: Options{Location: latestTimeZone}}}
-	var payment Payment
-	// A deadline before the entry is none that the debtor's node applied.
-	if p.checkTimes(source, &payment) != nil || payment.deadline.instant.Before(sentAt) {
-		return deadline, ""
+	reader := newTimeReader(source, sentAt, latestTimeZone)
+	earliest := reader.readEarliestDeadline(reader.readSettlementDate(), func(limit timeLimit) bool {
+		// A deadline before the entry is none that the debtor's node applied. The day of an undated time depends on the unknown time zone too.
+		return !limit.instant.Before(sentAt) && (!limit.isUndated || !limit.hasAssumedZone)
+	})
+	return earliest.instant, earliest.path
+}
+
+// limitReservation keeps the reservation of the payment at index, which is to be sent to credited, from outlasting a
+// deadline whose time zone the creditor's node does not know.
+func (p *Plan) limitReservation(index int, credited *accountUse) {
+	deadline, request := p.getDeadline(index), &p.requests[index]
+	if !deadline.hasAssumedZone || !credited.requiresAcceptance {
+		return
 	}
-	// The day of an undated time depends on the unknown time zone too.
-	if payment.deadline.isUndated && payment.deadline.instant.Location() == latestTimeZone {
-		return deadline, ""
+	if latest := deadline.instant.Add(-credited.acceptanceTimeout); latest.Before(p.file.network.Reference.Time) {
+		p.refusePayment(index, iso20022.NewError("DT01", "%s has no UTC offset, so the creditor cannot tell when it passes, and account %s/%s has %s to accept; "+
+			"add an offset such as +01:00 to it or to CreDtTm", deadline.path, credited.member, credited.account, credited.acceptanceTimeout))
+	} else if latest.Before(request.ExpiresAt) {
+		request.ExpiresAt = latest
 	}
-	return payment.deadline.instant, payment.deadline.path
 }

@@ -21,3 +21,12 @@ func TestCreditorAppliesNoDeadlineWithoutBothADayAndATimeZone(t *testing.T) {
 		require.Equal(t, expected, actual, timing)
 	}
 }
+
+func TestCreditorAppliesTheOtherDeadlinesBesideOneThatItCannotUse(t *testing.T) {
+	sentAt := time.Date(2027, time.January, 7, 12, 0, 0, 0, time.UTC)
+	for _, rejectionTime := range []string{"13:00:00", "11:00:00Z"} {
+		text := readMessage(t, "<ChrgBr>", "<SttlmTmReq><RjctTm>"+rejectionTime+"</RjctTm></SttlmTmReq><ChrgBr>", "</GrpHdr>", "<XpryDtTm>2027-01-08T09:00:00Z</XpryDtTm></GrpHdr>")
+		deadline, path := FindDeadline(parseText(t, text).Payments[0].Transfer.Memo, sentAt)
+		require.Equal(t, "GrpHdr/XpryDtTm 2027-01-08T09:00:00Z", path+" "+deadline.Format(time.RFC3339), rejectionTime)
+	}
+}

@@ -2,10 +2,12 @@ package paymentfile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/big"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +24,8 @@ type accountUse struct {
 	isCredited                bool
 	actualCurrency            string // Empty if the account does not exist.
 	requiresAcceptance        bool
+	isClosed                  bool
+	acceptanceTimeout         time.Duration
 	// balance is the lesser of the final and the tentative balance, minus the payments sent since.
 	balance big.Rat
 }
@@ -49,7 +53,7 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 		return nil // The accounts are those of the original.
 	}
 	var uses []*accountUse
-	p.debitAccounts = map[string]*accountUse{}
+	p.debitAccounts, p.creditAccounts = map[string]*accountUse{}, make([]*accountUse, len(p.Results))
 	usesByKey := map[[3]string]*accountUse{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookupConcurrency)
@@ -65,7 +69,8 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 	for index := range p.Results {
 		if result := &p.Results[index]; result.isOpen() {
 			p.debitAccounts[result.DebitAccount] = addUse(index, p.file.network.Member, result.DebitAccount, "AC02")
-			addUse(index, result.Creditor, result.CreditAccount, "AC03").isCredited = true
+			p.creditAccounts[index] = addUse(index, result.Creditor, result.CreditAccount, "AC03")
+			p.creditAccounts[index].isCredited = true
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -79,7 +84,25 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 			p.addDefect(use.paymentIndex, iso20022.NewError("AM03", "account %s/%s holds %s, not %s", use.member, use.account, use.actualCurrency, use.currency))
 		}
 	}
+	for index, credited := range p.creditAccounts {
+		if p.Results[index].Status == StatusUnsent {
+			p.limitReservation(index, credited)
+		}
+	}
 	return nil
+}
+
+// CheckClosedAccounts fails if the ledger would now reject a transfer to send for its credit account. The account can
+// be reopened at any time, so only a dry run anticipates that outcome.
+func (p *Plan) CheckClosedAccounts() (err error) {
+	isReported := map[*accountUse]bool{}
+	for index, credited := range p.creditAccounts {
+		if p.Results[index].Status == StatusUnsent && credited.isClosed && !isReported[credited] {
+			isReported[credited] = true
+			err = errors.Join(err, fmt.Errorf("%s: account %s/%s is closed, so the ledger would reject it (AC04)", p.file.formatLabel(p.Results[index].Number), credited.member, credited.account))
+		}
+	}
+	return err
 }
 
 // subtractDebits subtracts the payments at indexes from those of accounts that they debit, and returns the overdrawn ones.
@@ -123,6 +146,7 @@ func (u *accountUse) loadAccount(ctx context.Context, node Node) error {
 		return nil
 	}
 	u.actualCurrency, u.requiresAcceptance = account.Currency, account.Incoming == protocol.IncomingRequireAcceptance.String()
+	u.isClosed, u.acceptanceTimeout = account.Incoming == client.IncomingClosed, time.Duration(account.TimeoutSeconds)*time.Second
 	final, hasFinal := iso20022.ParseDecimal(account.Balance)
 	tentative, hasTentative := iso20022.ParseDecimal(account.TentativeBalance)
 	if hasFinal && hasTentative {

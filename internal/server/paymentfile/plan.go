@@ -35,6 +35,8 @@ type Plan struct {
 	segmentsByLabelIndex map[int][]int
 	// debitAccounts holds the accounts that the open transfers debit, by name.
 	debitAccounts map[string]*accountUse
+	// creditAccounts is parallel to Results, and has the accounts that the open transfers credit.
+	creditAccounts []*accountUse
 	// mayReserve is set if an open transfer needs acceptance, so that the limit on open reservations can decide its outcome.
 	mayReserve bool
 	// uncoveredAccounts has the names of the debit accounts whose balances did not cover the open transfers when Send began.
@@ -87,10 +89,10 @@ func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Pla
 		return nil, err
 	}
 	plan.checkCreditors()
-	plan.planStages()
 	if err := plan.checkAccounts(ctx); err != nil {
 		return nil, err
 	}
+	plan.planStages()
 	if plan.invalid.DefectCount > 0 {
 		// The report of the earlier run says more than one on the message as a whole.
 		if !hasAttempt(history) {
@@ -276,14 +278,19 @@ func (p *Plan) refusePayment(index int, cause error) {
 	}
 }
 
+// getDeadline returns the deadline of a new attempt of the payment at index.
+func (p *Plan) getDeadline(index int) timeLimit {
+	if p.startTime.IsZero() || p.file.options.RetriesRejected {
+		return p.file.Payments[index].deadline
+	}
+	return p.file.Payments[index].deadline.moveToDay(p.startTime)
+}
+
 // prepareRequest applies the checks that depend on the time. They do not apply to a payment that was
 // sent, so that a later run can report it.
 func (p *Plan) prepareRequest(index int, id string) {
-	request, network, deadline := &p.requests[index], p.file.network, p.file.Payments[index].deadline
+	request, network, deadline := &p.requests[index], p.file.network, p.getDeadline(index)
 	request.ID, p.Results[index].ID = id, id
-	if !p.startTime.IsZero() && !p.file.options.RetriesRejected {
-		deadline = deadline.moveToDay(p.startTime)
-	}
 	now := network.Reference.Time
 	expiresAt := cmp.Or(request.ExpiresAt, now.Add(time.Duration(network.DefaultLifetimeMs)*time.Millisecond))
 	latest := now.Add(time.Duration(network.MaxLifetimeMs) * time.Millisecond)

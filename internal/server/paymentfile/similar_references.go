@@ -114,15 +114,26 @@ func areInOneSeries(first, second string) bool {
 	return isLetter(left[0]) && isLetter(right[0])
 }
 
-// findEqualAttempt returns an attempt of the first ordinal under reference that may equal payment, or nil. A tombstone hides
-// the content of its rejection, so it counts.
+// findEqualAttempt returns an attempt of the first ordinal under reference that may equal payment, or nil. A tombstone
+// stands for the rejection that it hides, and counts if the node does not show that entry.
 func (f *File) findEqualAttempt(ctx context.Context, node Node, payment *Payment, reference string) (*client.Operation, error) {
 	for rejectionCount := 0; ; rejectionCount++ {
 		attempt, err := f.findAttempt(ctx, node, payment, f.deriveIDUnder(reference, 1, rejectionCount))
-		if attempt == nil || err != nil || isTombstone(attempt) || f.findChangedField(&payment.Transfer, attempt) == "" {
-			return attempt, err
+		if attempt == nil || err != nil {
+			return nil, err
 		}
-		if attempt.Status != client.StatusRejected {
+		content := attempt
+		if isTombstone(attempt) {
+			if content, err = f.readHiddenRejection(ctx, node, attempt.ID, *attempt.RetryOf); content == nil {
+				return attempt, err
+			}
+			// An entry lacks a memo that the token may not read.
+			content.Memo, content.IsMemoUnreadable = cmp.Or(content.Memo, payment.Transfer.Memo), false
+		}
+		if f.findChangedField(&payment.Transfer, content) == "" {
+			return attempt, nil
+		}
+		if content.Status != client.StatusRejected {
 			return nil, nil
 		}
 	}

@@ -18,6 +18,8 @@ type timeLimit struct {
 	isUndated bool
 	// hasUnknownDay is set if CreDtTm does not give it a day either, so that instant is on the day of each run.
 	hasUnknownDay bool
+	// hasAssumedZone is set if the message gives it no UTC offset, so that only the debtor knows instant.
+	hasAssumedZone bool
 }
 
 // moveToDay returns an undated l on the day of instant if that is earlier, so that a rerun does not postpone it.
@@ -40,19 +42,22 @@ type timeReader struct {
 	now             time.Time
 	// location is that of a value without a UTC offset, or nil if it is unknown.
 	location *time.Location
+	// isLocationAssumed is set if location is not that of the message.
+	isLocationAssumed bool
 	// zoneErr is the first error for a time in an unknown time zone, and err the first other one.
 	zoneErr, err error
 }
 
-// findLocation returns the UTC offset of the message's CreDtTm, or else Options.Location. Z does not count, since
+// newTimeReader takes the UTC offset of the message's CreDtTm, or else defaultLocation. Z does not count, since
 // systems in every time zone write it.
-func (p *parser) findLocation(source *iso20022.Payment) *time.Location {
+func newTimeReader(source *iso20022.Payment, now time.Time, defaultLocation *time.Location) *timeReader {
+	reader := &timeReader{root: joinSections(source), transactionName: source.Transaction.Name, now: now, location: defaultLocation, isLocationAssumed: true}
 	text := source.GroupHeader.GetValue("CreDtTm")
 	if createdAt, err := time.Parse(time.RFC3339, text); err == nil && !strings.HasSuffix(text, "Z") {
 		_, offsetSeconds := createdAt.Zone()
-		return time.FixedZone("", offsetSeconds)
+		reader.location, reader.isLocationAssumed = time.FixedZone("", offsetSeconds), false
 	}
-	return p.options.Location
+	return reader
 }
 
 // readTime takes a value without a UTC offset as UTC if r.location is unknown, and sets r.zoneErr unless it is a date.
@@ -72,7 +77,7 @@ func (r *timeReader) readTime(path, layout string) timeLimit {
 	if r.location == nil && layout != time.DateOnly {
 		r.zoneErr = cmp.Or[error](r.zoneErr, iso20022.NewError("DT01", "%s %.40q is in an unknown time zone; add a UTC offset such as +01:00 to it or to CreDtTm", path, text))
 	}
-	return timeLimit{path: path, instant: instant}
+	return timeLimit{path: path, instant: instant, hasAssumedZone: r.isLocationAssumed}
 }
 
 // readTimeOfDay returns the time on settlementDate, or without one on the current day, in the value's time zone.
@@ -100,24 +105,32 @@ func (r *timeReader) readDeadline(name string, settlementDate timeLimit) timeLim
 	return limit
 }
 
+func (r *timeReader) readSettlementDate() timeLimit {
+	groupDate, ownDate := r.readTime("GrpHdr/IntrBkSttlmDt", time.DateOnly), r.readTime(r.transactionName+"/IntrBkSttlmDt", time.DateOnly)
+	return cmp.Or(ownDate, groupDate)
+}
+
+// readEarliestDeadline returns the earliest of the deadlines for which isApplicable holds.
+func (r *timeReader) readEarliestDeadline(date timeLimit, isApplicable func(timeLimit) bool) (deadline timeLimit) {
+	for _, end := range []timeLimit{r.readDeadline("RjctTm", date), r.readDeadline("TillTm", date), r.readDeadline("CLSTm", date), r.readTime("GrpHdr/XpryDtTm", dateTimeLayout)} {
+		if end.path != "" && isApplicable(end) && (deadline.path == "" || end.instant.Before(deadline.instant)) {
+			deadline = end
+		}
+	}
+	return deadline
+}
+
 // checkTimes sets the latest start, the earliest deadline and the zoneErr of payment.
 func (p *parser) checkTimes(source *iso20022.Payment, payment *Payment) error {
-	var latestStart, deadline timeLimit
-	reader := &timeReader{root: joinSections(source), transactionName: source.Transaction.Name, now: p.network.Reference.Time, location: p.findLocation(source)}
-	groupDate, ownDate := reader.readTime("GrpHdr/IntrBkSttlmDt", time.DateOnly), reader.readTime(reader.transactionName+"/IntrBkSttlmDt", time.DateOnly)
-	date := cmp.Or(ownDate, groupDate)
+	var latestStart timeLimit
+	reader := newTimeReader(source, p.network.Reference.Time, p.options.Location)
+	date := reader.readSettlementDate()
 	for _, start := range []timeLimit{date, reader.readTime("AppHdr/BizPrcgDt", dateTimeLayout), reader.readTimeOfDay("FrTm", date)} {
 		if start.instant.After(latestStart.instant) {
 			latestStart = start
 		}
 	}
-	for _, end := range []timeLimit{
-		reader.readDeadline("RjctTm", date), reader.readDeadline("TillTm", date), reader.readDeadline("CLSTm", date), reader.readTime("GrpHdr/XpryDtTm", dateTimeLayout),
-	} {
-		if end.path != "" && (deadline.path == "" || end.instant.Before(deadline.instant)) {
-			deadline = end
-		}
-	}
+	deadline := reader.readEarliestDeadline(date, func(timeLimit) bool { return true })
 	payment.start, payment.deadline, payment.zoneErr = latestStart, deadline, reader.zoneErr
 	return reader.err
 }

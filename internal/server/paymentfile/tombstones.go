@@ -68,20 +68,27 @@ func (f *File) revertHiddenPayments(ctx context.Context, node Node, history []at
 		if !earlier.isRestored {
 			return nil
 		}
-		page, err := node.ReadLedger(ctx, client.LedgerQuery{From: *earlier.last.Position, Limit: 1, OmitMemos: true})
-		if client.IsAbsent(err) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("the search for earlier payments failed: %w", err)
+		entry, err := f.readHiddenRejection(ctx, node, earlier.last.ID, *earlier.last.Position)
+		if entry != nil {
+			transfer.DebitAccount, transfer.Creditor, transfer.CreditAccount = entry.DebitAccount, entry.Creditor, entry.CreditAccount
+			transfer.Amount, transfer.Currency = entry.Amount, entry.Currency
 		}
-		for _, entry := range page.Entries {
-			if entry.ID == earlier.last.ID && f.lackedFunds(&entry.Operation) {
-				transfer.DebitAccount, transfer.Creditor, transfer.CreditAccount = entry.DebitAccount, entry.Creditor, entry.CreditAccount
-				transfer.Amount, transfer.Currency = entry.Amount, entry.Currency
-			}
-		}
-		return nil
+		return err
 	})
+}
+
+// readHiddenRejection returns the entry at position if it rejects id for a lack of funds, and the node holds it. Otherwise it returns nil.
+func (f *File) readHiddenRejection(ctx context.Context, node Node, id string, position uint64) (*client.Operation, error) {
+	page, err := node.ReadLedger(ctx, client.LedgerQuery{From: position, Limit: 1})
+	if err != nil && !client.IsAbsent(err) {
+		return nil, fmt.Errorf("the search for earlier payments failed: %w", err)
+	}
+	for _, entry := range page.Entries {
+		if entry.ID == id && f.lackedFunds(&entry.Operation) {
+			return &entry.Operation, nil
+		}
+	}
+	return nil, nil
 }
 
 // sendTombstones returns once no earlier ID of a payment to send can pay.

@@ -124,7 +124,7 @@ func (e *environment) sendFile(command *cobra.Command, apiClient *client.Client,
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	if flags.isDryRun {
-		return errors.Join(e.printFileResults(command, plan.Results), plan.CheckDuplicates())
+		return errors.Join(e.printFileResults(command, plan.Results), plan.CheckDuplicates(), plan.CheckClosedAccounts())
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), submission.timeout-waitDuration)
 	defer cancel()

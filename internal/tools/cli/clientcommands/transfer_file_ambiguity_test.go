@@ -160,6 +160,22 @@ func TestMistypedReferenceDoesNotPayARetriedFileAgain(t *testing.T) {
 	expectOutput(t, "account payroll", "Balance: 9.00 USD")
 }
 
+func TestRetriedFileRefusesASimilarReferenceOnlyForItsOwnPayments(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	expectOutput(t, "account open payroll --currency USD", "Status: final")
+	formatCommand := func(reference, amountAndMemo string) string {
+		return "transfer --reference " + reference + " --file " + writeFile(t, "loan.csv", []byte(payrollHeader+"payroll,member-001,usd,"+amountAndMemo+"\n"))
+	}
+	expectError(t, formatCommand("loan-anna", "1,USD,Anna"), "were not paid")
+	expectOutput(t, "transfer --from usd --to member-000/payroll --amount 10 --currency USD", "Status: final")
+	expectOutput(t, formatCommand("loan-anna", "2,USD,Anna")+" --retry-rejected", " final ")
+	expectError(t, formatCommand("loan-ana", "1,USD,Anna"), "similar reference")
+	expectError(t, formatCommand("loan-ana", "2,USD,Anna"), "similar reference")
+	expectOutput(t, formatCommand("loan-ana", "3,USD,Anna"), " final ")
+	expectOutput(t, formatCommand("loan-anne", "1,USD,Anne"), " final ")
+	expectOutput(t, "account payroll", "Balance: 4.00 USD")
+}
+
 func TestAccentOfALatinLetterMakesAnotherReference(t *testing.T) {
 	startLedger(t, 1).StartFinalizing()
 	for index, reference := range []string{"bonus-Mara", "bonus-Mára"} {
