@@ -1,6 +1,6 @@
 """A pacs.008 with RjctTm settles by that time or not at all.
 
-The creditor's client signs the acceptance itself, after the deadline. With --control the creditor's node is asked to sign it.
+The creditor's client signs the acceptance itself, after the deadline, and sends it through another member's node. With --control it sends it through its own.
 """
 
 import base64
@@ -31,13 +31,10 @@ with start_devnet(4) as devnet:
     require(wait_until(lambda: get_transfer(devnet, 1, transfer)[1].get("status") == "reserved", 30), "the transfer is not reserved")
     receipt = devnet.send_request(1, f"/v1/transfers/member-000/{transfer['id']}/receipt")[1]
     time.sleep(max(0, deadline.timestamp() + 5 - time.time()))
-    if IS_CONTROL:
-        devnet.run_command(1, "transfer", "accept", f"member-000/{transfer['id']}")
-    else:
-        link = (uuid.UUID(transfer["id"]).bytes + encode_uint(receipt["position"]) + hashlib.sha256(base64.b64decode(receipt["proof"]["operation"])).digest()
-                + encode_uint(AMOUNT_MINOR_UNITS))
-        acceptance = encode_operation(1, str(uuid.uuid4()), time.time() + 60, 0, AMOUNT_MINOR_UNITS, kind=ACCEPTANCE_KIND) + encode_bytes(link)
-        status, response = devnet.send_request(1, "/v1/batches?wait=final", sign_batch(devnet.get_path(1, "keys/payment.key"), devnet.send_request(1, "/v1/network")[1], [acceptance]))
-        require(status == 200, f"the batch returned {status}: {response}")
+    link = (uuid.UUID(transfer["id"]).bytes + encode_uint(receipt["position"]) + hashlib.sha256(base64.b64decode(receipt["proof"]["operation"])).digest()
+            + encode_uint(AMOUNT_MINOR_UNITS))
+    acceptance = encode_operation(1, str(uuid.uuid4()), time.time() + 60, 0, AMOUNT_MINOR_UNITS, kind=ACCEPTANCE_KIND) + encode_bytes(link)
+    status, response = devnet.send_request(1 if IS_CONTROL else 2, "/v1/batches?wait=final", sign_batch(devnet.get_path(1, "keys/payment.key"), devnet.send_request(1, "/v1/network")[1], [acceptance]))
+    require(status == 200, f"the batch returned {status}: {response}")
     outcome = get_transfer(devnet, 1, transfer)[1]
     report_result(outcome.get("status") == "final", f"RjctTm is {deadline}; the transfer is {outcome.get('status')} with the decision time {outcome.get('decision_time')}")
