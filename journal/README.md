@@ -42,6 +42,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The outbox as a machine](outbox-machine.md)
 - [The life cycle of an ID](id-life-cycle.md)
 - [The chain of an ID's attempts](attempt-chain.md)
+- [One resolution of an ID](id-resolution.md)
 - [Expiry markers](expiry-markers.md)
 - [Order of a request's rows](row-order.md)
 - [Admission control and the outbox](admission-control.md)
@@ -136,6 +137,9 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Review of the schedule, the quotas and the changed checks](schedule-and-quota-review.md)
 - [Release review](release-review.md)
 - [Review of the quarantine of late producers](quarantine-review.md)
+- [The 27 exceptions in the documents of 0.2.0](documented-exceptions.md)
+- [Where the independent recorded check disagrees with the fixes](recorded-check-adaptations.md)
+- [A transport test that failed once in CI](flaky-transport-test.md)
 
 ## Bugs
 
