@@ -46,3 +46,10 @@ a later attempt. It also has a new rule: no expiry event follows the event of it
 
 **Runs.** With the new rules, all 25 verdicts held in both scenarios with seed 1, and in the activation with seed 2. `mixed-faults` with seed 3
 failed, and was not repeated: the machine's disk filled up and six nodes exited. The later faults then left four of seven signers without a vote log, so finality stopped. The run with 65 nodes was not repeated, and has never passed.
+
+## Token revocations
+
+A review found that a member's only node, which now also puts its revocations on the ledger, was not required to. The check now requires
+the entry once that node has been current for 12 s after the faults. `TestEveryCheckCatchesItsPlantedFaults` failed without the rule.
+It still accepts one entry for a token's name per request, since each request must end the tokens that were created before it.
+With this rule, all 25 verdicts held in the activation with seed 1, and in `mixed-faults` with seed 3.

@@ -34,6 +34,8 @@ func (c *checker) checkTokens() {
 				hasNameEntry := slices.ContainsFunc(c.ledger, func(item entry) bool { return slices.Contains(token.nameRevocationIDs, item.id) })
 				c.assertTrue(hasNameEntry, token.revocation, "the ledger has no revocation of the token's name")
 			}
+		} else if token.revocation != nil && c.hadTimeToPublish(token.creatorNode) {
+			succeededCounts[member]++
 		}
 	}
 	for index := range c.ledger {
@@ -47,6 +49,18 @@ func (c *checker) checkTokens() {
 				"the ledger has %d token revocations of %s, expected %d to %d", actual, member, succeededCounts[member], requestedCounts[member])
 		}
 	}
+}
+
+// hadTimeToPublish reports whether node stayed current for maxCurrentAge after the load and its faults, on a protocol
+// version that has entries for revocations.
+func (c *checker) hadTimeToPublish(node int) bool {
+	isCurrentAfter := func(start time.Time) func(checkpointReport) bool {
+		return func(checkpoint checkpointReport) bool { return checkpoint.IsCurrent && checkpoint.Time.After(start) }
+	}
+	checkpoints := c.checkpointsByNode[node]
+	index := slices.IndexFunc(checkpoints, isCurrentAfter(c.loadEnd))
+	return index >= 0 && len(c.ledger) > 0 && c.ledger[len(c.ledger)-1].isVersion2 &&
+		slices.ContainsFunc(checkpoints, isCurrentAfter(checkpoints[index].Time.Add(maxCurrentAge)))
 }
 
 // checkTokenPayment judges one of payments, each of which has a new ID.

@@ -79,7 +79,11 @@ var plantedRevocationFaults = map[string]map[string]func(*record){
 		"paid without a response":       func(r *record) { r.responses[revokedTokenResponse].request = r.ledger[retryPosition].content },
 		"lost before the revocation":    func(r *record) { r.tokens[0].revocationSentAt, r.tokens[0].revocation = getTime(20), nil },
 		"no entry":                      func(r *record) { r.ledger[tokenRevocationPosition].details = unique.Make(details{kind: kindPolicy}) },
-		"entry without a request":       func(r *record) { r.tokens = nil },
+		"no entry from an only node": func(r *record) {
+			r.memberCount, r.responses, r.ledger = r.nodeCount, nil, r.ledger[:tokenRevocationPosition]
+			r.checkpoints = append(r.checkpoints, checkpointReport{newOrigin(0, 23), client.Checkpoint{Time: getTime(22), IsCurrent: true}})
+		},
+		"entry without a request": func(r *record) { r.tokens = nil },
 	},
 	"revoked-key": {"no marker": func(r *record) { r.ledger[keylessMarkerPosition].isExpiryMarker = false }},
 	"retry-lookups": {
