@@ -149,6 +149,7 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryM
 	facts.isAnnounced = facts.isAnnounced && m.addTentativeState(chain, key, stored).Status != StatusTentative
 	if pending := stored.record; pending != nil {
 		facts.awaitsMarker, facts.isDiscarded = m.final.Configuration.IsVersion2() && m.awaitsMarker(pending), m.isDiscarded(pending.operation, &entries)
+		facts.isEnding = pending.isEnding
 		if pending.isWithheld {
 			facts.expiresAtMs = 0 // Any explicit expiry asks for the attempt again.
 		}

@@ -45,6 +45,8 @@ type idFacts struct {
 	requiresMarker bool
 	// awaitsMarker is set if the pending attempt's marker is in transit, and will cancel an extension.
 	awaitsMarker bool
+	// isEnding is set while the node stores that the pending attempt has ended.
+	isEnding bool
 	// isDiscarded is set if the ledger discards the pending attempt, because it does not name a marker of protocol version 1.
 	isDiscarded bool
 	// reservation is the ID's entry, if that is a reserved transfer.
@@ -90,7 +92,7 @@ func (f idFacts) decideRequest(request idRequest) (isAttempt bool, _ error) {
 		return false, ErrIDCollision
 	case (isLater || isDiscarded) && request.isSigned && !namesLatest:
 		return false, fmt.Errorf("%w: the ID expired, so this batch can never pay it; to make a new attempt, sign it with retry_of %d", ErrInvalidPredecessor, *f.latest.GetPosition())
-	case isLater && f.awaitsMarker && f.requiresMarker && !f.hasMarker:
+	case isLater && (f.isEnding || (f.awaitsMarker && f.requiresMarker && !f.hasMarker)):
 		return false, ErrExpiryInProgress
 	case isLater:
 		return true, nil

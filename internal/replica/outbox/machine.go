@@ -34,7 +34,7 @@ type Store interface {
 	GetHead() *ledger.Summary
 }
 
-// ExpiryStore keeps expired attempts. Expiries are rare, so its writes are synchronous.
+// ExpiryStore keeps expired attempts. Expiries are rare, so a commit waits for their write.
 type ExpiryStore interface {
 	FindExpiry(protocol.OperationKey) (State, bool, error)
 	// StoreExpiries durably and atomically stores that the checkpoint proved the operations expired.
@@ -78,6 +78,9 @@ type Config struct {
 	Store    Store
 	Expiries ExpiryStore
 	Observer Observer // Optional.
+	// RunWrite, unless nil, runs the synchronous writes of New and ApplyCommit. During those of ApplyCommit, the driver
+	// may call any method other than ApplyCommit and ShareOperations, so that a blocked disk holds no request.
+	RunWrite func(write func() error) error
 }
 
 // Observer learns of the start and the end of each attempt. It must not call the machine.

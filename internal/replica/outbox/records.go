@@ -41,6 +41,8 @@ type record struct {
 	handoffCount  int
 	// isCanceled is set once a marker may have ended the attempt before its expiry.
 	isCanceled bool
+	// isEnding is set while the outcome of the attempt is being stored. The attempt can then no longer be extended.
+	isEnding bool
 	// awaitsHistory is set while the attempt can no longer execute, and only a backfill can show how it ended.
 	awaitsHistory bool
 	// explicitExpiryMs is the latest expiry that a request for the attempt stated since the node started, or 0.
@@ -81,7 +83,7 @@ func (m *Machine) addRecord(added *record) *record {
 		}
 		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
 		existing.sizeBytes, existing.submitter = existing.sizeBytes+added.sizeBytes, added.submitter
-		added, existing.awaitsHistory, existing.isWithheld = existing, false, false
+		added, existing.awaitsHistory, existing.isWithheld, existing.isEnding = existing, false, false, false
 	} else if m.config.Observer != nil {
 		m.config.Observer.ObserveAttempt(m.config.GetTime(), added.operation, added.group == nil)
 	}

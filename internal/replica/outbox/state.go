@@ -49,7 +49,7 @@ var (
 	// ErrCanceled is the ErrUndetermined of an attempt with an explicit expiry that the marker of an earlier one canceled.
 	ErrCanceled = fmt.Errorf("%w: an attempt with an earlier expires_at expired at another node, which canceled this one; a repeat is a new attempt", ErrUndetermined)
 	// ErrExpiryInProgress is the ErrUndetermined of an extension that the expiry marker of the pending attempt would cancel.
-	ErrExpiryInProgress = fmt.Errorf("%w: the pending attempt has passed its expires_at, and its expiry marker is not final yet; a repeat is then a new attempt", ErrUndetermined)
+	ErrExpiryInProgress = fmt.Errorf("%w: the pending attempt has passed its expires_at, and its expiry is not confirmed yet; a repeat is then a new attempt", ErrUndetermined)
 	// ErrExpiryAhead is the ErrUndetermined of an expiry that a node with a later checkpoint may have accepted.
 	ErrExpiryAhead = fmt.Errorf("%w: expires_at is within the maximum lifetime of the next checkpoints, but beyond that of this node's last one", ErrUndetermined)
 	// ErrNodeRemoved is the ErrUndetermined of a secondary node whose peers refuse it.

@@ -35,8 +35,7 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 		return nil
 	}
 	hasHistoryGap := history.hasHistoryGap
-	var expired []*protocol.Operation
-	var unknownKeys []protocol.OperationKey
+	var expired, unknown []*protocol.Operation
 	m.minExpiryMs = math.MaxInt64
 	var due []*record
 	for _, pending := range m.records {
@@ -47,7 +46,7 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 		}
 	}
 	if len(due) == 0 {
-		return m.expireRecords(nil, hasHistoryGap)
+		return nil
 	}
 	finalityLag := m.config.GetTime().Sub(time.UnixMilli(finalTimeMs)) - m.router.getStatus().allowance.DistanceDelay
 	m.markerPacer.advanceLimit(finalTimeMs, submission.GetBacklogSpeed(finalityLag), due)
@@ -67,14 +66,14 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 		}
 		switch {
 		case write == writeExpiry:
-			expired = append(expired, pending.operation)
+			expired, pending.isEnding = append(expired, pending.operation), true
 		case write == writeUnknownOutcome:
-			unknownKeys = append(unknownKeys, pending.operation.GetKey())
+			unknown, pending.isEnding = append(unknown, pending.operation), true
 		case !pending.isResolved:
 			m.minExpiryMs = min(m.minExpiryMs, pending.getCheckTimeMs())
 		}
 	}
-	if err := cmp.Or(m.requestProvenMarkers(), m.config.Store.StoreUnknownOutcomes(unknownKeys)); err != nil {
+	if err := cmp.Or(m.requestProvenMarkers(), m.endUnknownRecords(unknown)); err != nil {
 		return err
 	}
 	return m.expireRecords(expired, hasHistoryGap)
@@ -114,11 +113,11 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (sweepWrite, 
 	// The missing marker may hold the attempt, and then has its own event.
 	case m.canRecoverHistory(operation.Member) && (isUnknown || m.isEndedByMissingMarker(operation, &entries)):
 		pending.awaitsHistory = true
-	case isUnknown:
+	case isUnknown && entries.HasUnknownOutcome:
 		m.endRecord(pending, Result{Err: entries.Missing})
-		if !entries.HasUnknownOutcome {
-			return writeUnknownOutcome, nil
-		}
+	case isUnknown:
+		pending.resolution = Result{Err: entries.Missing}
+		return writeUnknownOutcome, nil
 	case !isPassed && !isEnded:
 		m.checkVersion1Marker(pending, &entries)
 	case step == stepWait:
@@ -129,11 +128,45 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (sweepWrite, 
 	return writeNothing, nil
 }
 
+// storeOutcomes runs write, which stores the outcomes of attempts, and returns their records. It omits
+// those that a request has replaced meanwhile, because the store was ahead of the commits.
+func (m *Machine) storeOutcomes(attempts []*protocol.Operation, write func() error) (ending []*record, err error) {
+	switch {
+	case len(attempts) == 0:
+	case m.config.RunWrite == nil:
+		err = write()
+	default:
+		err = m.config.RunWrite(write)
+	}
+	for _, attempt := range attempts {
+		if pending := m.records[attempt.GetKey()]; err == nil && pending != nil && pending.isEnding {
+			ending = append(ending, pending)
+		}
+	}
+	return ending, err
+}
+
+// endUnknownRecords ends each record of unknown with the resolution that checkRecord has set.
+func (m *Machine) endUnknownRecords(unknown []*protocol.Operation) error {
+	keys := make([]protocol.OperationKey, len(unknown))
+	for index, operation := range unknown {
+		keys[index] = operation.GetKey()
+	}
+	ending, err := m.storeOutcomes(unknown, func() error { return m.config.Store.StoreUnknownOutcomes(keys) })
+	for _, pending := range ending {
+		m.endRecord(pending, pending.resolution)
+	}
+	return err
+}
+
 func (m *Machine) expireRecords(expired []*protocol.Operation, hasHistoryGap bool) error {
-	if err := m.config.Expiries.StoreExpiries(expired, m.final.Checkpoint); err != nil {
+	checkpoint := m.final.Checkpoint
+	ending, err := m.storeOutcomes(expired, func() error { return m.config.Expiries.StoreExpiries(expired, checkpoint) })
+	if err != nil {
 		return err
 	}
-	for _, operation := range expired {
+	for _, pending := range ending {
+		operation := pending.operation
 		entries, err := m.readEntries(operation.GetKey())
 		resolution := Result{State: m.addMarker(State{Operation: operation, Status: StatusExpired, Slot: m.final.Checkpoint.Slot}, &entries)}
 		if err == nil {
@@ -142,7 +175,7 @@ func (m *Machine) expireRecords(expired []*protocol.Operation, hasHistoryGap boo
 		if err != nil {
 			resolution = Result{Err: err}
 		}
-		m.endRecord(m.records[operation.GetKey()], resolution)
+		m.endRecord(pending, resolution)
 	}
 	m.metrics.expiredOperations.Add(float64(len(expired)))
 	return nil

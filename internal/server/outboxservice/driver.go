@@ -50,6 +50,13 @@ func (s *Service) runLockedStep(apply func()) outbox.Effects {
 	return effects
 }
 
+// runUnlocked implements outbox.Config.RunWrite. The caller holds the mutex.
+func (s *Service) runUnlocked(write func() error) error {
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	return write()
+}
+
 // runWriter makes the machine's writes durable.
 func (s *Service) runWriter() error {
 	var buffer []byte

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -32,11 +33,12 @@ const (
 type expiryStore struct {
 	expiryWrites, exchangeWrites writemonitor.Monitor
 
-	database     *pebbledb.DB
-	directory    string
-	self         protocol.MemberIndex
-	isEmpty      bool
-	lastSequence uint64
+	database    *pebbledb.DB
+	directory   string
+	self        protocol.MemberIndex
+	hasExpiries atomic.Bool
+	// lastSequence is that of the last durable expiry. Later ones are visible in database during their write.
+	lastSequence atomic.Uint64
 	// exchangeSemaphore has capacity 1. It keeps concurrent repeats of an offer from being charged twice.
 	exchangeSemaphore chan struct{}
 }
@@ -49,8 +51,8 @@ func openExpiryStore(config Config) (*expiryStore, error) {
 	}
 	iterator, err := store.database.NewIter(nil)
 	if err == nil {
-		if store.isEmpty = !iterator.Last(); !store.isEmpty && iterator.Key()[0] == sequenceKeyPrefix {
-			store.lastSequence = binary.BigEndian.Uint64(iterator.Key()[1:])
+		if store.hasExpiries.Store(iterator.Last()); iterator.Valid() && iterator.Key()[0] == sequenceKeyPrefix {
+			store.lastSequence.Store(binary.BigEndian.Uint64(iterator.Key()[1:]))
 		}
 		err = iterator.Close()
 	}
@@ -89,30 +91,32 @@ func decodeExpiry(value []byte) (outbox.Expiry, error) {
 }
 
 func (e *expiryStore) StoreExpiries(operations []*protocol.Operation, checkpoint protocol.Checkpoint) error {
-	if len(operations) == 0 {
-		return nil
-	}
 	batch := e.database.NewBatch()
 	defer batch.Close()
-	e.isEmpty, e.lastSequence = false, max(e.lastSequence, memberevent.GetSlotSequence(checkpoint.Slot))
+	sequence := max(e.lastSequence.Load(), memberevent.GetSlotSequence(checkpoint.Slot))
 	var value []byte
 	for _, operation := range operations {
 		value = codec.AppendUint(codec.AppendUint(value[:0], expiryFormatVersion), checkpoint.Slot)
 		value = operation.AppendTo(codec.AppendUint(value, checkpoint.LedgerSize))
 		err := batch.Set(encodeOperationKey(operation.GetKey()), value, nil)
 		if err == nil && operation.Member == e.self {
-			e.lastSequence++
-			err = batch.Set(encodeSequenceKey(e.lastSequence), value, nil)
+			sequence++
+			err = batch.Set(encodeSequenceKey(sequence), value, nil)
 		}
 		if err != nil {
 			return e.describeError(err)
 		}
 	}
-	return e.describeError(e.expiryWrites.RunWrite(e.directory, func() error { return batch.Commit(pebble.Sync) }))
+	if err := e.expiryWrites.RunWrite(e.directory, func() error { return batch.Commit(pebble.Sync) }); err != nil {
+		return e.describeError(err)
+	}
+	e.hasExpiries.Store(true)
+	e.lastSequence.Store(sequence)
+	return nil
 }
 
 func (e *expiryStore) FindExpiry(key protocol.OperationKey) (outbox.State, bool, error) {
-	if e.isEmpty {
+	if !e.hasExpiries.Load() {
 		return outbox.State{}, false, nil
 	}
 	value, closer, err := e.database.Get(encodeOperationKey(key))
@@ -127,10 +131,11 @@ func (e *expiryStore) FindExpiry(key protocol.OperationKey) (outbox.State, bool,
 }
 
 func (e *expiryStore) readOwn(afterSequence uint64, limit int) ([]outbox.Expiry, error) {
-	if afterSequence >= e.lastSequence {
+	lastSequence := e.lastSequence.Load()
+	if afterSequence >= lastSequence {
 		return nil, nil
 	}
-	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: encodeSequenceKey(afterSequence + 1)})
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: encodeSequenceKey(afterSequence + 1), UpperBound: encodeSequenceKey(lastSequence + 1)})
 	if err != nil {
 		return nil, e.describeError(err)
 	}

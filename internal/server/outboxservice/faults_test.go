@@ -1,6 +1,7 @@
 package outboxservice
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/writemonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -118,5 +120,87 @@ func TestOnlyResendsThatTheLedgerPassesAreADeliveryFault(t *testing.T) {
 		monitor.recordCommit(network, 0, []*ledger.Diff{diff})
 		require.Equal(t, test.expected, monitor.isFailing(now), name)
 		require.False(t, monitor.isFailing(now.Add(deliveryFaultDuration)), name)
+	}
+}
+
+// blockingOutcomeStore calls block before it stores unknown outcomes.
+type blockingOutcomeStore struct {
+	Store
+	block func()
+}
+
+func (s blockingOutcomeStore) StoreUnknownOutcomes(keys []protocol.OperationKey) error {
+	if len(keys) > 0 {
+		s.block()
+	}
+	return s.Store.StoreUnknownOutcomes(keys)
+}
+
+func TestBlockedWriteOfAnOutcomeHoldsNoRequest(t *testing.T) {
+	for name, isUnknown := range map[string]bool{"expiry": false, "unknown outcome": true} {
+		t.Run(name, func(t *testing.T) {
+			var isBlocking atomic.Bool
+			blocked, released := make(chan struct{}), make(chan struct{})
+			blockOnce := func() {
+				if isBlocking.CompareAndSwap(true, false) {
+					close(blocked)
+					select {
+					case <-released:
+					case <-t.Context().Done():
+					}
+				}
+			}
+			missing := &statestore.PrunedError{}
+			f := newFixture(t, func(config *Config) {
+				config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && strings.Contains(operation.Path, expiryDirectoryName) {
+						blockOnce()
+					}
+					return nil
+				}))
+				if isUnknown {
+					config.Store.(*fixture).adjustResolution = func(resolution *ledger.IDResolution) {
+						if resolution.Key.ID == newTransfer(1, 5, 0).ID {
+							resolution.Missing, resolution.FirstKnownPosition, resolution.FirstKnownSlot = missing, 1, 1000
+						}
+					}
+				}
+				config.Store, config.AcceptsUnverifiableIDs = blockingOutcomeStore{config.Store, blockOnce}, isUnknown
+			})
+			transfer := protocoltest.NewTransfer(1, 0, 0, 5, f.getExpiryMs(10))
+			results := f.submitOperations(transfer)
+			requireResults(t, results, outbox.StatusPending)
+			var markers []*protocol.Batch
+			if !isUnknown {
+				f.commitBatches(11)
+				markers = append(markers, f.receiveMarker())
+			}
+			isBlocking.Store(true)
+			f.HandleCommit([]*ledger.Diff{f.storeDiff(f.buildDiff(11, markers...))})
+			receiveValue(t, blocked)
+
+			responses := make(chan []outbox.Result, 1)
+			go func() {
+				extension := transfer
+				extension.ExpiresAtMs = f.getExpiryMs(5000)
+				waiting := outbox.SubmitOptions{WaitTimeout: time.Millisecond}
+				responses <- append(f.Submit(t.Context(), []protocol.Operation{protocoltest.NewTransfer(2, 0, 0, 5, 0)}, waiting), f.submitOperations(extension)...)
+			}()
+			requireResults(t, receiveValue(t, responses), outbox.StatusPending, map[bool]error{false: outbox.ErrExpiryInProgress, true: missing}[isUnknown])
+			expiries, err := f.ReadExpiries(0, 10)
+			require.NoError(t, err)
+			require.Empty(t, expiries, "the expiry is not durable")
+			require.NotEqual(t, outbox.StatusExpired, f.lookUpOperation(transfer)[0].Status)
+
+			close(released)
+			if isUnknown {
+				requireResults(t, f.waitForResults(results), missing)
+				return
+			}
+			requireResults(t, f.waitForResults(results), outbox.StatusExpired)
+			expiries, err = f.ReadExpiries(0, 10)
+			require.NoError(t, err)
+			require.Len(t, expiries, 1)
+		})
 	}
 }

@@ -179,7 +179,7 @@ func (s *Service) ReadExpiries(afterSequence uint64, limit int) ([]outbox.Expiry
 func (s *Service) GetLastExpirySequence() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return max(s.expiries.lastSequence, memberevent.GetSlotSequence(s.machine.GetAppliedSlot()))
+	return max(s.expiries.lastSequence.Load(), memberevent.GetSlotSequence(s.machine.GetAppliedSlot()))
 }
 
 // WaitUntilTerminal updates results, which Submit or SubmitBatch returned, until each is terminal

@@ -148,7 +148,11 @@ func Open(config Config) (*Service, error) {
 	if s.log, err = recordlog.Open(config.FS, logDirectory, recordlog.Options{SegmentSizeBytes: segmentSizeBytes}); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the outbox: %w", err), s.expiries.closeDatabase())
 	}
-	s.machine, s.router, err = outbox.New(outbox.Config{Settings: config.Settings, Store: summaryStore{config.Store}, Expiries: s.expiries, Observer: s.monitor}, s.scanLog)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.machine, s.router, err = outbox.New(outbox.Config{
+		Settings: config.Settings, Store: summaryStore{config.Store}, Expiries: s.expiries, Observer: s.monitor, RunWrite: s.runUnlocked,
+	}, s.scanLog)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("restore the outbox from %s: %w", logDirectory, err), s.closeFiles())
 	}
