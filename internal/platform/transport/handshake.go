@@ -82,7 +82,10 @@ func (t *Transport) establishConnection(ctx context.Context, conn net.Conn, tlsC
 	// The handshake's duration is the first, pessimistic, round-trip sample.
 	roundTripCount := time.Duration(1)
 	if dialed == nil {
-		c.session = tls.Server(c.socket, tlsConfig)
+		t.offerHandoff(tlsConfig)
+		if c.session = tls.Server(c.socket, tlsConfig); t.isHandoff(ctx, c.session) {
+			return t.receiveHandoff(c.session)
+		}
 	} else {
 		c.session, roundTripCount = tls.Client(c.socket, tlsConfig), 2
 	}

@@ -48,6 +48,9 @@ type Config struct {
 	Handle func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error
 	// HandleRemoved replaces Handle for the frames of removed members. If it is nil, they cannot connect.
 	HandleRemoved func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error
+	// IsReplacedKey, unless nil, reports whether a key that no peer has may open a handoff session. HandleHandoff gets its frames.
+	IsReplacedKey func(key protocol.PublicKey) bool
+	HandleHandoff func(messageType protocol.MessageType, payload []byte) error
 	// Registerer and Logger may be nil.
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger

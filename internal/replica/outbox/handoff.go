@@ -9,7 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// A removed secondary node can neither send its pending attempts nor learn their outcomes. Once they have expired, it forwards
+// A removed or replaced node can neither send its pending attempts nor learn their outcomes. Once they have expired, it forwards
 // them to its member's other nodes, which write the markers of those that are unpaid, or pass another member's batch to its debtor.
 // It gets no response, so it repeats that.
 
@@ -23,9 +23,9 @@ const (
 )
 
 // TakeHandoffBatches returns batches with the attempts that have expired by the node's clock and are due for a handoff.
-// It returns none unless the final ledger has removed this secondary node.
-func (m *Machine) TakeHandoffBatches() (batches []*protocol.Batch, _ error) {
-	if !m.config.IsSecondary || m.config.IdentitySigner == nil || m.isListed(m.final.Configuration) {
+// It returns none unless the final ledger has removed this secondary node, or the recipient has stated that it isReplaced.
+func (m *Machine) TakeHandoffBatches(isReplaced bool) (batches []*protocol.Batch, _ error) {
+	if !isReplaced && (!m.config.IsSecondary || m.config.IdentitySigner == nil || m.isListed(m.final.Configuration)) {
 		return nil, nil
 	}
 	nowMs := m.config.GetTime().UnixMilli()

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
@@ -20,7 +21,7 @@ func (n *node) runHandoff(ctx context.Context) error {
 			return nil
 		case <-ticks:
 		}
-		batches, err := n.submissions.TakeHandoffBatches()
+		batches, err := n.submissions.TakeHandoffBatches(false)
 		if err != nil {
 			return fmt.Errorf("sign the expired attempts of a removed node: %w", err)
 		}
@@ -31,7 +32,62 @@ func (n *node) runHandoff(ctx context.Context) error {
 	}
 }
 
-// handleHandoffFrame processes the batches of a removed node of this member. They get markers from their debtors, and enter no block.
+// runReplacedHandoff is runHandoff for a node whose identity key the ledger has replaced. No peer tells it of that, so
+// it tries its member's other nodes in turn while it has attempts and no current checkpoint.
+func (n *node) runReplacedHandoff(ctx context.Context) error {
+	var signingErr error
+	takeMessages := func() (messages []protocol.Message) {
+		var batches []*protocol.Batch
+		batches, signingErr = n.submissions.TakeHandoffBatches(true)
+		for _, batch := range batches {
+			messages = append(messages, &submission.BatchMessage{Batches: []*protocol.Batch{batch}})
+		}
+		return messages
+	}
+	for ticks, turn := time.Tick(handoffInterval), 0; signingErr == nil; turn++ {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+		if !n.network.IsFinalityBehind(n.clock.GetTime(), n.state.GetHead().Checkpoint.Slot) || n.submissions.CountPending() == 0 {
+			continue
+		}
+		// A node that has executed its replacement has the primary's index, so the keys identify the others.
+		epoch, loadedKeys := n.network.GetPeerEpoch(), n.Keys.listPublicKeys()
+		recipients := slices.DeleteFunc(epoch.ListNodes(n.member), func(node protocol.MemberIndex) bool {
+			return epoch.Members[node].State == protocol.MemberRemoved || slices.Contains(loadedKeys, epoch.GetMemberKeys(node).Identity.String())
+		})
+		if len(recipients) == 0 {
+			continue
+		}
+		if err := n.transport.SendHandoff(ctx, recipients[turn%len(recipients)], takeMessages); err != nil {
+			n.Logger.Debug("no handoff session", "error", err)
+		}
+	}
+	return fmt.Errorf("sign the expired attempts of a replaced node: %w", signingErr)
+}
+
+// isReplacedKey implements transport.Config.IsReplacedKey. It accepts the former identity keys of this member's nodes.
+func (n *node) isReplacedKey(key protocol.PublicKey) bool {
+	current := n.network.GetCurrentEpoch()
+	number, isFound := n.network.FindSigningKeyEpoch(n.Member, key, current.Number)
+	if !isFound {
+		return false
+	}
+	registration, _ := n.network.GetEpoch(number) // Every earlier epoch is known.
+	return slices.Contains(registration.ListIdentityKeys(n.member), key) && !slices.Contains(current.ListIdentityKeys(n.member), key)
+}
+
+// handleReplacedNodeFrame implements transport.Config.HandleHandoff.
+func (n *node) handleReplacedNodeFrame(messageType protocol.MessageType, payload []byte) error {
+	if messageType != submission.BatchMessageType {
+		return fmt.Errorf("message type is %d, expected %d", messageType, submission.BatchMessageType)
+	}
+	return n.handleHandoffFrame(n.self, payload)
+}
+
+// handleHandoffFrame processes the batches of a removed or replaced node of this member. They get markers from their debtors, and enter no block.
 func (n *node) handleHandoffFrame(from protocol.MemberIndex, payload []byte) error {
 	if len(payload) > 2*protocol.MaxBatchSizeBytes {
 		return submission.ErrOversized

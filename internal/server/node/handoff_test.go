@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,29 @@ import (
 )
 
 func TestTransferAtARemovedSecondaryExpiresAtThePrimary(t *testing.T) {
+	requireHandoff(t, func(c *testCluster) { c.requireUpdate(0, governance.Update{RemoveSecondary: 1}) })
+}
+
+func (c *testCluster) replaceSecondary() {
+	identity, consensus := protocoltest.GetSigner(testSignerCount, "new identity"), protocoltest.GetSigner(testSignerCount, "new consensus")
+	registration := governance.Update{Secondary: 1, Address: "127.0.0.1:101", IdentityKey: identity.GetPublicKey(), ConsensusKey: consensus.GetPublicKey()}
+	registration.AddProofs(c.network.GenesisHash, "member-000", identity, consensus)
+	c.requireUpdate(0, registration)
+}
+
+func TestTransferAtAReplacedSecondaryExpiresAtThePrimary(t *testing.T) {
+	requireHandoff(t, (*testCluster).replaceSecondary)
+}
+
+func TestTransferAtARemovedSecondaryExpiresAfterItsNumberIsReused(t *testing.T) {
+	requireHandoff(t, func(c *testCluster) {
+		c.requireUpdate(0, governance.Update{RemoveSecondary: 1})
+		c.replaceSecondary()
+	})
+}
+
+// requireHandoff checks that the pending transfers of a secondary node expire after excludeSecondary.
+func requireHandoff(t *testing.T, excludeSecondary func(*testCluster)) {
 	testtier.RequireFull(t)
 	t.Parallel()
 	c, _, secondary := startClusterWithSecondary(t)
@@ -40,7 +64,7 @@ func TestTransferAtARemovedSecondaryExpiresAtThePrimary(t *testing.T) {
 		c.nodes[index] = c.startNode(protocol.MemberIndex(index), signer.config)
 	}
 	c.waitUntilReady()
-	c.requireUpdate(0, governance.Update{RemoveSecondary: 1})
+	excludeSecondary(c)
 	primary := c.nodes[0]
 	paid, err := primary.SubmitTransfer(t.Context(), repeated, client.Options{Wait: true})
 	require.NoError(t, err)
@@ -58,4 +82,21 @@ func TestTransferAtARemovedSecondaryExpiresAtThePrimary(t *testing.T) {
 	expired, err := primary.ListTransfers(t.Context(), client.TransferQuery{Status: client.StatusExpired})
 	require.NoError(t, err)
 	require.Len(t, expired.Transfers, 1)
+}
+
+func TestOnlyFormerIdentityKeysOfTheMemberCountAsReplaced(t *testing.T) {
+	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(4, 4, 4).Genesis)
+	next := *network.GetCurrentEpoch().Configuration
+	first := next.Members
+	next.Number, next.Members = 1, slices.Clone(first)
+	for index := range byte(2) {
+		next.Members[index].Keys.Identity, next.Members[index].Keys.Payment = protocol.PublicKey{1, index}, protocol.PublicKey{2, index}
+	}
+	network.AddEpoch(&next)
+	n := &node{network: network}
+	n.Member = first[0].Name
+	require.True(t, n.isReplacedKey(first[0].Keys.Identity))
+	for _, key := range []protocol.PublicKey{next.Members[0].Keys.Identity, first[0].Keys.Payment, first[1].Keys.Identity, {}} {
+		require.False(t, n.isReplacedKey(key), key)
+	}
 }

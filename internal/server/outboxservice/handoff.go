@@ -3,7 +3,13 @@ package outboxservice
 import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
 // TakeHandoffBatches is outbox.Machine.TakeHandoffBatches.
-func (s *Service) TakeHandoffBatches() (batches []*protocol.Batch, err error) {
-	s.runStep(func() { batches, err = s.machine.TakeHandoffBatches() })
+func (s *Service) TakeHandoffBatches(isReplaced bool) (batches []*protocol.Batch, err error) {
+	s.runStep(func() { batches, err = s.machine.TakeHandoffBatches(isReplaced) })
 	return batches, err
+}
+
+// CountPending is outbox.Machine.CountPending.
+func (s *Service) CountPending() (count int) {
+	s.runStep(func() { count = s.machine.CountPending() })
+	return count
 }
