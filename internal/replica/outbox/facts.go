@@ -120,7 +120,7 @@ func (m *Machine) checkPredecessor(predecessor protocol.Predecessor) error {
 		return nil
 	}
 	if ledgerSize := m.config.Store.GetHead().Checkpoint.LedgerSize; *position >= ledgerSize {
-		return fmt.Errorf("%w: retry_of %d is beyond this node's ledger size %d", ErrUndetermined, *position, ledgerSize)
+		return fmt.Errorf("%w: retry_of %d is beyond this node's ledger size %d", errPredecessorAhead, *position, ledgerSize)
 	}
 	return nil
 }

@@ -16,6 +16,8 @@ import (
 type orderedRequest struct {
 	rows  []*record   // In their stated order.
 	group *writeGroup // No row may leave before it is durable. Nil after a restart.
+	// hasForeignRow is set if another request held one of rows when it was added.
+	hasForeignRow bool
 	// plannedAt is the commit at which rows were last released. Only a later one can release more.
 	plannedAt *ledger.Summary
 }
@@ -152,6 +154,16 @@ func (m *Machine) holdRecord(added *record) {
 	m.assignBacklog(added)
 }
 
+// holdExtension makes the extension of a row in transit leave in the order of request, since it would otherwise race the
+// batch with the row's earlier expiry. A covered row needs no order. A row after a foreign one must not wait, because
+// the holder of that one may be waiting for it.
+func (m *Machine) holdExtension(request *orderedRequest, extended *record) {
+	if extended.holder == nil && !extended.isCoveredRow && !request.hasForeignRow {
+		extended.holder, request.rows = request, append(request.rows, extended)
+		m.assignBacklog(extended)
+	}
+}
+
 // addReservingAccounts adds the debit accounts of the rows that may compete for the last open reservations.
 func (m *Machine) addReservingAccounts(contended accountSet, rows []*record) {
 	if len(rows) < 2 || !m.final.Configuration.IsVersion2() {
@@ -179,7 +191,7 @@ func (m *Machine) addReservingAccounts(contended accountSet, rows []*record) {
 // addRow appends row, the record of a submitted attempt or nil, unless it repeats a row that r holds.
 func (r *orderedRequest) addRow(attempt, row *record) {
 	if row == attempt || (row != nil && row.holder != r) {
-		r.rows = append(r.rows, row)
+		r.rows, r.hasForeignRow = append(r.rows, row), r.hasForeignRow || (row.holder != nil && row.holder != r)
 	}
 }
 

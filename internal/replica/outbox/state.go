@@ -52,6 +52,8 @@ var (
 	ErrExpiryInProgress = fmt.Errorf("%w: the pending attempt has passed its expires_at, and its expiry is not confirmed yet; a repeat is then a new attempt", ErrUndetermined)
 	// ErrExpiryAhead is the ErrUndetermined of an expiry that a node with a later checkpoint may have accepted.
 	ErrExpiryAhead = fmt.Errorf("%w: expires_at is within the maximum lifetime of the next checkpoints, but beyond that of this node's last one", ErrUndetermined)
+	// errPredecessorAhead is the ErrUndetermined of a retry_of that a node with a later checkpoint may have reported.
+	errPredecessorAhead = fmt.Errorf("%w", ErrUndetermined)
 	// ErrNodeRemoved is the ErrUndetermined of a secondary node whose peers refuse it.
 	ErrNodeRemoved = fmt.Errorf("%w: the ledger no longer lists this secondary node, so it can send nothing; repeat the request at another node of the member", ErrUndetermined)
 	// ErrUnreadableMemo is the ErrUndetermined of two operations that differ only in memo envelopes that this node cannot open.

@@ -99,6 +99,10 @@ func (m *Machine) AdmitRows(s *Submission) {
 		if !s.isUnordered && isPostponement(result.Err) {
 			s.rowRefusal = result.Err
 		}
+		// The retry_of may also be wrong, so it postpones only the rows that compete with it.
+		if !s.isUnordered && errors.Is(result.Err, errPredecessorAhead) {
+			m.postponeRow(s, result.Err)
+		}
 		if s.request != nil {
 			s.request.addRow(attempt, result.record)
 			s.request.group = getLaterGroup(s.request.group, result.record)
@@ -193,6 +197,9 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	added := m.addRecord(attempt)
 	if added == attempt && added.holder == nil && m.overtakesCoveredRows(operation) {
 		m.holdRecord(added)
+	}
+	if added != attempt && added.operation == operation && s.request != nil {
+		m.holdExtension(s.request, added)
 	}
 	m.appendItem(Item{operation: operation, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation}, record: added}

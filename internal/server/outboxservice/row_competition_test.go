@@ -192,3 +192,38 @@ func TestNoRowIsAdmittedAfterOneThatAwaitsItsMarker(t *testing.T) {
 		requireResults(t, own.submitOperations(newTransfer(1, 5, expiresAtMs), newTransfer(2, 5, expiresAtMs)), outbox.ErrUndetermined, outbox.ErrUndetermined)
 	})
 }
+
+func TestExtensionOfRowsInTransitKeepsTheirOrder(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		const fundedCount, rowCount = 2, 15
+		account, _ := c.chain.State.GetAccount(0, []byte("usd"))
+		c.commitBulk([]protocol.Operation{newTransfer(100, account.Balance-fundedCount, 0)})
+		own.config.Network.GetCurrentEpoch().Parameters.MaxBlockOperations = 10
+		own.balances = map[string]uint64{"usd": fundedCount}
+		var rows []protocol.Operation
+		for number := range rowCount {
+			rows = append(rows, own.newRow(number+1, "usd", "", 1))
+		}
+		own.submitOperations(rows...)
+		c.commitBlock(nil)
+		for index := range rows {
+			rows[index].ExpiresAtMs++
+		}
+		results := own.submitOperations(rows...)
+		c.commitInReverse(5)
+		expected := slices.Concat(slices.Repeat([]any{outbox.StatusFinal}, fundedCount), slices.Repeat([]any{outbox.StatusRejected}, rowCount-fundedCount))
+		requireResults(t, own.waitForResults(results), expected...)
+	})
+}
+
+func TestRowDoesNotTakeTheFundsOfARetryBeyondTheNodesLedger(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		c.activateVersion2()
+		c.commitBlock(nil)
+		own.balances = map[string]uint64{"usd": 10}
+		retry := own.newRow(1, "usd", "", 10)
+		retry.SetPredecessor(protocol.NewPredecessor(5))
+		results := own.submitOperations(retry, own.newRow(2, "usd", "", 10), own.newRow(3, "eur", "", 10))
+		requireResults(t, results, outbox.ErrUndetermined, outbox.ErrUndetermined, outbox.StatusPending)
+	})
+}
