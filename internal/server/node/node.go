@@ -266,7 +266,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls, CoreCount: cmp.Or(n.CoreCount, runtime.GOMAXPROCS(0)),
 		},
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendEnvelope, ListOtherNodes: n.listAnnouncementPeers, Logger: n.Logger,
-		BeforeWrite: func() { n.apiHandler.Load().SyncLog() },
+		BeforeWrite: func() { n.apiHandler.Load().SyncLog() }, IgnoresPaymentQueries: n.ignoresPaymentQueries,
 	}); err != nil {
 		return nil, err
 	}

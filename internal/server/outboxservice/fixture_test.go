@@ -121,7 +121,8 @@ func (f *fixture) GetAccount(_ protocol.MemberIndex, name []byte) (ledger.Accoun
 func (f *fixture) startService() {
 	sent := make(chan *protocol.Batch, 4096)
 	f.sent, f.config.Send = sent, func(envelope protocol.Envelope) {
-		if envelope.Message.GetType() == TypePaymentQuery {
+		if query, isQuery := envelope.Message.(*paymentMessage); isQuery { // No creditor has the IDs.
+			f.paymentQueries.deliverReport(envelope.Recipients[0], paymentMessage{sequence: query.sequence})
 			return
 		}
 		for _, batch := range envelope.Message.(*submission.BatchMessage).Batches {

@@ -28,11 +28,20 @@ const (
 )
 
 const (
-	// paymentQueryTimeout is how long a creditor that is down, or of an earlier release, delays a submission.
+	// paymentQueryTimeout is how long a creditor that is down, or of an earlier release, delays another member's batch.
 	paymentQueryTimeout = 1500 * time.Millisecond
+	// ownPaymentQueryTimeout is that of the node's member, whose payment is then refused. It exceeds the longest round trip plus incompleteReportDelay.
+	ownPaymentQueryTimeout = 3 * time.Second
+	// incompleteReportDelay lets another node of the creditor, which may have the whole history, report first.
+	incompleteReportDelay = 500 * time.Millisecond
+	// reservedQueriedIDCount is what each node may query at once, and within 10 s, whatever the others do.
+	reservedQueriedIDCount = 1000
 	// maxQueriedIDCount is the length of the largest request. It also bounds the IDs per second that a node looks up for all others.
 	maxQueriedIDCount = 20_000
 )
+
+var errUnreported = fmt.Errorf("%w: this node lacks history in which the ID may have been paid, and the creditor's nodes have not reported whether it was; %w",
+	outbox.ErrUndetermined, outbox.ErrPostponedRow)
 
 // queriedPayment has no position in a query.
 type queriedPayment struct {
@@ -79,11 +88,25 @@ type paymentQueries struct {
 	sequence uint64
 	open     map[uint64]paymentQuery
 	limiter  *rate.Limiter
+	reserves map[protocol.MemberIndex]*rate.Limiter
 }
 
 // newPaymentQueries starts at the time, so that no late report to an earlier process matches a query.
 func newPaymentQueries() *paymentQueries {
-	return &paymentQueries{sequence: uint64(time.Now().UnixNano()), open: map[uint64]paymentQuery{}, limiter: rate.NewLimiter(maxQueriedIDCount, 2*maxQueriedIDCount)}
+	return &paymentQueries{
+		sequence: uint64(time.Now().UnixNano()), open: map[uint64]paymentQuery{},
+		limiter: rate.NewLimiter(maxQueriedIDCount, 2*maxQueriedIDCount), reserves: map[protocol.MemberIndex]*rate.Limiter{},
+	}
+}
+
+// allowQuery charges sender for idCount look-ups, and reports whether they are within the limits.
+func (q *paymentQueries) allowQuery(sender protocol.MemberIndex, idCount int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.reserves[sender] == nil {
+		q.reserves[sender] = rate.NewLimiter(reservedQueriedIDCount/10, reservedQueriedIDCount)
+	}
+	return q.limiter.AllowN(time.Now(), idCount) || q.reserves[sender].AllowN(time.Now(), idCount)
 }
 
 func (q *paymentQueries) addQuery(query paymentQuery) (sequence uint64) {
@@ -118,7 +141,7 @@ func (s *Service) HandlePaymentFrame(sender protocol.MemberIndex, messageType pr
 	case messageType == TypePaymentReport:
 		s.paymentQueries.deliverReport(sender, message)
 		return nil
-	case !s.paymentQueries.limiter.AllowN(time.Now(), len(message.payments)+1):
+	case !s.paymentQueries.allowQuery(sender, len(message.payments)+1):
 		s.droppedEvents.Inc()
 		return nil
 	}
@@ -130,23 +153,28 @@ func (s *Service) HandlePaymentFrame(sender protocol.MemberIndex, messageType pr
 			report.payments = append(report.payments, queriedPayment{payment.id, resolution.Entry.Position})
 		}
 	}
-	// Another node of the member may have what this one lacks.
-	if isComplete || len(report.payments) > 0 {
-		s.config.Send(protocol.NewEnvelope(sender, report))
+	// Another node of the member may have what this one lacks, and so will this one unless it has given up its backfill.
+	if envelope := protocol.NewEnvelope(sender, report); isComplete || len(report.payments) > 0 {
+		s.config.Send(envelope)
+	} else if s.config.AcceptsUnverifiableIDs {
+		time.AfterFunc(incompleteReportDelay, func() { s.config.Send(envelope) })
 	}
 	return nil
 }
 
-// queryCreditors returns the position of each of operations, by index, that its creditor reports as paid.
-func (s *Service) queryCreditors(ctx context.Context, operations []protocol.Operation) map[int]uint64 {
+// queryCreditors returns the position of each of operations, by index, that its creditor reports as paid. For operations
+// of the node's member, it also returns the indexes of those whose creditor has not reported, but can later.
+func (s *Service) queryCreditors(ctx context.Context, operations []protocol.Operation) (positions map[int]uint64, unreported []int) {
 	epoch, debtor := s.config.Network.GetCurrentEpoch(), operations[0].Member
 	queried := map[protocol.MemberIndex][]queriedPayment{}
+	indexes := map[protocol.MemberIndex][]int{}
 	for index := range operations {
 		operation := &operations[index]
 		creditor := operation.GetCounterparty()
 		if memberEffect, _ := operation.Kind.GetEffects(); (memberEffect == protocol.EffectDebit || operation.Kind == protocol.KindIssue) &&
 			creditor != s.config.Self && int(creditor) < len(epoch.Members) {
 			queried[creditor] = append(queried[creditor], queriedPayment{id: operation.ID})
+			indexes[creditor] = append(indexes[creditor], index)
 		}
 	}
 	queries := map[protocol.MemberIndex]paymentQuery{}
@@ -157,7 +185,11 @@ func (s *Service) queryCreditors(ctx context.Context, operations []protocol.Oper
 		queries[creditor] = query
 		s.config.Send(protocol.Envelope{Recipients: query.nodes, Message: &paymentMessage{messageType: TypePaymentQuery, sequence: sequence, debtor: debtor, payments: queried[creditor]}})
 	}
-	ctx, cancel := context.WithTimeout(ctx, paymentQueryTimeout)
+	timeout := paymentQueryTimeout
+	if debtor == s.config.Self {
+		timeout = ownPaymentQueryTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reported := map[protocol.OperationKey]uint64{} // By creditor and ID.
 	for creditor, query := range queries {
@@ -167,23 +199,30 @@ func (s *Service) queryCreditors(ctx context.Context, operations []protocol.Oper
 		case <-ctx.Done():
 			if len(query.reports) > 0 {
 				payments = <-query.reports
+			} else if debtor == s.config.Self && s.canReport(epoch, creditor) {
+				unreported = append(unreported, indexes[creditor]...)
 			}
 		}
 		for _, payment := range payments {
 			reported[protocol.OperationKey{Member: creditor, ID: payment.id}] = payment.position
 		}
 	}
-	positions := map[int]uint64{}
+	positions = map[int]uint64{}
 	for index := range operations {
 		if position, isPaid := reported[protocol.OperationKey{Member: operations[index].GetCounterparty(), ID: operations[index].ID}]; isPaid {
 			positions[index] = position
 		}
 	}
-	return positions
+	return positions, unreported
+}
+
+// canReport is false for a creditor that cannot be paid, or that has a node of an earlier release.
+func (s *Service) canReport(epoch *protocol.Epoch, creditor protocol.MemberIndex) bool {
+	return epoch.IsActive(creditor) && (s.config.IgnoresPaymentQueries == nil || !slices.ContainsFunc(epoch.ListNodes(creditor), s.config.IgnoresPaymentQueries))
 }
 
 // refusePaidIDs makes options refuse those of operations, which have one member, that were paid in history which the node
-// lacks. It returns their errors by index. A batch that has one is refused as a whole.
+// lacks, or of which it cannot tell that yet. It returns their errors by index. A batch that has one is refused as a whole.
 func (s *Service) refusePaidIDs(ctx context.Context, operations []protocol.Operation, options *outbox.SubmitOptions) (refusals map[int]error) {
 	if len(operations) == 0 || options.Refusal != nil || (operations[0].Member == s.config.Self && !s.config.AcceptsUnverifiableIDs) {
 		return nil
@@ -193,7 +232,11 @@ func (s *Service) refusePaidIDs(ctx context.Context, operations []protocol.Opera
 		return nil
 	}
 	refusals = map[int]error{}
-	for index, position := range s.queryCreditors(ctx, operations) {
+	positions, unreported := s.queryCreditors(ctx, operations)
+	for _, index := range unreported {
+		refusals[index] = errUnreported
+	}
+	for index, position := range positions {
 		if position < uncovered.FirstPosition { // A later entry is within the duplicate window, or the node holds it.
 			refusals[index] = &statestore.PrunedError{FirstPosition: uncovered.FirstPosition, FirstSlot: uncovered.FirstSlot, EntryPosition: &position}
 		}
@@ -204,7 +247,7 @@ func (s *Service) refusePaidIDs(ctx context.Context, operations []protocol.Opera
 	authorize := options.Authorize
 	options.Authorize = func(attempts ...outbox.Attempt) (any, error) {
 		switch index := slices.IndexFunc(attempts, func(attempt outbox.Attempt) bool { return refusals[attempt.Index] != nil }); {
-		case index >= 0 && len(attempts) == 1:
+		case index >= 0 && (len(attempts) == 1 || errors.Is(refusals[attempts[index].Index], errUnreported)):
 			return nil, refusals[attempts[index].Index]
 		case index >= 0:
 			return nil, fmt.Errorf("%w: operation %d was paid before; sign a batch without it", outbox.ErrBatchRefused, attempts[index].Index)

@@ -9,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -77,10 +78,48 @@ func TestNodeWithoutHistoryPaysNoIDThatItsCreditorHas(t *testing.T) {
 	})
 }
 
-func TestSilentCreditorOnlyDelaysAnUnverifiableID(t *testing.T) {
+func TestSilentCreditorOnlyDelaysAnotherMembersBatch(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, _ *fixture) {
-		own, startTime := c.loseHistory(0, true), time.Now()
-		requireResults(t, own.submitOperations(newTransfer(1, 5, 0)), outbox.StatusPending)
+		c.addNode(2)
+		relay, startTime := c.loseHistory(2, true), time.Now()
+		requireResults(t, relay.submitSigned(newTransfer(1, 5, c.getLedgerTimeMs()+60_000)), outbox.StatusPending)
 		require.InDelta(t, paymentQueryTimeout, time.Since(startTime), float64(100*time.Millisecond))
 	})
+}
+
+func TestOwnUnverifiableIDWaitsForItsCreditorsReport(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, _ *fixture) {
+		paid, unused := newTransfer(1, 5, c.getLedgerTimeMs()+60_000), newTransfer(2, 5, 0)
+		c.commitBlock([]*protocol.Batch{c.chain.SignBatch(paid)})
+		own := c.loseHistory(0, true)
+		requireResults(t, own.submitOperations(paid, protocoltest.NewTransfer(3, 0, 0, 5, 0)), outbox.ErrUndetermined, outbox.StatusPending)
+		requireResults(t, own.submitSigned(paid), outbox.ErrUndetermined)
+
+		own, creditor := c.loseHistory(0, false), c.nodes[1]
+		creditor.hasGap.Store(true)
+		requireResults(t, own.submitOperations(unused), outbox.ErrUndetermined)
+		creditor.hasGap.Store(false)
+		results := own.submitOperations(paid, unused)
+		requirePaidBefore(t, results[0])
+		requireResults(t, results[1:], outbox.StatusPending)
+	})
+}
+
+func TestCreditorThatWillNeverReportBlocksNoPayment(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		c.nodes[1].config.AcceptsUnverifiableIDs = true
+		c.nodes[1].hasGap.Store(true)
+		requireResults(t, c.loseHistory(0, false).submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+60_000)), outbox.StatusPending)
+
+		own.config.IgnoresPaymentQueries = func(node protocol.MemberIndex) bool { return node == 1 }
+		requireResults(t, c.loseHistory(0, true).submitOperations(newTransfer(2, 5, c.getLedgerTimeMs()+60_000)), outbox.StatusPending)
+	})
+}
+
+func TestQueriesOfOneNodeLeaveAnotherItsReserve(t *testing.T) {
+	queries := newPaymentQueries()
+	require.True(t, queries.allowQuery(2, 2*maxQueriedIDCount))
+	require.False(t, queries.allowQuery(2, maxQueriedIDCount))
+	queries.limiter.SetBurst(0)
+	require.True(t, queries.allowQuery(3, reservedQueriedIDCount))
 }
