@@ -3,6 +3,7 @@ package operatorcommands
 import (
 	"bytes"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,9 +15,11 @@ const (
 	logFlushTimeout         = 2 * time.Second
 	// logWriteInterval lets the records of many requests share one wakeup and one system call.
 	logWriteInterval = 20 * time.Millisecond
-	// After a syncRecords that exceeds logSyncTimeout, none waits for logSyncBackoff.
+	// Once the slow calls of syncRecords within logSyncBackoff add up to logSyncTimeout, none waits for logSyncBackoff.
 	logSyncTimeout = time.Second
 	logSyncBackoff = time.Minute
+	// minSlowSyncDuration exceeds the usual scheduling delay of a busy node.
+	minSlowSyncDuration = 50 * time.Millisecond
 )
 
 // logQueue is a writer that never blocks, so that a log reader that has stopped cannot stop consensus.
@@ -28,6 +31,10 @@ type logQueue struct {
 	batch          [][]byte      // Owned by the queue's goroutine.
 	flushRequests  chan struct{} // Ends the wait for logWriteInterval.
 	syncResumeTime atomic.Pointer[time.Time]
+
+	slowSyncMutex                      sync.Mutex
+	slowSyncDuration                   time.Duration // The sum since slowSyncStartTime.
+	slowSyncStartTime, slowSyncEndTime time.Time
 }
 
 // newLogQueue starts a goroutine that lasts as long as the process, because libraries log until its exit.
@@ -92,12 +99,25 @@ func (q *logQueue) flushRecords(timeout time.Duration) bool {
 	}
 }
 
-// syncRecords waits for the queued records, unless the output has recently been blocked.
+// syncRecords waits for the queued records, unless the output has recently been blocked or slow.
 func (q *logQueue) syncRecords() {
 	if resumeTime := q.syncResumeTime.Load(); resumeTime != nil && time.Now().Before(*resumeTime) {
 		return
 	}
-	if !q.flushRecords(logSyncTimeout) {
+	startTime := time.Now()
+	q.flushRecords(logSyncTimeout)
+	duration := time.Since(startTime)
+	if duration < minSlowSyncDuration {
+		return
+	}
+	q.slowSyncMutex.Lock()
+	defer q.slowSyncMutex.Unlock()
+	if startTime.Sub(q.slowSyncStartTime) >= logSyncBackoff {
+		q.slowSyncStartTime, q.slowSyncDuration = startTime, 0
+	}
+	// Concurrent calls wait for the same write, so each instant counts once.
+	q.slowSyncDuration, q.slowSyncEndTime = q.slowSyncDuration+min(duration, time.Since(q.slowSyncEndTime)), time.Now()
+	if q.slowSyncDuration >= logSyncTimeout {
 		q.syncResumeTime.Store(new(time.Now().Add(logSyncBackoff)))
 	}
 }

@@ -66,3 +66,28 @@ func TestSyncWritesAtOnceAndWaitsOnlyOnceForABlockedOutput(t *testing.T) {
 		require.Equal(t, logSyncTimeout, time.Since(startTime))
 	})
 }
+
+// slowWriter takes delay for each write.
+type slowWriter struct{ delay time.Duration }
+
+func (w slowWriter) Write(data []byte) (int, error) {
+	time.Sleep(w.delay)
+	return len(data), nil
+}
+
+func TestSlowLogReaderDelaysSyncsOnlyByTheirBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeDelay = 300 * time.Millisecond
+		queue := newLogQueue(slowWriter{writeDelay})
+		defer close(queue.tasks)
+		for range 2 {
+			startTime := time.Now()
+			for index := range 100 {
+				fmt.Fprint(queue, index)
+				queue.syncRecords()
+			}
+			require.InDelta(t, logSyncTimeout, time.Since(startTime), float64(writeDelay))
+			time.Sleep(logSyncBackoff)
+		}
+	})
+}
