@@ -61,6 +61,9 @@ func followEvents(command *cobra.Command, apiClient *client.Client, query client
 				switch {
 				case ctx.Err() != nil:
 					return
+				case !hasConnected && errors.Is(err, client.ErrStreamInterrupted) && client.HasCode(err, client.CodeHistoryPruned):
+					hasConnected = true
+					command.PrintErrf("Waiting for the node's backfill: %v\n", err)
 				case !hasConnected || !errors.Is(err, client.ErrStreamInterrupted):
 					if !yield(event, err) || err != nil {
 						return

@@ -30,3 +30,23 @@ func TestEventsPrintsItsStartCursorAndOutlastsAnOutage(t *testing.T) {
 	startProxy(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) })
 	expectError(t, "events --cursor 7", "502")
 }
+
+func TestEventsThatStartsInAGapWaitsForTheBackfill(t *testing.T) {
+	startLedger(t, 1)
+	const refusedConnectionCount = 5
+	var connectionCount atomic.Int64
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		cursor := request.URL.Query().Get("cursor")
+		if cursor == "7" && connectionCount.Add(1) > refusedConnectionCount {
+			fmt.Fprint(writer, "id: 8\ndata: {\"event\":\"credit\",\"id\":\"backfilled\"}\n\n")
+			return
+		}
+		writer.Header().Set("Content-Type", "application/problem+json")
+		writer.WriteHeader(http.StatusGone)
+		fmt.Fprintf(writer, `{"status":410,"code":"history_pruned","detail":"pruned","retryable":%t}`, cursor == "7")
+	})
+	output, err := runCommand(t, "events --json --cursor 7 --count 1")
+	require.NoError(t, err)
+	require.Contains(t, output, "backfilled")
+	expectError(t, "events --cursor 6", "pruned")
+}
