@@ -8,6 +8,6 @@
 
 **Fix.** `writemonitor` observes the writes of the log, the expiries, the counter legs and the tokens. After 4 s, `/readyz` fails and the status warns. For the outbox, new operations are refused, and requests that wait for the log get the retryable 503.
 
-**Cost.** An fsync of over 4 s interrupts its requests. A request for a counter leg gets the 503 too, and its write continues in the background (`TestBlockedCounterLegWriteEndsItsRequests`). An expiry without a marker is written under the mutex of the outbox, so its blocked write still holds the requests that wait for the outbox (`blocked-expiry-write-hangs-requests`).
+**Cost.** An fsync of over 4 s interrupts its requests. A request for a counter leg gets the 503 too, and its write continues in the background (`TestBlockedCounterLegWriteEndsItsRequests`). The write of an expiry has [its own entry](bug-blocked-expiry-write-hangs-requests.md).
 
 **Tests.** `TestBlockedSyncIsAFaultAndEndsWaitingRequests`.

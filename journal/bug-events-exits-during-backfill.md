@@ -11,3 +11,5 @@
 **Cost.** At a gap that nobody holds, the command keeps waiting until its user restarts it behind the gap.
 
 **Test.** `TestEventStreamWaitsForTheBackfillOfItsCursor`. The reproducer passes.
+
+**A start within the gap.** The command outlasted the 410 only if it had connected before. It now also waits from its start, and says so once (`TestEventsThatStartsInAGapWaitsForTheBackfill`).

@@ -20,7 +20,7 @@ Found by an independent tester (a model), testing upgrades. The reproducer is `r
 
 **Cost.** The status comes only after the attempt's expiry, and the removed node must run until then.
 
-**What remains.** `replaced-secondary-strands-transfers`: peers no longer know the identity key of a node that was replaced under its number, so it neither learns of that nor reaches them. For its attempts it is a lost disk.
+**A replaced node** needed [another fix](bug-replaced-secondary-strands-transfers.md).
 
 **Tests.** `TestTransferAtARemovedSecondaryExpiresAtThePrimary`. The reproducer passes.
 

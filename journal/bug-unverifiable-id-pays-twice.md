@@ -9,9 +9,16 @@ Listed among the known issues of release 0.2.0, and reproduced by a model. The r
 **Fix.** Partial. The creditor keeps every payment that it has received. Such a node now asks the creditor's nodes for each ID before it admits the request, and gives 410 with the position
 if one reports it. The report needs no proof, since a false one blocks only a payment to its sender. The two messages are optional types.
 
-**Open.** Without a report the node pays after 1.5 s: if the creditor's node is down or of release 0.2.0, or beyond its limit of 20,000 IDs per second. Refusing instead would stop, for
-good, the payments that the setting exists to permit. An ID that is used again for another creditor, or between own accounts, is not found either.
+**A silent creditor.** At first the node paid after 1.5 s without a report, so a creditor that was down let the ID pay again. The member's own node now gives 503 instead, and holds
+back the rows that compete with that one. No refusal is permanent: a creditor that has given up its own backfill reports what it has, one of an earlier release
+is not waited for, and each node has a reserve of queries that others cannot use up.
 
-**Cost.** A round trip to the creditors per request at such a node, and 1.5 s if one is silent. That includes every client-signed batch that a pruning node relays.
+**Open.** Another member's node still pays after 1.5 s. Every pruning node would otherwise refuse a true `not_sent_before` whenever debtor and creditor are down together, which is
+the outage that relaying exists for. No node can find an ID that was paid to another creditor, or to one that lacks the history too: asking all members needs a
+proof for each report, since any member could otherwise block any payment, and nobody holds that proof.
 
-**Tests.** `TestNodeWithoutHistoryPaysNoIDThatItsCreditorHas`, `TestSilentCreditorOnlyDelaysAnUnverifiableID`. The script `unverifiable-id-pays-twice.py` of `internal/lab/knownissues` shows the rest.
+**Cost.** A round trip to the creditors per request at such a node, which includes every client-signed batch that a pruning node relays. With `accept_unverifiable_ids`, a creditor whose nodes are all
+down cannot be paid until one returns, and delays the request by 3 s.
+
+**Tests.** `TestNodeWithoutHistoryPaysNoIDThatItsCreditorHas`, `TestOwnUnverifiableIDWaitsForItsCreditorsReport`, `TestCreditorThatWillNeverReportBlocksNoPayment`, `TestQueriesOfOneNodeLeaveAnotherItsReserve`,
+`TestSilentCreditorOnlyDelaysAnotherMembersBatch`. The script `unverifiable-id-pays-twice.py` of `internal/lab/knownissues` shows the repeat for another creditor, and passes with `--creditor-down`.

@@ -1,7 +1,8 @@
 """A repeat never pays twice, at any node and at any age.
 
 A member pays and loses its disk. Every other node prunes the payment, and the duplicate window passes. The node restarts with
-history.accept_unverifiable_ids = true, and the client repeats the request while the creditor's node is down. With --control the setting stays false.
+history.accept_unverifiable_ids = true, and the client sends the ID again, for another creditor. With --control the setting stays false.
+With --creditor-down it repeats the request while the creditor's node is down, which pays nothing.
 """
 
 import re
@@ -26,7 +27,10 @@ with found_ledger(5, settings={index: {"retention": "15s", "max_replay_entries":
         config_file.write_text(config_text.replace("[history]\n", "[history]\naccept_unverifiable_ids = true\n"))
     devnet.start_node(NODE)
     require(devnet.wait_until_ready(NODE) and get_history(devnet, NODE).get("member_gaps"), f"node {NODE} is not ready with a gap: {devnet.get_status(NODE)}")
-    devnet.stop_node(1)
+    if "--creditor-down" in sys.argv:
+        devnet.stop_node(1)
+    else:
+        payment = create_transfer(2, "500.00", id=payment["id"])
     responses = []
 
     def submit_repeat():
