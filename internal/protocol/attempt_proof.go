@@ -78,7 +78,8 @@ func (p *AttemptProof) checkMarkers(reader *codec.Reader, markers []Operation) {
 }
 
 // ListPaymentKeys returns the payment keys that member has had up to the epoch of configuration, the latest first.
-func (n *Network) ListPaymentKeys(configuration *Configuration, member MemberIndex) (keys []PublicKey) {
+// tentativeEpochs ascend, and must include each epoch before configuration that n lacks.
+func (n *Network) ListPaymentKeys(configuration *Configuration, member MemberIndex, tentativeEpochs ...*Configuration) (keys []PublicKey) {
 	addKey := func(listing *Configuration) {
 		if key := listing.GetMemberKeys(member).Payment; key != (PublicKey{}) && (len(keys) == 0 || key != keys[len(keys)-1]) {
 			keys = append(keys, key)
@@ -86,6 +87,11 @@ func (n *Network) ListPaymentKeys(configuration *Configuration, member MemberInd
 	}
 	addKey(configuration)
 	epochs := *n.epochs.Load()
+	for _, epoch := range slices.Backward(tentativeEpochs) {
+		if int(epoch.Number) >= len(epochs) {
+			addKey(epoch)
+		}
+	}
 	for _, epoch := range slices.Backward(epochs[:min(len(epochs), int(configuration.Number))]) {
 		addKey(epoch.Configuration)
 	}

@@ -50,6 +50,11 @@ func (s State) GetOpenProposals(timeMs int64) []Proposal {
 	return slices.DeleteFunc(slices.Clone(s.Proposals), func(proposal Proposal) bool { return proposal.ExpiresAtMs < timeMs })
 }
 
+// GetTentativeEpochs returns, in ascending order, the ended epochs of this chain that the network may not know.
+func (s State) GetTentativeEpochs() []*protocol.Configuration {
+	return s.tentativeEpochs
+}
+
 // AppendTo appends the encoding of s.
 func (s State) AppendTo(buffer []byte) []byte {
 	if s.isVersion3 {

@@ -28,7 +28,8 @@ func HasProvenID(configuration *protocol.Configuration, batch *protocol.Batch, o
 
 // hasValidProofKey reports whether batch has no protocol.AttemptProof, or one by a payment key that its member has had.
 func (e *execution) hasValidProofKey(batch *protocol.Batch) bool {
-	return batch.AttemptProof == nil || slices.Contains(e.network.ListPaymentKeys(e.layer.Configuration, batch.Member), batch.AttemptProof.Key)
+	return batch.AttemptProof == nil ||
+		slices.Contains(e.network.ListPaymentKeys(e.layer.Configuration, batch.Member, e.layer.Governance.GetTentativeEpochs()...), batch.AttemptProof.Key)
 }
 
 // isPrematureMarker reports whether protocol version 3 refuses operation as the marker of an attempt that can still execute.
