@@ -17,10 +17,17 @@ The backfill also tries every gap, not only the last.
 Running balances are derived backward, so a later gap that nobody holds still blocked an earlier one if an account had no posting between
 them. The node now scans such a gap first, sums each account's postings, and adds them to its last earlier balance or its opening balance.
 
-**Open.** If history that nobody holds lies on both sides, with no posting of the account between, no node can know that balance. The
-entries could be stored without one, but every line of the history has a balance, and correcting it later rewrites the log once per page.
+That left history with unheld ranges on both sides and no posting between. We first took that balance for unknowable, but the node had it until
+it installed the second snapshot. An installation beside an open gap now stores the member's balances first. An unauthenticated restore discards them.
+
+`restore --fill-gaps` had the same mistake: it tried only the last gap, and now tries each.
+
+**Open.** Release 0.2.0 stored no such balances, and nothing can recover them. The entries could be stored without one, but every line of the
+history has a balance, and correcting it later rewrites the log once per page. The expected-failure script deletes the file to show that case.
 
 **Cost.** A second request for each page from an earlier range. A scanned gap is downloaded twice, and the first one needs `balances_file`.
 
 **Tests.** `TestBackfillUsesARangeFromBeforeTheHoldersSnapshot`, `TestEarlierGapIsFilledUnlessALaterOneHidesItsBalances`,
-`TestScannedGapIsFilledAlthoughALaterOneHidesItsBalances`, `TestBalanceBetweenTwoOpenGapsStaysUnknown`.
+`TestScannedGapIsFilledAlthoughALaterOneHidesItsBalances`, `TestBalanceBetweenTwoOpenGapsStaysUnknown`,
+`TestBalancesStoredAtAnInstallationLetAnEarlierGapBeFilled`, `TestBackupFillsAnEarlierGapAlthoughItLacksTheLastOne`. `TestGapsAreFilledFromAPrunedBackupAcrossPowerLoss`
+had asserted that a backup without the last gap fills nothing; it now uses one that ends before both.

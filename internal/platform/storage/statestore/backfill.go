@@ -19,7 +19,7 @@ import (
 // ErrInvalidPage reports a ProvenPage that fails verification. The store is then unchanged.
 var ErrInvalidPage = errors.New("invalid page")
 
-// ErrUnknownBalance reports a page whose running balances depend on a later gap, and do not follow from
+// ErrUnknownBalance reports a page whose running balances depend on a later gap without stored balances, and do not follow from
 // those before its own gap by ScanGapPage. The member history is then unchanged.
 var ErrUnknownBalance = errors.New("a later gap hides the balance of an account")
 
@@ -221,11 +221,15 @@ func (s *Store) readBalanceBefore(name []byte, position uint64) (uint64, error) 
 		return 0, err
 	}
 	_, next, err := s.history.ReadLines(name, position, position, 0)
-	isHidden := slices.ContainsFunc(s.GetCoverage().Gaps, func(gap Gap) bool {
+	gaps := s.GetCoverage().Gaps
+	hidingIndex := slices.IndexFunc(gaps, func(gap Gap) bool {
 		return gap.FirstPosition >= position && (next == nil || next.Entry.Position >= gap.FirstPosition)
 	})
 	switch {
-	case err == nil && isHidden:
+	case err == nil && hidingIndex >= 0:
+		if balances, err := s.readGapBalances(gaps[hidingIndex].FirstPosition); err != nil || balances != nil {
+			return balances[string(name)], err
+		}
 		return s.deriveBalanceForward(name, position)
 	case next != nil:
 		return next.GetBalanceBefore(), nil

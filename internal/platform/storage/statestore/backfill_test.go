@@ -22,9 +22,14 @@ type gapFixture struct {
 }
 
 func newGapFixture(t *testing.T) *gapFixture {
+	return newGapFixtureWithRanges(t, [][2]int{{6, 15}, {24, 45}})
+}
+
+// newGapFixtureWithRanges skips each of skippedRanges, which are pairs of commit counts.
+func newGapFixtureWithRanges(t *testing.T, skippedRanges [][2]int) *gapFixture {
 	f := &gapFixture{chain: newTestChain(t, 12, 60), fs: vfs.NewCrashableMem()}
 	allCommits := f.chain.commits
-	for _, commitCounts := range [][2]int{{6, 15}, {24, 45}} {
+	for _, commitCounts := range skippedRanges {
 		var snapshot Snapshot
 		f.complete, snapshot = captureSnapshot(t, f.chain, commitCounts[1])
 		store := f.chain.openStore(t, f.fs)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,7 +21,7 @@ const importedPageEntryCount = 1 << 16
 // FillGapsFrom fills the gaps, latest entries first, for as long as source has the member's entries. source is a
 // trusted, disposable store of the same member and ledger. Nothing else may use either. It can return ErrNeedsReopen.
 func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
-	if _, isHeld := s.findImportableRange(source); !isHeld {
+	if _, isHeld := s.findImportableRange(source, math.MaxUint64); !isHeld {
 		return nil
 	}
 	// The archive comes first, so that every entry of the member history has its proof after a crash.
@@ -32,7 +33,7 @@ func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 			return err
 		}
 	}
-	for covered, isHeld := s.findImportableRange(source); isHeld; covered, isHeld = s.findImportableRange(source) {
+	for covered, isHeld := s.findImportableRange(source, math.MaxUint64); isHeld; covered, isHeld = s.findImportableRange(source, covered.FirstPosition) {
 		entries, err := source.history.ReadEntries(covered.FirstPosition, covered.EndPosition, importedPageEntryCount)
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
@@ -44,7 +45,7 @@ func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 		if len(entries) > 0 && !isDisputed { // A false slot must not make the earlier pages invalid.
 			covered.FirstSlot = entries[0].Slot
 		}
-		if err := s.addGapEntries(covered, entries); err != nil {
+		if err := s.addGapEntries(covered, entries); err != nil && !errors.Is(err, ErrUnknownBalance) {
 			return err
 		}
 	}
@@ -67,13 +68,18 @@ func (s *Store) importDisputedRanges(source *Store, entries []ledger.Entry) (isD
 	return isDisputed, nil
 }
 
-// findImportableRange returns the end of the last gap, with an upper bound of its first slot, if source covers it.
-func (s *Store) findImportableRange(source *Store) (covered memberhistory.Range, isHeld bool) {
-	gaps := s.GetCoverage().Gaps
-	if len(gaps) == 0 {
-		return covered, false
+// findImportableRange returns the latest end of a gap up to maxEndPosition that source covers.
+func (s *Store) findImportableRange(source *Store, maxEndPosition uint64) (covered memberhistory.Range, isHeld bool) {
+	for _, gap := range slices.Backward(s.GetCoverage().Gaps) {
+		if covered, isHeld = findCoveredGapEnd(source, gap); isHeld && gap.EndPosition <= maxEndPosition {
+			return covered, true
+		}
 	}
-	gap := gaps[len(gaps)-1]
+	return covered, false
+}
+
+// findCoveredGapEnd returns the end of gap, with an upper bound of its first slot, if source covers it.
+func findCoveredGapEnd(source *Store, gap Gap) (covered memberhistory.Range, isHeld bool) {
 	end := gap.EndPosition
 	covered = memberhistory.Range{FirstPosition: end - min(end-gap.FirstPosition, importedPageEntryCount), EndPosition: end, FirstSlot: gap.EndSlot - 1}
 	for _, missing := range source.GetCoverage().Gaps {

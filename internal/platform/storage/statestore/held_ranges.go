@@ -70,5 +70,5 @@ func (s *Store) MarkPrunedHistoryUnverified() error {
 		return nil
 	}
 	s.updateCoverage(func(next *Coverage) { next.Gaps = gaps })
-	return errors.Join(s.markPrunedIDsUnverified(), s.writeSavepoint(s.head.Load()), s.history.ResetBackfill())
+	return errors.Join(s.removeGapBalances(nil), s.markPrunedIDsUnverified(), s.writeSavepoint(s.head.Load()), s.history.ResetBackfill())
 }

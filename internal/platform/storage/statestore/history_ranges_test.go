@@ -219,8 +219,10 @@ func TestGapsAreFilledFromAPrunedBackupAcrossPowerLoss(t *testing.T) {
 		return backup
 	}
 	pruneUpTo(t, f.store, f.chain.commits[57].certificate.Checkpoint.Slot)
-	require.NoError(t, f.store.FillGapsFrom(t.Context(), openBackup(35)))
-	require.Len(t, f.store.GetCoverage().Gaps, 2, "the backup ends before the last gap does")
+	shortBackup, gaps := f.chain.openStore(t, vfs.NewMem()), f.store.GetCoverage().Gaps
+	f.chain.commitUpTo(t, shortBackup, 10)
+	require.NoError(t, f.store.FillGapsFrom(t.Context(), shortBackup))
+	require.Equal(t, gaps, f.store.GetCoverage().Gaps, "the backup ends before each gap does")
 	require.NoError(t, f.store.Close())
 	var points []*vfs.MemFS
 	store, backup := f.chain.openStore(t, recordCrashPoints(f.fs, 40, &points)), openBackup(52)

@@ -36,6 +36,9 @@ func (s *Store) Install(snapshot Snapshot) error {
 	if snapshot.Summary.Height <= head.Height {
 		return s.Close()
 	}
+	if err := s.writeGapBalances(); err != nil {
+		return errors.Join(err, s.Close())
+	}
 	s.accounts.Release()
 	coverage, err := s.prepareInstallation(head, snapshot)
 	if err == nil {

@@ -102,6 +102,9 @@ func openWithLimits(config Config, limits limits) (*Store, error) {
 		err = store.shortenGaps()
 	}
 	if err == nil {
+		err = store.removeGapBalances(store.GetCoverage().Gaps)
+	}
+	if err == nil {
 		err = store.metrics.registerCollectors(config.Registerer)
 	}
 	if err != nil {

@@ -106,12 +106,13 @@ type Store struct {
 	archive       archive
 	decisions     archive
 
-	coverage       atomic.Pointer[Coverage]
-	coverageMutex  sync.Mutex // Serializes updateCoverage.
-	disputedRanges atomic.Pointer[[]Gap]
-	gapScans       map[uint64]*gapScan // By the gap's first position.
-	captures       chan *Capture
-	isCapturing    atomic.Bool
+	coverage          atomic.Pointer[Coverage]
+	coverageMutex     sync.Mutex // Serializes updateCoverage.
+	disputedRanges    atomic.Pointer[[]Gap]
+	gapScans          map[uint64]*gapScan // By the gap's first position.
+	cachedGapBalances *gapBalances
+	captures          chan *Capture
+	isCapturing       atomic.Bool
 
 	head atomic.Pointer[headState]
 	// applyMutex is held while accounts and IDs are ahead of head.

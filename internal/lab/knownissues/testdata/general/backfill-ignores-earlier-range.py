@@ -1,7 +1,8 @@
 """A node recovers its member's entries if any member holds them.
 
 member-004 has two gaps. member-005 holds the end of the earlier one, which has a credit to member-004. No member holds its start, or the later gap.
-The credited account has no posting between the gaps. With --control it has one.
+The credited account has no posting between the gaps. The node lacks the stored balances before the later gap, as if release 0.2.0 had installed
+that snapshot. With --control it has them.
 """
 
 import signal
@@ -48,7 +49,7 @@ with found_ledger(6, settings=settings | {index: {"retention": "87600h", "max_re
     devnet.stop_node(HOLDER, signal.SIGTERM)
     start_ready_node(devnet, NODE)
     require(len(list_gaps(devnet)) == 1, f"expected 1 gap: {list_gaps(devnet)}")
-    posting = create_transfer(NODE if IS_CONTROL else 2)
+    posting = create_transfer(2)
     require(devnet.submit_transfer(0, posting)[1].get("status") == "final", "the transfer between the gaps is not final")
     require(wait_until(lambda: get_transfer(devnet, NODE, posting)[1].get("status") == "final", 30), f"node {NODE} lacks the transfer between the gaps")
     time.sleep(2)  # The backfill takes what the signers hold.
@@ -56,6 +57,10 @@ with found_ledger(6, settings=settings | {index: {"retention": "87600h", "max_re
     advance_pruning(devnet)
     start_ready_node(devnet, NODE)
     require(len(list_gaps(devnet)) == 2, f"expected 2 gaps: {list_gaps(devnet)}")
+    if not IS_CONTROL:
+        for path in Path(devnet.nodes[NODE]["data_dir"], "state").glob("gap-balances.*"):
+            path.unlink()
+        restart_node(devnet, NODE)
     gap_end = list_gaps(devnet)[0][1]
     start_ready_node(devnet, HOLDER)
     status, page = devnet.send_request(HOLDER, f"/v1/ledger?from={outcome['position']}&limit={gap_end - outcome['position']}")
