@@ -121,7 +121,7 @@ func (s *Service) confirmSnapshot(ctx context.Context, signerOffers map[protocol
 	}
 	if !isConfirmed && time.Since(s.join.warnedAt) >= confirmationWarningInterval {
 		s.join.warnedAt = time.Now()
-		s.Logger.Warn("a snapshot is needed, but too few other signers confirm that its epoch is the latest; a newly exported epochs_file replaces one of them",
+		s.Logger.Warn("a snapshot is needed, but too few other signers confirm that its epoch is the latest; a newly exported epochs_file, with its time as epochs_file_time, replaces one of them",
 			"epoch", epoch.Number, "confirmation_count", confirmationCount, "required_count", requiredCount)
 	}
 	return attested, isConfirmed && s.conflicts.err == nil && epoch.Number >= s.Network.GetPeerEpoch().Number

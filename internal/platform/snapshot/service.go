@@ -41,7 +41,7 @@ type Settings struct {
 	Retention time.Duration
 	// MaxReplayEntryCount is the longest history that a node with an empty state prefers to a snapshot.
 	MaxReplayEntryCount uint64
-	// EpochsFileTime is when the epochs file was written, or zero without one.
+	// EpochsFileTime is when the epochs file was exported, or zero if the operator has not stated it.
 	EpochsFileTime time.Time
 }
 

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -70,12 +69,4 @@ func (r *resolver) readProvenEpochs(f *File, genesis *protocol.Genesis) *protoco
 		return nil
 	}
 	return readFileAtKey(r, "epochs_file", f.EpochsFile, func(path string) (*protocol.ProvenEpochs, error) { return ReadEpochs(path, genesis) })
-}
-
-func readModificationTime(path string) (time.Time, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return info.ModTime(), nil
 }

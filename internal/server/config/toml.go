@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"text/template"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -29,12 +30,13 @@ const (
 
 // File is the content of a configuration file. node.toml.tmpl documents each key.
 type File struct {
-	Member        string `toml:"member"`
-	GenesisFile   string `toml:"genesis_file"`
-	BalancesFile  string `toml:"balances_file"`
-	EpochsFile    string `toml:"epochs_file"`
-	DataDirectory string `toml:"data_directory"`
-	Keys          struct {
+	Member         string    `toml:"member"`
+	GenesisFile    string    `toml:"genesis_file"`
+	BalancesFile   string    `toml:"balances_file"`
+	EpochsFile     string    `toml:"epochs_file"`
+	EpochsFileTime time.Time `toml:"epochs_file_time"`
+	DataDirectory  string    `toml:"data_directory"`
+	Keys           struct {
 		IdentityFile     string   `toml:"identity_file"`
 		ConsensusFile    string   `toml:"consensus_file"`
 		PaymentFile      string   `toml:"payment_file"`
