@@ -35,3 +35,20 @@ that accepted it has executed the cited block, so the guard's checks are sequent
 A signer that fails after the guard's check is still not seen, like one that fails just after the enactment.
 
 **Tests.** `TestDecidingVoteMustCiteTheLastChangeOfNodes`, `TestChainBlockEnactsOneChangeOfNodes`, `TestReplayReproducesAVoteWithAnOutdatedReference`, `TestCommandSignsARejectedDecidingVoteAgain`. The first two also assert the old behavior on version 2.
+
+## Versions 1 and 2 without a new rule
+
+No check at admission can close the race, since each node judges a state without the other's vote. But every version rejects a change whose `replaced_hash` is outdated. The command now
+lists the roles of all signers and producers in a change that takes a role away, so the ledger enacts only one of two. Nodes of every release enforce that. The reproducer printed OK in three of three runs.
+
+| Option | Verdict |
+|---|---|
+| Check against every earlier proposal | One Byzantine member could block a removal with a proposal of its own. |
+| List only the members that open proposals name | It protects one order of enactment, and fails if both are opened at once. |
+| List the roles of all signers and producers | Chosen. |
+
+**Cost.** On versions 1 and 2, the second of two open removals needs a new proposal and new votes, even if both are safe. Each vote is about 65 bytes longer per listed member, and `list` names the roles that differ.
+
+**Open.** A proposal of an earlier release's command, one that only adds signers, and one that would exceed 48 KiB list no other roles. The expected-failure script now proposes with 0.2.0.
+
+**Test.** `TestLedgerEnactsOneOfTwoRemovalsOfARoleBeforeVersion3`.

@@ -25,6 +25,24 @@ func (c *Change) AssignsKey(memberName string, key protocol.PublicKey) bool {
 	})
 }
 
+// FindPreemptedKey returns a key of update, by the named member, with which the thief of its administration key could
+// invalidate c: no key can be registered twice. From protocol version 2 on, only the memo key lacks a proof of possession.
+func (c *Change) FindPreemptedKey(current *protocol.Configuration, memberName string, update *Update) (_ protocol.PublicKey, isFound bool) {
+	keys := []protocol.PublicKey{update.MemoKey}
+	yieldsAuthority := slices.ContainsFunc(c.Updates, func(proposed MemberUpdate) bool {
+		return proposed.Member == memberName && proposed.AdministrationKey == update.AdministrationKey
+	})
+	if !current.IsVersion2() && c.replacesAdministrationKey(memberName) && !yieldsAuthority {
+		keys = append(keys, update.IdentityKey, update.ConsensusKey, update.PaymentKey)
+	}
+	for _, key := range keys {
+		if key != (protocol.PublicKey{}) && c.AssignsKey(memberName, key) {
+			return key, true
+		}
+	}
+	return protocol.PublicKey{}, false
+}
+
 // removeReplacedSecondaries removes from next the secondary nodes that a member had in current, if change replaces
 // its administration key. The thief of that key may have registered them.
 func removeReplacedSecondaries(change *Change, current, next *protocol.Configuration) {

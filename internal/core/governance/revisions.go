@@ -98,13 +98,19 @@ func CheckOverwrites(epochs []*protocol.Configuration, change *Change, mayHaveUp
 		isProtected := key.field == fieldQuotaWeight || !change.replacesAdministrationKey(ownerName) || hasProposedAdministrationKey(epochs, change, ownerName)
 		for index, before := range epochs[:len(epochs)-1] {
 			isChanged := int(key.node) < len(before.Members) && compareFields(&before.Members[key.node], &epochs[index+1].Members[key.node])[key.field]
-			if isChanged && (isProtected || !mayHaveUpdated(before.Number, ownerName)) {
+			if isChanged && (isProtected || restoresKey(&before.Members[key.node], change, key.field) || !mayHaveUpdated(before.Number, ownerName)) {
 				revisions = append(revisions, revision{fieldKey: key, isVoted: true})
 				break
 			}
 		}
 	}
 	return checkOverwrites(change, current, revisions)
+}
+
+// restoresKey reports whether change gives node the signing key that it has in field.
+func restoresKey(node *protocol.Member, change *Change, field nodeField) bool {
+	key := map[nodeField]protocol.PublicKey{fieldIdentityKey: node.Keys.Identity, fieldConsensusKey: node.Keys.Consensus, fieldPaymentKey: node.Keys.Payment}[field]
+	return key != protocol.PublicKey{} && change.AssignsKey(node.GetOwnerName(), key)
 }
 
 // hasProposedAdministrationKey reports whether one of epochs has the administration key that change gives to the named
@@ -136,7 +142,7 @@ func checkOverwrites(change *Change, current *protocol.Configuration, revisions 
 	for _, later := range revisions {
 		node := &current.Members[later.node]
 		if slices.Contains(overwrittenKeys, later.fieldKey) && (later.isVoted || !change.replacesAdministrationKey(node.GetOwnerName())) {
-			return fmt.Errorf("the proposal is outdated: the %s of %q has changed since it was opened, so withdraw it and propose it again", fieldNames[later.field], node.Name)
+			return fmt.Errorf("the proposal is outdated: the %s of %q has changed since it was opened, so propose the change again", fieldNames[later.field], node.Name)
 		}
 	}
 	return nil

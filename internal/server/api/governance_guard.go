@@ -124,10 +124,13 @@ func (s *server) guardInterference(current *protocol.Configuration, proposals []
 		switch {
 		case action.Type == governance.ActionWithdraw && proposal.Hash == action.Change.ComputeHash():
 			return proposal.CheckWithdrawal(current, member, action.Change)
-		case action.Type == governance.ActionUpdate && action.Update.MemoKey != protocol.PublicKey{}:
-			// A memo key needs no proof of possession, and no key can be registered twice.
-			if change, err := s.Store.ReadProposedChange(&proposal); err == nil && change.AssignsKey(name, action.Update.MemoKey) {
-				return fmt.Errorf("memo_key %s is a key of the open proposal %s, which the update would invalidate", action.Update.MemoKey, proposal.Hash)
+		case action.Type == governance.ActionUpdate:
+			change, err := s.Store.ReadProposedChange(&proposal)
+			if err != nil {
+				continue // A node that started from a snapshot lacks it until the next vote.
+			}
+			if key, isFound := change.FindPreemptedKey(current, name, action.Update); isFound {
+				return fmt.Errorf("%s is a key of the open proposal %s, which the update would invalidate", key, proposal.Hash)
 			}
 		}
 	}

@@ -102,6 +102,36 @@ func TestOpenProposalDoesNotRestoreARevokedKey(t *testing.T) {
 	}
 }
 
+// The first update passes no guard, as through a node of 0.1.0.
+func TestProposedKeyThatTheOldAdministrationKeyRetiredDoesNotReturn(t *testing.T) {
+	for name, retirement := range map[string]governance.Action{
+		"revocation":  {Type: governance.ActionRevokePaymentKey},
+		"replacement": {Type: governance.ActionUpdate, Update: &governance.Update{PaymentKey: protocoltest.NewMember(8).Keys.Payment}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sender, change := newGovernanceSender(t, protocol.Version1), newKeyReplacement(7)
+			sender.submitChange(governance.ActionPropose, change, 0, 1)
+			update := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{PaymentKey: change.Updates[0].PaymentKey}}
+			sender.ledger.CommitOperations(update.BuildOperation(3, protocol.OperationID{1}, 0))
+			require.EqualValues(t, 1, sender.fetchState().Current.Number)
+			require.Empty(t, sender.fetchState().Proposals[0].Problem)
+			require.NoError(t, sender.submitAction(3, retirement))
+			require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: change}), "is outdated")
+		})
+	}
+}
+
+func TestOldAdministrationKeyCannotRegisterAProposedSigningKeyInVersion1(t *testing.T) {
+	sender, change := newGovernanceSender(t, protocol.Version1), newKeyReplacement(7)
+	sender.submitChange(governance.ActionPropose, change, 0, 1)
+	key := change.Updates[0].PaymentKey
+	for _, update := range []governance.Update{{PaymentKey: key}, {IdentityKey: key}, {PaymentKey: key, AdministrationKey: protocoltest.NewMember(8).Keys.Administration}} {
+		require.ErrorContains(t, sender.submitAction(3, governance.Action{Type: governance.ActionUpdate, Update: &update}), "is a key of the open proposal")
+	}
+	sender.submitChange(governance.ActionVote, change, 2)
+	require.Equal(t, key, sender.fetchState().Current.Members[3].Keys.Payment)
+}
+
 func TestKeyReplacementOverridesTheOldKeyButNotALaterVote(t *testing.T) {
 	for _, version := range []uint32{protocol.Version1, protocol.Version2, protocol.Version3} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {

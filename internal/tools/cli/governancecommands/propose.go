@@ -47,7 +47,10 @@ func (e *environment) newProposeCommand() *cobra.Command {
 	flags.Uint32Var(&f.protocolVersion, "protocol-version", 0, "activate protocol `VERSION`; nodes that lack it halt")
 	return e.addSigning(command, func(state *administration.State, _ []string) (governance.Action, error) {
 		change, err := f.buildChange(state.Current)
-		return governance.Action{Type: governance.ActionPropose, Change: change}, err
+		if err != nil {
+			return governance.Action{}, err
+		}
+		return governance.Action{Type: governance.ActionPropose, Change: state.PrepareProposal(change)}, nil
 	})
 }
 

@@ -95,7 +95,24 @@ func printState(output io.Writer, state *administration.State) error {
 	}
 	fmt.Fprintf(table, "\nOpen proposals: %d\n", len(state.Proposals))
 	for index := range state.Proposals {
-		fmt.Fprintf(table, "\n%s", formatProposal(&state.Proposals[index]))
+		fmt.Fprintf(table, "\n%s%s", formatProposal(&state.Proposals[index]), formatChangedRoles(state, state.Proposals[index].Hash))
 	}
 	return table.Flush()
+}
+
+// formatChangedRoles names the members whose roles a proposal would change, since it may also list unchanged ones.
+func formatChangedRoles(state *administration.State, hash string) string {
+	change, err := state.FindChange(hash)
+	if err != nil {
+		return ""
+	}
+	var text strings.Builder
+	for _, roles := range change.Roles {
+		if index := findMember(state.Current, roles.Member); index >= 0 {
+			if member := &state.Current.Members[index]; member.IsProducer != roles.IsProducer || member.IsSigner != roles.IsSigner {
+				fmt.Fprintf(&text, "  New roles of %s: producer %t, signer %t\n", roles.Member, roles.IsProducer, roles.IsSigner)
+			}
+		}
+	}
+	return text.String()
 }

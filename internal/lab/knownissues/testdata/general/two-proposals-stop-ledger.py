@@ -1,9 +1,12 @@
 """Nodes accept no votes that stop the ledger.
 
-In protocol version 2, two of 8 signers vote for two proposals and then go down. Each proposal removes another running signer, which leaves a quorum, and lacks 4 votes.
+In protocol version 2, two of 8 signers vote for two proposals and then go down. The command of release 0.2.0 (LINDQVIST_PREVIOUS_BIN) opens them.
+Each proposal removes another running signer, which leaves a quorum, and lacks 4 votes.
 The running members send those votes at the same time, with 300 ms between regions. With --control the second proposal's votes follow the first one's enactment.
 """
 
+import json
+import os
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +18,7 @@ from support import require_governance, run_governance
 
 PROPOSALS = (("member-004", 6, (0, 1, 2, 5)), ("member-005", 7, (0, 1, 3, 4)))  # The removed signer, the proposer and the last voters.
 FAILED_SIGNERS = (6, 7)
+os.environ["LINDQVIST_RELEASED_BIN"] = os.environ["LINDQVIST_PREVIOUS_BIN"]
 with start_devnet(8, "--protocol-version", 2, "--network", "harsh", "--seed", time.time_ns() % 10**9, is_lab=True) as devnet, ThreadPoolExecutor(8) as executor:
     def wait_for_vote_counts(expected_counts):
         def list_vote_counts(index):
@@ -24,7 +28,13 @@ with start_devnet(8, "--protocol-version", 2, "--network", "harsh", "--seed", ti
     def send_votes(votes):
         return list(executor.map(lambda vote: run_governance(devnet, vote[0], "vote", vote[1]), votes))
 
-    hashes = list(executor.map(lambda proposal: require_governance(devnet, proposal[1], "propose", "--remove-signer", proposal[0])["hash"], PROPOSALS))
+    def open_proposal(proposal):
+        removed_member, index, _ = proposal
+        result = devnet.run_command(index, "governance", "propose", "--remove-signer", removed_member, "--json", "--key", devnet.get_path(index, "keys/administration.key"), is_released=True)
+        require(result.returncode == 0, f"the proposal failed: {result.stderr}")
+        return json.loads(result.stdout)["hash"]
+
+    hashes = list(executor.map(open_proposal, PROPOSALS))
     wait_for_vote_counts([1, 1])
     send_votes(zip(reversed(FAILED_SIGNERS), hashes))
     for (removed_member, _, _), proposal_hash in zip(PROPOSALS, hashes):  # Otherwise a declaration of readiness would follow each vote, and be checked again.
