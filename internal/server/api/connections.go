@@ -5,12 +5,12 @@ import (
 	"cmp"
 	"container/list"
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,13 +30,10 @@ const (
 	shortWriteSizeBytes = 2 << 10
 	// minMultiplexedRequestCount is the number of requests on a connection from which one commit resolves several.
 	minMultiplexedRequestCount = 32
-	// maxActiveAnonymousCount bounds the HTTP/2 connections that have open streams and never presented a token. net/http
-	// responds to a malformed request without the handler, so only this limit counts such streams.
+	// maxActiveAnonymousCount bounds the HTTP/2 connections that have open streams and never presented a token.
 	maxActiveAnonymousCount = 128
 	// authenticationTimeout is how long the oldest of those has to reach its handler while another connection waits.
 	authenticationTimeout = 2 * time.Second
-	// http2PrefacePrefix starts a cleartext HTTP/2 connection.
-	http2PrefacePrefix = "PRI"
 )
 
 func getConnectionLimit(peerCount int) int {
@@ -50,6 +47,8 @@ type connectionTable struct {
 	evictions prometheus.Counter
 	// activeRemovals wakes one waiting connection for each that leaves activeAnonymous.
 	activeRemovals chan struct{}
+	// unhandledStreamCount is the total of every streamCounter.
+	unhandledStreamCount atomic.Int64
 
 	mutex sync.Mutex
 	// Each open connection is in one list, oldest first. Those in anonymous never presented the token.
@@ -140,8 +139,6 @@ type connection struct {
 	// reader spares the cleartext HTTP/2 server two system calls per frame.
 	reader *bufio.Reader
 	table  *connectionTable
-	// The first Read sets these, which precedes every request.
-	hasRead, isCleartextHTTP2 bool
 
 	// Guarded by table.mutex:
 	list              *list.List // Nil once the connection is closed.
@@ -155,16 +152,7 @@ type connection struct {
 	cancelWait        context.CancelFunc // Nil until the first waitForActiveSlotLocked.
 }
 
-func (c *connection) Read(buffer []byte) (int, error) {
-	if !c.hasRead {
-		prefix, err := c.reader.Peek(len(http2PrefacePrefix))
-		if err != nil {
-			return 0, err
-		}
-		c.hasRead, c.isCleartextHTTP2 = true, string(prefix) == http2PrefacePrefix
-	}
-	return c.reader.Read(buffer)
-}
+func (c *connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 // Write yields after a short write of a multiplexed connection. net/http flushes whenever no frame is queued, so the
 // yield lets the responses of one commit share a system call. A backlog makes the writes long, and ends the yields.
@@ -259,9 +247,11 @@ func handleConnectionState(accepted net.Conn, state http.ConnState) {
 	if state != http.StateActive && state != http.StateIdle {
 		return
 	}
-	changed := unwrapConnection(accepted)
-	if session, isTLS := accepted.(*tls.Conn); changed.isCleartextHTTP2 || (isTLS && session.ConnectionState().NegotiatedProtocol == "h2") {
-		if evicted := changed.setActive(state == http.StateActive); evicted != nil {
+	if changed := accepted.(*session); changed.streams.isHTTP2.Load() {
+		if state == http.StateIdle {
+			changed.streams.releaseStreams(maxHTTP2StreamCount, false)
+		}
+		if evicted := changed.connection.setActive(state == http.StateActive); evicted != nil {
 			evicted.Close()
 		}
 	}
@@ -311,16 +301,13 @@ func (c *connection) endRequest() {
 	}
 }
 
-type connectionKey struct{}
+type (
+	connectionKey    struct{}
+	streamCounterKey struct{}
+)
 
 // addConnectionToContext is http.Server.ConnContext.
 func addConnectionToContext(ctx context.Context, accepted net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, unwrapConnection(accepted))
-}
-
-func unwrapConnection(accepted net.Conn) *connection {
-	if session, isTLS := accepted.(*tls.Conn); isTLS {
-		accepted = session.NetConn()
-	}
-	return accepted.(*connection)
+	added := accepted.(*session)
+	return context.WithValue(context.WithValue(ctx, streamCounterKey{}, added.streams), connectionKey{}, added.connection)
 }

@@ -19,6 +19,7 @@ const (
 	hostPrefixBits = 64
 	// maxHandshakeLogsPerSecond keeps strangers' failed handshakes from displacing other log records.
 	maxHandshakeLogsPerSecond = 10
+	handshakeErrorPrefix      = "http: TLS handshake error"
 )
 
 // handshakeScheduler runs the signatures of TLS handshakes within a share of the CPU. Each costs up to milliseconds,
@@ -97,7 +98,7 @@ func (s scheduledSigner) Sign(random io.Reader, digest []byte, options crypto.Si
 	// An eviction must end the wait, or the handshakes would outnumber the connections.
 	ctx, cancel := context.WithCancel(s.hello.Context())
 	defer cancel()
-	unwrapConnection(s.hello.Conn).setCancelHandshake(cancel)
+	s.hello.Conn.(*connection).setCancelHandshake(cancel)
 	err = s.scheduler.runStep(ctx, s.hello.Conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), func() (err error) {
 		signature, err = s.Signer.Sign(random, digest, options)
 		return err
@@ -125,7 +126,7 @@ func newServerLogHandler() serverLogHandler {
 }
 
 func (h serverLogHandler) Handle(ctx context.Context, record slog.Record) error {
-	if strings.HasPrefix(record.Message, "http: TLS handshake error") && !h.limiter.Allow() {
+	if strings.HasPrefix(record.Message, handshakeErrorPrefix) && !h.limiter.Allow() {
 		return nil
 	}
 	return h.Handler.Handle(ctx, record)

@@ -45,8 +45,12 @@ func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConf
 	defer stop()
 	background.Go(func() { handler.republishRevocations(ctx) })
 	server := &http.Server{
-		Handler:           handler,
-		TLSConfig:         handler.handshakes.scheduleSignatures(tlsConfig),
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.ProtoMajor == 2 {
+				request.Context().Value(streamCounterKey{}).(*streamCounter).releaseStreams(1, false)
+			}
+			handler.ServeHTTP(writer, request)
+		}),
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      readTimeout + maxWaitTimeout + writeTimeout,
@@ -66,17 +70,13 @@ func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConf
 		},
 	}
 	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	listener = limitedListener{listener.(*net.TCPListener), handler.connections, poller}
+	if tlsConfig = handler.handshakes.scheduleSignatures(tlsConfig); tlsConfig != nil {
+		tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+	}
+	listener = &sessionListener{limitedListener{listener.(*net.TCPListener), handler.connections, poller}, ctx, tlsConfig, server.ErrorLog}
 	serveErrors := make(chan error, 1)
-	go func() {
-		if tlsConfig != nil {
-			serveErrors <- server.ServeTLS(listener, "", "")
-		} else {
-			serveErrors <- server.Serve(listener)
-		}
-	}()
+	go func() { serveErrors <- server.Serve(listener) }()
 	select {
 	case err := <-serveErrors:
 		return fmt.Errorf("serve the API on %s: %w", listener.Addr(), err)
