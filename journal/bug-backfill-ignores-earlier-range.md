@@ -20,7 +20,7 @@ them. The node now scans such a gap first, sums each account's postings, and add
 That left history with unheld ranges on both sides and no posting between. We first took that balance for unknowable, but the node had it until
 it installed the second snapshot. An installation beside an open gap now stores the member's balances first. An unauthenticated restore discards them.
 
-`restore --fill-gaps` had the same mistake: it tried only the last gap, and now tries each.
+`restore --fill-gaps` had [the same mistake](bug-fill-gaps-ignores-earlier-gap.md).
 
 **Open.** Release 0.2.0 stored no such balances, and nothing can recover them. The entries could be stored without one, but every line of the
 history has a balance, and correcting it later rewrites the log once per page. The expected-failure script deletes the file to show that case.
@@ -29,5 +29,4 @@ history has a balance, and correcting it later rewrites the log once per page. T
 
 **Tests.** `TestBackfillUsesARangeFromBeforeTheHoldersSnapshot`, `TestEarlierGapIsFilledUnlessALaterOneHidesItsBalances`,
 `TestScannedGapIsFilledAlthoughALaterOneHidesItsBalances`, `TestBalanceBetweenTwoOpenGapsStaysUnknown`,
-`TestBalancesStoredAtAnInstallationLetAnEarlierGapBeFilled`, `TestBackupFillsAnEarlierGapAlthoughItLacksTheLastOne`. `TestGapsAreFilledFromAPrunedBackupAcrossPowerLoss`
-had asserted that a backup without the last gap fills nothing; it now uses one that ends before both.
+`TestBalancesStoredAtAnInstallationLetAnEarlierGapBeFilled`.

@@ -160,15 +160,17 @@ func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, boun
 			return err
 		}
 	}
-	return s.addGapEntries(memberhistory.Range{FirstPosition: first, EndPosition: end, FirstSlot: maxFirstSlot}, page.Entries)
+	return s.addGapEntries(memberhistory.Range{FirstPosition: first, EndPosition: end, FirstSlot: maxFirstSlot}, page.Entries,
+		func(account []byte) (uint64, error) { return s.readBalanceBefore(account, end) })
 }
 
 // addGapEntries shortens a gap by covered. entries include all of the member's in it, and their proofs are archived.
-func (s *Store) addGapEntries(covered memberhistory.Range, entries []ledger.Entry) error {
+// readBalance returns the balance of an account after covered.
+func (s *Store) addGapEntries(covered memberhistory.Range, entries []ledger.Entry, readBalance func(account []byte) (uint64, error)) error {
 	if err := s.indexDecisions(slices.Values(entries), pebble.Sync); err != nil {
 		return err
 	}
-	if err := s.history.Backfill(covered, entries, func(account []byte) (uint64, error) { return s.readBalanceBefore(account, covered.EndPosition) }); err != nil {
+	if err := s.history.Backfill(covered, entries, readBalance); err != nil {
 		return err
 	}
 	return s.shortenGaps()

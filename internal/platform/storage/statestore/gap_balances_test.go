@@ -1,6 +1,7 @@
 package statestore
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -59,11 +60,35 @@ func TestUnauthenticatedBackupKeepsNoBalancesBeforeAGap(t *testing.T) {
 func TestBackupFillsAnEarlierGapAlthoughItLacksTheLastOne(t *testing.T) {
 	t.Parallel()
 	f := newHiddenBalanceFixture(t)
+	require.NoError(t, f.store.removeGapBalances(nil)) // As after release 0.2.0.
 	source, lastGap := f.chain.openStore(t, vfs.NewMem()), f.store.GetCoverage().Gaps[1]
-	f.chain.commitUpTo(t, source, 20)
+	f.chain.commitUpTo(t, source, 21)
 	require.NoError(t, f.store.FillGapsFrom(t.Context(), source))
 	require.Equal(t, []Gap{lastGap}, f.store.GetCoverage().Gaps)
 	comparePartialStore(t, f.chain, f.complete, f.store)
 	f.fillGaps(t, f.store)
 	requireCompleteHistory(t, f.chain, f.complete, f.store)
+}
+
+func TestBackupFillsTheStartOfAGapAcrossPowerLoss(t *testing.T) {
+	t.Parallel()
+	f := newGapFixture(t)
+	source := f.chain.openStore(t, vfs.NewMem())
+	f.chain.commitUpTo(t, source, 35)
+	expected, head := f.store.GetCoverage().Gaps[1], source.GetHead().Checkpoint
+	expected.FirstPosition, expected.FirstSlot = head.LedgerSize, head.Slot+1
+	pruneUpTo(t, f.store, f.chain.commits[57].certificate.Checkpoint.Slot)
+	require.NoError(t, f.store.Close())
+	var points []*vfs.MemFS
+	store := f.chain.openStore(t, recordCrashPoints(f.fs, 40, &points))
+	require.NoError(t, errors.Join(store.FillGapsFrom(t.Context(), source), store.Close()))
+	for _, point := range append(points, f.fs) {
+		store := f.chain.openStore(t, point)
+		require.NoError(t, store.FillGapsFrom(t.Context(), source))
+		require.Equal(t, []Gap{expected}, store.GetCoverage().Gaps)
+		comparePartialStore(t, f.chain, f.complete, store)
+		f.fillGaps(t, store)
+		requireCompleteHistory(t, f.chain, f.complete, store)
+		require.NoError(t, store.Close())
+	}
 }

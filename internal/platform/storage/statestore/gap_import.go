@@ -2,9 +2,10 @@ package statestore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"math"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,10 +19,13 @@ import (
 // importedPageEntryCount is the number of positions whose own entries FillGapsFrom holds in memory.
 const importedPageEntryCount = 1 << 16
 
-// FillGapsFrom fills the gaps, latest entries first, for as long as source has the member's entries. source is a
+// FillGapsFrom fills the parts of the gaps in which source has the member's entries, latest entries first. source is a
 // trusted, disposable store of the same member and ledger. Nothing else may use either. It can return ErrNeedsReopen.
 func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
-	if _, isHeld := s.findImportableRange(source, math.MaxUint64); !isHeld {
+	if err := s.splitGapsForImport(source); err != nil {
+		return err
+	}
+	if _, isHeld := s.findImportableRange(source); !isHeld {
 		return nil
 	}
 	// The archive comes first, so that every entry of the member history has its proof after a crash.
@@ -33,7 +37,7 @@ func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 			return err
 		}
 	}
-	for covered, isHeld := s.findImportableRange(source, math.MaxUint64); isHeld; covered, isHeld = s.findImportableRange(source, covered.FirstPosition) {
+	for covered, isHeld := s.findImportableRange(source); isHeld; covered, isHeld = s.findImportableRange(source) {
 		entries, err := source.history.ReadEntries(covered.FirstPosition, covered.EndPosition, importedPageEntryCount)
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
@@ -45,11 +49,52 @@ func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 		if len(entries) > 0 && !isDisputed { // A false slot must not make the earlier pages invalid.
 			covered.FirstSlot = entries[0].Slot
 		}
-		if err := s.addGapEntries(covered, entries); err != nil && !errors.Is(err, ErrUnknownBalance) {
+		if err := s.addGapEntries(covered, entries, func(account []byte) (uint64, error) {
+			balance, err := s.readBalanceBefore(account, covered.EndPosition)
+			if errors.Is(err, ErrUnknownBalance) {
+				return source.readLastBalance(account, covered.EndPosition)
+			}
+			return balance, err
+		}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readLastBalance returns the balance after the last posting to an own account before position.
+func (s *Store) readLastBalance(account []byte, position uint64) (uint64, error) {
+	last, err := s.history.FindLastLine(account, position)
+	if last == nil {
+		return 0, cmp.Or(err, fmt.Errorf("%w: account %q has no posting before position %d", ErrCorrupt, account, position))
+	}
+	return last.Balance, nil
+}
+
+// splitGapsForImport divides each gap in which a range that source holds ends, because a gap shrinks only from its end.
+// It stores the result first: shortenGaps would take an undivided gap with a filled start for closed.
+func (s *Store) splitGapsForImport(source *Store) error {
+	head, gaps := source.GetHead().Checkpoint, slices.Clone(s.GetCoverage().Gaps)
+	for _, missing := range append(slices.Clone(source.GetCoverage().Gaps), Gap{FirstPosition: head.LedgerSize, FirstSlot: head.Slot + 1}) {
+		index := slices.IndexFunc(gaps, func(gap Gap) bool {
+			return gap.FirstPosition < missing.FirstPosition && missing.FirstPosition < gap.EndPosition
+		})
+		if index < 0 {
+			continue
+		}
+		lower, upper := gaps[index], gaps[index]
+		lower.EndPosition, lower.EndSlot = missing.FirstPosition, missing.FirstSlot
+		upper.FirstPosition, upper.FirstSlot = missing.FirstPosition, missing.FirstSlot
+		if _, isHeld := findCoveredGapEnd(source, lower); isHeld {
+			gaps = slices.Replace(gaps, index, index+1, lower, upper)
+		}
+	}
+	if len(gaps) == len(s.GetCoverage().Gaps) {
+		return nil
+	}
+	s.background.Wait() // A savepoint in progress has the undivided gaps.
+	s.updateCoverage(func(next *Coverage) { next.Gaps = gaps })
+	return s.writeSavepoint(s.head.Load())
 }
 
 // importDisputedRanges durably marks the disputed ranges of source that hold one of entries, and reports whether any does.
@@ -68,10 +113,10 @@ func (s *Store) importDisputedRanges(source *Store, entries []ledger.Entry) (isD
 	return isDisputed, nil
 }
 
-// findImportableRange returns the latest end of a gap up to maxEndPosition that source covers.
-func (s *Store) findImportableRange(source *Store, maxEndPosition uint64) (covered memberhistory.Range, isHeld bool) {
+// findImportableRange returns the latest end of a gap that source covers.
+func (s *Store) findImportableRange(source *Store) (covered memberhistory.Range, isHeld bool) {
 	for _, gap := range slices.Backward(s.GetCoverage().Gaps) {
-		if covered, isHeld = findCoveredGapEnd(source, gap); isHeld && gap.EndPosition <= maxEndPosition {
+		if covered, isHeld = findCoveredGapEnd(source, gap); isHeld {
 			return covered, true
 		}
 	}

@@ -69,6 +69,7 @@ func (s *Store) MarkPrunedHistoryUnverified() error {
 	if len(gaps) == 0 {
 		return nil
 	}
+	s.background.Wait() // Only one savepoint can be written at a time.
 	s.updateCoverage(func(next *Coverage) { next.Gaps = gaps })
 	return errors.Join(s.removeGapBalances(nil), s.markPrunedIDsUnverified(), s.writeSavepoint(s.head.Load()), s.history.ResetBackfill())
 }

@@ -220,9 +220,9 @@ func TestGapsAreFilledFromAPrunedBackupAcrossPowerLoss(t *testing.T) {
 	}
 	pruneUpTo(t, f.store, f.chain.commits[57].certificate.Checkpoint.Slot)
 	shortBackup, gaps := f.chain.openStore(t, vfs.NewMem()), f.store.GetCoverage().Gaps
-	f.chain.commitUpTo(t, shortBackup, 10)
+	f.chain.commitUpTo(t, shortBackup, 6)
 	require.NoError(t, f.store.FillGapsFrom(t.Context(), shortBackup))
-	require.Equal(t, gaps, f.store.GetCoverage().Gaps, "the backup ends before each gap does")
+	require.Equal(t, gaps, f.store.GetCoverage().Gaps, "the backup ends where the first gap starts")
 	require.NoError(t, f.store.Close())
 	var points []*vfs.MemFS
 	store, backup := f.chain.openStore(t, recordCrashPoints(f.fs, 40, &points)), openBackup(52)

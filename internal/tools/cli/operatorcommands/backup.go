@@ -150,7 +150,8 @@ func fillGaps(command *cobra.Command, nodeConfig node.Config, backupPath string,
 		if result.Quarantine != nil && result.Quarantine.IsPruned && !isAssumedUnaltered {
 			cause += ", and without a signature of this node's keys its pruned history counts as one; if you know that the file is unaltered, add --assume-unaltered"
 		}
-		return fmt.Errorf("filled %d positions, but the backup lacks the end of the gap from position %d to %d: %s", result.FilledEntryCount, last.FirstPosition, last.EndPosition, cause)
+		return fmt.Errorf("filled %d positions, but the backup lacks the end of the gap from position %d to %d: %s; the remaining gap count is %d, and the node can be started",
+			result.FilledEntryCount, last.FirstPosition, last.EndPosition, cause, count)
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Filled %d positions. The member's history has no gap. Start the node.\n", result.FilledEntryCount)
 	return err
