@@ -104,11 +104,17 @@ func (s *Store) countShares(token *Token) uint64 {
 
 // findUsageLocked returns the usage of the current day, or nil without a daily limit.
 func (s *Store) findUsageLocked(token *Token, currency protocol.CurrencyCode) *usage {
-	found, today := s.usages[usageKey{token.Hash, currency}], getDay(s.config.GetLedgerTime())
-	if found != nil && !found.isUndecided && found.day < today {
-		found.day, found.spent = today, 0
+	found := s.usages[usageKey{token.Hash, currency}]
+	if found != nil {
+		found.advanceDay(getDay(s.config.GetLedgerTime()))
 	}
 	return found
+}
+
+func (u *usage) advanceDay(today int64) {
+	if !u.isUndecided && u.day < today {
+		u.day, u.spent = today, 0
+	}
 }
 
 func (s *Store) describeUsage(token *Token) map[string]string {
@@ -117,9 +123,10 @@ func (s *Store) describeUsage(token *Token) map[string]string {
 	defer s.mutex.Unlock()
 	amounts := map[string]string{}
 	for _, bounds := range token.Limits {
-		found := s.findUsageLocked(token, bounds.Currency)
-		if found != nil && !token.IsRevoked() {
-			amounts[bounds.Currency.String()] = protocol.FormatAmount(found.spent, bounds.Exponent)
+		if found := s.usages[usageKey{token.Hash, bounds.Currency}]; found != nil && !token.IsRevoked() {
+			current := *found // A request in progress must be charged to the day under which the file has its hold.
+			current.advanceDay(getDay(s.config.GetLedgerTime()))
+			amounts[bounds.Currency.String()] = protocol.FormatAmount(current.spent, bounds.Exponent)
 		}
 	}
 	return amounts
