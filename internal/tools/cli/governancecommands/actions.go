@@ -34,17 +34,17 @@ const (
 	outcomeNotEnacted = "not_enacted"
 )
 
-// setProposal describes the proposal with r.Hash in state. It was open, or not yet proposed, in openEpoch.
-func (r *actionResult) setProposal(state *administration.State, actionType governance.ActionType, openEpoch uint32) {
+// setProposal describes the proposal of action, which has r.Hash, in state. It was open, or not yet proposed, in openEpoch.
+func (r *actionResult) setProposal(state *administration.State, action governance.Action, openEpoch uint32) {
 	r.Epoch, r.Proposal = state.Current.Number, state.FindProposal(r.Hash)
 	switch {
 	case r.Proposal != nil:
-	case actionType == governance.ActionWithdraw:
+	case action.Type == governance.ActionWithdraw:
 		r.Outcome = outcomeWithdrawn
-	case r.Epoch > openEpoch:
-		r.Outcome = outcomeEnacted
-	default:
+	case r.Epoch <= openEpoch:
 		r.Outcome = outcomeNotEnacted
+	case action.Change.IsInEffect(state.Current): // Otherwise another action may have ended the epoch, or reverted the change.
+		r.Outcome = outcomeEnacted
 	}
 }
 
@@ -151,7 +151,7 @@ func (e *environment) declareReadiness(command *cobra.Command, state *administra
 	if err != nil {
 		// Another member's action may have enacted the proposal in the meantime.
 		if latest, fetchErr := e.fetchState(command); fetchErr == nil && latest.FindProposal(voteResult.Hash) == nil {
-			voteResult.setProposal(latest, action.Type, voteResult.Epoch)
+			voteResult.setProposal(latest, action, voteResult.Epoch)
 			return voteResult, nil
 		}
 	}
@@ -225,7 +225,7 @@ func (e *environment) submitAction(command *cobra.Command, batch client.SignedBa
 	result = actionResult{Position: operation.Position, Epoch: state.Current.Number}
 	if action.Change != nil {
 		result.Hash = action.Change.ComputeHash().String()
-		result.setProposal(state, action.Type, status.Checkpoint.Epoch)
+		result.setProposal(state, action, status.Checkpoint.Epoch)
 		if *operation.Position < status.Checkpoint.LedgerSize && result.Outcome != outcomeWithdrawn {
 			result.Outcome = "" // The action is a repeat, so the proposal may have closed in any earlier epoch.
 		}
