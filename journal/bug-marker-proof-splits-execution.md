@@ -15,4 +15,4 @@ reads earlier epochs.
 
 **Test.** `TestAttemptProofHasOneOutcomeWhicheverEpochsAreFinal` executes one chain with zero to four of its epochs final. Its first version
 passed without the fix, since the test chain's commit also adds the epoch; it now executes without committing, and failed with two final epochs.
-The reproducer depends on a race. With the fix it printed OK, with the marker on the ledger.
+The reproducer depends on a race. It showed the stop in two of three runs before the fix, and in none of three after it.

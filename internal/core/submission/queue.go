@@ -21,6 +21,8 @@ const (
 	// router resends a batch whose block finality bypassed.
 	includedGenerationMs       = 3000
 	maxIncludedGenerationCount = 1 << 16
+	// A large batch displaces smaller shares in at most one of this many blocks of a producer.
+	promotionIntervalBlocks = 4
 )
 
 // QueueStatistics holds the size of a Queue and its counters, all in batches except SizeBytes.
@@ -58,6 +60,14 @@ type Queue struct {
 	generationSlot protocol.Slot
 	quotas         byteQuotas
 	statistics     QueueStatistics
+	// promotionDelayBlocks and promotedSender describe the last result of promoteLargeBatch.
+	promotionDelayBlocks int
+	promotedSender       protocol.MemberIndex
+}
+
+type candidateBatch struct {
+	entry *queuedBatch
+	share int // The sender's share of the block, up to and including entry.
 }
 
 // NewQueue returns the empty queue of self.
@@ -160,19 +170,16 @@ func (q *Queue) HandleBlock(block *protocol.Block) {
 // limits, and a share that one leaves unused goes to the others.
 func (q *Queue) TakeBatches(slot protocol.Slot, limits BlockLimits) []*protocol.Batch {
 	q.discardBefore(slot)
-	type candidate struct {
-		entry *queuedBatch
-		share int // The sender's share of the block, up to and including entry.
-	}
-	candidates := make([]candidate, 0, len(q.entries))
+	candidates := make([]candidateBatch, 0, len(q.entries))
 	for offset := range q.senders {
 		var senderUsage usage // The first sender rotates, so that ties favor nobody.
 		for _, entry := range q.senders[(offset+int(slot))%len(q.senders)].entries {
 			senderUsage = senderUsage.addLimits(entry.usage)
-			candidates = append(candidates, candidate{entry, senderUsage.getShare(limits)})
+			candidates = append(candidates, candidateBatch{entry, senderUsage.getShare(limits)})
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.share, b.share) })
+	slices.SortStableFunc(candidates, func(a, b candidateBatch) int { return cmp.Compare(a.share, b.share) })
+	q.promoteLargeBatch(candidates, limits)
 	var batches []*protocol.Batch
 	for _, candidate := range candidates {
 		if entry := candidate.entry; entry.batch != nil && entry.usage.isWithin(limits) {
