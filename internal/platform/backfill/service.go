@@ -61,10 +61,17 @@ type Service struct {
 	isRoundDisputed    bool
 	disputedRoundCount int // Of the latest rounds that a dispute has left without progress.
 
+	// auditPathSemaphore has capacity 1, so that with Run the node stays within the maxPeerRequestCount of its peers.
+	auditPathSemaphore chan struct{}
+
 	mutex         sync.Mutex
 	requestCounts map[protocol.MemberIndex]int
-	// The own request in progress, the members whose response it lacks, and the channel for those responses.
-	requestID uint64
+	// openRequests has the own requests in progress, by ID.
+	openRequests map[uint64]openRequest
+}
+
+// openRequest has the members whose response a request lacks, and the channel for those responses.
+type openRequest struct {
 	isAwaited map[protocol.MemberIndex]bool
 	responses chan peerResponse
 }
@@ -76,6 +83,7 @@ func NewService(config Config) *Service {
 	}
 	return &Service{
 		Config: config, requests: make(chan peerRequest, maxQueuedRequestCount), requestCounts: map[protocol.MemberIndex]int{},
+		openRequests: map[uint64]openRequest{}, auditPathSemaphore: make(chan struct{}, 1),
 		verifiedEntries: newCounter("entries_total", "Ledger entries that were verified and searched for the member's own."),
 		falseResponses:  newCounter("false_responses_total", "Pages that failed verification, or whose times the other holders did not confirm."),
 		droppedRequests: newCounter("dropped_requests_total", "Peers' requests beyond the serving queue's limits."),
@@ -104,38 +112,42 @@ func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.Me
 	return nil
 }
 
-// handleResponse decodes only the first response of an asked member to the request in progress.
+// handleResponse decodes only the first response of an asked member to a request in progress.
 func (s *Service) handleResponse(from protocol.MemberIndex, payload []byte) error {
 	requestID := codec.NewReader(payload).ReadUint("request ID")
 	s.mutex.Lock()
-	isAwaited, responses := requestID == s.requestID && s.isAwaited[from], s.responses
-	if isAwaited {
-		delete(s.isAwaited, from)
-	}
+	request := s.openRequests[requestID]
+	isAwaited := request.isAwaited[from]
+	delete(request.isAwaited, from)
 	s.mutex.Unlock()
 	if !isAwaited {
 		return nil
 	}
 	response, err := codec.Decode(payload, readResponse)
 	if err == nil {
-		responses <- peerResponse{from, response}
+		request.responses <- peerResponse{from, response}
 	}
 	return err
 }
 
 // fetchResponses sends request to members, and yields their responses until all have arrived or timeout has passed.
 func (s *Service) fetchResponses(ctx context.Context, members []protocol.MemberIndex, request Request, timeout time.Duration) iter.Seq[peerResponse] {
-	responses := make(chan peerResponse, len(members))
-	request.ID = rand.Uint64()
-	s.mutex.Lock()
-	s.requestID, s.responses, s.isAwaited = request.ID, responses, map[protocol.MemberIndex]bool{}
-	for _, member := range members {
-		s.isAwaited[member] = true
-	}
-	s.mutex.Unlock()
-	s.Send(protocol.Envelope{Recipients: members, Message: &request})
-	expired := time.After(timeout)
 	return func(yield func(peerResponse) bool) {
+		responses, isAwaited := make(chan peerResponse, len(members)), map[protocol.MemberIndex]bool{}
+		for _, member := range members {
+			isAwaited[member] = true
+		}
+		request.ID = rand.Uint64()
+		s.mutex.Lock()
+		s.openRequests[request.ID] = openRequest{isAwaited, responses}
+		s.mutex.Unlock()
+		defer func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			delete(s.openRequests, request.ID)
+		}()
+		s.Send(protocol.Envelope{Recipients: members, Message: &request})
+		expired := time.After(timeout)
 		for range members {
 			select {
 			case response := <-responses:
@@ -184,9 +196,16 @@ func (s *Service) buildResponse(request *Request) (_ *Response, err error) {
 		response.SlotHash, err = s.State.ReadSlotHash(request.FirstPosition, request.EndPosition)
 	default:
 		response.Page, err = s.State.ReadProvenPage(request.FirstPosition, request.EndPosition, request.LedgerSize, maxPageSizeBytes)
+		if isMissing(err) && request.EndPosition == request.FirstPosition+1 {
+			response.Page, err = s.State.ReadOwnProvenPage(request.FirstPosition, request.LedgerSize)
+		}
 	}
-	if statestore.IsPruned(err) || errors.Is(err, statestore.ErrOutOfRange) {
+	if isMissing(err) {
 		return &Response{ID: request.ID}, nil
 	}
 	return response, err
+}
+
+func isMissing(err error) bool {
+	return statestore.IsPruned(err) || errors.Is(err, statestore.ErrOutOfRange)
 }

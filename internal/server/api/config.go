@@ -2,6 +2,7 @@
 package api
 
 import (
+	"context"
 	"log/slog"
 	"time"
 
@@ -64,6 +65,8 @@ type NodeView interface {
 	GetSignerHealth() client.SignerHealth
 	// CheckAvailability is governance.CheckAvailability for the nodes that this one reaches. It can take seconds.
 	CheckAvailability(current, next *protocol.Configuration) error
+	// FetchAuditPath is that of backfill.Service. It can take seconds.
+	FetchAuditPath(ctx context.Context, entry ledger.Entry) error
 	// GetTentativeChain returns the executed selected chain in ascending order. It may overlap the
 	// committed head.
 	GetTentativeChain() []*ledger.Diff

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -18,6 +20,9 @@ import (
 
 // originalWaitTimeout covers the lag of this node behind one at which the caller saw the original.
 const originalWaitTimeout = time.Second
+
+// auditPathWaitTimeout exceeds the duration of one NodeView.FetchAuditPath whose peers are silent.
+const auditPathWaitTimeout = 8 * time.Second
 
 func (s *server) listAcceptanceRoutes() []route {
 	newRoute := func(id, path, summary string, handle handlerFunc, request any) route {
@@ -131,7 +136,7 @@ func (s *server) buildWithoutBasis(kind protocol.OperationKind, key protocol.Ope
 			return operationbuilder.BuildLinkedRepeat(s.Network.GetCurrentEpoch(), kind, s.Self, fields, link.Original)
 		}
 	}
-	problem := newProblem(http.StatusGone, client.CodeHistoryPruned, "original_id: this node lacks operation %s or the later history that its proof needs, so it has not sent this request", key.ID)
+	problem := newProblem(http.StatusGone, client.CodeHistoryPruned, "original_id: this node lacks operation %s or the later history that its proof needs, and no peer has sent that proof, so it has not sent this request", key.ID)
 	cause := s.convertToProblem(pruned)
 	problem.Field, problem.AvailableFrom, problem.IsRetryable = "original_id", cause.AvailableFrom, cause.IsRetryable
 	return protocol.Operation{}, s.markAwaitingBackfill(problem)
@@ -148,7 +153,7 @@ func (s *server) buildFromBasis(findOriginal stateFinder, kind protocol.Operatio
 	if needsProof && entry.Outcome == protocol.OutcomeReserved {
 		return operation, newOriginalProblem(key, "is reserved or was released, so there is no payment to return")
 	} else if needsProof {
-		basis, err = s.Store.ProveInHead(entry)
+		basis, err = s.proveInHead(entry)
 	}
 	if err == nil {
 		operation, err = operationbuilder.BuildLinked(s.Network.GetCurrentEpoch(), kind, s.Self, fields, basis)
@@ -162,6 +167,22 @@ func (s *server) buildFromBasis(findOriginal stateFinder, kind protocol.Operatio
 		}
 	}
 	return operation, err
+}
+
+// proveInHead is Store.ProveInHead, except that it asks peers for the Merkle nodes that the node lacks for an own entry.
+func (s *server) proveInHead(entry ledger.Entry) (*protocol.EntryProof, error) {
+	proof, err := s.Store.ProveInHead(entry)
+	if !statestore.IsPruned(err) || !memberhistory.IsParty(s.Self, entry.Operation) {
+		return proof, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), auditPathWaitTimeout)
+	defer cancel()
+	if err := s.Node.FetchAuditPath(ctx, entry); errors.Is(err, context.DeadlineExceeded) {
+		return nil, newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the node is still fetching the proofs of other transfers from its peers; repeat the request")
+	} else if err != nil {
+		return nil, err
+	}
+	return s.Store.ProveInHead(entry)
 }
 
 // findBasis returns the entry on which an operation that names key builds: the acceptance of an accepted
@@ -203,7 +224,7 @@ func (s *server) getOriginalProof(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	proof, err := s.Store.ProveInHead(entry)
+	proof, err := s.proveInHead(entry)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"runtime"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/descriptorlimit"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/hostclock"
@@ -66,6 +67,11 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 		err = nil // Every component stops as soon as it runs.
 	}
 	return errors.Join(err, n.disk.RestoreReserve())
+}
+
+// FetchAuditPath implements api.NodeView.
+func (n *node) FetchAuditPath(ctx context.Context, entry ledger.Entry) error {
+	return n.backfill.FetchAuditPath(ctx, entry)
 }
 
 // isSuspendedRequest reports whether message would replay history that a snapshot may replace.

@@ -17,6 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -49,7 +50,8 @@ type Node struct {
 	storeDirectory, outboxDirectory string
 	tokensDirectory                 string
 	// stop is nil while the node is stopped. The mutex of the Ledger guards it.
-	stop func()
+	stop     func()
+	backfill atomic.Pointer[backfill.Service]
 }
 
 func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
@@ -107,6 +109,11 @@ func (l *Ledger) runNode(node *Node) {
 		GetLedgerTime: func() time.Time { return l.network.GetSlotTime(node.store.GetHead().Checkpoint.Slot) },
 	})
 	l.checkError(err)
+	backfillService := backfill.NewService(backfill.Config{
+		Network: l.network, Self: member, State: store, Logger: logger, Send: func(envelope protocol.Envelope) { l.sendBackfillMessage(member, envelope) },
+	})
+	node.backfill.Store(backfillService)
+	group.Go(func() { l.checkError(backfillService.RunServer(ctx)) })
 	node.Handler = api.NewHandler(api.Config{
 		GetTime: time.Now,
 		Network: l.network, Self: member, Tokens: node.Tokens, Store: node.store, Submissions: node.submissions, Keyring: keyring,

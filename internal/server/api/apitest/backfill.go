@@ -1,0 +1,25 @@
+package apitest
+
+import (
+	"context"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/backfill"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// FetchAuditPath implements api.NodeView.
+func (n *Node) FetchAuditPath(ctx context.Context, entry ledger.Entry) error {
+	return n.backfill.Load().FetchAuditPath(ctx, entry)
+}
+
+// sendBackfillMessage delivers envelope from the node of sender. A member without a node responds that it lacks the entries.
+func (l *Ledger) sendBackfillMessage(sender protocol.MemberIndex, envelope protocol.Envelope) {
+	for _, recipient := range envelope.Recipients {
+		from, to, message := sender, recipient, envelope.Message
+		if request, isRequest := message.(*backfill.Request); isRequest && int(recipient) >= len(l.Nodes) {
+			from, to, message = recipient, sender, &backfill.Response{ID: request.ID}
+		}
+		l.checkError(l.Nodes[to].backfill.Load().HandleFrame(from, message.GetType(), message.AppendTo(nil)))
+	}
+}
