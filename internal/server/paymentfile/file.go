@@ -194,12 +194,12 @@ func ReadFile(path string) ([]byte, error) {
 }
 
 // parseFile validates a whole file for the member whose node returned network. It tells the formats
-// apart by content. With defects, it also returns what it could read. Only returns and recalls need searchTransfers.
-func parseFile(data []byte, network *client.Network, options Options, searchTransfers searchFunc) (*File, *InvalidFileError) {
+// apart by content. With defects, it also returns what it could read. Only returns and recalls need lookups.
+func parseFile(data []byte, network *client.Network, options Options, lookups *originalLookups) (*File, *InvalidFileError) {
 	p := &parser{File: &File{network: network, options: options, statedReference: options.Reference}, directory: newDirectory(network), idNumbers: map[string]int{}}
-	p.options.Reference, p.searchTransfers = normalizeReference(options.Reference), searchTransfers
+	p.options.Reference, p.originalLookups = normalizeReference(options.Reference), lookups
 	p.checkMemoAccess = sync.OnceValue(func() error {
-		_, err := searchTransfers(client.SearchQuery{Reference: iso20022.NotProvided, Limit: 1})
+		_, err := lookups.searchTransfers(client.SearchQuery{Reference: iso20022.NotProvided, Limit: 1})
 		return err
 	})
 	if iso20022.IsXML(data) {
@@ -241,8 +241,8 @@ func (f *File) formatLabel(number int) string {
 
 type parser struct {
 	*File
-	directory       *directory
-	searchTransfers searchFunc
+	directory *directory
+	*originalLookups
 	checkMemoAccess func() error
 	invalid         InvalidFileError
 	idNumbers       map[string]int // From a stated ID to the number of its payment.

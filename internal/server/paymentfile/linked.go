@@ -15,7 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
 
-// linkedIDDomain and the derivation in convertLinked never change: a new ID for an old return would pay it again.
+// linkedIDDomain and the derivation in deriveLinkedID never change: a new ID for an old return would pay it again.
 const linkedIDDomain = "lindqvist linked message 1"
 
 // linkedConcurrency is the number of returns or recalls that can share one fsync of the node.
@@ -69,16 +69,19 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	if err != nil {
 		return err
 	}
-	original, err := p.findOriginal(source)
+	var candidates []client.Operation
+	var memoErr, reasonErr error
+	transfer.Memo, memoErr = source.EncodeMemo()
+	returnID := cmp.Or(strings.TrimSpace(summary.InstructionID), strings.TrimSpace(p.Message.ID))
+	original, err := p.findOriginal(source, &candidates)
+	if earlier, earlierErr := p.findEarlierOriginal(payment, returnID, candidates, original); earlier != nil || earlierErr != nil {
+		original, err = earlier, earlierErr
+	}
 	if err != nil {
 		return err
 	}
-	// The ID does not depend on the amount, so a changed return meets its earlier attempt.
-	transfer.ID = hashID(0, linkedIDDomain, p.network.GenesisHash, p.network.Member, p.Message.GetType(), original.Debtor, original.ID,
-		cmp.Or(strings.TrimSpace(summary.InstructionID), strings.TrimSpace(p.Message.ID)))
+	transfer.ID = p.deriveLinkedID(original, returnID)
 	transfer.ExpiresAt, payment.isCopy = p.options.ExpiresAt, isCopy(source)
-	var memoErr, reasonErr error
-	transfer.Memo, memoErr = source.EncodeMemo()
 	payment.link = link{originalDebtor: original.Debtor, originalID: original.ID, originalPosition: *cmp.Or(original.Position, new(uint64))}
 	payment.link.reason, reasonErr = findReason(source)
 	if err := cmp.Or(checkInstructions(source, p.network.Name), memoErr, reasonErr); err != nil {
@@ -95,6 +98,11 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 		return permanentError{iso20022.NewError("AM03", "RtrdIntrBkSttlmAmt is in %.10q, but the original is in %s", summary.Currency, original.Currency)}
 	}
 	return cmp.Or(p.setStatedMoney(transfer, summary), err, p.checkRoute(source, original.Debtor))
+}
+
+// deriveLinkedID does not depend on the amount, so a changed return meets its earlier attempt.
+func (f *File) deriveLinkedID(original *client.Operation, returnID string) string {
+	return hashID(0, linkedIDDomain, f.network.GenesisHash, f.network.Member, f.Message.GetType(), original.Debtor, original.ID, returnID)
 }
 
 // findReason returns the first reason code of the transaction, or else of its original message. The memo has them all.

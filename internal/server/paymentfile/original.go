@@ -17,11 +17,17 @@ const (
 	candidatePageLength = 100
 )
 
-// searchFunc is Node.SearchTransfers.
-type searchFunc func(client.SearchQuery) (client.SearchPage, error)
+// originalLookups are the requests by which a return or recall finds its original.
+type originalLookups struct {
+	// searchTransfers is Node.SearchTransfers.
+	searchTransfers func(client.SearchQuery) (client.SearchPage, error)
+	// findAttempts is File.listAttempts.
+	findAttempts func(file *File, payment *Payment, ids []string) ([]*client.Operation, error)
+}
 
-// findOriginal returns the one final transfer that has every identifier which a return or recall states.
-func (p *parser) findOriginal(source *iso20022.Payment) (*client.Operation, error) {
+// findOriginal returns the one final transfer that has every identifier which a return or recall states. It appends
+// to candidates each transfer with one of its references.
+func (p *parser) findOriginal(source *iso20022.Payment, candidates *[]client.Operation) (*client.Operation, error) {
 	stated := source.Transaction
 	references := []string{stated.GetValue("OrgnlUETR")}
 	if references[0] == "" {
@@ -34,7 +40,7 @@ func (p *parser) findOriginal(source *iso20022.Payment) (*client.Operation, erro
 		return nil, iso20022.NewError("CH21", "there is no OrgnlUETR, OrgnlClrSysRef or OrgnlEndToEndId other than NOTPROVIDED; state one, since the other identifiers only narrow a search")
 	}
 	for _, reference := range references {
-		original, err := p.searchOriginal(source, reference)
+		original, err := p.searchOriginal(source, reference, candidates)
 		if original != nil {
 			return original, p.checkOriginal(stated, original)
 		} else if err != nil {
@@ -50,13 +56,19 @@ func (p *parser) findOriginal(source *iso20022.Payment) (*client.Operation, erro
 }
 
 // searchOriginal returns nil if no transfer with reference matches source.
-func (p *parser) searchOriginal(source *iso20022.Payment, reference string) (*client.Operation, error) {
+func (p *parser) searchOriginal(source *iso20022.Payment, reference string, candidates *[]client.Operation) (*client.Operation, error) {
 	query := client.SearchQuery{Reference: reference, Debtor: p.findOriginalDebtor(source), Limit: candidatePageLength}
 	var matches []client.Operation
 	for range maxCandidateCount / candidatePageLength {
 		page, err := p.searchTransfers(query)
 		if err != nil {
 			return nil, err
+		}
+		for index := range page.Transfers {
+			// A transaction can have thousands, so only the fields that convertLinked needs are kept.
+			candidate := page.Transfers[index]
+			candidate.Memo, candidate.Payment = "", nil
+			*candidates = append(*candidates, candidate)
 		}
 		matches = omitReplacedAttempts(append(matches, slices.DeleteFunc(page.Transfers, func(candidate client.Operation) bool { return !p.isOriginal(source, &candidate) })...))
 		// A debtor pays an ID once, so older pages, which may be in a gap, cannot change that result.

@@ -57,12 +57,21 @@ func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Pla
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	options.RunStep = guardSteps(ctx, cancel, options)
-	file, invalid := parseFile(data, &network, options, func(query client.SearchQuery) (client.SearchPage, error) {
-		page, err := node.SearchTransfers(ctx, query)
-		if err != nil {
-			cancel(fmt.Errorf("nothing was sent, because the search for an original failed: %w", err))
-		}
-		return page, err
+	file, invalid := parseFile(data, &network, options, &originalLookups{
+		searchTransfers: func(query client.SearchQuery) (client.SearchPage, error) {
+			page, err := node.SearchTransfers(ctx, query)
+			if err != nil {
+				cancel(fmt.Errorf("nothing was sent, because the search for an original failed: %w", err))
+			}
+			return page, err
+		},
+		findAttempts: func(file *File, payment *Payment, ids []string) ([]*client.Operation, error) {
+			attempts, err := file.listAttempts(ctx, node, payment, ids)
+			if err != nil {
+				cancel(fmt.Errorf("nothing was sent: %w", err))
+			}
+			return attempts, err
+		},
 	})
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
