@@ -62,35 +62,52 @@ func (s *server) setAccountPolicy(writer http.ResponseWriter, request *http.Requ
 
 func (s *server) acceptTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.AcceptanceRequest) (protocol.Operation, error) {
-		return s.buildLinked(s.newWaitingFinder(request.Context()), protocol.KindAcceptance, operationbuilder.AcceptanceFields(*body).ConvertFields())
+		return s.buildLinked(s.newWaitingFinder(request.Context(), protocol.KindAcceptance), protocol.KindAcceptance, operationbuilder.AcceptanceFields(*body).ConvertFields())
 	})
 }
 
 func (s *server) refuseTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.RefusalRequest) (protocol.Operation, error) {
-		return s.buildLinked(s.newWaitingFinder(request.Context()), protocol.KindRefusal, operationbuilder.RefusalFields(*body).ConvertFields())
+		return s.buildLinked(s.newWaitingFinder(request.Context(), protocol.KindRefusal), protocol.KindRefusal, operationbuilder.RefusalFields(*body).ConvertFields())
 	})
 }
 
 func (s *server) returnTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.ReturnRequest) (protocol.Operation, error) {
-		return s.buildLinked(s.newWaitingFinder(request.Context()), protocol.KindReturn, operationbuilder.LinkedFields(*body))
+		return s.buildLinked(s.newWaitingFinder(request.Context(), protocol.KindReturn), protocol.KindReturn, operationbuilder.LinkedFields(*body))
 	})
 }
 
 func (s *server) recallTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.RecallRequest) (protocol.Operation, error) {
-		return s.buildLinked(s.newWaitingFinder(request.Context()), protocol.KindRecall, operationbuilder.RecallFields(*body).ConvertFields(s.getMemberName(s.Self)))
+		return s.buildLinked(s.newWaitingFinder(request.Context(), protocol.KindRecall), protocol.KindRecall, operationbuilder.RecallFields(*body).ConvertFields(s.getMemberName(s.Self)))
 	})
 }
 
 // stateFinder looks up the original of a linked operation.
 type stateFinder func(protocol.OperationKey) (outbox.State, error)
 
-func (s *server) newWaitingFinder(ctx context.Context) stateFinder {
+// newWaitingFinder returns a finder that waits while a later checkpoint can give an operation of kind its basis.
+func (s *server) newWaitingFinder(ctx context.Context, kind protocol.OperationKind) stateFinder {
 	return func(key protocol.OperationKey) (outbox.State, error) {
-		return s.waitForState(ctx, key, originalWaitTimeout)
+		options := responseOptions{waitDeadline: time.Now().Add(originalWaitTimeout)}
+		state, err := s.waitForState(ctx, key, originalWaitTimeout)
+		if err == nil && s.canWait() && admitsLaterAttempt(state) {
+			s.repeatAfterCommits(ctx, options, func() bool {
+				state, err = s.findState(key)
+				return err == nil && admitsLaterAttempt(state)
+			})
+		}
+		if err == nil && !kind.IsDecision() {
+			s.waitForDecision(ctx, state, options)
+		}
+		return state, err
 	}
+}
+
+// admitsLaterAttempt reports whether the ID of state is unpaid, and an attempt that the node has not seen may pay it.
+func admitsLaterAttempt(state outbox.State) bool {
+	return !state.Status.HasPosition() || !state.Status.IsTerminal() || convertToEntry(state).IsRetriable()
 }
 
 // buildLinked returns an acceptance, refusal, return or recall of this node's member, with its memo encrypted.
@@ -151,7 +168,7 @@ func (s *server) buildFromBasis(findOriginal stateFinder, kind protocol.Operatio
 	basis := &protocol.EntryProof{Operation: *entry.Operation, Position: entry.Position}
 	needsProof := !kind.IsDecision() || entry.Operation.Kind == protocol.KindRecall
 	if needsProof && entry.Outcome == protocol.OutcomeReserved {
-		return operation, newOriginalProblem(key, "is reserved or was released, so there is no payment to return")
+		return operation, newOriginalProblem(key, "is reserved or was released, so there is no payment to return", s.mayBePaid(outbox.NewFinalState(entry)))
 	} else if needsProof {
 		basis, err = s.proveInHead(entry)
 	}
@@ -194,13 +211,11 @@ func (s *server) findBasis(findOriginal stateFinder, key protocol.OperationKey) 
 	case err != nil:
 		return entry, err
 	case !state.Status.IsTerminal():
-		problem := newOriginalProblem(key, "is "+state.Status.String()+" on this node")
-		problem.IsRetryable = true
-		return entry, problem
+		return entry, newOriginalProblem(key, "is "+state.Status.String()+" on this node", true)
 	case state.Outcome == protocol.OutcomeApplied:
 		return entry, nil
 	case state.Outcome != protocol.OutcomeReserved:
-		return entry, newOriginalProblem(key, "is "+state.Status.String()+", so it moved no money")
+		return entry, newOriginalProblem(key, "is "+state.Status.String()+", so it moved no money", admitsLaterAttempt(state))
 	}
 	reservation, err := s.Store.FindDecision(state.Operation, state.Position)
 	if reservation.Decision != nil && reservation.Decision.Operation.Kind == protocol.KindAcceptance {
@@ -209,9 +224,10 @@ func (s *server) findBasis(findOriginal stateFinder, key protocol.OperationKey) 
 	return entry, err
 }
 
-func newOriginalProblem(key protocol.OperationKey, predicate string) *client.Problem {
+// newOriginalProblem takes isRetryable if the original can still be paid, perhaps at a checkpoint that this node lacks.
+func newOriginalProblem(key protocol.OperationKey, predicate string, isRetryable bool) *client.Problem {
 	problem := newProblem(http.StatusConflict, client.CodeNotFinal, "original_id: operation %s %s", key.ID, predicate)
-	problem.Field = "original_id"
+	problem.Field, problem.IsRetryable = "original_id", isRetryable
 	return withReason("NOOR", problem)
 }
 
@@ -220,7 +236,7 @@ func (s *server) getOriginalProof(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	entry, err := s.findBasis(s.newWaitingFinder(request.Context()), key)
+	entry, err := s.findBasis(s.newWaitingFinder(request.Context(), protocol.KindAcceptance), key)
 	if err != nil {
 		return err
 	}

@@ -149,6 +149,11 @@ func (s *server) lookUpEntry(request *http.Request) (outbox.State, responseOptio
 		if err != nil || query.Get("position") == "" || (state.Status.HasPosition() && state.Position == position) {
 			return state, options, err
 		}
+		if position >= s.Store.GetHead().Checkpoint.LedgerSize && admitsLaterAttempt(state) {
+			problem := newProblem(http.StatusConflict, client.CodeNotFinal, "position: %d is beyond this node's ledger, in which operation %s is %s", position, key.ID, state.Status)
+			problem.Field, problem.IsRetryable = "position", true
+			return state, options, problem
+		}
 	}
 	entry, err := s.Store.ReadOwnEntry(position)
 	if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned {

@@ -64,6 +64,9 @@ func dependsOnLedgerState(err error) bool {
 	if invalid, isInvalid := errors.AsType[*operationbuilder.FieldError](err); isInvalid {
 		return invalid.DependsOnEpoch()
 	}
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Code == client.CodeNotFinal {
+		return problem.IsRetryable
+	}
 	for _, target := range []error{
 		errMemoEncryption, errRejectedAction, outbox.ErrUnreadableMemo, outbox.ErrUnauthorized, outbox.ErrUnknownReference, outbox.ErrInvalidExpiry,
 	} {
