@@ -12,4 +12,5 @@
 
 **Tests.** `TestBatchWithALabelThatNoReturnCouldHoldIsRefused`, `TestProducerOmitsATransferThatNoReturnCouldHold`. The reproducer gets 422.
 
-**Protocol version 3** rejects such an operation with `FF01` (`TestVersion3RejectsALabelThatNoReturnCouldHold`). One that an earlier version applied still cannot be returned.
+**Protocol version 3** rejects such an operation with `FF01` (`TestVersion3RejectsALabelThatNoReturnCouldHold`). One that an earlier version applied still cannot be returned, which the script `large-label-blocks-return.py` shows.
+No node can change that: execution hashes the whole original from the return's extension, and every released decoder rejects an extension of that size.

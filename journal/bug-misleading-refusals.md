@@ -7,4 +7,4 @@ Suspected by independent testers (models), and then reproduced.
 | A failover look-up of a decision had no memo and no flag. | Only events fetched the transfer's receipt. Look-ups and batch results now do, at the cost of one request. | `TestDecisionEventOfAnotherNodeSaysWhetherItsMemoIsMissing` |
 | Without the old memo key, a rerun said "sent with another memo". | An undecryptable memo counted as a different one. The refusal stays, since the node cannot compare, and names that cause. | `TestUndecryptableMemoIsNotReportedAsChanged` |
 | The summary promised that `--retry-rejected` sends a return that lacked funds. | Only a transfer's ID survives that. The summary and the help ask for a new `RtrId`. | `TestRejectedReturnIsRetriedOnlyUnderANewID` |
-| A return got "does not hold" for a transfer that the node held. | Its proof in the latest log needs Merkle nodes from a later gap. The text says so; the refusal stays. | `later-gap-blocks-return` |
+| A return got "does not hold" for a transfer that the node held. | Its proof in the latest log needs Merkle nodes from a later gap. The text says so, and the node now [fetches them](bug-later-gap-blocks-return.md). | `TestReturnOfAHeldTransferFetchesTheAuditPathThatALaterGapHides` |
