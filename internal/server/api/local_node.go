@@ -129,7 +129,9 @@ func (n *localNode) RecallTransfer(ctx context.Context, request client.RecallReq
 }
 
 func (n *localNode) submitLinked(ctx context.Context, kind protocol.OperationKind, fields operationbuilder.LinkedFields, options client.Options) (client.Operation, error) {
-	return n.submitItem(ctx, options, func(int) (protocol.Operation, error) { return n.buildLinked(n.newWaitingFinder(ctx, kind), kind, fields) })
+	return n.submitItem(ctx, options, func(int) (protocol.Operation, error) {
+		return n.buildLinked(n.newWaitingFinder(ctx, kind), kind, fields)
+	})
 }
 
 func (n *localNode) submitItem(ctx context.Context, options client.Options, build func(index int) (protocol.Operation, error)) (client.Operation, error) {
