@@ -11,7 +11,10 @@ as before. The snapshot service shares the node's epochs.
 
 **Result.** All 1,584 updates took an idle node from 52 to 1,195 MiB resident, in one run. The live heap was 532 MB after 1,400.
 
-**Open.** Each epoch still keeps its list of members and their look-up tables, about 0.4 MiB at 1,200 nodes. Rebuilding old epochs on demand was not
-built: receipts, the stored transitions and the join all hold or walk every configuration, and each would need another interface.
+**Second attempt.** An epoch shares the index of names and the committee with its predecessor if they are equal, and its list of members has no spare capacity.
+With 400 signers, the epoch of an update retains 115 KB instead of 147 KB, of which the members take 106 KB.
 
-**Tests.** `TestStoredTransitionsGrowWithTheChangesAndNotWithTheMembers`.
+**Open.** Each epoch still keeps its list of members, about 0.3 MiB at 1,200 nodes. Rebuilding old epochs on demand was not built. Each receipt walks every
+epoch, and any peer can name an old one in a vote or header, so the cache would need its own defense, and the stored transitions another interface.
+
+**Tests.** `TestStoredTransitionsGrowWithTheChangesAndNotWithTheMembers`, `TestEpochOfAnUpdateRetainsLittleMoreThanItsMembers`.

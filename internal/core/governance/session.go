@@ -56,7 +56,8 @@ func (s *Session) Finish() (State, *protocol.Configuration) {
 	if s.pruneRevisions(); s.current == s.initial {
 		return s.state, nil
 	}
-	s.current.Number = s.initial.Number + 1
+	// Every epoch stays in memory, so the copy drops the spare capacity.
+	s.current.Number, s.current.Members = s.initial.Number+1, slices.Clone(s.current.Members)
 	if s.initial.Number > s.network.GetCurrentEpoch().Number {
 		s.state.tentativeEpochs = append(s.state.tentativeEpochs, s.initial)
 	}
