@@ -93,6 +93,9 @@ func (s *State) checkUpdate(member protocol.MemberIndex, update *governance.Upda
 		}
 		keys = slices.DeleteFunc(keys, func(key protocol.PublicKey) bool { return key == protocol.PublicKey{} })
 		isPromoted := number > 0 && number == update.PromoteSecondary
+		if stateIndex < 0 && isPromoted && s.getNodeName() == memberName {
+			return fmt.Errorf("this node is the primary of %q, so an earlier promotion of it is complete, and another would demote it; to promote %q, connect to that node", memberName, nodeName)
+		}
 		if stateIndex < 0 && (len(keys) > 0 || isPromoted) {
 			return fmt.Errorf("the node of %q cannot be checked through the node of %q: connect to it, or pass its 'list --json' to 'update' as --other-node-state", nodeName, s.getNodeName())
 		}

@@ -43,6 +43,8 @@ func TestPromotionNeedsASecondaryThatCouldSign(t *testing.T) {
 	require.NoError(t, state.CheckNode(0, action))
 	state.Node.PromotionProblem = "the vote log was lost"
 	require.ErrorContains(t, state.CheckNode(0, action), state.Node.PromotionProblem)
+	state.Node = client.GovernanceNode{Member: "member-000"} // As for a repeat at the promoted node.
+	require.ErrorContains(t, state.CheckNode(0, action), "another would demote it")
 }
 
 func TestAwaitLaterCheckpointOutlastsTheCheckpointOfTheState(t *testing.T) {
