@@ -16,4 +16,8 @@
 | Refuse only the vote after which such members alone could decide | Every count passes through that state, so a member of 0.1.0 that abstains blocks the change. |
 | Signers do not vote for the enacting block | Each has its own view of availability, and later blocks must merge the vote, so that stops the ledger too. |
 
+**No fix is possible.** In the reproducer, every earlier vote is safe when it is accepted. The last one is accepted by a node of 0.1.0, which is a producer and can put it in a block.
+No upgraded node need take part before that block exists. The block is valid and is merged, and rejecting the vote would split the ledger between the releases.
+The `replaced_hash` that [serializes two proposals](bug-two-proposals-stop-ledger.md) does not help, because a failure changes nothing in the configuration. A failure of the same four producers just after the enactment stops the ledger in every version.
+
 **Expected failure.** `TestKnownIssuesStillShow` runs the script `released-node-enacts-unsafe-change.py` of `internal/lab/knownissues`.

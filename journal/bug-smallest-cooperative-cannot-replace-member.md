@@ -9,6 +9,7 @@
 **Fix.** With exactly four active members, one candidate counts as a voter. A larger cooperative can remove the lost member first. Counting a candidate at every size was rejected: two
 admissions of absent members in a row would end governance.
 
-**Cost.** If that candidate never votes and the lost member never returns, no proposal passes. Before, none that mattered did.
+**Cost.** If that candidate never votes and the lost member never returns, no proposal passes. Before, none that mattered did. Two of five members have then failed, which is beyond a third.
+One proposal that admits the candidate and removes the lost member would avoid it. But that needs a fourth signer, and a candidate cannot declare readiness before its admission.
 
 **Tests.** `TestGuardsKeepGovernanceAndFaultTolerance`. `TestNodeGuardsEveryClientsGovernanceActions` asserted this very refusal, and now uses a move of a signer while another is down.

@@ -18,6 +18,9 @@ history, and a mark refuses CSV and camt.053 statements for good. An exact proof
 two certificates has no signed ledger size, and its header does not name its selected parent. Only a replay of GHOSTDAG and of the execution from an
 earlier state gives them, which a node with a gap lacks.
 
+Marking only a period whose bound lies near an entry was considered too. A busy account has such an entry at every midnight, so an honest holder's daily statements would all be refused.
+Nothing tells that holder from one that hides certificates.
+
 **Cost.** Up to two certificates per checkpoint with entries, for version 1 pages from a sole holder only. Statements across a stall of over 1,024 slots in such a
 range have `has_disputed_times`. From a sole holder on 0.2.0, the backfill waits, or marks the gap if that blocks payments.
 
