@@ -62,8 +62,8 @@ func (m *Machine) ListPendingAnnouncements(limit int) (list []Announcement) {
 	return list
 }
 
-// AddAnnouncements reports attempts that another node of the member has stored. It returns how many exceeded maxAnnouncementCount.
-func (m *Machine) AddAnnouncements(list []Announcement) (droppedCount int) {
+// AddAnnouncements reports attempts that another node of the member has stored. It returns the new ones, and how many exceeded maxAnnouncementCount.
+func (m *Machine) AddAnnouncements(list []Announcement) (newList []Announcement, droppedCount int) {
 	if m.announced.byID == nil {
 		m.announced.byID = map[protocol.OperationID]Announcement{}
 	}
@@ -74,10 +74,10 @@ func (m *Machine) AddAnnouncements(list []Announcement) (droppedCount int) {
 		case !isKnown && len(m.announced.byID) >= maxAnnouncementCount:
 			droppedCount++
 		case added.Predecessor > known.Predecessor || (added.Predecessor == known.Predecessor && added.ExpiresAtMs > known.ExpiresAtMs):
-			m.announced.byID[added.ID] = added
+			m.announced.byID[added.ID], newList = added, append(newList, added)
 		}
 	}
-	return droppedCount
+	return newList, droppedCount
 }
 
 // isAnnounced reports whether another node has an attempt of key that follows latest and can still execute.

@@ -25,6 +25,8 @@ const (
 	confirmationTimeout = time.Second
 	// announcementInterval is the time between two messages of runAnnouncer.
 	announcementInterval = 200 * time.Millisecond
+	// repeatSequence is the sequence of each message of runAnnouncer.
+	repeatSequence = math.MaxUint64
 )
 
 // announcementMessage has no announcements if it is the confirmation of sequence.
@@ -39,21 +41,27 @@ type announcementMessage struct {
 func (m *announcementMessage) GetType() protocol.MessageType { return m.messageType }
 
 func (m *announcementMessage) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendList(codec.AppendUint(buffer, m.sequence), m.announcements, func(announced outbox.Announcement, buffer []byte) []byte {
-		return codec.AppendUint(codec.AppendUint(append(buffer, announced.ID[:]...), uint64(announced.Predecessor)), uint64(announced.ExpiresAtMs))
-	})
+	buffer = codec.AppendList(codec.AppendUint(buffer, m.sequence), m.announcements, appendAnnouncement)
 	return codec.AppendList(buffer, m.surpluses, func(surplus outbox.Surplus, buffer []byte) []byte {
 		return codec.AppendUint(codec.AppendBytes(buffer, []byte(surplus.Account)), surplus.Amount)
 	})
 }
 
+func appendAnnouncement(announced outbox.Announcement, buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(append(buffer, announced.ID[:]...), uint64(announced.Predecessor)), uint64(announced.ExpiresAtMs))
+}
+
+func readAnnouncement(reader *codec.Reader) (announced outbox.Announcement) {
+	reader.ReadInto(announced.ID[:])
+	announced.Predecessor, announced.ExpiresAtMs = protocol.Predecessor(reader.ReadUint("predecessor")), readTimeMs(reader)
+	return announced
+}
+
+func readTimeMs(reader *codec.Reader) int64 { return int64(reader.ReadBounded("time", math.MaxInt64)) }
+
 func readAnnouncementMessage(reader *codec.Reader) (message announcementMessage) {
 	message.sequence = reader.ReadUint("sequence")
-	message.announcements = codec.ReadList(reader, "announcement count", maxMessageAnnouncementCount, func(reader *codec.Reader) (announced outbox.Announcement) {
-		reader.ReadInto(announced.ID[:])
-		announced.Predecessor, announced.ExpiresAtMs = protocol.Predecessor(reader.ReadUint("predecessor")), int64(reader.ReadBounded("expiry", math.MaxInt64))
-		return announced
-	})
+	message.announcements = codec.ReadList(reader, "announcement count", maxMessageAnnouncementCount, readAnnouncement)
 	message.surpluses = codec.ReadList(reader, "surplus count", maxMessageAnnouncementCount, func(reader *codec.Reader) outbox.Surplus {
 		return outbox.Surplus{Account: string(reader.ReadBytes("account size", protocol.MaxAccountNameBytes)), Amount: reader.ReadUint("amount")}
 	})
@@ -159,7 +167,7 @@ func (s *Service) runAnnouncer() error {
 		if len(nodes) == 0 {
 			continue
 		}
-		message := &announcementMessage{messageType: TypeAnnouncements, sequence: math.MaxUint64}
+		message := &announcementMessage{messageType: TypeAnnouncements, sequence: repeatSequence}
 		s.runStep(func() {
 			message.announcements, message.surpluses = s.machine.ListPendingAnnouncements(maxMessageAnnouncementCount), s.machine.ListCoveredSurpluses(maxMessageAnnouncementCount)
 		})
@@ -178,10 +186,11 @@ func (s *Service) HandleFrame(sender protocol.MemberIndex, messageType protocol.
 		return nil
 	}
 	s.runStep(func() {
-		s.droppedEvents.Add(float64(s.machine.AddAnnouncements(message.announcements)))
+		added, droppedCount := s.machine.AddAnnouncements(message.announcements)
+		s.droppedEvents.Add(float64(droppedCount))
 		s.machine.AddSurpluses(message.surpluses)
+		appendToQueue(s.receivedMessages, []receivedMessage{{sender, message.sequence, added}})
 	})
-	s.confirmations.contacts.recordMessage(sender)
-	s.config.Send(protocol.NewEnvelope(sender, &announcementMessage{messageType: TypeConfirmation, sequence: message.sequence}))
+	s.confirmations.contacts.recordMessage(sender, message.sequence == repeatSequence)
 	return nil
 }

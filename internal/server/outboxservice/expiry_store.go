@@ -26,12 +26,16 @@ const (
 	exchangeKeyPrefix = 'c'
 	// offerRequestKeyPrefix is that of the authorized requests for counter legs.
 	offerRequestKeyPrefix = 'a'
+	// announcementKeyPrefix is that of the other nodes' announcements, by ascending expiry.
+	announcementKeyPrefix = 'b'
+	// joinTimeKeyPrefix is the whole key of the time of the node's last start without a ledger.
+	joinTimeKeyPrefix = 'j'
 )
 
 // expiryStore keeps expired attempts forever. The ledger holds at most their markers, which lack
-// the content that a repeat or an event needs. It also keeps the counter legs that the node signed.
+// the content that a repeat or an event needs. It also keeps the counter legs that the node signed, and the announcements that it confirmed.
 type expiryStore struct {
-	expiryWrites, exchangeWrites writemonitor.Monitor
+	expiryWrites, exchangeWrites, announcementWrites writemonitor.Monitor
 
 	database    *pebbledb.DB
 	directory   string
@@ -49,7 +53,7 @@ func openExpiryStore(config Config) (*expiryStore, error) {
 	if store.database, err = pebbledb.Open(config.FS, store.directory, config.Logger, pebbledb.Options{FlushesOnSync: true}); err != nil {
 		return nil, err
 	}
-	iterator, err := store.database.NewIter(nil)
+	iterator, err := store.database.NewIter(&pebble.IterOptions{LowerBound: []byte{operationKeyPrefix}})
 	if err == nil {
 		if store.hasExpiries.Store(iterator.Last()); iterator.Valid() && iterator.Key()[0] == sequenceKeyPrefix {
 			store.lastSequence.Store(binary.BigEndian.Uint64(iterator.Key()[1:]))

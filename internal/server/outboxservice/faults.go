@@ -19,7 +19,7 @@ var (
 
 // CheckWrites fails while a write of the outbox is blocked. A failed write stops the service instead.
 func (s *Service) CheckWrites() error {
-	for _, monitor := range []*writemonitor.Monitor{&s.logWrites, &s.expiries.expiryWrites, &s.expiries.exchangeWrites} {
+	for _, monitor := range []*writemonitor.Monitor{&s.logWrites, &s.expiries.expiryWrites, &s.expiries.exchangeWrites, &s.expiries.announcementWrites} {
 		if err := monitor.GetFault(); errors.Is(err, writemonitor.ErrBlocked) {
 			return err
 		}

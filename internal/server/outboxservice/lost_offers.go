@@ -3,7 +3,6 @@ package outboxservice
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"time"
 
@@ -31,9 +30,7 @@ func writeLostOffersTime(fs vfs.FS, directory string, timeMs int64) error {
 // the creation of the expiry store.
 func readLostOffersTime(config *Config) (timeMs int64, _ error) {
 	fs := config.FS
-	timeMs, err := durablefile.DecodeFile(fs, fs.PathJoin(config.Directory, lostOffersFileName), func(reader *codec.Reader) int64 {
-		return int64(reader.ReadBounded("time", math.MaxInt64))
-	})
+	timeMs, err := durablefile.DecodeFile(fs, fs.PathJoin(config.Directory, lostOffersFileName), readTimeMs)
 	_, storeErr := fs.Stat(fs.PathJoin(config.Directory, expiryDirectoryName))
 	_, logErr := fs.Stat(fs.PathJoin(config.Directory, logDirectoryName))
 	isNew := config.IsInitialized && logErr != nil && errors.Is(err, os.ErrNotExist)

@@ -94,6 +94,9 @@ type Service struct {
 	announcedCount uint64 // The messages that runWriter has sent.
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
 	lostOffersTimeMs int64
+	// firstAnnouncementTimeMs is when the node joined, or lost its outbox. It may lack the announcements before that time.
+	firstAnnouncementTimeMs int64
+	receivedMessages        chan []receivedMessage // Like routerItems.
 
 	router        *outbox.Router // Owned by runRouter.
 	routerBlocks  chan arrivedBlock
@@ -138,7 +141,7 @@ func Open(config Config) (*Service, error) {
 		stopped:       make(chan struct{}),
 		commitSignal:  make(chan struct{}),
 	}
-	s.monitor, s.paymentQueries = newPaymentMonitor(&s.config), newPaymentQueries()
+	s.monitor, s.paymentQueries, s.receivedMessages = newPaymentMonitor(&s.config), newPaymentQueries(), make(chan []receivedMessage, 1)
 	var err error
 	if s.lostOffersTimeMs, err = readLostOffersTime(&config); err != nil {
 		return nil, err
@@ -157,6 +160,9 @@ func Open(config Config) (*Service, error) {
 	}, s.scanLog)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("restore the outbox from %s: %w", logDirectory, err), s.closeFiles())
+	}
+	if err := s.restoreAnnouncements(); err != nil {
+		return nil, errors.Join(err, s.closeFiles())
 	}
 	if count := s.machine.CountPending(); count > 0 {
 		config.Logger.Info("resending the outbox", "operation_count", count)
@@ -179,7 +185,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.timer.Stop()
 	s.advanceMachine()
 	var group errgroup.Group
-	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver, s.runWakeups, s.runAnnouncer} {
+	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver, s.runWakeups, s.runAnnouncer, s.runConfirmer} {
 		group.Go(func() error {
 			if err := run(); err != nil {
 				s.stopService(err)

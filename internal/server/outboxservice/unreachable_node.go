@@ -28,7 +28,10 @@ const (
 var errMissedAnnouncements = fmt.Errorf("%w, through another node of this member that was unreachable", outbox.ErrNotCurrent)
 
 // contact is the latest period in which a node's announcement messages arrived without a contactTimeout.
-type contact struct{ startTime, endTime time.Time }
+type contact struct {
+	startTime, endTime time.Time
+	hasRepeat          bool // The node has repeated its pending announcements since this one started.
+}
 
 // contacts tracks the messages of the member's other nodes. The zero value has none.
 type contacts struct {
@@ -36,7 +39,7 @@ type contacts struct {
 	byNode map[protocol.MemberIndex]contact
 }
 
-func (c *contacts) recordMessage(sender protocol.MemberIndex) {
+func (c *contacts) recordMessage(sender protocol.MemberIndex, isRepeat bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, latest := time.Now(), c.byNode[sender]
@@ -46,7 +49,13 @@ func (c *contacts) recordMessage(sender protocol.MemberIndex) {
 	if c.byNode == nil {
 		c.byNode = map[protocol.MemberIndex]contact{}
 	}
-	c.byNode[sender] = contact{latest.startTime, now}
+	c.byNode[sender] = contact{latest.startTime, now, latest.hasRepeat || isRepeat}
+}
+
+func (c *contacts) hasRepeats(nodes []protocol.MemberIndex) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !slices.ContainsFunc(nodes, func(node protocol.MemberIndex) bool { return !c.byNode[node].hasRepeat })
 }
 
 // hasContact reports whether each of nodes has been reachable for the last minDuration.
@@ -83,13 +92,23 @@ func (s *Service) startRequest() requestStart {
 func (s *Service) checkMissedAnnouncements(state outbox.State, start requestStart) error {
 	isRetriable := state.Status == outbox.StatusExpired ||
 		(state.Status == outbox.StatusRejected && state.Outcome == protocol.OutcomeInsufficientFunds && state.Operation.Kind == protocol.KindTransfer)
-	if !isRetriable || state.Operation.Member != s.config.Self ||
-		start.time.Sub(s.config.Network.GetSlotTime(max(start.finalSlot, state.Slot))) <= maxUnannouncedAge ||
-		s.confirmations.contacts.hasContact(s.listOtherNodes(), minContactDuration) ||
-		s.config.Store.GetHead().Configuration.Members[s.config.Self].State == protocol.MemberRemoved {
+	if !isRetriable || state.Operation.Member != s.config.Self || s.config.Store.GetHead().Configuration.Members[s.config.Self].State == protocol.MemberRemoved {
+		return nil
+	}
+	isInformed := start.time.Sub(s.config.Network.GetSlotTime(max(start.finalSlot, state.Slot))) <= maxUnannouncedAge ||
+		s.confirmations.contacts.hasContact(s.listOtherNodes(), minContactDuration)
+	if isInformed && !s.mayLackAnnouncement(state, start) {
 		return nil
 	}
 	return fmt.Errorf("id %s: %w", state.Operation.ID, errMissedAnnouncements)
+}
+
+// mayLackAnnouncement reports whether a retry of state may have been announced before firstAnnouncementTimeMs, and can still execute.
+func (s *Service) mayLackAnnouncement(state outbox.State, start requestStart) bool {
+	network := s.config.Network
+	return network.GetSlotTimeMs(state.Slot) < s.firstAnnouncementTimeMs &&
+		network.GetSlotTimeMs(start.finalSlot) <= s.firstAnnouncementTimeMs+network.Timing.MaxLifetimeMs &&
+		!s.confirmations.contacts.hasRepeats(s.listOtherNodes())
 }
 
 // needsDelay reports whether result would acknowledge a retry while another node may report the outcome before it.
