@@ -43,9 +43,10 @@ func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64, cache lastPos
 	current, err := s.findState(key)
 	problem, _ := errors.AsType[*client.Problem](err)
 	isPruned := statestore.IsPruned(err) || (problem != nil && problem.Code == client.CodeHistoryPruned)
-	// A node may lack later entries of another member's ID. Outside its gaps, the member's history has all that pay the member.
+	// A node may lack later entries of another member's ID, and know at most their positions. Outside its gaps, the member's history has all that pay the member.
 	if isPruned && key.Member != s.Self && !slices.ContainsFunc(s.Store.GetCoverage().Gaps, func(gap statestore.Gap) bool { return gap.EndPosition > entry.Position }) {
-		return row, true, nil
+		resolution, err := s.Store.ResolveID(key)
+		return row, err == nil && max(resolution.MissingEntry, resolution.MissingMarker) <= entry.ConvertToPredecessor(), err
 	}
 	// The ledger of a removed member never becomes current, and no later attempt can pay the member.
 	if errors.Is(err, outbox.ErrNotCurrent) && s.isRemoved() {

@@ -101,6 +101,19 @@ func TestPrunedNodeStillListsItsRejections(t *testing.T) {
 	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.debtor, s.creditor)
 }
 
+func TestPrunedCreditorListsNoRejectionThatALaterAttemptFollows(t *testing.T) {
+	s, expired, redirected := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, uncoveredAmount)
+	s.commitExpiry(newFollowingAttempt(expired, s.commitOperation(expired)))
+	retry := newFollowingAttempt(redirected, s.commitOperation(redirected))
+	retry.Creditor, retry.Amount = 0, 1
+	s.commitOperation(retry)
+	s.PruneHistory(s.creditor)
+	for _, transfer := range []protocol.Operation{expired, redirected} {
+		require.Contains(t, s.sendRequest(s.creditor, getOperationPath(transfer), nil).summary, "410")
+		s.requireViews("[] [] []", transfer, s.creditor)
+	}
+}
+
 func TestListingRefusesACursorBeyondTheLedger(t *testing.T) {
 	s := newIDScenario(t)
 	s.commitOperation(newScenarioTransfer(1, 1))
