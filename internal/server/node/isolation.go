@@ -27,6 +27,8 @@ type connectivity struct {
 	producerLostAt time.Time
 	// isRedialing is set for redialTimeout from then on.
 	isRedialing bool
+	// isCutOff is set if diagnoseCutOff has returned a reason.
+	isCutOff bool
 }
 
 // measureConnectivity takes the previous result, which is zero at first.
@@ -35,7 +37,7 @@ func (n *node) measureConnectivity(previous connectivity) connectivity {
 	isHeard := func(peer protocol.MemberIndex) bool { return n.transport.WasHeardWithin(peer, cutOffTimeout) }
 	for _, producer := range epoch.Producers {
 		if producer == n.member {
-			current.isProducer, current.hasOwnProducer = producer == n.self, producer != n.self && isHeard(producer) && !n.ownProducer.isExcluded(n.network)
+			current.isProducer, current.hasOwnProducer = producer == n.self, producer != n.self && isHeard(producer)
 			continue
 		}
 		if current.producerCount++; isHeard(producer) {
@@ -50,7 +52,17 @@ func (n *node) measureConnectivity(previous connectivity) connectivity {
 		current.producerLostAt = n.clock.GetTime()
 	}
 	current.isRedialing = n.clock.GetTime().Sub(current.producerLostAt) < redialTimeout
+	// That is no lost connection, so it starts no redialTimeout.
+	if current.hasOwnProducer && (n.ownProducer.isExcluded(n.network) || current.staysCutOff(previous, n.ownProducer.getMergedTime(n.network))) {
+		current.hasOwnProducer = false
+	}
 	return current
+}
+
+// staysCutOff reports whether a node that was cut off still lacks proof that its own producer, whose latest final
+// block has mergedTime, reaches the network. A checkpoint is none, since it may come from the member's third node.
+func (c connectivity) staysCutOff(previous connectivity, mergedTime time.Time) bool {
+	return previous.isCutOff && c.heardProducerCount == 0 && !c.hearsSigners && !mergedTime.After(c.producerLostAt)
 }
 
 func (c connectivity) hearsFewProducers() bool { return 3*c.heardProducerCount < c.producerCount }

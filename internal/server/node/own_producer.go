@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -45,4 +46,11 @@ func (m *ownProducerMonitor) isExcluded(network *protocol.Network) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.unmergedSlot != 0 && network.GetSlotTime(m.finalSlot).Sub(network.GetSlotTime(m.unmergedSlot)) >= cutOffTimeout
+}
+
+// getMergedTime returns the time of the producer's latest final block.
+func (m *ownProducerMonitor) getMergedTime(network *protocol.Network) time.Time {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return network.GetSlotTime(m.mergedSlot)
 }

@@ -52,7 +52,8 @@ func (n *node) publishStatus(now time.Time) {
 	}
 	snapshot.connectivity = n.measureConnectivity(snapshot.connectivity)
 	checkpointTime := n.network.GetSlotTime(n.state.GetHead().Checkpoint.Slot)
-	if reason := snapshot.connectivity.diagnoseCutOff(now.Sub(snapshot.committedAt), checkpointTime); reason != "" && status.State != consensus.StateSyncing {
+	reason := snapshot.connectivity.diagnoseCutOff(now.Sub(snapshot.committedAt), checkpointTime)
+	if snapshot.connectivity.isCutOff = reason != ""; snapshot.connectivity.isCutOff && status.State != consensus.StateSyncing {
 		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, reason, status.RefusesSubmissions || !n.IgnoresStalls
 	}
 	// A node that is syncing may be in an epoch in which an earlier node with its number was removed.
