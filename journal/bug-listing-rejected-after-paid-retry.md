@@ -12,6 +12,6 @@ A listing by `id` at the creditor was empty where the look-up was undetermined, 
 
 **Considered and not built.** Showing the rejection in a stall under `is_current: false` contradicts the look-up, and omitting it makes the listing silently incomplete.
 
-**Cost.** Two ID resolutions per unpaid row. During a backfill, and [at first](bug-listing-fails-in-stall.md) during a stall, a listing without `status`, or of rejections, cannot pass an `AM04`; `status=final` can. A creditor without the debtor's old markers still lists a rejection whose retry expired; the ID is unpaid either way.
+**Cost.** Two ID resolutions per unpaid row. During a backfill, and [at first](bug-listing-fails-in-stall.md) during a stall, a listing without `status`, or of rejections, cannot pass an `AM04`; `status=final` can. A pruning creditor needed [another fix](bug-creditor-lists-superseded-rejection.md).
 
 **Tests.** `TestListingsAndSearchShowOnlyTheLatestAttempt`, `TestRejectionWithAPendingRetryIsNotListed`, `TestRejectionWhoseIDWasPaidAfterTheDuplicateWindowIsNotListed`, `TestListingNamesAndPassesARejectionWhoseLookUpIsUndetermined`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 func TestCutOffFollowsFromWhatTheNodeHears(t *testing.T) {
@@ -63,6 +65,54 @@ func TestNodeThatReachesOnlyItsSecondaryStaysUnready(t *testing.T) {
 	heights := map[uint64]bool{}
 	for deadline := time.Now().Add(2 * testTimeout); len(heights) < 4; time.Sleep(20 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "the node fetches no checkpoints from its secondary")
+		if status, err := isolated.GetStatus(t.Context()); err == nil {
+			heights[status.Checkpoint.Height] = true
+			require.Equal(t, http.StatusServiceUnavailable, getReadinessStatus(t, isolated))
+		}
+	}
+}
+
+func TestOwnProducerCountsAfterACutOffOnlyWithANewFinalBlock(t *testing.T) {
+	lostAt := time.Unix(1000, 0)
+	alone, cutOff := connectivity{producerLostAt: lostAt}, connectivity{producerLostAt: lostAt, isCutOff: true}
+	require.True(t, alone.needsOwnBlock(cutOff, lostAt))
+	require.False(t, alone.needsOwnBlock(cutOff, lostAt.Add(time.Second)))
+	require.False(t, alone.needsOwnBlock(alone, lostAt), "checkpoints never stopped")
+	require.False(t, connectivity{producerLostAt: lostAt, heardProducerCount: 1}.needsOwnBlock(cutOff, lostAt))
+	require.False(t, connectivity{producerLostAt: lostAt, hearsSigners: true}.needsOwnBlock(cutOff, lostAt))
+}
+
+func TestSecondaryBehindItsCutOffPrimaryStaysUnready(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	const primary, secondary, thirdNode = 0, testSignerCount, testSignerCount + 1
+	fixture := protocoltest.NewVersion2Fixture(testSignerCount, testSignerCount, testSignerCount)
+	members := &fixture.Genesis.Configuration.Members
+	for number, index := range []protocol.MemberIndex{secondary, thirdNode} {
+		own := protocoltest.NewMember(index)
+		*members = append(*members, (*members)[primary].NewSecondary(number+1, own.Address, own.Keys.Identity, own.Keys.Consensus))
+	}
+	var isSplit atomic.Bool
+	c := startFixtureCluster(t, fixture, func(self protocol.MemberIndex, config *Config) {
+		if self >= secondary {
+			config.Member, config.Keys.Payment, config.Keys.Memo = "member-000", new(protocoltest.GetSeed(0, "payment")), [][32]byte{protocoltest.GetSeed(0, "memo")}
+		}
+		dial, site := config.Hooks.Dial, map[protocol.MemberIndex]bool{primary: true, secondary: true}
+		config.Hooks.Dial = func(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error) {
+			if isSplit.Load() && site[self] != site[peer] && self != thirdNode && peer != thirdNode {
+				return nil, errors.New("no route to host")
+			}
+			return dial(ctx, peer, address)
+		}
+	})
+	c.nodes[primary].stopNode()
+	c.nodes[secondary].stopNode()
+	isSplit.Store(true)
+	c.startNode(primary, c.nodes[primary].config)
+	isolated := c.startNode(secondary, c.nodes[secondary].config)
+	heights := map[uint64]bool{}
+	for deadline := time.Now().Add(2 * testTimeout); len(heights) < 4; time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the node fetches no checkpoints from the third node")
 		if status, err := isolated.GetStatus(t.Context()); err == nil {
 			heights[status.Checkpoint.Height] = true
 			require.Equal(t, http.StatusServiceUnavailable, getReadinessStatus(t, isolated))

@@ -121,6 +121,14 @@ func listMembershipProblems(member *protocol.Member, keys *Keys) (problems []str
 	return problems
 }
 
+// listProducerProblems returns why a node with keys cannot produce as self. A signer's own diagnosis names that key.
+func listProducerProblems(self *protocol.Member, keys *Keys) []string {
+	if !self.IsProducer || self.IsSigner || keys.hasConsensusKey(self.Keys.Consensus) {
+		return nil
+	}
+	return []string{fmt.Sprintf("the node lacks the registered consensus key %s, so it cannot produce blocks", self.Keys.Consensus)}
+}
+
 func listNames(names []string) string {
 	if len(names) <= maxListedSignerCount {
 		return strings.Join(names, ", ")

@@ -75,3 +75,13 @@ func TestMembershipProblemsNameMissingKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestProducerWithoutItsConsensusKeyWarns(t *testing.T) {
+	producer := protocol.Member{IsProducer: true, Keys: protocol.MemberKeys{Consensus: protocol.NewSigner([32]byte{1}).GetPublicKey()}}
+	if actual := listProducerProblems(&producer, &Keys{Consensus: [32]byte{2}}); len(actual) != 1 || !strings.Contains(actual[0], "consensus key") {
+		t.Errorf("expected the missing consensus key, actual %q", actual)
+	}
+	if actual := listProducerProblems(&producer, &Keys{Consensus: [32]byte{2}, Rotated: RotatedKeys{Consensus: [][32]byte{{1}}}}); actual != nil {
+		t.Errorf("expected no problem with a rotated key, actual %q", actual)
+	}
+}

@@ -27,8 +27,8 @@ type connectivity struct {
 	producerLostAt time.Time
 	// isRedialing is set for redialTimeout from then on.
 	isRedialing bool
-	// isCutOff is set if diagnoseCutOff has returned a reason.
-	isCutOff bool
+	// isCutOff is set if diagnoseCutOff has returned a reason, and awaitsOwnBlock is the result of needsOwnBlock.
+	isCutOff, awaitsOwnBlock bool
 }
 
 // measureConnectivity takes the previous result, which is zero at first.
@@ -52,17 +52,17 @@ func (n *node) measureConnectivity(previous connectivity) connectivity {
 		current.producerLostAt = n.clock.GetTime()
 	}
 	current.isRedialing = n.clock.GetTime().Sub(current.producerLostAt) < redialTimeout
+	current.awaitsOwnBlock = current.needsOwnBlock(previous, n.ownProducer.getMergedTime(n.network))
 	// That is no lost connection, so it starts no redialTimeout.
-	if current.hasOwnProducer && (n.ownProducer.isExcluded(n.network) || current.staysCutOff(previous, n.ownProducer.getMergedTime(n.network))) {
-		current.hasOwnProducer = false
-	}
+	current.hasOwnProducer = current.hasOwnProducer && !current.awaitsOwnBlock && !n.ownProducer.isExcluded(n.network)
 	return current
 }
 
-// staysCutOff reports whether a node that was cut off still lacks proof that its own producer, whose latest final
+// needsOwnBlock reports whether a node that has started or was cut off still lacks proof that its own producer, whose latest final
 // block has mergedTime, reaches the network. A checkpoint is none, since it may come from the member's third node.
-func (c connectivity) staysCutOff(previous connectivity, mergedTime time.Time) bool {
-	return previous.isCutOff && c.heardProducerCount == 0 && !c.hearsSigners && !mergedTime.After(c.producerLostAt)
+func (c connectivity) needsOwnBlock(previous connectivity, mergedTime time.Time) bool {
+	wasUnproven := previous.producerLostAt.IsZero() || previous.isCutOff || previous.awaitsOwnBlock
+	return wasUnproven && c.heardProducerCount == 0 && !c.hearsSigners && !mergedTime.After(c.producerLostAt)
 }
 
 func (c connectivity) hearsFewProducers() bool { return 3*c.heardProducerCount < c.producerCount }

@@ -42,6 +42,9 @@ func (n *node) publishStatus(now time.Time) {
 		snapshot.membershipProblems = previous.membershipProblems
 	} else if int(n.member) < len(snapshot.epoch.Members) {
 		snapshot.membershipProblems = listMembershipProblems(&snapshot.epoch.Members[n.member], &n.Keys)
+		if int(n.self) < len(snapshot.epoch.Members) {
+			snapshot.membershipProblems = append(snapshot.membershipProblems, listProducerProblems(&snapshot.epoch.Members[n.self], &n.Keys)...)
+		}
 	}
 	snapshot.committedAt, snapshot.committedHeight = now, n.state.GetHead().Height
 	if previous != nil && previous.committedHeight == snapshot.committedHeight {
