@@ -23,12 +23,9 @@ const (
 	// backlog at a lower load has a cause that refusals do not remove.
 	defaultMinCapacity = 10_000_000
 	// Only an overload reveals the capacity. Before one, the window assumes headroomFactor times the service rate,
-	// and at least peakLoadFactor times the minimum capacity for each of up to maxCoreCount cores.
+	// and at least peakLoadFactor times the minimum capacity. The node's own cores say nothing about those of the signers.
 	headroomFactor = 1.5
 	peakLoadFactor = 4.5
-	maxCoreCount   = 2
-	// Only one core counts while Allowance.QueueDelay reaches saturatedQueueDelay.
-	saturatedQueueDelay = 110 * time.Millisecond
 	// An overload disproves the assumed capacity. Its service rate starts at no less than initialShare of it.
 	initialShare = 0.6
 	// An overload ends limitHoldTime after the window's usage was last above lastingUsage. Members that obey
@@ -117,12 +114,7 @@ func (r *Router) updateAllowance(now time.Time) {
 	}
 	windowSeconds := (baseLatency + queueTime + pacingTime).Seconds()
 	if !wasOverloaded {
-		assumedCapacity := peakLoadFactor * minCapacity
-		// A long wait or a long queue shows that a second core does not carry the load.
-		if backlog < load*windowSeconds && allowance.QueueDelay < saturatedQueueDelay {
-			assumedCapacity *= float64(min(max(1, r.config.CoreCount), maxCoreCount))
-		}
-		capacity = max(headroomFactor*capacity, assumedCapacity)
+		capacity = max(headroomFactor*capacity, peakLoadFactor*minCapacity)
 	}
 	windowCost := max(1, capacity*windowSeconds)
 	getUsage := func(backlog, load float64) float64 { return (backlog + load*pacingTime.Seconds()) / windowCost }

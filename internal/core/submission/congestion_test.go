@@ -26,8 +26,8 @@ func runCompetingRouters(loadPercent int) competitionResult {
 	var routers []*Router
 	for member := range protocol.MemberIndex(memberCount) {
 		config := RouterConfig{Network: network, Self: member, PaymentSigner: fakeSigner{genesis.Configuration.Members[member].Keys.Payment}, Peers: h}
-		// As by default, the blocks hold ten times the minimum capacity, which two cores can execute.
-		config.MinCapacity, config.CoreCount = float64(GetCost(blockOperationCount, 0)), 2
+		// The assumed capacity is then close to that of the blocks.
+		config.MinCapacity = 2 * float64(GetCost(blockOperationCount, 0))
 		routers = append(routers, NewRouter(config, network.GetSlotTime(1), network.GetGenesisCheckpoint()))
 	}
 	var blocks []*protocol.Block

@@ -24,8 +24,6 @@ type RouterConfig struct {
 	Peers                         protocol.PeerView
 	// MinCapacity is the total cost per second below which the load is never limited. Zero selects the default.
 	MinCapacity float64
-	// CoreCount is the number of cores that the node has to itself, which scales the capacity that it assumes. Zero counts as one.
-	CoreCount int
 }
 
 // RouterStatistics holds the counters of a Router.

@@ -6,9 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,7 +55,6 @@ func NewNodeCommand() *cobra.Command {
 		config.Hooks.HostClock, config.Hooks.FileSystem, config.Hooks.WrapListener = emulator.NewClock(), emulator.NewFileSystem(), emulator.WrapListener
 		config.Collectors = append(config.Collectors, labnet.NewHostCollectors()...)
 		config.Hooks.Dial, config.IgnoresStalls = emulator.Dial, ignoresStalls
-		config.CoreCount, _ = strconv.Atoi(os.Getenv(devnet.CoreCountVariable)) // Zero outside a devnet.
 		return nil
 	})
 	command.Short = "Run one node under emulated conditions; devnet and bench start it"

@@ -48,7 +48,7 @@ func (p *process) openOutbox() (err error) {
 	settings := outbox.Settings{
 		Network: p.network, Self: p.member, PaymentSigner: hashSigner{p.getKeys().Payment}, Peers: p.simulatedNode,
 		IgnoresStalls: p.IgnoresStalls, GetTime: p.getLocalTime, IsReady: p.isReady,
-		MinCapacity: p.getMinCapacity(), CoreCount: coreCount,
+		MinCapacity: p.getMinCapacity(),
 	}
 	p.outbox, p.router, err = outbox.New(outbox.Config{Settings: settings, Store: outboxStore{p.state, p}, Expiries: &p.disk}, p.disk.scanOutboxLog)
 	p.waiters = map[outbox.Signal][]func(){}

@@ -37,9 +37,6 @@ func (s *simulation) getMinCapacity() float64 {
 	return float64(s.TransfersPerSecond*submission.GetCost(1, encodedSizeBytes)) * 10_000 / 8000
 }
 
-// coreCount is that of the cost model. It is equal for a slow member, which must detect its own slowness.
-const coreCount = 2
-
 func (p *process) getExecutionTime(sizeBytes uint32) time.Duration {
 	duration := time.Duration(sizeBytes) * executionTimePerByte
 	if sizeBytes > 0 && slices.Contains(p.Overload.SlowMembers, p.member) {

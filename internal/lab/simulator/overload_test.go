@@ -34,7 +34,7 @@ func TestOverloadIsRefusedAtItsSource(t *testing.T) {
 		maxFirstRefusal, maxP99 time.Duration
 	}{
 		"all nodes are slow":   {20, 2 * time.Second, 6 * time.Second},
-		"the senders are fast": {16, 4 * time.Second, 12 * time.Second},
+		"the senders are fast": {16, 2 * time.Second, 6 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if test.slowCount < 20 {

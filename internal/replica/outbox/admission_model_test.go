@@ -24,7 +24,7 @@ const (
 // networkModel is a first-in, first-out network behind the real admission and routers. Senders have Zipf shares of
 // modelBaseRate. The rates, the file and the stall begin at modelEventStart, and the rates end at modelEventEnd.
 type networkModel struct {
-	capacity, rate, lastSenderRate, fileCount, memoBytes, coreCount int
+	capacity, rate, lastSenderRate, fileCount, memoBytes int
 	// fillerRate is what a third of the producers add to their own blocks.
 	fillerRate int
 	// finalityDelay is the least time from a block's slot to its finality.
@@ -63,7 +63,7 @@ func (n networkModel) runModel(t *testing.T) *modelRun {
 	for member := range protocol.MemberIndex(modelSenderCount) {
 		settings := Settings{
 			Network: network, Self: member, PaymentSigner: protocoltest.GetSigner(member, "payment"), Peers: n, GetTime: r.getTime,
-			MinCapacity: 10_000_000 / modelScale, CoreCount: n.coreCount,
+			MinCapacity: 10_000_000 / modelScale,
 		}
 		r.machines = append(r.machines, &Machine{
 			config: Config{Settings: settings}, router: newRouter(settings, network.GetGenesisCheckpoint()),

@@ -16,7 +16,6 @@ func TestSustainableLoadIsNeverRefused(t *testing.T) {
 		"stall of 8 s with full filler":  {stall: 8 * time.Second, fillerRate: 30_000},
 		"slow finality with full filler": {finalityDelay: 5 * time.Second, fillerRate: 30_000},
 		"step to 40,000 per second":      {rate: 40_000, capacity: 50_000, finalityDelay: time.Second},
-		"step to 90,000 on two cores":    {rate: 90_000, capacity: 110_000, finalityDelay: time.Second, coreCount: 2},
 		"one sender steps to 20,000":     {lastSenderRate: 20_000, capacity: 40_000},
 		"payroll":                        {fileCount: 20_000, capacity: 15_000, finalityDelay: time.Second},
 		"two payrolls":                   {fileCount: 40_000, capacity: 30_000, finalityDelay: time.Second},
@@ -32,7 +31,7 @@ func TestSustainableLoadIsNeverRefused(t *testing.T) {
 func TestOverloadKeepsLatencyAndThroughput(t *testing.T) {
 	for name, model := range map[string]networkModel{
 		"capacity 20,000": {capacity: 20_000, rate: 40_000},
-		"two cores":       {capacity: 90_000, rate: 180_000, coreCount: 2},
+		"capacity 90,000": {capacity: 90_000, rate: 180_000},
 		"capacity 40,000": {capacity: 40_000, rate: 80_000},
 		"capacity 60,000": {capacity: 60_000, rate: 120_000},
 		"harsh":           {capacity: 40_000, rate: 80_000, finalityDelay: 1400 * time.Millisecond, roundTripTime: harshRoundTripTime},

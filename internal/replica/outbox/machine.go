@@ -57,9 +57,8 @@ type Settings struct {
 	// operations up to the size limits. It is off because accepted operations then have no latency
 	// bound; turn it on to test long partitions. See journal/admission-control.md.
 	IgnoresStalls bool
-	// MinCapacity and CoreCount are those of submission.RouterConfig.
+	// MinCapacity is that of submission.RouterConfig.
 	MinCapacity float64
-	CoreCount   int
 	// MaxOperationCount bounds the operations that are not terminal. Zero selects the default.
 	MaxOperationCount int
 	Registerer        prometheus.Registerer

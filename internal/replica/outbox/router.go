@@ -27,7 +27,7 @@ type routerStatus struct {
 func newRouter(settings Settings, final protocol.Checkpoint) *Router {
 	r := &Router{hasPaymentKey: settings.PaymentSigner != nil, Router: submission.NewRouter(submission.RouterConfig{
 		Network: settings.Network, Self: settings.Self, IsSecondary: settings.IsSecondary, PaymentSigner: settings.PaymentSigner, Peers: settings.Peers,
-		IdentitySigner: settings.IdentitySigner, MinCapacity: settings.MinCapacity, CoreCount: settings.CoreCount,
+		IdentitySigner: settings.IdentitySigner, MinCapacity: settings.MinCapacity,
 	}, settings.GetTime(), final)}
 	r.status.Store(&routerStatus{})
 	r.conditions.Store(&submission.Conditions{})

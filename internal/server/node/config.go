@@ -45,8 +45,6 @@ type Config struct {
 
 	// AcceptsUnverifiableIDs is that of outbox.Settings.
 	AcceptsUnverifiableIDs bool
-	// CoreCount is that of outbox.Settings. Zero selects GOMAXPROCS.
-	CoreCount int
 	// MaxIDFilterSizeBytes is that of statestore.Config.
 	MaxIDFilterSizeBytes int
 	// StallTimeout, IgnoresStalls and MinimumLead are those of consensus.Config.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -263,7 +262,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 			Network: n.network, Self: n.member, IsSecondary: n.isSecondary(), PaymentSigner: paymentSigner, Keyring: keyring, Peers: n.transport, Registerer: n.registry,
 			IsReady: func() bool { return n.GetStatus().State == client.NodeReady }, GetTime: n.clock.GetTime,
 			IdentitySigner:         protocol.NewKeySet(n.Keys.Identity, n.Keys.Rotated.Identity...),
-			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls, CoreCount: cmp.Or(n.CoreCount, runtime.GOMAXPROCS(0)),
+			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls,
 		},
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendEnvelope, ListOtherNodes: n.listAnnouncementPeers, Logger: n.Logger,
 		BeforeWrite: func() { n.apiHandler.Load().SyncLog() }, IgnoresPaymentQueries: n.ignoresPaymentQueries,

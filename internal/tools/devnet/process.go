@@ -22,9 +22,6 @@ const (
 	logTailSizeBytes = 2048
 )
 
-// CoreCountVariable names the environment variable with a node's share of the machine's cores.
-const CoreCountVariable = "LINDQVIST_DEVNET_CORE_COUNT"
-
 // process is one run of a node.
 type process struct {
 	command        *exec.Cmd
@@ -53,7 +50,7 @@ func (d *Devnet) StartNode(index int) error {
 	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = logFile, logFile, getProcessAttributes()
 	// Each node would otherwise run a thread per core. A later entry wins, so the user's value does.
 	coreCount := max(1, runtime.GOMAXPROCS(0)/len(d.Nodes))
-	p.command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(minThreadCount, coreCount)), fmt.Sprintf("%s=%d", CoreCountVariable, coreCount)}, os.Environ()...)
+	p.command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(minThreadCount, coreCount))}, os.Environ()...)
 	started := make(chan error)
 	go d.runProcess(p, node, started)
 	if err := <-started; err != nil {
