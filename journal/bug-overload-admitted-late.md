@@ -23,6 +23,8 @@ Known from [the benchmarks](admission-window.md#limits-that-remain). The reprodu
 `throughput` were not run again.
 
 **Tests.** `TestOverloadIsRefusedAtItsSource` now has the same limits for fast senders as for slow ones. `TestSustainableLoadIsNeverRefused` lost its step to 90,000/s, which is that cost.
+`TestSaturatedThirdCausesNoRefusalElsewhere` stepped to 64,000/s, which is now refused in part without any slow node. It keeps its total load, twice what the slow third
+executes, and has twice the base load, which restores the capacity that its nodes assumed.
 
 A first version of [the coordination](bug-attack-onset-with-loss.md) took the overload for an attack, and one seed rose to 13.4 s. On a fast network, an overloaded node and a
 node without a role therefore do not start it.

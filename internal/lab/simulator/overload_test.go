@@ -71,6 +71,8 @@ func TestSaturatedThirdCausesNoRefusalElsewhere(t *testing.T) {
 	const slowCount = 5
 	config := newOverloadConfig(slowCount)
 	config.Duration, config.Overload.At, config.Overload.Duration = 12*time.Second, startupTime, 8*time.Second
+	// The base load sets the assumed capacity. With this one, twice the slow members' capacity is a step that nodes admit.
+	config.TransfersPerSecond, config.Overload.TransfersPerSecond = overloadCapacity/2, 3*overloadCapacity/2
 	result, err := Run(config)
 	refused := result.RefusedMembers[countBetween(result.RefusalTimes, 0, config.Overload.At):]
 	if err != nil || slices.ContainsFunc(refused, func(member protocol.MemberIndex) bool { return member >= slowCount }) {
