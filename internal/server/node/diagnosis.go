@@ -51,7 +51,7 @@ func diagnoseConnections(report *client.NodeStatus, observed observations) strin
 	}
 	switch {
 	case observed.isRemoved:
-		return "this node or this member was removed from the ledger, so its peers refuse it"
+		return "this node or this member was removed from the ledger, so its peers refuse it; if it was registered again, set epochs_file to a new export"
 	case report.Peers.ConnectedCount == 0:
 		return describeMissingPeers(observed.hasEverConnected)
 	case observed.isSigner && finality.ReachableSignerCount < finality.Quorum:
