@@ -174,6 +174,7 @@ type request struct {
 	endpoints *endpointSelector
 
 	ignoresLaterExpiry bool // See Options.
+	replacesRejected   bool // See Options.
 }
 
 // verifier reduces the response of an untrusted node to what that node proves, or fails.
@@ -294,6 +295,9 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 	httpRequest.Header.Set("Authorization", "Bearer "+endpoint.Token)
 	if request.body != nil {
 		httpRequest.Header.Set("Content-Type", cmp.Or(request.contentType, "application/json"))
+	}
+	if request.replacesRejected {
+		httpRequest.Header.Set(ReplacesRejectedHeader, "true")
 	}
 	if request.ignoresLaterExpiry {
 		httpRequest.Header.Set(IgnoreLaterExpiryHeader, "true")

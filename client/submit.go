@@ -42,7 +42,13 @@ type Options struct {
 	NotSentBefore time.Time
 	// IgnoresLaterExpiry makes ExpiresAt apply only to an unused ID. It then extends no attempt and follows no expired one.
 	IgnoresLaterExpiry bool
+	// ReplacesRejected states that the request's transfers replace rejected ones that have other IDs. The member's other nodes
+	// then respond with 503 instead of CodeNotFound once it is acknowledged, so that nobody takes a rejection for the last outcome.
+	ReplacesRejected bool
 }
+
+// ReplacesRejectedHeader with the value true is Options.ReplacesRejected. Release 0.2.0 ignores it.
+const ReplacesRejectedHeader = "Lindqvist-Replaces-Rejected"
 
 // IgnoreLaterExpiryHeader with the value true is Options.IgnoresLaterExpiry. It is no parameter, which release 0.2.0 would refuse.
 const IgnoreLaterExpiryHeader = "Lindqvist-Ignore-Later-Expiry"
@@ -53,7 +59,7 @@ func (o Options) isWaiting(status Status) bool {
 }
 
 func (c *Client) newOperationRequest(path string, allowFailover bool, options Options) request {
-	request := request{path: path, query: url.Values{}, allowFailover: allowFailover, ignoresLaterExpiry: options.IgnoresLaterExpiry}
+	request := request{path: path, query: url.Values{}, allowFailover: allowFailover, ignoresLaterExpiry: options.IgnoresLaterExpiry, replacesRejected: options.ReplacesRejected}
 	if options.Wait {
 		request.query.Set("wait", "final")
 		if options.SkipDecisions {

@@ -22,6 +22,9 @@ The command of 0.1.0 then sends nothing, at a node of any release.
 Opening the account on every ledger of version 1 was built too. It leaves permanent accounts for as long as the activation is postponed, and the reproducer
 `shortened-file-pays-twice-in-version-1` then failed on an entry without an amount, as other readers of the ledger may.
 
+Opening it only on a node that was migrated from disk format 1 was considered next. It needs a new stored flag, which a wiped node and one that 0.2.0 migrated would lack, and still
+gives a gateway one permanent account per message until the activation.
+
 **Open.** A file is unprotected if it was paid after the last upgrade and before the activation, or by 0.2.0. The refusal of 0.1.0 also advises to delete the row, after which it
 pays the others; only an account per row would stop that.
 

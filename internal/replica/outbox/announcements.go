@@ -16,7 +16,7 @@ const (
 	announcementPruningIntervalMs = 10_000
 )
 
-// Announcement identifies an attempt of the node's member that names a predecessor.
+// Announcement identifies an attempt of the node's member that names a predecessor, or has SubmitOptions.ReplacesRejected.
 type Announcement struct {
 	ID          protocol.OperationID
 	Predecessor protocol.Predecessor
@@ -33,17 +33,17 @@ type announcements struct {
 // ListAnnouncements returns those of the attempts of member in w. The driver delivers them before Machine.CompleteWrite.
 // It may run concurrently with the machine.
 func (w *Write) ListAnnouncements(member protocol.MemberIndex) (list []Announcement) {
-	addAttempt := func(attempt *protocol.Operation) {
-		if predecessor := attempt.GetPredecessor(); predecessor != protocol.NoPredecessor && attempt.Member == member {
+	addAttempt := func(attempt *protocol.Operation, replacesRejected bool) {
+		if predecessor := attempt.GetPredecessor(); (predecessor != protocol.NoPredecessor || replacesRejected) && attempt.Member == member {
 			list = append(list, Announcement{attempt.ID, predecessor, attempt.ExpiresAtMs})
 		}
 	}
 	for _, item := range w.items {
 		if item.batch == nil {
-			addAttempt(item.operation)
+			addAttempt(item.operation, item.replacesRejected)
 		}
 		for _, index := range item.indexes {
-			addAttempt(&item.batch.Operations[index])
+			addAttempt(&item.batch.Operations[index], false)
 		}
 	}
 	return list

@@ -22,6 +22,8 @@ type Item struct {
 	operation *protocol.Operation
 	batch     *protocol.Batch
 	indexes   []int
+	// replacesRejected is that of the record.
+	replacesRejected bool
 
 	// These fields are only for the router.
 	isHeld   bool                 // An orderedRequest releases operation later.

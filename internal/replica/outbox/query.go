@@ -80,5 +80,8 @@ func (m *Machine) FindState(key protocol.OperationKey) (Result, bool, error) {
 			return Result{}, false, fmt.Errorf("id %s: %w", key.ID, err)
 		}
 	}
+	if result.Operation == nil && m.isAnnounced(key, entries.getLastMarker()) {
+		return Result{}, false, fmt.Errorf("id %s: %w", key.ID, ErrAnnounced)
+	}
 	return result, result.Operation != nil, nil
 }

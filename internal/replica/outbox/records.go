@@ -30,6 +30,8 @@ type record struct {
 	isCoveredRow bool
 	// followsMarker is set if the node accepted the attempt although it knew a marker of protocol version 1, which the attempt cannot name.
 	followsMarker bool
+	// replacesRejected is SubmitOptions.ReplacesRejected. The log does not store it.
+	replacesRejected bool
 	// isWithheld is set if the attempt may be older than such a marker, so that the ID may have been reported as expired.
 	isWithheld bool
 
@@ -100,7 +102,7 @@ func (m *Machine) addRecord(added *record) *record {
 	}
 	if key.Member == m.config.Self {
 		m.debits.addDebit(added.operation)
-		if added.operation.GetPredecessor() != protocol.NoPredecessor {
+		if added.operation.GetPredecessor() != protocol.NoPredecessor || added.replacesRejected {
 			m.retries[added] = true
 		}
 	}

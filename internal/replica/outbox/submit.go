@@ -31,6 +31,8 @@ type SubmitOptions struct {
 	Authorize   Authorizer
 	// IgnoresLaterExpiry keeps an explicit expiry from extending an attempt or from following an expired one.
 	IgnoresLaterExpiry bool
+	// ReplacesRejected announces each attempt like one that names a predecessor.
+	ReplacesRejected bool
 	// EndAdmission, unless nil, is called outside the machine once every operation is stored or refused.
 	EndAdmission func()
 }
@@ -40,9 +42,10 @@ type SubmitOptions struct {
 type Submission struct {
 	// Results has one result for each operation. The outcomes are those of the operations' order.
 	Results []Result
-	// Authorize and IgnoresLaterExpiry may be set before the first Machine.AdmitRows.
+	// Authorize, IgnoresLaterExpiry and ReplacesRejected may be set before the first Machine.AdmitRows.
 	Authorize          Authorizer
 	IgnoresLaterExpiry bool
+	ReplacesRejected   bool
 
 	machine                      *Machine
 	operations                   []protocol.Operation
@@ -173,6 +176,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if !isAttempt {
 		return known
 	}
+	attempt.replacesRejected = s.ReplacesRejected
 	attempt.followsMarker = m.hasVersion1Marker(operation.GetKey(), explicitExpiryMs)
 	if loadErr := cmp.Or(s.rowRefusal, s.loadErr); refusal == nil && loadErr != nil && m.addsLoad(*operation) {
 		refusal = loadErr
@@ -201,7 +205,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if added != attempt && added.operation == operation && s.request != nil {
 		m.holdExtension(s.request, added)
 	}
-	m.appendItem(Item{operation: operation, isHeld: added.holder != nil})
+	m.appendItem(Item{operation: operation, isHeld: added.holder != nil, replacesRejected: s.ReplacesRejected})
 	return Result{State: State{Operation: operation}, record: added}
 }
 

@@ -151,12 +151,15 @@ type responseOptions struct {
 	omitMemos    bool
 	// ignoresLaterExpiry is client.Options.IgnoresLaterExpiry.
 	ignoresLaterExpiry bool
+	// replacesRejected is client.Options.ReplacesRejected.
+	replacesRejected bool
 }
 
 func parseResponseOptions(request *http.Request) (responseOptions, error) {
 	query := newQueryParser(request)
 	options := responseOptions{waitTimeout: defaultWaitTimeout, omitMemos: query.parseOmitMemos(request)}
 	options.ignoresLaterExpiry = request.Header.Get(client.IgnoreLaterExpiryHeader) == "true"
+	options.replacesRejected = request.Header.Get(client.ReplacesRejectedHeader) == "true"
 	if text := query.Get("timeout"); text != "" {
 		var err error
 		if options.waitTimeout, err = time.ParseDuration(text); err != nil || options.waitTimeout < 0 || options.waitTimeout > maxWaitTimeout {

@@ -23,7 +23,7 @@ func (s *server) beginSubmission(request *http.Request, operations []protocol.Op
 		tokenErr = nil // No other node could decide, and every incoming payment would time out.
 	}
 	submitOptions := outbox.SubmitOptions{Refusal: cmp.Or(refusal, tokenErr)}
-	submitOptions.IgnoresLaterExpiry = options.ignoresLaterExpiry
+	submitOptions.IgnoresLaterExpiry, submitOptions.ReplacesRejected = options.ignoresLaterExpiry, options.replacesRejected
 	if s.canWait() {
 		submitOptions.WaitTimeout = options.waitTimeout
 	}

@@ -14,9 +14,10 @@ func (s *Service) SubmitConcurrently(ctx context.Context, operations []protocol.
 	var indexes []int
 	var delayed []outbox.Result
 	start := s.startRequest()
+	start.replacesRejected = options.ReplacesRejected
 	s.refusePaidIDs(ctx, operations, &options)
 	s.submitUnconfirmed(ctx, operations, options, func(index int, result outbox.Result) {
-		if s.needsDelay(&result) || s.checkMissedAnnouncements(result.State, start) != nil {
+		if s.needsDelay(&result, start) || s.checkMissedAnnouncements(result.State, start) != nil {
 			indexes, delayed = append(indexes, index), append(delayed, result)
 		} else {
 			report(index, result)

@@ -19,6 +19,7 @@ import (
 // the order of operations.
 func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions) []outbox.Result {
 	start := s.startRequest()
+	start.replacesRejected = options.ReplacesRejected
 	s.refusePaidIDs(ctx, operations, &options)
 	results, synced := s.admitOperations(operations, options, true)
 	return s.finishSubmission(ctx, results, synced, start, options.WaitTimeout)
@@ -39,6 +40,7 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 	}
 	var synced outbox.Signal
 	submission.Authorize, submission.IgnoresLaterExpiry = options.Authorize, options.IgnoresLaterExpiry
+	submission.ReplacesRejected = options.ReplacesRejected
 	for !submission.IsComplete() {
 		submission.PrepareRows()
 		s.runStep(func() {

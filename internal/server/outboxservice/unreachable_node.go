@@ -23,6 +23,8 @@ const (
 	maxUnannouncedAge = 5 * time.Second
 	// acknowledgmentDelay exceeds maxUnannouncedAge by a margin for the difference between the nodes' clocks.
 	acknowledgmentDelay = maxUnannouncedAge + time.Second
+	// replacementDelay is the acknowledgmentDelay of a retry under another ID, which is unknown at any current checkpoint that lacks it.
+	replacementDelay = minContactDuration + time.Second
 )
 
 var errMissedAnnouncements = fmt.Errorf("%w, through another node of this member that was unreachable", outbox.ErrNotCurrent)
@@ -82,10 +84,19 @@ func (s *Service) measureAge(slot protocol.Slot) time.Duration {
 type requestStart struct {
 	time      time.Time
 	finalSlot protocol.Slot
+	// replacesRejected is that of outbox.SubmitOptions.
+	replacesRejected bool
+}
+
+func (r requestStart) getDelay() time.Duration {
+	if r.replacesRejected {
+		return replacementDelay
+	}
+	return acknowledgmentDelay
 }
 
 func (s *Service) startRequest() requestStart {
-	return requestStart{s.config.GetTime(), s.config.Store.GetHead().Checkpoint.Slot}
+	return requestStart{time: s.config.GetTime(), finalSlot: s.config.Store.GetHead().Checkpoint.Slot}
 }
 
 // checkMissedAnnouncements fails if, before start, another node may have acknowledged an attempt that follows state.
@@ -112,13 +123,13 @@ func (s *Service) mayLackAnnouncement(state outbox.State, start requestStart) bo
 }
 
 // needsDelay reports whether result would acknowledge a retry while another node may report the outcome before it.
-func (s *Service) needsDelay(result *outbox.Result) bool {
+func (s *Service) needsDelay(result *outbox.Result, start requestStart) bool {
 	switch {
-	case result.Err != nil || result.Operation.Member != s.config.Self || result.Operation.GetPredecessor() == protocol.NoPredecessor:
+	case result.Err != nil || result.Operation.Member != s.config.Self || (result.Operation.GetPredecessor() == protocol.NoPredecessor && !start.replacesRejected):
 		return false
 	case result.Status == outbox.StatusRejected || result.Status == outbox.StatusExpired:
 		return false
-	case result.Status.IsTerminal() && s.measureAge(result.Slot) >= acknowledgmentDelay:
+	case result.Status.IsTerminal() && s.measureAge(result.Slot) >= start.getDelay():
 		return false
 	}
 	nodes := s.listOtherNodes()
@@ -131,7 +142,7 @@ func (s *Service) confirmResults(ctx context.Context, results []outbox.Result, s
 	var indexes []int
 	var delayed []outbox.Result
 	for index := range results {
-		if result := &results[index]; s.needsDelay(result) {
+		if result := &results[index]; s.needsDelay(result, start) {
 			indexes, delayed = append(indexes, index), append(delayed, *result)
 		} else if err := s.checkMissedAnnouncements(result.State, start); err != nil {
 			*result = outbox.Result{Err: err}
@@ -142,20 +153,20 @@ func (s *Service) confirmResults(ctx context.Context, results []outbox.Result, s
 	}
 	s.WaitUntilTerminal(ctx, delayed, time.After(acknowledgmentDelay-waitTimeout))
 	for offset, result := range delayed {
-		if s.needsDelay(&result) && !s.waitForDelay(ctx, result.State) {
+		if s.needsDelay(&result, start) && !s.waitForDelay(ctx, result.State, start.getDelay()) {
 			result = outbox.Result{Err: fmt.Errorf("%w: the retry is stored, but another node of this member is unreachable", outbox.ErrInterrupted)}
 		}
 		results[indexes[offset]] = result
 	}
 }
 
-// waitForDelay reports whether state has a final entry that has become acknowledgmentDelay old.
-func (s *Service) waitForDelay(ctx context.Context, state outbox.State) bool {
+// waitForDelay reports whether state has a final entry that has become delay old.
+func (s *Service) waitForDelay(ctx context.Context, state outbox.State, delay time.Duration) bool {
 	if !state.Status.IsTerminal() {
 		return false
 	}
 	select {
-	case <-time.After(min(acknowledgmentDelay, acknowledgmentDelay-s.measureAge(state.Slot))):
+	case <-time.After(min(delay, delay-s.measureAge(state.Slot))):
 		return true
 	case <-ctx.Done():
 	case <-s.stopped:

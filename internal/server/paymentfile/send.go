@@ -167,6 +167,7 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 	}
 	// A node that learns of an expiry only after the plan must not take the request for a retry.
 	options.OmitMemos, options.IgnoresLaterExpiry = true, !p.file.options.RetriesRejected
+	options.ReplacesRejected = slices.ContainsFunc(indexes, p.replacesRejected)
 	responses, err := p.submitRequests(ctx, indexes, options)
 	err = cmp.Or(err, p.resolveConflicts(ctx, indexes, responses, options))
 	for responseIndex, response := range responses {
@@ -183,6 +184,12 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 		return fmt.Errorf("first let the proxy in front of the node accept requests of 1 MiB: %w", err)
 	}
 	return err
+}
+
+// replacesRejected reports whether the request at index is, or repeats, a retry under the next derived ID.
+func (p *Plan) replacesRejected(index int) bool {
+	ordinal := p.file.Payments[index].ordinal
+	return ordinal > 0 && p.history[index].last != nil && p.requests[index].ID != p.file.deriveID(ordinal, 0)
 }
 
 func (p *Plan) submitRequests(ctx context.Context, indexes []int, options client.Options) ([]client.Result, error) {
