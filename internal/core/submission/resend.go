@@ -103,9 +103,10 @@ func (r *Router) sendAttempt(sent *dispatch, destination target) {
 		message.Batches[index] = handle.batch
 	}
 	r.envelopes = append(r.envelopes, protocol.NewEnvelope(destination.producer, message))
-	r.reservations[destination] = r.reservations[destination].addLimits(sent.usage)
 	delay, _ := r.getOneWayDelay(destination.producer)
-	sent.attempts = append(sent.attempts, attempt{destination, delay + 2*getTransferTime(sent.usage.SizeBytes, delay)})
+	transferTime := max(getTransferTime(sent.usage.SizeBytes, delay), r.getSlowStartTime(destination.producer, sent.usage.SizeBytes, delay))
+	sent.attempts = append(sent.attempts, attempt{destination, delay + 2*transferTime})
+	r.reservations[destination] = r.reservations[destination].addLimits(sent.usage)
 	if r.statistics.SentBytes += uint64(sent.usage.SizeBytes); sent.roundCount > 0 {
 		r.statistics.ResentBytes += uint64(sent.usage.SizeBytes)
 	}
@@ -135,6 +136,7 @@ func (r *Router) HandleBlock(now time.Time, block *protocol.Block) {
 		return
 	}
 	var included usage
+	firstIndex := len(r.inclusions)
 	for _, batch := range block.Batches {
 		if tracked := r.tracked[batch.Digest]; tracked != nil {
 			included = included.addLimits(tracked.usage)
@@ -142,6 +144,12 @@ func (r *Router) HandleBlock(now time.Time, block *protocol.Block) {
 				tracked.isIncluded, tracked.round = true, tracked.round+1
 				r.inclusions = append(r.inclusions, inclusion{tracked, block.Producer, r.newestSlot})
 			}
+		}
+	}
+	if added := r.inclusions[firstIndex:]; len(added) > 0 {
+		arrivalSlot := r.newestSlot + r.countSlowStartSlots(included.SizeBytes)
+		for index := range added {
+			added[index].arrivalSlot = arrivalSlot
 		}
 	}
 	r.finishAttempts(now, block, included)

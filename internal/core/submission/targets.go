@@ -79,7 +79,9 @@ func (r *Router) getMessageLimits() usage {
 	extraBytes := getBlockLimits(r.config.Network).scaleLimits(3, 8).SizeBytes
 	extraShare := extraBytes * wholeShare / limits.SizeBytes
 	share := max(r.load.meanShare+extraShare, r.newUsage.getShare(limits)/max(1, blockCount))
-	return limits.scaleLimits(share, wholeShare).clampLimits(r.getRoom())
+	limits = limits.scaleLimits(share, wholeShare).clampLimits(r.getRoom())
+	limits.SizeBytes = r.limitToSlowStart(limits.SizeBytes)
+	return limits
 }
 
 // getRoom returns the most that the router sends for one block.
@@ -118,6 +120,8 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 			if r.history.schedule.HasPacketLoss { // One retransmission costs less than a missed block and a resend.
 				sendDeadline = sendDeadline.Add(-2 * delay)
 			}
+			// The slow start makes no producer unreachable, since its window grows only with use.
+			sendDeadline = sendDeadline.Add(-min(r.getSlowStartTime(producer, load.SizeBytes, delay), max(0, maxSlowStartTime-startTime.Sub(sendDeadline))))
 			candidate := route{target{slot, producer}, sendDeadline}
 			reserved, isReserved := r.reservations[candidate.target]
 			isEligible := isConnected && !r.history.schedule.IsLateProducer(producer) && !slices.Contains(excluded, producer) &&

@@ -6,7 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
+
+// The router finds the send windows by this type assertion.
+var _ protocol.SendWindowView = (*Transport)(nil)
 
 // The sockets are real. Only their round trips are replaced, since those of loopback are below minManagedRoundTrip.
 func TestConnectionOnALongPathReturnsToBBRStartup(t *testing.T) {
