@@ -122,12 +122,16 @@ func (n *node) hasExchangedTokensSince(identityKey protocol.PublicKey, epochNumb
 		proofTime.After(n.network.GetSlotTime(n.state.GetEpochEndSlot(epochNumber-1)))
 }
 
-// sendTokens sends this node's proof to peers, and its tokens and approvals to those that it trusts.
-func (n *node) sendTokens(peers []protocol.MemberIndex) error {
+// sendTokens sends this node's proof to peers, and its tokens and approvals to those that it trusts. isCurrent must precede peers.
+func (n *node) sendTokens(isCurrent bool, peers []protocol.MemberIndex) error {
 	if proof, err := n.tokens.ExportProof(n.getIdentityKey(n.self)); err == nil { // The status warns of a missing memo key.
 		n.transport.Send(transport.LaneHistory, protocol.Envelope{Recipients: peers, Message: tokenProofMessage{proof: proof}})
 	}
-	parts, err := n.tokens.ExportState()
+	exportState := n.tokens.ExportStateWhileBehind
+	if isCurrent {
+		exportState = n.tokens.ExportState
+	}
+	parts, err := exportState()
 	trustedPeers := slices.DeleteFunc(slices.Clone(peers), func(peer protocol.MemberIndex) bool { return !n.isTrustedTokenPeer(peer) })
 	if err != nil || len(trustedPeers) == 0 {
 		return err
@@ -144,11 +148,15 @@ func (n *node) runTokenReplication(ctx context.Context) error {
 	var sentAt time.Time
 	for {
 		n.tokens.ConfirmTime()
+		isCurrent := n.tokens.IsCurrent()
+		if isCurrent {
+			n.importDeferredTokens()
+		}
 		peers, version, interval := n.listTokenPeers(), n.tokens.GetVersion(), tokenPollInterval
 		if len(peers) == 0 {
 			interval = tokenResendInterval
 		} else if version != sentVersion || time.Since(sentAt) >= tokenResendInterval {
-			if err := n.sendTokens(peers); err != nil {
+			if err := n.sendTokens(isCurrent, peers); err != nil {
 				return err
 			}
 			sentVersion, sentAt = version, time.Now()
@@ -163,6 +171,7 @@ func (n *node) runTokenReplication(ctx context.Context) error {
 
 // handleTokenFrame ignores any sender but a node of the same member, which may be in a later epoch.
 func (n *node) handleTokenFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
+	isCurrent := n.tokens.IsCurrent() // It precedes the epoch's checks, which it vouches for.
 	isPeer := slices.Contains(n.listTokenPeers(), from)
 	switch {
 	case isPeer && messageType == typeTokenProof:
@@ -171,8 +180,11 @@ func (n *node) handleTokenFrame(from protocol.MemberIndex, messageType protocol.
 			n.tokens.ImportProof(n.getIdentityKey(from), proof)
 		}
 		return err
-	case isPeer && n.isTrustedTokenPeer(from):
+	case isPeer && isCurrent && n.isTrustedTokenPeer(from):
 		return n.tokens.ImportState(n.getIdentityKey(from), payload)
+	case isPeer && n.isTrustedTokenPeer(from):
+		n.deferredTokens.addPart(deferredPart{from, n.getIdentityKey(from), slices.Clone(payload), time.Now()})
+		return n.tokens.ImportStateWhileBehind(n.getIdentityKey(from), payload)
 	case isPeer: // It may be a node of release 0.2.0, which sends no proof.
 		return errors.Join(n.tokens.ImportTokenProof(n.getIdentityKey(from), payload), n.tokens.ImportRestrictions(payload))
 	}

@@ -41,11 +41,28 @@ func (s *Store) GetVersion() uint64 {
 	return s.stateFile.version.Load()
 }
 
+// IsCurrent reports whether the node's ledger is current. Otherwise a node that it lists may have been removed.
+func (s *Store) IsCurrent() bool { return s.config.IsCurrent == nil || s.config.IsCurrent() }
+
+func selectDeclines(approvals []Approval) []Approval {
+	return slices.DeleteFunc(approvals, func(approval Approval) bool { return approval.Decision != Declined })
+}
+
 // ExportState returns the tokens and approvals in independent parts, for ImportState on the member's other nodes.
 func (s *Store) ExportState() (encodedParts [][]byte, _ error) {
+	return s.exportState(s.captureState())
+}
+
+// ExportStateWhileBehind is ExportState for nodes that may have been removed. Of the approvals it has only the declined ones.
+func (s *Store) ExportStateWhileBehind() (encodedParts [][]byte, _ error) {
+	state := s.captureState()
+	state.Approvals = selectDeclines(state.Approvals)
+	return s.exportState(state)
+}
+
+func (s *Store) exportState(state sharedState) (encodedParts [][]byte, _ error) {
 	s.markShared()
 	s.observeNodes()
-	state := s.captureState()
 	if s.syncFiles() != nil {
 		state.Approvals = nil // The receiver takes a decline as stored here. A revocation must still reach it.
 	}
@@ -104,6 +121,19 @@ func (s *Store) ImportState(sender protocol.PublicKey, encodedPart []byte) error
 	if err != nil {
 		return err
 	}
+	return s.importPart(sender, part)
+}
+
+// ImportStateWhileBehind is ImportState for a sender that may have been removed. It takes only revocations and declines.
+func (s *Store) ImportStateWhileBehind(sender protocol.PublicKey, encodedPart []byte) error {
+	part, err := decodePart(encodedPart)
+	if err != nil {
+		return err
+	}
+	return s.importPart(sender, sharedState{slices.DeleteFunc(part.Tokens, func(record tokenRecord) bool { return !record.IsRevoked }), selectDeclines(part.Approvals)})
+}
+
+func (s *Store) importPart(sender protocol.PublicKey, part sharedState) error {
 	for index := range part.Approvals {
 		if approval := &part.Approvals[index]; approval.Decision == Declined {
 			approval.decliningPeers = []protocol.PublicKey{sender}

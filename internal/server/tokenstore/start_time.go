@@ -7,7 +7,7 @@ import "time"
 
 // ConfirmTime corrects the times of the store, if the node's ledger is current for the first time since Open.
 func (s *Store) ConfirmTime() {
-	if s.isTimeConfirmed.Load() || (s.config.IsCurrent != nil && !s.config.IsCurrent()) {
+	if s.isTimeConfirmed.Load() || !s.IsCurrent() {
 		return
 	}
 	s.mutex.Lock()

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+)
+
+func TestNodeThatIsBehindTakesTokensOnlyFromANodeThatTheCurrentEpochTrusts(t *testing.T) {
+	const secondary = 4
+	for name, changeEpoch := range map[string]func(members []protocol.Member){
+		"unchanged":              func([]protocol.Member) {},
+		"removed":                func(members []protocol.Member) { members[secondary].State = protocol.MemberRemoved },
+		"replaced":               func(members []protocol.Member) { members[secondary].Keys.Identity = protocol.PublicKey{4} },
+		"new administration key": func(members []protocol.Member) { members[0].Keys.Administration = protocol.PublicKey{3} },
+	} {
+		genesis, isCurrent := protocoltest.NewVersion3Fixture(4, 4, 4).Genesis, false
+		genesis.Configuration.Members = append(genesis.Configuration.Members, genesis.Configuration.Members[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
+		openStore := func() *tokenstore.Store {
+			store, err := tokenstore.Open(tokenstore.Config{
+				FS: vfs.NewMem(), Directory: "tokens", RootSecret: "secret", GetTime: time.Now, GetLedgerTime: time.Now, IsCurrent: func() bool { return isCurrent },
+				CountNodes: func() int { return 1 }, ComputeProof: func(protocol.PublicKey) (protocol.Hash, error) { return protocol.Hash{1}, nil },
+			})
+			require.NoError(t, err)
+			return store
+		}
+		n, sender := &node{network: protocol.NewNetwork(genesis), tokens: openStore()}, openStore()
+		createToken := func(tokenName string) string {
+			token, err := sender.CreateToken(sender.FindToken("secret"), client.TokenRequest{Name: tokenName, Scopes: []client.Scope{client.ScopeSubmit}}, nil, 0)
+			require.NoError(t, err)
+			return token.Secret
+		}
+		sendState := func() {
+			parts, err := sender.ExportState()
+			require.NoError(t, err)
+			require.NoError(t, n.handleTokenFrame(secondary, typeTokens, parts[0]))
+		}
+		isCurrent = true
+		revokedSecret := createToken("revoked")
+		sendState()
+		newSecret := createToken("new")
+		_, err := sender.RevokeToken("revoked")
+		require.NoError(t, err)
+		isCurrent = false
+		sendState()
+		require.Nil(t, n.tokens.FindToken(newSecret), name)
+		require.True(t, n.tokens.FindToken(revokedSecret).IsRevoked(), name)
+
+		next := genesis.Configuration
+		next.Number, next.Members = 1, slices.Clone(next.Members)
+		changeEpoch(next.Members)
+		n.network.AddEpoch(&next)
+		isCurrent = true
+		n.importDeferredTokens()
+		require.Equal(t, name == "unchanged", n.tokens.FindToken(newSecret) != nil, name)
+	}
+}
