@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -240,10 +241,11 @@ func (s *Service) HandleCommit(diffs []*ledger.Diff) {
 }
 
 // HandleBatches reports batches from a peer, whose signatures are verified. The service writes the
-// markers of its member's expired attempts among them. It does not block.
+// markers of its member's expired attempts among them. Another node of the member writes its own, and may have
+// extended the attempt. It does not block.
 func (s *Service) HandleBatches(from protocol.MemberIndex, batches []*protocol.Batch) {
 	for _, batch := range batches {
-		if s.machine.IsForwarded(batch) && s.forwarded.AddBatch(from, batch) {
+		if s.machine.IsForwarded(batch) && !slices.Contains(s.listOtherNodes(), from) && s.forwarded.AddBatch(from, batch) {
 			s.droppedEvents.Inc()
 		}
 	}
