@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
@@ -92,11 +93,35 @@ func (b *bulkRequest) takeOperations() []protocol.Operation {
 // submitBulk returns one result per item.
 func (s *server) submitBulk(request *http.Request, bulk *bulkRequest) []outbox.Result {
 	operations := bulk.takeOperations()
-	results := s.Submissions.Submit(request.Context(), operations, s.beginSubmission(request, operations, bulk.options, bulk.readiness.refusal))
+	options := s.beginSubmission(request, operations, bulk.options, bulk.readiness.refusal)
+	options.Authorize = bulk.postponeLaterTransfers(operations, options.Authorize)
+	results := s.Submissions.Submit(request.Context(), operations, options)
 	if len(results) < len(bulk.itemErrors) {
 		return mergeItemErrors(results, bulk.itemErrors)
 	}
 	return results
+}
+
+// postponeLaterTransfers returns authorize, but refuses the transfers after an item that only an outdated checkpoint
+// may have made invalid. The repeat of the request could otherwise find that item's funds spent.
+func (b *bulkRequest) postponeLaterTransfers(operations []protocol.Operation, authorize outbox.Authorizer) outbox.Authorizer {
+	if b.readiness.unreadiness == nil {
+		return authorize
+	}
+	itemIndex := slices.IndexFunc(b.itemErrors, dependsOnLedgerState)
+	if itemIndex < 0 {
+		return authorize
+	}
+	earlierCount := len(slices.DeleteFunc(slices.Clone(b.itemErrors[:itemIndex]), func(err error) bool { return err != nil }))
+	return func(attempts ...outbox.Attempt) (any, error) {
+		if attempt := attempts[0]; attempt.Index >= earlierCount && !attempt.IsExtension && operations[attempt.Index].Kind == protocol.KindTransfer {
+			return nil, b.readiness.unreadiness
+		}
+		if authorize == nil {
+			return nil, nil
+		}
+		return authorize(attempts...)
+	}
 }
 
 func mergeItemErrors(submitted []outbox.Result, itemErrors []error) []outbox.Result {
