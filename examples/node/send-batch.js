@@ -3,7 +3,7 @@
 // A new signature has a later expiry, so it can be a new attempt at an expired transfer. The signed batch is therefore
 // stored beside TRANSFERS_FILE, and a second run sends the same bytes unless it has --retry-expired.
 import { createHash, createPrivateKey } from "node:crypto";
-import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { encryptMemo, getPublicKey, parseAmount, signBatch } from "./signing.js";
@@ -108,7 +108,9 @@ const transfers = parseTransfers(transfersText);
 const contentHash = createHash("sha256").update(network.genesis_hash).update(transfersText).digest("hex");
 const batchPath = `${transfersPath}.${contentHash.slice(0, 16)}.batch`;
 if (retryExpired || !existsSync(batchPath)) {
-  writeFileSync(batchPath, await signTransfers(keyPath, network, transfers, retryExpired), { flush: true });
+  // An interrupted write must not leave a partial batch, which every later run would send.
+  writeFileSync(`${batchPath}.tmp`, await signTransfers(keyPath, network, transfers, retryExpired), { flush: true });
+  renameSync(`${batchPath}.tmp`, batchPath);
 }
 const batch = readFileSync(batchPath);
 

@@ -39,6 +39,10 @@ func checkNodeExampleRetry(t *testing.T, ledger *apitest.Ledger) {
 		runExample(expected, false, writeFile(t, "other.json", []byte(strings.Replace(string(transfers), "{", "{"+field+", ", 1))))
 	}
 	path, done := writeFile(t, "transfers.json", transfers), make(chan struct{})
+	// The write of the batch fails, as on a full disk, and must leave no file that the next run would send.
+	if err := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -f 0; exec node ../../../../examples/node/send-batch.js "$0" "$1"`, keyPath, path).Run(); err == nil {
+		t.Fatal("expected a failed write")
+	}
 	go func() {
 		defer close(done)
 		runExample(`"expired"`, false, path)
