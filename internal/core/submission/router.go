@@ -30,6 +30,8 @@ type RouterConfig struct {
 type RouterStatistics struct {
 	SignedBatchCount, SentBytes, ResentBytes        uint64
 	OmissionCount, OverdueCount, BypassedBatchCount uint64
+	// StaleBatchCount counts the client batches that releaseStaleBatches has given up.
+	StaleBatchCount uint64
 	// TrackedBatchCount is the number of batches that are neither final nor expired.
 	TrackedBatchCount int
 	LearnedMargin     time.Duration
@@ -42,6 +44,7 @@ type trackedBatch struct {
 	usage       usage
 	maxExpiryMs int64
 	isOwn       bool
+	trackedAt   time.Time // The time of the Advance before it was added.
 	// hasAuthority is as of Router.epoch. A batch without it is only in Router.unauthorized.
 	hasAuthority bool
 	// round changes whenever the batch is included, which invalidates its handles.
@@ -101,6 +104,8 @@ type Router struct {
 	// oldBranchLag is the age of the last checkpoint while they are resent. Blocks may then be that much later.
 	oldBranchLag time.Duration
 
+	advancedAt, staleBatchesCheckedAt time.Time
+
 	envelopes  []protocol.Envelope
 	deadline   time.Time
 	statistics RouterStatistics
@@ -110,7 +115,7 @@ type Router struct {
 func NewRouter(config RouterConfig, now time.Time, final protocol.Checkpoint) *Router {
 	r := &Router{
 		config: config, history: newProducerHistory(config.Network, now),
-		final: protocol.Reference{Slot: final.Slot, Block: final.Block}, roomShare: maxRoomShare,
+		final: protocol.Reference{Slot: final.Slot, Block: final.Block}, roomShare: maxRoomShare, advancedAt: now,
 		tracked: map[protocol.Hash]*trackedBatch{}, reservations: map[target]usage{},
 		load: loadMeter{memberLoads: make([]float64, config.Self+1)},
 	}
@@ -163,7 +168,7 @@ func (r *Router) queueBatch(batch *protocol.Batch, isOwn bool) {
 }
 
 func (r *Router) trackBatch(batch *protocol.Batch, isOwn bool) batchHandle {
-	tracked := &trackedBatch{batch: batch, usage: measureBatch(batch), isOwn: isOwn, hasAuthority: HasAuthority(r.epoch.Configuration, batch)}
+	tracked := &trackedBatch{batch: batch, usage: measureBatch(batch), isOwn: isOwn, trackedAt: r.advancedAt, hasAuthority: HasAuthority(r.epoch.Configuration, batch)}
 	if !tracked.hasAuthority {
 		r.unauthorized = append(r.unauthorized, tracked)
 	}
@@ -181,6 +186,7 @@ func (r *Router) releaseBatch(tracked *trackedBatch) {
 
 // HandleCommit reports chain blocks that became final, in order.
 func (r *Router) HandleCommit(now time.Time, diffs []*ledger.Diff) {
+	r.releaseStaleBatches(now)
 	r.adoptEpoch()
 	for _, diff := range diffs {
 		if diff.Checkpoint.Slot > r.final.Slot {
@@ -223,7 +229,8 @@ func (r *Router) finishBatch(tracked *trackedBatch, outcomes []protocol.Outcome)
 
 // Advance returns the messages that are due. A recipient may be the node itself.
 func (r *Router) Advance(now time.Time) []protocol.Envelope {
-	r.deadline, r.envelopes = time.Time{}, nil
+	r.deadline, r.envelopes, r.advancedAt = time.Time{}, nil, now
+	r.releaseStaleBatches(now)
 	currentSlot := r.config.Network.GetSlotAt(now)
 	r.updateAllowance(now)
 	r.history.recordOverdueSlots(now)

@@ -217,9 +217,10 @@ func (m *Machine) restoreItem(item Item, request *orderedRequest, markedKeys map
 		}
 	}
 	for _, index := range item.indexes {
-		restored := m.restoreRecord(&record{operation: &item.batch.Operations[index], batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes)})
+		operation := &item.batch.Operations[index]
+		restored := m.restoreRecord(&record{operation: operation, batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes), followsMarker: markedKeys[operation.GetKey()]})
 		if restored != nil {
-			m.effects.Items = append(m.effects.Items, item)
+			m.restoreBatch(item)
 		}
 	}
 }

@@ -1,8 +1,12 @@
 package outbox
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"maps"
+	"slices"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -27,7 +31,11 @@ func (m *Machine) isDiscarded(attempt *protocol.Operation, entries *idEntries) b
 // it gets the predecessor that protocol version 2 requires.
 func (m *Machine) checkVersion1Marker(pending *record, entries *idEntries) {
 	operation := pending.operation
-	if pending.batch != nil || entries.getLastMarker() <= operation.GetPredecessor() {
+	if entries.getLastMarker() <= operation.GetPredecessor() {
+		return
+	}
+	if pending.batch != nil { // No node can sign it again, and protocol version 2 discards it.
+		pending.isWithheld = !pending.followsMarker && !m.final.Configuration.IsVersion2()
 		return
 	}
 	pending.isWithheld = !pending.followsMarker
@@ -41,17 +49,52 @@ func (m *Machine) checkVersion1Marker(pending *record, entries *idEntries) {
 	m.appendItem(Item{operation: named, isHeld: pending.holder != nil})
 }
 
-// sweepAndResume is sweepRecords, and then sends the rows of the log if it has not yet. In protocol version 1, that waits
-// until the node knows the markers that were written since its disk was saved.
+// sweepAndResume is sweepRecords, and then sends the rows of the log and the client batches that the router lacks. In protocol
+// version 1, that waits until the node knows the markers that were written while it was down or behind.
 func (m *Machine) sweepAndResume(checksAll bool) error {
 	request := m.restoredRequest
 	canResume := request != nil && (len(request.rows) == 0 || m.final.Configuration.IsVersion2() || m.isCurrent(m.config.Self))
-	if err := m.sweepRecords(checksAll || canResume); err != nil {
+	staleBatchCount := m.router.getStatus().StaleBatchCount
+	canResumeBatches := (m.hasUnsentBatches || staleBatchCount != m.staleBatchCount) && (m.final.Configuration.IsVersion2() || m.isCurrent(m.config.Self))
+	if err := m.sweepRecords(checksAll || canResume || canResumeBatches); err != nil {
 		return err
+	}
+	if canResumeBatches {
+		m.hasUnsentBatches, m.staleBatchCount = false, staleBatchCount
+		m.resumeBatches()
 	}
 	if canResume {
 		m.restoredRequest = nil
 		m.startRequest(request)
 	}
 	return nil
+}
+
+// restoreBatch gives the router item, a client batch of the log, unless that must wait for resumeBatches.
+func (m *Machine) restoreBatch(item Item) {
+	if m.final.Configuration.IsVersion2() || !submission.CanPrecedeMarker(item.batch) {
+		m.effects.Items = append(m.effects.Items, item)
+	} else {
+		m.hasUnsentBatches = true
+	}
+}
+
+// resumeBatches gives the router each durable client batch that has no withheld operation.
+func (m *Machine) resumeBatches() {
+	batches := map[*protocol.Batch]bool{}
+	for _, pending := range m.records {
+		if pending.batch != nil && pending.group.isDurable() {
+			batches[pending.batch] = true
+		}
+	}
+	isWithheld := func(operation protocol.Operation) bool {
+		pending := m.records[operation.GetKey()]
+		return pending != nil && pending.isWithheld && !m.isPassed(&operation)
+	}
+	// The order of the effects must not depend on that of the map.
+	for _, batch := range slices.SortedFunc(maps.Keys(batches), func(a, b *protocol.Batch) int { return bytes.Compare(a.Digest[:], b.Digest[:]) }) {
+		if !slices.ContainsFunc(batch.Operations, isWithheld) {
+			m.effects.Items = append(m.effects.Items, Item{batch: batch})
+		}
+	}
 }

@@ -257,3 +257,41 @@ func TestPaymentUnderTheToggledIDBlocksNoTokenRevocation(t *testing.T) {
 		requireResults(t, own.lookUpOperation(protocol.Operation{ID: paid.GetKey().ToggleExpiryMarker().ID}), outbox.StatusFinal)
 	})
 }
+
+func TestRelayedBatchIsNotSentAfterAMarkerOfVersion1(t *testing.T) {
+	for name, restarts := range map[string]bool{"restart": true, "cut off": false} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+				relay, expiresAtMs := c.nodes[1], c.getLedgerTimeMs()+120_000
+				require.NoError(t, relay.stopService())
+				relay.config.Network.GetCurrentEpoch().ProtocolVersion = 1
+				relay.startService()
+				transfer, other, retry := newTransfer(1, 5, expiresAtMs), newTransfer(2, 5, expiresAtMs), newTransfer(3, 5, expiresAtMs)
+				own.submitOperations(newTransfer(3, 5, c.getLedgerTimeMs()+1))
+				c.commitUntilExpired(own, retry)
+				for _, relayed := range []protocol.Operation{transfer, other, retry} {
+					requireResults(t, relay.submitSigned(relayed), outbox.StatusPending)
+				}
+
+				relay.isSyncing.Store(true)
+				own.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+1))
+				for range 2 * protocol.MaxFinalityLag / (clusterBlockMs * time.Millisecond) {
+					c.commitBlock(slices.DeleteFunc(c.collectBatches(), func(batch *protocol.Batch) bool { return batch.Operations[0].Kind != protocol.KindExpiryMarker }))
+				}
+				requireResults(t, own.lookUpOperation(transfer), outbox.StatusExpired)
+				if restarts {
+					relay.restoreImage(relay.captureImage())
+				}
+				c.dropBatches()
+				c.commitAllBatches(3)
+				c.catchUpNodes()
+				c.commitAllBatches(10)
+				requireResults(t, slices.Concat(own.lookUpOperation(transfer), own.lookUpOperation(other), own.lookUpOperation(retry)), outbox.StatusExpired, outbox.StatusFinal, outbox.StatusFinal)
+
+				requireResults(t, relay.submitSigned(transfer), outbox.StatusPending)
+				c.commitAllBatches(3)
+				requireResults(t, own.lookUpOperation(transfer), outbox.StatusFinal)
+			})
+		})
+	}
+}
