@@ -33,6 +33,8 @@ type SubmitOptions struct {
 	IgnoresLaterExpiry bool
 	// ReplacesRejected announces each attempt like one that names a predecessor.
 	ReplacesRejected bool
+	// LimitDefaultExpiry, unless nil, returns the expiry of an operation that states none, or its Err. It is called outside the machine.
+	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
 	// EndAdmission, unless nil, is called outside the machine once every operation is stored or refused.
 	EndAdmission func()
 }
@@ -46,6 +48,8 @@ type Submission struct {
 	Authorize          Authorizer
 	IgnoresLaterExpiry bool
 	ReplacesRejected   bool
+	// LimitDefaultExpiry may be set before the first PrepareRows.
+	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
 
 	machine                      *Machine
 	operations                   []protocol.Operation
@@ -81,8 +85,13 @@ func (s *Submission) IsComplete() bool { return s.admittedCount == len(s.operati
 // PrepareRows encodes, hashes and verifies the next operations. It may run concurrently with the machine.
 func (s *Submission) PrepareRows() {
 	for end := min(len(s.operations), s.admittedCount+MaxStepOperationCount); s.preparedCount < end; s.preparedCount++ {
-		result := &s.Results[s.preparedCount]
-		result.Operation, result.Err = s.machine.normalizeOperation(s.operations[s.preparedCount], s.times)
+		result, operation, times := &s.Results[s.preparedCount], &s.operations[s.preparedCount], s.times
+		if operation.ExpiresAtMs == 0 && s.LimitDefaultExpiry != nil {
+			times.defaultExpiryMs, result.Err = s.LimitDefaultExpiry(operation, times.defaultExpiryMs)
+		}
+		if result.Err == nil {
+			result.Operation, result.Err = s.machine.normalizeOperation(*operation, times)
+		}
 	}
 }
 

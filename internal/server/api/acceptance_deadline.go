@@ -1,7 +1,7 @@
 package api
 
 import (
-	"cmp"
+	"errors"
 	"net/http"
 	"time"
 
@@ -9,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
 
@@ -19,45 +20,60 @@ func (s *server) applyMessageDeadline(acceptance *protocol.Operation, reserved l
 	if path == "" {
 		return nil
 	}
-	head := s.Store.GetHead()
 	known, err := s.findState(acceptance.GetKey())
-	finalTimeMs, isKnown := s.Network.GetSlotTimeMs(head.Checkpoint.Slot), err == nil
+	hasPassed := deadline.Before(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot))
 	switch {
-	case isKnown && (known.Status.HasPosition() || acceptance.ExpiresAtMs <= known.Operation.ExpiresAtMs):
-		return nil // It is a repeat, which an explicit expiry could turn into a new attempt.
-	case deadline.UnixMilli() < finalTimeMs:
+	case err == nil && (known.Status.HasPosition() || acceptance.ExpiresAtMs <= known.Operation.ExpiresAtMs):
+		return nil // It is a repeat.
+	case hasPassed && (errors.Is(err, outbox.ErrUndetermined) || errors.Is(err, outbox.ErrInterrupted)):
+		return err
+	case hasPassed:
 		return newDeadlineProblem("original_id", reserved, deadline, path)
 	}
-	// The default expiry counts from the newest block, which can be later than the checkpoint.
-	if deadline.UnixMilli() <= cmp.Or(acceptance.ExpiresAtMs, finalTimeMs+s.Network.Timing.MaxLifetimeMs) {
-		acceptance.ExpiresAtMs = min(deadline.UnixMilli(), cmp.Or(acceptance.ExpiresAtMs, finalTimeMs+head.Configuration.Parameters.DefaultLifetimeMs))
-	}
+	acceptance.ExpiresAtMs = min(acceptance.ExpiresAtMs, deadline.UnixMilli()) // limitDefaultExpiry applies it to the default, which is 0.
 	return nil
+}
+
+// limitDefaultExpiry is outbox.SubmitOptions.LimitDefaultExpiry. An explicit expiry in its place would revive an expired attempt.
+func (s *server) limitDefaultExpiry(operation *protocol.Operation, defaultExpiryMs int64) (int64, error) {
+	_, deadline, path, err := s.findAcceptanceDeadline(operation)
+	if path == "" {
+		return defaultExpiryMs, err
+	}
+	return min(defaultExpiryMs, deadline.UnixMilli()), nil
+}
+
+// findAcceptanceDeadline returns the open reservation of this node's member that operation accepts, and the result of
+// paymentfile.FindDeadline for it. It returns no path for any other operation.
+func (s *server) findAcceptanceDeadline(operation *protocol.Operation) (reserved ledger.Entry, deadline time.Time, path string, _ error) {
+	if operation.Kind != protocol.KindAcceptance || operation.Member != s.Self {
+		return reserved, deadline, "", nil
+	}
+	link, linkErr := operation.DecodeLink()
+	reservation, isOpen := s.Store.GetHead().Records.FindReservation(link.GetKey())
+	if linkErr != nil || !isOpen || reservation.Creditor != s.Self {
+		return reserved, deadline, "", nil // The ledger rejects it.
+	}
+	reserved, err := s.Store.ReadOwnEntry(reservation.Position)
+	if statestore.IsPruned(err) {
+		return reserved, deadline, "", nil // A node that lacks the entry must not make the reservation time out.
+	} else if err != nil {
+		return reserved, deadline, "", err
+	}
+	memo, _ := s.openMemo(reserved.Operation)
+	deadline, path = paymentfile.FindDeadline(memo, s.Network.GetSlotTime(reserved.Slot))
+	return reserved, deadline, path, nil
 }
 
 // checkBatchDeadlines returns the reason to refuse the new attempts of batch, if it accepts a transfer to this node's
 // member whose message deadline has passed. Only the creditor's node can read that deadline.
 func (s *server) checkBatchDeadlines(batch *protocol.Batch) error {
-	head := s.Store.GetHead()
+	finalTime := s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)
 	for index := range batch.Operations {
-		operation := &batch.Operations[index]
-		if operation.Kind != protocol.KindAcceptance || operation.Member != s.Self {
-			continue
-		}
-		link, err := operation.DecodeLink()
-		reservation, isOpen := head.Records.FindReservation(link.GetKey())
-		if err != nil || !isOpen || reservation.Creditor != s.Self {
-			continue // The ledger rejects it.
-		}
-		reserved, err := s.Store.ReadOwnEntry(reservation.Position)
-		if statestore.IsPruned(err) {
-			continue // A node that lacks the entry must not make the reservation time out.
-		} else if err != nil {
+		reserved, deadline, path, err := s.findAcceptanceDeadline(&batch.Operations[index])
+		if err != nil {
 			return err
-		}
-		memo, _ := s.openMemo(reserved.Operation)
-		deadline, path := paymentfile.FindDeadline(memo, s.Network.GetSlotTime(reserved.Slot))
-		if path != "" && deadline.Before(s.Network.GetSlotTime(head.Checkpoint.Slot)) {
+		} else if path != "" && deadline.Before(finalTime) {
 			return newDeadlineProblem("batch", reserved, deadline, path)
 		}
 	}

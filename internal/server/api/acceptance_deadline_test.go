@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"crypto/ed25519"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -55,4 +57,32 @@ func TestClientSignedAcceptanceIsRefusedAfterTheDeadlineOfItsMessage(t *testing.
 	require.NotNil(t, late.Error)
 	require.Equal(t, "TM01", late.Error.Reason)
 	require.Equal(t, client.StatusFinal, must(r.creditor.SubmitBatch(ctx, batches[0], untilTerminal))[0].Status)
+}
+
+func TestRepeatWithoutAnExpiryDoesNotReviveAnAcceptanceWithAMessageDeadline(t *testing.T) {
+	ledger := apitest.NewMessageLedger(t, 2)
+	debtor, creditor, ctx := ledger.Nodes[0], ledger.Nodes[1], t.Context()
+	finalizeUntil := func(expected client.Status, member, id string) {
+		ledger.FinalizeUntil("the operation is "+string(expected), func() bool {
+			actual, _ := creditor.Client.GetTransfer(ctx, member, id, client.Options{})
+			return actual.Status == expected
+		})
+	}
+	policy := client.AccountPolicyRequest{ID: newRemittance().ID, Account: "usd", Incoming: client.IncomingRequireAcceptance}
+	must(creditor.Client.SetAccountPolicy(ctx, policy, client.Options{}))
+	finalizeUntil(client.StatusFinal, creditor.Member, policy.ID)
+	expiry := ledger.GetTime().Add(30 * time.Minute).UTC().Format("<XpryDtTm>2006-01-02T15:04:05Z</XpryDtTm></GrpHdr>")
+	must(debtor.Client.SubmitMessage(ctx, []byte(strings.Replace(formatTransferMessage(1), "</GrpHdr>", expiry, 1)), client.MessageOptions{}, client.Options{}))
+	finalizeUntil(client.StatusReserved, remitter, apitest.FormatUETR(1))
+	acceptance := client.AcceptanceRequest{ID: newRemittance().ID, OriginalDebtor: remitter, OriginalID: apitest.FormatUETR(1), ExpiresAt: ledger.GetTime().Add(time.Second)}
+	must(creditor.Client.AcceptTransfer(ctx, acceptance, client.Options{}))
+	ledger.AdvanceTime(time.Minute)
+	finalizeUntil(client.StatusExpired, creditor.Member, acceptance.ID)
+
+	creditor.SetStatus(api.NodeStatus{State: client.NodeStalled})
+	acceptance.ExpiresAt = time.Time{}
+	_, err := creditor.Client.AcceptTransfer(ctx, acceptance, client.Options{})
+	require.Error(t, err)
+	creditor.SetState(client.NodeReady)
+	require.Equal(t, client.StatusExpired, must(creditor.Client.AcceptTransfer(ctx, acceptance, client.Options{})).Status)
 }

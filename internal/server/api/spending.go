@@ -22,7 +22,7 @@ func (s *server) beginSubmission(request *http.Request, operations []protocol.Op
 	if errors.Is(tokenErr, tokenstore.ErrRevocationUnknown) && s.isOnlyNode() && !slices.ContainsFunc(operations, isNoDecision) {
 		tokenErr = nil // No other node could decide, and every incoming payment would time out.
 	}
-	submitOptions := outbox.SubmitOptions{Refusal: cmp.Or(refusal, tokenErr)}
+	submitOptions := outbox.SubmitOptions{Refusal: cmp.Or(refusal, tokenErr), LimitDefaultExpiry: s.limitDefaultExpiry}
 	submitOptions.IgnoresLaterExpiry, submitOptions.ReplacesRejected = options.ignoresLaterExpiry, options.replacesRejected
 	if s.canWait() {
 		submitOptions.WaitTimeout = options.waitTimeout

@@ -40,7 +40,7 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 	}
 	var synced outbox.Signal
 	submission.Authorize, submission.IgnoresLaterExpiry = options.Authorize, options.IgnoresLaterExpiry
-	submission.ReplacesRejected = options.ReplacesRejected
+	submission.ReplacesRejected, submission.LimitDefaultExpiry = options.ReplacesRejected, options.LimitDefaultExpiry
 	for !submission.IsComplete() {
 		submission.PrepareRows()
 		s.runStep(func() {

@@ -61,6 +61,7 @@ func (p *Plan) splitIntoChunks() (chunks []*chunk, _ error) {
 // for one. It always waits for a request on whose outcome the next depends. It calls addProgress,
 // possibly concurrently, with each count of payments that it finishes. Results is valid after an error too.
 func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count int)) error {
+	p.resetUnacknowledgedRetries()
 	if err := p.completeLabels(ctx); err != nil {
 		return err
 	}
@@ -123,6 +124,17 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 		return err
 	}
 	return p.waitForDecisions(ctx, chunks)
+}
+
+// resetUnacknowledgedRetries makes the state of each pending retry depend on the response to its repeat. A look-up also
+// shows a retry that the node has not acknowledged, because another node of the member may report the earlier outcome.
+func (p *Plan) resetUnacknowledgedRetries() {
+	for index := range p.Results {
+		result := &p.Results[index]
+		if (result.Status == client.StatusPending || result.Status == client.StatusTentative) && (p.requests[index].RetryOf != nil || p.replacesRejected(index)) {
+			result.Status, result.Position = StatusUnknown, nil
+		}
+	}
 }
 
 // waitForDecisions runs once every payment is sent, so that a slow creditor delays no other.

@@ -1,0 +1,36 @@
+package clientcommands_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+func TestPendingRetryCountsAsStoredOnlyOnceTheNodeAcknowledgesIt(t *testing.T) {
+	ledger := startLedger(t, 1)
+	formatCommand := func(amount string) string {
+		return newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,"+amount+",USD,\n") + " --no-wait --retry-rejected"
+	}
+	expectOutput(t, formatCommand("2000000"), "pending")
+	ledger.FinalizeUntil("the transfer is rejected", func() bool {
+		transfer, _ := ledger.Nodes[0].Client.GetTransfer(t.Context(), "member-000", transferID, client.Options{})
+		return transfer.Status == client.StatusRejected
+	})
+	expectOutput(t, formatCommand("1"), "pending")
+	expectOutput(t, formatCommand("1"), "(already sent)")
+
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost && strings.HasPrefix(request.URL.Path, "/v1/transfers") {
+			http.Error(writer, "another node of this member is unreachable", http.StatusServiceUnavailable)
+			return
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	output, err := runCommand(t, formatCommand("1"))
+	require.ErrorContains(t, err, "is not known yet")
+	require.Contains(t, output, "unknown")
+}
