@@ -49,9 +49,9 @@ func (s *server) findAcceptanceDeadline(operation *protocol.Operation) (reserved
 	if operation.Kind != protocol.KindAcceptance || operation.Member != s.Self {
 		return reserved, deadline, "", nil
 	}
-	link, linkErr := operation.DecodeLink()
+	link, _ := operation.DecodeLink() // The ledger rejects an invalid one.
 	reservation, isOpen := s.Store.GetHead().Records.FindReservation(link.GetKey())
-	if linkErr != nil || !isOpen || reservation.Creditor != s.Self {
+	if !isOpen || reservation.Creditor != s.Self {
 		return reserved, deadline, "", nil // The ledger rejects it.
 	}
 	reserved, err := s.Store.ReadOwnEntry(reservation.Position)
