@@ -63,6 +63,10 @@ func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []It
 		return row.isResolved || isSkipped
 	})
 	contended, covered := findContendedAccounts(request.rows, m.debits, m.getBalance)
+	// The member may have spent an outdated balance elsewhere.
+	if len(covered) > 0 && !m.isCurrent(m.config.Self) {
+		maps.Copy(contended, covered)
+	}
 	m.addReservingAccounts(contended, request.rows)
 	// Other members and nodes can change a balance before the rows execute. One batch keeps their order even then, without a delay.
 	if len(contended) > 0 && len(covered) > 0 && submission.CountSequenceCapacity(m.config.Network, iterateOperations(request.rows)) == len(request.rows) {

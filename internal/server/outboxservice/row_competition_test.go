@@ -227,3 +227,36 @@ func TestRowDoesNotTakeTheFundsOfARetryBeyondTheNodesLedger(t *testing.T) {
 		requireResults(t, results, outbox.ErrUndetermined, outbox.ErrUndetermined, outbox.StatusPending)
 	})
 }
+
+func TestOutdatedBalanceCoversNoRows(t *testing.T) {
+	for name, restarts := range map[string]bool{"restart": true, "request while behind": false} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+				const fundedCount, rowCount = 7, 15
+				c.activateVersion2()
+				c.commitBlock(nil)
+				own.config.Network.GetCurrentEpoch().Parameters.MaxBlockOperations = 10
+				var rows []protocol.Operation
+				for number := range rowCount {
+					rows = append(rows, own.newRow(number+1, "usd", "", 1))
+				}
+				if restarts {
+					own.submitOperations(rows...)
+					own.restoreImage(own.captureImage())
+				} else {
+					own.isSyncing.Store(true)
+					own.submitOperations(rows...)
+				}
+				account, _ := c.chain.State.GetAccount(0, []byte("usd"))
+				c.commitBulk([]protocol.Operation{newTransfer(100, account.Balance-fundedCount, 0)})
+				c.dropBatches()
+				c.commitInReverse(3)
+				own.balances = map[string]uint64{"usd": 0}
+				c.catchUpNodes()
+				c.commitInReverse(5)
+				expected := slices.Concat(slices.Repeat([]any{outbox.StatusFinal}, fundedCount), slices.Repeat([]any{outbox.StatusRejected}, rowCount-fundedCount))
+				requireResults(t, own.submitOperations(rows...), expected...)
+			})
+		})
+	}
+}
