@@ -48,6 +48,10 @@ const (
 	falseLagNotice
 	// falseRegionReports reports honest producers as withholding. The Byzantine members should hold most of some regions.
 	falseRegionReports
+	// unmergedParents extends the latest Byzantine block and merges nothing, so that its chain finalizes no honest block.
+	unmergedParents
+	// echoedPreferences tells each signer that this member prefers the same block, so that each side of a split seems to lead.
+	echoedPreferences
 )
 
 const (
@@ -92,8 +96,22 @@ var attacks = map[string]behavior{
 	"false-inventory-large":    obstruction | heaviestParents | toAllButOneRegion | largeBlocks | emptyInventory | flipAnchors,
 }
 
-// Attacks lists the names of the combined behaviors, which Config.Behaviors accepts besides Behaviors.
-var Attacks = slices.Sorted(maps.Keys(attacks))
+// coordinationAttacks aim at the coordination. They are apart from attacks, so that the seeds that draw from those keep their scenarios.
+var coordinationAttacks = map[string]behavior{
+	"timely-unmerged":           obstruction | unmergedParents | fullInventory,
+	"boundary-echoed":           obstruction | toOneSide | atVoteDeadline | largeBlocks | flipAnchors | echoedPreferences,
+	"false-region-voting":       censor | stallHistory | toEveryone | falseRegionReports | emptyInventory,
+	"false-region-voting-large": censor | stallHistory | toAllButOneRegion | largeBlocks | falseRegionReports | emptyInventory,
+}
+
+// Attacks and CoordinationAttacks list the names of the combined behaviors, which Config.Behaviors accepts besides Behaviors.
+var (
+	Attacks             = slices.Sorted(maps.Keys(attacks))
+	CoordinationAttacks = slices.Sorted(maps.Keys(coordinationAttacks))
+)
+
+// getAttackTactics returns 0 unless name is in Attacks or CoordinationAttacks.
+func getAttackTactics(name string) behavior { return attacks[name] | coordinationAttacks[name] }
 
 func listAttackTactics() (tactics []behavior) {
 	for _, name := range Attacks {
@@ -109,7 +127,9 @@ func SelectThird(behaviors []string, producerCount, signerCount, regionCount int
 	for member := range bothRolesCount {
 		members = append(members, member)
 	}
-	if slices.ContainsFunc(behaviors, func(name string) bool { return name == regionAttack || attacks[name].hasAny(falseRegionReports) }) {
+	if slices.ContainsFunc(behaviors, func(name string) bool {
+		return name == regionAttack || getAttackTactics(name).hasAny(falseRegionReports)
+	}) {
 		slices.SortStableFunc(members, func(a, b int) int { return b%regionCount - a%regionCount })
 	}
 	members = members[:(bothRolesCount-1)/3]

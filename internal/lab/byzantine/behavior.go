@@ -80,7 +80,7 @@ var (
 
 func (b behavior) hasAny(other behavior) bool { return b&other != 0 }
 
-// ValidateBehaviors returns an error for the first name that is in neither Behaviors nor Attacks.
+// ValidateBehaviors returns an error for the first name that is not in Behaviors, Attacks or CoordinationAttacks.
 func ValidateBehaviors(names []string) error {
 	_, err := parseBehaviors(names)
 	return err
@@ -90,10 +90,10 @@ func parseBehaviors(names []string) (parsed behavior, _ error) {
 	for _, name := range names {
 		if index := slices.Index(Behaviors, name); index >= 0 {
 			parsed |= 1 << index
-		} else if tactics, isAttack := attacks[name]; isAttack {
+		} else if tactics := getAttackTactics(name); tactics != 0 {
 			parsed |= tactics
 		} else {
-			return 0, fmt.Errorf("behavior %q is not one of %q", name, slices.Concat(Behaviors, Attacks))
+			return 0, fmt.Errorf("behavior %q is not one of %q", name, slices.Concat(Behaviors, Attacks, CoordinationAttacks))
 		}
 	}
 	if parsed.hasAny(failedViewBehaviors) && !parsed.hasAny(lateBranch) {

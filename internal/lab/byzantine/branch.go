@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,6 +60,19 @@ func (m *machine) listParentCandidates(header *protocol.Header) []*dag.Block {
 func (m *machine) selectHeaviestParents(header *protocol.Header) {
 	best := slices.MaxFunc(m.listParentCandidates(header), dag.CompareScore)
 	header.Parents = m.core.GetDAG().SelectParents(best, header.Anchor, header.Slot, nil)
+}
+
+// selectUnmergedParent cites only the latest Byzantine block of an earlier round, or else the honest selected parent.
+func (m *machine) selectUnmergedParent(header *protocol.Header) {
+	firstSlot := m.core.GetSchedule().GetRound(header.Slot).FirstSlot
+	candidates := slices.DeleteFunc(m.listParentCandidates(header), func(block *dag.Block) bool {
+		return !m.isColluder(block.Producer) || block.Slot >= firstSlot
+	})
+	if header.Parents = header.Parents[:1]; len(candidates) > 0 {
+		header.Parents[0] = slices.MaxFunc(candidates, func(a, b *dag.Block) int {
+			return cmp.Or(cmp.Compare(m.getProductionSlot(a.Slot), m.getProductionSlot(b.Slot)), cmp.Compare(b.Slot, a.Slot))
+		}).Hash
+	}
 }
 
 // selectRivalParents extends the best block that bypasses the honest producers' candidate. It merges

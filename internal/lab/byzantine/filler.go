@@ -55,13 +55,14 @@ func (m *machine) signExpiredTransfers(member protocol.MemberIndex, firstID, cou
 	return batch
 }
 
-// getLargeBlock returns a block with a body of nearly max_block_bytes. All Byzantine members derive the same
+// getLargeBlock returns a block with a body of nearly the size limit for header. All Byzantine members derive the same
 // body, so they exchange only headers and keep their uplinks for the attack.
-func (m *machine) getLargeBlock() *protocol.Block {
-	if m.producer.largeBlock != nil {
-		return m.producer.largeBlock
+func (m *machine) getLargeBlock(header *protocol.Header) *protocol.Block {
+	limits := m.getEpoch().GetSlotLimits(m.node.Network.Timing, header.Slot, header.Producer, 0)
+	if block := m.producer.largeBlocks[limits]; block != nil {
+		return block
 	}
-	limits, memoSource := m.getEpoch().GetBlockLimits(m.node.Network.Timing), rand.NewChaCha8([32]byte{})
+	memoSource := rand.NewChaCha8([32]byte{})
 	maxCount := min(limits.OperationCount, cmp.Or(m.config.MaxLargeFillerCount, m.config.MaxFillerCount, limits.OperationCount))
 	var batches []*protocol.Batch
 	remainingBytes := limits.SizeBytes
@@ -72,8 +73,11 @@ func (m *machine) getLargeBlock() *protocol.Block {
 		}
 		batches = append(batches, batch)
 	}
-	m.producer.largeBlock = m.signBlock(protocol.Header{}, batches)
-	return m.producer.largeBlock
+	if m.producer.largeBlocks == nil {
+		m.producer.largeBlocks = map[protocol.BlockLimits]*protocol.Block{}
+	}
+	m.producer.largeBlocks[limits] = m.signBlock(protocol.Header{}, batches)
+	return m.producer.largeBlocks[limits]
 }
 
 // restoreLargeBlock returns the block for a Byzantine member's announcement of a large block, or nil.
@@ -82,7 +86,7 @@ func (m *machine) restoreLargeBlock(from protocol.MemberIndex, message protocol.
 	if !isHeader || len(response.Headers) != 1 || !m.configured.hasAny(largeBlocks|mixedAll) || !m.isColluder(from) {
 		return nil
 	}
-	if large := m.getLargeBlock(); response.Headers[0].BodyHash == large.BodyHash {
+	if large := m.getLargeBlock(response.Headers[0]); response.Headers[0].BodyHash == large.BodyHash {
 		return &protocol.Block{Header: response.Headers[0], Batches: large.Batches}
 	}
 	return nil

@@ -134,6 +134,7 @@ func (m *machine) ApplyEvent(now time.Time, event consensus.Event) {
 		}
 		m.collectPrivateVotes(message.Message.GetMessage())
 		m.observeVotes(message.From, message.Message.GetMessage())
+		m.echoPreference(message.From, message.Message.GetMessage())
 	}
 	m.core.ApplyEvent(now, event)
 }

@@ -36,7 +36,7 @@ type producerState struct {
 	extraParents []protocol.Hash
 	fillers      map[protocol.BlockLimits][]*protocol.Batch // The bodies of full blocks. Expired operations can be repeated.
 	fillerCount  int
-	largeBlock   *protocol.Block
+	largeBlocks  map[protocol.BlockLimits]*protocol.Block
 }
 
 // produceBlock replaces the core's block for one slot, unless it returns false.
@@ -73,6 +73,8 @@ func (m *machine) selectParents(header *protocol.Header) {
 	switch {
 	case m.behaviors.hasAny(heaviestParents):
 		m.selectHeaviestParents(header)
+	case m.behaviors.hasAny(unmergedParents):
+		m.selectUnmergedParent(header)
 	case m.behaviors.hasAny(balance | lateBranch | rivalParents):
 		m.selectRivalParents(header)
 	case m.behaviors.hasAny(staleParents):
@@ -102,7 +104,7 @@ func (m *machine) selectParents(header *protocol.Header) {
 func (m *machine) selectBody(slot protocol.Slot, batches []*protocol.Batch) []*protocol.Batch {
 	switch {
 	case m.behaviors.hasAny(largeBlocks):
-		return m.getLargeBlock().Batches
+		return m.getLargeBlock(&protocol.Header{Slot: slot, Producer: m.config.Self}).Batches
 	case m.behaviors.hasAny(fullBlocks):
 		if m.producer.fillers == nil {
 			m.producer.fillers = map[protocol.BlockLimits][]*protocol.Batch{}

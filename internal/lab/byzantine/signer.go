@@ -53,6 +53,13 @@ func (m *machine) observeVotes(from protocol.MemberIndex, message protocol.Messa
 	m.sendMessage([]protocol.MemberIndex{from}, m.signVotes(echoed...))
 }
 
+// echoPreference returns an honest signer's inventory to it, with its preference.
+func (m *machine) echoPreference(from protocol.MemberIndex, message protocol.Message) {
+	if inventory, isInventory := message.(*forkchoice.Inventory); isInventory && !m.isColluder(from) && m.behaviors.hasAny(echoedPreferences) {
+		m.sendMessage([]protocol.MemberIndex{from}, inventory)
+	}
+}
+
 func (m *machine) signVotes(statements ...protocol.Statement) *finality.VoteMessage {
 	message := &finality.VoteMessage{}
 	for _, statement := range statements {

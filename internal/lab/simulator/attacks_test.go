@@ -34,8 +34,9 @@ func newScenarioConfig(t *testing.T, scenario Scenario, version uint32) Config {
 	return config
 }
 
-func traceAttack(t *testing.T, name string) (trace attackTrace) {
-	config := newScenarioConfig(t, Scenario{Name: "byzantine", Behaviors: []string{name}, Duration: 15 * time.Second}, protocol.Version2)
+func traceAttack(t *testing.T, name string, version uint32, seed uint64) (trace attackTrace) {
+	config := newScenarioConfig(t, Scenario{Name: "byzantine", Behaviors: []string{name}, Duration: 15 * time.Second}, version)
+	config.Seed = seed
 	newHooks, regions := config.NewHooks, map[protocol.Hash]map[int]bool{}
 	firstSlot := protocol.GetDefaultTiming().CountSlots((faultStart + time.Second).Milliseconds())
 	observe := func(self, recipient protocol.MemberIndex, message protocol.Message) {
@@ -112,12 +113,24 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 		"false-region-large":       {regionCount: 3, hasLargeBlock: true, hasRevelation: true},
 		"unreported-large":         {regionCount: 4, hasLargeBlock: true, hasRevelation: true},
 		"false-inventory-large":    {regionCount: 4, hasLargeBlock: true, hasRevelation: true},
+
+		"timely-unmerged":           {regionCount: 5},
+		"boundary-echoed":           {regionCount: 3, hasLargeBlock: true, hasRevelation: true},
+		"false-region-voting":       {regionCount: 4, hasRevelation: true}, // They forward certificates.
+		"false-region-voting-large": {regionCount: 3, hasLargeBlock: true, hasRevelation: true}, // They forward certificates.
 	}
-	for _, name := range byzantine.Attacks {
+	for _, name := range slices.Concat(byzantine.Attacks, byzantine.CoordinationAttacks) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if expected, actual := expectedTraces[name], traceAttack(t, name); actual != expected {
-				t.Errorf("expected %+v, actual %+v", expected, actual)
+			for _, version := range slotVoteVersions {
+				expected, actual := expectedTraces[name], traceAttack(t, name, version, 1)
+				// A revelation needs a split of the honest votes, which some schedules lack.
+				for seed := uint64(2); seed <= 3 && version == protocol.Version3 && expected.hasRevelation && !actual.hasRevelation; seed++ {
+					actual = traceAttack(t, name, version, seed)
+				}
+				if actual != expected {
+					t.Errorf("version %d: expected %+v, actual %+v", version, expected, actual)
+				}
 			}
 		})
 	}

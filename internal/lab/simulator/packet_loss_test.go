@@ -11,22 +11,32 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
-// requirePromisedLatency runs three seeds of scenario on harsh, and checks each 10 s interval. maxSettledLatency bounds
+// runWithinPromisedLatency runs config, and requires no refusal and a p99 below 12 s in each 10 s interval.
+func runWithinPromisedLatency(t *testing.T, config Config) Result {
+	const interval, maxLatency = 10 * time.Second, 12 * time.Second
+	result := runOrFail(t, config)
+	require.Zero(t, result.CountScenarioRefusals(), "refusals in seed %d", config.Seed)
+	for start := time.Duration(0); start < config.Duration; start += interval {
+		require.Less(t, result.GetLatency(990, start, start+interval), maxLatency, "p99 from %s in seed %d", start, config.Seed)
+	}
+	return result
+}
+
+// requirePromisedLatency runs three seeds of scenario on harsh, in each of slotVoteVersions. maxSettledLatency bounds
 // the p99 from 20 s after the fault on.
 func requirePromisedLatency(t *testing.T, scenario Scenario, maxSettledLatency time.Duration) {
-	const interval, maxLatency = 10 * time.Second, 12 * time.Second
 	scenario.Network, scenario.Duration = "harsh", 40*time.Second
 	scenario.ProducerCount, scenario.SignerCount = scenario.MemberCount, scenario.MemberCount
-	for seed := range uint64(3) {
-		config, err := scenario.NewConfig(seed)
-		require.NoError(t, err)
-		config.ProtocolVersion = protocol.Version2
-		result := runOrFail(t, config)
-		require.Zero(t, result.CountScenarioRefusals(), "refusals in seed %d", seed)
-		require.Less(t, result.GetLatency(990, faultStart+2*interval, forever), maxSettledLatency, "settled p99 in seed %d", seed)
-		for start := time.Duration(0); start < config.Duration; start += interval {
-			require.Less(t, result.GetLatency(990, start, start+interval), maxLatency, "p99 from %s in seed %d", start, seed)
-		}
+	for _, version := range slotVoteVersions {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			for seed := range uint64(3) {
+				config, err := scenario.NewConfig(seed)
+				require.NoError(t, err)
+				config.ProtocolVersion = version
+				result := runWithinPromisedLatency(t, config)
+				require.Less(t, result.GetLatency(990, faultStart+20*time.Second, forever), maxSettledLatency, "settled p99 in seed %d", seed)
+			}
+		})
 	}
 }
 
@@ -53,7 +63,7 @@ func TestBlocksThatOneRegionLacksKeepThePromisedLatency(t *testing.T) {
 
 func TestAttacksOnManyProducersKeepThePromisedLatencyFromTheirOnset(t *testing.T) {
 	testtier.RequireFull(t)
-	const seedCount, interval, maxLatency = 6, 10 * time.Second, 12 * time.Second
+	const seedCount = 6
 	for _, scenario := range []Scenario{
 		{Behaviors: []string{"large"}, MemberCount: 50, LossPercent: 1, Duration: 20 * time.Second},
 		{Behaviors: []string{"false-region-large"}, MemberCount: 30, LossPercent: 1, Duration: 30 * time.Second},
@@ -67,11 +77,7 @@ func TestAttacksOnManyProducersKeepThePromisedLatencyFromTheirOnset(t *testing.T
 				config, err := scenario.NewConfig(seed)
 				require.NoError(t, err)
 				config.ProtocolVersion = protocol.LatestVersion
-				result := runOrFail(t, config)
-				require.Zero(t, result.CountScenarioRefusals())
-				for start := time.Duration(0); start < config.Duration; start += interval {
-					require.Less(t, result.GetLatency(990, start, start+interval), maxLatency, "p99 from %s", start)
-				}
+				runWithinPromisedLatency(t, config)
 			})
 		}
 	}

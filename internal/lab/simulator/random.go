@@ -7,6 +7,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
@@ -22,7 +23,26 @@ type scenarioGenerator struct {
 // NewRandomConfig returns a small network with random faults, all derived from seed. The Byzantine members, and
 // the nodes that lose their disks, stay within a third of the signers, so the run must be safe
 // throughout and live after the faults end.
+// It runs protocol version 1 or 2.
 func NewRandomConfig(seed uint64) Config {
+	g := drawScenario(seed, slices.Concat(byzantine.Behaviors, byzantine.Attacks))
+	g.drawProtocolVersion()
+	return g.config
+}
+
+// NewRandomVersion3Config is NewRandomConfig for protocol version 3, which half of the networks activate by vote. It also
+// draws from byzantine.CoordinationAttacks.
+func NewRandomVersion3Config(seed uint64) Config {
+	g := drawScenario(seed, slices.Concat(byzantine.Behaviors, byzantine.Attacks, byzantine.CoordinationAttacks))
+	g.config.ProtocolVersion = []uint32{protocol.Version1, protocol.Version2, protocol.Version3, protocol.Version3}[g.IntN(4)]
+	if g.config.ProtocolVersion != protocol.Version3 {
+		g.drawActivation(protocol.Version3)
+	}
+	return g.config
+}
+
+// drawScenario draws everything but the protocol version. Byzantine members show some of behaviorNames.
+func drawScenario(seed uint64, behaviorNames []string) *scenarioGenerator {
 	g := &scenarioGenerator{Rand: rand.New(rand.NewPCG(seed, 2))}
 	signerCount := []int{4, 4, 4, 5, 7, 7}[g.IntN(6)]
 	memberCount := signerCount + g.IntN(3)
@@ -43,7 +63,7 @@ func NewRandomConfig(seed uint64) Config {
 	for range 1 + g.IntN(6) {
 		g.config.Faults = append(g.config.Faults, g.drawFault())
 	}
-	g.drawAttack()
+	g.drawAttack(behaviorNames)
 	g.drawLargeBlocks()
 	if g.IntN(4) == 0 {
 		g.config.VoteDissemination = voterelay.ModeRegional
@@ -52,8 +72,7 @@ func NewRandomConfig(seed uint64) Config {
 	for g.IntN(3) == 0 {
 		g.config.Faults = append(g.config.Faults, g.drawClockStep())
 	}
-	g.drawProtocolVersion()
-	return g.config
+	return g
 }
 
 // drawProtocolVersion starts half of the networks on version 2, and activates it by vote in half of the others.
@@ -62,10 +81,14 @@ func (g *scenarioGenerator) drawProtocolVersion() {
 	case 0, 1:
 		g.config.ProtocolVersion = protocol.Version2
 	case 2:
-		g.config.Faults = append(g.config.Faults, Fault{
-			Kind: FaultEpochChange, At: g.drawDuration(0, g.config.Duration*3/4), Change: &governance.Change{ProtocolVersion: protocol.Version2},
-		})
+		g.drawActivation(protocol.Version2)
 	}
+}
+
+func (g *scenarioGenerator) drawActivation(version uint32) {
+	g.config.Faults = append(g.config.Faults, Fault{
+		Kind: FaultEpochChange, At: g.drawDuration(0, g.config.Duration*3/4), Change: &governance.Change{ProtocolVersion: version},
+	})
 }
 
 func (g *scenarioGenerator) drawDuration(lowest, highest time.Duration) time.Duration {

@@ -56,6 +56,9 @@ func runOnEachVersion(t *testing.T, test func(t *testing.T, version uint32)) {
 	}
 }
 
+// slotVoteVersions are the protocol versions with rounds, inventories and coordination.
+var slotVoteVersions = []uint32{protocol.Version2, protocol.Version3}
+
 // runVersion is runOrFail with version in genesis.
 func runVersion(t *testing.T, version uint32, config Config) Result {
 	t.Helper()
@@ -83,9 +86,16 @@ func checkStall(t *testing.T, result Result, from, to time.Duration) {
 	}
 }
 
-func TestRandomFaultsKeepPromises(t *testing.T) {
+func TestRandomFaultsKeepPromises(t *testing.T) { checkRandomFaults(t, NewRandomConfig) }
+
+func TestRandomFaultsKeepPromisesOnVersion3(t *testing.T) {
+	testtier.RequireFull(t)
+	checkRandomFaults(t, NewRandomVersion3Config)
+}
+
+func checkRandomFaults(t *testing.T, newConfig func(seed uint64) Config) {
 	var epochCount, segmentCount, tieBreakViewCount uint64
-	RunSeeds(t.Context(), 0, selectSeedCount(40, 300), NewRandomConfig, func(_ uint64, result Result, err error) {
+	RunSeeds(t.Context(), 0, selectSeedCount(40, 300), newConfig, func(_ uint64, result Result, err error) {
 		if err != nil {
 			t.Error(err)
 		}
