@@ -13,6 +13,8 @@ const (
 	// network has less time to lose, so maxSlowFinalityWait applies there, which just covers a crashed third.
 	maxFinalityWait     = 4 * time.Second
 	maxSlowFinalityWait = 2500 * time.Millisecond
+	// lossFinalityWait is what the longer rounds under packet loss add. Without it, the coordination would renew itself.
+	lossFinalityWait = 2 * time.Second
 	// preferenceInterval is the longest time between a coordinating signer's inventories.
 	preferenceInterval = 390 * time.Millisecond
 	// inventoryBatchDelay collects the inventories that arrive together, and bounds the rate at which they are evaluated.
@@ -29,16 +31,24 @@ type coordinationState struct {
 }
 
 // detectFinalityLag starts the coordination, unless this node is starting, entering an epoch, behind or short of
-// CPU time, or has no live quorum.
+// CPU time, or has no live quorum. Few producers start it only if the regions' reports fail: those name more producers
+// than can be Byzantine, or finality lags in spite of them.
 func (c *Core) detectFinalityLag(now time.Time) {
 	state, chain := &c.coordination, &c.chain
-	if !forkchoice.CanCoordinate(chain.epoch) {
+	suspectedCount := c.selector.CountSuspectedProducers()
+	if 3*suspectedCount >= len(chain.epoch.Producers) {
+		c.selector.SetFinalityLag(now, true)
+	}
+	if !forkchoice.CanCoordinate(chain.epoch) && suspectedCount == 0 {
 		return
 	}
 	maxWait, mayBeOverload := maxSlowFinalityWait, false
 	if c.voting.GetDelayBound() < forkchoice.SlowNetworkDelayBound {
 		// A node without a role cannot tell whether the signers are short of CPU time.
 		maxWait, mayBeOverload = maxFinalityWait, c.forkChoice.isOverloaded || !chain.epoch.HasRole(c.config.Self)
+	}
+	if c.selector.HasPacketLoss() {
+		maxWait += lossFinalityWait
 	}
 	if chain.final.Slot <= c.progress.startSlot || c.IsLagging() || state.epoch != chain.epoch || mayBeOverload {
 		state.excusedAt, state.epoch = now, chain.epoch

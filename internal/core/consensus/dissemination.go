@@ -71,6 +71,8 @@ func (c *Core) sendInventoryIfDue(now time.Time) {
 		if inventory.nextPreferenceAt.Before(inventory.dueAt) {
 			inventory.dueAt = inventory.nextPreferenceAt
 		}
+	} else if !inventory.nextPreferenceAt.IsZero() { // The others would otherwise wait for the last preference to change.
+		inventory.nextPreferenceAt, recipients = time.Time{}, append(recipients, epoch.Signers...)
 	}
 	if len(recipients) > 0 && !c.isStalled(now) && !c.IsLagging() {
 		message := c.selector.BuildInventory(state)

@@ -1,6 +1,7 @@
 package forkchoice
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,27 +18,41 @@ import (
 //
 // Neither rule trusts a region or blames a producer. journal/bug-byzantine-region-voids-reports.md has the alternatives.
 const (
-	// With fewer than minCoordinatedProducerCount producers, reports quarantine an attacker within seconds, and
-	// coordination costs more time than it saves.
+	// With fewer than minCoordinatedProducerCount producers, reports quarantine an attacker within seconds. Nodes then
+	// coordinate only if the regions' reports fail, because that costs more time under packet loss than it saves.
 	minCoordinatedProducerCount = 25
 	// availabilityTimeout is the age from which a block may be cited although a region lacks it. It covers a fetch under packet loss.
 	availabilityTimeout = 5 * time.Second
+	// listedTimeout is that age for a block that a quorum lists. More signers than can be Byzantine then list it to the region,
+	// whose fetch ends about when a citing block arrives.
+	listedTimeout = 2300 * time.Millisecond
 	// A signer is a voter if its latest finalize vote arrived at most voterMargin before the last of a quorum's.
 	voterMargin = 1500 * time.Millisecond
 	// preferenceLifetime exceeds the interval between two inventories by two retransmissions.
 	preferenceLifetime = 2 * time.Second
+	// From rankTimeout after a round's start, its blocks are preferred although a better one is missing or unavailable.
+	rankTimeout = 2 * time.Second
+	// A signer keeps a new preference for preferenceHoldDuration, in which the others' arrive. A majority that it has not
+	// seen yet could otherwise be gone again when only some signers have voted.
+	preferenceHoldDuration = 1100 * time.Millisecond
 	// coordinatedTiedSlotCount slots give the blocks by which scores may differ in a tie. Blocks that had to wait are merged in bursts.
 	coordinatedTiedSlotCount = 16
 )
 
-// CanCoordinate reports whether the nodes of epoch coordinate under packet loss and after a finality lag.
+// preference is a block that this node has preferred since statedAt.
+type preference struct {
+	block    *dag.Block
+	statedAt time.Time
+}
+
+// CanCoordinate reports whether the nodes of epoch coordinate under packet loss and after any finality lag.
 func CanCoordinate(epoch *protocol.Epoch) bool {
 	return len(epoch.Producers) >= minCoordinatedProducerCount
 }
 
-// IsCoordinating reports whether this node does so now.
+// IsCoordinating reports whether this node coordinates now.
 func (s *Selector) IsCoordinating() bool {
-	return s.HasPacketLoss() && CanCoordinate(s.Network.GetCurrentEpoch())
+	return s.loss.hasLagged || (s.HasPacketLoss() && CanCoordinate(s.Network.GetCurrentEpoch()))
 }
 
 // RecordFinalizeVote records that a finalize vote of signer has arrived, by itself or in a certificate.
@@ -56,56 +71,86 @@ func (s *Selector) listVoters(epoch *protocol.Epoch) []protocol.MemberIndex {
 
 // newAvailabilityCheck returns a function that reports whether a quorum of the voters is in regions that hold a block. A region
 // lacks it if over two thirds of its voters' inventories do. Otherwise they get it from each other within milliseconds.
+// Those voters may lie, so from listedTimeout on any quorum's inventories suffice.
 func (s *Selector) newAvailabilityCheck(state State) func(*dag.Block) bool {
 	if !s.IsCoordinating() {
 		return func(*dag.Block) bool { return true }
 	}
 	voters, reportsByRegion, results := s.listVoters(state.Epoch), map[string][]report{}, map[*dag.Block]bool{state.Descendants[0]: true}
-	for _, report := range s.resolveInventories(state, state.Now.Add(-2*state.DelayBound)) {
+	reports := slices.DeleteFunc(s.resolveInventories(state, state.Now.Add(-2*state.DelayBound)), func(r report) bool { return !state.Epoch.IsSigner(r.member) })
+	for _, report := range reports {
 		if region := state.Epoch.Members[report.member].Region; slices.Contains(voters, report.member) {
 			reportsByRegion[region] = append(reportsByRegion[region], report)
 		}
 	}
 	return func(block *dag.Block) bool {
-		if state.Now.Sub(s.GetStartTime(block.Slot)) > availabilityTimeout {
+		age := state.Now.Sub(s.GetStartTime(block.Slot))
+		if age > availabilityTimeout {
 			return true
 		}
 		if _, isKnown := results[block]; !isKnown {
-			results[block] = len(voters)-countRegionalLackers(reportsByRegion, block) >= state.Epoch.Quorum
+			results[block] = len(voters)-countRegionalLackers(reportsByRegion, block) >= state.Epoch.Quorum ||
+				(age > listedTimeout && countHolders(reports, block) >= state.Epoch.Quorum)
 		}
 		return results[block]
 	}
 }
 
+func countHolders(reports []report, block *dag.Block) (count int) {
+	for _, report := range reports {
+		if report.includesBlock(block) {
+			count++
+		}
+	}
+	return count
+}
+
 func countRegionalLackers(reportsByRegion map[string][]report, block *dag.Block) (totalCount int) {
 	for _, reports := range reportsByRegion {
-		lackerCount := 0
-		for _, report := range reports {
-			if !report.includesBlock(block) {
-				lackerCount++
-			}
-		}
-		if 3*lackerCount > 2*len(reports) {
+		if lackerCount := len(reports) - countHolders(reports, block); 3*lackerCount > 2*len(reports) {
 			totalCount += lackerCount
 		}
 	}
 	return totalCount
 }
 
-// FindPreferred returns the best available block of a timely producer, or the anchor's.
+// FindPreferred returns the block that this node now states as its preference: the best available one of a timely
+// producer that awaits no better one of its round, or the anchor's.
 func (s *Selector) FindPreferred(state State) *dag.Block {
 	anchorBlock, isAvailable := state.Descendants[0], s.newAvailabilityCheck(state)
-	preferred := s.FindParent(state, func(block *dag.Block) bool {
-		return block == anchorBlock || (!s.schedule.IsLateProducer(block.Producer) && isAvailable(block))
-	})
-	if preferred == nil {
-		return anchorBlock
+	base := cmp.Or(s.FindSupported(state), anchorBlock)
+	root, held := anchorBlock, s.preference
+	if held.block != nil && state.Now.Sub(held.statedAt).Abs() < preferenceHoldDuration && held.block.HasOnChain(base) {
+		root = held.block
+	}
+	preferred := cmp.Or(s.FindParent(state, func(block *dag.Block) bool {
+		return block == root || (block.HasOnChain(root) && !s.schedule.IsLateProducer(block.Producer) && isAvailable(block) && !s.awaitsBetterBlock(state, block, base, isAvailable))
+	}), anchorBlock)
+	if preferred != held.block {
+		s.preference = preference{preferred, state.Now}
 	}
 	return preferred
 }
 
+// awaitsBetterBlock reports whether a block that outranks block in its round is missing, or extends base and is not available
+// yet. Otherwise the first to arrive would win, and empty Byzantine blocks that merge nothing could form the chain.
+func (s *Selector) awaitsBetterBlock(state State, block, base *dag.Block, isAvailable func(*dag.Block) bool) bool {
+	if state.Now.Sub(s.GetStartTime(block.Slot)) > rankTimeout {
+		return false
+	}
+	round := s.schedule.GetRound(block.Slot)
+	for slot := round.FirstSlot; slot <= block.Slot; slot++ {
+		if held := s.slots[slot]; held != nil && slices.ContainsFunc(held.blocks, func(other *dag.Block) bool {
+			return s.outranks(other.Slot, other.Producer, block) && other.HasOnChain(base) && !isAvailable(other)
+		}) {
+			return true
+		}
+	}
+	return !s.isDecided(state, round, block)
+}
+
 // FindSupported returns the highest block that the preferences of more than half of the signers extend, which may be the
-// anchor's. It returns nil if too few state one, or if they have agreed on nothing for availabilityTimeout.
+// anchor's. It returns nil if too few state one, or if they have agreed on nothing and no agreement can be expected.
 func (s *Selector) FindSupported(state State) *dag.Block {
 	signers, majority := s.listCoordinatingSigners(state), len(state.Epoch.Signers)/2+1
 	if len(signers) < majority {
@@ -126,10 +171,27 @@ func (s *Selector) FindSupported(state State) *dag.Block {
 			}
 		}
 	}
-	if supported == anchorBlock && s.isAnchorOverdue(state) {
+	if supported == anchorBlock && (s.isAnchorOverdue(state) || s.mayLackHonestMajority(state.Epoch)) {
 		return nil
 	}
 	return supported
+}
+
+// mayLackHonestMajority reports whether so many voters state no preference, as those of release 0.2.0 do, that a
+// majority may need Byzantine signers. That release does not run protocol version 3.
+func (s *Selector) mayLackHonestMajority(epoch *protocol.Epoch) bool {
+	if epoch.IsVersion3() {
+		return false
+	}
+	uncoordinatedCount := 0
+	for _, signer := range s.listVoters(epoch) {
+		if inventory, isKnown := s.inventories[signer]; isKnown {
+			if _, hasPreference := inventory.GetPreference(); !hasPreference {
+				uncoordinatedCount++
+			}
+		}
+	}
+	return 2*(epoch.Quorum-uncoordinatedCount) <= len(epoch.Signers)
 }
 
 func (s *Selector) isAnchorOverdue(state State) bool {
@@ -169,10 +231,10 @@ type MissingBlock struct {
 	Holders []protocol.MemberIndex
 }
 
-// ListMissingBlocks returns the unknown blocks that most coordinating signers list, and more than can be Byzantine.
+// ListMissingBlocks returns the unknown blocks that more coordinating signers list than can be Byzantine.
 func (s *Selector) ListMissingBlocks(state State) (missing []MissingBlock) {
 	signers, holders := s.listCoordinatingSigners(state), map[protocol.Hash][]protocol.MemberIndex{}
-	requiredCount := 1 + max(len(signers)/2, len(state.Epoch.Signers)-state.Epoch.Quorum)
+	requiredCount := 1 + len(state.Epoch.Signers) - state.Epoch.Quorum
 	for _, signer := range signers {
 		for _, hash := range s.inventories[signer].Blocks {
 			if state.DAG.GetBlock(hash) != nil || slices.Contains(holders[hash], signer) {

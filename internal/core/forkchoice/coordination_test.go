@@ -76,6 +76,44 @@ func TestBlockWaitsOnlyForARegionThatTheQuorumNeeds(t *testing.T) {
 	}
 }
 
+func TestVotersDelayABlockThatAQuorumListsOnlyBriefly(t *testing.T) {
+	f := newCoordinatingFixture(t)
+	block := f.addBlock(1, 0, 0, f.genesis)
+	f.addFinalizeVotes(func(signer protocol.MemberIndex) bool { return signer < 14 })
+	for age, expected := range map[time.Duration]bool{listedTimeout: false, listedTimeout + time.Millisecond: true} {
+		f.state.Now = f.GetStartTime(block.Slot).Add(age)
+		f.addInventories(func(signer protocol.MemberIndex) bool { return signer%regionCount != 0 }, block)
+		require.Equal(t, expected, f.newAvailabilityCheck(f.state)(block), age)
+	}
+}
+
+func TestPreferenceAwaitsTheBestBlockOfARoundAndIsThenHeld(t *testing.T) {
+	f := newCoordinatingFixture(t)
+	second := f.addBlock(1, 1, 0, f.genesis)
+	require.Same(t, f.genesis, f.FindPreferred(f.state), "the first rank is missing")
+	first := f.addBlock(1, 0, 0, f.genesis)
+	f.addInventories(isAnySigner, second)
+	require.Same(t, f.genesis, f.FindPreferred(f.state), "the first rank is not available")
+	f.state.Now = f.state.Now.Add(rankTimeout + time.Millisecond)
+	f.addInventories(isAnySigner, second)
+	require.Same(t, second, f.FindPreferred(f.state), "after rankTimeout")
+	f.addInventories(isAnySigner, first, second)
+	require.Same(t, second, f.FindPreferred(f.state), "the preference is held")
+	f.state.Now = f.state.Now.Add(preferenceHoldDuration)
+	require.Same(t, first, f.FindPreferred(f.state), "no majority has followed")
+}
+
+func TestSignersAwaitNoPreferencesIfAMajorityMayNeedByzantineOnes(t *testing.T) {
+	for uncoordinatedCount, isAwaited := range map[protocol.MemberIndex]bool{3: true, 4: false} {
+		f := newCoordinatingFixture(t)
+		f.addInventories(isAnySigner, f.addBlock(1, 0, 0, f.genesis))
+		f.addPreferences(0, signerCount-uncoordinatedCount, f.genesis.Hash)
+		require.Equal(t, isAwaited, f.FindSupported(f.state) == f.genesis, "%d voters without a preference", uncoordinatedCount)
+		f.addFinalizeVotes(func(signer protocol.MemberIndex) bool { return signer < signerCount-uncoordinatedCount })
+		require.Same(t, f.genesis, f.FindSupported(f.state), "those signers do not vote")
+	}
+}
+
 func TestSignersSupportTheHighestBlockThatMostPreferencesExtend(t *testing.T) {
 	const half = signerCount / 2
 	f := newCoordinatingFixture(t)
@@ -99,7 +137,7 @@ func TestSignersSupportTheHighestBlockThatMostPreferencesExtend(t *testing.T) {
 	require.Nil(t, f.FindSupported(f.state), "the preferences have agreed on no new block")
 }
 
-func TestOnlyABlockThatMostSignersListIsMissing(t *testing.T) {
+func TestOnlyABlockThatAnHonestSignerListsIsMissing(t *testing.T) {
 	const byzantineCount, half = (signerCount - 1) / 3, signerCount / 2
 	f, hash := newCoordinatingFixture(t), protocol.Hash{31: 1}
 	f.addPreferences(0, byzantineCount, hash)
@@ -107,7 +145,7 @@ func TestOnlyABlockThatMostSignersListIsMissing(t *testing.T) {
 	f.addPreferences(byzantineCount, 1, hash)
 	require.Equal(t, []MissingBlock{{hash, f.state.Epoch.Signers[:byzantineCount+1]}}, f.ListMissingBlocks(f.state))
 	f.addPreferences(half, half, f.genesis.Hash)
-	require.Empty(t, f.ListMissingBlocks(f.state), "most signers lack it too")
+	require.Len(t, f.ListMissingBlocks(f.state), 1, "Byzantine signers that list nothing do not prevent the fetch")
 }
 
 func TestFullInventoryWithAPreferenceKeepsItsEncoding(t *testing.T) {

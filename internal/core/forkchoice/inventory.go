@@ -111,13 +111,7 @@ func (s *Selector) ConfirmBlocks(state State) {
 			if s.isConfirmed(state.Descendants[0], block) {
 				continue
 			}
-			holderCount := 0
-			for _, report := range reports {
-				if report.includesBlock(block) {
-					holderCount++
-				}
-			}
-			if holderCount >= state.Epoch.Quorum {
+			if countHolders(reports, block) >= state.Epoch.Quorum {
 				s.confirmed[block] = true
 			}
 		}

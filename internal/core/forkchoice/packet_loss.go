@@ -34,8 +34,9 @@ type lossState struct {
 	// delay is that of a block with one retransmission, or 0 without loss. It lapses after heldUntil.
 	delay     time.Duration
 	heldUntil time.Time
-	// laggingUntil follows the last finality lag by lossHoldDuration.
+	// laggingUntil follows the last finality lag by lossHoldDuration. hasLagged is true before it.
 	laggingUntil time.Time
+	hasLagged    bool
 	// saturatedUntil follows the last time that messages waited for this node's CPU.
 	saturatedUntil time.Time
 }
@@ -70,17 +71,19 @@ func (s *Selector) UpdateLossDelay(now time.Time, networkDelayBound time.Duratio
 	if networkDelayBound >= SlowNetworkDelayBound && CanCoordinate(s.Network.GetCurrentEpoch()) {
 		peakDelay = loss.slowPeakDelay
 	}
+	loss.hasLagged = now.Before(loss.laggingUntil)
 	if peakDelay >= networkDelayBound*minLossDelayPercent/100 {
 		if loss.delay == 0 {
 			clear(s.lateness.reports) // The lower Δ has made many honest blocks late.
 		}
 		loss.delay, loss.heldUntil = min(peakDelay, networkDelayBound*maxLossDelayPercent/100), now.Add(lossHoldDuration)
-	} else if now.Before(loss.laggingUntil) {
+	} else if loss.hasLagged {
 		loss.delay = networkDelayBound * maxLossDelayPercent / 100
 	} else if now.After(loss.heldUntil) {
 		loss.delay = 0
 	}
 	s.schedule.HasPacketLoss, s.schedule.IsCoordinated = s.HasPacketLoss(), s.IsCoordinating()
+	s.schedule.HasSuspectedProducers = s.regional.suspectedCount > 0
 }
 
 // mayReplace reports whether block competes with best, the best block of the earlier rounds. Under packet loss, a round's

@@ -16,7 +16,8 @@ import (
 // A producer is suspected while more than a third of one region's producers report it so, and is then late unless a third
 // have more reporters. Those reporters may all be Byzantine, so the regions' reports are void while they name clearly
 // more producers than can be Byzantine. They count once their blocks are accepted, because a lagging region delays finality.
-// They do not count where nodes can coordinate, which needs no trust in a region.
+// A signer's reports count only while it votes, since no certificate waits for another. No region's reports count while nodes
+// coordinate, which needs no trust in a region, or where they have enough producers to do so after any finality lag.
 
 // regionalReportMargin is how much longer than one rotation a report counts. Byzantine reporters thus cannot change
 // the late producers often.
@@ -31,6 +32,8 @@ type regionalState struct {
 	// suspectedProducers is as of updatedSlot, and has each one's reporters in the regions that suspect it.
 	suspectedProducers map[protocol.MemberIndex][]protocol.MemberIndex
 	updatedSlot        protocol.Slot
+	// suspectedCount includes the producers of void reports.
+	suspectedCount int
 }
 
 type withholdingReport struct{ reporter, producer protocol.MemberIndex }
@@ -50,7 +53,7 @@ func (s *Selector) updateSuspectedProducers(epoch *protocol.Epoch, slot protocol
 	maps.DeleteFunc(regional.reportSlots, func(report withholdingReport, reportSlot protocol.Slot) bool {
 		return reportSlot+lifetimeSlots < slot || reportSlot <= s.lateness.stalledSlot || !epoch.IsProducer(report.reporter)
 	})
-	if regional.updatedSlot, regional.suspectedProducers = slot, nil; len(regional.reportSlots) == 0 || CanCoordinate(epoch) {
+	if regional.updatedSlot, regional.suspectedProducers, regional.suspectedCount = slot, nil, 0; len(regional.reportSlots) == 0 || CanCoordinate(epoch) {
 		return
 	}
 	type regionalReport struct {
@@ -61,7 +64,11 @@ func (s *Selector) updateSuspectedProducers(epoch *protocol.Epoch, slot protocol
 	for _, producer := range epoch.Producers {
 		producerCounts[epoch.Members[producer].Region]++
 	}
+	voters := s.listVoters(epoch)
 	for report := range regional.reportSlots {
+		if epoch.IsSigner(report.reporter) && !slices.Contains(voters, report.reporter) {
+			continue
+		}
 		key := regionalReport{epoch.Members[report.reporter].Region, report.producer}
 		reporters[key] = append(reporters[key], report.reporter)
 	}
@@ -71,10 +78,13 @@ func (s *Selector) updateSuspectedProducers(epoch *protocol.Epoch, slot protocol
 			regional.suspectedProducers[key.producer] = append(regional.suspectedProducers[key.producer], members...)
 		}
 	}
-	if 100*len(regional.suspectedProducers) > maxSuspectedPercent*len(epoch.Producers) {
+	if regional.suspectedCount = len(regional.suspectedProducers); s.IsCoordinating() || 100*regional.suspectedCount > maxSuspectedPercent*len(epoch.Producers) {
 		regional.suspectedProducers = nil
 	}
 }
+
+// CountSuspectedProducers returns how many producers the regions report, whether or not those reports are void.
+func (s *Selector) CountSuspectedProducers() int { return s.regional.suspectedCount }
 
 // isLackedByReporters reports whether most of those that suspect the producer of block have not listed it. The
 // Byzantine members of their region may claim to have it.

@@ -41,6 +41,20 @@ func TestRegionsThatReportTooManyProducersAreIgnored(t *testing.T) {
 	require.Empty(t, f.listLateProducersAt(2))
 }
 
+func TestRegionalReportsCountOnlyFromVotersAndWithoutCoordination(t *testing.T) {
+	f := newFixture(t)
+	f.state.Now = f.Network.GetSlotTime(2)
+	f.addReports([]protocol.MemberIndex{0, 5}, 1, 1)
+	f.addFinalizeVotes(func(signer protocol.MemberIndex) bool { return signer%regionCount != 0 })
+	require.Empty(t, f.listLateProducersAt(2), "the reporters do not vote")
+	f.addFinalizeVotes(isAnySigner)
+	require.Len(t, f.listLateProducersAt(2), 1)
+	f.SetFinalityLag(f.state.Now, true)
+	f.UpdateLossDelay(f.state.Now, delayBound)
+	require.Empty(t, f.listLateProducersAt(2), "the nodes coordinate")
+	require.Equal(t, 1, f.CountSuspectedProducers())
+}
+
 func TestStallVoidsTheReportsOfARegion(t *testing.T) {
 	f := newFixture(t)
 	f.addReports([]protocol.MemberIndex{0, 5}, 1, 1)

@@ -56,6 +56,7 @@ type Selector struct {
 	strides   strideState
 	// finalizeVoteTimes has the arrival of each signer's latest finalize vote.
 	finalizeVoteTimes map[protocol.MemberIndex]time.Time
+	preference        preference
 }
 
 type slotBlocks struct {

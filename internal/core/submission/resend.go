@@ -10,8 +10,8 @@ import (
 const (
 	// After a failure, a message of at most maxCopiedSizeBytes is resent to two producers.
 	maxCopiedSizeBytes = 256 << 10
-	// While nodes coordinate, each further round adds a producer, up to maxLossFanOut.
-	maxLossFanOut = 3
+	// While resends are urgent, it is resent to maxLossFanOut producers. All of them are Byzantine in about 1% of the resends.
+	maxLossFanOut = 4
 	// maxFailureCount is the number of failed rounds after which a dispatch is rate-limited.
 	maxFailureCount = 8
 	// resendMarginIncrement is added to a dispatch's margin for each failed round above lateOmissionCount.
@@ -56,6 +56,7 @@ type inclusion struct {
 	*trackedBatch
 	producer    protocol.MemberIndex
 	arrivalSlot protocol.Slot
+	citations   *citationRecord
 }
 
 // deferredQueue holds the resends that are rate-limited, oldest first.
@@ -135,14 +136,16 @@ func (r *Router) HandleBlock(now time.Time, block *protocol.Block) {
 	if r.newestSlot = max(r.newestSlot, block.Slot); len(r.tracked) == 0 {
 		return
 	}
+	r.collectUncitedBatches(now, block.Header)
 	var included usage
 	firstIndex := len(r.inclusions)
+	citations := &citationRecord{slot: block.Slot, descendants: map[protocol.Hash]bool{block.Hash: true}, bypassers: map[protocol.Hash]bool{}}
 	for _, batch := range block.Batches {
 		if tracked := r.tracked[batch.Digest]; tracked != nil {
 			included = included.addLimits(tracked.usage)
 			if !tracked.isIncluded {
 				tracked.isIncluded, tracked.round = true, tracked.round+1
-				r.inclusions = append(r.inclusions, inclusion{tracked, block.Producer, r.newestSlot})
+				r.inclusions = append(r.inclusions, inclusion{tracked, block.Producer, r.newestSlot, citations})
 			}
 		}
 	}
@@ -252,14 +255,20 @@ func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) boo
 	return true
 }
 
-// selectFanOut returns the number of producers that get a resend. While nodes coordinate, a failed round costs seconds. A full
-// block or a long queue then prevents no copies unless admission confirms an overload, because Byzantine blocks cause both.
+// isResendUrgent reports whether a failed round is likely and costs seconds: nodes coordinate, or an attack meets packet loss.
+// Only an overload that honest producers' blocks confirm outweighs that, because Byzantine blocks cause long queues and limits.
+func (r *Router) isResendUrgent(now time.Time) bool {
+	schedule := &r.history.schedule
+	return (schedule.IsCoordinated || (schedule.HasPacketLoss && schedule.HasSuspectedProducers)) && (!now.Before(r.allowance.LimitedUntil) || !r.window.isConfirmed)
+}
+
+// selectFanOut returns the number of producers that get a resend.
 func (r *Router) selectFanOut(now time.Time, failed *dispatch) int {
 	switch {
 	case failed.usage.SizeBytes > maxCopiedSizeBytes:
 		return 1
-	case r.history.schedule.IsCoordinated && !now.Before(r.allowance.LimitedUntil):
-		return min(1+failed.roundCount, maxLossFanOut)
+	case r.isResendUrgent(now):
+		return maxLossFanOut
 	case failed.failureCount > 0 && !r.isBusy():
 		return 2
 	}

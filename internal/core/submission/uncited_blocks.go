@@ -1,0 +1,51 @@
+package submission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A Byzantine producer can include a batch in a block that only the batch's router gets. Finality passes that block too
+// late for an urgent resend, so the router then follows which later blocks have it in their past.
+const (
+	// The blocks that are produced citationDelay after an honest one normally have it in their past, even under packet loss.
+	citationDelay = 2400 * time.Millisecond
+	// Only the blocks of maxCitationDelay are examined, which bounds a citationRecord.
+	maxCitationDelay = 3 * citationDelay
+)
+
+// citationRecord describes the accepted blocks that follow a block of slot. That block's inclusions share it.
+type citationRecord struct {
+	slot protocol.Slot
+	// descendants has the block and those with it in their past, and bypassers the later blocks without it.
+	descendants, bypassers map[protocol.Hash]bool
+}
+
+// collectUncitedBatches records header, and schedules a resend of the included batches whose block more blocks
+// bypass than cite, and more than half of a round's.
+func (r *Router) collectUncitedBatches(now time.Time, header *protocol.Header) {
+	if !r.isResendUrgent(now) || r.isStalled(now) {
+		return
+	}
+	roundBlockCount := r.history.schedule.GetRound(header.Slot).GetStride() * r.epoch.Parameters.ProducersPerSlot
+	var collected *dispatch
+	r.inclusions = slices.DeleteFunc(r.inclusions, func(included inclusion) bool {
+		record := included.citations
+		delay := r.history.getStartTime(header.Slot).Sub(r.history.getStartTime(record.slot))
+		switch {
+		case included.batch == nil || delay > maxCitationDelay:
+			return false
+		case slices.ContainsFunc(header.Parents, func(parent protocol.Hash) bool { return record.descendants[parent] }):
+			record.descendants[header.Hash] = true
+		case delay >= citationDelay:
+			record.bypassers[header.Hash] = true
+		}
+		if len(record.bypassers) < len(record.descendants) || 2*len(record.bypassers) <= roundBlockCount {
+			return false
+		}
+		collected = r.addBypassedBatch(collected, included)
+		return true
+	})
+}

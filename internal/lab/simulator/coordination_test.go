@@ -1,0 +1,71 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+)
+
+// runSeedsOnHarsh calls test in parallel with the first seedCount configurations of scenario, whose members are all signers.
+func runSeedsOnHarsh(t *testing.T, scenario Scenario, seedCount uint64, test func(t *testing.T, config Config)) {
+	const maxProducerCount = 50
+	scenario.Network, scenario.SignerCount, scenario.ProducerCount = "harsh", scenario.MemberCount, min(scenario.MemberCount, maxProducerCount)
+	for seed := range seedCount {
+		t.Run(fmt.Sprintf("%s on %d nodes, seed %d", scenario.Behaviors, scenario.MemberCount, seed), func(t *testing.T) {
+			t.Parallel()
+			config, err := scenario.NewConfig(seed)
+			require.NoError(t, err)
+			config.ProtocolVersion = protocol.LatestVersion
+			test(t, config)
+		})
+	}
+}
+
+// finalityPause stops finality for long enough to start the coordination of 25 nodes.
+var finalityPause = Fault{Kind: FaultPause, At: faultStart, Duration: 3 * time.Second, Members: listMemberRange(16, 9)}
+
+func TestCoordinationEndsAfterAPause(t *testing.T) {
+	testtier.RequireFull(t)
+	runSeedsOnHarsh(t, Scenario{Name: "steady", MemberCount: 25, TransfersPerSecond: 15, Duration: 45 * time.Second}, 3, func(t *testing.T, config Config) {
+		config.Faults = []Fault{finalityPause}
+		result := runOrFail(t, config)
+		require.Greater(t, result.GetLatency(500, faultStart+10*time.Second, faultStart+20*time.Second), 2500*time.Millisecond, "the median while coordinating")
+		checkLatencyLimit(t, result, 990, faultStart+finalityPause.Duration+30*time.Second, 2500*time.Millisecond)
+	})
+}
+
+func TestFalsePreferencesDoNotDelayANetworkWithUncoordinatedSigners(t *testing.T) {
+	testtier.RequireFull(t)
+	scenario := Scenario{Name: "byzantine", Behaviors: []string{"false-reports-large"}, MemberCount: 25, TransfersPerSecond: 100, Duration: 30 * time.Second}
+	runSeedsOnHarsh(t, scenario, 3, func(t *testing.T, config Config) {
+		config.ProtocolVersion, config.UncoordinatedMembers, config.Faults = protocol.Version2, listMemberRange(17, 8), []Fault{finalityPause}
+		checkLatencyLimit(t, runWithinPromisedLatency(t, config), 500, faultStart+10*time.Second, 3*time.Second)
+	})
+}
+
+func TestAttacksUnderPacketLossKeepThePromisedLatencyAtEverySize(t *testing.T) {
+	testtier.RequireFull(t)
+	for _, testCase := range []struct {
+		behavior    string
+		memberCount int
+		duration    time.Duration
+		seedCount   uint64
+	}{
+		{"false-region-large", 100, 20 * time.Second, 1},
+		{"false-region", 20, 30 * time.Second, 3},
+		{"false-region-voting", 20, 30 * time.Second, 3},
+		{"false-region-voting", 25, 20 * time.Second, 3},
+		{"timely-unmerged", 25, 20 * time.Second, 3},
+		{"withhold-shards", 25, 20 * time.Second, 3},
+	} {
+		scenario := Scenario{
+			Name: "byzantine", Behaviors: []string{testCase.behavior}, MemberCount: testCase.memberCount, TransfersPerSecond: 8000, LossPercent: 1, Duration: testCase.duration,
+		}
+		runSeedsOnHarsh(t, scenario, testCase.seedCount, func(t *testing.T, config Config) { runWithinPromisedLatency(t, config) })
+	}
+}
