@@ -116,7 +116,7 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 
 		"timely-unmerged":           {regionCount: 5},
 		"boundary-echoed":           {regionCount: 3, hasLargeBlock: true, hasRevelation: true},
-		"false-region-voting":       {regionCount: 4, hasRevelation: true}, // They forward certificates.
+		"false-region-voting":       {regionCount: 4, hasRevelation: true},                      // They forward certificates.
 		"false-region-voting-large": {regionCount: 3, hasLargeBlock: true, hasRevelation: true}, // They forward certificates.
 	}
 	for _, name := range slices.Concat(byzantine.Attacks, byzantine.CoordinationAttacks) {
