@@ -57,7 +57,8 @@ func (n *node) openTokens() error {
 		IsCurrent: func() bool {
 			return n.status.Load() != nil && n.GetStatus().State == client.NodeReady && !n.network.IsFinalityBehind(n.clock.GetTime(), n.state.GetHead().Checkpoint.Slot)
 		},
-		CountNodes: n.newNodeCounter(), ListPeers: n.listTokenPeerKeys, ComputeProof: keyring.ComputeNodeProof, AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs,
+		FindRegistrationTime: n.findRegistrationTime,
+		CountNodes:           n.newNodeCounter(), ListPeers: n.listTokenPeerKeys, ComputeProof: keyring.ComputeNodeProof, AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs,
 	})
 	metrics := promauto.With(n.registry)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_tokens", Help: "Named tokens, including revoked ones."},
@@ -65,6 +66,25 @@ func (n *node) openTokens() error {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_waiting_approvals", Help: "Payments that wait for a second token's approval."},
 		func() float64 { return float64(n.tokens.CountWaitingApprovals()) })
 	return err
+}
+
+// findRegistrationTime implements tokenstore.Config.FindRegistrationTime. A rotation of the identity key is no registration.
+func (n *node) findRegistrationTime() time.Time {
+	current := n.network.GetCurrentEpoch()
+	identityKey := current.GetMemberKeys(n.self).Identity
+	number, _ := n.network.FindSigningKeyEpoch(n.Member, identityKey, current.Number+1)
+	if number == 0 || int(number) > len(n.state.GetTransitions()) {
+		return time.Time{}
+	}
+	previous, _ := n.network.GetEpoch(number - 1) // Every earlier epoch is known.
+	registration, _ := n.network.GetEpoch(number)
+	for _, index := range registration.ListNodes(n.member) {
+		wasActive := int(index) < len(previous.Members) && previous.Members[index].State != protocol.MemberRemoved
+		if !wasActive && registration.GetMemberKeys(index).Identity == identityKey {
+			return n.network.GetSlotTime(n.state.GetEpochEndSlot(number - 1))
+		}
+	}
+	return time.Time{}
 }
 
 // newNodeCounter returns a function that counts the member's nodes. It scans the members once per epoch, not per request.

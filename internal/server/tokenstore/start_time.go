@@ -22,6 +22,9 @@ func (s *Store) ConfirmTime() {
 	if s.startTime.IsZero() || s.startTime.After(now) {
 		s.startTime = now.Add(-time.Since(s.openedAt))
 	}
+	if s.config.FindRegistrationTime != nil {
+		s.restartUsageLocked(s.config.FindRegistrationTime())
+	}
 	tokens := *s.tokensByHash.Load()
 	for key, current := range s.usages {
 		current.day = min(current.day, getDay(now))
@@ -30,6 +33,21 @@ func (s *Store) ConfirmTime() {
 		}
 	}
 	s.usageFile.version.Add(1)
+}
+
+// restartUsageLocked treats a store that is older than its node's registration like a new one. Until then, the
+// other nodes divided the whole daily limits among themselves.
+func (s *Store) restartUsageLocked(registrationTime time.Time) {
+	if !s.startTime.Before(registrationTime) {
+		return
+	}
+	s.startTime = registrationTime
+	tokens := *s.tokensByHash.Load()
+	for key, current := range s.usages {
+		if token := tokens[key.Token]; token != nil && token.CreatedAt.Before(registrationTime) && current.day <= getDay(registrationTime) {
+			current.day, current.spent = getDay(registrationTime), token.findLimit(key.Currency).Daily
+		}
+	}
 }
 
 // decideShareLocked starts the sum of a token from another node. If the token is older than the store, a lost

@@ -44,6 +44,8 @@ type Config struct {
 	CountNodes func() int
 	// ListPeers returns the identity keys of the member's other nodes that are not removed.
 	ListPeers func() []protocol.PublicKey
+	// FindRegistrationTime, unless nil, returns when the ledger added this node to the member's active ones, or zero.
+	FindRegistrationTime func() time.Time
 	// ComputeProof returns a value for a node's identity key that only a holder of the member's memo key can compute.
 	ComputeProof func(identityKey protocol.PublicKey) (protocol.Hash, error)
 	// AcceptsUnverifiableIDs makes a member's only node assume that history which it lacks has no revocation.
