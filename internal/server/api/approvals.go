@@ -122,6 +122,10 @@ func (s *server) confirmDecline(ctx context.Context, id protocol.Hash) error {
 		return s.describeDeclineOfSentPayment(approval, state)
 	case approval.IsUsed && (!isSent || !s.isOnlyNode()): // Another node, or the debtor of an offer, may hold an attempt.
 		return describeLateDecline(approval, "not known at this node")
+	case approval.IsUntracked && !s.isOnlyNode(): // That node may also have approved it, which its decline does not show.
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+			"approval %s is declined, but a node of release 0.2.0 has held it and may have sent its payment before; look up id %s at each node of the member",
+			id, state.Operation.ID)
 	case !isConfirmed || s.Node.GetStatus().State == client.NodeSyncing:
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
 			"approval %s is declined at this node, but the member's other nodes have not confirmed that and may still pay; repeat the request, or revoke token %q",

@@ -46,6 +46,8 @@ type Approval struct {
 	TokenHash protocol.Hash `json:",omitzero"`
 	// IsUsed is set once a node has admitted an attempt or signed a counter leg under the approval.
 	IsUsed bool `json:",omitzero"`
+	// IsUntracked is set once release 0.2.0, which records no use, has held the approval.
+	IsUntracked bool `json:",omitzero"`
 	// decliningPeers are the other nodes that have sent the approval as declined since this node started.
 	decliningPeers []protocol.PublicKey
 }
@@ -113,6 +115,7 @@ func (s *Store) mergeApprovalLocked(approval Approval) {
 		}
 	}
 	merged.IsUsed, merged.decliningPeers = known.IsUsed || approval.IsUsed, known.decliningPeers
+	merged.IsUntracked = known.IsUntracked || approval.IsUntracked || approval.TokenHash == protocol.Hash{}
 	for _, peer := range approval.decliningPeers {
 		if !slices.Contains(merged.decliningPeers, peer) {
 			merged.decliningPeers = append(slices.Clip(merged.decliningPeers), peer)
@@ -122,7 +125,7 @@ func (s *Store) mergeApprovalLocked(approval Approval) {
 		s.waitingCounts[merged.TokenHash]++
 	}
 	s.approvals[merged.ID] = merged
-	if !isKnown || merged.Decision != known.Decision || merged.IsUsed != known.IsUsed {
+	if !isKnown || merged.Decision != known.Decision || merged.IsUsed != known.IsUsed || merged.IsUntracked != known.IsUntracked {
 		s.stateFile.version.Add(1)
 	}
 }
