@@ -16,9 +16,10 @@ type SearchQuery struct {
 
 // SearchPage holds the operations that have a reference, newest first, in their current state.
 type SearchPage struct {
-	Transfers  []Operation `json:"transfers" nullable:"false"`
-	NextCursor string      `json:"next_cursor,omitzero" doc:"Absent on the last page."`
-	Checkpoint Checkpoint  `json:"checkpoint"`
+	Transfers    []Operation `json:"transfers" nullable:"false"`
+	NextCursor   string      `json:"next_cursor,omitzero" doc:"Absent on the last page."`
+	Checkpoint   Checkpoint  `json:"checkpoint"`
+	LacksMemoKey bool        `json:"lacks_memo_key,omitzero" doc:"The node lacks one of the member's memo keys, so a search by EndToEndId can miss transfers."`
 }
 
 // SearchTransfers returns one page of the member's incoming and outgoing operations that have a reference.

@@ -10,8 +10,6 @@ same `EndToEndId` made any repeat ambiguous in both releases.
 **Fix.** The plan also derives the ID under every other final transfer that the reference finds. If the transaction was sent under one, it keeps that original. With another group header it
 is refused instead, since a system may reuse a `RtrId` for an equal return of the next payment. A retry of an unpaid attempt takes the original that matches now.
 
-**Limit.** A node without the memo key of the earlier original does not find it by its `EndToEndId`.
-
 **Cost.** One request to filter IDs, for a transaction whose reference finds several transfers.
 
 **Test.** `TestRepeatedReturnKeepsTheOriginalOfItsEarlierAttempt`.

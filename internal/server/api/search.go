@@ -162,7 +162,7 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 	}
 	unindexed = slices.DeleteFunc(unindexed, func(state outbox.State) bool { return listedKeys[state.Operation.GetKey()] })
 	states = append(unindexed, states...)
-	page = client.SearchPage{Checkpoint: s.describeCheckpoint(found.Head, isCurrent)}
+	page = client.SearchPage{Checkpoint: s.describeCheckpoint(found.Head, isCurrent), LacksMemoKey: s.Keyring.LacksAnyKey()}
 	if found.NextCursor != nil {
 		page.NextCursor = strconv.FormatUint(*found.NextCursor, 10)
 	}

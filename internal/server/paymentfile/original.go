@@ -59,11 +59,13 @@ func (p *parser) findOriginal(source *iso20022.Payment, candidates *[]client.Ope
 func (p *parser) searchOriginal(source *iso20022.Payment, reference string, candidates *[]client.Operation) (*client.Operation, error) {
 	query := client.SearchQuery{Reference: reference, Debtor: p.findOriginalDebtor(source), Limit: candidatePageLength}
 	var matches []client.Operation
+	var lacksMemoKey bool
 	for range maxCandidateCount / candidatePageLength {
 		page, err := p.searchTransfers(query)
 		if err != nil {
 			return nil, err
 		}
+		lacksMemoKey = lacksMemoKey || page.LacksMemoKey
 		for index := range page.Transfers {
 			// A transaction can have thousands, so only the fields that convertLinked needs are kept.
 			candidate := page.Transfers[index]
@@ -88,6 +90,8 @@ func (p *parser) searchOriginal(source *iso20022.Payment, reference string, cand
 		return nil, iso20022.NewError("NOOR", "%.40q can identify more than one transfer; state OrgnlUETR or OrgnlClrSysRef, and OrgnlTxRef/DbtrAgt", reference)
 	case len(matches) == 0:
 		return nil, nil
+	case lacksMemoKey && !isNamedByID(source.Transaction, &matches[0]):
+		return nil, iso20022.NewError("NOOR", "this node lacks a memo key of its member, so %.40q can also identify a transfer that it cannot read; state OrgnlUETR or OrgnlClrSysRef", reference)
 	}
 	return &matches[0], nil
 }

@@ -156,7 +156,11 @@ func (p *Plan) checkStageEnd(stageEnd *Result) error {
 	if stageEnd == nil || stageEnd.Status == client.StatusFinal || stageEnd.Status == client.StatusReserved || stageEnd.Status == client.StatusRejected {
 		return nil
 	}
-	return fmt.Errorf("the payments after %s are sent only once it is final or rejected, but it is %s", p.file.formatLabel(stageEnd.Number), stageEnd.Status)
+	advice := ""
+	if stageEnd.Status == StatusRefused {
+		advice = ". If it can never be sent, pay the unsent ones in a file with its own --reference, and do not run this file again"
+	}
+	return fmt.Errorf("the payments after %s are sent only once it is final or rejected, but it is %s%s", p.file.formatLabel(stageEnd.Number), stageEnd.Status, advice)
 }
 
 // checkApprovals keeps later requests from taking the funds of a payment that needs an approval, or from lacking those that it provides.

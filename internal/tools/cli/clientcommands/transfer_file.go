@@ -236,6 +236,11 @@ func checkFileOutcome(results []paymentfile.Result, skipWait bool, sendErr error
 	if openCount > 0 {
 		return errors.Join(fmt.Errorf("the outcome of %d of %d payments is not known yet; repeat the command, which pays nothing twice", openCount, len(results)), sendErr)
 	}
+	// A node does not know what another node of its member has stored.
+	if slices.ContainsFunc(results, func(result paymentfile.Result) bool { return result.Status == paymentfile.StatusRefused }) {
+		return errors.Join(fmt.Errorf("%d of %d payments were not paid by this run; an earlier run at another node may still pay a refused one, so keep its ID and the --reference",
+			failedCount, len(results)), sendErr)
+	}
 	if failedCount > 0 {
 		return errors.Join(fmt.Errorf("%d of %d payments were not paid", failedCount, len(results)), sendErr)
 	}

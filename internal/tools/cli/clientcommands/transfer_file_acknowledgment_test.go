@@ -34,3 +34,13 @@ func TestPendingRetryCountsAsStoredOnlyOnceTheNodeAcknowledgesIt(t *testing.T) {
 	require.ErrorContains(t, err, "is not known yet")
 	require.Contains(t, output, "unknown")
 }
+
+func TestRefusedRowIsNotReportedAsUnpayable(t *testing.T) {
+	ledger := startLedger(t, 1)
+	token, err := ledger.Nodes[0].Client.CreateToken(t.Context(), client.TokenRequest{
+		Name: "payroll", Scopes: []client.Scope{client.ScopeRead, client.ScopeSubmit}, Limits: []client.TokenLimit{{Currency: "USD", Daily: "1"}},
+	})
+	require.NoError(t, err)
+	send := newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,2,USD,\n")
+	expectError(t, send+" --token-file "+writeFile(t, "token", []byte(token.Secret)), "an earlier run at another node may still pay")
+}
