@@ -19,6 +19,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/receipt"
@@ -201,6 +202,7 @@ type hardwareKey struct{ crypto.Signer }
 
 // TestClientSurvivesFaults uses member-003, which produces no blocks.
 func TestClientSurvivesFaults(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	c, ctx := startCluster(t, "--producers", "3"), newContext(t)
 	own := must(client.New(client.Config{Node: c.getEndpoint(3), FailoverNodes: []client.Endpoint{c.getEndpoint(2)}, MaxAttemptCount: 1000}))

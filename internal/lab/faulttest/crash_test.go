@@ -58,6 +58,7 @@ func isVoting(status client.StatusReport) bool {
 }
 
 func TestSignerWithOldOrEmptyDiskRecoversUnderLoad(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	c, oldCopy := startCluster(t, devnet.Layout{NodeCount: 4}), filepath.Join(t.TempDir(), "copy")
 	l := c.startLoad(t)
