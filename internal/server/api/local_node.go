@@ -63,13 +63,13 @@ func (n *localNode) GetTransfer(ctx context.Context, debtor, id string, options 
 	return operation, n.convertError(err)
 }
 
-// ReadLedger returns only the member's entry at query.From, which is all that a plan reads.
+// ReadLedger returns only the member's entry at query.From, which is all that a plan reads. An expiry marker stands for its attempt.
 func (n *localNode) ReadLedger(_ context.Context, query client.LedgerQuery) (client.LedgerPage, error) {
 	entry, err := n.Store.ReadOwnEntry(query.From)
 	if err != nil {
 		return client.LedgerPage{}, n.convertError(err)
 	}
-	operation, err := n.describeCurrentState(outbox.NewFinalState(entry), query.OmitMemos)
+	operation, err := n.describeCurrentState(outbox.NewEventState(entry), query.OmitMemos)
 	return client.LedgerPage{Entries: []client.Entry{{Operation: operation}}}, n.convertError(err)
 }
 

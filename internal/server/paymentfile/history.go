@@ -32,8 +32,8 @@ type attempts struct {
 	tombstones []client.TransferRequest
 	// isRestored is set if last is a result of restoreRejection.
 	isRestored bool
-	// isRetry is set if last is known to follow another attempt.
-	isRetry bool
+	// isRetriedByMessage is set if any retry had the memo of this run's message. Only Options.RetriesOncePerMessage needs it.
+	isRetriedByMessage bool
 	// duplicateID is a second derived ID that pays the payment too, which release 0.2.0 permitted.
 	duplicateID string
 }
@@ -76,6 +76,9 @@ func (f *File) loadHistory(ctx context.Context, node Node) ([]attempts, error) {
 			err = loadOrdinals(ctx, node, history)
 		}
 	}
+	if err == nil {
+		err = f.loadEarlierRetries(ctx, node, history)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
@@ -106,7 +109,6 @@ func (f *File) loadStatedHistory(ctx context.Context, node Node, history []attem
 	return lookUpRange(ctx, 0, len(indexes), func(ctx context.Context, offset int) (err error) {
 		earlier := &history[indexes[offset]]
 		earlier.last, err = f.findAttempt(ctx, node, &f.Payments[indexes[offset]], earlier.id)
-		earlier.isRetry = earlier.last != nil && earlier.last.RetryOf != nil
 		return err
 	})
 }
@@ -278,7 +280,6 @@ func (f *File) loadAttempts(ctx context.Context, node Node, payment *Payment, ea
 		switch {
 		case earlier.last == nil || isUnpaid(earlier.last):
 			earlier.last, earlier.id, earlier.isRestored = operation, id, isRestored
-			earlier.isRetry = !isRestored && (rejectionCount > 0 || operation.RetryOf != nil)
 		case !isUnpaid(operation):
 			earlier.duplicateID = id
 		}

@@ -25,6 +25,8 @@ const linkedConcurrency = 64
 type link struct {
 	originalDebtor, originalID, reason string
 	originalPosition                   uint64
+	// mayRepeatReturn is set for a return without a RtrId whose original has a final return.
+	mayRepeatReturn bool
 }
 
 // getKind returns the kind of the file's operations.
@@ -83,6 +85,7 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	transfer.ID = p.deriveLinkedID(original, returnID)
 	transfer.ExpiresAt, payment.isCopy = p.options.ExpiresAt, isCopy(source)
 	payment.link = link{originalDebtor: original.Debtor, originalID: original.ID, originalPosition: *cmp.Or(original.Position, new(uint64))}
+	payment.link.mayRepeatReturn = p.getKind() == protocol.KindReturn && strings.TrimSpace(summary.InstructionID) == "" && original.ReturnedAmount != ""
 	payment.link.reason, reasonErr = findReason(source)
 	if err := cmp.Or(checkInstructions(source, p.network.Name), memoErr, reasonErr); err != nil {
 		return permanentError{err}

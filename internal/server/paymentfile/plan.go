@@ -175,7 +175,7 @@ func (p *Plan) planPayment(index int, earlier attempts) {
 	if last != nil {
 		field = p.file.findChangedField(request, last)
 	}
-	isRetryRepeated := p.file.options.RetriesOncePerMessage && earlier.isRetry && field == "" && last.Memo == request.Memo
+	isRetryRepeated := earlier.isRetriedByMessage && field == ""
 	if last == nil || (canRetry && p.file.options.RetriesRejected && !isRetryRepeated) {
 		if lackedFunds {
 			request.RetryOf = last.Position
@@ -308,6 +308,8 @@ func (p *Plan) prepareRequest(index int, id string) {
 			expiresAt.Format(time.RFC3339), now.Format(time.RFC3339), latest.Format(time.RFC3339))
 	}
 	switch start := p.file.Payments[index].start; {
+	case p.file.Payments[index].link.mayRepeatReturn:
+		p.refusePayment(index, iso20022.NewError("AM05", "transfer %s already has a return, perhaps this one under another MsgId; a further return needs a RtrId", p.file.Payments[index].link.originalID))
 	case p.file.Payments[index].zoneErr != nil:
 		p.refusePayment(index, p.file.Payments[index].zoneErr)
 	case start.instant.After(now) && !p.file.options.IgnoresSettlementDate:

@@ -155,12 +155,41 @@ func (f *fileFlags) planFile(command *cobra.Command, apiClient *client.Client, d
 	defer bar.clearLine()
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
+	// A large file can take longer than timeout to plan, so only the node's silence ends that.
+	planCtx, cancelPlan := context.WithCancelCause(command.Context())
+	defer cancelPlan(nil)
+	go func() { cancelPlan(waitForSilentNode(planCtx, apiClient, max(timeout, minProbeTimeout))) }()
 	for startTime := time.Now(); ; waitDuration = time.Since(startTime) {
-		plan, err := paymentfile.NewPlan(command.Context(), apiClient, data, f.options)
+		plan, err := paymentfile.NewPlan(planCtx, apiClient, data, f.options)
 		if err == nil {
 			return plan, waitDuration, nil
+		} else if planCtx.Err() != nil && command.Context().Err() == nil {
+			return nil, waitDuration, fmt.Errorf("%s: %w", f.path, context.Cause(planCtx))
 		} else if !errors.Is(err, paymentfile.ErrNotCurrent) || !waitUntilCurrent(ctx, apiClient) {
 			return nil, waitDuration, fmt.Errorf("%s: %w", f.path, err)
+		}
+	}
+}
+
+// While a file is planned, the command probes its node every probeInterval, and waits at least minProbeTimeout for the response.
+const (
+	probeInterval   = time.Second
+	minProbeTimeout = 5 * time.Second
+)
+
+// waitForSilentNode returns an error once ctx ends, or the node gives no status for timeout.
+func waitForSilentNode(ctx context.Context, apiClient *client.Client, timeout time.Duration) error {
+	for {
+		select {
+		case <-time.After(probeInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		probeCtx, cancel := context.WithTimeout(ctx, timeout)
+		_, err := apiClient.GetStatus(probeCtx)
+		isSilent := err != nil && errors.Is(probeCtx.Err(), context.DeadlineExceeded)
+		if cancel(); isSilent {
+			return fmt.Errorf("nothing was sent, because the node has not responded for %s", timeout)
 		}
 	}
 }

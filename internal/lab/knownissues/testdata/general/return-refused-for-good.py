@@ -17,4 +17,4 @@ run = subprocess.run(["go", "test", "-count=1", "-v", "-run", f"^{TEST_NAME}$", 
                      env=os.environ | {"LINDQVIST_RETURNED_TOTAL_LIMIT": "2" if IS_CONTROL else "1"}, check=False)
 is_refused = "the second return has the outcome" in run.stdout
 require(is_refused or f"--- PASS: {TEST_NAME}" in run.stdout, f"the test has no verdict: {run.stdout} {run.stderr}")
-report_result(is_refused, run.stdout)
+report_result(is_refused, f"the second partial return was {'refused' if is_refused else 'applied'}")

@@ -1,0 +1,51 @@
+package paymentfile
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+)
+
+// loadEarlierRetries sets attempts.isRetriedByMessage for each payment that this run could retry again.
+func (f *File) loadEarlierRetries(ctx context.Context, node Node, history []attempts) error {
+	var indexes []int
+	for index, earlier := range history {
+		if f.options.RetriesRejected && f.options.RetriesOncePerMessage && isUnpaid(earlier.last) {
+			indexes = append(indexes, index)
+		}
+	}
+	return lookUpRange(ctx, 0, len(indexes), func(ctx context.Context, offset int) (err error) {
+		payment, earlier := &f.Payments[indexes[offset]], &history[indexes[offset]]
+		for rejectionCount, id := 0, ""; id != earlier.last.ID && !earlier.isRetriedByMessage && err == nil; rejectionCount++ {
+			if id = earlier.last.ID; payment.ordinal > 0 {
+				id = f.deriveID(payment.ordinal, rejectionCount)
+			}
+			earlier.isRetriedByMessage, err = f.hasRetryWithMemo(ctx, node, id, rejectionCount > 0, payment.Transfer.Memo)
+		}
+		return err
+	})
+}
+
+// hasRetryWithMemo reports whether an attempt of id has memo, and follows another attempt. With isSuccessor, each one does.
+func (f *File) hasRetryWithMemo(ctx context.Context, node Node, id string, isSuccessor bool, memo string) (bool, error) {
+	attempt, err := f.findOperation(ctx, node, id)
+	for attempt != nil {
+		if attempt.Memo == memo && (isSuccessor || attempt.RetryOf != nil) {
+			return true, nil
+		} else if attempt.RetryOf == nil {
+			break
+		}
+		position := *attempt.RetryOf
+		page, err := node.ReadLedger(ctx, client.LedgerQuery{From: position, Limit: 1})
+		if err != nil && !client.IsAbsent(err) {
+			return false, fmt.Errorf("the search for earlier payments failed: %w", err)
+		}
+		attempt = nil
+		// A client can sign any retry_of.
+		if len(page.Entries) > 0 && page.Entries[0].ID == id && (page.Entries[0].RetryOf == nil || *page.Entries[0].RetryOf < position) {
+			attempt = &page.Entries[0].Operation
+		}
+	}
+	return false, err
+}

@@ -1,0 +1,13 @@
+# The repeat of an earlier message retried its transaction again
+
+Found by an independent tester (a model), checking the record of clients' requests. The reproducer is `repeated-message-retries-again`.
+
+**Symptom.** Two messages each retried a transaction and got `RJCT`. An unchanged repeat of the first then paid it.
+
+**Cause.** The plan compared the message only with the last attempt.
+
+**Fix.** It follows every `retry_of` and every derived ID of the transaction.
+
+**Cost.** One local read per earlier attempt of a transaction that a message retries.
+
+**Test.** `TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHas`.
