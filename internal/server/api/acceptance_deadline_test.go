@@ -41,10 +41,10 @@ func TestClientSignedAcceptanceIsRefusedAfterTheDeadlineOfItsMessage(t *testing.
 	r, ctx, seed := newMessageLedger(t), t.Context(), protocoltest.GetSeed(1, "payment")
 	r.setPolicy(client.IncomingRequireAcceptance)
 	deadline := must(r.debtor.GetNetwork(ctx)).Reference.Time.Add(50 * time.Second).UTC()
-	timing := deadline.Format("<IntrBkSttlmDt>2006-01-02</IntrBkSttlmDt><SttlmTmReq><RjctTm>15:04:05Z</RjctTm></SttlmTmReq><ChrgBr>")
+	timing := deadline.Format("<XpryDtTm>2006-01-02T15:04:05Z</XpryDtTm></GrpHdr>")
 	var batches []client.SignedBatch
 	for number := 1; number <= 2; number++ {
-		must(r.debtor.SubmitMessage(ctx, []byte(formatEditedTransfer(number, "<ChrgBr>", timing)), client.MessageOptions{}, client.Options{Wait: true, SkipDecisions: true}))
+		must(r.debtor.SubmitMessage(ctx, []byte(strings.Replace(formatEditedTransfer(number), "</GrpHdr>", timing, 1)), client.MessageOptions{}, client.Options{Wait: true, SkipDecisions: true}))
 		proof := must(r.creditor.GetOriginalProof(ctx, remitter, apitest.FormatUETR(number)))
 		signer := must(client.NewSigner(must(r.creditor.GetNetwork(ctx)), "member-001", ed25519.NewKeyFromSeed(seed[:])))
 		batches = append(batches, must(signer.SignAcceptance(client.AcceptanceRequest{ID: newRemittance().ID, OriginalDebtor: remitter, OriginalID: apitest.FormatUETR(number)}, proof)))

@@ -12,10 +12,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
-// submitStandingOrder stores a transfer with the EndToEndId E2E-1 at node, which expires a second after the last block.
-func submitStandingOrder(t *testing.T, ledger *apitest.Ledger, node *apitest.Node) client.TransferRequest {
+// submitStandingOrder stores a transfer with the EndToEndId E2E-1 at node, which expires lifetime after the last block.
+func submitStandingOrder(t *testing.T, ledger *apitest.Ledger, node *apitest.Node, lifetime time.Duration) client.TransferRequest {
 	transfer := newRemittance()
-	transfer.Memo, transfer.Payment, transfer.ExpiresAt = "", newPaymentDetails(), ledger.GetTime().Add(time.Second)
+	transfer.Memo, transfer.Payment, transfer.ExpiresAt = "", newPaymentDetails(), ledger.GetTime().Add(lifetime)
 	transfer.Payment.EndToEndID = "E2E-1"
 	must(node.Client.SubmitTransfer(t.Context(), transfer, client.Options{}))
 	return transfer
@@ -39,19 +39,20 @@ func TestSearchByEndToEndIDFindsPendingAndExpiredTransfers(t *testing.T) {
 					return actual.Status == expected
 				})
 			}
-			paid := submitStandingOrder(t, ledger, debtor)
+			paid := submitStandingOrder(t, ledger, debtor, 30*time.Minute)
 			ledger.ExecuteBlock(1)
+			ledger.WaitUntilStatus(debtor, paid.ID, client.StatusTentative)
 			requireSearchStatuses(t, "tentative", debtor)
 			finalizeUntil(client.StatusFinal, paid)
 			must(debtor.Client.SubmitTransfer(t.Context(), newRemittance(), client.Options{}))
 			requireSearchStatuses(t, "final", debtor)
-			unpaid := submitStandingOrder(t, ledger, debtor)
+			unpaid := submitStandingOrder(t, ledger, debtor, time.Second)
 			requireSearchStatuses(t, "pending final", debtor)
 			ledger.AdvanceTime(time.Minute)
 			finalizeUntil(client.StatusExpired, unpaid)
 			requireSearchStatuses(t, "expired final", debtor)
 
-			unpaid.ExpiresAt = ledger.GetTime().Add(time.Minute)
+			unpaid.ExpiresAt = ledger.GetTime().Add(30 * time.Minute)
 			must(debtor.Client.SubmitTransfer(t.Context(), unpaid, client.Options{}))
 			requireSearchStatuses(t, "pending final", debtor)
 			finalizeUntil(client.StatusFinal, unpaid)
@@ -63,10 +64,11 @@ func TestSearchByEndToEndIDFindsPendingAndExpiredTransfers(t *testing.T) {
 func TestRecallOfAnUnpaidTransferDoesNotTakeAnEarlierOne(t *testing.T) {
 	ledger := apitest.NewMessageLedger(t, 2)
 	debtor := ledger.Nodes[0]
-	submitStandingOrder(t, ledger, debtor)
+	paid := submitStandingOrder(t, ledger, debtor, 30*time.Minute)
 	ledger.ExecuteBlock(1)
 	ledger.Commit()
-	unpaid := submitStandingOrder(t, ledger, debtor)
+	ledger.WaitUntilStatus(debtor, paid.ID, client.StatusFinal)
+	unpaid := submitStandingOrder(t, ledger, debtor, time.Second)
 	requireAmbiguity := func() {
 		t.Helper()
 		_, body := postMessage(debtor, "", apitest.FormatRecallMessage(1))
