@@ -34,14 +34,14 @@ func (t *Transport) refreshMembership() *membership {
 	}
 	next := &membership{epoch: epoch, peers: make([]*peer, len(epoch.Members)), peersByKey: map[protocol.PublicKey]*peer{}, isSelfRemoved: isSelfRemoved}
 	if isSelfRemoved {
-		// It may be the only holder of the certificate that ends its last epoch, whose signers then still dial it.
+		// It may be the only holder of the certificate that ends its last epoch, whose members then still dial it.
 		epoch = t.findLastEpochOfSelf()
 	}
 	next.identityIndex = t.findRegisteredIdentity(epoch)
 	for index := range protocol.MemberIndex(len(epoch.Members)) {
 		member := &epoch.Members[index]
 		isRemoved := member.State == protocol.MemberRemoved
-		isNeeded := !isSelfRemoved || (epoch.IsSigner(t.config.Self) && epoch.IsSigner(index)) || t.isRemainingOwnNode(index)
+		isNeeded := !isSelfRemoved || (epoch.IsSigner(t.config.Self) && !isRemoved) || t.isRemainingOwnNode(index)
 		if index == t.config.Self || !isNeeded || (isRemoved && t.config.HandleRemoved == nil) {
 			continue
 		}

@@ -38,6 +38,20 @@ func TestRemovedSignerRespondsToSignersOfItsLastEpoch(t *testing.T) {
 	require.False(t, p.canDialLocked(LaneControl, 1<<62), "a removed node dials")
 }
 
+// One change can remove every signer, so the next signers may be plain members of the last epoch.
+func TestRemovedSignerRespondsToPlainMembersOfItsLastEpoch(t *testing.T) {
+	t.Parallel()
+	const plainMember = 4
+	cluster := newTestCluster(t, 5, 4, 4)
+	removed := cluster.startNode(1, func(config *Config) { config.Network.AddEpoch(newRemoval(config.Network)) })
+	behind := cluster.startNode(plainMember)
+	waitUntil(t, "the removed signer is live", func() bool { return behind.isLive(1) && removed.isLive(plainMember) })
+	behind.sendPayload(LaneControl, 1, []byte("request"))
+	removed.expectMessage(t, plainMember, "request")
+	removed.sendPayload(LaneControl, plainMember, []byte("response"))
+	behind.expectMessage(t, 1, "response")
+}
+
 func TestNodeKeepsItsPeersUntilItHasExecutedItsRemoval(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 5, 5, 1)
