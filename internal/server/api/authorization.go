@@ -34,6 +34,11 @@ func withScope(scope client.Scope, routes ...route) []route {
 func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Request, route *route) (*http.Request, error) {
 	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	token := s.Tokens.FindToken(secret)
+	if token == nil && s.Tokens.IsTokenDeferred(secret) {
+		return nil, describeTokenError(tokenstore.ErrDeferred)
+	} else if token == nil {
+		token = s.Tokens.FindToken(secret) // It may have been deferred until just now.
+	}
 	if err := s.applyLedgerRevocation(token); err != nil {
 		return nil, err
 	}

@@ -28,6 +28,9 @@ func describeTokenError(err error) *client.Problem {
 	if errors.Is(err, tokenstore.ErrRevocationUnknown) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v; wait for the backfill, or use another node or a new token", err)
 	}
+	if errors.Is(err, tokenstore.ErrDeferred) {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeSyncing, "%v; repeat the request, or use another node", err)
+	}
 	for _, known := range []struct {
 		target       error
 		status       int

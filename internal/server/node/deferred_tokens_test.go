@@ -46,13 +46,16 @@ func TestNodeThatIsBehindTakesTokensOnlyFromANodeThatTheCurrentEpochTrusts(t *te
 		isCurrent = true
 		revokedSecret := createToken("revoked")
 		sendState()
-		newSecret := createToken("new")
+		newSecret, stolenSecret := createToken("new"), createToken("stolen")
 		_, err := sender.RevokeToken("revoked")
 		require.NoError(t, err)
 		isCurrent = false
 		sendState()
 		require.Nil(t, n.tokens.FindToken(newSecret), name)
 		require.True(t, n.tokens.FindToken(revokedSecret).IsRevoked(), name)
+		require.Equal(t, []bool{true, false}, []bool{n.tokens.IsTokenDeferred(newSecret), n.tokens.IsTokenDeferred("unknown")}, name)
+		_, err = n.tokens.RevokeToken("stolen")
+		require.NoError(t, err, name)
 
 		next := genesis.Configuration
 		next.Number, next.Members = 1, slices.Clone(next.Members)
@@ -61,5 +64,6 @@ func TestNodeThatIsBehindTakesTokensOnlyFromANodeThatTheCurrentEpochTrusts(t *te
 		isCurrent = true
 		n.importDeferredTokens()
 		require.Equal(t, name == "unchanged", n.tokens.FindToken(newSecret) != nil, name)
+		require.Equal(t, []bool{true, false}, []bool{n.tokens.FindToken(stolenSecret).IsRevoked(), n.tokens.IsTokenDeferred(newSecret)}, name)
 	}
 }

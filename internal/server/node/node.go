@@ -65,19 +65,18 @@ type node struct {
 	fileSystem *backup.FileSystem
 	monitor    *console.Monitor
 
-	disk           *diskmonitor.Monitor
-	blocks         *blockstore.Store
-	state          *statestore.Store
-	voteLog        *votelog.Log
-	watermark      *votelog.Watermark // Nil without a tokens directory.
-	transport      *transport.Transport
-	submissions    *outboxservice.Service
-	tokens         *tokenstore.Store
-	deferredTokens deferredParts
-	snapshots      *snapshot.Service
-	backfill       *backfill.Service
-	replica        *replica.Replica
-	scheduler      *cpuscheduler.Scheduler
+	disk        *diskmonitor.Monitor
+	blocks      *blockstore.Store
+	state       *statestore.Store
+	voteLog     *votelog.Log
+	watermark   *votelog.Watermark // Nil without a tokens directory.
+	transport   *transport.Transport
+	submissions *outboxservice.Service
+	tokens      *tokenstore.Store
+	snapshots   *snapshot.Service
+	backfill    *backfill.Service
+	replica     *replica.Replica
+	scheduler   *cpuscheduler.Scheduler
 
 	events       chan consensus.Event
 	publications chan protocol.Publication

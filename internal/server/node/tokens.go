@@ -162,6 +162,17 @@ func (n *node) sendTokens(isCurrent bool, peers []protocol.MemberIndex) error {
 	return nil
 }
 
+// importDeferredTokens takes what arrived while the node was behind, from the nodes that it still trusts. It must be current.
+func (n *node) importDeferredTokens() {
+	var senders []protocol.PublicKey
+	for _, peer := range n.listTokenPeers() {
+		if n.isTrustedTokenPeer(peer) {
+			senders = append(senders, n.getIdentityKey(peer))
+		}
+	}
+	n.tokens.ImportDeferred(senders) // The next export stores them.
+}
+
 // runTokenReplication sends the tokens and approvals to the member's other nodes.
 func (n *node) runTokenReplication(ctx context.Context) error {
 	var sentVersion uint64
@@ -169,7 +180,7 @@ func (n *node) runTokenReplication(ctx context.Context) error {
 	for {
 		n.tokens.ConfirmTime()
 		isCurrent := n.tokens.IsCurrent()
-		if isCurrent {
+		if isCurrent && n.tokens.HasDeferredState() {
 			n.importDeferredTokens()
 		}
 		peers, version, interval := n.listTokenPeers(), n.tokens.GetVersion(), tokenPollInterval
@@ -203,7 +214,6 @@ func (n *node) handleTokenFrame(from protocol.MemberIndex, messageType protocol.
 	case isPeer && isCurrent && n.isTrustedTokenPeer(from):
 		return n.tokens.ImportState(n.getIdentityKey(from), payload)
 	case isPeer && n.isTrustedTokenPeer(from):
-		n.deferredTokens.addPart(deferredPart{from, n.getIdentityKey(from), slices.Clone(payload), time.Now()})
 		return n.tokens.ImportStateWhileBehind(n.getIdentityKey(from), payload)
 	case isPeer: // It may be a node of release 0.2.0, which sends no proof.
 		return errors.Join(n.tokens.ImportTokenProof(n.getIdentityKey(from), payload), n.tokens.ImportRestrictions(payload))

@@ -124,15 +124,6 @@ func (s *Store) ImportState(sender protocol.PublicKey, encodedPart []byte) error
 	return s.importPart(sender, part)
 }
 
-// ImportStateWhileBehind is ImportState for a sender that may have been removed. It takes only revocations and declines.
-func (s *Store) ImportStateWhileBehind(sender protocol.PublicKey, encodedPart []byte) error {
-	part, err := decodePart(encodedPart)
-	if err != nil {
-		return err
-	}
-	return s.importPart(sender, sharedState{slices.DeleteFunc(part.Tokens, func(record tokenRecord) bool { return !record.IsRevoked }), selectDeclines(part.Approvals)})
-}
-
 func (s *Store) importPart(sender protocol.PublicKey, part sharedState) error {
 	for index := range part.Approvals {
 		if approval := &part.Approvals[index]; approval.Decision == Declined {

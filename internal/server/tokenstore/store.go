@@ -72,6 +72,7 @@ type Store struct {
 	// importTimes is when each peer last sent tokens.
 	importTimes map[protocol.PublicKey]time.Time
 	peerProofs  map[protocol.PublicKey]protocol.Hash
+	deferred    map[protocol.PublicKey]deferredState // By sender.
 	// startTime is when this store began to record usage. It knows nothing of an older token's earlier payments.
 	// It is zero until ConfirmTime has determined it.
 	startTime   time.Time
@@ -83,6 +84,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, openedAt: time.Now(), approvals: map[protocol.Hash]Approval{}, waitingCounts: map[protocol.Hash]int{}, approvalHolds: map[*Spending][]protocol.Hash{},
 		usages: map[usageKey]*usage{}, importTimes: map[protocol.PublicKey]time.Time{}, peerProofs: map[protocol.PublicKey]protocol.Hash{},
+		deferred: map[protocol.PublicKey]deferredState{},
 	}
 	s.root = newToken(definition{Hash: hashSecret(config.RootSecret), Request: client.TokenRequest{Name: RootName}})
 	s.root.isRoot = true

@@ -200,6 +200,7 @@ func (s *Store) RevokeToken(name string) (client.Token, error) {
 	if name == RootName {
 		return client.Token{}, newFieldError("name", "%q is the token in api.token_file; replace that file and restart the node", name)
 	}
+	s.revokeDeferredTokens(name)
 	var latest *Token
 	for _, token := range s.ListTokens() {
 		if token.GetName() == name {

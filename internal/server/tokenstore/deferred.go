@@ -1,0 +1,90 @@
+package tokenstore
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A node that is behind takes no new token or approval, because their sender may have been removed as compromised. It
+// keeps them in memory until its ledger is current. See journal/bug-catch-up-trusts-removed-secondary.md.
+
+// ErrDeferred means that another node of the member may hold a token or an approval that this one has not taken yet.
+var ErrDeferred = errors.New("this node takes new tokens and approvals from its member's other nodes only once its ledger is current")
+
+// deferredState is what one node has sent while this one was behind.
+type deferredState struct {
+	tokens    map[protocol.Hash]tokenRecord
+	approvals map[protocol.Hash]Approval
+}
+
+// ImportStateWhileBehind is ImportState for a sender that may have been removed. It takes only revocations and declines,
+// and keeps the rest for ImportDeferred.
+func (s *Store) ImportStateWhileBehind(sender protocol.PublicKey, encodedPart []byte) error {
+	part, err := decodePart(encodedPart)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	deferred, isKnown := s.deferred[sender]
+	if !isKnown {
+		deferred = deferredState{map[protocol.Hash]tokenRecord{}, map[protocol.Hash]Approval{}}
+		s.deferred[sender] = deferred
+	}
+	for _, record := range part.Tokens {
+		deferred.tokens[record.Definition.Hash] = record
+	}
+	for _, approval := range part.Approvals {
+		deferred.approvals[approval.ID] = approval
+	}
+	s.mutex.Unlock()
+	return s.importPart(sender, sharedState{slices.DeleteFunc(part.Tokens, func(record tokenRecord) bool { return !record.IsRevoked }), selectDeclines(part.Approvals)})
+}
+
+// ImportDeferred merges what trustedSenders have sent while the node was behind, and discards what others have sent.
+func (s *Store) ImportDeferred(trustedSenders []protocol.PublicKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, sender := range trustedSenders {
+		s.mergeTokensLocked(slices.Collect(maps.Values(s.deferred[sender].tokens)))
+		for _, approval := range s.deferred[sender].approvals {
+			s.mergeApprovalLocked(approval)
+		}
+	}
+	clear(s.deferred)
+}
+
+// HasDeferredState reports whether ImportDeferred has anything to do.
+func (s *Store) HasDeferredState() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.deferred) > 0
+}
+
+// IsTokenDeferred reports whether a token with secret awaits ImportDeferred.
+func (s *Store) IsTokenDeferred(secret string) bool {
+	hash := hashSecret(secret)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, deferred := range s.deferred {
+		if _, isKnown := deferred.tokens[hash]; isKnown {
+			return true
+		}
+	}
+	return false
+}
+
+// revokeDeferredTokens takes the deferred tokens with name as revoked ones.
+func (s *Store) revokeDeferredTokens(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, deferred := range s.deferred {
+		for _, record := range deferred.tokens {
+			if record.Definition.Request.Name == name {
+				s.mergeTokensLocked([]tokenRecord{{record.Definition, true}})
+			}
+		}
+	}
+}
