@@ -49,10 +49,10 @@ func FillGaps(ctx context.Context, config Config, archive io.Reader, isAssumedUn
 			return result, err
 		}
 	}
-	err = useOfflineState(sourceConfig, func(source *statestore.Store) error {
+	err = useOfflineState(sourceConfig, false, func(source *statestore.Store) error {
 		result.BackupLedgerSize = source.GetHead().Checkpoint.LedgerSize
 		for {
-			err := useOfflineState(config, func(target *statestore.Store) error {
+			err := useOfflineState(config, true, func(target *statestore.Store) error {
 				previousCount := target.GetCoverage().CountGapEntries()
 				err := target.FillGapsFrom(ctx, source)
 				result.FilledEntryCount += previousCount - target.GetCoverage().CountGapEntries()
@@ -67,8 +67,9 @@ func FillGaps(ctx context.Context, config Config, archive io.Reader, isAssumedUn
 	return result, err
 }
 
-// useOfflineState passes the state store of the locked data directory of config to use.
-func useOfflineState(config Config, use func(*statestore.Store) error) error {
+// useOfflineState passes the state store of the locked data directory of config to use. With installsSnapshot it first
+// installs a downloaded snapshot as a start does, which adds a gap.
+func useOfflineState(config Config, installsSnapshot bool, use func(*statestore.Store) error) error {
 	n := newOfflineNode(config)
 	err := errors.Join(describeDirectory(n.Config).Migrate(), n.findSelf())
 	if err == nil {
@@ -77,7 +78,10 @@ func useOfflineState(config Config, use func(*statestore.Store) error) error {
 	if err != nil {
 		return err
 	}
-	if err := n.getSnapshotDirectory().MarkRestoredHistory(n.newOfflineStateConfig()); err != nil {
+	if err = n.getSnapshotDirectory().MarkRestoredHistory(n.newOfflineStateConfig()); err == nil && installsSnapshot {
+		err = n.getSnapshotDirectory().InstallPending(n.newOfflineStateConfig(), n.blocks)
+	}
+	if err != nil {
 		return errors.Join(err, n.blocks.Close())
 	}
 	state, err := statestore.Open(n.newOfflineStateConfig())

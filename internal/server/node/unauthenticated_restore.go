@@ -55,9 +55,16 @@ func verifyRestoredLedger(ctx context.Context, config Config) (quarantine *Quara
 		err = errors.Join(err, n.blocks.Close())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the backup is not signed by this node's keys, and its ledger fails verification: %w; use another backup, or start with an empty data directory", err)
+		return nil, describeVerificationError(err, config.DataDirectory)
 	}
 	return quarantine, nil
+}
+
+func describeVerificationError(err error, dataDirectory string) error {
+	if isDiskFailure(err) {
+		return fmt.Errorf("verify the backup: %w; free space on the disk of %s or repair it, then repeat the command", err, dataDirectory)
+	}
+	return fmt.Errorf("the backup is not signed by this node's keys, and its ledger fails verification: %w; use another backup, or start with an empty data directory", err)
 }
 
 func (n *node) newOfflineStateConfig() statestore.Config {

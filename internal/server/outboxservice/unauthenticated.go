@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -115,7 +116,9 @@ func (u UnauthenticatedOutbox) ListUnresolvedOperations() (unresolved []*protoco
 			if err != nil {
 				return err
 			}
-			if index, isListed := indexes[operation.GetKey()]; isListed && !isResolved {
+			if index, isListed := indexes[operation.GetKey()]; isListed && isResolved {
+				unresolved[index] = nil // The ledger shows only the outcome of the last attempt.
+			} else if isListed {
 				unresolved[index] = operation
 			} else if !isResolved {
 				indexes[operation.GetKey()], unresolved = len(unresolved), append(unresolved, operation)
@@ -123,7 +126,7 @@ func (u UnauthenticatedOutbox) ListUnresolvedOperations() (unresolved []*protoco
 		}
 		return err
 	})
-	return unresolved, errors.Join(err, log.Close())
+	return slices.DeleteFunc(unresolved, func(operation *protocol.Operation) bool { return operation == nil }), errors.Join(err, log.Close())
 }
 
 func (u UnauthenticatedOutbox) isResolved(operation *protocol.Operation) (bool, error) {
