@@ -15,6 +15,8 @@ const (
 	maxSlowFinalityWait = 2500 * time.Millisecond
 	// lossFinalityWait is what the longer rounds under packet loss add. Without it, the coordination would renew itself.
 	lossFinalityWait = 2 * time.Second
+	// After rejoinDelay without an honest signer's preference, the next one starts a new coordination.
+	rejoinDelay = 3 * time.Second
 	// preferenceInterval is the longest time between a coordinating signer's inventories.
 	preferenceInterval = 390 * time.Millisecond
 	// inventoryBatchDelay collects the inventories that arrive together, and bounds the rate at which they are evaluated.
@@ -27,7 +29,9 @@ type coordinationState struct {
 	evaluationAt time.Time
 	// excusedAt is the last time at which a finality lag had a cause that coordination does not remove.
 	excusedAt time.Time
-	epoch     *protocol.Epoch
+	// observedAt is the last time at which an honest signer was seen to coordinate.
+	observedAt time.Time
+	epoch      *protocol.Epoch
 }
 
 // detectFinalityLag starts the coordination, unless this node is starting, entering an epoch, behind or short of
@@ -93,9 +97,22 @@ func (c *Core) evaluateInventoriesIfDue(now time.Time) {
 	if c.IsLagging() {
 		return
 	}
+	c.joinCoordination(now)
 	for _, missing := range c.selector.ListMissingBlocks(c.getForkChoiceState(now)) {
 		c.fetcher.RequireListed(now, missing.Hash, missing.Holders)
 	}
+}
+
+// joinCoordination follows an honest signer that starts to coordinate, because signers see a lag at different times or
+// not at all. It does not follow one that continues, since they would keep each other coordinating.
+func (c *Core) joinCoordination(now time.Time) {
+	if !c.selector.HasHonestPreference(c.getForkChoiceState(now)) {
+		return
+	}
+	if now.Sub(c.coordination.observedAt).Abs() > rejoinDelay && !c.selector.IsCoordinating() {
+		c.selector.SetFinalityLag(now, true)
+	}
+	c.coordination.observedAt = now
 }
 
 func (c *Core) recordFinalizeVotes(now time.Time, message protocol.Message) {

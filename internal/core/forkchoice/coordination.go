@@ -23,9 +23,10 @@ const (
 	minCoordinatedProducerCount = 25
 	// availabilityTimeout is the age from which a block may be cited although a region lacks it. It covers a fetch under packet loss.
 	availabilityTimeout = 5 * time.Second
-	// listedTimeout is that age for a block that a quorum lists. More signers than can be Byzantine then list it to the region,
-	// whose fetch ends about when a citing block arrives.
-	listedTimeout = 2300 * time.Millisecond
+	// listedTimeout is that age for a block that listedQuorumPercent of a quorum list. The region is then fetching it, which
+	// ends about when a citing block arrives. The percentage allows for inventories that await a retransmission.
+	listedTimeout       = 2300 * time.Millisecond
+	listedQuorumPercent = 88
 	// A signer is a voter if its latest finalize vote arrived at most voterMargin before the last of a quorum's.
 	voterMargin = 1500 * time.Millisecond
 	// preferenceLifetime exceeds the interval between two inventories by two retransmissions.
@@ -71,7 +72,7 @@ func (s *Selector) listVoters(epoch *protocol.Epoch) []protocol.MemberIndex {
 
 // newAvailabilityCheck returns a function that reports whether a quorum of the voters is in regions that hold a block. A region
 // lacks it if over two thirds of its voters' inventories do. Otherwise they get it from each other within milliseconds.
-// Those voters may lie, so from listedTimeout on any quorum's inventories suffice.
+// Those voters may lie, so from listedTimeout on it suffices that nearly a quorum of any signers list it.
 func (s *Selector) newAvailabilityCheck(state State) func(*dag.Block) bool {
 	if !s.IsCoordinating() {
 		return func(*dag.Block) bool { return true }
@@ -90,7 +91,7 @@ func (s *Selector) newAvailabilityCheck(state State) func(*dag.Block) bool {
 		}
 		if _, isKnown := results[block]; !isKnown {
 			results[block] = len(voters)-countRegionalLackers(reportsByRegion, block) >= state.Epoch.Quorum ||
-				(age > listedTimeout && countHolders(reports, block) >= state.Epoch.Quorum)
+				(age > listedTimeout && 100*countHolders(reports, block) >= listedQuorumPercent*state.Epoch.Quorum)
 		}
 		return results[block]
 	}
@@ -211,6 +212,11 @@ func (s *Selector) restrictToSupported(state State, isUsable func(*dag.Block) bo
 		return isUsable
 	}
 	return func(block *dag.Block) bool { return block.HasOnChain(supported) && isUsable(block) }
+}
+
+// HasHonestPreference reports whether more signers state a preference than can be Byzantine.
+func (s *Selector) HasHonestPreference(state State) bool {
+	return len(s.listCoordinatingSigners(state)) > len(state.Epoch.Signers)-state.Epoch.Quorum
 }
 
 // listCoordinatingSigners returns the signers whose latest inventory is recent and states a preference.

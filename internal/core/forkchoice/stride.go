@@ -55,6 +55,9 @@ func (s *Selector) GetSchedule() *protocol.Schedule { return &s.schedule }
 // Only DiscardReportsIfStalled, and a region's reports in transit, make their late producers differ.
 func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *dag.Block) {
 	const pastPeriodCount = 2
+	if s.schedule.BodyDelay = 0; s.HasPacketLoss() {
+		s.schedule.BodyDelay = max(s.loss.delay, s.strides.medianDelay)
+	}
 	slot := s.Network.GetSlotAt(now)
 	firstPeriod := max(uint64(slot/protocol.StridePeriodSlots), pastPeriodCount) - pastPeriodCount
 	if firstPeriod == s.schedule.FirstPeriod && s.strides.final == final {

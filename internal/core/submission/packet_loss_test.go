@@ -37,7 +37,7 @@ func TestBusyRouterCopiesResendsUnderPacketLossUnlessAdmissionIsLimited(t *testi
 }
 
 func TestCoordinatingRouterResendsABatchWhoseBlockMostLaterBlocksBypass(t *testing.T) {
-	for _, isCited := range []bool{false, true} {
+	for _, cited := range []string{"its block", "a sibling", "no recent block"} {
 		h := newVersion2Harness()
 		h.router.SetConditions(Conditions{Schedule: protocol.Schedule{IsCoordinated: true}})
 		h.submitTransfers(1, 400)
@@ -48,18 +48,25 @@ func TestCoordinatingRouterResendsABatchWhoseBlockMostLaterBlocksBypass(t *testi
 			h.router.HandleBlock(h.network.GetSlotTime(slot), block)
 			return block.Hash
 		}
-		included, parent := addBlock(message.Slot, 0, message.Batches), protocol.Hash{}
+		parents := map[string]protocol.Hash{"its block": addBlock(message.Slot, 0, message.Batches), "a sibling": addBlock(message.Slot, 1, nil)}
 		lastSlot := message.Slot + h.network.Timing.CountSlots(citationDelay.Milliseconds())
 		for producer := range protocol.MemberIndex(2) {
-			addBlock(lastSlot-1, producer, nil)
+			addBlock(lastSlot-1, producer, nil, parents[cited])
 		}
 		require.Zero(t, h.router.GetStatistics().BypassedBatchCount, "before citationDelay")
-		if isCited {
-			parent = addBlock(lastSlot-1, 2, nil, included)
-		}
 		for producer := range protocol.MemberIndex(2) {
-			addBlock(lastSlot, producer, nil, parent)
+			addBlock(lastSlot, producer, nil, parents[cited])
 		}
-		require.Equal(t, isCited, len(h.router.Advance(h.network.GetSlotTime(lastSlot))) == 0)
+		require.Equal(t, cited == "a sibling", len(h.router.Advance(h.network.GetSlotTime(lastSlot))) > 0, "later blocks cite %s", cited)
+	}
+}
+
+func TestUrgentResendFollowsTheDelayOfBodies(t *testing.T) {
+	h := newVersion2Harness()
+	pending := attempt{target: target{slot: 20}}
+	h.router.history.blockTimeout = maxBlockTimeout
+	for isCoordinated, expected := range map[bool]time.Duration{false: maxBlockTimeout, true: 1450 * time.Millisecond} {
+		h.router.SetConditions(Conditions{Schedule: protocol.Schedule{HasPacketLoss: true, IsCoordinated: isCoordinated, BodyDelay: time.Second}})
+		require.Equal(t, expected, h.router.getOverdueTime(h.now, pending).Sub(h.network.GetSlotTime(pending.slot)))
 	}
 }

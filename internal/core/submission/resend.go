@@ -12,6 +12,8 @@ const (
 	maxCopiedSizeBytes = 256 << 10
 	// While resends are urgent, it is resent to maxLossFanOut producers. All of them are Byzantine in about 1% of the resends.
 	maxLossFanOut = 4
+	// urgentTimeoutPercent of protocol.Schedule.BodyDelay covers a second retransmission.
+	urgentTimeoutPercent = 145
 	// maxFailureCount is the number of failed rounds after which a dispatch is rate-limited.
 	maxFailureCount = 8
 	// resendMarginIncrement is added to a dispatch's margin for each failed round above lateOmissionCount.
@@ -113,8 +115,14 @@ func (r *Router) sendAttempt(sent *dispatch, destination target) {
 	}
 }
 
-func (r *Router) getOverdueTime(pending attempt) time.Time {
-	return r.history.getStartTime(pending.slot).Add(pending.delay + r.getBlockTimeout())
+// getOverdueTime follows the arrival of bodies if a resend is urgent. The block timeout also grows while blocks wait for
+// parents that were withheld from this node.
+func (r *Router) getOverdueTime(now time.Time, pending attempt) time.Time {
+	timeout := r.getBlockTimeout()
+	if bodyDelay := r.history.schedule.BodyDelay; bodyDelay > 0 && r.isResendUrgent(now) {
+		timeout = min(timeout, bodyDelay*urgentTimeoutPercent/100+r.oldBranchLag)
+	}
+	return r.history.getStartTime(pending.slot).Add(pending.delay + timeout)
 }
 
 // getBlockTimeout grows with the load, because a needless resend is a duplicate that every node must process.
@@ -139,7 +147,7 @@ func (r *Router) HandleBlock(now time.Time, block *protocol.Block) {
 	r.collectUncitedBatches(now, block.Header)
 	var included usage
 	firstIndex := len(r.inclusions)
-	citations := &citationRecord{slot: block.Slot, descendants: map[protocol.Hash]bool{block.Hash: true}, bypassers: map[protocol.Hash]bool{}}
+	citations := newCitationRecord(block.Header)
 	for _, batch := range block.Batches {
 		if tracked := r.tracked[batch.Digest]; tracked != nil {
 			included = included.addLimits(tracked.usage)
@@ -203,7 +211,7 @@ func (r *Router) isCongested(block *protocol.Block, omitted, included usage) boo
 func (r *Router) expireAttempts(now time.Time) {
 	r.dispatches = slices.DeleteFunc(r.dispatches, func(awaited *dispatch) bool {
 		awaited.attempts = slices.DeleteFunc(awaited.attempts, func(pending attempt) bool {
-			if now.Before(r.getOverdueTime(pending)) {
+			if now.Before(r.getOverdueTime(now, pending)) {
 				return false
 			}
 			r.history.recordOverdue(pending.producer, pending.slot)

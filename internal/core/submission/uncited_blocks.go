@@ -19,8 +19,17 @@ const (
 // citationRecord describes the accepted blocks that follow a block of slot. That block's inclusions share it.
 type citationRecord struct {
 	slot protocol.Slot
-	// descendants has the block and those with it in their past, and bypassers the later blocks without it.
-	descendants, bypassers map[protocol.Hash]bool
+	// descendants has the block and those with it in their past, and others the rest from its round on. bypassers are
+	// the later of those that cite another. A network that delays every block has none, and needs no copies.
+	descendants, others, bypassers map[protocol.Hash]bool
+}
+
+func newCitationRecord(header *protocol.Header) *citationRecord {
+	return &citationRecord{header.Slot, map[protocol.Hash]bool{header.Hash: true}, map[protocol.Hash]bool{}, map[protocol.Hash]bool{}}
+}
+
+func hasParentIn(header *protocol.Header, blocks map[protocol.Hash]bool) bool {
+	return slices.ContainsFunc(header.Parents, func(parent protocol.Hash) bool { return blocks[parent] })
 }
 
 // collectUncitedBatches records header, and schedules a resend of the included batches whose block more blocks
@@ -37,10 +46,13 @@ func (r *Router) collectUncitedBatches(now time.Time, header *protocol.Header) {
 		switch {
 		case included.batch == nil || delay > maxCitationDelay:
 			return false
-		case slices.ContainsFunc(header.Parents, func(parent protocol.Hash) bool { return record.descendants[parent] }):
+		case hasParentIn(header, record.descendants):
 			record.descendants[header.Hash] = true
-		case delay >= citationDelay:
+		case delay >= citationDelay && hasParentIn(header, record.others):
 			record.bypassers[header.Hash] = true
+			fallthrough
+		case delay >= 0:
+			record.others[header.Hash] = true
 		}
 		if len(record.bypassers) < len(record.descendants) || 2*len(record.bypassers) <= roundBlockCount {
 			return false

@@ -57,6 +57,8 @@ func TestAttacksUnderPacketLossKeepThePromisedLatencyAtEverySize(t *testing.T) {
 		seedCount   uint64
 	}{
 		{"false-region-large", 100, 20 * time.Second, 1},
+		{"false-region-large", 20, 30 * time.Second, 6},
+		{"false-region-voting-large", 25, 20 * time.Second, 3},
 		{"false-region", 20, 30 * time.Second, 3},
 		{"false-region-voting", 20, 30 * time.Second, 3},
 		{"false-region-voting", 25, 20 * time.Second, 3},
