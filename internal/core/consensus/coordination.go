@@ -35,15 +35,13 @@ type coordinationState struct {
 }
 
 // detectFinalityLag starts the coordination, unless this node is starting, entering an epoch, behind or short of
-// CPU time, or has no live quorum. Few producers start it only if the regions' reports fail: those name more producers
-// than can be Byzantine, or finality lags in spite of them.
+// CPU time, or has no live quorum. Few producers start it only if the regions' reports are void.
 func (c *Core) detectFinalityLag(now time.Time) {
 	state, chain := &c.coordination, &c.chain
-	suspectedCount := c.selector.CountSuspectedProducers()
-	if 3*suspectedCount >= len(chain.epoch.Producers) {
-		c.selector.SetFinalityLag(now, true)
-	}
-	if !forkchoice.CanCoordinate(chain.epoch) && suspectedCount == 0 {
+	if !forkchoice.CanCoordinate(chain.epoch) {
+		if c.selector.AreRegionalReportsVoid() {
+			c.selector.SetFinalityLag(now, true)
+		}
 		return
 	}
 	maxWait, mayBeOverload := maxSlowFinalityWait, false

@@ -19,7 +19,7 @@ import (
 // Neither rule trusts a region or blames a producer. journal/bug-byzantine-region-voids-reports.md has the alternatives.
 const (
 	// With fewer than minCoordinatedProducerCount producers, reports quarantine an attacker within seconds. Nodes then
-	// coordinate only if the regions' reports fail, because that costs more time under packet loss than it saves.
+	// coordinate only if the regions' reports are void, because that costs more time under packet loss than it saves.
 	minCoordinatedProducerCount = 25
 	// availabilityTimeout is the age from which a block may be cited although a region lacks it. It covers a fetch under packet loss.
 	availabilityTimeout = 5 * time.Second

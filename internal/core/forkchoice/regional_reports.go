@@ -78,13 +78,15 @@ func (s *Selector) updateSuspectedProducers(epoch *protocol.Epoch, slot protocol
 			regional.suspectedProducers[key.producer] = append(regional.suspectedProducers[key.producer], members...)
 		}
 	}
-	if regional.suspectedCount = len(regional.suspectedProducers); s.IsCoordinating() || 100*regional.suspectedCount > maxSuspectedPercent*len(epoch.Producers) {
+	if regional.suspectedCount = len(regional.suspectedProducers); s.IsCoordinating() || s.AreRegionalReportsVoid() {
 		regional.suspectedProducers = nil
 	}
 }
 
-// CountSuspectedProducers returns how many producers the regions report, whether or not those reports are void.
-func (s *Selector) CountSuspectedProducers() int { return s.regional.suspectedCount }
+// AreRegionalReportsVoid reports whether the regions name more than maxSuspectedPercent of the producers.
+func (s *Selector) AreRegionalReportsVoid() bool {
+	return 100*s.regional.suspectedCount > maxSuspectedPercent*len(s.Network.GetCurrentEpoch().Producers)
+}
 
 // isLackedByReporters reports whether most of those that suspect the producer of block have not listed it. The
 // Byzantine members of their region may claim to have it.

@@ -39,6 +39,7 @@ func TestRegionsThatReportTooManyProducersAreIgnored(t *testing.T) {
 	require.Len(t, f.listLateProducersAt(2), (signerCount-1)/3)
 	f.addReports([]protocol.MemberIndex{1, 6}, slices.Repeat([]protocol.MemberIndex{14, 15, 16, 17}, 2)...)
 	require.Empty(t, f.listLateProducersAt(2))
+	require.True(t, f.AreRegionalReportsVoid())
 }
 
 func TestRegionalReportsCountOnlyFromVotersAndWithoutCoordination(t *testing.T) {
@@ -52,7 +53,6 @@ func TestRegionalReportsCountOnlyFromVotersAndWithoutCoordination(t *testing.T) 
 	f.SetFinalityLag(f.state.Now, true)
 	f.UpdateLossDelay(f.state.Now, delayBound)
 	require.Empty(t, f.listLateProducersAt(2), "the nodes coordinate")
-	require.Equal(t, 1, f.CountSuspectedProducers())
 }
 
 func TestStallVoidsTheReportsOfARegion(t *testing.T) {
