@@ -21,6 +21,10 @@ const (
 	// A peak delay of minLossDelayPercent of the network's Δ includes a retransmission. At maxLossDelayPercent, 2Δ covers two.
 	minLossDelayPercent = 225
 	maxLossDelayPercent = 275
+	// At a higher loss, retransmissions are lost too. Δ then follows commonLossPercentile of the peak delays up to
+	// maxCommonLossDelayPercent, unless nodes coordinate. With a higher percentile, attacks at a low loss raise it and cost more.
+	commonLossPercentile      = 33
+	maxCommonLossDelayPercent = 375
 	// lossHoldDuration keeps Δ through a run of small blocks, which lose few packets.
 	lossHoldDuration   = 20 * time.Second
 	saturationDuration = 500 * time.Millisecond
@@ -31,6 +35,8 @@ const (
 type lossState struct {
 	// peakDelay and slowPeakDelay are lossPercentile and slowLossPercentile of the producers' peak delays.
 	peakDelay, slowPeakDelay time.Duration
+	// commonPeakDelay is commonLossPercentile of them.
+	commonPeakDelay time.Duration
 	// delay is that of a block with one retransmission, or 0 without loss. It lapses after heldUntil.
 	delay     time.Duration
 	heldUntil time.Time
@@ -62,6 +68,7 @@ func (l *lossState) getLinkDelay(now time.Time, delay time.Duration) time.Durati
 
 func (l *lossState) recordSamples(samples []blockSample) {
 	getPeakDelay := func(sample blockSample) time.Duration { return slices.Max(sample.linkDelays[:]) }
+	l.commonPeakDelay = computePercentile(samples, commonLossPercentile, getPeakDelay)
 	l.peakDelay, l.slowPeakDelay = computePercentile(samples, lossPercentile, getPeakDelay), computePercentile(samples, slowLossPercentile, getPeakDelay)
 }
 
@@ -77,6 +84,9 @@ func (s *Selector) UpdateLossDelay(now time.Time, networkDelayBound time.Duratio
 			clear(s.lateness.reports) // The lower Δ has made many honest blocks late.
 		}
 		loss.delay, loss.heldUntil = min(peakDelay, networkDelayBound*maxLossDelayPercent/100), now.Add(lossHoldDuration)
+		if !s.IsCoordinating() {
+			loss.delay = max(loss.delay, min(loss.commonPeakDelay, networkDelayBound*maxCommonLossDelayPercent/100))
+		}
 	} else if loss.hasLagged {
 		loss.delay = networkDelayBound * maxLossDelayPercent / 100
 	} else if now.After(loss.heldUntil) {

@@ -72,3 +72,18 @@ func TestEmptyBlocksOfLateProducersDoNotLowerTheMedianSize(t *testing.T) {
 	}
 	require.EqualValues(t, sizeBytes, f.medianSizeBytes)
 }
+
+func TestLossDelayFollowsLostRetransmissionsOfMostProducers(t *testing.T) {
+	getLossDelay := func(delayedCount protocol.MemberIndex, delay time.Duration) time.Duration {
+		f := newFixture(t)
+		f.recordRotation(1, signerCount)
+		for producer := range delayedCount {
+			f.RecordArrival(f.Network.GetSlotTime(2).Add(delay), &protocol.Header{Slot: 2, Producer: producer}, delayBound)
+		}
+		f.UpdateLossDelay(f.Network.GetSlotTime(2).Add(delay), delayBound)
+		return f.GetLossDelay()
+	}
+	require.Equal(t, delayBound*7/2, getLossDelay(signerCount*3/4, delayBound*7/2))
+	require.Equal(t, delayBound*maxCommonLossDelayPercent/100, getLossDelay(signerCount, 10*delayBound))
+	require.Equal(t, retransmittedDelay, getLossDelay((signerCount-1)/3, 10*delayBound), "only a third of the producers is slow")
+}
