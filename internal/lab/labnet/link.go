@@ -45,8 +45,9 @@ func (l *link) getOutageEnd(instant time.Time) time.Time {
 }
 
 // DrawLossRoundTripCount returns the round trips that packet loss adds to one write. A lost segment costs one, for the
-// fast retransmission. The last segment costs two, because only a tail loss probe reveals its loss. The
-// congestion window does not shrink, which matches BBR at low loss. drawRatio returns a uniform value in [0, 1).
+// fast retransmission. The last segment costs two, because only a tail loss probe reveals its loss. No
+// retransmission is lost and no window limits the write, so real TCP is slower (journal/bug-crashed-third-with-real-loss.md).
+// drawRatio returns a uniform value in [0, 1).
 func DrawLossRoundTripCount(lossRatio float64, sizeBytes int, drawRatio func() float64) int {
 	switch {
 	case lossRatio == 0:

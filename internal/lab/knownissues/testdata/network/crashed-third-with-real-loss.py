@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
-"""With 3 of 10 nodes crashed and 2% of the packets between regions lost on real TCP, 420 transfers/s of 2 KB take over 12 s.
+"""Without BBR, with 3 of 10 nodes crashed and 2% of the packets between regions lost on real TCP, 420 transfers/s of 2 KB take over 12 s.
 
 Needs root, nft, ip and unshare, and go for the faster forwarder. The control has the same crash and load without the loss.
---loss-percent 1 shows it in about half of the runs. --no-crash keeps all nodes running, and --previous uses release 0.2.0 from LINDQVIST_PREVIOUS_BIN. The result depends on timing.
+--bbr lets the nodes select BBR, with which the promise holds. --loss-percent N changes the loss.
+--no-crash keeps all nodes running, and --previous uses release 0.2.0 from LINDQVIST_PREVIOUS_BIN. The result depends on timing.
 """
 
 import os
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -22,6 +24,9 @@ if "--previous" in sys.argv:
     os.environ["LINDQVIST_BIN"] = os.environ["LINDQVIST_PREVIOUS_BIN"]
 with start_devnet(10) as devnet:
     network = PacketNetwork(devnet, "harsh")
+    if "--bbr" not in sys.argv:
+        for route in "10.1.0.0/24 dev peers", "table local local 127.0.0.1 dev lo":
+            subprocess.run(["ip", "route", "replace", *route.split(), "congctl", "lock", "cubic"], check=True)
     require(network.restart_nodes(), "the nodes are not ready")
     probe = LatencyProbe(devnet, [0, 2, 3, 5, 6, 8, 9], 30, 2000)
     if "TRACE_FILE" in os.environ:
