@@ -173,8 +173,9 @@ type request struct {
 	// endpoints, unless nil, continues the iteration of the call's earlier requests.
 	endpoints *endpointSelector
 
-	ignoresLaterExpiry bool // See Options.
-	replacesRejected   bool // See Options.
+	ignoresLaterExpiry   bool // See Options.
+	defersAcknowledgment bool // See Options.
+	replacesRejected     bool // See Options.
 }
 
 // verifier reduces the response of an untrusted node to what that node proves, or fails.
@@ -295,6 +296,9 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 	httpRequest.Header.Set("Authorization", "Bearer "+endpoint.Token)
 	if request.body != nil {
 		httpRequest.Header.Set("Content-Type", cmp.Or(request.contentType, "application/json"))
+	}
+	if request.defersAcknowledgment {
+		httpRequest.Header.Set(DeferAcknowledgmentHeader, "true")
 	}
 	if request.replacesRejected {
 		httpRequest.Header.Set(ReplacesRejectedHeader, "true")

@@ -45,7 +45,13 @@ type Options struct {
 	// ReplacesRejected states that the request's transfers replace rejected ones that have other IDs. The member's other nodes
 	// then respond with 503 instead of CodeNotFound once it is acknowledged, so that nobody takes a rejection for the last outcome.
 	ReplacesRejected bool
+	// DefersAcknowledgment spares a retry the wait for an unreachable node of the member, which may then still report the earlier
+	// outcome. The caller gets the acknowledgment from a repeat without it.
+	DefersAcknowledgment bool
 }
+
+// DeferAcknowledgmentHeader with the value true is Options.DefersAcknowledgment. Release 0.2.0 ignores it.
+const DeferAcknowledgmentHeader = "Lindqvist-Defer-Acknowledgment"
 
 // ReplacesRejectedHeader with the value true is Options.ReplacesRejected. Release 0.2.0 ignores it.
 const ReplacesRejectedHeader = "Lindqvist-Replaces-Rejected"
@@ -59,7 +65,8 @@ func (o Options) isWaiting(status Status) bool {
 }
 
 func (c *Client) newOperationRequest(path string, allowFailover bool, options Options) request {
-	request := request{path: path, query: url.Values{}, allowFailover: allowFailover, ignoresLaterExpiry: options.IgnoresLaterExpiry, replacesRejected: options.ReplacesRejected}
+	request := request{path: path, query: url.Values{}, allowFailover: allowFailover, ignoresLaterExpiry: options.IgnoresLaterExpiry}
+	request.replacesRejected, request.defersAcknowledgment = options.ReplacesRejected, options.DefersAcknowledgment
 	if options.Wait {
 		request.query.Set("wait", "final")
 		if options.SkipDecisions {

@@ -14,6 +14,6 @@ a successor as pending covers only a lack of funds, and never ends if the retry 
 
 **Limit.** The outbox's log does not store the header, so a restarted node does not repeat the announcement. The command of 0.2.0 does not send it.
 
-**Cost.** One round trip between the member's nodes per request with a retry, or 13 s while one is unreachable.
+**Cost.** One round trip between the member's nodes per request with a retry, or 13 s [per run](bug-file-retry-waits-per-request.md) while one is unreachable.
 
 **Tests.** `TestOtherNodeOfTheMemberReportsNoRejectionOfARowThatAFileHasRetried`, `TestAttemptThatReplacesARejectedIDIsNotUnknownAtAnotherNode`.

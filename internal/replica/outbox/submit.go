@@ -33,6 +33,8 @@ type SubmitOptions struct {
 	IgnoresLaterExpiry bool
 	// ReplacesRejected announces each attempt like one that names a predecessor.
 	ReplacesRejected bool
+	// DefersAcknowledgment spares a retry the wait for an unreachable node of the member.
+	DefersAcknowledgment bool
 	// LimitDefaultExpiry, unless nil, returns the expiry of an operation that states none, or its Err. It is called outside the machine.
 	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
 	// EndAdmission, unless nil, is called outside the machine once every operation is stored or refused.

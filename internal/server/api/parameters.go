@@ -153,6 +153,8 @@ type responseOptions struct {
 	ignoresLaterExpiry bool
 	// replacesRejected is client.Options.ReplacesRejected.
 	replacesRejected bool
+	// defersAcknowledgment is client.Options.DefersAcknowledgment.
+	defersAcknowledgment bool
 }
 
 func parseResponseOptions(request *http.Request) (responseOptions, error) {
@@ -160,6 +162,7 @@ func parseResponseOptions(request *http.Request) (responseOptions, error) {
 	options := responseOptions{waitTimeout: defaultWaitTimeout, omitMemos: query.parseOmitMemos(request)}
 	options.ignoresLaterExpiry = request.Header.Get(client.IgnoreLaterExpiryHeader) == "true"
 	options.replacesRejected = request.Header.Get(client.ReplacesRejectedHeader) == "true"
+	options.defersAcknowledgment = request.Header.Get(client.DeferAcknowledgmentHeader) == "true"
 	if text := query.Get("timeout"); text != "" {
 		var err error
 		if options.waitTimeout, err = time.ParseDuration(text); err != nil || options.waitTimeout < 0 || options.waitTimeout > maxWaitTimeout {

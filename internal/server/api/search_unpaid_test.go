@@ -68,11 +68,14 @@ func TestRecallOfAnUnpaidTransferDoesNotTakeAnEarlierOne(t *testing.T) {
 	ledger.ExecuteBlock(1)
 	ledger.Commit()
 	ledger.WaitUntilStatus(debtor, paid.ID, client.StatusFinal)
+	paidAt := ledger.GetTime()
 	unpaid := submitStandingOrder(t, ledger, debtor, time.Second)
 	requireAmbiguity := func() {
 		t.Helper()
-		_, body := postMessage(debtor, "", apitest.FormatRecallMessage(1))
-		require.Contains(t, body, "can identify more than one transfer")
+		for _, date := range []string{"", "<OrgnlIntrBkSttlmDt>" + paidAt.UTC().Format(time.DateOnly) + "</OrgnlIntrBkSttlmDt>"} {
+			_, body := postMessage(debtor, "", strings.Replace(apitest.FormatRecallMessage(1), "<CxlRsnInf>", date+"<CxlRsnInf>", 1))
+			require.Contains(t, body, "can identify more than one transfer", date)
+		}
 	}
 	requireAmbiguity()
 	ledger.AdvanceTime(time.Minute)

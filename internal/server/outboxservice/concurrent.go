@@ -14,7 +14,7 @@ func (s *Service) SubmitConcurrently(ctx context.Context, operations []protocol.
 	var indexes []int
 	var delayed []outbox.Result
 	start := s.startRequest()
-	start.replacesRejected = options.ReplacesRejected
+	start.replacesRejected, start.defersAcknowledgment = options.ReplacesRejected, options.DefersAcknowledgment
 	s.refusePaidIDs(ctx, operations, &options)
 	s.submitUnconfirmed(ctx, operations, options, func(index int, result outbox.Result) {
 		if s.needsDelay(&result, start) || s.checkMissedAnnouncements(result.State, start) != nil {

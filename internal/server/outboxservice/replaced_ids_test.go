@@ -30,6 +30,8 @@ func TestAttemptThatReplacesARejectedIDIsNotUnknownAtAnotherNode(t *testing.T) {
 			secondary := c.connectSecondary(time.Millisecond, &isCutOff)
 			c.commitRejection(1)
 			isCutOff.Store(true)
+			deferring := outbox.SubmitOptions{ReplacesRejected: true, DefersAcknowledgment: true}
+			requireResults(t, primary.Submit(t.Context(), []protocol.Operation{newTransfer(2, 5, 0)}, deferring), outbox.StatusPending)
 			cutOffTime, results := time.Now(), make(chan []outbox.Result, 1)
 			go func() { results <- primary.Submit(t.Context(), []protocol.Operation{newTransfer(2, 5, 0)}, options) }()
 			for len(results) == 0 {

@@ -19,7 +19,7 @@ import (
 // the order of operations.
 func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions) []outbox.Result {
 	start := s.startRequest()
-	start.replacesRejected = options.ReplacesRejected
+	start.replacesRejected, start.defersAcknowledgment = options.ReplacesRejected, options.DefersAcknowledgment
 	s.refusePaidIDs(ctx, operations, &options)
 	results, synced := s.admitOperations(operations, options, true)
 	return s.finishSubmission(ctx, results, synced, start, options.WaitTimeout)

@@ -84,8 +84,8 @@ func (s *Service) measureAge(slot protocol.Slot) time.Duration {
 type requestStart struct {
 	time      time.Time
 	finalSlot protocol.Slot
-	// replacesRejected is that of outbox.SubmitOptions.
-	replacesRejected bool
+	// These are those of outbox.SubmitOptions.
+	replacesRejected, defersAcknowledgment bool
 }
 
 func (r requestStart) getDelay() time.Duration {
@@ -127,7 +127,7 @@ func (s *Service) needsDelay(result *outbox.Result, start requestStart) bool {
 	switch {
 	case result.Err != nil || result.Operation.Member != s.config.Self || (result.Operation.GetPredecessor() == protocol.NoPredecessor && !start.replacesRejected):
 		return false
-	case result.Status == outbox.StatusRejected || result.Status == outbox.StatusExpired:
+	case start.defersAcknowledgment || result.Status == outbox.StatusRejected || result.Status == outbox.StatusExpired:
 		return false
 	case result.Status.IsTerminal() && s.measureAge(result.Slot) >= start.getDelay():
 		return false

@@ -177,7 +177,7 @@ func (p *parser) isOriginal(source *iso20022.Payment, candidate *client.Operatio
 	}
 	hasID := isNamedByID(source.Transaction, candidate)
 	for _, path := range []string{"TxInf/OrgnlIntrBkSttlmDt", "TxInf/OrgnlTxRef/IntrBkSttlmDt"} {
-		if date := stated.GetValue(path); date != "" && !slices.Contains(listSettlementDates(actual, candidate, hasID), trimDateOffset(date)) {
+		if date := stated.GetValue(path); date != "" && !slices.Contains(p.listSettlementDates(actual, candidate, hasID), trimDateOffset(date)) {
 			return false
 		}
 	}
@@ -223,8 +223,16 @@ func hasStatedAccountsAndAmount(stated, actual *iso20022.Element, candidate *cli
 
 // listSettlementDates returns the dates that a return or recall can state for candidate, whose pacs.008 is actual. Without
 // its ID, that is one date, since a standing order can repeat daily.
-func listSettlementDates(actual *iso20022.Element, candidate *client.Operation, hasID bool) []string {
+func (p *parser) listSettlementDates(actual *iso20022.Element, candidate *client.Operation, hasID bool) []string {
 	dates := []string{trimDateOffset(cmp.Or(actual.GetValue("CdtTrfTxInf/IntrBkSttlmDt"), actual.GetValue("GrpHdr/IntrBkSttlmDt"), candidate.Time.UTC().Format(time.DateOnly)))}
+	// A pending or expired transfer has no time. Unless its message states a date, it is of any day of its lifetime.
+	if candidate.Time.IsZero() && dates[0] == candidate.Time.Format(time.DateOnly) {
+		lifetime := time.Duration(p.network.MaxLifetimeMs) * time.Millisecond
+		for instant := candidate.ExpiresAt.Add(-lifetime); instant.Before(candidate.ExpiresAt); instant = instant.Add(24 * time.Hour) {
+			dates = append(dates, instant.UTC().Format(time.DateOnly))
+		}
+		dates = append(dates, candidate.ExpiresAt.UTC().Format(time.DateOnly))
+	}
 	if hasID {
 		for _, instant := range []time.Time{candidate.Time, cmp.Or(candidate.DecisionTime, candidate.Time)} {
 			for _, zoneOffset := range []time.Duration{-12 * time.Hour, 0, 14 * time.Hour} {

@@ -45,6 +45,8 @@ type Plan struct {
 	unapprovedResult *Result
 	// isOrderDependent is set while Send submits a chunk whose order can change an outcome. No waiting request reads it.
 	isOrderDependent bool
+	// isConfirming is set once Send has submitted every chunk, and repeats the retries for their acknowledgment.
+	isConfirming bool
 }
 
 // NewPlan validates the file in data, and looks up its accounts and what earlier runs sent. It sends nothing.

@@ -119,7 +119,7 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 	for _, sent := range unawaited {
 		addProgress(len(sent.indexes))
 	}
-	err = cmp.Or(err, waiters.Wait())
+	err = cmp.Or(err, waiters.Wait(), p.confirmRetries(ctx, chunks))
 	if err != nil || !shouldWait {
 		return err
 	}
@@ -131,10 +131,40 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 func (p *Plan) resetUnacknowledgedRetries() {
 	for index := range p.Results {
 		result := &p.Results[index]
-		if (result.Status == client.StatusPending || result.Status == client.StatusTentative) && (p.requests[index].RetryOf != nil || p.replacesRejected(index)) {
+		if (result.Status == client.StatusPending || result.Status == client.StatusTentative) && p.isRetry(index) {
 			result.Status, result.Position = StatusUnknown, nil
 		}
 	}
+}
+
+// confirmRetries gets the deferred acknowledgment of the stored retries. While another node of the member is unreachable,
+// that takes seconds from each retry's entry, which would add up if each request waited for its own.
+func (p *Plan) confirmRetries(ctx context.Context, chunks []*chunk) error {
+	if p.file.getKind() != protocol.KindTransfer {
+		return nil
+	}
+	p.isConfirming = true
+	var pages [][]int
+	for _, current := range chunks {
+		retries := slices.DeleteFunc(slices.Clone(current.indexes), func(index int) bool {
+			return !p.isRetry(index) || !slices.Contains([]client.Status{client.StatusPending, client.StatusTentative, client.StatusReserved, client.StatusFinal}, p.Results[index].Status)
+		})
+		if len(retries) > 0 {
+			pages = append(pages, retries)
+		}
+	}
+	p.resetUnacknowledgedRetries()
+	for _, retries := range pages {
+		if err := p.submitChunk(ctx, retries, client.Options{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isRetry reports whether the request at index is, or repeats, an attempt that follows another.
+func (p *Plan) isRetry(index int) bool {
+	return p.requests[index].RetryOf != nil || p.replacesRejected(index)
 }
 
 // waitForDecisions runs once every payment is sent, so that a slow creditor delays no other.
@@ -184,6 +214,7 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 	// A node that learns of an expiry only after the plan must not take the request for a retry.
 	options.OmitMemos, options.IgnoresLaterExpiry = true, !p.file.options.RetriesRejected
 	options.ReplacesRejected = slices.ContainsFunc(indexes, p.replacesRejected)
+	options.DefersAcknowledgment = !p.isConfirming && p.file.getKind() == protocol.KindTransfer && slices.ContainsFunc(indexes, p.isRetry)
 	responses, err := p.submitRequests(ctx, indexes, options)
 	err = cmp.Or(err, p.resolveConflicts(ctx, indexes, responses, options))
 	for responseIndex, response := range responses {

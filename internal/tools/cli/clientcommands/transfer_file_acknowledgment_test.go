@@ -1,8 +1,10 @@
 package clientcommands_test
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,4 +53,24 @@ func TestTimeoutEndsThePlanAtANodeThatDoesNotRespond(t *testing.T) {
 	startLedger(t, 1)
 	startProxy(t, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
 	expectError(t, newFileCommand(t, formatRows("1"))+" --timeout 1s", "the node has not responded")
+}
+
+func TestRetryOfAFileWaitsForItsAcknowledgmentOnlyAfterItsLastRequest(t *testing.T) {
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizing()
+	expectError(t, newFileCommand(t, formatRows("2000000", "2000001")), "were not paid")
+	var mutex sync.Mutex
+	var deferrals string
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get(client.ReplacesRejectedHeader) == "true" {
+			mutex.Lock()
+			deferrals += cmp.Or(request.Header.Get("Lindqvist-Defer-Acknowledgment"), "false") + " "
+			mutex.Unlock()
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	require.Equal(t, "final final", formatStatuses(runFile(t, newFileCommand(t, formatRows("1", "2"))+" --retry-rejected")))
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Regexp(t, "^(true )+(false )+$", deferrals)
 }
