@@ -8,6 +8,9 @@ Found by an independent tester (a model), checking the record of clients' reques
 
 **Fix.** It follows every `retry_of` and every derived ID of the transaction.
 
+At first that held only while the last attempt equaled the message, which another independent tester showed as `repeated-message-retries-after-change`. If a later message
+has changed the transaction, the repeat now gets 409.
+
 **Cost.** One local read per earlier attempt of a transaction that a message retries.
 
-**Test.** `TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHas`.
+**Tests.** `TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHas`, `TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHasChangedIt`.

@@ -42,3 +42,16 @@ func TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHas(t *testing.T) 
 		})
 	}
 }
+
+func TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHasChangedIt(t *testing.T) {
+	r := newMessageLedger(t)
+	submitMessage := func(messageID, amount string) (client.MessageReport, error) {
+		message := strings.NewReplacer("<MsgId>M1", "<MsgId>"+messageID, "10.00", amount).Replace(formatTransferMessage(1))
+		return r.debtor.SubmitMessage(t.Context(), []byte(message), client.MessageOptions{RetriesRejected: true}, untilTerminal)
+	}
+	for _, request := range [][2]string{{"M1", "1000005"}, {"M2", "1000005"}, {"M3", "1000004"}} {
+		require.Equal(t, "RJCT", must(submitMessage(request[0], request[1])).Transactions[0].Status)
+	}
+	_, err := submitMessage("M2", "1000005")
+	require.ErrorContains(t, err, "needs a new MsgId")
+}

@@ -21,17 +21,17 @@ func (f *File) loadEarlierRetries(ctx context.Context, node Node, history []atte
 			if id = earlier.last.ID; payment.ordinal > 0 {
 				id = f.deriveID(payment.ordinal, rejectionCount)
 			}
-			earlier.isRetriedByMessage, err = f.hasRetryWithMemo(ctx, node, id, rejectionCount > 0, payment.Transfer.Memo)
+			earlier.isRetriedByMessage, err = f.hasEqualRetry(ctx, node, id, rejectionCount > 0, &payment.Transfer)
 		}
 		return err
 	})
 }
 
-// hasRetryWithMemo reports whether an attempt of id has memo, and follows another attempt. With isSuccessor, each one does.
-func (f *File) hasRetryWithMemo(ctx context.Context, node Node, id string, isSuccessor bool, memo string) (bool, error) {
+// hasEqualRetry reports whether an attempt of id equals transfer, with the headers in its memo, and follows another attempt. With isSuccessor, each one does.
+func (f *File) hasEqualRetry(ctx context.Context, node Node, id string, isSuccessor bool, transfer *client.TransferRequest) (bool, error) {
 	attempt, err := f.findOperation(ctx, node, id)
 	for attempt != nil {
-		if attempt.Memo == memo && (isSuccessor || attempt.RetryOf != nil) {
+		if attempt.Memo == transfer.Memo && f.findChangedField(transfer, attempt) == "" && (isSuccessor || attempt.RetryOf != nil) {
 			return true, nil
 		} else if attempt.RetryOf == nil {
 			break

@@ -177,8 +177,7 @@ func (p *Plan) planPayment(index int, earlier attempts) {
 	if last != nil {
 		field = p.file.findChangedField(request, last)
 	}
-	isRetryRepeated := earlier.isRetriedByMessage && field == ""
-	if last == nil || (canRetry && p.file.options.RetriesRejected && !isRetryRepeated) {
+	if last == nil || (canRetry && p.file.options.RetriesRejected && !earlier.isRetriedByMessage) {
 		if lackedFunds {
 			request.RetryOf = last.Position
 		} else if last != nil {
@@ -253,6 +252,8 @@ func (p *Plan) describeConflict(index int, attempt *client.Operation, field stri
 	}
 	advice := changedFileAdvice
 	switch {
+	case canRetry && p.history[index].isRetriedByMessage:
+		advice = "This message has retried it, so a further retry needs a new MsgId"
 	case canRetry:
 		advice = "To send it as it is now, add --retry-rejected"
 	case isTombstone(attempt):
