@@ -50,5 +50,7 @@ lists the roles of all signers and producers in a change that takes a role away,
 **Cost.** On versions 1 and 2, the second of two open removals needs a new proposal and new votes, even if both are safe. Each vote is about 65 bytes longer per listed member, and `list` names the roles that differ.
 
 **Open.** A proposal of an earlier release's command, one that only adds signers, and one that would exceed 48 KiB list no other roles. The expected-failure script now proposes with 0.2.0.
+A proposal also lacks a signer that was added after it. An independent tester (a model) stopped a ledger of version 2 that way, in three of three runs (`removals-around-new-signer-stop-ledger`).
+Nodes could refuse votes for a proposal that lists all roles but that signer's. That was not built.
 
 **Test.** `TestLedgerEnactsOneOfTwoRemovalsOfARoleBeforeVersion3`.

@@ -22,7 +22,7 @@ const (
 	includedGenerationMs       = 3000
 	maxIncludedGenerationCount = 1 << 16
 	// A large batch displaces smaller shares in at most one of this many blocks of a producer.
-	promotionIntervalBlocks = 4
+	promotionIntervalBlocks = 16
 )
 
 // QueueStatistics holds the size of a Queue and its counters, all in batches except SizeBytes.

@@ -20,8 +20,8 @@ type deferredState struct {
 	approvals map[protocol.Hash]Approval
 }
 
-// ImportStateWhileBehind is ImportState for a sender that may have been removed. It takes only revocations and declines,
-// and keeps the rest for ImportDeferred.
+// ImportStateWhileBehind is ImportState for a sender that may have been removed. It takes only the revocations and declines
+// of known tokens and approvals, and keeps the rest for ImportDeferred.
 func (s *Store) ImportStateWhileBehind(sender protocol.PublicKey, encodedPart []byte) error {
 	part, err := decodePart(encodedPart)
 	if err != nil {
@@ -39,8 +39,11 @@ func (s *Store) ImportStateWhileBehind(sender protocol.PublicKey, encodedPart []
 	for _, approval := range part.Approvals {
 		deferred.approvals[approval.ID] = approval
 	}
+	tokens := *s.tokensByHash.Load()
+	part.Tokens = slices.DeleteFunc(part.Tokens, func(record tokenRecord) bool { return !record.IsRevoked || tokens[record.Definition.Hash] == nil })
+	part.Approvals = slices.DeleteFunc(selectDeclines(part.Approvals), func(approval Approval) bool { return s.approvals[approval.ID].ID != approval.ID })
 	s.mutex.Unlock()
-	return s.importPart(sender, sharedState{slices.DeleteFunc(part.Tokens, func(record tokenRecord) bool { return !record.IsRevoked }), selectDeclines(part.Approvals)})
+	return s.importPart(sender, part)
 }
 
 // ImportDeferred merges what trustedSenders have sent while the node was behind, and discards what others have sent.
