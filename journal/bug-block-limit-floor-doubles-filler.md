@@ -20,6 +20,7 @@ With a quarter, that scenario on 50 nodes had a p99 of 4.9 s over nine seeds, ag
 
 **Cost.** Above 25 blocks/s, the network carries five large client-signed batches per second until the limits grow, and the limits start lower. The default rate is unchanged.
 Version 2 keeps the floor, since it is a rule of validity. The expected-failure script shows that.
+No rule of the node was found, and none was tried: such a block is valid and looks like an honest one with a full batch, and a node must execute it once any producer of 0.2.0 cites it.
 
 **Tests.** `TestLimitsPerSecondOfVersion3DoNotRiseWithTheBlockRate`, `TestOneBlockPerSlotHoldsAFullBatchAt50BlocksPerSecond`, `TestOnlyABlockWithBatchRoomMayExceedTheSignatureLimit`,
 `TestFullClientBatchReachesABlockWithRoomAt50BlocksPerSecond`.

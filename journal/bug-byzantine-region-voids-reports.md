@@ -37,7 +37,7 @@ detection on from the start.
 
 The fetch alone fails because it still takes 2.3 to 3.5 s. [The onset](bug-attack-onset-with-loss.md) has the further changes and the results.
 
-**Open.** Coordination made 10 nodes slower. From 20 s after the fault, a crash with 2 KB transfers took 9.1 to 16.7 s with refusals in 2 of 6 seeds, and `unreported-large` without loss
+**Left by this attempt.** Coordination made 10 nodes slower. From 20 s after the fault, a crash with 2 KB transfers took 9.1 to 16.7 s with refusals in 2 of 6 seeds, and `unreported-large` without loss
 took 7.2 to 8.8 s against under 4. So smaller networks keep the regional reports and this bug: 20 nodes gave 10.3 to 22.0 s. The limit of 25 lies between the sizes that were measured, 10 and 30.
 
 These attacks were only reasoned, and the lab has none of them:
@@ -51,3 +51,33 @@ These attacks were only reasoned, and the lab has none of them:
 **Changed tests.** None. The lab's empty inventories now prefer their anchor, so that they count among the preferences.
 
 **Tests.** `TestAttacksOnManyProducersKeepThePromisedLatencyFromTheirOnset`, and those in `forkchoice/coordination_test.go` and `catchup/listed_test.go`.
+
+## The second attempt
+
+**Fix.** With fewer than 25 producers, a signer's regional reports count only while it votes. Liars that withhold their votes then cannot void or outrank the victims' reports.
+If voting liars void them, nodes coordinate. While a region reports anybody under packet loss, resends are [urgent](bug-attack-onset-with-loss.md#the-second-attempt).
+
+The threshold stays. No single rule served both sizes:
+
+| Attempt | Result |
+|---|---|
+| Coordinate under packet loss at every size | A crashed third of 10 took 9.7 s instead of 7.2 s, and on real TCP 13 to 19 s instead of 7 to 12 s. |
+| Coordinate, and apply the regional reports too | False reports quarantine honest producers: 17.6 s instead of 10.3 s. |
+| Coordinate after any regional report under loss | `unreported-large` took 12.5 s instead of 8.7 s. |
+| Coordinate when finality lags in spite of reports | It replaced reports that were about to work, and honest loss on real TCP started it. |
+
+**Results,** as the p99 of the worst 10 s in eight seeds that were not used for tuning, on `harsh` over 30 s. None of these had a refusal.
+
+| Nodes | Attack | Loss | p99 | Over 12 s | Slowest transfer |
+|---|---|---|---|---|---|
+| 20 | `false-region-large` | None | 4.2 to 7.0 | 0 | 7.3 |
+| 20 | `false-region-large` | 1% | 7.3 to 11.2; before 10.3 to 22.0 | 0 | 15.5 |
+| 10 | `false-region-large` | 1% | 8.4 to 11.5 | 0 | 12.0 |
+| 20 | `false-region` | 1% | 5.8 to 12.3 | 1 | 12.7 |
+| 20 | `false-region-voting-large` | 1% | 9.1 to 13.2 | 3 | 14.7 |
+
+**Open.** Among the seeds used for tuning, `false-region-large` with loss twice had a p99 of 14.6 s, once with refusals on 10 nodes. In both, the victim region took 5 to 11 s to fetch withheld blocks
+that were cited before the quarantine, and the list of late producers was briefly empty. Why was not found. The script now shows `false-region-voting-large`.
+Liars that vote only in some finalizations are still only reasoned.
+
+**Tests.** `TestFewProducersCoordinateWhileTheRegionsReportsAreVoid`, `TestRegionalReportsCountOnlyFromVotersAndWithoutCoordination`.

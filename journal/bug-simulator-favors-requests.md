@@ -24,6 +24,6 @@ It is a scenario of its own, and the new attacks have a list of their own, so th
 
 - `full-blocks` fills the same limits on versions 1 and 2, and also the room for a batch on version 3.
 - The attacks with large blocks left that room unused, so above 25 blocks/s they were weaker on version 3. They now fill it.
-- An empty inventory lists and asks what it did, and also prefers the anchor.
+- An empty inventory lists and asks what it did, and also prefers the anchor. Six runs with 25 nodes under loss had a mean of 9.9 s with that preference and 10.4 s without, which is within the noise.
 
 **Test.** `TestMessagesUseTheConnectionsOfTheTransport`.
