@@ -35,6 +35,11 @@ The slowest transfer of each run of `crashed-third-with-real-loss --bbr`, or of 
 | Restarts, in three variants of their intervals | 7.1, 9.4, 9.4, 9.6, 10.4, 10.8, 11.4, 12.3 |
 | And the router | 8.8, 9.5, 10.0 |
 | And Δ | 7.6, 9.1, 12.1; that was a request from just before the fault |
+| Final | 7.8, 8.6, 11.3; and 9.0, 9.2, 10.9 while a lag could still start coordination |
+
+With 1% loss, 6.2, 7.3 and 8.7 s, and with 2% and no crash 8.1 s. None of those runs had a refusal. One run each, against the build before:
+a healthy network took 2.1 against 3.0 s. With three nodes' uplinks limited to 4 Mbit/s, those took up to 12 against 22 s, and the others 4.5 against 3.6 s.
+With four of the seven live nodes on release 0.2.0, 1% loss gave 14.8 and 20.8 s, the latter with refusals, because each sender must restart its own sockets.
 
 **Cost.** Two system calls per active connection in 600 ms. A restarted flow takes more than its share of a bottleneck until the node sees the queue or the loss.
 
@@ -57,10 +62,11 @@ With it, attacks with 2 MiB blocks took 12 to 23 s on average. **Lying nodes hav
 | Option | Result |
 |---|---|
 | Coordination with 10 producers | 12.6 to 19.1 s in six real runs |
+| Coordination after any lag while a producer is suspected, with the median for Δ | Real loss causes false reports of withholding. One real run of six took 15.2 s, and 2 seeds of 96 of the variant up to 17.8 s. |
 | No response and no rebroadcast to a peer whose socket holds 1.5 s of unsent data | With CUBIC at 56 transfers/s and 1%: 7, 10, 26 and 46 s, against 8 s and twice over 60. With BBR at 4%: 10.1 to 27.4 s, against 9.7 to 17.7. |
 | That, and no response with 512 headers for a recent block | 7, 13, 14 and 27 s with CUBIC. The BBR runs above include it. |
 | A longer or shorter conflict delay, a wider tie, a longer switch interval, no reports, a larger routing margin | No gain in the variant |
-| An earlier nominator, several connections per lane | Not built. No run with the restarts that was traced reached a nomination, and CUBIC would need over six connections per peer. |
+| An earlier nominator, several connections per lane | Not built. None of four examined runs with the restarts reached a nomination, and CUBIC would need over six connections per peer. |
 
 ## What is left
 

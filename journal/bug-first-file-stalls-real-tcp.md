@@ -22,5 +22,5 @@ in 0.7 s, so that the windows of both hops grow together. Send deadlines, overdu
 **Cost.** A file on cold connections has more batches, and its member's later transfers wait for the part that the router still holds. The simulator and the lab's emulation have no
 slow start and publish no window, so they are unchanged, and faster than real TCP for a first file.
 
-**What is left.** With 1% loss from the start of the request, it took 10.5, 10.6, 12.6 and 13.9 s, and the others at most 8.9 s. Losses slow the growth of the windows. The script now
+**What is left.** With 1% loss from the start of the request, it took 10.5, 10.6, 11.4, 12.6 and 13.9 s, and the others at most 8.9 s. Losses slow the growth of the windows. The script now
 shows this case by default.
