@@ -16,7 +16,7 @@ It still follows a majority that names a block.
 | Ignore the preferences for a while after a timeout | Every period would still cost 5 s, and a hard attack would end the coordination where it is needed. |
 
 The simulator emulates 0.2.0 by nodes that neither send nor receive preferences. After a pause of 3 s, the tester's mix went from a median of 4.4 to 5.1 s and a maximum of 12.5 s to 2.3 s and 6.8 s.
-With four such nodes, the wait stays, and the maximum is 8.7 s.
+With four such nodes, the wait stays, and the maximum is 8.7 s. The tester's script on real nodes, shortened to 50 s, had a median of 1.6 s and a maximum of 5.7 s in one run.
 
 **Cost.** On version 2, Byzantine signers that vote can pose as 0.2.0, and so end that wait. Version 3 has no such rule.
 
