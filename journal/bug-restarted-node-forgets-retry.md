@@ -15,6 +15,8 @@ from before that moment, until each other node of the member has repeated its pe
 **Rejected.** The second rule alone, after every start, needs no storage. It would withhold old outcomes for an hour after a plain restart, although the node can know them.
 
 **Cost.** A write with a retry also waits for one fsync at the member's other nodes. The new keys in `outbox/expiries/` belong to disk format 3.
+The first version flushed a table and deleted a range in each write: 4,000 single retries cost the other node 223 MB of writes and 22 s of CPU. With only the log
+synced, and one deletion per minute, they cost 20 MB and 4 s (one run each). Damage to the end of that log now passes for a torn write.
 
 **Limit.** A repeat holds 1,024 announcements, so a node that lost its disk learns a larger backlog over several of them. A machine image that is
 rolled back loses announcements unnoticed, as it does its own outbox.

@@ -15,6 +15,9 @@ import (
 // The other node acknowledges a retry as soon as this one confirms its announcement, so a confirmed announcement must
 // survive a restart. See journal/bug-restarted-node-forgets-retry.md.
 
+// announcementDeletionIntervalMs is the ledger time between two range deletions, each of which slows the reads.
+const announcementDeletionIntervalMs = 60_000
+
 // receivedMessage is an announcement message that awaits its confirmation.
 type receivedMessage struct {
 	sender   protocol.MemberIndex
@@ -69,16 +72,20 @@ func (s *Service) restoreAnnouncements() error {
 	return err
 }
 
-// storeAnnouncements also deletes those that expired before finalTimeMs.
+// storeAnnouncements also deletes those that expired before finalTimeMs. Only runConfirmer calls it.
 func (e *expiryStore) storeAnnouncements(list []outbox.Announcement, finalTimeMs int64) error {
 	batch := e.database.NewBatch()
 	defer batch.Close()
-	err := batch.DeleteRange([]byte{announcementKeyPrefix}, encodeAnnouncementTime(finalTimeMs), nil)
+	var err error
+	if finalTimeMs >= e.announcementsPrunedAtMs+announcementDeletionIntervalMs {
+		e.announcementsPrunedAtMs = finalTimeMs
+		err = batch.DeleteRange([]byte{announcementKeyPrefix}, encodeAnnouncementTime(finalTimeMs), nil)
+	}
 	for _, announced := range list {
 		err = errors.Join(err, batch.Set(appendAnnouncement(announced, encodeAnnouncementTime(announced.ExpiresAtMs)), nil, nil))
 	}
 	if err == nil {
-		err = e.announcementWrites.RunWrite(e.directory, func() error { return batch.Commit(pebble.Sync) })
+		err = e.announcementWrites.RunWrite(e.directory, batch.CommitToLog)
 	}
 	return e.describeError(err)
 }

@@ -42,7 +42,8 @@ type expiryStore struct {
 	self        protocol.MemberIndex
 	hasExpiries atomic.Bool
 	// lastSequence is that of the last durable expiry. Later ones are visible in database during their write.
-	lastSequence atomic.Uint64
+	lastSequence            atomic.Uint64
+	announcementsPrunedAtMs int64
 	// exchangeSemaphore has capacity 1. It keeps concurrent repeats of an offer from being charged twice.
 	exchangeSemaphore chan struct{}
 }

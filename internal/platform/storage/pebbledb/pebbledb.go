@@ -172,11 +172,18 @@ func (d *DB) NewBatch() *Batch { return &Batch{d.database.NewBatch(), d} }
 
 // Commit applies the batch.
 func (b *Batch) Commit(options *pebble.WriteOptions) error {
+	return b.commitBatch(options, options.GetSync() && b.owner.options.FlushesOnSync)
+}
+
+// CommitToLog is a synced Commit that ignores Options.FlushesOnSync, for frequent writes of short-lived data.
+func (b *Batch) CommitToLog() error { return b.commitBatch(pebble.Sync, false) }
+
+func (b *Batch) commitBatch(options *pebble.WriteOptions, needsFlush bool) error {
 	if err := context.Cause(b.owner.failed); err != nil {
 		return err
 	}
 	return b.owner.runUntilHalted(func() error {
-		if err := b.Batch.Commit(options); err != nil || !options.GetSync() || !b.owner.options.FlushesOnSync {
+		if err := b.Batch.Commit(options); err != nil || !needsFlush {
 			return err
 		}
 		return b.owner.database.Flush()
