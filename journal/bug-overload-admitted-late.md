@@ -22,7 +22,7 @@ Known from [the benchmarks](admission-window.md#limits-that-remain). The reprodu
 **Cost.** A sudden step above about 55,000 transfers/s, seven times the required rate, is refused in part also on machines that could carry it. The limit then rises with the measured rate. The scenarios `burst-60k` and
 `throughput` were not run again.
 
-**Tests.** `TestOverloadIsRefusedAtItsSource` now has the same limits for fast senders as for slow ones. `TestSustainableLoadIsNeverRefused` lost its step to 90,000/s, which is that cost.
+**Tests.** `TestOverloadIsRefusedAtItsSource` now has the same limits for fast senders as for slow ones. `TestSustainableLoadIsNeverRefused` lost its step to 90,000/s, which is that cost. It has one to 50,000/s.
 `TestSaturatedThirdCausesNoRefusalElsewhere` stepped to 64,000/s, which is now refused in part without any slow node. It keeps its total load, twice what the slow third
 executes, and has twice the base load, which restores the capacity that its nodes assumed.
 

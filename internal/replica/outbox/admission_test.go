@@ -16,6 +16,7 @@ func TestSustainableLoadIsNeverRefused(t *testing.T) {
 		"stall of 8 s with full filler":  {stall: 8 * time.Second, fillerRate: 30_000},
 		"slow finality with full filler": {finalityDelay: 5 * time.Second, fillerRate: 30_000},
 		"step to 40,000 per second":      {rate: 40_000, capacity: 50_000, finalityDelay: time.Second},
+		"step to 50,000 per second":      {rate: 50_000, capacity: 60_000, finalityDelay: time.Second},
 		"one sender steps to 20,000":     {lastSenderRate: 20_000, capacity: 40_000},
 		"payroll":                        {fileCount: 20_000, capacity: 15_000, finalityDelay: time.Second},
 		"two payrolls":                   {fileCount: 40_000, capacity: 30_000, finalityDelay: time.Second},
