@@ -12,4 +12,6 @@ is refused instead, since a system may reuse a `RtrId` for an equal return of th
 
 **Cost.** One request to filter IDs, for a transaction whose reference finds several transfers.
 
-**Test.** `TestRepeatedReturnKeepsTheOriginalOfItsEarlierAttempt`.
+**Older pages.** The search stopped at the first page that made the reference ambiguous, so the 422 returned after 100 later payments. It now reads up to 5,000 before it refuses.
+
+**Tests.** `TestRepeatedReturnKeepsTheOriginalOfItsEarlierAttempt`, `TestRepeatedReturnFindsItsOriginalBeyondTheFirstSearchPage`.

@@ -60,18 +60,14 @@ func (p *parser) searchOriginal(source *iso20022.Payment, reference string, cand
 	query := client.SearchQuery{Reference: reference, Debtor: p.findOriginalDebtor(source), Limit: candidatePageLength}
 	var matches []client.Operation
 	var lacksMemoKey bool
-	for range maxCandidateCount / candidatePageLength {
-		page, err := p.searchTransfers(query)
+	remainingPageCount := maxCandidateCount / candidatePageLength
+	for remainingPageCount > 0 {
+		page, err := p.readCandidates(query, candidates)
 		if err != nil {
 			return nil, err
 		}
+		remainingPageCount--
 		lacksMemoKey = lacksMemoKey || page.LacksMemoKey
-		for index := range page.Transfers {
-			// A transaction can have thousands, so only the fields that convertLinked needs are kept.
-			candidate := page.Transfers[index]
-			candidate.Memo, candidate.Payment = "", nil
-			*candidates = append(*candidates, candidate)
-		}
 		matches = omitReplacedAttempts(append(matches, slices.DeleteFunc(page.Transfers, func(candidate client.Operation) bool { return !p.isOriginal(source, &candidate) })...))
 		// A debtor pays an ID once, so older pages, which may be in a gap, cannot change that result.
 		isDecided := query.Debtor != "" && len(matches) == 1 && matches[0].Status == client.StatusFinal && isNamedByID(source.Transaction, &matches[0])
@@ -87,6 +83,14 @@ func (p *parser) searchOriginal(source *iso20022.Payment, reference string, cand
 	}
 	switch {
 	case len(matches) > 1 || (query.Cursor != "" && (len(matches) == 0 || !isNamedByID(source.Transaction, &matches[0]) || query.Debtor == "")):
+		// An earlier run can have sent the transaction for a transfer on an older page.
+		for ; remainingPageCount > 0 && query.Cursor != ""; remainingPageCount-- {
+			page, err := p.readCandidates(query, candidates)
+			if err != nil {
+				return nil, err
+			}
+			query.Cursor = page.NextCursor
+		}
 		return nil, iso20022.NewError("NOOR", "%.40q can identify more than one transfer; state OrgnlUETR or OrgnlClrSysRef, and OrgnlTxRef/DbtrAgt", reference)
 	case len(matches) == 0:
 		return nil, nil
@@ -94,6 +98,18 @@ func (p *parser) searchOriginal(source *iso20022.Payment, reference string, cand
 		return nil, iso20022.NewError("NOOR", "this node lacks a memo key of its member, so %.40q can also identify a transfer that it cannot read; state OrgnlUETR or OrgnlClrSysRef", reference)
 	}
 	return &matches[0], nil
+}
+
+// readCandidates returns the page of query, and appends its transfers to candidates.
+func (p *parser) readCandidates(query client.SearchQuery, candidates *[]client.Operation) (client.SearchPage, error) {
+	page, err := p.searchTransfers(query)
+	for index := range page.Transfers {
+		// A transaction can have thousands, so only the fields that convertLinked needs are kept.
+		candidate := page.Transfers[index]
+		candidate.Memo, candidate.Payment = "", nil
+		*candidates = append(*candidates, candidate)
+	}
+	return page, err
 }
 
 // omitReplacedAttempts drops each unpaid one of matches, which are newest first, that a later one has sent again.

@@ -67,3 +67,23 @@ func TestRepeatedReturnKeepsTheOriginalOfItsEarlierAttempt(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedReturnFindsItsOriginalBeyondTheFirstSearchPage(t *testing.T) {
+	ledger := apitest.NewMessageLedger(t, 2)
+	ledger.StartFinalizing()
+	message := formatReturnWith("<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId>")
+	payStandingOrder(t, ledger, 1, "2020-01-01")
+	expectOutput(t, newFileCommand(t, message), "final")
+
+	transactions := make([]string, 250)
+	for index := range transactions {
+		transactions[index] = strings.Replace(apitest.FormatCreditTransfer(1), apitest.FormatUETR(1), apitest.FormatUETR(index+2), 1)
+	}
+	_, err := ledger.Nodes[0].Client.SubmitMessage(t.Context(), []byte(apitest.FormatTransferMessage(transactions...)), client.MessageOptions{}, client.Options{Wait: true})
+	require.NoError(t, err)
+	ledger.AdvanceTime(0)
+
+	expectOutput(t, newFileCommand(t, message), "(already sent)")
+	expectError(t, newFileCommand(t, strings.Replace(message, "<RtrId>R1", "<RtrId>R2", 1)), "can identify more than one transfer")
+	expectOutput(t, "account usd", "Balance: 1002506.00 USD")
+}
