@@ -97,7 +97,8 @@ func (d decisionCommand[T]) submitDecisions(command *cobra.Command, apiClient *c
 
 // isOutcomeUnknown reports whether result has an error although this or an earlier request may have stored its decision.
 func isOutcomeUnknown(result client.Result) bool {
-	return result.Error != nil && (result.Error.IsRetryable || result.Error.IsInDoubt || result.Error.Code == client.CodeHistoryPruned)
+	problem := result.Error
+	return problem != nil && ((problem.IsRetryable && problem.Code != client.CodeNotFinal) || problem.IsInDoubt || problem.Code == client.CodeHistoryPruned)
 }
 
 // printResults fails if a decision is refused, rejected or expired.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
 )
@@ -61,12 +63,30 @@ func newOfferCommand(environment *environment) *cobra.Command {
 		if creditor == nil {
 			return cmp.Or(err, fmt.Errorf("--to: %q is not a member", offer.Creditor))
 		}
+		if err := errors.Join(validateMoney(&network, "", offer.Amount, offer.Currency), validateMoney(&network, "counter-", leg.Amount, leg.Currency)); err != nil {
+			return err
+		}
 		offer.Creditor = creditor.Name
 		offer.Debtor, offer.ID = network.Member, cmp.Or(offer.ID, uuid.NewString())
 		offer.ExpiresAt = cmp.Or(offer.ExpiresAt, network.Reference.Time.Add(time.Duration(network.DefaultLifetimeMs)*time.Millisecond))
 		return printJSON(command.OutOrStdout(), &offer)
 	})
 	return command
+}
+
+// validateMoney checks the values of the flags amount and currency, whose names start with flagPrefix.
+func validateMoney(network *client.Network, flagPrefix, amount, currencyCode string) error {
+	index := slices.IndexFunc(network.Currencies, func(currency client.Currency) bool { return currency.Code == currencyCode })
+	if index < 0 {
+		return fmt.Errorf("--%scurrency: %q is not one of the ledger's currencies", flagPrefix, currencyCode)
+	}
+	minorUnits, err := protocol.ParseAmount(amount, network.Currencies[index].Exponent)
+	if err != nil {
+		return fmt.Errorf("--%samount: %w", flagPrefix, err)
+	} else if minorUnits == 0 {
+		return fmt.Errorf("--%samount: %q must be greater than zero", flagPrefix, amount)
+	}
+	return nil
 }
 
 func newAcceptCommand(environment *environment) *cobra.Command {

@@ -80,6 +80,9 @@ func (e *environment) submitOperation(command *cobra.Command, flags *submissionF
 		if problem.Code == client.CodeApprovalRequired {
 			return fmt.Errorf("nothing was sent, and an approval applies only with --id %s: %w", id, err)
 		}
+		if problem.Code == client.CodeNotFinal && problem.IsRetryable {
+			return fmt.Errorf("this command sent nothing; if the original's status changes, repeat it with --id %s: %w", id, problem)
+		}
 		if problem.Status < http.StatusInternalServerError && !problem.IsRetryable {
 			return flags.describeRefusal(problem)
 		}
