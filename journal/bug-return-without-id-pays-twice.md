@@ -8,6 +8,13 @@ Suspected by an independent tester (a model), checking the record of clients' re
 
 **Fix.** A return without a `RtrId` is sent only while its original has no final return. The released manual already asked for a `RtrId` on a second one.
 
-**Limit.** The check does not see an earlier return that is still in transit.
+**In transit.** That check of the plan missed a first return that was not final yet. The outbox now repeats it when it stores the return, and also counts its own
+records and the tentative chain, so concurrent requests and older commands are covered. That refusal is retryable, since the first return can still fail.
+Both refusals warn that adding a `RtrId` pays again.
 
-**Test.** `TestReturnWithoutAReturnIDIsNotPaidAgainUnderANewMessageID`.
+**Open.** A node cannot see a return that only another node of its member holds. The reproducer is `resent-return-pays-twice`. An ID that follows from the original alone
+would close that, but a node or command of 0.2.0 would then pay the unchanged message again under its own ID.
+
+**Cost.** A message with two returns of one original can have the one without a `RtrId` refused.
+
+**Tests.** `TestReturnWithoutAReturnIDIsNotPaidAgainUnderANewMessageID`, `TestReturnWithoutAReturnIDWaitsForAnotherOneInTransit`, `TestReturnWithoutAReturnIDIsRefusedAfterAReturnOfAnotherNode`.

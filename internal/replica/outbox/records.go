@@ -98,7 +98,7 @@ func (m *Machine) addRecord(added *record) *record {
 	case protocol.KindGovernance:
 		m.governanceCounts[key.Member]++
 	case protocol.KindReturn:
-		m.returnCounts[key.Member]++
+		m.countReturn(added.operation, 1)
 	}
 	if key.Member == m.config.Self {
 		m.debits.addDebit(added.operation)
@@ -122,7 +122,7 @@ func (m *Machine) uncountRecord(counted *record) {
 	case protocol.KindGovernance:
 		m.governanceCounts[operation.Member]--
 	case protocol.KindReturn:
-		m.returnCounts[operation.Member]--
+		m.countReturn(operation, -1)
 	}
 	if operation.Member == m.config.Self {
 		m.debits.removeDebit(operation)

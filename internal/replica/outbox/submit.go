@@ -37,6 +37,8 @@ type SubmitOptions struct {
 	DefersAcknowledgment bool
 	// LimitDefaultExpiry, unless nil, returns the expiry of an operation that states none, or its Err. It is called outside the machine.
 	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
+	// RequiresFirstReturn, unless nil, selects the returns to refuse if their original has another one. It runs in the machine.
+	RequiresFirstReturn func(operation *protocol.Operation) bool
 	// EndAdmission, unless nil, is called outside the machine once every operation is stored or refused.
 	EndAdmission func()
 }
@@ -46,10 +48,11 @@ type SubmitOptions struct {
 type Submission struct {
 	// Results has one result for each operation. The outcomes are those of the operations' order.
 	Results []Result
-	// Authorize, IgnoresLaterExpiry and ReplacesRejected may be set before the first Machine.AdmitRows.
-	Authorize          Authorizer
-	IgnoresLaterExpiry bool
-	ReplacesRejected   bool
+	// Authorize, RequiresFirstReturn, IgnoresLaterExpiry and ReplacesRejected may be set before the first Machine.AdmitRows.
+	RequiresFirstReturn func(operation *protocol.Operation) bool
+	Authorize           Authorizer
+	IgnoresLaterExpiry  bool
+	ReplacesRejected    bool
 	// LimitDefaultExpiry may be set before the first PrepareRows.
 	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
 
@@ -195,7 +198,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	attempt.sizeBytes, attempt.group, attempt.explicitExpiryMs = operation.GetMaxSizeBytes(), m.openGroup, explicitExpiryMs
 	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(), m.checkAttemptExpiry(operation.ExpiresAtMs, times))
 	if err == nil && operation.Kind != protocol.KindTokenRevocation { // That token may have filled the outbox.
-		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
+		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation), m.checkFirstReturn(operation, s))
 	}
 	if err == nil {
 		attempt.submitter, err = m.authorizeRow(s, known.record)

@@ -1,12 +1,19 @@
 package api_test
 
 import (
+	"errors"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -54,4 +61,67 @@ func TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHasChangedIt(t *te
 	}
 	_, err := submitMessage("M2", "1000005")
 	require.ErrorContains(t, err, "needs a new MsgId")
+}
+
+func TestReturnWithoutAReturnIDWaitsForAnotherOneInTransit(t *testing.T) {
+	ledger := apitest.NewMessageLedger(t, 2)
+	debtor, creditor := ledger.Nodes[0], ledger.Nodes[1]
+	finalizeOperation := func(node *apitest.Node, id string) {
+		ledger.FinalizeUntil(id+" is terminal", func() bool {
+			return must(node.Client.GetTransfer(t.Context(), node.Member, id, client.Options{})).Status.IsTerminal()
+		})
+	}
+	must(debtor.Client.SubmitMessage(t.Context(), []byte(formatTransferMessage(1)), client.MessageOptions{}, client.Options{}))
+	finalizeOperation(debtor, apitest.FormatUETR(1))
+	submitReturn := func(messageID, returnID string) (client.MessageReport, error) {
+		message := formatReturnOf("<OrgnlUETR>" + apitest.FormatUETR(1) + "</OrgnlUETR>")
+		message = strings.NewReplacer("<MsgId>M1", "<MsgId>"+messageID, "<RtrId>R1</RtrId>", returnID).Replace(message)
+		return creditor.Client.SubmitMessage(t.Context(), []byte(message), client.MessageOptions{}, client.Options{})
+	}
+
+	errs := make([]error, 8)
+	var group sync.WaitGroup
+	for index := range errs {
+		group.Go(func() { _, errs[index] = submitReturn("M"+strconv.Itoa(index), "") })
+	}
+	group.Wait()
+	storedIndex := slices.Index(errs, nil)
+	require.NotEqual(t, -1, storedIndex, errs)
+	for index, err := range errs {
+		if index != storedIndex {
+			require.ErrorContains(t, err, "has a return in transit")
+			problem, _ := errors.AsType[*client.Problem](err)
+			require.True(t, problem.IsRetryable)
+		}
+	}
+	must(submitReturn("M"+strconv.Itoa(storedIndex), ""))
+	must(submitReturn("M8", "<RtrId>R2</RtrId>"))
+
+	ledger.FinalizeUntil("two returns are final", func() bool {
+		return must(creditor.Client.GetTransfer(t.Context(), remitter, apitest.FormatUETR(1), client.Options{})).ReturnedAmount == "2.00"
+	})
+	_, err := submitReturn("M9", "")
+	require.ErrorContains(t, err, "adding one to the same return pays it again")
+}
+
+func TestReturnWithoutAReturnIDIsRefusedAfterAReturnOfAnotherNode(t *testing.T) {
+	s, transfer := newIDScenario(t), newScenarioTransfer(1, 500)
+	s.commitOperation(transfer)
+	message := must(iso20022.Parse([]byte(strings.Replace(formatReturnOf("<OrgnlUETR>"+apitest.FormatUETR(1)+"</OrgnlUETR>"), "<RtrId>R1</RtrId>", "", 1))))
+	memo := must(must(message.GetPayment(0)).EncodeMemo())
+	// The first return reaches the ledger without the creditor's outbox.
+	var proof client.OriginalProof
+	require.NoError(t, json.Unmarshal(s.requireResponse("200", s.creditor, getOperationPath(transfer)+"/proof", nil).body, &proof))
+	basis := must(protocol.DecodeEntryProof(proof.Encoded))
+	first := protocol.Link{Original: must(basis.Operation.GetOriginal(basis.Position)), Reason: "FOCR"}.BuildOperation(protocol.KindReturn)
+	first.ID, first.Amount = newScenarioTransfer(3, 0).ID, 100
+	first.Extensions = first.Extensions.ReplaceValue(protocol.ExtensionEntryProof, proof.Encoded)
+	s.ExecuteOperations(first)
+
+	resent, _ := newLinkedRequest(2, transfer, "amount", "1.00", "reason", "FOCR", "memo", memo)
+	s.requireResponse("409 retryable", s.creditor, "/v1/returns", resent)
+	s.Commit()
+	s.requireResponse("422", s.creditor, "/v1/returns", resent)
+	delete(resent, "memo")
+	s.requireResponse("202 pending", s.creditor, "/v1/returns", resent)
 }

@@ -24,7 +24,7 @@ func (s *server) beginSubmission(request *http.Request, operations []protocol.Op
 	}
 	submitOptions := outbox.SubmitOptions{Refusal: cmp.Or(refusal, tokenErr), LimitDefaultExpiry: s.limitDefaultExpiry}
 	submitOptions.IgnoresLaterExpiry, submitOptions.ReplacesRejected = options.ignoresLaterExpiry, options.replacesRejected
-	submitOptions.DefersAcknowledgment = options.defersAcknowledgment
+	submitOptions.DefersAcknowledgment, submitOptions.RequiresFirstReturn = options.defersAcknowledgment, s.lacksReturnID
 	if s.canWait() {
 		submitOptions.WaitTimeout = options.waitTimeout
 	}

@@ -41,6 +41,7 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 	var synced outbox.Signal
 	submission.Authorize, submission.IgnoresLaterExpiry = options.Authorize, options.IgnoresLaterExpiry
 	submission.ReplacesRejected, submission.LimitDefaultExpiry = options.ReplacesRejected, options.LimitDefaultExpiry
+	submission.RequiresFirstReturn = options.RequiresFirstReturn
 	for !submission.IsComplete() {
 		submission.PrepareRows()
 		s.runStep(func() {

@@ -17,6 +17,10 @@ import (
 // changedFileAdvice must not suggest a new reference for a file that holds a paid row.
 const changedFileAdvice = "To continue that file, restore its rows and their order. Payments that it did not pay need a file that holds only them, with its own --reference"
 
+// RepeatedReturnAdvice ends the refusal of a return without a RtrId whose original has another return.
+const RepeatedReturnAdvice = "perhaps this one under another MsgId. To get its status, repeat the earlier message unchanged. " +
+	"Only a further return needs a RtrId; adding one to the same return pays it again"
+
 // Plan assigns an ID to every payment of a file and holds its latest result.
 type Plan struct {
 	// Results is parallel to the file's payments.
@@ -312,7 +316,7 @@ func (p *Plan) prepareRequest(index int, id string) {
 	}
 	switch start := p.file.Payments[index].start; {
 	case p.file.Payments[index].link.mayRepeatReturn:
-		p.refusePayment(index, iso20022.NewError("AM05", "transfer %s already has a return, perhaps this one under another MsgId; a further return needs a RtrId", p.file.Payments[index].link.originalID))
+		p.refusePayment(index, iso20022.NewError("AM05", "transfer %s already has a return, %s", p.file.Payments[index].link.originalID, RepeatedReturnAdvice))
 	case p.file.Payments[index].zoneErr != nil:
 		p.refusePayment(index, p.file.Payments[index].zoneErr)
 	case start.instant.After(now) && !p.file.options.IgnoresSettlementDate:
