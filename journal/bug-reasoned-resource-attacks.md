@@ -25,8 +25,8 @@ of 655 reservations and 6,331 accounts: `TestAnyNumberOfColludingMembersLeavesTh
 
 ## Cited blocks
 
-These ran in the simulator only, on version 3, with 30 members and 8,000 transfers/s, for 30 s. Each block of 5 of the 15 producers cites new equivocations of one of them, which they serve without any limit.
-The figures are the ranges over the seeds, in seconds.
+These ran in the simulator only, on version 3, with 30 members and 8,000 transfers/s, for 30 s. Each block of 4 of the 15 producers cites new equivocations of one of them, which they serve without any limit.
+The figures are the ranges over the seeds, in seconds, before the fixes below.
 
 | Cited in each block | Seeds | p99, `wan` | Slowest, `wan` | p99, `harsh` | Slowest, `harsh` |
 |---|---|---|---|---|---|
@@ -38,8 +38,7 @@ The figures are the ranges over the seeds, in seconds.
 | 120 such blocks | 6 | 7.2 to 11.7 | 9.3 to **16.6** | 8.0 to 10.9 | 11.2 to **20.1** |
 
 Three of the last row's twelve runs had refusals, at most 18. In one, a node was still 15 s behind 30 s after the load's end, while the attack continued. No safety check failed. The latency otherwise
-falls again within 10 to 30 s. Most of it passes before a transfer is in the block that gives it its position. The causes were not traced further. The simulator verifies all peers' frames in one queue on
-one core, which may overstate the last row.
+falls again within 10 to 30 s.
 
 | Tried against the last row | Slowest |
 |---|---|
@@ -50,5 +49,42 @@ one core, which may overstate the last row.
 
 Refusing large equivocations was not tried: which block of a slot is the equivocation differs between nodes, so an honest block could become unacceptable.
 
-**Open.** The expected-failure script runs `TestCitedOversizedBlocksDelayNoTransferBeyondTheLimit`. `TestManyCitedEquivocationsDelayNoTransferBeyondTheLimit` and
-`TestCitedBlocksWithAForgedBatchDelayNoTransferBeyondTheLimit` hold the second and fourth rows.
+### Causes
+
+The quarantine does apply, 6 to 12 s after the attack's start. Both delays begin before it.
+
+**One valid block.** Finality never lagged by more than about 2 s, and no queue was long. Every node accepts the citing block, but the citation quota keeps most producers from merging it.
+A producer's queue refuses a batch for 3 to 6 s after any accepted block has included it. So honest producers dropped the router's resends. The router counted that as their omission, avoided
+them, and chose a Byzantine producer again. This is no effect of the cost model.
+
+**Oversized blocks.** A node requested 16 unknown parents per citing block at once, each as a body and as a header, and the attacker answers both with 8 MiB. That queued 2 to 4 s of
+verification before the votes. Requests then timed out in that queue and were repeated. The simulator verifies all peers' frames in one queue on one core, which may overstate this;
+it was not run on real nodes.
+
+### Fixes
+
+- A block does not mark its batches as included if a known equivocator's block is in its chain above the anchor, or merged by that chain.
+- A root has 4 concurrent searches instead of 16, and 2 while an equivocator is known. The first requests precede any evidence, so runs without the first limit still took up to 15.5 s.
+
+These seeds were not used to choose the fixes. No run had a refusal.
+
+| Cited in each block | Seeds, `wan` | Slowest, `wan` | Seeds, `harsh` | Slowest, `harsh` |
+|---|---|---|---|---|
+| 1 valid block of 2 MiB | 12 | 3.9 to 6.3 | 20 | 6.5 to 11.0 |
+| 4 oversized blocks | 8 | 6.0 to 11.8 | 16 | 7.3 to **12.0** |
+| 16 oversized blocks (before: up to 40.3 on `wan`, 17.3 on `harsh`) | | | 16 | 7.4 to 11.6 |
+| 120 oversized blocks | 12 | 6.8 to 9.1 | 28 | 7.4 to **12.2** |
+
+| Also tried against 120 oversized blocks | Slowest |
+|---|---|
+| No requests for 10 s for a peer that has imported over 4 MiB of equivocations | 8.8 to 24.8. Equivocators could also have an honest peer charged. |
+| No requests for a peer that has cited an equivocator's invalid block | 9.6 to 35.4 alone, and 6.8 to 15.7 with the fixes |
+| One search per root while an equivocator is known | 6.7 to 11.0 in 8 runs, which is within the noise |
+
+**Cost.** A resend of a batch in such a block may become a duplicate, which execution skips. A block with more than four unknown parents may take more round trips to complete.
+
+**Tests.** `TestBlockThatDependsOnAnEquivocatorDoesNotPreventAResend`, `TestRootRequestsFewBodiesOfUnknownSizeAtOnce`, `TestOneCitedEquivocationPerBlockDelaysNoTransferBeyondTheLimit`,
+`TestCitedOversizedBlocksDelayNoTransferBeyondTheLimit`, `TestManyCitedEquivocationsDelayNoTransferBeyondTheLimit`, `TestCitedBlocksWithAForgedBatchDelayNoTransferBeyondTheLimit`.
+
+**Open.** Oversized blocks on `harsh` leave no margin. The expected-failure script runs the seed with 12.2 s, `TestCitedOversizedBlocksKeepTheLatencyLimitOnTheHarshNetwork`.
+A block that is accepted but stays unmerged for another reason than an equivocation still makes producers refuse resends for 3 to 6 s. That was read in the code, and not measured.

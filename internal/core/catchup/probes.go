@@ -10,7 +10,9 @@ import (
 // a window of concurrent probes. A root needs all of its past, so a probe that never ends delays only
 // a root that could not be accepted anyway (journal/asymmetric-state.md).
 const (
-	maxProbesPerRoot = 16
+	// Each probe may return a body of the maximum size, and an equivocator can sign any number of those.
+	maxProbesPerRoot                = 4
+	maxProbesPerRootWithEquivocator = 2
 	// Once a root older than probeTimeout still has a probe, the roots of its peer get one probe each.
 	probeTimeout = 2 * time.Second
 )
@@ -41,9 +43,14 @@ func (f *Fetcher) appendParents(now time.Time, stack []*pendingBlock, entry *pen
 	return stack
 }
 
-func (f *Fetcher) getProbeWindow(chargedPeer protocol.MemberIndex) int {
+func (f *Fetcher) getProbeWindow(now time.Time, chargedPeer protocol.MemberIndex) int {
 	if f.hasOverdueProbe(chargedPeer) {
 		return 1
+	}
+	for producer := range f.slots.evidence {
+		if f.IsEquivocator(now, producer) {
+			return maxProbesPerRootWithEquivocator
+		}
 	}
 	return maxProbesPerRoot
 }

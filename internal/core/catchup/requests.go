@@ -142,7 +142,7 @@ func (f *Fetcher) visitPast(current *pass, start root, chargedPeer protocol.Memb
 			continue
 		}
 		if entry.needsProbe() {
-			if probeCount >= f.getProbeWindow(chargedPeer) {
+			if probeCount >= f.getProbeWindow(current.now, chargedPeer) {
 				entry.neededAt = current.now // It stays unvisited, so that another root can still request it.
 				continue
 			}

@@ -59,7 +59,10 @@ func (c *Core) acceptBlock(now time.Time, header *protocol.Header) error {
 			c.recordFatalError(err)
 			return err
 		}
-		c.queue.HandleBlock(body)
+		// The citation quota may keep such a block unmerged, and the queue would refuse the resends of its batches.
+		if !c.dependsOnEquivocator(now, block) {
+			c.queue.HandleBlock(body)
+		}
 		c.output.AcceptedBlocks = append(c.output.AcceptedBlocks, body)
 	}
 	return nil

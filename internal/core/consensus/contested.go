@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
@@ -75,6 +76,19 @@ func (c *Core) newCitationQuota(now time.Time, epoch *protocol.Epoch) dag.Quota 
 
 func (c *Core) mayEquivocate(now time.Time, block *dag.Block) bool {
 	return c.fetcher.IsEquivocator(now, block.Producer) || c.network.IsConsensusKeyRetired(block.Anchor.View.Epoch, block.Producer)
+}
+
+// dependsOnEquivocator reports whether a known equivocator produced block, one of its recent chain ancestors above the
+// anchor, or a block that one of those merges.
+func (c *Core) dependsOnEquivocator(now time.Time, block *dag.Block) bool {
+	isByEquivocator := func(other *dag.Block) bool { return c.fetcher.IsEquivocator(now, other.Producer) }
+	minSlot := max(c.chain.anchor.Slot, c.network.GetSlotAt(now.Add(-reportedBlockAge)))
+	for !isByEquivocator(block) && !slices.ContainsFunc(block.GetMergeset(), isByEquivocator) {
+		if block = block.SelectedParent; block == nil || block.Slot <= minSlot {
+			return false
+		}
+	}
+	return true
 }
 
 // findBestParent returns the best descendant of the anchor that a block of slot may cite, or nil, and the

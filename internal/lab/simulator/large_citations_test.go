@@ -12,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
@@ -115,18 +116,32 @@ func TestCitedBlocksWithAForgedBatchDelayNoTransferBeyondTheLimit(t *testing.T) 
 	require.NotZero(t, result.InvalidBlockCount, "invalid blocks")
 }
 
-// It fails with 120 citations per block, which is the known issue reasoned-resource-attacks.
+// The citing blocks are accepted but rarely merged, so the batches in them need a resend.
+func TestOneCitedEquivocationPerBlockDelaysNoTransferBeyondTheLimit(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	config := citationAttack{citedBlockCount: 1}.newConfig(t)
+	config.Seed = 4
+	require.NotZero(t, runResourceAttack(t, config).EvidenceCount, "nodes with evidence of an equivocation")
+}
+
 func TestCitedOversizedBlocksDelayNoTransferBeyondTheLimit(t *testing.T) {
-	const variableName, seedCount = "LINDQVIST_OVERSIZED_CITATION_COUNT", 3
+	testtier.RequireFull(t)
+	t.Parallel()
+	result := runResourceAttack(t, citationAttack{citedBlockCount: 120, isOversized: true}.newConfig(t))
+	require.NotZero(t, result.InvalidBlockCount, "invalid blocks")
+}
+
+// With 120 citations per block it fails for about one seed in 50, which is the known issue reasoned-resource-attacks.
+func TestCitedOversizedBlocksKeepTheLatencyLimitOnTheHarshNetwork(t *testing.T) {
+	const variableName = "LINDQVIST_OVERSIZED_CITATION_COUNT"
 	value, isSet := os.LookupEnv(variableName)
 	if !isSet {
 		t.Skipf("%s is not set", variableName)
 	}
 	citedBlockCount, err := strconv.Atoi(value)
 	require.NoError(t, err, variableName)
-	for seed := uint64(1); seed <= seedCount && !t.Failed(); seed++ {
-		config := citationAttack{citedBlockCount: citedBlockCount, isOversized: true}.newConfig(t)
-		config.Seed = seed
-		runResourceAttack(t, config)
-	}
+	config := citationAttack{citedBlockCount: citedBlockCount, isOversized: true}.newConfig(t)
+	config.Seed, config.GetRoundTripTime = 103, GetNamedNetwork(labnet.NetworkHarsh)
+	runResourceAttack(t, config)
 }
