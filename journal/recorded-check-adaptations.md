@@ -12,3 +12,13 @@ the fixes nor the adaptations reviewed the first two rows.
 
 Seven runs covered version 3, its activation from versions 1 and 2, and networks mixed with 0.2.0. The planted run detected 31 of 31 violations. Five
 runs exited with 1: for the last two rows, and once for a 503 after an announced retry whose outbox was then lost.
+
+## A stricter adaptation
+
+A rejection must now be absent from a listing once a later entry or marker of its ID is below the page's checkpoint, and may be absent only after a request with `retry_of`, or if the page names it as
+undetermined. An own reservation must follow exactly one `debit`. That rule reproduced `creditor-lists-superseded-rejection` with short timings, and one such run passed after its fix.
+On commit 58f93f6, versions 1, 2 and 3 and the activation passed. `--governance` reported one ID: a 503 for an announced retry whose node had lost it.
+The reviewer, who wrote neither, still found two loose spots: a refused `retry_of` excuses a missing row, and the `debit` is not tied to the reservation's ID.
+
+The reconciliation checker got the same rule, and expects expired transfers in a search. The reviewer found it at least as strict. It passed three runs. Two others hung; in the one that was examined,
+its own faults had erased two of four signers within 8 s, which needs an override.
