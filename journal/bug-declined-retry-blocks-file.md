@@ -12,3 +12,5 @@ Found by an independent tester (a model), checking the record of clients' reques
 - Consume the refused ID with a labeled entry like a tombstone. That keeps the exclusion, but each later run would ask for the declined payment's approval under a new ID, and the check of segments would need that entry's position.
 
 **Until then.** The error advises to pay the unsent rows in a file of their own. The blocked rows stay unpaid, whereas the bug that the label fixed paid twice.
+
+**Test.** The expected-failure script `declined-retry-blocks-file.py` shows it.

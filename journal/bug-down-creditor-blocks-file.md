@@ -12,3 +12,5 @@ Found by an independent tester (a model), testing the fixes of payments. It is a
 - Give the label to the next row. Runs with different files would no longer exclude each other, as for [a declined retry](bug-declined-retry-blocks-file.md).
 
 The wait stays, since a rerun ends it once the creditor returns, and the bug that it fixed paid twice.
+
+**Test.** The expected-failure script `down-creditor-blocks-file.py` shows it.
