@@ -137,6 +137,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Review of the schedule, the quotas and the changed checks](schedule-and-quota-review.md)
 - [Release review](release-review.md)
 - [Review of the quarantine of late producers](quarantine-review.md)
+- [Review of the changes to the simulator's fault tests](fault-test-review.md)
 - [The 27 exceptions in the documents of 0.2.0](documented-exceptions.md)
 - [Where the independent recorded check disagrees with the fixes](recorded-check-adaptations.md)
 - [A transport test that failed once in CI](flaky-transport-test.md)

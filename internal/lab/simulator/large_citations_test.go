@@ -128,8 +128,12 @@ func TestOneCitedEquivocationPerBlockDelaysNoTransferBeyondTheLimit(t *testing.T
 func TestCitedOversizedBlocksDelayNoTransferBeyondTheLimit(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	result := runResourceAttack(t, citationAttack{citedBlockCount: 120, isOversized: true}.newConfig(t))
-	require.NotZero(t, result.InvalidBlockCount, "invalid blocks")
+	const seedCount = 3
+	for seed := uint64(1); seed <= seedCount; seed++ {
+		config := citationAttack{citedBlockCount: 120, isOversized: true}.newConfig(t)
+		config.Seed = seed
+		require.NotZero(t, runResourceAttack(t, config).InvalidBlockCount, "invalid blocks in seed %d", seed)
+	}
 }
 
 // With 120 citations per block it fails for about one seed in 50, which is the known issue reasoned-resource-attacks.
