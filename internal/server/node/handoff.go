@@ -7,11 +7,16 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-const handoffInterval = time.Second
+const (
+	handoffInterval = time.Second
+	// maxHandoffDelay is how long a replaced node may stay down after the latest expiry that its attempts can have.
+	maxHandoffDelay = 7 * 24 * time.Hour
+)
 
 // runHandoff sends the expired attempts of a removed secondary node to its member's other nodes.
 func (n *node) runHandoff(ctx context.Context) error {
@@ -68,15 +73,50 @@ func (n *node) runReplacedHandoff(ctx context.Context) error {
 	return fmt.Errorf("sign the expired attempts of a replaced node: %w", signingErr)
 }
 
-// isReplacedKey implements transport.Config.IsReplacedKey. It accepts the former identity keys of this member's nodes.
+// isReplacedKey implements transport.Config.IsReplacedKey.
 func (n *node) isReplacedKey(key protocol.PublicKey) bool {
-	current := n.network.GetCurrentEpoch()
-	number, isFound := n.network.FindSigningKeyEpoch(n.Member, key, current.Number)
-	if !isFound {
+	return n.isWithinHandoffPeriod(key, n.state.GetTransitions(), n.clock.GetTime())
+}
+
+// isWithinHandoffPeriod reports whether key is a former identity key of this member's nodes that may open a handoff session at now.
+func (n *node) isWithinHandoffPeriod(key protocol.PublicKey, transitions []statestore.Transition, now time.Time) bool {
+	number, isFound := n.findLastIdentityEpoch(key)
+	if !isFound || int(number) >= len(transitions) { // The sender repeats its handoff until the transition is stored.
 		return false
 	}
-	registration, _ := n.network.GetEpoch(number) // Every earlier epoch is known.
-	return slices.Contains(registration.ListIdentityKeys(n.member), key) && !slices.Contains(current.ListIdentityKeys(n.member), key)
+	endTimeMs := n.network.GetSlotTimeMs(transitions[number].Certificate.Checkpoint.Slot)
+	return now.UnixMilli() <= endTimeMs+n.network.Timing.MaxLifetimeMs+maxHandoffDelay.Milliseconds()
+}
+
+// findLastIdentityEpoch returns the last epoch that lists key, if that is a former identity key of this member's nodes.
+func (n *node) findLastIdentityEpoch(key protocol.PublicKey) (number uint32, isFound bool) {
+	current := n.network.GetCurrentEpoch()
+	firstNumber, isRegistered := n.network.FindSigningKeyEpoch(n.Member, key, current.Number)
+	if !isRegistered || slices.Contains(current.ListIdentityKeys(n.member), key) {
+		return 0, false
+	}
+	for number = current.Number; number > firstNumber; number-- {
+		epoch, _ := n.network.GetEpoch(number - 1) // Every earlier epoch is known.
+		if slices.Contains(epoch.ListIdentityKeys(n.member), key) {
+			return epoch.Number, true
+		}
+	}
+	return 0, false
+}
+
+// hasUnrevokedKey reports whether the key of batch is or was the payment key of its member, and no revocation has followed.
+// The revocation of a later key counts too, because a compromised machine also holds the earlier ones.
+func (n *node) hasUnrevokedKey(batch *protocol.Batch) bool {
+	for number := int(n.network.GetCurrentEpoch().Number); number >= 0; number-- {
+		epoch, _ := n.network.GetEpoch(uint32(number)) // Every earlier epoch is known.
+		switch epoch.GetMemberKeys(batch.Member).Payment {
+		case protocol.PublicKey{}:
+			return false
+		case batch.Key:
+			return true
+		}
+	}
+	return false
 }
 
 // handleReplacedNodeFrame implements transport.Config.HandleHandoff.
@@ -84,11 +124,11 @@ func (n *node) handleReplacedNodeFrame(messageType protocol.MessageType, payload
 	if messageType != submission.BatchMessageType {
 		return fmt.Errorf("message type is %d, expected %d", messageType, submission.BatchMessageType)
 	}
-	return n.handleHandoffFrame(n.self, payload)
+	return n.handleHandoffFrame(n.self, payload, true)
 }
 
 // handleHandoffFrame processes the batches of a removed or replaced node of this member. They get markers from their debtors, and enter no block.
-func (n *node) handleHandoffFrame(from protocol.MemberIndex, payload []byte) error {
+func (n *node) handleHandoffFrame(from protocol.MemberIndex, payload []byte, isReplaced bool) error {
 	if len(payload) > 2*protocol.MaxBatchSizeBytes {
 		return submission.ErrOversized
 	}
@@ -101,6 +141,9 @@ func (n *node) handleHandoffFrame(from protocol.MemberIndex, payload []byte) err
 	message := decoded.(*submission.BatchMessage)
 	if err := n.network.Verify(message); err != nil {
 		return err
+	}
+	if isReplaced { // A batch does not show whether it was signed before or after a theft of the machine's keys.
+		message.Batches = slices.DeleteFunc(message.Batches, func(batch *protocol.Batch) bool { return !n.hasUnrevokedKey(batch) })
 	}
 	n.submissions.HandleBatches(from, message.Batches)
 	for _, batch := range message.Batches {

@@ -10,9 +10,14 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/hostclock"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
 
 func TestTransferAtARemovedSecondaryExpiresAtThePrimary(t *testing.T) {
@@ -84,19 +89,99 @@ func requireHandoff(t *testing.T, excludeSecondary func(*testCluster)) {
 	require.Len(t, expired.Transfers, 1)
 }
 
+// addKeyEpoch starts an epoch in which changeKeys has modified the members.
+func addKeyEpoch(network *protocol.Network, changeKeys func([]protocol.Member)) {
+	next := *network.GetCurrentEpoch().Configuration
+	next.Number, next.Members = next.Number+1, slices.Clone(next.Members)
+	changeKeys(next.Members)
+	network.AddEpoch(&next)
+}
+
+func newTransitions(endSlots ...protocol.Slot) []statestore.Transition {
+	transitions := make([]statestore.Transition, len(endSlots))
+	for index, slot := range endSlots {
+		transitions[index].Certificate = &protocol.Certificate{}
+		transitions[index].Certificate.Checkpoint.Slot = slot
+	}
+	return transitions
+}
+
 func TestOnlyFormerIdentityKeysOfTheMemberCountAsReplaced(t *testing.T) {
 	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(4, 4, 4).Genesis)
-	next := *network.GetCurrentEpoch().Configuration
-	first := next.Members
-	next.Number, next.Members = 1, slices.Clone(first)
-	for index := range byte(2) {
-		next.Members[index].Keys.Identity, next.Members[index].Keys.Payment = protocol.PublicKey{1, index}, protocol.PublicKey{2, index}
-	}
-	network.AddEpoch(&next)
-	n := &node{network: network}
+	first := network.GetCurrentEpoch().Members
+	addKeyEpoch(network, func(members []protocol.Member) {
+		for index := range byte(2) {
+			members[index].Keys.Identity, members[index].Keys.Payment = protocol.PublicKey{1, index}, protocol.PublicKey{2, index}
+		}
+	})
+	n, transitions, now := &node{network: network}, newTransitions(1), network.GetSlotTime(2)
 	n.Member = first[0].Name
-	require.True(t, n.isReplacedKey(first[0].Keys.Identity))
-	for _, key := range []protocol.PublicKey{next.Members[0].Keys.Identity, first[0].Keys.Payment, first[1].Keys.Identity, {}} {
-		require.False(t, n.isReplacedKey(key), key)
+	require.True(t, n.isWithinHandoffPeriod(first[0].Keys.Identity, transitions, now))
+	for _, key := range []protocol.PublicKey{{1, 0}, first[0].Keys.Payment, first[1].Keys.Identity, {}} {
+		require.False(t, n.isWithinHandoffPeriod(key, transitions, now), key)
 	}
+}
+
+func TestHandoffPeriodStartsWithTheReplacementAndEnds(t *testing.T) {
+	const replacementSlot = 2000
+	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(4, 4, 4).Genesis)
+	replaced := network.GetCurrentEpoch().Members[0]
+	for _, index := range []byte{1, 0, 2} {
+		addKeyEpoch(network, func(members []protocol.Member) { members[index].Keys.Identity = protocol.PublicKey{1, index} })
+	}
+	n, transitions := &node{network: network}, newTransitions(1000, replacementSlot, 3000)
+	n.Member = replaced.Name
+	endTime := network.GetSlotTime(replacementSlot).Add(time.Duration(network.Timing.MaxLifetimeMs)*time.Millisecond + maxHandoffDelay)
+	require.True(t, n.isWithinHandoffPeriod(replaced.Keys.Identity, transitions, endTime))
+	require.False(t, n.isWithinHandoffPeriod(replaced.Keys.Identity, transitions, endTime.Add(time.Second)))
+	require.False(t, n.isWithinHandoffPeriod(replaced.Keys.Identity, transitions[:1], endTime))
+}
+
+func TestRevocationExcludesEveryEarlierPaymentKeyFromAHandoffSession(t *testing.T) {
+	n := &node{network: protocol.NewNetwork(protocoltest.NewVersion2Fixture(4, 4, 4).Genesis)}
+	for _, key := range []protocol.PublicKey{{1}, {2}, {}, {3}, {4}} {
+		addKeyEpoch(n.network, func(members []protocol.Member) { members[1].Keys.Payment = key })
+	}
+	for key, expected := range map[protocol.PublicKey]bool{{}: false, {1}: false, {2}: false, {3}: true, {4}: true, {5}: false} {
+		require.Equal(t, expected, n.hasUnrevokedKey(&protocol.Batch{Member: 1, Key: key}), key)
+	}
+	require.True(t, n.hasUnrevokedKey(&protocol.Batch{Key: protocoltest.GetSigner(0, "payment").GetPublicKey()}))
+	require.False(t, n.hasUnrevokedKey(&protocol.Batch{Key: protocol.PublicKey{4}}))
+}
+
+func TestHandoffSessionExpiresNoIDUnderARevokedPaymentKey(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	c, primary, secondary := startClusterWithSecondary(t)
+	secondary.stopNode()
+	c.nodes = c.nodes[:testSignerCount]
+	require.NoError(t, c.submitAction(1, 0, governance.Action{Type: governance.ActionRevokePaymentKey}))
+	c.replaceSecondary()
+	newSigner := protocoltest.GetSigner(0, "new payment")
+	rotation := governance.Update{PaymentKey: newSigner.GetPublicKey()}
+	rotation.AddProofs(c.network.GenesisHash, "member-000", newSigner)
+	c.requireUpdate(0, rotation)
+
+	// The primary processes the batches in order, so the outcome of the second shows that it has processed the first.
+	var messages []protocol.Message
+	var ids []string
+	for index, signer := range []protocol.Signer{protocoltest.GetSigner(0, "payment"), newSigner} {
+		transfer := protocoltest.NewTransfer(uint64(index+1), 0, 1, 5, time.Now().UnixMilli())
+		batch, err := protocol.SignBatch(c.network.GenesisHash, signer, protocol.Reference{}, []protocol.Operation{transfer})
+		require.NoError(t, err)
+		messages, ids = append(messages, &submission.BatchMessage{Batches: []*protocol.Batch{batch}}), append(ids, transfer.ID.String())
+	}
+	sender, err := transport.Listen(transport.Config{
+		Network: protocol.NewNetwork(c.network.Genesis), Self: testSignerCount, IdentitySeed: secondary.config.Keys.Identity,
+		ListenAddress: "127.0.0.1:0", Clock: clock.New(hostclock.Host{}), Dial: c.dialMember,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = sender.Run(t.Context()) }) // The context is canceled by then, so Run only closes the listener.
+	require.Eventually(t, func() bool {
+		_ = sender.SendHandoff(t.Context(), 0, func() []protocol.Message { return messages }) // The primary may be an epoch behind.
+		actual, err := primary.GetTransfer(t.Context(), "member-000", ids[1], client.Options{})
+		return err == nil && actual.Status == client.StatusExpired
+	}, testTimeout, 100*time.Millisecond)
+	actual, err := primary.GetTransfer(t.Context(), "member-000", ids[0], client.Options{})
+	require.True(t, client.HasCode(err, client.CodeNotFound), "status %q, error %v", actual.Status, err)
 }
