@@ -15,11 +15,7 @@ func TestAttemptWhoseExtensionWasRejectedIsNotListedAsUnresolved(t *testing.T) {
 	extension := newTransfer(1, 5, f.getExpiryMs(5000))
 	requireResults(t, f.submitOperations(newTransfer(1, 5, f.getExpiryMs(4000))), outbox.StatusPending)
 	requireResults(t, f.submitOperations(extension), outbox.StatusPending)
-	batch := receiveValue(t, f.sent)
-	for batch.Operations[0].ExpiresAtMs != extension.ExpiresAtMs {
-		batch = receiveValue(t, f.sent)
-	}
-	diff := f.buildDiff(1, batch)
+	diff := f.buildDiff(1, f.signBatch(extension)) // The router may put both attempts in one batch.
 	diff.Outcomes[0] = protocol.OutcomeInsufficientFunds
 	f.HandleCommit([]*ledger.Diff{f.storeDiff(diff)})
 	require.NoError(t, f.stopService())
