@@ -108,7 +108,7 @@ func TestRetryIsAcknowledgedOnlyOnceACutOffNodeCannotReportTheEarlierOutcome(t *
 				isCutOff.Store(true)
 				startTime, results := time.Now(), make(chan outbox.Result, 1)
 				go func() { results <- submit(primary, retry) }()
-				for len(results) == 0 {
+				for deadline := time.Now().Add(testTimeout); len(results) == 0; requireBeforeDeadline(t, deadline) {
 					c.commitBlock(c.collectBatches(), secondary)
 					synctest.Wait()
 				}
@@ -184,6 +184,6 @@ func TestRepeatWaitsForTheTentativeRetryOfAnotherNode(t *testing.T) {
 		go own.SubmitConcurrently(t.Context(), []protocol.Operation{first}, options, func(_ int, result outbox.Result) { results <- result }, func() {})
 		synctest.Wait()
 		c.commitBlock([]*protocol.Batch{batch})
-		requireResults(t, []outbox.Result{<-results, <-results}, outbox.StatusFinal, outbox.StatusFinal)
+		requireResults(t, []outbox.Result{receiveValue(t, results), receiveValue(t, results)}, outbox.StatusFinal, outbox.StatusFinal)
 	})
 }

@@ -16,7 +16,7 @@ import (
 // receiveMarker returns the next sent expiry markers that can still execute. It omits their attempts, which
 // a router that has not seen the last commit can put in the same batch.
 func (f *fixture) receiveMarker() *protocol.Batch {
-	for {
+	for deadline := time.Now().Add(testTimeout); ; requireBeforeDeadline(f.t, deadline) {
 		markers := slices.DeleteFunc(slices.Clone(receiveValue(f.t, f.sent).Operations), func(operation protocol.Operation) bool {
 			return operation.Kind != protocol.KindExpiryMarker || operation.ExpiresAtMs < f.getExpiryMs(f.GetHead().Checkpoint.Slot)
 		})
@@ -34,7 +34,7 @@ func (f *fixture) signMarker(expired protocol.Operation) *protocol.Batch {
 func (f *fixture) requireNoMarker() {
 	f.t.Helper()
 	for time.Sleep(10 * f.config.Network.GetSlotDuration()); len(f.sent) > 0; {
-		if (<-f.sent).Operations[0].Kind == protocol.KindExpiryMarker {
+		if slices.ContainsFunc((<-f.sent).Operations, func(operation protocol.Operation) bool { return operation.Kind == protocol.KindExpiryMarker }) {
 			f.t.Fatal("expected no marker")
 		}
 	}

@@ -142,7 +142,7 @@ func (f *fixture) openService() {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- service.Run(ctx) }()
-	stopService := sync.OnceValue(func() error { cancel(); return <-result })
+	stopService := sync.OnceValue(func() error { cancel(); return receiveValue(f.t, result) })
 	f.Service, f.stopService = service, stopService
 	f.t.Cleanup(func() { _ = stopService() })
 }
@@ -245,6 +245,14 @@ func receiveValue[T any](t testing.TB, channel <-chan T) T {
 	case <-time.After(testTimeout):
 		t.Fatal("timed out")
 		panic("unreachable")
+	}
+}
+
+// requireBeforeDeadline bounds a loop. The timeout of receiveValue does not, because the router resends a batch until it is final.
+func requireBeforeDeadline(t testing.TB, deadline time.Time) {
+	t.Helper()
+	if time.Now().After(deadline) {
+		t.Fatalf("the loop exceeded its deadline %v", deadline)
 	}
 }
 

@@ -41,7 +41,7 @@ func TestBatchWithoutAuthorityLeavesAPendingAttemptAlone(t *testing.T) {
 		requireError(t, outbox.ErrUnauthorized, f.SubmitBatch(t.Context(), f.signWithoutAuthority(newTransfer(1, 5, f.getExpiryMs(100))), outbox.SubmitOptions{})[0].Err)
 		f.commitBatches(5)
 		f.commitBatches(1, f.receiveMarker())
-		requireResults(t, <-results, outbox.StatusExpired)
+		requireResults(t, receiveValue(t, results), outbox.StatusExpired)
 	})
 }
 

@@ -31,7 +31,8 @@ func TestFirstHandoffOfEachAttemptIsAdoptedAfterAChangeOfThePaymentKey(t *testin
 				for index := range batch.Operations {
 					handedOff[batch.Operations[index].ID] = true
 				}
-				for primary.commitBatches(1); primary.CountPending() > 0; {
+				primary.commitBatches(1)
+				for deadline := time.Now().Add(testTimeout); primary.CountPending() > 0; requireBeforeDeadline(t, deadline) {
 					primary.commitBatches(1, primary.receiveMarker())
 				}
 			}

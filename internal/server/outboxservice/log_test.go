@@ -28,7 +28,7 @@ func newTransfers(firstNumber uint64, count, memoSizeBytes int) []protocol.Opera
 
 // commitSent commits what the router sends until the ledger has ledgerSize entries.
 func (f *fixture) commitSent(ledgerSize int) {
-	for f.GetHead().Checkpoint.LedgerSize < uint64(ledgerSize) {
+	for deadline := time.Now().Add(testTimeout); f.GetHead().Checkpoint.LedgerSize < uint64(ledgerSize); requireBeforeDeadline(f.t, deadline) {
 		f.commitBatches(1, receiveValue(f.t, f.sent))
 	}
 }
@@ -62,7 +62,7 @@ func TestPowerLossKeepsEverythingAcknowledged(t *testing.T) {
 	requireError(t, nil, f.stopService())
 	workers.Wait()
 	f.startService()
-	for len(expected) > 0 {
+	for deadline := time.Now().Add(testTimeout); len(expected) > 0; requireBeforeDeadline(t, deadline) {
 		for _, operation := range receiveValue(t, f.sent).Operations {
 			if delete(expected, operation.GetKey()); operation.Hash == finalBatch.Operations[0].Hash {
 				t.Fatal("a final operation was resent")
@@ -104,7 +104,7 @@ func TestLogIsTruncatedOnlyBehindPendingOperations(t *testing.T) {
 	f := newFixture(t)
 	submitAndCommit := func(round int) {
 		f.submitOperations(newTransfers(uint64(round*transferCount), transferCount, 2000)...)
-		for f.GetHead().Checkpoint.LedgerSize < uint64((round+1)*transferCount+round) { // Round 1 follows one marker.
+		for deadline := time.Now().Add(testTimeout); f.GetHead().Checkpoint.LedgerSize < uint64((round+1)*transferCount+round); requireBeforeDeadline(t, deadline) { // Round 1 follows one marker.
 			if batch := receiveValue(t, f.sent); batch.Member == 0 {
 				f.commitBatches(1, batch)
 			}

@@ -34,7 +34,7 @@ func TestAttemptThatReplacesARejectedIDIsNotUnknownAtAnotherNode(t *testing.T) {
 			requireResults(t, primary.Submit(t.Context(), []protocol.Operation{newTransfer(2, 5, 0)}, deferring), outbox.StatusPending)
 			cutOffTime, results := time.Now(), make(chan []outbox.Result, 1)
 			go func() { results <- primary.Submit(t.Context(), []protocol.Operation{newTransfer(2, 5, 0)}, options) }()
-			for len(results) == 0 {
+			for deadline := time.Now().Add(testTimeout); len(results) == 0; requireBeforeDeadline(t, deadline) {
 				c.commitBlock(c.collectBatches(), secondary)
 				synctest.Wait()
 			}

@@ -193,7 +193,8 @@ func TestConcurrentRepeatsRaceWithCommits(t *testing.T) {
 	for number := uint64(0); number < transferCount; number += 3 { // Another node's copies.
 		f.commitBatches(1, f.signBatch(newTransfer(number, 1, f.getExpiryMs(999))))
 	}
-	for hashes := map[protocol.OperationID]protocol.Hash{}; f.GetHead().Checkpoint.LedgerSize < transferCount; {
+	hashes := map[protocol.OperationID]protocol.Hash{}
+	for deadline := time.Now().Add(testTimeout); f.GetHead().Checkpoint.LedgerSize < transferCount; requireBeforeDeadline(t, deadline) {
 		batch := receiveValue(t, f.sent)
 		for _, operation := range batch.Operations {
 			if hash, isFound := hashes[operation.ID]; isFound && hash != operation.Hash {

@@ -79,7 +79,8 @@ func TestDeferredOperationIsNeitherSentNorReportedBeforeItsSync(t *testing.T) {
 			})
 		}
 	}
-	for sentKeys := map[protocol.OperationKey]bool{}; len(sentKeys) < operationCount; {
+	sentKeys := map[protocol.OperationKey]bool{}
+	for deadline := time.Now().Add(testTimeout); len(sentKeys) < operationCount; requireBeforeDeadline(t, deadline) {
 		for _, operation := range receiveValue(t, f.sent).Operations {
 			sentKeys[operation.GetKey()] = true
 			f.requireDurable("the message", operation.GetKey())
