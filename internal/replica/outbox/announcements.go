@@ -49,6 +49,21 @@ func (w *Write) ListAnnouncements(member protocol.MemberIndex) (list []Announcem
 	return list
 }
 
+// announceRepeat makes RequestSync wait for another announcement of pending, if that is a retry of the node's member.
+// A restart or a lost connection may have prevented the earlier ones. pending may be nil.
+func (m *Machine) announceRepeat(pending *record, replacesRejected bool) {
+	if pending == nil {
+		return
+	}
+	if replacesRejected {
+		pending.replacesRejected, m.retries[pending] = true, true
+	}
+	if m.retries[pending] && pending.announcementGroup != m.openGroup {
+		pending.announcementGroup = m.openGroup
+		m.appendItem(Item{operation: pending.operation, replacesRejected: pending.replacesRejected, isRepeat: true, isHeld: true})
+	}
+}
+
 // ListPendingAnnouncements returns those of up to limit durable attempts of the node's member, in no order.
 func (m *Machine) ListPendingAnnouncements(limit int) (list []Announcement) {
 	for retry := range m.retries {

@@ -24,6 +24,8 @@ type Item struct {
 	indexes   []int
 	// replacesRejected is that of the record.
 	replacesRejected bool
+	// isRepeat is set if operation is only announced, because the log has it already.
+	isRepeat bool
 
 	// These fields are only for the router.
 	isHeld   bool                 // An orderedRequest releases operation later.
@@ -31,6 +33,9 @@ type Item struct {
 }
 
 func (i Item) appendTo(buffer []byte) []byte {
+	if i.isRepeat {
+		return buffer
+	}
 	if buffer = codec.AppendBool(buffer, i.batch != nil); i.batch == nil {
 		return i.operation.AppendTo(buffer)
 	}
@@ -125,7 +130,11 @@ func (m *Machine) appendItem(item Item) {
 func (m *Machine) RequestSync(results []Result, waitTimeout time.Duration) Signal {
 	var group *writeGroup
 	for index := range results {
-		group = getLaterGroup(group, results[index].record)
+		pending := results[index].record
+		group = getLaterGroup(group, pending)
+		if pending != nil && !pending.announcementGroup.isDurable() && (group == nil || pending.announcementGroup.number > group.number) {
+			group = pending.announcementGroup
+		}
 	}
 	if group.isDurable() {
 		return nil

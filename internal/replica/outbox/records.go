@@ -21,6 +21,8 @@ type record struct {
 	firstSegment uint32          // No earlier segment of the log holds an attempt of the record.
 	batch        *protocol.Batch // Nil if the node signs the operation.
 
+	// announcementGroup is the group that announces the attempt for its latest repeat, or nil.
+	announcementGroup *writeGroup
 	// submitter is what the Authorizer returned for operation, or nil.
 	submitter any
 	// holder is the request that has not released the operation to the router yet, or nil.
@@ -73,6 +75,7 @@ func (m *Machine) addRecord(added *record) *record {
 	key := added.operation.GetKey()
 	added.firstSegment = m.lastSegment
 	if existing := m.records[key]; existing != nil {
+		existing.replacesRejected = existing.replacesRejected || added.replacesRejected
 		if added.followsMarker {
 			existing.followsMarker, existing.isWithheld = true, false
 		}

@@ -188,6 +188,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	}
 	known, isAttempt := m.classifyRequest(operation, explicitExpiryMs, false)
 	if !isAttempt {
+		m.announceRepeat(known.record, s.ReplacesRejected)
 		return known
 	}
 	attempt.replacesRejected = s.ReplacesRejected

@@ -97,6 +97,7 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 			results[index].Err = expiryErr
 		default:
 			results[index] = result
+			m.announceRepeat(result.record, false)
 			if expiryErr == nil && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !m.isLedgerDuplicate(operation) {
 				obstacle = fmt.Errorf("%w: operation %d with the id %s cannot be sent; sign a batch without it", ErrBatchRefused, index, operation.ID)
 				if errors.Is(result.Err, ErrUndetermined) {
