@@ -32,6 +32,9 @@ func (r *Records) GetDeadlineSlot(reservation Reservation) protocol.Slot {
 	return protocol.Slot(reservation.deadline + r.GetNumber(tableClock, pausedSlotsKey))
 }
 
+// GetMinDeadlineSlot returns a lower bound of every result that Records.GetDeadlineSlot has had for r.
+func (r Reservation) GetMinDeadlineSlot() protocol.Slot { return protocol.Slot(r.deadline) }
+
 // HasEverReserved reports whether any entry so far has protocol.OutcomeReserved.
 func (r *Records) HasEverReserved() bool { return r.GetNumber(tableClock, startedKey) > 0 }
 

@@ -13,10 +13,20 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
 
+// findMessageDeadline is paymentfile.FindDeadline for reserved, whose plaintext memo is memo.
+func (s *server) findMessageDeadline(reserved ledger.Entry, memo string) (deadline time.Time, path string) {
+	head, transfer, sentAt := s.Store.GetHead(), reserved.Operation, s.Network.GetSlotTime(reserved.Slot)
+	timeout := time.Duration(head.Records.GetPolicy(transfer.Creditor, transfer.CreditAccount).TimeoutSeconds) * time.Second
+	if reservation, isOpen := head.Records.FindReservation(transfer.GetKey()); isOpen { // The policy may have changed.
+		timeout = max(timeout, s.Network.GetSlotTime(reservation.GetMinDeadlineSlot()).Sub(sentAt))
+	}
+	return paymentfile.FindDeadline(memo, sentAt, sentAt.Add(timeout))
+}
+
 // applyMessageDeadline keeps acceptance from settling reserved after a deadline of the pacs.008 in its memo. The expiry
 // of that transfer bounds only its reservation.
 func (s *server) applyMessageDeadline(acceptance *protocol.Operation, reserved ledger.Entry, memo string) error {
-	deadline, path := paymentfile.FindDeadline(memo, s.Network.GetSlotTime(reserved.Slot))
+	deadline, path := s.findMessageDeadline(reserved, memo)
 	if path == "" {
 		return nil
 	}
@@ -61,7 +71,7 @@ func (s *server) findAcceptanceDeadline(operation *protocol.Operation) (reserved
 		return reserved, deadline, "", err
 	}
 	memo, _ := s.openMemo(reserved.Operation)
-	deadline, path = paymentfile.FindDeadline(memo, s.Network.GetSlotTime(reserved.Slot))
+	deadline, path = s.findMessageDeadline(reserved, memo)
 	return reserved, deadline, path, nil
 }
 
@@ -71,10 +81,16 @@ func (s *server) checkBatchDeadlines(batch *protocol.Batch) error {
 	finalTime := s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)
 	for index := range batch.Operations {
 		reserved, deadline, path, err := s.findAcceptanceDeadline(&batch.Operations[index])
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		} else if path != "" && deadline.Before(finalTime) {
+		case path == "":
+		case deadline.Before(finalTime):
 			return newDeadlineProblem("batch", reserved, deadline, path)
+		case deadline.Before(s.GetTime()) && batch.Operations[index].ExpiresAtMs > deadline.UnixMilli():
+			// The checkpoint may be stalled, or the node's time wrong.
+			return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%s of %s, which is %s, has passed on this node's clock but not at its last checkpoint; repeat the request",
+				path, reserved.Operation.ID, deadline.Format(time.RFC3339))
 		}
 	}
 	return nil

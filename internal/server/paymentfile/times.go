@@ -110,10 +110,10 @@ func (r *timeReader) readSettlementDate() timeLimit {
 	return cmp.Or(ownDate, groupDate)
 }
 
-// readEarliestDeadline returns the earliest of the deadlines for which isApplicable holds.
-func (r *timeReader) readEarliestDeadline(date timeLimit, isApplicable func(timeLimit) bool) (deadline timeLimit) {
+// readEarliestDeadline returns the earliest of the deadlines as adjustLimit returns them. It omits those for which that returns no path.
+func (r *timeReader) readEarliestDeadline(date timeLimit, adjustLimit func(timeLimit) timeLimit) (deadline timeLimit) {
 	for _, end := range []timeLimit{r.readDeadline("RjctTm", date), r.readDeadline("TillTm", date), r.readDeadline("CLSTm", date), r.readTime("GrpHdr/XpryDtTm", dateTimeLayout)} {
-		if end.path != "" && isApplicable(end) && (deadline.path == "" || end.instant.Before(deadline.instant)) {
+		if end = adjustLimit(end); end.path != "" && (deadline.path == "" || end.instant.Before(deadline.instant)) {
 			deadline = end
 		}
 	}
@@ -130,7 +130,7 @@ func (p *parser) checkTimes(source *iso20022.Payment, payment *Payment) error {
 			latestStart = start
 		}
 	}
-	deadline := reader.readEarliestDeadline(date, func(timeLimit) bool { return true })
+	deadline := reader.readEarliestDeadline(date, func(limit timeLimit) timeLimit { return limit })
 	payment.start, payment.deadline, payment.zoneErr = latestStart, deadline, reader.zoneErr
 	return reader.err
 }

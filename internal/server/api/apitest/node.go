@@ -45,6 +45,7 @@ type Node struct {
 	status      atomic.Pointer[api.NodeStatus]
 	unreachable atomic.Pointer[[]protocol.MemberIndex]
 	chain       atomic.Pointer[[]*ledger.Diff]
+	clockOffset atomic.Int64 // A time.Duration.
 
 	index                           protocol.MemberIndex
 	storeDirectory, outboxDirectory string
@@ -115,7 +116,7 @@ func (l *Ledger) runNode(node *Node) {
 	node.backfill.Store(backfillService)
 	group.Go(func() { l.checkError(backfillService.RunServer(ctx)) })
 	node.Handler = api.NewHandler(api.Config{
-		GetTime: time.Now,
+		GetTime: func() time.Time { return time.Now().Add(time.Duration(node.clockOffset.Load())) },
 		Network: l.network, Self: member, Tokens: node.Tokens, Store: node.store, Submissions: node.submissions, Keyring: keyring,
 		Node: node, Scheduler: node.Scheduler, Gatherer: registry, Registerer: registry, Logger: logger,
 	})
@@ -124,6 +125,9 @@ func (l *Ledger) runNode(node *Node) {
 	group.Go(func() { l.checkError(node.submissions.Run(ctx)) })
 	group.Go(func() { l.checkError(api.Serve(ctx, listener, node.Handler, nil)) })
 }
+
+// SetClockOffset sets how far the clock of the API is ahead of the system's.
+func (n *Node) SetClockOffset(offset time.Duration) { n.clockOffset.Store(int64(offset)) }
 
 // SetState sets the reported state. Any but client.NodeReady refuses submissions.
 func (n *Node) SetState(state client.NodeState) {

@@ -1,0 +1,60 @@
+package api_test
+
+import (
+	"crypto/ed25519"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+func TestClientSignedAcceptanceGetsARetryableRefusalIfOnlyTheClockHasPassedItsDeadline(t *testing.T) {
+	ledger, seed := apitest.NewMessageLedger(t, 2), protocoltest.GetSeed(1, "payment")
+	debtor, creditor, ctx := ledger.Nodes[0], ledger.Nodes[1], t.Context()
+	policy := client.AccountPolicyRequest{ID: newRemittance().ID, Account: "usd", Incoming: client.IncomingRequireAcceptance}
+	must(creditor.Client.SetAccountPolicy(ctx, policy, client.Options{}))
+	ledger.ExecuteBlock(1)
+	ledger.Commit()
+	deadline := time.Now().Add(2 * time.Minute).Truncate(time.Second).UTC()
+	message := strings.Replace(formatTransferMessage(1), "</GrpHdr>", deadline.Format("<XpryDtTm>2006-01-02T15:04:05Z</XpryDtTm></GrpHdr>"), 1)
+	must(debtor.Client.SubmitMessage(ctx, []byte(message), client.MessageOptions{}, client.Options{}))
+	ledger.ExecuteBlock(1)
+	ledger.Commit()
+	proof := must(creditor.Client.GetOriginalProof(ctx, remitter, apitest.FormatUETR(1)))
+	signer := must(client.NewSigner(must(creditor.Client.GetNetwork(ctx)), creditor.Member, ed25519.NewKeyFromSeed(seed[:])))
+	acceptance := client.AcceptanceRequest{ID: newRemittance().ID, OriginalDebtor: remitter, OriginalID: apitest.FormatUETR(1), ExpiresAt: deadline.Add(time.Minute)}
+
+	creditor.SetClockOffset(time.Until(deadline) + time.Second)
+	_, err := creditor.Client.SubmitBatch(ctx, must(signer.SignAcceptance(acceptance, proof)), client.Options{})
+	var problem *client.Problem
+	require.ErrorAs(t, err, &problem)
+	require.True(t, problem.IsRetryable)
+	require.Contains(t, problem.Detail, "XpryDtTm")
+
+	acceptance.ExpiresAt = deadline
+	require.Equal(t, client.StatusPending, must(creditor.Client.SubmitBatch(ctx, must(signer.SignAcceptance(acceptance, proof)), client.Options{}))[0].Status)
+}
+
+func TestAcceptanceExpiresByADeadlineWithoutAUTCOffset(t *testing.T) {
+	r, ctx := newMessageLedger(t), t.Context()
+	policy := client.AccountPolicyRequest{ID: newRemittance().ID, Account: "usd", Incoming: client.IncomingRequireAcceptance, TimeoutSeconds: new(int64(60))}
+	must(r.creditor.SetAccountPolicy(ctx, policy, untilTerminal))
+	network := must(r.debtor.GetNetwork(ctx))
+	deadline := network.Reference.Time.Add(3 * time.Minute).Truncate(time.Second).In(time.FixedZone("", (5*60+45)*60))
+	message := strings.Replace(formatTransferMessage(1), "</GrpHdr>", "<XpryDtTm>"+deadline.UTC().Format(time.RFC3339)+"</XpryDtTm></GrpHdr>", 1)
+	must(r.debtor.SubmitMessage(ctx, []byte(message), client.MessageOptions{}, client.Options{Wait: true, SkipDecisions: true}))
+	// Only the command sends a message without an offset, as a transfer with this memo.
+	transfer, memo := newRemittance(), must(r.debtor.GetTransfer(ctx, remitter, apitest.FormatUETR(1), client.Options{})).Memo
+	transfer.Memo = strings.Replace(memo, deadline.UTC().Format(time.RFC3339), deadline.Format("2006-01-02T15:04:05"), 1)
+	must(r.debtor.SubmitTransfer(ctx, transfer, client.Options{Wait: true, SkipDecisions: true}))
+	must(r.creditor.GetTransfer(ctx, remitter, transfer.ID, client.Options{Wait: true, SkipDecisions: true}))
+
+	acceptance := client.AcceptanceRequest{ID: newRemittance().ID, OriginalDebtor: remitter, OriginalID: transfer.ID, ExpiresAt: deadline.Add(time.Minute)}
+	accepted := r.expectState(client.StatusFinal, "")(r.creditor.AcceptTransfer(ctx, acceptance, untilTerminal))
+	require.WithinDuration(t, deadline, accepted.ExpiresAt, 0)
+}
