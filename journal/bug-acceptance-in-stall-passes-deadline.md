@@ -6,4 +6,14 @@
 
 **Cause.** The check uses the time of the stalled checkpoint. Without an offset the node relies on the account's timeout, which a stall pauses.
 
-**Open.** No fix was tried. The expected-failure test is `acceptance-in-stall-passes-deadline.py`.
+**Fix.** Once the node's time has passed the deadline, a client-signed acceptance that expires later gets 503. It gets `TM01` only once a checkpoint confirms that, since the node's time can be wrong.
+
+The debtor's command sends a deadline without an offset only if the timeout precedes it, and offsets are multiples of 15 minutes. The creditor's node now applies the earliest instant that meets both conditions.
+
+**Rejected.** Writing the offset into the memo would change the content of a started file's payments.
+
+**Cost.** After a stall, an acceptance beyond the original timeout can be refused before the true deadline, which the node cannot know.
+
+**Limit.** The ledger does not store a reservation's original timeout, so the node uses the account's present one. If that was raised, a stall can still pass the deadline. README.md lists that under `accepted-after-message-deadline`.
+
+**Tests.** `TestClientSignedAcceptanceGetsARetryableRefusalIfOnlyTheClockHasPassedItsDeadline`, `TestAcceptanceExpiresByADeadlineWithoutAUTCOffset`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model), testing the fixes of payment files. Th
 
 **Cost.** Such a transfer can be accepted until its timeout.
 
-**Tests.** `TestCreditorAppliesNoDeadlineWithoutBothADayAndATimeZone`.
+**Tests.** `TestCreditorAppliesADeadlineWithoutATimeZoneAtItsFirstPossibleInstantFromTheTimeout`, since [a later fix](bug-acceptance-in-stall-passes-deadline.md).

@@ -12,7 +12,7 @@ While one is unreachable, the response waits until the entry is 13 s old: a plan
 **Rejected.** A `retry_of` that names the rejection of the other ID would be durable, but release 0.2.0 refuses it, and it changes what every attempt may name. Reporting a tombstone without
 a successor as pending covers only a lack of funds, and never ends if the retry is declined.
 
-**Limit.** The outbox's log does not store the header, so a restarted node does not repeat the announcement. The command of 0.2.0 does not send it.
+**Limit.** The outbox's log does not store the header, so a restarted node announces the retry again only [once the request is repeated](bug-restart-drops-file-retry-announcement.md). The command of 0.2.0 does not send it.
 
 **Cost.** One round trip between the member's nodes per request with a retry, or 13 s [per run](bug-file-retry-waits-per-request.md) while one is unreachable.
 

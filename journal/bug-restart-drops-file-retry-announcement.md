@@ -6,4 +6,8 @@
 
 **Cause.** The restarted node had never announced that attempt, and did not do so for the repeat.
 
-**Open.** No fix was tried. The expected-failure test is `restart-drops-file-retry-announcement.py`.
+**Fix.** The node announces a pending retry before it acknowledges any repeat of it. That also covers a retry with `retry_of` whose repeat arrives just after the other node has reconnected. The log's format is unchanged.
+
+**Cost.** Such a repeat waits for an fsync and a round trip between the member's nodes, like the first request.
+
+**Tests.** `TestRepeatAnnouncesAnAttemptThatWasNotKnownToReplaceARejectedID`, `TestRepeatAnnouncesARetryToANodeThatHasJustReconnected`.
