@@ -28,3 +28,11 @@ The same method, with commit 37c2b81, whose new ledgers use version 3:
 | Peak resident memory, MiB | 232, 229, 234 | 250, 250, 248 |
 
 CPU is 24% higher and memory 8%. No run had a violation. The CPU was not profiled; the key agreements of verifiable memos are the first suspect.
+
+The same method with commit 5020d75. The first run of 42e0c8e and the second of 5020d75 had 6 to 7% of steal time.
+
+| At 8,000 transfers/s | 42e0c8e | 5020d75 |
+|---|---|---|
+| p99 of the worst region, s | 1.05, 0.99, 0.97 | 0.99, 1.00, 0.98 |
+| CPU per transfer, mean node, µs | 66.1, 41.5, 39.0 | 49.8, 61.5, 52.4 |
+| Peak resident memory, MiB | 237, 230, 230 | 249, 241, 250 |
