@@ -1,0 +1,17 @@
+# Bug: first-release-message-reported-rejected
+
+**Found by** an independent tester (a model), testing the operator's tools and upgrades, on commit b4dc4b0.
+
+**Promise:** G19 (a group `RJCT` means that no ID was sent, so the bank may refund). X19 narrows it: the changelog says never to run a file of 0.1.0 with a later release.
+The command has a guard for that mistake, and here it states the opposite of the truth instead of refusing.
+
+**Trigger:** the 0.1.0 command pays a message without UETRs that has `SttlmMtd` `INDA`, and reports `ACSC`. After the upgrade, the same command line with the newest
+program replaces that report by `GrpSts` `RJCT`, although both transactions are final. 3 of 3 runs. With `CLRG` (`--control`), the guard refuses the run and keeps the report.
+
+**Cause:** `convertTransaction` (internal/server/paymentfile/pacs008.go) returns the `permanentError` of `checkInstructions` before it sets the creditor, amount and currency.
+`isWhollyUnpaid` then calls `deriveContentID` with those empty fields, so `checkContentID` looks up the wrong ID. By the code, every other defect of `checkInstructions`
+(such as an intermediary) and `POST /v1/iso20022` have the same result; those were not run.
+
+**Suggested fix (not built):** derive the content ID from `Message.Transactions[index]`, or set those fields before the instruction check, also in the `isSettled` branch.
+
+**Open.** No fix was tried. The expected-failure test is `first-release-message-reported-rejected.py`.
