@@ -144,7 +144,7 @@ func TestPruningKeepsOwnEntriesAcrossPowerLoss(t *testing.T) {
 	coverage := store.GetCoverage()
 	requireEqual(t, "first position", chain.commits[len(chain.commits)-4].certificate.Checkpoint.LedgerSize, coverage.FirstPosition)
 	requireEqual(t, "the ID index is pruned", true, coverage.FirstIndexedPosition > 0)
-	requireEqual(t, "the first log segment remains", false, slices.Contains(listFiles(t, fs, testDirectory), testDirectory+"/chain/0000000001.log"))
+	requireEqual(t, "the first log segment remains", false, slices.Contains(listFiles(t, fs, testDirectory+"/chain"), testDirectory+"/chain/0000000001.log"))
 	comparePartialStore(t, chain, complete, store)
 	require.NoError(t, store.Close())
 	for _, point := range append(points, fs) {
