@@ -16,4 +16,4 @@ Restored attempts are announced only by `runAnnouncer`, as an arbitrary 1,024 ev
 
 **Suggested fix** (not built). Start with every other node `silent`. Send a silent node all pending announcements in chunks, and clear `silent` only when it confirms the last one.
 
-**Open.** Commit e25ed6bc announces a retry before it acknowledges a repeat, and may have fixed this. The expected-failure test is `large-retry-acknowledged-unannounced.py`.
+**Open.** Commit e25ed6bc announces a retry before it acknowledges a repeat, and may have fixed this: the script passed in one run after it. The expected-failure test is `large-retry-acknowledged-unannounced.py`.

@@ -1,11 +1,15 @@
 """Shared helpers. Nodes listen on 127.0.0.1, on free ports of $PORTS."""
-import os, random, socket, sys, http.client, threading
+import os, random, socket, sys, http.client
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "lib"))
 from devnet import *
 import ceremony_ledger
-from ceremony_ledger import found_ledger, upgrade_node, wait_for_backfill, add_secondary, SHORT_DURATIONS
+found_ledger = ceremony_ledger.found_ledger
+upgrade_node = ceremony_ledger.upgrade_node
+wait_for_backfill = ceremony_ledger.wait_for_backfill
+add_secondary = ceremony_ledger.add_secondary
+SHORT_DURATIONS = ceremony_ledger.SHORT_DURATIONS
 USED_PORTS = set()
 
 def reserve_address():
