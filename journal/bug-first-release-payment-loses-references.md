@@ -20,7 +20,12 @@ The wrong payment needs a return without a UETR, debtor agent or original amount
 `iso20022.FindEndToEndID` reads that format, so the search finds it. `decodeTransfer` does not, so `Transfer.BuildPayment` takes the memo for text and sets
 `EndToEndId` to `NOTPROVIDED`. `parser.isOriginal` (internal/server/paymentfile/original.go) then drops the candidate. camt.056 uses the same function (not run).
 
-**Suggested fix (not built):** in `isOriginal`, take the candidate's EndToEndId from `FindEndToEndID(candidate.Memo)`; better, map format 1's identifiers, names and accounts in
-`BuildPayment` and `StatementEntry.buildDetails`. Without the other identifiers, a return that also states `OrgnlTxId`, `OrgnlMsgId` or a name still drops the candidate.
+**Fix:** `decodeFormat1Memo` reads that format. `BuildPayment`, and through it `isOriginal` for both message types, and the statement take its fields as far as the schema permits them.
+`DecodeMemo` still refuses it, so the comparison of a rerun and the JSON form of a transfer are unchanged.
 
-**Open.** No fix was tried. The expected-failure test is `first-release-payment-loses-references.py`.
+**Limits:** format 1 has no `InstdAmt` and no `ClrSysRef` of the debtor, and 0.1.0 could cut a long name. A return or recall without the transfer's ID that states such a value does not match that transfer.
+An account is written as an IBAN if it has that pattern.
+
+**Cost:** one comparison of a prefix per memo. In XML, such a memo no longer appears as JSON text in `RmtInf`.
+
+**Tests:** `TestReturnMatchesTheReferencesOfAFormat1Memo`, `TestFormat1MemoKeepsItsFieldsInMessagesAndStatements`, `TestFormat1MemoWithInvalidFieldsGivesAValidMessage`.

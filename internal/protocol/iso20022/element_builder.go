@@ -103,9 +103,13 @@ func newUETR(id string) *Element { return newText("UETR", uetrPattern.FindString
 func FormatClearingReference(id string) string { return strings.ReplaceAll(id, "-", "") }
 
 func newRemittance(text string) *Element {
-	var lines []*Element
-	for characters := range slices.Chunk([]rune(text), maxLineLength) {
-		lines = append(lines, newText("Ustrd", string(characters)))
+	return newParent("RmtInf", newTextLines("Ustrd", text, maxLineLength)...)
+}
+
+// newTextLines splits text into elements of at most maxLength characters.
+func newTextLines(name, text string, maxLength int) (lines []*Element) {
+	for characters := range slices.Chunk([]rune(text), maxLength) {
+		lines = append(lines, newText(name, string(characters)))
 	}
-	return newParent("RmtInf", lines...)
+	return lines
 }

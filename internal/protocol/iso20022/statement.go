@@ -100,6 +100,8 @@ func (e *StatementEntry) buildDetails() *Element {
 	if payment := decodeTransfer(e.Memo); payment != nil {
 		rule := getTransactionRule()
 		source = rule.copyValidContent(payment.Transaction)
+	} else if memo := decodeFormat1Memo(e.Memo); memo != nil {
+		source = memo.buildTransaction()
 	} else {
 		source = newParent(transactionElement, newRemittance(e.Memo))
 	}

@@ -18,8 +18,8 @@ type Transfer struct {
 	Time                                  time.Time
 }
 
-// BuildPayment returns the pacs.008 transaction in the memo. If the memo holds only party data or other text,
-// the rest comes from the ledger.
+// BuildPayment returns the pacs.008 transaction in the memo. If the memo holds only party data, the fields of format 1
+// or other text, the rest comes from the ledger.
 func (t *Transfer) BuildPayment() *Payment {
 	stated := decodeTransfer(t.Memo)
 	if stated != nil && stated.GroupHeader != nil {
@@ -33,13 +33,17 @@ func (t *Transfer) BuildPayment() *Payment {
 		}
 	}
 	reference := FormatClearingReference(t.ID)
+	messageID, settlementDate := reference, t.Time.UTC().Format(time.DateOnly)
+	if memo := decodeFormat1Memo(t.Memo); memo != nil {
+		transaction, messageID, settlementDate = memo.buildCreditTransfer(), memo.MessageID, cmp.Or(memo.Details.SettlementDate, settlementDate)
+	}
 	transaction.FindChild("PmtId").insertBefore(nil, newUETR(t.ID), newText("ClrSysRef", reference))
 	transaction.insertBefore([]string{"InstdAmt", "XchgRate", "ChrgBr"},
-		newAmount("IntrBkSttlmAmt", t.Money), newText("IntrBkSttlmDt", t.Time.UTC().Format(time.DateOnly)))
+		newAmount("IntrBkSttlmAmt", t.Money), newText("IntrBkSttlmDt", settlementDate))
 	transaction.insertBefore([]string{"Cdtr"},
 		t.Debtor.buildElement("DbtrAgt"), newLedgerAccount("DbtrAgtAcct", t.DebitAccount, ""),
 		t.Creditor.buildElement("CdtrAgt"), newLedgerAccount("CdtrAgtAcct", t.CreditAccount, ""))
-	header := newParent("GrpHdr", newText("MsgId", reference), newTime("CreDtTm", t.Time), newText("SttlmInf/SttlmMtd", "CLRG"))
+	header := newParent("GrpHdr", newText("MsgId", messageID), newTime("CreDtTm", t.Time), newText("SttlmInf/SttlmMtd", "CLRG"))
 	return &Payment{Definition: transferDefinition, GroupHeader: header, Transaction: transaction}
 }
 
