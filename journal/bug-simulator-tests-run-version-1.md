@@ -12,6 +12,4 @@ Eight other attacks had an effect count of 0, because version 2 has no failed vi
 
 **Cost.** Those tests run twice. On a loaded machine, the day takes 280 s on version 2 and 115 s on version 1.
 
-**Tests.** the callers of `runOnEachVersion`.
-
 **Tests.** Every caller of `runOnEachVersion`, among them `TestEveryAttackTakesEffectAndIsSurvived`.

@@ -35,7 +35,7 @@ Commit 74273f6 alternated with release 0.1.0, on 7 nodes of 2 cores, on `wan`, w
 | Release | 75,000 | 20 | 3.96 | 0; 0 | 18.6 |
 | Now | 90,000 | 20 | 2.90 | 602; 56,924 | 12.8 |
 
-The release is faster on this machine than its documented 50,000/s, so **the capacity has not doubled**: 90,000/s is 1.33 times its rate, and CPU per transfer is 0.67 of its.
+The release is faster on the measured machine than its documented 50,000/s, so **the capacity has not doubled**: 90,000/s is 1.33 times its rate, and CPU per transfer is 0.67 of its.
 Offered 120,000/s, an earlier commit finalized 113,000/s and refused the rest. On a machine with a load average of 38 to 62, commit 755c6a3 cost 18.6 µs and refused 13% of 90,000/s.
 
 **The lead-in misses its limit**, mostly because blocks [grow too slowly](block-limits.md#what-remains) for a step from nothing to 90,000/s.

@@ -24,7 +24,7 @@ with a third crashed. Published figures come from other hardware and networks, s
 
 All nodes, the load generator and the delay emulation were pinned to the same 16 of a virtual machine's 32 AMD EPYC cores,
 with one disk. **The machine was not idle.** Unrelated jobs used 4 to 16 of the other cores and the same disk; the tables
-give the one-minute load average at each start, which includes the previous run. On this machine CometBFT had earlier
+give the one-minute load average at each start, which includes the previous run. On the same machine CometBFT had earlier
 sustained 6,000/s at 16 nodes with 130 µs per transaction, against 149 µs here. The rates describe this CPU budget, not
 either protocol on dedicated machines. Each row is one run on a new network, and every measurement run is listed.
 

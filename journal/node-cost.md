@@ -26,7 +26,7 @@ That run lacks their 130 connections and their certificates of 67 signatures.
 | All changes | -, 7.24, 7.21, 7.26 | 16.2, 17.4, 17.2 |
 | Ratio of the last build to the release | 0.81, 0.80, 0.77, 0.76 | 0.83, 0.91, 0.86 |
 
-**Both ratios miss their limits**, although this machine meets 8 µs. A [full duplicate window](duplicate-index.md#a-limit-on-the-filters)
+**Both ratios miss their limits**, although the measured machine meets 8 µs. A [full duplicate window](duplicate-index.md#a-limit-on-the-filters)
 adds 2.9 µs. One run in version 2 gave 6.6 µs at 40,000/s.
 
 - **Windowed prefetch.** The release prefetched a whole block's accounts, and still spent 1.13 µs in `findRecord`: the lines
