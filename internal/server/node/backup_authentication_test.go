@@ -75,9 +75,7 @@ func TestUnsignedBackupWithoutOldHistoryGivesNoBalanceUntilTheSignersAttestIt(t 
 		}
 	})
 	c.waitForFinality(6 * time.Second)
-	c.nodes[testPlainMember].stopNode()
-	config := c.nodes[testPlainMember].config
-	config.DataDirectory, config.History.MaxReplayEntryCount = t.TempDir(), 0
+	config := c.downloadSnapshot(testPlainMember)
 	c.nodes[testPlainMember] = c.startNode(testPlainMember, config)
 	c.waitUntilReady()
 	archive, err := c.nodes[testPlainMember].OpenBackup(t.Context())

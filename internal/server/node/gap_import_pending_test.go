@@ -2,18 +2,14 @@ package node
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/hostclock"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
 
 func TestBackupFillsTheGapOfASnapshotThatIsNotInstalledYet(t *testing.T) {
@@ -30,16 +26,7 @@ func TestBackupFillsTheGapOfASnapshotThatIsNotInstalledYet(t *testing.T) {
 	defer archive.Close()
 	content, err := io.ReadAll(archive)
 	requireNoError(t, err)
-	c.nodes[testPlainMember].stopNode()
-
-	config := c.nodes[testPlainMember].config
-	config.DataDirectory, config.History.MaxReplayEntryCount = t.TempDir(), 0
-	config.PeerListenAddress, config.APIListenAddress = reserveFreeAddress(t), reserveFreeAddress(t)
-	c.peerAddresses.Store(protocol.MemberIndex(testPlainMember), config.PeerListenAddress)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
-	defer cancel()
-	nodeClock := clock.New(hostclock.Host{})
-	require.ErrorIs(t, runUntilRestart(ctx, config, protocol.NewNetwork(config.Genesis), nodeClock), snapshot.ErrRestart)
+	config := c.downloadSnapshot(testPlainMember)
 
 	result, err := FillGaps(t.Context(), config, bytes.NewReader(content), false)
 	requireNoError(t, err)

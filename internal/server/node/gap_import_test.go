@@ -21,9 +21,7 @@ func TestUnsignedPrunedBackupFillsAGapOnlyIfAssumedUnaltered(t *testing.T) {
 	})
 	c.requireTransfersAtTheTrueTime()
 	c.waitForFinality(10 * time.Second) // Both kept snapshots then follow the transfers.
-	c.nodes[testPlainMember].stopNode()
-	config := c.nodes[testPlainMember].config
-	config.DataDirectory, config.History.MaxReplayEntryCount = t.TempDir(), 0
+	config := c.downloadSnapshot(testPlainMember)
 	c.nodes[testPlainMember] = c.startNode(testPlainMember, config)
 	c.waitUntilReady()
 	c.waitForStatus("the end of the backfill", func(status client.StatusReport) bool { return len(status.History.MemberGaps) == 0 })

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +39,9 @@ func listFiles(t *testing.T, fs vfs.FS, directory string) (paths []string) {
 	for _, name := range names {
 		path := fs.PathJoin(directory, name)
 		information, err := fs.Stat(path)
+		if errors.Is(err, os.ErrNotExist) {
+			continue // An open store deletes obsolete files in the background.
+		}
 		require.NoError(t, err)
 		if information.IsDir() {
 			paths = append(paths, listFiles(t, fs, path)...)
