@@ -12,6 +12,15 @@ By the code, a retry that needs an approval, or an interruption after the tombst
 **Cause:** `resolveRow` (internal/server/api/listed_attempts.go) drops a rejection whose ID has a later entry. The tombstone is such an entry, but has no memo and no successor.
 The file's plan undoes that with `restoreRejection`; listings and the search do not.
 
-**Suggested fix (not built):** keep the rejection's row while the ID's last entry is a tombstone and the ID in its `retried-as-` account has no attempt.
+**Fix.** A tombstone is no attempt of the payment (`resolvePaymentRow`). The rejection that it follows keeps its row until the ID in the `retried-as-` account has an attempt, and the rules for
+a later attempt then apply to that one: it is announced, pending or beyond the checkpoint. The same mistake hid the rejection behind a pending or expired tombstone, and at the creditor, where
+a pacs.004 could have returned January's payment. A search or listing by ID still gives what the look-up gives, which is the tombstone.
 
-**Open.** No fix was tried. The expected-failure test is `tombstone-hides-unpaid-payment.py`.
+**Considered and not built.** Listing the rejection for good would bring back [listing-rejected-after-paid-retry](bug-listing-rejected-after-paid-retry.md) for files.
+
+**Limit.** A creditor that has pruned the tombstone knows only its position, and omits the rejection as it does after any later attempt.
+
+**Cost.** One or two more ID resolutions per rejection behind a tombstone. Until the retry, the debtor's listing has two rows with that ID.
+
+**Tests.** `TestRejectionBehindATombstoneIsListedUntilItsRetry`, `TestRejectionBehindAPendingTombstoneIsListed`, `TestRejectionBehindAnExpiredTombstoneIsListed`, `TestTombstoneKeepsOnlyTheLatestRejectionListed`,
+`TestRejectionBehindATombstoneIsNotListedWhileItsRetryMayBeElsewhere`, `TestPrunedDebtorListsTheRejectionBehindATombstone`. The reproducer passes.

@@ -12,39 +12,36 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// lastPositions caches, for one page, the position of each ID's deciding entry. Resolving an ID takes time in proportion to its attempts.
-type lastPositions map[protocol.OperationKey]*uint64
+// lastEntries caches, for one page, each ID's deciding entry. Resolving an ID takes time in proportion to its attempts.
+type lastEntries map[protocol.OperationKey]ledger.Entry
 
-// findLastPosition returns nil for an ID without an entry.
-func (s *server) findLastPosition(key protocol.OperationKey, cache lastPositions) (*uint64, error) {
-	if position, isCached := cache[key]; isCached {
-		return position, nil
+// findLastEntry returns no Operation for an ID without an entry.
+func (s *server) findLastEntry(key protocol.OperationKey, cache lastEntries) (ledger.Entry, error) {
+	if entry, isCached := cache[key]; isCached {
+		return entry, nil
 	}
 	resolution, err := s.Store.ResolveID(key)
-	if err != nil || resolution.Entry.Operation == nil {
-		return nil, err
+	if err == nil && resolution.Entry.Operation != nil {
+		cache[key] = resolution.Entry
 	}
-	cache[key] = new(resolution.Entry.Position)
-	return cache[key], nil
+	return resolution.Entry, err
 }
 
 // resolveRow returns the row of a listing or search for entry, which is one of the member's history below ledgerSize.
 // An entry that moved money is always its own row. An unpaid one is only if the look-up of its ID gives it. Otherwise
 // the ID's last entry below ledgerSize stands for the state of the look-up, and its other entries have no row.
-func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64, cache lastPositions) (row outbox.State, hasRow bool, _ error) {
+func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64, cache lastEntries) (row outbox.State, hasRow bool, _ error) {
 	row, key := outbox.NewFinalState(entry), entry.Operation.GetKey()
 	if s.mayBePaid(row) {
 		return row, true, nil
 	}
-	last, err := s.findLastPosition(key, cache)
-	if err != nil || (last != nil && *last != entry.Position && *last < ledgerSize) {
+	last, err := s.findLastEntry(key, cache)
+	if err != nil || (last.Operation != nil && last.Position != entry.Position && last.Position < ledgerSize) {
 		return row, false, err
 	}
 	current, err := s.findState(key)
-	problem, _ := errors.AsType[*client.Problem](err)
-	isPruned := statestore.IsPruned(err) || (problem != nil && problem.Code == client.CodeHistoryPruned)
 	// A node may lack later entries of another member's ID, and know at most their positions. Outside its gaps, the member's history has all that pay the member.
-	if isPruned && key.Member != s.Self && !slices.ContainsFunc(s.Store.GetCoverage().Gaps, func(gap statestore.Gap) bool { return gap.EndPosition > entry.Position }) {
+	if isHistoryPruned(err) && key.Member != s.Self && !s.hasGapAfter(entry.Position) {
 		resolution, err := s.Store.ResolveID(key)
 		return row, err == nil && max(resolution.MissingEntry, resolution.MissingMarker) <= entry.ConvertToPredecessor(), err
 	}
@@ -53,6 +50,16 @@ func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64, cache lastPos
 		return row, true, nil
 	}
 	return current, err == nil, err
+}
+
+// isHistoryPruned reports whether lookupErr, a result of findState, is due to missing history.
+func isHistoryPruned(lookupErr error) bool {
+	problem, _ := errors.AsType[*client.Problem](lookupErr)
+	return statestore.IsPruned(lookupErr) || (problem != nil && problem.Code == client.CodeHistoryPruned)
+}
+
+func (s *server) hasGapAfter(position uint64) bool {
+	return slices.ContainsFunc(s.Store.GetCoverage().Gaps, func(gap statestore.Gap) bool { return gap.EndPosition > position })
 }
 
 func (s *server) isRemoved() bool {
@@ -72,14 +79,14 @@ func (s *server) isOwnOutcomeUndetermined(key protocol.OperationKey, lookupErr e
 }
 
 // addHistoryEntry adds entry, or the transfer that it decides, unless another attempt of that ID supersedes it.
-func (l *transferListing) addHistoryEntry(entry ledger.Entry, cache lastPositions) (err error) {
+func (l *transferListing) addHistoryEntry(entry ledger.Entry, cache lastEntries) (err error) {
 	if entry.Operation.Kind.IsDecision() {
 		link, _ := entry.Operation.DecodeLink() // Execution decoded it.
 		if entry, err = l.Store.ReadOwnEntry(link.Position); err != nil {
 			return err
 		}
 	}
-	row, hasRow, err := l.resolveRow(entry, l.head.Checkpoint.LedgerSize, cache)
+	row, hasRow, err := l.resolvePaymentRow(entry, l.head.Checkpoint.LedgerSize, cache)
 	if errors.Is(err, outbox.ErrAnnounced) || errors.Is(err, outbox.ErrUnconfirmedExpiry) { // A later attempt follows it.
 		return nil
 	}

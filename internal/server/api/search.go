@@ -141,7 +141,7 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 		return page, err
 	}
 	var states []outbox.State
-	cache, listedKeys := lastPositions{}, map[protocol.OperationKey]bool{}
+	cache, listedKeys := lastEntries{}, map[protocol.OperationKey]bool{}
 	if cursor != nil { // The first page has those.
 		for _, state := range unindexed {
 			listedKeys[state.Operation.GetKey()] = true
@@ -174,12 +174,15 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 	return page, err
 }
 
-// resolveSearchRow is resolveRow, except that a marker which reference does not name by its own ID stands for its
-// attempt, while that is the latest one of its ID.
-func (s *server) resolveSearchRow(entry ledger.Entry, reference string, ledgerSize uint64, cache lastPositions) (row outbox.State, hasRow bool, _ error) {
-	attempt := entry.Operation.DecodeExpiredAttempt()
-	if attempt == nil || reference == formatIDReference(entry.Operation.ID) {
+// resolveSearchRow is resolveRow if reference is the ID of entry. Otherwise it is resolvePaymentRow, except that a marker
+// stands for its attempt, while that is the latest one of its ID.
+func (s *server) resolveSearchRow(entry ledger.Entry, reference string, ledgerSize uint64, cache lastEntries) (row outbox.State, hasRow bool, _ error) {
+	if reference == formatIDReference(entry.Operation.ID) {
 		return s.resolveRow(entry, ledgerSize, cache)
+	}
+	attempt := entry.Operation.DecodeExpiredAttempt()
+	if attempt == nil {
+		return s.resolvePaymentRow(entry, ledgerSize, cache)
 	}
 	row, err := s.findState(attempt.GetKey())
 	return row, err == nil && row.Status == outbox.StatusExpired && row.Marker == protocol.NewPredecessor(entry.Position), err

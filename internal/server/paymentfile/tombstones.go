@@ -1,12 +1,15 @@
 package paymentfile
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -46,6 +49,16 @@ func (f *File) buildTombstone(attempt *client.Operation, nextID string) *client.
 
 func isTombstone(attempt *client.Operation) bool {
 	return attempt.RetryOf != nil && strings.HasPrefix(attempt.DebitAccount, tombstoneAccountPrefix) && attempt.DebitAccount == attempt.CreditAccount
+}
+
+// ParseTombstone returns the ID of the retry that operation names, if that is a tombstone. operation may be nil.
+func ParseTombstone(operation *protocol.Operation) (retryID protocol.OperationID, isValid bool) {
+	if operation == nil || operation.Kind != protocol.KindTransfer || operation.Creditor != operation.Member || !bytes.Equal(operation.DebitAccount, operation.CreditAccount) {
+		return retryID, false
+	}
+	text, hasPrefix := bytes.CutPrefix(operation.DebitAccount, []byte(tombstoneAccountPrefix))
+	retryID, err := uuid.ParseBytes(text)
+	return retryID, hasPrefix && err == nil
 }
 
 // restoreRejection returns the rejection of payment that tombstone hides from look-ups. Its time is an upper bound.
