@@ -141,6 +141,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The 27 exceptions in the documents of 0.2.0](documented-exceptions.md)
 - [Where the independent recorded check disagrees with the fixes](recorded-check-adaptations.md)
 - [A transport test that failed once in CI](flaky-transport-test.md)
+- [Tests that failed now and then on a loaded machine](flaky-tests-under-load.md)
 
 ## Bugs
 
