@@ -10,13 +10,21 @@ The known issue `unpaid-report-after-retry` covers only other members' nodes and
 
 **Measured.** 8 of 8 IDs in each of three runs: two with 4 s, and one with `DELAY_S=1.8` (a round trip of 1.9 s, within S8). `--control`: 0 of 8. A run takes 40 s, and needs `proxied_cluster.py`.
 
-**Cause** (read in the code). `needsDelay` (`outboxservice/unreachable_node.go`) asks whether the other node is silent *now*, not whether it confirmed *this attempt*.
+**Cause** (in b4dc4b0). `needsDelay` (`outboxservice/unreachable_node.go`) asks whether the other node is silent *now*, not whether it confirmed *this attempt*.
 `announceAttempts` times out after 1 s and marks it silent. But `recordConfirmation` clears `silent` for any confirmation, and those of `runAnnouncer`'s *earlier* messages (all with
 `repeatSequence`) keep arriving every 200 ms. When the wait for finality ends, the node is no longer silent, so the 6 s delay is skipped.
 The secondary errs in the same way: `contacts.hasContact` measures only the gaps between arrivals, not the age of the messages, so it skips the 5 s limit on its checkpoint.
 
-**Suggested fix** (not built). Number the repeats in the same sequence as the writes. Clear `silent` only on the confirmation of a message that was sent at or after the last unconfirmed write,
-and (if that write's own message may have been lost) only if it was a complete repeat and the write's attempts are pending or 6 s old.
-For delays over 6 s the reader needs a bound too: count a node as in contact only while it confirms this node's own messages within about 5 s.
+**Fix.** A node tracks which attempts each other node has confirmed, message by message, and skips the delay only for those. A request announces every other attempt that it would acknowledge,
+also one that is final or was accepted elsewhere, until its entry is 13 s old. `silent` now only decides whether to wait for a confirmation.
 
-**Open.** No fix was tried. The expected-failure test is `delayed-node-reports-paid-id-rejected.py`.
+The reader's contact needs two more things: a confirmation of a message that it sent within 2.5 s, which bounds the delay of the other node's announcements, and no gap in that node's sequences, which
+shows a loss. An empty numbered message follows each periodic repeat for both. The writer announces an unconfirmed attempt again once it is final, and waits 3 s from then: the reader
+has that announcement by then, or applies the 5 s limit until its checkpoint has the entry. The encoding is unchanged.
+
+**Rejected.** Clearing `silent` only on a timely confirmation made a repeat wait 6 s just after a reconnection.
+
+**Cost.** Five more messages and confirmations per second between a member's nodes. The repeat of a retry whose entry is under 13 s old can take a round trip, or up to 4 s more while a node is unreachable.
+The script's retries take 2 to 3 s with a delay of 1.8 s, and 7 s with one of 4 s. It shows 0 of 8 IDs with each.
+
+**Tests.** `TestNodeBehindADelayedLinkDoesNotReportTheOutcomeBeforeAnAcknowledgedRetry`, `TestRepeatOfAFinalRetryIsAnnounced`, `TestLostAnnouncementMessageEndsContact`.

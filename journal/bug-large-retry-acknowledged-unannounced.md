@@ -11,9 +11,12 @@ The client repeats the request about 0.5 s after they connect, and gets 8,000 ac
 **Measured** on b4dc4b0. The secondary reported 34 and 41 of 300 sampled IDs as `rejected` in two runs. All of those were paid when the primary returned.
 Without the primary's first restart: 0 of 300, twice. `--control` (the secondary confirms, and is then killed and restarted): 0 of 300. Needs `proxied_cluster.py`.
 
-**Cause** (read in the code). A repeat of a stored attempt makes no write, so `announceAttempts` does not run. `needsDelay` is false as soon as any message of the other node has arrived.
+**Cause** (in b4dc4b0). A repeat of a stored attempt makes no write, so `announceAttempts` does not run. `needsDelay` is false as soon as any message of the other node has arrived.
 Restored attempts are announced only by `runAnnouncer`, as an arbitrary 1,024 every 200 ms. As in `delayed-node-reports-paid-id-rejected`, nothing records whether *this attempt* was confirmed.
 
-**Suggested fix** (not built). Start with every other node `silent`. Send a silent node all pending announcements in chunks, and clear `silent` only when it confirms the last one.
+**Fix.** Commit e25ed6bc announces a pending retry before it acknowledges a repeat. The script then showed 0 of 300 in three runs on cacd7376. That left out the repeat of a retry that is
+already final, which the fix of [delayed-node-reports-paid-id-rejected](bug-delayed-node-reports-paid-id-rejected.md) announces. It also requires a confirmation of each chunk of 1,024.
 
-**Open.** Commit e25ed6bc announces a retry before it acknowledges a repeat, and may have fixed this: the script passed in one run after it. The expected-failure test is `large-retry-acknowledged-unannounced.py`.
+**Cost.** Such a repeat takes a round trip between the member's nodes.
+
+**Tests.** `TestRepeatAnnouncesARetryToANodeThatHasJustReconnected`, `TestRepeatOfAFinalRetryIsAnnounced`.

@@ -23,6 +23,11 @@ type Announcement struct {
 	ExpiresAtMs int64
 }
 
+// NewAnnouncement returns the Announcement of attempt.
+func NewAnnouncement(attempt *protocol.Operation) Announcement {
+	return Announcement{attempt.ID, attempt.GetPredecessor(), attempt.ExpiresAtMs}
+}
+
 // announcements holds the latest Announcement of each ID from the member's other nodes.
 type announcements struct {
 	byID       map[protocol.OperationID]Announcement
@@ -34,8 +39,8 @@ type announcements struct {
 // It may run concurrently with the machine.
 func (w *Write) ListAnnouncements(member protocol.MemberIndex) (list []Announcement) {
 	addAttempt := func(attempt *protocol.Operation, replacesRejected bool) {
-		if predecessor := attempt.GetPredecessor(); (predecessor != protocol.NoPredecessor || replacesRejected) && attempt.Member == member {
-			list = append(list, Announcement{attempt.ID, predecessor, attempt.ExpiresAtMs})
+		if (attempt.GetPredecessor() != protocol.NoPredecessor || replacesRejected) && attempt.Member == member {
+			list = append(list, NewAnnouncement(attempt))
 		}
 	}
 	for _, item := range w.items {
@@ -68,7 +73,7 @@ func (m *Machine) announceRepeat(pending *record, replacesRejected bool) {
 func (m *Machine) ListPendingAnnouncements(limit int) (list []Announcement) {
 	for retry := range m.retries {
 		if attempt := retry.operation; retry.group.isDurable() && !m.isPassed(attempt) {
-			list = append(list, Announcement{attempt.ID, attempt.GetPredecessor(), attempt.ExpiresAtMs})
+			list = append(list, NewAnnouncement(attempt))
 		}
 		if len(list) == limit {
 			break

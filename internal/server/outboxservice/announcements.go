@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -20,12 +19,9 @@ const (
 
 const (
 	maxMessageAnnouncementCount = 1024
-	// confirmationTimeout bounds how long a node that is down or cut off delays a write. It then delays none
-	// until it has confirmed a message again.
-	confirmationTimeout = time.Second
-	// announcementInterval is the time between two messages of runAnnouncer.
+	// announcementInterval is the time between two repeats of runAnnouncer.
 	announcementInterval = 200 * time.Millisecond
-	// repeatSequence is the sequence of each message of runAnnouncer.
+	// repeatSequence is the sequence of each such repeat. The other messages of a node have consecutive sequences.
 	repeatSequence = math.MaxUint64
 )
 
@@ -68,50 +64,11 @@ func readAnnouncementMessage(reader *codec.Reader) (message announcementMessage)
 	return message
 }
 
-// confirmations tracks which of the member's other nodes have the last announcements.
-type confirmations struct {
-	mutex    sync.Mutex
-	sequence uint64
-	// awaited are the nodes that have not confirmed sequence, and silent those that have missed a timeout since their last confirmation.
-	awaited, silent []protocol.MemberIndex
-	complete        chan struct{} // Closed when awaited becomes empty.
-	contacts        contacts
-}
-
-// startWait returns the channel that closes when the responsive ones of nodes have confirmed sequence, or nil if there are none.
-func (c *confirmations) startWait(sequence uint64, nodes []protocol.MemberIndex) <-chan struct{} {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.sequence, c.complete = sequence, make(chan struct{})
-	c.awaited = slices.DeleteFunc(slices.Clone(nodes), func(node protocol.MemberIndex) bool { return slices.Contains(c.silent, node) })
-	if len(c.awaited) == 0 {
-		return nil
+func buildAnnouncementMessages(announcements []outbox.Announcement) (messages []*announcementMessage) {
+	for chunk := range slices.Chunk(announcements, maxMessageAnnouncementCount) {
+		messages = append(messages, &announcementMessage{announcements: chunk})
 	}
-	return c.complete
-}
-
-func (c *confirmations) isAnySilent(nodes []protocol.MemberIndex) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.ContainsFunc(nodes, func(node protocol.MemberIndex) bool { return slices.Contains(c.silent, node) })
-}
-
-func (c *confirmations) recordTimeout() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.silent, c.awaited = append(c.silent, c.awaited...), nil
-}
-
-func (c *confirmations) recordConfirmation(sender protocol.MemberIndex, sequence uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	isSender := func(node protocol.MemberIndex) bool { return node == sender }
-	c.silent = slices.DeleteFunc(c.silent, isSender)
-	if sequence == c.sequence && slices.Contains(c.awaited, sender) {
-		if c.awaited = slices.DeleteFunc(c.awaited, isSender); len(c.awaited) == 0 {
-			close(c.complete)
-		}
-	}
+	return messages
 }
 
 // announceAttempts returns once the member's other nodes know the new attempts of write and the surpluses of its accounts, or are silent. Only runWriter calls it.
@@ -120,39 +77,17 @@ func (s *Service) announceAttempts(write *outbox.Write) {
 	if len(nodes) == 0 {
 		return
 	}
-	var messages []*announcementMessage
-	for chunk := range slices.Chunk(write.ListAnnouncements(s.config.Self), maxMessageAnnouncementCount) {
-		messages = append(messages, &announcementMessage{announcements: chunk})
-	}
+	messages := buildAnnouncementMessages(write.ListAnnouncements(s.config.Self))
 	if accounts := write.ListOrderedAccounts(); accounts != nil {
 		s.runStep(func() {
 			messages = append(messages, &announcementMessage{surpluses: s.machine.ListSurpluses(accounts, maxMessageAnnouncementCount)})
 		})
 	}
-	if len(messages) == 0 {
-		return
-	}
-	// A connection delivers in order, so the confirmation of the last message covers them all.
-	firstSequence := s.announcedCount
-	s.announcedCount += uint64(len(messages))
-	complete := s.confirmations.startWait(s.announcedCount-1, nodes)
-	for index, message := range messages {
-		message.messageType, message.sequence = TypeAnnouncements, firstSequence+uint64(index)
-		s.config.Send(protocol.Envelope{Recipients: nodes, Message: message})
-	}
-	if complete == nil {
-		return
-	}
-	select {
-	case <-complete:
-	case <-time.After(confirmationTimeout):
-		s.confirmations.recordTimeout()
-	case <-s.stopped:
-	}
+	s.deliverMessages(messages, nodes)
 }
 
-// runAnnouncer repeats the announcements of the pending attempts, for a node that was cut off or has restarted. The
-// confirmation of a silent node also makes it awaited again, before it is ready. An empty list shows that this node is reachable.
+// runAnnouncer repeats the announcements of the pending attempts, for a node that was cut off or has restarted. An empty
+// message follows each repeat. Its confirmation measures the round trip, and makes a silent node awaited again before it is ready.
 func (s *Service) runAnnouncer() error {
 	if s.config.ListOtherNodes == nil {
 		return nil
@@ -163,6 +98,7 @@ func (s *Service) runAnnouncer() error {
 			return nil
 		case <-ticks:
 		}
+		s.confirmations.pruneEntries()
 		nodes := s.config.ListOtherNodes()
 		if len(nodes) == 0 {
 			continue
@@ -172,6 +108,7 @@ func (s *Service) runAnnouncer() error {
 			message.announcements, message.surpluses = s.machine.ListPendingAnnouncements(maxMessageAnnouncementCount), s.machine.ListCoveredSurpluses(maxMessageAnnouncementCount)
 		})
 		s.config.Send(protocol.Envelope{Recipients: nodes, Message: message})
+		s.sendTrackedMessage(&announcementMessage{}, nodes)
 	}
 }
 
@@ -191,6 +128,6 @@ func (s *Service) HandleFrame(sender protocol.MemberIndex, messageType protocol.
 		s.machine.AddSurpluses(message.surpluses)
 		appendToQueue(s.receivedMessages, []receivedMessage{{sender, message.sequence, added}})
 	})
-	s.confirmations.contacts.recordMessage(sender, message.sequence == repeatSequence)
+	s.confirmations.contacts.recordMessage(sender, message.sequence)
 	return nil
 }

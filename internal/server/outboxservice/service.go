@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -91,8 +92,7 @@ type Service struct {
 	delivery      deliveryMonitor
 
 	paymentQueries *paymentQueries
-	confirmations  confirmations
-	announcedCount uint64 // The messages that runWriter has sent.
+	confirmations  *confirmations
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
 	lostOffersTimeMs int64
 	// firstAnnouncementTimeMs is when the node joined, or lost its outbox. It may lack the announcements before that time.
@@ -141,6 +141,7 @@ func Open(config Config) (*Service, error) {
 		writes:        make(chan *outbox.Write, 1),
 		stopped:       make(chan struct{}),
 		commitSignal:  make(chan struct{}),
+		confirmations: newConfirmations(rand.Uint64N(repeatSequence / 2)),
 	}
 	s.monitor, s.paymentQueries, s.receivedMessages = newPaymentMonitor(&s.config), newPaymentQueries(), make(chan []receivedMessage, 1)
 	var err error

@@ -11,12 +11,18 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// Nodes of one member that cannot exchange announcements agree through the ledger. One acknowledges a retry only once its entry is
+// Nodes of one member that cannot exchange announcements in time agree through the ledger. One acknowledges an unconfirmed retry only once its entry is
 // acknowledgmentDelay old, and the other reports an earlier outcome only at a checkpoint that is younger. See journal/bug-unpaid-report-after-retry.md.
 
 const (
 	// contactTimeout is the longest interval between two announcement messages of a reachable node.
 	contactTimeout = time.Second
+	// maxRoundTripAge bounds the age of the latest message that a reachable node has confirmed. A connection delivers in
+	// order, so no earlier announcement of that node is still in transit.
+	maxRoundTripAge = 2500 * time.Millisecond
+	// contactExpiryDelay is the time after an announcement at which its recipient has it or has lost contact. It exceeds
+	// maxRoundTripAge by a margin for the duration of a look-up.
+	contactExpiryDelay = maxRoundTripAge + 500*time.Millisecond
 	// minContactDuration is the greatest age of a current checkpoint. A node with shorter contact may have missed a retry that its checkpoint lacks.
 	minContactDuration = 12 * time.Second
 	// maxUnannouncedAge bounds the age of the checkpoint at which such a node reports an outcome that a retry can follow.
@@ -29,29 +35,41 @@ const (
 
 var errMissedAnnouncements = fmt.Errorf("%w, through another node of this member that was unreachable", outbox.ErrNotCurrent)
 
-// contact is the latest period in which a node's announcement messages arrived without a contactTimeout.
+// contact is the latest period in which a node's announcement messages arrived without a contactTimeout or a gap in their sequences.
 type contact struct {
 	startTime, endTime time.Time
-	hasRepeat          bool // The node has repeated its pending announcements since this one started.
+	nextSequence       uint64
+	// confirmedSendTime is when this node sent the latest message that the other has confirmed.
+	confirmedSendTime time.Time
+	hasRepeat         bool // The node has repeated its pending announcements since this one started.
 }
 
-// contacts tracks the messages of the member's other nodes. The zero value has none.
+// contacts tracks the messages of the member's other nodes.
 type contacts struct {
 	mutex  sync.Mutex
 	byNode map[protocol.MemberIndex]contact
 }
 
-func (c *contacts) recordMessage(sender protocol.MemberIndex, isRepeat bool) {
+func (c *contacts) recordMessage(sender protocol.MemberIndex, sequence uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now, latest := time.Now(), c.byNode[sender]
-	if now.Sub(latest.endTime) > contactTimeout {
+	now, latest, isRepeat := time.Now(), c.byNode[sender], sequence == repeatSequence
+	if now.Sub(latest.endTime) > contactTimeout || (!isRepeat && sequence != latest.nextSequence) {
 		latest.startTime = now
 	}
-	if c.byNode == nil {
-		c.byNode = map[protocol.MemberIndex]contact{}
+	if !isRepeat {
+		latest.nextSequence = sequence + 1
 	}
-	c.byNode[sender] = contact{latest.startTime, now, latest.hasRepeat || isRepeat}
+	latest.endTime, latest.hasRepeat = now, latest.hasRepeat || isRepeat
+	c.byNode[sender] = latest
+}
+
+func (c *contacts) recordRoundTrip(node protocol.MemberIndex, sendTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	latest := c.byNode[node]
+	latest.confirmedSendTime = sendTime
+	c.byNode[node] = latest
 }
 
 func (c *contacts) hasRepeats(nodes []protocol.MemberIndex) bool {
@@ -60,12 +78,13 @@ func (c *contacts) hasRepeats(nodes []protocol.MemberIndex) bool {
 	return !slices.ContainsFunc(nodes, func(node protocol.MemberIndex) bool { return !c.byNode[node].hasRepeat })
 }
 
-// hasContact reports whether each of nodes has been reachable for the last minDuration.
-func (c *contacts) hasContact(nodes []protocol.MemberIndex, minDuration time.Duration) bool {
+// hasContact reports whether each of nodes has been reachable for the last minContactDuration.
+func (c *contacts) hasContact(nodes []protocol.MemberIndex) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return !slices.ContainsFunc(nodes, func(node protocol.MemberIndex) bool {
-		return time.Since(c.byNode[node].endTime) > contactTimeout || time.Since(c.byNode[node].startTime) < minDuration
+		latest := c.byNode[node]
+		return time.Since(latest.endTime) > contactTimeout || time.Since(latest.startTime) < minContactDuration || time.Since(latest.confirmedSendTime) > maxRoundTripAge
 	})
 }
 
@@ -107,7 +126,7 @@ func (s *Service) checkMissedAnnouncements(state outbox.State, start requestStar
 		return nil
 	}
 	isInformed := start.time.Sub(s.config.Network.GetSlotTime(max(start.finalSlot, state.Slot))) <= maxUnannouncedAge ||
-		s.confirmations.contacts.hasContact(s.listOtherNodes(), minContactDuration)
+		s.confirmations.contacts.hasContact(s.listOtherNodes())
 	if isInformed && !s.mayLackAnnouncement(state, start) {
 		return nil
 	}
@@ -129,16 +148,30 @@ func (s *Service) needsDelay(result *outbox.Result, start requestStart) bool {
 		return false
 	case start.defersAcknowledgment || result.Status == outbox.StatusRejected || result.Status == outbox.StatusExpired:
 		return false
-	case result.Status.IsTerminal() && s.measureAge(result.Slot) >= start.getDelay():
+	case result.Status.IsTerminal() && s.measureAge(result.Slot) >= replacementDelay: // Every current checkpoint has the entry.
 		return false
 	}
-	nodes := s.listOtherNodes()
-	return s.confirmations.isAnySilent(nodes) || !s.confirmations.contacts.hasContact(nodes, 0)
+	return !s.confirmations.isConfirmed(outbox.NewAnnouncement(result.Operation), s.listOtherNodes())
+}
+
+// announceResults announces the attempts of the results that need a delay, and waits for the nodes that are not silent. No write
+// has announced one that is already on the ledger or was accepted elsewhere, and an earlier announcement may have been lost.
+func (s *Service) announceResults(results []outbox.Result, start requestStart) {
+	var announcements []outbox.Announcement
+	for index := range results {
+		if result := &results[index]; s.needsDelay(result, start) {
+			announcements = append(announcements, outbox.NewAnnouncement(result.Operation))
+		}
+	}
+	if len(announcements) > 0 {
+		s.deliverMessages(buildAnnouncementMessages(announcements), s.listOtherNodes())
+	}
 }
 
 // confirmResults returns once the member's other nodes cannot contradict results. It replaces those for which it cannot
 // ensure that. waitTimeout is how long the request has already waited for them.
 func (s *Service) confirmResults(ctx context.Context, results []outbox.Result, start requestStart, waitTimeout time.Duration) {
+	s.announceResults(results, start)
 	var indexes []int
 	var delayed []outbox.Result
 	for index := range results {
@@ -152,21 +185,25 @@ func (s *Service) confirmResults(ctx context.Context, results []outbox.Result, s
 		return
 	}
 	s.WaitUntilTerminal(ctx, delayed, time.After(acknowledgmentDelay-waitTimeout))
+	announcementTime := time.Now()
+	s.announceResults(delayed, start)
 	for offset, result := range delayed {
-		if s.needsDelay(&result, start) && !s.waitForDelay(ctx, result.State, start.getDelay()) {
+		if s.needsDelay(&result, start) && !s.waitForDelay(ctx, result.State, start.getDelay(), announcementTime) {
 			result = outbox.Result{Err: fmt.Errorf("%w: the retry is stored, but another node of this member is unreachable", outbox.ErrInterrupted)}
 		}
 		results[indexes[offset]] = result
 	}
 }
 
-// waitForDelay reports whether state has a final entry that has become delay old.
-func (s *Service) waitForDelay(ctx context.Context, state outbox.State, delay time.Duration) bool {
+// waitForDelay reports whether state has a final entry that has become delay old. While a current checkpoint can lack the
+// entry, it also waits for contactExpiryDelay after announcementTime, at which the attempt was last announced.
+func (s *Service) waitForDelay(ctx context.Context, state outbox.State, delay time.Duration, announcementTime time.Time) bool {
 	if !state.Status.IsTerminal() {
 		return false
 	}
+	age := max(0, s.measureAge(state.Slot))
 	select {
-	case <-time.After(min(delay, delay-s.measureAge(state.Slot))):
+	case <-time.After(max(delay-age, min(replacementDelay-age, contactExpiryDelay-time.Since(announcementTime)))):
 		return true
 	case <-ctx.Done():
 	case <-s.stopped:
