@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
@@ -59,7 +60,10 @@ func OpenExporter(ctx context.Context, node *client.Client, path string) (*Expor
 	if exporter.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
 		return nil, err
 	}
-	if err := exporter.resumeFile(ctx); err != nil {
+	if err = exporter.resumeFile(ctx); err == nil {
+		err = durablefile.SyncOutputFile(vfs.Default, path)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), exporter.Close())
 	}
 	return exporter, nil

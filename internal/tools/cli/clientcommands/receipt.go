@@ -7,9 +7,11 @@ import (
 	"os"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
 	"github.com/lindqvist-cooperative/ledger/receipt"
@@ -45,7 +47,7 @@ func newReceiptCommand() *cobra.Command {
 			return fmt.Errorf("--output: %w", err)
 		}
 		_, err = file.Write(document)
-		if err := errors.Join(err, file.Close()); err != nil {
+		if err := errors.Join(err, file.Close(), durablefile.SyncOutputFile(vfs.Default, *outputPath)); err != nil {
 			return err
 		}
 		command.PrintErrf("Wrote %s\n", *outputPath)

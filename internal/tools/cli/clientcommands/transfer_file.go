@@ -14,9 +14,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
@@ -102,6 +104,9 @@ func (f *fileFlags) writeReport(write func(io.Writer, time.Time) error) error {
 	}
 	if err != nil {
 		return fmt.Errorf("--report: %w", errors.Join(err, os.Remove(file.Name())))
+	}
+	if err := durablefile.SyncOutputFile(vfs.Default, f.reportPath); err != nil {
+		return fmt.Errorf("--report: %w", err)
 	}
 	return nil
 }
