@@ -4,7 +4,7 @@ A model checked these leads.
 
 | Lead | Result | Possible fix |
 |---|---|---|
-| `statement-before-gap-is-refused` | Shown on real nodes. A held period before a gap got 410 as camt.053, and as JSON if it had no entry. `ReadStatement` takes that balance only from a later posting. | Use `FindLastLine`, unless an earlier gap follows that posting. |
+| `statement-before-gap-is-refused` | A bug. | [Fixed](bug-statement-before-gap-is-refused.md). |
 | `restart-forgets-deferred-token` | Shown on real nodes. A secondary restarted in a stall while its primary was down, and gave 401 instead of 503. The token worked once both had recovered. | Give 503 for every unknown token while a member's node is behind and not its only one. |
 | `policy-change-passes-deadline` | By reading only. `limitReservation` uses the credit account's policy at the time of the plan. | A public deadline in the transfer, which changes execution. |
 | `output-files-are-not-synced` | A bug. | [Fixed](bug-output-files-are-not-synced.md). |

@@ -159,6 +159,43 @@ func TestStatementTakesNoBalanceFromAGapThatIsBeingFilled(t *testing.T) {
 	require.NoError(t, f.store.FillGap(f.readPage(t, f.store, 60), f.store.GetHead().Certificate))
 	f.store.coverage.Store(earlierCoverage) // As a query sees it that started before the page was added.
 	firstSlot := earlierCoverage.Gaps[1].FirstSlot
-	_, err := f.store.ReadStatement(StatementQuery{Account: []byte("usd"), FromSlot: firstSlot, ToSlot: firstSlot})
+	f.requireBalanceAt(t, "usd", firstSlot)
+}
+
+// requireBalanceAt requires that the empty period at slot has the same statement in both stores.
+func (f *gapFixture) requireBalanceAt(t *testing.T, account string, slot protocol.Slot) {
+	t.Helper()
+	query := StatementQuery{Account: []byte(account), FromSlot: slot, ToSlot: slot}
+	expected, expectedErr := f.complete.ReadStatement(query)
+	actual, err := f.store.ReadStatement(query)
+	require.NoError(t, errors.Join(expectedErr, err), "slot %d", slot)
+	expected.Head = actual.Head
+	requireEqual(t, "statement", expected, actual)
+}
+
+func TestStatementBeforeAGapHasItsBalance(t *testing.T) {
+	t.Parallel()
+	// With a gap from genesis on, the account has no earlier posting.
+	for _, firstRange := range [][2]int{{6, 15}, {0, 15}} {
+		f := newGapFixtureWithRanges(t, [][2]int{firstRange, {24, 45}})
+		var firstSlot protocol.Slot
+		for _, gap := range f.store.GetCoverage().Gaps {
+			for slot := max(1, firstSlot); slot <= gap.FirstSlot; slot++ {
+				f.requireBalanceAt(t, "usd", slot)
+			}
+			firstSlot = gap.EndSlot
+		}
+	}
+}
+
+func TestStatementTakesNoBalanceFromBeforeAnEarlierGap(t *testing.T) {
+	t.Parallel()
+	f := newGapFixture(t)
+	coverage := *f.store.GetCoverage()
+	first, second := coverage.Gaps[0], coverage.Gaps[1]
+	second.FirstPosition, second.FirstSlot = first.EndPosition, first.EndSlot // No posting lies between the gaps.
+	coverage.Gaps = []Gap{first, second}
+	f.store.coverage.Store(&coverage)
+	_, err := f.store.ReadStatement(StatementQuery{Account: []byte("usd"), FromSlot: first.EndSlot, ToSlot: first.EndSlot})
 	requireEqual(t, "the balance is pruned", true, IsPruned(err))
 }

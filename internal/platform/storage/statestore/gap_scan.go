@@ -14,8 +14,6 @@ type gapScan struct {
 	remaining Gap
 	// netAmounts has the credits minus the debits of each account after remaining, modulo 2^64.
 	netAmounts map[string]uint64
-	// openingBalances is nil until it is needed.
-	openingBalances map[string]uint64
 }
 
 // GetUnscannedRange returns the part of gap that ScanGapPage has yet to receive, and whether there is one.
@@ -59,7 +57,7 @@ func (s *Store) ScanGapPage(gap Gap, page ProvenPage, certificate *protocol.Cert
 
 // deriveBalanceForward returns the balance of an own account at position, which ends a gap, or ErrUnknownBalance. The
 // account must have no posting in the part of that gap that was filled after its scan started.
-func (s *Store) deriveBalanceForward(name []byte, position uint64) (_ uint64, err error) {
+func (s *Store) deriveBalanceForward(name []byte, position uint64) (uint64, error) {
 	gaps := s.GetCoverage().Gaps
 	index := slices.IndexFunc(gaps, func(gap Gap) bool { return gap.EndPosition == position })
 	if index < 0 {
@@ -69,21 +67,33 @@ func (s *Store) deriveBalanceForward(name []byte, position uint64) (_ uint64, er
 	if scan == nil || scan.remaining.FirstPosition < scan.remaining.EndPosition {
 		return 0, ErrUnknownBalance
 	}
-	last, err := s.history.FindLastLine(name, scan.remaining.FirstPosition)
+	balance, err := s.findBalanceBefore(name, scan.remaining.FirstPosition, gaps[:index])
+	if err != nil {
+		return 0, err
+	}
+	return balance + scan.netAmounts[string(name)], nil
+}
+
+// findBalanceBefore returns the balance of an own account at position, from its last earlier posting or its opening
+// balance. It returns ErrUnknownBalance if one of earlierGaps, which are all gaps before position, may hide a later posting.
+func (s *Store) findBalanceBefore(name []byte, position uint64, earlierGaps []Gap) (uint64, error) {
+	last, err := s.history.FindLastLine(name, position)
 	switch {
 	case err != nil:
 		return 0, err
-	case index > 0 && (last == nil || last.Entry.Position < gaps[index-1].EndPosition):
+	case len(earlierGaps) > 0 && (last == nil || last.Entry.Position < earlierGaps[len(earlierGaps)-1].EndPosition):
 		return 0, ErrUnknownBalance
 	case last != nil:
-		return last.Balance + scan.netAmounts[string(name)], nil
-	case scan.openingBalances == nil:
-		if scan.openingBalances, err = s.readOwnOpeningBalances(); err != nil {
-			s.config.Logger.Warn("the backfill needs the opening balances to fill a gap", "error", err)
+		return last.Balance, nil
+	case s.openingBalances.Load() == nil:
+		balances, err := s.readOwnOpeningBalances()
+		if err != nil {
+			s.config.Logger.Warn("a balance before a gap needs the opening balances", "error", err)
 			return 0, ErrUnknownBalance
 		}
+		s.openingBalances.Store(&balances)
 	}
-	return scan.openingBalances[string(name)] + scan.netAmounts[string(name)], nil
+	return (*s.openingBalances.Load())[string(name)], nil
 }
 
 // readOwnOpeningBalances returns the member's rows of the opening balances, by account name.

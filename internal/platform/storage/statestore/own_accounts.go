@@ -23,7 +23,7 @@ func (s *Store) ListAccounts(firstName string, limit int) (accounts []ledger.Acc
 // ReadOpeningBalances returns the balance before fromSlot of each account that ListAccounts returned with head,
 // or a PrunedError if the history has a gap since then. It reads one record per account.
 func (s *Store) ReadOpeningBalances(accounts []ledger.AccountChange, head Head, fromSlot protocol.Slot) ([]uint64, error) {
-	if _, err := s.findGapAfter(StatementQuery{FromSlot: fromSlot}); err != nil {
+	if _, err := findGapAfter(s.GetCoverage().Gaps, StatementQuery{FromSlot: fromSlot}); err != nil {
 		return nil, err
 	}
 	from, err := s.findFirstPosition(head, fromSlot)

@@ -1,6 +1,7 @@
 package statestore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -56,7 +57,8 @@ func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 	} else if !isFound {
 		return StatementPage{}, fmt.Errorf("%w %q", ErrUnknownAccount, query.Account)
 	}
-	nextGap, err := s.findGapAfter(query)
+	gaps := s.GetCoverage().Gaps
+	nextGap, err := findGapAfter(gaps, query)
 	if err != nil {
 		return StatementPage{}, err
 	}
@@ -87,7 +89,14 @@ func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 	case len(lines) > 0:
 		page.OpeningBalance, page.ClosingBalance = lines[0].GetBalanceBefore(), lines[len(lines)-1].Balance
 	case nextGap != nil && (next == nil || next.Entry.Position >= nextGap.FirstPosition):
-		return StatementPage{}, nextGap.newError() // The balance may have changed in the gap.
+		// The balance may have changed in the gap, so it follows only from earlier postings.
+		balance, err := s.findBalanceBefore(query.Account, end, gaps[:slices.Index(gaps, *nextGap)])
+		if errors.Is(err, ErrUnknownBalance) {
+			return StatementPage{}, nextGap.newError()
+		} else if err != nil {
+			return StatementPage{}, err
+		}
+		page.OpeningBalance, page.ClosingBalance = balance, balance
 	case next != nil:
 		page.OpeningBalance, page.ClosingBalance = next.GetBalanceBefore(), next.GetBalanceBefore()
 	default: // Nothing changed the balance from the start of the page up to the head.
@@ -101,8 +110,8 @@ func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 
 // findGapAfter returns the first gap after the range of query, or nil. If gaps overlap the range, it
 // returns the PrunedError of the last.
-func (s *Store) findGapAfter(query StatementQuery) (next *Gap, _ error) {
-	for _, gap := range slices.Backward(s.GetCoverage().Gaps) {
+func findGapAfter(gaps []Gap, query StatementQuery) (next *Gap, _ error) {
+	for _, gap := range slices.Backward(gaps) {
 		if query.ToSlot != 0 && query.ToSlot <= gap.FirstSlot {
 			next = &gap
 		} else if query.FromSlot < gap.EndSlot && query.Cursor < gap.EndPosition {

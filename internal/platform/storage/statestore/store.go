@@ -51,7 +51,7 @@ type Config struct {
 	FS        vfs.FS
 	Network   *protocol.Network
 	Self      protocol.MemberIndex
-	// OpenBalances opens the opening balances file. It is called only if there is no savepoint.
+	// OpenBalances opens the opening balances file. With a savepoint, only a gap in the history needs it.
 	OpenBalances func() (io.ReadCloser, error)
 	// Blocks must be usable during Open, which reads the blocks of the latest commits.
 	Blocks BlockReader
@@ -111,6 +111,7 @@ type Store struct {
 	disputedRanges    atomic.Pointer[[]Gap]
 	gapScans          map[uint64]*gapScan // By the gap's first position.
 	cachedGapBalances *gapBalances
+	openingBalances   atomic.Pointer[map[string]uint64] // The result of readOwnOpeningBalances, or nil until it is needed.
 	captures          chan *Capture
 	isCapturing       atomic.Bool
 
