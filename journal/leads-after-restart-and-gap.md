@@ -5,7 +5,7 @@ A model checked these leads.
 | Lead | Result | Possible fix |
 |---|---|---|
 | `statement-before-gap-is-refused` | A bug. | [Fixed](bug-statement-before-gap-is-refused.md). |
-| `restart-forgets-deferred-token` | Shown on real nodes. A secondary restarted in a stall while its primary was down, and gave 401 instead of 503. The token worked once both had recovered. | Give 503 for every unknown token while a member's node is behind and not its only one. |
+| `restart-forgets-deferred-token` | A bug. | [Fixed](bug-restart-forgets-deferred-token.md). |
 | `policy-change-passes-deadline` | By reading only. `limitReservation` uses the credit account's policy at the time of the plan. | A public deadline in the transfer, which changes execution. |
 | `output-files-are-not-synced` | A bug. | [Fixed](bug-output-files-are-not-synced.md). |
 | `resumeBatches` uses digest order | No bug. On version 1, six client-signed requests of 50 rows changed their order after a restart, and each kept its rows in order. Separate requests have no promised order. | None. |

@@ -58,7 +58,7 @@ func (s *server) decideApproval(writer http.ResponseWriter, request *http.Reques
 	if err := s.confirmToken(request); err != nil {
 		return err
 	}
-	isBehind := s.Tokens.IsShared() && (!s.Tokens.IsCurrent() || s.Tokens.HasDeferredState())
+	isBehind := s.Tokens.MayLackPeerState()
 	approval, err := s.Tokens.FindApproval(id)
 	if err != nil && isBehind {
 		err = tokenstore.ErrDeferred

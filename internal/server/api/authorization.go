@@ -44,6 +44,10 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 	}
 	var problem *client.Problem
 	switch {
+	case token == nil && secret != "" && strings.EqualFold(scheme, "Bearer") && s.Tokens.MayLackPeerState():
+		problem = describeTokenError(tokenstore.ErrDeferred)
+		s.logDenial(request, nil, problem)
+		return nil, problem
 	case token == nil || !strings.EqualFold(scheme, "Bearer"):
 		problem = newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "the Authorization header must be \"Bearer \" and an API token of this node")
 	case token.IsRevoked():

@@ -20,3 +20,18 @@ func TestTokenThatANodeHasDeferredGetsARetryableError(t *testing.T) {
 	primary.Tokens.ImportDeferred([]protocol.PublicKey{sender})
 	must(clerk.GetStatus(t.Context()))
 }
+
+func TestUnknownTokenGetsARetryableErrorOnlyAtOneOfSeveralNodesThatIsBehind(t *testing.T) {
+	getStatusError := func(node *apitest.Node, secret string) error {
+		return getError(must(client.New(client.Config{Node: client.Endpoint{URL: node.URL, Token: secret}, MaxAttemptCount: 1})).GetStatus(t.Context()))
+	}
+	ledger, onlyNode := apitest.NewLedgerWithSecondary(t), apitest.NewLedger(t, 1).Nodes[0]
+	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
+	token := must(primary.Client.CreateToken(t.Context(), clerkRequest))
+	secondary.IsBehind.Store(true)
+	onlyNode.IsBehind.Store(true)
+	assertCode(t, client.CodeSyncing, getStatusError(secondary, token.Secret))
+	assertCode(t, client.CodeUnauthenticated, getStatusError(onlyNode, token.Secret))
+	assertCode(t, client.CodeUnauthenticated, getStatusError(primary, "unknown"))
+	require.NoError(t, getStatusError(secondary, secondary.Token))
+}

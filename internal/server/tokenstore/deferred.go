@@ -66,6 +66,12 @@ func (s *Store) HasDeferredState() bool {
 	return len(s.deferred) > 0
 }
 
+// MayLackPeerState reports whether the node is behind, so that another node of the member may hold tokens and approvals
+// that it has not taken. It is independent of the deferred state, which a restart discards.
+func (s *Store) MayLackPeerState() bool {
+	return s.IsShared() && (!s.IsCurrent() || s.HasDeferredState())
+}
+
 // IsTokenDeferred reports whether a token with secret awaits ImportDeferred.
 func (s *Store) IsTokenDeferred(secret string) bool {
 	hash := hashSecret(secret)

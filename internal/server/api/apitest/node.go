@@ -37,6 +37,8 @@ type Node struct {
 	// Client makes one attempt per request.
 	Client *client.Client
 	Tokens *tokenstore.Store
+	// IsBehind makes Tokens.IsCurrent false.
+	IsBehind atomic.Bool
 	// Scheduler has one permit.
 	Scheduler *cpuscheduler.Scheduler
 
@@ -107,6 +109,7 @@ func (l *Ledger) runNode(node *Node) {
 	node.Tokens, err = tokenstore.Open(tokenstore.Config{
 		FS: vfs.Default, Directory: node.tokensDirectory, RootSecret: node.Token, GetTime: time.Now, CountNodes: func() int { return len(l.network.GetCurrentEpoch().ListNodes(member)) },
 		ListPeers:     func() []protocol.PublicKey { return l.network.GetCurrentEpoch().ListIdentityKeys(member)[1:] },
+		IsCurrent:     func() bool { return !node.IsBehind.Load() },
 		GetLedgerTime: func() time.Time { return l.network.GetSlotTime(node.store.GetHead().Checkpoint.Slot) },
 	})
 	l.checkError(err)
