@@ -2,15 +2,33 @@
 
 **Found by** an independent tester (a model), testing the operator's tools and upgrades, on commit b4dc4b0.
 
-**Promises:** G4 (running a file again pays nothing twice), G6 (nothing is sent if a final row with an ID has changed). It is the reverse of the fixed `ids-added-pays-twice`,
-and is not a known issue. docs/payment-files.md says that a stated ID identifies a payment, but does not warn of this case.
+**Promises:** G4 (running a file again pays nothing twice), G6 (nothing is sent if a final row with an ID has changed). It is the reverse of the fixed `ids-added-pays-twice`.
 
 **Trigger:** pay a CSV with an `id` column and `--reference payroll-2030-01`. Run it again under that reference without the column. Both rows pay again, with exit status 0 (2 of 2 runs;
 `--control` passes). Over HTTP, a pacs.008 that was resent with the same `MsgId`, `reference` and `EndToEndId`, but without one transaction's UETR, also paid that one twice (1 run).
 
 **Cause:** a row with a stated ID leaves no trace of the reference on the ledger, so `loadDerivedHistory` (internal/server/paymentfile/history.go) sees a new file, or an appended row.
 
-**Suggested fix (not built):** for a pacs.008, search the `EndToEndId` of a new derived payment and refuse an equal transaction under another ID. A CSV needs a label
-with a digest of the reference on its first stated row, which is a larger change. Otherwise list it as a known issue.
+**Fix for a pacs.008.** `checkRemovedUETRs` searches for the `EndToEndId`s of the new transactions without a UETR. The message is refused if one equals, except for the UETR, a transfer that is
+paid or open and that has the same `MsgId` or is at most 14 days old. A new payment with that content passes with a new UETR or `--allow-similar-reference`. On real nodes, the message with one UETR
+removed paid that transaction twice before, and gets 422 now, as does the one with both removed.
 
-**Open.** No fix was tried. The expected-failure test is `ids-removed-pays-twice.py`.
+The search needs an `EndToEndId`, the scope `read_memos` and the history. It covers the first 128 new `EndToEndId`s and the latest 128 results of each. Beyond that the message is sent as before,
+since a refusal would stop gateways that follow the released documents.
+
+**Cost.** Up to 128 searches per message. 5,000 transactions took 1.7 to 2.5 s, against 2.7 to 3.3 s before, on a loaded machine, so the cost is below the noise. A message gets a retryable 503 while over 100 pending
+transfers have one of its `EndToEndId`s.
+
+**Tests.** `TestPaidMessageWithRemovedUETRsSendsNothing` failed without the fix. `TestNewTransactionWithoutAUETRIsPaid` covers the messages that must pass.
+
+**Open for a CSV file.** Its rows have no identifier beside the ID. After the first run the ledger is the same whatever its reference was, so the rerun cannot be told from next month's equal file,
+which must pay. No check helps a file that an existing release has paid. For later files the first run would have to leave a trace. The first two rows below were tried with single requests to a devnet, and none was built into the command.
+
+| Option | Why not |
+|---|---|
+| A label with the reference's digest on the first stated row | The node compares labels, so a repeat of that row under its own ID through the API gets 409 instead of its state. No index has labels, so each new file would also scan the history. |
+| A rejected transfer under an ID from the reference, like a tombstone | Every file with IDs and a reference gives the member a `rejection` event for a payment that it never made. A node of 0.2.0 would count it for a token's limits. A reference that is reused for other rows would need one per row. |
+| Refusing a row that equals a recent payment | It refuses a new file under a new reference, which the released documents promise to pay. |
+| A local record of sent files | It is wrong on a second machine, and after a lost disk. |
+
+The expected-failure test is `ids-removed-pays-twice.py`.

@@ -75,6 +75,9 @@ func (f *File) loadHistory(ctx context.Context, node Node) ([]attempts, error) {
 		if err = f.adoptUsedReference(ctx, node); err == nil {
 			err = loadOrdinals(ctx, node, history)
 		}
+		if err == nil {
+			err = f.checkRemovedUETRs(ctx, node, history)
+		}
 	}
 	if err == nil {
 		err = f.loadEarlierRetries(ctx, node, history)
