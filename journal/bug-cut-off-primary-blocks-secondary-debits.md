@@ -11,9 +11,15 @@ of two rows that take over half of an account's balance. The client fails over a
 With `TIMEOUT_S=330` (one run) the rows were never paid, and ended `expired` after 301 s.
 With `--control` the primary also loses the link to its secondary, and the rows are final in 0.2 s. Needs `proxied_cluster.py`.
 
-**Cause** (read in the code). The primary's rows are "covered rows in transit", so `runAnnouncer` sends `ListCoveredSurpluses` every 200 ms without a time limit, although that node is `stalled`
+**Cause** (in b4dc4b0). The primary's rows are "covered rows in transit", so `runAnnouncer` sends `ListCoveredSurpluses` every 200 ms without a time limit, although that node is `stalled`
 and can deliver nothing. The secondary's `exceedsSurplus` (`replica/outbox/surpluses.go`) counts the repeat of the same IDs against that surplus, and holds it. The held rows stay in `m.debits`, so each later debit of the account exceeds the surplus too.
 
-**Suggested fix** (not built). Announce no surplus while the node is not ready or its deliveries fail (the conditions of `/readyz`), or hold a debit for another node's surplus for a few seconds at most.
+**Fix.** A node repeats no surplus while it is not ready, its deliveries fail, or it lacks its history or its payment key. The other nodes release their debits a second later.
+The script's rows were final after 0.4 and 1.0 s in two runs.
 
-**Open.** No fix was tried. The expected-failure test is `cut-off-primary-blocks-secondary-debits.py`.
+**Failed attempt.** With only that rule, a stall of the whole network ended every surplus, and the held debits left at the first commit after it. A node that is not ready now keeps the surpluses that it knows.
+
+**Cost.** A debit through another node can take the funds of the rows of a node that cannot pay, as it can if that node is down. A debit that exceeds the surplus still waits until the cut-off node
+is no longer ready, and a second more.
+
+**Tests.** `TestNodeThatCannotPayHoldsNoDebitOfAnotherNode`, `TestDebitDoesNotOvertakeCoveredRowsAfterAStallOfBothNodes`.
