@@ -12,6 +12,9 @@ program replaces that report by `GrpSts` `RJCT`, although both transactions are 
 `isWhollyUnpaid` then calls `deriveContentID` with those empty fields, so `checkContentID` looks up the wrong ID. By the code, every other defect of `checkInstructions`
 (such as an intermediary) and `POST /v1/iso20022` have the same result; those were not run.
 
-**Suggested fix (not built):** derive the content ID from `Message.Transactions[index]`, or set those fields before the instruction check, also in the `isSettled` branch.
+**Fix:** `setIdentifyingFields` sets those fields before any check, also for the transactions after the 20th defect. If the creditor's agent does not resolve, the content ID
+is unknown and the group is not rejected, since 0.1.0 had other rules for agents. The rerun now reports `PDNG` for the group, as for any other invalid copy of a paid message.
 
-**Open.** No fix was tried. The expected-failure test is `first-release-message-reported-rejected.py`.
+**Cost:** a message with a permanent defect and an unknown creditor in a transaction without a UETR gets `PDNG`, or 422 over HTTP, instead of `RJCT`.
+
+**Tests:** `TestMessagePaidUnderAContentIDIsNotRejectedAsAGroup`, `TestMessageWithAnUnknownContentIDIsNotRejectedAsAGroup`.

@@ -25,7 +25,9 @@ const linkedConcurrency = 64
 type link struct {
 	originalDebtor, originalID, reason string
 	originalPosition                   uint64
-	// mayRepeatReturn is set for a return without a RtrId whose original has a final return.
+	// lacksReturnID is set for a return without a RtrId, which has another ID under each MsgId.
+	lacksReturnID bool
+	// mayRepeatReturn is set if its original also has a final return.
 	mayRepeatReturn bool
 }
 
@@ -85,7 +87,8 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	transfer.ID = p.deriveLinkedID(original, returnID)
 	transfer.ExpiresAt, payment.isCopy = p.options.ExpiresAt, isCopy(source)
 	payment.link = link{originalDebtor: original.Debtor, originalID: original.ID, originalPosition: *cmp.Or(original.Position, new(uint64))}
-	payment.link.mayRepeatReturn = p.getKind() == protocol.KindReturn && strings.TrimSpace(summary.InstructionID) == "" && original.ReturnedAmount != ""
+	payment.link.lacksReturnID = p.getKind() == protocol.KindReturn && strings.TrimSpace(summary.InstructionID) == ""
+	payment.link.mayRepeatReturn = payment.link.lacksReturnID && original.ReturnedAmount != ""
 	payment.link.reason, reasonErr = findReason(source)
 	if err := cmp.Or(checkInstructions(source, p.network.Name), memoErr, reasonErr); err != nil {
 		return permanentError{err}

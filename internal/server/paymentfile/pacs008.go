@@ -43,8 +43,9 @@ func (p *parser) parseTransactions(first, end int) {
 		case debtor == nil || debtor.Name != p.network.Member:
 			payment.SkipDetail = fmt.Sprintf("the debtor agent %.40q is not this node's member %s", agent.GetIdentifier(), p.network.Member)
 		case p.invalid.isSettled():
-			// Only the ID matters now. A section that no memo holds would otherwise be encoded for every transaction.
-			p.appendPayment(Payment{Number: index + 1, Transfer: client.TransferRequest{ID: p.Message.Transactions[index].UETR}})
+			// Only the IDs matter now. A section that no memo holds would otherwise be encoded for every transaction.
+			_ = p.setIdentifyingFields(&payment.Transfer, &p.Message.Transactions[index]) // No further defect is listed.
+			p.appendPayment(payment)
 			p.invalid.hasUncheckedPayments = true
 			continue
 		default:
@@ -56,7 +57,8 @@ func (p *parser) parseTransactions(first, end int) {
 
 func (p *parser) convertTransaction(index int, payment *Payment) error {
 	summary, transfer := &p.Message.Transactions[index], &payment.Transfer
-	*transfer = client.TransferRequest{ID: summary.UETR, ExpiresAt: p.options.ExpiresAt}
+	transfer.ExpiresAt = p.options.ExpiresAt
+	fieldErr := p.setIdentifyingFields(transfer, summary)
 	source, err := p.Message.GetPayment(index)
 	if err != nil {
 		return err
@@ -66,6 +68,19 @@ func (p *parser) convertTransaction(index int, payment *Payment) error {
 	if err := cmp.Or(checkInstructions(source, p.network.Name), err); err != nil {
 		return permanentError{err}
 	}
+	if transfer.Creditor == "" {
+		return fieldErr
+	}
+	var debitErr, creditErr error
+	transfer.DebitAccount, debitErr = getAccount(source.Transaction.FindChild("DbtrAgtAcct"), p.options.DebitAccount, summary.Currency)
+	transfer.CreditAccount, creditErr = getAccount(source.Transaction.FindChild("CdtrAgtAcct"), p.options.CreditAccount, summary.Currency)
+	return cmp.Or(fieldErr, p.checkRoute(source, transfer.Creditor), debitErr, creditErr, p.checkTimes(source, payment))
+}
+
+// setIdentifyingFields sets the stated ID and the inputs of deriveContentID. A transaction with a defect needs them
+// too, since isWhollyUnpaid looks up its earlier attempts.
+func (p *parser) setIdentifyingFields(transfer *client.TransferRequest, summary *iso20022.Transaction) error {
+	transfer.ID = summary.UETR
 	creditor, err := p.directory.findAgent("CdtrAgt", summary.CreditorAgent)
 	if err != nil {
 		return err
@@ -73,10 +88,7 @@ func (p *parser) convertTransaction(index int, payment *Payment) error {
 		return iso20022.NewError("CNOR", "CdtrAgt %.40q is not the BIC or clearing ID of a member", summary.CreditorAgent.GetIdentifier())
 	}
 	transfer.Creditor = creditor.Name
-	var debitErr, creditErr error
-	transfer.DebitAccount, debitErr = getAccount(source.Transaction.FindChild("DbtrAgtAcct"), p.options.DebitAccount, summary.Currency)
-	transfer.CreditAccount, creditErr = getAccount(source.Transaction.FindChild("CdtrAgtAcct"), p.options.CreditAccount, summary.Currency)
-	return cmp.Or(p.setStatedMoney(transfer, summary), p.checkRoute(source, creditor.Name), debitErr, creditErr, p.checkTimes(source, payment))
+	return p.setStatedMoney(transfer, summary)
 }
 
 func (p *parser) setStatedMoney(transfer *client.TransferRequest, summary *iso20022.Transaction) error {

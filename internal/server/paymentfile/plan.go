@@ -170,7 +170,14 @@ func (f *File) isWhollyUnpaid(ctx context.Context, node Node) bool {
 		return false // The IDs cannot be derived.
 	}
 	history, err := f.loadHistory(ctx, node)
-	return err == nil && !hasAttempt(history) && !slices.ContainsFunc(f.Payments, func(payment Payment) bool { return payment.SkipDetail != "" || payment.isCopy })
+	return err == nil && !hasAttempt(history) && !slices.ContainsFunc(f.Payments, mayHaveUnknownAttempt)
+}
+
+// mayHaveUnknownAttempt reports whether payment can have been sent under an ID that loadHistory does not look up.
+func mayHaveUnknownAttempt(payment Payment) bool {
+	// Release 0.1.0 can have resolved an agent that is now ambiguous or unknown.
+	lacksContentID := payment.ordinal > 0 && payment.ordinal <= firstStageLength && payment.Transfer.Creditor == ""
+	return payment.SkipDetail != "" || payment.isCopy || lacksContentID || payment.link.lacksReturnID
 }
 
 func (p *Plan) planPayment(index int, earlier attempts) {
