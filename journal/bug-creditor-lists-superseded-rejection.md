@@ -8,7 +8,7 @@ Found by an independent tester (a model), testing a record of clients' requests.
 
 **Fix.** A row is omitted if the node knows the position of a later entry or marker. That also covers a retry that paid another creditor.
 
-**Limit.** A node whose ID index starts after that entry, as after a snapshot, cannot know of it and keeps the row. That attempt was rejected, and no later one paid this member.
+**Limit.** A node whose ID index starts after that entry, as after a snapshot or [later pruning](bug-superseded-rejection-returns-after-pruning.md), cannot know of it and keeps the row. That attempt was rejected, and no later one paid this member.
 Omitting every such row would hide true rejections, and keeping other members' markers needs a new format of the member history.
 
 **Test.** `TestPrunedCreditorListsNoRejectionThatALaterAttemptFollows`.

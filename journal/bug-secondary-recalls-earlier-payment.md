@@ -10,6 +10,14 @@ secondary. It gets 202, and recalls the 100.00. 2 of 2 runs. At the primary (`--
 
 **Cause:** `listOutboxIDs` (internal/server/api/search_outbox.go) reads only the local outbox.
 
-**Suggested fix (not built):** at a member with several nodes, require an ID or the original amount in a recall. Otherwise list it as a known issue.
+**Fix.** At a member with a secondary node, a plan that would send a recall, or a return of an own payment, without the original's ID waits until the ledger time is 4 s after the present, and is built again
+(`waitForOtherNodes`). What another node had acknowledged is then final, unless that node could not hand it off. In a stall the message gets a retryable 503. A repeat does not wait.
 
-**Open.** No fix was tried. The expected-failure test is `secondary-recalls-earlier-payment.py`.
+**Considered and not built.** Requiring an ID would refuse for good a message that release 0.2.0 takes. Requiring the amount does not help, since a standing order repeats it. Waiting the full 12 s of finality
+would exceed a gateway's timeout of 10 s in every repeat.
+
+**What remains** is [down-node-hides-payment-from-recall](bug-down-node-hides-payment-from-recall.md).
+
+**Cost.** Such a message took 5.4 s on a devnet, and is planned twice.
+
+**Tests.** `TestRecallWithoutAnIDWaitsForAPaymentAtAnotherNode`, `TestRecallWithoutAnIDIsSentAfterTheWaitAndRepeatedAtOnce`, `TestRecallWithAnIDDoesNotWaitForAnotherNode`. The reproducer gets 503, and recalls nothing.

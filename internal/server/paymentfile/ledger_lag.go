@@ -35,7 +35,13 @@ func (f *File) waitForStartTimes(ctx context.Context, node Node) error {
 			startTime = instant
 		}
 	}
-	for deadline := time.Now().Add(2 * protocol.MaxFinalityLag); reference.Time.Before(startTime); {
+	return f.waitForLedgerTime(ctx, node, startTime)
+}
+
+// waitForLedgerTime advances the file's reference checkpoint to minTime, or returns ErrNotCurrent.
+func (f *File) waitForLedgerTime(ctx context.Context, node Node, minTime time.Time) error {
+	reference := &f.network.Reference
+	for deadline := time.Now().Add(2 * protocol.MaxFinalityLag); reference.Time.Before(minTime); {
 		if !reference.IsCurrent || time.Now().After(deadline) {
 			return ErrNotCurrent
 		}

@@ -55,6 +55,21 @@ type Plan struct {
 
 // NewPlan validates the file in data, and looks up its accounts and what earlier runs sent. It sends nothing.
 func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Plan, error) {
+	plan, err := buildPlan(ctx, node, data, options)
+	if err != nil {
+		return nil, err
+	}
+	needsRebuild, err := plan.waitForOtherNodes(ctx)
+	if err != nil {
+		return nil, err
+	} else if needsRebuild {
+		return buildPlan(ctx, node, data, options)
+	}
+	return plan, nil
+}
+
+// buildPlan is NewPlan with what the node knows now.
+func buildPlan(ctx context.Context, node Node, data []byte, options Options) (*Plan, error) {
 	network, err := node.GetNetwork(ctx)
 	if err != nil {
 		return nil, err

@@ -65,7 +65,11 @@ func NewLedgerWithSecondary(t testing.TB) *Ledger { return NewLedgerWithSecondar
 
 // NewLedgerWithSecondaryAt is NewLedgerWithSecondary with a genesis at startTime.
 func NewLedgerWithSecondaryAt(t testing.TB, startTime time.Time) *Ledger {
-	fixture := protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount)
+	return NewLedgerWithSecondaryFrom(t, startTime, protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount))
+}
+
+// NewLedgerWithSecondaryFrom is NewLedgerWithSecondaryAt with the genesis of fixture, to which it adds the secondary.
+func NewLedgerWithSecondaryFrom(t testing.TB, startTime time.Time, fixture *protocoltest.Fixture) *Ledger {
 	members := &fixture.Genesis.Configuration.Members
 	*members = append(*members, (*members)[0].NewSecondary(1, "127.0.0.1:1",
 		protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), protocoltest.GetSigner(0, "secondary consensus").GetPublicKey()))
