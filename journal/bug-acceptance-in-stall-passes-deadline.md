@@ -14,6 +14,6 @@ The debtor's command sends a deadline without an offset only if the timeout prec
 
 **Cost.** After a stall, an acceptance beyond the original timeout can be refused before the true deadline, which the node cannot know.
 
-**Limit.** The ledger does not store a reservation's original timeout, so the node uses the account's present one. If that was raised, a stall can still pass the deadline. README.md lists that under `accepted-after-message-deadline`.
+**Limit.** The ledger does not store a reservation's original timeout, so the node used the account's present one. That caused [earlier-stall-refuses-acceptance](bug-earlier-stall-refuses-acceptance.md).
 
 **Tests.** `TestClientSignedAcceptanceGetsARetryableRefusalIfOnlyTheClockHasPassedItsDeadline`, `TestAcceptanceExpiresByADeadlineWithoutAUTCOffset`.

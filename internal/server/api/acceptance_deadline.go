@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
@@ -15,12 +17,42 @@ import (
 
 // findMessageDeadline is paymentfile.FindDeadline for reserved, whose plaintext memo is memo.
 func (s *server) findMessageDeadline(reserved ledger.Entry, memo string) (deadline time.Time, path string) {
-	head, transfer, sentAt := s.Store.GetHead(), reserved.Operation, s.Network.GetSlotTime(reserved.Slot)
-	timeout := time.Duration(head.Records.GetPolicy(transfer.Creditor, transfer.CreditAccount).TimeoutSeconds) * time.Second
-	if reservation, isOpen := head.Records.FindReservation(transfer.GetKey()); isOpen { // The policy may have changed.
-		timeout = max(timeout, s.Network.GetSlotTime(reservation.GetMinDeadlineSlot()).Sub(sentAt))
+	records, sentAt := s.Store.GetHead().Records, s.Network.GetSlotTime(reserved.Slot)
+	findDeadline := func(timeoutAt time.Time) (time.Time, string) {
+		return paymentfile.FindDeadline(memo, sentAt, timeoutAt)
 	}
-	return paymentfile.FindDeadline(memo, sentAt, sentAt.Add(timeout))
+	reservation, isOpen := records.FindReservation(reserved.Operation.GetKey())
+	if !isOpen { // The ledger rejects the acceptance.
+		return findDeadline(sentAt.Add(time.Duration(records.GetPolicy(reserved.Operation.Creditor, reserved.Operation.CreditAccount).TimeoutSeconds) * time.Second))
+	}
+	// The ledger stores only bounds of the original timeout, which differ by all stalls since genesis.
+	deadline, path = findDeadline(s.Network.GetSlotTime(records.GetDeadlineSlot(reservation)))
+	if earliest, _ := findDeadline(s.Network.GetSlotTime(reservation.GetMinDeadlineSlot())); earliest.Equal(deadline) {
+		return deadline, path
+	}
+	if policy, isFound := s.findPolicyBefore(reserved); isFound {
+		return findDeadline(sentAt.Add(time.Duration(policy.TimeoutSeconds) * time.Second))
+	}
+	return deadline, path // The upper bound refuses no acceptance early.
+}
+
+// findPolicyBefore returns the policy under which reserved was executed, if this node's history has it.
+func (s *server) findPolicyBefore(reserved ledger.Entry) (_ protocol.AccountPolicy, isFound bool) {
+	filter := memberhistory.Filter{Kinds: []protocol.OperationKind{protocol.KindAccountPolicy}, Status: memberhistory.StatusApplied}
+	for cursor := &reserved.Position; cursor != nil; {
+		page, err := s.Store.ListEntries(filter, statestore.PageQuery{Cursor: cursor, IsDescending: true})
+		if err != nil {
+			break
+		}
+		for _, entry := range page.Entries {
+			if bytes.Equal(entry.Operation.CreditAccount, reserved.Operation.CreditAccount) {
+				policy, err := protocol.DecodeAccountPolicy(entry.Operation.Payload)
+				return policy, err == nil
+			}
+		}
+		cursor = page.NextCursor
+	}
+	return protocol.AccountPolicy{}, false
 }
 
 // applyMessageDeadline keeps acceptance from settling reserved after a deadline of the pacs.008 in its memo. The expiry

@@ -58,3 +58,35 @@ func TestAcceptanceExpiresByADeadlineWithoutAUTCOffset(t *testing.T) {
 	accepted := r.expectState(client.StatusFinal, "")(r.creditor.AcceptTransfer(ctx, acceptance, untilTerminal))
 	require.WithinDuration(t, deadline, accepted.ExpiresAt, 0)
 }
+
+func TestDeadlineWithoutAUTCOffsetFollowsTheTimeoutOfTheReservationAfterAStall(t *testing.T) {
+	for name, laterPolicy := range map[string]client.AccountPolicyRequest{
+		"shorter":   {Incoming: client.IncomingRequireAcceptance, TimeoutSeconds: new(int64(20))},
+		"longer":    {Incoming: client.IncomingRequireAcceptance, TimeoutSeconds: new(int64(20 * 60))},
+		"automatic": {Incoming: client.IncomingAutomatic},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, ctx, untilReserved := newMessageLedger(t), t.Context(), client.Options{Wait: true, SkipDecisions: true}
+			policy := client.AccountPolicyRequest{ID: newRemittance().ID, Account: "usd", Incoming: client.IncomingRequireAcceptance, TimeoutSeconds: new(int64(5 * 60))}
+			must(r.creditor.SetAccountPolicy(ctx, policy, untilTerminal))
+			expiry := time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+			must(r.debtor.SubmitMessage(ctx, []byte(strings.Replace(formatTransferMessage(1), "</GrpHdr>", "<XpryDtTm>"+expiry+"</XpryDtTm></GrpHdr>", 1)), client.MessageOptions{}, untilReserved))
+			r.StallFinality(4 * time.Minute) // It pauses the clock of that reservation.
+			policy.ID, policy.Account = newRemittance().ID, "eur"
+			policy.TimeoutSeconds = new(int64(10))
+			must(r.creditor.SetAccountPolicy(ctx, policy, untilTerminal))
+
+			// 2 minutes is before the timeout, so the earliest possible instant is 15 minutes later.
+			deadline := must(r.debtor.GetNetwork(ctx)).Reference.Time.Add(17 * time.Minute).Truncate(time.Second)
+			transfer, memo := newRemittance(), must(r.debtor.GetTransfer(ctx, remitter, apitest.FormatUETR(1), client.Options{})).Memo
+			transfer.Memo = strings.Replace(memo, expiry, deadline.UTC().Format("2006-01-02T15:04:05"), 1)
+			must(r.debtor.SubmitTransfer(ctx, transfer, untilReserved))
+			laterPolicy.ID, laterPolicy.Account = newRemittance().ID, "usd"
+			must(r.creditor.SetAccountPolicy(ctx, laterPolicy, untilTerminal))
+
+			acceptance := client.AcceptanceRequest{ID: newRemittance().ID, OriginalDebtor: remitter, OriginalID: transfer.ID, ExpiresAt: deadline.Add(20 * time.Minute)}
+			accepted := r.expectState(client.StatusFinal, "")(r.creditor.AcceptTransfer(ctx, acceptance, untilTerminal))
+			require.WithinDuration(t, deadline, accepted.ExpiresAt, 0)
+		})
+	}
+}

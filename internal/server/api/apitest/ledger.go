@@ -39,12 +39,13 @@ type Ledger struct {
 	queue      []*protocol.Batch
 	received   map[protocol.Hash]bool
 
-	mutex      sync.Mutex
-	executor   *ledger.Executor
-	chain      []*ledger.Diff // Above the committed head.
-	commits    []commit
-	lastSlot   protocol.Slot
-	timeOffset time.Duration
+	mutex            sync.Mutex
+	executor         *ledger.Executor
+	chain            []*ledger.Diff // Above the committed head.
+	commits          []commit
+	lastSlot         protocol.Slot
+	timeOffset       time.Duration
+	stalledSlotCount protocol.Slot
 }
 
 // NewLedger starts the nodes of the first nodeCount members. Nothing executes until the test says so.
@@ -174,6 +175,14 @@ func (l *Ledger) AdvanceTime(duration time.Duration) {
 	l.timeOffset += duration
 }
 
+// StallFinality is AdvanceTime, after which the next block has an anchor that is as old as duration.
+func (l *Ledger) StallFinality(duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.timeOffset += duration
+	l.stalledSlotCount = l.network.Timing.CountSlots(duration.Milliseconds())
+}
+
 func (l *Ledger) executeBatches(batches []*protocol.Batch, droppedBlockCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -182,7 +191,8 @@ func (l *Ledger) executeBatches(batches []*protocol.Batch, droppedBlockCount int
 		parent = chain[len(chain)-1].Checkpoint.Block
 	}
 	l.lastSlot = max(l.lastSlot+1, l.network.GetSlotAt(time.Now().Add(l.timeOffset)))
-	header := protocol.Header{Slot: l.lastSlot, Anchor: protocol.Anchor{Slot: l.lastSlot - 1}, Parents: []protocol.Hash{parent}}
+	header := protocol.Header{Slot: l.lastSlot, Anchor: protocol.Anchor{Slot: l.lastSlot - 1 - l.stalledSlotCount}, Parents: []protocol.Hash{parent}}
+	l.stalledSlotCount = 0
 	block := protocol.SignBlock(l.network.GenesisHash, protocoltest.GetSigner(0, "consensus"), header, batches)
 	l.blocks.Store(block.Hash, block)
 	diff, err := l.executor.Execute(parent, []*protocol.Block{block})
