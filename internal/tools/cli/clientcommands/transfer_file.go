@@ -83,11 +83,26 @@ func (f *fileFlags) completeOptions(submission *submissionFlags) (err error) {
 	if report, err := os.Stat(f.reportPath); err == nil && (os.SameFile(input, report) || !report.Mode().IsRegular()) {
 		return fmt.Errorf("--report %s is the --file itself or not a regular file", f.reportPath)
 	}
+	if isStandardStreamLink(f.reportPath) {
+		return fmt.Errorf("--report %s is a symbolic link to a standard stream, and the report would replace the link; pass the path of a regular file", f.reportPath)
+	}
 	probe, err := os.CreateTemp(filepath.Dir(f.reportPath), ".report-*")
 	if err != nil {
 		return fmt.Errorf("--report: %w", err)
 	}
 	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+}
+
+// isStandardStreamLink reports whether path is a symbolic link, such as /dev/stdout, to the file of a standard stream.
+func isStandardStreamLink(path string) bool {
+	if _, err := os.Readlink(path); err != nil {
+		return false
+	}
+	target, _ := os.Stat(path) // os.SameFile is false for nil.
+	return slices.ContainsFunc([]*os.File{os.Stdin, os.Stdout, os.Stderr}, func(stream *os.File) bool {
+		streamInfo, _ := stream.Stat()
+		return os.SameFile(target, streamInfo)
+	})
 }
 
 // writeReport replaces the report atomically. It is private, because it holds memos.
