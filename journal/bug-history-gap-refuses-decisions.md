@@ -6,7 +6,8 @@ Found by an independent tester (a model), testing known issues. The reproducer i
 
 **Cause.** Only governance actions and token revocations were exempt from the refusal of IDs that may have been paid.
 
-**Fix.** Decisions of open reservations, recalls, their refusals and account policies are exempt too. None can move money twice.
+**Fix.** Decisions of open reservations are exempt too, and so are recalls and their refusals that cannot be in the gap.
+Exempting every recall and account policy caused [another bug](bug-repeated-policy-reopens-account-in-gap.md).
 
 **Cost.** None.
 

@@ -75,7 +75,7 @@ func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entr
 		return facts
 	}
 	isOwn := operation.Member == m.config.Self
-	facts.hasHistoryGap = isOwn && hasHistoryGap && m.canPayTwice(operation)
+	facts.hasHistoryGap = isOwn && hasHistoryGap && m.canExecuteTwice(operation, entries)
 	// The node has stored its member's expiries only after their markers, if it has a key to sign those.
 	canSignMarker := m.config.PaymentSigner != nil || m.final.Configuration.IsVersion2()
 	needsNoMarker := isOwn && (!canSignMarker || facts.phase == phaseExpired)
@@ -91,13 +91,27 @@ func needsMarker(kind protocol.OperationKind) bool {
 	return kind != protocol.KindGovernance && kind != protocol.KindTokenRevocation
 }
 
-// canPayTwice reports whether operation would move money again if its ID has an entry before the duplicate window.
-// The ledger decides a reservation only once.
-func (m *Machine) canPayTwice(operation *protocol.Operation) bool {
-	if operation.Kind.IsDecision() {
+// canExecuteTwice reports whether operation may repeat an entry of the history that the node lacks, and would take effect again.
+// That includes an account policy, which would replace a later one.
+func (m *Machine) canExecuteTwice(operation *protocol.Operation, entries *idEntries) bool {
+	switch {
+	case operation.Kind.IsDecision(): // The ledger decides a reservation only once.
 		return m.addsLoad(*operation)
+	case operation.Kind == protocol.KindRecall || operation.Kind == protocol.KindRecallRefusal:
+		return getBasisPosition(operation) < entries.FirstKnownPosition
 	}
-	return operation.Kind != protocol.KindAccountPolicy && operation.Kind != protocol.KindRecall && operation.Kind != protocol.KindRecallRefusal
+	return true
+}
+
+// getBasisPosition returns a position that every entry of a linked operation follows: that of the entry in its proof, or else of its original.
+func getBasisPosition(operation *protocol.Operation) uint64 {
+	if proof, err := protocol.DecodeEntryProof(operation.Extensions.GetValue(protocol.ExtensionEntryProof)); err == nil {
+		return proof.Position
+	}
+	if link, err := operation.DecodeLink(); err == nil {
+		return link.Position
+	}
+	return 0
 }
 
 // hasCollision reports whether the ledger would discard an attempt of the ID because a marker holds its key, or

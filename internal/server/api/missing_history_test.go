@@ -228,11 +228,72 @@ func TestGapRefusesOnlyWhatCanPayTwice(t *testing.T) {
 	refusal, _ := newLinkedRequest(2, refused, "reason", "RR04")
 	s.requireResponse("202 pending", s.creditor, "/v1/acceptances", acceptance)
 	s.requireResponse("202 pending", s.creditor, "/v1/refusals", refusal)
-	s.requireResponse("202 pending", s.creditor, "/v1/account-policies", client.AccountPolicyRequest{ID: protocol.OperationID{8}.String(), Account: "usd", Incoming: "automatic"})
 	s.finalizeUntilLookup("200 final", accepted, s.creditor)
 	s.finalizeUntilLookup("200 rejected", refused, s.creditor)
 	payment, _ := newLinkedRequest(3, accepted, "amount", "1.00", "reason", "FOCR")
 	s.requireResponse("503 retryable", s.creditor, "/v1/returns", payment)
+}
+
+func TestAccountPolicyInAGapIsNotExecutedAgain(t *testing.T) {
+	s := newIDScenario(t)
+	var requests []client.AccountPolicyRequest
+	s.StopNode(s.creditor)
+	for index, rule := range []protocol.IncomingRule{protocol.IncomingAutomatic, protocol.IncomingClosed, protocol.IncomingAutomatic} {
+		id := protocol.OperationID{byte(index + 1)}
+		s.commitOperation(protocol.Operation{
+			Kind: protocol.KindAccountPolicy, Member: creditorMember, Creditor: creditorMember, ID: id, CreditAccount: []byte("usd"), Payload: protocol.AccountPolicy{Incoming: rule}.AppendTo(nil),
+		})
+		requests = append(requests, client.AccountPolicyRequest{ID: id.String(), Account: "usd", Incoming: rule.String()})
+	}
+	s.PassDuplicateWindow()
+	s.DeleteState(s.creditor)
+	s.StartFromSnapshot(s.creditor)
+	for _, request := range requests {
+		s.requireResponse("503 retryable", s.creditor, "/v1/account-policies", request)
+	}
+	s.FillGaps(s.creditor)
+	for _, request := range requests {
+		s.requireResponse("200 final", s.creditor, "/v1/account-policies", request)
+	}
+}
+
+func TestGapRefusesRecallsAndTheirRefusalsOnlyIfItMayHoldThem(t *testing.T) {
+	s := newIDScenario(t)
+	submitRecall := func(expected string, number uint64, original protocol.Operation) protocol.Operation {
+		recall := newScenarioTransfer(number, 0)
+		s.requireResponse(expected, s.debtor, "/v1/recalls", client.RecallRequest{ID: recall.ID.String(), OriginalID: original.ID.String(), Reason: "DUPL"})
+		return recall
+	}
+	submitRefusal := func(expected string, number uint64, recall protocol.Operation) protocol.Operation {
+		body, refusal := newLinkedRequest(number, recall, "reason", "LEGL")
+		s.requireResponse(expected, s.creditor, "/v1/refusals", body)
+		return refusal
+	}
+	createGap := func(node *apitest.Node, transferNumber uint64) {
+		s.StopNode(node)
+		s.CommitOperations(newScenarioTransfer(transferNumber, 1))
+		s.PassDuplicateWindow()
+		s.StartFromSnapshot(node)
+	}
+	earlierTransfer, laterTransfer := newScenarioTransfer(1, 500), newScenarioTransfer(2, 500)
+	s.CommitOperations(earlierTransfer)
+	earlierRecall := submitRecall("202 pending", 11, earlierTransfer)
+	s.finalizeUntilLookup("200 final", earlierRecall, s.creditor)
+
+	createGap(s.creditor, 31)
+	submitRefusal("503 retryable", 21, earlierRecall)
+	laterRecall := submitRecall("202 pending", 12, earlierTransfer)
+	s.finalizeUntilLookup("200 final", laterRecall, s.creditor)
+	s.finalizeUntilLookup("200 final", submitRefusal("202 pending", 22, laterRecall), s.creditor)
+	s.FillGaps(s.creditor)
+	s.finalizeUntilLookup("200 final", submitRefusal("202 pending", 21, earlierRecall), s.creditor)
+
+	createGap(s.debtor, 32)
+	submitRecall("503 retryable", 13, earlierTransfer)
+	s.CommitOperations(laterTransfer)
+	s.finalizeUntilLookup("200 final", submitRecall("202 pending", 14, laterTransfer), s.debtor)
+	s.FillGaps(s.debtor)
+	submitRecall("202 pending", 13, earlierTransfer)
 }
 
 func TestDecisionIsNotDescribedWithoutTheMemoOfItsTransfer(t *testing.T) {
