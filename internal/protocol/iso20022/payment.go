@@ -114,12 +114,12 @@ func (p *Payment) getType() *messageType {
 	return findMessageType(func(candidate *messageType) bool { return strings.HasPrefix(p.Definition, candidate.name) })
 }
 
-// FindEndToEndID returns the EndToEndId that memo states, or "". It builds no elements, since it runs during commits.
+// FindEndToEndID returns the EndToEndId that memo states, or "". It builds no other element, since it runs during commits.
 func FindEndToEndID(memo []byte) string {
 	var content struct {
 		Transaction struct {
 			Identifiers struct {
-				EndToEndID string `json:"EndToEndId"`
+				EndToEndID Element `json:"EndToEndId"`
 			} `json:"PmtId"`
 			Format1ID string `json:"end_to_end_id"`
 		} `json:"payment"`
@@ -131,7 +131,7 @@ func FindEndToEndID(memo []byte) string {
 	if err != nil {
 		return ""
 	}
-	return cmp.Or(content.Transaction.Identifiers.EndToEndID, content.Transaction.Format1ID)
+	return cmp.Or(content.Transaction.Identifiers.EndToEndID.Text, content.Transaction.Format1ID)
 }
 
 // IsSamePayment reports whether two payments differ at most in the message that carried them.

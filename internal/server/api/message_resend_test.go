@@ -63,6 +63,14 @@ func TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHasChangedIt(t *te
 	require.ErrorContains(t, err, "needs a new MsgId")
 }
 
+func TestEndToEndIDWithAnAttributeIsFoundBySearchesAndReturns(t *testing.T) {
+	r := newMessageLedger(t)
+	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
+	r.expectReport(r.debtor, formatEditedTransfer(2, "<EndToEndId>E2E-2", `<EndToEndId xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="Max35Text">E2E-1`), "ACSC: ACSC/")
+	require.Len(t, must(r.creditor.SearchTransfers(t.Context(), client.SearchQuery{Reference: "E2E-1"})).Transfers, 2)
+	r.expectReport(r.creditor, formatReturnOf("<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId>"), "can identify more than one transfer")
+}
+
 func TestReturnWithoutAReturnIDWaitsForAnotherOneInTransit(t *testing.T) {
 	ledger := apitest.NewMessageLedger(t, 2)
 	debtor, creditor := ledger.Nodes[0], ledger.Nodes[1]

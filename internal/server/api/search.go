@@ -22,7 +22,7 @@ import (
 )
 
 // referenceSchemeVersion must rise with every change to the result of listReferences.
-const referenceSchemeVersion = "2"
+const referenceSchemeVersion = "3"
 
 // NewReferenceFactory returns the statestore.Config.NewReferences that searches need. A change of memoKeys
 // rebuilds the index, since a new key can open memos that were unreadable.
