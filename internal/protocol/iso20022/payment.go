@@ -139,6 +139,9 @@ func (p *Payment) IsSamePayment(other *Payment) bool {
 	return p.GroupHeader != nil && other.GroupHeader != nil && reflect.DeepEqual(p.listContent(), other.listContent())
 }
 
+// GetMessageID returns GrpHdr/MsgId, or Assgnmt/Id of a camt.056. p is a result of DecodeMemo.
+func (p *Payment) GetMessageID() string { return p.GroupHeader.GetValue(p.getType().headerID) }
+
 // EncodeContent returns what IsSamePayment compares. p is a result of DecodeMemo that has a group header.
 func (p *Payment) EncodeContent() []byte {
 	encoded, _ := json.Marshal(p.listContent()) // It was decoded from JSON.

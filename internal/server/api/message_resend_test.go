@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -61,6 +62,30 @@ func TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHasChangedIt(t *te
 	}
 	_, err := submitMessage("M2", "1000005")
 	require.ErrorContains(t, err, "needs a new MsgId")
+}
+
+func TestMessageRetriesATransactionOnceWhateverItsCreationTimeAndBusinessHeader(t *testing.T) {
+	message := strings.Replace(formatTransferMessage(1), "10.00", "1000005", 1)
+	for name, message := range map[string]string{"stated ID": message, "derived ID": uetrPattern.ReplaceAllString(message, "")} {
+		t.Run(name, func(t *testing.T) {
+			r := newMessageLedger(t)
+			submitMessage := func(message string) string {
+				return must(r.debtor.SubmitMessage(t.Context(), []byte(message), client.MessageOptions{Reference: "17", RetriesRejected: true}, untilTerminal)).Transactions[0].Status
+			}
+			retry := strings.Replace(message, "<MsgId>M1", "<MsgId>M2", 1)
+			require.Equal(t, "RJCT", submitMessage(message))
+			require.Equal(t, "RJCT", submitMessage(retry))
+			funding := newTransfer("5")
+			funding.Creditor = remitter
+			r.expectState(client.StatusFinal, "")(r.other.SubmitTransfer(t.Context(), funding, untilTerminal))
+			r.AdvanceTime(0)
+			require.Equal(t, "RJCT", submitMessage(regexp.MustCompile(`<CreDtTm>[^<]*`).ReplaceAllString(retry, "<CreDtTm>2020-01-25T08:00:07Z")))
+			// PssblDplct needs a UETR.
+			header := "<AppHdr><BizMsgIdr>B1</BizMsgIdr><PssblDplct>" + strconv.FormatBool(uetrPattern.MatchString(retry)) + "</PssblDplct></AppHdr>"
+			require.Equal(t, "RJCT", submitMessage("<Envelope>"+header+retry[strings.Index(retry, "<Document"):]+"</Envelope>"))
+			require.Equal(t, "ACSC", submitMessage(strings.Replace(message, "<MsgId>M1", "<MsgId>M3", 1)))
+		})
+	}
 }
 
 func TestEndToEndIDWithAnAttributeIsFoundBySearchesAndReturns(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
 
 // loadEarlierRetries sets attempts.isRetriedByMessage for each payment that this run could retry again.
@@ -27,11 +28,11 @@ func (f *File) loadEarlierRetries(ctx context.Context, node Node, history []atte
 	})
 }
 
-// hasEqualRetry reports whether an attempt of id equals transfer, with the headers in its memo, and follows another attempt. With isSuccessor, each one does.
+// hasEqualRetry reports whether an attempt of id equals transfer, with the MsgId in its memo, and follows another attempt. With isSuccessor, each one does.
 func (f *File) hasEqualRetry(ctx context.Context, node Node, id string, isSuccessor bool, transfer *client.TransferRequest) (bool, error) {
 	attempt, err := f.findOperation(ctx, node, id)
 	for attempt != nil {
-		if attempt.Memo == transfer.Memo && f.findChangedField(transfer, attempt) == "" && (isSuccessor || attempt.RetryOf != nil) {
+		if hasSameMessageID(transfer.Memo, attempt.Memo) && f.findChangedField(transfer, attempt) == "" && (isSuccessor || attempt.RetryOf != nil) {
 			return true, nil
 		} else if attempt.RetryOf == nil {
 			break
@@ -48,4 +49,14 @@ func (f *File) hasEqualRetry(ctx context.Context, node Node, id string, isSucces
 		}
 	}
 	return false, err
+}
+
+// hasSameMessageID reports whether two memos are equal or state one MsgId. A resent message can have another CreDtTm or AppHdr.
+func hasSameMessageID(memo, earlierMemo string) bool {
+	if memo == earlierMemo {
+		return true
+	}
+	payment, err := iso20022.DecodeMemo(memo)
+	earlier, earlierErr := iso20022.DecodeMemo(earlierMemo)
+	return err == nil && earlierErr == nil && payment.GetMessageID() == earlier.GetMessageID()
 }

@@ -55,7 +55,7 @@ type Options struct {
 	AssumesUnchanged bool
 	// RetriesRejected sends again the payments that expired, and those without a stated ID that the ledger rejected.
 	RetriesRejected bool
-	// RetriesOncePerMessage exempts from RetriesRejected a payment whose last attempt is a retry by an equal message.
+	// RetriesOncePerMessage exempts from RetriesRejected a payment whose last attempt is an equal retry under the same MsgId.
 	// A caller that repeats its request for a later report then makes no further attempt.
 	RetriesOncePerMessage bool
 	// OmitsEarlierContent keeps the state and the content of earlier operations out of errors.

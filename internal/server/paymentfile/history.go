@@ -32,7 +32,7 @@ type attempts struct {
 	tombstones []client.TransferRequest
 	// isRestored is set if last is a result of restoreRejection.
 	isRestored bool
-	// isRetriedByMessage is set if any retry had the memo of this run's message. Only Options.RetriesOncePerMessage needs it.
+	// isRetriedByMessage is set if any retry had the content and the MsgId of this run's message. Only Options.RetriesOncePerMessage needs it.
 	isRetriedByMessage bool
 	// duplicateID is a second derived ID that pays the payment too, which release 0.2.0 permitted.
 	duplicateID string
