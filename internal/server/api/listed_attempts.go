@@ -47,7 +47,11 @@ func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64, cache lastEnt
 	}
 	// The ledger of a removed member never becomes current, and no later attempt can pay the member.
 	if errors.Is(err, outbox.ErrNotCurrent) && s.isRemoved() {
-		return row, true, nil
+		resolution, err := s.Store.ResolveID(key)
+		if marker := resolution.Marker; marker.ConvertToPredecessor() > entry.ConvertToPredecessor() && marker.Operation.DecodeExpiredAttempt() != nil {
+			row = outbox.NewEventState(marker)
+		}
+		return row, err == nil, err
 	}
 	return current, err == nil, err
 }

@@ -181,17 +181,42 @@ func TestListingPassesARejectionWhoseRetryHasAnUnconfirmedExpiry(t *testing.T) {
 	s.requireViews("[] [] [503]", transfer, s.creditor)
 }
 
-func TestRemovedMemberListsItsIncomingRejections(t *testing.T) {
-	t.Parallel()
-	s, transfer := convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion2Fixture(5, 4, 4))), newScenarioTransfer(1, uncoveredAmount)
-	s.commitOperation(transfer)
+func newRemovalScenario(t *testing.T) *idScenario {
+	return convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion2Fixture(5, 4, 4)))
+}
+
+// removeCreditor removes creditorMember from the ledger, and stalls its node.
+func (s *idScenario) removeCreditor() {
 	change := &governance.Change{Remove: []string{"member-002"}, Roles: []governance.Roles{{Member: "member-004", IsProducer: true, IsSigner: true}}}
 	for _, actionType := range []governance.ActionType{governance.ActionPropose, governance.ActionReady} {
 		for _, member := range []protocol.MemberIndex{4, 0, 1, 3} {
 			s.CommitOperations(governance.Action{Type: actionType, Change: change}.BuildOperation(member, uuid.NewSHA1(uuid.Nil, []byte(actionType)), 0))
 		}
 	}
-	require.Equal(t, "removed", must(s.archive.Client.GetNetwork(t.Context())).Members[creditorMember].State)
+	require.Equal(s.t, "removed", must(s.archive.Client.GetNetwork(s.t.Context())).Members[creditorMember].State)
 	s.creditor.SetState(client.NodeStalled)
+}
+
+func TestRemovedMemberListsItsIncomingRejections(t *testing.T) {
+	t.Parallel()
+	s, transfer := newRemovalScenario(t), newScenarioTransfer(1, uncoveredAmount)
+	s.commitOperation(transfer)
+	s.removeCreditor()
+	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.creditor)
+}
+
+func TestRemovedMemberListsNoRejectionWhoseRetryExpired(t *testing.T) {
+	t.Parallel()
+	s, transfer := newRemovalScenario(t), newScenarioTransfer(1, uncoveredAmount)
+	s.commitExpiry(newFollowingAttempt(transfer, s.commitOperation(transfer)))
+	s.removeCreditor()
+	s.requireViews("[] [] [expired]", transfer, s.creditor)
+}
+
+func TestRemovedMemberListsARejectionThatFollowsAnExpiry(t *testing.T) {
+	t.Parallel()
+	s, transfer := newRemovalScenario(t), newScenarioTransfer(1, uncoveredAmount)
+	s.commitOperation(newFollowingAttempt(transfer, s.commitExpiry(transfer)))
+	s.removeCreditor()
 	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.creditor)
 }
