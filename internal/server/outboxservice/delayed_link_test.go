@@ -82,3 +82,24 @@ func TestLostAnnouncementMessageEndsContact(t *testing.T) {
 		requireResults(t, secondary.lookUpOperation(retry), errMissedAnnouncements)
 	})
 }
+
+func TestRetryIsAnnouncedToANodeThatReconnectsWhileItsRequestWaits(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
+		const waitTimeout = 3*time.Second + announcementInterval/2
+		var isCutOff atomic.Bool
+		secondary, retry := c.connectSecondary(time.Millisecond, &isCutOff), c.commitRejection(1)
+		retry.ExpiresAtMs = c.getLedgerTimeMs() + 60_000
+		isCutOff.Store(true)
+		// No periodic repeat leaves between the reconnection and the end of the wait.
+		time.AfterFunc(waitTimeout-time.Millisecond, func() {
+			isCutOff.Store(false)
+			for _, messageType := range []protocol.MessageType{TypeAnnouncements, TypeConfirmation} {
+				if err := primary.HandleFrame(1, messageType, (&announcementMessage{sequence: repeatSequence}).AppendTo(nil)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+		requireResults(t, primary.Submit(t.Context(), []protocol.Operation{retry}, outbox.SubmitOptions{WaitTimeout: waitTimeout}), outbox.StatusPending)
+		requireResults(t, secondary.lookUpOperation(retry), outbox.ErrAnnounced)
+	})
+}
