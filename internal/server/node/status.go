@@ -25,6 +25,8 @@ type statusSnapshot struct {
 	committedAt     time.Time
 	committedHeight uint64
 	connectivity    connectivity
+	// hasDelayedLinks is the result of linkDelays.isLagging.
+	hasDelayedLinks bool
 	// membershipProblems is computed once for each epoch.
 	epoch              *protocol.Epoch
 	membershipProblems []string
@@ -55,6 +57,7 @@ func (n *node) publishStatus(now time.Time) {
 	}
 	snapshot.connectivity = n.measureConnectivity(snapshot.connectivity)
 	checkpointTime := n.network.GetSlotTime(n.state.GetHead().Checkpoint.Slot)
+	snapshot.hasDelayedLinks = n.measureLinkDelays().isLagging(previous != nil && previous.hasDelayedLinks, n.clock.GetTime().Sub(checkpointTime))
 	reason := snapshot.connectivity.diagnoseCutOff(now.Sub(snapshot.committedAt), checkpointTime)
 	if snapshot.connectivity.isCutOff = reason != ""; snapshot.connectivity.isCutOff && status.State != consensus.StateSyncing {
 		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, reason, status.RefusesSubmissions || !n.IgnoresStalls

@@ -162,6 +162,9 @@ func (n *Node) CheckAvailability(current, next *protocol.Configuration) error {
 // GetTentativeChain implements api.NodeView.
 func (n *Node) GetTentativeChain() []*ledger.Diff { return *n.chain.Load() }
 
+// CheckLinks implements api.NodeView.
+func (n *Node) CheckLinks() error { return nil }
+
 // GetSignerHealth implements api.NodeView.
 func (n *Node) GetSignerHealth() client.SignerHealth { return client.SignerHealth{} }
 
