@@ -92,20 +92,6 @@ func (m *Machine) AddSurpluses(list []Surplus) {
 	}
 }
 
-// RetainSurpluses renews the unexpired surpluses while this node is not ready. In a stall of the network no node announces
-// any, and the held debits would otherwise leave at the first commit after it. The driver calls it within each surplusLifetime.
-func (m *Machine) RetainSurpluses() {
-	if m.config.IsReady() {
-		return
-	}
-	now := m.config.GetTime()
-	for account, known := range m.announced.surpluses {
-		if !now.After(known.expiresAt) {
-			m.announced.surpluses[account] = announcedSurplus{known.amount, now.Add(surplusLifetime)}
-		}
-	}
-}
-
 // exceedsSurplus is overtakesCoveredRows for the rows of the member's other nodes.
 func (m *Machine) exceedsSurplus(operation *protocol.Operation) bool {
 	surplus, isKnown := m.announced.surpluses[string(operation.DebitAccount)]

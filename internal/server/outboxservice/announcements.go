@@ -104,14 +104,8 @@ func (s *Service) runAnnouncer() error {
 			continue
 		}
 		message := &announcementMessage{messageType: TypeAnnouncements, sequence: repeatSequence}
-		// Clients move from a node that cannot pay to the others, so its rows must not hold their debits.
-		canPay := s.config.IsReady() && s.CheckDelivery() == nil && s.CheckAdmission() == nil
 		s.runStep(func() {
-			message.announcements = s.machine.ListPendingAnnouncements(maxMessageAnnouncementCount)
-			if canPay {
-				message.surpluses = s.machine.ListCoveredSurpluses(maxMessageAnnouncementCount)
-			}
-			s.machine.RetainSurpluses()
+			message.announcements, message.surpluses = s.machine.ListPendingAnnouncements(maxMessageAnnouncementCount), s.machine.ListCoveredSurpluses(maxMessageAnnouncementCount)
 		})
 		s.config.Send(protocol.Envelope{Recipients: nodes, Message: message})
 		s.sendTrackedMessage(&announcementMessage{}, nodes)

@@ -1,7 +1,6 @@
 package outboxservice
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,54 +48,4 @@ func TestDebitThroughAnotherNodeDoesNotOvertakeCoveredRows(t *testing.T) {
 			requireResults(t, secondary.lookUpOperation(large), outbox.StatusFinal)
 		})
 	}
-}
-
-// submitCompetingDebits puts covered rows in transit at primary, and returns a debit that secondary holds for them.
-func (c *cluster) submitCompetingDebits(primary, secondary *fixture) protocol.Operation {
-	primary.balances, secondary.balances = map[string]uint64{"usd": 100}, map[string]uint64{"usd": 100}
-	expiresAtMs := c.getLedgerTimeMs() + 60_000
-	primary.submitOperations(newTransfer(1, 30, expiresAtMs), newTransfer(2, 30, expiresAtMs))
-	c.commitBlock(nil)
-	debit := newTransfer(3, 50, expiresAtMs)
-	requireResults(c.t, secondary.submitOperations(debit), outbox.StatusPending)
-	c.commitBlock(nil)
-	require.False(c.t, c.hasSentOperation(debit))
-	return debit
-}
-
-func (c *cluster) hasSentOperation(expected protocol.Operation) bool {
-	return slices.ContainsFunc(c.collectBatches(), func(batch *protocol.Batch) bool {
-		return slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.ID == expected.ID })
-	})
-}
-
-func TestNodeThatCannotPayHoldsNoDebitOfAnotherNode(t *testing.T) {
-	faults := map[string]func(*fixture){
-		"not ready":        func(node *fixture) { node.isSyncing.Store(true) },
-		"failing delivery": func(node *fixture) { node.delivery.failingUntil.Store(new(time.Now().Add(deliveryFaultDuration))) },
-		"history gap":      func(node *fixture) { node.hasGap.Store(true) },
-	}
-	for name, injectFault := range faults {
-		t.Run(name, func(t *testing.T) {
-			runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
-				debit := c.submitCompetingDebits(primary, c.connectSecondary(time.Millisecond, new(atomic.Bool)))
-				injectFault(primary)
-				c.commitEmptyBlocks(2*time.Second, primary)
-				require.True(t, c.hasSentOperation(debit))
-			})
-		})
-	}
-}
-
-func TestDebitDoesNotOvertakeCoveredRowsAfterAStallOfBothNodes(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
-		secondary := c.connectSecondary(time.Millisecond, new(atomic.Bool))
-		debit := c.submitCompetingDebits(primary, secondary)
-		primary.isSyncing.Store(true)
-		secondary.isSyncing.Store(true)
-		c.commitEmptyBlocks(2 * time.Second)
-		c.catchUpNodes()
-		c.commitBlock(nil)
-		require.False(t, c.hasSentOperation(debit))
-	})
 }
