@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 )
@@ -33,6 +34,9 @@ func submitBulk[T any](ctx context.Context, c *Client, arrayName string, items [
 	sendOptions := options
 	sendOptions.SkipDecisions = true
 	sendErr := c.submitInParts(ctx, results, indexes, sendOptions, send, isOversized)
+	if errors.Is(sendErr, errEncoding) {
+		sendErr = c.submitInParts(ctx, results, refuseUnencodableItems(items, results, sendOptions), sendOptions, send, isOversized)
+	}
 	if sendErr != nil && !errors.Is(sendErr, errWaitRefused) {
 		return results, sendErr
 	}
@@ -43,6 +47,19 @@ func submitBulk[T any](ctx context.Context, c *Client, arrayName string, items [
 		}
 	}
 	return results, cmp.Or(c.submitInParts(ctx, results, indexes, options, send, isOversized), sendErr)
+}
+
+// refuseUnencodableItems gives each item without a JSON form an error as its result, and returns the indexes of the
+// others that are unresolved.
+func refuseUnencodableItems[T any](items []T, results []Result, options Options) (indexes []int) {
+	for index := range items {
+		if _, err := encodeBody(&items[index]); err != nil {
+			results[index].Error = &Problem{Status: http.StatusUnprocessableEntity, Code: CodeInvalidField, Detail: err.Error()}
+		} else if result := results[index]; result.Error == nil && (result.Operation == nil || options.isWaiting(result.Status)) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 func listIndexes(count int) []int {

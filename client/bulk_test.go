@@ -50,6 +50,25 @@ func TestOversizedItemFailsAlone(t *testing.T) {
 	}
 }
 
+func TestItemThatIsNotUTF8FailsAlone(t *testing.T) {
+	f := newFailoverFixture(t)
+	transfers := newTransfers(4)
+	transfers[1].Memo = "M\xfcller"
+	results, err := f.Nodes[0].Client.SubmitTransfers(f.ctx, transfers, wait)
+	require.NoError(t, err)
+	for index, result := range results {
+		if index == 1 {
+			require.Equal(t, client.CodeInvalidField, result.Error.Code)
+			require.Contains(t, result.Error.Detail, "memo")
+		} else {
+			require.Equal(t, []any{transfers[index].ID, client.StatusFinal}, []any{result.ID, result.Status})
+		}
+	}
+	results, err = f.Nodes[0].Client.SubmitTransfers(f.ctx, transfers[1:2], wait)
+	require.NoError(t, err)
+	require.Equal(t, client.CodeInvalidField, results[0].Error.Code)
+}
+
 func TestReservedTransferDoesNotHoldBackLaterParts(t *testing.T) {
 	f := newFailoverFixture(t)
 	creditor, transfers := f.Nodes[2].Client, newTransfers(20)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -157,10 +158,13 @@ func (c *Client) SignCounterLeg(ctx context.Context, offer ExchangeOffer) (Count
 	return postJSON[CounterLeg](ctx, c, "/v1/exchanges/counter-legs", &offer)
 }
 
+// errEncoding means that a request has no JSON form, as with text that is not UTF-8. Nothing was sent.
+var errEncoding = errors.New("encode request")
+
 func encodeBody(value any) ([]byte, error) {
 	body, err := json.Marshal(value)
 	if err != nil {
-		return nil, fmt.Errorf("encode request: %w", err)
+		return nil, fmt.Errorf("%w: %w", errEncoding, err)
 	}
 	return body, nil
 }
