@@ -16,10 +16,24 @@ removed paid that transaction twice before, and gets 422 now, as does the one wi
 The search needs an `EndToEndId`, the scope `read_memos` and the history. It covers the first 128 new `EndToEndId`s and the latest 128 results of each. Beyond that the message is sent as before,
 since a refusal would stop gateways that follow the released documents.
 
-**Cost.** Up to 128 searches per message. 5,000 transactions took 1.7 to 2.5 s, against 2.7 to 3.3 s before, on a loaded machine, so the cost is below the noise. A message gets a retryable 503 while over 100 pending
-transfers have one of its `EndToEndId`s.
+**Cost.** Up to 128 searches per message. 5,000 transactions took 1.7 to 2.5 s, against 2.7 to 3.3 s before, on a loaded machine, so the cost is below the noise.
 
-**Tests.** `TestPaidMessageWithRemovedUETRsSendsNothing` failed without the fix. `TestNewTransactionWithoutAUETRIsPaid` covers the messages that must pass.
+**Cases that the first fix missed** (`removed-uetr-still-pays-twice`), found by an independent tester (a model), testing messages:
+
+| Case | Cause | Fix |
+|---|---|---|
+| With `--retry-rejected`, the transaction took the ordinal of a rejected one, and was sent as its retry. | Only transactions without an attempt were searched for. | Those that the run may retry are too. |
+| Of two equal transactions, one kept its UETR. | One result was kept per content, and it could be the stated one. | Each result is compared. |
+| Release 0.1.0 had paid the transaction. | A memo of format 1 was ignored. | It is compared by `MsgId`, identifiers, settlement date, creditor and amount. |
+
+Format 1 does not show whether there was a UETR. So it needs the same `MsgId`, and does not count if its file hash is that of this file or if it precedes `--not-sent-before`.
+
+**Overlapping messages.** The search gives 503 while over 100 pending transfers have the `EndToEndId`, which refused three of six overlapping messages of 300 transactions. The node now filters
+its pending transfers by a cached key of their content before it counts them, and all six pass. Listing any 100 would have missed a removed UETR. The command uses the public search and retries
+its 503: six overlapping files of 3,000 transactions all passed, in at most 4.7 s. It sends nothing if eight attempts fail.
+
+**Tests.** `TestPaidMessageWithRemovedUETRsSendsNothing`, `TestRetryDoesNotPayATransactionWithARemovedUETR`, `TestStatedUETRDoesNotHideAnEqualTransactionWithARemovedOne`,
+`TestRemovedUETRIsDetectedInAFormat1Memo` and `TestManyPendingTransfersWithOneEndToEndIDRefuseOnlyARemovedUETR` failed without the fix. `TestNewTransactionWithoutAUETRIsPaid` covers the messages that must pass.
 
 **Open for a CSV file.** Its rows have no identifier beside the ID. After the first run the ledger is the same whatever its reference was, so the rerun cannot be told from next month's equal file,
 which must pay. No check helps a file that an existing release has paid. For later files the first run would have to leave a trace. The first two rows below were tried with single requests to a devnet, and none was built into the command.

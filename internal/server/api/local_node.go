@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
 
 var errWaitEnded = errors.New("the timeout passed before the earlier transactions had an outcome")
@@ -88,6 +89,11 @@ func (n *localNode) convertOptions(options client.Options) (waitOptions response
 
 // SearchTransfers needs only the scope submit to find a transfer by its ID, as a return does.
 func (n *localNode) SearchTransfers(ctx context.Context, query client.SearchQuery) (client.SearchPage, error) {
+	return n.SearchFilteredTransfers(ctx, query, nil)
+}
+
+// SearchFilteredTransfers implements paymentfile.FilteringNode.
+func (n *localNode) SearchFilteredTransfers(ctx context.Context, query client.SearchQuery, filter paymentfile.PendingFilter) (client.SearchPage, error) {
 	id, isID := parseIDReference(query.Reference)
 	scopeErr := checkMemoScope(n.request, "a search by EndToEndId")
 	if scopeErr != nil && !isID {
@@ -97,7 +103,7 @@ func (n *localNode) SearchTransfers(ctx context.Context, query client.SearchQuer
 	if position, err := strconv.ParseUint(query.Cursor, 10, 63); err == nil { // The first page has none.
 		cursor = &position
 	}
-	page, err := n.readSearchPage(ctx, query, cursor, scopeErr != nil)
+	page, err := n.readSearchPage(ctx, query, cursor, scopeErr != nil, filter)
 	if scopeErr != nil { // An EndToEndId can have the form of an ID.
 		page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return transfer.ID != id.String() })
 	}

@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -51,4 +53,73 @@ func TestNewTransactionWithoutAUETRIsPaid(t *testing.T) {
 	message := removeUETRs(apitest.FormatTransferMessage(apitest.FormatCreditTransfer(3)))
 	must(gateway.SubmitMessage(t.Context(), []byte(message), client.MessageOptions{Reference: "without-read-memos"}, client.Options{Wait: true}))
 	r.assertBalance(remitter, "999940.00", "0.00")
+}
+
+func expectMessageStatus(t *testing.T, node *apitest.Node, query, message string, expectedStatus int) {
+	t.Helper()
+	status, body := postMessage(node, query, message)
+	require.Equal(t, expectedStatus, status, "%s: %s", query, body)
+	if expectedStatus == http.StatusUnprocessableEntity {
+		require.Contains(t, body, "restore the UETR")
+	}
+}
+
+// formatEqualTransaction returns FormatCreditTransfer(1) with the UETR of FormatCreditTransfer(number).
+func formatEqualTransaction(number int) string {
+	return strings.Replace(apitest.FormatCreditTransfer(1), apitest.FormatUETR(1), apitest.FormatUETR(number), 1)
+}
+
+func TestRetryDoesNotPayATransactionWithARemovedUETR(t *testing.T) {
+	r := newMessageLedger(t)
+	unfunded := removeUETRs(strings.Replace(apitest.FormatCreditTransfer(2), "10.00", "2000000.00", 1))
+	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1), unfunded)
+	expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", message, http.StatusOK)
+	const retryQuery = "reference=17&wait=final&retry_rejected=true"
+	expectMessageStatus(t, r.Nodes[0], retryQuery, removeUETRs(message), http.StatusUnprocessableEntity)
+	expectMessageStatus(t, r.Nodes[0], retryQuery, strings.Replace(message, "2000000.00", "20.00", 1), http.StatusOK)
+	r.assertBalance(remitter, "999970.00", "0.00")
+}
+
+func TestStatedUETRDoesNotHideAnEqualTransactionWithARemovedOne(t *testing.T) {
+	r := newMessageLedger(t)
+	first, second := formatEqualTransaction(1), formatEqualTransaction(2)
+	expectMessageStatus(t, r.Nodes[0], "wait=final", apitest.FormatTransferMessage(first, second), http.StatusOK)
+	for _, stated := range []string{first, second} {
+		expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", apitest.FormatTransferMessage(stated, removeUETRs(first)), http.StatusUnprocessableEntity)
+	}
+	r.assertBalance(remitter, "999980.00", "0.00")
+}
+
+func TestRemovedUETRIsDetectedInAFormat1Memo(t *testing.T) {
+	r := newMessageLedger(t)
+	message := removeUETRs(formatTransferMessage(1))
+	originalMessage := message + "\n"
+	earlier := newTransfer("10.00")
+	earlier.Memo = fmt.Sprintf(`{"format_version":1,"message":"pacs.008.001.08","message_id":"M1","file_sha256":"%x","payment":{"end_to_end_id":"E2E-1"}}`,
+		sha256.Sum256([]byte(originalMessage)))
+	r.expectState(client.StatusFinal, "")(r.debtor.SubmitTransfer(t.Context(), earlier, untilTerminal))
+	expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", message, http.StatusUnprocessableEntity)
+	for reference, newMessage := range map[string]string{
+		"same-file":     originalMessage,
+		"other-message": strings.Replace(message, ">M1<", ">M2<", 1),
+		"other-amount":  strings.Replace(message, "10.00", "20.00", 1),
+		"other-date":    strings.Replace(message, "<ChrgBr>", "<IntrBkSttlmDt>2020-01-25</IntrBkSttlmDt><ChrgBr>", 1),
+	} {
+		expectMessageStatus(t, r.Nodes[0], "wait=final&reference="+reference, newMessage, http.StatusOK)
+	}
+	r.assertBalance(remitter, "999940.00", "0.00")
+}
+
+func TestManyPendingTransfersWithOneEndToEndIDRefuseOnlyARemovedUETR(t *testing.T) {
+	node := apitest.NewMessageLedger(t, 3).Nodes[0]
+	transactions := []string{strings.Replace(formatEqualTransaction(1), "Salary", "Bonus", 1)}
+	for number := 2; number <= 150; number++ {
+		transactions = append(transactions, formatEqualTransaction(number))
+	}
+	expectMessageStatus(t, node, "", apitest.FormatTransferMessage(transactions...), http.StatusAccepted)
+	for _, transaction := range transactions[:2] {
+		expectMessageStatus(t, node, "reference=17", apitest.FormatTransferMessage(removeUETRs(transaction)), http.StatusUnprocessableEntity)
+	}
+	newTransaction := removeUETRs(strings.Replace(transactions[0], "Bonus", "Refund", 1))
+	expectMessageStatus(t, node, "reference=17", apitest.FormatTransferMessage(newTransaction), http.StatusAccepted)
 }

@@ -3,6 +3,7 @@
 package paymentfile
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -93,6 +94,8 @@ type File struct {
 	options         Options
 	statedReference string
 	ordinalCount    int
+	// messageHash is the hexadecimal SHA-256 of the file that holds Message.
+	messageHash string
 	// newSegment has the indexes of the payments that no earlier run has labeled.
 	newSegment []int
 	// segments has the indexes of the payments of each segment that an earlier run has labeled.
@@ -203,6 +206,7 @@ func parseFile(data []byte, network *client.Network, options Options, lookups *o
 		return err
 	})
 	if iso20022.IsXML(data) {
+		p.messageHash = fmt.Sprintf("%x", sha256.Sum256(data))
 		p.parseMessage(data)
 	} else {
 		p.parseCSV(data)

@@ -1,11 +1,14 @@
 package paymentfile
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -18,7 +21,33 @@ import (
 // maxSearchedIDCount bounds the EndToEndIds for which one run searches.
 const maxSearchedIDCount = 128
 
-// checkRemovedUETRs fails if a new transaction without a UETR was sent with one.
+// PendingFilter reports whether a search needs the pending transfer with id, whose memo has the given ComputeContentKey.
+type PendingFilter func(id, contentKey string) bool
+
+// FilteringNode is a Node whose search does not fail for the number of pending transfers.
+type FilteringNode interface {
+	// SearchFilteredTransfers is SearchTransfers, but may omit the pending transfers that filter rejects, and all but 100 of the others.
+	SearchFilteredTransfers(ctx context.Context, query client.SearchQuery, filter PendingFilter) (client.SearchPage, error)
+}
+
+// ComputeContentKey identifies the transaction in memo without its UETR. It returns "" if that is known to have had none.
+func ComputeContentKey(memo string) string {
+	payment, err := iso20022.DecodeMemo(memo)
+	if err != nil {
+		identity, _ := iso20022.DecodeFormat1Identity(memo)
+		return identity
+	} else if payment.GroupHeader == nil || !removeUETR(payment) {
+		return ""
+	}
+	return hashContent(payment)
+}
+
+func hashContent(payment *iso20022.Payment) string {
+	digest := sha256.Sum256(payment.EncodeContent())
+	return string(digest[:])
+}
+
+// checkRemovedUETRs fails if a new or retried transaction without a UETR was sent with one.
 func (f *File) checkRemovedUETRs(ctx context.Context, node Node, history []attempts) error {
 	if f.Message == nil || f.options.AllowsSimilarReference {
 		return nil
@@ -27,7 +56,9 @@ func (f *File) checkRemovedUETRs(ctx context.Context, node Node, history []attem
 	indexesByID := map[string][]int{}
 	for _, index := range f.listDerivedIndexes() {
 		id := strings.TrimSpace(f.Message.Transactions[index].EndToEndID)
-		if history[index].last != nil || f.Payments[index].Transfer.Memo == "" || id == "" || strings.EqualFold(id, iso20022.NotProvided) {
+		// A retry sends the transaction as it is now written, and a removed UETR moves it to the ordinal of another one.
+		maySend := history[index].last == nil || (f.options.RetriesRejected && isUnpaid(history[index].last))
+		if !maySend || f.Payments[index].Transfer.Memo == "" || id == "" || strings.EqualFold(id, iso20022.NotProvided) {
 			continue
 		}
 		if indexesByID[id] == nil {
@@ -35,14 +66,12 @@ func (f *File) checkRemovedUETRs(ctx context.Context, node Node, history []attem
 		}
 		indexesByID[id] = append(indexesByID[id], index)
 	}
+	isStatedID := map[string]bool{}
+	for index := range f.Payments {
+		isStatedID[f.Payments[index].Transfer.ID] = true
+	}
 	checkID := func(ctx context.Context, offset int) error {
-		page, err := node.SearchTransfers(ctx, client.SearchQuery{Reference: endToEndIDs[offset], Debtor: f.network.Member, Limit: maxSearchedIDCount})
-		if client.IsAbsent(err) {
-			return nil // A gap hides the older results.
-		} else if err != nil {
-			return fmt.Errorf("the search for earlier payments failed: %w", err)
-		}
-		return f.compareWithoutUETRs(page.Transfers, indexesByID[endToEndIDs[offset]])
+		return f.searchWithoutUETRs(ctx, node, endToEndIDs[offset], indexesByID[endToEndIDs[offset]], isStatedID)
 	}
 	// The first search runs alone, so that the node logs only one denial for a token without the scope read_memos.
 	err := lookUpRange(ctx, 0, min(len(endToEndIDs), 1), checkID)
@@ -55,31 +84,32 @@ func (f *File) checkRemovedUETRs(ctx context.Context, node Node, history []attem
 	return err
 }
 
-// compareWithoutUETRs fails if a payment at indexes equals one of operations except for the UETR of that operation,
-// which is recent or has the same MsgId.
-func (f *File) compareWithoutUETRs(operations []client.Operation, indexes []int) error {
-	operationsByContent := map[string]*client.Operation{}
-	for offset := range operations {
-		operation := &operations[offset]
-		earlier, err := iso20022.DecodeMemo(operation.Memo)
-		if err != nil || earlier.GroupHeader == nil || operation.Type != protocol.KindTransfer.String() || isUnpaid(operation) || !removeUETR(earlier) {
+// searchWithoutUETRs fails if a payment at indexes, which all have endToEndID, was sent with a UETR. A message that also
+// states that UETR has both payments.
+func (f *File) searchWithoutUETRs(ctx context.Context, node Node, endToEndID string, indexes []int, isStatedID map[string]bool) (err error) {
+	getIndexesByKey := sync.OnceValue(func() map[string][]int { return f.groupByContentKey(indexes) })
+	isCandidate := func(id, contentKey string) bool {
+		return contentKey != "" && !isStatedID[id] && len(getIndexesByKey()[contentKey]) > 0
+	}
+	var page client.SearchPage
+	query := client.SearchQuery{Reference: endToEndID, Debtor: f.network.Member, Limit: maxSearchedIDCount}
+	if filteringNode, canFilter := node.(FilteringNode); canFilter {
+		page, err = filteringNode.SearchFilteredTransfers(ctx, query, isCandidate)
+	} else {
+		page, err = node.SearchTransfers(ctx, query)
+	}
+	if client.IsAbsent(err) {
+		return nil // A gap hides the older results.
+	} else if err != nil {
+		return fmt.Errorf("the search for earlier payments failed: %w", err)
+	}
+	for offset := range page.Transfers {
+		operation := &page.Transfers[offset]
+		contentKey := ComputeContentKey(operation.Memo)
+		if operation.Type != protocol.KindTransfer.String() || isUnpaid(operation) || !isCandidate(operation.ID, contentKey) {
 			continue
 		}
-		if f.isRecent(operation) || earlier.GroupHeader.GetValue("MsgId") == strings.TrimSpace(f.Message.ID) {
-			operationsByContent[string(earlier.EncodeContent())] = operation
-		}
-	}
-	if len(operationsByContent) == 0 {
-		return nil
-	}
-	for _, index := range indexes {
-		payment, err := iso20022.DecodeMemo(f.Payments[index].Transfer.Memo)
-		if err != nil || payment.GroupHeader == nil {
-			continue
-		}
-		removeUETR(payment) // It may have an empty element.
-		// A message that also states the UETR has both payments.
-		if operation := operationsByContent[string(payment.EncodeContent())]; operation != nil && !f.hasStatedID(operation.ID) {
+		if index, isFound := f.findRepeatedPayment(operation, getIndexesByKey()[contentKey]); isFound {
 			return fmt.Errorf("%s has no UETR, but an otherwise equal transaction was sent as %s. If it is that payment, restore the UETR. "+
 				"If it is a new payment, give it a new UETR, or add --allow-similar-reference", f.formatLabel(f.Payments[index].Number), operation.ID)
 		}
@@ -87,8 +117,38 @@ func (f *File) compareWithoutUETRs(operations []client.Operation, indexes []int)
 	return nil
 }
 
-func (f *File) hasStatedID(id string) bool {
-	return slices.ContainsFunc(f.Payments, func(payment Payment) bool { return payment.Transfer.ID == id })
+// groupByContentKey returns indexes by the ComputeContentKey that each payment would have with a UETR, in either memo format.
+func (f *File) groupByContentKey(indexes []int) map[string][]int {
+	indexesByKey := map[string][]int{}
+	for _, index := range indexes {
+		payment, err := iso20022.DecodeMemo(f.Payments[index].Transfer.Memo)
+		if err != nil || payment.GroupHeader == nil {
+			continue
+		}
+		removeUETR(payment) // It may have an empty element.
+		for _, key := range []string{hashContent(payment), payment.EncodeFormat1Identity()} {
+			indexesByKey[key] = append(indexesByKey[key], index)
+		}
+	}
+	return indexesByKey
+}
+
+// findRepeatedPayment returns the one of indexes, which have the content key of operation, that would pay operation again.
+func (f *File) findRepeatedPayment(operation *client.Operation, indexes []int) (index int, isFound bool) {
+	if earlier, err := iso20022.DecodeMemo(operation.Memo); err == nil {
+		return indexes[0], f.isRecent(operation) || earlier.GroupHeader.GetValue("MsgId") == strings.TrimSpace(f.Message.ID)
+	}
+	// A memo of format 1 lacks the creditor, the amount and the UETR. If it is of this very file, no UETR was removed.
+	_, fileHash := iso20022.DecodeFormat1Identity(operation.Memo)
+	if fileHash == f.messageHash || f.options.NotSentBefore.After(cmp.Or(operation.Time, operation.ExpiresAt)) {
+		return 0, false
+	}
+	for _, index := range indexes {
+		if transfer := &f.Payments[index].Transfer; transfer.Creditor == operation.Creditor && transfer.Amount == operation.Amount && transfer.Currency == operation.Currency {
+			return index, true
+		}
+	}
+	return 0, false
 }
 
 // removeUETR deletes PmtId/UETR from payment, and reports whether it had a value.
