@@ -182,11 +182,13 @@ func (f *File) loadDerivedHistory(ctx context.Context, node Node, history []atte
 	// Release 0.1.0 sent in file order, so the first stage also shows whether it started the file.
 	firstCount := min(len(indexes), firstStageLength)
 	err := lookUpRange(ctx, 0, firstCount, func(ctx context.Context, offset int) error {
-		return cmp.Or(loadPayment(ctx, offset), f.checkContentID(ctx, node, indexes[offset]))
+		return cmp.Or(loadPayment(ctx, offset), f.checkContentID(ctx, node, indexes[offset], f.statedReference, ""))
 	})
 	isStarted := slices.ContainsFunc(indexes[:firstCount], func(index int) bool { return history[index].last != nil })
 	if err == nil && isStarted {
 		err = lookUpRange(ctx, firstCount, len(indexes), loadPayment)
+	} else if err == nil {
+		err = f.checkSpelledContentIDs(ctx, node, indexes)
 	}
 	if err != nil {
 		return err
@@ -309,10 +311,10 @@ func (f *File) newLongerFileError() error {
 	return fmt.Errorf("--reference %q belongs to a file with more than this file's %d payments without an ID. %s", f.statedReference, f.ordinalCount, changedFileAdvice)
 }
 
-// checkContentID fails if release 0.1.0 sent the payment under this reference or under none. Only the user can
-// tell the latter from last month's equal payment.
-func (f *File) checkContentID(ctx context.Context, node Node, index int) error {
-	for _, reference := range []string{f.statedReference, ""} {
+// checkContentID fails if release 0.1.0 sent the payment under one of references. Only the user can
+// tell one under the empty reference from last month's equal payment.
+func (f *File) checkContentID(ctx context.Context, node Node, index int, references ...string) error {
+	for _, reference := range references {
 		operation, err := f.findOperation(ctx, node, f.deriveContentID(index, reference))
 		if err != nil {
 			return err

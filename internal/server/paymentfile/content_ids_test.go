@@ -1,0 +1,28 @@
+package paymentfile
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestContentIDIsFoundUnderAReferenceInAnotherCase(t *testing.T) {
+	for _, references := range []struct{ original, stated string }{
+		{"january", "January"}, {"January", "JANUARY"}, {"JANUARY", "january"}, {"Lön januari", " lön  JANUARI "},
+		{"SEPA-Payroll-jan-2030", "sepa-payroll-Jan-2030"}, {"Rent for the month of may", "RENT FOR THE MONTH OF MAY"}, {"A-B-C-D-E", "a-b-c-d-e"},
+	} {
+		for _, text := range []string{csvHeader + plainRow, readMessage(t)} {
+			file, invalid := parseFile([]byte(text), testNetwork, Options{Reference: references.stated}, nil)
+			require.Nil(t, invalid)
+			loadHistory := func(paidIDs ...string) error {
+				_, err := file.loadHistory(t.Context(), nodeWithNetworkAndPayments{nodeWithPayments{paidIDs: paidIDs}})
+				return err
+			}
+			index := file.listDerivedIndexes()[0]
+			contentID := file.deriveContentID(index, references.original)
+			require.ErrorContains(t, loadHistory(contentID), "release 0.1.0 sent a payment equal to", references)
+			require.NoError(t, loadHistory(file.deriveContentID(index, "february")), references)
+			require.NoError(t, loadHistory(contentID, file.deriveID(1, 0)), "a started file must continue")
+		}
+	}
+}
