@@ -53,7 +53,7 @@ func (s *server) findTombstonePredecessor(tombstone *protocol.Operation) (protoc
 
 // resolveRetryRow returns rejection while retryKey has no attempt, and then that attempt until it has its own row below ledgerSize.
 func (s *server) resolveRetryRow(rejection ledger.Entry, retryKey protocol.OperationKey, ledgerSize uint64) (row outbox.State, hasRow bool, _ error) {
-	isCurrent := s.isCurrent()
+	isCurrent := s.describeCheckpoint(s.Store.GetHead(), s.isCurrent()).IsCurrent
 	resolution, err := s.Store.ResolveID(retryKey)
 	if err != nil || max(resolution.MissingEntry, resolution.MissingMarker) != protocol.NoPredecessor {
 		return row, false, err

@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -94,4 +95,11 @@ func TestPrunedDebtorListsTheRejectionBehindATombstone(t *testing.T) {
 	s.PassDuplicateWindow()
 	s.PruneHistory(s.debtor)
 	s.requirePaymentViews("[rejected] [rejected]", s.debtor)
+}
+
+func TestRejectionBehindATombstoneIsNotListedWhileFinalityIsBehind(t *testing.T) {
+	s := newTombstoneScenario(t)
+	s.commitOperation(s.tombstone)
+	s.debtor.SetClockOffset(time.Until(s.GetTime()) + 20*time.Second)
+	s.requirePaymentViews("[] [503]", s.debtor)
 }
