@@ -109,16 +109,29 @@ func (s *server) waitForState(ctx context.Context, key protocol.OperationKey, ti
 	return s.findState(key)
 }
 
+// waitForConfirmation waits for the member's other nodes to store a retry, until options.waitTimeout after startTime. A longer
+// wait or a 503 would make a client fail over to a node that may report the earlier outcome.
+func (s *server) waitForConfirmation(ctx context.Context, state outbox.State, options responseOptions, startTime time.Time) {
+	if state.Operation.GetPredecessor() == protocol.NoPredecessor || options.defersAcknowledgment || !s.canWait() {
+		return
+	}
+	ctx, cancel := context.WithDeadline(ctx, startTime.Add(options.waitTimeout))
+	defer cancel()
+	s.Submissions.WaitForConfirmation(ctx, state)
+}
+
 func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	isMessage := query.parseFormat(iso20022.TypeTransfer) != ""
 	if query.err != nil {
 		return query.err
 	}
+	startTime := time.Now()
 	state, options, err := s.lookUpOperation(request)
 	if err != nil {
 		return err
 	}
+	s.waitForConfirmation(request.Context(), state, options, startTime)
 	s.waitForDecision(request.Context(), state, options)
 	if isMessage {
 		return s.writeTransferMessage(writer, request, state, options)

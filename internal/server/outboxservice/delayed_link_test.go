@@ -1,11 +1,14 @@
 package outboxservice
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -67,6 +70,52 @@ func TestRepeatOfAFinalRetryIsAnnounced(t *testing.T) {
 			})
 		}
 	}
+}
+
+// measureConfirmationWait returns the duration of WaitForConfirmation for the state of operation, which must have expectedStatus.
+func (f *fixture) measureConfirmationWait(t *testing.T, operation protocol.Operation, expectedStatus outbox.Status, timeout time.Duration) time.Duration {
+	results := f.lookUpOperation(operation)
+	requireResults(t, results, expectedStatus)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	startTime := time.Now()
+	f.WaitForConfirmation(ctx, results[0].State)
+	return time.Since(startTime)
+}
+
+func TestWaitingLookupOfAFinalRetryIsAnnounced(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 900 * time.Millisecond, 4 * time.Second, 9 * time.Second} {
+		t.Run(fmt.Sprintf("delay %v", delay), func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
+				secondary := c.connectSecondary(delay, new(atomic.Bool))
+				c.commitEmptyBlocks(minContactDuration + 3*delay)
+				retry := c.commitRejection(1)
+				retry.ExpiresAtMs = c.getLedgerTimeMs() + 60_000
+				c.commitBlock([]*protocol.Batch{c.chain.SignBatch(retry)}, secondary)
+				require.LessOrEqual(t, primary.measureConfirmationWait(t, retry, outbox.StatusFinal, time.Minute), acknowledgmentDelay)
+				requireResults(t, secondary.lookUpOperation(retry), outbox.ErrUndetermined)
+			})
+		})
+	}
+}
+
+func TestUnreachableNodeDelaysOnlyTheLookupOfARecentFinalRetryUntilItsTimeout(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
+		const timeout = 2 * time.Second
+		var isCutOff atomic.Bool
+		secondary := c.connectSecondary(time.Millisecond, &isCutOff)
+		firstAttempt, retry, pendingRetry := newTransfer(1, 5, 0), c.commitRejection(2), c.commitRejection(3)
+		retry.ExpiresAtMs, pendingRetry.ExpiresAtMs = c.getLedgerTimeMs()+60_000, c.getLedgerTimeMs()+60_000
+		isCutOff.Store(true)
+		primary.Submit(t.Context(), []protocol.Operation{pendingRetry}, outbox.SubmitOptions{DefersAcknowledgment: true})
+		c.commitBlock([]*protocol.Batch{c.chain.SignBatch(firstAttempt), c.chain.SignBatch(retry)}, secondary)
+		require.Zero(t, primary.measureConfirmationWait(t, firstAttempt, outbox.StatusFinal, time.Minute))
+		require.Zero(t, primary.measureConfirmationWait(t, pendingRetry, outbox.StatusPending, time.Minute))
+		require.Zero(t, primary.measureConfirmationWait(t, retry, outbox.StatusFinal, 0))
+		require.Equal(t, timeout, primary.measureConfirmationWait(t, retry, outbox.StatusFinal, timeout))
+		c.commitEmptyBlocks(replacementDelay, secondary)
+		require.Zero(t, primary.measureConfirmationWait(t, retry, outbox.StatusFinal, time.Minute))
+	})
 }
 
 func TestLostAnnouncementMessageEndsContact(t *testing.T) {

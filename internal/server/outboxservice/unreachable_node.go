@@ -195,6 +195,19 @@ func (s *Service) confirmResults(ctx context.Context, results []outbox.Result, s
 	}
 }
 
+// WaitForConfirmation returns once the member's other nodes cannot report the outcome before state, which a look-up found, or ctx
+// has ended. It returns at once unless state is a terminal retry, and outlasts ctx by at most confirmationTimeout.
+func (s *Service) WaitForConfirmation(ctx context.Context, state outbox.State) {
+	if !state.Status.IsTerminal() || ctx.Err() != nil {
+		return
+	}
+	results, announcementTime := []outbox.Result{{State: state}}, time.Now()
+	s.announceResults(results, requestStart{})
+	if s.needsDelay(&results[0], requestStart{}) {
+		s.waitForDelay(ctx, state, acknowledgmentDelay, announcementTime)
+	}
+}
+
 // waitForDelay reports whether state has a final entry that has become delay old. While a current checkpoint can lack the
 // entry, it also waits for contactExpiryDelay after announcementTime, at which the attempt was last announced.
 func (s *Service) waitForDelay(ctx context.Context, state outbox.State, delay time.Duration, announcementTime time.Time) bool {
