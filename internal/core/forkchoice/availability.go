@@ -59,6 +59,7 @@ type Availability struct {
 	isSpreader               bool
 	hasHighestRank           bool
 	quarantinedProducers     []protocol.MemberIndex
+	voters                   []protocol.MemberIndex
 	suspectedProducers       map[protocol.MemberIndex][]protocol.MemberIndex
 	isAvailable              func(*dag.Block) bool
 	lacking                  map[*dag.Block][]report
@@ -84,7 +85,7 @@ func (s *Selector) GetAvailability(state State, slot protocol.Slot) *Availabilit
 		freshSlot: freshSlot, oversizedSlot: round.FirstSlot - min(round.FirstSlot, protocol.Slot(oversizedRoundCount*round.GetStride())),
 		medianSizeBytes: s.medianSizeBytes, hasHighestRank: s.hasHighestRank(state, slot), quarantinedProducers: s.schedule.GetLateProducers(),
 		maxRebroadcastBytes: state.Epoch.GetBlockLimits(s.Network.Timing).SizeBytes, hasPacketLoss: s.HasPacketLoss(),
-		suspectedProducers: s.regional.suspectedProducers, isAvailable: s.newAvailabilityCheck(state),
+		suspectedProducers: s.regional.suspectedProducers, isAvailable: s.newAvailabilityCheck(state), voters: s.listVoters(state.Epoch),
 	}
 }
 
@@ -145,12 +146,24 @@ func (a *Availability) isRare(block *dag.Block) bool {
 	return signerCount > len(a.epoch.Signers)-a.epoch.Quorum
 }
 
+// awaitsVoters reports whether an oversized block of a quarantined producer or a non-voting signer is not yet listed by a quorum
+// of the voters. Fetching it blocks a voter's connections for seconds if their TCP windows are small. A voter without a current
+// inventory counts as lacking it, because a lagging node sends none. With enough producers, the coordination decides instead.
+func (a *Availability) awaitsVoters(block *dag.Block) bool {
+	isUntrusted := slices.Contains(a.quarantinedProducers, block.Producer) || isNonVotingSigner(a.epoch, a.voters, block.Producer)
+	if !isUntrusted || CanCoordinate(a.epoch) {
+		return false
+	}
+	reports := slices.DeleteFunc(slices.Clone(a.reports), func(r report) bool { return !slices.Contains(a.voters, r.member) })
+	return countHolders(reports, block) < a.epoch.Quorum
+}
+
 // GetCostBytes returns what citing block takes of MaxRareBytes.
 func (a *Availability) GetCostBytes(block *dag.Block) uint64 {
 	switch isOversized := isOversized(block, a.medianSizeBytes); {
 	case !a.isAvailable(block):
 		return MaxRareBytes + 1
-	case isOversized && (a.isRare(block) || (a.isLackedByRegion(block) && block.Slot >= a.oversizedSlot)):
+	case isOversized && (a.isRare(block) || a.awaitsVoters(block) || (a.isLackedByRegion(block) && block.Slot >= a.oversizedSlot)):
 		return MaxRareBytes + 1
 	case isOversized && a.isLackedByRegion(block):
 		return MaxRareBytes

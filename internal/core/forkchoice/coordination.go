@@ -70,6 +70,10 @@ func (s *Selector) listVoters(epoch *protocol.Epoch) []protocol.MemberIndex {
 	return slices.DeleteFunc(voters, func(signer protocol.MemberIndex) bool { return s.finalizeVoteTimes[signer].Before(oldestTime) })
 }
 
+func isNonVotingSigner(epoch *protocol.Epoch, voters []protocol.MemberIndex, member protocol.MemberIndex) bool {
+	return epoch.IsSigner(member) && !slices.Contains(voters, member)
+}
+
 // newAvailabilityCheck returns a function that reports whether a quorum of the voters is in regions that hold a block. A region
 // lacks it if over two thirds of its voters' inventories do. Otherwise they get it from each other within milliseconds.
 // Those voters may lie, so from listedTimeout on it suffices that nearly a quorum of any signers list it.

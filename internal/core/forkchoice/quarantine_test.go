@@ -69,3 +69,30 @@ func TestFalseInventoriesOfAThirdCauseNoRebroadcastAndPreventNoMerge(t *testing.
 	require.Empty(t, availability.ListRebroadcastRegions(block))
 	require.True(t, availability.IsMergeable(block))
 }
+
+func TestOversizedBlockOfAnUntrustedProducerAwaitsAQuorumOfVoters(t *testing.T) {
+	const citingSlot = 10 * oversizedRoundCount
+	for name, testCase := range map[string]struct{ isVoter, isQuarantined, isCitable bool }{
+		"non-voting signer": {false, false, false},
+		"quarantined voter": {true, true, false},
+		"timely voter":      {true, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			block := f.addBlock(1, 0, 2*oversizeMarginBytes, f.genesis)
+			getOffset := func(signer protocol.MemberIndex) int { return int(signer+signerCount-block.Producer) % signerCount }
+			f.addFinalizeVotes(func(signer protocol.MemberIndex) bool {
+				return getOffset(signer) <= f.state.Epoch.Quorum && (signer != block.Producer || testCase.isVoter)
+			})
+			if testCase.isQuarantined {
+				f.schedule.SetLateProducers([]protocol.MemberIndex{block.Producer})
+			}
+			isCitable := func() bool { return f.GetAvailability(f.state, citingSlot).GetCostBytes(block) <= MaxRareBytes }
+			require.Equal(t, testCase.isCitable, isCitable(), "no inventory is current")
+			f.addInventories(func(signer protocol.MemberIndex) bool { return getOffset(signer)%regionCount != 1 }, block)
+			require.Equal(t, testCase.isCitable, isCitable(), "the voters of one region lack the block")
+			f.addInventories(isAnySigner, block)
+			require.True(t, isCitable(), "every voter lists the block")
+		})
+	}
+}

@@ -18,6 +18,10 @@ import (
 // more producers than can be Byzantine. They count once their blocks are accepted, because a lagging region delays finality.
 // A signer's reports count only while it votes, since no certificate waits for another. No region's reports count while nodes
 // coordinate, which needs no trust in a region, or where they have enough producers to do so after any finality lag.
+//
+// Until a node detects packet loss, it can mistake one retransmission for withholding. Such errors must not end the quarantine of
+// an attacker. While only a quorum votes, a suspected signer outside it therefore outranks the other suspects, and does not count
+// toward voiding the reports. With more voters, or during coordination, a signer that does not vote is often an honest one that lags.
 
 // regionalReportMargin is how much longer than one rotation a report counts. Byzantine reporters thus cannot change
 // the late producers often.
@@ -34,6 +38,8 @@ type regionalState struct {
 	updatedSlot        protocol.Slot
 	// suspectedCount includes the producers of void reports.
 	suspectedCount int
+	// nonVotingSuspects are those of them that are non-voting signers. It is empty while more than a quorum votes or this node coordinates.
+	nonVotingSuspects []protocol.MemberIndex
 }
 
 type withholdingReport struct{ reporter, producer protocol.MemberIndex }
@@ -53,7 +59,8 @@ func (s *Selector) updateSuspectedProducers(epoch *protocol.Epoch, slot protocol
 	maps.DeleteFunc(regional.reportSlots, func(report withholdingReport, reportSlot protocol.Slot) bool {
 		return reportSlot+lifetimeSlots < slot || reportSlot <= s.lateness.stalledSlot || !epoch.IsProducer(report.reporter)
 	})
-	if regional.updatedSlot, regional.suspectedProducers, regional.suspectedCount = slot, nil, 0; len(regional.reportSlots) == 0 || CanCoordinate(epoch) {
+	regional.updatedSlot, regional.suspectedProducers, regional.suspectedCount, regional.nonVotingSuspects = slot, nil, 0, nil
+	if len(regional.reportSlots) == 0 || CanCoordinate(epoch) {
 		return
 	}
 	type regionalReport struct {
@@ -66,7 +73,7 @@ func (s *Selector) updateSuspectedProducers(epoch *protocol.Epoch, slot protocol
 	}
 	voters := s.listVoters(epoch)
 	for report := range regional.reportSlots {
-		if epoch.IsSigner(report.reporter) && !slices.Contains(voters, report.reporter) {
+		if isNonVotingSigner(epoch, voters, report.reporter) {
 			continue
 		}
 		key := regionalReport{epoch.Members[report.reporter].Region, report.producer}
@@ -78,14 +85,19 @@ func (s *Selector) updateSuspectedProducers(epoch *protocol.Epoch, slot protocol
 			regional.suspectedProducers[key.producer] = append(regional.suspectedProducers[key.producer], members...)
 		}
 	}
+	for producer := range regional.suspectedProducers {
+		if len(voters) == epoch.Quorum && !s.IsCoordinating() && isNonVotingSigner(epoch, voters, producer) {
+			regional.nonVotingSuspects = append(regional.nonVotingSuspects, producer)
+		}
+	}
 	if regional.suspectedCount = len(regional.suspectedProducers); s.IsCoordinating() || s.AreRegionalReportsVoid() {
 		regional.suspectedProducers = nil
 	}
 }
 
-// AreRegionalReportsVoid reports whether the regions name more than maxSuspectedPercent of the producers.
+// AreRegionalReportsVoid reports whether the regions name more than maxSuspectedPercent of the producers, excluding nonVotingSuspects.
 func (s *Selector) AreRegionalReportsVoid() bool {
-	return 100*s.regional.suspectedCount > maxSuspectedPercent*len(s.Network.GetCurrentEpoch().Producers)
+	return 100*(s.regional.suspectedCount-len(s.regional.nonVotingSuspects)) > maxSuspectedPercent*len(s.Network.GetCurrentEpoch().Producers)
 }
 
 // isLackedByReporters reports whether most of those that suspect the producer of block have not listed it. The
@@ -105,7 +117,9 @@ func (s *Selector) updateLateProducers(epoch *protocol.Epoch, slot protocol.Slot
 	s.updateSuspectedProducers(epoch, slot)
 	scores := map[protocol.MemberIndex]int{}
 	for producer, reporters := range s.regional.suspectedProducers {
-		scores[producer] = len(reporters)
+		if scores[producer] = len(reporters); slices.Contains(s.regional.nonVotingSuspects, producer) {
+			scores[producer] += 2 * len(epoch.Producers) // More than both kinds of reports can add.
+		}
 	}
 	for producer, reporterCount := range s.lateness.reporterCounts {
 		scores[producer] += reporterCount

@@ -79,3 +79,48 @@ func TestWithheldBlockIsMergedOnlyOnceItsReportersHaveIt(t *testing.T) {
 		require.Equal(t, !isLacked, availability.IsMergeable(block))
 	}
 }
+
+func TestFalseReportsOfVotersKeepNonVotingWithholdersQuarantined(t *testing.T) {
+	withholders := []protocol.MemberIndex{14, 15, 16, 17, 18, 19}
+	for name, honestProducers := range map[string][]protocol.MemberIndex{
+		"an honest producer has more reporters":    {7},
+		"over half of the producers are suspected": {7, 8, 9, 10, 11},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.state.Now = f.Network.GetSlotTime(2)
+			f.addFinalizeVotes(func(signer protocol.MemberIndex) bool { return !slices.Contains(withholders, signer) })
+			f.addReports([]protocol.MemberIndex{0, 5}, slices.Repeat(withholders, 2)...)
+			f.addReports([]protocol.MemberIndex{1, 6, 2, 12}, slices.Repeat(honestProducers, 2)...)
+			require.ElementsMatch(t, withholders, f.listLateProducersAt(2))
+			require.False(t, f.AreRegionalReportsVoid())
+		})
+	}
+}
+
+func TestLaggingSuspectIsTreatedAsAVoterWhileMoreThanAQuorumVotes(t *testing.T) {
+	const laggingSigner = 7
+	withholders := []protocol.MemberIndex{14, 15, 16, 17, 18, 19}
+	f := newFixture(t)
+	f.state.Now = f.Network.GetSlotTime(2)
+	f.addFinalizeVotes(func(signer protocol.MemberIndex) bool { return signer != laggingSigner })
+	f.addReports([]protocol.MemberIndex{0, 5, 10}, slices.Repeat(withholders, 2)...)
+	f.addReports([]protocol.MemberIndex{14, 19}, laggingSigner, laggingSigner)
+	require.ElementsMatch(t, withholders, f.listLateProducersAt(2), "the withholders have more reporters")
+	f.addReports([]protocol.MemberIndex{14, 19}, slices.Repeat([]protocol.MemberIndex{8, 9, 11, 12}, 2)...)
+	require.Empty(t, f.listLateProducersAt(2))
+	require.True(t, f.AreRegionalReportsVoid(), "11 of 20 producers are suspected, including the lagging signer")
+}
+
+func TestNonVotingSuspectsCountTowardVoidingDuringCoordination(t *testing.T) {
+	const firstNonVoter = 14
+	f := newFixture(t)
+	f.state.Now = f.Network.GetSlotTime(2)
+	f.addFinalizeVotes(func(signer protocol.MemberIndex) bool { return signer < firstNonVoter })
+	f.addReports([]protocol.MemberIndex{0, 5}, slices.Repeat([]protocol.MemberIndex{14, 15, 16, 17, 18, 19}, 2)...)
+	f.addReports([]protocol.MemberIndex{1, 6}, slices.Repeat([]protocol.MemberIndex{7, 8, 9, 10, 11}, 2)...)
+	f.SetFinalityLag(f.state.Now, true)
+	f.UpdateLossDelay(f.state.Now, delayBound)
+	require.Empty(t, f.listLateProducersAt(2))
+	require.True(t, f.AreRegionalReportsVoid(), "11 of 20 producers are suspected, including 6 non-voting signers")
+}
