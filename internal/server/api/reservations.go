@@ -110,6 +110,8 @@ func (s *server) openOriginalMemo(linked *protocol.Operation) (text string, isUn
 			"repeat the request when history.member_gaps in its status is empty, or use a token without the scope read_memos", linked.Kind, linked.ID, link.ID, link.Position)
 		problem.AvailableFrom = s.describePruned(pruned).AvailableFrom
 		return "", false, problem
+	} else if errors.Is(err, statestore.ErrOutOfRange) {
+		return "", false, nil // linked is tentative, and this node has not committed the transfer.
 	} else if err != nil {
 		return "", false, err
 	}
