@@ -11,7 +11,7 @@ secondary. It gets 202, and recalls the 100.00. 2 of 2 runs. At the primary (`--
 **Cause:** `listOutboxIDs` (internal/server/api/search_outbox.go) reads only the local outbox.
 
 **Fix.** At a member with a secondary node, a plan that would send a recall, or a return of an own payment, without the original's ID waits until the ledger time is 4 s after the present, and is built again
-(`waitForOtherNodes`). What another node had acknowledged is then final, unless that node could not hand it off. In a stall the message gets a retryable 503. A repeat does not wait.
+(`waitForLaterSearch`). What another node had acknowledged is then final, unless that node could not hand it off. In a stall the message gets a retryable 503. A repeat does not wait.
 
 **Considered and not built.** Requiring an ID would refuse for good a message that release 0.2.0 takes. Requiring the amount does not help, since a standing order repeats it. Waiting the full 12 s of finality
 would exceed a gateway's timeout of 10 s in every repeat.

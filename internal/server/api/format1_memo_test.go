@@ -9,7 +9,7 @@ import (
 )
 
 func TestReturnMatchesTheReferencesOfAFormat1Memo(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	earlier := newTransfer("10.00")
 	earlier.ID = apitest.FormatUETR(2)
 	earlier.Memo = `{"format_version":1,"message":"pacs.008.001.08","message_id":"M0","file_sha256":"00","payment":{"end_to_end_id":"RENT","transaction_id":"T1","debtor_name":"Ada"}}`

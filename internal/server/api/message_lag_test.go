@@ -13,7 +13,7 @@ import (
 )
 
 func TestStaleNodeRefusesNoMessageForWhatALaterCheckpointCanAdd(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	for message, node := range map[string]*apitest.Node{
 		formatReturnOf("<OrgnlUETR>" + apitest.FormatUETR(1) + "</OrgnlUETR>"): r.Nodes[1],
 		apitest.FormatRecallMessage(1):                                         r.Nodes[0],

@@ -24,7 +24,7 @@ func formatEditedTransfer(number int, replacements ...string) string {
 }
 
 func TestReturnTakesNoEndToEndIDForItsUETR(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	message := formatReturnOf("<OrgnlUETR>" + apitest.FormatUETR(1) + "</OrgnlUETR>")
 	r.expectReport(r.debtor, formatEditedTransfer(2, "E2E-2", iso20022.FormatClearingReference(apitest.FormatUETR(1))), "ACSC: ACSC/")
 	r.expectReport(r.creditor, message, "no transfer that member-001 can return")
@@ -34,7 +34,7 @@ func TestReturnTakesNoEndToEndIDForItsUETR(t *testing.T) {
 }
 
 func TestReturnDoesNotTakeAnEarlierPaymentOfAStandingOrder(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	formatOrder := func(number int, date string) string {
 		return formatEditedTransfer(number, fmt.Sprint("E2E-", number), "RENT", "<ChrgBr>", "<IntrBkSttlmDt>"+date+"</IntrBkSttlmDt><ChrgBr>")
 	}
@@ -54,7 +54,7 @@ func TestReturnDoesNotTakeAnEarlierPaymentOfAStandingOrder(t *testing.T) {
 }
 
 func TestReturnFindsTheRetryOfARejectedTransaction(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	message := []byte(uetrPattern.ReplaceAllString(formatTransferMessage(1), ""))
 	for _, policy := range []string{client.IncomingClosed, client.IncomingAutomatic} {
 		r.setPolicy(policy)
@@ -65,7 +65,7 @@ func TestReturnFindsTheRetryOfARejectedTransaction(t *testing.T) {
 }
 
 func TestReturnFindsAnOriginalWithItsDebtorsClearingReference(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatEditedTransfer(1, "</UETR>", "</UETR><ClrSysRef>001</ClrSysRef>"), "ACSC: ACSC/")
 	const identifiers = "<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId><OrgnlClrSysRef>001</OrgnlClrSysRef>"
 	r.expectReport(r.creditor, formatReturnOf("<OrgnlGrpInf><OrgnlMsgId>M9</OrgnlMsgId></OrgnlGrpInf>"+identifiers), "no transfer that member-001 can return")
@@ -73,7 +73,7 @@ func TestReturnFindsAnOriginalWithItsDebtorsClearingReference(t *testing.T) {
 }
 
 func TestMessageDisclosesNoMoreThanItsTokenMayRead(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	createAuthorization := func(node *client.Client) []string {
 		return []string{"Authorization", "Bearer " + must(node.CreateToken(t.Context(), client.TokenRequest{Name: "gateway", Scopes: []client.Scope{client.ScopeSubmit}})).Secret}
@@ -93,7 +93,7 @@ func TestMessageDisclosesNoMoreThanItsTokenMayRead(t *testing.T) {
 }
 
 func TestReturnFindsItsOriginalAmongManyWithItsEndToEndID(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	transfers := make([]client.TransferRequest, 150)
 	for index := range transfers {
@@ -108,7 +108,7 @@ func TestReturnFindsItsOriginalAmongManyWithItsEndToEndID(t *testing.T) {
 }
 
 func TestReturnWithoutAnIDNeedsEachStatedAccountAndAmount(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatEditedTransfer(1, "<ChrgBr>", `<InstdAmt Ccy="SEK">95</InstdAmt><ChrgBr>`), "ACSC: ACSC/")
 	formatReturn := func(reference string) string {
 		return formatReturnOf("<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId><OrgnlTxRef>" + reference + "</OrgnlTxRef>")

@@ -89,7 +89,7 @@ func TestMessageRetriesATransactionOnceWhateverItsCreationTimeAndBusinessHeader(
 }
 
 func TestEndToEndIDWithAnAttributeIsFoundBySearchesAndReturns(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	r.expectReport(r.debtor, formatEditedTransfer(2, "<EndToEndId>E2E-2", `<EndToEndId xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="Max35Text">E2E-1`), "ACSC: ACSC/")
 	require.Len(t, must(r.creditor.SearchTransfers(t.Context(), client.SearchQuery{Reference: "E2E-1"})).Transfers, 2)

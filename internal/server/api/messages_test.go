@@ -22,8 +22,17 @@ import (
 var indentationPattern = regexp.MustCompile(`>\s+<`)
 
 func newMessageLedger(t *testing.T) remittances {
+	return startMessageLedger(t, (*apitest.Ledger).StartFinalizing)
+}
+
+// newLinkedMessageLedger has a ledger time that advances while a return or recall waits for a later search.
+func newLinkedMessageLedger(t *testing.T) remittances {
+	return startMessageLedger(t, (*apitest.Ledger).StartFinalizingEverySlot)
+}
+
+func startMessageLedger(t *testing.T, startFinalizing func(*apitest.Ledger)) remittances {
 	ledger := apitest.NewMessageLedger(t, 3)
-	ledger.StartFinalizing()
+	startFinalizing(ledger)
 	return remittances{ledger, t, ledger.Nodes[0].Client, ledger.Nodes[1].Client, ledger.Nodes[2].Client}
 }
 
@@ -98,7 +107,7 @@ func (r remittances) reconcileStatement(member int, from time.Time, expectedBala
 }
 
 func TestMessagesLeadToStatementsThatReconcile(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	r.reconcileStatement(0, time.Time{}, "1000000.00")
 	r.setPolicy(client.IncomingRequireAcceptance)
 	transfers, recall := formatTransferMessage(3), apitest.FormatRecallMessage(1)
@@ -131,7 +140,7 @@ func TestMessagesLeadToStatementsThatReconcile(t *testing.T) {
 }
 
 func TestMessageThatCannotBeHonoredSendsNothing(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	const agent = "<FinInstnId><BICFI>DEUTDEFF</BICFI></FinInstnId>"
 	transfer, recall := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(2), apitest.FormatCreditTransfer(3)), apitest.FormatRecallMessage(1)
@@ -167,7 +176,7 @@ func TestMessageThatCannotBeHonoredSendsNothing(t *testing.T) {
 }
 
 func TestReturnOfAUETRThatTwoDebtorsUsedNeedsTheDebtor(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	imitation := newRemittance()
 	imitation.ID, imitation.Amount, imitation.Memo, imitation.Payment = apitest.FormatUETR(1), "10", "", newPaymentDetails()
 	r.expectState(client.StatusFinal, "")(r.other.SubmitTransfer(t.Context(), imitation, untilTerminal))

@@ -87,7 +87,7 @@ func TestRecallOfAnUnpaidTransferDoesNotTakeAnEarlierOne(t *testing.T) {
 }
 
 func TestReturnWithoutAnEndToEndIDIsAskedForAnID(t *testing.T) {
-	r := newMessageLedger(t)
+	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatEditedTransfer(1, "E2E-1</EndToEndId>", "NOTPROVIDED</EndToEndId><TxId>T1</TxId>"), "ACSC: ACSC/")
 	const identifiers = "<OrgnlEndToEndId>NOTPROVIDED</OrgnlEndToEndId><OrgnlTxId>T1</OrgnlTxId>"
 	r.expectReport(r.creditor, formatReturnOf(identifiers), "there is no OrgnlUETR, OrgnlClrSysRef or OrgnlEndToEndId")

@@ -13,13 +13,18 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
-// newSecondaryRecallLedger has the two nodes of member-000, and a final transfer with the EndToEndId E2E-1.
-func newSecondaryRecallLedger(t *testing.T) (ledger *apitest.Ledger, paid client.TransferRequest) {
-	t.Parallel()
+// newSecondaryMessageLedger has the two nodes of member-000.
+func newSecondaryMessageLedger(t *testing.T) *apitest.Ledger {
 	fixture := protocoltest.NewVersion2Fixture(4, 4, 4)
 	members := fixture.Genesis.Configuration.Members
 	members[0].BIC, members[1].BIC = apitest.DebtorBIC, apitest.CreditorBIC
-	ledger = apitest.NewLedgerWithSecondaryFrom(t, time.Now(), fixture)
+	return apitest.NewLedgerWithSecondaryFrom(t, time.Now(), fixture)
+}
+
+// newSecondaryRecallLedger is newSecondaryMessageLedger with a final transfer that has the EndToEndId E2E-1.
+func newSecondaryRecallLedger(t *testing.T) (ledger *apitest.Ledger, paid client.TransferRequest) {
+	t.Parallel()
+	ledger = newSecondaryMessageLedger(t)
 	paid = submitStandingOrder(t, ledger, ledger.Nodes[0], 30*time.Minute)
 	ledger.ExecuteBlock(1)
 	ledger.Commit()
@@ -27,19 +32,19 @@ func newSecondaryRecallLedger(t *testing.T) (ledger *apitest.Ledger, paid client
 	return ledger, paid
 }
 
-// postRecallWhileFinalizing sends a camt.056 to the secondary, and advances the ledger once that request is planned.
-func postRecallWhileFinalizing(ledger *apitest.Ledger) (status int, body string) {
+// postMessageWhileFinalizing sends message to the second node, and advances the ledger once that request is planned.
+func postMessageWhileFinalizing(ledger *apitest.Ledger, message string) (status int, body string) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		status, body = postMessage(ledger.Nodes[1], "", apitest.FormatRecallMessage(1))
+		status, body = postMessage(ledger.Nodes[1], "", message)
 	}()
 	// The delay lets a node that does not wait respond from the first checkpoint. No correct result depends on it.
 	select {
 	case <-done:
 	case <-time.After(300 * time.Millisecond):
 	}
-	ledger.FinalizeUntil("the camt.056 has a response", func() bool {
+	ledger.FinalizeUntil("the message has a response", func() bool {
 		select {
 		case <-done:
 			return true
@@ -56,13 +61,13 @@ func TestRecallWithoutAnIDWaitsForAPaymentAtAnotherNode(t *testing.T) {
 	pending := submitStandingOrder(t, ledger, ledger.Nodes[0], 30*time.Minute)
 	ledger.ExecuteBlock(1)
 	ledger.WaitUntilStatus(ledger.Nodes[0], pending.ID, client.StatusTentative)
-	_, body := postRecallWhileFinalizing(ledger)
+	_, body := postMessageWhileFinalizing(ledger, apitest.FormatRecallMessage(1))
 	require.Contains(t, body, "can identify more than one transfer")
 }
 
 func TestRecallWithoutAnIDIsSentAfterTheWaitAndRepeatedAtOnce(t *testing.T) {
 	ledger, _ := newSecondaryRecallLedger(t)
-	status, body := postRecallWhileFinalizing(ledger)
+	status, body := postMessageWhileFinalizing(ledger, apitest.FormatRecallMessage(1))
 	require.Less(t, status, http.StatusBadRequest, body)
 	status, body = postMessage(ledger.Nodes[1], "", apitest.FormatRecallMessage(1))
 	require.Less(t, status, http.StatusBadRequest, body)

@@ -16,9 +16,9 @@ const ledgerTimePollInterval = 100 * time.Millisecond
 // ledgerDependentReasons are those of a transfer, a member or a currency that a later checkpoint can add.
 var ledgerDependentReasons = []string{"NOOR", "CNOR", "DNOR", "AM03"}
 
-// mayResultFromLag reports whether a node with a current checkpoint could find none of the defects in invalid.
+// mayResultFromLag reports whether a node with a later checkpoint could find none of the defects in invalid.
 func (f *File) mayResultFromLag(invalid *InvalidFileError) bool {
-	return !f.network.Reference.IsCurrent && !f.isMemberRemoved() && !invalid.isPermanent &&
+	return !f.isMemberRemoved() && !invalid.isPermanent &&
 		!slices.ContainsFunc(invalid.Defects, func(defect *iso20022.Error) bool { return !slices.Contains(ledgerDependentReasons, defect.Reason) })
 }
 

@@ -29,6 +29,10 @@ type link struct {
 	lacksReturnID bool
 	// mayRepeatReturn is set if its original also has a final return.
 	mayRepeatReturn bool
+	// lacksOriginalID is set if the transaction does not name its original by its ID.
+	lacksOriginalID bool
+	// isOriginalMissing is set if the search ended with a missingOriginalError. The other fields are then zero.
+	isOriginalMissing bool
 }
 
 // getKind returns the kind of the file's operations.
@@ -82,11 +86,13 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 		original, err = earlier, earlierErr
 	}
 	if err != nil {
+		payment.link.isOriginalMissing = errors.As(err, new(missingOriginalError))
 		return err
 	}
 	transfer.ID = p.deriveLinkedID(original, returnID)
 	transfer.ExpiresAt, payment.isCopy = p.options.ExpiresAt, isCopy(source)
 	payment.link = link{originalDebtor: original.Debtor, originalID: original.ID, originalPosition: *cmp.Or(original.Position, new(uint64))}
+	payment.link.lacksOriginalID = !isNamedByID(source.Transaction, original)
 	payment.link.lacksReturnID = p.getKind() == protocol.KindReturn && strings.TrimSpace(summary.InstructionID) == ""
 	payment.link.mayRepeatReturn = payment.link.lacksReturnID && original.ReturnedAmount != ""
 	payment.link.reason, reasonErr = findReason(source)

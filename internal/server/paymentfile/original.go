@@ -47,12 +47,17 @@ func (p *parser) findOriginal(source *iso20022.Payment, candidates *[]client.Ope
 			return nil, err
 		}
 	}
-	// A token without the scope read_memos gets no memo to compare. This search then fails, and names the scope.
-	if err := p.checkMemoAccess(); err != nil {
-		return nil, err
+	// A token without the scope read_memos finds no EndToEndId, and gets no memo to compare. This search then fails, and names the scope.
+	hasMismatch := slices.ContainsFunc(*candidates, func(candidate client.Operation) bool {
+		return p.isLinkable(&candidate) && !p.isOriginal(source, &candidate)
+	})
+	if hasMismatch || (stated.GetValue("OrgnlUETR") == "" && slices.Contains(references, stated.GetValue("OrgnlEndToEndId"))) {
+		if err := p.checkMemoAccess(); err != nil {
+			return nil, err
+		}
 	}
-	return nil, iso20022.NewError("NOOR", "this node has no transfer that %s can %s with the reference %.40q and every other stated identifier, date, account and agent",
-		p.network.Member, p.getKind(), references[0])
+	return nil, missingOriginalError{iso20022.NewError("NOOR", "this node has no transfer that %s can %s with the reference %.40q and every other stated identifier, date, account and agent",
+		p.network.Member, p.getKind(), references[0])}
 }
 
 // searchOriginal returns nil if no transfer with reference matches source.
@@ -129,7 +134,8 @@ func omitReplacedAttempts(matches []client.Operation) (latest []client.Operation
 
 func (p *parser) checkOriginal(stated *iso20022.Element, original *client.Operation) error {
 	if original.Status != client.StatusFinal {
-		return iso20022.NewError("NOOR", "transfer %s/%s is %s, expected final; a reserved transfer is released by its creditor's refusal", original.Debtor, original.ID, original.Status)
+		return missingOriginalError{iso20022.NewError("NOOR", "transfer %s/%s is %s, expected final; a reserved transfer is released by its creditor's refusal",
+			original.Debtor, original.ID, original.Status)}
 	}
 	for _, path := range []string{"OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"} {
 		if amount := stated.FindChild(path); amount != nil && !amount.HasAmount(iso20022.Money{Amount: original.Amount, Currency: original.Currency}) {
@@ -166,11 +172,15 @@ func (p *parser) findOriginalDebtor(source *iso20022.Payment) string {
 	return ""
 }
 
+// isLinkable reports whether candidate has the type and the creditor that an original needs.
+func (p *parser) isLinkable(candidate *client.Operation) bool {
+	return candidate.Type == protocol.KindTransfer.String() && (p.getKind() != protocol.KindReturn || candidate.Creditor == p.network.Member)
+}
+
 func (p *parser) isOriginal(source *iso20022.Payment, candidate *client.Operation) bool {
 	// The search also finds an EndToEndId that has the form of the UETR.
 	uetr := source.Transaction.GetValue("OrgnlUETR")
-	if candidate.Type != protocol.KindTransfer.String() || (uetr != "" && !isID(uetr, candidate)) ||
-		(p.getKind() == protocol.KindReturn && candidate.Creditor != p.network.Member) {
+	if !p.isLinkable(candidate) || (uetr != "" && !isID(uetr, candidate)) {
 		return false
 	}
 	stated, actual := joinSections(source), joinSections(p.directory.describeTransfer(candidate).BuildPayment())

@@ -55,21 +55,16 @@ type Plan struct {
 
 // NewPlan validates the file in data, and looks up its accounts and what earlier runs sent. It sends nothing.
 func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Plan, error) {
-	plan, err := buildPlan(ctx, node, data, options)
-	if err != nil {
-		return nil, err
+	plan, err := buildPlan(ctx, node, data, options, false)
+	if errors.Is(err, errStaleSearch) {
+		return buildPlan(ctx, node, data, options, true)
 	}
-	needsRebuild, err := plan.waitForOtherNodes(ctx)
-	if err != nil {
-		return nil, err
-	} else if needsRebuild {
-		return buildPlan(ctx, node, data, options)
-	}
-	return plan, nil
+	return plan, err
 }
 
-// buildPlan is NewPlan with what the node knows now.
-func buildPlan(ctx context.Context, node Node, data []byte, options Options) (*Plan, error) {
+// buildPlan is NewPlan with what the node knows now. Unless isRebuild is set, it can return errStaleSearch.
+func buildPlan(ctx context.Context, node Node, data []byte, options Options, isRebuild bool) (*Plan, error) {
+	requestTime := time.Now()
 	network, err := node.GetNetwork(ctx)
 	if err != nil {
 		return nil, err
@@ -98,7 +93,11 @@ func buildPlan(ctx context.Context, node Node, data []byte, options Options) (*P
 		return nil, context.Cause(ctx)
 	}
 	if invalid != nil && file.mayResultFromLag(invalid) {
-		return nil, ErrNotCurrent
+		if !network.Reference.IsCurrent {
+			return nil, ErrNotCurrent
+		} else if !isRebuild && file.hasMissingOriginal() {
+			return nil, file.waitForLaterSearch(ctx, node, requestTime, file.getHandoffMargin())
+		}
 	}
 	if invalid != nil {
 		invalid.isRejected = invalid.isPermanent && !file.hasUnidentifiedLink() && file.isWhollyUnpaid(ctx, node)
@@ -135,6 +134,9 @@ func buildPlan(ctx context.Context, node Node, data []byte, options Options) (*P
 	}
 	if err := plan.checkLostAttempts(); err != nil {
 		return nil, err
+	}
+	if margin, needsLaterSearch := plan.findSearchMargin(); needsLaterSearch && !isRebuild && !file.isMemberRemoved() {
+		return nil, file.waitForLaterSearch(ctx, node, requestTime, margin)
 	}
 	return plan, nil
 }

@@ -241,10 +241,21 @@ func (l *Ledger) PruneHistory(node *Node) {
 }
 
 // StartFinalizing executes and commits every batch that arrives, until the test ends.
-func (l *Ledger) StartFinalizing() {
+func (l *Ledger) StartFinalizing() { l.startFinalizing(func() bool { return false }) }
+
+// StartFinalizingEverySlot is StartFinalizing with empty blocks, which keep the ledger time up with the clock.
+func (l *Ledger) StartFinalizingEverySlot() {
+	l.startFinalizing(func() bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return l.lastSlot < l.network.GetSlotAt(time.Now())
+	})
+}
+
+func (l *Ledger) startFinalizing(needsEmptyBlock func() bool) {
 	l.group.Go(func() {
 		for ; l.ctx.Err() == nil; time.Sleep(pollInterval) {
-			if batches := l.takeBatches(); len(batches) > 0 {
+			if batches := l.takeBatches(); len(batches) > 0 || needsEmptyBlock() {
 				l.executeBatches(batches, 0)
 				l.Commit()
 			}

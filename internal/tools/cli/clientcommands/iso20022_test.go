@@ -15,7 +15,7 @@ func selectNode(t *testing.T, node *apitest.Node) {
 
 func TestMessagePaysOnceThroughTheAPIAndTheCommand(t *testing.T) {
 	ledger := apitest.NewMessageLedger(t, 2)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingEverySlot()
 	withoutUETR := strings.Replace(apitest.FormatCreditTransfer(2), "<UETR>"+apitest.FormatUETR(2)+"</UETR>", "", 1)
 	for _, test := range []struct {
 		member  int

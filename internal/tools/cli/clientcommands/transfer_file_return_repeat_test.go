@@ -48,7 +48,7 @@ func TestRepeatedReturnKeepsTheOriginalOfItsEarlierAttempt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			ledger := apitest.NewMessageLedger(t, 2)
-			ledger.StartFinalizing()
+			ledger.StartFinalizingEverySlot()
 			message := formatReturnWith(identifiers)
 			payStandingOrder(t, ledger, 1, "2020-01-01")
 			returnFirstTransfer(t, ledger, message)
@@ -70,7 +70,7 @@ func TestRepeatedReturnKeepsTheOriginalOfItsEarlierAttempt(t *testing.T) {
 
 func TestRepeatedReturnFindsItsOriginalBeyondTheFirstSearchPage(t *testing.T) {
 	ledger := apitest.NewMessageLedger(t, 2)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingEverySlot()
 	message := formatReturnWith("<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId>")
 	payStandingOrder(t, ledger, 1, "2020-01-01")
 	expectOutput(t, newFileCommand(t, message), "final")
