@@ -64,9 +64,15 @@ func newNamespaceAttribute(namespace string) xml.Attr {
 	return xml.Attr{Name: xml.Name{Local: "xmlns"}, Value: namespace}
 }
 
-// MarshalXML implements xml.Marshaler.
+// declaresReservedNamespace reports whether attribute would be written with a declaration that Namespaces in XML forbids.
+func declaresReservedNamespace(attribute xml.Attr) bool {
+	const xmlNamespace, xmlnsNamespace = "http://www.w3.org/XML/1998/namespace", "http://www.w3.org/2000/xmlns/"
+	return attribute.Name.Space == xmlnsNamespace || attribute == newNamespaceAttribute(xmlnsNamespace) || attribute == newNamespaceAttribute(xmlNamespace)
+}
+
+// MarshalXML implements xml.Marshaler. It omits the attributes of a memo that declare a reserved namespace.
 func (e *Element) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
-	start := xml.StartElement{Name: xml.Name{Local: e.Name}, Attr: e.Attributes}
+	start := xml.StartElement{Name: xml.Name{Local: e.Name}, Attr: slices.DeleteFunc(slices.Clone(e.Attributes), declaresReservedNamespace)}
 	err := cmp.Or(encoder.EncodeToken(start), encoder.EncodeToken(xml.CharData(e.Text)))
 	for _, child := range e.Children {
 		err = cmp.Or(err, child.MarshalXML(encoder, start))

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -20,6 +21,17 @@ var runKeyPattern = regexp.MustCompile(`^([\pL_][\pL\pN_.-]*)#[0-9]+$`)
 // keyPattern matches NAME, @NAME and @{NAMESPACE}NAME. Another member writes the keys, and they
 // become XML names without escaping.
 var keyPattern = regexp.MustCompile(`^(@(?:\{([^{}]+)\})?)?([\pL_][\pL\pN_.-]*)$`)
+
+// checkNameCharacters fails if name, which keyPattern matches, has a letter or digit that XML forbids in a name, such as U+00AA.
+func checkNameCharacters(name string) error {
+	if utf8.RuneCountInString(name) == len(name) {
+		return nil
+	}
+	if _, err := xml.NewDecoder(strings.NewReader("<" + name + "/>")).RawToken(); err != nil {
+		return fmt.Errorf("key %.40q is not an XML name", name)
+	}
+	return nil
+}
 
 // MarshalJSON is MarshalJSONTo for other JSON libraries.
 func (e *Element) MarshalJSON() ([]byte, error) { return json.Marshal(e) }
@@ -132,11 +144,15 @@ func (e *Element) decodeMember(decoder *jsontext.Decoder) error {
 		e.Text = token.String()
 	default:
 		e.Attributes = append(e.Attributes, xml.Attr{Name: xml.Name{Space: parts[2], Local: parts[3]}, Value: token.String()})
+		return checkNameCharacters(parts[3])
 	}
 	return nil
 }
 
 func (e *Element) decodeChildren(decoder *jsontext.Decoder, name string) error {
+	if err := checkNameCharacters(name); err != nil {
+		return err
+	}
 	decodeChild := func() error {
 		child := &Element{Name: name}
 		e.Children = append(e.Children, child)

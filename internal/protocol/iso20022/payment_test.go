@@ -139,6 +139,10 @@ func TestMemoRebuildsTheSharedSamples(t *testing.T) {
 	}
 }
 
+func TestMemoKeepsXMLNamesOutsideASCII(t *testing.T) {
+	checkRoundTrip(t, formatMessage(`<SplmtryData><Envlp><Größe 単位="m">1</Größe></Envlp></SplmtryData>`))
+}
+
 func TestMalformedMemosAreRefused(t *testing.T) {
 	memo, err := getPayment(t, parseMessage(t, readFixture(t)), 0).EncodeMemo()
 	if err != nil {
@@ -146,6 +150,11 @@ func TestMalformedMemosAreRefused(t *testing.T) {
 	}
 	for _, test := range [][3]string{
 		{`"ChrgBr"`, `"a><b"`, "is not an XML name"},
+		{`"ChrgBr"`, `"ª"`, "is not an XML name"},
+		{`"ChrgBr"`, `"a²"`, "is not an XML name"},
+		{`"ChrgBr"`, `"µ#2"`, "is not an XML name"},
+		{`"@Ccy"`, `"@º":"","@Ccy"`, "is not an XML name"},
+		{`"@Ccy"`, `"@{urn:a}º":"","@Ccy"`, "is not an XML name"},
 		{`"SLEV"`, `7`, "neither a string nor an object"},
 		{`"SLEV"`, `["SLEV","DEBT"]`, "ChrgBr has two values"},
 		{`"USD"`, `{}`, "is not a string"},
