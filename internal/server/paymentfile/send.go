@@ -30,12 +30,15 @@ type chunk struct {
 	sizeBytes int
 	// stageEnd is the last payment of the previous stage, or nil in the first stage.
 	stageEnd *Result
+	// waitsForPrerequisite is set if the first payment depends on the outcome of one in an earlier chunk.
+	waitsForPrerequisite bool
 }
 
 // splitIntoChunks divides the payments that have no terminal status.
-func (p *Plan) splitIntoChunks() (chunks []*chunk, _ error) {
+func (p *Plan) splitIntoChunks(prerequisites map[int][]int) (chunks []*chunk, _ error) {
 	var current *chunk
 	var stageEnd *Result
+	awaitedEndIndex := 0
 	for index := range p.Results {
 		// A stage end that an earlier run sent is then on the ledger, if only in its expiry marker.
 		if !p.Results[index].isOpen() {
@@ -45,8 +48,12 @@ func (p *Plan) splitIntoChunks() (chunks []*chunk, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		mustWait := slices.ContainsFunc(prerequisites[index], func(earlierIndex int) bool { return earlierIndex >= awaitedEndIndex })
+		if mustWait {
+			current, awaitedEndIndex = nil, index
+		}
 		if current == nil || len(current.indexes) == maxChunkLength || current.sizeBytes+len(encoded) > maxChunkSizeBytes {
-			current = &chunk{stageEnd: stageEnd}
+			current = &chunk{stageEnd: stageEnd, waitsForPrerequisite: mustWait}
 			chunks = append(chunks, current)
 		}
 		current.indexes, current.sizeBytes = append(current.indexes, index), current.sizeBytes+len(encoded)
@@ -71,7 +78,8 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 	if err := p.submitGuard(ctx); err != nil {
 		return err
 	}
-	chunks, err := p.splitIntoChunks()
+	prerequisites := p.findPrerequisites()
+	chunks, err := p.splitIntoChunks(prerequisites)
 	closedCount := len(p.Results)
 	for _, current := range chunks {
 		closedCount -= len(current.indexes)
@@ -99,10 +107,15 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 		// The node keeps the order only within one request. It changes no outcome while the balances cover every payment in transit, and none is reserved.
 		wasOverdrawn := len(overdrawn) > 0
 		overdrawn = p.subtractDebits(current.indexes, p.debitAccounts)
-		if wasOverdrawn || len(overdrawn) > 0 || p.mayReserve || p.unapprovedResult != nil || current.stageEnd != checkedStageEnd {
+		if wasOverdrawn || len(overdrawn) > 0 || p.mayReserve || p.unapprovedResult != nil || current.stageEnd != checkedStageEnd || current.waitsForPrerequisite {
 			startWaiting()
 			err = cmp.Or(waiters.Wait(), p.checkStageEnd(current.stageEnd), p.checkApprovals(), p.reloadBalances(ctx, overdrawn))
 			checkedStageEnd, overdrawn = current.stageEnd, p.subtractDebits(current.indexes, overdrawn)
+		}
+		if err == nil {
+			paymentCount := len(current.indexes)
+			err = p.checkPrerequisites(current, prerequisites)
+			addProgress(paymentCount - len(current.indexes))
 		}
 		if err == nil {
 			p.isOrderDependent = len(overdrawn) > 0 || p.mayReserve
@@ -208,7 +221,7 @@ func (p *Plan) usesUncoveredAccount(result *Result) bool {
 // submitChunk fails if a payment must be sent again, since later ones must not overtake it, and on a
 // conflict, which means that a concurrent run is sending other content under these IDs.
 func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Options) error {
-	if err := ctx.Err(); err != nil {
+	if err := ctx.Err(); err != nil || len(indexes) == 0 {
 		return err
 	}
 	// A node that learns of an expiry only after the plan must not take the request for a retry.
