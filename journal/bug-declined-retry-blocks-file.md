@@ -13,4 +13,4 @@ Found by an independent tester (a model), checking the record of clients' reques
 
 **Until then.** The error advises to pay the unsent rows in a file of their own. The blocked rows stay unpaid, whereas the bug that the label fixed paid twice.
 
-**Test.** The expected-failure script `declined-retry-blocks-file.py` shows it.
+**Test.** The expected-failure test `TestKnownIssuesStillShow/declined-retry-blocks-file` shows it.

@@ -13,4 +13,4 @@ Found by an independent tester (a model), testing the fixes of payments. It is a
 
 The wait stays, since a rerun ends it once the creditor returns, and the bug that it fixed paid twice.
 
-**Test.** The expected-failure script `down-creditor-blocks-file.py` shows it.
+**Test.** The expected-failure test `TestKnownIssuesStillShow/down-creditor-blocks-file` shows it.

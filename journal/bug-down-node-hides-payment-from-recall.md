@@ -10,4 +10,4 @@ If the primary restarts first (`--control`), it gets 422. By the code, a cut-off
 **Cause:** the payment is only on the primary's disk, and the wait for the ledger cannot reveal it.
 
 **Open.** No message asks another node for its pending payments, and the wire format is frozen. A node that is down could not reply either. Refusing while another node is unreachable would stop
-every such recall for the whole of a failover, and would miss a backlog; it was not built. The expected-failure test is `down-node-hides-payment-from-recall.py`.
+every such recall for the whole of a failover, and would miss a backlog; it was not built. The expected-failure test is `TestKnownIssuesStillShow/down-node-hides-payment-from-recall`.

@@ -2,4 +2,4 @@
 
 **Found by** an independent tester (a model), testing the fixes for latency.
 
-With 25 producers and no loss, a first file of 10 to 12 MB from a member without a role took 11.7 to 12.5 s in four runs. It is an open case of [first-file-stalls-real-tcp](bug-first-file-stalls-real-tcp.md), whose script `first-file-stalls-real-tcp.py` shows another. No fix was tried.
+With 25 producers and no loss, a first file of 10 to 12 MB from a member without a role took 11.7 to 12.5 s in four runs. It is an open case of [first-file-stalls-real-tcp](bug-first-file-stalls-real-tcp.md), whose script `TestKnownIssuesStillShow/first-file-stalls-real-tcp` shows another. No fix was tried.

@@ -17,4 +17,4 @@ The creditor's `moveToEarliestZone` relies on that, and excludes every instant b
 | The command adds the offset to the memo | Released programs refuse a new member of the memo, and a changed element makes a rerun with them a conflict. |
 | A public deadline in the transfer | It changes execution. |
 
-The expected-failure test is `policy-change-passes-deadline.py`.
+The expected-failure test is `TestKnownIssuesStillShow/policy-change-passes-deadline`.

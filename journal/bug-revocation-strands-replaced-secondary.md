@@ -7,4 +7,4 @@
 **Cause.** The primary takes no batch of a revoked key from a replaced node. It also refuses a node that first runs again over 7 days after its replacement.
 
 **Open.** Only that machine knows the attempt, and a thief holds every key with which it could prove it. The node can thus accept both or neither. No outcome is false, and a repeat at another node gets one.
-The expected-failure test is `revocation-strands-replaced-secondary.py`.
+The expected-failure test is `TestKnownIssuesStillShow/revocation-strands-replaced-secondary`.

@@ -36,3 +36,11 @@ The same method with commit 5020d75. The first run of 42e0c8e and the second of 
 | p99 of the worst region, s | 1.05, 0.99, 0.97 | 0.99, 1.00, 0.98 |
 | CPU per transfer, mean node, µs | 66.1, 41.5, 39.0 | 49.8, 61.5, 52.4 |
 | Peak resident memory, MiB | 237, 230, 230 | 249, 241, 250 |
+
+The same method with commit 1d4b3e4. The medians are 32% more CPU and 7% more memory, and no run had a violation.
+
+| At 8,000 transfers/s | 42e0c8e | 1d4b3e4 |
+|---|---|---|
+| p99 of the worst region, s | 0.97, 0.97, 0.97 | 0.97, 0.98, 0.98 |
+| CPU per transfer, mean node, µs | 39.5, 40.2, 37.8 | 53.3, 52.0, 50.4 |
+| Peak resident memory, MiB | 233, 236, 231 | 260, 246, 250 |
