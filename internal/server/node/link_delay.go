@@ -8,6 +8,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+// lagHoldDuration is how long /readyz still fails after a lag. A proxy closes the waiting requests at each change, so a varying delay must not cause many.
+const lagHoldDuration = 20 * time.Second
+
 var errDelayedLinks = errors.New("its round trips to most producers and to its member's other nodes exceed 2 s, and its ledger lags")
 
 // delayCounts counts the live peers of a set, and those among them for which transport.Transport.IsDelayed holds.

@@ -115,7 +115,9 @@ func TestPrimaryBehindDelayedLinksFailsReadinessUntilTheyRecover(t *testing.T) {
 		}
 	}
 	delayNs.Store(0)
+	recoveredAt := time.Now()
 	for deadline := time.Now().Add(2 * testTimeout); getReadinessStatus(t, primary) != http.StatusOK; time.Sleep(50 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "/readyz still fails without a delay")
 	}
+	require.Greater(t, time.Since(recoveredAt), lagHoldDuration/2, "a brief recovery of the links would move the clients back")
 }
