@@ -102,6 +102,9 @@ type File struct {
 	segments [][]int
 	// retryEndTimes has, by the first index of a segment, the time until which the label of an unfinished retry fixes its content.
 	retryEndTimes map[int]time.Time
+	lastRevision  revision
+	// nextRevisionID is empty if the file needs no revisions.
+	nextRevisionID string
 }
 
 // Payment is one CSV row or pacs.008 transaction.

@@ -172,6 +172,9 @@ func (p *Payment) hasOwnExpiry() bool { return p.deadline.path != "" || !p.Trans
 
 // loadDerivedHistory is loadHistory for the payments without an ID.
 func (f *File) loadDerivedHistory(ctx context.Context, node Node, history []attempts) error {
+	if err := f.loadRevision(ctx, node); err != nil {
+		return err
+	}
 	indexes := f.listDerivedIndexes()
 	for offset, index := range indexes {
 		history[index].id = f.deriveID(offset+1, 0)

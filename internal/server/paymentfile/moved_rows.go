@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -68,5 +69,54 @@ func (p *Plan) checkPrerequisites(current *chunk, prerequisites map[int][]int) e
 		}
 	}
 	current.indexes = slices.DeleteFunc(current.indexes, func(index int) bool { return p.Results[index].Status == StatusRefused })
+	return nil
+}
+
+// checkChangedRetries fails if a changed retry has the public fields of a labeled payment that has no known attempt, and
+// another memo that its label omits. The retry can then be the payment that is in transit under that ordinal.
+func (p *Plan) checkChangedRetries(ctx context.Context) error {
+	file, retriesByFields := p.file, map[string][]int{}
+	for _, index := range file.listDerivedIndexes() {
+		if p.history[index].last != nil && p.Results[index].Status == StatusUnsent {
+			fields := file.formatPublicFields(index)
+			retriesByFields[fields] = append(retriesByFields[fields], index)
+		}
+	}
+	if len(retriesByFields) == 0 || file.options.AssumesUnchanged {
+		return nil
+	}
+	for _, indexes := range file.segments {
+		candidates := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+			return p.history[index].last != nil || retriesByFields[file.formatPublicFields(index)] == nil
+		})
+		if len(candidates) == 0 {
+			continue
+		}
+		reverted, counts := file.revertUnpaidPayments(p.history, indexes), map[string]int{}
+		if err := reverted.revertHiddenPayments(ctx, p.node, p.history, indexes); err != nil {
+			return err
+		}
+		for _, index := range indexes {
+			counts[reverted.formatPublicFields(index)]++
+		}
+		for _, index := range candidates {
+			fields, unknown := file.formatPublicFields(index), &file.Payments[index]
+			if counts[fields] > 1 {
+				continue
+			}
+			if err := reverted.revertHiddenPayments(ctx, p.node, p.history, retriesByFields[fields]); err != nil {
+				return err
+			}
+			for _, retryIndex := range retriesByFields[fields] {
+				retry := &file.Payments[retryIndex]
+				isChanged := reverted.formatPublicFields(retryIndex) != fields || file.findChangedField(&retry.Transfer, p.history[retryIndex].last) != ""
+				if isChanged && !file.isSameMemo(retry.Transfer.Memo, unknown.Transfer.Memo) {
+					return fmt.Errorf("%s now has the accounts and amount of %s, which may still be in transit with that memo. "+
+						"Finish the original file without --retry-rejected first, or if no row was moved or deleted, add --assume-unchanged",
+						file.formatLabel(retry.Number), file.formatLabel(unknown.Number))
+				}
+			}
+		}
+	}
 	return nil
 }

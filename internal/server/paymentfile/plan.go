@@ -37,6 +37,8 @@ type Plan struct {
 	startTime time.Time
 	// segmentsByLabelIndex has, by the index of each request that gets a label, the indexes that the label covers.
 	segmentsByLabelIndex map[int][]int
+	// needsRevision is the set of the indexes whose requests must follow a revision that is not on the ledger yet.
+	needsRevision map[int]bool
 	// debitAccounts holds the accounts that the open transfers debit, by name.
 	debitAccounts map[string]*accountUse
 	// creditAccounts is parallel to Results, and has the accounts that the open transfers credit.
@@ -130,6 +132,9 @@ func buildPlan(ctx context.Context, node Node, data []byte, options Options, isR
 		return nil, &plan.invalid
 	}
 	if err := file.checkSimilarReferences(ctx, node, history); err != nil {
+		return nil, fmt.Errorf("nothing was sent: %w", err)
+	}
+	if err := cmp.Or(plan.checkChangedRetries(ctx), plan.planRevision(ctx)); err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
 	if err := plan.checkLostAttempts(); err != nil {

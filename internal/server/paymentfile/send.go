@@ -118,6 +118,9 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 			addProgress(paymentCount - len(current.indexes))
 		}
 		if err == nil {
+			err = p.submitRevision(ctx, current.indexes)
+		}
+		if err == nil {
 			p.isOrderDependent = len(overdrawn) > 0 || p.mayReserve
 			err = p.submitChunk(ctx, current.indexes, client.Options{})
 		}

@@ -25,7 +25,7 @@ const tombstoneAccountPrefix = "retried-as-"
 // buildTombstone returns the request that consumes the ID of attempt, or nil unless attempt lacked funds or is a
 // tombstone that has not consumed it. The request is the same in every run.
 func (f *File) buildTombstone(attempt *client.Operation, nextID string) *client.TransferRequest {
-	account, currencies := tombstoneAccountPrefix+nextID, f.network.Currencies
+	account := tombstoneAccountPrefix + nextID
 	var retryOf *uint64
 	switch {
 	case f.lackedFunds(attempt):
@@ -36,7 +36,7 @@ func (f *File) buildTombstone(attempt *client.Operation, nextID string) *client.
 		return nil
 	}
 	// The ledger checks the accounts first, so the currency of a transfer that lacked funds exists.
-	currency := currencies[slices.IndexFunc(currencies, func(currency client.Currency) bool { return currency.Code == attempt.Currency })]
+	currency := f.findCurrency(attempt.Currency)
 	tombstone := &client.TransferRequest{
 		ID: attempt.ID, RetryOf: retryOf, DebitAccount: account, Creditor: f.network.Member, CreditAccount: account,
 		Amount: protocol.FormatAmount(1, currency.Exponent), Currency: currency.Code,
@@ -45,6 +45,11 @@ func (f *File) buildTombstone(attempt *client.Operation, nextID string) *client.
 		tombstone.Label = attempt.Label
 	}
 	return tombstone
+}
+
+// findCurrency returns the currency with code, which must exist.
+func (f *File) findCurrency(code string) client.Currency {
+	return f.network.Currencies[slices.IndexFunc(f.network.Currencies, func(currency client.Currency) bool { return currency.Code == code })]
 }
 
 func isTombstone(attempt *client.Operation) bool {
