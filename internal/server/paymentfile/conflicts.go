@@ -47,3 +47,27 @@ func (p *Plan) resolveConflicts(ctx context.Context, indexes []int, responses []
 		return nil
 	})
 }
+
+// resolveRefusedRetries replaces each refusal of a retry_of by the rejection that it names, if that is still the ID's last attempt.
+// A look-up does not show that protocol version 1 rejected a transfer, which consumed its ID also for a lack of funds.
+func (p *Plan) resolveRefusedRetries(ctx context.Context, indexes []int, responses []client.Result) error {
+	var offsets []int
+	for offset, response := range responses {
+		if response.Error != nil && response.Error.Field == "retry_of" && p.requests[indexes[offset]].RetryOf != nil {
+			offsets = append(offsets, offset)
+		}
+	}
+	if len(offsets) == 0 {
+		return nil
+	}
+	return lookUpRange(ctx, 0, len(offsets), func(ctx context.Context, number int) error {
+		offset := offsets[number]
+		request := &p.requests[indexes[offset]]
+		last, err := p.file.findOperation(ctx, p.node, request.ID)
+		if p.file.lackedFunds(last) && *last.Position == *request.RetryOf {
+			last.ReasonDetail += "; the rejection consumed the ID, so the payment needs a new one"
+			responses[offset], p.Results[indexes[offset]].IsRepeat = client.Result{Operation: last}, true
+		}
+		return err
+	})
+}

@@ -232,7 +232,7 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 	options.ReplacesRejected = slices.ContainsFunc(indexes, p.replacesRejected)
 	options.DefersAcknowledgment = !p.isConfirming && p.file.getKind() == protocol.KindTransfer && slices.ContainsFunc(indexes, p.isRetry)
 	responses, err := p.submitRequests(ctx, indexes, options)
-	err = cmp.Or(err, p.resolveConflicts(ctx, indexes, responses, options))
+	err = cmp.Or(err, p.resolveConflicts(ctx, indexes, responses, options), p.resolveRefusedRetries(ctx, indexes, responses))
 	for responseIndex, response := range responses {
 		result := &p.Results[indexes[responseIndex]]
 		result.setResponse(response)
