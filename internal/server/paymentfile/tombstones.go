@@ -160,5 +160,8 @@ func (p *Plan) checkTombstone(ctx context.Context, tombstone *client.TransferReq
 
 // newRepeatProblem describes a state that the next run resolves.
 func newRepeatProblem(format string, arguments ...any) *client.Problem {
-	return &client.Problem{Status: http.StatusServiceUnavailable, Code: client.CodeUnavailable, IsRetryable: true, Detail: fmt.Sprintf(format+"; send the file again", arguments...)}
+	return &client.Problem{
+		Type: "urn:lindqvist:problem:" + string(client.CodeUnavailable), Title: http.StatusText(http.StatusServiceUnavailable), Status: http.StatusServiceUnavailable,
+		Code: client.CodeUnavailable, IsRetryable: true, Detail: fmt.Sprintf(format+"; send the file again", arguments...),
+	}
 }

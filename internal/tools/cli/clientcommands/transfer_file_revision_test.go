@@ -70,6 +70,14 @@ func TestRowThatAnotherNodeSentIsNotPaidUnderAnotherOrdinal(t *testing.T) {
 	}
 }
 
+func TestRowThatAnotherNodeSentIsNotPaidAsTheRetryOfAnExpiredRow(t *testing.T) {
+	ledger := connectLedger(t, apitest.NewLedgerWithSecondary(t))
+	expireTransfer(ledger, runFile(t, newAmountsCommand(t, "5")+" --no-wait")[0].ID)
+	hideOperationsAndIDs(t, ledger.Nodes[0], []string{runFile(t, newAmountsCommand(t, "5 100"))[1].ID})
+	expectError(t, newAmountsCommand(t, "100!"), "may still be in transit")
+	expectOutput(t, "account usd", "Balance: 999900.00 USD")
+}
+
 func TestFinishedRevisionPermitsCorrectionsAndAppendedRows(t *testing.T) {
 	ledger := startLedgerWithSecondary(t)
 	for _, step := range []struct {
