@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -46,6 +47,7 @@ func listLedgerIDs(t *testing.T, ledger *apitest.Ledger) (paymentIDs, revisionID
 }
 
 func TestRowThatAnotherNodeSentIsNotPaidUnderAnotherOrdinal(t *testing.T) {
+	testtier.RequireFull(t)
 	for name, testCase := range map[string]struct{ first, hidden, changed string }{
 		"deleted":              {"1 9000000", "1 9000000 100", "1 100!"},
 		"deleted and appended": {"1 9000000", "1 9000000 100", "1 100 7!"},
