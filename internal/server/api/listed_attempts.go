@@ -45,15 +45,24 @@ func (s *server) resolveRow(entry ledger.Entry, ledgerSize uint64, cache lastEnt
 		resolution, err := s.Store.ResolveID(key)
 		return row, err == nil && max(resolution.MissingEntry, resolution.MissingMarker) <= entry.ConvertToPredecessor(), err
 	}
-	// The ledger of a removed member never becomes current, and no later attempt can pay the member.
 	if errors.Is(err, outbox.ErrNotCurrent) && s.isRemoved() {
-		resolution, err := s.Store.ResolveID(key)
-		if marker := resolution.Marker; marker.ConvertToPredecessor() > entry.ConvertToPredecessor() && marker.Operation.DecodeExpiredAttempt() != nil {
-			row = outbox.NewEventState(marker)
-		}
-		return row, err == nil, err
+		return s.findStateAtRemoval(key)
 	}
 	return current, err == nil, err
+}
+
+// findStateAtRemoval returns the last attempt of key that has an entry or an expiry marker. At a removed member it replaces
+// a look-up that fails with outbox.ErrNotCurrent: that ledger never becomes current, and no later attempt can pay the member.
+func (s *server) findStateAtRemoval(key protocol.OperationKey) (state outbox.State, isFound bool, _ error) {
+	resolution, err := s.Store.ResolveID(key)
+	last := resolution.Entry
+	if marker := resolution.Marker; marker.ConvertToPredecessor() > last.ConvertToPredecessor() && marker.Operation.DecodeExpiredAttempt() != nil {
+		last = marker
+	}
+	if err != nil || last.Operation == nil {
+		return state, false, err
+	}
+	return outbox.NewEventState(last), true, nil
 }
 
 // isHistoryPruned reports whether lookupErr, a result of findState, is due to missing history.

@@ -220,3 +220,28 @@ func TestRemovedMemberListsARejectionThatFollowsAnExpiry(t *testing.T) {
 	s.removeCreditor()
 	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.creditor)
 }
+
+func TestRemovalOfTheCreditorDoesNotChangeItsListingByID(t *testing.T) {
+	t.Parallel()
+	s := newRemovalScenario(t)
+	transfers := make([]protocol.Operation, 5)
+	for index := range transfers {
+		transfers[index] = newScenarioTransfer(uint64(index+1), uncoveredAmount)
+	}
+	s.commitOperation(transfers[0])
+	s.commitExpiry(transfers[1])
+	s.commitExpiry(newFollowingAttempt(transfers[2], s.commitOperation(transfers[2])))
+	s.commitOperation(newFollowingAttempt(transfers[3], s.commitExpiry(transfers[3])))
+	transfers[4].Creditor = 3
+	s.commitOperation(transfers[4])
+	requireListings := func() {
+		for index, expected := range []string{"[rejected]", "[expired]", "[expired]", "[rejected]", "[]"} {
+			id := transfers[index].ID.String()
+			require.Equal(t, expected, fmt.Sprint(listStatuses(s.creditor, "/v1/transfers?id="+id)), "listing of transfer %d", index)
+			require.Equal(t, expected, fmt.Sprint(listStatuses(s.creditor, "/v1/transfers/search?debtor=member-001&reference="+id)), "search for transfer %d", index)
+		}
+	}
+	requireListings()
+	s.removeCreditor()
+	requireListings()
+}

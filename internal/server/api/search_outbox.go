@@ -113,10 +113,14 @@ func (s *server) findUnindexedStates(reference string, debtor protocol.MemberInd
 	for index, id := range ids {
 		key := protocol.OperationKey{Member: debtor, ID: id}
 		state, err := s.findState(key)
+		isFound := err == nil
+		if errors.Is(err, outbox.ErrNotCurrent) && debtor != s.Self && s.isRemoved() {
+			state, isFound, err = s.findStateAtRemoval(key)
+		}
 		if s.isOwnOutcomeUndetermined(key, err) || errors.Is(err, outbox.ErrInterrupted) {
 			return nil, err
 		}
-		if err != nil || slices.Contains(ids[:index], id) || (state.Status.IsTerminal() && state.Status != outbox.StatusExpired) || !memberhistory.IsParty(s.Self, state.Operation) {
+		if !isFound || slices.Contains(ids[:index], id) || (state.Status.IsTerminal() && state.Status != outbox.StatusExpired) || !memberhistory.IsParty(s.Self, state.Operation) {
 			continue
 		}
 		// A later attempt of an expired ID can have another EndToEndId.

@@ -212,6 +212,9 @@ func (l *transferListing) readID(id protocol.OperationID) error {
 	for debtor := range protocol.MemberIndex(len(l.head.Configuration.Members)) {
 		key := protocol.OperationKey{Member: debtor, ID: id}
 		state, isFound, err := l.Submissions.GetState(key)
+		if errors.Is(err, outbox.ErrNotCurrent) && debtor != l.Self && l.isRemoved() {
+			state, isFound, err = l.findStateAtRemoval(key)
+		}
 		if (debtor == l.Self && statestore.IsPruned(err)) || l.isOwnOutcomeUndetermined(key, err) {
 			return err
 		}
