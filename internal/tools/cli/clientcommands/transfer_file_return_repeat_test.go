@@ -1,6 +1,7 @@
 package clientcommands_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -58,6 +59,8 @@ func TestRepeatedReturnKeepsTheOriginalOfItsEarlierAttempt(t *testing.T) {
 			report, err := ledger.Nodes[1].Client.SubmitMessage(t.Context(), []byte(message), client.MessageOptions{}, client.Options{Wait: true})
 			require.NoError(t, err)
 			require.Equal(t, "ACSC", report.GroupStatus)
+			restamped := regexp.MustCompile("<CreDtTm>[^<]+").ReplaceAllString(message, "<CreDtTm>2021-03-04T05:06:07Z")
+			expectOutput(t, newFileCommand(t, restamped), "(already sent)")
 			expectError(t, newFileCommand(t, strings.Replace(message, "<MsgId>M1", "<MsgId>M2", 1)), "another message that may equal it was sent")
 			expectOutput(t, "account usd", "Balance: 1000016.00 USD")
 
