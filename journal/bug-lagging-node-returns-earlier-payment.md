@@ -10,6 +10,6 @@
 the ledger time reaches the time of the request, and is built again (`waitForLaterSearch`). The 4 s for another node's pending payments are a margin of that wait. It also applies to a member
 with one node, which can learn of a payment from its debtor. A repeat does not wait.
 
-**Cost.** Such a message waits for a later checkpoint, is planned twice, and gets 503 in a stall. The time of the request is that of the planner's clock, so a command whose clock is behind waits that much less.
+**Cost.** Such a message waits for a later checkpoint, is planned twice, and gets 503 in a stall. The time of the request is [the node's](bug-wrong-clock-returns-earlier-payment.md).
 
 **Test.** `TestReturnWithoutAnIDWaitsForATransferBeyondTheCheckpoint`. The reproducer gets 422, and returns nothing.

@@ -40,6 +40,11 @@ func (n *localNode) convertError(err error) error {
 	return n.convertToProblem(err)
 }
 
+// GetStatus returns only the node's time, which is all that a plan reads.
+func (n *localNode) GetStatus(context.Context) (client.StatusReport, error) {
+	return client.StatusReport{Time: n.GetTime()}, nil
+}
+
 func (n *localNode) GetNetwork(context.Context) (client.Network, error) { return n.describeNetwork() }
 
 func (n *localNode) GetAccount(_ context.Context, member, name string) (client.Account, error) {

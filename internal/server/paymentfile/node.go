@@ -8,6 +8,7 @@ import (
 
 // Node is the member's own node: a *client.Client for the command, or the API itself for POST /v1/iso20022.
 type Node interface {
+	GetStatus(ctx context.Context) (client.StatusReport, error)
 	GetNetwork(ctx context.Context) (client.Network, error)
 	GetAccount(ctx context.Context, member, account string) (client.Account, error)
 	GetTransfer(ctx context.Context, debtor, id string, options client.Options) (client.Operation, error)

@@ -25,11 +25,15 @@ type missingOriginalError struct{ error }
 
 func (e missingOriginalError) Unwrap() error { return e.error }
 
-// waitForLaterSearch returns errStaleSearch once the node's checkpoint is at least margin after requestTime.
-func (f *File) waitForLaterSearch(ctx context.Context, node Node, requestTime time.Time, margin time.Duration) error {
-	// The command's clock can be wrong, and a current checkpoint is at most MaxFinalityLag old.
+// waitForLaterSearch returns errStaleSearch once the node's checkpoint is at least margin after the time of the request.
+func (f *File) waitForLaterSearch(ctx context.Context, node Node, margin time.Duration) error {
+	status, err := node.GetStatus(ctx) // The command's clock can be wrong, but the node has the network's time.
+	if err != nil {
+		return err
+	}
+	// A current checkpoint was at most MaxFinalityLag old when the plan started.
 	checkpointTime := f.network.Reference.Time
-	lag := min(max(requestTime.Sub(checkpointTime), 0), protocol.MaxFinalityLag)
+	lag := min(max(status.Time.Sub(checkpointTime), 0), protocol.MaxFinalityLag)
 	if err := f.waitForLedgerTime(ctx, node, checkpointTime.Add(lag+margin)); err != nil {
 		return err
 	}

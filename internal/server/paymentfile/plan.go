@@ -66,7 +66,6 @@ func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Pla
 
 // buildPlan is NewPlan with what the node knows now. Unless isRebuild is set, it can return errStaleSearch.
 func buildPlan(ctx context.Context, node Node, data []byte, options Options, isRebuild bool) (*Plan, error) {
-	requestTime := time.Now()
 	network, err := node.GetNetwork(ctx)
 	if err != nil {
 		return nil, err
@@ -98,7 +97,7 @@ func buildPlan(ctx context.Context, node Node, data []byte, options Options, isR
 		if !network.Reference.IsCurrent {
 			return nil, ErrNotCurrent
 		} else if !isRebuild && file.hasMissingOriginal() {
-			return nil, file.waitForLaterSearch(ctx, node, requestTime, file.getHandoffMargin())
+			return nil, file.waitForLaterSearch(ctx, node, file.getHandoffMargin())
 		}
 	}
 	if invalid != nil {
@@ -141,7 +140,7 @@ func buildPlan(ctx context.Context, node Node, data []byte, options Options, isR
 		return nil, err
 	}
 	if margin, needsLaterSearch := plan.findSearchMargin(); needsLaterSearch && !isRebuild && !file.isMemberRemoved() {
-		return nil, file.waitForLaterSearch(ctx, node, requestTime, margin)
+		return nil, file.waitForLaterSearch(ctx, node, margin)
 	}
 	return plan, nil
 }
