@@ -98,6 +98,8 @@ func (s *server) submitMessage(writer http.ResponseWriter, request *http.Request
 	plan, err := node.planMessage(data, options, &memory)
 	if invalid, isInvalid := errors.AsType[*paymentfile.InvalidFileError](err); isInvalid && invalid.IsRejected() {
 		return s.writeReport(writer, http.StatusOK, invalid.WriteReport)
+	} else if errors.Is(err, paymentfile.ErrMissingHistory) && s.Submissions.CanRecoverHistory() {
+		return fmt.Errorf("nothing was sent: %w", outbox.ErrHistoryGap)
 	} else if err != nil {
 		return describePlanError(err)
 	}

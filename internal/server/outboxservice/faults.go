@@ -35,6 +35,9 @@ func (s *Service) CheckDelivery() error {
 	return nil
 }
 
+// CanRecoverHistory reports whether the node expects a backfill to fill each gap in its member's history.
+func (s *Service) CanRecoverHistory() bool { return !s.config.AcceptsUnverifiableIDs }
+
 // CheckAdmission returns why the node refuses every new payment that another node of its member could make.
 func (s *Service) CheckAdmission() error {
 	var gapErr error

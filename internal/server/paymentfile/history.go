@@ -22,6 +22,9 @@ const lookupConcurrency = 16
 // ErrNotCurrent means that the node does not know an ID, but may lack the checkpoints that have it.
 var ErrNotCurrent = errors.New("the node's checkpoint is not current, so it cannot tell what earlier runs sent; try again once it is ready")
 
+// ErrMissingHistory means that the node does not know an ID, but has a gap in its member's history.
+var ErrMissingHistory = errors.New("the node knows the member's IDs only")
+
 // attempts is what earlier runs sent for one payment.
 type attempts struct {
 	// last is nil if nothing was sent.
@@ -372,8 +375,8 @@ func (f *File) findOperation(ctx context.Context, node Node, id string) (*client
 	}
 	// Beyond the duplicate window, only this lookup keeps a payment from being made twice.
 	if problem.AvailableFrom != nil && f.options.NotSentBefore.Before(problem.AvailableFrom.Time) {
-		return nil, fmt.Errorf("the node knows the member's IDs only from %[1]s on. If none of these payments was sent before then, add --not-sent-before %[1]s",
-			problem.AvailableFrom.Time.Format(time.RFC3339Nano))
+		return nil, fmt.Errorf("%w from %[2]s on. If none of these payments was sent before then, add --not-sent-before %[2]s",
+			ErrMissingHistory, problem.AvailableFrom.Time.Format(time.RFC3339Nano))
 	}
 	return nil, nil
 }
