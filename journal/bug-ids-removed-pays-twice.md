@@ -13,10 +13,10 @@
 paid or open and that has the same `MsgId` or is at most 14 days old. A new payment with that content passes with a new UETR or `--allow-similar-reference`. On real nodes, the message with one UETR
 removed paid that transaction twice before, and gets 422 now, as does the one with both removed.
 
-The search needs an `EndToEndId`, the scope `read_memos` and the history. It covers the first 128 new `EndToEndId`s and the latest 128 results of each. Beyond that the message is sent as before,
+The search needs an `EndToEndId`, the scope `read_memos` and the history. It reads [the latest results](bug-retries-hide-removed-uetr.md) of each `EndToEndId`. Beyond those the message is sent as before,
 since a refusal would stop gateways that follow the released documents.
 
-**Cost.** Up to 128 searches per message. 5,000 transactions took 1.7 to 2.5 s, against 2.7 to 3.3 s before, on a loaded machine, so the cost is below the noise.
+**Cost of the first fix.** Up to 128 searches per message. 5,000 transactions took 1.7 to 2.5 s, against 2.7 to 3.3 s before, on a loaded machine, so the cost is below the noise.
 
 **Cases that the first fix missed** (`removed-uetr-still-pays-twice`), found by an independent tester (a model), testing messages:
 
@@ -30,7 +30,7 @@ Format 1 does not show whether there was a UETR. So it needs the same `MsgId`, a
 
 **Overlapping messages.** The search gives 503 while over 100 pending transfers have the `EndToEndId`, which refused three of six overlapping messages of 300 transactions. The node now filters
 its pending transfers by a cached key of their content before it counts them, and all six pass. Listing any 100 would have missed a removed UETR. The command uses the public search and retries
-its 503: six overlapping files of 3,000 transactions all passed, in at most 4.7 s. It sends nothing if eight attempts fail.
+its 503: six overlapping files of 3,000 transactions all passed, in at most 4.7 s. A longer backlog [refused a file](bug-overlapping-file-is-refused.md).
 
 **Tests.** `TestPaidMessageWithRemovedUETRsSendsNothing`, `TestRetryDoesNotPayATransactionWithARemovedUETR`, `TestStatedUETRDoesNotHideAnEqualTransactionWithARemovedOne`,
 `TestRemovedUETRIsDetectedInAFormat1Memo` and `TestManyPendingTransfersWithOneEndToEndIDRefuseOnlyARemovedUETR` failed without the fix. `TestNewTransactionWithoutAUETRIsPaid` covers the messages that must pass.

@@ -123,3 +123,37 @@ func TestManyPendingTransfersWithOneEndToEndIDRefuseOnlyARemovedUETR(t *testing.
 	newTransaction := removeUETRs(strings.Replace(transactions[0], "Bonus", "Refund", 1))
 	expectMessageStatus(t, node, "reference=17", apitest.FormatTransferMessage(newTransaction), http.StatusAccepted)
 }
+
+func TestRemovedUETRIsDetectedBehindManyRejectedTransactions(t *testing.T) {
+	for name, numberStep := range map[string]int{"distinct EndToEndIds": 1, "one EndToEndId": 0} {
+		t.Run(name, func(t *testing.T) {
+			r := newMessageLedger(t)
+			paid := apitest.FormatCreditTransfer(1)
+			expectMessageStatus(t, r.Nodes[0], "wait=final", apitest.FormatTransferMessage(paid), http.StatusOK)
+			formatUnfunded := func(number int) string {
+				return removeUETRs(strings.Replace(apitest.FormatCreditTransfer(number), "10.00", "2000000.00", 1))
+			}
+			var transactions []string
+			for index := range 130 {
+				transactions = append(transactions, formatUnfunded(1+numberStep*(index+1)))
+			}
+			// The last rows move the paid transaction off a short first page of its search.
+			message := apitest.FormatTransferMessage(append(transactions, paid, formatUnfunded(1), formatUnfunded(1), formatUnfunded(1))...)
+			expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", removeUETRs(message), http.StatusUnprocessableEntity)
+			expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", message, http.StatusOK)
+			expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final&retry_rejected=true", removeUETRs(message), http.StatusUnprocessableEntity)
+			r.assertBalance(remitter, "999990.00", "0.00")
+		})
+	}
+}
+
+func TestRemovedUETRIsDetectedAmongManyPaidTransactionsWithItsEndToEndID(t *testing.T) {
+	r := newMessageLedger(t)
+	transactions := []string{strings.Replace(formatEqualTransaction(1), "Salary", "Bonus", 1)}
+	for number := 2; number <= 150; number++ {
+		transactions = append(transactions, formatEqualTransaction(number))
+	}
+	expectMessageStatus(t, r.Nodes[0], "wait=final", apitest.FormatTransferMessage(transactions...), http.StatusOK)
+	transactions[0] = removeUETRs(transactions[0])
+	expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", apitest.FormatTransferMessage(transactions...), http.StatusUnprocessableEntity)
+}

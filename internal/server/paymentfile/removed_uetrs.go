@@ -18,8 +18,14 @@ import (
 // A payment with a stated ID leaves no trace of its file's reference, so without that ID it looks new. Only a pacs.008
 // transaction can be found by its content. See journal/bug-ids-removed-pays-twice.md.
 
-// maxSearchedIDCount bounds the EndToEndIds for which one run searches.
-const maxSearchedIDCount = 128
+// A member can repeat its EndToEndIds in each file, so a search cannot read every result. It reads one for each transaction
+// of the message with that EndToEndId, and a margin. Only the first deepSearchCount searches have the large one.
+const (
+	deepSearchCount     = 128
+	deepSearchMargin    = 127
+	shallowSearchMargin = 3
+	maxSearchPageSize   = 128
+)
 
 // PendingFilter reports whether a search needs the pending transfer with id, whose memo has the given ComputeContentKey.
 type PendingFilter func(id, contentKey string) bool
@@ -66,17 +72,22 @@ func (f *File) checkRemovedUETRs(ctx context.Context, node Node, history []attem
 		}
 		indexesByID[id] = append(indexesByID[id], index)
 	}
-	isStatedID := map[string]bool{}
+	isStatedID, transactionCountsByID := map[string]bool{}, map[string]int{}
 	for index := range f.Payments {
 		isStatedID[f.Payments[index].Transfer.ID] = true
+		transactionCountsByID[strings.TrimSpace(f.Message.Transactions[index].EndToEndID)]++
 	}
 	checkID := func(ctx context.Context, offset int) error {
-		return f.searchWithoutUETRs(ctx, node, endToEndIDs[offset], indexesByID[endToEndIDs[offset]], isStatedID)
+		id, margin := endToEndIDs[offset], shallowSearchMargin
+		if offset < deepSearchCount {
+			margin = deepSearchMargin
+		}
+		return f.searchWithoutUETRs(ctx, node, id, transactionCountsByID[id]+margin, indexesByID[id], isStatedID)
 	}
 	// The first search runs alone, so that the node logs only one denial for a token without the scope read_memos.
 	err := lookUpRange(ctx, 0, min(len(endToEndIDs), 1), checkID)
 	if err == nil {
-		err = lookUpRange(ctx, 1, min(len(endToEndIDs), maxSearchedIDCount), checkID)
+		err = lookUpRange(ctx, 1, len(endToEndIDs), checkID)
 	}
 	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && !problem.IsRetryable {
 		return nil // A file needs neither that scope nor a node that has the search.
@@ -86,35 +97,57 @@ func (f *File) checkRemovedUETRs(ctx context.Context, node Node, history []attem
 
 // searchWithoutUETRs fails if a payment at indexes, which all have endToEndID, was sent with a UETR. A message that also
 // states that UETR has both payments.
-func (f *File) searchWithoutUETRs(ctx context.Context, node Node, endToEndID string, indexes []int, isStatedID map[string]bool) (err error) {
+func (f *File) searchWithoutUETRs(ctx context.Context, node Node, endToEndID string, resultCount int, indexes []int, isStatedID map[string]bool) error {
 	getIndexesByKey := sync.OnceValue(func() map[string][]int { return f.groupByContentKey(indexes) })
 	isCandidate := func(id, contentKey string) bool {
 		return contentKey != "" && !isStatedID[id] && len(getIndexesByKey()[contentKey]) > 0
 	}
-	var page client.SearchPage
-	query := client.SearchQuery{Reference: endToEndID, Debtor: f.network.Member, Limit: maxSearchedIDCount}
-	if filteringNode, canFilter := node.(FilteringNode); canFilter {
-		page, err = filteringNode.SearchFilteredTransfers(ctx, query, isCandidate)
-	} else {
-		page, err = node.SearchTransfers(ctx, query)
-	}
-	if client.IsAbsent(err) {
-		return nil // A gap hides the older results.
-	} else if err != nil {
-		return fmt.Errorf("the search for earlier payments failed: %w", err)
-	}
-	for offset := range page.Transfers {
-		operation := &page.Transfers[offset]
+	return f.visitSearchResults(ctx, node, endToEndID, resultCount, isCandidate, func(operation *client.Operation) error {
+		if operation.Debtor != f.network.Member || operation.Type != protocol.KindTransfer.String() || isUnpaid(operation) {
+			return nil
+		}
 		contentKey := ComputeContentKey(operation.Memo)
-		if operation.Type != protocol.KindTransfer.String() || isUnpaid(operation) || !isCandidate(operation.ID, contentKey) {
-			continue
+		if !isCandidate(operation.ID, contentKey) {
+			return nil
 		}
 		if index, isFound := f.findRepeatedPayment(operation, getIndexesByKey()[contentKey]); isFound {
 			return fmt.Errorf("%s has no UETR, but an otherwise equal transaction was sent as %s. If it is that payment, restore the UETR. "+
 				"If it is a new payment, give it a new UETR, or add --allow-similar-reference", f.formatLabel(f.Payments[index].Number), operation.ID)
 		}
+		return nil
+	})
+}
+
+// visitSearchResults calls visit with at least the latest resultCount results for endToEndID. Only those on the ledger count,
+// except the member's unpaid attempts, so that neither pending transfers nor retries hide a payment.
+func (f *File) visitSearchResults(ctx context.Context, node Node, endToEndID string, resultCount int, filter PendingFilter, visit func(*client.Operation) error) (err error) {
+	query := client.SearchQuery{Reference: endToEndID, Limit: min(resultCount, maxSearchPageSize)}
+	for {
+		var page client.SearchPage
+		if filteringNode, canFilter := node.(FilteringNode); canFilter {
+			page, err = filteringNode.SearchFilteredTransfers(ctx, query, filter)
+		} else {
+			page, err = node.SearchTransfers(ctx, query)
+		}
+		if client.IsAbsent(err) || client.HasCode(err, client.CodeHistoryPruned) {
+			return nil // A gap hides the older results.
+		} else if err != nil {
+			return fmt.Errorf("the search for earlier payments failed: %w", err)
+		}
+		for offset := range page.Transfers {
+			operation := &page.Transfers[offset]
+			if err := visit(operation); err != nil {
+				return err
+			}
+			if operation.Debtor != f.network.Member || operation.Status == client.StatusFinal || operation.Status == client.StatusReserved {
+				resultCount--
+			}
+		}
+		if resultCount <= 0 || page.NextCursor == "" {
+			return nil
+		}
+		query.Cursor, query.Limit = page.NextCursor, min(4*query.Limit, maxSearchPageSize)
 	}
-	return nil
 }
 
 // groupByContentKey returns indexes by the ComputeContentKey that each payment would have with a UETR, in either memo format.
