@@ -23,6 +23,8 @@ var (
 	greekAccentPattern   = regexp.MustCompile(`(\p{Greek}` + combiningDiaeresis + `?)` + combiningAcute)
 	// greekVowelPattern matches the vowel of a syllable, of which the last letter takes the accent.
 	greekVowelPattern = regexp.MustCompile(`[αεου]ι|[αεηο]υ|[αεηιουωϊϋ]`)
+
+	accentedMonosyllables = map[string]string{"η": "ή", "που": "πού", "πως": "πώς"}
 )
 
 // listUnaccentedVariants returns reference in Greek capitals, with and without those diaereses.
@@ -49,20 +51,29 @@ func listAccentedForms(word string) (forms []string) {
 	return forms
 }
 
-// listAccentedVariants returns the references that give each unaccented word of the normalized reference an accent,
-// and each word its final sigma. It returns false if there are over maxVariantCount.
+// listGreekWordForms returns the normalized word with its final sigma and each possible accent. It also has forms
+// without an accent, as an acronym, a word in capitals or a monosyllable such as για has among accented words.
+func listGreekWordForms(word string) []string {
+	if stem, hasSigma := strings.CutSuffix(word, "σ"); hasSigma {
+		word = stem + "ς"
+	}
+	forms := append(listAccentedForms(word), word)
+	if accented, hasAccent := accentedMonosyllables[word]; hasAccent {
+		forms = append(forms, accented)
+	}
+	for _, capitals := range listUnaccentedVariants(word) {
+		forms = append(forms, normalizeReference(capitals))
+	}
+	return sortUnique(forms)
+}
+
+// listAccentedVariants returns the normalized reference with each combination of the forms of its Greek words.
+// It returns false if there are over maxVariantCount.
 func listAccentedVariants(reference string) (variants []string, isComplete bool) {
 	variants = []string{""}
 	offset := 0
 	for _, bounds := range greekWordPattern.FindAllStringIndex(reference, -1) {
-		word := reference[bounds[0]:bounds[1]]
-		if stem, hasSigma := strings.CutSuffix(word, "σ"); hasSigma {
-			word = stem + "ς"
-		}
-		forms := listAccentedForms(word)
-		if forms == nil {
-			forms = []string{word}
-		}
+		forms := listGreekWordForms(reference[bounds[0]:bounds[1]])
 		if count := len(variants) * len(forms); count > maxVariantCount || (count > 1 && count*len(reference) > maxVariantsSizeBytes) {
 			return nil, false
 		}

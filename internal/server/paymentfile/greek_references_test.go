@@ -1,0 +1,20 @@
+package paymentfile
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGreekReferenceCanMixAccentedAndUnaccentedWords(t *testing.T) {
+	for original, stated := range map[string]string{
+		"Ενοίκιο για τον μήνα": "ΕΝΟΙΚΙΟ ΓΙΑ ΤΟΝ ΜΗΝΑ",
+		"Εισφορές ΕΦΚΑ":        "ΕΙΣΦΟΡΕΣ ΕΦΚΑ",
+		"ΜΙΣΘΟΣ Μαΐου":         "μισθός μαΐου",
+		"γιος ή κόρη":          "ΓΙΟΣ Η ΚΟΡΗ",
+	} {
+		variants, err := listCaseVariants(stated)
+		require.NoError(t, err)
+		require.Contains(t, variants, normalizeReference(original))
+	}
+}
