@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -169,7 +170,7 @@ func (f *fileFlags) checkFileIsUnchanged(data []byte) error {
 	return err
 }
 
-// planFile does everything that precedes sending. It waits at most timeout for a node that is not current.
+// planFile does everything that precedes sending. It waits at most timeout for a node that is not current or is unavailable.
 func (f *fileFlags) planFile(command *cobra.Command, apiClient *client.Client, data []byte, timeout time.Duration) (_ *paymentfile.Plan, waitDuration time.Duration, _ error) {
 	bar := newProgressBar(command, "Checking for earlier payments", unknownTotal)
 	defer bar.clearLine()
@@ -185,10 +186,17 @@ func (f *fileFlags) planFile(command *cobra.Command, apiClient *client.Client, d
 			return plan, waitDuration, nil
 		} else if planCtx.Err() != nil && command.Context().Err() == nil {
 			return nil, waitDuration, fmt.Errorf("%s: %w", f.path, context.Cause(planCtx))
-		} else if !errors.Is(err, paymentfile.ErrNotCurrent) || !waitUntilCurrent(ctx, apiClient) {
+		} else if !isTransientPlanError(err) || !waitUntilCurrent(ctx, apiClient) {
 			return nil, waitDuration, fmt.Errorf("%s: %w", f.path, err)
 		}
 	}
+}
+
+// isTransientPlanError reports whether a later plan can succeed. For example, a search is unavailable while too many
+// pending transfers match it.
+func isTransientPlanError(err error) bool {
+	problem, isProblem := errors.AsType[*client.Problem](err)
+	return errors.Is(err, paymentfile.ErrNotCurrent) || (isProblem && problem.IsRetryable && problem.Status == http.StatusServiceUnavailable)
 }
 
 // While a file is planned, the command probes its node every probeInterval, and waits at least minProbeTimeout for the response.
