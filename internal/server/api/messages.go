@@ -43,7 +43,7 @@ func (s *server) listMessageRoutes() []route {
 				{"retry_rejected", huma.TypeBoolean, "Sends again the transactions that expired, and the rejected ones of a pacs.008 that lacked funds or have no UETR. A further retry needs a new MsgId."},
 				{"ignore_settlement_date", huma.TypeBoolean, "Also settles now the transactions whose settlement date is in the future."},
 				{"allow_similar_reference", huma.TypeBoolean, "Sends a new message although a recent one with the same first transaction has a reference that is one typing error away."},
-				{"assume_unchanged", huma.TypeBoolean, "States that no earlier request had the transactions in another order, for a node of protocol version 1 that lost its outbox."},
+				{"assume_unchanged", huma.TypeBoolean, "States that no earlier request had the transactions in another order, for a node that cannot tell what is in transit."},
 			}, slices.DeleteFunc(slices.Clone(responseParameters), func(parameter queryParameter) bool { return parameter == omitMemosParameter })...)},
 		{id: "searchTransfers", method: http.MethodGet, path: "/v1/transfers/search", summary: "Find this member's transfers by a reference",
 			handle: s.searchTransfers, requiredParameter: "reference", scope: client.ScopeRead, class: classHistory, response: client.SearchPage{}, parameters: []queryParameter{

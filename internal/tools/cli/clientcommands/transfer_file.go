@@ -46,7 +46,7 @@ func addFileFlags(command *cobra.Command) *fileFlags {
 	flags.BoolVar(&file.options.RetriesRejected, "retry-rejected", false, "with --file, send again the payments that expired, and the rejected transfers that lacked funds or have no ID")
 	flags.BoolVar(&file.options.IgnoresSettlementDate, "ignore-settlement-date", false, "with a pacs.008 file, also pay now the transactions whose settlement date or time is in the future")
 	flags.BoolVar(&file.options.AllowsSimilarReference, "allow-similar-reference", false, "with --file, send a new file although a recent one with the same first payment has a reference that is one typing error away")
-	flags.BoolVar(&file.options.AssumesUnchanged, "assume-unchanged", false, "with --file, state that no row was moved or deleted since any earlier run, for a node of protocol version 1 that lost its outbox")
+	flags.BoolVar(&file.options.AssumesUnchanged, "assume-unchanged", false, "with --file, state that no row was moved or deleted since any earlier run, for a node that cannot tell what is in transit")
 	flags.BoolVar(&file.isDryRun, "dry-run", false, "with --file, validate and show what would be sent")
 	for _, name := range []string{
 		"file", "report", "reference", "credit-account", "decimal-separator", "not-sent-before", "control-sum", "retry-rejected", "ignore-settlement-date", "dry-run",
