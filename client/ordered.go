@@ -13,15 +13,8 @@ func (c *Client) SubmitOrderedTransfers(ctx context.Context, transfers []Transfe
 	for start, maxItemCount := 0, MaxBulkTransferCount; start < len(transfers); {
 		end := min(len(transfers), start+maxItemCount)
 		options.Wait, options.SkipDecisions = end < len(transfers), true
-		err := c.repeatUntilResolved(ctx, results[start:end], listIndexes(end-start), options, func(indexes []int) ([]Result, error) {
-			responses, err := c.postItems(ctx, c.newOperationRequest("/v1/transfers/bulk", false, options), BulkRequest{Transfers: transfers[start:end]}, end-start, nil)
-			if err != nil {
-				return nil, err
-			}
-			for responseIndex, index := range indexes {
-				responses[responseIndex] = responses[index]
-			}
-			return responses, nil
+		err := c.repeatWholeRequest(ctx, results[start:end], options, func([]int) ([]Result, error) {
+			return c.postItems(ctx, c.newOperationRequest("/v1/transfers/bulk", false, options), BulkRequest{Transfers: transfers[start:end]}, end-start, nil)
 		})
 		switch {
 		case HasCode(err, CodeRequestTooLarge) && end-start > 1:

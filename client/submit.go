@@ -198,7 +198,7 @@ func (c *Client) SubmitBatch(ctx context.Context, batch SignedBatch, options Opt
 	}
 	results := make([]Result, len(decoded.Operations))
 	endpoints, isRepeat := c.newEndpointSelector(true), false
-	return results, c.repeatUntilResolved(ctx, results, listIndexes(len(results)), options, func(indexes []int) ([]Result, error) {
+	return results, c.repeatWholeRequest(ctx, results, options, func(indexes []int) ([]Result, error) {
 		if isRepeat { // Only its creditor can end a reservation.
 			isWithheld := func(index int) bool {
 				return results[index].Operation == nil || results[index].Status != StatusReserved
@@ -210,14 +210,7 @@ func (c *Client) SubmitBatch(ctx context.Context, batch SignedBatch, options Opt
 		if !options.NotSentBefore.IsZero() {
 			request.query.Set("not_sent_before", options.NotSentBefore.UTC().Format(time.RFC3339Nano))
 		}
-		responses, err := c.postItems(ctx, request, &batch, len(results), verify)
-		if err != nil {
-			return nil, err
-		}
-		for responseIndex, index := range indexes {
-			responses[responseIndex] = responses[index]
-		}
-		return responses, nil
+		return c.postItems(ctx, request, &batch, len(results), verify)
 	})
 }
 
