@@ -43,6 +43,9 @@ type replayer struct {
 	head      *ledger.Summary
 	pending   []ledger.Entry // The entries so far of the next block.
 	epochEnds []protocol.Checkpoint
+	// maxEntryCount is the largest limit of a chain block in the epochs so far. A block has the limits of its anchor's
+	// epoch, which the log does not state.
+	maxEntryCount int
 }
 
 func newReplayer(network *protocol.Network, accounts *accounttable.Table, supply map[protocol.CurrencyCode]uint64) *replayer {
@@ -68,9 +71,9 @@ func (r *replayer) addEntry(entry ledger.Entry) error {
 	}
 	parameters := &r.head.Configuration.Parameters
 	maxBlockCount := protocol.BlockLimitFactor * parameters.MaxBlockOperations
-	if maxCount := parameters.MaxMergesetOperations + maxBlockCount; len(r.pending) >= maxCount &&
-		len(r.pending) >= maxCount+min(r.countTimeouts(), ledger.MaxTimeoutsPerBlock) {
-		return fmt.Errorf("position %d: slot %d exceeds the maximum of %d entries in one chain block", entry.Position, entry.Slot, maxCount)
+	r.maxEntryCount = max(r.maxEntryCount, parameters.MaxMergesetOperations+maxBlockCount)
+	if len(r.pending) >= r.maxEntryCount && len(r.pending) >= r.maxEntryCount+min(r.countTimeouts(), ledger.MaxTimeoutsPerBlock) {
+		return fmt.Errorf("position %d: slot %d exceeds the maximum of %d entries in one chain block", entry.Position, entry.Slot, r.maxEntryCount)
 	}
 	if entry.Slot <= r.head.Checkpoint.Slot {
 		return fmt.Errorf("position %d: slot %d is not after the previous chain block's slot %d", entry.Position, entry.Slot, r.head.Checkpoint.Slot)
