@@ -87,6 +87,14 @@ func newFindCommand(environment *environment) *cobra.Command {
 			query.Cursor = all.NextCursor
 			page, err = apiClient.SearchTransfers(command.Context(), query)
 			all.Transfers, all.NextCursor = append(all.Transfers, page.Transfers...), page.NextCursor
+			all.LacksMemoKey = all.LacksMemoKey || page.LacksMemoKey
+		}
+		if all.LacksMemoKey {
+			const limitation = "the node lacks one of the member's memo keys, so a search by EndToEndId can miss transfers"
+			if len(all.Transfers) == 0 {
+				return cmp.Or(err, fmt.Errorf("it is not known whether a transfer has the reference %q: %s", query.Reference, limitation))
+			}
+			command.PrintErrf("Warning: %s\n", limitation)
 		}
 		if len(all.Transfers) == 0 {
 			return cmp.Or(err, fmt.Errorf("no transfer has the reference %q up to ledger size %d; one that is not final yet can still arrive", query.Reference, all.Checkpoint.LedgerSize))
