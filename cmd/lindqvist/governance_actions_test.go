@@ -157,7 +157,7 @@ func startCooperative(t *testing.T, flags ...string) cooperative {
 	devnettest.RequireNoError(t, err)
 	for index, node := range devnettest.ReadNodes(t, directory) {
 		c = append(c, &operator{
-			manual: m, Node: node, directory: filepath.Join(directory, node.Member), address: genesis.Configuration.Members[index].Address,
+			manual: m, Node: node, directory: filepath.Join(directory, node.GetName()), address: genesis.Configuration.Members[index].Address,
 			keyPath: "keys/administration.key", client: devnettest.NewClient(t, node, nil),
 		})
 	}
