@@ -119,16 +119,19 @@ func (s *server) confirmDecline(ctx context.Context, id protocol.Hash) error {
 		return tokenstore.ErrNotFound // It has expired meanwhile.
 	}
 	state, isSent, err := s.findApprovedState(approval)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	mayHaveRemoteAttempt := s.isOffer(state.Operation) || !s.isOnlyNode()
+	switch {
 	case isSent && !isUnpaid(state):
 		return s.describeDeclineOfSentPayment(approval, state)
-	case approval.IsUsed && (!isSent || !s.isOnlyNode()): // Another node, or the debtor of an offer, may hold an attempt.
+	case approval.IsUsed && (!isSent || mayHaveRemoteAttempt):
 		return describeLateDecline(approval, "not known at this node")
-	case approval.IsUntracked && !s.isOnlyNode(): // That node may also have approved it, which its decline does not show.
+	case approval.IsUntracked && mayHaveRemoteAttempt: // The record of its approval may be missing too.
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
-			"approval %s is declined, but a node of release 0.2.0 has held it and may have sent its payment before; look up id %s at each node of the member",
+			"approval %s is declined, but a node may have sent its payment before it was removed, replaced, restored or upgraded from release 0.2.0; "+
+				"look up id %s at each node of the member",
 			id, state.Operation.ID)
 	case !isConfirmed || s.Node.GetStatus().State == client.NodeSyncing:
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
@@ -137,6 +140,9 @@ func (s *server) confirmDecline(ctx context.Context, id protocol.Hash) error {
 	}
 	return nil
 }
+
+// isOffer reports whether the operation of an approval is another member's exchange. That debtor can submit it until its expiry.
+func (s *server) isOffer(operation *protocol.Operation) bool { return operation.Member != s.Self }
 
 // findApprovedState returns the state of the payment that approval concerns. Unless this node knows it as sent,
 // that is pending.
@@ -147,7 +153,10 @@ func (s *server) findApprovedState(approval tokenstore.Approval) (_ outbox.State
 	}
 	if approval.Decision != tokenstore.Waiting {
 		if state, err := s.findState(operation.GetKey()); err == nil && bytes.Equal(s.encodeContent(state.Operation), s.encodeContent(&operation)) {
-			return state, true, nil
+			isOtherOffer := s.isOffer(&operation) && state.Operation.ExpiresAtMs != operation.ExpiresAtMs
+			if !isOtherOffer || !isUnpaid(state) {
+				return state, true, nil
+			}
 		}
 	}
 	if operation.ExpiresAtMs == 0 {

@@ -69,6 +69,9 @@ type NodeView interface {
 	CheckAvailability(current, next *protocol.Configuration) error
 	// FetchAuditPath is that of backfill.Service. It can take seconds.
 	FetchAuditPath(ctx context.Context, entry ledger.Entry) error
+	// WaitForNewCheckpoint returns once the node has committed a checkpoint whose slot began after the call. It then has
+	// every entry that was final at any node before the call.
+	WaitForNewCheckpoint(ctx context.Context) error
 	// GetTentativeChain returns the executed selected chain in ascending order. It may overlap the
 	// committed head.
 	GetTentativeChain() []*ledger.Diff

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
@@ -50,13 +52,28 @@ func describeTokenError(err error) *client.Problem {
 	return nil
 }
 
+// waitForEarlierRevocations returns nil once the node has executed every revocation that succeeded before the call.
+// One that it executes after the creation of a token with the same name would end that token.
+func (s *server) waitForEarlierRevocations(ctx context.Context) error {
+	if status := s.Node.GetStatus(); status.State == client.NodeSyncing {
+		return describeUnreadiness(&status)
+	}
+	ctx, cancel := context.WithTimeout(ctx, protocol.MaxFinalityLag)
+	defer cancel()
+	if s.Tokens.IsShared() && s.Node.WaitForNewCheckpoint(ctx) != nil {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+			"no token was created: the node has received no new checkpoint within %s, and may lack a revocation of the name; repeat the request, or use another node", protocol.MaxFinalityLag)
+	}
+	return nil
+}
+
 func (s *server) createToken(writer http.ResponseWriter, request *http.Request) error {
 	var body client.TokenRequest
 	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
 		return err
 	}
-	if status := s.Node.GetStatus(); status.State == client.NodeSyncing { // An older revocation of the name, once replayed, would end the token.
-		return describeUnreadiness(&status)
+	if err := s.waitForEarlierRevocations(request.Context()); err != nil {
+		return err
 	}
 	if err := s.checkNameIsReusable(request.Context(), body.Name); err != nil {
 		return err

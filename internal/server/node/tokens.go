@@ -58,6 +58,7 @@ func (n *node) openTokens() error {
 			return n.status.Load() != nil && n.GetStatus().State == client.NodeReady && !n.network.IsFinalityBehind(n.clock.GetTime(), n.state.GetHead().Checkpoint.Slot)
 		},
 		FindRegistrationTime: n.findRegistrationTime,
+		ListFormerPeers:      n.listFormerTokenPeerKeys,
 		CountNodes:           n.newNodeCounter(), ListPeers: n.listTokenPeerKeys, ComputeProof: keyring.ComputeNodeProof, AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs,
 	})
 	metrics := promauto.With(n.registry)
@@ -121,6 +122,33 @@ func (n *node) listTokenPeerKeys() (keys []protocol.PublicKey) {
 		keys = append(keys, n.getIdentityKey(peer))
 	}
 	return keys
+}
+
+// listFormerTokenPeerKeys implements tokenstore.Config.ListFormerPeers. The ledger does not distinguish the rotation of
+// another node's identity key from the replacement of its machine.
+func (n *node) listFormerTokenPeerKeys(since time.Time) (keys []protocol.PublicKey) {
+	activeKeys, loadedKeys := n.network.GetPeerEpoch().ListIdentityKeys(n.member), n.Keys.listPublicKeys()
+	for number := int(n.network.GetCurrentEpoch().Number); number >= 0; number-- {
+		if number < len(n.state.GetTransitions()) && n.network.GetSlotTime(n.state.GetEpochEndSlot(uint32(number))).Before(since) {
+			break
+		}
+		epoch, _ := n.network.GetEpoch(uint32(number)) // Every earlier epoch is known.
+		keys = append(keys, epoch.ListIdentityKeys(n.member)...)
+	}
+	return slices.DeleteFunc(keys, func(key protocol.PublicKey) bool {
+		return slices.Contains(activeKeys, key) || slices.Contains(loadedKeys, key.String())
+	})
+}
+
+// WaitForNewCheckpoint implements api.NodeView.
+func (n *node) WaitForNewCheckpoint(ctx context.Context) error {
+	head := n.state.GetHead()
+	for startSlot := max(head.Checkpoint.Slot, n.network.GetSlotAt(n.clock.GetTime())); head.Checkpoint.Slot <= startSlot; head = n.state.GetHead() {
+		if err := n.state.WaitForCommit(ctx, head.Height); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isTrustedTokenPeer reports whether peer, a node of the member, may exchange tokens. An administration key that

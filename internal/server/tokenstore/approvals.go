@@ -46,11 +46,15 @@ type Approval struct {
 	TokenHash protocol.Hash `json:",omitzero"`
 	// IsUsed is set once a node has admitted an attempt or signed a counter leg under the approval.
 	IsUsed bool `json:",omitzero"`
-	// IsUntracked is set once release 0.2.0, which records no use, has held the approval.
+	// IsUntracked is set if IsUsed may miss a use: release 0.2.0, which records none, has held the approval, or the
+	// record of a node that may have held it is lost.
 	IsUntracked bool `json:",omitzero"`
 	// decliningPeers are the other nodes that have sent the approval as declined since this node started.
 	decliningPeers []protocol.PublicKey
 }
+
+// getRequestTime returns the ledger time of the requesting node at the first request.
+func (a *Approval) getRequestTime() time.Time { return a.ExpiresAt.Add(-approvalLifetime) }
 
 // ComputePaymentID identifies t and the content of payment, and is the ID of its approval. It uses a key that no
 // response has, so that an ID confirms no guess of a memo.
@@ -128,6 +132,14 @@ func (s *Store) mergeApprovalLocked(approval Approval) {
 	if !isKnown || merged.Decision != known.Decision || merged.IsUsed != known.IsUsed || merged.IsUntracked != known.IsUntracked {
 		s.stateFile.version.Add(1)
 	}
+}
+
+// predatesStoreLocked reports whether approval, which another node has sent, is unknown and older than this store.
+// The node may then have used it with a directory that is lost.
+func (s *Store) predatesStoreLocked(approval *Approval) bool {
+	_, isKnown := s.approvals[approval.ID]
+	token := (*s.tokensByHash.Load())[approval.TokenHash]
+	return !isKnown && approval.getRequestTime().Before(s.startTime) && (token == nil || token.CreatedAt.Before(s.startTime))
 }
 
 func (s *Store) markApprovalUsedLocked(id protocol.Hash) {

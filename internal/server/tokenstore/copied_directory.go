@@ -11,14 +11,15 @@ func (s *Store) isCopy(usage usageState) bool {
 }
 
 // resetApprovals durably requires a new decision for every approved payment. Another node of the member
-// that has the decision sends it again.
+// that has the decision sends it again. Any approval may have been used since the copy.
 func (s *Store) resetApprovals() error {
 	for _, approval := range s.ListApprovals() {
 		if approval.Decision == Approved {
 			s.deleteApprovalLocked(approval)
 			approval.Decision, approval.DecidedBy = Waiting, ""
-			s.mergeApprovalLocked(approval)
 		}
+		approval.IsUntracked = true
+		s.mergeApprovalLocked(approval)
 	}
 	return s.stateFile.syncChanges()
 }

@@ -48,11 +48,13 @@ func (s *Store) ImportStateWhileBehind(sender protocol.PublicKey, encodedPart []
 
 // ImportDeferred merges what trustedSenders have sent while the node was behind, and discards what others have sent.
 func (s *Store) ImportDeferred(trustedSenders []protocol.PublicKey) {
+	s.ConfirmTime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, sender := range trustedSenders {
 		s.mergeTokensLocked(slices.Collect(maps.Values(s.deferred[sender].tokens)))
 		for _, approval := range s.deferred[sender].approvals {
+			approval.IsUntracked = approval.IsUntracked || s.predatesStoreLocked(&approval)
 			s.mergeApprovalLocked(approval)
 		}
 	}

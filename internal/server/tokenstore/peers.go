@@ -36,12 +36,21 @@ func (s *Store) HasHeardEveryPeer(maxAge time.Duration) bool {
 }
 
 // FindConfirmedDecline returns the approval with id, and whether each of the member's other nodes has stored its
-// decline. No node can use it from then on, so its IsUsed no longer changes.
+// decline. No node can use it from then on, so its IsUsed no longer changes. The result has IsUntracked if a node
+// that may have held it was removed or replaced without that confirmation.
 func (s *Store) FindConfirmedDecline(id protocol.Hash) (_ Approval, isConfirmed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	approval := s.approvals[id]
-	return approval, s.holdsForEveryPeer(func(peer protocol.PublicKey) bool { return slices.Contains(approval.decliningPeers, peer) })
+	hasDeclined := func(peer protocol.PublicKey) bool { return slices.Contains(approval.decliningPeers, peer) }
+	isConfirmed = s.holdsForEveryPeer(hasDeclined) // It precedes ListFormerPeers, so that a concurrent removal hides no peer.
+	if s.IsShared() && s.config.ListFormerPeers != nil {
+		// A third node counts as current, and sends approvals to a removed one, for up to MaxFinalityLag after the removal.
+		for _, peer := range s.config.ListFormerPeers(approval.getRequestTime().Add(-protocol.MaxFinalityLag)) {
+			approval.IsUntracked = approval.IsUntracked || !hasDeclined(peer)
+		}
+	}
+	return approval, isConfirmed
 }
 
 // ExportProof returns the proof of the node with identityKey, for ImportProof on the member's other nodes.

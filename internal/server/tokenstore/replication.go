@@ -125,11 +125,16 @@ func (s *Store) ImportState(sender protocol.PublicKey, encodedPart []byte) error
 }
 
 func (s *Store) importPart(sender protocol.PublicKey, part sharedState) error {
+	s.ConfirmTime()
+	s.mutex.Lock()
 	for index := range part.Approvals {
-		if approval := &part.Approvals[index]; approval.Decision == Declined {
+		approval := &part.Approvals[index]
+		approval.IsUntracked = approval.IsUntracked || s.predatesStoreLocked(approval)
+		if approval.Decision == Declined {
 			approval.decliningPeers = []protocol.PublicKey{sender}
 		}
 	}
+	s.mutex.Unlock()
 	s.markShared()
 	s.mergeState(part)
 	s.mutex.Lock()

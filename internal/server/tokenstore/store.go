@@ -44,6 +44,8 @@ type Config struct {
 	CountNodes func() int
 	// ListPeers returns the identity keys of the member's other nodes that are not removed.
 	ListPeers func() []protocol.PublicKey
+	// ListFormerPeers, unless nil, returns the identity keys of other nodes that the ledger has removed or replaced at or after since.
+	ListFormerPeers func(since time.Time) []protocol.PublicKey
 	// FindRegistrationTime, unless nil, returns when the ledger added this node to the member's active ones, or zero.
 	FindRegistrationTime func() time.Time
 	// ComputeProof returns a value for a node's identity key that only a holder of the member's memo key can compute.

@@ -165,6 +165,9 @@ func (n *Node) GetTentativeChain() []*ledger.Diff { return *n.chain.Load() }
 // CheckLinks implements api.NodeView.
 func (n *Node) CheckLinks() error { return nil }
 
+// WaitForNewCheckpoint implements api.NodeView. Ledger.Commit reaches all running nodes at once, so none lacks a final entry.
+func (n *Node) WaitForNewCheckpoint(context.Context) error { return nil }
+
 // GetSignerHealth implements api.NodeView.
 func (n *Node) GetSignerHealth() client.SignerHealth { return client.SignerHealth{} }
 
