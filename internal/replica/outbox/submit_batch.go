@@ -18,6 +18,9 @@ func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Aut
 	results, newIndexes, obstacle := m.classifyBatch(batch, head)
 	if len(newIndexes) > 0 {
 		err := cmp.Or(m.checkBatch(batch, head, newIndexes, refusal), obstacle)
+		if err == nil {
+			err = m.checkPromotionOrder(batch, head, newIndexes)
+		}
 		var submitter any
 		if err == nil {
 			attempts := make([]Attempt, len(newIndexes))

@@ -3,9 +3,11 @@ package administration
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // restartTimeout bounds the wait for a node that restarts in a new role.
@@ -23,4 +25,14 @@ func FetchStateAfterAction(ctx context.Context, node *client.Client) (*State, er
 			return nil, err
 		}
 	}
+}
+
+// CheckPromotionResult returns an error if member has the same primary in s as in previous, although its promotion at position
+// lies between them. No node can refuse a promotion for one that is pending at another node.
+func (s *State) CheckPromotionResult(previous *State, member protocol.MemberIndex, position uint64) error {
+	if position < previous.Checkpoint.LedgerSize || s.Current.GetMemberKeys(member).Identity != previous.Current.GetMemberKeys(member).Identity {
+		return nil
+	}
+	return fmt.Errorf("the promotion is final at position %d, but a concurrent promotion also exchanged the roles, so the primary is unchanged in epoch %d: run 'promote-secondary' again",
+		position, s.Current.Number)
 }

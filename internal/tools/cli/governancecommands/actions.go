@@ -208,6 +208,12 @@ func (e *environment) submitAction(command *cobra.Command, batch client.SignedBa
 	if err != nil {
 		return result, nil, fmt.Errorf("nothing was sent: %w", err)
 	}
+	var stateBeforePromotion *administration.State
+	if action.Update != nil && action.Update.PromoteSecondary != 0 {
+		if stateBeforePromotion, err = administration.FetchState(command.Context(), node); err != nil {
+			return result, nil, fmt.Errorf("nothing was sent: %w", err)
+		}
+	}
 	operation, err := administration.SubmitAction(command.Context(), node, batch)
 	if err != nil {
 		return result, nil, fmt.Errorf("%w; 'lindqvist governance list' shows the current state", err)
@@ -215,6 +221,11 @@ func (e *environment) submitAction(command *cobra.Command, batch client.SignedBa
 	state, err := administration.FetchStateAfterAction(command.Context(), node)
 	if err != nil {
 		return result, nil, fmt.Errorf("the action is final at position %d, but the state after it is unknown: %w", *operation.Position, err)
+	}
+	if stateBeforePromotion != nil {
+		if err := state.CheckPromotionResult(stateBeforePromotion, decoded.Member, *operation.Position); err != nil {
+			return result, nil, err
+		}
 	}
 	if action.Update != nil && action.Update.IdentityKey != (protocol.PublicKey{}) {
 		// Signers that have not entered the new epoch accept only the old key.
