@@ -7,7 +7,7 @@ Found by an independent tester (a model), testing the upgrade. The reproducer is
 **Cause.** A return's ID follows from its original. Release 0.2.0 ignored dates, names and accounts, so the same message now matched another transfer or none. A later payment with the
 same `EndToEndId` made any repeat ambiguous in both releases.
 
-**Fix.** The plan also derives the ID under every other final transfer that the reference finds. If the transaction was sent under one, it keeps that original. With another `MsgId` it
+**Fix.** The plan also derives the ID under every other final transfer that the reference finds. If the transaction was sent under one, it keeps that original. With another group header it
 is refused instead, since a system may reuse a `RtrId` for an equal return of the next payment. A retry of an unpaid attempt takes the original that matches now.
 
 **Cost.** One request to filter IDs, for a transaction whose reference finds several transfers.

@@ -2,6 +2,7 @@ package paymentfile
 
 import (
 	"context"
+	"reflect"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -46,11 +47,18 @@ func (p *parser) findEarlierOriginal(payment *Payment, returnID string, candidat
 	switch {
 	case isUnpaid(attempt) && p.options.RetriesRejected:
 		return nil, nil
-	case !hasSameMessageID(payment.Transfer.Memo, attempt.Memo):
+	case !hasSameHeader(payment.Transfer.Memo, attempt.Memo):
 		return nil, iso20022.NewError("AM05", "a transaction of another message that may equal it was sent as %s for transfer %s/%s, and is %s. If this is an additional one, give it its own RtrId or CxlId",
 			attempt.ID, original.Debtor, original.ID, attempt.Status)
 	}
 	return original, nil
+}
+
+// hasSameHeader reports whether the transactions in two memos have one group header.
+func hasSameHeader(memo, earlierMemo string) bool {
+	payment, err := iso20022.DecodeMemo(memo)
+	earlier, earlierErr := iso20022.DecodeMemo(earlierMemo)
+	return err == nil && earlierErr == nil && reflect.DeepEqual(payment.GroupHeader, earlier.GroupHeader)
 }
 
 // listAttempts returns the operations under ids, with the memo of payment where the token may see only its digest.

@@ -60,7 +60,7 @@ func TestRepeatedReturnKeepsTheOriginalOfItsEarlierAttempt(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, "ACSC", report.GroupStatus)
 			restamped := regexp.MustCompile("<CreDtTm>[^<]+").ReplaceAllString(message, "<CreDtTm>2021-03-04T05:06:07Z")
-			expectOutput(t, newFileCommand(t, restamped), "(already sent)")
+			expectError(t, newFileCommand(t, restamped), "another message that may equal it was sent")
 			expectError(t, newFileCommand(t, strings.Replace(message, "<MsgId>M1", "<MsgId>M2", 1)), "another message that may equal it was sent")
 			expectOutput(t, "account usd", "Balance: 1000016.00 USD")
 
