@@ -126,7 +126,7 @@ func (n *localNode) planMessage(data []byte, options paymentfile.Options, memory
 		plan, err = paymentfile.NewPlan(ctx, n, data, options)
 	}
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(ctx.Err(), err) // The cause of a node's restart is no defect of the message.
 	}
 	// The command reports a skipped transaction in its exit status, but a pacs.002 leaves it out.
 	if index := slices.IndexFunc(plan.Results, func(result paymentfile.Result) bool { return result.Status == paymentfile.StatusSkipped }); index >= 0 {
