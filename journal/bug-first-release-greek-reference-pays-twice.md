@@ -14,8 +14,10 @@
 **The same mistake in current IDs** (`mixed-greek-reference-pays-twice`), found by this fix's test. The [Greek variants](bug-greek-capitals-pay-twice.md) accented all words or none. So a file under
 `Εισφορές ΕΦΚΑ` or `Ενοίκιο για τον μήνα` paid again in capitals, also without 0.1.0 (3 of 3 pairs on real nodes). Each word now has its accented and unaccented forms.
 
-**Cost.** Four IDs per added spelling for a new file. A Greek word has one or two more variants, so a new reference reaches the limit of 4,096 and is refused at about six words in
-capitals instead of seven, and at 13 accented words in lower case, or 8 that all end in `ς`.
+**Cost.** Four IDs per added spelling for a new file. A Greek word has one or two more variants.
+
+**Regression: `greek-reference-is-refused`.** An independent tester (a model), testing payment files, showed that five long words in capitals then exceeded the limit of 4,096 variants.
+The limit for Greek accents is now 16,384, which takes at most 110 requests. `TestFiveLongGreekWordsInCapitalsAreWithinTheVariantLimit` failed before, and the tester's script passes.
 
 **Open.** Other rules, such as the Dutch `IJssel`, and mixed forms with over 4,096 combinations belong to the known issue `first-release-reference-case-pays-twice`.
 

@@ -15,6 +15,8 @@ const (
 	combiningAcute, combiningDiaeresis = "\u0301", "\u0308"
 	// accentedSyllableCount is how far from the end of a word its one accent can be.
 	accentedSyllableCount = 3
+	// Limits of listAccentedVariants, which allow six words with five forms each.
+	maxAccentedVariantCount, maxAccentedVariantsSizeBytes = 1 << 14, 1 << 22
 )
 
 var (
@@ -68,13 +70,13 @@ func listGreekWordForms(word string) []string {
 }
 
 // listAccentedVariants returns the normalized reference with each combination of the forms of its Greek words.
-// It returns false if there are over maxVariantCount.
+// It returns false if there are over maxAccentedVariantCount.
 func listAccentedVariants(reference string) (variants []string, isComplete bool) {
 	variants = []string{""}
 	offset := 0
 	for _, bounds := range greekWordPattern.FindAllStringIndex(reference, -1) {
 		forms := listGreekWordForms(reference[bounds[0]:bounds[1]])
-		if count := len(variants) * len(forms); count > maxVariantCount || (count > 1 && count*len(reference) > maxVariantsSizeBytes) {
+		if count := len(variants) * len(forms); count > maxAccentedVariantCount || (count > 1 && count*len(reference) > maxAccentedVariantsSizeBytes) {
 			return nil, false
 		}
 		var extended []string

@@ -18,3 +18,9 @@ func TestGreekReferenceCanMixAccentedAndUnaccentedWords(t *testing.T) {
 		require.Contains(t, variants, normalizeReference(original))
 	}
 }
+
+func TestFiveLongGreekWordsInCapitalsAreWithinTheVariantLimit(t *testing.T) {
+	variants, err := listCaseVariants("ΜΙΣΘΟΔΟΣΙΑ ΠΡΟΣΩΠΙΚΟΥ ΚΑΤΑΣΤΗΜΑΤΟΣ ΘΕΣΣΑΛΟΝΙΚΗΣ ΙΑΝΟΥΑΡΙΟΥ")
+	require.NoError(t, err)
+	require.Contains(t, variants, "μισθοδοσία προσωπικού καταστήματος θεσσαλονίκης ιανουαρίου")
+}
