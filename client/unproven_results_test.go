@@ -8,10 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 func TestFailoverNodeCannotPassOffAnEarlierAttempt(t *testing.T) {
+	versiontest.RunOnVersions(t, checkFailoverNodeCannotPassOffAnEarlierAttempt)
+}
+
+func checkFailoverNodeCannotPassOffAnEarlierAttempt(t *testing.T) {
 	f := newFailoverFixture(t)
 	transfer := newTransfer("")
 	transfer.Amount = "2000000"

@@ -6,20 +6,29 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
+	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // Members 1 to 3 each cite two blocks of member 0, which has equivocated. Every citing block is within the
 // quota by itself.
 func TestOwnBlockCitesOnlyWhatPeersCanImport(t *testing.T) {
-	maxBlockBytes := uint32(protocol.GetDefaultParameters().MaxBlockBytes)
+	versiontest.RunOnVersions(t, checkOwnBlockCitesOnlyWhatPeersCanImport)
+}
+
+func checkOwnBlockCitesOnlyWhatPeersCanImport(t *testing.T) {
+	maxCitedBytes := uint32(protocol.GetDefaultParameters().MaxBlockBytes)
+	if versiontest.SelectVersion(t, protocol.Version1) >= protocol.Version2 {
+		maxCitedBytes = forkchoice.MaxRareBytes
+	}
 	for name, testCase := range map[string]struct {
 		getSlot       func(number int) protocol.Slot
 		sizeBytes     uint32
 		expectedCount int
 	}{
 		"equivocations":          {func(int) protocol.Slot { return 100 }, 100, 4},
-		"large equivocations":    {func(int) protocol.Slot { return 100 }, maxBlockBytes / 2, 2},
+		"large equivocations":    {func(int) protocol.Slot { return 100 }, maxCitedBytes / 2, 2},
 		"backfill":               {func(number int) protocol.Slot { return protocol.Slot(1 + number) }, 100, 4},
 		"first blocks of a slot": {func(number int) protocol.Slot { return protocol.Slot(101 + number) }, 100, 6},
 	} {

@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // scriptedCore is the Core of member 4, a producer that is no signer. The test plays the four signers.
@@ -33,7 +34,7 @@ type scriptedCore struct {
 }
 
 func newScriptedCore(t *testing.T) *scriptedCore {
-	return newScriptedCoreFromFixture(t, protocoltest.NewFixture(5, 5, 4))
+	return newScriptedCoreFromFixture(t, versiontest.ApplyVersion(t, protocoltest.NewFixture(5, 5, 4)))
 }
 
 func newScriptedCoreFromFixture(t *testing.T, fixture *protocoltest.Fixture) *scriptedCore {

@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 type unreachablePeers struct{}
@@ -28,7 +29,7 @@ func listProducedSlots(t *testing.T, disk vfs.FS, hasVoteLog bool, start, end ti
 			t.Fatal(err)
 		}
 	}
-	fixture := protocoltest.NewFixture(4, 4, 4)
+	fixture := versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4))
 	network, genesisTime := protocol.NewNetwork(fixture.Genesis), fixture.Genesis.StartTime
 	state, err := ledgertest.NewState(network, fixture.Balances)
 	requireNoError(err)
@@ -60,6 +61,10 @@ func listProducedSlots(t *testing.T, disk vfs.FS, hasVoteLog bool, start, end ti
 }
 
 func TestRestartWithClockBehindSignsNoSlotTwice(t *testing.T) {
+	versiontest.RunOnVersions(t, checkRestartWithClockBehindSignsNoSlotTwice)
+}
+
+func checkRestartWithClockBehindSignsNoSlotTwice(t *testing.T) {
 	const stopTime, clockOffset = 10 * time.Second, 6 * time.Second
 	for name, test := range map[string]struct{ keepsBlocks, keepsVoteLog bool }{"intact disk": {true, true}, "lost disk": {}, "removed block store": {keepsVoteLog: true}} {
 		t.Run(name, func(t *testing.T) {
@@ -83,6 +88,10 @@ func TestRestartWithClockBehindSignsNoSlotTwice(t *testing.T) {
 }
 
 func TestBlockSignedUnderAClockAheadCostsOnlyItsSlot(t *testing.T) {
+	versiontest.RunOnVersions(t, checkBlockSignedUnderAClockAheadCostsOnlyItsSlot)
+}
+
+func checkBlockSignedUnderAClockAheadCostsOnlyItsSlot(t *testing.T) {
 	const clockOffset = 24 * time.Hour
 	disk := vfs.NewMem()
 	futureSlots := listProducedSlots(t, disk, true, clockOffset, clockOffset+2*time.Second, nil)
@@ -94,6 +103,10 @@ func TestBlockSignedUnderAClockAheadCostsOnlyItsSlot(t *testing.T) {
 }
 
 func TestNoBlockIsSignedUntilTheClockIsCorroborated(t *testing.T) {
+	versiontest.RunOnVersions(t, checkNoBlockIsSignedUntilTheClockIsCorroborated)
+}
+
+func checkNoBlockIsSignedUntilTheClockIsCorroborated(t *testing.T) {
 	for _, isCorroborated := range []bool{false, true} {
 		slots := listProducedSlots(t, vfs.NewMem(), true, 0, 10*time.Second, nil, func(config *consensus.Config) {
 			config.IsClockCorroborated = func() bool { return isCorroborated }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // driver feeds scripted messages to member 0.
@@ -24,10 +25,10 @@ type driver struct {
 
 // newDriver returns a signer that has completed its restart query and whose chain offers no candidate.
 func newDriver(t testing.TB, signerCount int) *driver {
-	network := protocol.NewNetwork(protocoltest.NewFixture(signerCount, 1, signerCount).Genesis)
+	network := protocol.NewNetwork(versiontest.ApplyVersion(t, protocoltest.NewFixture(signerCount, 1, signerCount)).Genesis)
 	d := &driver{t: t, chain: &fakeChain{tree: newBlockTree(), isBlocked: true}, now: network.StartTime, records: GetInitialLog(),
 		roundTripTimes: map[protocol.MemberIndex]time.Duration{}}
-	d.restart(Config{Network: network, Signer: protocoltest.GetSigner(0, "consensus"), Chain: d.chain, Peers: d})
+	d.restart(Config{Network: network, Signer: protocoltest.GetSigner(0, "consensus"), Chain: d.chain, SlotChain: fakeSlotChain{d.chain, network}, Peers: d})
 	d.respondToQuery(RestartReply{})
 	return d
 }
@@ -241,6 +242,10 @@ func TestNominationsFollowPriorityAndAreRelayed(t *testing.T) {
 }
 
 func TestDoubleVotesBecomeEvidence(t *testing.T) {
+	versiontest.RunOnVersions(t, checkDoubleVotesBecomeEvidence)
+}
+
+func checkDoubleVotesBecomeEvidence(t *testing.T) {
 	d := newDriver(t, 7)
 	d.deliverVote(6, newStatement(protocol.VoteNotarize, 1, 1))
 	d.deliverVote(6, newStatement(protocol.VoteSkip, 1, 0))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func hasVoteOfKind(output Output, kind protocol.VoteKind) bool {
@@ -13,6 +14,10 @@ func hasVoteOfKind(output Output, kind protocol.VoteKind) bool {
 }
 
 func TestAdoptedFinalizeVoteLocksOnlyUpToTheAnchor(t *testing.T) {
+	versiontest.RunOnVersions(t, checkAdoptedFinalizeVoteLocksOnlyUpToTheAnchor)
+}
+
+func checkAdoptedFinalizeVoteLocksOnlyUpToTheAnchor(t *testing.T) {
 	anchorPosition, lostPosition := slotvote.PackPosition(0, 90), slotvote.PackPosition(0, 95)
 	reply := RestartReply{Votes: []protocol.Vote{{Statement: newStatement(protocol.VoteFinalize, lostPosition, 2)}}}
 	for _, isRestarted := range []bool{false, true} {

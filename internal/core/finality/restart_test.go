@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 var seedCount = flag.Uint64("seeds", 60, "the number of seeds of TestRandomFaults")
@@ -29,6 +31,10 @@ func (c *cluster) waitForMode(node *testNode, mode Mode) {
 }
 
 func TestPowerLossOnAllNodes(t *testing.T) {
+	versiontest.RunOnVersions(t, checkPowerLossOnAllNodes)
+}
+
+func checkPowerLossOnAllNodes(t *testing.T) {
 	c := newCluster(t, 1, 5, 4)
 	c.addEpoch(40, 1, 4)
 	c.addEpoch(80, 0, 4)
@@ -59,6 +65,10 @@ func TestLogAheadOfTheLedger(t *testing.T) {
 }
 
 func TestLostLogsRecover(t *testing.T) {
+	versiontest.RunOnVersions(t, checkLostLogsRecover)
+}
+
+func checkLostLogsRecover(t *testing.T) {
 	for name, getLog := range map[string]func(backup [][]byte) [][]byte{
 		"missing":           func([][]byte) [][]byte { return nil },
 		"empty":             func([][]byte) [][]byte { return [][]byte{} },
@@ -83,8 +93,15 @@ func TestLostLogsRecover(t *testing.T) {
 				t.Fatalf("the first voting view is %s, expected more than %d", firstVotingView, lastView)
 			}
 			c.waitUntil("a synced vote", time.Second, func() bool {
-				_, isSynced := c.syncedVotes[0][voteKey{protocol.VoteNotarize, firstVotingView}]
-				return isSynced
+				for key := range c.syncedVotes[0] {
+					if c.genesis.Configuration.IsVersion2() { // A view then has one position per slot.
+						key.view.Number = slotvote.PackPosition(slotvote.GetView(key.view.Number), 0)
+					}
+					if key == (voteKey{protocol.VoteNotarize, firstVotingView}) {
+						return true
+					}
+				}
+				return false
 			})
 			c.stopNode(node)
 			c.stopNode(c.nodes[1])

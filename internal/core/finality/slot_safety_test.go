@@ -10,6 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // slotExplorer takes the steps of spec/slot_votes.pml at random, on three real machines. The fourth signer has cast
@@ -143,8 +144,12 @@ func (e *slotExplorer) checkCertificates() (finalizationCount int) {
 
 func TestSlotVotesAreSafeUnderAnySchedule(t *testing.T) {
 	testtier.RequireFull(t)
+	versiontest.RunOnVersions(t, checkSlotVotesAreSafeUnderAnySchedule)
+}
+
+func checkSlotVotesAreSafeUnderAnySchedule(t *testing.T) {
 	const runsPerSeed, stepCount = 20, 600
-	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(4, 1, 4).Genesis)
+	network := protocol.NewNetwork(versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(4, 1, 4)).Genesis)
 	runCount, finalizationCount := runsPerSeed**seedCount, 0
 	for seed := range runCount {
 		e := newSlotExplorer(t, seed, network)

@@ -9,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestOverriddenSignerDoesNotCountForAnotherRecovery(t *testing.T) {
@@ -65,6 +66,10 @@ func TestVotesForDifferentResultsOfOneBlockFormNoCertificate(t *testing.T) {
 
 // The signer may have voted in the next epoch before it lost its log.
 func TestSlotRecoveryWaitsAtANotarizedEpochEnd(t *testing.T) {
+	versiontest.RunOnVersions(t, checkSlotRecoveryWaitsAtANotarizedEpochEnd)
+}
+
+func checkSlotRecoveryWaitsAtANotarizedEpochEnd(t *testing.T) {
 	d, epochEnd := newSlotDriver(t, nil), newStatement(protocol.VoteNotarize, 90, 1)
 	epochEnd.Checkpoint.NextConfiguration = protocol.Hash{1}
 	d.deliverCertificate(epochEnd)

@@ -9,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // assertRefusal requires an error that contains expected, or no error if expected is empty.
@@ -33,6 +34,10 @@ func newConfiguration(roles string) *protocol.Configuration {
 }
 
 func TestGuardsKeepGovernanceAndFaultTolerance(t *testing.T) {
+	versiontest.RunOnVersions(t, checkGuardsKeepGovernanceAndFaultTolerance)
+}
+
+func checkGuardsKeepGovernanceAndFaultTolerance(t *testing.T) {
 	type members = []protocol.MemberIndex
 	type configuration = protocol.Configuration
 	for name, test := range map[string]struct {
@@ -65,6 +70,8 @@ func TestGuardsKeepGovernanceAndFaultTolerance(t *testing.T) {
 		"missing upgrade":   {currentRoles: "bbbb", nextRoles: "bbbb", notUpgraded: members{2}, expected: "member-002", edit: func(next *configuration) { next.ProtocolVersion++ }},
 	} {
 		current, next := newConfiguration(test.currentRoles), newConfiguration(test.nextRoles)
+		current.ProtocolVersion = versiontest.SelectVersion(t, current.ProtocolVersion)
+		next.ProtocolVersion = current.ProtocolVersion
 		if test.edit != nil {
 			test.edit(next)
 		}
@@ -98,7 +105,11 @@ func TestNamesBICsAndClearingIDsShareOneNamespace(t *testing.T) {
 }
 
 func TestKeyOfAnEarlierEpochCannotBeRegisteredAgain(t *testing.T) {
-	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
+	versiontest.RunOnVersions(t, checkKeyOfAnEarlierEpochCannotBeRegisteredAgain)
+}
+
+func checkKeyOfAnEarlierEpochCannotBeRegisteredAgain(t *testing.T) {
+	network := protocol.NewNetwork(versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4)).Genesis)
 	retired, fresh := network.Configuration.Members[0].Keys, protocoltest.NewMember(7).Keys
 	applyUpdate := func(update governance.Update) (*protocol.Configuration, error) {
 		current := network.GetCurrentEpoch().Configuration

@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const hourMs = 3_600_000
@@ -38,7 +39,7 @@ func (h *harness) takePosition() uint64 {
 
 // newHarness has seven members, of which the first four are producers and signers. Five votes decide.
 func newHarness(t *testing.T) *harness {
-	return &harness{t: t, configuration: &protocoltest.NewFixture(7, 4, 4).Genesis.Configuration}
+	return &harness{t: t, configuration: &versiontest.ApplyVersion(t, protocoltest.NewFixture(7, 4, 4)).Genesis.Configuration}
 }
 
 func (h *harness) runBlock(applyActions func(*governance.Session)) {
@@ -146,10 +147,18 @@ func TestRepeatedVoteCountsAgainAfterTheMembershipChanged(t *testing.T) {
 }
 
 func TestSignerChangeWaitsForQuorumOfNewSigners(t *testing.T) {
+	versiontest.RunOnVersions(t, checkSignerChangeWaitsForQuorumOfNewSigners)
+}
+
+func checkSignerChangeWaitsForQuorumOfNewSigners(t *testing.T) {
 	h := newHarness(t)
 	change := &governance.Change{Remove: []string{"member-000"}, Roles: []governance.Roles{{Member: "member-004", IsSigner: true}}}
+	change.Roles[0].IsProducer = h.configuration.IsVersion2() // Protocol version 2 requires 4 producers.
 	h.applyActions(governance.ActionPropose, change, 0, 1, 2, 3, 4, 5, 6)
 	h.applyActions(governance.ActionReady, change, 0, 5, 6, 1, 1, 4)
+	if h.configuration.IsVersion2() { // It also requires one ready signer more than the quorum of 3.
+		h.applyActions(governance.ActionReady, change, 3)
+	}
 	h.assertEpoch(0)
 	h.applyActions(governance.ActionReady, change, 2)
 	h.assertEpoch(1)

@@ -40,6 +40,9 @@ type acceptanceModel struct {
 	leaves    []protocol.Hash
 	// extensionSlots has, for each ledger size at which a chain block ended, the slot of the next entry.
 	extensionSlots map[int]protocol.Slot
+	isVersion3     bool
+	// refundableSlotCount counts the slots since the last stall. In protocol version 3, a stall returns up to maxAnchorAgeSlots of them.
+	refundableSlotCount int
 }
 
 func (m acceptanceModel) cloneModel() *acceptanceModel {
@@ -49,7 +52,15 @@ func (m acceptanceModel) cloneModel() *acceptanceModel {
 
 // advanceTo releases the overdue reservations, and returns them in order. Finality runs up to lastRunningSlot.
 func (m *acceptanceModel) advanceTo(slot, lastRunningSlot protocol.Slot) (released []modelTransfer) {
+	if !slices.ContainsFunc(m.transfers, func(transfer modelTransfer) bool { return transfer.isOpen }) {
+		lastRunningSlot = slot // The ledger detects a stall only while a reservation is open.
+	}
 	runningSlotCount := max(0, int(min(slot, lastRunningSlot))-int(m.slot))
+	m.refundableSlotCount += runningSlotCount
+	if m.isVersion3 && slot > lastRunningSlot {
+		runningSlotCount -= min(m.refundableSlotCount, maxAnchorAgeSlots)
+		m.refundableSlotCount = 0
+	}
 	m.slot, m.extensionSlots[len(m.leaves)] = slot, slot
 	for index := range m.transfers {
 		transfer := &m.transfers[index]
@@ -83,7 +94,7 @@ func (m *acceptanceModel) applyEntry(entry modelEntry, timing protocol.Timing) p
 		m.policies[operation.Member], _ = protocol.DecodeAccountPolicy(operation.Payload)
 	case kind == protocol.KindTransfer:
 		return m.applyTransfer(operation, timing)
-	case kind == protocol.KindTimeout:
+	case kind == protocol.KindTimeout, m.isVersion3 && kind.IsDecision() && len(operation.Extensions) > protocol.MaxUnusedExtensionBytes:
 		return protocol.OutcomeInvalidOperation
 	case kind.IsDecision() && !transfer.isOpen:
 		return protocol.OutcomeNotReserved

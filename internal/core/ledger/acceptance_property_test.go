@@ -10,7 +10,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
+
+const maxAnchorAgeSlots = 60
 
 type acceptanceBlock struct {
 	*acceptanceModel
@@ -29,14 +32,19 @@ type acceptanceRun struct {
 }
 
 func TestAcceptanceAndReturnsMatchModel(t *testing.T) {
+	versiontest.RunOnVersions(t, checkAcceptanceAndReturnsMatchModel)
+}
+
+func checkAcceptanceAndReturnsMatchModel(t *testing.T) {
 	entryCounts := map[string]int{}
 	for seed := range uint64(12) {
-		fixture := protocoltest.NewVersion2Fixture(4, 4, 4)
+		fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(4, 4, 4))
 		fixture.Genesis.Timing.MaxLifetimeMs = 10 * fixture.Genesis.Timing.SlotMs
 		chain := chaintest.NewChain(t, fixture)
 		// From this slot on, an anchor can be old enough for a stall.
 		start := chain.CommitBlock(100).Checkpoint
 		model := &acceptanceModel{slot: start.Slot, balances: [...]uint64{openingBalance, openingBalance, openingBalance}, extensionSlots: map[int]protocol.Slot{}}
+		model.isVersion3, model.refundableSlotCount = chain.Network.Configuration.IsVersion3(), int(start.Slot)
 		run := &acceptanceRun{t: t, random: rand.New(rand.NewPCG(seed, 0)), chain: chain, blocks: []acceptanceBlock{{model, start.Block}}, entryCounts: entryCounts}
 		for range 30 {
 			for range 1 + run.random.IntN(6) {
@@ -128,7 +136,6 @@ func (r *acceptanceRun) generateLinkedEntry(source acceptanceBlock, position int
 }
 
 func (r *acceptanceRun) addBlock(parent acceptanceBlock) {
-	const maxAnchorAgeSlots = 60
 	entries := make([]modelEntry, r.random.IntN(10))
 	batches := make([]*protocol.Batch, len(entries))
 	for index := range entries {

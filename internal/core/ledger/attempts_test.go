@@ -8,16 +8,21 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestEntriesOfAnIDFormAChain(t *testing.T) {
+	versiontest.RunOnVersions(t, checkEntriesOfAnIDFormAChain)
+}
+
+func checkEntriesOfAnIDFormAChain(t *testing.T) {
 	type idModel struct {
 		latest   protocol.Predecessor
 		isClosed bool
 		// rejectedAtHeight is that of latest, if it is a rejection. No operation of the same block can follow it.
 		rejectedAtHeight int
 	}
-	chain, random := chaintest.NewChain(t, protocoltest.NewVersion2Fixture(4, 4, 4)), rand.New(rand.NewPCG(1, 0))
+	chain, random := chaintest.NewChain(t, versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(4, 4, 4))), rand.New(rand.NewPCG(1, 0))
 	models, ledgerSize, successorCount := map[uint64]idModel{}, uint64(0), 0
 	for height := 1; height <= 300; height++ {
 		var operations []protocol.Operation
@@ -58,7 +63,11 @@ func TestEntriesOfAnIDFormAChain(t *testing.T) {
 }
 
 func TestJumpOfLedgerTimeDoesNotEmptyTheDuplicateWindow(t *testing.T) {
-	chain := chaintest.NewChain(t, protocoltest.NewVersion2Fixture(4, 4, 4))
+	versiontest.RunOnVersions(t, checkJumpOfLedgerTimeDoesNotEmptyTheDuplicateWindow)
+}
+
+func checkJumpOfLedgerTimeDoesNotEmptyTheDuplicateWindow(t *testing.T) {
+	chain := chaintest.NewChain(t, versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(4, 4, 4)))
 	timing, paid := chain.Network.Timing, protocoltest.NewTransfer(0, 0, 1, 1, 0)
 	windowSlots := timing.CountSlots(timing.DuplicateWindowMs)
 	windowStart := chain.CommitOperations(paid).GetWindowStart(timing)

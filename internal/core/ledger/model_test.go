@@ -23,6 +23,9 @@ type model struct {
 	outstanding  uint64
 	leaves       []protocol.Hash
 	outcomes     []protocol.Outcome // Of the last chain block.
+	// lastEntrySlot is that of the last chain block with entries, and lastEntryClockMs its result of getWindowClockMs.
+	lastEntrySlot    protocol.Slot
+	lastEntryClockMs int64
 }
 
 func formatAccountKey(member protocol.MemberIndex, name []byte) string {
@@ -41,11 +44,26 @@ func newModel(network *protocol.Network) *model {
 	return genesis
 }
 
+// getWindowClockMs returns the time by which IDs age, for a child in slot. From protocol version 2 on, it advances by
+// at most a 24th of the duplicate window, or one slot, from one chain block with entries to the next.
+func (m *model) getWindowClockMs(slot protocol.Slot) int64 {
+	timing, slotCount := m.network.Timing, int64(slot-m.lastEntrySlot)
+	if m.network.Configuration.IsVersion2() {
+		slotCount = min(slotCount, max(1, timing.DuplicateWindowMs/timing.SlotMs/24))
+	}
+	return m.lastEntryClockMs + slotCount*timing.SlotMs
+}
+
 func (m *model) executeBlocks(blocks []*protocol.Block) *model {
 	header := blocks[len(blocks)-1].Header
 	next := &model{
 		network: m.network, slot: header.Slot, accounts: maps.Clone(m.accounts), consumedAtMs: maps.Clone(m.consumedAtMs),
 		chain: maps.Clone(m.chain), isRevoked: maps.Clone(m.isRevoked), outstanding: m.outstanding, leaves: slices.Clone(m.leaves),
+		lastEntrySlot: m.lastEntrySlot, lastEntryClockMs: m.lastEntryClockMs,
+	}
+	clockMs, leafSlot := m.getWindowClockMs(header.Slot), protocol.Slot(0)
+	if m.network.Configuration.IsVersion2() {
+		leafSlot = header.Slot
 	}
 	timeMs, timing := m.network.GetSlotTimeMs(header.Slot), m.network.Timing
 	for _, block := range blocks {
@@ -62,12 +80,13 @@ func (m *model) executeBlocks(blocks []*protocol.Block) *model {
 					outcome = protocol.OutcomeUnknownReference
 				case m.isRevoked[operation.Member] && operation.Kind != protocol.KindGovernance:
 					outcome = protocol.OutcomeUnauthorized
-				case isConsumed && consumedAtMs+timing.DuplicateWindowMs >= timeMs:
+				case isConsumed && consumedAtMs+timing.DuplicateWindowMs >= clockMs:
 					outcome = protocol.OutcomeDuplicate
 				default:
 					outcome = next.applyOperation(&operation)
-					next.consumedAtMs[operation.GetKey()] = timeMs
-					next.leaves = append(next.leaves, protocol.HashEntry(uint64(len(next.leaves)), operation.Hash, outcome, 0))
+					next.consumedAtMs[operation.GetKey()] = clockMs
+					next.lastEntrySlot, next.lastEntryClockMs = header.Slot, clockMs
+					next.leaves = append(next.leaves, protocol.HashEntry(uint64(len(next.leaves)), operation.Hash, outcome, leafSlot))
 				}
 				next.outcomes = append(next.outcomes, outcome)
 			}
@@ -100,10 +119,10 @@ func (m *model) applyOperation(operation *protocol.Operation) protocol.Outcome {
 		}
 		outcome = m.moveMoney("", credit, operation.Currency, amount)
 	case protocol.KindRedeem:
-		if amount > outstanding {
+		if amount > m.getRedeemableAmount(operation.Currency) {
 			return protocol.OutcomeIssueLimitExceeded
 		}
-		outstanding, outcome = outstanding-amount, m.moveMoney(debit, "", operation.Currency, amount)
+		outstanding, outcome = outstanding-min(amount, outstanding), m.moveMoney(debit, "", operation.Currency, amount)
 	default:
 		outcome = m.moveMoney(debit, credit, operation.Currency, amount)
 		if leg, err := protocol.DecodeCounterLeg(operation.Payload); err == nil && outcome == protocol.OutcomeApplied {
@@ -116,6 +135,19 @@ func (m *model) applyOperation(operation *protocol.Operation) protocol.Outcome {
 		m.accounts = before
 	}
 	return outcome
+}
+
+// getRedeemableAmount returns the limit of the only issuer. From protocol version 2 on, it includes the opening balances.
+func (m *model) getRedeemableAmount(currency protocol.CurrencyCode) (amount uint64) {
+	if !m.network.Configuration.IsVersion2() {
+		return m.outstanding
+	}
+	for _, account := range m.accounts {
+		if account.Currency == currency {
+			amount += account.Balance
+		}
+	}
+	return amount
 }
 
 // moveMoney skips a side whose key is empty.

@@ -12,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const openingBalance = protocoltest.OpeningBalance
@@ -22,7 +23,7 @@ var (
 )
 
 func newChain(t testing.TB) *chaintest.Chain {
-	return chaintest.NewChain(t, protocoltest.NewFixture(5, 4, 4))
+	return chaintest.NewChain(t, versiontest.ApplyVersion(t, protocoltest.NewFixture(5, 4, 4)))
 }
 
 func newID(number uint64) (id protocol.OperationID) {
@@ -186,10 +187,20 @@ func TestInvalidOccurrenceConsumesNothing(t *testing.T) {
 }
 
 func TestDuplicateWindowIsInclusive(t *testing.T) {
+	versiontest.RunOnVersions(t, checkDuplicateWindowIsInclusive)
+}
+
+func checkDuplicateWindowIsInclusive(t *testing.T) {
 	chain := newChain(t)
 	transfer := newTransfer(1, 1, 2, 10)
 	chain.CommitOperations(transfer)
-	chain.CommitBlock(chain.Network.Timing.CountSlots(chain.Network.Timing.DuplicateWindowMs) - 1)
+	remainingSlots := chain.Network.Timing.CountSlots(chain.Network.Timing.DuplicateWindowMs) - 1
+	// From protocol version 2 on, the window advances by at most a 24th from one chain block with entries to the next.
+	for stepSlots := remainingSlots / 30; chain.Network.Configuration.IsVersion2() && remainingSlots > stepSlots; remainingSlots -= stepSlots {
+		chain.CommitBlock(stepSlots - 1)
+		assertOutcomes(t, chain.CommitOperations(newTransfer(uint64(remainingSlots), 3, 4, 1)), protocol.OutcomeApplied)
+	}
+	chain.CommitBlock(remainingSlots)
 	assertOutcomes(t, chain.CommitOperations(transfer, newTransfer(1, 2, 1, 10)), protocol.OutcomeDuplicate, protocol.OutcomeApplied)
 	assertOutcomes(t, chain.CommitOperations(transfer), protocol.OutcomeApplied)
 }

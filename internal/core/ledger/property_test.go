@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/ledgertest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 var errInjected = errors.New("injected read error")
@@ -61,10 +62,14 @@ type randomRun struct {
 }
 
 func TestExecutorMatchesModel(t *testing.T) {
+	versiontest.RunOnVersions(t, checkExecutorMatchesModel)
+}
+
+func checkExecutorMatchesModel(t *testing.T) {
 	outcomeCounts := map[protocol.Outcome]int{}
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			fixture := protocoltest.NewFixture(5, 4, 4)
+			fixture := versiontest.ApplyVersion(t, protocoltest.NewFixture(5, 4, 4))
 			timing := &fixture.Genesis.Timing
 			timing.MaxLifetimeMs, timing.DuplicateWindowMs = 10*timing.SlotMs, int64(10+seed%4*4)*timing.SlotMs
 			chain := chaintest.NewChain(t, fixture)
@@ -264,6 +269,7 @@ func (r *randomRun) restartExecutor() {
 	if err != nil || !bytes.Equal(head.AppendTo(nil), encoded) {
 		r.t.Fatalf("the summary does not survive encoding: %v", err)
 	}
+	head.Records = r.state.GetHead().Records // The encoding of a summary excludes its records.
 	r.uncommitted, r.executor = nil, ledger.NewExecutor(r.chain.Network, r.state, head)
 	for _, block := range r.cached[1:] {
 		r.executeBlock(block)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func (h *harness) newExemptOperation(kind protocol.OperationKind) protocol.Operation {
@@ -23,8 +24,12 @@ func (h *harness) newExemptOperation(kind protocol.OperationKind) protocol.Opera
 }
 
 func TestEmptyQuotaHoldsBackOnlyPayments(t *testing.T) {
+	versiontest.RunOnVersions(t, checkEmptyQuotaHoldsBackOnlyPayments)
+}
+
+func checkEmptyQuotaHoldsBackOnlyPayments(t *testing.T) {
 	const transferCount = 3000
-	h := newVersion2Harness()
+	h := newVersionedHarness(t, protocol.Version2)
 	for _, queue := range h.queues {
 		queue.quotas.chargeBytes(h.now, routingMember, 2*quotaBurstBytes)
 	}

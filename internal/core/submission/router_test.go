@@ -8,6 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // requireDrained lets the router finish, and checks that it delivered everything and kept nothing.
@@ -26,6 +27,10 @@ func requireDrained(t *testing.T, h *harness) RouterStatistics {
 
 // The latencies are simulated, so their limits do not depend on the machine.
 func TestRoutingLatency(t *testing.T) {
+	versiontest.RunOnVersions(t, checkRoutingLatency)
+}
+
+func checkRoutingLatency(t *testing.T) {
 	const busyInterval, quietInterval = 20 * time.Millisecond, 20 * time.Second
 	for _, testCase := range []struct {
 		name                       string
@@ -47,7 +52,7 @@ func TestRoutingLatency(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
-			h := newHarness()
+			h := newVersionedHarness(t, protocol.Version1)
 			h.clockOffset, h.maxTimerDelay = testCase.clockOffset, testCase.maxTimerDelay
 			h.setFaults(testCase.fault)
 			h.runLoad(testCase.interval, testCase.duration)

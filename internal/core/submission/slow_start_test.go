@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const (
@@ -22,14 +23,18 @@ type windowedPeers struct {
 
 func (p *windowedPeers) GetSendWindow(protocol.MemberIndex) int { return p.windowBytes }
 
-func newWindowedHarness(windowBytes int) *windowedPeers {
-	peers := &windowedPeers{newVersion2Harness(), windowBytes}
+func newWindowedHarness(t testing.TB, windowBytes int) *windowedPeers {
+	peers := &windowedPeers{newVersionedHarness(t, protocol.Version2), windowBytes}
 	peers.minRoundTripTime, peers.router.config.Peers = longRoundTrip, peers
 	return peers
 }
 
 func TestFileStartsWithMessagesThatFitTheSendWindows(t *testing.T) {
-	h := newWindowedHarness(coldWindowBytes)
+	versiontest.RunOnVersions(t, checkFileStartsWithMessagesThatFitTheSendWindows)
+}
+
+func checkFileStartsWithMessagesThatFitTheSendWindows(t *testing.T) {
+	h := newWindowedHarness(t, coldWindowBytes)
 	getLargestMessage := func() (sizeBytes int) {
 		h.runFor(time.Millisecond)
 		for _, sent := range h.router.dispatches {
@@ -45,14 +50,14 @@ func TestFileStartsWithMessagesThatFitTheSendWindows(t *testing.T) {
 }
 
 func TestFileDrainsThroughWindowsThatNeverGrow(t *testing.T) {
-	h := newWindowedHarness(1448)
+	h := newWindowedHarness(t, 1448)
 	h.submitTransfers(500, 2000)
 	require.Zero(t, requireDrained(t, h.harness).ResentBytes)
 }
 
 func TestSendDeadlineAllowsForTheSlowStart(t *testing.T) {
 	getLeadTime := func(windowBytes int) time.Duration {
-		h := newWindowedHarness(windowBytes)
+		h := newWindowedHarness(t, windowBytes)
 		h.router.history.schedule.HasPacketLoss = windowBytes < coldWindowBytes
 		found, isFound := h.router.findRoute(h.now, usage{SizeBytes: 7 * coldWindowBytes}, h.router.getRoom(), 0, nil, false, false)
 		require.True(t, isFound)
@@ -65,7 +70,7 @@ func TestSendDeadlineAllowsForTheSlowStart(t *testing.T) {
 
 func TestBatchInALargeBlockIsNotBypassedDuringTheSlowStart(t *testing.T) {
 	measureResendDelay := func(windowBytes int) time.Duration {
-		h := newWindowedHarness(1 << 20)
+		h := newWindowedHarness(t, 1<<20)
 		for producer := range protocol.MemberIndex(50) {
 			h.faults[producer] = faultPrivate
 		}

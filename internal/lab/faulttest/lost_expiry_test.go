@@ -17,6 +17,7 @@ func TestRepeatOfExpiredTransferDoesNotPayAfterLostDisk(t *testing.T) {
 	t.Parallel()
 	t.Run("version 1", func(t *testing.T) { checkRepeatAfterLostDisk(t, protocol.Version1) })
 	t.Run("version 2", func(t *testing.T) { checkRepeatAfterLostDisk(t, protocol.Version2) })
+	t.Run("version 3", func(t *testing.T) { checkRepeatAfterLostDisk(t, protocol.Version3) })
 }
 
 func checkRepeatAfterLostDisk(t *testing.T, version uint32) {
@@ -39,7 +40,7 @@ func checkRepeatAfterLostDisk(t *testing.T, version uint32) {
 	transfer.ExpiresAt = time.Time{}
 	repeat, err := debtor.SubmitTransfer(ctx, transfer, wait)
 	problem, _ := errors.AsType[*client.Problem](err)
-	if version == protocol.Version2 {
+	if version >= protocol.Version2 {
 		// The marker holds the attempt, so the node can report it without its own record.
 		if err != nil || repeat.Status != client.StatusExpired || repeat.MarkerPosition == nil {
 			t.Fatalf("repeat %+v with error %v, expected status expired with a marker_position", repeat, err)

@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestMain(m *testing.M) {
@@ -46,10 +47,13 @@ func runOrFail(t *testing.T, config Config) Result {
 	return result
 }
 
-// runOnEachVersion runs test in parallel for each protocol version that a ledger can have.
+// runOnEachVersion runs test in parallel for each protocol version that a ledger can have. The older versions need the full tier.
 func runOnEachVersion(t *testing.T, test func(t *testing.T, version uint32)) {
 	for version := uint32(protocol.Version1); version <= protocol.LatestVersion; version++ {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			if version != protocol.LatestVersion {
+				testtier.RequireFull(t)
+			}
 			t.Parallel()
 			test(t, version)
 		})
@@ -86,10 +90,12 @@ func checkStall(t *testing.T, result Result, from, to time.Duration) {
 	}
 }
 
-func TestRandomFaultsKeepPromises(t *testing.T) { checkRandomFaults(t, NewRandomConfig) }
+func TestRandomFaultsKeepPromises(t *testing.T) {
+	testtier.RequireFull(t)
+	checkRandomFaults(t, NewRandomConfig)
+}
 
 func TestRandomFaultsKeepPromisesOnVersion3(t *testing.T) {
-	testtier.RequireFull(t)
 	checkRandomFaults(t, NewRandomVersion3Config)
 }
 
@@ -118,12 +124,27 @@ func TestSeedDeterminesRun(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for name, bug := range map[string]Bug{"no chain check": BugNoChainCheck, "no fsync": BugNoSyncBeforeVote, "small quorum": BugSmallQuorum} {
+	versiontest.RunOnVersions(t, checkPlantedBugsAreCaught)
+}
+
+func checkPlantedBugsAreCaught(t *testing.T) {
+	const seedCount = 1000
+	newConfig, chainBug := NewRandomConfig, BugNoChainCheck
+	if versiontest.SelectVersion(t, protocol.Version1) == protocol.Version3 {
+		chainBug = BugNoSlotChainCheck
+		newConfig = func(seed uint64) (config Config) {
+			for ; config.ProtocolVersion != protocol.Version3; seed += seedCount { // Half of the seeds start on an older version.
+				config = NewRandomVersion3Config(seed)
+			}
+			return config
+		}
+	}
+	for name, bug := range map[string]Bug{"no chain check": chainBug, "no fsync": BugNoSyncBeforeVote, "small quorum": BugSmallQuorum} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			RunSeeds(ctx, 0, 1000, func(seed uint64) Config {
-				config := NewRandomConfig(seed)
+			RunSeeds(ctx, 0, seedCount, func(seed uint64) Config {
+				config := newConfig(seed)
 				config.Bug = bug
 				return config
 			}, func(_ uint64, _ Result, err error) {

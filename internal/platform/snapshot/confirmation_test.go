@@ -8,10 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // Signer 2 is down, so the quorum needs signer 3, whose state is empty.
 func TestSignerThatCanVoteCountsTowardTheConfirmationOfTheEpoch(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkSignerThatCanVoteCountsTowardTheConfirmationOfTheEpoch)
+}
+
+func checkSignerThatCanVoteCountsTowardTheConfirmationOfTheEpoch(t *testing.T) {
 	t.Parallel()
 	for canVote, expected := range map[bool]error{false: nil, true: ErrRestart} {
 		cluster := newTestCluster(t)

@@ -21,6 +21,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const (
@@ -55,7 +56,7 @@ type testNode struct {
 }
 
 func newTestCluster(t *testing.T) *testCluster {
-	return newTestClusterFrom(t, protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount))
+	return newTestClusterFrom(t, versiontest.ApplyVersion(t, protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount)))
 }
 
 func newTestClusterFrom(t *testing.T, fixture *protocoltest.Fixture) *testCluster {

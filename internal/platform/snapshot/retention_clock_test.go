@@ -5,9 +5,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestLedgerTimeAheadOfTheClockPrunesNothing(t *testing.T) {
+	versiontest.RunOnVersions(t, checkLedgerTimeAheadOfTheClockPrunesNothing)
+}
+
+func checkLedgerTimeAheadOfTheClockPrunesNothing(t *testing.T) {
 	cluster := newTestCluster(t)
 	signer := cluster.startSigners(22)[0]
 	cluster.commitAndPrune([]*testNode{signer}, 16)

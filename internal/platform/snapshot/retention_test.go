@@ -19,6 +19,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // commitAndPrune commits blockCount more blocks on each signer, and prunes all that the retention allows.
@@ -39,6 +40,10 @@ func (c *testCluster) commitAndPrune(signers []*testNode, blockCount int) {
 }
 
 func TestJoinCompletesAlthoughPeersPruneDuringSeveralDownloads(t *testing.T) {
+	versiontest.RunOnVersions(t, checkJoinCompletesAlthoughPeersPruneDuringSeveralDownloads)
+}
+
+func checkJoinCompletesAlthoughPeersPruneDuringSeveralDownloads(t *testing.T) {
 	const interruptionCount, blocksPerInterruption = 3, 16
 	cluster := newTestCluster(t)
 	signers, joiner := cluster.startSigners(22), cluster.startNode(testJoiner, vfs.NewMem())

@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // storeFalseSnapshot stores a copy of node's latest snapshot in which every opening balance is doubled.
@@ -64,6 +65,11 @@ func startRetiredAttesters(t *testing.T) *testCluster {
 
 func TestRetiredKeysCannotAttestASnapshot(t *testing.T) {
 	t.Parallel()
+	versiontest.RunOnVersions(t, checkRetiredKeysCannotAttestASnapshot)
+}
+
+func checkRetiredKeysCannotAttestASnapshot(t *testing.T) {
+	t.Parallel()
 	const joinCount = 30
 	cluster := startRetiredAttesters(t)
 	// A joining node asks its peers in a random order, so the join is repeated.
@@ -90,6 +96,11 @@ func TestRetiredKeysCannotAttestASnapshot(t *testing.T) {
 // The joining signer and the two retired keys would be a quorum of epoch 1.
 func TestJoinWaitsWhileOnlyRetiredKeysRespond(t *testing.T) {
 	t.Parallel()
+	versiontest.RunOnVersions(t, checkJoinWaitsWhileOnlyRetiredKeysRespond)
+}
+
+func checkJoinWaitsWhileOnlyRetiredKeysRespond(t *testing.T) {
+	t.Parallel()
 	cluster := startRetiredAttesters(t)
 	cluster.services.Delete(protocol.MemberIndex(2))
 	require.NoError(t, cluster.startNode(3, vfs.NewMem()).joinIfBehind(t.Context()))
@@ -107,6 +118,10 @@ func TestJoinFollowsAnEpochThatOnlyANonSignerProves(t *testing.T) {
 
 // Every peer serves a longer ledger that the keys of epoch 0 certified after their retirement.
 func TestJoinRefusesAForkBeforeTheTrustedCheckpoint(t *testing.T) {
+	versiontest.RunOnVersions(t, checkJoinRefusesAForkBeforeTheTrustedCheckpoint)
+}
+
+func checkJoinRefusesAForkBeforeTheTrustedCheckpoint(t *testing.T) {
 	genuine, fork := newTestCluster(t), newTestCluster(t)
 	genuine.diffs = append(genuine.diffs, genuine.chain.CommitBlock(testBlockSlots))
 	source := genuine.startSigners(8)[0]

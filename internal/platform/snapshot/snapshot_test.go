@@ -11,6 +11,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func requireDownload(t *testing.T, node *testNode) {
@@ -52,6 +53,10 @@ func TestSnapshotsAreEqualWhateverTheNodeHolds(t *testing.T) {
 }
 
 func TestByzantineSignerIsReplaced(t *testing.T) {
+	versiontest.RunOnVersions(t, checkByzantineSignerIsReplaced)
+}
+
+func checkByzantineSignerIsReplaced(t *testing.T) {
 	cluster := newTestCluster(t)
 	signers := cluster.startSigners(22)
 	genuine := signers[0].GetSnapshots()[1]
@@ -115,6 +120,10 @@ func TestAttestationNeedsMoreThanAThirdOfTheSigners(t *testing.T) {
 }
 
 func TestNodeReplaysAShortHistoryAndNeverSkipsAnAvailableOne(t *testing.T) {
+	versiontest.RunOnVersions(t, checkNodeReplaysAShortHistoryAndNeverSkipsAnAvailableOne)
+}
+
+func checkNodeReplaysAShortHistoryAndNeverSkipsAnAvailableOne(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startSigners(22)
 	joiner := cluster.startNode(testJoiner, vfs.NewMem())
@@ -131,6 +140,10 @@ func TestNodeReplaysAShortHistoryAndNeverSkipsAnAvailableOne(t *testing.T) {
 }
 
 func TestInterruptedDownloadResumesAndDamagedOneIsDiscarded(t *testing.T) {
+	versiontest.RunOnVersions(t, checkInterruptedDownloadResumesAndDamagedOneIsDiscarded)
+}
+
+func checkInterruptedDownloadResumesAndDamagedOneIsDiscarded(t *testing.T) {
 	cluster := newTestCluster(t)
 	signers := cluster.startSigners(22)
 	var remainingCount atomic.Int64

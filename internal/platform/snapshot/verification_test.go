@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // restoredHeight is two blocks after a snapshot.
@@ -68,6 +69,10 @@ func alterRunningBalance(_ *testCluster, diff *ledger.Diff) {
 }
 
 func TestAlteredBackupFailsVerification(t *testing.T) {
+	versiontest.RunOnVersions(t, checkAlteredBackupFailsVerification)
+}
+
+func checkAlteredBackupFailsVerification(t *testing.T) {
 	for name, test := range map[string]struct {
 		isPruned bool
 		height   int
@@ -82,7 +87,7 @@ func TestAlteredBackupFailsVerification(t *testing.T) {
 		"pruned statement":           {true, 4, alterRunningBalance, "but its entries give"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, _, err := restoreNode(t, protocol.Version1, test.isPruned, test.height, test.alter)
+			_, _, err := restoreNode(t, versiontest.SelectVersion(t, protocol.Version1), test.isPruned, test.height, test.alter)
 			require.ErrorContains(t, err, test.expected)
 		})
 	}
@@ -123,6 +128,10 @@ func TestPrunedHistoryOfAnUnauthenticatedBackupIsAGapFromTheFirstStart(t *testin
 
 // The snapshot has the same wrong balance as the state, so only the signers can tell.
 func TestConsistentlyAlteredBackupIsNeverConfirmed(t *testing.T) {
+	versiontest.RunOnVersions(t, checkConsistentlyAlteredBackupIsNeverConfirmed)
+}
+
+func checkConsistentlyAlteredBackupIsNeverConfirmed(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.extendChain(restoredHeight)
 	genuine := *cluster.diffs[0]

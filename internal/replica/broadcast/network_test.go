@@ -9,6 +9,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const (
@@ -53,7 +54,7 @@ type testNode struct {
 
 // newTestNetwork starts every member. Slot 0 starts clockOffset before the local time.
 func newTestNetwork(t testing.TB, memberCount int, clockOffset time.Duration) *testNetwork {
-	return newVersionedNetwork(t, memberCount, clockOffset, protocol.Version1)
+	return newVersionedNetwork(t, memberCount, clockOffset, versiontest.SelectVersion(t, protocol.Version1))
 }
 
 func newVersionedNetwork(t testing.TB, memberCount int, clockOffset time.Duration, version uint32) *testNetwork {

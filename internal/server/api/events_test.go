@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -58,6 +59,10 @@ func TestEventsAreGapFreeAndResumeOnAnyNode(t *testing.T) {
 }
 
 func TestTentativeEventIsReversedBeforeItsReplacement(t *testing.T) {
+	versiontest.RunOnVersions(t, checkTentativeEventIsReversedBeforeItsReplacement)
+}
+
+func checkTentativeEventIsReversedBeforeItsReplacement(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
 	node := ledger.Nodes[0]
 	readEvent := openEvents(t, node, client.EventQuery{IncludeTentative: true})
@@ -77,6 +82,10 @@ func TestTentativeEventIsReversedBeforeItsReplacement(t *testing.T) {
 }
 
 func TestExpiryIsStreamedAndReplayed(t *testing.T) {
+	versiontest.RunOnVersions(t, checkExpiryIsStreamedAndReplayed)
+}
+
+func checkExpiryIsStreamedAndReplayed(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
 	node, transfer := ledger.Nodes[0], newTransfer("1")
 	transfer.ExpiresAt = time.Now().Add(time.Minute)

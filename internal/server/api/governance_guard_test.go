@@ -10,11 +10,16 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/administration"
 )
 
 func TestNodeGuardsEveryClientsGovernanceActions(t *testing.T) {
+	versiontest.RunOnVersions(t, checkNodeGuardsEveryClientsGovernanceActions)
+}
+
+func checkNodeGuardsEveryClientsGovernanceActions(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -41,7 +43,12 @@ func expireTransfer(t *testing.T, ledger *apitest.Ledger) client.TransferRequest
 
 func TestLatestCursorOfAnyNodeYieldsOnlyLaterExpiries(t *testing.T) {
 	t.Parallel()
-	ledger := apitest.NewVersion1Ledger(t, 2)
+	versiontest.RunOnVersions(t, checkLatestCursorOfAnyNodeYieldsOnlyLaterExpiries)
+}
+
+func checkLatestCursorOfAnyNodeYieldsOnlyLaterExpiries(t *testing.T) {
+	t.Parallel()
+	ledger := apitest.NewLedgerFrom(t, 2, versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4)))
 	expireTransfer(t, ledger)
 	ledger.CommitOperations(newScenarioTransfer(1, 1))
 	cursors := []string{fetchLatestCursor(t, ledger.Nodes[0]), fetchLatestCursor(t, ledger.Nodes[1])}

@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -45,6 +46,10 @@ func (s *idScenario) requireViews(expected string, transfer protocol.Operation, 
 }
 
 func TestListingsAndSearchShowOnlyTheLatestAttempt(t *testing.T) {
+	versiontest.RunOnVersions(t, checkListingsAndSearchShowOnlyTheLatestAttempt)
+}
+
+func checkListingsAndSearchShowOnlyTheLatestAttempt(t *testing.T) {
 	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
 	rejection := s.commitOperation(transfer)
 	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.debtor, s.creditor)

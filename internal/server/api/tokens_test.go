@@ -17,6 +17,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -73,6 +74,10 @@ func listPaymentMethods(t *testing.T, ledger *apitest.Ledger, payer *client.Clie
 }
 
 func TestLimitsApplyToEveryPaymentMethod(t *testing.T) {
+	versiontest.RunOnVersions(t, checkLimitsApplyToEveryPaymentMethod)
+}
+
+func checkLimitsApplyToEveryPaymentMethod(t *testing.T) {
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	root, ctx := ledger.Nodes[0].Client, t.Context()

@@ -16,6 +16,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // buildArchive returns a backup of member that, like a copy of the whole directory, has a vote log.
@@ -67,6 +68,10 @@ func TestRestoreKeepsNoVoteLogAndNoPartialResult(t *testing.T) {
 }
 
 func TestOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {
+	versiontest.RunOnVersions(t, checkOutboxIsRestoredOnlyUnderEveryPaymentKey)
+}
+
+func checkOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {
 	keys := Keys{Identity: [32]byte{1}, Payment: &[32]byte{2}, Memo: [][32]byte{{4}}, Rotated: RotatedKeys{Payment: [][32]byte{{3}}}}
 	identity, retired, current := protocol.NewSigner(keys.Identity), protocol.NewSigner(*keys.Payment), protocol.NewSigner(keys.Rotated.Payment[0])
 	for name, test := range map[string]struct {
@@ -78,7 +83,7 @@ func TestOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {
 		"retired payment key": {[]protocol.Signer{retired}, UnconfirmedDirectoryName},
 		"both payment keys":   {[]protocol.Signer{retired, current}, outboxDirectoryName},
 	} {
-		fixture := protocoltest.NewFixture(4, 4, 4)
+		fixture := versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4))
 		config := Config{Genesis: fixture.Genesis, BalancesFile: filepath.Join(t.TempDir(), "balances.csv"), Member: "member-000", DataDirectory: t.TempDir(), Keys: keys}
 		requireNoError(t, os.WriteFile(config.BalancesFile, fixture.Balances, 0o600))
 		_, restoreErr := Restore(t.Context(), config, bytes.NewReader(buildArchive(t, config, config.Member, test.signers...)))

@@ -20,6 +20,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const (
@@ -63,7 +64,7 @@ func reserveFreeAddress(t *testing.T) string {
 
 // startCluster calls adjustConfig, unless nil, for each member, and returns once every node is ready.
 func startCluster(t *testing.T, adjustConfig func(protocol.MemberIndex, *Config)) *testCluster {
-	return startFixtureCluster(t, protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount), adjustConfig)
+	return startFixtureCluster(t, versiontest.ApplyVersion(t, protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount)), adjustConfig)
 }
 
 // startFixtureCluster is startCluster for the members of fixture.

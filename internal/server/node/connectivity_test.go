@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestCutOffFollowsFromWhatTheNodeHears(t *testing.T) {
@@ -51,6 +52,10 @@ func getReadinessStatus(t *testing.T, running *testNode) int {
 }
 
 func TestNodeThatReachesOnlyItsSecondaryStaysUnready(t *testing.T) {
+	versiontest.RunOnVersions(t, checkNodeThatReachesOnlyItsSecondaryStaysUnready)
+}
+
+func checkNodeThatReachesOnlyItsSecondaryStaysUnready(t *testing.T) {
 	c := startClusterWithSecondaryOf(t, testPlainMember)
 	config := c.nodes[testPlainMember].config
 	c.nodes[testPlainMember].stopNode()
@@ -121,6 +126,10 @@ func TestSecondaryBehindItsCutOffPrimaryStaysUnready(t *testing.T) {
 }
 
 func TestPrimaryWithoutARegisteredKeyLeavesPaymentsToItsSecondary(t *testing.T) {
+	versiontest.RunOnVersions(t, checkPrimaryWithoutARegisteredKeyLeavesPaymentsToItsSecondary)
+}
+
+func checkPrimaryWithoutARegisteredKeyLeavesPaymentsToItsSecondary(t *testing.T) {
 	c := startClusterWithSecondaryOf(t, testPlainMember)
 	secondary, original := c.nodes[testSecondary], c.nodes[testPlainMember].config
 	for _, replaceKey := range []func(*Keys){

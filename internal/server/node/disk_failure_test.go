@@ -18,6 +18,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
 
@@ -32,6 +33,10 @@ func requireDiskError(t *testing.T, err error, expectedTexts ...string) {
 
 func TestEveryFailedFsyncEndsTheNodeWithTheRebootStep(t *testing.T) {
 	testtier.RequireFull(t)
+	versiontest.RunOnVersions(t, checkEveryFailedFsyncEndsTheNodeWithTheRebootStep)
+}
+
+func checkEveryFailedFsyncEndsTheNodeWithTheRebootStep(t *testing.T) {
 	failures := []struct {
 		directoryName string
 		errno         syscall.Errno

@@ -16,6 +16,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/administration"
 )
 
@@ -31,6 +32,11 @@ func (c *testCluster) submitAction(nodeIndex int, member protocol.MemberIndex, a
 
 func TestGuardCountsNoConnectedSignerThatCannotVote(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkGuardCountsNoConnectedSignerThatCannotVote)
+}
+
+func checkGuardCountsNoConnectedSignerThatCannotVote(t *testing.T) {
 	t.Parallel()
 	const nonVoter = 3
 	c := startCluster(t, func(member protocol.MemberIndex, config *Config) {
@@ -51,6 +57,11 @@ func TestGuardCountsNoConnectedSignerThatCannotVote(t *testing.T) {
 func TestNodesRefuseAnUnknownVersionAndHaltIfItIsActivated(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
+	versiontest.RunOnVersions(t, checkNodesRefuseAnUnknownVersionAndHaltIfItIsActivated)
+}
+
+func checkNodesRefuseAnUnknownVersionAndHaltIfItIsActivated(t *testing.T) {
+	t.Parallel()
 	senders := make(chan func(protocol.Envelope), 1)
 	c := startCluster(t, func(member protocol.MemberIndex, config *Config) {
 		if member == testPlainMember {
@@ -66,8 +77,13 @@ func TestNodesRefuseAnUnknownVersionAndHaltIfItIsActivated(t *testing.T) {
 	// A node of release 0.1.0 sends such votes to the producers unchecked.
 	var batches []*protocol.Batch
 	for member := range protocol.MemberIndex(testSignerCount) {
-		operation := action.BuildOperation(member, uuid.New(), time.Now().Add(time.Minute).UnixMilli())
-		batch, err := protocol.SignBatch(c.network.GenesisHash, protocoltest.GetSigner(member, "administration"), c.getFinalReference(), []protocol.Operation{operation})
+		expiresAtMs := time.Now().Add(time.Minute).UnixMilli()
+		operations := []protocol.Operation{action.BuildOperation(member, uuid.New(), expiresAtMs)}
+		if c.network.Configuration.IsVersion2() { // An activation then also needs the readiness of the signers and producers.
+			readiness := governance.Action{Type: governance.ActionReady, Change: action.Change}
+			operations = append(operations, readiness.BuildOperation(member, uuid.New(), expiresAtMs))
+		}
+		batch, err := protocol.SignBatch(c.network.GenesisHash, protocoltest.GetSigner(member, "administration"), c.getFinalReference(), operations)
 		require.NoError(t, err)
 		batches = append(batches, batch)
 	}

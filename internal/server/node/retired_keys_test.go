@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/administration"
 )
 
@@ -56,6 +57,9 @@ func startRotatedCluster(t *testing.T, sender protocol.MemberIndex) *rotatedClus
 		state, err := administration.FetchState(t.Context(), c.nodes[signer].Client)
 		requireNoError(t, err)
 		update := &governance.Update{ConsensusKey: protocoltest.GetSigner(signer, "rotated consensus").GetPublicKey()}
+		if c.network.Configuration.IsVersion2() {
+			update.AddProofs(c.network.GenesisHash, protocoltest.NewMember(signer).Name, protocoltest.GetSigner(signer, "rotated consensus"))
+		}
 		batch, err := state.SignAction(protocoltest.GetSigner(signer, "administration"), governance.Action{Type: governance.ActionUpdate, Update: update})
 		requireNoError(t, err)
 		_, err = administration.SubmitAction(t.Context(), c.nodes[signer].Client, batch)
@@ -93,6 +97,10 @@ func (c *rotatedCluster) broadcastRetiredFinalization(block protocol.Hash, check
 }
 
 func TestRetiredKeysCannotVouchForAnUnsignedTransfer(t *testing.T) {
+	versiontest.RunOnVersions(t, checkRetiredKeysCannotVouchForAnUnsignedTransfer)
+}
+
+func checkRetiredKeysCannotVouchForAnUnsignedTransfer(t *testing.T) {
 	const sender, debtor = 3, 0
 	c := startRotatedCluster(t, sender)
 	transfer := protocoltest.NewTransfer(1, debtor, sender, protocoltest.OpeningBalance, time.Now().Add(time.Minute).UnixMilli())
@@ -117,6 +125,10 @@ func TestRetiredKeysCannotVouchForAnUnsignedTransfer(t *testing.T) {
 }
 
 func TestRetiredKeysCannotTerminateNodes(t *testing.T) {
+	versiontest.RunOnVersions(t, checkRetiredKeysCannotTerminateNodes)
+}
+
+func checkRetiredKeysCannotTerminateNodes(t *testing.T) {
 	c := startRotatedCluster(t, testPlainMember)
 	c.broadcastRetiredFinalization(c.getFinalReference().Block, time.Now().Add(2*time.Second))
 	time.Sleep(time.Second) // Every node processes the certificate before the first check.
@@ -124,6 +136,10 @@ func TestRetiredKeysCannotTerminateNodes(t *testing.T) {
 }
 
 func TestRetiredKeysCannotStallFinality(t *testing.T) {
+	versiontest.RunOnVersions(t, checkRetiredKeysCannotStallFinality)
+}
+
+func checkRetiredKeysCannotStallFinality(t *testing.T) {
 	c := startRotatedCluster(t, testPlainMember)
 	c.broadcastRetiredFinalization(protocol.Hash{1}, time.Now().Add(time.Hour))
 	c.waitForFinality(3 * time.Second)

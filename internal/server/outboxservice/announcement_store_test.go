@@ -8,10 +8,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 func TestConfirmedAnnouncementSurvivesAPowerLoss(t *testing.T) {
+	versiontest.RunOnVersions(t, checkConfirmedAnnouncementSurvivesAPowerLoss)
+}
+
+func checkConfirmedAnnouncementSurvivesAPowerLoss(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
 		var isCutOff atomic.Bool
 		secondary := c.connectSecondary(time.Millisecond, &isCutOff)

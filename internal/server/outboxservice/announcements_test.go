@@ -11,6 +11,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -51,6 +52,10 @@ func (c *cluster) commitRejection(number uint64) protocol.Operation {
 }
 
 func TestNoNodeOfAMemberReportsAnOutcomeThatAnAcknowledgedAttemptFollows(t *testing.T) {
+	versiontest.RunOnVersions(t, checkNoNodeOfAMemberReportsAnOutcomeThatAnAcknowledgedAttemptFollows)
+}
+
+func checkNoNodeOfAMemberReportsAnOutcomeThatAnAcknowledgedAttemptFollows(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
 		secondary := c.connectSecondary(50*time.Millisecond, new(atomic.Bool))
 		expired := newTransfer(1, 5, c.getLedgerTimeMs()+1)
@@ -91,6 +96,10 @@ func TestAnnouncementEndsWithItsAttempt(t *testing.T) {
 }
 
 func TestRetryIsAcknowledgedOnlyOnceACutOffNodeCannotReportTheEarlierOutcome(t *testing.T) {
+	versiontest.RunOnVersions(t, checkRetryIsAcknowledgedOnlyOnceACutOffNodeCannotReportTheEarlierOutcome)
+}
+
+func checkRetryIsAcknowledgedOnlyOnceACutOffNodeCannotReportTheEarlierOutcome(t *testing.T) {
 	submitFunctions := map[string]func(*fixture, protocol.Operation) outbox.Result{
 		"ordered": func(node *fixture, retry protocol.Operation) outbox.Result { return node.submitOperations(retry)[0] },
 		"signed":  func(node *fixture, retry protocol.Operation) outbox.Result { return node.submitSigned(retry)[0] },

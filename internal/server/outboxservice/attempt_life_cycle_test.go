@@ -12,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -46,6 +47,10 @@ func (c *cluster) commitAllBatches(blockCount int) {
 }
 
 func TestExpiryIsPermanentlyInvalidOnlyIfNoNodeCanPayIt(t *testing.T) {
+	versiontest.RunOnVersions(t, checkExpiryIsPermanentlyInvalidOnlyIfNoNodeCanPayIt)
+}
+
+func checkExpiryIsPermanentlyInvalidOnlyIfNoNodeCanPayIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		time.Sleep(100 * f.config.Network.GetSlotDuration())

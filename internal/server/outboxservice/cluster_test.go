@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const (
@@ -35,7 +36,7 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	founding := protocoltest.NewFixture(4, 4, 4)
+	founding := versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4))
 	genesis := founding.Genesis
 	genesis.StartTime, genesis.Timing.SlotMs = time.Now().Truncate(time.Second), 20
 	genesis.Timing.DuplicateWindowMs, genesis.Configuration.Parameters.DefaultLifetimeMs = clusterWindowBlockCount*clusterBlockMs, clusterLifetimeMs
@@ -52,14 +53,16 @@ func (c *cluster) addNode(member protocol.MemberIndex) {
 		// The router then accepts the encodings of both versions. The outbox follows the version of each commit.
 		genesis := *c.chain.Network.Genesis
 		config.Network = protocol.NewNetwork(&genesis)
-		config.Network.GetCurrentEpoch().ProtocolVersion = protocol.Version2
+		config.Network.GetCurrentEpoch().ProtocolVersion = versiontest.SelectVersion(c.t, protocol.Version2)
 		config.Self, config.PaymentSigner = member, protocoltest.GetSigner(member, "payment")
 		config.Store.(*fixture).head = c.genesis
 	}))
 }
 
-// activateVersion2 changes the rules of execution from the next block on.
-func (c *cluster) activateVersion2() { c.activateVersion(protocol.Version2) }
+// activateVersion2 changes the rules of execution from the next block on. A cluster on the default version stays on it.
+func (c *cluster) activateVersion2() {
+	c.activateVersion(versiontest.SelectVersion(c.t, protocol.Version2))
+}
 
 func (c *cluster) activateVersion(version uint32) {
 	head := *c.chain.State.GetHead()

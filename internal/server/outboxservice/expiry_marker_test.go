@@ -10,6 +10,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -56,6 +57,10 @@ func TestExpiredIDGetsNoDefaultExpiryAfterLostDisk(t *testing.T) {
 }
 
 func TestMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry(t *testing.T) {
+	versiontest.RunOnVersions(t, checkMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry)
+}
+
+func checkMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry(t *testing.T) {
 	f := newFixture(t)
 	f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
 	f.commitBatches(11)
@@ -97,6 +102,10 @@ func TestMarkerWaitsForRecentCheckpoint(t *testing.T) {
 
 // A client that fails over signs its transfer again, with a later expiry. The bank refunds on the first node's report.
 func TestExpiryAtANodeWithoutPaymentKeyCancelsAnAttemptThatWasSignedAgain(t *testing.T) {
+	versiontest.RunOnVersions(t, checkExpiryAtANodeWithoutPaymentKeyCancelsAnAttemptThatWasSignedAgain)
+}
+
+func checkExpiryAtANodeWithoutPaymentKeyCancelsAnAttemptThatWasSignedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		own, other := c.nodes[0], c.nodes[1]

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -89,6 +90,10 @@ func TestUnconfirmedExpiryLeavesTheOutbox(t *testing.T) {
 }
 
 func TestHistoryGapRefusesPaymentsByDefault(t *testing.T) {
+	versiontest.RunOnVersions(t, checkHistoryGapRefusesPaymentsByDefault)
+}
+
+func checkHistoryGapRefusesPaymentsByDefault(t *testing.T) {
 	f := newFixture(t)
 	f.hasGap.Store(true)
 	explicit := newTransfer(2, 5, f.getExpiryMs(50))

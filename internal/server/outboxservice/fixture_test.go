@@ -18,6 +18,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -49,7 +50,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {
-	genesis := protocoltest.NewFixture(4, 4, 4).Genesis
+	genesis := versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4)).Genesis
 	genesis.StartTime, genesis.Timing.SlotMs = time.Now().Truncate(time.Second), 20
 	network := protocol.NewNetwork(genesis)
 	f := &fixture{

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -21,6 +22,10 @@ func (f *fixture) signWithoutAuthority(operations ...protocol.Operation) *protoc
 }
 
 func TestBatchWithoutAuthorityIsNotQueued(t *testing.T) {
+	versiontest.RunOnVersions(t, checkBatchWithoutAuthorityIsNotQueued)
+}
+
+func checkBatchWithoutAuthorityIsNotQueued(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newRotatedFixture(t)
 		transfer := newTransfer(1, 5, f.getExpiryMs(1))

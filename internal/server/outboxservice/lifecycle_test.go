@@ -248,7 +248,10 @@ func (r *lifeCycleRun) toggleFunds() *protocol.Batch {
 	return r.chain.SignBatch(transfer)
 }
 
-func TestOutboxFollowsTheLifeCycleModel(t *testing.T) { checkLifeCycleModel(t, protocol.Version2) }
+func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
+	testtier.RequireFull(t)
+	checkLifeCycleModel(t, protocol.Version2)
+}
 
 func TestOutboxFollowsTheLifeCycleModelInVersion3(t *testing.T) {
 	checkLifeCycleModel(t, protocol.Version3)

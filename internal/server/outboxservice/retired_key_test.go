@@ -12,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -45,6 +46,10 @@ func (f *fixture) countAdopted(batch *protocol.Batch) (count int) {
 }
 
 func TestForwardedBatchOfAReplacedKeyGetsItsMarker(t *testing.T) {
+	versiontest.RunOnVersions(t, checkForwardedBatchOfAReplacedKeyGetsItsMarker)
+}
+
+func checkForwardedBatchOfAReplacedKeyGetsItsMarker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newRotatedFixture(t)
 		transfer := newTransfer(1, 5, f.getExpiryMs(rotationSlot-1))
@@ -134,10 +139,16 @@ func TestForwardedBatchOfARevokedKeyGetsItsMarkerAfterTheRotation(t *testing.T) 
 }
 
 func TestAttemptExpiresWhileTheNodeLacksThePaymentKey(t *testing.T) {
+	versiontest.RunOnVersions(t, checkAttemptExpiresWhileTheNodeLacksThePaymentKey)
+}
+
+func checkAttemptExpiresWhileTheNodeLacksThePaymentKey(t *testing.T) {
 	for name, key := range map[string]protocol.PublicKey{"revoked": {}, "replaced": protocoltest.GetSigner(0, "rotated payment").GetPublicKey()} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, func(config *Config) { config.Network.Configuration.ProtocolVersion = protocol.Version2 })
+				f := newFixture(t, func(config *Config) {
+					config.Network.Configuration.ProtocolVersion = versiontest.SelectVersion(t, protocol.Version2)
+				})
 				transfer, unexpired := newTransfer(1, 5, f.getExpiryMs(rotationSlot+1)), newTransfer(2, 5, f.getExpiryMs(9999))
 				requireResults(t, f.submitOperations(transfer, unexpired), outbox.StatusPending, outbox.StatusPending)
 				f.commitPaymentKey(key)

@@ -11,10 +11,15 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 func TestRepeatsAndConflicts(t *testing.T) {
+	versiontest.RunOnVersions(t, checkRepeatsAndConflicts)
+}
+
+func checkRepeatsAndConflicts(t *testing.T) {
 	f, refusal := newFixture(t), errors.New("refused")
 	results := f.submitOperations(newTransfer(1, 5, 0), newTransfer(1, 5, f.getExpiryMs(99)), newTransfer(1, 6, 0), newTransfer(2, 0, 0))
 	requireResults(t, results, outbox.StatusPending, outbox.StatusPending, outbox.ErrConflict, outbox.StatusPending)
@@ -74,6 +79,10 @@ func TestMemosAreComparedAsPlaintext(t *testing.T) {
 }
 
 func TestTentativeStatusFollowsReorganizations(t *testing.T) {
+	versiontest.RunOnVersions(t, checkTentativeStatusFollowsReorganizations)
+}
+
+func checkTentativeStatusFollowsReorganizations(t *testing.T) {
 	f := newFixture(t)
 	results := f.submitOperations(newTransfer(1, 5, 0))
 	own, foreign := receiveValue(t, f.sent), f.signBatch(protocoltest.NewTransfer(1, 2, 1, 5, 1))
@@ -179,6 +188,10 @@ func TestSubmitBatchChecks(t *testing.T) {
 }
 
 func TestConcurrentRepeatsRaceWithCommits(t *testing.T) {
+	versiontest.RunOnVersions(t, checkConcurrentRepeatsRaceWithCommits)
+}
+
+func checkConcurrentRepeatsRaceWithCommits(t *testing.T) {
 	const workerCount, transferCount = 6, 60
 	f := newFixture(t)
 	var workers sync.WaitGroup
@@ -218,6 +231,10 @@ func TestConcurrentRepeatsRaceWithCommits(t *testing.T) {
 }
 
 func TestSizeLimitRefusesUntilOperationsResolve(t *testing.T) {
+	versiontest.RunOnVersions(t, checkSizeLimitRefusesUntilOperationsResolve)
+}
+
+func checkSizeLimitRefusesUntilOperationsResolve(t *testing.T) {
 	f := newFixture(t, func(config *Config) { config.MaxOperationCount = 2 })
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0), newTransfer(2, 5, 0), newTransfer(3, 5, 0), newTransfer(1, 5, 0)),
 		outbox.StatusPending, outbox.StatusPending, outbox.ErrOverloaded, outbox.StatusPending)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -18,6 +19,10 @@ func (f *fixture) signOffer() {
 }
 
 func TestUnauthenticatedOutboxKeepsOnlyExpiriesThatTheLedgerConfirms(t *testing.T) {
+	versiontest.RunOnVersions(t, checkUnauthenticatedOutboxKeepsOnlyExpiriesThatTheLedgerConfirms)
+}
+
+func checkUnauthenticatedOutboxKeepsOnlyExpiriesThatTheLedgerConfirms(t *testing.T) {
 	f := newFixture(t)
 	expired, paid, unused := newTransfer(1, 5, f.getExpiryMs(10)), newTransfer(2, 5, f.getExpiryMs(10)), newTransfer(3, 5, f.getExpiryMs(10))
 	paidAndMarked, extended := newTransfer(4, 5, f.getExpiryMs(10)), newTransfer(5, 5, f.getExpiryMs(5000))
@@ -45,6 +50,11 @@ func TestUnauthenticatedOutboxKeepsOnlyExpiriesThatTheLedgerConfirms(t *testing.
 	_, isStored, findErr := f.expiries.FindExpiry(unused.GetKey())
 	offers, _, offerErr := f.ReadSignedExchanges(nil, 10)
 	require.NoError(t, errors.Join(eventErr, findErr, offerErr))
+	if f.GetHead().Configuration.IsVersion2() { // The marker holds the attempt, so no stored expiry is copied.
+		require.Equal(t, []any{0, false, 0}, []any{len(events), isStored, len(offers)})
+		requireResults(t, f.lookUpOperation(expired), outbox.StatusExpired)
+		return
+	}
 	require.Len(t, events, 1)
 	require.Equal(t, []any{expired.ID, false, 0}, []any{events[0].Operation.ID, isStored, len(offers)})
 }

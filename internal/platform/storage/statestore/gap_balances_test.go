@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // newHiddenBalanceFixture returns a store with two gaps, between which one commit shows too few balances.
@@ -30,6 +31,11 @@ func (f *gapFixture) countGapBalancesFiles(t *testing.T) int {
 }
 
 func TestBalancesStoredAtAnInstallationLetAnEarlierGapBeFilled(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkBalancesStoredAtAnInstallationLetAnEarlierGapBeFilled)
+}
+
+func checkBalancesStoredAtAnInstallationLetAnEarlierGapBeFilled(t *testing.T) {
 	t.Parallel()
 	f := newHiddenBalanceFixture(t)
 	require.NoError(t, f.fillFirstGapPartly(t))

@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func listTransferPositions(t *testing.T, store *Store, query PageQuery) (positions []uint64) {
@@ -57,6 +58,11 @@ func isInGaps(gaps []Gap) func(position uint64) bool {
 
 func TestListingsIncludeBackfilledEntries(t *testing.T) {
 	t.Parallel()
+	versiontest.RunOnVersions(t, checkListingsIncludeBackfilledEntries)
+}
+
+func checkListingsIncludeBackfilledEntries(t *testing.T) {
+	t.Parallel()
 	chain, fs := newTestChain(t, 12, 30), vfs.NewMem()
 	complete, snapshot := captureSnapshot(t, chain, 15)
 	require.NoError(t, chain.openStore(t, fs).Install(snapshot))
@@ -77,6 +83,11 @@ func TestBackfillOfAConvertedHistoryKeepsTheEntriesAroundItsGaps(t *testing.T) {
 
 // Release 0.2.0 appended the backfill records behind converted records that span the gaps.
 func TestOpenRepairsOverlappingRecordsAcrossPowerLoss(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkOpenRepairsOverlappingRecordsAcrossPowerLoss)
+}
+
+func checkOpenRepairsOverlappingRecordsAcrossPowerLoss(t *testing.T) {
 	t.Parallel()
 	const logDirectory, backfillRecordType = testDirectory + "/history.v2/log", 2
 	f := newGapFixture(t)
@@ -113,6 +124,11 @@ func TestOpenRepairsOverlappingRecordsAcrossPowerLoss(t *testing.T) {
 
 func TestMigrationKeepsAConvertedHistoryBesideAnEmptyOldOne(t *testing.T) {
 	t.Parallel()
+	versiontest.RunOnVersions(t, checkMigrationKeepsAConvertedHistoryBesideAnEmptyOldOne)
+}
+
+func checkMigrationKeepsAConvertedHistoryBesideAnEmptyOldOne(t *testing.T) {
+	t.Parallel()
 	chain, fs := newTestChain(t, 11, 10), vfs.NewMem()
 	complete, store := chain.openStore(t, vfs.NewMem()), chain.openStore(t, fs)
 	chain.commitRemainder(t, complete)
@@ -143,6 +159,11 @@ func TestMigrationSetsAnOutdatedConvertedHistoryAside(t *testing.T) {
 }
 
 func TestOpenReportsAMissingFirstSegment(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkOpenReportsAMissingFirstSegment)
+}
+
+func checkOpenReportsAMissingFirstSegment(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"history.v2/log", "chain"} {
 		t.Run(name, func(t *testing.T) {

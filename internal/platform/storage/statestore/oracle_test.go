@@ -148,6 +148,15 @@ func convertHashes(hashes []protocol.Hash) (converted [][]byte) {
 	return converted
 }
 
+// hashExpectedLeaf returns the leaf of entry in a ledger that has always had the protocol version of configuration.
+func hashExpectedLeaf(configuration *protocol.Configuration, entry ledger.Entry) protocol.Hash {
+	var leafSlot protocol.Slot
+	if configuration.IsVersion2() {
+		leafSlot = entry.Slot
+	}
+	return protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome, leafSlot)
+}
+
 func (e *expectedState) compareProofs(t testing.TB, store *Store) error {
 	head := e.GetHead().Checkpoint
 	for _, diff := range e.diffs {
@@ -164,7 +173,7 @@ func (e *expectedState) compareProofs(t testing.TB, store *Store) error {
 			if hashes, err = store.ProveInclusion(entry.Position, old.LedgerSize); err != nil {
 				return err
 			}
-			leaf := protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome, 0)
+			leaf := hashExpectedLeaf(e.GetHead().Configuration, entry)
 			require.NoError(t, proof.VerifyInclusion(rfc6962.DefaultHasher, entry.Position, old.LedgerSize, leaf[:], convertHashes(hashes), old.LogRoot[:]))
 		}
 	}

@@ -10,9 +10,14 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestOpenProposalOutlivesTheRetention(t *testing.T) {
+	versiontest.RunOnVersions(t, checkOpenProposalOutlivesTheRetention)
+}
+
+func checkOpenProposalOutlivesTheRetention(t *testing.T) {
 	chain, fs := newTestChain(t, 1, 0), vfs.NewCrashableMem()
 	executed, store := chaintest.NewChain(t, chain.fixture), chain.openStore(t, fs)
 	expected := &governance.Change{ProtocolVersion: protocol.LatestVersion + 1}

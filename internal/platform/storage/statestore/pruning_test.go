@@ -16,6 +16,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // comparePartialStore requires that store gives each response of complete, which has the same head and
@@ -37,7 +38,7 @@ func comparePartialStore(t *testing.T, chain *testChain, complete, store *Store)
 		if requireEqual(t, "the proof is pruned", !isHeld, IsPruned(err)); isHeld {
 			require.NoError(t, err)
 			requireEqualEntries(t, []ledger.Entry{entry}, []ledger.Entry{proof.Entry})
-			requireValidProof(t, proof)
+			requireValidProof(t, chain, proof)
 		}
 		_, err = store.ReadEntries(entry.Position, 1)
 		requireEqual(t, "the page is pruned", !isInLedger, IsPruned(err))
@@ -50,14 +51,14 @@ func comparePartialStore(t *testing.T, chain *testChain, complete, store *Store)
 	compareStatements(t, expected, complete, store)
 }
 
-func requireValidProof(t *testing.T, proof EntryProof) {
+func requireValidProof(t *testing.T, chain *testChain, proof EntryProof) {
 	t.Helper()
 	entry, checkpoint := proof.Entry, proof.Certificate.Checkpoint
 	var path tlog.RecordProof
 	for _, hash := range proof.InclusionPath {
 		path = append(path, tlog.Hash(hash))
 	}
-	leaf := protocol.HashEntry(entry.Position, entry.Operation.Hash, entry.Outcome, 0)
+	leaf := hashExpectedLeaf(chain.head.Configuration, entry)
 	require.NoError(t, tlog.CheckRecord(path, int64(checkpoint.LedgerSize), tlog.Hash(checkpoint.LogRoot), int64(entry.Position), tlog.Hash(leaf)))
 }
 
@@ -131,6 +132,10 @@ func pruneUpTo(t *testing.T, store *Store, lastSlot protocol.Slot) {
 }
 
 func TestPruningKeepsOwnEntriesAcrossPowerLoss(t *testing.T) {
+	versiontest.RunOnVersions(t, checkPruningKeepsOwnEntriesAcrossPowerLoss)
+}
+
+func checkPruningKeepsOwnEntriesAcrossPowerLoss(t *testing.T) {
 	chain := newTestChain(t, 11, 60)
 	complete := chain.openStore(t, vfs.NewMem())
 	chain.commitUpTo(t, complete, len(chain.commits))
@@ -203,6 +208,10 @@ func (c *testChain) commitRemainder(t *testing.T, store *Store) {
 }
 
 func TestInterruptedInstallationLeavesTheOldOrTheNewState(t *testing.T) {
+	versiontest.RunOnVersions(t, checkInterruptedInstallationLeavesTheOldOrTheNewState)
+}
+
+func checkInterruptedInstallationLeavesTheOldOrTheNewState(t *testing.T) {
 	chain := newTestChain(t, 12, 60)
 	complete, snapshot := captureSnapshot(t, chain, 45)
 	requireEqual(t, "the snapshot omits old IDs", true, snapshot.FirstKeyPosition > 0)
@@ -233,6 +242,10 @@ func TestInterruptedInstallationLeavesTheOldOrTheNewState(t *testing.T) {
 }
 
 func TestExpiryNeedsAnIndexOverTheWholeLifetime(t *testing.T) {
+	versiontest.RunOnVersions(t, checkExpiryNeedsAnIndexOverTheWholeLifetime)
+}
+
+func checkExpiryNeedsAnIndexOverTheWholeLifetime(t *testing.T) {
 	chain, fs := newTestChain(t, 12, 60), vfs.NewMem()
 	_, snapshot := captureSnapshot(t, chain, 45)
 	require.NoError(t, chain.openStore(t, fs).Install(snapshot))

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func cloneFiles(fs *vfs.MemFS) *vfs.MemFS {
@@ -102,6 +104,11 @@ func collectCrashPoints(t *testing.T, chain *testChain, start crashPoint, random
 
 func TestPowerLossKeepsEveryCommit(t *testing.T) {
 	t.Parallel()
+	versiontest.RunOnVersions(t, checkPowerLossKeepsEveryCommit)
+}
+
+func checkPowerLossKeepsEveryCommit(t *testing.T) {
+	t.Parallel()
 	chain, random := newTestChain(t, 10, 24), rand.New(rand.NewPCG(10, 0))
 	points := collectCrashPoints(t, chain, crashPoint{fs: vfs.NewCrashableMem()}, random, 6)
 	pointCount := 0
@@ -113,6 +120,11 @@ func TestPowerLossKeepsEveryCommit(t *testing.T) {
 }
 
 func TestTornCommitAtEveryOffset(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkTornCommitAtEveryOffset)
+}
+
+func checkTornCommitAtEveryOffset(t *testing.T) {
 	t.Parallel()
 	chain, fs := newTestChain(t, 3, 2), vfs.NewCrashableMem()
 	store := chain.openStore(t, fs)
@@ -134,6 +146,11 @@ func TestTornCommitAtEveryOffset(t *testing.T) {
 }
 
 func TestCorruptionIsNeverServed(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkCorruptionIsNeverServed)
+}
+
+func checkCorruptionIsNeverServed(t *testing.T) {
 	t.Parallel()
 	chain, random := newTestChain(t, 12, 24), rand.New(rand.NewPCG(12, 0))
 	fs := buildFiles(t, chain)

@@ -18,9 +18,15 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestQueriesMatchExecutionAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkQueriesMatchExecutionAcrossRestarts)
+}
+
+func checkQueriesMatchExecutionAcrossRestarts(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		chain := newTestChain(t, seed, 60)

@@ -12,9 +12,15 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestOpenRefusesAFalseBalanceWithAValidChecksum(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkOpenRefusesAFalseBalanceWithAValidChecksum)
+}
+
+func checkOpenRefusesAFalseBalanceWithAValidChecksum(t *testing.T) {
 	t.Parallel()
 	chain, fs := newTestChain(t, 11, 5), vfs.NewMem()
 	store := chain.openStore(t, fs)

@@ -9,9 +9,15 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestBackfillCompletesAnUnverifiedHistory(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkBackfillCompletesAnUnverifiedHistory)
+}
+
+func checkBackfillCompletesAnUnverifiedHistory(t *testing.T) {
 	t.Parallel()
 	for name, removedCount := range map[string]int{"unaltered": 0, "altered": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -30,7 +36,7 @@ func TestBackfillCompletesAnUnverifiedHistory(t *testing.T) {
 			require.Equal(t, store.GetCoverage().FirstPosition, store.GetCoverage().CountGapEntries())
 			proof, err := store.ProveEntry(own[0].Position)
 			require.NoError(t, err)
-			requireValidProof(t, proof)
+			requireValidProof(t, f.chain, proof)
 			reopenCount := 0
 			for len(store.GetCoverage().Gaps) > 0 {
 				if err = store.FillGap(f.readPage(t, store, 30), store.GetHead().Certificate); errors.Is(err, ErrNeedsReopen) {

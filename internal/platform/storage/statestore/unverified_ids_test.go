@@ -11,6 +11,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/idindex"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // forgeIDIndex replaces the ID index of the closed store by one of all entries, with forgedKey at forgedPosition.
@@ -30,6 +31,11 @@ func forgeIDIndex(t *testing.T, store *Store, entries []ledger.Entry, forgedPosi
 }
 
 func TestForgedIDIndexNeitherHidesNorInventsAPrunedPayment(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkForgedIDIndexNeitherHidesNorInventsAPrunedPayment)
+}
+
+func checkForgedIDIndexNeitherHidesNorInventsAPrunedPayment(t *testing.T) {
 	t.Parallel()
 	f := &gapFixture{chain: newTestChain(t, 12, 30), fs: vfs.NewMem()}
 	f.complete, f.store = f.chain.openStore(t, vfs.NewMem()), f.chain.openStore(t, f.fs)
