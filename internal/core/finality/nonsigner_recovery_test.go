@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 func (c *cluster) waitForRecovery(node *testNode) {
@@ -133,6 +134,7 @@ func TestRestartReplyGivesANonSignerSkipCertificates(t *testing.T) {
 // TestRandomWipesOfAChangingSigner wipes a member that is a signer only in odd epochs. The cluster
 // fails if it contradicts a vote, which a new branch after each wipe provokes.
 func TestRandomWipesOfAChangingSigner(t *testing.T) {
+	testtier.RequireFull(t)
 	for seed := range *seedCount {
 		c := newCluster(t, seed, 8, 7)
 		for epoch := 1; epoch <= 5; epoch++ {

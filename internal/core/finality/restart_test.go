@@ -9,6 +9,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
@@ -162,6 +163,7 @@ func TestRecoveryAcrossAnEpochBoundary(t *testing.T) {
 // TestRandomFaults mixes loss, partitions, power losses, lost logs, Byzantine members and epoch changes. The
 // cluster checks safety throughout, and finality must resume when the faults end.
 func TestRandomFaults(t *testing.T) {
+	testtier.RequireFull(t)
 	for seed := range *seedCount {
 		c := newCluster(t, seed, 9, 7)
 		c.addEpoch(protocol.Slot(3+c.random.IntN(15)), 2, 7)

@@ -284,6 +284,7 @@ func checkLateBranch(t *testing.T, version uint32) {
 
 // Views that fail by early skips last a round trip, so on a LAN many windows pass within one timeout.
 func TestTieBreakWindowsFollowFastSplitViews(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	config := newAttackConfig(1, "lan", "healthy", 5, 5, 0)
 	config.GetRoundTripTime = func(_, _ protocol.MemberIndex) time.Duration { return 4 * time.Millisecond }
