@@ -102,7 +102,8 @@ type File struct {
 	segments [][]int
 	// retryEndTimes has, by the first index of a segment, the time until which the label of an unfinished retry fixes its content.
 	retryEndTimes map[int]time.Time
-	lastRevision  revision
+	// revisions has, in ledger order, the revisions that earlier runs have put on the ledger.
+	revisions []revision
 	// nextRevisionID is empty if the file needs no revisions.
 	nextRevisionID string
 }

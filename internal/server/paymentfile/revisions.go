@@ -27,16 +27,15 @@ const (
 	revisionLabelFormat = "revision %d %t %s"
 )
 
-// revision describes the file of a run that retried or appended payments without an ID.
+// revision describes the file of a run that retried, continued or appended payments without an ID.
 type revision struct {
-	// entry is nil if the reference has no revision.
 	entry        *client.Operation
 	paymentCount int
 	hasRetries   bool
 	digest       string
 }
 
-// loadRevision sets lastRevision and nextRevisionID. It must precede the look-ups of the payments, so that they are at least as recent.
+// loadRevision sets revisions and nextRevisionID. It must precede the look-ups of the payments, so that they are at least as recent.
 func (f *File) loadRevision(ctx context.Context, node Node) error {
 	if f.getHandoffMargin() == 0 {
 		return nil // The member has no secondary node.
@@ -50,7 +49,7 @@ func (f *File) loadRevision(ctx context.Context, node Node) error {
 		parsed := revision{entry: entry}
 		_, err = fmt.Sscanf(entry.Label, revisionLabelFormat, &parsed.paymentCount, &parsed.hasRetries, &parsed.digest)
 		if err == nil && parsed.paymentCount > 0 && entry.Status != client.StatusExpired {
-			f.lastRevision = parsed
+			f.revisions = append(f.revisions, parsed)
 		}
 	}
 }
@@ -64,47 +63,60 @@ func (r *revision) mayHaveUnknownAttempt(last *client.Operation) bool {
 	return position < getFinalPosition(r.entry) || position == math.MaxUint64
 }
 
-// planRevision sets needsRevision. It fails if the file differs from the last revision while attempts of that may be in transit.
-func (p *Plan) planRevision(ctx context.Context) error {
+// planRevision sets needsRevision. It fails if the file differs from any revision while attempts of that may be in transit.
+func (p *Plan) planRevision(ctx context.Context) (err error) {
 	if p.file.nextRevisionID == "" {
 		return nil
 	}
-	indexes, last, network := p.file.listDerivedIndexes(), &p.file.lastRevision, p.file.network
-	if p.needsRevision = p.findRevisedIndexes(indexes); len(p.needsRevision) == 0 || last.entry == nil {
+	indexes, continuesLast := p.file.listDerivedIndexes(), false
+	if p.needsRevision = p.findRevisedIndexes(indexes); len(p.needsRevision) == 0 {
 		return nil
 	}
-	endTime := last.entry.Time.Add(time.Duration(network.MaxLifetimeMs) * time.Millisecond)
+	for _, earlier := range p.file.revisions {
+		if continuesLast, err = p.checkRevision(ctx, earlier, indexes); err != nil {
+			return err
+		}
+	}
+	if continuesLast {
+		p.needsRevision = nil
+	}
+	return nil
+}
+
+// checkRevision fails if the payments at indexes differ from earlier while attempts of that may be in transit.
+// It reports whether earlier covers every request in needsRevision.
+func (p *Plan) checkRevision(ctx context.Context, earlier revision, indexes []int) (isContinued bool, _ error) {
+	network := p.file.network
+	endTime := earlier.entry.Time.Add(time.Duration(network.MaxLifetimeMs) * time.Millisecond)
 	mayBeInTransit := func(index int) bool {
-		return p.file.Payments[index].ordinal <= last.paymentCount && last.mayHaveUnknownAttempt(p.history[index].last)
+		return p.file.Payments[index].ordinal <= earlier.paymentCount && earlier.mayHaveUnknownAttempt(p.history[index].last)
 	}
-	if network.Reference.Time.After(endTime) || (last.paymentCount <= len(indexes) && !slices.ContainsFunc(indexes, mayBeInTransit)) {
-		return nil
+	if network.Reference.Time.After(endTime) || (earlier.paymentCount <= len(indexes) && !slices.ContainsFunc(indexes, mayBeInTransit)) {
+		return false, nil
 	}
-	digest, err := p.computeRevisionDigest(ctx, indexes[:min(last.paymentCount, len(indexes))])
+	digest, err := p.computeRevisionDigest(ctx, indexes[:min(earlier.paymentCount, len(indexes))])
 	if err != nil {
-		return err
-	} else if digest != last.digest && !p.file.options.AssumesUnchanged {
-		return fmt.Errorf("--reference %q belongs to an unfinished file with other payments, which may still be in transit until %s. "+
+		return false, err
+	} else if digest != earlier.digest && !p.file.options.AssumesUnchanged {
+		return false, fmt.Errorf("--reference %q belongs to an unfinished file with other payments, which may still be in transit until %s. "+
 			"If rows were only corrected, and none was moved or deleted, add --assume-unchanged. %s", p.file.statedReference, endTime.UTC().Format(time.RFC3339), changedFileAdvice)
 	}
 	defaultExpiry := network.Reference.Time.Add(time.Duration(network.DefaultLifetimeMs) * time.Millisecond)
 	isUncovered := func(index int) bool {
 		return p.needsRevision[index] && (!mayBeInTransit(index) || cmp.Or(p.requests[index].ExpiresAt, defaultExpiry).After(endTime))
 	}
-	if digest == last.digest && !slices.ContainsFunc(indexes, isUncovered) {
-		p.needsRevision = nil // This run continues that of the last revision.
-	}
-	return nil
+	return digest == earlier.digest && !slices.ContainsFunc(indexes, isUncovered), nil
 }
 
-// findRevisedIndexes returns the set of the unsent retries, and of the unsent payments outside the labeled
+// findRevisedIndexes returns the set of all unsent payments if any has an unpaid attempt, and otherwise of those outside the labeled
 // segments unless every payment before the new segment is final. indexes has all payments without an ID.
 func (p *Plan) findRevisedIndexes(indexes []int) map[int]bool {
 	labeledCount := len(slices.Concat(p.file.segments...))
 	mayBeRetried := slices.ContainsFunc(indexes[:len(indexes)-len(p.file.newSegment)], func(index int) bool { return p.Results[index].Status != client.StatusFinal })
+	hasUnpaidAttempt := slices.ContainsFunc(indexes, func(index int) bool { return isUnpaid(p.history[index].last) })
 	isRevised := map[int]bool{}
 	for offset, index := range indexes {
-		if p.Results[index].Status == StatusUnsent && (p.history[index].last != nil || (offset >= labeledCount && mayBeRetried)) {
+		if p.Results[index].Status == StatusUnsent && (hasUnpaidAttempt || (offset >= labeledCount && mayBeRetried)) {
 			isRevised[index] = true
 		}
 	}
@@ -156,5 +168,5 @@ func (p *Plan) submitRevision(ctx context.Context, chunkIndexes []int) error {
 		p.needsRevision = nil
 		return nil
 	}
-	return fmt.Errorf("retried and appended payments are sent only once the file's revision is on the ledger: %w", err)
+	return fmt.Errorf("the remaining payments are sent only once the file's revision is on the ledger: %w", err)
 }
