@@ -43,7 +43,9 @@ func parseExpectations(arguments []string) (expectations, error) {
 
 func (e expectations) checkEntry(entry receipt.Entry) error {
 	expectsContent := len(e) > 1 || (len(e) == 1 && e["status"] == "")
-	if expectsContent && e["type"] == "" && !slices.Contains(paymentTypes, entry.Type) {
+	// A redemption has the debited account of a removed member in the creditor's fields.
+	isFalseCredit := entry.Type == protocol.KindRedeem.String() && (e["creditor"] != "" || e["credit_account"] != "")
+	if expectsContent && e["type"] == "" && (isFalseCredit || !slices.Contains(paymentTypes, entry.Type)) {
 		return fmt.Errorf("its type is %s, which is not a payment; to accept it, add --expect type=%[1]s", entry.Type)
 	}
 	encoded, err := json.Marshal(entry)

@@ -23,3 +23,12 @@ func TestExpectedPaymentIsNotSatisfiedByAnEntryThatPaysNothingNew(t *testing.T) 
 		require.NoError(t, checkType(entryType, "amount=12.50"))
 	}
 }
+
+func TestExpectedCreditIsNotSatisfiedByARedemption(t *testing.T) {
+	entry := receipt.Entry{Type: "redeem", Status: receipt.StatusFinal, Creditor: "member-001", CreditAccount: "usd"}
+	for _, expected := range []expectations{{"creditor": "member-001"}, {"credit_account": "usd"}} {
+		require.ErrorContains(t, expected.checkEntry(entry), "type=redeem")
+		expected["type"] = "redeem"
+		require.NoError(t, expected.checkEntry(entry))
+	}
+}
