@@ -26,3 +26,5 @@ So it did among the retried rows, behind 130 new rows, and after 130 rejections 
 
 **Tests.** `TestRemovedUETRIsDetectedBehindManyRejectedTransactions`, `TestRemovedUETRIsDetectedAmongManyPaidTransactionsWithItsEndToEndID` and
 `TestEachSearchForARemovedUETREndsAtItsResultLimitOrAGap` failed without the fix.
+
+**Check.** An independent tester (a model) found one more cost. After 50,000 rejections with one `EndToEndId`, a transaction with that ID took 1.8 to 3.6 s instead of 0.2 to 0.4 s, on a loaded machine.

@@ -11,6 +11,9 @@ import (
 // lagHoldDuration is how long /readyz still fails after a lag. A proxy closes the waiting requests at each change, so a varying delay must not cause many.
 const lagHoldDuration = 20 * time.Second
 
+// lagHandoverDuration is how long only the member's other nodes must be delayed to end that hold. When this node's own delay changes, its peers' results differ briefly.
+const lagHandoverDuration = 1500 * time.Millisecond
+
 var errDelayedLinks = errors.New("its round trips to most producers and to its member's other nodes exceed 2 s, and its ledger lags")
 
 // delayCounts counts the live peers of a set, and those among them for which transport.Transport.IsDelayed holds.
@@ -47,9 +50,30 @@ func (d linkDelays) isLagging(wasLagging bool, checkpointAge time.Duration) bool
 	return d.ownNodes.delayedCount > 0 && 2*d.producers.delayedCount > d.producers.liveCount && (wasLagging || checkpointAge > cutOffTimeout)
 }
 
+// linkLag decides whether /readyz fails for delayed links.
+type linkLag struct {
+	hasDelayedLinks bool
+	// laggedAt is when linkDelays.isLagging last held.
+	laggedAt time.Time
+	// replaceableAt is when the delays last allowed that another node of the member has better links.
+	replaceableAt time.Time
+}
+
+// recordDelays sets hasDelayedLinks until lagHoldDuration after a lag, or until the member's other nodes stop or lag instead.
+func (l *linkLag) recordDelays(now time.Time, delays linkDelays, checkpointAge time.Duration) {
+	if delays.isLagging(l.hasDelayedLinks, checkpointAge) {
+		l.laggedAt, l.replaceableAt = now, now
+	} else if delays.ownNodes.delayedCount < delays.ownNodes.liveCount || checkpointAge > cutOffTimeout {
+		l.replaceableAt = now
+	} else if now.Sub(l.replaceableAt) > lagHandoverDuration {
+		l.laggedAt = time.Time{}
+	}
+	l.hasDelayedLinks = delays.ownNodes.liveCount > 0 && now.Sub(l.laggedAt) < lagHoldDuration
+}
+
 // CheckLinks implements api.NodeView.
 func (n *node) CheckLinks() error {
-	if n.status.Load().hasDelayedLinks {
+	if n.status.Load().linkLag.hasDelayedLinks {
 		return errDelayedLinks
 	}
 	return nil

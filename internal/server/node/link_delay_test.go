@@ -35,6 +35,29 @@ func TestOnlyANodeWhoseOwnLinksAreDelayedLags(t *testing.T) {
 	}
 }
 
+func TestHoldAfterALagEndsWhenTheOtherNodeLags(t *testing.T) {
+	ownDelays, otherNodeDelays := linkDelays{delayCounts{9, 9}, delayCounts{1, 1}}, linkDelays{delayCounts{9, 0}, delayCounts{1, 1}}
+	noDelays := linkDelays{ownNodes: delayCounts{1, 0}}
+	var lag linkLag
+	for second, step := range []struct {
+		delays        linkDelays
+		checkpointAge time.Duration
+		expected      bool
+	}{
+		{ownDelays, 3 * time.Second, true},
+		{otherNodeDelays, 3 * time.Second, true}, // A rising delay can show on the link to the other node first.
+		{otherNodeDelays, 3 * time.Second, true},
+		{noDelays, time.Second, true},
+		{otherNodeDelays, time.Second, true},
+		{otherNodeDelays, time.Second, false},
+		{noDelays, time.Second, false},
+		{ownDelays, 3 * time.Second, true},
+	} {
+		lag.recordDelays(time.Unix(int64(second), 0), step.delays, step.checkpointAge)
+		require.Equal(t, step.expected, lag.hasDelayedLinks, "second %d", second)
+	}
+}
+
 // delayedConnection reads from a pipe that receives the data of Conn after a delay.
 type delayedConnection struct {
 	net.Conn

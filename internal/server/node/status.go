@@ -25,9 +25,7 @@ type statusSnapshot struct {
 	committedAt     time.Time
 	committedHeight uint64
 	connectivity    connectivity
-	// hasDelayedLinks is set until lagHoldDuration after laggedAt, when linkDelays.isLagging last held, or until the member's other nodes stop.
-	hasDelayedLinks bool
-	laggedAt        time.Time
+	linkLag         linkLag
 	// membershipProblems is computed once for each epoch.
 	epoch              *protocol.Epoch
 	membershipProblems []string
@@ -54,15 +52,11 @@ func (n *node) publishStatus(now time.Time) {
 		snapshot.committedAt = previous.committedAt
 	}
 	if previous != nil {
-		snapshot.connectivity, snapshot.laggedAt = previous.connectivity, previous.laggedAt
+		snapshot.connectivity, snapshot.linkLag = previous.connectivity, previous.linkLag
 	}
 	snapshot.connectivity = n.measureConnectivity(snapshot.connectivity)
 	checkpointTime := n.network.GetSlotTime(n.state.GetHead().Checkpoint.Slot)
-	delays := n.measureLinkDelays()
-	if delays.isLagging(previous != nil && previous.hasDelayedLinks, n.clock.GetTime().Sub(checkpointTime)) {
-		snapshot.laggedAt = now
-	}
-	snapshot.hasDelayedLinks = delays.ownNodes.liveCount > 0 && now.Sub(snapshot.laggedAt) < lagHoldDuration
+	snapshot.linkLag.recordDelays(now, n.measureLinkDelays(), n.clock.GetTime().Sub(checkpointTime))
 	reason := snapshot.connectivity.diagnoseCutOff(now.Sub(snapshot.committedAt), checkpointTime)
 	if snapshot.connectivity.isCutOff = reason != ""; snapshot.connectivity.isCutOff && status.State != consensus.StateSyncing {
 		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, reason, status.RefusesSubmissions || !n.IgnoresStalls
