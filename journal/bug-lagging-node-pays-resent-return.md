@@ -10,3 +10,4 @@
 It has no handoff margin, since a first return that is in no block is the known issue `resent-return-pays-twice`, which no margin ends.
 
 **Test.** `TestLaggingNodeDoesNotPayAResentReturn`. The reproducer gets 409, and the ledger has one return.
+The script of the known issue now pauses the producers after the plan, since a stalled node no longer stores that return.
