@@ -14,11 +14,16 @@ import (
 const restartTimeout = 30 * time.Second
 
 // FetchStateAfterAction is FetchState for a node that a final action may have restarted, as a promotion does.
-func FetchStateAfterAction(ctx context.Context, node *client.Client) (*State, error) {
+// It waits for a state that includes the entry at position, because a proxy can fail over to a node that has not committed it.
+func FetchStateAfterAction(ctx context.Context, node *client.Client, position uint64) (*State, error) {
 	for deadline := time.Now().Add(restartTimeout); ; time.Sleep(checkpointPollInterval) {
 		response, err := node.GetGovernance(ctx)
 		if err == nil {
-			return DecodeState(response)
+			state, decodeErr := DecodeState(response)
+			if decodeErr != nil || position < state.Checkpoint.LedgerSize {
+				return state, decodeErr
+			}
+			err = fmt.Errorf("the node's ledger size is %d, which excludes position %d", state.Checkpoint.LedgerSize, position)
 		}
 		problem, isProblem := errors.AsType[*client.Problem](err)
 		if (isProblem && !problem.IsRetryable) || ctx.Err() != nil || time.Now().After(deadline) {

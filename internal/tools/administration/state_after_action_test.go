@@ -26,7 +26,7 @@ func TestStateAfterAnActionIsRequestedUntilTheResponseIsNotRetryable(t *testing.
 	defer server.Close()
 	node, err := client.New(client.Config{Node: client.Endpoint{URL: server.URL, Token: "token"}, MaxAttemptCount: 1})
 	require.NoError(t, err)
-	_, err = administration.FetchStateAfterAction(t.Context(), node)
+	_, err = administration.FetchStateAfterAction(t.Context(), node, 0)
 	require.ErrorContains(t, err, "invalid governance state", "the response after the refusals is decoded")
 	require.EqualValues(t, refusalCount+1, requestCount.Load())
 }

@@ -218,7 +218,7 @@ func (e *environment) submitAction(command *cobra.Command, batch client.SignedBa
 	if err != nil {
 		return result, nil, fmt.Errorf("%w; 'lindqvist governance list' shows the current state", err)
 	}
-	state, err := administration.FetchStateAfterAction(command.Context(), node)
+	state, err := administration.FetchStateAfterAction(command.Context(), node, *operation.Position)
 	if err != nil {
 		return result, nil, fmt.Errorf("the action is final at position %d, but the state after it is unknown: %w", *operation.Position, err)
 	}

@@ -1,11 +1,13 @@
 package governancecommands
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -131,4 +133,28 @@ func TestCommandFailsIfAPromotionAtAnotherNodeRevertsItsOwn(t *testing.T) {
 		f.Nodes[0].Handler.ServeHTTP(writer, request)
 	}), second)
 	require.ErrorContains(t, err, "the primary is unchanged")
+}
+
+func TestPromotionSucceedsIfAProxyFailsOverToALaggingNode(t *testing.T) {
+	const staleResponseCount = 3 // One precedes the submission.
+	f := newPromotionFixture(t)
+	promotion, staleState := f.signUpdate(promotionUpdate), f.fetchState().Governance
+	commitPromotion := sync.OnceFunc(func() {
+		if assert.NoError(t, f.submitBatch(0, promotion)) {
+			f.ExecuteBlock(1)
+			f.Commit()
+		}
+	})
+	var stateRequestCount atomic.Int64
+	require.NoError(t, f.runSubmitCommand(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			commitPromotion()
+		} else if request.URL.Path == "/v1/governance" && stateRequestCount.Add(1) <= staleResponseCount {
+			writer.Header().Set("Content-Type", "application/json")
+			assert.NoError(t, json.NewEncoder(writer).Encode(staleState))
+			return
+		}
+		f.Nodes[0].Handler.ServeHTTP(writer, request)
+	}), promotion))
+	require.Greater(t, stateRequestCount.Load(), int64(staleResponseCount))
 }
