@@ -53,14 +53,15 @@ func describeTokenError(err error) *client.Problem {
 }
 
 // waitForEarlierRevocations returns nil once the node has executed every revocation that succeeded before the call.
-// One that it executes after the creation of a token with the same name would end that token.
+// One that it executes after the creation of a token with the same name would end that token. The node of a removed
+// member executes no further entry.
 func (s *server) waitForEarlierRevocations(ctx context.Context) error {
 	if status := s.Node.GetStatus(); status.State == client.NodeSyncing {
 		return describeUnreadiness(&status)
 	}
 	ctx, cancel := context.WithTimeout(ctx, protocol.MaxFinalityLag)
 	defer cancel()
-	if s.Tokens.IsShared() && s.Node.WaitForNewCheckpoint(ctx) != nil {
+	if s.Tokens.IsShared() && !s.isRemoved() && s.Node.WaitForNewCheckpoint(ctx) != nil {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
 			"no token was created: the node has received no new checkpoint within %s, and may lack a revocation of the name; repeat the request, or use another node", protocol.MaxFinalityLag)
 	}
