@@ -128,7 +128,7 @@ func (s *server) confirmDecline(ctx context.Context, id protocol.Hash) error {
 		return s.describeDeclineOfSentPayment(approval, state)
 	case approval.IsUsed && (!isSent || mayHaveRemoteAttempt):
 		return describeLateDecline(approval, "not known at this node")
-	case approval.IsUntracked && mayHaveRemoteAttempt: // The record of its approval may be missing too.
+	case s.mayHaveUnrecordedUse(approval, state.Operation) && mayHaveRemoteAttempt: // The record of its approval may be missing too.
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
 			"approval %s is declined, but a node may have sent its payment before it was removed, replaced, restored or upgraded from release 0.2.0; "+
 				"look up id %s at each node of the member",
@@ -139,6 +139,13 @@ func (s *server) confirmDecline(ctx context.Context, id protocol.Hash) error {
 			id, approval.RequestedBy)
 	}
 	return nil
+}
+
+// mayHaveUnrecordedUse reports whether approval.IsUsed may miss a use. A repeated offer recreates an approval that a
+// restored tokens directory lacks, and its counter leg can have been signed from MaxLifetimeMs before its expiry.
+func (s *server) mayHaveUnrecordedUse(approval tokenstore.Approval, operation *protocol.Operation) bool {
+	earliestSigningTime := time.UnixMilli(operation.ExpiresAtMs - s.Network.Timing.MaxLifetimeMs)
+	return approval.IsUntracked || (s.isOffer(operation) && s.Tokens.MayLackUseSince(approval, earliestSigningTime))
 }
 
 // isOffer reports whether the operation of an approval is another member's exchange. That debtor can submit it until its expiry.

@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -43,4 +45,32 @@ func TestDeclineOfASignedOfferFailsDespiteAnUnpaidAttempt(t *testing.T) {
 	offer.ExpiresAt = offer.ExpiresAt.Add(time.Second)
 	unsigned := must(node.Client.DecideApproval(ctx, approveOffer(t, node, payer, offer).ID.String(), client.ApprovalDeclined))
 	require.Equal(t, offer.ExpiresAt.UnixMilli(), unsigned.Operation.ExpiresAt.UnixMilli(), "the approval must not show the attempt of another offer")
+}
+
+func TestDeclineOfAnOfferFailsIfTheTokensDirectoryPredatesItsApproval(t *testing.T) {
+	ledger, ctx := apitest.NewLedger(t, 1), t.Context()
+	node, offer := ledger.Nodes[0], newOffer("")
+	request := client.TokenRequest{Name: "old", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{{Currency: "USD", ApprovalThreshold: "1"}}}
+	oldSecret := must(node.Client.CreateToken(ctx, request)).Secret
+	tokensPath := filepath.Join(node.GetTokensDirectory(), "tokens")
+	backup := must(os.ReadFile(tokensPath))
+	approveOffer(t, node, connectWithSecret(node, oldSecret), offer)
+	must(connectWithSecret(node, oldSecret).SignCounterLeg(ctx, offer))
+	require.NoError(t, os.WriteFile(tokensPath, backup, 0o600))
+	require.NoError(t, os.Remove(filepath.Join(node.GetTokensDirectory(), "usage")))
+	ledger.StopNode(node)
+	ledger.RestartWithRestoredOutbox(node)
+
+	requestAndDecline := func(secret string) error {
+		return declinePayment(t, node, approveOffer(t, node, connectWithSecret(node, secret), offer).ID.String())
+	}
+	err := requestAndDecline(oldSecret)
+	assertCode(t, client.CodeUnavailable, err)
+	require.ErrorContains(t, err, "may have sent its payment")
+
+	request.Name = "new"
+	require.NoError(t, requestAndDecline(must(node.Client.CreateToken(ctx, request)).Secret))
+	for _, approval := range node.Tokens.ListApprovals() {
+		require.False(t, node.Tokens.MayLackUseSince(approval, time.Now().Add(time.Hour)), "token %q", approval.RequestedBy)
+	}
 }

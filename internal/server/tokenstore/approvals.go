@@ -138,8 +138,20 @@ func (s *Store) mergeApprovalLocked(approval Approval) {
 // The node may then have used it with a directory that is lost.
 func (s *Store) predatesStoreLocked(approval *Approval) bool {
 	_, isKnown := s.approvals[approval.ID]
+	return !isKnown && s.mayLackUseSinceLocked(approval, approval.getRequestTime())
+}
+
+// MayLackUseSince reports whether the token of approval can have used it at or after since, and before this store began.
+func (s *Store) MayLackUseSince(approval Approval, since time.Time) bool {
+	s.ConfirmTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.startTime.IsZero() || s.mayLackUseSinceLocked(&approval, since)
+}
+
+func (s *Store) mayLackUseSinceLocked(approval *Approval, since time.Time) bool {
 	token := (*s.tokensByHash.Load())[approval.TokenHash]
-	return !isKnown && approval.getRequestTime().Before(s.startTime) && (token == nil || token.CreatedAt.Before(s.startTime))
+	return since.Before(s.startTime) && (token == nil || token.CreatedAt.Before(s.startTime))
 }
 
 func (s *Store) markApprovalUsedLocked(id protocol.Hash) {
