@@ -1,9 +1,11 @@
 package clientcommands
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +13,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
 )
+
+const maxConcurrentDeclineCount = 16
 
 func newTokenCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -25,8 +29,8 @@ func newTokenCommand() *cobra.Command {
 		&cobra.Command{Use: "list", Short: "List the named tokens", Args: cobra.NoArgs, RunE: e.withClient(e.listTokens)},
 		&cobra.Command{Use: "revoke NAME", Short: "Revoke a token on all of the member's nodes", Args: usage.RequireArguments(1), RunE: e.withClient(e.revokeToken)},
 		&cobra.Command{Use: "approvals", Short: "List the payments that exceeded an approval threshold", Args: cobra.NoArgs, RunE: e.withClient(e.listApprovals)},
-		newApprovalCommand(e, "approve", "Let the requesting token repeat a payment", client.ApprovalApproved),
-		newApprovalCommand(e, "decline", "Decline a payment, or withdraw its approval", client.ApprovalDeclined),
+		&cobra.Command{Use: "approve APPROVAL_ID...", Short: "Let the requesting token repeat a payment", Args: cobra.MinimumNArgs(1), RunE: e.withClient(e.approvePayments)},
+		&cobra.Command{Use: "decline APPROVAL_ID...", Short: "Decline a payment, or withdraw its approval", Args: cobra.MinimumNArgs(1), RunE: e.withClient(e.declinePayments)},
 	)
 	return command
 }
@@ -150,20 +154,38 @@ func (e *environment) listApprovals(command *cobra.Command, apiClient *client.Cl
 	return e.printRows(command, &client.ApprovalList{Approvals: approvals}, listApprovalRows(approvals...))
 }
 
-func newApprovalCommand(e *environment, verb, summary, status string) *cobra.Command {
-	command := &cobra.Command{Use: verb + " APPROVAL_ID...", Short: summary, Args: cobra.MinimumNArgs(1)}
-	command.RunE = e.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
-		var approvals []client.Approval
-		for _, id := range arguments {
-			approval, err := apiClient.DecideApproval(command.Context(), id, status)
-			if err != nil {
-				return fmt.Errorf("stopped at %s, after %d of %d: %w", id, len(approvals), len(arguments), err)
-			}
-			approvals = append(approvals, approval)
+func (e *environment) approvePayments(command *cobra.Command, apiClient *client.Client, ids []string) error {
+	var approvals []client.Approval
+	for _, id := range ids {
+		approval, err := apiClient.DecideApproval(command.Context(), id, client.ApprovalApproved)
+		if err != nil {
+			return fmt.Errorf("stopped at %s, after %d of %d: %w", id, len(approvals), len(ids), err)
 		}
-		return e.printRows(command, &client.ApprovalList{Approvals: approvals}, listApprovalRows(approvals...))
-	})
-	return command
+		approvals = append(approvals, approval)
+	}
+	return e.printRows(command, &client.ApprovalList{Approvals: approvals}, listApprovalRows(approvals...))
+}
+
+// declinePayments sends the declines concurrently, so that neither the error nor the retries of one leave another payment approved.
+func (e *environment) declinePayments(command *cobra.Command, apiClient *client.Client, ids []string) error {
+	approvals, failures := make([]client.Approval, len(ids)), make([]error, len(ids))
+	semaphore := make(chan struct{}, maxConcurrentDeclineCount)
+	var group sync.WaitGroup
+	for index, id := range ids {
+		semaphore <- struct{}{}
+		group.Go(func() {
+			defer func() { <-semaphore }()
+			var err error
+			if approvals[index], err = apiClient.DecideApproval(command.Context(), id, client.ApprovalDeclined); err != nil {
+				failures[index] = fmt.Errorf("%s: %w", id, err)
+			}
+		})
+	}
+	group.Wait()
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
+		return fmt.Errorf("%d of %d declines failed:\n%w", len(failures), len(ids), errors.Join(failures...))
+	}
+	return e.printRows(command, &client.ApprovalList{Approvals: approvals}, listApprovalRows(approvals...))
 }
 
 func listApprovalRows(approvals ...client.Approval) [][]string {

@@ -29,3 +29,15 @@ func TestTokenApprovalAndListings(t *testing.T) {
 	expectOutput(t, "transfer list --status final --counterparty member-001", "final "+transferID+" member-000/usd member-001/usd 12.50 USD")
 	expectError(t, "transfer list --status paid", `status: "paid"`)
 }
+
+func TestTokenDeclineContinuesAfterAnError(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	output := expectOutput(t, "token create payroll --scopes submit,read --approval-threshold USD=10", "payroll")
+	tokenPath := writeFile(t, "payroll", regexp.MustCompile(`Token: +(\S+)`).FindSubmatch([]byte(output))[1])
+	transfer := "transfer --from usd --to member-001/usd --amount 12.5 --currency USD --id " + transferID + " --token-file " + tokenPath
+	expectError(t, transfer, "approval_required")
+	approvalID, unknownID := regexp.MustCompile(`[0-9a-f]{64}`).FindString(expectOutput(t, "token approvals", "waiting")), strings.Repeat("0", 64)
+	expectError(t, "token decline "+unknownID+" "+approvalID, "1 of 2 declines failed:\n"+unknownID)
+	expectError(t, transfer, "approval_declined")
+	expectOutput(t, "token decline "+approvalID, "declined")
+}
