@@ -1,4 +1,4 @@
-# Bug: lagging-node-pays-file-twice
+# Bug: lagging-node-pays-file-twice (open)
 
 **Found by** an independent tester (a model), testing a record of clients' requests. **Promises:** G4, G6, G21. Money moved.
 
@@ -6,12 +6,21 @@
 
 **Cause.** Those checks look for payments under other IDs, which the ledger's duplicate check cannot detect. They accepted any current checkpoint, which can be 12 s old.
 
-**Fix.** At a member with a secondary node, a plan that would send a transfer under a reference [waits for a checkpoint after its request](bug-lagging-node-returns-earlier-payment.md), and is built again.
-The second plan starts by waiting for the same ledger time, since a failover can have selected a node that lags.
+**Attempt, undone (c83e683).** At a member with a secondary node, a plan that would send a transfer under a reference [waited for a checkpoint after its request](bug-lagging-node-returns-earlier-payment.md),
+and was built again. That closed this case, and three rows still took at most 1.5 s.
 
-**Cost.** Such a file is planned twice. It waits also with `--no-wait` or `--dry-run`, and in a stall it is not stored: a message gets a retryable 503. On five local nodes of a shared machine, three rows took 0.4 to 1.3 s before
-and 0.5 to 0.8 s after the change. With the member's other node down they took 0.3 to 1.6 s and 0.6 to 1.5 s (eight runs each). A member with one node, a file without a reference and a repeat that sends nothing do not wait.
+Another tester then showed `waiting-file-variant-pays-twice`. A plan's checks and its submission are not atomic. Two runs at one node now both waited with nothing stored, one checkpoint
+ended both waits, and their second plans raced.
 
-**Limits.** The checks still miss a first run that is [pending](bug-pending-file-variant-pays-twice.md) or [waiting](bug-waiting-file-variant-pays-twice.md), and by reasoning a failover to a lagging node in the middle of the second plan.
+| Paid twice | With the wait | Without |
+|---|---|---|
+| A variant 2 s after its file at the same node, in a stall of 4 s | 31 of 150 | 0 of 90 |
+| A mistyped reference 0.1 s later, with no fault | 8 of 25 | 0 of 25 |
+| A return without a `RtrId` that is resent to the secondary in that stall | 24 of 42 | 4 of 42 |
 
-**Test.** `TestLaggingNodeDoesNotPayAFileUnderOtherIDs`. The reproducer pays each row once. The ledgers of the revision tests now produce empty blocks, as a real one does.
+A sender is more likely to resend while it has no response than within seconds of a success, so the wait did more harm than the bug.
+The shared ID that [pending-file-variant-pays-twice](bug-pending-file-variant-pays-twice.md) needs would close all of these for files.
+
+**Lead.** By reasoning, the second plan of a return without its original's ID can search an earlier checkpoint, if the command fails over to a lagging node right after its wait.
+
+**Test.** `TestKnownIssuesStillShow/lagging-node-pays-file-twice`.

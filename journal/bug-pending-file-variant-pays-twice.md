@@ -6,7 +6,7 @@
 
 **Cause.** A variant has other IDs, so the ledger's duplicate check cannot detect it. The checks for it read only the ledger and the node's own outbox.
 
-**Attempt.** The [wait for a later checkpoint](bug-lagging-node-pays-file-twice.md) closed the case of a first run that is final. No wait covers a node that is cut off, unless every file is refused
+**Attempt.** The [wait for a later checkpoint](bug-lagging-node-pays-file-twice.md) closed only the case of a first run that is final, and was undone. No wait covers a node that is cut off, unless every file is refused
 while the member's other node is down. All variants of a file would need one shared ID on the ledger, derived from the first payment's content. That was not built.
 
 **Test.** `TestKnownIssuesStillShow/pending-file-variant-pays-twice`.

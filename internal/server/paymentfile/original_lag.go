@@ -2,6 +2,7 @@ package paymentfile
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,23 +12,20 @@ import (
 
 // A search lacks the transfers that became final after the node's checkpoint, and those that are pending at the member's
 // other nodes. One of them can be the original that a return or recall means. So unless the search finds a final
-// original by its ID, it is repeated at a checkpoint that has those transfers. So are the searches for a payment that
-// another node of the member has made under another ID, which the ledger's duplicate check does not detect.
+// original by its ID, it is repeated at a checkpoint that has those transfers.
 
 // handoffMargin is the ledger time that an acknowledged payment needs to reach a block, including one repeated handoff.
 const handoffMargin = 4 * time.Second
 
-// staleSearchError means that the plan must be built again, at a checkpoint whose time is at least minTime.
-type staleSearchError struct{ minTime time.Time }
-
-func (staleSearchError) Error() string { return "the plan's searches preceded the node's checkpoint" }
+// errStaleSearch means that the plan must be built again, since the node now has a later checkpoint.
+var errStaleSearch = errors.New("the search for an original preceded the node's checkpoint")
 
 // missingOriginalError is the defect of a transaction whose original is not final at the node's checkpoint.
 type missingOriginalError struct{ error }
 
 func (e missingOriginalError) Unwrap() error { return e.error }
 
-// waitForLaterSearch returns a staleSearchError once the node's checkpoint is at least margin after the time of the request.
+// waitForLaterSearch returns errStaleSearch once the node's checkpoint is at least margin after the time of the request.
 func (f *File) waitForLaterSearch(ctx context.Context, node Node, margin time.Duration) error {
 	status, err := node.GetStatus(ctx) // The command's clock can be wrong, but the node has the network's time.
 	if err != nil {
@@ -36,11 +34,10 @@ func (f *File) waitForLaterSearch(ctx context.Context, node Node, margin time.Du
 	// A current checkpoint was at most MaxFinalityLag old when the plan started.
 	checkpointTime := f.network.Reference.Time
 	lag := min(max(status.Time.Sub(checkpointTime), 0), protocol.MaxFinalityLag)
-	minTime := checkpointTime.Add(lag + margin)
-	if err := f.waitForLedgerTime(ctx, node, minTime); err != nil {
+	if err := f.waitForLedgerTime(ctx, node, checkpointTime.Add(lag+margin)); err != nil {
 		return err
 	}
-	return staleSearchError{minTime}
+	return errStaleSearch
 }
 
 func (f *File) hasMissingOriginal() bool {
@@ -59,19 +56,15 @@ func (f *File) getHandoffMargin() time.Duration {
 	return 0
 }
 
-// findSearchMargin reports whether p would send a return or recall that does not name its original by its ID, or a
-// payment that another node of the member can have made under another ID.
+// findSearchMargin reports whether p would send a return or recall that does not name its original by its ID.
 // margin is handoffMargin if another node of the member can hold the intended original, and otherwise 0.
 func (p *Plan) findSearchMargin() (margin time.Duration, needsLaterSearch bool) {
-	hasSecondaryNode := p.file.getHandoffMargin() > 0
-	usesReference := p.file.options.Reference != "" && p.file.getKind() == protocol.KindTransfer
 	for index := range p.Results {
-		switch link := &p.file.Payments[index].link; {
-		case p.Results[index].Status != StatusUnsent:
-		case link.lacksOriginalID && link.originalDebtor == p.file.network.Member:
-			return p.file.getHandoffMargin(), true
-		case link.lacksOriginalID, hasSecondaryNode && (usesReference || link.lacksReturnID):
+		if link := &p.file.Payments[index].link; p.Results[index].Status == StatusUnsent && link.lacksOriginalID {
 			needsLaterSearch = true
+			if link.originalDebtor == p.file.network.Member {
+				return p.file.getHandoffMargin(), true
+			}
 		}
 	}
 	return 0, needsLaterSearch

@@ -57,22 +57,17 @@ type Plan struct {
 
 // NewPlan validates the file in data, and looks up its accounts and what earlier runs sent. It sends nothing.
 func NewPlan(ctx context.Context, node Node, data []byte, options Options) (*Plan, error) {
-	plan, err := buildPlan(ctx, node, data, options, time.Time{})
-	if stale, isStale := errors.AsType[staleSearchError](err); isStale {
-		return buildPlan(ctx, node, data, options, stale.minTime)
+	plan, err := buildPlan(ctx, node, data, options, false)
+	if errors.Is(err, errStaleSearch) {
+		return buildPlan(ctx, node, data, options, true)
 	}
 	return plan, err
 }
 
-// buildPlan is NewPlan with what the node knows now. If minTime is zero, it can return a staleSearchError.
-// Otherwise it first waits for that ledger time, since a failover can have selected a node with an earlier checkpoint.
-func buildPlan(ctx context.Context, node Node, data []byte, options Options, minTime time.Time) (*Plan, error) {
+// buildPlan is NewPlan with what the node knows now. Unless isRebuild is set, it can return errStaleSearch.
+func buildPlan(ctx context.Context, node Node, data []byte, options Options, isRebuild bool) (*Plan, error) {
 	network, err := node.GetNetwork(ctx)
 	if err != nil {
-		return nil, err
-	}
-	isRebuild := !minTime.IsZero()
-	if err := (&File{network: &network}).waitForLedgerTime(ctx, node, minTime); err != nil {
 		return nil, err
 	}
 	// A failed search says nothing about the file, and ends the other searches.

@@ -18,7 +18,7 @@ const unfundedRow = "usd,member-001,usd,9000000,USD,Loan,\n"
 
 func startLedgerWithSecondary(t *testing.T) *apitest.Ledger {
 	ledger := connectLedger(t, apitest.NewLedgerWithSecondary(t))
-	ledger.StartFinalizingEverySlot()
+	ledger.StartFinalizing()
 	return ledger
 }
 
@@ -74,8 +74,6 @@ func TestRowThatAnotherNodeSentIsNotPaidUnderAnotherOrdinal(t *testing.T) {
 
 func TestRowThatAnotherNodeSentIsNotPaidAsTheRetryOfAnExpiredRow(t *testing.T) {
 	ledger := connectLedger(t, apitest.NewLedgerWithSecondary(t))
-	ledger.AdvanceTime(time.Minute)
-	ledger.CommitOperations() // The plan needs a checkpoint after the time of its request.
 	expireTransfer(ledger, runFile(t, newAmountsCommand(t, "5")+" --no-wait")[0].ID)
 	hideOperationsAndIDs(t, ledger.Nodes[0], []string{runFile(t, newAmountsCommand(t, "5 100"))[1].ID})
 	expectError(t, newAmountsCommand(t, "100!"), "may still be in transit")

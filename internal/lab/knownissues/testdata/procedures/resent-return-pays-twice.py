@@ -1,18 +1,14 @@
 """A pacs.004 without a RtrId pays twice if it is resent under a new MsgId to another node, while a stopped node holds the first return.
 
-With --control the node that holds the first return restarts before the message is resent.
+With --control it is resent to the node that holds the first return.
 """
 
-import http.client
-import http.server
 import signal
-import subprocess
 import sys
-import threading
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "lib"))
-from devnet import IS_CONTROL, create_transfer, format_member, get_binary, report_result, require, start_devnet, wait_until
+from devnet import IS_CONTROL, create_transfer, format_member, report_result, require, start_devnet, wait_until
 
 CREDITOR, DEBTOR, SECONDARY = 0, 1, 4
 
@@ -24,43 +20,21 @@ with start_devnet(4, "--secondaries", 1) as devnet:
     def get_original(index):
         return devnet.send_request(index, f"/v1/transfers/{format_member(DEBTOR)}/{transfer['id']}")[1]
 
-    def format_return(message_id):
-        return (f'<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.10"><PmtRtr><GrpHdr><MsgId>{message_id}</MsgId><CreDtTm>2020-01-25T08:00:00Z</CreDtTm>'
-                f"<NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr><TxInf><OrgnlUETR>{transfer['id']}</OrgnlUETR>"
-                '<RtrdIntrBkSttlmAmt Ccy="USD">4</RtrdIntrBkSttlmAmt><RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf></TxInf></PmtRtr></Document>')
-
     def send_return(index, message_id, query=""):
-        status, body = devnet.send_request(index, f"/v1/iso20022?{query}", format_return(message_id).encode(), content_type="application/xml")
+        message = (f'<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.10"><PmtRtr><GrpHdr><MsgId>{message_id}</MsgId><CreDtTm>2020-01-25T08:00:00Z</CreDtTm>'
+                   f"<NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr><TxInf><OrgnlUETR>{transfer['id']}</OrgnlUETR>"
+                   '<RtrdIntrBkSttlmAmt Ccy="USD">4</RtrdIntrBkSttlmAmt><RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf></TxInf></PmtRtr></Document>')
+        status, body = devnet.send_request(index, f"/v1/iso20022?{query}", message.encode(), content_type="application/xml")
         print(message_id, status, body if status >= 400 else "")
         return status
 
     require(wait_until(lambda: all(get_original(index).get("status") == "final" for index in (CREDITOR, SECONDARY)), 30), "the creditor lacks the transfer")
-
-    class PausingProxy(http.server.BaseHTTPRequestHandler):
-        """Pause the producers after the plan, which needs a new checkpoint. They are then killed, so that only the secondary has the first return."""
-
-        def forward_request(self):
-            if self.path.startswith("/v1/returns"):
-                for index in range(4):
-                    devnet.signal_node(index, signal.SIGSTOP)
-            connection = http.client.HTTPConnection(devnet.nodes[SECONDARY]["api_url"].removeprefix("http://"))
-            connection.request(self.command, self.path, self.rfile.read(int(self.headers.get("Content-Length", 0))) or None, dict(self.headers))
-            response = connection.getresponse()
-            self.send_response_only(response.status)
-            for name, value in response.getheaders():
-                if name.lower() != "transfer-encoding":
-                    self.send_header(name, value)
-            self.end_headers()
-            self.wfile.write(response.read())
-        do_GET = do_POST = forward_request
-
-    proxy = http.server.ThreadingHTTPServer(("127.0.0.1", 0), PausingProxy)
-    threading.Thread(target=proxy.serve_forever, daemon=True).start()
-    message_path = devnet.directory / "return.xml"
-    message_path.write_text(format_return("M1"))
-    result = subprocess.run([get_binary(), "transfer", "--file", message_path, "--no-wait", "--api-url", f"http://127.0.0.1:{proxy.server_port}",
-                             "--token-file", devnet.get_path(SECONDARY, "api.token")], capture_output=True, text=True, timeout=120)
-    require(result.returncode == 0, f"the first return was not stored: {result.stderr}")
+    # The producers are killed before they read the first return, so that only the secondary has it.
+    for index in range(4):
+        devnet.signal_node(index, signal.SIGSTOP)
+    require(send_return(SECONDARY, "M1") == 202, "the first return was not stored")
+    if IS_CONTROL:
+        send_return(SECONDARY, "M2")
     for index in range(5):
         devnet.stop_node(index)
     for index in range(4):
@@ -70,7 +44,5 @@ with start_devnet(4, "--secondaries", 1) as devnet:
         require(wait_until(lambda: send_return(CREDITOR, "M2", "wait=final") < 500, 30), "the creditor's node is unavailable")
     devnet.start_node(SECONDARY)
     require(devnet.wait_until_ready(SECONDARY) and send_return(SECONDARY, "M1", "wait=final") == 200, "the first return has no outcome")
-    if IS_CONTROL:
-        send_return(CREDITOR, "M2", "wait=final")
     is_paid_twice = wait_until(lambda: get_original(CREDITOR).get("returned_amount") == "8.00", 3)
     report_result(is_paid_twice, f"the return of 4.00 has returned {get_original(CREDITOR).get('returned_amount')}")
