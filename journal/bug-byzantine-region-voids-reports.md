@@ -81,3 +81,6 @@ that were cited before the quarantine, and the list of late producers was briefl
 Liars that vote only in some finalizations are still only reasoned.
 
 **Tests.** `TestFewProducersCoordinateWhileTheRegionsReportsAreVoid`, `TestRegionalReportsCountOnlyFromVotersAndWithoutCoordination`.
+
+**On real TCP.** An independent tester (a model) ran 7 nodes with 1% loss, of which one had crashed and one ran `false-region-voting-large`. Five runs took 10.1 to 17.3 s at 82699d6, four of them over 12 s.
+Before f0b7d20 they took 5.5 to 38.1 s, two of them over 12 s. Each build had one run with refusals.
