@@ -1,0 +1,28 @@
+# A faulty producer in the sender's region gets every resend
+
+Found by an independent tester (a model), testing the core. **Open:** `TestKnownIssuesStillShow/near-producer-captures-resends`.
+
+**Symptom.** With five producers and 300 ms between regions, one censoring producer kept a bulk request of 300 rows of 2 KB pending for 330 s.
+The sender was a member without a role in that producer's region. Release 0.2.0 took under 9 s.
+
+**Cause.** `findRoute` spends at most `maxAvoidanceDelay` (600 ms) on passing over a suspect producer. With the slow start, a large message needs longer than that to reach another region,
+and above 256 KiB it gets no second copy. So every resend goes to the near producer again. In the router's harness, 16 faulty near producers also get both copies of a smaller message.
+
+**Attempts.**
+
+1. The additional transit time does not count against `maxAvoidanceDelay`.
+2. From a batch's third failure on, every second resend skips the nearer half of the producers.
+
+| Rules | Slowest request of the reproducer | Highest p99 per 10 s beside a crashed third with 1% loss | Simulator's tests |
+|---|---|---|---|
+| None | Pending after 30 s | 6.5, 6.6 s | |
+| 1 | 5.8 s | 12.5 s | Pass |
+| 1 and 2 | 5.8, 6.3 s | 11.5, 12.1, 12.3 s | Pass |
+| 2 | 6.1, 6.7 s | 7.1, 8.9 s | Fail |
+
+Rule 1 breaks the 12 s beside a crashed third, which the simulator's tests do not detect. Alone, it also needs 37.4 s to pass 16 near censors among 50 producers in the router's harness.
+Rule 2 is the better start, but fails `TestAttacksUnderPacketLossKeepThePromisedLatencyAtEverySize` for `false-region-voting` on 20 nodes with seed 1. That failure was not traced.
+
+**Not tried.** Excluding the producers that failed a message from its resends.
+
+**A cut-off near producer** soon becomes late and gets no resend. The first request after the cut still took 9.0 to 13.9 s in 24 runs on a loaded machine.
