@@ -60,9 +60,7 @@ type budget struct {
 	memoryBytes   atomic.Int64
 	// liveWorkers serve the event streams that follow the head, so that they never queue behind history.
 	historyWorkers, liveWorkers *workerPool
-	// referenceWorkers plan the messages whose reference has many variants. Their long steps would delay history reads.
-	referenceWorkers *workerPool
-	handshakes       *handshakeScheduler
+	handshakes                  *handshakeScheduler
 }
 
 func newBudget(registerer prometheus.Registerer, connectionLimit int) *budget {
@@ -71,11 +69,10 @@ func newBudget(registerer prometheus.Registerer, connectionLimit int) *budget {
 		Name: "lindqvist_api_worker_seconds_total", Help: "Time spent reading and encoding history and events, and signing TLS handshakes."}, []string{"pool"})
 	meter := &cpuMeter{coreCount: runtime.GOMAXPROCS(0)}
 	b := &budget{
-		connections:      newConnectionTable(metrics, connectionLimit),
-		historyWorkers:   newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("history")),
-		liveWorkers:      newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("live")),
-		referenceWorkers: newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("history")),
-		handshakes:       newHandshakeScheduler(newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("handshake"))),
+		connections:    newConnectionTable(metrics, connectionLimit),
+		historyWorkers: newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("history")),
+		liveWorkers:    newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("live")),
+		handshakes:     newHandshakeScheduler(newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("handshake"))),
 	}
 	for class := range b.requestShares {
 		b.requestShares[class] = tokenShares{}

@@ -122,16 +122,8 @@ func (n *localNode) planMessage(data []byte, options paymentfile.Options, memory
 		limitBytes = largeBodyMemoryLimitBytes
 		options.RunStep = func(step func() error) error { return n.historyWorkers.runStep(ctx, step) }
 	}
-	buildPlan := func() (err error) {
+	if err = memory.growToSize(messageMemoryFactor*int64(len(data)), limitBytes); err == nil {
 		plan, err = paymentfile.NewPlan(ctx, n, data, options)
-		return err
-	}
-	err = memory.growToSize(messageMemoryFactor*int64(len(data)), limitBytes)
-	if err == nil && paymentfile.HasManyVariants(options.Reference) {
-		// The whole plan is one step, so that none of its look-ups becomes stale in the queue.
-		err = n.referenceWorkers.runStep(ctx, buildPlan)
-	} else if err == nil {
-		err = buildPlan()
 	}
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), err) // The cause of a node's restart is no defect of the message.

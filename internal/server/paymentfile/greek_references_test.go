@@ -1,7 +1,6 @@
 package paymentfile
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,13 +28,4 @@ func TestFiveLongGreekWordsInCapitalsAreWithinTheVariantLimit(t *testing.T) {
 func TestRefusalOfSixLongGreekWordsWarnsOfASecondPayment(t *testing.T) {
 	_, err := listCaseVariants("ΜΙΣΘΟΔΟΣΙΑΣ ΠΡΟΣΩΠΙΚΟΥ ΚΑΤΑΣΤΗΜΑΤΟΣ ΘΕΣΣΑΛΟΝΙΚΗΣ ΙΑΝΟΥΑΡΙΟΥ ΕΤΑΙΡΕΙΑΣ")
 	require.ErrorContains(t, err, "use the exact reference of its first run, since a new reference pays it again")
-}
-
-func TestHasManyVariantsCountsCasesAndAccents(t *testing.T) {
-	for reference, expected := range map[string]bool{
-		"": false, "PAYROLL APRIL 2030": false, "ΜΙΣΘΟΔΟΣΙΑ ΙΑΝΟΥΑΡΙΟΥ": false, strings.Repeat("I", 8): false,
-		strings.Repeat("I", 9): true, strings.Repeat("I", 100): true, strings.Repeat("ΜΙΣΘΟΔΟΣΙΑ ", 5): true,
-	} {
-		require.Equal(t, expected, HasManyVariants(reference), reference)
-	}
 }

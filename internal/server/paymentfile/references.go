@@ -24,27 +24,6 @@ const (
 	maxVariantsSizeBytes = 1 << 20
 )
 
-// maxCheapVariantCount is the number of variants whose search costs about as much as checkSimilarReferences.
-const maxCheapVariantCount = 256
-
-// HasManyVariants reports whether reference has over maxCheapVariantCount case variants or accented variants. It does not list them.
-func HasManyVariants(reference string) bool {
-	caseCount, accentedCount := 1, 1
-	for rest := norm.NFKC.String(reference); rest != ""; {
-		sizeBytes, forms := findLowerCaseForms(rest)
-		if caseCount *= max(1, len(forms)); caseCount > maxCheapVariantCount {
-			return true
-		}
-		rest = rest[sizeBytes:]
-	}
-	for _, word := range greekWordPattern.FindAllString(normalizeReference(reference), -1) {
-		if accentedCount *= len(listGreekWordForms(word)); accentedCount > maxCheapVariantCount {
-			return true
-		}
-	}
-	return false
-}
-
 // listCaseVariants returns the results of normalizeReference for the texts that differ from reference only in case.
 func listCaseVariants(reference string) ([]string, error) {
 	variants, rest := []string{""}, norm.NFKC.String(reference)
