@@ -3,7 +3,7 @@
 **Found by** an independent tester (a model), testing the core. **Promise:** A6.
 
 **Symptom.** Six nodes ran on real TCP with 300 ms between regions. One of five producers began to lose 30% of its packets to and from the other regions. The first request of 300 rows of 2 KB from its region took
-10.3 to 18.9 s, over 12 s in 4 of 6 runs. Later ones took under 5 s. Release 0.2.0 took 9.6 to 13.7 s in three runs. A complete cut of those links gave 9.0 to 13.9 s.
+10.3 to 18.9 s, over 12 s in 4 of 6 runs. Later ones took under 5 s. Release 0.2.0 took 9.6 to 13.7 s in three runs. A complete cut of those links gave 9.0 to 13.9 s, and a split of the whole region for 5 s once 19.2 s.
 
 **Likely cause, not traced.** The batches enter blocks that only that region gets in time. `collectBypassedBatches` waits for the slow start, the block timeout and finality, and the resend then needs a slow start of its own.
 

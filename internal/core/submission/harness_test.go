@@ -94,7 +94,7 @@ func (h *harness) GetRoundTripTime(member protocol.MemberIndex) (time.Duration, 
 }
 
 func (h *harness) drawDelay(member protocol.MemberIndex) time.Duration {
-	roundTripTime, _ := h.GetRoundTripTime(member)
+	roundTripTime, _ := h.router.config.Peers.GetRoundTripTime(member)
 	return roundTripTime/2 + time.Duration(h.random.ExpFloat64()*float64(3*time.Millisecond))
 }
 

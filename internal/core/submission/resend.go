@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	urgentTimeoutPercent = 145
 	// maxFailureCount is the number of failed rounds after which a dispatch is rate-limited.
 	maxFailureCount = 8
+	// From farResendFailureCount failed rounds on, every second resend of a message above maxCopiedSizeBytes goes to the farther half of the producers.
+	farResendFailureCount = 3
 	// resendMarginIncrement is added to a dispatch's margin for each failed round above lateOmissionCount.
 	resendMarginIncrement = 200 * time.Millisecond
 
@@ -242,13 +245,36 @@ func (r *Router) scheduleResend(now time.Time, failed *dispatch) {
 	}
 }
 
+// selectSkippedProducers returns the nearer half of the connected producers in the rounds that farResendFailureCount describes.
+// Otherwise failed would try every producer of a faulty near region first, and again once it is no longer suspect.
+func (r *Router) selectSkippedProducers(failed *dispatch) []protocol.MemberIndex {
+	// A bypass starts a new dispatch, and only the batch's round counts the earlier ones.
+	failureCount := failed.failureCount + failed.handles[0].round
+	if failed.usage.SizeBytes <= maxCopiedSizeBytes || failureCount < farResendFailureCount || (failureCount-farResendFailureCount)%2 != 0 {
+		return nil
+	}
+	var producers []protocol.MemberIndex
+	delays := map[protocol.MemberIndex]time.Duration{}
+	for _, producer := range r.epoch.Producers {
+		if delay, isConnected := r.getOneWayDelay(producer); isConnected {
+			producers, delays[producer] = append(producers, producer), delay
+		}
+	}
+	slices.SortStableFunc(producers, func(a, b protocol.MemberIndex) int { return cmp.Compare(delays[a], delays[b]) })
+	return producers[:len(producers)/2]
+}
+
 // resendDispatch sends failed to up to fanOut producers, and reports whether it reached any.
 func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) bool {
 	var recipients []protocol.MemberIndex
 	// Only first attempts raise the learned margin, so without new batches every resend could stay late.
 	extraMargin := min(skewedArrivalDelay, time.Duration(max(0, failed.failureCount-lateOmissionCount))*resendMarginIncrement)
+	skipped := r.selectSkippedProducers(failed)
 	for range fanOut {
-		found, isFound := r.findRoute(now.Add(extraMargin), failed.usage, r.getRoom(), 0, recipients, failed.isExempt, r.needsBatchRoom(failed))
+		found, isFound := r.findRoute(now.Add(extraMargin), failed.usage, r.getRoom(), 0, slices.Concat(recipients, skipped), failed.isExempt, r.needsBatchRoom(failed))
+		if !isFound && len(skipped) > 0 {
+			found, isFound = r.findRoute(now.Add(extraMargin), failed.usage, r.getRoom(), 0, recipients, failed.isExempt, r.needsBatchRoom(failed))
+		}
 		if !isFound {
 			break
 		}
