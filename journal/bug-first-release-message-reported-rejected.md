@@ -8,7 +8,7 @@ The command has a guard for that mistake, and here it states the opposite of the
 **Trigger:** the 0.1.0 command pays a message without UETRs that has `SttlmMtd` `INDA`, and reports `ACSC`. After the upgrade, the same command line with the newest
 program replaces that report by `GrpSts` `RJCT`, although both transactions are final. 3 of 3 runs. With `CLRG` (`--control`), the guard refuses the run and keeps the report.
 
-**Cause:** `convertTransaction` (internal/server/paymentfile/pacs008.go) returns the `permanentError` of `checkInstructions` before it sets the creditor, amount and currency.
+**Cause:** `convertTransaction` (internal/paymentfile/pacs008.go) returns the `permanentError` of `checkInstructions` before it sets the creditor, amount and currency.
 `isWhollyUnpaid` then calls `deriveContentID` with those empty fields, so `checkContentID` looks up the wrong ID. By the code, every other defect of `checkInstructions`
 (such as an intermediary) and `POST /v1/iso20022` have the same result; those were not run.
 

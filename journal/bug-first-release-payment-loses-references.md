@@ -18,7 +18,7 @@ The wrong payment needs a return without a UETR, debtor agent or original amount
 
 **Cause:** 0.1.0 wrote `{"format_version":1,...,"message_id":"january","payment":{"end_to_end_id":"INVOICE-1","debtor_name":"Ada","creditor_name":"Bo"}}`.
 `iso20022.FindEndToEndID` reads that format, so the search finds it. `decodeTransfer` does not, so `Transfer.BuildPayment` takes the memo for text and sets
-`EndToEndId` to `NOTPROVIDED`. `parser.isOriginal` (internal/server/paymentfile/original.go) then drops the candidate. camt.056 uses the same function (not run).
+`EndToEndId` to `NOTPROVIDED`. `parser.isOriginal` (internal/paymentfile/original.go) then drops the candidate. camt.056 uses the same function (not run).
 
 **Fix:** `decodeFormat1Memo` reads that format. `BuildPayment`, and through it `isOriginal` for both message types, and the statement take its fields as far as the schema permits them.
 `DecodeMemo` still refuses it, so the comparison of a rerun and the JSON form of a transfer are unchanged.

@@ -7,7 +7,7 @@
 **Trigger:** pay a CSV with an `id` column and `--reference payroll-2030-01`. Run it again under that reference without the column. Both rows pay again, with exit status 0 (2 of 2 runs;
 `--control` passes). Over HTTP, a pacs.008 that was resent with the same `MsgId`, `reference` and `EndToEndId`, but without one transaction's UETR, also paid that one twice (1 run).
 
-**Cause:** a row with a stated ID leaves no trace of the reference on the ledger, so `loadDerivedHistory` (internal/server/paymentfile/history.go) sees a new file, or an appended row.
+**Cause:** a row with a stated ID leaves no trace of the reference on the ledger, so `loadDerivedHistory` (internal/paymentfile/history.go) sees a new file, or an appended row.
 
 **Fix for a pacs.008.** `checkRemovedUETRs` searches for the `EndToEndId`s of the new transactions without a UETR. The message is refused if one equals, except for the UETR, a transfer that is
 paid or open and that has the same `MsgId` or is at most 14 days old. A new payment with that content passes with a new UETR or `--allow-similar-reference`. On real nodes, the message with one UETR

@@ -10,11 +10,16 @@ import (
 const (
 	modulePrefix   = "github.com/lindqvist-cooperative/ledger/"
 	internalPrefix = modulePrefix + "internal/"
+	// importEdgesFormat makes `go list` print each import as IMPORTER>IMPORTED.
+	importEdgesFormat = `{{range .Imports}}{{$.ImportPath}}>{{.}} {{end}}`
 )
 
 // layers lists the first directories of the packages, from the lowest layer to the highest. A package
 // may import only its own layer and lower ones.
-var layers = []string{"protocol", "core", "replica", "platform", "receipt", "client", "server", "tools", "lab", "cmd"}
+var layers = []string{
+	"protocol", "core", "replica", "platform", "storage", "transport", "recovery",
+	"receipt", "client", "paymentfile", "server", "tools", "lab", "cmd",
+}
 
 func getLayer(t *testing.T, importPath string) int {
 	t.Helper()
@@ -37,7 +42,7 @@ func TestPublicPackagesDependOnlyOnProtocolAndCore(t *testing.T) {
 }
 
 func TestImportsPointToLowerLayers(t *testing.T) {
-	for _, edge := range listFields(t, `{{range .Imports}}{{$.ImportPath}}>{{.}} {{end}}`, "../../...") {
+	for _, edge := range listFields(t, importEdgesFormat, "../../...") {
 		importer, imported, _ := strings.Cut(edge, ">")
 		if strings.HasPrefix(imported, modulePrefix) && getLayer(t, imported) > getLayer(t, importer) {
 			t.Errorf("%s imports %s, which is in a higher layer", importer, imported)
@@ -66,11 +71,14 @@ func TestLabIsNotLinked(t *testing.T) {
 }
 
 func TestDeterministicPackagesImportNoSystemAccess(t *testing.T) {
-	for _, name := range []string{"dag", "finality", "ledger", "consensus", "catchup", "governance", "submission"} {
-		for _, imported := range listFields(t, `{{join .Imports " "}}`, internalPrefix+"core/"+name) {
+	for _, layer := range []string{"core", "replica"} {
+		for _, edge := range listFields(t, importEdgesFormat, internalPrefix+layer+"/...") {
+			importer, imported, _ := strings.Cut(strings.TrimPrefix(edge, internalPrefix), ">")
 			root, _, _ := strings.Cut(imported, "/")
-			if slices.Contains([]string{"net", "os", "sync", "syscall"}, root) || imported == "crypto/rand" {
-				t.Errorf("%s imports %s", name, imported)
+			// The replica's filters and caches also run on the goroutines that read the connections.
+			allowsLocks := layer == "replica" || importer == "core/invariant" || strings.HasSuffix(importer, "test")
+			if slices.Contains([]string{"net", "os", "syscall"}, root) || imported == "crypto/rand" || (root == "sync" && !allowsLocks) {
+				t.Errorf("%s imports %s", importer, imported)
 			}
 		}
 	}

@@ -12,10 +12,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/ledgertest"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 )
 
 // scriptedCore is the Core of member 4, a producer that is no signer. The test plays the four signers.

@@ -3,8 +3,8 @@ package simulator
 import (
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
 // dialRoundTripCount covers the handshakes of TCP and TLS, and the exchange of capabilities.

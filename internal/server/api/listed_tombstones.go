@@ -3,10 +3,10 @@ package api
 import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
-	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // resolvePaymentRow is resolveRow, except that the tombstone of a payment file is no attempt of the payment.

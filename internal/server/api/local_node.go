@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
-	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
 
 var errWaitEnded = errors.New("the timeout passed before the earlier transactions had an outcome")

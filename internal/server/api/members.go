@@ -4,8 +4,8 @@ import (
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
 
 // memberDirectory indexes the members of epoch by name, BIC and clearing ID.

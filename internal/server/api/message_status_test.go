@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 )
 
 func TestRequestThatStoredATransactionIsNoPermanentRefusal(t *testing.T) {

@@ -15,10 +15,10 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
-	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
 
 // messageMemoryFactor is the memory of a message's plan and report per byte of the message (journal/iso20022.md).

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"

@@ -9,11 +9,11 @@ import (
 	"sync"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
-	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
 // maxOutboxMatchCount bounds the pending transfers with one reference, and the expiries of protocol version 1, of

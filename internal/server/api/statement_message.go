@@ -8,10 +8,10 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
-	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 const (

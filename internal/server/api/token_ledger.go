@@ -4,9 +4,9 @@ import (
 	"errors"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // tokenLedger implements tokenstore.Ledger.

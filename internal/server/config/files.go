@@ -9,7 +9,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
 // The modes of created files.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
 )
 
 // RetainAll is the value of history.retention that keeps all history.

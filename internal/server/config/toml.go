@@ -18,8 +18,8 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/idindex"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/idindex"
 )
 
 // Defaults that commands share with the configuration.

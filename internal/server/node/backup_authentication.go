@@ -3,8 +3,8 @@ package node
 import (
 	"slices"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 )
 
 func listSigners(seed [32]byte, rotatedSeeds [][32]byte) []protocol.Signer {

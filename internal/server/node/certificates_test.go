@@ -12,10 +12,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 func TestCommittedFinalizationReplacesItsNotarization(t *testing.T) {

@@ -16,11 +16,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/loopback"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/diskmonitor"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/diskmonitor"
 )
 
 // openDiskMonitor releases the reserve of a full disk for the pruning in openSnapshots.

@@ -7,9 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/snapshot"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // importDirectoryName holds an extracted backup during FillGaps.

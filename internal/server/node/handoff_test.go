@@ -12,12 +12,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/hostclock"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
 func TestTransferAtARemovedSecondaryExpiresAtThePrimary(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
 func TestRecoveryStepFollowsTheCorruptPathAndNotTheText(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/memberhistory"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
 // newReferences returns the API's references, with a secret that keeps the data directory from confirming a guess.

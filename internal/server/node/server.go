@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/blockstore"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // peerRequest is a catch-up request that waits for the server.

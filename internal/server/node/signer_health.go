@@ -8,10 +8,10 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/transport"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/server/signerhealth"
+	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
 func (n *node) newSignerTracker() *signerhealth.Tracker {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 )
 
 // runStep gives the machine the inputs of apply, advances it, and starts its effects.

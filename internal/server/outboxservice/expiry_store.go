@@ -10,11 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/pebbledb"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/writemonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/writemonitor"
 )
 
 const (

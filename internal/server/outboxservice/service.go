@@ -20,11 +20,11 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/recordlog"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/writemonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/writemonitor"
 )
 
 // Limits of the event queues. On overflow the event is dropped: a lost block, notice or batch costs a resend, and a

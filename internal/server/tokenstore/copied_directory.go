@@ -1,6 +1,6 @@
 package tokenstore
 
-import "github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+import "github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 
 // A copy of the directory lacks the payments and declines since it was taken, so neither its daily sums nor its
 // approvals may be used. The usage file names the directory in which it was written, which identifies a copy.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
 func copyDirectory(t *testing.T, source string) string {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
 const secondsPerDay = 24 * 60 * 60

@@ -10,8 +10,8 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/accounttable"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/accounttable"
 )
 
 // maxQueuedFrameCount bounds how far decoding runs ahead of execution.

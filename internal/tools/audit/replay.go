@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/accounttable"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/accounttable"
 )
 
 // replayState is the ledger.FinalState of a replay. The log holds no batch references, and

@@ -5,8 +5,8 @@ import (
 	"math/big"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/accounttable"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/accounttable"
 )
 
 // Supply reconciles one currency: Opening plus Issued minus Redeemed equals Closing, which is the

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // The functions of this file must not run after StartFinalizing, and must not stop the first node, whose store the executor reads.

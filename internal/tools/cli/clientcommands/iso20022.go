@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
-	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
 )
 

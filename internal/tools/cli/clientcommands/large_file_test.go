@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
-	"github.com/lindqvist-cooperative/ledger/internal/server/paymentfile"
 )
 
 // formatLargeRows returns rows with stated IDs, of which about 420 fill one request.

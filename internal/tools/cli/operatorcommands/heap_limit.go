@@ -6,7 +6,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/offheap"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/offheap"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"runtime/debug"
 	"testing"
 
-	"github.com/lindqvist-cooperative/ledger/internal/platform/storage/statestore/offheap"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/offheap"
 )
 
 func TestHeapLimitLeavesRoomForOffHeapArrays(t *testing.T) {

@@ -1,0 +1,209 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
+)
+
+const (
+	slotHashTimeout = 2 * time.Second
+	pageTimeout     = 15 * time.Second
+	// The interval between searches for holders doubles while they bring no progress.
+	minSearchInterval = 250 * time.Millisecond
+	maxSearchInterval = time.Minute
+)
+
+// Run fills the gaps, latest entries first. It returns nil once none is left or ctx ends, or an error of
+// the node's own storage. A gap arises only at an installation, after which the node opens a new Service.
+func (s *Service) Run(ctx context.Context) error {
+	for interval := minSearchInterval; s.countMissingEntries() > 0; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(interval):
+		}
+		previousCount := s.countMissingEntries()
+		if err := s.fillGaps(ctx); err != nil {
+			return err
+		}
+		interval = min(2*interval, maxSearchInterval)
+		if count := s.countMissingEntries(); count < previousCount {
+			s.Logger.Info("backfilled the member's history", "entry_count", previousCount-count, "remaining_entry_count", count)
+			interval = minSearchInterval
+		}
+	}
+	return nil
+}
+
+func (s *Service) countMissingEntries() uint64 { return s.State.GetCoverage().CountGapEntries() }
+
+// findGap returns the current extent of the gap that starts at firstPosition.
+func (s *Service) findGap(firstPosition uint64) (_ statestore.Gap, isFound bool) {
+	for _, gap := range s.State.GetCoverage().Gaps {
+		if gap.FirstPosition == firstPosition {
+			return gap, true
+		}
+	}
+	return statestore.Gap{}, false
+}
+
+// buildRequest asks for up to entryCount entries at the end of gap.
+func buildRequest(gap statestore.Gap, entryCount, ledgerSize uint64) Request {
+	return Request{FirstPosition: gap.EndPosition - min(entryCount, gap.EndPosition-gap.FirstPosition), EndPosition: gap.EndPosition, LedgerSize: ledgerSize}
+}
+
+// fillGaps tries each gap, so that one which no member holds does not block an earlier one.
+func (s *Service) fillGaps(ctx context.Context) error {
+	// The node has executed up to this certificate itself, so no signature of a past epoch is trusted.
+	certificate := s.State.GetHead().Certificate
+	if certificate == nil {
+		return nil
+	}
+	previousCount := s.countMissingEntries()
+	s.isRoundDisputed = false
+	for _, gap := range slices.Backward(s.State.GetCoverage().Gaps) {
+		err := s.fillGap(ctx, gap, certificate)
+		if errors.Is(err, statestore.ErrUnknownBalance) {
+			err = s.scanAndFillGap(ctx, gap.FirstPosition, certificate)
+		}
+		if err != nil && !errors.Is(err, statestore.ErrUnknownBalance) {
+			return err
+		}
+	}
+	if s.disputedRoundCount++; !s.isRoundDisputed || s.countMissingEntries() < previousCount {
+		s.disputedRoundCount = 0
+	}
+	return nil
+}
+
+// fillGap adds pages until gap is closed or every holder has failed once.
+func (s *Service) fillGap(ctx context.Context, gap statestore.Gap, certificate *protocol.Certificate) error {
+	holders := s.findHolders(ctx, gap)
+	for sources, isOpen := slices.Clone(holders), true; len(sources) > 0 && isOpen && ctx.Err() == nil; gap, isOpen = s.findGap(gap.FirstPosition) {
+		// Each page has a random source, so one that is slow on purpose delays only its share.
+		index := rand.IntN(len(sources))
+		isAdded, err := s.addPage(ctx, gap, sources[index], holders, certificate)
+		if err != nil {
+			return err
+		}
+		if !isAdded {
+			sources = slices.Delete(sources, index, index+1)
+		}
+	}
+	return nil
+}
+
+// scanAndFillGap downloads the gap that starts at firstPosition twice, because its balances follow only from its start.
+func (s *Service) scanAndFillGap(ctx context.Context, firstPosition uint64, certificate *protocol.Certificate) error {
+	gap, _ := s.findGap(firstPosition)
+	remaining, isIncomplete := s.State.GetUnscannedRange(gap)
+	if !isIncomplete {
+		return nil // An earlier gap hides the balances too.
+	}
+	for sources := s.findHolders(ctx, remaining); isIncomplete && len(sources) > 0 && ctx.Err() == nil; remaining, isIncomplete = s.State.GetUnscannedRange(gap) {
+		index := rand.IntN(len(sources))
+		page, err := s.fetchPage(ctx, remaining, sources[index], certificate.Checkpoint.LedgerSize)
+		if err == nil {
+			err = s.State.ScanGapPage(gap, page, certificate)
+		}
+		if errors.Is(err, statestore.ErrInvalidPage) {
+			sources = slices.Delete(sources, index, index+1)
+		} else if err != nil {
+			return err
+		}
+	}
+	if isIncomplete {
+		return nil
+	}
+	return s.fillGap(ctx, gap, certificate)
+}
+
+// findHolders returns the members, with or without a role, that claim the last entry of gap.
+func (s *Service) findHolders(ctx context.Context, gap statestore.Gap) (holders []protocol.MemberIndex) {
+	members := slices.DeleteFunc(slices.Clone(s.Network.GetPeerEpoch().Peers), func(member protocol.MemberIndex) bool { return member == s.Self })
+	for response := range s.fetchResponses(ctx, members, buildRequest(gap, 1, 0), slotHashTimeout) {
+		if response.SlotHash != (protocol.Hash{}) {
+			holders = append(holders, response.from)
+		}
+	}
+	return holders
+}
+
+// fetchPage returns the end of gap, proven in the ledger of ledgerSize entries, or an empty page.
+func (s *Service) fetchPage(ctx context.Context, gap statestore.Gap, source protocol.MemberIndex, ledgerSize uint64) (statestore.ProvenPage, error) {
+	request := buildRequest(gap, maxPageEntryCount, ledgerSize)
+	page, hasResponse := s.requestPage(ctx, source, request)
+	if !hasResponse || len(page.Entries) > 0 {
+		return page, nil
+	}
+	// A source that lags, or has a gap of its own after the page, can prove it only up to the page's end.
+	followingHashes, err := s.State.ReadFollowingHashes(request.EndPosition, ledgerSize)
+	if statestore.IsPruned(err) {
+		return page, nil
+	} else if err != nil {
+		return page, err
+	}
+	request.LedgerSize = request.EndPosition
+	page, _ = s.requestPage(ctx, source, request)
+	page.Hashes = append(page.Hashes, followingHashes...)
+	return page, nil
+}
+
+func (s *Service) requestPage(ctx context.Context, source protocol.MemberIndex, request Request) (_ statestore.ProvenPage, hasResponse bool) {
+	for response := range s.fetchResponses(ctx, []protocol.MemberIndex{source}, request, pageTimeout) {
+		return response.Page, true
+	}
+	return statestore.ProvenPage{}, false
+}
+
+func (s *Service) addPage(ctx context.Context, gap statestore.Gap, source protocol.MemberIndex, holders []protocol.MemberIndex, certificate *protocol.Certificate) (isAdded bool, _ error) {
+	page, err := s.fetchPage(ctx, gap, source, certificate.Checkpoint.LedgerSize)
+	entryCount := uint64(len(page.Entries))
+	// The slots of a page that ends another gap would be compared with the wrong ones.
+	if err != nil || entryCount == 0 || page.Entries[entryCount-1].Position != gap.EndPosition-1 {
+		return false, err
+	}
+	// From protocol version 2 on, the log root covers the slots. FillGap checks the positions.
+	verdict, peerName := slotsConfirmed, s.Network.GetPeerEpoch().Members[source].Name
+	if page.Entries[0].Position < s.State.GetLogFormat().UntimedEntryCount {
+		verdict = s.confirmSlots(ctx, holders, buildRequest(gap, entryCount, 0), page.Entries)
+	}
+	var certifiedRanges []statestore.Gap
+	if verdict == slotsUnopposed {
+		if certifiedRanges, err = s.fetchCertifiedRanges(ctx, source, gap, page.Entries); certifiedRanges == nil {
+			verdict = slotsDisputed
+		}
+	}
+	switch {
+	case err != nil:
+	case verdict == slotsUnopposed:
+		err = s.fillGapWithinRanges(page, certificate, certifiedRanges)
+	case verdict == slotsConfirmed:
+		err = s.State.FillGap(page, certificate)
+	case verdict >= s.getMinVerdict() && ctx.Err() == nil: // The end of ctx makes holders look silent.
+		err = s.State.FillGapWithDisputedSlots(page, certificate)
+	case verdict == slotsRefuted:
+		err = fmt.Errorf("%w: more than a third of the signers have other times for its entries", statestore.ErrInvalidPage)
+	default:
+		s.isRoundDisputed = true
+		s.falseResponses.Inc()
+		s.Logger.Warn("the holders of a page of the backfill disagree on its times, one is silent, or the only one sends no certificates", "peer", peerName)
+		return false, nil
+	}
+	if errors.Is(err, statestore.ErrInvalidPage) {
+		s.falseResponses.Inc()
+		s.Logger.Warn("a page of the backfill failed verification", "peer", peerName, "error", err)
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	s.verifiedEntries.Add(float64(entryCount))
+	return true, nil
+}

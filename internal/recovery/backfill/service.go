@@ -1,0 +1,211 @@
+// Package backfill recovers a member's entries from the ranges that a snapshot skipped, and serves
+// such ranges to other members. docs/snapshots.md describes the rules.
+package backfill
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
+)
+
+// Limits of serving. A request beyond a queue limit is dropped and counted.
+const (
+	maxPageSizeBytes      = 2 << 20
+	maxQueuedRequestCount = 128
+	maxPeerRequestCount   = 2
+	servedBytesPerSecond  = 16 << 20 // For all peers together.
+	// After a request, the server pauses for pauseRatio times its duration, up to maxPauseDuration.
+	pauseRatio       = 4
+	maxPauseDuration = time.Second
+)
+
+// Config connects a Service to a node. Registerer is optional.
+type Config struct {
+	Network    *protocol.Network
+	Self       protocol.MemberIndex
+	State      *statestore.Store
+	Send       func(protocol.Envelope)
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+}
+
+type peerRequest struct {
+	from protocol.MemberIndex
+	*Request
+}
+
+type peerResponse struct {
+	from protocol.MemberIndex
+	*Response
+}
+
+// Service is a node's backfill.
+type Service struct {
+	Config
+	requests chan peerRequest
+
+	verifiedEntries, falseResponses, droppedRequests, servedBytes prometheus.Counter
+
+	// Only Run uses these. A round is one search for holders with its downloads.
+	isRoundDisputed    bool
+	disputedRoundCount int // Of the latest rounds that a dispute has left without progress.
+
+	// auditPathSemaphore has capacity 1, so that with Run the node stays within the maxPeerRequestCount of its peers.
+	auditPathSemaphore chan struct{}
+
+	mutex         sync.Mutex
+	requestCounts map[protocol.MemberIndex]int
+	// openRequests has the own requests in progress, by ID.
+	openRequests map[uint64]openRequest
+}
+
+// openRequest has the members whose response a request lacks, and the channel for those responses.
+type openRequest struct {
+	isAwaited map[protocol.MemberIndex]bool
+	responses chan peerResponse
+}
+
+// NewService returns a service, which needs calls of Run and RunServer.
+func NewService(config Config) *Service {
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "lindqvist_backfill_" + name, Help: help})
+	}
+	return &Service{
+		Config: config, requests: make(chan peerRequest, maxQueuedRequestCount), requestCounts: map[protocol.MemberIndex]int{},
+		openRequests: map[uint64]openRequest{}, auditPathSemaphore: make(chan struct{}, 1),
+		verifiedEntries: newCounter("entries_total", "Ledger entries that were verified and searched for the member's own."),
+		falseResponses:  newCounter("false_responses_total", "Pages that failed verification, or whose times the other holders did not confirm."),
+		droppedRequests: newCounter("dropped_requests_total", "Peers' requests beyond the serving queue's limits."),
+		servedBytes:     newCounter("served_bytes_total", "Backfill data sent to peers."),
+	}
+}
+
+// HandleFrame processes a frame of one of the message types without blocking. An error is the sender's fault.
+func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
+	if messageType == TypeResponse {
+		return s.handleResponse(from, payload)
+	}
+	request, err := codec.Decode(payload, readRequest)
+	if err != nil {
+		return err
+	}
+	request.isForCertificates = messageType == TypeCertificateRequest
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.requestCounts[from] == maxPeerRequestCount || len(s.requests) == maxQueuedRequestCount {
+		s.droppedRequests.Inc()
+		return nil
+	}
+	s.requestCounts[from]++
+	s.requests <- peerRequest{from, request}
+	return nil
+}
+
+// handleResponse decodes only the first response of an asked member to a request in progress.
+func (s *Service) handleResponse(from protocol.MemberIndex, payload []byte) error {
+	requestID := codec.NewReader(payload).ReadUint("request ID")
+	s.mutex.Lock()
+	request := s.openRequests[requestID]
+	isAwaited := request.isAwaited[from]
+	delete(request.isAwaited, from)
+	s.mutex.Unlock()
+	if !isAwaited {
+		return nil
+	}
+	response, err := codec.Decode(payload, readResponse)
+	if err == nil {
+		request.responses <- peerResponse{from, response}
+	}
+	return err
+}
+
+// fetchResponses sends request to members, and yields their responses until all have arrived or timeout has passed.
+func (s *Service) fetchResponses(ctx context.Context, members []protocol.MemberIndex, request Request, timeout time.Duration) iter.Seq[peerResponse] {
+	return func(yield func(peerResponse) bool) {
+		responses, isAwaited := make(chan peerResponse, len(members)), map[protocol.MemberIndex]bool{}
+		for _, member := range members {
+			isAwaited[member] = true
+		}
+		request.ID = rand.Uint64()
+		s.mutex.Lock()
+		s.openRequests[request.ID] = openRequest{isAwaited, responses}
+		s.mutex.Unlock()
+		defer func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			delete(s.openRequests, request.ID)
+		}()
+		s.Send(protocol.Envelope{Recipients: members, Message: &request})
+		expired := time.After(timeout)
+		for range members {
+			select {
+			case response := <-responses:
+				if !yield(response) {
+					return
+				}
+			case <-expired:
+				return
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// RunServer responds to requests until ctx ends, or until an error of the node's own storage.
+func (s *Service) RunServer(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case request := <-s.requests:
+			startTime := time.Now()
+			response, err := s.buildResponse(request.Request)
+			if err != nil {
+				return err
+			}
+			s.mutex.Lock()
+			s.requestCounts[request.from]--
+			s.mutex.Unlock()
+			sizeBytes := len(response.AppendTo(nil))
+			s.Send(protocol.NewEnvelope(request.from, response))
+			s.servedBytes.Add(float64(sizeBytes))
+			transmissionDuration := time.Duration(sizeBytes) * time.Second / servedBytesPerSecond
+			time.Sleep(min(max(pauseRatio*time.Since(startTime), transmissionDuration), maxPauseDuration))
+		}
+	}
+}
+
+func (s *Service) buildResponse(request *Request) (_ *Response, err error) {
+	response := &Response{ID: request.ID}
+	switch {
+	case request.isForCertificates:
+		response.Certificates, err = s.State.ReadBoundingFinalizations(request.FirstPosition, request.EndPosition, maxCertificateCount)
+	case request.LedgerSize == 0:
+		response.SlotHash, err = s.State.ReadSlotHash(request.FirstPosition, request.EndPosition)
+	default:
+		response.Page, err = s.State.ReadProvenPage(request.FirstPosition, request.EndPosition, request.LedgerSize, maxPageSizeBytes)
+		if isMissing(err) && request.EndPosition == request.FirstPosition+1 {
+			response.Page, err = s.State.ReadOwnProvenPage(request.FirstPosition, request.LedgerSize)
+		}
+	}
+	if isMissing(err) {
+		return &Response{ID: request.ID}, nil
+	}
+	return response, err
+}
+
+func isMissing(err error) bool {
+	return statestore.IsPruned(err) || errors.Is(err, statestore.ErrOutOfRange)
+}

@@ -1,0 +1,124 @@
+package snapshot
+
+import (
+	"context"
+	"crypto/sha256"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+)
+
+// A signer keeps the other signers' offers. In a stall they show a returning signer that a quorum has attested a
+// snapshot, although one of that quorum is down.
+const (
+	attestationsFileName = "attestations"
+	// The interval between collections for one snapshot doubles up to maxAttestationInterval.
+	maxAttestationInterval = time.Minute
+	// maxEpochsFileAge is the age up to which an epochs file replaces the confirmation of one signer.
+	maxEpochsFileAge = time.Hour
+)
+
+// attestationsHash is that of a ChunkRequest for the stored offers. An earlier release responds with no data.
+var attestationsHash = protocol.Hash(sha256.Sum256([]byte(attestationsFileName)))
+
+type offersBySigner = map[protocol.MemberIndex]*Offer
+
+// attestationState is the progress of the collection for the latest snapshot in one epoch.
+type attestationState struct {
+	snapshot    Descriptor
+	epochNumber uint32
+	isComplete  bool
+	attemptedAt time.Time
+	interval    time.Duration
+}
+
+func encodeSignerOffers(offers offersBySigner) []byte {
+	return codec.AppendList(nil, slices.Sorted(maps.Keys(offers)), func(signer protocol.MemberIndex, buffer []byte) []byte {
+		return offers[signer].AppendTo(codec.AppendUint(buffer, signer))
+	})
+}
+
+// decodeSignerOffers returns no offers for invalid data.
+func decodeSignerOffers(data []byte) offersBySigner {
+	offers := offersBySigner{}
+	if _, err := codec.Decode(data, func(reader *codec.Reader) []bool {
+		return codec.ReadList(reader, "offer count", protocol.MaxMemberCount, func(reader *codec.Reader) bool {
+			signer := protocol.ReadMemberIndex(reader)
+			offers[signer] = readOffer(reader)
+			return true
+		})
+	}); err != nil {
+		clear(offers)
+	}
+	return offers
+}
+
+// readAttestations returns no data for an absent or damaged file, which the next collection replaces.
+func (d Directory) readAttestations() []byte {
+	data, _ := readRecord(d, attestationsFileName, (*codec.Reader).ReadRemainder)
+	return data
+}
+
+// collectAttestationsIfDue stores the offers of the live signers, until a quorum attests the latest snapshot.
+func (s *Service) collectAttestationsIfDue(ctx context.Context) error {
+	snapshots, epoch, state := s.GetSnapshots(), s.Network.GetCurrentEpoch(), &s.attestations
+	if len(snapshots) == 0 || !epoch.IsSigner(s.Self) || s.isHeadOld() {
+		return nil
+	}
+	if latest := snapshots[len(snapshots)-1]; state.snapshot != latest || state.epochNumber != epoch.Number {
+		*state = attestationState{snapshot: latest, epochNumber: epoch.Number}
+	}
+	if state.isComplete || time.Since(state.attemptedAt) < state.interval {
+		return nil
+	}
+	state.attemptedAt, state.interval = time.Now(), min(2*state.interval+maintenanceInterval/2, maxAttestationInterval)
+	return s.collectAttestations(ctx)
+}
+
+func (s *Service) collectAttestations(ctx context.Context) error {
+	epoch, offers := s.Network.GetCurrentEpoch(), decodeSignerOffers(s.Directory.readAttestations())
+	maps.DeleteFunc(offers, func(signer protocol.MemberIndex, _ *Offer) bool { return !epoch.IsSigner(signer) })
+	maps.Copy(offers, s.requestOffers(ctx, slices.DeleteFunc(slices.Clone(epoch.Signers), func(signer protocol.MemberIndex) bool {
+		_, isLive := s.Peers.GetRoundTripTime(signer)
+		return signer == s.Self || !isLive
+	})))
+	s.epochs.addStoredTransitions(s.State, s.Network)
+	s.attestations.isComplete = len(s.epochs.countOffers(offers, math.MaxUint64).attestations[s.attestations.snapshot]) >= epoch.Quorum-1
+	return durablefile.ReplaceFrame(s.Directory.FS, s.Directory.getPath(attestationsFileName), encodeSignerOffers(offers))
+}
+
+// selectQuorumSnapshot returns attested with the highest snapshot above minHeight that it can download, and that a quorum
+// attests now or in the offers that those signers have stored. Fewer keys than a quorum cannot have invented that one.
+func (s *Service) selectQuorumSnapshot(ctx context.Context, attested tally, minHeight uint64) (_ tally, isFound bool) {
+	attesters := map[Descriptor][]protocol.MemberIndex{}
+	for descriptor, signers := range attested.attestations {
+		if len(signers) >= attested.threshold && descriptor.Height > minHeight {
+			attesters[descriptor] = slices.Clone(signers)
+		}
+	}
+	selected, quorum := attested, s.epochs.network.GetCurrentEpoch().Quorum
+	for _, source := range attested.attesters {
+		response, _ := s.fetchResponse(ctx, responseKey{source, attestationsHash}, &ChunkRequest{Hash: attestationsHash}, offerTimeout).(*ChunkResponse)
+		if response == nil {
+			continue
+		}
+		stored := s.epochs.countOffers(decodeSignerOffers(response.Data), math.MaxUint64).attestations
+		for descriptor, signers := range attesters {
+			signers = append(signers, stored[descriptor]...)
+			slices.Sort(signers)
+			attesters[descriptor] = slices.Compact(signers)
+			if len(attesters[descriptor]) >= quorum && (!isFound || descriptor.Height > selected.snapshot.Height) {
+				selected.snapshot, selected.attesters, isFound = descriptor, attested.attestations[descriptor], true
+			}
+		}
+		if isFound {
+			break
+		}
+	}
+	return selected, isFound
+}

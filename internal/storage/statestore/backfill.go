@@ -1,0 +1,278 @@
+package statestore
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
+)
+
+// ErrInvalidPage reports a ProvenPage that fails verification. The store is then unchanged.
+var ErrInvalidPage = errors.New("invalid page")
+
+// ErrUnknownBalance reports a page whose running balances depend on a later gap without stored balances, and do not follow from
+// those before its own gap by ScanGapPage. The member history is then unchanged.
+var ErrUnknownBalance = errors.New("a later gap hides the balance of an account")
+
+// ProvenPage is consecutive entries of all members, with the Merkle nodes that cover every other position
+// of one ledger size. Together they give that ledger's root, so no entry can be altered or omitted.
+type ProvenPage struct {
+	Entries []ledger.Entry
+	// Hashes are the roots of the subtrees before the entries and then of those after them, from left to right.
+	Hashes []protocol.Hash
+}
+
+// listSubtrees returns, without hashes, the fewest perfect subtrees that cover the positions [first, end).
+func listSubtrees(first, end uint64) (nodes []ledger.MerkleNode) {
+	for first < end {
+		level := min(bits.TrailingZeros64(first), bits.Len64(end-first)-1)
+		nodes = append(nodes, ledger.MerkleNode{Level: uint8(level), Index: first >> level})
+		first += 1 << level
+	}
+	return nodes
+}
+
+// selectHeldRange returns the held range that has the entry before end and reaches ledgerSize, with its head.
+func (s *Store) selectHeldRange(coverage *Coverage, first, end, ledgerSize uint64) (*Coverage, Head, error) {
+	selected, head := coverage.selectRange(end-1, s.GetHead())
+	if headSize := head.Checkpoint.LedgerSize; first >= end || end > ledgerSize || ledgerSize > headSize {
+		return nil, head, fmt.Errorf("%w: expected first position %d < end position %d <= ledger size %d <= held size %d", ErrOutOfRange, first, end, ledgerSize, headSize)
+	}
+	if end <= selected.FirstPosition {
+		return nil, head, coverage.newError()
+	}
+	return selected, head, nil
+}
+
+// ReadProvenPage returns the last entries of [first, end) that have about maxSizeBytes, proven in the ledger
+// of ledgerSize entries. It returns ErrOutOfRange or a PrunedError if the store lacks them.
+func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) (ProvenPage, error) {
+	return readCovered(s, func(coverage *Coverage) (page ProvenPage, err error) {
+		if coverage, _, err = s.selectHeldRange(coverage, first, end, ledgerSize); err != nil {
+			return page, err
+		}
+		first := max(first, coverage.FirstPosition)
+		entries, err := s.ReadEntries(first, int(end-first))
+		if err != nil {
+			return page, err
+		}
+		var encoded []byte
+		for index, sizeBytes := len(entries)-1, 0; index >= 0 && sizeBytes < maxSizeBytes; index-- {
+			encoded = ledger.AppendEntry(encoded[:0], entries[index])
+			page.Entries, sizeBytes = entries[index:], sizeBytes+len(encoded)
+		}
+		for _, node := range append(listSubtrees(0, page.Entries[0].Position), listSubtrees(end, ledgerSize)...) {
+			hash, err := s.readMerkleHash(coverage, int(node.Level), node.Index)
+			if err != nil {
+				return page, err
+			}
+			page.Hashes = append(page.Hashes, protocol.Hash(hash))
+		}
+		return page, nil
+	})
+}
+
+// ReadFollowingHashes returns the hashes that make a page which ends a gap at end, and is proven in the
+// ledger of end entries, one that is proven in the ledger of ledgerSize. It returns a PrunedError if it lacks one.
+func (s *Store) ReadFollowingHashes(end, ledgerSize uint64) ([]protocol.Hash, error) {
+	var storedIndexes []int64
+	for _, node := range listSubtrees(end, ledgerSize) {
+		storedIndexes = append(storedIndexes, tlog.StoredHashIndex(int(node.Level), int64(node.Index)))
+	}
+	return s.buildProof(ledgerSize, func(held tlog.HashReader) ([]tlog.Hash, error) {
+		return s.addArchivedHashes(held).ReadHashes(storedIndexes)
+	})
+}
+
+// HashSlots returns a digest of the slots of consecutive entries. The Merkle log does not cover slots.
+func HashSlots(entries []ledger.Entry) protocol.Hash {
+	var encoded []byte
+	for index, entry := range entries {
+		if index == len(entries)-1 || entries[index+1].Slot != entry.Slot {
+			encoded = appendUints(encoded, uint64(entry.Slot), entry.Position+1)
+		}
+	}
+	return sha256.Sum256(encoded)
+}
+
+// ReadSlotHash returns HashSlots of the entries in [first, end) without reading them, ErrOutOfRange or a PrunedError.
+func (s *Store) ReadSlotHash(first, end uint64) (protocol.Hash, error) {
+	return readCovered(s, func(coverage *Coverage) (protocol.Hash, error) {
+		coverage, head, err := s.selectHeldRange(coverage, first, end, end)
+		if err != nil {
+			return protocol.Hash{}, err
+		} else if first < coverage.FirstPosition {
+			return protocol.Hash{}, coverage.newError()
+		}
+		var encoded []byte
+		for height, position := coverage.BaseHeight, first; err == nil && position < end; {
+			var block heightEntry
+			height, err = s.searchHeights(height+1, head.Height, func(entry heightEntry) bool { return entry.ledgerSize > position })
+			if err == nil {
+				block, err = s.readHeightEntry(height)
+			}
+			position = min(block.ledgerSize, end)
+			encoded = appendUints(encoded, uint64(block.Slot), position)
+		}
+		return sha256.Sum256(encoded), err
+	})
+}
+
+// FillGap verifies page, which must end where a gap does, and durably adds the member's entries in it
+// with their balances and proofs. certificate is that of a head of this store, and page is proven in its
+// ledger. The caller vouches for the entries' slots. One goroutine may call it.
+func (s *Store) FillGap(page ProvenPage, certificate *protocol.Certificate) error {
+	return s.fillGap(page, certificate, func(Gap) (protocol.Slot, []Gap) { return page.Entries[0].Slot, nil })
+}
+
+// fillGap takes from boundSlots an upper bound of the page's first slot, and the ranges whose times are disputed.
+func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, boundSlots func(Gap) (protocol.Slot, []Gap)) error {
+	gap, err := findEndedGap(page.Entries, s.GetCoverage().Gaps)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidPage, err)
+	}
+	// The archive comes first, so that every entry of the member history has its proof after a crash.
+	if err := s.archive.useDatabase(func(database *pebbledb.DB) error { return s.archivePage(database, page, certificate, false) }); err != nil {
+		return err
+	}
+	first := page.Entries[0].Position
+	end := first + uint64(len(page.Entries))
+	for _, proposal := range s.GetHead().Governance.Proposals {
+		if proposal.Position < first || proposal.Position >= end {
+			continue
+		}
+		if err := s.writeProposalPayload(proposal.Hash, page.Entries[proposal.Position-first].Operation.Payload); err != nil {
+			return err
+		}
+	}
+	maxFirstSlot, disputedRanges := boundSlots(gap) // A false slot must not make the earlier pages invalid.
+	for _, disputed := range disputedRanges {
+		if err := s.addDisputedRange(disputed, page.Entries); err != nil {
+			return err
+		}
+	}
+	return s.addGapEntries(memberhistory.Range{FirstPosition: first, EndPosition: end, FirstSlot: maxFirstSlot}, page.Entries,
+		func(account []byte) (uint64, error) { return s.readBalanceBefore(account, end) })
+}
+
+// addGapEntries shortens a gap by covered. entries include all of the member's in it, and their proofs are archived.
+// readBalance returns the balance of an account after covered.
+func (s *Store) addGapEntries(covered memberhistory.Range, entries []ledger.Entry, readBalance func(account []byte) (uint64, error)) error {
+	if err := s.indexDecisions(slices.Values(entries), pebble.Sync); err != nil {
+		return err
+	}
+	if err := s.history.Backfill(covered, entries, readBalance); err != nil {
+		return err
+	}
+	return s.shortenGaps()
+}
+
+// findEndedGap returns the gap of which entries are the last.
+func findEndedGap(entries []ledger.Entry, gaps []Gap) (Gap, error) {
+	gapIndex := slices.IndexFunc(gaps, func(gap Gap) bool { return len(entries) > 0 && gap.EndPosition-1 == entries[len(entries)-1].Position })
+	if gapIndex < 0 {
+		return Gap{}, fmt.Errorf("its %d entries end none of the gaps %+v", len(entries), gaps)
+	}
+	gap := gaps[gapIndex]
+	minSlot := gap.FirstSlot
+	for index, entry := range entries {
+		isInGap := gap.FirstPosition <= entry.Position && entry.Position < gap.EndPosition && minSlot <= entry.Slot && entry.Slot < gap.EndSlot
+		if !isInGap || gap.EndPosition-entry.Position != uint64(len(entries)-index) {
+			return gap, fmt.Errorf("entry %d of %d has position %d and slot %d, expected ordered entries that end the gap %+v", index, len(entries), entry.Position, entry.Slot, gap)
+		}
+		minSlot = entry.Slot
+	}
+	return gap, nil
+}
+
+// archivePage rebuilds the root of certificate from page, and archives the audit paths of the own entries.
+func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate *protocol.Certificate, omitsSlots bool) error {
+	first, checkpoint := page.Entries[0].Position, certificate.Checkpoint
+	before, after := listSubtrees(0, first), listSubtrees(first+uint64(len(page.Entries)), checkpoint.LedgerSize)
+	if len(page.Hashes) != len(before)+len(after) {
+		return fmt.Errorf("%w: it has %d hashes, expected %d", ErrInvalidPage, len(page.Hashes), len(before)+len(after))
+	}
+	writer := newArchiveWriter(database.NewBatch(), s.config.Self, s.GetLogFormat(), &Coverage{FirstPosition: first, frontier: page.Hashes[:len(before)]})
+	defer writer.batch.Close()
+	writer.omitsSlots = omitsSlots
+	writer.addEntries(page.Entries)
+	for index, node := range after {
+		node.Hash = page.Hashes[len(before)+index]
+		writer.appendSubtree(subtree{MerkleNode: node})
+	}
+	if root := ledger.ComputeLogRoot(writer.listFrontierHashes()); root != checkpoint.LogRoot {
+		return fmt.Errorf("%w: it gives the log root %s at ledger size %d, expected %s", ErrInvalidPage, root, checkpoint.LedgerSize, checkpoint.LogRoot)
+	}
+	return s.commitArchiveStep(writer, certificate)
+}
+
+// readBalanceBefore returns the balance of an own account before the entry at position, which ends a gap, or ErrUnknownBalance.
+func (s *Store) readBalanceBefore(name []byte, position uint64) (uint64, error) {
+	// The history never lags the account table, so it has every posting that this balance includes.
+	account, _, _, err := s.ReadAccount(s.config.Self, name)
+	if err != nil {
+		return 0, err
+	}
+	_, next, err := s.history.ReadLines(name, position, position, 0)
+	gaps := s.GetCoverage().Gaps
+	hidingIndex := slices.IndexFunc(gaps, func(gap Gap) bool {
+		return gap.FirstPosition >= position && (next == nil || next.Entry.Position >= gap.FirstPosition)
+	})
+	switch {
+	case err == nil && hidingIndex >= 0:
+		if balances, err := s.readGapBalances(gaps[hidingIndex].FirstPosition); err != nil || balances != nil {
+			return balances[string(name)], err
+		}
+		return s.deriveBalanceForward(name, position)
+	case next != nil:
+		return next.GetBalanceBefore(), nil
+	}
+	return account.Balance, err
+}
+
+// findAdmission returns the last checkpoint before the member's admission, or zero for a member since genesis.
+func (s *Store) findAdmission() (checkpoint protocol.Checkpoint) {
+	head, memberCount := s.head.Load(), len(s.config.Network.Configuration.Members)
+	for _, transition := range head.transitions {
+		if memberCount <= int(s.config.Self) {
+			checkpoint, memberCount = transition.Certificate.Checkpoint, len(transition.Configuration.Members)
+		}
+	}
+	if memberCount <= int(s.config.Self) {
+		return head.Checkpoint
+	}
+	return checkpoint
+}
+
+// shortenGaps removes from the gaps what precedes the member's admission and what the member history has
+// gained. The stored gaps may thus be outdated, and the backfill needs no other record of its progress.
+func (s *Store) shortenGaps() error {
+	admission := s.findAdmission()
+	var gaps []Gap
+	for _, gap := range s.GetCoverage().Gaps {
+		filled, err := s.history.FindLowestBackfill(gap.FirstPosition, gap.EndPosition)
+		if err != nil {
+			return err
+		}
+		if filled != nil {
+			gap.EndPosition, gap.EndSlot = filled.FirstPosition, filled.FirstSlot+1
+		}
+		if admission.LedgerSize > gap.FirstPosition {
+			gap.FirstPosition, gap.FirstSlot = admission.LedgerSize, admission.Slot+1
+		}
+		if gap.FirstPosition < gap.EndPosition {
+			gaps = append(gaps, gap)
+		}
+	}
+	s.updateCoverage(func(next *Coverage) { next.Gaps = gaps })
+	return nil
+}

@@ -1,0 +1,151 @@
+package statestore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
+)
+
+// snapshotIntervalEntryCount bounds the entries that a node executes after a snapshot: 4.4 minutes at 8,000/s.
+const snapshotIntervalEntryCount = 1 << 21
+
+// isSnapshotPoint reports whether every node takes a snapshot after the chain block current. The rule
+// depends on the final chain only, so that the nodes' snapshots are equal.
+func (s *Store) isSnapshotPoint(parent, current heightEntry) bool {
+	timing := s.config.Network.Timing
+	intervalSlots := timing.CountSlots(timing.MergeDepthMs)
+	return parent.Slot/intervalSlots != current.Slot/intervalSlots || parent.ledgerSize/snapshotIntervalEntryCount != current.ledgerSize/snapshotIntervalEntryCount
+}
+
+// Capture is the state at a snapshot point, while commits continue. It must be released.
+type Capture struct {
+	*ledger.Summary
+	store *Store
+}
+
+// GetCaptures returns the captures of a store with Config.CapturesSnapshots. A snapshot point that is
+// committed while a capture is unreleased has none.
+func (s *Store) GetCaptures() <-chan *Capture { return s.captures }
+
+// markSnapshotPoints tells applyCommit after which changes of record to capture the state.
+func (s *Store) markSnapshotPoints(record *commitRecord, diffs []*ledger.Diff) {
+	head := s.GetHead().Checkpoint
+	parent := heightEntry{Reference: protocol.Reference{Slot: head.Slot}, ledgerSize: head.LedgerSize}
+	for index := range record.changes {
+		change := &record.changes[index]
+		if s.config.CapturesSnapshots && s.isSnapshotPoint(parent, change.heightEntry) {
+			change.capturedSummary = diffs[index].Summary
+		}
+		parent = change.heightEntry
+	}
+}
+
+// startCapture captures the account table, which is at summary, unless another capture is unreleased.
+func (s *Store) startCapture(summary *ledger.Summary) {
+	if summary != nil && s.isCapturing.CompareAndSwap(false, true) {
+		s.accounts.StartCapture()
+		s.captures <- &Capture{summary, s}
+	}
+}
+
+// Release ends the capture.
+func (c *Capture) Release() {
+	c.store.accounts.StopCapture()
+	c.store.isCapturing.Store(false)
+}
+
+// IterateAccounts yields the accounts once, in frames of at most maxSizeBytes that are equal on all nodes.
+func (c *Capture) IterateAccounts(maxSizeBytes int) iter.Seq[[]byte] {
+	return c.store.accounts.IterateCapture(maxSizeBytes)
+}
+
+// ReadReferences returns the latest chain blocks, up to the captured one, that cover the maximum lifetime.
+func (c *Capture) ReadReferences() ([]protocol.Reference, error) {
+	return c.store.readLatestReferences(c.Height)
+}
+
+// GetWindowStart returns the first slot of the duplicate window.
+func (c *Capture) GetWindowStart() protocol.Slot {
+	return c.Summary.GetWindowStart(c.store.config.Network.Timing)
+}
+
+// FindPointBeforeWindow returns the height of the last snapshot point before the duplicate window, or 0.
+func (c *Capture) FindPointBeforeWindow() (uint64, error) {
+	s, coverage, windowStart := c.store, c.store.GetCoverage(), c.GetWindowStart()
+	endHeight, err := s.searchHeights(coverage.BaseHeight+1, c.Height, func(entry heightEntry) bool { return entry.Slot >= windowStart })
+	if err != nil {
+		return 0, err
+	}
+	for height := endHeight - 1; height > coverage.BaseHeight+1; height-- {
+		parent, parentErr := s.readHeightEntry(height - 1)
+		current, err := s.readHeightEntry(height)
+		if err = errors.Join(err, parentErr); err != nil || s.isSnapshotPoint(parent, current) {
+			return height, err
+		}
+	}
+	if coverage.BaseHeight > 0 {
+		return 0, coverage.newError()
+	}
+	return 0, nil
+}
+
+// ConsumedKeys are the operation keys that one chain block consumed, at consecutive positions.
+type ConsumedKeys struct {
+	Slot          protocol.Slot
+	FirstPosition uint64
+	Keys          []protocol.OperationKey
+}
+
+var errScanComplete = errors.New("the scan is complete")
+
+// ScanKeys visits each chain block after afterHeight, which is 0 or a snapshot point, up to the captured one.
+func (c *Capture) ScanKeys(afterHeight uint64, visit func(block ConsumedKeys, isSnapshotPoint bool) error) error {
+	s := c.store
+	if coverage := s.GetCoverage(); afterHeight < coverage.BaseHeight {
+		return coverage.newError()
+	}
+	first, err := s.readHeightEntry(afterHeight + 1)
+	if err != nil {
+		return err
+	}
+	parent, err := s.readHeightEntry(afterHeight)
+	if err != nil {
+		return err
+	}
+	// An installed base has no stored ledger size.
+	firstRecord, err := s.readChainRecordAt(first.location)
+	if parent.ledgerSize = firstRecord.FirstPosition; err != nil {
+		return err
+	}
+	err = s.log.Scan(first.location, func(location recordlog.Location, payload []byte) error {
+		if len(payload) > 0 && payload[0] == chainRecordType {
+			return nil
+		}
+		record, err := codec.Decode(payload, readCommitRecord)
+		if err != nil {
+			return s.describeInvalidRecord(location, err)
+		}
+		for _, change := range record.changes {
+			if change.Slot < first.Slot {
+				continue
+			}
+			if err := visit(ConsumedKeys{change.Slot, change.getFirstPosition(), change.keys}, s.isSnapshotPoint(parent, change.heightEntry)); err != nil {
+				return err
+			}
+			if parent = change.heightEntry; change.Slot == c.Checkpoint.Slot {
+				return errScanComplete
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errScanComplete) {
+		return nil
+	}
+	return cmp.Or(err, fmt.Errorf("%w: %s ends before height %d", ErrCorrupt, s.getPath(chainLogDirectory), c.Height))
+}

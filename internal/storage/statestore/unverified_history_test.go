@@ -1,0 +1,54 @@
+package statestore
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
+)
+
+func TestBackfillCompletesAnUnverifiedHistory(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersions(t, checkBackfillCompletesAnUnverifiedHistory)
+}
+
+func checkBackfillCompletesAnUnverifiedHistory(t *testing.T) {
+	t.Parallel()
+	for name, removedCount := range map[string]int{"unaltered": 0, "altered": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := newGapFixture(t)
+			f.fillGaps(t, f.store)
+			pruneUpTo(t, f.store, f.chain.commits[50].certificate.Checkpoint.Slot)
+			entries, store := f.chain.buildExpectedState(t, len(f.chain.commits)).entries, f.store
+			own := slices.DeleteFunc(slices.Clone(entries), func(entry ledger.Entry) bool { return !memberhistory.IsParty(testSelf, entry.Operation) })
+			if removedCount > 0 {
+				convertHistory(t, store, entries, func(position uint64) bool { return position == own[3].Position || position == own[70].Position })
+				store = f.chain.openStore(t, f.fs)
+			}
+			require.NoError(t, errors.Join(store.MarkPrunedHistoryUnverified(), store.Close()))
+
+			store = f.chain.openStore(t, f.fs)
+			require.Equal(t, store.GetCoverage().FirstPosition, store.GetCoverage().CountGapEntries())
+			proof, err := store.ProveEntry(own[0].Position)
+			require.NoError(t, err)
+			requireValidProof(t, f.chain, proof)
+			reopenCount := 0
+			for len(store.GetCoverage().Gaps) > 0 {
+				if err = store.FillGap(f.readPage(t, store, 30), store.GetHead().Certificate); errors.Is(err, ErrNeedsReopen) {
+					require.NoError(t, store.Close())
+					store, err, reopenCount = f.chain.openStore(t, f.fs), nil, reopenCount+1
+				}
+				require.NoError(t, err)
+			}
+			require.Equal(t, removedCount, reopenCount)
+			requireCompleteHistory(t, f.chain, f.complete, store)
+			require.NoError(t, store.Close())
+			requireCompleteHistory(t, f.chain, f.complete, f.chain.openStore(t, f.fs))
+		})
+	}
+}

@@ -1,0 +1,139 @@
+// Package votelog stores a signer's vote records, which the finality package defines.
+package votelog
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
+)
+
+const (
+	segmentSizeBytes = 4 << 20
+	corruptSuffix    = ".corrupt"
+)
+
+// Contents is what a log held when it was opened.
+type Contents struct {
+	Records [][]byte
+	// IsIntact is false if the log was missing or corrupt. The signer must then recover before it votes.
+	IsIntact bool
+	// Corruption describes the damage, if there was any. The damaged files are kept beside the log.
+	Corruption error
+}
+
+// Log is an open vote log. Each write is one atomic entry, and its contents are the records from the
+// last replacing entry on. It is not safe for concurrent use.
+type Log struct {
+	fs          vfs.FS
+	directory   string
+	log         *recordlog.Log
+	watermark   *Watermark
+	last        recordlog.Location // The last written entry.
+	isDirty     bool
+	replacement recordlog.Location // The last replacing entry, until the older ones are deleted.
+	// precedesWatermark is set for a log of an earlier release, which is either newer than the watermark or an old copy.
+	precedesWatermark bool
+}
+
+// Open opens the log in directory, or an empty one in place of a missing or corrupt log.
+func Open(fs vfs.FS, directory string) (*Log, Contents, error) {
+	return OpenWithWatermark(fs, directory, nil)
+}
+
+// OpenWithWatermark is Open, but also takes a log that precedes watermark for corrupt, once FlagCopy has seen that log, and
+// advances watermark with each Sync. watermark may be nil.
+func OpenWithWatermark(fs vfs.FS, directory string, watermark *Watermark) (*Log, Contents, error) {
+	log, contents, err := openExisting(fs, directory, watermark)
+	if !errors.Is(err, recordlog.ErrCorrupt) {
+		return log, contents, err
+	}
+	corruption := err
+	if err := fs.RemoveAll(directory + corruptSuffix); err != nil {
+		return nil, Contents{}, err
+	}
+	if err := fs.Rename(directory, directory+corruptSuffix); err != nil {
+		return nil, Contents{}, err
+	}
+	if err := durablefile.SyncDirectory(fs, fs.PathDir(directory)); err != nil {
+		return nil, Contents{}, err
+	}
+	log, _, err = openExisting(fs, directory, watermark)
+	return log, Contents{Corruption: corruption}, err
+}
+
+func openExisting(fs vfs.FS, directory string, watermark *Watermark) (*Log, Contents, error) {
+	log, err := recordlog.Open(fs, directory, recordlog.Options{SegmentSizeBytes: segmentSizeBytes})
+	if err != nil {
+		return nil, Contents{}, err
+	}
+	var contents Contents
+	var last recordlog.Location
+	precedesWatermark := false
+	err = log.Scan(recordlog.Location{}, func(location recordlog.Location, payload []byte) error {
+		last = location
+		reader := codec.NewReader(payload)
+		if reader.ReadBool("replacement flag") {
+			contents = Contents{IsIntact: true}
+		}
+		for contents.IsIntact && reader.HasMore() {
+			contents.Records = append(contents.Records, reader.ReadBytes("record size", math.MaxInt32))
+		}
+		if err := reader.GetError(); err != nil {
+			return fmt.Errorf("%w in %s: %w", recordlog.ErrCorrupt, directory, err)
+		}
+		return nil
+	})
+	if err == nil && contents.IsIntact && watermark != nil {
+		// An earlier release may have started this log after a rollback of the release. Its locations then start again.
+		if err = watermark.checkLogEnd(last); err != nil && !hasOriginFile(fs, directory) {
+			precedesWatermark, err = true, nil
+		}
+	}
+	if err != nil {
+		return nil, Contents{}, errors.Join(err, log.Close())
+	}
+	return &Log{fs: fs, directory: directory, log: log, watermark: watermark, precedesWatermark: precedesWatermark}, contents, nil
+}
+
+// Write appends records, or replaces the log's contents with them. They are durable after Sync.
+func (l *Log) Write(records [][]byte, isReplacement bool) error {
+	if len(records) == 0 && !isReplacement {
+		return nil
+	}
+	payload := codec.AppendBool(nil, isReplacement)
+	for _, record := range records {
+		payload = codec.AppendBytes(payload, record)
+	}
+	location, err := l.log.Append(payload)
+	if l.isDirty, l.last = true, location; isReplacement {
+		l.replacement = location
+	}
+	return err
+}
+
+// Sync makes every earlier write durable.
+func (l *Log) Sync() error {
+	if !l.isDirty {
+		return nil
+	}
+	if err := l.log.Sync(); err != nil {
+		return err
+	}
+	if l.watermark != nil {
+		l.watermark.advanceTo(l.last)
+	}
+	replacement := l.replacement
+	if l.isDirty, l.replacement = false, (recordlog.Location{}); replacement == l.replacement {
+		return nil
+	}
+	return l.log.DeleteBefore(replacement)
+}
+
+// Close syncs and closes the log.
+func (l *Log) Close() error { return l.log.Close() }
