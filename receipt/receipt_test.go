@@ -38,7 +38,7 @@ type history struct {
 	certificates, transitions []*protocol.Certificate
 }
 
-func newEmptyHistory(t testing.TB) *history { return startHistory(t, protocoltest.NewFixture(8, 4, 4)) }
+func newEmptyHistory(t testing.TB) *history { return startHistory(t, protocoltest.NewVersion1Fixture(8, 4, 4)) }
 
 func startHistory(t testing.TB, fixture *protocoltest.Fixture) *history {
 	return &history{t: t, chain: chaintest.NewChain(t, fixture), tree: testonly.New(rfc6962.DefaultHasher), genesisJSON: encodeJSON(t, fixture.Genesis)}
@@ -304,7 +304,7 @@ func TestOnlyFinalizationOfCurrentSignersProves(t *testing.T) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
 		}
 	}
-	if _, err := receipt.Verify(encodeJSON(t, protocoltest.NewFixture(9, 4, 4).Genesis), h.buildReceipt(0, h.certificates[0], nil)); err == nil {
+	if _, err := receipt.Verify(encodeJSON(t, protocoltest.NewVersion1Fixture(9, 4, 4).Genesis), h.buildReceipt(0, h.certificates[0], nil)); err == nil {
 		t.Error("the receipt verifies against another genesis")
 	}
 }
@@ -348,7 +348,7 @@ func FuzzVerify(f *testing.F) {
 
 // BenchmarkReceipt has 400 members, 100 signers and 10 earlier epochs.
 func BenchmarkReceipt(b *testing.B) {
-	fixture := protocoltest.NewFixture(400, 50, 100)
+	fixture := protocoltest.NewVersion1Fixture(400, 50, 100)
 	h := &history{t: b, chain: chaintest.NewChain(b, fixture), tree: testonly.New(rfc6962.DefaultHasher), genesisJSON: encodeJSON(b, fixture.Genesis)}
 	for member := range protocol.MemberIndex(11) {
 		h.commitOperations(governance.Action{Type: governance.ActionRevokePaymentKey}.BuildOperation(member, protocol.OperationID{}, 0))

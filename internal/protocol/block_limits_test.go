@@ -53,7 +53,7 @@ func TestHeaderAboveTheScaledLimitsIsInvalid(t *testing.T) {
 
 // Released nodes reject a larger header, so accepting one would split a mixed network.
 func TestBlocksOfVersion1NeverGrow(t *testing.T) {
-	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
 	epoch := network.GetCurrentEpoch()
 	parameters := epoch.Parameters
 	expected := protocol.BlockLimits{SizeBytes: parameters.MaxBlockBytes, OperationCount: parameters.MaxBlockOperations, SignatureCount: parameters.MaxBlockSignatures}

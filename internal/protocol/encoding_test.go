@@ -15,7 +15,7 @@ import (
 )
 
 func newNetwork() *protocol.Network {
-	return protocol.NewNetwork(protocoltest.NewFixture(7, 4, 4).Genesis)
+	return protocol.NewNetwork(protocoltest.NewVersion1Fixture(7, 4, 4).Genesis)
 }
 
 func signBatch(t testing.TB, network *protocol.Network, operations ...protocol.Operation) *protocol.Batch {
@@ -95,7 +95,7 @@ func TestSignaturesCoverEveryByte(t *testing.T) {
 	assertEveryByteIsCovered(t, network, block.Batches[0].Encoded, protocol.ReadBatch)
 	assertEveryByteIsCovered(t, network, certificate.AppendTo(nil), protocol.ReadCertificate)
 	assertEveryByteIsCovered(t, network, protocol.Vote{Statement: certificate.Statement, VoteSignature: certificate.Signatures[0]}.AppendTo(nil), protocol.ReadVote)
-	otherNetwork := protocol.NewNetwork(protocoltest.NewFixture(8, 4, 4).Genesis)
+	otherNetwork := protocol.NewNetwork(protocoltest.NewVersion1Fixture(8, 4, 4).Genesis)
 	if err := otherNetwork.Verify(certificate); !errors.Is(err, protocol.ErrInvalidSignature) {
 		t.Errorf("verification under another genesis returned %v", err)
 	}

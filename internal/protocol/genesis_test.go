@@ -23,7 +23,7 @@ func encodeGenesis(t testing.TB, genesis *protocol.Genesis) []byte {
 }
 
 func TestGenesisHashIgnoresFormatting(t *testing.T) {
-	genesis := protocoltest.NewFixture(4, 4, 4).Genesis
+	genesis := protocoltest.NewVersion1Fixture(4, 4, 4).Genesis
 	expected := genesis.ComputeHash()
 	genesis.StartTime = genesis.StartTime.In(time.FixedZone("", 3600))
 	encoded := encodeGenesis(t, genesis)
@@ -37,7 +37,7 @@ func TestGenesisHashIgnoresFormatting(t *testing.T) {
 }
 
 func TestGenesisRefusesRepeatedAndCaseVariantKeys(t *testing.T) {
-	encoded := encodeGenesis(t, protocoltest.NewFixture(4, 4, 4).Genesis)
+	encoded := encodeGenesis(t, protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
 	for replacement, expected := range map[string]string{
 		`"is_signer": false, "is_signer"`:      `duplicate object member name "is_signer"`,
 		`"is_\u0073igner": false, "is_signer"`: `duplicate object member name "is_signer"`,
@@ -66,7 +66,7 @@ func TestGenesisValidationNamesUnsafeValue(t *testing.T) {
 		"empty or repeated":           func(g *genesis) { g.Configuration.Currencies[1].Code = protocoltest.USD },
 		"is repeated or not a member": func(g *genesis) { g.Configuration.Currencies[0].Issuers[0].Member = "nobody" },
 	} {
-		edited := protocoltest.NewFixture(4, 4, 4).Genesis
+		edited := protocoltest.NewVersion1Fixture(4, 4, 4).Genesis
 		edit(edited)
 		assertError(t, edited.Validate(), expected)
 	}
@@ -85,7 +85,7 @@ func TestValidateNameAcceptsOnlyItsAlphabet(t *testing.T) {
 
 func TestReadOpeningBalances(t *testing.T) {
 	readRows := func(rows string, isBound bool) (total uint64, err error) {
-		genesis, file := protocoltest.NewFixture(4, 4, 4).Genesis, protocol.BalancesHeader+"\n"+rows
+		genesis, file := protocoltest.NewVersion1Fixture(4, 4, 4).Genesis, protocol.BalancesHeader+"\n"+rows
 		if isBound {
 			genesis.BalancesHash = sha256.Sum256([]byte(file))
 		}
@@ -112,7 +112,7 @@ func TestReadOpeningBalances(t *testing.T) {
 }
 
 func TestScheduleGivesEachProducerOneTurnPerRotation(t *testing.T) {
-	genesis := protocoltest.NewFixture(12, 10, 4).Genesis
+	genesis := protocoltest.NewVersion1Fixture(12, 10, 4).Genesis
 	epoch, other := protocol.NewNetwork(genesis).GetCurrentEpoch(), protocol.NewNetwork(genesis).GetCurrentEpoch()
 	var rotations [][]protocol.MemberIndex
 	for firstSlot := protocol.Slot(0); firstSlot < 1000; firstSlot += 5 {
@@ -139,7 +139,7 @@ func TestNetworkAddsEachEpochOnce(t *testing.T) {
 	if _, err := network.GetEpoch(1); !errors.Is(err, protocol.ErrUnknownEpoch) {
 		t.Fatalf("error is %v, expected %v", err, protocol.ErrUnknownEpoch)
 	}
-	next := protocoltest.NewFixture(100, 50, 100).Genesis.Configuration
+	next := protocoltest.NewVersion1Fixture(100, 50, 100).Genesis.Configuration
 	next.Number = 1
 	if epoch := network.AddEpoch(&next); network.AddEpoch(&next) != epoch || network.GetCurrentEpoch() != epoch || epoch.Quorum != 67 {
 		t.Fatalf("epoch %d with quorum %d is not current or was added twice", epoch.Number, epoch.Quorum)
@@ -151,7 +151,7 @@ func TestNetworkAddsEachEpochOnce(t *testing.T) {
 }
 
 func FuzzParseGenesis(f *testing.F) {
-	f.Add(encodeGenesis(f, protocoltest.NewFixture(4, 4, 4).Genesis))
+	f.Add(encodeGenesis(f, protocoltest.NewVersion1Fixture(4, 4, 4).Genesis))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		genesis, err := protocol.ParseGenesis(data)
 		if err != nil {

@@ -43,7 +43,7 @@ type testHandler struct {
 const senderIndex = 1
 
 func newTestHandler() testHandler {
-	network := protocol.NewNetwork(protocoltest.NewFixture(5, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(5, 4, 4).Genesis)
 	driver := &recordingDriver{now: network.StartTime}
 	return testHandler{newPeerHandler(Config{Core: consensus.Config{Network: network, Self: 4}, Driver: driver}, nil), driver}
 }

@@ -34,7 +34,7 @@ type scriptedCore struct {
 }
 
 func newScriptedCore(t *testing.T) *scriptedCore {
-	return newScriptedCoreFromFixture(t, versiontest.ApplyVersion(t, protocoltest.NewFixture(5, 5, 4)))
+	return newScriptedCoreFromFixture(t, versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(5, 5, 4)))
 }
 
 func newScriptedCoreFromFixture(t *testing.T, fixture *protocoltest.Fixture) *scriptedCore {

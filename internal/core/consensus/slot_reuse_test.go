@@ -29,7 +29,7 @@ func listProducedSlots(t *testing.T, disk vfs.FS, hasVoteLog bool, start, end ti
 			t.Fatal(err)
 		}
 	}
-	fixture := versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4))
+	fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4))
 	network, genesisTime := protocol.NewNetwork(fixture.Genesis), fixture.Genesis.StartTime
 	state, err := ledgertest.NewState(network, fixture.Balances)
 	requireNoError(err)

@@ -81,7 +81,7 @@ type testNode struct {
 }
 
 func newCluster(t testing.TB, seed uint64, memberCount, signerCount int) *cluster {
-	return newClusterFromGenesis(t, seed, versiontest.ApplyVersion(t, protocoltest.NewFixture(memberCount, 1, signerCount)).Genesis)
+	return newClusterFromGenesis(t, seed, versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(memberCount, 1, signerCount)).Genesis)
 }
 
 func newClusterFromGenesis(t testing.TB, seed uint64, genesis *protocol.Genesis) *cluster {

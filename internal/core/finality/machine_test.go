@@ -25,7 +25,7 @@ type driver struct {
 
 // newDriver returns a signer that has completed its restart query and whose chain offers no candidate.
 func newDriver(t testing.TB, signerCount int) *driver {
-	network := protocol.NewNetwork(versiontest.ApplyVersion(t, protocoltest.NewFixture(signerCount, 1, signerCount)).Genesis)
+	network := protocol.NewNetwork(versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(signerCount, 1, signerCount)).Genesis)
 	d := &driver{t: t, chain: &fakeChain{tree: newBlockTree(), isBlocked: true}, now: network.StartTime, records: GetInitialLog(),
 		roundTripTimes: map[protocol.MemberIndex]time.Duration{}}
 	d.restart(Config{Network: network, Signer: protocoltest.GetSigner(0, "consensus"), Chain: d.chain, SlotChain: fakeSlotChain{d.chain, network}, Peers: d})

@@ -10,7 +10,7 @@ import (
 
 // addEpochWithRotatedKey publishes epoch 1, in which member 0 has another consensus key.
 func (d *driver) addEpochWithRotatedKey() {
-	next := versiontest.ApplyVersion(d.t, protocoltest.NewFixture(4, 1, 4)).Genesis.Configuration
+	next := versiontest.ApplyVersion(d.t, protocoltest.NewVersion1Fixture(4, 1, 4)).Genesis.Configuration
 	next.Number, next.Members[0].Keys.Consensus = 1, protocoltest.GetSigner(0, "rotated consensus").GetPublicKey()
 	d.config.Network.AddEpoch(&next)
 }

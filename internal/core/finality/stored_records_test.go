@@ -18,7 +18,7 @@ func TestVoteLogRecordsOfDiskFormat3AreRestored(t *testing.T) {
 		require.NoError(t, err)
 		records = append(records, record)
 	}
-	machine := &Machine{config: Config{Network: protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)}}
+	machine := &Machine{config: Config{Network: protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)}}
 	require.NoError(t, machine.restoreLog(records, true))
 	view := protocol.View{Epoch: 2, Number: 300}
 	require.Equal(t, []any{trustRecovering, &view, true}, []any{machine.log.trust, machine.log.rollbackProofView, machine.log.isCopy})

@@ -23,7 +23,7 @@ func TestOverriddenSignerDoesNotCountForAnotherRecovery(t *testing.T) {
 
 func TestRecoveryCountsOnlySignersOfItsEpoch(t *testing.T) {
 	d := newDriver(t, 4)
-	d.config.Network, d.records = protocol.NewNetwork(protocoltest.NewFixture(5, 1, 4).Genesis), nil
+	d.config.Network, d.records = protocol.NewNetwork(protocoltest.NewVersion1Fixture(5, 1, 4).Genesis), nil
 	d.restart(d.config)
 	for _, member := range []protocol.MemberIndex{1, 2, 4} {
 		d.deliver(member, &RestartReply{})

@@ -22,7 +22,7 @@ func assertRefusal(t *testing.T, name string, err error, expected string) {
 
 // newConfiguration has one member per letter of roles: p is a producer, s a signer, b both, and x suspended.
 func newConfiguration(roles string) *protocol.Configuration {
-	configuration := &protocoltest.NewFixture(len(roles), 4, 4).Genesis.Configuration
+	configuration := &protocoltest.NewVersion1Fixture(len(roles), 4, 4).Genesis.Configuration
 	for index, role := range roles {
 		member := &configuration.Members[index]
 		member.IsProducer, member.IsSigner = role == 'p' || role == 'b', role == 's' || role == 'b'
@@ -109,7 +109,7 @@ func TestKeyOfAnEarlierEpochCannotBeRegisteredAgain(t *testing.T) {
 }
 
 func checkKeyOfAnEarlierEpochCannotBeRegisteredAgain(t *testing.T) {
-	network := protocol.NewNetwork(versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4)).Genesis)
+	network := protocol.NewNetwork(versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4)).Genesis)
 	retired, fresh := network.Configuration.Members[0].Keys, protocoltest.NewMember(7).Keys
 	applyUpdate := func(update governance.Update) (*protocol.Configuration, error) {
 		current := network.GetCurrentEpoch().Configuration

@@ -39,7 +39,7 @@ func (h *harness) takePosition() uint64 {
 
 // newHarness has seven members, of which the first four are producers and signers. Five votes decide.
 func newHarness(t *testing.T) *harness {
-	return &harness{t: t, configuration: &versiontest.ApplyVersion(t, protocoltest.NewFixture(7, 4, 4)).Genesis.Configuration}
+	return &harness{t: t, configuration: &versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(7, 4, 4)).Genesis.Configuration}
 }
 
 func (h *harness) runBlock(applyActions func(*governance.Session)) {
@@ -347,7 +347,7 @@ func FuzzReadState(f *testing.F) {
 }
 
 func BenchmarkApplyChange(b *testing.B) {
-	genesis := protocoltest.NewFixture(400, 50, 100).Genesis
+	genesis := protocoltest.NewVersion1Fixture(400, 50, 100).Genesis
 	for b.Loop() {
 		if _, err := newVersionChange(2).Apply(&genesis.Configuration, genesis.Timing); err != nil {
 			b.Fatal(err)

@@ -132,7 +132,7 @@ func TestVersion2RejectsUnworkableChangesThatVersion1Accepts(t *testing.T) {
 }
 
 func TestWeakVersion1ConfigurationActivatesVersion2AndKeepsGoverning(t *testing.T) {
-	h := &harness{t: t, configuration: &protocoltest.NewFixture(7, 2, 4).Genesis.Configuration}
+	h := &harness{t: t, configuration: &protocoltest.NewVersion1Fixture(7, 2, 4).Genesis.Configuration}
 	h.configuration.Parameters.DefaultLifetimeMs, h.configuration.Members[2].ClearingID = 300, "MEMBER-001"
 	for index, change := range []*governance.Change{newVersionChange(2), {Admit: []protocol.Member{protocoltest.NewMember(7)}}} {
 		h.applyActions(governance.ActionPropose, change, 0, 1, 2, 3, 4)
@@ -160,7 +160,7 @@ func TestActivationIsValidatedByTheRulesOfVersion1(t *testing.T) {
 }
 
 func TestVersionNeedsNinetyPercentOfSignersAndProducers(t *testing.T) {
-	current := &protocoltest.NewFixture(40, 10, 30).Genesis.Configuration
+	current := &protocoltest.NewVersion1Fixture(40, 10, 30).Genesis.Configuration
 	next, err := newVersionChange(2).ApplyUnchecked(current)
 	checkUpgrades := func(oldMembers ...protocol.MemberIndex) error {
 		return governance.CheckAvailability(current, next, func(member protocol.MemberIndex, version uint32) bool {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestIdentityKeySignsOnlyItsMembersExpiryMarkersInVersion2(t *testing.T) {
-	configuration := &protocoltest.NewFixture(4, 4, 4).Genesis.Configuration
+	configuration := &protocoltest.NewVersion1Fixture(4, 4, 4).Genesis.Configuration
 	for number := 1; number <= 2; number++ {
 		keys := protocoltest.NewMember(protocol.MemberIndex(10 + number)).Keys
 		configuration.Members = append(configuration.Members, configuration.Members[1].NewSecondary(number, "", keys.Identity, keys.Consensus))

@@ -16,7 +16,7 @@ func assertOnlyVersion2Rejects(t *testing.T, operation protocol.Operation, debto
 	if operation.Memo, err = memo.NewSealer(protocol.Hash{}).Seal(&operation, debtorKeys, protocoltest.NewMember(2).Keys.Memo, []byte("invoice")); err != nil {
 		t.Fatal(err)
 	}
-	assertOutcomes(t, chaintest.NewChain(t, protocoltest.NewFixture(5, 4, 4)).CommitOperations(operation), protocol.OutcomeApplied)
+	assertOutcomes(t, chaintest.NewChain(t, protocoltest.NewVersion1Fixture(5, 4, 4)).CommitOperations(operation), protocol.OutcomeApplied)
 	assertOutcomes(t, chaintest.NewChain(t, protocoltest.NewVersion2Fixture(5, 4, 4)).CommitOperations(operation), protocol.OutcomeInvalidOperation)
 }
 

@@ -23,7 +23,7 @@ var (
 )
 
 func newChain(t testing.TB) *chaintest.Chain {
-	return chaintest.NewChain(t, versiontest.ApplyVersion(t, protocoltest.NewFixture(5, 4, 4)))
+	return chaintest.NewChain(t, versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(5, 4, 4)))
 }
 
 func newID(number uint64) (id protocol.OperationID) {
@@ -156,7 +156,7 @@ func TestOperationsMoveMoney(t *testing.T) {
 }
 
 func TestIssuanceCannotOverflowSupply(t *testing.T) {
-	fixture := protocoltest.NewFixture(4, 4, 4)
+	fixture := protocoltest.NewVersion1Fixture(4, 4, 4)
 	fixture.Genesis.Configuration.Currencies[0].Issuers[0].CapMinorUnits = math.MaxUint64
 	const headroom = math.MaxUint64 - 4*openingBalance
 	diff := chaintest.NewChain(t, fixture).CommitOperations(newIssuance(1, 1, headroom+1), newIssuance(2, 1, headroom), newIssuance(3, 2, 1))

@@ -69,7 +69,7 @@ func checkExecutorMatchesModel(t *testing.T) {
 	outcomeCounts := map[protocol.Outcome]int{}
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			fixture := versiontest.ApplyVersion(t, protocoltest.NewFixture(5, 4, 4))
+			fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(5, 4, 4))
 			timing := &fixture.Genesis.Timing
 			timing.MaxLifetimeMs, timing.DuplicateWindowMs = 10*timing.SlotMs, int64(10+seed%4*4)*timing.SlotMs
 			chain := chaintest.NewChain(t, fixture)

@@ -39,7 +39,7 @@ func TestVersion2CheckpointIsValidOnlyInVersion2(t *testing.T) {
 	if decoded, err := codec.Decode(statement.AppendTo(nil), protocol.ReadStatement); err != nil || decoded != statement {
 		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, statement)
 	}
-	for _, network := range []*protocol.Network{chain.Network, protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)} {
+	for _, network := range []*protocol.Network{chain.Network, protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)} {
 		err := network.Verify(protocol.SignVote(network.GenesisHash, 0, protocoltest.GetSigner(0, "consensus"), statement))
 		if (err == nil) != network.Configuration.IsVersion2() {
 			t.Errorf("protocol version %d: the vote's error is %v", network.Configuration.ProtocolVersion, err)

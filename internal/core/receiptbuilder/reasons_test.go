@@ -10,7 +10,7 @@ import (
 
 // Release 0.1.0 wrote these values into receipts, for these outcome numbers. Never edit them.
 func TestFormat1ReasonsAreUnchanged(t *testing.T) {
-	configuration := &protocoltest.NewFixture(4, 4, 4).Genesis.Configuration
+	configuration := &protocoltest.NewVersion1Fixture(4, 4, 4).Genesis.Configuration
 	transfer := protocoltest.NewTransfer(1, 0, 1, 100, 0)
 	for outcome, expected := range map[protocol.Outcome]string{
 		2:  "AM04 the debit account has insufficient funds",

@@ -61,11 +61,11 @@ type harness struct {
 	latencies []time.Duration
 }
 
-func newHarness() *harness { return newHarnessFrom(protocoltest.NewFixture(60, 50, 50).Genesis) }
+func newHarness() *harness { return newHarnessFrom(protocoltest.NewVersion1Fixture(60, 50, 50).Genesis) }
 
 // newVersionedHarness returns a harness on the version that versiontest.SelectVersion returns for olderVersion.
 func newVersionedHarness(t testing.TB, olderVersion uint32) *harness {
-	genesis := protocoltest.NewFixture(60, 50, 50).Genesis
+	genesis := protocoltest.NewVersion1Fixture(60, 50, 50).Genesis
 	genesis.Configuration.ProtocolVersion = versiontest.SelectVersion(t, olderVersion)
 	return newHarnessFrom(genesis)
 }

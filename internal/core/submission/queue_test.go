@@ -26,7 +26,7 @@ type queueFixture struct {
 }
 
 func newQueueFixture(t testing.TB) *queueFixture {
-	network := protocol.NewNetwork(protocoltest.NewFixture(8, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(8, 4, 4).Genesis)
 	return &queueFixture{Queue: NewQueue(network, 0), t: t, limits: getBlockLimits(network)}
 }
 

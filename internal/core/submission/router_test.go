@@ -149,7 +149,7 @@ func TestRouterFollowsEpochAndSignsAgainWithNewReference(t *testing.T) {
 	}
 	h.submitTransfers(1, 0)
 	_, first := takeMessage()
-	next := protocoltest.NewFixture(60, 0, 50).Genesis.Configuration
+	next := protocoltest.NewVersion1Fixture(60, 0, 50).Genesis.Configuration
 	next.Number, next.Members[55].IsProducer, next.Parameters.ProducersPerSlot = 1, true, 1
 	h.network.AddEpoch(&next)
 	checkpoint := protocol.Checkpoint{Slot: 10, Block: protocol.Hash{1}}

@@ -17,7 +17,7 @@ import (
 var plaintext = []byte("invoice 4711 for Ada Lovelace")
 
 func newNetwork() *protocol.Network {
-	return protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
+	return protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
 }
 
 // newKeyring gives self the private keys of the listed fixture members.
@@ -126,7 +126,7 @@ func TestSealIsDeterministicAndKeyDependsOnPlaintext(t *testing.T) {
 func TestEnvelopeIsBoundToItsOperation(t *testing.T) {
 	network := newNetwork()
 	creditor, debtor := newKeyring(t, network, 2, 2), newKeyring(t, network, 1, 1)
-	otherGenesis := protocoltest.NewFixture(5, 4, 4).Genesis
+	otherGenesis := protocoltest.NewVersion1Fixture(5, 4, 4).Genesis
 	for _, operation := range sealBothFormats(t, network, 2, plaintext) {
 		otherID, otherDebtor, reversed := operation, operation, operation
 		otherID.ID[0], otherDebtor.Member, reversed.Member, reversed.Creditor = 1, 3, 2, 1
@@ -169,7 +169,7 @@ func TestRotationKeepsOldMemosReadable(t *testing.T) {
 	network := newNetwork()
 	rotated := newKeyring(t, network, 2, 2, 52)
 	before := sealBothFormats(t, network, 2, plaintext)
-	next := protocoltest.NewFixture(4, 4, 4).Genesis.Configuration
+	next := protocoltest.NewVersion1Fixture(4, 4, 4).Genesis.Configuration
 	next.Number = 1
 	for _, member := range []protocol.MemberIndex{1, 2} {
 		next.Members[member].Keys.Memo = append(next.Members[member].Keys.Memo, protocoltest.NewMember(50+member).Keys.Memo...)

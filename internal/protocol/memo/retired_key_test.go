@@ -12,7 +12,7 @@ import (
 
 // rotateDebtorKey adds an epoch that gives member 1 the memo key of fixture member 51.
 func rotateDebtorKey(network *protocol.Network) {
-	next := protocoltest.NewFixture(4, 4, 4).Genesis.Configuration
+	next := protocoltest.NewVersion1Fixture(4, 4, 4).Genesis.Configuration
 	next.Number, next.Members[1].Keys.Memo = 1, listRotatedDebtorKeys()
 	network.AddEpoch(&next)
 }

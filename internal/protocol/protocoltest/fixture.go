@@ -28,11 +28,11 @@ type Fixture struct {
 	Balances []byte // The opening balances file.
 }
 
-// NewFixture returns a network whose first members are the producers and signers. Member 0 is the
-// issuer of USD.
+// NewFixture returns a network on protocol.LatestVersion whose first members are the producers and signers.
+// Member 0 is the issuer of USD.
 func NewFixture(memberCount, producerCount, signerCount int) *Fixture {
 	configuration := protocol.Configuration{
-		ProtocolVersion: protocol.Version1,
+		ProtocolVersion: protocol.LatestVersion,
 		Parameters:      protocol.GetDefaultParameters(),
 		Currencies: []protocol.Currency{
 			{Code: USD, Exponent: 2, Issuers: []protocol.Issuer{{Member: "member-000", CapMinorUnits: OpeningBalance}}},
@@ -54,6 +54,13 @@ func NewFixture(memberCount, producerCount, signerCount int) *Fixture {
 		BalancesHash:  sha256.Sum256(balances.Bytes()),
 		Configuration: configuration,
 	}}
+}
+
+// NewVersion1Fixture is NewFixture for a network that starts on protocol version 1.
+func NewVersion1Fixture(memberCount, producerCount, signerCount int) *Fixture {
+	fixture := NewFixture(memberCount, producerCount, signerCount)
+	fixture.Genesis.Configuration.ProtocolVersion = protocol.Version1
+	return fixture
 }
 
 // NewVersion2Fixture is NewFixture for a network that starts on protocol version 2.

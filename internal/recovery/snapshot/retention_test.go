@@ -99,7 +99,7 @@ func BenchmarkPruning(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
-	fixture, directory := protocoltest.NewFixture(memberCount, testSignerCount, testSignerCount), b.TempDir()
+	fixture, directory := protocoltest.NewVersion1Fixture(memberCount, testSignerCount, testSignerCount), b.TempDir()
 	fixture.Genesis.Timing.MergeDepthMs, fixture.Genesis.Timing.EpochGraceMs = 2000, 2000
 	cluster, network := &testCluster{chain: chaintest.NewChain(b, fixture)}, protocol.NewNetwork(fixture.Genesis)
 	blocks, err := blockstore.Open(vfs.Default, filepath.Join(directory, "blocks"), slog.New(slog.DiscardHandler))

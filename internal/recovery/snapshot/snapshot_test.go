@@ -104,7 +104,7 @@ func checkByzantineSignerIsReplaced(t *testing.T) {
 }
 
 func TestAttestationNeedsMoreThanAThirdOfTheSigners(t *testing.T) {
-	network := protocol.NewNetwork(protocoltest.NewFixture(8, 6, 6).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(8, 6, 6).Genesis)
 	chain, descriptor := epochChain{network: network}, Descriptor{Height: 5}
 	signOffer := func(key protocol.MemberIndex, epoch uint32) *Offer {
 		offer := &Offer{Epoch: epoch, Snapshots: []Descriptor{descriptor, descriptor}}

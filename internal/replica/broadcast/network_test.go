@@ -58,7 +58,7 @@ func newTestNetwork(t testing.TB, memberCount int, clockOffset time.Duration) *t
 }
 
 func newVersionedNetwork(t testing.TB, memberCount int, clockOffset time.Duration, version uint32) *testNetwork {
-	genesis := protocoltest.NewFixture(memberCount, max(4, memberCount/8), max(4, memberCount/4)).Genesis
+	genesis := protocoltest.NewVersion1Fixture(memberCount, max(4, memberCount/8), max(4, memberCount/4)).Genesis
 	genesis.Configuration.ProtocolVersion = version
 	genesis.StartTime = time.Now().Add(-clockOffset)
 	n := &testNetwork{t: t, network: protocol.NewNetwork(genesis), random: rand.NewChaCha8([32]byte{})}

@@ -21,7 +21,7 @@ func TestPeakRateLimitsAdmissionWithoutQueueDelay(t *testing.T) {
 		"2 KiB operations": {protocoltest.NewVersion2Fixture(4, 4, 4), 0, 2048, 10_000 + 20*2500},
 		"quota weight 1":   {protocoltest.NewVersion2Fixture(4, 4, 4), 1, 100, 40_000 + 20*1000},
 		"quota weight 40":  {protocoltest.NewVersion2Fixture(4, 4, 4), 40, 100, 800_000},
-		"version 1":        {protocoltest.NewFixture(4, 4, 4), 0, 2048, 800_000},
+		"version 1":        {protocoltest.NewVersion1Fixture(4, 4, 4), 0, 2048, 800_000},
 	} {
 		test.fixture.Genesis.Configuration.Members[0].QuotaWeight = test.quotaWeight
 		now, actualCount := time.Unix(0, 0), 0

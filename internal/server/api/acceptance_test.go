@@ -152,7 +152,7 @@ func (r remittances) assertAuditPasses() {
 	genesisJSON, fetchErr := r.other.GetGenesis(r.t.Context())
 	genesis, err := protocol.ParseGenesis(genesisJSON)
 	r.checkError(errors.Join(readErr, fetchErr, err))
-	balances := bytes.NewReader(protocoltest.NewFixture(4, 4, 4).Balances)
+	balances := bytes.NewReader(protocoltest.NewVersion1Fixture(4, 4, 4).Balances)
 	_, err = audit.Verify(r.t.Context(), genesis, balances, io.NewSectionReader(bytes.NewReader(export), 0, int64(len(export))), func(int) {})
 	r.checkError(err)
 }

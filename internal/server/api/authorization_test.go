@@ -32,7 +32,7 @@ func openTokenStore(t testing.TB) *tokenstore.Store {
 
 // newVersion1Network has no revocations on its ledger, so the check of a token needs no state store.
 func newVersion1Network() *protocol.Network {
-	return protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
+	return protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
 }
 
 // The configuration has no state store, so a request that reached its handler would panic.

@@ -21,7 +21,7 @@ type governanceSender struct {
 }
 
 func newGovernanceSender(t *testing.T, protocolVersion uint32) governanceSender {
-	fixture := protocoltest.NewFixture(4, 4, 4)
+	fixture := protocoltest.NewVersion1Fixture(4, 4, 4)
 	fixture.Genesis.Configuration.ProtocolVersion = protocolVersion
 	ledger := apitest.NewLedgerFrom(t, 1, fixture)
 	ledger.StartFinalizing()

@@ -48,7 +48,7 @@ func TestLatestCursorOfAnyNodeYieldsOnlyLaterExpiries(t *testing.T) {
 
 func checkLatestCursorOfAnyNodeYieldsOnlyLaterExpiries(t *testing.T) {
 	t.Parallel()
-	ledger := apitest.NewLedgerFrom(t, 2, versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4)))
+	ledger := apitest.NewLedgerFrom(t, 2, versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4)))
 	expireTransfer(t, ledger)
 	ledger.CommitOperations(newScenarioTransfer(1, 1))
 	cursors := []string{fetchLatestCursor(t, ledger.Nodes[0]), fetchLatestCursor(t, ledger.Nodes[1])}

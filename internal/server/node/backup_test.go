@@ -41,7 +41,7 @@ func buildArchive(t *testing.T, config Config, member string, signers ...protoco
 }
 
 func TestRestoreKeepsNoVoteLogAndNoPartialResult(t *testing.T) {
-	config := Config{Genesis: protocoltest.NewFixture(4, 4, 4).Genesis, Member: "member-000", DataDirectory: t.TempDir()}
+	config := Config{Genesis: protocoltest.NewVersion1Fixture(4, 4, 4).Genesis, Member: "member-000", DataDirectory: t.TempDir()}
 	archive := buildArchive(t, config, config.Member, config.Keys.ListBackupSigners()...)
 	requireRestore := func(input io.Reader, expectedMessage string, expectedNames ...string) {
 		t.Helper()
@@ -83,7 +83,7 @@ func checkOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {
 		"retired payment key": {[]protocol.Signer{retired}, UnconfirmedDirectoryName},
 		"both payment keys":   {[]protocol.Signer{retired, current}, outboxDirectoryName},
 	} {
-		fixture := versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4))
+		fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4))
 		config := Config{Genesis: fixture.Genesis, BalancesFile: filepath.Join(t.TempDir(), "balances.csv"), Member: "member-000", DataDirectory: t.TempDir(), Keys: keys}
 		requireNoError(t, os.WriteFile(config.BalancesFile, fixture.Balances, 0o600))
 		_, restoreErr := Restore(t.Context(), config, bytes.NewReader(buildArchive(t, config, config.Member, test.signers...)))

@@ -64,7 +64,7 @@ func reserveFreeAddress(t *testing.T) string {
 
 // startCluster calls adjustConfig, unless nil, for each member, and returns once every node is ready.
 func startCluster(t *testing.T, adjustConfig func(protocol.MemberIndex, *Config)) *testCluster {
-	return startFixtureCluster(t, versiontest.ApplyVersion(t, protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount)), adjustConfig)
+	return startFixtureCluster(t, versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(testSignerCount+1, testSignerCount, testSignerCount)), adjustConfig)
 }
 
 // startFixtureCluster is startCluster for the members of fixture.

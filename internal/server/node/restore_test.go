@@ -19,7 +19,7 @@ import (
 )
 
 func newRestoreConfig(t *testing.T, keys Keys) Config {
-	fixture := versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4))
+	fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4))
 	config := Config{Genesis: fixture.Genesis, BalancesFile: filepath.Join(t.TempDir(), "balances.csv"), Member: "member-000", DataDirectory: t.TempDir(), Keys: keys}
 	require.NoError(t, os.WriteFile(config.BalancesFile, fixture.Balances, 0o600))
 	return config

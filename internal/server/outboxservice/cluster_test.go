@@ -36,7 +36,7 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	founding := versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4))
+	founding := versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4))
 	genesis := founding.Genesis
 	genesis.StartTime, genesis.Timing.SlotMs = time.Now().Truncate(time.Second), 20
 	genesis.Timing.DuplicateWindowMs, genesis.Configuration.Parameters.DefaultLifetimeMs = clusterWindowBlockCount*clusterBlockMs, clusterLifetimeMs

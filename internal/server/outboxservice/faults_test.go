@@ -92,7 +92,7 @@ func TestUndeliveredBatchesAreAFaultUntilOneIsFinal(t *testing.T) {
 }
 
 func TestOnlyResendsThatTheLedgerPassesAreADeliveryFault(t *testing.T) {
-	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
 	start := network.GetSlotTime(0)
 	for name, test := range map[string]struct {
 		member                    protocol.MemberIndex

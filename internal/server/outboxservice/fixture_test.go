@@ -50,7 +50,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {
-	genesis := versiontest.ApplyVersion(t, protocoltest.NewFixture(4, 4, 4)).Genesis
+	genesis := versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4)).Genesis
 	genesis.StartTime, genesis.Timing.SlotMs = time.Now().Truncate(time.Second), 20
 	network := protocol.NewNetwork(genesis)
 	f := &fixture{

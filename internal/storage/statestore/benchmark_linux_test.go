@@ -106,7 +106,7 @@ func (w *workload) openBalances() (io.ReadCloser, error) {
 
 func newWorkload(b *testing.B, ownAccountCount int) *workload {
 	w := &workload{ownAccountCount: ownAccountCount}
-	genesis, hasher := protocoltest.NewFixture(benchmarkMemberCount, 50, 100).Genesis, sha256.New()
+	genesis, hasher := protocoltest.NewVersion1Fixture(benchmarkMemberCount, 50, 100).Genesis, sha256.New()
 	balances, err := w.openBalances()
 	require.NoError(b, errors.Join(err, getError(io.Copy(hasher, balances))))
 	hasher.Sum(genesis.BalancesHash[:0])

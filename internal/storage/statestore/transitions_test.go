@@ -14,7 +14,7 @@ import (
 
 func TestStoredTransitionsGrowWithTheChangesAndNotWithTheMembers(t *testing.T) {
 	t.Parallel()
-	configuration, certificate := protocoltest.NewFixture(100, 4, 4).Genesis.Configuration, newTestChain(t, 1, 1).commits[0].certificate
+	configuration, certificate := protocoltest.NewVersion1Fixture(100, 4, 4).Genesis.Configuration, newTestChain(t, 1, 1).commits[0].certificate
 	var transitions []Transition
 	for number := range 60 {
 		configuration.Number, configuration.Members = configuration.Number+1, slices.Clone(configuration.Members)

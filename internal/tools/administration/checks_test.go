@@ -18,7 +18,7 @@ import (
 )
 
 func TestReadinessNeedsTheMembersOwnNodeAbleToSign(t *testing.T) {
-	state := &administration.State{Current: &protocoltest.NewFixture(5, 4, 4).Genesis.Configuration}
+	state := &administration.State{Current: &protocoltest.NewVersion1Fixture(5, 4, 4).Genesis.Configuration}
 	action := governance.Action{Type: governance.ActionReady, Change: &governance.Change{Roles: []governance.Roles{{Member: "member-004", IsSigner: true}}}}
 	state.Node = client.GovernanceNode{Member: "member-004"}
 	if err := state.CheckNode(4, action); err != nil {

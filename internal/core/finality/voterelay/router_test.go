@@ -13,7 +13,7 @@ import (
 
 const signerCount = 40
 
-var fixture = protocoltest.NewFixture(signerCount, 1, signerCount)
+var fixture = protocoltest.NewVersion1Fixture(signerCount, 1, signerCount)
 
 // fixedChain always has the same candidate, and every peer is live.
 type fixedChain struct{ finality.Chain }

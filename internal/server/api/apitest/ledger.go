@@ -59,7 +59,7 @@ func NewLedgerAt(t testing.TB, nodeCount int, startTime time.Time) *Ledger {
 
 // NewVersion1Ledger is NewLedger on protocol version 1.
 func NewVersion1Ledger(t testing.TB, nodeCount int) *Ledger {
-	return newLedger(t, nodeCount, time.Now(), protocoltest.NewFixture(memberCount, memberCount, memberCount))
+	return newLedger(t, nodeCount, time.Now(), protocoltest.NewVersion1Fixture(memberCount, memberCount, memberCount))
 }
 
 // NewLedgerWithSecondary starts two nodes of member 0, which share only the ledger.

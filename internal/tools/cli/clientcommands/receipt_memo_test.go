@@ -64,7 +64,7 @@ func TestExpectedMemoFailsIfTheCreditorCannotDecryptIt(t *testing.T) {
 		seal            sealFunc
 		expectedOutcome protocol.Outcome
 	}{
-		"format 2 in version 1":      {protocoltest.NewFixture(4, 4, 4), sealFormat2, protocol.OutcomeApplied},
+		"format 2 in version 1":      {protocoltest.NewVersion1Fixture(4, 4, 4), sealFormat2, protocol.OutcomeApplied},
 		"format 2 in version 3":      {protocoltest.NewVersion3Fixture(4, 4, 4), sealFormat2, protocol.OutcomeApplied},
 		"wrong wrapped key":          {protocoltest.NewVersion3Fixture(4, 4, 4), sealWithWrongWrapping, protocol.OutcomeApplied},
 		"wrong public key":           {protocoltest.NewVersion3Fixture(4, 4, 4), sealForWrongKey, protocol.OutcomeInvalidOperation},

@@ -13,7 +13,7 @@ import (
 )
 
 func newRolesState(version uint32) *administration.State {
-	current := &protocoltest.NewFixture(9, 8, 8).Genesis.Configuration
+	current := &protocoltest.NewVersion1Fixture(9, 8, 8).Genesis.Configuration
 	current.ProtocolVersion = version
 	return &administration.State{Current: current}
 }
