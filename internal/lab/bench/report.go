@@ -53,6 +53,7 @@ type Report struct {
 	Roles    []RoleReport    `json:"roles"`
 	Machines []MachineReport `json:"machines"`
 	Ordering *Ordering       `json:"ordering,omitempty"`
+	Packets  *PacketReport   `json:"packets,omitempty"`
 	// Consensus has the highest count of any node.
 	Consensus ConsensusCounts `json:"consensus"`
 	// LargestReorganization is the most tentative entries that a node undid at once.

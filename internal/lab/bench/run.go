@@ -16,6 +16,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/history"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/packetnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
@@ -44,6 +45,7 @@ type run struct {
 	drainTimeout          time.Duration
 	nodes, secondaryNodes []*node // By member.
 	driverUsage           usage
+	packets               *packetnet.Client // Nil without Spec.Packets.
 
 	// responseTimes has the time of each request's terminal response, and one writer per element.
 	responseTimes []timestamp
@@ -80,6 +82,7 @@ func Run(ctx context.Context, plan *Plan, progress io.Writer) (_ *Report, err er
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, session.Close()) }()
+	r.packets = session.Packets
 	return r.executePlan(ctx, session.Nodes, session.TLSConfig, session.RunFaults)
 }
 
@@ -137,7 +140,14 @@ func (r *run) executePlan(ctx context.Context, entries []devnet.Node, tlsConfig 
 	if err != nil {
 		return nil, err
 	}
+	if _, err := r.takePacketStatistics(); err != nil {
+		return nil, err
+	}
 	ending, err := r.applyLoad(ctx, d, r.addGovernance(runFaults))
+	if err != nil {
+		return nil, err
+	}
+	packetStatistics, err := r.takePacketStatistics()
 	if err != nil {
 		return nil, err
 	}
@@ -150,7 +160,9 @@ func (r *run) executePlan(ctx context.Context, entries []devnet.Node, tlsConfig 
 		result.EntryCount, ending.uncheckedCount = ledgerSize, max(1, int(ledgerSize))
 		result.Violations = r.record.GetViolations()
 	}
-	return d.buildReport(ending, result, time.Since(checkStart)), err
+	report := d.buildReport(ending, result, time.Since(checkStart))
+	report.Packets = r.buildPacketReport(report, packetStatistics)
+	return report, err
 }
 
 // waitUntilReady returns shortly before the load starts, when every node is ready and connected.

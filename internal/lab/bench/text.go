@@ -31,6 +31,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	r.writeLatencies(table)
 	r.writeSeries(table)
 	r.writeCounters(table)
+	if r.Packets != nil {
+		r.Packets.writeText(table)
+	}
 	r.writeCosts(table)
 	r.writeFigures(table)
 	r.writeVerdict(table)

@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/packetnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/operatorcommands"
 )
@@ -97,12 +98,15 @@ func NewBenchCommand() *cobra.Command {
 		fmt.Fprintf(&help, "\n  %-28s %s", scenario.Name, scenario.Summary)
 	}
 	command := &cobra.Command{Use: "bench", Short: "Run a scenario against real nodes, and check its history", Long: help.String(), Args: cobra.NoArgs}
-	buildPlan := AddScenarioFlags(command)
+	buildPlan, applyPacketFlags := AddScenarioFlags(command), addPacketFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
 	printsSchedule := command.Flags().Bool("print-schedule", false, "print the fault schedule and exit; with --json, in the format of --faults")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		plan, err := buildPlan()
 		if err != nil {
+			return err
+		}
+		if err := applyPacketFlags(plan); err != nil {
 			return err
 		}
 		switch {
@@ -113,6 +117,8 @@ func NewBenchCommand() *cobra.Command {
 			return nil
 		case plan.IsPromiseCheck():
 			return fmt.Errorf("--scenario %s has no latency limits: run it with check-promises", plan.GetScenarioName())
+		case plan.Spec.Packets != nil && !packetnet.IsInsideNetwork():
+			return runInsidePacketNetwork(command, plan.Spec)
 		}
 		return runBench(command, plan, *isJSON)
 	}

@@ -53,6 +53,8 @@ func (d Degradation) validateFields() error {
 	return nil
 }
 
+func (d Degradation) affectsPaths() bool { return d.DoublesDelay || d.DelayMs > 0 || d.LossPercent > 0 }
+
 // degradedPeriod is a Degradation between two offsets from the start of the load.
 type degradedPeriod struct {
 	Degradation
@@ -75,8 +77,15 @@ func (c Conditions) listDegradedPeriods(isRelevant func(Degradation) bool, membe
 
 // findDegradation returns the latest of periods that is in effect, or the zero value.
 func findDegradation(periods []degradedPeriod, loadStart *time.Time) Degradation {
+	if loadStart.IsZero() {
+		return Degradation{}
+	}
+	return findDegradationAt(periods, time.Since(*loadStart))
+}
+
+func findDegradationAt(periods []degradedPeriod, offset time.Duration) Degradation {
 	for _, period := range slices.Backward(periods) {
-		if offset := time.Since(*loadStart); !loadStart.IsZero() && period.start <= offset && offset < period.end {
+		if period.start <= offset && offset < period.end {
 			return period.Degradation
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/lab/packetnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
@@ -167,8 +168,8 @@ func (e *Emulator) newLink(peer int) *link {
 	ownRegion, peerRegion := conditions.getRegionIndex(e.self), conditions.getRegionIndex(peer)
 	l := &link{hostDelay: GetRegionDelay(cmp.Or(conditions.HostNetwork, NetworkLAN), ownRegion, peerRegion), loadStart: &e.loadStart}
 	l.delay = max(0, GetRegionDelay(conditions.Network, ownRegion, peerRegion)-l.hostDelay)
-	l.degradations = conditions.listDegradedPeriods(func(d Degradation) bool { return d.DoublesDelay || d.DelayMs > 0 || d.LossPercent > 0 }, e.self, peer)
-	if conditions.IsUneven {
+	l.degradations = conditions.listDegradedPeriods(Degradation.affectsPaths, e.self, peer)
+	if conditions.IsUneven && !packetnet.IsInsideNetwork() {
 		l.jitter = UnevenJitter / 2
 	}
 	if ownRegion != peerRegion {

@@ -25,6 +25,9 @@ const (
 // in order and by their size, and share them if there are fewer than five. A region's members take its hosts in turn,
 // which spreads the producers and signers evenly, since they are the first members. A secondary node is on the host after its primary's.
 func (s *Spec) GetHostIndex(member int) int {
+	if s.Packets != nil {
+		return member
+	}
 	if memberCount := cmp.Or(s.NodeCount, devnet.DefaultNodeCount); s.SecondaryCount > 0 && member >= memberCount {
 		return (s.GetHostIndex(member-memberCount) + 1) % len(s.Hosts)
 	}
@@ -105,6 +108,16 @@ func StartHost(ctx context.Context, spec Spec, hostIndex int) (*Cluster, error) 
 	if host := spec.Hosts[hostIndex]; net.ParseIP(host).IsLoopback() {
 		listenHost = host
 	}
+	return startMembers(ctx, spec, members, listenHost, func(_ int, command []string) []string { return command })
+}
+
+// startMembers starts the nodes of members at their addresses on Spec.Hosts, each with the command line that wrapCommand returns.
+func startMembers(ctx context.Context, spec Spec, members []int, listenHost string, wrapCommand func(member int, command []string) []string) (*Cluster, error) {
+	options, err := spec.buildHostOptions()
+	if err != nil {
+		return nil, err
+	}
+	options.WrapCommand = func(index int, command []string) []string { return wrapCommand(members[index], command) }
 	options.GetPlacement = func(member int) devnet.Placement {
 		placement := devnet.Placement{IsRemote: !slices.Contains(members, member)}
 		placement.PeerAddress, _ = formatAddresses(spec.getHost(member), member)

@@ -34,6 +34,8 @@ type Spec struct {
 	// HostNetwork is the one of Networks that exists between Hosts, which emulate the rest of Network, and LossPercent.
 	// If it is empty, the real network has both.
 	HostNetwork string
+	// Packets, unless nil, makes OpenSession run the nodes in the packet network of this process.
+	Packets *PacketOptions
 	// IsUneven selects GetUnevenRegionIndex, GetUnevenClockOffset and UnevenJitter, and CUBIC between Hosts.
 	IsUneven bool
 	// ReleasedBinary is the lindqvist-lab of release 0.1.0. Each node runs it until its ActionUpgrade.

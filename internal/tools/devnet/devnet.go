@@ -27,6 +27,8 @@ type Options struct {
 	GetNodeArguments func(directory string) []string
 	// LogDirectory receives one log file per node. The default is each member's directory.
 	LogDirectory string
+	// WrapCommand, unless nil, returns the command line that executes the command of Nodes[index].
+	WrapCommand func(index int, command []string) []string
 	// ReportExit, if not nil, is called for a node that exits without having been told to.
 	ReportExit func(error)
 }

@@ -46,6 +46,9 @@ func (d *Devnet) StartNode(index int) error {
 		return err
 	}
 	defer logFile.Close()
+	if d.options.WrapCommand != nil {
+		node.Command = d.options.WrapCommand(index, node.Command)
+	}
 	p := &process{command: exec.Command(node.Command[0], node.Command[1:]...), exited: make(chan struct{})}
 	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = logFile, logFile, getProcessAttributes()
 	// Each node would otherwise run a thread per core. A later entry wins, so the user's value does.

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/packetnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
+)
+
+const missedLimitExitCode = 4
+
+// runPacketBench accepts a missed latency limit, because other tests share the machine.
+func runPacketBench(t *testing.T, flags string) (report bench.Report) {
+	t.Helper()
+	if err := packetnet.Run(packetnet.Options{HostCount: 1}, exec.Command("true")); errors.Is(err, packetnet.ErrUnsupported) {
+		t.Skip(err)
+	}
+	process := devnettest.Start(t, strings.Fields("bench --packets --json --accounts 1000 "+flags)...)
+	exitCode, output := process.WaitForExit(t), process.ReadOutput(t)
+	if exitCode != 0 && exitCode != missedLimitExitCode {
+		t.Fatalf("exit code %d, expected 0 or %d:\n%s", exitCode, missedLimitExitCode, output)
+	}
+	devnettest.RequireNoError(t, json.NewDecoder(strings.NewReader(output[strings.Index(output, "{\n"):])).Decode(&report))
+	if !report.IsHistoryChecked || report.History.EntryCount == 0 {
+		t.Fatalf("the history is empty or unchecked:\n%s", output)
+	}
+	return report
+}
+
+func TestBenchAppliesItsConditionsToRealPackets(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	report := runPacketBench(t, "--scenario harsh --nodes 4 --rate 5 --duration 8s --loss-percent 2 --link-mbit 50 --congestion-control cubic")
+	// Finality takes at least two one-way delays of 300 ms.
+	if report.Latency.P50 < 0.6 {
+		t.Errorf("the median latency is %v s, expected at least 0.6 s", report.Latency.P50)
+	}
+	packets := report.Packets
+	packetCount := packets.TCPPacketCount + packets.UDPPacketCount
+	if packets.RandomDropCount == 0 || packets.RandomDropCount > packetCount/20 {
+		t.Errorf("%d of %d packets were lost, expected about 2%%", packets.RandomDropCount, packetCount)
+	}
+	if packets.BytesPerPayloadByte < 0.75 {
+		t.Errorf("%v bytes per payload byte, expected at least one copy for three of the four nodes", packets.BytesPerPayloadByte)
+	}
+}
+
+func TestBenchRefusesInvalidPacketFlags(t *testing.T) {
+	t.Parallel()
+	for flags, expected := range map[string]string{
+		"--link-mbit 200":                                               "--link-mbit requires --packets",
+		"--packets --plain-link-mbit -1":                                "must not be negative",
+		"--packets --congestion-control reno":                           `"reno" is not one of`,
+		"--packets --udp-blocked-nodes 17":                              "outside the range 0 to 16",
+		"--packets --hosts 127.0.0.1 --load-start 2030-01-01T00:00:00Z": "excludes --hosts",
+	} {
+		devnettest.RequireText(t, devnettest.Run(t, 1, strings.Fields("bench "+flags)...), expected)
+	}
+}
