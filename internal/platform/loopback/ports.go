@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"strconv"
 	"time"
 )
@@ -24,10 +25,10 @@ const (
 	pollInterval       = 20 * time.Millisecond
 )
 
-// PortReservations keeps other devnets off TCP ports, whether or not a node listens on them. The
-// lock on a port is the UDP socket with the same number, which the kernel releases with the process.
+// PortReservations keeps other devnets off ports, whether or not a node listens on them. The locks on
+// a port are sockets, which the kernel releases with the process.
 type PortReservations struct {
-	locks map[string]net.PacketConn
+	locks map[string][]net.PacketConn
 	// candidates starts at a random port, so that a stopped devnet's ports are unlikely to be taken.
 	candidates []int
 }
@@ -43,7 +44,7 @@ func NewPortReservations() *PortReservations {
 	for index := range candidates {
 		candidates[index] = firstPort + (start+index)%portCount
 	}
-	return &PortReservations{locks: map[string]net.PacketConn{}, candidates: candidates}
+	return &PortReservations{locks: map[string][]net.PacketConn{}, candidates: candidates}
 }
 
 // ReserveFreeAddress reserves any free port of 127.0.0.1.
@@ -69,7 +70,16 @@ func (r *PortReservations) ReserveAddress(address string) error {
 	if err != nil {
 		return errors.Join(err, lock.Close())
 	}
-	r.locks[address] = lock
+	locks := []net.PacketConn{lock}
+	if runtime.GOOS == "linux" {
+		// An abstract socket has no file, and belongs to the network namespace, as the port does.
+		namedLock, err := net.ListenPacket("unixgram", "@lindqvist-port-"+strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+		if err != nil {
+			return errors.Join(err, lock.Close(), listener.Close())
+		}
+		locks = append(locks, namedLock)
+	}
+	r.locks[address] = locks
 	return listener.Close()
 }
 
@@ -90,7 +100,9 @@ func (r *PortReservations) ReserveStoredAddress(ctx context.Context, address str
 
 // ReleaseAll ends every reservation.
 func (r *PortReservations) ReleaseAll() {
-	for _, lock := range r.locks {
-		lock.Close()
+	for _, locks := range r.locks {
+		for _, lock := range locks {
+			lock.Close()
+		}
 	}
 }
