@@ -281,7 +281,7 @@ func (c *Client) openResponse(ctx context.Context, endpoint Endpoint, request re
 	return c.sendRequest(ctx, endpoint, request)
 }
 
-func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
+func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
 	method, address := cmp.Or(request.method, http.MethodGet), strings.TrimRight(endpoint.URL, "/")+request.path
 	if request.body != nil {
 		method = http.MethodPost

@@ -218,31 +218,3 @@ func TestReadMovesToAnOwnNodeThatHasTheHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "memo", readFirstEvent(f.ctx, node, client.EventQuery{}).Memo)
 }
-
-// The mock refuses what release 0.1.0 refuses, in its words.
-func TestCallsFailOverToANodeOfTheFirstRelease(t *testing.T) {
-	f := newFailoverFixture(t)
-	released := f.startMock(func(writer http.ResponseWriter, request *http.Request) {
-		query := request.URL.Query()
-		for field, isRefused := range map[string]bool{
-			"position": query.Has("position"), "not_sent_before": query.Has("not_sent_before"), "wait": query.Get("wait") == "reserved", "cursor": strings.Count(query.Get("cursor"), "-") == 2,
-		} {
-			if isRefused {
-				writer.WriteHeader(http.StatusBadRequest)
-				fmt.Fprintf(writer, `{"status":400,"code":"invalid_field","field":%[1]q,"detail":"%[1]s: unknown parameter"}`, field)
-				return
-			}
-		}
-		f.Nodes[2].Handler.ServeHTTP(writer, request)
-	})
-	node := f.newClient(f.startMock(abortRequest), released)
-	first := readFirstEvent(f.ctx, node, client.EventQuery{Member: "member-000"})
-	results, err := node.SubmitBatch(f.ctx, f.signBatch(), client.Options{Wait: true, SkipDecisions: true, NotSentBefore: time.Now()})
-	require.NoError(t, err)
-
-	trusting := must(client.New(client.Config{Node: released}))
-	require.Equal(t, results[0].ID, readFirstEvent(f.ctx, trusting, client.EventQuery{Member: "member-000", Cursor: first.Cursor}).ID)
-	for _, err := range trusting.StreamEvents(f.ctx, client.EventQuery{Cursor: "0-0-00000000"}) {
-		require.ErrorContains(t, err, "another ledger")
-	}
-}

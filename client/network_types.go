@@ -14,9 +14,6 @@ type Network struct {
 	MaxLifetimeMs     int64      `json:"max_lifetime_ms"`
 	DuplicateWindowMs int64      `json:"duplicate_window_ms"`
 	Reference         Checkpoint `json:"reference" doc:"The latest checkpoint. A signed batch cites its block and slot."`
-
-	LostAttemptsExpireAt time.Time `json:"lost_attempts_expire_at,omitzero" doc:"In protocol version 1, the time until which an operation of this node's lost or restored outbox can execute."`
-	HasVersion1Peer      bool      `json:"has_version_1_peer,omitzero" doc:"In protocol version 1, whether a peer runs a release that has no later version."`
 }
 
 // Member is one institution, or a secondary node named MEMBER/NUMBER, which has no accounts. Keys are hexadecimal.

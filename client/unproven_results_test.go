@@ -8,15 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
-	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 func TestFailoverNodeCannotPassOffAnEarlierAttempt(t *testing.T) {
-	versiontest.RunOnVersions(t, checkFailoverNodeCannotPassOffAnEarlierAttempt)
-}
-
-func checkFailoverNodeCannotPassOffAnEarlierAttempt(t *testing.T) {
 	f := newFailoverFixture(t)
 	transfer := newTransfer("")
 	transfer.Amount = "2000000"
@@ -31,15 +25,6 @@ func checkFailoverNodeCannotPassOffAnEarlierAttempt(t *testing.T) {
 	}
 	_, err := node.GetReceipt(f.ctx, "member-000", transfer.ID, client.Options{Position: rejection.Position})
 	require.NoError(t, err)
-}
-
-func TestLackOfFundsInProtocolVersion1IsPendingAtAFailoverNode(t *testing.T) {
-	ledger, transfer := apitest.NewVersion1Ledger(t, 3), newTransfer("")
-	ledger.StartFinalizing()
-	transfer.Amount = "2000000"
-	must(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, wait))
-	must(ledger.Nodes[2].Client.GetTransfer(t.Context(), "member-000", transfer.ID, wait))
-	require.Equal(t, client.StatusPending, must(newFailoverClient(t, ledger, nil).GetTransfer(t.Context(), "member-000", transfer.ID, client.Options{})).Status)
 }
 
 func TestFailoverLookupSaysThatItOmitsFields(t *testing.T) {

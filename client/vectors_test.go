@@ -63,7 +63,7 @@ func TestPublishedSigningVectors(t *testing.T) {
 	withMemo, exchange := &operations[1], &operations[2]
 
 	withMemo.Memo = must(hex.DecodeString(expected.MemoEnvelope))
-	genesis := protocoltest.NewVersion1Fixture(int(input.Creditor.Index)+1, 4, 4).Genesis
+	genesis := protocoltest.NewFixture(int(input.Creditor.Index)+1, 4, 4).Genesis
 	genesis.Configuration.Members[input.Debtor.Index].Keys.Memo = input.Debtor.MemoKeys
 	genesis.Configuration.Members[input.Creditor.Index].Keys.Memo = input.Creditor.MemoKeys
 	network := protocol.NewNetwork(genesis)

@@ -38,7 +38,9 @@ type history struct {
 	certificates, transitions []*protocol.Certificate
 }
 
-func newEmptyHistory(t testing.TB) *history { return startHistory(t, protocoltest.NewVersion1Fixture(8, 4, 4)) }
+func newEmptyHistory(t testing.TB) *history {
+	return startHistory(t, protocoltest.NewVersion1Fixture(8, 4, 4))
+}
 
 func startHistory(t testing.TB, fixture *protocoltest.Fixture) *history {
 	return &history{t: t, chain: chaintest.NewChain(t, fixture), tree: testonly.New(rfc6962.DefaultHasher), genesisJSON: encodeJSON(t, fixture.Genesis)}

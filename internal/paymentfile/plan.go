@@ -136,9 +136,6 @@ func buildPlan(ctx context.Context, node Node, data []byte, options Options, isR
 	if err := cmp.Or(plan.checkChangedRetries(ctx), plan.planRevision(ctx)); err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
-	if err := plan.checkLostAttempts(); err != nil {
-		return nil, err
-	}
 	if margin, needsLaterSearch := plan.findSearchMargin(); needsLaterSearch && !isRebuild && !file.isMemberRemoved() {
 		return nil, file.waitForLaterSearch(ctx, node, margin)
 	}

@@ -75,9 +75,6 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 	if err := p.sendTombstones(ctx); err != nil {
 		return err
 	}
-	if err := p.submitGuard(ctx); err != nil {
-		return err
-	}
 	prerequisites := p.findPrerequisites()
 	chunks, err := p.splitIntoChunks(prerequisites)
 	closedCount := len(p.Results)

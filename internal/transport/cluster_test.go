@@ -65,7 +65,7 @@ func newTestCluster(t testing.TB, memberCount, producerCount, signerCount int) *
 	} {
 		*duration /= 5
 	}
-	return &testCluster{t: t, genesis: protocoltest.NewVersion1Fixture(memberCount, producerCount, signerCount).Genesis, timing: timing}
+	return &testCluster{t: t, genesis: protocoltest.NewFixture(memberCount, producerCount, signerCount).Genesis, timing: timing}
 }
 
 func (c *testCluster) startNode(self protocol.MemberIndex, adjustments ...func(*Config)) *testNode {

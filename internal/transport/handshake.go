@@ -17,7 +17,6 @@ import (
 // The wire versions cover the handshake and the frames. They are independent of protocol.LatestVersion, because
 // a build with a later protocol version must connect to earlier builds until that version is activated.
 const (
-	baseWireVersion = 1
 	// capabilitiesWireVersion appends the sender's protocol.Capabilities to each hello.
 	capabilitiesWireVersion = 2
 )
@@ -39,7 +38,7 @@ func isRejection(err error) bool {
 func newTLSConfig(genesisHash protocol.Hash) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{formatApplicationProtocol(capabilitiesWireVersion, genesisHash), formatApplicationProtocol(baseWireVersion, genesisHash)},
+		NextProtos:                  []string{formatApplicationProtocol(capabilitiesWireVersion, genesisHash)},
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection replaces the chain verification.
@@ -146,24 +145,13 @@ type capabilitiesHello struct {
 	Capabilities protocol.Capabilities
 }
 
-func (c *connection) hasCapabilitiesHello() bool {
-	return c.session.ConnectionState().NegotiatedProtocol == formatApplicationProtocol(capabilitiesWireVersion, c.peer.transport.config.Network.GenesisHash)
-}
-
 func (c *connection) writeHello(local hello) error {
-	if c.hasCapabilitiesHello() {
-		return binary.Write(c.session, binary.BigEndian, capabilitiesHello{local, c.peer.transport.capabilities})
-	}
-	return binary.Write(c.session, binary.BigEndian, local)
+	return binary.Write(c.session, binary.BigEndian, capabilitiesHello{local, c.peer.transport.capabilities})
 }
 
 func (c *connection) readHello() (hello, error) {
-	remote := capabilitiesHello{Capabilities: protocol.NewCapabilities(1)}
-	var target any = &remote.Hello
-	if c.hasCapabilitiesHello() {
-		target = &remote
-	}
-	err := binary.Read(c.session, binary.BigEndian, target)
+	var remote capabilitiesHello
+	err := binary.Read(c.session, binary.BigEndian, &remote)
 	c.capabilities = remote.Capabilities
 	return remote.Hello, err
 }

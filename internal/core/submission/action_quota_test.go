@@ -12,7 +12,7 @@ import (
 
 func TestGovernancePayloadsHaveAQuotaOfTheirOwn(t *testing.T) {
 	const sender, payloadSizeBytes = 6, 64 << 10
-	f := newVersion2QueueFixture(t)
+	f := newQuotaQueueFixture(t)
 	newActionBatch := func(id byte) *protocol.Batch {
 		action := protocol.Operation{
 			Kind: protocol.KindGovernance, Member: sender, Creditor: sender, ID: protocol.OperationID{id}, ExpiresAtMs: 1, Payload: make([]byte, payloadSizeBytes),

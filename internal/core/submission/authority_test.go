@@ -14,7 +14,7 @@ func TestUnfinishedBatchesAreSignedAgainAfterARotation(t *testing.T) {
 	signer := protocol.NewKeySet(protocoltest.GetSeed(routingMember, "payment"), rotatedSeed)
 	h.router = NewRouter(RouterConfig{Network: h.network, Self: routingMember, PaymentSigner: signer, Peers: h}, h.now, h.network.GetGenesisCheckpoint())
 	h.runLoad(10*time.Millisecond, 2*time.Second)
-	next := protocoltest.NewVersion1Fixture(60, 50, 50).Genesis.Configuration
+	next := protocoltest.NewFixture(60, 50, 50).Genesis.Configuration
 	next.Number, next.Members[routingMember].Keys.Payment = 1, protocol.NewSigner(rotatedSeed).GetPublicKey()
 	h.network.AddEpoch(&next)
 	h.runLoad(10*time.Millisecond, 2*time.Second)
@@ -35,7 +35,7 @@ func TestBatchesInFlightAreResentWhenAuthorityReturns(t *testing.T) {
 			signer := protocol.NewKeySet(protocoltest.GetSeed(routingMember, "payment"), rotatedSeed)
 			h.router = NewRouter(RouterConfig{Network: h.network, Self: routingMember, PaymentSigner: signer, Peers: h}, h.now, h.network.GetGenesisCheckpoint())
 			addEpoch := func(change func(*protocol.Member)) {
-				next := protocoltest.NewVersion1Fixture(60, 50, 50).Genesis.Configuration
+				next := protocoltest.NewFixture(60, 50, 50).Genesis.Configuration
 				next.Number = h.network.GetCurrentEpoch().Number + 1
 				change(&next.Members[routingMember])
 				h.network.AddEpoch(&next)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestFullClientBatchReachesABlockWithRoomAt50BlocksPerSecond(t *testing.T) {
-	genesis := protocoltest.NewVersion3Fixture(60, 50, 50).Genesis
+	genesis := protocoltest.NewFixture(60, 50, 50).Genesis
 	genesis.Configuration.Parameters.ProducersPerSlot = 10
 	h := newHarnessFrom(genesis)
 	for range 5 {

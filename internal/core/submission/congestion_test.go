@@ -19,7 +19,7 @@ type competitionResult struct {
 // see a block.
 func runCompetingRouters(loadPercent int) competitionResult {
 	const memberCount, slotCount, blockOperationCount = 7, 150, 500
-	genesis := protocoltest.NewVersion1Fixture(60, 50, 50).Genesis
+	genesis := protocoltest.NewFixture(60, 50, 50).Genesis
 	genesis.Configuration.Parameters.MaxBlockOperations = blockOperationCount
 	h := newHarnessFrom(genesis)
 	network := h.network

@@ -5,13 +5,11 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
-	"testing"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const (
@@ -61,18 +59,7 @@ type harness struct {
 	latencies []time.Duration
 }
 
-func newHarness() *harness { return newHarnessFrom(protocoltest.NewVersion1Fixture(60, 50, 50).Genesis) }
-
-// newVersionedHarness returns a harness on the version that versiontest.SelectVersion returns for olderVersion.
-func newVersionedHarness(t testing.TB, olderVersion uint32) *harness {
-	genesis := protocoltest.NewVersion1Fixture(60, 50, 50).Genesis
-	genesis.Configuration.ProtocolVersion = versiontest.SelectVersion(t, olderVersion)
-	return newHarnessFrom(genesis)
-}
-
-func newVersion2Harness() *harness {
-	return newHarnessFrom(protocoltest.NewVersion2Fixture(60, 50, 50).Genesis)
-}
+func newHarness() *harness { return newHarnessFrom(protocoltest.NewFixture(60, 50, 50).Genesis) }
 
 func newHarnessFrom(genesis *protocol.Genesis) *harness {
 	h := &harness{

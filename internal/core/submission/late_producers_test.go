@@ -11,7 +11,7 @@ import (
 func TestRouterSendsNothingToALateProducer(t *testing.T) {
 	var lateProducers []protocol.MemberIndex
 	for range 8 { // Each iteration adds the router's previous choice.
-		h, conditions := newVersion2Harness(), Conditions{}
+		h, conditions := newHarness(), Conditions{}
 		conditions.Schedule.SetLateProducers(lateProducers)
 		h.router.SetConditions(conditions)
 		h.submitTransfers(1, 0)

@@ -28,8 +28,7 @@ func TestResendPassesOverNearFaultyProducers(t *testing.T) {
 		for _, faultyCount := range []protocol.MemberIndex{1, 16} {
 			for _, transferCount := range []int{100, 200} {
 				t.Run(fmt.Sprintf("%s/%d_producers/%d_transfers", name, faultyCount, transferCount), func(t *testing.T) {
-					genesis := protocoltest.NewVersion1Fixture(60, 3*int(faultyCount)+2, 3*int(faultyCount)+2).Genesis
-					genesis.Configuration.ProtocolVersion = protocol.LatestVersion
+					genesis := protocoltest.NewFixture(60, 3*int(faultyCount)+2, 3*int(faultyCount)+2).Genesis
 					h := newHarnessFrom(genesis)
 					h.router.config.Peers = nearFaultyPeers{h}
 					for producer := range faultyCount {

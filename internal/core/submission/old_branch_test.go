@@ -10,7 +10,7 @@ import (
 func TestOldBranchIsResentAtAMultipleOfItsOwnRate(t *testing.T) {
 	const splitSlotCount = 300
 	for _, transfersPerSlot := range []int{1, 100} {
-		h := newVersion2Harness()
+		h := newHarness()
 		slotDuration := h.network.GetSlotDuration()
 		h.isStalled = true
 		for producer := range protocol.MemberIndex(50) {
@@ -38,7 +38,7 @@ func TestOldBranchIsResentAtAMultipleOfItsOwnRate(t *testing.T) {
 
 func TestDistanceAloneDoesNotSlowTheOldBranch(t *testing.T) {
 	const splitSlotCount = 300
-	h := newVersion2Harness()
+	h := newHarness()
 	slotDuration := h.network.GetSlotDuration()
 	h.isStalled, h.minRoundTripTime = true, 600*time.Millisecond
 	for producer := range protocol.MemberIndex(50) {

@@ -19,7 +19,7 @@ func TestBusyRouterCopiesResendsUnderPacketLossUnlessAdmissionIsLimited(t *testi
 		"Byzantine filler": {hasPacketLoss: true, isLimited: true, expectedCounts: []int{1, 4, 4, 4}},
 		"overload":         {hasPacketLoss: true, isLimited: true, isConfirmed: true, expectedCounts: []int{1, 1, 1, 1}},
 	} {
-		h := newVersion2Harness()
+		h := newHarness()
 		h.router.SetConditions(Conditions{Schedule: protocol.Schedule{HasPacketLoss: testCase.hasPacketLoss, IsCoordinated: testCase.hasPacketLoss}, QueueDelay: 2 * busyQueueDelay})
 		if testCase.isLimited {
 			h.router.allowance.LimitedUntil, h.router.window.isConfirmed = h.now.Add(time.Minute), testCase.isConfirmed
@@ -38,7 +38,7 @@ func TestBusyRouterCopiesResendsUnderPacketLossUnlessAdmissionIsLimited(t *testi
 
 func TestCoordinatingRouterResendsABatchWhoseBlockMostLaterBlocksBypass(t *testing.T) {
 	for _, cited := range []string{"its block", "a sibling", "no recent block"} {
-		h := newVersion2Harness()
+		h := newHarness()
 		h.router.SetConditions(Conditions{Schedule: protocol.Schedule{IsCoordinated: true}})
 		h.submitTransfers(1, 400)
 		h.router.Advance(h.now)
@@ -62,7 +62,7 @@ func TestCoordinatingRouterResendsABatchWhoseBlockMostLaterBlocksBypass(t *testi
 }
 
 func TestUrgentResendFollowsTheDelayOfBodies(t *testing.T) {
-	h := newVersion2Harness()
+	h := newHarness()
 	pending := attempt{target: target{slot: 20}}
 	h.router.history.blockTimeout = maxBlockTimeout
 	for isCoordinated, expected := range map[bool]time.Duration{false: maxBlockTimeout, true: 1450 * time.Millisecond} {

@@ -114,7 +114,7 @@ func (h *producerHistory) recordOverdueSlots(now time.Time) {
 	const maxSlotCount = 1024 // Bounds the work after a pause.
 	epoch, endSlot := h.network.GetCurrentEpoch(), h.schedule.GetRound(h.network.GetSlotAt(now.Add(-2*h.blockTimeout))).FirstSlot
 	for h.nextSlot = max(h.nextSlot, endSlot-min(endSlot, maxSlotCount)); h.nextSlot < endSlot; h.nextSlot++ {
-		if !epoch.IsVersion2() || (h.nextSlot >= h.activeSlot && h.nextSlot < h.idleSlot) {
+		if h.nextSlot >= h.activeSlot && h.nextSlot < h.idleSlot {
 			for _, producer := range epoch.GetSlotProducers(h.nextSlot) {
 				h.recordOverdue(producer, h.nextSlot)
 			}

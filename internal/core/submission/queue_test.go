@@ -26,7 +26,7 @@ type queueFixture struct {
 }
 
 func newQueueFixture(t testing.TB) *queueFixture {
-	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(8, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(8, 4, 4).Genesis)
 	return &queueFixture{Queue: NewQueue(network, 0), t: t, limits: getBlockLimits(network)}
 }
 
@@ -56,7 +56,7 @@ func TestFloodingSenderLosesOnlyItsOwnBatches(t *testing.T) {
 		t.Fatalf("expected 40 queued and 24 dropped batches, actual %+v", actual)
 	}
 	counts := map[protocol.MemberIndex]int{}
-	for _, batch := range f.TakeBatches(100, f.limits) {
+	for _, batch := range f.TakeBatches(100, f.limits.scaleLimits(protocol.BlockLimitFactor, 1)) {
 		counts[batch.Member] += len(batch.Operations)
 	}
 	if counts[5] != 6000 || counts[6] != 3000 || counts[7] != 1 {

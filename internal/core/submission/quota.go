@@ -110,19 +110,14 @@ func (q *byteQuotas) chargeBytes(now time.Time, node protocol.MemberIndex, sizeB
 
 // chargeInclusion charges sender for batch in the own block of slot.
 func (q *byteQuotas) chargeInclusion(slot protocol.Slot, sender protocol.MemberIndex, batch *protocol.Batch) {
-	if q.network.GetCurrentEpoch().IsVersion2() {
-		q.chargeBytes(q.network.GetSlotTime(slot), sender, len(batch.Encoded))
-		q.senders[includedBatch{slot, batch.Digest}] = sender
-	}
+	q.chargeBytes(q.network.GetSlotTime(slot), sender, len(batch.Encoded))
+	q.senders[includedBatch{slot, batch.Digest}] = sender
 }
 
 // limitMessage returns the batches of message that the peak rates admit and that sender's quota covers besides its
 // queuedBytes, the exempt ones, and the notice that is due.
 func (q *byteQuotas) limitMessage(now time.Time, sender protocol.MemberIndex, queuedBytes int, message *BatchMessage) ([]*protocol.Batch, []protocol.Envelope) {
 	epoch := q.network.GetCurrentEpoch()
-	if !epoch.IsVersion2() {
-		return message.Batches, nil
-	}
 	batches := q.peaks.selectBatches(now, epoch, message.Batches)
 	bucket, bytesPerSecond := q.refillBucket(now, sender)
 	availableBytes, count := quotaBurstBytes-int(bucket.usedBytes)-queuedBytes, 0
@@ -146,7 +141,7 @@ func (q *byteQuotas) limitMessage(now time.Time, sender protocol.MemberIndex, qu
 // rejections and refunds its decisions.
 func (q *Queue) HandleCommit(now time.Time, diffs []*ledger.Diff) {
 	epoch := q.network.GetCurrentEpoch()
-	if !epoch.IsVersion2() || !epoch.IsProducer(q.self) {
+	if !epoch.IsProducer(q.self) {
 		return
 	}
 	for _, diff := range diffs {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func (h *harness) newExemptOperation(kind protocol.OperationKind) protocol.Operation {
@@ -24,12 +23,8 @@ func (h *harness) newExemptOperation(kind protocol.OperationKind) protocol.Opera
 }
 
 func TestEmptyQuotaHoldsBackOnlyPayments(t *testing.T) {
-	versiontest.RunOnVersions(t, checkEmptyQuotaHoldsBackOnlyPayments)
-}
-
-func checkEmptyQuotaHoldsBackOnlyPayments(t *testing.T) {
 	const transferCount = 3000
-	h := newVersionedHarness(t, protocol.Version2)
+	h := newHarness()
 	for _, queue := range h.queues {
 		queue.quotas.chargeBytes(h.now, routingMember, 2*quotaBurstBytes)
 	}
@@ -50,7 +45,7 @@ func checkEmptyQuotaHoldsBackOnlyPayments(t *testing.T) {
 }
 
 func TestExemptBucketsAreBoundedAndSeparate(t *testing.T) {
-	f, transfer := newVersion2QueueFixture(t), protocoltest.NewTransfer(1, 6, 5, 1, 1)
+	f, transfer := newQuotaQueueFixture(t), protocoltest.NewTransfer(1, 6, 5, 1, 1)
 	f.quotas.chargeBytes(f.network.GetSlotTime(100), 5, 2*quotaBurstBytes)
 	acceptance := protocoltest.NewLinked(2, protocol.KindAcceptance, protocol.NewOriginal(&transfer, 0), nil)
 	signer := protocoltest.GetSigner(5, "payment")

@@ -12,11 +12,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
-// secondaryNode is a node of member 5 in newVersion2QueueFixture.
+// secondaryNode is a node of member 5 in newQuotaQueueFixture.
 const secondaryNode = 8
 
-func newVersion2QueueFixture(t testing.TB) *queueFixture {
-	genesis := protocoltest.NewVersion2Fixture(8, 4, 4).Genesis
+func newQuotaQueueFixture(t testing.TB) *queueFixture {
+	genesis := protocoltest.NewFixture(8, 4, 4).Genesis
 	members := &genesis.Configuration.Members
 	(*members)[5].QuotaWeight = 1
 	*members = append(*members, (*members)[5].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
@@ -38,7 +38,7 @@ func (f *queueFixture) offerBatch(from protocol.MemberIndex, batch *protocol.Bat
 }
 
 func TestQuotaAppliesToTheSendingMemberAcrossItsNodes(t *testing.T) {
-	f := newVersion2QueueFixture(t)
+	f := newQuotaQueueFixture(t)
 	first, second := f.newBatch(6, 6, 100), f.newBatch(6, 6, 100)
 	f.quotas.chargeBytes(f.network.GetSlotTime(100), 5, quotaBurstBytes-len(first.Encoded))
 	expected := QuotaMessage{Slot: 100, Delay: quotaReserveBytes * time.Second / (quotaBytesPerSecond / 4)}
@@ -54,17 +54,9 @@ func TestQuotaAppliesToTheSendingMemberAcrossItsNodes(t *testing.T) {
 	}
 }
 
-func TestVersion1HasNoQuota(t *testing.T) {
-	f := newQueueFixture(t)
-	f.quotas.chargeBytes(f.network.GetSlotTime(100), 5, quotaBurstBytes)
-	if actual := f.offerBatch(5, f.newBatch(5, 5, 1)); actual != nil || f.GetStatistics().BatchCount != 1 {
-		t.Errorf("expected a queued batch and no response, actual %+v", actual)
-	}
-}
-
 func TestRejectedOperationsCostEightTimesTheirBytes(t *testing.T) {
 	for outcome, expectedFactor := range map[protocol.Outcome]int{protocol.OutcomeApplied: 1, protocol.OutcomeDuplicate: 1, protocol.OutcomeZeroAmount: 8} {
-		f := newVersion2QueueFixture(t)
+		f := newQuotaQueueFixture(t)
 		batch := f.newBatch(6, 6, 100)
 		f.offerBatch(secondaryNode, batch)
 		diff := newAppliedDiff(100, []*protocol.Block{protocol.SignBlock(f.network.GenesisHash, fakeSigner{}, protocol.Header{Slot: 100}, f.TakeBatches(100, f.limits))})
@@ -78,7 +70,7 @@ func TestRejectedOperationsCostEightTimesTheirBytes(t *testing.T) {
 
 func TestRouterAvoidsProducersThatRefuseIt(t *testing.T) {
 	for exhaustedCount, expected := range map[protocol.MemberIndex]bool{16: false, 40: true} {
-		h := newVersion2Harness()
+		h := newHarness()
 		for producer := range exhaustedCount {
 			h.queues[producer].quotas.chargeBytes(h.now, routingMember, 2*quotaBurstBytes)
 		}
@@ -95,7 +87,7 @@ func TestRouterAvoidsProducersThatRefuseIt(t *testing.T) {
 
 func TestFalseRefusalsDelayNoMoreThanOmissions(t *testing.T) {
 	measureLatency := func(fault producerFault) time.Duration {
-		h := newVersion2Harness()
+		h := newHarness()
 		h.setFaults(fault)
 		h.runLoad(50*time.Millisecond, 3*time.Minute)
 		requireDrained(t, h)
@@ -118,7 +110,7 @@ func (f *queueFixture) commitBatch(producer protocol.MemberIndex, batch *protoco
 func TestDebtorsCannotDrainTheQuotaOfTheirCreditor(t *testing.T) {
 	for outcome, expectedFactor := range map[protocol.Outcome]int{protocol.OutcomeApplied: 0, protocol.OutcomeDuplicate: 1, protocol.OutcomeNotReserved: 8} {
 		for _, kind := range []protocol.OperationKind{protocol.KindAcceptance, protocol.KindRefusal} {
-			f, transfer := newVersion2QueueFixture(t), protocoltest.NewTransfer(1, 6, 5, 1, 1)
+			f, transfer := newQuotaQueueFixture(t), protocoltest.NewTransfer(1, 6, 5, 1, 1)
 			batch := signBatch(t, f.network, protocoltest.GetSigner(5, "payment"), protocoltest.NewLinked(2, kind, protocol.NewOriginal(&transfer, 0), nil))
 			f.offerBatch(5, batch)
 			require.Len(t, f.TakeBatches(100, f.limits), 1)
@@ -131,7 +123,7 @@ func TestDebtorsCannotDrainTheQuotaOfTheirCreditor(t *testing.T) {
 
 func TestProducersEnforceThePeakRateOfTheSigningMember(t *testing.T) {
 	const operationCount, copyCount = 1000, producerPeakBurstBytes/MinPeakCostBytes/1000 + 1
-	f := newVersion2QueueFixture(t)
+	f := newQuotaQueueFixture(t)
 	batch := f.newBatch(6, 6, operationCount)
 	f.commitBatch(1, batch, copyCount, protocol.OutcomeDuplicate)
 	require.Nil(t, f.offerBatch(6, f.newBatch(6, 6, 1)), "after replays")

@@ -13,7 +13,7 @@ import (
 func TestReportedQueueDelayNeedsMoreThanAThirdOfTheProducers(t *testing.T) {
 	const producerCount = 16
 	for reporterCount, expected := range map[int]time.Duration{5: 0, 6: time.Second} {
-		router := &Router{epoch: protocol.NewNetwork(protocoltest.NewVersion1Fixture(producerCount, producerCount, producerCount).Genesis).GetCurrentEpoch()}
+		router := &Router{epoch: protocol.NewNetwork(protocoltest.NewFixture(producerCount, producerCount, producerCount).Genesis).GetCurrentEpoch()}
 		for producer := range protocol.MemberIndex(producerCount) {
 			block := blockLoad{target: target{protocol.Slot(producer), producer}}
 			if int(producer) >= producerCount-reporterCount {

@@ -30,8 +30,6 @@ type RouterConfig struct {
 type RouterStatistics struct {
 	SignedBatchCount, SentBytes, ResentBytes        uint64
 	OmissionCount, OverdueCount, BypassedBatchCount uint64
-	// StaleBatchCount counts the client batches that releaseStaleBatches has given up.
-	StaleBatchCount uint64
 	// TrackedBatchCount is the number of batches that are neither final nor expired.
 	TrackedBatchCount int
 	LearnedMargin     time.Duration
@@ -104,7 +102,7 @@ type Router struct {
 	// oldBranchLag is the age of the last checkpoint while they are resent. Blocks may then be that much later.
 	oldBranchLag time.Duration
 
-	advancedAt, staleBatchesCheckedAt time.Time
+	advancedAt time.Time
 
 	envelopes  []protocol.Envelope
 	deadline   time.Time
@@ -186,7 +184,6 @@ func (r *Router) releaseBatch(tracked *trackedBatch) {
 
 // HandleCommit reports chain blocks that became final, in order.
 func (r *Router) HandleCommit(now time.Time, diffs []*ledger.Diff) {
-	r.releaseStaleBatches(now)
 	r.adoptEpoch()
 	for _, diff := range diffs {
 		if diff.Checkpoint.Slot > r.final.Slot {
@@ -230,7 +227,6 @@ func (r *Router) finishBatch(tracked *trackedBatch, outcomes []protocol.Outcome)
 // Advance returns the messages that are due. A recipient may be the node itself.
 func (r *Router) Advance(now time.Time) []protocol.Envelope {
 	r.deadline, r.envelopes, r.advancedAt = time.Time{}, nil, now
-	r.releaseStaleBatches(now)
 	currentSlot := r.config.Network.GetSlotAt(now)
 	r.updateAllowance(now)
 	r.history.recordOverdueSlots(now)

@@ -8,7 +8,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // requireDrained lets the router finish, and checks that it delivered everything and kept nothing.
@@ -27,10 +26,6 @@ func requireDrained(t *testing.T, h *harness) RouterStatistics {
 
 // The latencies are simulated, so their limits do not depend on the machine.
 func TestRoutingLatency(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRoutingLatency)
-}
-
-func checkRoutingLatency(t *testing.T) {
 	const busyInterval, quietInterval = 20 * time.Millisecond, 20 * time.Second
 	for _, testCase := range []struct {
 		name                       string
@@ -52,7 +47,7 @@ func checkRoutingLatency(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
-			h := newVersionedHarness(t, protocol.Version1)
+			h := newHarness()
 			h.clockOffset, h.maxTimerDelay = testCase.clockOffset, testCase.maxTimerDelay
 			h.setFaults(testCase.fault)
 			h.runLoad(testCase.interval, testCase.duration)
@@ -69,7 +64,11 @@ func checkRoutingLatency(t *testing.T) {
 
 func TestLargeFileIsSpreadAndDoesNotDelayLaterTransfers(t *testing.T) {
 	for memoSizeBytes, maxLatency := range map[int]time.Duration{450: 1500 * time.Millisecond, 2000: 3 * time.Second} {
-		h := newHarness()
+		// The blocks of the harness do not grow, so their base limits are those that a file reaches by growth.
+		genesis := protocoltest.NewFixture(60, 50, 50).Genesis
+		genesis.Configuration.Parameters.MaxBlockBytes *= protocol.BlockLimitFactor
+		genesis.Configuration.Parameters.MaxBlockOperations *= protocol.BlockLimitFactor
+		h := newHarnessFrom(genesis)
 		h.submitTransfers(20_000, memoSizeBytes)
 		h.runFor(time.Millisecond)
 		later := h.newTransfer(routingMember, 0)
@@ -149,7 +148,7 @@ func TestRouterFollowsEpochAndSignsAgainWithNewReference(t *testing.T) {
 	}
 	h.submitTransfers(1, 0)
 	_, first := takeMessage()
-	next := protocoltest.NewVersion1Fixture(60, 0, 50).Genesis.Configuration
+	next := protocoltest.NewFixture(60, 0, 50).Genesis.Configuration
 	next.Number, next.Members[55].IsProducer, next.Parameters.ProducersPerSlot = 1, true, 1
 	h.network.AddEpoch(&next)
 	checkpoint := protocol.Checkpoint{Slot: 10, Block: protocol.Hash{1}}
@@ -178,13 +177,12 @@ func TestExpiredBatchIsReleased(t *testing.T) {
 func TestSingleTransferReachesABlockWhenTheClockIsBehind(t *testing.T) {
 	const maxLatency = 15 * time.Second
 	for clockLag := 100 * time.Millisecond; clockLag <= 1500*time.Millisecond; clockLag += 100 * time.Millisecond {
-		for _, h := range []*harness{newHarness(), newVersion2Harness()} {
-			h.clockOffset = -clockLag
-			h.submitTransfers(1, 0)
-			h.runFor(maxLatency)
-			if h.includedCount == 0 {
-				t.Errorf("protocol version %d, clock lag %s: no block includes the transfer after %s", h.network.Configuration.ProtocolVersion, clockLag, maxLatency)
-			}
+		h := newHarness()
+		h.clockOffset = -clockLag
+		h.submitTransfers(1, 0)
+		h.runFor(maxLatency)
+		if h.includedCount == 0 {
+			t.Errorf("clock lag %s: no block includes the transfer after %s", clockLag, maxLatency)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const (
@@ -24,16 +23,12 @@ type windowedPeers struct {
 func (p *windowedPeers) GetSendWindow(protocol.MemberIndex) int { return p.windowBytes }
 
 func newWindowedHarness(t testing.TB, windowBytes int) *windowedPeers {
-	peers := &windowedPeers{newVersionedHarness(t, protocol.Version2), windowBytes}
+	peers := &windowedPeers{newHarness(), windowBytes}
 	peers.minRoundTripTime, peers.router.config.Peers = longRoundTrip, peers
 	return peers
 }
 
 func TestFileStartsWithMessagesThatFitTheSendWindows(t *testing.T) {
-	versiontest.RunOnVersions(t, checkFileStartsWithMessagesThatFitTheSendWindows)
-}
-
-func checkFileStartsWithMessagesThatFitTheSendWindows(t *testing.T) {
 	h := newWindowedHarness(t, coldWindowBytes)
 	getLargestMessage := func() (sizeBytes int) {
 		h.runFor(time.Millisecond)

@@ -70,9 +70,6 @@ func getDispatchLimits(blockLimits BlockLimits) usage {
 // larger than the others becomes final later, so a file is spread thinly unless that takes longer than spreadTime.
 func (r *Router) getMessageLimits() usage {
 	const spreadTime = 2 * time.Second
-	if !r.epoch.IsVersion2() {
-		return r.getRoom()
-	}
 	limits := r.getGrownLimits()
 	blockCount := int(r.config.Network.Timing.CountSlots(spreadTime.Milliseconds())) * r.epoch.Parameters.ProducersPerSlot
 	// A message may exceed the mean block by three eighths of the base limit, however far the limits have grown.

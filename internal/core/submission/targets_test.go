@@ -8,7 +8,7 @@ import (
 )
 
 func TestRouterSendsForTheStartOfTheRound(t *testing.T) {
-	h := newVersion2Harness()
+	h := newHarness()
 	h.router.SetConditions(Conditions{Schedule: protocol.Schedule{Strides: [4]uint8{4, 4, 4, 4}}})
 	h.submitTransfers(1, 0)
 	h.router.Advance(h.network.GetSlotTime(13))
@@ -20,7 +20,7 @@ func TestRouterSendsForTheStartOfTheRound(t *testing.T) {
 }
 
 func TestIdleNetworkMakesNoProducerSuspect(t *testing.T) {
-	h := newVersion2Harness()
+	h := newHarness()
 	now := h.now.Add(time.Minute)
 	h.router.Advance(now)
 	for _, producer := range h.network.GetCurrentEpoch().Producers {
@@ -30,8 +30,8 @@ func TestIdleNetworkMakesNoProducerSuspect(t *testing.T) {
 	}
 }
 
-func TestFileMakesNoOversizedBlockInVersion2(t *testing.T) {
-	h := newVersion2Harness()
+func TestFileMakesNoOversizedBlock(t *testing.T) {
+	h := newHarness()
 	h.submitTransfers(20_000, 450)
 	h.runFor(time.Millisecond)
 	for reserved, actual := range h.router.reservations {

@@ -6,7 +6,7 @@ import (
 )
 
 func TestHighLoadAllowsForASlowUpload(t *testing.T) {
-	h := newVersion2Harness()
+	h := newHarness()
 	h.router.config.MinCapacity = 1000
 	h.runLoad(10*time.Millisecond, 8*time.Second)
 	h.clockOffset = -90 * time.Millisecond // Every batch leaves that much later.

@@ -58,7 +58,7 @@ type modelRun struct {
 
 func (n networkModel) runModel(t *testing.T) *modelRun {
 	t.Parallel()
-	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(modelProducerCount, modelProducerCount, modelProducerCount).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(modelProducerCount, modelProducerCount, modelProducerCount).Genesis)
 	r := &modelRun{networkModel: n, network: network, submitTimes: map[protocol.OperationID]time.Duration{}, bodies: map[[2]uint64][]*protocol.Batch{}}
 	for member := range protocol.MemberIndex(modelSenderCount) {
 		settings := Settings{

@@ -11,7 +11,7 @@ import (
 
 // A return costs 20 entries even if it is rejected, so 86,000 leave an allowance of 280,000.
 func TestNearlyEmptyEntryBucketRefusesPaymentsUntilItRefills(t *testing.T) {
-	chain, transfer := chaintest.NewChain(t, protocoltest.NewVersion2Fixture(4, 4, 4)), protocoltest.NewTransfer(0, 1, 2, 5, 0)
+	chain, transfer := chaintest.NewChain(t, protocoltest.NewFixture(4, 4, 4)), protocoltest.NewTransfer(0, 1, 2, 5, 0)
 	batch := chain.SignBatch(transfer)
 	for number := range uint64(86_000) {
 		operation := protocoltest.NewTransfer(1+number, 1, 2, 5, batch.Operations[0].ExpiresAtMs)

@@ -35,7 +35,7 @@ func (m *Machine) requestMarker(passed *record) bool {
 		passed.markerDeadlineMs, m.unproven = m.getProvenMarkerExpiryMs(), append(m.unproven, passed)
 	case key.Member == m.config.Self:
 		passed.markerDeadlineMs = m.getLedgerTimes().defaultExpiryMs
-		m.effects.Items = append(m.effects.Items, Item{operation: passed.operation.BuildExpiryMarker(passed.markerDeadlineMs, m.final.Configuration.IsVersion2())})
+		m.effects.Items = append(m.effects.Items, Item{operation: passed.operation.BuildExpiryMarker(passed.markerDeadlineMs, true)})
 	case passed.forwardCount == MaxForwardCount:
 		return false
 	default:

@@ -229,7 +229,7 @@ func (m *Machine) restoreItem(item Item, request *orderedRequest, markedKeys map
 		operation := &item.batch.Operations[index]
 		restored := m.restoreRecord(&record{operation: operation, batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes), followsMarker: markedKeys[operation.GetKey()]})
 		if restored != nil {
-			m.restoreBatch(item)
+			m.effects.Items = append(m.effects.Items, item)
 		}
 	}
 }

@@ -134,8 +134,6 @@ type Machine struct {
 	markerPacer      markerPacer
 	orderedRequests  []*orderedRequest
 	restoredRequest  *orderedRequest         // The rows of the log, until startRestoredRequest.
-	hasUnsentBatches bool                    // Set if resumeBatches must give the router restored client batches.
-	staleBatchCount  uint64                  // That of the router at the last resumeBatches.
 	coveredRowCounts map[string]int          // The records with isCoveredRow, by debit account.
 	listedIn         *protocol.Configuration // The last one in which checkNodeIsListed found the node.
 	forwardedDigests map[protocol.Hash]bool  // Of the current sweep.

@@ -13,7 +13,7 @@ const peakBurstBytes = 40_000 * submission.MinPeakCostBytes
 // checkPeakRate returns an ErrOverloaded while the node has admitted more than peakBurstBytes beyond its member's peak rate.
 func (m *Machine) checkPeakRate(now time.Time) error {
 	configuration := m.final.Configuration
-	if !configuration.IsVersion2() || int(m.config.Self) >= len(configuration.Members) { // A new member's node may precede its epoch.
+	if int(m.config.Self) >= len(configuration.Members) { // A new member's node may precede its epoch.
 		m.peak = submission.PeakBucket{}
 		return nil
 	}

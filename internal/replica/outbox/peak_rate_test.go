@@ -13,19 +13,18 @@ import (
 func TestPeakRateLimitsAdmissionWithoutQueueDelay(t *testing.T) {
 	const requestOperationCount, requestCount, requestInterval = 400, 2000, 10 * time.Millisecond
 	for name, test := range map[string]struct {
-		fixture                  *protocoltest.Fixture
 		quotaWeight              uint16
 		sizeBytes, expectedCount int
 	}{
-		"small operations": {protocoltest.NewVersion2Fixture(4, 4, 4), 0, 100, 40_000 + 20*10_000},
-		"2 KiB operations": {protocoltest.NewVersion2Fixture(4, 4, 4), 0, 2048, 10_000 + 20*2500},
-		"quota weight 1":   {protocoltest.NewVersion2Fixture(4, 4, 4), 1, 100, 40_000 + 20*1000},
-		"quota weight 40":  {protocoltest.NewVersion2Fixture(4, 4, 4), 40, 100, 800_000},
-		"version 1":        {protocoltest.NewVersion1Fixture(4, 4, 4), 0, 2048, 800_000},
+		"small operations": {0, 100, 40_000 + 20*10_000},
+		"2 KiB operations": {0, 2048, 10_000 + 20*2500},
+		"quota weight 1":   {1, 100, 40_000 + 20*1000},
+		"quota weight 40":  {40, 100, 800_000},
 	} {
-		test.fixture.Genesis.Configuration.Members[0].QuotaWeight = test.quotaWeight
+		fixture := protocoltest.NewFixture(4, 4, 4)
+		fixture.Genesis.Configuration.Members[0].QuotaWeight = test.quotaWeight
 		now, actualCount := time.Unix(0, 0), 0
-		m := &Machine{router: &Router{}, final: chaintest.NewChain(t, test.fixture).CommitBlock(1).Summary}
+		m := &Machine{router: &Router{}, final: chaintest.NewChain(t, fixture).CommitBlock(1).Summary}
 		m.config.GetTime = func() time.Time { return now }
 		m.router.status.Store(&routerStatus{})
 		for range requestCount {

@@ -29,7 +29,7 @@ func (completeStore) CountGaps() int { return 0 }
 func (completeStore) StoreUnknownOutcomes([]protocol.OperationKey) error { return nil }
 
 func TestRestoredLogWithoutPendingOperationsNeedsOnlyItsLastSegment(t *testing.T) {
-	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	m := &Machine{config: Config{Settings: Settings{Network: network, AcceptsUnverifiableIDs: true}, Store: completeStore{}, Expiries: discardedExpiries{}}, final: ledger.NewGenesisSummary(network, nil)}
 	m.router = newRouter(Settings{Network: network, PaymentSigner: protocoltest.GetSigner(0, "payment"), GetTime: time.Now}, network.GetGenesisCheckpoint())
 	m.metrics = newMetrics(nil, m.router)

@@ -170,7 +170,7 @@ func (m *Machine) holdExtension(request *orderedRequest, extended *record) {
 
 // addReservingAccounts adds the debit accounts of the rows that may compete for the last open reservations.
 func (m *Machine) addReservingAccounts(contended accountSet, rows []*record) {
-	if len(rows) < 2 || !m.final.Configuration.IsVersion2() {
+	if len(rows) < 2 {
 		return
 	}
 	// The final records may lack the reservations of every pending operation.

@@ -192,7 +192,6 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 		return known
 	}
 	attempt.replacesRejected = s.ReplacesRejected
-	attempt.followsMarker = m.hasVersion1Marker(operation.GetKey(), explicitExpiryMs)
 	if loadErr := cmp.Or(s.rowRefusal, s.loadErr); refusal == nil && loadErr != nil && m.addsLoad(*operation) {
 		refusal = loadErr
 	}
@@ -209,9 +208,6 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	}
 	if isCharged(*operation) {
 		m.chargeAdmission(1, attempt.sizeBytes)
-	}
-	if attempt.followsMarker {
-		m.appendItem(Item{operation: operation.BuildExpiryMarker(0, false), isHeld: true})
 	}
 	added := m.addRecord(attempt)
 	if added == attempt && added.holder == nil && m.overtakesCoveredRows(operation) {

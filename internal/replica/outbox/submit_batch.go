@@ -46,19 +46,12 @@ func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Aut
 
 // storeBatch starts the attempts of batch at indexes, and sets their results.
 func (m *Machine) storeBatch(batch *protocol.Batch, indexes []int, results []Result) {
-	followsMarker := map[int]bool{}
-	for _, index := range indexes {
-		if operation := &batch.Operations[index]; !m.isPassed(operation) && m.hasVersion1Marker(operation.GetKey(), operation.ExpiresAtMs) {
-			followsMarker[index] = true
-			m.appendItem(Item{operation: operation.BuildExpiryMarker(0, false), isHeld: true})
-		}
-	}
 	m.appendItem(Item{batch: batch, indexes: indexes})
 	if slices.ContainsFunc(batch.Operations, isCharged) {
 		m.chargeAdmission(len(batch.Operations), len(batch.Encoded))
 	}
 	for _, index := range indexes {
-		added := m.addRecord(&record{operation: &batch.Operations[index], batch: batch, sizeBytes: len(batch.Encoded) / len(indexes), group: m.openGroup, followsMarker: followsMarker[index]})
+		added := m.addRecord(&record{operation: &batch.Operations[index], batch: batch, sizeBytes: len(batch.Encoded) / len(indexes), group: m.openGroup})
 		results[index] = Result{State: State{Operation: added.operation}, record: added}
 	}
 }

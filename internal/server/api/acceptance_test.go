@@ -152,7 +152,7 @@ func (r remittances) assertAuditPasses() {
 	genesisJSON, fetchErr := r.other.GetGenesis(r.t.Context())
 	genesis, err := protocol.ParseGenesis(genesisJSON)
 	r.checkError(errors.Join(readErr, fetchErr, err))
-	balances := bytes.NewReader(protocoltest.NewVersion1Fixture(4, 4, 4).Balances)
+	balances := bytes.NewReader(protocoltest.NewFixture(4, 4, 4).Balances)
 	_, err = audit.Verify(r.t.Context(), genesis, balances, io.NewSectionReader(bytes.NewReader(export), 0, int64(len(export))), func(int) {})
 	r.checkError(err)
 }
@@ -332,7 +332,6 @@ func TestInvalidLinkedRequestsNameTheField(t *testing.T) {
 	policy := client.AccountPolicyRequest{ID: uuid.NewString(), Account: "usd", Incoming: "manual"}
 	r.expectProblem(client.CodeInvalidField, "incoming")(r.creditor.SetAccountPolicy(ctx, policy, untilTerminal))
 	policy.Incoming = client.IncomingRequireAcceptance
-	r.expectProblem(client.CodeVersionNotActive, "")(apitest.NewVersion1Ledger(t, 1).Nodes[0].Client.SetAccountPolicy(ctx, policy, untilTerminal))
 	for _, seconds := range []int64{0, 12*3600 + 1} {
 		policy.TimeoutSeconds = &seconds
 		r.expectProblem(client.CodeInvalidField, "timeout_seconds")(r.creditor.SetAccountPolicy(ctx, policy, untilTerminal))

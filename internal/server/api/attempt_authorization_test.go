@@ -9,7 +9,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -39,10 +38,6 @@ func extendTransfer(transfer client.TransferRequest) client.TransferRequest {
 }
 
 func TestExtensionOfAnotherTokensPaymentIsWithinTheLimits(t *testing.T) {
-	versiontest.RunOnVersions(t, checkExtensionOfAnotherTokensPaymentIsWithinTheLimits)
-}
-
-func checkExtensionOfAnotherTokensPaymentIsWithinTheLimits(t *testing.T) {
 	node, ctx := apitest.NewLedger(t, 1).Nodes[0], t.Context()
 	for name, testCase := range map[string]struct {
 		limit        client.TokenLimit

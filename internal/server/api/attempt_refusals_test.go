@@ -40,7 +40,7 @@ func TestRefusalWithTheReasonOfALackOfFundsAdmitsNoRetry(t *testing.T) {
 }
 
 func TestRemovedMemberDoesNotReportAReservationAsOpen(t *testing.T) {
-	s := convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion2Fixture(5, 5, 5)))
+	s := convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewFixture(5, 5, 5)))
 	s.requireAcceptance()
 	transfer := newScenarioTransfer(1, 500)
 	s.commitOperation(newScenarioTransfer(2, uncoveredAmount))
@@ -71,23 +71,6 @@ func (s *idScenario) signExchange(number uint64) client.ExchangeRequest {
 	exchange.CounterLeg, err = s.creditor.Client.SignCounterLeg(s.t.Context(), client.ExchangeOffer{Debtor: s.debtor.Member, ExchangeRequest: exchange})
 	require.NoError(s.t, err)
 	return exchange
-}
-
-func TestRepeatOfAnExchangeKeepsItsStateAcrossTheActivation(t *testing.T) {
-	s := convertToIDScenario(t, apitest.NewVersion1Ledger(t, 3))
-	paid, offered := s.signExchange(1), s.signExchange(2)
-	s.requireResponse("202 pending", s.debtor, "/v1/exchanges", paid)
-	s.finalizeUntilLookup("200 final", newScenarioTransfer(1, 0), s.debtor)
-	ahead := offered
-	ahead.CounterLeg.Signature += fmt.Sprintf("%064x0000", 1)
-	s.requireResponse("503 retryable", s.debtor, "/v1/exchanges", ahead)
-
-	s.enactChange(&governance.Change{ProtocolVersion: protocol.Version2}, governance.ActionPropose, governance.ActionReady)
-	require.EqualValues(t, protocol.Version2, must(s.debtor.Client.GetNetwork(t.Context())).ProtocolVersion)
-	s.requireResponse("200 final", s.debtor, "/v1/exchanges", paid)
-	s.requireResponse("422 counter_leg.signature", s.debtor, "/v1/exchanges", offered)
-	ahead.CounterLeg.Signature = offered.CounterLeg.Signature + fmt.Sprintf("%064x0003", 1)
-	s.requireResponse("503 retryable", s.debtor, "/v1/exchanges", ahead)
 }
 
 func TestAnnouncedRetryHidesOnlyItsOwnExpiry(t *testing.T) {

@@ -89,9 +89,3 @@ func TestEveryNodeDescribesAnExpiryFromItsMarker(t *testing.T) {
 	r.assertEvents(r.newFailoverClient(), client.EventQuery{Member: remitter}, "expiry transfer expired []", "debit transfer final []")
 	r.assertAuditPasses()
 }
-
-func TestRetryNeedsVersion2(t *testing.T) {
-	ledger, transfer := apitest.NewVersion1Ledger(t, 1), newRemittance()
-	transfer.RetryOf = new(uint64(0))
-	remittances{t: t}.expectProblem(client.CodeVersionNotActive, "")(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, client.Options{}))
-}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -20,6 +21,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 func openTokenStore(t testing.TB) *tokenstore.Store {
@@ -30,16 +32,27 @@ func openTokenStore(t testing.TB) *tokenstore.Store {
 	return store
 }
 
-// newVersion1Network has no revocations on its ledger, so the check of a token needs no state store.
-func newVersion1Network() *protocol.Network {
-	return protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
+func newFixtureNetwork() *protocol.Network {
+	return protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 }
 
-// The configuration has no state store, so a request that reached its handler would panic.
+// openGenesisStore returns the empty ledger of newFixtureNetwork, in which the check of a token finds no revocation.
+func openGenesisStore(t *testing.T) *statestore.Store {
+	fixture := protocoltest.NewFixture(4, 4, 4)
+	store, err := statestore.Open(statestore.Config{
+		Directory: t.TempDir(), FS: vfs.Default, Network: protocol.NewNetwork(fixture.Genesis),
+		NewReferences: NewReferenceFactory(0, [][32]byte{protocoltest.GetSeed(0, "memo")}),
+		OpenBalances:  func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(fixture.Balances)), nil },
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return store
+}
+
 func TestEveryRouteRequiresItsScope(t *testing.T) {
 	var log bytes.Buffer
 	config := Config{
-		Network: newVersion1Network(), Tokens: openTokenStore(t), Console: &console.Monitor{}, Logger: slog.New(slog.NewTextHandler(&log, nil)),
+		Network: newFixtureNetwork(), Store: openGenesisStore(t), Tokens: openTokenStore(t), Console: &console.Monitor{}, Logger: slog.New(slog.NewTextHandler(&log, nil)),
 		CaptureImage: func() (*backup.Image, error) { panic("a backup started") },
 	}
 	handler := NewHandler(config)
@@ -69,7 +82,7 @@ func TestEveryRouteRequiresItsScope(t *testing.T) {
 }
 
 func TestRevocationEndsAnUpload(t *testing.T) {
-	s := &server{Config: Config{Network: newVersion1Network(), Tokens: openTokenStore(t)}, budget: newBudget(nil, 1)}
+	s := &server{Config: Config{Network: newFixtureNetwork(), Store: openGenesisStore(t), Tokens: openTokenStore(t)}, budget: newBudget(nil, 1)}
 	token, createErr := s.Tokens.CreateToken(s.Tokens.FindToken("token"), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit}}, nil, 0)
 	request, recorder := httptest.NewRequest(http.MethodPost, "/v1/transfers", strings.NewReader("{}")), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+token.Secret)

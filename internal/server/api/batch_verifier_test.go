@@ -15,7 +15,7 @@ import (
 
 func TestAForgedBatchFailsAloneInItsGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(4, 4, 4).Genesis)
+		network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 		signBatch := func(number uint64) *protocol.Batch {
 			batch, err := protocol.SignBatch(network.GenesisHash, protocoltest.GetSigner(0, "payment"), protocol.Reference{}, []protocol.Operation{protocoltest.NewTransfer(number, 0, 1, 5, 1)})
 			require.NoError(t, err)

@@ -80,7 +80,7 @@ func TestSmallSubmissionsOutrankLargeOnesAndHistory(t *testing.T) {
 func startLimitedServer(t *testing.T, connectionLimit int) (address string) {
 	s := &server{budget: newBudget(nil, connectionLimit), problemCounter: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "problems"}, []string{"code"})}
 	s.Tokens = openTokenStore(t)
-	s.Network = protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
+	s.Network = protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	s.registerMonitoring()
 	handler := s.newRouteHandler(route{handle: func(writer http.ResponseWriter, request *http.Request) error {
 		if request.URL.Path == "/v1/wait" {

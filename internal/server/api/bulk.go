@@ -152,11 +152,6 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return withReason("FF01", newFieldProblem(http.StatusBadRequest, "batch", "%v", err))
 	}
-	if batch.NeedsVersion2 {
-		if err := s.checkVersion2(); err != nil {
-			return err
-		}
-	}
 	if err := s.verifyClientBatch(batch, options); err != nil {
 		return newSignatureProblem("batch", err)
 	}

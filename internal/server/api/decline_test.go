@@ -9,7 +9,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -74,10 +73,6 @@ func TestDeclineOfASignedOfferFails(t *testing.T) {
 }
 
 func TestDeclineSucceedsOnlyIfNoOtherNodeHasSentThePayment(t *testing.T) {
-	versiontest.RunOnVersions(t, checkDeclineSucceedsOnlyIfNoOtherNodeHasSentThePayment)
-}
-
-func checkDeclineSucceedsOnlyIfNoOtherNodeHasSentThePayment(t *testing.T) {
 	for _, isSent := range []bool{false, true} {
 		ledger, transfer := apitest.NewLedgerWithSecondary(t), newTransfer("5")
 		secret, approvalID := approvePayment(t, ledger.Nodes[0], transfer)

@@ -17,7 +17,7 @@ import (
 func TestDenialByAHandlerIsLoggedDespiteAFloodWithoutAToken(t *testing.T) {
 	var log bytes.Buffer
 	s := &server{budget: newBudget(nil, 1), Config: Config{
-		Network: newVersion1Network(), Tokens: openTokenStore(t), Logger: slog.New(slog.NewTextHandler(&log, nil)),
+		Network: newFixtureNetwork(), Store: openGenesisStore(t), Tokens: openTokenStore(t), Logger: slog.New(slog.NewTextHandler(&log, nil)),
 	}}
 	s.problemCounter = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "problems"}, []string{"code"})
 	s.registerMonitoring()

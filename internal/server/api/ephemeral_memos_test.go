@@ -65,7 +65,7 @@ func TestReceiptListsTheCreditorAsAMemoSignerOnlyAfterItsAcceptance(t *testing.T
 
 // BenchmarkCommitOfEphemeralMemos adds chain blocks to the creditor's history in which each memo needs a key agreement.
 func BenchmarkCommitOfEphemeralMemos(b *testing.B) {
-	network, entries := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis), make([]ledger.Entry, 10_000)
+	network, entries := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), make([]ledger.Entry, 10_000)
 	for index := range entries {
 		entries[index] = ledger.Entry{Operation: newEphemeralTransfer(network, uint64(index), 1), Outcome: protocol.OutcomeApplied}
 	}

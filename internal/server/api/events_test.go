@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -59,10 +58,6 @@ func TestEventsAreGapFreeAndResumeOnAnyNode(t *testing.T) {
 }
 
 func TestTentativeEventIsReversedBeforeItsReplacement(t *testing.T) {
-	versiontest.RunOnVersions(t, checkTentativeEventIsReversedBeforeItsReplacement)
-}
-
-func checkTentativeEventIsReversedBeforeItsReplacement(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
 	node := ledger.Nodes[0]
 	readEvent := openEvents(t, node, client.EventQuery{IncludeTentative: true})
@@ -82,10 +77,6 @@ func checkTentativeEventIsReversedBeforeItsReplacement(t *testing.T) {
 }
 
 func TestExpiryIsStreamedAndReplayed(t *testing.T) {
-	versiontest.RunOnVersions(t, checkExpiryIsStreamedAndReplayed)
-}
-
-func checkExpiryIsStreamedAndReplayed(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
 	node, transfer := ledger.Nodes[0], newTransfer("1")
 	transfer.ExpiresAt = time.Now().Add(time.Minute)

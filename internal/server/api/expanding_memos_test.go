@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // compressPayment returns a memo whose payment has the JSON members in content.
@@ -32,10 +31,6 @@ func TestPaymentOmitsItemsWithoutData(t *testing.T) {
 }
 
 func TestPagesOfExpandingMemosEndEarlyAndLoseNoRow(t *testing.T) {
-	versiontest.RunOnVersions(t, checkPagesOfExpandingMemosEndEarlyAndLoseNoRow)
-}
-
-func checkPagesOfExpandingMemosEndEarlyAndLoseNoRow(t *testing.T) {
 	const transferCount, maxPageSizeBytes = 330, 9 << 20
 	r := newRemittances(t)
 	memo, transfers := compressPayment(`"RmtInf":{"Ustrd":"`+strings.Repeat("a", 32_000)+`"}`), make([]client.TransferRequest, transferCount)

@@ -73,10 +73,7 @@ func (s *server) guardAction(head *ledger.Summary, member protocol.MemberIndex, 
 	if action.Type == governance.ActionUpdate { // It affects one member, and may be replacing a stolen key.
 		return s.guardPromotion(current, member, action.Update.PromoteSecondary)
 	}
-	if err := s.Node.CheckAvailability(current, next); err != nil {
-		return err
-	}
-	return s.guardCombinations(current, governance.ListCompetingProposals(proposals, change.ComputeHash(), current), change)
+	return s.Node.CheckAvailability(current, next)
 }
 
 func findProposal(proposals []governance.Proposal, change *governance.Change) *governance.Proposal {
@@ -147,29 +144,4 @@ func (s *server) guardPromotion(current *protocol.Configuration, member protocol
 		return fmt.Errorf("the node of %q could not sign as the primary: %s", promoted.Name, node.PromotionProblem)
 	}
 	return err
-}
-
-// guardCombinations refuses change if it is unsafe after competitors, whose deciding votes other nodes may be accepting now.
-func (s *server) guardCombinations(current *protocol.Configuration, competitors []governance.Proposal, change *governance.Change) error {
-	base := current
-	for _, competitor := range competitors {
-		earlierChange, err := s.Store.ReadProposedChange(&competitor)
-		if err != nil {
-			continue // A node that started from a snapshot lacks it until the next vote.
-		}
-		intermediate, err := earlierChange.ApplyUnchecked(base)
-		if err != nil {
-			continue
-		}
-		combined, err := change.ApplyUnchecked(intermediate)
-		if err != nil {
-			continue // The ledger would not enact both.
-		}
-		if err := s.Node.CheckAvailability(current, combined); err == nil {
-			base = intermediate
-		} else if s.Node.CheckAvailability(current, intermediate) == nil {
-			return fmt.Errorf("the earlier proposal %s is nearly decided, so enact or withdraw it first; after both changes, %w", competitor.Hash, err)
-		}
-	}
-	return nil
 }

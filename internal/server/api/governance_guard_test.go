@@ -10,16 +10,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/administration"
 )
 
 func TestNodeGuardsEveryClientsGovernanceActions(t *testing.T) {
-	versiontest.RunOnVersions(t, checkNodeGuardsEveryClientsGovernanceActions)
-}
-
-func checkNodeGuardsEveryClientsGovernanceActions(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]
@@ -53,30 +48,6 @@ func checkNodeGuardsEveryClientsGovernanceActions(t *testing.T) {
 	genesisHash := protocol.Hash(must(hex.DecodeString(must(node.Client.GetNetwork(t.Context())).GenesisHash)))
 	update.Update.AddProofs(genesisHash, "member-001", protocoltest.GetSigner(7, "payment"))
 	submitAction(1, update, "")
-}
-
-func TestVoteIsRefusedIfItIsUnsafeAfterANearlyDecidedProposal(t *testing.T) {
-	ledger := apitest.NewLedger(t, 1)
-	ledger.StartFinalizing()
-	node := ledger.Nodes[0]
-	submitAction := func(member protocol.MemberIndex, actionType governance.ActionType, change *governance.Change) error {
-		state := must(administration.FetchState(t.Context(), node.Client))
-		batch := must(state.SignAction(protocoltest.GetSigner(member, "administration"), governance.Action{Type: actionType, Change: change}))
-		_, err := administration.SubmitAction(t.Context(), node.Client, batch)
-		return err
-	}
-	// Each change takes one of four signers away until its node has moved.
-	newMove := func(member, address string) *governance.Change {
-		return &governance.Change{Updates: []governance.MemberUpdate{{Member: member, Update: governance.Update{Address: address}}}}
-	}
-	earlier, later := newMove("member-002", "127.0.0.1:101"), newMove("member-003", "127.0.0.1:102")
-	require.NoError(t, submitAction(0, governance.ActionPropose, earlier))
-	require.NoError(t, submitAction(0, governance.ActionPropose, later))
-	require.NoError(t, submitAction(1, governance.ActionVote, later))
-	require.NoError(t, submitAction(1, governance.ActionVote, earlier))
-	require.ErrorContains(t, submitAction(2, governance.ActionVote, later), earlier.ComputeHash().String())
-	require.NoError(t, submitAction(0, governance.ActionWithdraw, earlier))
-	require.NoError(t, submitAction(2, governance.ActionVote, later))
 }
 
 func TestMemberCannotVoidTheVotesForAProposalAgainstIt(t *testing.T) {

@@ -20,9 +20,11 @@ type governanceSender struct {
 	node   *apitest.Node
 }
 
-func newGovernanceSender(t *testing.T, protocolVersion uint32) governanceSender {
-	fixture := protocoltest.NewVersion1Fixture(4, 4, 4)
-	fixture.Genesis.Configuration.ProtocolVersion = protocolVersion
+func newGovernanceSender(t *testing.T) governanceSender {
+	return newGovernanceSenderFrom(t, protocoltest.NewFixture(4, 4, 4))
+}
+
+func newGovernanceSenderFrom(t *testing.T, fixture *protocoltest.Fixture) governanceSender {
 	ledger := apitest.NewLedgerFrom(t, 1, fixture)
 	ledger.StartFinalizing()
 	return governanceSender{t, ledger, ledger.Nodes[0]}
@@ -44,38 +46,36 @@ func (s governanceSender) submitChange(actionType governance.ActionType, change 
 	}
 }
 
-func TestNodeRefusesVotesThatRevertALaterKeyInEveryVersion(t *testing.T) {
-	for _, version := range []uint32{protocol.Version1, protocol.Version2, protocol.Version3} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			sender := newGovernanceSender(t, version)
-			change := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-003", Update: governance.Update{PaymentKey: protocoltest.NewMember(7).Keys.Payment}}}}
-			sender.submitChange(governance.ActionPropose, change, 0, 1)
-			require.NoError(t, sender.submitAction(3, governance.Action{Type: governance.ActionRevokePaymentKey}))
-			require.Contains(t, sender.fetchState().Proposals[0].Problem, `the payment_key of "member-003" has changed`)
-			require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: change}), "is outdated")
-			if version < protocol.Version3 {
-				sender.submitChange(governance.ActionWithdraw, change, 0)
-			}
-			sender.submitChange(governance.ActionPropose, change, 2, 1, 0)
-			require.Equal(t, change.Updates[0].PaymentKey, sender.fetchState().Current.Members[3].Keys.Payment)
-		})
+// activateVersion3 leaves the open proposals of protocol version 1 to the node's guard.
+func (s governanceSender) activateVersion3() {
+	change := &governance.Change{ProtocolVersion: protocol.Version3}
+	s.submitChange(governance.ActionPropose, change, 0, 1, 2)
+	for member := protocol.MemberIndex(0); !s.fetchState().Current.IsVersion3(); member++ {
+		s.submitChange(governance.ActionReady, change, member)
 	}
+}
+
+func TestNodeRefusesVotesThatRevertALaterKey(t *testing.T) {
+	sender := newGovernanceSender(t)
+	change := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-003", Update: governance.Update{PaymentKey: protocoltest.NewMember(7).Keys.Payment}}}}
+	sender.submitChange(governance.ActionPropose, change, 0, 1)
+	require.NoError(t, sender.submitAction(3, governance.Action{Type: governance.ActionRevokePaymentKey}))
+	require.Contains(t, sender.fetchState().Proposals[0].Problem, `the payment_key of "member-003" has changed`)
+	require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: change}), "is outdated")
+	sender.submitChange(governance.ActionPropose, change, 2, 1, 0)
+	require.Equal(t, change.Updates[0].PaymentKey, sender.fetchState().Current.Members[3].Keys.Payment)
 }
 
 // The update passes no guard, as through a modified node.
 func TestProposedKeyThatIsRegisteredAfterTheProposalDoesNotInvalidateIt(t *testing.T) {
-	for _, version := range []uint32{protocol.Version1, protocol.Version3} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			sender, keys := newGovernanceSender(t, version), protocoltest.NewMember(7).Keys
-			change := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-003", Update: governance.Update{AdministrationKey: keys.Administration, MemoKey: keys.Memo[0]}}}}
-			sender.submitChange(governance.ActionPropose, change, 0)
-			update := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{MemoKey: keys.Memo[0]}}
-			sender.ledger.CommitOperations(update.BuildOperation(3, protocol.OperationID{1}, 0))
-			require.EqualValues(t, 1, sender.fetchState().Current.Number)
-			sender.submitChange(governance.ActionVote, change, 1, 2)
-			require.Equal(t, keys.Administration, sender.fetchState().Current.Members[3].Keys.Administration)
-		})
-	}
+	sender, keys := newGovernanceSender(t), protocoltest.NewMember(7).Keys
+	change := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-003", Update: governance.Update{AdministrationKey: keys.Administration, MemoKey: keys.Memo[0]}}}}
+	sender.submitChange(governance.ActionPropose, change, 0)
+	update := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{MemoKey: keys.Memo[0]}}
+	sender.ledger.CommitOperations(update.BuildOperation(3, protocol.OperationID{1}, 0))
+	require.EqualValues(t, 1, sender.fetchState().Current.Number)
+	sender.submitChange(governance.ActionVote, change, 1, 2)
+	require.Equal(t, keys.Administration, sender.fetchState().Current.Members[3].Keys.Administration)
 }
 
 func newKeyReplacement(keyIndex protocol.MemberIndex) *governance.Change {
@@ -86,64 +86,52 @@ func newKeyReplacement(keyIndex protocol.MemberIndex) *governance.Change {
 func TestOpenProposalDoesNotRestoreARevokedKey(t *testing.T) {
 	for _, replacesAdministrationKey := range []bool{true, false} {
 		t.Run(fmt.Sprint("replaces the administration key: ", replacesAdministrationKey), func(t *testing.T) {
-			sender, change, signer := newGovernanceSender(t, protocol.Version1), newKeyReplacement(7), protocoltest.GetSigner(7, "administration")
+			sender, change, signer := newGovernanceSenderFrom(t, protocoltest.NewVersion1Fixture(4, 4, 4)), newKeyReplacement(7), protocoltest.GetSigner(7, "administration")
 			revocation := governance.Action{Type: governance.ActionRevokePaymentKey}
 			if !replacesAdministrationKey { // The payment key is then zero both at the opening and at the vote.
 				change.Updates[0].AdministrationKey, signer = protocol.PublicKey{}, protocoltest.GetSigner(3, "administration")
 				require.NoError(t, sender.submitAction(3, revocation))
 			}
 			sender.submitChange(governance.ActionPropose, change, 0, 1)
-			require.NoError(t, sender.submitAction(3, governance.Action{Type: governance.ActionUpdate, Update: &change.Updates[0].Update}))
+			update := governance.Action{Type: governance.ActionUpdate, Update: &change.Updates[0].Update}
+			sender.ledger.CommitOperations(update.BuildOperation(3, protocol.OperationID{1}, 0))
 			_, err := administration.SubmitAction(t.Context(), sender.node.Client, must(sender.fetchState().SignAction(signer, revocation)))
 			require.NoError(t, err)
+			sender.activateVersion3()
 			require.Contains(t, sender.fetchState().Proposals[0].Problem, `the payment_key of "member-003" has changed`)
-			require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: change}), "is outdated")
+			require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: change}), "cannot be registered again")
 		})
 	}
 }
 
-// The first update passes no guard, as through a node of 0.1.0.
+// The first update passes no guard, as through a modified node.
 func TestProposedKeyThatTheOldAdministrationKeyRetiredDoesNotReturn(t *testing.T) {
 	for name, retirement := range map[string]governance.Action{
 		"revocation":  {Type: governance.ActionRevokePaymentKey},
 		"replacement": {Type: governance.ActionUpdate, Update: &governance.Update{PaymentKey: protocoltest.NewMember(8).Keys.Payment}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			sender, change := newGovernanceSender(t, protocol.Version1), newKeyReplacement(7)
+			sender, change := newGovernanceSenderFrom(t, protocoltest.NewVersion1Fixture(4, 4, 4)), newKeyReplacement(7)
 			sender.submitChange(governance.ActionPropose, change, 0, 1)
 			update := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{PaymentKey: change.Updates[0].PaymentKey}}
 			sender.ledger.CommitOperations(update.BuildOperation(3, protocol.OperationID{1}, 0))
 			require.EqualValues(t, 1, sender.fetchState().Current.Number)
 			require.Empty(t, sender.fetchState().Proposals[0].Problem)
 			require.NoError(t, sender.submitAction(3, retirement))
-			require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: change}), "is outdated")
+			sender.activateVersion3()
+			require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: change}), "cannot be registered again")
 		})
 	}
-}
-
-func TestOldAdministrationKeyCannotRegisterAProposedSigningKeyInVersion1(t *testing.T) {
-	sender, change := newGovernanceSender(t, protocol.Version1), newKeyReplacement(7)
-	sender.submitChange(governance.ActionPropose, change, 0, 1)
-	key := change.Updates[0].PaymentKey
-	for _, update := range []governance.Update{{PaymentKey: key}, {IdentityKey: key}, {PaymentKey: key, AdministrationKey: protocoltest.NewMember(8).Keys.Administration}} {
-		require.ErrorContains(t, sender.submitAction(3, governance.Action{Type: governance.ActionUpdate, Update: &update}), "is a key of the open proposal")
-	}
-	sender.submitChange(governance.ActionVote, change, 2)
-	require.Equal(t, key, sender.fetchState().Current.Members[3].Keys.Payment)
 }
 
 func TestKeyReplacementOverridesTheOldKeyButNotALaterVote(t *testing.T) {
-	for _, version := range []uint32{protocol.Version1, protocol.Version2, protocol.Version3} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			sender, older, newer := newGovernanceSender(t, version), newKeyReplacement(7), newKeyReplacement(8)
-			sender.submitChange(governance.ActionPropose, older, 0, 1)
-			sender.submitChange(governance.ActionPropose, newer, 0, 1)
-			require.NoError(t, sender.submitAction(3, governance.Action{Type: governance.ActionRevokePaymentKey}))
-			require.Empty(t, sender.fetchState().Proposals[0].Problem)
-			sender.submitChange(governance.ActionVote, newer, 2)
-			require.Equal(t, newer.Updates[0].PaymentKey, sender.fetchState().Current.Members[3].Keys.Payment)
-			require.Contains(t, sender.fetchState().Proposals[0].Problem, "is outdated")
-			require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: older}), "is outdated")
-		})
-	}
+	sender, older, newer := newGovernanceSender(t), newKeyReplacement(7), newKeyReplacement(8)
+	sender.submitChange(governance.ActionPropose, older, 0, 1)
+	sender.submitChange(governance.ActionPropose, newer, 0, 1)
+	require.NoError(t, sender.submitAction(3, governance.Action{Type: governance.ActionRevokePaymentKey}))
+	require.Empty(t, sender.fetchState().Proposals[0].Problem)
+	sender.submitChange(governance.ActionVote, newer, 2)
+	require.Equal(t, newer.Updates[0].PaymentKey, sender.fetchState().Current.Members[3].Keys.Payment)
+	require.Contains(t, sender.fetchState().Proposals[0].Problem, "is outdated")
+	require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: older}), "is outdated")
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -63,18 +62,11 @@ func TestMarkerAfterTheDuplicateWindowHidesNoPayment(t *testing.T) {
 }
 
 func TestMarkerNeverPassesForAPayment(t *testing.T) {
-	versiontest.RunOnVersions(t, checkMarkerNeverPassesForAPayment)
-}
-
-func checkMarkerNeverPassesForAPayment(t *testing.T) {
 	s := newIDScenario(t)
 	expired := newScenarioTransfer(1, 500)
 	marker, unsent := s.commitExpiry(expired), newCollidingTransfer(expired)
 	s.requireLookup("404 retryable", unsent, s.Nodes...)
 	s.requireResponse("404 retryable", s.debtor, getOperationPath(unsent)+"/receipt", nil)
-	if versiontest.SelectVersion(t, protocol.Version2) < protocol.Version3 { // See TestMarkerBlocksNoPaymentInVersion3.
-		s.requireResponse("422 id", s.debtor, "/v1/transfers", convertToTransferRequest(unsent))
-	}
 	proven := s.requireResponse("200 final", s.archive, fmt.Sprint(getOperationPath(unsent), "/receipt?position=", marker.Position), nil)
 	require.Equal(t, "expiry_marker", proven.Type)
 
@@ -127,10 +119,6 @@ func TestNodeTakesNoMarkerAndNoCollidingID(t *testing.T) {
 }
 
 func TestIDThatIsUsedAgainKeepsItsFirstPayment(t *testing.T) {
-	versiontest.RunOnVersions(t, checkIDThatIsUsedAgainKeepsItsFirstPayment)
-}
-
-func checkIDThatIsUsedAgainKeepsItsFirstPayment(t *testing.T) {
 	s := newIDScenario(t)
 	const reuseCount = 4
 	for number := range uint64(reuseCount) {

@@ -6,14 +6,9 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestClientReportsNoRejectionThatARetryMayHaveFollowed(t *testing.T) {
-	versiontest.RunOnVersions(t, checkClientReportsNoRejectionThatARetryMayHaveFollowed)
-}
-
-func checkClientReportsNoRejectionThatARetryMayHaveFollowed(t *testing.T) {
 	r, ctx, transfer := newPlainRemittances(t), t.Context(), newRemittance()
 	// As after a failover, look-ups reach another node than the submission did.
 	balancer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

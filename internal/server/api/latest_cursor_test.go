@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"bufio"
-	"fmt"
 	"net/http"
 	"net/textproto"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -43,12 +41,7 @@ func expireTransfer(t *testing.T, ledger *apitest.Ledger) client.TransferRequest
 
 func TestLatestCursorOfAnyNodeYieldsOnlyLaterExpiries(t *testing.T) {
 	t.Parallel()
-	versiontest.RunOnVersions(t, checkLatestCursorOfAnyNodeYieldsOnlyLaterExpiries)
-}
-
-func checkLatestCursorOfAnyNodeYieldsOnlyLaterExpiries(t *testing.T) {
-	t.Parallel()
-	ledger := apitest.NewLedgerFrom(t, 2, versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4)))
+	ledger := apitest.NewLedgerFrom(t, 2, protocoltest.NewFixture(4, 4, 4))
 	expireTransfer(t, ledger)
 	ledger.CommitOperations(newScenarioTransfer(1, 1))
 	cursors := []string{fetchLatestCursor(t, ledger.Nodes[0]), fetchLatestCursor(t, ledger.Nodes[1])}
@@ -74,17 +67,4 @@ func TestLatestCursorNeedsACurrentCheckpoint(t *testing.T) {
 	for _, node := range []*apitest.Node{stalled, outdated} {
 		require.Equal(t, "503 Service Unavailable", fetchLatestCursor(t, node))
 	}
-}
-
-func TestLocalExpiryDoesNotFollowThePaymentOfItsID(t *testing.T) {
-	t.Parallel()
-	ledger := apitest.NewVersion1Ledger(t, 2)
-	paid, unpaid := expireTransfer(t, ledger), expireTransfer(t, ledger)
-	ledger.StartFinalizing()
-	paid.ExpiresAt = paid.ExpiresAt.Add(5 * time.Minute)
-	must(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), paid, wait))
-	debit := openEvents(t, ledger.Nodes[1], client.EventQuery{Member: "member-000"})()
-	require.Equal(t, client.EventDebit, debit.Event)
-	require.Equal(t, unpaid.ID, openEvents(t, ledger.Nodes[0], client.EventQuery{Cursor: debit.Cursor})().ID)
-	require.Equal(t, paid.ID, openEvents(t, ledger.Nodes[0], client.EventQuery{Cursor: fmt.Sprint(*debit.Position + 1)})().ID, "a plain position replays every expiry")
 }

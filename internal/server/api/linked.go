@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -43,20 +42,9 @@ func (s *server) listAcceptanceRoutes() []route {
 	}
 }
 
-// checkVersion2 refuses what protocol version 1 lacks. A node that is not current may not know of the activation.
-func (s *server) checkVersion2() error {
-	unreadiness, configuration := s.getReadiness().unreadiness, s.Store.GetHead().Configuration
-	if configuration.IsVersion2() {
-		return nil
-	}
-	return cmp.Or[error](unreadiness, newProblem(http.StatusConflict, client.CodeVersionNotActive,
-		"the request needs protocol version 2, but the ledger runs version %d until its members activate it", configuration.ProtocolVersion))
-}
-
 func (s *server) setAccountPolicy(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.AccountPolicyRequest) (protocol.Operation, error) {
-		operation, err := operationbuilder.BuildPolicy(s.Network.Timing, s.Self, operationbuilder.PolicyFields(*body))
-		return operation, cmp.Or(s.checkVersion2(), err)
+		return operationbuilder.BuildPolicy(s.Network.Timing, s.Self, operationbuilder.PolicyFields(*body))
 	})
 }
 
@@ -117,7 +105,7 @@ func (s *server) buildLinked(findOriginal stateFinder, kind protocol.OperationKi
 		return operation, err
 	}
 	key, err := operationbuilder.ParseOriginalKey(s.Network.GetCurrentEpoch(), kind, fields)
-	if err = cmp.Or(s.checkVersion2(), err); err != nil {
+	if err != nil {
 		return operation, err
 	}
 	if kind.IsDecision() {

@@ -13,7 +13,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -46,10 +45,6 @@ func (s *idScenario) requireViews(expected string, transfer protocol.Operation, 
 }
 
 func TestListingsAndSearchShowOnlyTheLatestAttempt(t *testing.T) {
-	versiontest.RunOnVersions(t, checkListingsAndSearchShowOnlyTheLatestAttempt)
-}
-
-func checkListingsAndSearchShowOnlyTheLatestAttempt(t *testing.T) {
 	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
 	rejection := s.commitOperation(transfer)
 	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.debtor, s.creditor)
@@ -187,7 +182,7 @@ func TestListingPassesARejectionWhoseRetryHasAnUnconfirmedExpiry(t *testing.T) {
 }
 
 func newRemovalScenario(t *testing.T) *idScenario {
-	return convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion2Fixture(5, 4, 4)))
+	return convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewFixture(5, 4, 4)))
 }
 
 // removeCreditor removes creditorMember from the ledger, and stalls its node.

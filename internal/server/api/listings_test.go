@@ -83,11 +83,6 @@ func TestListingsFollowDecisions(t *testing.T) {
 		fmt.Sprint(must(own.ListPositions(ctx, accepted.Time, client.PageQuery{Cursor: "payroll"})).Positions))
 }
 
-func TestListingHasPendingAndExpiredTransfers(t *testing.T) {
-	t.Run("version 1", func(t *testing.T) { checkPendingAndExpiredListing(t, apitest.NewVersion1Ledger(t, 1)) })
-	t.Run("version 2", func(t *testing.T) { checkPendingAndExpiredListing(t, apitest.NewLedger(t, 1)) })
-}
-
 func TestExpiredListingPagesThroughMarkers(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
 	node := ledger.Nodes[0]
@@ -113,7 +108,8 @@ func TestExpiredListingPagesThroughMarkers(t *testing.T) {
 	assertEqual(t, "cursor of another status", 400, sendRequest(node, "GET", "/v1/transfers?cursor="+first.NextCursor, "").status)
 }
 
-func checkPendingAndExpiredListing(t *testing.T, ledger *apitest.Ledger) {
+func TestListingHasPendingAndExpiredTransfers(t *testing.T) {
+	ledger := apitest.NewLedger(t, 1)
 	node, late := ledger.Nodes[0], newTransfer("2")
 	must(node.Client.SubmitTransfer(t.Context(), newTransfer("1"), client.Options{}))
 	assertEqual(t, "pending", "1 pending", listAmounts(t, node.Client, client.TransferQuery{Status: client.StatusPending}))

@@ -12,7 +12,7 @@ import (
 )
 
 func TestNodeThatLacksAMemoKeyReturnsOnlyAnOriginalThatIsNamedByID(t *testing.T) {
-	fixture := protocoltest.NewVersion2Fixture(4, 4, 4)
+	fixture := protocoltest.NewFixture(4, 4, 4)
 	members := fixture.Genesis.Configuration.Members
 	members[0].BIC, members[1].BIC = apitest.DebtorBIC, apitest.CreditorBIC
 	members[1].Keys.Memo = slices.Concat(protocoltest.NewMember(99).Keys.Memo, members[1].Keys.Memo)

@@ -136,7 +136,7 @@ func (n *localNode) planMessage(data []byte, options paymentfile.Options, memory
 }
 
 func describePlanError(err error) error {
-	if errors.Is(err, paymentfile.ErrNotCurrent) || errors.Is(err, paymentfile.ErrLostAttempts) {
+	if errors.Is(err, paymentfile.ErrNotCurrent) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%s", flagReplacer.Replace(err.Error()))
 	} else if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
 		return problem

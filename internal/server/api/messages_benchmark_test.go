@@ -28,7 +28,7 @@ func runLoop(b *testing.B, name string, call func()) {
 
 // BenchmarkPartyData measures what one memo costs a commit and a response.
 func BenchmarkPartyData(b *testing.B) {
-	network, keys := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis), [][32]byte{protocoltest.GetSeed(0, "memo")}
+	network, keys := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), [][32]byte{protocoltest.GetSeed(0, "memo")}
 	references, details := must(api.NewReferenceFactory(0, keys)(network)), newPaymentDetails()
 	runLoop(b, "Encode", func() { details.EncodeMemo() })
 	for name, text := range map[string]string{

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -36,10 +35,6 @@ func (s *idScenario) listEvents(node *apitest.Node) (events []string) {
 }
 
 func TestAcknowledgedTransferOutlastsAGap(t *testing.T) {
-	versiontest.RunOnVersions(t, checkAcknowledgedTransferOutlastsAGap)
-}
-
-func checkAcknowledgedTransferOutlastsAGap(t *testing.T) {
 	s := newIDScenario(t)
 	unsent, paid := newScenarioTransfer(1, 500), newScenarioTransfer(2, 500)
 	for _, transfer := range []protocol.Operation{unsent, paid} {
@@ -60,10 +55,6 @@ func checkAcknowledgedTransferOutlastsAGap(t *testing.T) {
 }
 
 func TestAcknowledgedRetryIsSentAlthoughItsPredecessorIsInAGap(t *testing.T) {
-	versiontest.RunOnVersions(t, checkAcknowledgedRetryIsSentAlthoughItsPredecessorIsInAGap)
-}
-
-func checkAcknowledgedRetryIsSentAlthoughItsPredecessorIsInAGap(t *testing.T) {
 	s := newIDScenario(t)
 	// The amount of this old record, which the outbox cannot resolve in the gap, leaves no funds for the retries.
 	old := newScenarioTransfer(1, 99_999_900)
@@ -90,10 +81,6 @@ func checkAcknowledgedRetryIsSentAlthoughItsPredecessorIsInAGap(t *testing.T) {
 }
 
 func TestUnpaidAttemptIsNotReportedIfMissingHistoryFollowsIt(t *testing.T) {
-	versiontest.RunOnVersions(t, checkUnpaidAttemptIsNotReportedIfMissingHistoryFollowsIt)
-}
-
-func checkUnpaidAttemptIsNotReportedIfMissingHistoryFollowsIt(t *testing.T) {
 	s := newIDScenario(t)
 	rejected, expired, refused := newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, 500), newScenarioTransfer(3, 500)
 	refused.CreditAccount = []byte("absent")
@@ -206,10 +193,6 @@ func TestMissingOriginalSaysNothingAboutTheIDOfALinkedRequest(t *testing.T) {
 }
 
 func TestListingByIDOmitsNoTransferInAGap(t *testing.T) {
-	versiontest.RunOnVersions(t, checkListingByIDOmitsNoTransferInAGap)
-}
-
-func checkListingByIDOmitsNoTransferInAGap(t *testing.T) {
 	for name, passesWindow := range map[string]bool{"within the ID index": false, "before the ID index": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newIDScenario(t)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -104,10 +103,6 @@ func (s *server) describeNetwork() (client.Network, error) {
 		MaxLifetimeMs:     s.Network.Timing.MaxLifetimeMs,
 		DuplicateWindowMs: s.Network.Timing.DuplicateWindowMs,
 		Reference:         s.describeCheckpoint(head, isCurrent),
-	}
-	if !head.Configuration.IsVersion2() {
-		network.LostAttemptsExpireAt = s.Submissions.GetLostAttemptsExpiry()
-		network.HasVersion1Peer = slices.ContainsFunc(s.Node.GetPeers(), func(peer PeerStatus) bool { return peer.ProtocolVersion == protocol.Version1 })
 	}
 	for index, member := range head.Configuration.Members {
 		network.Members = append(network.Members, describeMember(index, member))

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -30,11 +29,6 @@ func readEventCursors(t *testing.T, consumer *client.Client, cursor string, even
 }
 
 func TestReservationBetweenOwnAccountsIsADebitAtEveryNodeAndCursor(t *testing.T) {
-	t.Parallel()
-	versiontest.RunOnVersions(t, checkReservationBetweenOwnAccountsIsADebitAtEveryNodeAndCursor)
-}
-
-func checkReservationBetweenOwnAccountsIsADebitAtEveryNodeAndCursor(t *testing.T) {
 	t.Parallel()
 	ledger, ctx := apitest.NewLedger(t, 2), t.Context()
 	ledger.StartFinalizing()

@@ -9,17 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 const debtorStatementPath = "/v1/accounts/member-001/usd/statement"
 
 func TestStatementThatStartsBeyondTheCheckpointIsRefused(t *testing.T) {
-	versiontest.RunOnVersions(t, checkStatementThatStartsBeyondTheCheckpointIsRefused)
-}
-
-func checkStatementThatStartsBeyondTheCheckpointIsRefused(t *testing.T) {
 	s := newIDScenario(t)
 	s.commitOperation(newScenarioTransfer(1, 100))
 	last := s.commitOperation(newScenarioTransfer(2, 100))

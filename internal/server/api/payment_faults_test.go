@@ -10,15 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 func TestHistoryGapFailsReadinessOnlyIfTheMemberHasAnotherNode(t *testing.T) {
-	versiontest.RunOnVersions(t, checkHistoryGapFailsReadinessOnlyIfTheMemberHasAnotherNode)
-}
-
-func checkHistoryGapFailsReadinessOnlyIfTheMemberHasAnotherNode(t *testing.T) {
 	for expected, ledger := range map[int]*apitest.Ledger{http.StatusServiceUnavailable: apitest.NewLedgerWithSecondary(t), http.StatusOK: apitest.NewLedger(t, 2)} {
 		node := ledger.Nodes[1]
 		ledger.StopNode(node)
@@ -31,10 +26,6 @@ func checkHistoryGapFailsReadinessOnlyIfTheMemberHasAnotherNode(t *testing.T) {
 }
 
 func TestFailedTokenWriteFailsReadinessUntilItSucceeds(t *testing.T) {
-	versiontest.RunOnVersions(t, checkFailedTokenWriteFailsReadinessUntilItSucceeds)
-}
-
-func checkFailedTokenWriteFailsReadinessUntilItSucceeds(t *testing.T) {
 	node := apitest.NewLedger(t, 1).Nodes[0]
 	directory := node.GetTokensDirectory()
 	require.NoError(t, os.RemoveAll(directory))

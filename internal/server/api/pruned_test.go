@@ -10,7 +10,7 @@ import (
 )
 
 func TestPrunedNodeRefusesIDsThatItCannotCheck(t *testing.T) {
-	s := &server{Config: Config{Network: protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)}}
+	s := &server{Config: Config{Network: protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)}}
 	pruned, firstTime := &statestore.PrunedError{FirstPosition: 5, FirstSlot: 100}, s.Network.GetSlotTime(100)
 	for _, test := range []struct {
 		kind          protocol.OperationKind

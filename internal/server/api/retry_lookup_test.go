@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -34,10 +33,6 @@ func TestLookUpReportsAPendingRetryInsteadOfItsRejection(t *testing.T) {
 }
 
 func TestLookUpWithRetryOfReportsNoEarlierAttemptAtAnotherNode(t *testing.T) {
-	versiontest.RunOnVersions(t, checkLookUpWithRetryOfReportsNoEarlierAttemptAtAnotherNode)
-}
-
-func checkLookUpWithRetryOfReportsNoEarlierAttemptAtAnotherNode(t *testing.T) {
 	r, ctx, transfer := newPlainRemittances(t), t.Context(), newRemittance()
 	transfer.Amount = "1000001"
 	must(r.debtor.SubmitTransfer(ctx, transfer, client.Options{}))
@@ -57,10 +52,6 @@ func checkLookUpWithRetryOfReportsNoEarlierAttemptAtAnotherNode(t *testing.T) {
 
 // A 404 states that the checkpoint has no outcome, so its client would wait for one forever.
 func TestLookUpOfAPrunedExpiryIsNotAnAbsence(t *testing.T) {
-	versiontest.RunOnVersions(t, checkLookUpOfAPrunedExpiryIsNotAnAbsence)
-}
-
-func checkLookUpOfAPrunedExpiryIsNotAnAbsence(t *testing.T) {
 	ledger, transfer := apitest.NewLedger(t, 3), newRemittance()
 	transfer.ExpiresAt = time.Now().Add(time.Minute)
 	must(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, client.Options{}))

@@ -114,7 +114,7 @@ func (s *server) isPendingRevocation(id protocol.OperationID) bool {
 
 func (s *server) canPublishRevocations() bool {
 	epoch := s.Network.GetCurrentEpoch()
-	return epoch.IsVersion2() && epoch.IsActive(s.Self) && s.getReadiness().unreadiness == nil
+	return epoch.IsActive(s.Self) && s.getReadiness().unreadiness == nil
 }
 
 // republishRevocations puts on the ledger the revocations from a stall, from protocol version 1 and from release 0.2.0.

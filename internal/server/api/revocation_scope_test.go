@@ -13,7 +13,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
@@ -37,10 +36,6 @@ func revokeWhileFinalizing(t *testing.T, ledger *apitest.Ledger, node *apitest.N
 }
 
 func TestRevocationEndsATokenThatOnlyAnotherNodeKnows(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRevocationEndsATokenThatOnlyAnotherNodeKnows)
-}
-
-func checkRevocationEndsATokenThatOnlyAnotherNodeKnows(t *testing.T) {
 	ledger, ctx := apitest.NewLedgerWithSecondary(t), t.Context()
 	ledger.StartFinalizing()
 	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
@@ -108,10 +103,6 @@ func TestRevocationOfAStallReachesTheLedgerAfterwards(t *testing.T) {
 }
 
 func TestRevocationInAHistoryGapIsNotTakenForAbsent(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRevocationInAHistoryGapIsNotTakenForAbsent)
-}
-
-func checkRevocationInAHistoryGapIsNotTakenForAbsent(t *testing.T) {
 	ledger, ctx := apitest.NewLedgerWithSecondary(t), t.Context()
 	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
 	secret := connectWithToken(t, primary, clerkRequest).Token

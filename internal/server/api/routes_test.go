@@ -15,7 +15,7 @@ import (
 
 // The configuration has no store, so a request that reached its handler would panic.
 func TestEveryRouteRefusesBeforeItsHandlerRuns(t *testing.T) {
-	config := Config{Network: protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis), Tokens: openTokenStore(t), Console: &console.Monitor{}, CaptureImage: func() (*backup.Image, error) { panic("a backup started") }}
+	config := Config{Network: protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), Tokens: openTokenStore(t), Console: &console.Monitor{}, CaptureImage: func() (*backup.Image, error) { panic("a backup started") }}
 	handler := NewHandler(config)
 	expectRefusal := func(method, target string, expectedStatus int, expectedText string) {
 		request, recorder := httptest.NewRequest(method, pathParameterPattern.ReplaceAllString(target, "name"), nil), httptest.NewRecorder()

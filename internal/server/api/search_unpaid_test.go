@@ -29,36 +29,32 @@ func requireSearchStatuses(t *testing.T, expected string, node *apitest.Node) {
 }
 
 func TestSearchByEndToEndIDFindsPendingAndExpiredTransfers(t *testing.T) {
-	for name, newLedger := range map[string]func(testing.TB, int) *apitest.Ledger{"current version": apitest.NewLedger, "version 1": apitest.NewVersion1Ledger} {
-		t.Run(name, func(t *testing.T) {
-			ledger := newLedger(t, 2)
-			debtor := ledger.Nodes[0]
-			finalizeUntil := func(expected client.Status, transfer client.TransferRequest) {
-				ledger.FinalizeUntil("the transfer is "+string(expected), func() bool {
-					actual, _ := debtor.Client.GetTransfer(t.Context(), remitter, transfer.ID, client.Options{})
-					return actual.Status == expected
-				})
-			}
-			paid := submitStandingOrder(t, ledger, debtor, 30*time.Minute)
-			ledger.ExecuteBlock(1)
-			ledger.WaitUntilStatus(debtor, paid.ID, client.StatusTentative)
-			requireSearchStatuses(t, "tentative", debtor)
-			finalizeUntil(client.StatusFinal, paid)
-			must(debtor.Client.SubmitTransfer(t.Context(), newRemittance(), client.Options{}))
-			requireSearchStatuses(t, "final", debtor)
-			unpaid := submitStandingOrder(t, ledger, debtor, time.Second)
-			requireSearchStatuses(t, "pending final", debtor)
-			ledger.AdvanceTime(time.Minute)
-			finalizeUntil(client.StatusExpired, unpaid)
-			requireSearchStatuses(t, "expired final", debtor)
-
-			unpaid.ExpiresAt = ledger.GetTime().Add(30 * time.Minute)
-			must(debtor.Client.SubmitTransfer(t.Context(), unpaid, client.Options{}))
-			requireSearchStatuses(t, "pending final", debtor)
-			finalizeUntil(client.StatusFinal, unpaid)
-			requireSearchStatuses(t, "final final", debtor)
+	ledger := apitest.NewLedger(t, 2)
+	debtor := ledger.Nodes[0]
+	finalizeUntil := func(expected client.Status, transfer client.TransferRequest) {
+		ledger.FinalizeUntil("the transfer is "+string(expected), func() bool {
+			actual, _ := debtor.Client.GetTransfer(t.Context(), remitter, transfer.ID, client.Options{})
+			return actual.Status == expected
 		})
 	}
+	paid := submitStandingOrder(t, ledger, debtor, 30*time.Minute)
+	ledger.ExecuteBlock(1)
+	ledger.WaitUntilStatus(debtor, paid.ID, client.StatusTentative)
+	requireSearchStatuses(t, "tentative", debtor)
+	finalizeUntil(client.StatusFinal, paid)
+	must(debtor.Client.SubmitTransfer(t.Context(), newRemittance(), client.Options{}))
+	requireSearchStatuses(t, "final", debtor)
+	unpaid := submitStandingOrder(t, ledger, debtor, time.Second)
+	requireSearchStatuses(t, "pending final", debtor)
+	ledger.AdvanceTime(time.Minute)
+	finalizeUntil(client.StatusExpired, unpaid)
+	requireSearchStatuses(t, "expired final", debtor)
+
+	unpaid.ExpiresAt = ledger.GetTime().Add(30 * time.Minute)
+	must(debtor.Client.SubmitTransfer(t.Context(), unpaid, client.Options{}))
+	requireSearchStatuses(t, "pending final", debtor)
+	finalizeUntil(client.StatusFinal, unpaid)
+	requireSearchStatuses(t, "final final", debtor)
 }
 
 func TestRecallOfAnUnpaidTransferDoesNotTakeAnEarlierOne(t *testing.T) {

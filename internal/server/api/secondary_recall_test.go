@@ -15,7 +15,7 @@ import (
 
 // newSecondaryMessageLedger has the two nodes of member-000.
 func newSecondaryMessageLedger(t *testing.T) *apitest.Ledger {
-	fixture := protocoltest.NewVersion2Fixture(4, 4, 4)
+	fixture := protocoltest.NewFixture(4, 4, 4)
 	members := fixture.Genesis.Configuration.Members
 	members[0].BIC, members[1].BIC = apitest.DebtorBIC, apitest.CreditorBIC
 	return apitest.NewLedgerWithSecondaryFrom(t, time.Now(), fixture)

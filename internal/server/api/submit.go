@@ -23,9 +23,6 @@ func (s *server) buildOperation(kind protocol.OperationKind, fields operationbui
 
 // sealMemo encrypts the memo of the result of a builder.
 func (s *server) sealMemo(operation protocol.Operation, err error) (protocol.Operation, error) {
-	if err == nil && operation.NeedsVersion2() {
-		err = s.checkVersion2()
-	}
 	if err == nil {
 		seal := s.Keyring.Seal
 		if len(operation.Memo) > 0 && s.Network.GetCurrentEpoch().IsVersion3() && s.verifiableMemoLimiter.Allow() {

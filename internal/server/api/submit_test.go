@@ -12,7 +12,6 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -113,10 +112,6 @@ func TestLedgerRejectsMissingAccountsAndFunds(t *testing.T) {
 }
 
 func TestInvalidTransfersNameTheirFieldAloneAndInBulk(t *testing.T) {
-	versiontest.RunOnVersions(t, checkInvalidTransfersNameTheirFieldAloneAndInBulk)
-}
-
-func checkInvalidTransfersNameTheirFieldAloneAndInBulk(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
 	node := ledger.Nodes[0]
 	valid := encodeJSON(newTransfer("1.00"))
@@ -170,10 +165,6 @@ func checkInvalidTransfersNameTheirFieldAloneAndInBulk(t *testing.T) {
 }
 
 func TestInvalidRequestsSubmitNothing(t *testing.T) {
-	versiontest.RunOnVersions(t, checkInvalidRequestsSubmitNothing)
-}
-
-func checkInvalidRequestsSubmitNothing(t *testing.T) {
 	node := apitest.NewLedger(t, 1).Nodes[0]
 	transfer := newTransfer("1")
 	item := encodeJSON(transfer)

@@ -21,7 +21,7 @@ func (s *server) isOnlyNode() bool {
 // searchRevocation revokes token, which may be nil, if the final ledger has its revocation. It can return
 // tokenstore.ErrRevocationUnknown.
 func (s *server) searchRevocation(token *tokenstore.Token) error {
-	if token == nil || token.IsRoot() || !s.Network.GetCurrentEpoch().IsVersion2() {
+	if token == nil || token.IsRoot() {
 		return nil
 	}
 	return s.Tokens.ApplyLedgerRevocation(token, tokenLedger{s})

@@ -8,7 +8,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -23,10 +22,6 @@ func newPartitionedMember(t *testing.T) (_ *apitest.Ledger, clerk *client.Client
 }
 
 func TestRevocationReachesAnotherNodeThroughTheLedger(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRevocationReachesAnotherNodeThroughTheLedger)
-}
-
-func checkRevocationReachesAnotherNodeThroughTheLedger(t *testing.T) {
 	ledger, clerk := newPartitionedMember(t)
 	ledger.StartFinalizing()
 	require.Equal(t, client.StatusFinal, must(clerk.SubmitTransfer(t.Context(), newRemittance(), untilTerminal)).Status)
@@ -42,10 +37,6 @@ func checkRevocationReachesAnotherNodeThroughTheLedger(t *testing.T) {
 }
 
 func TestCutOffNodeLetsNoNamedTokenCauseAPayment(t *testing.T) {
-	versiontest.RunOnVersions(t, checkCutOffNodeLetsNoNamedTokenCauseAPayment)
-}
-
-func checkCutOffNodeLetsNoNamedTokenCauseAPayment(t *testing.T) {
 	ledger, clerk := newPartitionedMember(t)
 	secondary, ctx := ledger.Nodes[1], t.Context()
 	secondary.SetStatus(client.NodeStatus{State: client.NodeStalled})

@@ -17,7 +17,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -74,10 +73,6 @@ func listPaymentMethods(t *testing.T, ledger *apitest.Ledger, payer *client.Clie
 }
 
 func TestLimitsApplyToEveryPaymentMethod(t *testing.T) {
-	versiontest.RunOnVersions(t, checkLimitsApplyToEveryPaymentMethod)
-}
-
-func checkLimitsApplyToEveryPaymentMethod(t *testing.T) {
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	root, ctx := ledger.Nodes[0].Client, t.Context()

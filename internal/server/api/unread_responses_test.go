@@ -18,7 +18,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -57,10 +56,6 @@ func readGauge(t *testing.T, node *apitest.Node, name string) int {
 }
 
 func TestUnreadResponsesWithoutATokenAreBounded(t *testing.T) {
-	versiontest.RunOnVersions(t, checkUnreadResponsesWithoutATokenAreBounded)
-}
-
-func checkUnreadResponsesWithoutATokenAreBounded(t *testing.T) {
 	for _, path := range []string{"/v1/status", "/healthz", "/openapi.json", "/metrics", "/console/", "/unknown"} {
 		t.Run(path, func(t *testing.T) {
 			node := apitest.NewLedger(t, 1).Nodes[0]

@@ -22,7 +22,7 @@ func createMemberDirectory(t *testing.T) (string, PrivateKeys) {
 	directory, keys := t.TempDir(), GenerateKeys()
 	require.NoError(t, WriteKeys(filepath.Join(directory, KeyDirectoryName), keys))
 	require.NoError(t, WriteToken(filepath.Join(directory, "api.token"), GenerateToken()))
-	require.NoError(t, CreateJSONFile(filepath.Join(directory, "genesis.json"), protocoltest.NewVersion1Fixture(4, 4, 4).Genesis))
+	require.NoError(t, CreateJSONFile(filepath.Join(directory, "genesis.json"), protocoltest.NewFixture(4, 4, 4).Genesis))
 	return directory, keys
 }
 

@@ -16,7 +16,7 @@ import (
 
 func TestEpochsFileIsRecentOnlyByItsStatedTime(t *testing.T) {
 	directory, _ := createMemberDirectory(t)
-	document, err := receiptbuilder.BuildEpochProof(protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis), nil)
+	document, err := receiptbuilder.BuildEpochProof(protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), nil)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "epochs.json"), document, PublicMode))
 	const fileLine, timeLine = "epochs_file = 'epochs.json'\n", "epochs_file_time = 2027-01-01T13:00:00+01:00\n"

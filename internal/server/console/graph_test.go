@@ -20,7 +20,7 @@ type testDAG struct {
 }
 
 func newTestDAG(t testing.TB, k int) testDAG {
-	genesis := protocoltest.NewVersion1Fixture(50, 50, 50).Genesis
+	genesis := protocoltest.NewFixture(50, 50, 50).Genesis
 	genesis.Configuration.Parameters.K = k
 	network := protocol.NewNetwork(genesis)
 	blocks := dag.New(consensus.NewDAGConfig(network))
@@ -93,7 +93,7 @@ func TestGraphOfAWideDAGIsBounded(t *testing.T) {
 }
 
 func TestMonitorKeepsRecentCommitsAndReadsTheDAGOnlyOnRequest(t *testing.T) {
-	network, readCount := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis), 0
+	network, readCount := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), 0
 	monitor := NewMonitor(network, func(context.Context, protocol.Slot) ([]GraphBlock, error) {
 		readCount++
 		return nil, nil

@@ -16,7 +16,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 )
@@ -45,10 +44,6 @@ func addOutboxOperations(t *testing.T, archive io.Reader, operations []protocol.
 
 func TestAlteredBackupCannotMakeTheNodeSignATransfer(t *testing.T) {
 	testtier.RequireFull(t)
-	versiontest.RunOnVersions(t, checkAlteredBackupCannotMakeTheNodeSignATransfer)
-}
-
-func checkAlteredBackupCannotMakeTheNodeSignATransfer(t *testing.T) {
 	const debtor, creditor = testPlainMember, 0
 	c := startCluster(t, nil)
 	archive, err := c.nodes[debtor].OpenBackup(t.Context())
@@ -74,10 +69,6 @@ func checkAlteredBackupCannotMakeTheNodeSignATransfer(t *testing.T) {
 
 func TestUnsignedBackupWithoutOldHistoryGivesNoBalanceUntilTheSignersAttestIt(t *testing.T) {
 	testtier.RequireFull(t)
-	versiontest.RunOnVersions(t, checkUnsignedBackupWithoutOldHistoryGivesNoBalanceUntilTheSignersAttestIt)
-}
-
-func checkUnsignedBackupWithoutOldHistoryGivesNoBalanceUntilTheSignersAttestIt(t *testing.T) {
 	c := startCluster(t, func(member protocol.MemberIndex, config *Config) {
 		if member == 0 { // The nodes share the genesis, and each reads it once it has started.
 			config.Genesis.Timing.MergeDepthMs, config.Genesis.Timing.EpochGraceMs = 4000, 4000

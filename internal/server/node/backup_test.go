@@ -15,7 +15,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 )
 
@@ -41,7 +40,7 @@ func buildArchive(t *testing.T, config Config, member string, signers ...protoco
 }
 
 func TestRestoreKeepsNoVoteLogAndNoPartialResult(t *testing.T) {
-	config := Config{Genesis: protocoltest.NewVersion1Fixture(4, 4, 4).Genesis, Member: "member-000", DataDirectory: t.TempDir()}
+	config := Config{Genesis: protocoltest.NewFixture(4, 4, 4).Genesis, Member: "member-000", DataDirectory: t.TempDir()}
 	archive := buildArchive(t, config, config.Member, config.Keys.ListBackupSigners()...)
 	requireRestore := func(input io.Reader, expectedMessage string, expectedNames ...string) {
 		t.Helper()
@@ -68,10 +67,6 @@ func TestRestoreKeepsNoVoteLogAndNoPartialResult(t *testing.T) {
 }
 
 func TestOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {
-	versiontest.RunOnVersions(t, checkOutboxIsRestoredOnlyUnderEveryPaymentKey)
-}
-
-func checkOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {
 	keys := Keys{Identity: [32]byte{1}, Payment: &[32]byte{2}, Memo: [][32]byte{{4}}, Rotated: RotatedKeys{Payment: [][32]byte{{3}}}}
 	identity, retired, current := protocol.NewSigner(keys.Identity), protocol.NewSigner(*keys.Payment), protocol.NewSigner(keys.Rotated.Payment[0])
 	for name, test := range map[string]struct {
@@ -83,7 +78,7 @@ func checkOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {
 		"retired payment key": {[]protocol.Signer{retired}, UnconfirmedDirectoryName},
 		"both payment keys":   {[]protocol.Signer{retired, current}, outboxDirectoryName},
 	} {
-		fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4))
+		fixture := protocoltest.NewFixture(4, 4, 4)
 		config := Config{Genesis: fixture.Genesis, BalancesFile: filepath.Join(t.TempDir(), "balances.csv"), Member: "member-000", DataDirectory: t.TempDir(), Keys: keys}
 		requireNoError(t, os.WriteFile(config.BalancesFile, fixture.Balances, 0o600))
 		_, restoreErr := Restore(t.Context(), config, bytes.NewReader(buildArchive(t, config, config.Member, test.signers...)))

@@ -19,7 +19,7 @@ import (
 )
 
 func TestCommittedFinalizationReplacesItsNotarization(t *testing.T) {
-	fixture, fs := protocoltest.NewVersion2Fixture(4, 4, 4), vfs.NewMem()
+	fixture, fs := protocoltest.NewFixture(4, 4, 4), vfs.NewMem()
 	blocks, err := blockstore.Open(fs, "blocks", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer blocks.Close()

@@ -13,7 +13,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // steppedHost is the operating system's clocks with an offset on the wall clock.
@@ -44,11 +43,6 @@ func (c *testCluster) requireTransfersAtTheTrueTime() {
 
 func TestNodesPayThroughWrongAndCorrectedClocks(t *testing.T) {
 	t.Parallel()
-	versiontest.RunOnVersions(t, checkNodesPayThroughWrongAndCorrectedClocks)
-}
-
-func checkNodesPayThroughWrongAndCorrectedClocks(t *testing.T) {
-	t.Parallel()
 	const yearNs = int64(365 * 24 * time.Hour)
 	hosts := make([]steppedHost, testSignerCount+1)
 	hosts[0].offsetNs.Store(yearNs)
@@ -71,13 +65,8 @@ func checkNodesPayThroughWrongAndCorrectedClocks(t *testing.T) {
 func TestPlainMemberDialsSignersToCorrectItsClock(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	versiontest.RunOnVersions(t, checkPlainMemberDialsSignersToCorrectItsClock)
-}
-
-func checkPlainMemberDialsSignersToCorrectItsClock(t *testing.T) {
-	t.Parallel()
 	const plainMember = 2 * testSignerCount
-	fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(plainMember+1, plainMember, testSignerCount))
+	fixture := protocoltest.NewFixture(plainMember+1, plainMember, testSignerCount)
 	for signer := range testSignerCount {
 		fixture.Genesis.Configuration.Members[signer].IsProducer = false
 	}

@@ -18,7 +18,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/loopback"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
@@ -64,7 +63,7 @@ func reserveFreeAddress(t *testing.T) string {
 
 // startCluster calls adjustConfig, unless nil, for each member, and returns once every node is ready.
 func startCluster(t *testing.T, adjustConfig func(protocol.MemberIndex, *Config)) *testCluster {
-	return startFixtureCluster(t, versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(testSignerCount+1, testSignerCount, testSignerCount)), adjustConfig)
+	return startFixtureCluster(t, protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount), adjustConfig)
 }
 
 // startFixtureCluster is startCluster for the members of fixture.

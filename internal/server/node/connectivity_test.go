@@ -15,7 +15,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestCutOffFollowsFromWhatTheNodeHears(t *testing.T) {
@@ -52,10 +51,6 @@ func getReadinessStatus(t *testing.T, running *testNode) int {
 }
 
 func TestNodeThatReachesOnlyItsSecondaryStaysUnready(t *testing.T) {
-	versiontest.RunOnVersions(t, checkNodeThatReachesOnlyItsSecondaryStaysUnready)
-}
-
-func checkNodeThatReachesOnlyItsSecondaryStaysUnready(t *testing.T) {
 	c := startClusterWithSecondaryOf(t, testPlainMember)
 	config := c.nodes[testPlainMember].config
 	c.nodes[testPlainMember].stopNode()
@@ -91,7 +86,7 @@ func TestSecondaryBehindItsCutOffPrimaryStaysUnready(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
 	const primary, secondary, thirdNode = 0, testSignerCount, testSignerCount + 1
-	fixture := protocoltest.NewVersion2Fixture(testSignerCount, testSignerCount, testSignerCount)
+	fixture := protocoltest.NewFixture(testSignerCount, testSignerCount, testSignerCount)
 	members := &fixture.Genesis.Configuration.Members
 	for number, index := range []protocol.MemberIndex{secondary, thirdNode} {
 		own := protocoltest.NewMember(index)
@@ -126,10 +121,6 @@ func TestSecondaryBehindItsCutOffPrimaryStaysUnready(t *testing.T) {
 }
 
 func TestPrimaryWithoutARegisteredKeyLeavesPaymentsToItsSecondary(t *testing.T) {
-	versiontest.RunOnVersions(t, checkPrimaryWithoutARegisteredKeyLeavesPaymentsToItsSecondary)
-}
-
-func checkPrimaryWithoutARegisteredKeyLeavesPaymentsToItsSecondary(t *testing.T) {
 	c := startClusterWithSecondaryOf(t, testPlainMember)
 	secondary, original := c.nodes[testSecondary], c.nodes[testPlainMember].config
 	for _, replaceKey := range []func(*Keys){

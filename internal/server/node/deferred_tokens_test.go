@@ -22,7 +22,7 @@ func TestNodeThatIsBehindTakesTokensOnlyFromANodeThatTheCurrentEpochTrusts(t *te
 		"replaced":               func(members []protocol.Member) { members[secondary].Keys.Identity = protocol.PublicKey{4} },
 		"new administration key": func(members []protocol.Member) { members[0].Keys.Administration = protocol.PublicKey{3} },
 	} {
-		genesis, isCurrent := protocoltest.NewVersion3Fixture(4, 4, 4).Genesis, false
+		genesis, isCurrent := protocoltest.NewFixture(4, 4, 4).Genesis, false
 		genesis.Configuration.Members = append(genesis.Configuration.Members, genesis.Configuration.Members[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
 		openStore := func() *tokenstore.Store {
 			store, err := tokenstore.Open(tokenstore.Config{

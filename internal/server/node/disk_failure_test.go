@@ -16,7 +16,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
@@ -33,10 +32,6 @@ func requireDiskError(t *testing.T, err error, expectedTexts ...string) {
 
 func TestEveryFailedFsyncEndsTheNodeWithTheRebootStep(t *testing.T) {
 	testtier.RequireFull(t)
-	versiontest.RunOnVersions(t, checkEveryFailedFsyncEndsTheNodeWithTheRebootStep)
-}
-
-func checkEveryFailedFsyncEndsTheNodeWithTheRebootStep(t *testing.T) {
 	failures := []struct {
 		directoryName string
 		errno         syscall.Errno

@@ -16,7 +16,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/administration"
 )
 
@@ -32,11 +31,6 @@ func (c *testCluster) submitAction(nodeIndex int, member protocol.MemberIndex, a
 
 func TestGuardCountsNoConnectedSignerThatCannotVote(t *testing.T) {
 	testtier.RequireFull(t)
-	t.Parallel()
-	versiontest.RunOnVersions(t, checkGuardCountsNoConnectedSignerThatCannotVote)
-}
-
-func checkGuardCountsNoConnectedSignerThatCannotVote(t *testing.T) {
 	t.Parallel()
 	const nonVoter = 3
 	c := startCluster(t, func(member protocol.MemberIndex, config *Config) {
@@ -56,11 +50,6 @@ func checkGuardCountsNoConnectedSignerThatCannotVote(t *testing.T) {
 
 func TestNodesRefuseAnUnknownVersionAndHaltIfItIsActivated(t *testing.T) {
 	testtier.RequireFull(t)
-	t.Parallel()
-	versiontest.RunOnVersions(t, checkNodesRefuseAnUnknownVersionAndHaltIfItIsActivated)
-}
-
-func checkNodesRefuseAnUnknownVersionAndHaltIfItIsActivated(t *testing.T) {
 	t.Parallel()
 	senders := make(chan func(protocol.Envelope), 1)
 	c := startCluster(t, func(member protocol.MemberIndex, config *Config) {

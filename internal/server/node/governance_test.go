@@ -12,7 +12,7 @@ import (
 )
 
 func TestSigningProblemNamesItsCause(t *testing.T) {
-	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	for _, test := range []struct {
 		state         client.NodeState
 		keyOwner      protocol.MemberIndex

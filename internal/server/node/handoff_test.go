@@ -107,7 +107,7 @@ func newTransitions(endSlots ...protocol.Slot) []statestore.Transition {
 }
 
 func TestOnlyFormerIdentityKeysOfTheMemberCountAsReplaced(t *testing.T) {
-	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(4, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	first := network.GetCurrentEpoch().Members
 	addKeyEpoch(network, func(members []protocol.Member) {
 		for index := range byte(2) {
@@ -124,7 +124,7 @@ func TestOnlyFormerIdentityKeysOfTheMemberCountAsReplaced(t *testing.T) {
 
 func TestHandoffPeriodStartsWithTheReplacementAndEnds(t *testing.T) {
 	const replacementSlot = 2000
-	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(4, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	replaced := network.GetCurrentEpoch().Members[0]
 	for _, index := range []byte{1, 0, 2} {
 		addKeyEpoch(network, func(members []protocol.Member) { members[index].Keys.Identity = protocol.PublicKey{1, index} })
@@ -138,7 +138,7 @@ func TestHandoffPeriodStartsWithTheReplacementAndEnds(t *testing.T) {
 }
 
 func TestRevocationExcludesEveryEarlierPaymentKeyFromAHandoffSession(t *testing.T) {
-	n := &node{network: protocol.NewNetwork(protocoltest.NewVersion2Fixture(4, 4, 4).Genesis)}
+	n := &node{network: protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)}
 	for _, key := range []protocol.PublicKey{{1}, {2}, {}, {3}, {4}} {
 		addKeyEpoch(n.network, func(members []protocol.Member) { members[1].Keys.Payment = key })
 	}

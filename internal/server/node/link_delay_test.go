@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestOnlyANodeWhoseOwnLinksAreDelayedLags(t *testing.T) {
@@ -112,10 +111,6 @@ func (l delayedListener) Accept() (net.Conn, error) {
 }
 
 func TestPrimaryBehindDelayedLinksFailsReadinessUntilTheyRecover(t *testing.T) {
-	versiontest.RunOnVersions(t, checkPrimaryBehindDelayedLinksFailsReadinessUntilTheyRecover)
-}
-
-func checkPrimaryBehindDelayedLinksFailsReadinessUntilTheyRecover(t *testing.T) {
 	c := startClusterWithSecondaryOf(t, testPlainMember)
 	var delayNs atomic.Int64
 	config := c.nodes[testPlainMember].config

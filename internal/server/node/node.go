@@ -264,8 +264,8 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 			IdentitySigner:         protocol.NewKeySet(n.Keys.Identity, n.Keys.Rotated.Identity...),
 			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls,
 		},
-		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendEnvelope, ListOtherNodes: n.listAnnouncementPeers, Logger: n.Logger,
-		BeforeWrite: func() { n.apiHandler.Load().SyncLog() }, IgnoresPaymentQueries: n.ignoresPaymentQueries,
+		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendEnvelope, ListOtherNodes: n.listTokenPeers, Logger: n.Logger,
+		BeforeWrite: func() { n.apiHandler.Load().SyncLog() },
 	}); err != nil {
 		return nil, err
 	}

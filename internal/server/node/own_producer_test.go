@@ -13,7 +13,7 @@ import (
 
 func TestOwnProducerIsExcludedWhileTheLedgerAdvancesWithoutItsBlocks(t *testing.T) {
 	const member, otherMember = 1, 2
-	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	slotsPerSecond := protocol.Slot(time.Second / network.GetSlotTime(1).Sub(network.GetSlotTime(0)))
 	newBlock := func(producer protocol.MemberIndex, second protocol.Slot) *protocol.Block {
 		return &protocol.Block{Header: &protocol.Header{Producer: producer, Slot: second * slotsPerSecond}}

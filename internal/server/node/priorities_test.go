@@ -18,7 +18,7 @@ import (
 
 func TestBlocksDoNotQueueBehindTheBatchesOfMembersWithoutARole(t *testing.T) {
 	const memberCount, signerCount, frameDuration = 100, 4, 30 * time.Millisecond
-	epoch := protocol.NewNetwork(protocoltest.NewVersion2Fixture(memberCount, signerCount, signerCount).Genesis).GetCurrentEpoch()
+	epoch := protocol.NewNetwork(protocoltest.NewFixture(memberCount, signerCount, signerCount).Genesis).GetCurrentEpoch()
 	for self, blockSender := range map[protocol.MemberIndex]protocol.MemberIndex{0: 1, signerCount: signerCount + 1} {
 		synctest.Test(t, func(t *testing.T) {
 			scheduler := cpuscheduler.New(2)

@@ -9,7 +9,7 @@ import (
 )
 
 func TestReferenceSecretFollowsTheSetOfMemoKeys(t *testing.T) {
-	genesis, oldKey, newKey := protocoltest.NewVersion1Fixture(4, 4, 4).Genesis, protocoltest.GetSeed(0, "memo"), protocoltest.GetSeed(9, "memo")
+	genesis, oldKey, newKey := protocoltest.NewFixture(4, 4, 4).Genesis, protocoltest.GetSeed(0, "memo"), protocoltest.GetSeed(9, "memo")
 	getSecret := func(memoKeys ...[32]byte) [16]byte {
 		config := newOfflineNode(Config{Genesis: genesis, Keys: Keys{Memo: memoKeys}}).newStateConfig()
 		references, err := config.NewReferences(config.Network)

@@ -14,22 +14,17 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 )
 
 func newRestoreConfig(t *testing.T, keys Keys) Config {
-	fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4))
+	fixture := protocoltest.NewFixture(4, 4, 4)
 	config := Config{Genesis: fixture.Genesis, BalancesFile: filepath.Join(t.TempDir(), "balances.csv"), Member: "member-000", DataDirectory: t.TempDir(), Keys: keys}
 	require.NoError(t, os.WriteFile(config.BalancesFile, fixture.Balances, 0o600))
 	return config
 }
 
 func TestBackupStaysAuthenticUntilEveryPurposeHasANewKey(t *testing.T) {
-	versiontest.RunOnVersions(t, checkBackupStaysAuthenticUntilEveryPurposeHasANewKey)
-}
-
-func checkBackupStaysAuthenticUntilEveryPurposeHasANewKey(t *testing.T) {
 	keys := Keys{Identity: [32]byte{1}, Payment: &[32]byte{2}, Consensus: [32]byte{3}, Memo: [][32]byte{{4}}}
 	signers, added := keys.ListBackupSigners(), [][32]byte{{5}}
 	for name, test := range map[string]struct {

@@ -13,7 +13,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/administration"
 )
 
@@ -97,10 +96,6 @@ func (c *rotatedCluster) broadcastRetiredFinalization(block protocol.Hash, check
 }
 
 func TestRetiredKeysCannotVouchForAnUnsignedTransfer(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRetiredKeysCannotVouchForAnUnsignedTransfer)
-}
-
-func checkRetiredKeysCannotVouchForAnUnsignedTransfer(t *testing.T) {
 	const sender, debtor = 3, 0
 	c := startRotatedCluster(t, sender)
 	transfer := protocoltest.NewTransfer(1, debtor, sender, protocoltest.OpeningBalance, time.Now().Add(time.Minute).UnixMilli())
@@ -125,10 +120,6 @@ func checkRetiredKeysCannotVouchForAnUnsignedTransfer(t *testing.T) {
 }
 
 func TestRetiredKeysCannotTerminateNodes(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRetiredKeysCannotTerminateNodes)
-}
-
-func checkRetiredKeysCannotTerminateNodes(t *testing.T) {
 	c := startRotatedCluster(t, testPlainMember)
 	c.broadcastRetiredFinalization(c.getFinalReference().Block, time.Now().Add(2*time.Second))
 	time.Sleep(time.Second) // Every node processes the certificate before the first check.
@@ -136,10 +127,6 @@ func checkRetiredKeysCannotTerminateNodes(t *testing.T) {
 }
 
 func TestRetiredKeysCannotStallFinality(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRetiredKeysCannotStallFinality)
-}
-
-func checkRetiredKeysCannotStallFinality(t *testing.T) {
 	c := startRotatedCluster(t, testPlainMember)
 	c.broadcastRetiredFinalization(protocol.Hash{1}, time.Now().Add(time.Hour))
 	c.waitForFinality(3 * time.Second)

@@ -11,7 +11,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // testSecondary is the index of the secondary node of startClusterWithSecondaryOf.
@@ -21,7 +20,7 @@ const testSecondary = testSignerCount + 1
 func startClusterWithSecondaryOf(t *testing.T, owner protocol.MemberIndex) *testCluster {
 	testtier.RequireFull(t)
 	t.Parallel()
-	fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(testSignerCount+1, testSignerCount, testSignerCount))
+	fixture := protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount)
 	members, own := &fixture.Genesis.Configuration.Members, protocoltest.NewMember(testSecondary)
 	*members = append(*members, (*members)[owner].NewSecondary(1, own.Address, own.Keys.Identity, own.Keys.Consensus))
 	return startFixtureCluster(t, fixture, func(member protocol.MemberIndex, config *Config) {

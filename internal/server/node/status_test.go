@@ -21,7 +21,7 @@ func TestPauseIsDetectedByEitherClock(t *testing.T) {
 		"pause with a backward step":  {6 * time.Second, -time.Hour, client.NodeSyncing},
 		"backward step without pause": {0, -time.Hour, client.NodeReady},
 	} {
-		n, now := &node{network: protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis), snapshots: &snapshot.Service{}}, time.Now()
+		n, now := &node{network: protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), snapshots: &snapshot.Service{}}, time.Now()
 		n.status.Store(&statusSnapshot{
 			takenAt: now.Add(-test.monotonicAge), takenAtUnixMs: now.Add(-test.wallAge).UnixMilli(), report: api.NodeStatus{State: client.NodeReady},
 		})

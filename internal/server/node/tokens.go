@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -158,16 +157,7 @@ func (n *node) isTrustedTokenPeer(peer protocol.MemberIndex) bool {
 	name := epoch.GetMemberName(n.member)
 	registration, isRegistered := n.network.FindSigningKeyEpoch(name, identityKey, epoch.Number+1)
 	replacement, isKnown := n.network.FindSigningKeyEpoch(name, epoch.GetMemberKeys(n.member).Administration, epoch.Number+1)
-	return (isRegistered && isKnown && registration >= replacement) || n.tokens.IsPeerProven(identityKey) ||
-		(isKnown && !epoch.IsVersion3() && n.hasExchangedTokensSince(identityKey, replacement))
-}
-
-// hasExchangedTokensSince reports whether the node with identityKey has taken part in the exchange of release 0.2.0 since
-// the start of an epoch. It could then create any token, so trusting it during the upgrade gives it nothing new.
-func (n *node) hasExchangedTokensSince(identityKey protocol.PublicKey, epochNumber uint32) bool {
-	proofTime := n.tokens.GetTokenProofTime(identityKey)
-	return !proofTime.IsZero() && epochNumber > 0 && int(epochNumber) <= len(n.state.GetTransitions()) &&
-		proofTime.After(n.network.GetSlotTime(n.state.GetEpochEndSlot(epochNumber-1)))
+	return (isRegistered && isKnown && registration >= replacement) || n.tokens.IsPeerProven(identityKey)
 }
 
 // sendTokens sends this node's proof to peers, and its tokens and approvals to those that it trusts. isCurrent must precede peers.
@@ -243,8 +233,8 @@ func (n *node) handleTokenFrame(from protocol.MemberIndex, messageType protocol.
 		return n.tokens.ImportState(n.getIdentityKey(from), payload)
 	case isPeer && n.isTrustedTokenPeer(from):
 		return n.tokens.ImportStateWhileBehind(n.getIdentityKey(from), payload)
-	case isPeer: // It may be a node of release 0.2.0, which sends no proof.
-		return errors.Join(n.tokens.ImportTokenProof(n.getIdentityKey(from), payload), n.tokens.ImportRestrictions(payload))
+	case isPeer:
+		return n.tokens.ImportRestrictions(payload)
 	}
 	driver{n}.CountDrop("foreign_tokens")
 	return nil

@@ -18,7 +18,7 @@ import (
 
 func TestNodeThatAReplacedAdministrationKeyRegisteredSharesTokensOnlyWithTheMemoKey(t *testing.T) {
 	const secondary = 4
-	genesis, secondaryKey := protocoltest.NewVersion2Fixture(4, 4, 4).Genesis, protocol.PublicKey{1}
+	genesis, secondaryKey := protocoltest.NewFixture(4, 4, 4).Genesis, protocol.PublicKey{1}
 	genesis.Configuration.Members = append(genesis.Configuration.Members, genesis.Configuration.Members[0].NewSecondary(1, "127.0.0.1:1", secondaryKey, protocol.PublicKey{2}))
 	network := protocol.NewNetwork(genesis)
 	keyring, err := memo.NewKeyring(network, 0, [][32]byte{protocoltest.GetSeed(0, "memo")})

@@ -59,7 +59,7 @@ func TestLowQuotaAtMostProducersRefusesPayments(t *testing.T) {
 
 func TestDecisionsDoNotUseThePeakRateAndNoRevocationIsRefusedForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, func(config *Config) { config.Network.Configuration.ProtocolVersion = protocol.Version2 })
+		f := newFixture(t)
 		const countAboveBurst = 41_000
 		incoming, decisions := protocoltest.NewTransfer(1, 1, 0, 5, 0), make([]protocol.Operation, countAboveBurst)
 		for index := range decisions {

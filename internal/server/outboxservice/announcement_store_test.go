@@ -8,15 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 func TestConfirmedAnnouncementSurvivesAPowerLoss(t *testing.T) {
-	versiontest.RunOnVersions(t, checkConfirmedAnnouncementSurvivesAPowerLoss)
-}
-
-func checkConfirmedAnnouncementSurvivesAPowerLoss(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
 		var isCutOff atomic.Bool
 		secondary := c.connectSecondary(time.Millisecond, &isCutOff)
@@ -55,7 +50,7 @@ func TestNodeThatLostItsAnnouncementsWaitsForTheOtherNodeOrTheLifetime(t *testin
 				time.Sleep(2 * announcementInterval)
 				requireResults(t, secondary.lookUpOperation(retry), outbox.ErrAnnounced)
 			} else {
-				for endMs := secondary.GetLostAttemptsExpiry().UnixMilli(); c.getLedgerTimeMs() <= endMs; {
+				for endMs := secondary.lostOffersTimeMs; c.getLedgerTimeMs() <= endMs; {
 					c.commitBlock(nil)
 				}
 			}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -39,7 +38,6 @@ func (c *cluster) connectSecondary(delay time.Duration, isCutOff *atomic.Bool) *
 		node.openService()
 	}
 	close(opened)
-	c.activateVersion2()
 	c.commitBlock(nil)
 	return nodes[1]
 }
@@ -52,10 +50,6 @@ func (c *cluster) commitRejection(number uint64) protocol.Operation {
 }
 
 func TestNoNodeOfAMemberReportsAnOutcomeThatAnAcknowledgedAttemptFollows(t *testing.T) {
-	versiontest.RunOnVersions(t, checkNoNodeOfAMemberReportsAnOutcomeThatAnAcknowledgedAttemptFollows)
-}
-
-func checkNoNodeOfAMemberReportsAnOutcomeThatAnAcknowledgedAttemptFollows(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
 		secondary := c.connectSecondary(50*time.Millisecond, new(atomic.Bool))
 		expired := newTransfer(1, 5, c.getLedgerTimeMs()+1)
@@ -96,10 +90,6 @@ func TestAnnouncementEndsWithItsAttempt(t *testing.T) {
 }
 
 func TestRetryIsAcknowledgedOnlyOnceACutOffNodeCannotReportTheEarlierOutcome(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRetryIsAcknowledgedOnlyOnceACutOffNodeCannotReportTheEarlierOutcome)
-}
-
-func checkRetryIsAcknowledgedOnlyOnceACutOffNodeCannotReportTheEarlierOutcome(t *testing.T) {
 	submitFunctions := map[string]func(*fixture, protocol.Operation) outbox.Result{
 		"ordered": func(node *fixture, retry protocol.Operation) outbox.Result { return node.submitOperations(retry)[0] },
 		"signed":  func(node *fixture, retry protocol.Operation) outbox.Result { return node.submitSigned(retry)[0] },
@@ -175,7 +165,6 @@ func TestNodeThatWasCutOffLearnsOfAPendingRetry(t *testing.T) {
 
 func TestRepeatWaitsForTheTentativeRetryOfAnotherNode(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		c.activateVersion2()
 		retry, first := c.commitRejection(1), newTransfer(1, 5, 0)
 		batch, head := c.chain.SignBatch(retry), c.ledger.head.Checkpoint
 		diff, err := c.chain.Executor.Execute(head.Block, []*protocol.Block{c.chain.BuildBlock(head.Block, head.Slot+1, batch)})

@@ -12,7 +12,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -47,10 +46,6 @@ func (c *cluster) commitAllBatches(blockCount int) {
 }
 
 func TestExpiryIsPermanentlyInvalidOnlyIfNoNodeCanPayIt(t *testing.T) {
-	versiontest.RunOnVersions(t, checkExpiryIsPermanentlyInvalidOnlyIfNoNodeCanPayIt)
-}
-
-func checkExpiryIsPermanentlyInvalidOnlyIfNoNodeCanPayIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		time.Sleep(100 * f.config.Network.GetSlotDuration())
@@ -68,7 +63,6 @@ func checkExpiryIsPermanentlyInvalidOnlyIfNoNodeCanPayIt(t *testing.T) {
 func TestExtensionIsNotAcknowledgedWhileItsMarkerIsInTransit(t *testing.T) {
 	for _, member := range []protocol.MemberIndex{0, 1} {
 		runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-			c.activateVersion2()
 			c.commitBlock(nil)
 			node := c.nodes[member]
 			first, extension := newTransfer(1, 5, c.getLedgerTimeMs()+1), newTransfer(1, 5, c.getLedgerTimeMs()+60_000)
@@ -88,7 +82,6 @@ func TestExtensionIsNotAcknowledgedWhileItsMarkerIsInTransit(t *testing.T) {
 
 func TestRelayTakesAnExtensionWhileTheDebtorDoesNotRespond(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		c.activateVersion2()
 		c.commitBlock(nil)
 		own.isSyncing.Store(true)
 		requireResults(t, c.nodes[1].submitSigned(newTransfer(1, 5, c.getLedgerTimeMs()+1)), outbox.StatusPending)
@@ -101,77 +94,12 @@ func TestRelayTakesAnExtensionWhileTheDebtorDoesNotRespond(t *testing.T) {
 
 func TestForwardedMarkerGetsNoMarker(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		c.activateVersion2()
 		transfer := newTransfer(1, 5, c.getLedgerTimeMs())
 		stale := own.signBatch(*transfer.BuildExpiryMarker(c.getLedgerTimeMs()+1, true))
 		c.commitBlock(nil)
 		own.HandleBatches(1, []*protocol.Batch{stale})
 		c.commitAllBatches(5)
 		require.Zero(t, c.ledger.head.Checkpoint.LedgerSize)
-	})
-}
-
-func TestRestoredAttemptIsNotSentAfterAMarkerOfVersion1(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		empty, transfer := own.captureImage(), newTransfer(1, 5, c.getLedgerTimeMs()+60_000)
-		own.submitOperations(transfer, newTransfer(2, 5, transfer.ExpiresAtMs))
-		backup := own.captureImage()
-		own.restoreImage(empty)
-		c.dropBatches()
-		c.catchUpNodes()
-		own.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+1))
-		c.commitUntilExpired(own, transfer)
-
-		own.restoreImage(backup)
-		c.commitAllBatches(3)
-		c.catchUpNodes()
-		c.commitAllBatches(3)
-		requireResults(t, own.submitOperations(newTransfer(1, 5, 0), newTransfer(2, 5, 0)), outbox.StatusPending, outbox.StatusFinal)
-		c.commitAllBatches(3)
-		requireResults(t, own.lookUpOperation(transfer), outbox.StatusPending)
-		requireResults(t, own.submitOperations(transfer), outbox.StatusPending)
-		c.commitAllBatches(3)
-		requireResults(t, own.lookUpOperation(transfer), outbox.StatusFinal)
-	})
-}
-
-func TestAttemptAfterAMarkerOfVersion1OutlastsARestartAndTheActivation(t *testing.T) {
-	for _, test := range []struct{ losesDisk, activates bool }{{false, true}, {true, true}, {true, false}} {
-		runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-			empty, retry := own.captureImage(), newTransfer(1, 5, c.getLedgerTimeMs()+60_000)
-			own.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+1))
-			c.commitUntilExpired(own, retry)
-			if test.losesDisk {
-				own.restoreImage(empty)
-				c.catchUpNodes()
-			}
-			requireResults(t, own.submitOperations(retry), outbox.StatusPending)
-			own.restoreImage(own.captureImage())
-			c.dropBatches()
-			if test.activates {
-				c.activateVersion2()
-			}
-			c.commitBlock(nil)
-			c.catchUpNodes()
-			c.commitAllBatches(3)
-			requireResults(t, own.lookUpOperation(retry), outbox.StatusFinal)
-		})
-	}
-}
-
-func TestSignedAttemptThatTheActivationInvalidatesSaysSo(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		retry := newTransfer(1, 5, c.getLedgerTimeMs()+60_000)
-		own.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+1))
-		c.commitUntilExpired(own, retry)
-		requireResults(t, own.submitSigned(retry), outbox.StatusPending)
-		c.activateVersion2()
-		c.commitBlock(nil)
-		requireResults(t, own.submitSigned(retry), outbox.ErrInvalidPredecessor)
-		retry.SetPredecessor(protocol.NewPredecessor(0))
-		requireResults(t, own.submitSigned(retry), outbox.StatusPending)
-		c.commitAllBatches(3)
-		requireResults(t, own.lookUpOperation(retry), outbox.StatusFinal)
 	})
 }
 
@@ -190,7 +118,6 @@ func TestExtensionOfAClientSignedAttemptIsSentAfterARestart(t *testing.T) {
 func addSecondary(config *Config) {
 	genesis := *config.Network.Genesis
 	configuration := &genesis.Configuration
-	configuration.ProtocolVersion = protocol.Version2
 	secondary := configuration.Members[0].NewSecondary(1, "127.0.0.1:1", protocoltest.GetSigner(9, "identity").GetPublicKey(), protocol.PublicKey{2})
 	configuration.Members = append(slices.Clone(configuration.Members), secondary)
 	config.Network = protocol.NewNetwork(&genesis)
@@ -250,7 +177,6 @@ func TestExpiredBatchIsForwardedToALiveNodeOfItsDebtor(t *testing.T) {
 
 func TestPaymentUnderTheToggledIDBlocksNoTokenRevocation(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		c.activateVersion2()
 		paid, pending := newTransfer(1, 5, 0), newTransfer(2, 5, 0)
 		c.commitBulk([]protocol.Operation{paid, *new(newTransfer(3, 5, 0)).BuildExpiryMarker(0, true)})
 		requireResults(t, own.submitOperations(pending), outbox.StatusPending)
@@ -261,42 +187,4 @@ func TestPaymentUnderTheToggledIDBlocksNoTokenRevocation(t *testing.T) {
 		c.commitAllBatches(2)
 		requireResults(t, own.lookUpOperation(protocol.Operation{ID: paid.GetKey().ToggleExpiryMarker().ID}), outbox.StatusFinal)
 	})
-}
-
-func TestRelayedBatchIsNotSentAfterAMarkerOfVersion1(t *testing.T) {
-	for name, restarts := range map[string]bool{"restart": true, "cut off": false} {
-		t.Run(name, func(t *testing.T) {
-			runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-				relay, expiresAtMs := c.nodes[1], c.getLedgerTimeMs()+120_000
-				require.NoError(t, relay.stopService())
-				relay.config.Network.GetCurrentEpoch().ProtocolVersion = 1
-				relay.startService()
-				transfer, other, retry := newTransfer(1, 5, expiresAtMs), newTransfer(2, 5, expiresAtMs), newTransfer(3, 5, expiresAtMs)
-				own.submitOperations(newTransfer(3, 5, c.getLedgerTimeMs()+1))
-				c.commitUntilExpired(own, retry)
-				for _, relayed := range []protocol.Operation{transfer, other, retry} {
-					requireResults(t, relay.submitSigned(relayed), outbox.StatusPending)
-				}
-
-				relay.isSyncing.Store(true)
-				own.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+1))
-				for range 2 * protocol.MaxFinalityLag / (clusterBlockMs * time.Millisecond) {
-					c.commitBlock(slices.DeleteFunc(c.collectBatches(), func(batch *protocol.Batch) bool { return batch.Operations[0].Kind != protocol.KindExpiryMarker }))
-				}
-				requireResults(t, own.lookUpOperation(transfer), outbox.StatusExpired)
-				if restarts {
-					relay.restoreImage(relay.captureImage())
-				}
-				c.dropBatches()
-				c.commitAllBatches(3)
-				c.catchUpNodes()
-				c.commitAllBatches(10)
-				requireResults(t, slices.Concat(own.lookUpOperation(transfer), own.lookUpOperation(other), own.lookUpOperation(retry)), outbox.StatusExpired, outbox.StatusFinal, outbox.StatusFinal)
-
-				requireResults(t, relay.submitSigned(transfer), outbox.StatusPending)
-				c.commitAllBatches(3)
-				requireResults(t, own.lookUpOperation(transfer), outbox.StatusFinal)
-			})
-		})
-	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -39,10 +38,6 @@ func (f *fixture) commitMemberState(state protocol.MemberState) {
 }
 
 func TestGovernanceIsNotRefusedBehindPayments(t *testing.T) {
-	versiontest.RunOnVersions(t, checkGovernanceIsNotRefusedBehindPayments)
-}
-
-func checkGovernanceIsNotRefusedBehindPayments(t *testing.T) {
 	const reservedGovernanceCount = 4
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, func(config *Config) { config.MaxOperationCount = 100 })

@@ -16,7 +16,6 @@ func TestNewAttemptUnderTheIDOfAnEndedRecordIsAuthorizedAsNew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		node := c.nodes[0]
-		c.activateVersion2()
 		c.commitBlock(nil)
 		permit := outbox.SubmitOptions{Authorize: func(...outbox.Attempt) (any, error) { return "clerk", nil }}
 		requireResults(t, node.Submit(t.Context(), []protocol.Operation{newTransfer(1, 5, c.getLedgerTimeMs()+clusterBlockMs)}, permit), outbox.StatusPending)
@@ -47,7 +46,6 @@ func TestFullOutboxAcceptsATokenRevocation(t *testing.T) {
 		node := c.nodes[0]
 		node.config.MaxOperationCount = 1
 		node.restoreImage(node.captureImage())
-		c.activateVersion2()
 		c.commitBlock(nil)
 		c.catchUpNodes()
 		revocation := protocol.Operation{Kind: protocol.KindTokenRevocation, ID: protocol.OperationID{3}}

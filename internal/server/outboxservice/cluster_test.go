@@ -14,7 +14,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const (
@@ -36,7 +35,7 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	founding := versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4))
+	founding := protocoltest.NewFixture(4, 4, 4)
 	genesis := founding.Genesis
 	genesis.StartTime, genesis.Timing.SlotMs = time.Now().Truncate(time.Second), 20
 	genesis.Timing.DuplicateWindowMs, genesis.Configuration.Parameters.DefaultLifetimeMs = clusterWindowBlockCount*clusterBlockMs, clusterLifetimeMs
@@ -50,25 +49,11 @@ func newCluster(t *testing.T) *cluster {
 
 func (c *cluster) addNode(member protocol.MemberIndex) {
 	c.nodes = append(c.nodes, newFixture(c.t, func(config *Config) {
-		// The router then accepts the encodings of both versions. The outbox follows the version of each commit.
 		genesis := *c.chain.Network.Genesis
 		config.Network = protocol.NewNetwork(&genesis)
-		config.Network.GetCurrentEpoch().ProtocolVersion = versiontest.SelectVersion(c.t, protocol.Version2)
 		config.Self, config.PaymentSigner = member, protocoltest.GetSigner(member, "payment")
 		config.Store.(*fixture).head = c.genesis
 	}))
-}
-
-// activateVersion2 changes the rules of execution from the next block on. A cluster on the default version stays on it.
-func (c *cluster) activateVersion2() {
-	c.activateVersion(versiontest.SelectVersion(c.t, protocol.Version2))
-}
-
-func (c *cluster) activateVersion(version uint32) {
-	head := *c.chain.State.GetHead()
-	head.Configuration = new(*head.Configuration)
-	head.Configuration.ProtocolVersion = version
-	c.chain.Executor = ledger.NewExecutor(c.chain.Network, c.chain.State, &head)
 }
 
 func (c *cluster) getLedgerTimeMs() int64 {

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -35,10 +34,6 @@ func (c *cluster) submitWhileCommitting(node, lagging *fixture, operation protoc
 }
 
 func TestNodeBehindADelayedLinkDoesNotReportTheOutcomeBeforeAnAcknowledgedRetry(t *testing.T) {
-	versiontest.RunOnVersions(t, checkNodeBehindADelayedLinkDoesNotReportTheOutcomeBeforeAnAcknowledgedRetry)
-}
-
-func checkNodeBehindADelayedLinkDoesNotReportTheOutcomeBeforeAnAcknowledgedRetry(t *testing.T) {
 	for _, delay := range []time.Duration{900 * time.Millisecond, 4 * time.Second, 9 * time.Second} {
 		for _, waitTimeout := range []time.Duration{0, time.Minute} {
 			t.Run(fmt.Sprintf("delay %v, wait %v", delay, waitTimeout), func(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -53,14 +52,10 @@ func TestExpiredIDGetsNoDefaultExpiryAfterLostDisk(t *testing.T) {
 	f.config.FS = vfs.NewMem()
 	f.startService()
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0), newTransfer(1, 5, f.getExpiryMs(10)), newTransfer(2, 5, 0), newTransfer(1, 5, f.getExpiryMs(20))),
-		outbox.ErrInvalidExpiry, outbox.ErrInvalidExpiry, outbox.StatusPending, outbox.StatusPending)
+		outbox.StatusExpired, outbox.StatusExpired, outbox.StatusPending, outbox.StatusPending)
 }
 
 func TestMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry(t *testing.T) {
-	versiontest.RunOnVersions(t, checkMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry)
-}
-
-func checkMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry(t *testing.T) {
 	f := newFixture(t)
 	f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
 	f.commitBatches(11)
@@ -73,17 +68,6 @@ func checkMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry(t *testing.T) {
 	f.commitBatches(f.config.Network.Timing.CountSlots(f.GetHead().Configuration.Parameters.DefaultLifetimeMs) + 1)
 	f.storeDiff(f.buildDiff(1, f.receiveMarker())) // The service misses this commit.
 	f.commitBatches(1)
-	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
-}
-
-func TestMarkerWaitsForAuthority(t *testing.T) {
-	f := newFixture(t)
-	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
-	f.commitMemberState(protocol.MemberSuspended)
-	f.requireNoMarker()
-	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusPending)
-	f.commitMemberState(protocol.MemberActive)
-	f.commitBatches(1, f.receiveMarker())
 	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
 }
 
@@ -102,17 +86,12 @@ func TestMarkerWaitsForRecentCheckpoint(t *testing.T) {
 
 // A client that fails over signs its transfer again, with a later expiry. The bank refunds on the first node's report.
 func TestExpiryAtANodeWithoutPaymentKeyCancelsAnAttemptThatWasSignedAgain(t *testing.T) {
-	versiontest.RunOnVersions(t, checkExpiryAtANodeWithoutPaymentKeyCancelsAnAttemptThatWasSignedAgain)
-}
-
-func checkExpiryAtANodeWithoutPaymentKeyCancelsAnAttemptThatWasSignedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		own, other := c.nodes[0], c.nodes[1]
 		own.config.PaymentSigner = nil
 		own.config.IdentitySigner = protocol.CombineSigners(protocoltest.GetSigner(0, "retired identity"), own.config.IdentitySigner)
 		own.restoreImage(own.captureImage())
-		c.activateVersion2()
 		c.commitBlock(nil)
 		c.catchUpNodes()
 		signedAgain := newTransfer(1, 5, c.getLedgerTimeMs()+7*clusterBlockMs)

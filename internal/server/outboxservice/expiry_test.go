@@ -8,24 +8,12 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 func (f *fixture) lookUpOperation(operation protocol.Operation) []outbox.Result {
 	state, _, err := f.GetState(operation.GetKey())
 	return []outbox.Result{{State: state, Err: err}}
-}
-
-func TestLaterAttemptExtendsARestoredPendingOne(t *testing.T) {
-	f := newFixture(t)
-	f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
-	f.commitBatches(11)
-	marker := f.receiveMarker()
-	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(50)))
-	f.commitBatches(1, marker)
-	f.commitSent(2)
-	requireResults(t, f.waitForResults(results), outbox.StatusFinal)
 }
 
 func TestSyncingNodeReportsNoExpiry(t *testing.T) {
@@ -35,7 +23,7 @@ func TestSyncingNodeReportsNoExpiry(t *testing.T) {
 	f.commitBatches(11)
 	f.isSyncing.Store(true)
 	f.commitBatches(1, f.receiveMarker())
-	requireResults(t, f.lookUpOperation(transfer), outbox.StatusPending)
+	requireResults(t, f.lookUpOperation(transfer), outbox.ErrNotCurrent)
 	f.isSyncing.Store(false)
 	f.commitBatches(1)
 	requireResults(t, f.lookUpOperation(transfer), outbox.StatusExpired)
@@ -55,7 +43,10 @@ func TestOwnNodeConfirmsTheExpiryOfAClientSignedAttempt(t *testing.T) {
 	image := f.captureImage()
 	image.fs = vfs.NewCrashableMem()
 	f.restoreImage(image)
-	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.ErrInvalidExpiry)
+	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.ErrNotCurrent)
+	f.isSyncing.Store(false)
+	f.commitBatches(1)
+	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusExpired)
 }
 
 func TestExpiryAtAnotherNodeBindsTheOwnNode(t *testing.T) {
@@ -90,10 +81,6 @@ func TestUnconfirmedExpiryLeavesTheOutbox(t *testing.T) {
 }
 
 func TestHistoryGapRefusesPaymentsByDefault(t *testing.T) {
-	versiontest.RunOnVersions(t, checkHistoryGapRefusesPaymentsByDefault)
-}
-
-func checkHistoryGapRefusesPaymentsByDefault(t *testing.T) {
 	f := newFixture(t)
 	f.hasGap.Store(true)
 	explicit := newTransfer(2, 5, f.getExpiryMs(50))

@@ -1,6 +1,7 @@
 package outboxservice
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -92,7 +93,7 @@ func TestUndeliveredBatchesAreAFaultUntilOneIsFinal(t *testing.T) {
 }
 
 func TestOnlyResendsThatTheLedgerPassesAreADeliveryFault(t *testing.T) {
-	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	start := network.GetSlotTime(0)
 	for name, test := range map[string]struct {
 		member                    protocol.MemberIndex
@@ -170,13 +171,14 @@ func TestBlockedWriteOfAnOutcomeHoldsNoRequest(t *testing.T) {
 			transfer := protocoltest.NewTransfer(1, 0, 0, 5, f.getExpiryMs(10))
 			results := f.submitOperations(transfer)
 			requireResults(t, results, outbox.StatusPending)
-			var markers []*protocol.Batch
-			if !isUnknown {
-				f.commitBatches(11)
-				markers = append(markers, f.receiveMarker())
+			diff := f.buildDiff(11)
+			if !isUnknown { // A node stores the expiries of a removed member itself.
+				diff.Configuration = new(*diff.Configuration)
+				diff.Configuration.Members = slices.Clone(diff.Configuration.Members)
+				diff.Configuration.Members[0].State = protocol.MemberRemoved
 			}
 			isBlocking.Store(true)
-			f.HandleCommit([]*ledger.Diff{f.storeDiff(f.buildDiff(11, markers...))})
+			f.HandleCommit([]*ledger.Diff{f.storeDiff(diff)})
 			receiveValue(t, blocked)
 
 			responses := make(chan []outbox.Result, 1)
@@ -186,7 +188,9 @@ func TestBlockedWriteOfAnOutcomeHoldsNoRequest(t *testing.T) {
 				waiting := outbox.SubmitOptions{WaitTimeout: time.Millisecond}
 				responses <- append(f.Submit(t.Context(), []protocol.Operation{protocoltest.NewTransfer(2, 0, 0, 5, 0)}, waiting), f.submitOperations(extension)...)
 			}()
-			requireResults(t, receiveValue(t, responses), outbox.StatusPending, map[bool]error{false: outbox.ErrExpiryInProgress, true: missing}[isUnknown])
+			requireResults(t, receiveValue(t, responses), map[bool][]any{
+				false: {outbox.ErrUnauthorized, outbox.ErrExpiryInProgress}, true: {outbox.StatusPending, missing},
+			}[isUnknown]...)
 			expiries, err := f.ReadExpiries(0, 10)
 			require.NoError(t, err)
 			require.Empty(t, expiries, "the expiry is not durable")

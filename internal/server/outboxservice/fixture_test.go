@@ -17,7 +17,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
@@ -50,7 +49,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {
-	genesis := versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4)).Genesis
+	genesis := protocoltest.NewFixture(4, 4, 4).Genesis
 	genesis.StartTime, genesis.Timing.SlotMs = time.Now().Truncate(time.Second), 20
 	network := protocol.NewNetwork(genesis)
 	f := &fixture{

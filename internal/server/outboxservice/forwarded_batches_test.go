@@ -11,7 +11,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -22,10 +21,6 @@ func (f *fixture) signWithoutAuthority(operations ...protocol.Operation) *protoc
 }
 
 func TestBatchWithoutAuthorityIsNotQueued(t *testing.T) {
-	versiontest.RunOnVersions(t, checkBatchWithoutAuthorityIsNotQueued)
-}
-
-func checkBatchWithoutAuthorityIsNotQueued(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newRotatedFixture(t)
 		transfer := newTransfer(1, 5, f.getExpiryMs(1))
@@ -36,7 +31,7 @@ func checkBatchWithoutAuthorityIsNotQueued(t *testing.T) {
 
 func TestBatchWithoutAuthorityLeavesAPendingAttemptAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, func(config *Config) { config.Network.Configuration.ProtocolVersion = protocol.Version2 })
+		f := newFixture(t)
 		transfer := newTransfer(1, 5, f.getExpiryMs(3))
 		results := make(chan []outbox.Result, 1)
 		go func() {

@@ -28,26 +28,16 @@ type idModel struct {
 	explicitExpiries []int64
 	// namedEntries are those that requests have named in retry_of.
 	namedEntries []protocol.Predecessor
-	// defaultExpiryMs is that of the latest attempt that a request without an expiry started.
-	defaultExpiryMs int64
-	// lostExpiries are those of such attempts that were in transit when the node lost its record of them.
-	// Protocol version 1 cannot cancel them.
-	lostExpiries []int64
-	// version1Expiries are the signedExpiries from before the activation. Such an attempt could not name a marker, and
-	// no node can sign it again, so it stays pending behind one until its own expiry.
-	version1Expiries []int64
-	lastBatch        *protocol.Batch
-	signedExpiries   []int64
+	lastBatch    *protocol.Batch
 	// paidAtHeight is 0 while the ID is unpaid.
 	paidAtHeight uint64
-	// lastEntry names the ID's last entry on the ledger, and lastMarker its last marker of protocol version 2.
+	// lastEntry names the ID's last entry on the ledger, and lastMarker its last marker.
 	lastEntry, lastMarker protocol.Predecessor
 }
 
 // recordResponse checks the result of request at a node whose last commit is head.
-func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operation, head *ledger.Summary, ledgerTimeMs int64, canReportExpiries bool) error {
+func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operation, head *ledger.Summary, ledgerTimeMs int64) error {
 	isPaid := m.paidAtHeight > 0 && m.paidAtHeight <= head.Height
-	outlivesMarker := slices.Contains(m.version1Expiries, result.Operation.ExpiresAtMs) && result.Operation.ExpiresAtMs > m.expiredAtMs
 	switch {
 	case result.Status == outbox.StatusFinal && !isPaid:
 		return errors.New("final, but unpaid")
@@ -64,11 +54,8 @@ func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operati
 		m.expiredAtMs, m.marker = max(m.expiredAtMs, result.Operation.ExpiresAtMs), max(m.marker, result.Marker)
 	case result.Operation.GetPredecessor() < m.lastMarker && uint64(m.lastMarker) <= head.Checkpoint.LedgerSize:
 		return errors.New("pending, but a marker canceled it")
-	// A marker of version 1 holds no attempt, so a restored one stays pending until its node can report an expiry.
-	case canReportExpiries && !outlivesMarker && result.Operation.GetPredecessor() < m.marker && uint64(m.marker) <= head.Checkpoint.LedgerSize:
+	case result.Operation.GetPredecessor() < m.marker && uint64(m.marker) <= head.Checkpoint.LedgerSize:
 		return errors.New("pending after another node reported expired")
-	case !slices.Contains(m.explicitExpiries, result.Operation.ExpiresAtMs):
-		m.defaultExpiryMs = result.Operation.ExpiresAtMs
 	}
 	return nil
 }
@@ -76,8 +63,7 @@ func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operati
 func (m *idModel) recordEntry(entry ledger.Entry, diff *ledger.Diff) error {
 	expiresAtMs, predecessor := entry.Operation.ExpiresAtMs, entry.Operation.GetPredecessor()
 	isNamed := slices.Contains(m.namedEntries, predecessor)
-	isLost := !diff.Configuration.IsVersion2() && slices.Contains(m.lostExpiries, expiresAtMs)
-	isPermitted := slices.Contains(m.explicitExpiries, expiresAtMs) || isNamed || isLost
+	isPermitted := slices.Contains(m.explicitExpiries, expiresAtMs) || isNamed
 	switch {
 	case m.paidAtHeight > 0:
 		return errors.New("executed after its payment")
@@ -149,7 +135,6 @@ func (r *lifeCycleRun) sendRequest(number int) {
 		model.explicitExpiries = append(model.explicitExpiries, r.getLedgerTimeMs()+clusterLifetimeMs+1)
 		if kind == "signed" || kind == "resend" {
 			model.lastBatch = node.signBatch(newTransfer(uint64(number), 5, slices.Max(model.explicitExpiries)))
-			model.signedExpiries = append(model.signedExpiries, slices.Max(model.explicitExpiries))
 		}
 	}
 	var result outbox.Result
@@ -171,7 +156,7 @@ func (r *lifeCycleRun) sendRequest(number int) {
 	}
 	if result.Operation != nil {
 		r.t.Logf("%s of %s at node %d: %s", kind, transfer.ID, node.config.Self, result.Status)
-		requireError(r.t, nil, model.recordResponse(result, &transfer, r.getRequiredHead(node, result), r.getLedgerTimeMs(), node.canReportExpiries))
+		requireError(r.t, nil, model.recordResponse(result, &transfer, r.getRequiredHead(node, result), r.getLedgerTimeMs()))
 	}
 }
 
@@ -179,7 +164,7 @@ func (r *lifeCycleRun) lookUpAll() {
 	for id, model := range r.models {
 		for _, node := range r.nodes {
 			if result := node.lookUpOperation(protocol.Operation{ID: id})[0]; result.Operation != nil {
-				requireError(r.t, nil, model.recordResponse(result, &protocol.Operation{}, r.getRequiredHead(node, result), r.getLedgerTimeMs(), node.canReportExpiries))
+				requireError(r.t, nil, model.recordResponse(result, &protocol.Operation{}, r.getRequiredHead(node, result), r.getLedgerTimeMs()))
 			}
 		}
 	}
@@ -206,9 +191,6 @@ func (r *lifeCycleRun) injectFault() {
 			r.commitBlock(nil)
 		}
 		own.restoreImage(&nodeImage{fs: vfs.NewCrashableMem(), head: r.ledger.head, hasGap: true})
-	}
-	for _, model := range r.models {
-		model.lostExpiries = append(model.lostExpiries, model.defaultExpiryMs)
 	}
 }
 
@@ -249,36 +231,20 @@ func (r *lifeCycleRun) toggleFunds() *protocol.Batch {
 }
 
 func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
-	testtier.RequireFull(t)
-	checkLifeCycleModel(t, protocol.Version2)
-}
-
-func TestOutboxFollowsTheLifeCycleModelInVersion3(t *testing.T) {
-	checkLifeCycleModel(t, protocol.Version3)
-}
-
-func checkLifeCycleModel(t *testing.T, activatedVersion uint32) {
 	const stepCount, activeIDCount = 250, 24
 	seedCount := 6
 	if testtier.IsFull() {
 		seedCount = 90
 	}
 	for seed := range uint64(seedCount) {
-		if activatedVersion == protocol.Version3 && seed%3 == 0 {
-			continue // It stays on version 1.
-		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := &lifeCycleRun{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 0)), models: map[protocol.OperationID]*idModel{}}
 				r.backup = r.nodes[0].captureImage()
-				// A third of the runs stay on version 1, which has no secondary nodes.
-				activationStep := []int{stepCount, 0, stepCount / 3}[seed%3]
+				// A third of the runs have no secondary nodes.
+				secondaryStep := []int{stepCount, 0, stepCount / 3}[seed%3]
 				for step := range stepCount {
-					if step == activationStep {
-						r.activateVersion(activatedVersion)
-						for _, model := range r.models {
-							model.version1Expiries = slices.Clone(model.signedExpiries)
-						}
+					if step == secondaryStep {
 						r.commitRandomBlock(0.15)
 						for range 2 {
 							r.addNode(0)

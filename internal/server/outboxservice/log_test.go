@@ -14,7 +14,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -35,10 +34,6 @@ func (f *fixture) commitSent(ledgerSize int) {
 }
 
 func TestPowerLossKeepsEverythingAcknowledged(t *testing.T) {
-	versiontest.RunOnVersions(t, checkPowerLossKeepsEverythingAcknowledged)
-}
-
-func checkPowerLossKeepsEverythingAcknowledged(t *testing.T) {
 	f := newFixture(t)
 	f.submitOperations(newTransfer(0, 5, 0))
 	finalBatch := receiveValue(t, f.sent)

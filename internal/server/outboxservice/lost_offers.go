@@ -42,14 +42,6 @@ func readLostOffersTime(config *Config) (timeMs int64, _ error) {
 	return timeMs, writeLostOffersTime(fs, config.Directory, timeMs)
 }
 
-// GetLostAttemptsExpiry returns the time until which an attempt of a lost or restored outbox can execute, or the zero time.
-func (s *Service) GetLostAttemptsExpiry() time.Time {
-	if s.lostOffersTimeMs == 0 {
-		return time.Time{}
-	}
-	return time.UnixMilli(s.lostOffersTimeMs).UTC()
-}
-
 // DescribeMissingOffers returns why an offer that ReadSignedExchanges lacks may debit the member, or "".
 func (s *Service) DescribeMissingOffers() string {
 	network := s.config.Network

@@ -28,10 +28,6 @@ func (c *cluster) changeEpoch(edit func(*protocol.Configuration)) {
 	c.catchUpNodes()
 }
 
-func setVersion3(configuration *protocol.Configuration) {
-	configuration.ProtocolVersion = protocol.Version3
-}
-
 // requireExpiries commits empty blocks until the attempts of results have passed, and then what the nodes have sent.
 func (c *cluster) requireExpiries(node *fixture, results []outbox.Result) {
 	for range 3 {
@@ -61,7 +57,7 @@ func newKeylessCluster(t *testing.T) *cluster {
 func TestNodeWithoutPaymentKeyProvesItsMarkers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newKeylessCluster(t)
-		c.changeEpoch(setVersion3)
+		c.catchUpNodes()
 		transfers := make([]protocol.Operation, protocol.MaxBatchOperationCount)
 		for index := range transfers {
 			transfers[index] = newTransfer(uint64(index), 5, c.getLedgerTimeMs()+clusterBlockMs)
@@ -72,23 +68,7 @@ func TestNodeWithoutPaymentKeyProvesItsMarkers(t *testing.T) {
 	})
 }
 
-func TestMarkerInTransitAtTheActivationOfVersion3GetsAProof(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newKeylessCluster(t)
-		c.changeEpoch(func(configuration *protocol.Configuration) { configuration.ProtocolVersion = protocol.Version2 })
-		results := c.nodes[0].submitSigned(newTransfer(1, 5, c.getLedgerTimeMs()+clusterBlockMs))
-		for range 2 {
-			c.commitBlock(nil)
-		}
-		c.changeEpoch(setVersion3)
-		for range 2 {
-			c.commitBlock(c.collectBatches())
-		}
-		requireResults(t, c.nodes[0].waitForResults(results), outbox.StatusExpired)
-	})
-}
-
-func TestAttemptExpiresInVersion3WhileItsNodeCannotPay(t *testing.T) {
+func TestAttemptExpiresWhileItsNodeCannotPay(t *testing.T) {
 	for name, edit := range map[string]func(*protocol.Member){
 		"replaced key": func(member *protocol.Member) {
 			member.Keys.Payment = protocoltest.GetSigner(0, "rotated payment").GetPublicKey()
@@ -99,7 +79,6 @@ func TestAttemptExpiresInVersion3WhileItsNodeCannotPay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newCluster(t)
-				c.changeEpoch(setVersion3)
 				node, expiresAtMs := c.nodes[0], c.getLedgerTimeMs()+2*clusterBlockMs
 				results := slices.Concat(node.submitOperations(newTransfer(1, 5, expiresAtMs)), node.submitSigned(newTransfer(2, 5, expiresAtMs)))
 				node.submitOperations(newTransfer(3, 5, expiresAtMs+100*clusterBlockMs)) // It must not hold back the markers.
@@ -110,10 +89,9 @@ func TestAttemptExpiresInVersion3WhileItsNodeCannotPay(t *testing.T) {
 	}
 }
 
-func TestSuspendedMemberConfirmsAnExpiryAtAnotherNodeInVersion3(t *testing.T) {
+func TestSuspendedMemberConfirmsAnExpiryAtAnotherNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		c.changeEpoch(setVersion3)
 		own, other, expiresAtMs := c.nodes[0], c.nodes[1], c.getLedgerTimeMs()+2*clusterBlockMs
 		relayed := other.submitSigned(newTransfer(1, 5, expiresAtMs))
 		c.changeEpoch(func(configuration *protocol.Configuration) { configuration.Members[0].State = protocol.MemberSuspended })

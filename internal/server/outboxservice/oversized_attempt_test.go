@@ -19,12 +19,8 @@ func newTransferWithFullExtensions(number uint64, expiresAtMs int64) protocol.Op
 	return transfer
 }
 
-func newVersion2Fixture(t *testing.T) *fixture {
-	return newFixture(t, func(config *Config) { config.Network.GetCurrentEpoch().ProtocolVersion = protocol.Version2 })
-}
-
 func TestAttemptWithoutRoomForItsPredecessorIsRefused(t *testing.T) {
-	f := newVersion2Fixture(t)
+	f := newFixture(t)
 	f.expireFirstTransfer()
 	requireResults(t, f.submitOperations(newTransferWithFullExtensions(1, f.getExpiryMs(500))), outbox.ErrInvalidOperation)
 	f.restartAfterPowerLoss()
@@ -32,7 +28,7 @@ func TestAttemptWithoutRoomForItsPredecessorIsRefused(t *testing.T) {
 }
 
 func TestLogWithAnOversizedAttemptRestoresTheOthers(t *testing.T) {
-	f := newVersion2Fixture(t)
+	f := newFixture(t)
 	require.NoError(t, f.stopService())
 	operations := []protocol.Operation{newTransfer(1, 5, f.getExpiryMs(500)), newTransferWithFullExtensions(2, f.getExpiryMs(500)), newTransfer(3, 5, f.getExpiryMs(500))}
 	operations[1].SetPredecessor(protocol.NewPredecessor(0))

@@ -216,9 +216,9 @@ func (s *Service) queryCreditors(ctx context.Context, operations []protocol.Oper
 	return positions, unreported
 }
 
-// canReport is false for a creditor that cannot be paid, or that has a node of an earlier release.
+// canReport is false for a creditor that cannot be paid.
 func (s *Service) canReport(epoch *protocol.Epoch, creditor protocol.MemberIndex) bool {
-	return epoch.IsActive(creditor) && (s.config.IgnoresPaymentQueries == nil || !slices.ContainsFunc(epoch.ListNodes(creditor), s.config.IgnoresPaymentQueries))
+	return epoch.IsActive(creditor)
 }
 
 // refusePaidIDs makes options refuse those of operations, which have one member, that were paid in history which the node

@@ -111,8 +111,6 @@ func TestCreditorThatWillNeverReportBlocksNoPayment(t *testing.T) {
 		c.nodes[1].hasGap.Store(true)
 		requireResults(t, c.loseHistory(0, false).submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+60_000)), outbox.StatusPending)
 
-		own.config.IgnoresPaymentQueries = func(node protocol.MemberIndex) bool { return node == 1 }
-		requireResults(t, c.loseHistory(0, true).submitOperations(newTransfer(2, 5, c.getLedgerTimeMs()+60_000)), outbox.StatusPending)
 	})
 }
 

@@ -38,9 +38,7 @@ func TestEntriesBeforeTheTrustedEpochResolveNothing(t *testing.T) {
 func TestStartBeforeTheTrustedEpochRepeatsNoExpiry(t *testing.T) {
 	f := newFixture(t)
 	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
-	f.commitBatches(10)
-	f.commitBatches(1)
-	f.commitBatches(1, f.receiveMarker())
+	f.commitMemberState(protocol.MemberRemoved) // The node then stores the expiry itself.
 	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
 	network := f.config.Network
 	trusted := network.Configuration

@@ -7,18 +7,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 func TestRestoredNodeReportsNoRejectionWhoseRetryIsPaid(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRestoredNodeReportsNoRejectionWhoseRetryIsPaid)
-}
-
-func checkRestoredNodeReportsNoRejectionWhoseRetryIsPaid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		c.activateVersion2()
 		c.commitBlock(nil)
 		account, _ := c.chain.State.GetAccount(0, newTransfer(1, 1, 0).DebitAccount)
 		node, transfer := c.nodes[0], newTransfer(1, account.Balance+1, 0)

@@ -12,7 +12,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -46,10 +45,6 @@ func (f *fixture) countAdopted(batch *protocol.Batch) (count int) {
 }
 
 func TestForwardedBatchOfAReplacedKeyGetsItsMarker(t *testing.T) {
-	versiontest.RunOnVersions(t, checkForwardedBatchOfAReplacedKeyGetsItsMarker)
-}
-
-func checkForwardedBatchOfAReplacedKeyGetsItsMarker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newRotatedFixture(t)
 		transfer := newTransfer(1, 5, f.getExpiryMs(rotationSlot-1))
@@ -114,40 +109,11 @@ func (f *fixture) commitPaymentKey(key protocol.PublicKey) {
 	time.Sleep(rotationSlot * f.config.Network.GetSlotDuration())
 }
 
-func TestForwardedBatchOfARevokedKeyGetsItsMarkerAfterTheRotation(t *testing.T) {
-	for name, isSyncing := range map[string]bool{"ready at the rotation": false, "syncing at the rotation": true} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				signer := protocoltest.GetSigner(0, "rotated payment")
-				f := newFixture(t, func(config *Config) { config.PaymentSigner = protocol.CombineSigners(config.PaymentSigner, signer) })
-				f.commitPaymentKey(protocol.PublicKey{})
-				transfer := newTransfer(1, 5, f.getExpiryMs(rotationSlot-1))
-				require.Equal(t, 1, f.countAdopted(f.signBatch(transfer)))
-				f.commitBatches(1)
-				f.requireNoMarker()
-				requireResults(t, f.lookUpOperation(transfer), outbox.StatusPending)
-
-				f.isSyncing.Store(isSyncing)
-				f.commitPaymentKey(signer.GetPublicKey())
-				f.isSyncing.Store(false)
-				f.commitBatches(1)
-				f.commitBatches(1, f.receiveMarker())
-				requireResults(t, f.lookUpOperation(transfer), outbox.StatusExpired)
-			})
-		})
-	}
-}
-
 func TestAttemptExpiresWhileTheNodeLacksThePaymentKey(t *testing.T) {
-	versiontest.RunOnVersions(t, checkAttemptExpiresWhileTheNodeLacksThePaymentKey)
-}
-
-func checkAttemptExpiresWhileTheNodeLacksThePaymentKey(t *testing.T) {
 	for name, key := range map[string]protocol.PublicKey{"revoked": {}, "replaced": protocoltest.GetSigner(0, "rotated payment").GetPublicKey()} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(t, func(config *Config) {
-					config.Network.Configuration.ProtocolVersion = versiontest.SelectVersion(t, protocol.Version2)
 				})
 				transfer, unexpired := newTransfer(1, 5, f.getExpiryMs(rotationSlot+1)), newTransfer(2, 5, f.getExpiryMs(9999))
 				requireResults(t, f.submitOperations(transfer, unexpired), outbox.StatusPending, outbox.StatusPending)

@@ -58,7 +58,6 @@ func (c *cluster) commitBulk(operations []protocol.Operation) {
 
 // reserveTransfers makes member 1 require acceptance, and opens count reservations of member 0.
 func (c *cluster) reserveTransfers(count uint64) {
-	c.activateVersion2()
 	c.chain.Network.Timing.DuplicateWindowMs = 3_600_000 // It bounds the timeout.
 	policy := protocol.AccountPolicy{Incoming: protocol.IncomingRequireAcceptance, TimeoutSeconds: 600}
 	c.commitBulk([]protocol.Operation{{Kind: protocol.KindAccountPolicy, Member: 1, Creditor: 1, ID: protocol.OperationID{1}, CreditAccount: []byte("usd"), Payload: policy.AppendTo(nil)}})
@@ -119,7 +118,6 @@ func newReturns(firstNumber uint64, count int) []protocol.Operation {
 // A return costs 20 of the 2,000,000 entries, and the node keeps 300,000.
 func TestPendingReturnsCountTowardTheEntryQuota(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		c.activateVersion2()
 		c.commitBulk(newReturns(1000, 84_990))
 		results := own.submitOperations(newReturns(1, 20)...)
 		requireResults(t, []outbox.Result{results[0], results[19]}, outbox.StatusPending, outbox.ErrOverloaded)
@@ -128,7 +126,6 @@ func TestPendingReturnsCountTowardTheEntryQuota(t *testing.T) {
 
 func TestOperationThatFindsTheEntryBucketEmptyIsResent(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		c.activateVersion2()
 		c.commitBlock(nil)
 		returns := newReturns(1, 200)
 		for index := range returns {
@@ -184,7 +181,6 @@ func TestRowsOfAnEmptyAccountKeepTheirOrderIfACreditArrives(t *testing.T) {
 
 func TestNoRowIsAdmittedAfterOneThatAwaitsItsMarker(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		c.activateVersion2()
 		c.commitBlock(nil)
 		own.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+1))
 		c.commitBlock(nil)
@@ -218,7 +214,6 @@ func TestExtensionOfRowsInTransitKeepsTheirOrder(t *testing.T) {
 
 func TestRowDoesNotTakeTheFundsOfARetryBeyondTheNodesLedger(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		c.activateVersion2()
 		c.commitBlock(nil)
 		own.balances = map[string]uint64{"usd": 10}
 		retry := own.newRow(1, "usd", "", 10)
@@ -233,7 +228,6 @@ func TestOutdatedBalanceCoversNoRows(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
 				const fundedCount, rowCount = 7, 15
-				c.activateVersion2()
 				c.commitBlock(nil)
 				own.config.Network.GetCurrentEpoch().Parameters.MaxBlockOperations = 10
 				var rows []protocol.Operation

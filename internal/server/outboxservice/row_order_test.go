@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // applyRow reports whether balances cover row, and then applies it.
@@ -75,10 +74,6 @@ func executeRows(c *cluster, balances map[string]uint64, rows []protocol.Operati
 }
 
 func TestRowsHaveTheOutcomesOfTheirStatedOrder(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRowsHaveTheOutcomesOfTheirStatedOrder)
-}
-
-func checkRowsHaveTheOutcomesOfTheirStatedOrder(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

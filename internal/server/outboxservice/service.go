@@ -73,10 +73,8 @@ type Config struct {
 	IsInitialized bool
 	// Send must not block for long. The recipients may include Self.
 	Send func(protocol.Envelope)
-	// ListOtherNodes, unless nil, returns the member's other nodes, except those known not to handle TypeAnnouncements.
+	// ListOtherNodes, unless nil, returns the member's other nodes.
 	ListOtherNodes func() []protocol.MemberIndex
-	// IgnoresPaymentQueries, unless nil, reports whether node is known not to handle TypePaymentQuery.
-	IgnoresPaymentQueries func(node protocol.MemberIndex) bool
 	// BeforeWrite, unless nil, is called before each write to the log.
 	BeforeWrite func()
 	Logger      *slog.Logger

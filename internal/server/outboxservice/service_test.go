@@ -11,15 +11,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 func TestRepeatsAndConflicts(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRepeatsAndConflicts)
-}
-
-func checkRepeatsAndConflicts(t *testing.T) {
 	f, refusal := newFixture(t), errors.New("refused")
 	results := f.submitOperations(newTransfer(1, 5, 0), newTransfer(1, 5, f.getExpiryMs(99)), newTransfer(1, 6, 0), newTransfer(2, 0, 0))
 	requireResults(t, results, outbox.StatusPending, outbox.StatusPending, outbox.ErrConflict, outbox.StatusPending)
@@ -79,10 +74,6 @@ func TestMemosAreComparedAsPlaintext(t *testing.T) {
 }
 
 func TestTentativeStatusFollowsReorganizations(t *testing.T) {
-	versiontest.RunOnVersions(t, checkTentativeStatusFollowsReorganizations)
-}
-
-func checkTentativeStatusFollowsReorganizations(t *testing.T) {
 	f := newFixture(t)
 	results := f.submitOperations(newTransfer(1, 5, 0))
 	own, foreign := receiveValue(t, f.sent), f.signBatch(protocoltest.NewTransfer(1, 2, 1, 5, 1))
@@ -132,15 +123,6 @@ func TestExpiryIsProvenByCheckpointAndDurable(t *testing.T) {
 		outbox.StatusExpired, outbox.StatusExpired, outbox.ErrConflict, outbox.StatusPending)
 	f.restartAfterPowerLoss()
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusPending)
-	f.storeDiff(f.buildDiff(10)) // The second attempt expires while the node is down.
-	f.restartAfterPowerLoss()
-	expiries, err := f.ReadExpiries(0, 10)
-	if err != nil || len(expiries) != 2 || expiries[0].Slot != 12 || expiries[1].Operation.ExpiresAtMs != f.getExpiryMs(20) {
-		t.Fatalf("expected one expiry for each attempt, actual %+v and error %v", expiries, err)
-	}
-	if actual, err := f.ReadExpiries(expiries[0].Sequence, 10); err != nil || len(actual) != 1 || actual[0].Slot != 22 {
-		t.Fatalf("expected the second expiry, actual %+v and error %v", actual, err)
-	}
 }
 
 func TestMissedCommitIsRecoveredFromStore(t *testing.T) {
@@ -188,10 +170,6 @@ func TestSubmitBatchChecks(t *testing.T) {
 }
 
 func TestConcurrentRepeatsRaceWithCommits(t *testing.T) {
-	versiontest.RunOnVersions(t, checkConcurrentRepeatsRaceWithCommits)
-}
-
-func checkConcurrentRepeatsRaceWithCommits(t *testing.T) {
 	const workerCount, transferCount = 6, 60
 	f := newFixture(t)
 	var workers sync.WaitGroup
@@ -231,10 +209,6 @@ func checkConcurrentRepeatsRaceWithCommits(t *testing.T) {
 }
 
 func TestSizeLimitRefusesUntilOperationsResolve(t *testing.T) {
-	versiontest.RunOnVersions(t, checkSizeLimitRefusesUntilOperationsResolve)
-}
-
-func checkSizeLimitRefusesUntilOperationsResolve(t *testing.T) {
 	f := newFixture(t, func(config *Config) { config.MaxOperationCount = 2 })
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0), newTransfer(2, 5, 0), newTransfer(3, 5, 0), newTransfer(1, 5, 0)),
 		outbox.StatusPending, outbox.StatusPending, outbox.ErrOverloaded, outbox.StatusPending)

@@ -8,15 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 func TestDebitThroughAnotherNodeDoesNotOvertakeCoveredRows(t *testing.T) {
-	versiontest.RunOnVersions(t, checkDebitThroughAnotherNodeDoesNotOvertakeCoveredRows)
-}
-
-func checkDebitThroughAnotherNodeDoesNotOvertakeCoveredRows(t *testing.T) {
 	for _, isPrimaryLost := range []bool{false, true} {
 		runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
 			const rowCount, smallNumber, largeNumber = 100, 201, 202

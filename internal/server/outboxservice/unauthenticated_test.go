@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -19,10 +18,6 @@ func (f *fixture) signOffer() {
 }
 
 func TestUnauthenticatedOutboxKeepsOnlyExpiriesThatTheLedgerConfirms(t *testing.T) {
-	versiontest.RunOnVersions(t, checkUnauthenticatedOutboxKeepsOnlyExpiriesThatTheLedgerConfirms)
-}
-
-func checkUnauthenticatedOutboxKeepsOnlyExpiriesThatTheLedgerConfirms(t *testing.T) {
 	f := newFixture(t)
 	expired, paid, unused := newTransfer(1, 5, f.getExpiryMs(10)), newTransfer(2, 5, f.getExpiryMs(10)), newTransfer(3, 5, f.getExpiryMs(10))
 	paidAndMarked, extended := newTransfer(4, 5, f.getExpiryMs(10)), newTransfer(5, 5, f.getExpiryMs(5000))

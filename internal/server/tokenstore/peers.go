@@ -73,30 +73,3 @@ func (s *Store) IsPeerProven(peer protocol.PublicKey) bool {
 	actual := s.peerProofs[peer]
 	return err == nil && hmac.Equal(expected[:], actual[:])
 }
-
-// ImportTokenProof stands in for ImportProof with a node of release 0.2.0, which sends no proof. It records the
-// hash of the token in a part of sender's ExportState that gives the latest GetTokenProofTime.
-func (s *Store) ImportTokenProof(sender protocol.PublicKey, encodedPart []byte) error {
-	part, err := decodePart(encodedPart)
-	for _, record := range part.Tokens {
-		if s.getReleasedTokenTime(record.Definition.Hash).After(s.GetTokenProofTime(sender)) {
-			s.ImportProof(sender, record.Definition.Hash)
-		}
-	}
-	return err
-}
-
-// GetTokenProofTime returns a time after which peer has exchanged tokens with the member's nodes, or zero. It is
-// the creation time of a token of release 0.2.0 whose hash peer has shown, while that token is valid.
-func (s *Store) GetTokenProofTime(peer protocol.PublicKey) time.Time {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.getReleasedTokenTime(s.peerProofs[peer])
-}
-
-func (s *Store) getReleasedTokenTime(hash protocol.Hash) time.Time {
-	if token := (*s.tokensByHash.Load())[hash]; token != nil && !token.isRoot && token.LedgerSize == nil && !token.IsRevoked() {
-		return token.CreatedAt
-	}
-	return time.Time{}
-}

@@ -140,34 +140,6 @@ func TestUntrustedPeerCanOnlyRemoveAuthority(t *testing.T) {
 	require.Nil(t, store.FindToken(planted))
 }
 
-func TestOnlyAValidTokenOfTheLastReleaseProvesAnEarlierExchange(t *testing.T) {
-	m, sender := newMember(t, 1), protocol.PublicKey{1}
-	store, peer := m.openStore(vfs.NewCrashableMem()), m.openStore(vfs.NewCrashableMem())
-	newReleasedToken := func(name string, age time.Duration) tokenRecord {
-		return tokenRecord{Definition: definition{Hash: hashSecret(name), Request: client.TokenRequest{Name: name}, CreatedAt: m.now.Add(-age)}}
-	}
-	requireProofTime := func(expected time.Time, records ...tokenRecord) {
-		t.Helper()
-		peer.mergeState(sharedState{Tokens: records})
-		parts, err := peer.ExportState()
-		require.NoError(t, err)
-		for _, part := range parts {
-			require.NoError(t, store.ImportTokenProof(sender, part))
-		}
-		require.Equal(t, expected, store.GetTokenProofTime(sender))
-	}
-	older, newer := newReleasedToken("older", 2*time.Hour), newReleasedToken("newer", time.Hour)
-	store.mergeState(sharedState{Tokens: []tokenRecord{older, newer}})
-	current := store.FindToken(m.createToken(store, client.TokenLimit{})).definition
-	current.LedgerSize = nil // As a node of release 0.2.0 returns it.
-	requireProofTime(time.Time{}, newReleasedToken("planted", 0), tokenRecord{Definition: current})
-	requireProofTime(older.Definition.CreatedAt, older)
-	requireProofTime(newer.Definition.CreatedAt, newer)
-	_, err := store.RevokeToken("newer")
-	require.NoError(t, err)
-	requireProofTime(older.Definition.CreatedAt)
-}
-
 // Release 0.2.0 left the label out of an approval's ID.
 func TestDecisionOfTheLastReleaseCoversItsLabel(t *testing.T) {
 	m := newMember(t, 1)

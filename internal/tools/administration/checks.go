@@ -36,10 +36,7 @@ func (s *State) CheckChange(member protocol.MemberIndex, action governance.Actio
 		return nil
 	}
 	if update := action.Update; update != nil {
-		if !s.Current.IsVersion2() && cmp.Or(update.Secondary, update.PromoteSecondary, update.RemoveSecondary) != 0 {
-			return fmt.Errorf("secondary nodes need protocol version %d, and the ledger is on version %d", protocol.Version2, s.Current.ProtocolVersion)
-		}
-		if s.Current.IsVersion2() && update.AdministrationKey != (protocol.PublicKey{}) && update.Proofs.Administration == (protocol.Signature{}) {
+		if update.AdministrationKey != (protocol.PublicKey{}) && update.Proofs.Administration == (protocol.Signature{}) {
 			return fmt.Errorf("the administration key %s must sign its proof of possession: pass its file as --new-key", update.AdministrationKey)
 		}
 	}
@@ -121,8 +118,8 @@ func (s *State) AwaitsReadiness(member protocol.MemberIndex, change *governance.
 	if proposal == nil || err != nil || slices.Contains(proposal.ReadyMembers, s.Current.Members[member].Name) {
 		return false
 	}
-	isDeparting := s.Current.IsVersion2() && s.Current.IsSigner(member) && !next.IsSigner(member)
+	isDeparting := s.Current.IsSigner(member) && !next.IsSigner(member)
 	return isDeparting || (next.IsSigner(member) && proposal.ReadyCount < proposal.RequiredReadyCount) ||
-		(s.Current.IsVersion2() && next.IsSigner(member) && proposal.RequiredReadyCount > 0) || // The required count can still rise.
+		(next.IsSigner(member) && proposal.RequiredReadyCount > 0) || // The required count can still rise.
 		(next.IsProducer(member) && proposal.ReadyProducerCount < proposal.RequiredReadyProducerCount)
 }

@@ -18,7 +18,7 @@ import (
 )
 
 func TestReadinessNeedsTheMembersOwnNodeAbleToSign(t *testing.T) {
-	state := &administration.State{Current: &protocoltest.NewVersion1Fixture(5, 4, 4).Genesis.Configuration}
+	state := &administration.State{Current: &protocoltest.NewFixture(5, 4, 4).Genesis.Configuration}
 	action := governance.Action{Type: governance.ActionReady, Change: &governance.Change{Roles: []governance.Roles{{Member: "member-004", IsSigner: true}}}}
 	state.Node = client.GovernanceNode{Member: "member-004"}
 	if err := state.CheckNode(4, action); err != nil {
@@ -36,7 +36,7 @@ func TestReadinessNeedsTheMembersOwnNodeAbleToSign(t *testing.T) {
 }
 
 func TestPromotionNeedsASecondaryThatCouldSign(t *testing.T) {
-	state := &administration.State{Current: &protocoltest.NewVersion2Fixture(4, 4, 4).Genesis.Configuration}
+	state := &administration.State{Current: &protocoltest.NewFixture(4, 4, 4).Genesis.Configuration}
 	state.Current.Members = append(state.Current.Members, state.Current.Members[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
 	action := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{PromoteSecondary: 1}}
 	state.Node = client.GovernanceNode{Member: "member-000", Secondary: "member-000/1"}

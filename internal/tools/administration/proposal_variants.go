@@ -8,10 +8,6 @@ import (
 
 // PrepareProposal returns the form in which change is proposed. It has the effect of change, and is equal for all members.
 func (s *State) PrepareProposal(change *governance.Change) *governance.Change {
-	// An earlier release may have opened the proposal without the other roles.
-	if proposal := s.FindProposal(change.ComputeHash().String()); proposal == nil || proposal.Problem != "" {
-		change = governance.IncludeAllRoles(change, s.Current)
-	}
 	return s.avoidOutdatedProposals(change)
 }
 

@@ -94,10 +94,6 @@ func (s *State) SignAction(key protocol.Signer, action governance.Action) (clien
 	if err != nil {
 		return client.SignedBatch{}, err
 	}
-	if action.Update != nil && !s.Current.IsVersion2() {
-		action.Update = new(*action.Update)
-		action.Update.Proofs = governance.KeyProofs{}
-	}
 	if _, err := governance.DecodeAction(action.Encode(), s.Current.ProtocolVersion); err != nil {
 		return client.SignedBatch{}, err
 	}

@@ -30,7 +30,9 @@ type history struct {
 	transitions []*protocol.Certificate
 }
 
-func newHistory(t testing.TB) *history { return buildHistory(t, protocoltest.NewVersion1Fixture(8, 4, 4)) }
+func newHistory(t testing.TB) *history {
+	return buildHistory(t, protocoltest.NewVersion1Fixture(8, 4, 4))
+}
 
 func buildHistory(t testing.TB, fixture *protocoltest.Fixture) *history {
 	h := &history{t: t, fixture: fixture}

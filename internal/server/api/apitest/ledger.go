@@ -15,7 +15,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const (
@@ -54,12 +53,7 @@ func NewLedger(t testing.TB, nodeCount int) *Ledger { return NewLedgerAt(t, node
 
 // NewLedgerAt is NewLedger with a genesis at startTime.
 func NewLedgerAt(t testing.TB, nodeCount int, startTime time.Time) *Ledger {
-	return newLedger(t, nodeCount, startTime, versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount)))
-}
-
-// NewVersion1Ledger is NewLedger on protocol version 1.
-func NewVersion1Ledger(t testing.TB, nodeCount int) *Ledger {
-	return newLedger(t, nodeCount, time.Now(), protocoltest.NewVersion1Fixture(memberCount, memberCount, memberCount))
+	return newLedger(t, nodeCount, startTime, protocoltest.NewFixture(memberCount, memberCount, memberCount))
 }
 
 // NewLedgerWithSecondary starts two nodes of member 0, which share only the ledger.
@@ -67,7 +61,7 @@ func NewLedgerWithSecondary(t testing.TB) *Ledger { return NewLedgerWithSecondar
 
 // NewLedgerWithSecondaryAt is NewLedgerWithSecondary with a genesis at startTime.
 func NewLedgerWithSecondaryAt(t testing.TB, startTime time.Time) *Ledger {
-	return NewLedgerWithSecondaryFrom(t, startTime, versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount)))
+	return NewLedgerWithSecondaryFrom(t, startTime, protocoltest.NewFixture(memberCount, memberCount, memberCount))
 }
 
 // NewLedgerWithSecondaryFrom is NewLedgerWithSecondaryAt with the genesis of fixture, to which it adds the secondary.

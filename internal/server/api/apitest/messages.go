@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // The BICs of member-000 and member-001 in NewMessageLedger.
@@ -18,7 +17,7 @@ const (
 
 // NewMessageLedger is NewLedger with the BICs that ISO 20022 messages need.
 func NewMessageLedger(t testing.TB, nodeCount int) *Ledger {
-	fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(memberCount, memberCount, memberCount))
+	fixture := protocoltest.NewFixture(memberCount, memberCount, memberCount)
 	members := fixture.Genesis.Configuration.Members
 	members[0].BIC, members[1].BIC = DebtorBIC, CreditorBIC
 	return newLedger(t, nodeCount, time.Now(), fixture)

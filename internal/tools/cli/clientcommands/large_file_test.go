@@ -68,16 +68,11 @@ func TestDependentRequestWaitsForTheEarlierOne(t *testing.T) {
 }
 
 func TestStageWaitsForTheLastRowOfTheEarlierOne(t *testing.T) {
-	t.Run("version 1", func(t *testing.T) { checkFirstStage(t, apitest.NewVersion1Ledger(t, 1), 128) })
-	t.Run("version 2", func(t *testing.T) { checkFirstStage(t, apitest.NewLedger(t, 1), 1) })
-}
-
-func checkFirstStage(t *testing.T, ledger *apitest.Ledger, stageLength int64) {
-	connectLedger(t, ledger)
+	ledger := startLedger(t, 1)
 	submittedCount := startLimitingProxy(t, ledger.Nodes[0])
 	send := newFileCommand(t, payrollHeader+strings.Repeat("usd,member-001,usd,1,USD,\n", 130))
 	expectError(t, send+" --no-wait --timeout 500ms", "is not known yet")
-	if actual := submittedCount.Load(); actual > stageLength {
+	if actual := submittedCount.Load(); actual > 1 {
 		t.Errorf("expected at most the first stage before finality, actual %d transfers", actual)
 	}
 	ledger.StartFinalizing()

@@ -10,18 +10,13 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 func TestNodeExamplePaysAnExpiredTransferOnlyOnRequest(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("the example needs Node.js")
 	}
-	t.Run("version 1", func(t *testing.T) { checkNodeExampleRetry(t, connectLedger(t, apitest.NewVersion1Ledger(t, 1))) })
-	t.Run("version 2", func(t *testing.T) { checkNodeExampleRetry(t, startLedger(t, 1)) })
-}
-
-func checkNodeExampleRetry(t *testing.T, ledger *apitest.Ledger) {
+	ledger := startLedger(t, 1)
 	seed := protocoltest.GetSeed(0, "payment")
 	key, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
 	if err != nil {

@@ -25,8 +25,8 @@ func newMemoVerification(t *testing.T, ledger *apitest.Ledger, id string) string
 	return "receipt verify --expect memo=invoice --genesis " + writeFile(t, "genesis.json", genesis) + " " + writeFile(t, "receipt.json", document)
 }
 
-func TestExpectedMemoOfANodeOrSignerIsProvenInVersion3(t *testing.T) {
-	ledger := connectLedger(t, apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)))
+func TestExpectedMemoOfANodeOrSignerIsProven(t *testing.T) {
+	ledger := connectLedger(t, apitest.NewLedgerFrom(t, 1, protocoltest.NewFixture(4, 4, 4)))
 	ledger.StartFinalizing()
 	expectOutput(t, "transfer --from usd --to member-001/usd --amount 1 --currency USD --memo invoice --id "+transferID, "Status: final")
 	expectOutput(t, newMemoVerification(t, ledger, transferID)+" --json", `"is_memo_decryptable": true`)
@@ -65,9 +65,9 @@ func TestExpectedMemoFailsIfTheCreditorCannotDecryptIt(t *testing.T) {
 		expectedOutcome protocol.Outcome
 	}{
 		"format 2 in version 1":      {protocoltest.NewVersion1Fixture(4, 4, 4), sealFormat2, protocol.OutcomeApplied},
-		"format 2 in version 3":      {protocoltest.NewVersion3Fixture(4, 4, 4), sealFormat2, protocol.OutcomeApplied},
-		"wrong wrapped key":          {protocoltest.NewVersion3Fixture(4, 4, 4), sealWithWrongWrapping, protocol.OutcomeApplied},
-		"wrong public key":           {protocoltest.NewVersion3Fixture(4, 4, 4), sealForWrongKey, protocol.OutcomeInvalidOperation},
+		"format 2":                   {protocoltest.NewFixture(4, 4, 4), sealFormat2, protocol.OutcomeApplied},
+		"wrong wrapped key":          {protocoltest.NewFixture(4, 4, 4), sealWithWrongWrapping, protocol.OutcomeApplied},
+		"wrong public key":           {protocoltest.NewFixture(4, 4, 4), sealForWrongKey, protocol.OutcomeInvalidOperation},
 		"wrong public key unchecked": {protocoltest.NewVersion2Fixture(4, 4, 4), sealForWrongKey, protocol.OutcomeApplied},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -84,7 +84,7 @@ func TestExpectedMemoFailsIfTheCreditorCannotDecryptIt(t *testing.T) {
 }
 
 func TestRepeatsMatchBeyondTheLimitOfVerifiableEnvelopes(t *testing.T) {
-	ledger := connectLedger(t, apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)))
+	ledger := connectLedger(t, apitest.NewLedgerFrom(t, 1, protocoltest.NewFixture(4, 4, 4)))
 	ledger.StartFinalizing()
 	send := newFileCommand(t, payrollHeader+strings.Repeat("usd,member-001,usd,1,USD,invoice\n", 1100))
 	expectOutput(t, send, "final")

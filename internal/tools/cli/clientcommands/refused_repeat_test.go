@@ -8,15 +8,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestRefusalAfterAStoredAttemptLeavesTheOutcomeUnknown(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRefusalAfterAStoredAttemptLeavesTheOutcomeUnknown)
-}
-
-func checkRefusalAfterAStoredAttemptLeavesTheOutcomeUnknown(t *testing.T) {
 	ledger := startLedger(t, 1)
 	const transfer = "transfer --from usd --to member-001/usd --amount 1 --currency USD"
 	for _, code := range []string{"limit_exceeded", "approval_required"} {

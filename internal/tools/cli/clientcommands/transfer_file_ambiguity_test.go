@@ -12,29 +12,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 func TestMistypedReferenceDoesNotPayAFileAgain(t *testing.T) {
-	for name, newLedger := range map[string]func(testing.TB, int) *apitest.Ledger{"version 1": apitest.NewVersion1Ledger, "version 2": apitest.NewLedger} {
-		t.Run(name, func(t *testing.T) {
-			connectLedger(t, newLedger(t, 1)).StartFinalizing()
-			formatCommand := func(reference string, amounts ...string) string {
-				return "transfer --reference " + reference + " --file " + writeFile(t, "payments", []byte(formatRows(amounts...)))
-			}
-			expectOutput(t, formatCommand("payroll-2030-01", "1", "2"), "final")
-			expectError(t, formatCommand("payroll-2030-1", "1", "2"), `under the similar reference "payroll-2030-01"`)
-			expectError(t, formatCommand("Payrol-2030-01", "1", "2", "3"), "--allow-similar-reference")
-			expectOutput(t, "account usd", "Balance: 999997.00 USD")
-
-			expectOutput(t, formatCommand("payroll-2030-02", "1", "2"), "final")
-			expectOutput(t, formatCommand("payrolls-2030-01", "10"), "final")
-			expectOutput(t, formatCommand("payroll-2030-1", "1", "2")+" --allow-similar-reference", "final")
-			expectOutput(t, formatCommand("payroll-2030-1", "1", "2"), "(already sent)")
-			expectOutput(t, "account usd", "Balance: 999981.00 USD")
-		})
+	startLedger(t, 1).StartFinalizing()
+	formatCommand := func(reference string, amounts ...string) string {
+		return "transfer --reference " + reference + " --file " + writeFile(t, "payments", []byte(formatRows(amounts...)))
 	}
+	expectOutput(t, formatCommand("payroll-2030-01", "1", "2"), "final")
+	expectError(t, formatCommand("payroll-2030-1", "1", "2"), `under the similar reference "payroll-2030-01"`)
+	expectError(t, formatCommand("Payrol-2030-01", "1", "2", "3"), "--allow-similar-reference")
+	expectOutput(t, "account usd", "Balance: 999997.00 USD")
+
+	expectOutput(t, formatCommand("payroll-2030-02", "1", "2"), "final")
+	expectOutput(t, formatCommand("payrolls-2030-01", "10"), "final")
+	expectOutput(t, formatCommand("payroll-2030-1", "1", "2")+" --allow-similar-reference", "final")
+	expectOutput(t, formatCommand("payroll-2030-1", "1", "2"), "(already sent)")
+	expectOutput(t, "account usd", "Balance: 999981.00 USD")
 }
 
 func TestCounterOfAReferenceContinuesBeyondThreeDigits(t *testing.T) {
@@ -111,45 +106,6 @@ func TestSimilarReferenceOfLastMonthIsNoTypingError(t *testing.T) {
 		network.Reference.Time = network.Reference.Time.Add(20 * 24 * time.Hour)
 	})
 	expectOutput(t, "transfer --dry-run --reference payroll-jul --file "+path, "unsent")
-}
-
-func TestFileWithoutLabelsIsNotSentWhileLostAttemptsMayBeInTransit(t *testing.T) {
-	ledger := apitest.NewVersion1Ledger(t, 2)
-	node := ledger.Nodes[1]
-	ledger.StopNode(node)
-	ledger.RestartWithRestoredOutbox(node)
-	t.Setenv("LINDQVIST_API_URL", node.URL)
-	t.Setenv("LINDQVIST_API_TOKEN", node.Token)
-	ledger.StartFinalizing()
-	send := newFileCommand(t, formatRows("300"))
-	expectError(t, send, "--assume-unchanged")
-	expectOutput(t, newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-002,usd,1,USD,\n"), "final")
-	expectOutput(t, send+" --assume-unchanged", "final")
-	expectOutput(t, send, "(already sent)")
-
-	editNetwork(t, node, func(network *client.Network) { network.Reference.Time = network.LostAttemptsExpireAt.Add(time.Second) })
-	expectOutput(t, newFileCommand(t, formatRows("300", "400"))+" --dry-run", "unsent")
-}
-
-func TestFileLeavesAFinalEntryUnderTheIDThatRelease010Derives(t *testing.T) {
-	ledger := connectLedger(t, apitest.NewVersion1Ledger(t, 1))
-	ledger.StartFinalizing()
-	expectOutput(t, newFileCommand(t, formatRows("1")), "final")
-	require.NotContains(t, expectOutput(t, "account list"), "file-")
-
-	editNetwork(t, ledger.Nodes[0], func(network *client.Network) { network.HasVersion1Peer = true })
-	send := newFileCommand(t, formatRows("1", "2"))
-	expectOutput(t, send, "final")
-	expectOutput(t, send, "(already sent)")
-	// The command of release 0.1.0 derives this ID for the second row.
-	const contentID = "9ec9ee33-2bc5-4b3c-b746-1b20f88585f5"
-	guard, err := ledger.Nodes[0].Client.GetTransfer(t.Context(), "member-000", contentID, client.Options{})
-	require.NoError(t, err)
-	guard, err = ledger.Nodes[0].Client.GetTransfer(t.Context(), "member-000", guard.ID, client.Options{Wait: true})
-	require.NoError(t, err)
-	require.Equal(t, []any{protocol.KindOpenAccount.String(), client.StatusFinal}, []any{guard.Type, guard.Status})
-	require.Equal(t, 1, strings.Count(expectOutput(t, "account list"), "file-"))
-	expectOutput(t, "account usd", "Balance: 999997.00 USD")
 }
 
 func TestMistypedReferenceDoesNotPayARetriedFileAgain(t *testing.T) {

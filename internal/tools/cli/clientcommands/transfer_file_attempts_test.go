@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -80,19 +78,4 @@ func TestFileOfRelease010IsRefusedAfterTheDuplicateWindow(t *testing.T) {
 	expectError(t, plan, "finish the file with that release")
 	expectError(t, plan+" --not-sent-before "+time.Now().Add(-time.Hour).Format(time.RFC3339), "finish the file with that release")
 	expectOutput(t, plan+" --not-sent-before "+time.Now().Add(time.Hour).Format(time.RFC3339), "unsent")
-}
-
-func TestRowWithADeadlineIsNoNewAttemptAfterALostExpiry(t *testing.T) {
-	ledger := connectLedger(t, apitest.NewVersion1Ledger(t, 1)) // A marker of version 2 holds the attempt, so no node can lose it.
-	const row = transferID + ",usd,member-001,usd,10,USD,\n"
-	expectOutput(t, newFileCommand(t, "id,"+payrollHeader+row)+" --no-wait", "pending")
-	expireTransfer(ledger, transferID)
-	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
-		request.URL.Path = strings.Replace(request.URL.Path, transferID, uuid.NewString(), 1)
-		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
-	})
-	send := newFileCommand(t, "expires_at,id,"+payrollHeader+time.Now().Add(20*time.Minute).Format(time.RFC3339)+","+row)
-	expectError(t, send, "1 of 1 payments were not paid")
-	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
-	expectOutput(t, send+" --retry-rejected", transferID+" final")
 }

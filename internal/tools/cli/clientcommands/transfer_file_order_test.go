@@ -10,7 +10,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestGreekReferenceInCapitalsHasNoAccents(t *testing.T) {
@@ -41,10 +40,6 @@ func runWithApprovals(t *testing.T, balance, rows string) (firstStatuses, second
 }
 
 func TestRowThatNeedsAnApprovalKeepsItsOrder(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRowThatNeedsAnApprovalKeepsItsOrder)
-}
-
-func checkRowThatNeedsAnApprovalKeepsItsOrder(t *testing.T) {
 	const fee, tax, bonus = "payroll,member-001,usd,1,USD,\n", "payroll,member-001,usd,15,USD,\n", "payroll,member-001,usd,6,USD,\n"
 	const otherAccount, funding = "usd,member-002,usd,2,USD,\n", "usd,member-000,payroll,12,USD,\n"
 	largeRows := strings.Repeat("usd,member-002,usd,1,USD,"+strings.Repeat("x", 2000)+"\n", 450)

@@ -207,19 +207,10 @@ func expireFirstStage(t *testing.T, ledger *apitest.Ledger, line string, stageLe
 }
 
 func TestRowsAfterAnExpiredStageEndAreSent(t *testing.T) {
-	for _, test := range []struct {
-		name        string
-		newLedger   func(testing.TB, int) *apitest.Ledger
-		stageLength int
-	}{{"version 1", apitest.NewVersion1Ledger, 128}, {"version 2", apitest.NewLedger, 1}} {
-		t.Run(test.name, func(t *testing.T) {
-			ledger := connectLedger(t, test.newLedger(t, 1))
-			send := newFileCommand(t, formatRows(strings.Fields(strings.Repeat("1 ", test.stageLength+2))...))
-			expireFirstStage(t, ledger, send, test.stageLength)
-			require.Equal(t, "expired/AB03 final final", formatStatuses(runFile(t, send)[test.stageLength-1:]))
-			expectOutput(t, "account usd", "Balance: 999998.00 USD")
-		})
-	}
+	ledger, send := startLedger(t, 1), newFileCommand(t, formatRows("1", "1", "1"))
+	expireFirstStage(t, ledger, send, 1)
+	require.Equal(t, "expired/AB03 final final", formatStatuses(runFile(t, send)))
+	expectOutput(t, "account usd", "Balance: 999998.00 USD")
 }
 
 func TestExpiredFirstRowCanBeCorrectedButTheOthersCannotMove(t *testing.T) {

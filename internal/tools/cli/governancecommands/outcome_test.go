@@ -13,7 +13,7 @@ import (
 
 // The proposal is closed, and a later epoch has begun. That can also follow a withdrawal and any member's update.
 func TestClosedProposalIsReportedAsEnactedOnlyIfItsChangeIsInEffect(t *testing.T) {
-	initial, candidate := newRolesState(protocol.Version2).Current, protocoltest.NewMember(20)
+	initial, candidate := &protocoltest.NewVersion2Fixture(9, 8, 8).Genesis.Configuration, protocoltest.NewMember(20)
 	changes := []*governance.Change{
 		{Admit: []protocol.Member{candidate}},
 		{Updates: []governance.MemberUpdate{{Member: "member-008", Update: governance.Update{AdministrationKey: candidate.Keys.Administration, MemoKey: candidate.Keys.Memo[0]}}}},
@@ -22,7 +22,8 @@ func TestClosedProposalIsReportedAsEnactedOnlyIfItsChangeIsInEffect(t *testing.T
 		{suspended: []string{"member-007"}}, {removed: []string{"member-007"}}, {removedSigners: []string{"member-007"}}, {protocolVersion: protocol.Version3},
 		{parameters: []string{"k=40"}}, {quotaWeights: []string{"member-001=2"}}, {currencies: []string{"CHF"}, issuers: []string{"CHF:member-001:5"}},
 	} {
-		_, change := prepareChange(t, &administration.State{Current: initial}, flags)
+		change, err := flags.buildChange(initial)
+		require.NoError(t, err)
 		changes = append(changes, change)
 	}
 	unrelated := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-000", Update: governance.Update{Address: "127.0.0.1:1"}}}}

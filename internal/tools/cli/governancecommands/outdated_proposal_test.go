@@ -21,7 +21,7 @@ import (
 func TestChangeOfAnOutdatedProposalIsEnactedWithNewVotesOnly(t *testing.T) {
 	for _, version := range []uint32{protocol.Version2, protocol.Version3} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			fixture := protocoltest.NewVersion1Fixture(4, 4, 4)
+			fixture := protocoltest.NewFixture(4, 4, 4)
 			fixture.Genesis.Configuration.ProtocolVersion = version
 			ledger := apitest.NewLedgerFrom(t, 1, fixture)
 			commitProposal := func(weight uint16, members ...protocol.MemberIndex) {

@@ -184,8 +184,6 @@ func (f *changeFlags) addQuotaWeights(change *governance.Change, current *protoc
 	for _, text := range sortNames(f.quotaWeights) {
 		name, weightText, _ := strings.Cut(text, "=")
 		switch weight, err := strconv.ParseUint(weightText, 10, 16); {
-		case !current.IsVersion2():
-			return fmt.Errorf("--quota-weight needs protocol version 2, and the ledger has version %d", current.ProtocolVersion)
 		case err != nil || weight == 0:
 			return fmt.Errorf("--quota-weight %q: expected MEMBER=WEIGHT with a weight of 1 to %d", text, protocol.MaxQuotaWeight)
 		case slices.ContainsFunc(change.QuotaWeights, func(other governance.QuotaWeight) bool { return other.Member == name }):

@@ -24,7 +24,7 @@ func TestProposalCannotRevertAChangeThatWasEnactedFirst(t *testing.T) {
 		"unrelated fields": {changeFlags{suspended: []string{member}}, changeFlags{parameters: []string{"k=40"}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			initial := &protocoltest.NewVersion1Fixture(7, 4, 4).Genesis.Configuration
+			initial := &protocoltest.NewFixture(7, 4, 4).Genesis.Configuration
 			applyFlags := func(flags changeFlags, current *protocol.Configuration) (*protocol.Configuration, error) {
 				change, err := flags.buildChange(initial)
 				if err != nil {

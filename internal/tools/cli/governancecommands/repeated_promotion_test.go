@@ -35,7 +35,7 @@ type promotionFixture struct {
 }
 
 func newPromotionFixture(t *testing.T) promotionFixture {
-	fixture := protocoltest.NewVersion3Fixture(4, 4, 4)
+	fixture := protocoltest.NewFixture(4, 4, 4)
 	members, node := &fixture.Genesis.Configuration.Members, protocoltest.NewMember(50)
 	*members = append(*members, (*members)[promotingMember].NewSecondary(1, node.Address, node.Keys.Identity, node.Keys.Consensus))
 	return promotionFixture{apitest.NewLedgerFrom(t, 2, fixture), t}

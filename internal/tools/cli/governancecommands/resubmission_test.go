@@ -21,7 +21,7 @@ import (
 func TestCommandSignsARejectedDecidingVoteAgain(t *testing.T) {
 	for name, unreachableMembers := range map[string][]protocol.MemberIndex{"safe": nil, "unsafe": {2}} {
 		t.Run(name, func(t *testing.T) {
-			ledger := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4))
+			ledger := apitest.NewLedgerFrom(t, 1, protocoltest.NewFixture(4, 4, 4))
 			node, move := ledger.Nodes[0], governance.Update{Address: "127.0.0.1:100"}
 			change := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-003", Update: move}}}
 			for member := range protocol.MemberIndex(2) {
