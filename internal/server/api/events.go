@@ -400,5 +400,5 @@ func (e *eventStream) mayHaveMemo(state outbox.State) bool {
 	}
 	link, _ := state.Operation.DecodeLink() // Execution decoded it.
 	originals, err := e.Store.ReadEntries(link.Position, 1)
-	return err != nil || len(originals) == 0 || len(originals[0].Operation.Memo) > 0
+	return err != nil || len(originals) == 0 || originals[0].Operation.Hash != link.Hash || len(originals[0].Operation.Memo) > 0
 }

@@ -114,6 +114,8 @@ func (s *server) openOriginalMemo(linked *protocol.Operation) (text string, isUn
 		return "", false, nil // linked is tentative, and this node has not committed the transfer.
 	} else if err != nil {
 		return "", false, err
+	} else if transfer.Operation.Hash != link.Hash {
+		return "", false, nil // linked is of an abandoned branch, and the final ledger has another entry at link.Position.
 	}
 	text, isUnreadable = s.openMemo(transfer.Operation)
 	return text, isUnreadable, nil

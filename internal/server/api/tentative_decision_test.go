@@ -29,3 +29,29 @@ func TestDecisionOnAnUncommittedReservationIsTentative(t *testing.T) {
 		})
 	}
 }
+
+func TestTentativeDecisionOmitsTheMemoOfAnotherEntryAtItsPosition(t *testing.T) {
+	ledger := apitest.NewLedger(t, 2)
+	debtor, creditor := ledger.Nodes[0], ledger.Nodes[1]
+	policy := ledger.CommitOperations(protocoltest.NewPolicy(1, 1, protocol.AccountPolicy{Incoming: protocol.IncomingRequireAcceptance, TimeoutSeconds: 3600}))[0]
+	readEvent := openEvents(t, creditor, client.EventQuery{IncludeTentative: true})
+	require.Equal(t, policy.Operation.ID.String(), readEvent().ID)
+	transfer := protocoltest.NewTransfer(2, 0, 1, 100, ledger.GetTime().UnixMilli()+600_000)
+	ledger.ExecuteOperations(transfer)
+	original := protocol.NewOriginal(&ledger.SignBatch(transfer).Operations[0], policy.Position+1)
+	decision := protocoltest.NewLinked(3, protocol.KindRefusal, original, nil)
+	ledger.ExecuteOperations(decision)
+	require.Equal(t, transfer.ID.String(), readEvent().ID)
+	require.Equal(t, decision.ID.String(), readEvent().ID)
+
+	other := newTransfer("1")
+	other.Memo = "another transfer's memo"
+	must(debtor.Client.SubmitTransfer(t.Context(), other, client.Options{}))
+	ledger.CommitOtherBranch(1)
+
+	reversal := readEvent()
+	require.Equal(t, client.EventReversal, reversal.Event)
+	require.Equal(t, decision.ID.String(), reversal.ID)
+	require.Empty(t, reversal.Memo)
+	require.Equal(t, original.Position, *must(debtor.Client.GetTransfer(t.Context(), debtor.Member, other.ID, client.Options{})).Position)
+}
