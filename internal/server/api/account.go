@@ -134,7 +134,7 @@ func (s *server) readStatement(writer http.ResponseWriter, request *http.Request
 	var document bytes.Buffer
 	reservation := memoryReservation{budget: s.budget}
 	defer reservation.setSize(0)
-	err = s.historyWorkers.runStep(request.Context(), func() error {
+	err = s.historyWorkers.RunStep(request.Context(), func() error {
 		// The page is held in memory, and each entry can have a memo.
 		if err := reservation.growToSize(int64(query.Limit)*protocol.MaxMemoBytes, historyMemoryLimitBytes); err != nil {
 			return err

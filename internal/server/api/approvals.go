@@ -29,7 +29,7 @@ func (s *server) listApprovals(writer http.ResponseWriter, request *http.Request
 		if index > 0 {
 			stream.appendStrings(",")
 		}
-		stream.err = cmp.Or(stream.err, s.historyWorkers.runStep(request.Context(), func() error {
+		stream.err = cmp.Or(stream.err, s.historyWorkers.RunStep(request.Context(), func() error {
 			description, err := s.describeApproval(approval, options.omitMemos)
 			stream.appendJSON(&description)
 			return cmp.Or(err, stream.err)

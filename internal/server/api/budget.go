@@ -1,18 +1,15 @@
 package api
 
 import (
-	"context"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
@@ -24,7 +21,7 @@ const (
 	classHistory
 	classEvents
 	classRevocation // Revocations of tokens, whose holders may cause the load.
-	classHealth     // Needs no token. It has no limit, which anyone could exhaust; boundedWriter bounds its memory.
+	classHealth     // Needs no token. It has no limit, which anyone could exhaust; httpserver.BoundedWriter bounds its memory.
 )
 
 var requestClasses = [classHealth]struct {
@@ -53,29 +50,21 @@ const (
 
 // budget bounds what all clients together can take from consensus and storage (journal/api-budget.md).
 type budget struct {
-	connections   *connectionTable
+	httpServer    *httpserver.Server
 	requestCounts [classHealth]atomic.Int64
 	shareMutex    sync.Mutex
-	requestShares [classHealth]tokenShares
+	requestShares [classHealth]httpserver.TokenShares
 	memoryBytes   atomic.Int64
 	// liveWorkers serve the event streams that follow the head, so that they never queue behind history.
-	historyWorkers, liveWorkers *workerPool
-	handshakes                  *handshakeScheduler
+	historyWorkers, liveWorkers *httpserver.WorkerPool
 }
 
 func newBudget(registerer prometheus.Registerer, connectionLimit int) *budget {
 	metrics := promauto.With(registerer)
-	workSeconds := metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "lindqvist_api_worker_seconds_total", Help: "Time spent reading and encoding history and events, and signing TLS handshakes."}, []string{"pool"})
-	meter := &cpuMeter{coreCount: runtime.GOMAXPROCS(0)}
-	b := &budget{
-		connections:    newConnectionTable(metrics, connectionLimit),
-		historyWorkers: newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("history")),
-		liveWorkers:    newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("live")),
-		handshakes:     newHandshakeScheduler(newWorkerPool(meter.coreCount, meter.measureIdleCores, workSeconds.WithLabelValues("handshake"))),
-	}
+	httpServer := httpserver.NewServer(registerer, connectionLimit)
+	b := &budget{httpServer: httpServer, historyWorkers: httpServer.NewWorkerPool("history"), liveWorkers: httpServer.NewWorkerPool("live")}
 	for class := range b.requestShares {
-		b.requestShares[class] = tokenShares{}
+		b.requestShares[class] = httpserver.TokenShares{}
 	}
 	addGauge := func(name, help string, value *atomic.Int64) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) })
@@ -92,10 +81,10 @@ func (b *budget) admitRequest(class requestClass, token *tokenstore.Token) (err 
 	count, limit := b.requestCounts[class].Add(1), requestClasses[class]
 	if count > limit.maxCount {
 		err = newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%d %s requests are in progress", limit.maxCount, limit.name)
-	} else if isNamedToken(token) {
+	} else if httpserver.IsNamedToken(token) {
 		b.shareMutex.Lock()
 		defer b.shareMutex.Unlock()
-		err = b.requestShares[class].acquireShare(token, int(count-1), int(limit.maxCount), class == classInteractive, "requests in progress")
+		err = b.requestShares[class].AcquireShare(token, int(count-1), int(limit.maxCount), class == classInteractive, "requests in progress")
 	}
 	if err != nil {
 		b.requestCounts[class].Add(-1)
@@ -105,17 +94,17 @@ func (b *budget) admitRequest(class requestClass, token *tokenstore.Token) (err 
 
 func (b *budget) releaseRequest(class requestClass, token *tokenstore.Token) {
 	b.requestCounts[class].Add(-1)
-	if isNamedToken(token) {
+	if httpserver.IsNamedToken(token) {
 		b.shareMutex.Lock()
 		defer b.shareMutex.Unlock()
-		b.requestShares[class].releaseShare(token)
+		b.requestShares[class].ReleaseShare(token)
 	}
 }
 
 // canWait reports whether a request may wait for finality. Waiting ends well before refusals begin, so
 // requests that wait through a stall never keep out another, such as the governance action that ends it.
 func (b *budget) canWait() bool {
-	return b.requestCounts[classInteractive].Load() <= maxWaitingRequestCount && b.connections.canWait()
+	return b.requestCounts[classInteractive].Load() <= maxWaitingRequestCount && b.httpServer.CanWait()
 }
 
 // memoryReservation is one request's share of the memory budget.
@@ -142,54 +131,4 @@ func (r *memoryReservation) growToSize(sizeBytes, limitBytes int64) error {
 func (r *memoryReservation) setSize(sizeBytes int64) {
 	r.budget.memoryBytes.Add(sizeBytes - r.sizeBytes)
 	r.sizeBytes = sizeBytes
-}
-
-const (
-	// coresPerWorker gives each pool a quarter of the CPU, which leaves half to everything else.
-	coresPerWorker = 4
-	// reservedCoreCount is the idle CPU that work beyond a pool's share must leave. A node with one core rarely has it.
-	reservedCoreCount = 0.7
-	// workerBurst is the work that a pool may do without a delay. It also bounds the charge for one step, so that a
-	// suspension of the process does not count as work.
-	workerBurst = 125 * time.Millisecond
-)
-
-// workerPool runs steps in arrival order within a share of the CPU, which applies while the process is busy.
-type workerPool struct {
-	busyWorkers chan struct{}
-	// limiter has one token for each nanosecond of work.
-	limiter          *rate.Limiter
-	measureIdleCores func() float64
-	workSeconds      prometheus.Counter
-}
-
-func newWorkerPool(coreCount int, measureIdleCores func() float64, workSeconds prometheus.Counter) *workerPool {
-	workerCount := (coreCount + coresPerWorker - 1) / coresPerWorker
-	limiter := rate.NewLimiter(rate.Limit(time.Second)*rate.Limit(coreCount)/coresPerWorker, int(workerBurst))
-	return &workerPool{make(chan struct{}, workerCount), limiter, measureIdleCores, workSeconds}
-}
-
-// runStep calls step on the caller's goroutine once a worker is free. step must not wait for the client.
-func (p *workerPool) runStep(ctx context.Context, step func() error) error {
-	select {
-	case p.busyWorkers <- struct{}{}:
-	case <-ctx.Done():
-		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the request was interrupted; repeat it")
-	}
-	defer p.releaseWorker(time.Now())
-	return step()
-}
-
-func (p *workerPool) releaseWorker(startTime time.Time) {
-	duration := time.Since(startTime)
-	p.workSeconds.Add(duration.Seconds())
-	var delay time.Duration
-	if p.measureIdleCores() < reservedCoreCount {
-		delay = p.limiter.ReserveN(time.Now(), int(min(duration, workerBurst))).Delay()
-	}
-	if delay == 0 {
-		<-p.busyWorkers
-		return
-	}
-	time.AfterFunc(delay, func() { <-p.busyWorkers })
 }

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -21,39 +19,11 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 )
 
-func TestWorkerPoolTakesAQuarterOfTheCores(t *testing.T) {
-	for _, coreCount := range []int{1, 2, 4, 6, 32} {
-		synctest.Test(t, func(t *testing.T) {
-			const stepCount, stepDuration = 960, 10 * time.Millisecond
-			pool, startTime := newWorkerPool(coreCount, func() float64 { return 0 }, prometheus.NewCounter(prometheus.CounterOpts{})), time.Now()
-			var group sync.WaitGroup
-			for range stepCount {
-				group.Go(func() { _ = pool.runStep(t.Context(), func() error { time.Sleep(stepDuration); return nil }) })
-			}
-			group.Wait()
-			if actual := float64(stepCount*stepDuration) / float64(time.Since(startTime)) / float64(coreCount); actual < 0.24 || actual > 0.26 {
-				t.Errorf("%d cores: the share is %.3f, expected 0.25", coreCount, actual)
-			}
-		})
-	}
-}
-
-func TestWorkerPoolUsesAnIdleCore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool, startTime := newWorkerPool(2, func() float64 { return 1 }, prometheus.NewCounter(prometheus.CounterOpts{})), time.Now()
-		for range 100 {
-			_ = pool.runStep(t.Context(), func() error { time.Sleep(10 * time.Millisecond); return nil })
-		}
-		if actual := time.Since(startTime); actual != time.Second {
-			t.Errorf("the steps took %s, expected 1s", actual)
-		}
-	})
-}
-
 func TestSmallSubmissionsOutrankLargeOnesAndHistory(t *testing.T) {
-	b := newBudget(nil, maxConnectionCount)
+	b := newBudget(nil, httpserver.MaxConnectionCount)
 	readBody := func(sizeBytes int) error {
 		body := b.meterBody(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat(" ", sizeBytes))))
 		defer body.setSize(0)
@@ -95,7 +65,7 @@ func startLimitedServer(t *testing.T, connectionLimit int) (address string) {
 	}
 	var group sync.WaitGroup
 	group.Go(func() {
-		_ = Serve(t.Context(), listener, &Handler{submissionLog: &submissionLog{}, Handler: handler, connections: s.connections, republishRevocations: func(context.Context) {}}, nil)
+		_ = s.httpServer.Serve(t.Context(), listener, handler, nil)
 	})
 	t.Cleanup(group.Wait)
 	return listener.Addr().String()
@@ -142,13 +112,13 @@ func TestConnectionLimitEvictsAnonymousConnectionsAndRefusesExcessRequests(t *te
 }
 
 func TestWaitingRequestsLeaveRoomForAnother(t *testing.T) {
-	for _, connectionLimit := range []int{16, maxConnectionCount, 100_000} {
+	for _, connectionLimit := range []int{16, httpserver.MaxConnectionCount, 100_000} {
 		b := newBudget(nil, connectionLimit)
 		for isWaiting := true; isWaiting; {
 			isWaiting = b.canWait()
-			added := &connection{table: b.connections}
-			b.connections.addConnection(added)
-			if err := cmp.Or(added.beginRequest(nil), b.admitRequest(classInteractive, nil)); err != nil {
+			added := new(httpserver.Connection)
+			b.httpServer.AddConnection(added)
+			if err := cmp.Or(added.BeginRequest(nil), b.admitRequest(classInteractive, nil)); err != nil {
 				t.Fatalf("connection limit %d: %v", connectionLimit, err)
 			}
 		}

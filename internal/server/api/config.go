@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
@@ -27,7 +28,7 @@ type Config struct {
 	// Tokens are the bearer tokens of /v1.
 	Tokens *tokenstore.Store
 	// Certificate is nil for cleartext.
-	Certificate *Certificate
+	Certificate *httpserver.Certificate
 	Store       *statestore.Store
 	Submissions *outboxservice.Service
 	Keyring     *memo.Keyring

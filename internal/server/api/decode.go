@@ -16,6 +16,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 )
 
 const (
@@ -74,7 +75,7 @@ func describeDecodingError(err error) *client.Problem {
 		return newProblem(http.StatusRequestEntityTooLarge, client.CodeRequestTooLarge, "the body, or one item of it, exceeds %d bytes", tooLarge.Limit)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return newRefusal(http.StatusRequestTimeout, client.CodeRequestTimeout, "the body did not arrive within %s, or paused for %s", readTimeout, bodyIdleTimeout)
+		return newRefusal(http.StatusRequestTimeout, client.CodeRequestTimeout, "the body did not arrive within %s, or paused for %s", httpserver.ReadTimeout, bodyIdleTimeout)
 	}
 	if syntactic, isSyntactic := errors.AsType[*jsontext.SyntacticError](err); isSyntactic {
 		problem := newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "invalid JSON at byte %d: %v", syntactic.ByteOffset, syntactic.Err)

@@ -17,6 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
@@ -161,7 +162,7 @@ func (e *eventStream) sendHeartbeat() {
 
 // sendChanges sends one bounded step. Reversals come first, so that none follows the final or new
 // tentative event of the same operation.
-func (e *eventStream) sendChanges(ctx context.Context, workers *workerPool) error {
+func (e *eventStream) sendChanges(ctx context.Context, workers *httpserver.WorkerPool) error {
 	var chain []*ledger.Diff
 	if e.includeTentative {
 		chain = e.Node.GetTentativeChain()
@@ -175,7 +176,7 @@ func (e *eventStream) sendChanges(ctx context.Context, workers *workerPool) erro
 	if err := e.sendReversals(ctx, head, chain); err != nil {
 		return err
 	}
-	err := workers.runStep(ctx, func() error {
+	err := workers.RunStep(ctx, func() error {
 		nextExpiryPosition, err := e.appendExpiries()
 		if err != nil {
 			return err
@@ -267,7 +268,7 @@ func (e *eventStream) sendTentativeEntries(ctx context.Context, eventType client
 		status = outbox.StatusPending
 	}
 	for len(entries) > 0 && e.output.err == nil {
-		e.output.err = e.liveWorkers.runStep(ctx, func() error {
+		e.output.err = e.liveWorkers.RunStep(ctx, func() error {
 			for ; len(entries) > 0 && e.output.Len() < stepSizeBytes; entries = entries[1:] {
 				state := outbox.NewFinalState(entries[0])
 				state.Status = status
@@ -303,7 +304,7 @@ func (e *eventStream) appendFinalChunk(ledgerSize uint64) error {
 	}
 	entries = slices.DeleteFunc(entries, func(entry ledger.Entry) bool { return entry.Position >= ledgerSize })
 	appendEntries := e.appendEntries
-	if len(entries) >= minSplitEntryCount && e.liveWorkers.measureIdleCores() >= 1+reservedCoreCount {
+	if len(entries) >= minSplitEntryCount && e.liveWorkers.HasIdleCore() {
 		appendEntries = e.appendEntriesInParallel
 	}
 	consumedCount, err := appendEntries(entries)

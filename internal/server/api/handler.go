@@ -20,6 +20,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
@@ -28,7 +29,7 @@ type server struct {
 	denialLogLimiters sync.Map // From *tokenstore.Token, which is nil for an unknown one, to *rate.Limiter.
 	updatersByEpoch   sync.Map // From an epoch's number to the result of readUpdaters.
 	*budget
-	pacing           pacingPolicy
+	pacing           httpserver.PacingPolicy
 	directory        atomic.Pointer[memberDirectory]
 	drain            drainState
 	batchVerifier    batchVerifier
@@ -47,8 +48,7 @@ type handlerFunc func(writer http.ResponseWriter, request *http.Request) error
 // Handler serves every API path.
 type Handler struct {
 	http.Handler
-	connections   *connectionTable
-	handshakes    *handshakeScheduler
+	httpServer    *httpserver.Server
 	drain         *drainState
 	submissionLog *submissionLog
 	// republishRevocations runs until its context ends.
@@ -59,9 +59,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.ProtoMajor == 2 {
 		growStack()
 	}
-	bounded := wrapWriter(writer, request)
+	bounded := httpserver.WrapWriter(writer, request)
 	h.Handler.ServeHTTP(bounded, request)
-	bounded.finishResponse(request)
+	bounded.FinishResponse(request)
 }
 
 // NewHandler returns the handler for Serve.
@@ -71,7 +71,7 @@ func NewHandler(config Config) *Handler {
 	metrics := promauto.With(config.Registerer)
 	server := &server{
 		Config: config,
-		budget: newBudget(config.Registerer, getConnectionLimit(len(config.Network.GetCurrentEpoch().Members))),
+		budget: newBudget(config.Registerer, httpserver.GetConnectionLimit(len(config.Network.GetCurrentEpoch().Members))),
 		problemCounter: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"}),
 	}
@@ -108,7 +108,7 @@ func NewHandler(config Config) *Handler {
 	mux.Handle("/", server.newRouteHandler(route{class: classHealth, ignoresParameters: true, handle: func(writer http.ResponseWriter, request *http.Request) error {
 		return describeUnroutedRequest(mux, writer, request)
 	}}))
-	return &Handler{mux, server.connections, server.handshakes, &server.drain, server.submissionLog, server.republishRevocations}
+	return &Handler{mux, server.httpServer, &server.drain, server.submissionLog, server.republishRevocations}
 }
 
 func (s *server) newRouteHandler(route route) http.HandlerFunc {
@@ -117,7 +117,7 @@ func (s *server) newRouteHandler(route route) http.HandlerFunc {
 
 // serveRequest turns errors into problems.
 func (s *server) serveRequest(writer http.ResponseWriter, request *http.Request, route *route) {
-	err := s.dispatchRequest(wrapWriter(writer, request), request, route)
+	err := s.dispatchRequest(httpserver.WrapWriter(writer, request), request, route)
 	if err != nil {
 		s.reportResult(writer, request, err)
 	}
@@ -135,7 +135,7 @@ func (s *server) reportResult(writer http.ResponseWriter, request *http.Request,
 
 // dispatchRequest applies what every route shares: the token, the parameter names and the budget. It returns
 // a refusal. An admitted request holds its part of the budget until the client has room for its response.
-func (s *server) dispatchRequest(writer *boundedWriter, request *http.Request, route *route) (err error) {
+func (s *server) dispatchRequest(writer *httpserver.BoundedWriter, request *http.Request, route *route) (err error) {
 	var token *tokenstore.Token
 	if strings.HasPrefix(request.URL.Path, "/v1") {
 		if request, err = s.authorizeRequest(writer, request, route); err != nil {
@@ -153,16 +153,16 @@ func (s *server) dispatchRequest(writer *boundedWriter, request *http.Request, r
 		if err := s.checkLedgerIsAuthentic(route); err != nil {
 			return err
 		}
-		if connection := writer.connection; connection != nil {
+		if connection := writer.Connection; connection != nil {
 			shareHolder := token
 			if route.class == classRevocation {
 				shareHolder = nil
 			}
-			if err := connection.beginRequest(shareHolder); err != nil {
+			if err := connection.BeginRequest(shareHolder); err != nil {
 				return err
 			}
-			defer connection.endRequest()
-			s.pacing.updateConnection(connection, request.Method, isWaiting)
+			defer connection.EndRequest()
+			s.pacing.UpdateConnection(connection, request.Method, isWaiting)
 		}
 	}
 	if request.Method == http.MethodHead && route.refusesHead {
@@ -176,14 +176,14 @@ func (s *server) dispatchRequest(writer *boundedWriter, request *http.Request, r
 			return err
 		}
 		defer s.releaseRequest(route.class, token)
-		writer.isAdmitted, writer.isMetered = true, route.class == classHistory || route.class == classEvents
+		writer.IsAdmitted, writer.IsMetered = true, route.class == classHistory || route.class == classEvents
 	}
 	err = s.callHandler(writer, request, route, token)
 	if token != nil {
 		s.logHandlerDenial(request, err)
 	}
 	s.reportResult(writer, request, err)
-	writer.finishResponse(request)
+	writer.FinishResponse(request)
 	return nil
 }
 
@@ -196,7 +196,7 @@ func (s *server) callHandler(writer http.ResponseWriter, request *http.Request, 
 		request = request.WithContext(request.Context())
 		request.Body = body
 	}
-	if route.method == http.MethodGet && isNamedToken(token) {
+	if route.method == http.MethodGet && httpserver.IsNamedToken(token) {
 		return s.serveRevocableRead(writer, request, route.handle)
 	}
 	return route.handle(writer, request)

@@ -74,7 +74,7 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 func (s *server) streamEntries(ctx context.Context, stream *responseStream, from, end uint64, appendEntry func(ledger.Entry) error) error {
 	for position := from; position < end && stream.err == nil; {
 		isFirstStep := position == from
-		err := s.historyWorkers.runStep(ctx, func() error {
+		err := s.historyWorkers.RunStep(ctx, func() error {
 			entries, err := s.Store.ReadEntries(position, int(min(end-position, readChunkSize)))
 			for index := 0; index < len(entries) && stream.Len() < stepSizeBytes && err == nil; index++ {
 				err = appendEntry(entries[index])

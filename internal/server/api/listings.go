@@ -48,7 +48,7 @@ func (s *server) writePage(writer http.ResponseWriter, request *http.Request, li
 	var document bytes.Buffer
 	memory := memoryReservation{budget: s.budget}
 	defer memory.setSize(0)
-	err = s.historyWorkers.runStep(request.Context(), func() error {
+	err = s.historyWorkers.RunStep(request.Context(), func() error {
 		if err := memory.growToSize(int64(limit)*protocol.MaxMemoBytes, historyMemoryLimitBytes); err != nil {
 			return err
 		}

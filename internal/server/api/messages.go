@@ -120,7 +120,7 @@ func (n *localNode) planMessage(data []byte, options paymentfile.Options, memory
 	limitBytes := int64(smallBodyMemoryLimitBytes)
 	if len(data) > maxOperationBodyBytes {
 		limitBytes = largeBodyMemoryLimitBytes
-		options.RunStep = func(step func() error) error { return n.historyWorkers.runStep(ctx, step) }
+		options.RunStep = func(step func() error) error { return n.historyWorkers.RunStep(ctx, step) }
 	}
 	if err = memory.growToSize(messageMemoryFactor*int64(len(data)), limitBytes); err == nil {
 		plan, err = paymentfile.NewPlan(ctx, n, data, options)

@@ -30,7 +30,7 @@ func (s *server) registerMonitoring() {
 		s.problemCounter.WithLabelValues(code)
 	}
 	if s.Registerer != nil {
-		s.Registerer.MustRegister(statusCollector{s}, s.Certificate.newExpiryGauge())
+		s.Registerer.MustRegister(statusCollector{s}, s.Certificate.NewExpiryGauge())
 	}
 }
 
@@ -52,7 +52,7 @@ func (s *server) getNodeStatus() NodeStatus {
 		status.Warnings = append(slices.Clip(status.Warnings), "this node cannot pay: "+fault.Error())
 	}
 	if s.Certificate != nil {
-		_, warning := s.Certificate.refreshCertificate()
+		_, warning := s.Certificate.RefreshCertificate()
 		if warning != "" {
 			status.Warnings = append(slices.Clip(status.Warnings), warning)
 		}

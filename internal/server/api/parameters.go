@@ -14,11 +14,12 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 )
 
 const (
 	defaultWaitTimeout = 30 * time.Second
-	maxWaitTimeout     = 10 * time.Minute
+	maxWaitTimeout     = httpserver.MaxWaitTimeout
 	defaultPageSize    = 1000
 	maxPageSize        = 10_000
 )

@@ -11,21 +11,18 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/writemonitor"
 )
 
-const retryAfterSeconds = 1
-
 func newProblem(status int, code, format string, arguments ...any) *client.Problem {
-	return &client.Problem{Type: "urn:lindqvist:problem:" + code, Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, arguments...)}
+	return httpserver.NewProblem(status, code, format, arguments...)
 }
 
 // newRefusal returns a retryable problem.
 func newRefusal(status int, code, format string, arguments ...any) *client.Problem {
-	problem := newProblem(status, code, format, arguments...)
-	problem.IsRetryable, problem.RetryAfterSeconds = true, retryAfterSeconds
-	return problem
+	return httpserver.NewRefusal(status, code, format, arguments...)
 }
 
 func newFieldProblem(status int, field, format string, arguments ...any) *client.Problem {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
@@ -25,7 +26,7 @@ func (s *server) describePruned(pruned *statestore.PrunedError) *client.Problem 
 func (s *server) markAwaitingBackfill(problem *client.Problem) *client.Problem {
 	if s.Store.CountGaps() > 0 {
 		problem.Detail += "; repeat it when history.member_gaps in the node's status is empty"
-		problem.IsRetryable, problem.RetryAfterSeconds = true, retryAfterSeconds
+		problem.IsRetryable, problem.RetryAfterSeconds = true, httpserver.RetryAfterSeconds
 	}
 	return problem
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
@@ -28,7 +29,7 @@ func (b *budget) meterBody(writer http.ResponseWriter, request *http.Request) *m
 	body := &meteredBody{ReadCloser: request.Body, memoryReservation: memoryReservation{budget: b}}
 	body.token, _ = request.Context().Value(tokenKey{}).(*tokenstore.Token)
 	if request.ContentLength < 0 || request.ContentLength > maxOperationBodyBytes {
-		body.controller, body.deadline = http.NewResponseController(writer), time.Now().Add(readTimeout)
+		body.controller, body.deadline = http.NewResponseController(writer), time.Now().Add(httpserver.ReadTimeout)
 	}
 	return body
 }

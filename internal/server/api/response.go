@@ -36,7 +36,7 @@ func releaseBuffer(buffer *bytes.Buffer) {
 }
 
 // clearWriteDeadline must precede any wait after a write, because HTTP/2 resets a stream at its deadline even if no
-// write is pending. boundedWriter sets the deadline of each write. A failure means that the client is gone.
+// write is pending. httpserver.BoundedWriter sets the deadline of each write. A failure means that the client is gone.
 func clearWriteDeadline(writer http.ResponseWriter) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{})
 }

@@ -23,7 +23,7 @@ const (
 // streamStatementMessage writes the whole period as one camt.053, in constant memory.
 func (s *server) streamStatementMessage(request *http.Request, writer http.ResponseWriter, account accountRequest, query statementQuery) error {
 	var statement *iso20022.Statement
-	err := s.historyWorkers.runStep(request.Context(), func() (err error) {
+	err := s.historyWorkers.RunStep(request.Context(), func() (err error) {
 		statement, err = s.describeStatementMessage(account, &query)
 		return err
 	})
@@ -35,7 +35,7 @@ func (s *server) streamStatementMessage(request *http.Request, writer http.Respo
 	document, err := iso20022.NewStatementWriter(stream, statement)
 	page := statestore.StatementPage{HasMore: true}
 	for ; page.HasMore && err == nil && stream.err == nil; stream.writeChunk() {
-		err = s.historyWorkers.runStep(request.Context(), func() (err error) {
+		err = s.historyWorkers.RunStep(request.Context(), func() (err error) {
 			query.Cursor, query.Limit = page.NextCursor, statementStepEntryCount
 			page, err = s.readStatementPage(account, query)
 			for index := 0; index < len(page.Lines) && err == nil; index++ {

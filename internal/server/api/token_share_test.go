@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
@@ -24,12 +26,12 @@ func TestNoTokenTakesAWholeLimit(t *testing.T) {
 	for name, acquire := range map[string]func(*budget, *tokenstore.Token) error{
 		"requests": func(b *budget, token *tokenstore.Token) error { return b.admitRequest(classInteractive, token) },
 		"connections": func(b *budget, token *tokenstore.Token) error {
-			added := &connection{table: b.connections}
-			b.connections.addConnection(added)
-			return added.beginRequest(token)
+			added := new(httpserver.Connection)
+			b.httpServer.AddConnection(added)
+			return added.BeginRequest(token)
 		},
 	} {
-		b := newBudget(nil, maxConnectionCount)
+		b := newBudget(nil, httpserver.MaxConnectionCount)
 		exhaustShare := func(scope client.Scope) (count int) {
 			for token := createToken(scope); acquire(b, token) == nil; {
 				count++
@@ -49,9 +51,21 @@ func TestNoTokenTakesAWholeLimit(t *testing.T) {
 	}
 }
 
+type deadlineRecorder struct {
+	http.ResponseWriter
+	deadline time.Time
+}
+
+func (r *deadlineRecorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+func (r *deadlineRecorder) SetWriteDeadline(deadline time.Time) error {
+	r.deadline = deadline
+	return nil
+}
+
 func TestStreamHasNoWriteDeadlineBetweenWrites(t *testing.T) {
-	writer := &boundedWriter{ResponseWriter: httptest.NewRecorder()}
-	stream := newResponseStream(writer, jsonLinesContentType)
+	writer := &deadlineRecorder{ResponseWriter: httptest.NewRecorder()}
+	stream := newResponseStream(&httpserver.BoundedWriter{ResponseWriter: writer}, jsonLinesContentType)
 	stream.Write(make([]byte, chunkSizeBytes))
 	stream.writeChunkIfFull()
 	require.Equal(t, time.Time{}, writer.deadline)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/server/api"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/server/node"
 )
 
@@ -135,7 +135,7 @@ func (r *resolver) readKeys(f *File) node.Keys {
 	return keys
 }
 
-func (r *resolver) readCertificate(f *File, logger *slog.Logger) *api.Certificate {
+func (r *resolver) readCertificate(f *File, logger *slog.Logger) *httpserver.Certificate {
 	if err := ValidateAddress(f.API.ListenAddress); err != nil {
 		r.recordError("api.listen_address", err)
 		return nil
@@ -147,7 +147,7 @@ func (r *resolver) readCertificate(f *File, logger *slog.Logger) *api.Certificat
 		}
 		return nil
 	}
-	certificate, err := api.NewCertificate(func() (tls.Certificate, error) { return f.readKeyPair(r.directory) }, logger)
+	certificate, err := httpserver.NewCertificate(func() (tls.Certificate, error) { return f.readKeyPair(r.directory) }, logger)
 	r.errors = append(r.errors, err)
 	return certificate
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
-	"github.com/lindqvist-cooperative/ledger/internal/server/api"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 )
 
 // Config is everything that a node needs to run, with files already read and defaults applied.
@@ -39,7 +39,7 @@ type Config struct {
 	// TokensDirectory holds the named tokens. It is outside DataDirectory.
 	TokensDirectory string
 	// APICertificate is nil for cleartext, which only a loopback address may use.
-	APICertificate *api.Certificate
+	APICertificate *httpserver.Certificate
 	// Collectors are metrics of the process that the node serves with its own.
 	Collectors []prometheus.Collector
 

@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"context"
@@ -25,7 +25,7 @@ const (
 // handshakeScheduler runs the signatures of TLS handshakes within a share of the CPU. Each costs up to milliseconds,
 // and anyone can ask for one. A host has at most one in the pool's queue, so hosts take turns.
 type handshakeScheduler struct {
-	workers *workerPool
+	workers *WorkerPool
 	mutex   sync.Mutex
 	hosts   map[netip.Prefix]*hostQueue
 }
@@ -35,7 +35,7 @@ type hostQueue struct {
 	handshakeCount int
 }
 
-func newHandshakeScheduler(workers *workerPool) *handshakeScheduler {
+func newHandshakeScheduler(workers *WorkerPool) *handshakeScheduler {
 	return &handshakeScheduler{workers: workers, hosts: map[netip.Prefix]*hostQueue{}}
 }
 
@@ -54,7 +54,7 @@ func (s *handshakeScheduler) updateQueue(host netip.Prefix, delta int) *hostQueu
 	return queue
 }
 
-func (s *handshakeScheduler) runStep(ctx context.Context, address netip.Addr, step func() error) error {
+func (s *handshakeScheduler) RunStep(ctx context.Context, address netip.Addr, step func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, readHeaderTimeout)
 	defer cancel()
 	address = address.Unmap()
@@ -64,7 +64,7 @@ func (s *handshakeScheduler) runStep(ctx context.Context, address netip.Addr, st
 	select {
 	case queue.turn <- struct{}{}:
 		defer func() { <-queue.turn }()
-		return s.workers.runStep(ctx, step)
+		return s.workers.RunStep(ctx, step)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -98,8 +98,8 @@ func (s scheduledSigner) Sign(random io.Reader, digest []byte, options crypto.Si
 	// An eviction must end the wait, or the handshakes would outnumber the connections.
 	ctx, cancel := context.WithCancel(s.hello.Context())
 	defer cancel()
-	s.hello.Conn.(*connection).setCancelHandshake(cancel)
-	err = s.scheduler.runStep(ctx, s.hello.Conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), func() (err error) {
+	s.hello.Conn.(*Connection).setCancelHandshake(cancel)
+	err = s.scheduler.RunStep(ctx, s.hello.Conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), func() (err error) {
 		signature, err = s.Signer.Sign(random, digest, options)
 		return err
 	})
@@ -107,7 +107,7 @@ func (s scheduledSigner) Sign(random io.Reader, digest []byte, options crypto.Si
 }
 
 // setCancelHandshake makes Close call cancel.
-func (c *connection) setCancelHandshake(cancel context.CancelFunc) {
+func (c *Connection) setCancelHandshake(cancel context.CancelFunc) {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
 	if c.cancelHandshake = cancel; c.list == nil {

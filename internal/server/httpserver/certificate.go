@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"crypto/tls"
@@ -46,13 +46,13 @@ func (c *Certificate) GetTLSConfig() *tls.Config {
 		return nil
 	}
 	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		current, _ := c.refreshCertificate()
+		current, _ := c.RefreshCertificate()
 		return current, nil
 	}}
 }
 
-// refreshCertificate returns the certificate in use, and what its operator should repair, if anything.
-func (c *Certificate) refreshCertificate() (_ *tls.Certificate, warning string) {
+// RefreshCertificate returns the certificate in use, and what its operator should repair, if anything.
+func (c *Certificate) RefreshCertificate() (_ *tls.Certificate, warning string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if time.Since(c.loadedAt) < certificateReloadInterval {
@@ -92,13 +92,14 @@ func checkValidity(leaf *x509.Certificate) error {
 	return nil
 }
 
-func (c *Certificate) newExpiryGauge() prometheus.Collector {
+// NewExpiryGauge returns the metric for the end of the validity of c, which may be nil.
+func (c *Certificate) NewExpiryGauge() prometheus.Collector {
 	options := prometheus.GaugeOpts{Name: "lindqvist_api_certificate_expiry_timestamp_seconds", Help: "The end of the API certificate's validity, in Unix time. Infinite without TLS."}
 	return prometheus.NewGaugeFunc(options, func() float64 {
 		if c == nil {
 			return math.Inf(1)
 		}
-		current, _ := c.refreshCertificate()
+		current, _ := c.RefreshCertificate()
 		return float64(current.Leaf.NotAfter.Unix())
 	})
 }

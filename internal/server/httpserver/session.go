@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"context"
@@ -27,7 +27,7 @@ func (l *sessionListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection := accepted.(*connection)
+	connection := accepted.(*Connection)
 	added := &session{plaintextConnection: connection, connection: connection, streams: newStreamCounter(&l.table.unhandledStreamCount)}
 	if l.tlsConfig != nil {
 		encrypted := tls.Server(connection, l.tlsConfig)
@@ -60,7 +60,7 @@ type plaintextConnection interface {
 // session is a connection as net/http uses it.
 type session struct {
 	plaintextConnection
-	connection *connection
+	connection *Connection
 	streams    *streamCounter
 	// runHandshake is nil without TLS, and after the first Read.
 	runHandshake func() error

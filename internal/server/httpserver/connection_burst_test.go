@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"net"
@@ -18,7 +18,7 @@ func (mockSocket) Close() error  { return nil }
 func (mockSocket) SetPaced(bool) {}
 
 func newMockListener() limitedListener {
-	return limitedListener{table: newConnectionTable(promauto.With(nil), maxConnectionCount)}
+	return limitedListener{table: newConnectionTable(promauto.With(nil), MaxConnectionCount)}
 }
 
 func TestBurstOfConnectionsWithATokenIsNotEvicted(t *testing.T) {
@@ -31,7 +31,7 @@ func TestBurstOfConnectionsWithATokenIsNotEvicted(t *testing.T) {
 				accepted := listener.newConnection(mockSocket{})
 				accepted.setActive(true)
 				time.Sleep(handlerDelay)
-				assert.NoError(t, accepted.beginRequest(nil))
+				assert.NoError(t, accepted.BeginRequest(nil))
 			})
 		}
 		group.Wait()

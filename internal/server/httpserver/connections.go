@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"bufio"
@@ -22,8 +22,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
-// maxConnectionCount bounds the memory of connections, each of which takes up to about 50 KB.
-const maxConnectionCount = 8192
+// MaxConnectionCount bounds the memory of connections, each of which takes up to about 50 KB.
+const MaxConnectionCount = 8192
 
 const (
 	// shortWriteSizeBytes is half of the HTTP/2 server's write buffer.
@@ -36,13 +36,14 @@ const (
 	authenticationTimeout = 2 * time.Second
 )
 
-func getConnectionLimit(peerCount int) int {
-	return min(descriptorlimit.GetLimit().GetAPIShare(peerCount), maxConnectionCount)
+// GetConnectionLimit returns the number of connections that the file descriptors allow beside peerCount peers.
+func GetConnectionLimit(peerCount int) int {
+	return min(descriptorlimit.GetLimit().GetAPIShare(peerCount), MaxConnectionCount)
 }
 
-// connectionTable bounds the open connections. A new one always gets in, because it evicts one that
+// ConnectionTable bounds the open connections. A new one always gets in, because it evicts one that
 // has no authenticated request in progress, and an eighth of the limit is kept from such requests.
-type connectionTable struct {
+type ConnectionTable struct {
 	limit     int
 	evictions prometheus.Counter
 	// activeRemovals wakes one waiting connection for each that leaves activeAnonymous.
@@ -55,12 +56,12 @@ type connectionTable struct {
 	anonymous, idle, busy list.List
 	// activeAnonymous is the part of anonymous that has open HTTP/2 streams, oldest first.
 	activeAnonymous                      list.List
-	busyShares                           tokenShares
+	busyShares                           TokenShares
 	anonymousWrites, authenticatedWrites writeQueue
 }
 
-func newConnectionTable(metrics promauto.Factory, limit int) *connectionTable {
-	t := &connectionTable{limit: limit, busyShares: tokenShares{}, evictions: metrics.NewCounter(prometheus.CounterOpts{
+func newConnectionTable(metrics promauto.Factory, limit int) *ConnectionTable {
+	t := &ConnectionTable{limit: limit, busyShares: TokenShares{}, evictions: metrics.NewCounter(prometheus.CounterOpts{
 		Name: "lindqvist_api_evicted_connections_total", Help: "Connections that were closed at a limit: idle or unauthenticated ones, and those with unread responses."})}
 	t.activeRemovals = make(chan struct{}, maxActiveAnonymousCount)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_connections", Help: "Open API connections."}, func() float64 {
@@ -71,18 +72,19 @@ func newConnectionTable(metrics promauto.Factory, limit int) *connectionTable {
 	return t
 }
 
-func (t *connectionTable) countConnectionsLocked() int {
+func (t *ConnectionTable) countConnectionsLocked() int {
 	return t.anonymous.Len() + t.idle.Len() + t.busy.Len()
 }
 
-func (t *connectionTable) canWait() bool {
+// CanWait reports whether enough connections are free for another request to wait for finality.
+func (t *ConnectionTable) CanWait() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.busy.Len() <= t.limit*3/4
 }
 
-// addConnection returns the connection that the caller must close to stay within the limit, or nil.
-func (t *connectionTable) addConnection(added *connection) (evicted *connection) {
+// AddConnection returns the connection that the caller must close to stay within the limit, or nil.
+func (t *ConnectionTable) AddConnection(added *Connection) (evicted *Connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.countConnectionsLocked() >= t.limit {
@@ -90,9 +92,10 @@ func (t *connectionTable) addConnection(added *connection) (evicted *connection)
 		if t.anonymous.Len() <= t.limit/8 { // New connections need time for their first request.
 			oldest = cmp.Or(t.idle.Front(), oldest)
 		}
-		evicted = oldest.Value.(*connection)
+		evicted = oldest.Value.(*Connection)
 		evicted.evictLocked()
 	}
+	added.table = t
 	added.list, added.element = &t.anonymous, t.anonymous.PushBack(added)
 	return evicted
 }
@@ -100,7 +103,7 @@ func (t *connectionTable) addConnection(added *connection) (evicted *connection)
 // limitedListener enters its connections in table.
 type limitedListener struct {
 	*net.TCPListener
-	table  *connectionTable
+	table  *ConnectionTable
 	poller *pacedsocket.Poller
 }
 
@@ -118,9 +121,9 @@ func (l limitedListener) Accept() (net.Conn, error) {
 	}
 }
 
-func (l limitedListener) newConnection(adopted socket) *connection {
-	accepted := &connection{socket: adopted, reader: bufio.NewReader(adopted), table: l.table}
-	evicted := l.table.addConnection(accepted)
+func (l limitedListener) newConnection(adopted socket) *Connection {
+	accepted := &Connection{socket: adopted, reader: bufio.NewReader(adopted)}
+	evicted := l.table.AddConnection(accepted)
 	if evicted != nil {
 		evicted.Close()
 	}
@@ -134,11 +137,12 @@ type socket interface {
 	SetPaced(isPaced bool)
 }
 
-type connection struct {
+// Connection is an accepted socket with its entry in a ConnectionTable.
+type Connection struct {
 	socket
 	// reader spares the cleartext HTTP/2 server two system calls per frame.
 	reader *bufio.Reader
-	table  *connectionTable
+	table  *ConnectionTable
 
 	// Guarded by table.mutex:
 	list              *list.List // Nil once the connection is closed.
@@ -152,11 +156,11 @@ type connection struct {
 	cancelWait        context.CancelFunc // Nil until the first waitForActiveSlotLocked.
 }
 
-func (c *connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+func (c *Connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 // Write yields after a short write of a multiplexed connection. net/http flushes whenever no frame is queued, so the
 // yield lets the responses of one commit share a system call. A backlog makes the writes long, and ends the yields.
-func (c *connection) Write(buffer []byte) (int, error) {
+func (c *Connection) Write(buffer []byte) (int, error) {
 	sizeBytes, err := c.socket.Write(buffer)
 	if len(buffer) < shortWriteSizeBytes && c.countRequests() >= minMultiplexedRequestCount {
 		runtime.Gosched()
@@ -164,13 +168,13 @@ func (c *connection) Write(buffer []byte) (int, error) {
 	return sizeBytes, err
 }
 
-func (c *connection) countRequests() int {
+func (c *Connection) countRequests() int {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
 	return c.requestCount
 }
 
-func (c *connection) Close() error {
+func (c *Connection) Close() error {
 	c.table.mutex.Lock()
 	c.moveToListLocked(nil)
 	if c.cancelHandshake != nil {
@@ -184,7 +188,7 @@ func (c *connection) Close() error {
 }
 
 // evictLocked reports whether c was open. If so, the caller must close it.
-func (c *connection) evictLocked() bool {
+func (c *Connection) evictLocked() bool {
 	if c.list == nil {
 		return false
 	}
@@ -193,7 +197,7 @@ func (c *connection) evictLocked() bool {
 	return true
 }
 
-func (c *connection) clearActiveLocked() {
+func (c *Connection) clearActiveLocked() {
 	if c.activeElement != nil {
 		c.table.activeAnonymous.Remove(c.activeElement)
 		c.activeElement = nil
@@ -206,9 +210,9 @@ func (c *connection) clearActiveLocked() {
 
 // waitForActiveSlotLocked waits while activeAnonymous is full, until its now oldest connection has had authenticationTimeout
 // or c is closed. It releases the mutex meanwhile. The caller is the goroutine that would open the streams of c.
-func (c *connection) waitForActiveSlotLocked() {
+func (c *Connection) waitForActiveSlotLocked() {
 	t := c.table
-	oldest := t.activeAnonymous.Front().Value.(*connection)
+	oldest := t.activeAnonymous.Front().Value.(*Connection)
 	ctx, cancel := context.WithDeadline(context.Background(), oldest.activeSince.Add(authenticationTimeout))
 	defer cancel()
 	c.cancelWait = cancel
@@ -223,7 +227,7 @@ func (c *connection) waitForActiveSlotLocked() {
 }
 
 // setActive records whether c has open HTTP/2 streams. It returns the connection that the caller must close, or nil.
-func (c *connection) setActive(isActive bool) (evicted *connection) {
+func (c *Connection) setActive(isActive bool) (evicted *Connection) {
 	t := c.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -235,7 +239,7 @@ func (c *connection) setActive(isActive bool) (evicted *connection) {
 		return nil
 	}
 	if t.activeAnonymous.Len() == maxActiveAnonymousCount {
-		evicted = t.activeAnonymous.Front().Value.(*connection)
+		evicted = t.activeAnonymous.Front().Value.(*Connection)
 		evicted.evictLocked()
 	}
 	c.activeElement, c.activeSince = t.activeAnonymous.PushBack(c), time.Now()
@@ -258,7 +262,7 @@ func handleConnectionState(accepted net.Conn, state http.ConnState) {
 }
 
 // moveToListLocked ignores a closed connection. A nil destination marks c as closed.
-func (c *connection) moveToListLocked(destination *list.List) {
+func (c *Connection) moveToListLocked(destination *list.List) {
 	if c.list == nil || c.list == destination {
 		return
 	}
@@ -270,8 +274,8 @@ func (c *connection) moveToListLocked(destination *list.List) {
 	}
 }
 
-// beginRequest exempts c from eviction until endRequest, or refuses the request. A nil token has no share.
-func (c *connection) beginRequest(token *tokenstore.Token) error {
+// BeginRequest exempts c from eviction until EndRequest, or refuses the request. A nil token has no share.
+func (c *Connection) BeginRequest(token *tokenstore.Token) error {
 	t := c.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -279,9 +283,9 @@ func (c *connection) beginRequest(token *tokenstore.Token) error {
 	if c.requestCount == 0 {
 		maxBusyCount := t.limit * 7 / 8
 		if t.busy.Len() >= maxBusyCount {
-			return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%d connections have requests in progress; use HTTP/2 or bulk requests", t.busy.Len())
+			return NewRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%d connections have requests in progress; use HTTP/2 or bulk requests", t.busy.Len())
 		}
-		if err := t.busyShares.acquireShare(token, t.busy.Len(), maxBusyCount, true, "connections with requests in progress"); err != nil {
+		if err := t.busyShares.AcquireShare(token, t.busy.Len(), maxBusyCount, true, "connections with requests in progress"); err != nil {
 			return err
 		}
 		c.busyToken = token
@@ -291,12 +295,13 @@ func (c *connection) beginRequest(token *tokenstore.Token) error {
 	return nil
 }
 
-func (c *connection) endRequest() {
+// EndRequest ends a request that BeginRequest has admitted.
+func (c *Connection) EndRequest() {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
 	c.requestCount--
 	if c.requestCount == 0 {
-		c.table.busyShares.releaseShare(c.busyToken)
+		c.table.busyShares.ReleaseShare(c.busyToken)
 		c.moveToListLocked(&c.table.idle)
 	}
 }

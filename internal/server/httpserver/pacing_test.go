@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"net/http"
@@ -17,17 +17,17 @@ type pacingRecorder struct {
 func (r *pacingRecorder) SetPaced(isPaced bool) { r.isPaced = isPaced }
 
 func TestWaitingLookUpsAreNotPaced(t *testing.T) {
-	var policy pacingPolicy
+	var policy PacingPolicy
 	var connection pacingRecorder
 	for range 2 * minPacedRequestsPerSecond {
-		policy.updateConnection(&connection, http.MethodGet, true)
+		policy.UpdateConnection(&connection, http.MethodGet, true)
 	}
 	require.False(t, connection.isPaced)
 }
 
 func TestOnlyFrequentWaitingRequestsArePaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var policy pacingPolicy
+		var policy PacingPolicy
 		var connection pacingRecorder
 		for _, step := range []struct {
 			name                string
@@ -45,7 +45,7 @@ func TestOnlyFrequentWaitingRequestsArePaced(t *testing.T) {
 		} {
 			time.Sleep(step.delay)
 			for range step.requestCount {
-				policy.updateConnection(&connection, http.MethodPost, step.isWaiting)
+				policy.UpdateConnection(&connection, http.MethodPost, step.isWaiting)
 			}
 			require.Equal(t, step.expected, connection.isPaced, step.name)
 		}

@@ -1,7 +1,6 @@
-package api
+package httpserver
 
 import (
-	"context"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
@@ -28,11 +27,11 @@ func TestFloodOfHandshakesDelaysAnotherHostByOneTurn(t *testing.T) {
 		var group sync.WaitGroup
 		for index := range 2000 {
 			address := netip.AddrFrom16([16]byte{0: 0xfd, 14: byte(index >> 8), 15: byte(index)})
-			group.Go(func() { _ = scheduler.runStep(t.Context(), address, sign) })
+			group.Go(func() { _ = scheduler.RunStep(t.Context(), address, sign) })
 		}
 		time.Sleep(time.Second)
 		startTime := time.Now()
-		require.NoError(t, scheduler.runStep(t.Context(), netip.MustParseAddr("127.0.0.1"), sign))
+		require.NoError(t, scheduler.RunStep(t.Context(), netip.MustParseAddr("127.0.0.1"), sign))
 		require.LessOrEqual(t, time.Since(startTime), 6*signatureDuration)
 		group.Wait()
 		require.Empty(t, scheduler.hosts)
@@ -65,11 +64,11 @@ func TestServerSignsOneHandshakeOfAHostAtATime(t *testing.T) {
 	certificate.PrivateKey = signer
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	b := newBudget(nil, maxConnectionCount)
-	handler := &Handler{Handler: http.NotFoundHandler(), connections: b.connections, handshakes: b.handshakes, submissionLog: &submissionLog{}, republishRevocations: func(context.Context) {}}
+	httpServer := NewServer(nil, MaxConnectionCount)
+	handler := http.NotFoundHandler()
 	var server, clients sync.WaitGroup
 	server.Go(func() {
-		_ = Serve(t.Context(), listener, handler, &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &certificate, nil }})
+		_ = httpServer.Serve(t.Context(), listener, handler, &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &certificate, nil }})
 	})
 	t.Cleanup(server.Wait)
 	for index := range 16 {

@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"container/list"
@@ -18,14 +18,14 @@ const (
 	deadlineRefreshInterval = time.Second
 )
 
-// writeQueue holds the blocked writes that no other limit bounds, oldest first. connectionTable.mutex guards it.
+// writeQueue holds the blocked writes that no other limit bounds, oldest first. ConnectionTable.mutex guards it.
 type writeQueue struct {
 	writes    list.List // Of *blockedWrite.
 	sizeBytes int
 }
 
 type blockedWrite struct {
-	connection *connection
+	connection *Connection
 	sizeBytes  int
 	queue      *writeQueue
 	element    *list.Element // Nil once the write has left queue.
@@ -41,14 +41,14 @@ func (w *blockedWrite) removeLocked() {
 
 // beginWrite counts a write until endWrite. Beyond the limit it closes the connections of the oldest writes, because
 // a refusal would be one more unread response, and a stream cannot be reset while the client reads nothing.
-func (c *connection) beginWrite(sizeBytes int) *blockedWrite {
+func (c *Connection) beginWrite(sizeBytes int) *blockedWrite {
 	t := c.table
 	t.mutex.Lock()
 	added, limitBytes := &blockedWrite{connection: c, sizeBytes: streamSizeBytes + sizeBytes, queue: &t.anonymousWrites}, anonymousUnreadLimitBytes
 	if c.hasPresentedToken {
 		added.queue, limitBytes = &t.authenticatedWrites, authenticatedUnreadLimitBytes
 	}
-	var evicted []*connection
+	var evicted []*Connection
 	for added.queue.sizeBytes+added.sizeBytes > limitBytes && added.queue.writes.Len() > 0 {
 		oldest := added.queue.writes.Front().Value.(*blockedWrite)
 		oldest.removeLocked()
@@ -65,72 +65,72 @@ func (c *connection) beginWrite(sizeBytes int) *blockedWrite {
 	return added
 }
 
-func (c *connection) endWrite(write *blockedWrite) {
+func (c *Connection) endWrite(write *blockedWrite) {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
 	write.removeLocked()
 }
 
-// boundedWriter bounds the duration of every write, and the memory that unread responses hold.
-type boundedWriter struct {
+// BoundedWriter bounds the duration of every write, and the memory that unread responses hold.
+type BoundedWriter struct {
 	http.ResponseWriter
-	connection *connection // Nil without Serve.
+	Connection *Connection // Nil without Serve.
 	isHTTP2    bool
-	// isAdmitted is set while the request holds a slot of its class. isMetered is set if the budget also covers its response.
-	isAdmitted, isMetered bool
+	// IsAdmitted is set while the request holds a slot of its class. IsMetered is set if the budget also covers its response.
+	IsAdmitted, IsMetered bool
 	isFinished            bool
 	deadline              time.Time
 }
 
-// wrapWriter returns writer itself if it is a boundedWriter.
-func wrapWriter(writer http.ResponseWriter, request *http.Request) *boundedWriter {
-	if bounded, isBounded := writer.(*boundedWriter); isBounded {
+// WrapWriter returns writer itself if it is a BoundedWriter.
+func WrapWriter(writer http.ResponseWriter, request *http.Request) *BoundedWriter {
+	if bounded, isBounded := writer.(*BoundedWriter); isBounded {
 		return bounded
 	}
-	connection, _ := request.Context().Value(connectionKey{}).(*connection)
-	return &boundedWriter{ResponseWriter: writer, connection: connection, isHTTP2: request.ProtoMajor == 2}
+	connection, _ := request.Context().Value(connectionKey{}).(*Connection)
+	return &BoundedWriter{ResponseWriter: writer, Connection: connection, isHTTP2: request.ProtoMajor == 2}
 }
 
 // Unwrap serves http.ResponseController.
-func (w *boundedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w *BoundedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // SetWriteDeadline serves http.ResponseController.
-func (w *boundedWriter) SetWriteDeadline(deadline time.Time) error {
+func (w *BoundedWriter) SetWriteDeadline(deadline time.Time) error {
 	w.deadline = deadline
 	return http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)
 }
 
 // refreshDeadline ignores a failure, after which the server's WriteTimeout still applies.
-func (w *boundedWriter) refreshDeadline() {
+func (w *BoundedWriter) refreshDeadline() {
 	if deadline := time.Now().Add(writeTimeout); deadline.Sub(w.deadline) > deadlineRefreshInterval {
 		_ = w.SetWriteDeadline(deadline)
 	}
 }
 
-func (w *boundedWriter) isCounted(sizeBytes int) bool {
-	return w.connection != nil && (!w.isAdmitted || (!w.isMetered && sizeBytes > bufferedSizeBytes))
+func (w *BoundedWriter) isCounted(sizeBytes int) bool {
+	return w.Connection != nil && (!w.IsAdmitted || (!w.IsMetered && sizeBytes > bufferedSizeBytes))
 }
 
-func (w *boundedWriter) Write(data []byte) (int, error) {
+func (w *BoundedWriter) Write(data []byte) (int, error) {
 	w.refreshDeadline()
 	if w.isCounted(len(data)) {
-		defer w.connection.endWrite(w.connection.beginWrite(len(data)))
+		defer w.Connection.endWrite(w.Connection.beginWrite(len(data)))
 	}
 	return w.ResponseWriter.Write(data)
 }
 
 // FlushError serves http.ResponseController.
-func (w *boundedWriter) FlushError() error {
+func (w *BoundedWriter) FlushError() error {
 	w.refreshDeadline()
 	if w.isCounted(0) {
-		defer w.connection.endWrite(w.connection.beginWrite(0))
+		defer w.Connection.endWrite(w.Connection.beginWrite(0))
 	}
 	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 
-// finishResponse waits until the client has room for the rest of an HTTP/2 response. net/http would do so after the
+// FinishResponse waits until the client has room for the rest of an HTTP/2 response. net/http would do so after the
 // handler's return, where no limit counts the stream. The limit on connections bounds HTTP/1.1 responses.
-func (w *boundedWriter) finishResponse(request *http.Request) {
+func (w *BoundedWriter) FinishResponse(request *http.Request) {
 	if w.isFinished {
 		return
 	}

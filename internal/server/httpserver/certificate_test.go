@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"crypto/tls"
@@ -24,7 +24,7 @@ func TestCertificateWarnsBeforeExpiryAndSurvivesAnIncompleteRenewal(t *testing.T
 		expectAfter := func(delay time.Duration, expected *x509.Certificate, expectedWarning string) {
 			t.Helper()
 			time.Sleep(delay)
-			actual, warning := certificate.refreshCertificate()
+			actual, warning := certificate.RefreshCertificate()
 			if actual.Leaf != expected || !strings.Contains(warning, expectedWarning) || (warning == "") != (expectedWarning == "") {
 				t.Errorf("expiry %s and warning %q, expected %s and %q", actual.Leaf.NotAfter, warning, expected.NotAfter, expectedWarning)
 			}

@@ -1,4 +1,4 @@
-package api
+package httpserver
 
 import (
 	"net/http"
@@ -9,15 +9,16 @@ import (
 // minPacedRequestsPerSecond is the rate of waiting requests from which several share each poll of the paced connections.
 const minPacedRequestsPerSecond = 300
 
-// pacingPolicy paces the connections whose latest request is a submission that waits for finality, which takes far longer
+// PacingPolicy paces the connections whose latest request is a submission that waits for finality, which takes far longer
 // than pacing delays it. It counts arrivals, because each commit ends most of the requests in progress.
-type pacingPolicy struct {
+type PacingPolicy struct {
 	mutex                       sync.Mutex
 	unixSecond                  int64
 	currentCount, previousCount int // Waiting requests in unixSecond and in the second before it.
 }
 
-func (p *pacingPolicy) updateConnection(connection socket, method string, isWaiting bool) {
+// UpdateConnection applies the policy to the latest request of connection.
+func (p *PacingPolicy) UpdateConnection(connection socket, method string, isWaiting bool) {
 	requestsPerSecond := 0
 	// A look-up often has its result at once, so one sequential client could reach the rate.
 	if isWaiting && method == http.MethodPost {
@@ -26,7 +27,7 @@ func (p *pacingPolicy) updateConnection(connection socket, method string, isWait
 	connection.SetPaced(requestsPerSecond >= minPacedRequestsPerSecond)
 }
 
-func (p *pacingPolicy) recordWaitingRequest(unixSecond int64) (requestsPerSecond int) {
+func (p *PacingPolicy) recordWaitingRequest(unixSecond int64) (requestsPerSecond int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch unixSecond {

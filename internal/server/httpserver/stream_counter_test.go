@@ -1,8 +1,7 @@
-package api
+package httpserver
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -80,7 +79,7 @@ func TestStreamAtTheLimitWaitsForAHandlerOfItsConnection(t *testing.T) {
 }
 
 // startServer returns the address of a server that responds with the protocol of the request, and a client's TLS configuration or nil.
-func startServer(t *testing.T, usesTLS bool) (address string, clientConfig *tls.Config, _ *connectionTable) {
+func startServer(t *testing.T, usesTLS bool) (address string, clientConfig *tls.Config, _ *ConnectionTable) {
 	var serverConfig *tls.Config
 	if usesTLS {
 		source := httptest.NewTLSServer(nil)
@@ -90,13 +89,13 @@ func startServer(t *testing.T, usesTLS bool) (address string, clientConfig *tls.
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	b := newBudget(nil, maxConnectionCount)
+	httpServer := NewServer(nil, MaxConnectionCount)
 	echoProtocol := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { fmt.Fprint(writer, request.Proto) })
-	handler := &Handler{Handler: echoProtocol, connections: b.connections, handshakes: b.handshakes, submissionLog: &submissionLog{}, republishRevocations: func(context.Context) {}}
+	handler := echoProtocol
 	var server sync.WaitGroup
-	server.Go(func() { _ = Serve(t.Context(), listener, handler, serverConfig) })
+	server.Go(func() { _ = httpServer.Serve(t.Context(), listener, handler, serverConfig) })
 	t.Cleanup(server.Wait)
-	return listener.Addr().String(), clientConfig, b.connections
+	return listener.Addr().String(), clientConfig, httpServer.ConnectionTable
 }
 
 func fetchBody(transport *http.Transport, url string) (string, error) {
