@@ -54,6 +54,8 @@ type ReturnRequest struct {
 	Reason         string    `json:"reason" example:"AC04" doc:"An ISO 20022 code, such as FOCR after a recall. Every member can read it."`
 	Memo           string    `json:"memo,omitzero"`
 	ExpiresAt      time.Time `json:"expires_at,omitzero"`
+
+	AllowsEqualPayments bool `json:"allow_equal_payments,omitzero" doc:"States that this is a new return, although it or an earlier one of the transfer is a pacs.004 without a RtrId."`
 }
 
 // RecallRequest asks the creditor of a final transfer of the node's member to return it.

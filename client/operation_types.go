@@ -21,6 +21,8 @@ type TransferRequest struct {
 	ExpiresAt     time.Time       `json:"expires_at,omitzero" doc:"The last ledger time at which it can execute. Default: ledger time plus the default lifetime."`
 	RetryOf       *uint64         `json:"retry_of,omitzero" nullable:"false" doc:"Makes one new attempt under the ID: the position of its rejection with AM04, or the marker_position of its expiry."`
 	Label         string          `json:"label,omitzero" doc:"Up to 64 bytes of UTF-8 that every member can read."`
+
+	DuplicateCheck *DuplicateCheck `json:"duplicate_check,omitzero" doc:"Refuses the transfer if it equals a recent payment of another origin."`
 }
 
 // BulkRequest holds up to MaxBulkTransferCount independent transfers.

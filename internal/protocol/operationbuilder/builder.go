@@ -22,6 +22,7 @@ type Fields struct {
 	ExpiresAt                                                         time.Time
 	RetryOf                                                           *uint64
 	Label                                                             string
+	DuplicateCheck                                                    *DuplicateCheck
 }
 
 // CounterLegFields has the layout of client.CounterLeg, which converts to it.
@@ -94,6 +95,7 @@ func BuildOperation(epoch *protocol.Epoch, kind protocol.OperationKind, member p
 	operation.Memo = parser.parseMemo(text[memoOffset:])
 	operation.ExpiresAtMs = parser.parseExpiry(fields.ExpiresAt, kind == protocol.KindExchange)
 	parser.addExtensions(&operation, &fields)
+	parser.checkDuplicateCheck(fields.DuplicateCheck, kind == protocol.KindTransfer)
 	return operation, cmp.Or(parser.err, CheckIDs(operation))
 }
 

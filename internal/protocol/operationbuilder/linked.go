@@ -51,6 +51,7 @@ func BuildPolicy(timing protocol.Timing, member protocol.MemberIndex, fields Pol
 type LinkedFields struct {
 	ID, OriginalDebtor, OriginalID, Amount, Reason, Memo string
 	ExpiresAt                                            time.Time
+	AllowsEqualPayments                                  bool
 }
 
 // AcceptanceFields has the layout of client.AcceptanceRequest, which converts to it.

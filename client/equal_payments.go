@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+)
+
+// CodeEqualPayment is the Problem.Code of a transfer or return that equals an earlier payment under another ID.
+const CodeEqualPayment = "equal_payment"
+
+// maxCheckBodyBytes keeps a request of FindEqualPayments below the 1 MiB that proxies accept.
+const maxCheckBodyBytes = 900 << 10
+
+// DuplicateCheck asks the member's node to refuse a transfer that equals a recent payment of another origin. The origin
+// names the file from which the transfer's ID was derived, and is empty for an ID that the row states.
+type DuplicateCheck = operationbuilder.DuplicateCheck
+
+// EqualPayment is the latest payment because of which the node refuses a transfer with a DuplicateCheck.
+type EqualPayment struct {
+	Index     int       `json:"index" doc:"The index of the transfer in the request."`
+	ID        string    `json:"id" format:"uuid" doc:"The earlier payment, or the retry that paid it."`
+	Status    Status    `json:"status" enum:"reserved,final"`
+	Position  uint64    `json:"position"`
+	Time      time.Time `json:"time" doc:"The ledger time at which it was paid or reserved."`
+	HasOrigin bool      `json:"has_origin" doc:"False if it was sent without a duplicate_check, as all payments were before protocol version 4."`
+}
+
+// String returns a predicate for the refused transfer.
+func (p EqualPayment) String() string {
+	verb := "paid"
+	if p.Status == StatusReserved {
+		verb = "reserved"
+	}
+	return fmt.Sprintf("equals payment %s, which was %s at %s", p.ID, verb, p.Time.UTC().Format(time.RFC3339))
+}
+
+// EqualPaymentList has one element for each refused transfer, in request order.
+type EqualPaymentList struct {
+	EqualPayments []EqualPayment `json:"equal_payments" nullable:"false"`
+}
+
+// FindEqualPayments lists the transfers that the member's node would refuse with CodeEqualPayment. It sends no payment.
+// A transfer needs no ID, and one without a DuplicateCheck is checked like one with an empty origin.
+func (c *Client) FindEqualPayments(ctx context.Context, transfers []TransferRequest) (payments []EqualPayment, _ error) {
+	for firstIndex, endIndex := 0, 0; firstIndex < len(transfers); firstIndex = endIndex {
+		body := []byte(`{"transfers":[`)
+		for ; endIndex < min(len(transfers), firstIndex+MaxBulkTransferCount) && len(body) < maxCheckBodyBytes; endIndex++ {
+			item, err := encodeBody(&transfers[endIndex])
+			if err != nil {
+				return nil, err
+			}
+			body = append(append(body, item...), ',')
+		}
+		list, err := fetchJSON[EqualPaymentList](ctx, c, request{path: "/v1/transfers/equal", body: append(body[:len(body)-1], "]}"...)})
+		if err != nil {
+			return nil, err
+		}
+		for _, payment := range list.EqualPayments {
+			if payment.Index < 0 || payment.Index >= endIndex-firstIndex {
+				return nil, fmt.Errorf("the response has index %d, expected 0 to %d", payment.Index, endIndex-firstIndex-1)
+			}
+			payment.Index += firstIndex
+			payments = append(payments, payment)
+		}
+	}
+	return payments, nil
+}

@@ -1,0 +1,79 @@
+package iso20022
+
+import (
+	"bytes"
+	"cmp"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+)
+
+// detailsMemoPrefix starts the uncompressed memo of a PaymentDetails, which has no group header.
+const detailsMemoPrefix = MemoPrefix + `2,"message":"` + transferDefinition + `","payment":`
+
+// Identity holds the values by which a pacs.008 transaction is recognized in another message, with or without its UETR.
+type Identity struct {
+	MessageID, InstructionID, EndToEndID, TransactionID string
+	// Customers has the names and accounts of Dbtr and Cdtr. It is nil for a memo of format 1, which may have shortened them.
+	Customers []string
+}
+
+// FindIdentity reports whether memo is a transaction of a pacs.008 message. It builds few elements, since it runs during commits.
+func FindIdentity(memo []byte) (_ Identity, isFound bool) {
+	if !bytes.HasPrefix(memo, []byte(MemoPrefix)) || bytes.HasPrefix(memo, []byte(detailsMemoPrefix)) {
+		return Identity{}, false
+	}
+	if bytes.HasPrefix(memo, []byte(format1MemoPrefix)) {
+		return findFormat1Identity(string(memo))
+	}
+	var content struct {
+		Definition string `json:"message"`
+		Group      *struct {
+			MessageID *Element `json:"MsgId"`
+		} `json:"group"`
+		Transaction struct {
+			Identifiers     *Element `json:"PmtId"`
+			Debtor          *Element `json:"Dbtr"`
+			DebtorAccount   *Element `json:"DbtrAcct"`
+			Creditor        *Element `json:"Cdtr"`
+			CreditorAccount *Element `json:"CdtrAcct"`
+		} `json:"payment"`
+	}
+	document, err := decompressMemo(memo)
+	if err != nil || json.Unmarshal(document, &content) != nil || content.Group == nil || !strings.HasPrefix(content.Definition, TypeTransfer) {
+		return Identity{}, false
+	}
+	transaction := &content.Transaction
+	return Identity{
+		MessageID:     strings.TrimSpace(cmp.Or(content.Group.MessageID, &Element{}).Text),
+		InstructionID: transaction.Identifiers.GetValue("InstrId"),
+		EndToEndID:    transaction.Identifiers.GetValue("EndToEndId"),
+		TransactionID: transaction.Identifiers.GetValue("TxId"),
+		Customers: []string{
+			transaction.Debtor.GetValue("Nm"), getAccountID(transaction.DebtorAccount),
+			transaction.Creditor.GetValue("Nm"), getAccountID(transaction.CreditorAccount),
+		},
+	}, true
+}
+
+func findFormat1Identity(memo string) (_ Identity, isFound bool) {
+	decoded := decodeFormat1Memo(memo)
+	if decoded == nil {
+		return Identity{}, false
+	}
+	return Identity{
+		MessageID: strings.TrimSpace(decoded.MessageID), InstructionID: strings.TrimSpace(decoded.Details.InstructionID),
+		EndToEndID: strings.TrimSpace(decoded.Details.EndToEndID), TransactionID: strings.TrimSpace(decoded.Details.TransactionID),
+	}, true
+}
+
+func getAccountID(account *Element) string {
+	return cmp.Or(account.GetValue("Id/IBAN"), account.GetValue("Id/Othr/Id"), account.GetValue("Prxy/Id"))
+}
+
+// LacksReturnID reports whether memo is a transaction of a pacs.004 without a RtrId. The ID of such a return
+// follows from the MsgId, so it does not identify the same return in another message.
+func LacksReturnID(memo string) bool {
+	payment, err := DecodeMemo(memo)
+	return err == nil && strings.HasPrefix(payment.Definition, TypeReturn) && payment.Transaction.GetValue("RtrId") == ""
+}

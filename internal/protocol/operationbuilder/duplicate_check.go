@@ -1,0 +1,24 @@
+package operationbuilder
+
+// maxOriginBytes holds a UUID or a hexadecimal SHA-256.
+const maxOriginBytes = 64
+
+// DuplicateCheck asks the member's node to refuse a transfer that equals a recent payment of another origin.
+type DuplicateCheck struct {
+	Origin              string  `json:"origin,omitzero" doc:"Up to 64 bytes that name the file from which the ID was derived. Omit it if the row states its own ID. Other members can confirm a guess."`
+	AllowsEqualPayments bool    `json:"allow_equal_payments,omitzero" doc:"States that the transfer is a new payment even if an equal one was paid. Later transfers are still compared with it."`
+	SincePosition       *uint64 `json:"since_position,omitzero" nullable:"false" doc:"Equal payments from this ledger position on count at any age."`
+	EarlierID           string  `json:"earlier_id,omitzero" format:"uuid" doc:"An equal row of the same file that was paid without an origin. Such payments up to that one do not count."`
+}
+
+func (p *parser) checkDuplicateCheck(check *DuplicateCheck, isTransfer bool) {
+	switch {
+	case check == nil:
+	case !isTransfer:
+		p.rejectField("duplicate_check", "CH17", "the field needs the type transfer")
+	case len(check.Origin) > maxOriginBytes:
+		p.rejectField("duplicate_check.origin", "CH16", "size %d bytes exceeds the maximum %d", len(check.Origin), maxOriginBytes)
+	case check.EarlierID != "":
+		p.parseID("duplicate_check.earlier_id", check.EarlierID)
+	}
+}
