@@ -69,7 +69,7 @@ func (c *compromise) addSecretCheck(check secretCheck) {
 // requireRecovery requires that each node of the member pays, and that each stolen secret is refused.
 func (c *compromise) requireRecovery() {
 	for _, o := range c.memberNodes {
-		o.runScript(0, transferCommand+"member-001/usd")
+		o.runScript(0, newTransferCommand()+"member-001/usd")
 	}
 	for _, check := range c.secretChecks {
 		check(false)
@@ -198,7 +198,7 @@ func (o *operator) newTokenClient(secret string) *client.Client {
 func (c *compromise) stealToken(secret string) {
 	c.addSecretCheck(func(isValid bool) {
 		for _, o := range c.memberNodes {
-			for _, command := range []string{transferCommand + "member-001/usd", "lindqvist statement usd"} {
+			for _, command := range []string{newTransferCommand() + "member-001/usd", "lindqvist statement usd"} {
 				o.requireScriptResult(isValid, command, client.CodeUnauthenticated, "LINDQVIST_API_TOKEN="+secret)
 			}
 		}
@@ -318,7 +318,7 @@ func (c *compromise) stealIdentityKey(machine *operator) {
 				return err == nil && slices.ContainsFunc(peers, func(peer client.Peer) bool { return strings.Contains(peer.LastError, "bad certificate") })
 			})
 		}
-		c.counterparty.runScript(0, transferCommand+machine.Member+"/usd")
+		c.counterparty.runScript(0, newTransferCommand()+machine.Member+"/usd")
 		require.Less(c.t, machine.getEpoch(), c.counterparty.getEpoch())
 		machine.stopNode(syscall.SIGKILL)
 	})

@@ -49,13 +49,13 @@ func TestMembersWithLostVoteLogsBecomeSigners(t *testing.T) {
 	for _, o := range c[2:] {
 		o.waitUntilVoting(1)
 	}
-	c[0].runScript(0, transferCommand+"member-001/usd")
+	c[0].runScript(0, newTransferCommand()+"member-001/usd")
 
 	// The node starts again in epoch 0, where it is no signer, and has voted in epoch 1.
 	c[4].restartWithEmptyDisk()
 	c[4].waitUntilVoting(1)
 	signalAndWait(t, c[3].Node, syscall.SIGKILL) // Finality now needs the votes of both.
-	c[0].runScript(0, transferCommand+"member-001/usd")
+	c[0].runScript(0, newTransferCommand()+"member-001/usd")
 	for _, o := range []*operator{c[2], c[4], c[5]} {
 		status, err := o.client.GetStatus(t.Context())
 		if err != nil || len(status.Evidence) > 0 {

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
@@ -63,8 +65,8 @@ func (c cooperative) checkWithdrawal(t *testing.T) {
 
 func (c cooperative) checkCurrencyIssuerAndParameter(t *testing.T) {
 	c.enactChange("--currency XTS:3 --issuer XTS:member-001:100 --parameter default_lifetime_ms=45000")
-	c[1].runScript(0, "lindqvist account open xts --currency XTS; lindqvist account issue xts --amount 100 --currency XTS")
-	devnettest.RequireText(t, c[1].runScript(1, "lindqvist account issue xts --amount 0.001 --currency XTS"), "AM14")
+	c[1].runScript(0, "lindqvist account open xts --currency XTS; lindqvist account issue xts --amount 100 --currency XTS --id "+uuid.NewString())
+	devnettest.RequireText(t, c[1].runScript(1, "lindqvist account issue xts --amount 0.001 --currency XTS --id "+uuid.NewString()), "AM14")
 	devnettest.RequireText(t, c[1].runBlock("governance list\n"), "member-001 100.000", `"default_lifetime_ms":45000`)
 }
 
@@ -100,8 +102,8 @@ func (c cooperative) checkPaymentAndMemoKeyRotation(t *testing.T) {
 	o.waitUntilReady()
 	c.updateMember(o, "update --keys new-keys.json")
 	devnettest.RequireText(t, o.runGovernance(0, "update --keys new-keys.json"), "nothing was sent")
-	c[0].runScript(0, transferCommand+"member-004/usd --memo received-after")
-	o.runScript(0, transferCommand+"member-000/usd --memo sent-after")
+	c[0].runScript(0, newTransferCommand()+"member-004/usd --memo received-after")
+	o.runScript(0, newTransferCommand()+"member-000/usd --memo sent-after")
 	const verifyCommand = "lindqvist receipt verify --genesis ../genesis.json "
 	devnettest.RequireText(t, o.runScript(0, verifyCommand+"old-receipt.json"), "sent-before")
 	for transfer, memo := range map[string]string{"member-004/" + oldTransferID: "sent-before", "member-000/" + receivedTransferID: "received-before"} {
@@ -113,9 +115,9 @@ func (c cooperative) checkPaymentAndMemoKeyRotation(t *testing.T) {
 func (c cooperative) checkSuspension(t *testing.T) {
 	c.enactChange("--suspend member-004")
 	c[4].waitForWarning("this member is suspended")
-	devnettest.RequireText(t, c[4].runScript(1, transferCommand+"member-000/usd"), "no authority")
+	devnettest.RequireText(t, c[4].runScript(1, newTransferCommand()+"member-000/usd"), "no authority")
 	devnettest.RequireText(t, c[4].runGovernance(1, "propose --currency JPY"), "of an active member")
-	devnettest.RequireText(t, c[0].runScript(1, transferCommand+"member-004/usd"), "CNOR")
+	devnettest.RequireText(t, c[0].runScript(1, newTransferCommand()+"member-004/usd"), "CNOR")
 }
 
 // checkKeyReplacement follows the runbook for a member that has lost its data, configuration and keys.
@@ -133,7 +135,7 @@ func (c cooperative) checkKeyReplacement(t *testing.T) {
 func (c cooperative) checkReinstatement(t *testing.T) {
 	o := c[4]
 	c.enactChange("--reinstate member-004")
-	o.runScript(0, transferCommand+"member-000/usd")
+	o.runScript(0, newTransferCommand()+"member-000/usd")
 	epoch := o.getEpoch()
 	hash := findProposalHash(t, o.runGovernance(0, "propose --add-signer member-004 --add-producer member-004"))
 	o.waitUntilAbleToSign() // Its vote log was lost with its keys.
@@ -145,7 +147,7 @@ func (c cooperative) checkReinstatement(t *testing.T) {
 		return status.Finality.Epoch > epoch && status.Finality.SignerState == "voting"
 	})
 	signalAndWait(t, c[3].Node, syscall.SIGTERM) // Finality now needs the votes of member-004.
-	o.runScript(0, transferCommand+"member-000/usd")
+	o.runScript(0, newTransferCommand()+"member-000/usd")
 }
 
 // startCooperative starts a devnet with flags.
@@ -177,4 +179,9 @@ func TestEachGovernanceActionTakesEffect(t *testing.T) {
 	c.checkSuspension(t)
 	c.checkKeyReplacement(t)
 	c.checkReinstatement(t)
+}
+
+// newTransferCommand returns transferCommand with a new ID.
+func newTransferCommand() string {
+	return strings.Replace(transferCommand, "--from", "--id "+uuid.NewString()+" --from", 1)
 }

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/bench"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
@@ -139,7 +141,7 @@ func checkRotationAfterTransfer(t *testing.T, operators []*operator, account, sp
 	devnettest.RequireText(t, candidate.runScript(0, "lindqvist transfer show member-000/"+oldTransferID), "invoice-17")
 	candidate.runScript(0, "lindqvist receipt member-000/"+oldTransferID+" --output receipt.json; lindqvist receipt verify --genesis genesis.json receipt.json")
 	debtor.runScript(0, "lindqvist receipt verify --genesis genesis.json old-receipt.json")
-	candidate.runScript(0, "lindqvist transfer --from usd --to member-000/"+account+" --amount 1 --currency USD --memo refund")
+	candidate.runScript(0, "lindqvist transfer --from usd --to member-000/"+account+" --amount 1 --currency USD --memo refund --id "+uuid.NewString())
 }
 
 // removeFounder ends in epoch 9, with the members after the first.
@@ -155,7 +157,7 @@ func removeFounder(t *testing.T, operators []*operator, account string) {
 		devnettest.RequireText(t, remaining[0].runBlock("governance submit"), "epoch 8")
 	}
 	waitForEpoch(operators, 8)
-	payment := "lindqvist transfer --timeout 1s --from " + account + " --to member-001/" + account + " --amount 1 --currency USD"
+	payment := "lindqvist transfer --timeout 1s --from " + account + " --to member-001/" + account + " --amount 1 --currency USD --id " + uuid.NewString()
 	devnettest.RequireText(t, operators[2].runScript(1, payment), "no authority")
 
 	devnettest.RequireText(t, remaining[0].runGovernance(1, "propose --parameter k=2"), "honest anticone size")

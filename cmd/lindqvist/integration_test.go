@@ -113,9 +113,9 @@ func (c *cluster) testMoney(t *testing.T) {
 		lindqvist account open reserve --currency EUR
 		lindqvist account issue reserve --amount 500 --currency EUR --id $(printf 00000000-0000-4000-8000-%012d 1)
 		lindqvist receipt $(printf 00000000-0000-4000-8000-%012d 1) --output older.json
-		lindqvist account issue reserve --amount 1000000000 --currency EUR || echo "above the cap"
-		lindqvist account issue eur --amount 1 --currency EUR --devnet "$DEVNET" --member member-001 || echo "no issuer"
-		lindqvist account redeem reserve --amount 200 --currency EUR
+		lindqvist account issue reserve --amount 1000000000 --currency EUR --id 18ad42d4-2769-4032-b1ce-6f13636a3151 || echo "above the cap"
+		lindqvist account issue eur --amount 1 --currency EUR --id f7340fff-7f01-435e-b3e2-f8d5e9372872 --devnet "$DEVNET" --member member-001 || echo "no issuer"
+		lindqvist account redeem reserve --amount 200 --currency EUR --id aca9d6dd-073a-4db9-851a-43fd650c304d
 		for amount in 2000000 110; do
 			lindqvist exchange offer --from reserve --to member-003/eur --amount 100 --currency EUR --id $(printf 00000000-0000-4000-8000-%012d $amount) \
 				--counter-from usd --counter-to usd --counter-amount $amount --counter-currency USD > offer.json
@@ -189,7 +189,7 @@ func (c *cluster) testNodeExample(t *testing.T) {
 func (c *cluster) testAudit(t *testing.T) {
 	output := c.runScript(t, 0, `
 		lindqvist audit export --output ledger.export
-		lindqvist transfer --from usd --to member-001/usd --amount 1 --currency USD
+		lindqvist transfer --from usd --to member-001/usd --amount 1 --currency USD --id 8d2fa1d5-cf70-4bb5-bc2e-b35e410b465d
 		lindqvist audit export --output ledger.export
 		lindqvist audit --genesis "$DEVNET/genesis.json" ledger.export
 		head -c 100000 ledger.export > truncated.export

@@ -80,7 +80,7 @@ func (m *measuredLedger) measure(b *testing.B, name string, run func(b *testing.
 
 // expandTemplate replaces the placeholders of a path or command line.
 func (m *measuredLedger) expandTemplate(template string, sample *client.Entry) string {
-	return strings.NewReplacer("{id}", sample.ID, "{position}", fmt.Sprint(*sample.Position), "{time}", sample.Time.Format(time.RFC3339Nano),
+	return strings.NewReplacer("{new_id}", uuid.NewString(), "{id}", sample.ID, "{position}", fmt.Sprint(*sample.Position), "{time}", sample.Time.Format(time.RFC3339Nano),
 		"{account}", m.payment.DebitAccount, "{uuid}", uuid.NewString(),
 		"{genesis}", filepath.Join(m.cluster.directory, "genesis.json")).Replace(template)
 }
@@ -191,8 +191,8 @@ func (m *measuredLedger) measureWrites(b *testing.B) {
 	m.measure(b, "api/issue", func(b *testing.B, _ *client.Entry) {
 		must(m.clients[0].IssueMoney(b.Context(), client.IssueRequest{ID: uuid.NewString(), Creditor: "member-000", CreditAccount: m.payment.DebitAccount, Amount: "1", Currency: "USD"}, wait))
 	})
-	m.measureCommand(b, "transfer", "transfer --from {account} --to member-001/{account} --amount 0.01 --currency USD")
-	m.measureCommand(b, "issue", "account issue {account} --amount 1 --currency USD")
+	m.measureCommand(b, "transfer", "transfer --id {new_id} --from {account} --to member-001/{account} --amount 0.01 --currency USD")
+	m.measureCommand(b, "issue", "account issue {account} --id {new_id} --amount 1 --currency USD")
 }
 
 func (m *measuredLedger) measureBulkCommands(b *testing.B) {

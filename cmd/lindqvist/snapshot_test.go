@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
@@ -27,7 +29,7 @@ func TestAdmittedMemberStartsFromASnapshotOfALaterEpoch(t *testing.T) {
 	admitCandidate(t, operators)
 	debtor, candidate := operators[0], operators[4]
 	candidate.runScript(0, "lindqvist account open usd --currency USD")
-	debtor.runScript(0, "lindqvist transfer --from usd --to member-004/usd --amount 5 --currency USD")
+	debtor.runScript(0, "lindqvist transfer --from usd --to member-004/usd --amount 5 --currency USD --id "+uuid.NewString())
 	candidate.process.Stop(t, os.Interrupt)
 	stoppedAt := time.Now()
 	debtor.waitForStatus("a later snapshot", func(status client.StatusReport) bool { return status.Checkpoint.Time.Sub(stoppedAt) > 6*time.Second })

@@ -66,7 +66,11 @@ func newLinkedCommands(environment *environment) []*cobra.Command {
 // newLinkedCommand returns a command whose argument names an original. Of flagNames, only memo is optional.
 func newLinkedCommand(environment *environment, use, summary string, submit submitLinkedFunc, flagNames ...string) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: usage.RequireArguments(1)}
-	flags := addSubmissionFlags(command)
+	addFlags := addSubmissionFlags
+	if slices.Contains(flagNames, "amount") {
+		addFlags = addPaymentFlags
+	}
+	flags := addFlags(command)
 	var request client.ReturnRequest
 	for _, name := range flagNames {
 		switch name {

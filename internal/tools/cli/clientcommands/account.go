@@ -61,7 +61,7 @@ func newOpenCommand(environment *environment) *cobra.Command {
 
 func newIssueCommand(environment *environment) *cobra.Command {
 	command := &cobra.Command{Use: "issue [MEMBER/]ACCOUNT --amount AMOUNT --currency CODE", Short: "Create money in an account, as an issuer", Args: usage.RequireArguments(1)}
-	flags := addSubmissionFlags(command)
+	flags := addPaymentFlags(command)
 	var issue client.IssueRequest
 	addMoneyFlags(command, &issue.Amount, &issue.Currency, &issue.Memo)
 	usage.RequireFlags(command, "amount", "currency")
@@ -79,7 +79,7 @@ func newIssueCommand(environment *environment) *cobra.Command {
 
 func newRedeemCommand(environment *environment) *cobra.Command {
 	command := &cobra.Command{Use: "redeem ACCOUNT --amount AMOUNT --currency CODE", Short: "Destroy money in an account of the node's member, as an issuer", Args: usage.RequireArguments(1)}
-	flags := addSubmissionFlags(command)
+	flags := addPaymentFlags(command)
 	var redemption client.RedeemRequest
 	command.Flags().StringVar(&redemption.RemovedMember, "removed-member", "", "redeem from the account of the removed member `NAME` instead")
 	addMoneyFlags(command, &redemption.Amount, &redemption.Currency, &redemption.Memo)

@@ -205,7 +205,7 @@ func (l *benchmarkLedger) listOperations() []timedFeature {
 		}},
 		{"return", func() timedCall {
 			request := client.ReturnRequest{ID: uuid.NewString(), OriginalDebtor: "member-000", OriginalID: formatFilledID(pickFilledNumber()), Amount: "0.01", Reason: "AM09"}
-			return timedCall{l.endpoints[1], "/v1/returns", encodeRequest(request), "transfer return --no-wait --amount 0.01 --reason AM09 member-000/" + request.OriginalID,
+			return timedCall{l.endpoints[1], "/v1/returns", encodeRequest(request), "transfer return --id " + request.ID + " --no-wait --amount 0.01 --reason AM09 member-000/" + request.OriginalID,
 				func(c *client.Client) (any, error) { return c.ReturnTransfer(ctx, request, noWait) }}
 		}},
 		{"recall", func() timedCall {

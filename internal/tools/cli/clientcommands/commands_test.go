@@ -27,10 +27,15 @@ func runCommand(t *testing.T, line string) (string, error) {
 }
 
 func runCommandWithStderr(t *testing.T, line string, stderr io.Writer) (string, error) {
+	return runCommandWithStreams(t, line, strings.NewReader(""), stderr)
+}
+
+func runCommandWithStreams(t *testing.T, line string, stdin io.Reader, stderr io.Writer) (string, error) {
 	root := &cobra.Command{Use: "lindqvist"}
 	root.AddCommand(clientcommands.NewCommands()...)
 	var output bytes.Buffer
 	root.SetOut(&output)
+	root.SetIn(stdin)
 	root.SetErr(stderr)
 	root.SetArgs(strings.Split(line, " "))
 	err := root.ExecuteContext(t.Context())

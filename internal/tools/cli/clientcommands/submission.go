@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 )
@@ -23,6 +25,8 @@ type submissionFlags struct {
 	id, expiresAt string
 	skipWait      bool
 	timeout       time.Duration
+	// movesMoney is set if a rerun under another ID would pay again.
+	movesMoney bool
 }
 
 func addSubmissionFlags(command *cobra.Command) *submissionFlags {
@@ -30,6 +34,24 @@ func addSubmissionFlags(command *cobra.Command) *submissionFlags {
 	command.Flags().StringVar(&flags.id, "id", "", "`UUID` of the operation; repeating a command with the same one never executes twice (default: random)")
 	command.Flags().StringVar(&flags.expiresAt, "expires-at", "", "RFC 3339 `TIME` after which the operation cannot execute (default: the ledger's default lifetime)")
 	return flags
+}
+
+// addPaymentFlags is addSubmissionFlags for a command that moves money.
+func addPaymentFlags(command *cobra.Command) *submissionFlags {
+	flags := addSubmissionFlags(command)
+	flags.movesMoney = true
+	command.Flag("id").Usage = "`UUID` of the operation; repeating a command with the same one never pays twice (required in scripts; default at a terminal: random)"
+	return flags
+}
+
+// checkID refuses a random ID in a script, whose rerun after a timeout would pay again.
+func (f *submissionFlags) checkID(command *cobra.Command) error {
+	input, isFile := command.InOrStdin().(*os.File)
+	if f.id != "" || !f.movesMoney || !isFile || term.IsTerminal(int(input.Fd())) {
+		return nil
+	}
+	return fmt.Errorf("nothing was sent: --id is required when standard input is not a terminal, so that a rerun cannot pay twice; "+
+		"give each payment its own UUID and keep it for every repeat, such as --id %s", uuid.Must(uuid.NewV7()))
 }
 
 func addWaitFlags(command *cobra.Command) *submissionFlags {
@@ -54,7 +76,7 @@ type submitFunc func(ctx context.Context, id string, expiresAt time.Time, option
 // with --no-wait.
 func (e *environment) submitOperation(command *cobra.Command, flags *submissionFlags, submit submitFunc) error {
 	expiresAt, err := parseTimeFlag("expires-at", flags.expiresAt)
-	if err != nil {
+	if err = cmp.Or(err, flags.checkID(command)); err != nil {
 		return err
 	}
 	id := flags.selectID(command)

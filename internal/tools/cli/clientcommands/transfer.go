@@ -21,7 +21,7 @@ func newTransferCommand() *cobra.Command {
 			"  lindqvist transfer show --devnet devnet member-000/8a562c67-ca16-48ba-b074-65581be6f011",
 		Args: cobra.NoArgs,
 	}
-	environment, flags := newEnvironment(command), addSubmissionFlags(command)
+	environment, flags := newEnvironment(command), addPaymentFlags(command)
 	var transfer client.TransferRequest
 	destination := addAccountFlags(command, &transfer.DebitAccount)
 	addMoneyFlags(command, &transfer.Amount, &transfer.Currency, &transfer.Memo)
