@@ -114,12 +114,19 @@ func (p *Payment) getType() *messageType {
 	return findMessageType(func(candidate *messageType) bool { return strings.HasPrefix(p.Definition, candidate.name) })
 }
 
-// FindEndToEndID returns the EndToEndId that memo states, or "". It builds no other element, since it runs during commits.
+// FindEndToEndID returns the EndToEndId that memo states, or "".
 func FindEndToEndID(memo []byte) string {
+	endToEndID, _ := FindIdentifiers(memo)
+	return endToEndID
+}
+
+// FindIdentifiers returns the EndToEndId and the UETR that memo states, or "". It builds no other element, since it runs during commits.
+func FindIdentifiers(memo []byte) (endToEndID, uetr string) {
 	var content struct {
 		Transaction struct {
 			Identifiers struct {
 				EndToEndID Element `json:"EndToEndId"`
+				UETR       Element `json:"UETR"`
 			} `json:"PmtId"`
 			Format1ID string `json:"end_to_end_id"`
 		} `json:"payment"`
@@ -129,9 +136,10 @@ func FindEndToEndID(memo []byte) string {
 		err = json.Unmarshal(document, &content)
 	}
 	if err != nil {
-		return ""
+		return "", ""
 	}
-	return cmp.Or(content.Transaction.Identifiers.EndToEndID.Text, content.Transaction.Format1ID)
+	identifiers := &content.Transaction.Identifiers
+	return cmp.Or(identifiers.EndToEndID.Text, content.Transaction.Format1ID), strings.TrimSpace(identifiers.UETR.Text)
 }
 
 // IsSamePayment reports whether two payments differ at most in the message that carried them.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -110,8 +111,12 @@ func (e *StatementEntry) buildDetails() *Element {
 	if e.IsMemoUnreadable {
 		note = "This node cannot read the memo, so the identifiers and parties are missing."
 	}
+	uetr := strings.ToLower(source.GetValue("PmtId/UETR"))
+	if !IsUETROf(uetr, transferID) {
+		uetr = transferID
+	}
 	return newParent("NtryDtls/TxDtls",
-		newParent("Refs", source.FindChild("PmtId/InstrId"), source.FindChild("PmtId/EndToEndId"), newUETR(transferID), source.FindChild("PmtId/TxId"),
+		newParent("Refs", source.FindChild("PmtId/InstrId"), source.FindChild("PmtId/EndToEndId"), newUETR(uetr), source.FindChild("PmtId/TxId"),
 			newText("ClrSysRef", FormatClearingReference(transferID)), newText("AcctSvcrTxId", FormatClearingReference(e.ID))),
 		copyElement("AmtDtls/InstdAmt/Amt", source.FindChild("InstdAmt")),
 		newParent("RltdPties", copyParty("Dbtr"), source.FindChild("DbtrAcct"), copyParty("UltmtDbtr"), copyParty("Cdtr"), source.FindChild("CdtrAcct"), copyParty("UltmtCdtr")),

@@ -58,8 +58,8 @@ func (t *Transfer) BuildVerifiedPayment(isMember func(agent Agent, name string) 
 	if slices.ContainsFunc([]*Element{payment.BusinessHeader, payment.GroupHeader}, containsTransaction) {
 		return nil, fmt.Errorf("a header contains a %s, which a reader could take for the transfer's", transactionElement)
 	}
-	if uetr := payment.Transaction.GetValue("PmtId/UETR"); uetr != "" && !strings.EqualFold(uetr, t.ID) {
-		return nil, fmt.Errorf("PmtId/UETR is %.40q, but the transfer has the ID %s", uetr, t.ID)
+	if uetr := payment.Transaction.GetValue("PmtId/UETR"); uetr != "" && !IsUETROf(uetr, t.ID) {
+		return nil, fmt.Errorf("PmtId/UETR is %.40q, but the transfer has the ID %s, which is no retry of it", uetr, t.ID)
 	}
 	bicName := "BICFI"
 	if payment.Definition == "pacs.008.001.02" {
