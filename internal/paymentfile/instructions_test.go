@@ -73,7 +73,7 @@ func TestDeadlineBoundsTheExpiry(t *testing.T) {
 	for expected, text := range map[string]string{
 		"RjctTm, which is 2027-01-07T01:00:00Z, has passed": readFixture(t, "reject-time-passed.xml"),
 		"XpryDtTm":                addToGroupHeader(t, "<XpryDtTm>2027-01-07T11:00:00Z</XpryDtTm>"),
-		"2027-01-07T12:01:00Z []": addToTransactions(t, "<SttlmTmReq><TillTm>14:01:00+02:00</TillTm><RjctTm>12:02:00Z</RjctTm></SttlmTmReq>"),
+		"2027-01-07T12:01:00Z []": addToTransactions(t, "<IntrBkSttlmDt>2027-01-07</IntrBkSttlmDt><SttlmTmReq><TillTm>14:01:00+02:00</TillTm><RjctTm>12:02:00Z</RjctTm></SttlmTmReq>"),
 		"2027-01-07T12:05:00Z []": addToTransactions(t, "<IntrBkSttlmDt>2027-01-07</IntrBkSttlmDt><SttlmTmReq><CLSTm>18:00:00Z</CLSTm></SttlmTmReq>"),
 	} {
 		plan := &Plan{file: parseText(t, text), Results: make([]Result, 1)}

@@ -31,6 +31,9 @@ type link struct {
 	mayRepeatReturn bool
 	// lacksOriginalID is set if the transaction does not name its original by its ID.
 	lacksOriginalID bool
+	// mayMeanPendingOriginal is set for such a recall without an OrgnlMsgId, if the member has another node. No search shows
+	// the payments that are pending there.
+	mayMeanPendingOriginal bool
 	// isOriginalMissing is set if the search ended with a missingOriginalError. The other fields are then zero.
 	isOriginalMissing bool
 }
@@ -93,6 +96,8 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	transfer.ExpiresAt, payment.isCopy = p.options.ExpiresAt, isCopy(source)
 	payment.link = link{originalDebtor: original.Debtor, originalID: original.ID, originalPosition: *cmp.Or(original.Position, new(uint64))}
 	payment.link.lacksOriginalID = !isNamedByID(source.Transaction, original)
+	payment.link.mayMeanPendingOriginal = p.getKind() == protocol.KindRecall && payment.link.lacksOriginalID &&
+		findOriginalMessageID(source) == "" && p.hasSecondaryNode()
 	payment.link.lacksReturnID = p.getKind() == protocol.KindReturn && strings.TrimSpace(summary.InstructionID) == ""
 	payment.link.mayRepeatReturn = payment.link.lacksReturnID && original.ReturnedAmount != ""
 	payment.link.reason, reasonErr = findReason(source)

@@ -219,12 +219,21 @@ func (p *parser) isOriginal(source *iso20022.Payment, candidate *client.Operatio
 				pairs = append(pairs, [2]string{strings.ToUpper(cmp.Or(party.GetValue("Pty/Nm"), party.GetValue("Nm"))), strings.ToUpper(actualName)})
 			}
 		}
-		group := cmp.Or(stated.FindChild("TxInf/OrgnlGrpInf"), stated.FindChild("GrpHdr/OrgnlGrpInf"), stated.FindChild("Assgnmt/OrgnlGrpInfAndCxl"))
-		pairs = append(pairs, [2]string{group.GetValue("OrgnlMsgId"), actual.GetValue("GrpHdr/MsgId")})
+		pairs = append(pairs, [2]string{findOriginalMessageID(source), actual.GetValue("GrpHdr/MsgId")})
 	}
 	return !slices.ContainsFunc(pairs, func(pair [2]string) bool {
 		return pair[0] != "" && pair[0] != iso20022.NotProvided && pair[0] != pair[1]
 	})
+}
+
+// findOriginalMessageID returns the OrgnlMsgId that applies to the transaction of source, or "".
+func findOriginalMessageID(source *iso20022.Payment) string {
+	stated := joinSections(source)
+	group := cmp.Or(stated.FindChild("TxInf/OrgnlGrpInf"), stated.FindChild("GrpHdr/OrgnlGrpInf"), stated.FindChild("Assgnmt/OrgnlGrpInfAndCxl"))
+	if messageID := group.GetValue("OrgnlMsgId"); messageID != iso20022.NotProvided {
+		return messageID
+	}
+	return ""
 }
 
 // hasStatedAccountsAndAmount reports whether candidate, whose transaction is actual, has each account and the

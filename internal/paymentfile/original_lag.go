@@ -44,13 +44,16 @@ func (f *File) hasMissingOriginal() bool {
 	return slices.ContainsFunc(f.Payments, func(payment Payment) bool { return payment.link.isOriginalMissing })
 }
 
-// getHandoffMargin returns handoffMargin if the member has a secondary node, and otherwise 0.
-func (f *File) getHandoffMargin() time.Duration {
-	hasSecondaryNode := slices.ContainsFunc(f.network.Members, func(member client.Member) bool {
+func (f *File) hasSecondaryNode() bool {
+	return slices.ContainsFunc(f.network.Members, func(member client.Member) bool {
 		node := protocol.Member{Name: member.Name}
 		return member.State == string(protocol.MemberSecondary) && node.GetOwnerName() == f.network.Member
 	})
-	if hasSecondaryNode {
+}
+
+// getHandoffMargin returns handoffMargin if the member has a secondary node, and otherwise 0.
+func (f *File) getHandoffMargin() time.Duration {
+	if f.hasSecondaryNode() {
 		return handoffMargin
 	}
 	return 0

@@ -33,8 +33,8 @@ type Plan struct {
 	invalid  InvalidFileError
 	// history is parallel to Results.
 	history []attempts
-	// startTime is the ledger time of the file's earliest known attempt, or zero if it has none.
-	startTime time.Time
+	// isStarted is set if a payment of the file has an attempt.
+	isStarted bool
 	// segmentsByLabelIndex has, by the index of each request that gets a label, the indexes that the label covers.
 	segmentsByLabelIndex map[int][]int
 	// needsRevision is the set of the indexes whose requests must follow a revision that is not on the ledger yet.
@@ -112,7 +112,7 @@ func buildPlan(ctx context.Context, node Node, data []byte, options Options, isR
 		return nil, err
 	}
 	plan := &Plan{
-		file: file, node: node, history: history, startTime: findStartTime(history, network.Reference.Time),
+		file: file, node: node, history: history, isStarted: hasAttempt(history),
 		Results: make([]Result, len(file.Payments)), requests: make([]client.TransferRequest, len(file.Payments)),
 	}
 	if err := options.runSteps(len(file.Payments), plan.planPayments); err != nil {
@@ -167,20 +167,6 @@ func (p *Plan) planPayments(first, end int) {
 	}
 }
 
-// findStartTime returns Plan.startTime. An attempt without a position precedes both its expiry and now.
-func findStartTime(history []attempts, now time.Time) time.Time {
-	if !hasAttempt(history) {
-		return time.Time{}
-	}
-	for _, earlier := range history {
-		if earlier.last != nil {
-			if sentAt := cmp.Or(earlier.last.Time, earlier.last.ExpiresAt, now); sentAt.Before(now) {
-				now = sentAt
-			}
-		}
-	}
-	return now
-}
 
 // isWhollyUnpaid reports whether every payment is an original of the member's own and is known to have no attempt.
 func (f *File) isWhollyUnpaid(ctx context.Context, node Node) bool {
@@ -308,7 +294,7 @@ func (p *Plan) addDefect(index int, err error) {
 func (p *Plan) refusePayment(index int, cause error) {
 	defect, _ := errors.AsType[*iso20022.Error](cause)
 	switch result := &p.Results[index]; {
-	case p.startTime.IsZero():
+	case !p.isStarted:
 		p.addDefect(index, cause)
 	case p.history[index].last != nil:
 		result.IsRepeat = true
@@ -319,13 +305,8 @@ func (p *Plan) refusePayment(index int, cause error) {
 	}
 }
 
-// getDeadline returns the deadline of a new attempt of the payment at index.
-func (p *Plan) getDeadline(index int) timeLimit {
-	if p.startTime.IsZero() || p.file.options.RetriesRejected {
-		return p.file.Payments[index].deadline
-	}
-	return p.file.Payments[index].deadline.moveToDay(p.startTime)
-}
+// getDeadline returns the deadline of the payment at index.
+func (p *Plan) getDeadline(index int) timeLimit { return p.file.Payments[index].deadline }
 
 // prepareRequest applies the checks that depend on the time. They do not apply to a payment that was
 // sent, so that a later run can report it.
@@ -342,6 +323,9 @@ func (p *Plan) prepareRequest(index int, id string) {
 	switch start := p.file.Payments[index].start; {
 	case p.file.Payments[index].link.mayRepeatReturn:
 		p.refusePayment(index, iso20022.NewError("AM05", "transfer %s already has a return, %s", p.file.Payments[index].link.originalID, RepeatedReturnAdvice))
+	case p.file.Payments[index].link.mayMeanPendingOriginal:
+		p.refusePayment(index, iso20022.NewError("CH21", "a later payment with these identifiers can be pending at another node of %s; "+
+			"state OrgnlUETR, OrgnlClrSysRef or OrgnlMsgId", network.Member))
 	case p.file.Payments[index].zoneErr != nil:
 		p.refusePayment(index, p.file.Payments[index].zoneErr)
 	case start.instant.After(now) && !p.file.options.IgnoresSettlementDate:
@@ -349,9 +333,6 @@ func (p *Plan) prepareRequest(index int, id string) {
 			"%s, which is %s, is in the future, and the ledger settles at once; send the file then, or pass --ignore-settlement-date", start.path, start.instant.Format(time.RFC3339)))
 	case deadline.path != "" && deadline.instant.Before(now):
 		p.refusePayment(index, iso20022.NewError("TM01", "%s, which is %s, has passed", deadline.path, deadline.instant.Format(time.RFC3339)))
-	case deadline.hasUnknownDay && p.startTime.IsZero() && deadline.instant.After(latest):
-		p.refusePayment(index, iso20022.NewError("DT01",
-			"%s has no day, since IntrBkSttlmDt is absent and CreDtTm is not today or earlier, so it may have passed yesterday; state IntrBkSttlmDt, or correct CreDtTm", deadline.path))
 	case expiresAt.Before(now):
 		p.refusePayment(index, newRangeError())
 	case expiresAt.After(latest):

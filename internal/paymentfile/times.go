@@ -2,6 +2,7 @@ package paymentfile
 
 import (
 	"cmp"
+	"regexp"
 	"strings"
 	"time"
 
@@ -16,18 +17,20 @@ type timeLimit struct {
 	instant time.Time
 	// isUndated is set for a time of day without a settlement date.
 	isUndated bool
-	// hasUnknownDay is set if CreDtTm does not give it a day either, so that instant is on the day of each run.
-	hasUnknownDay bool
 	// hasAssumedZone is set if the message gives it no UTC offset, so that only the debtor knows instant.
 	hasAssumedZone bool
 }
 
-// moveToDay returns an undated l on the day of instant if that is earlier, so that a rerun does not postpone it.
-func (l timeLimit) moveToDay(instant time.Time) timeLimit {
-	if moved := setDate(l.instant, instant.In(l.instant.Location())); l.isUndated && moved.Before(l.instant) {
-		l.instant = moved
+var endOfDayPattern = regexp.MustCompile(`(^|T)24:00:00(?:\.0+)?($|[Z+-])`)
+
+// parseTime is time.ParseInLocation with the time 24:00:00 of XML Schema, which is the end of its day.
+func parseTime(layout, text string, location *time.Location) (time.Time, error) {
+	startOfDay := endOfDayPattern.ReplaceAllString(text, "${1}00:00:00$2")
+	instant, err := time.ParseInLocation(layout, startOfDay, location)
+	if startOfDay != text {
+		instant = instant.AddDate(0, 0, 1)
 	}
-	return l
+	return instant, err
 }
 
 func setDate(clock, date time.Time) time.Time {
@@ -44,7 +47,7 @@ type timeReader struct {
 	location *time.Location
 	// isLocationAssumed is set if location is not that of the message.
 	isLocationAssumed bool
-	// zoneErr is the first error for a time in an unknown time zone, and err the first other one.
+	// zoneErr is the first error for a time in an unknown time zone or on an unknown day, and err the first other one.
 	zoneErr, err error
 }
 
@@ -53,7 +56,7 @@ type timeReader struct {
 func newTimeReader(source *iso20022.Payment, now time.Time, defaultLocation *time.Location) *timeReader {
 	reader := &timeReader{root: joinSections(source), transactionName: source.Transaction.Name, now: now, location: defaultLocation, isLocationAssumed: true}
 	text := source.GroupHeader.GetValue("CreDtTm")
-	if createdAt, err := time.Parse(time.RFC3339, text); err == nil && !strings.HasSuffix(text, "Z") {
+	if createdAt, err := parseTime(time.RFC3339, text, time.UTC); err == nil && !strings.HasSuffix(text, "Z") {
 		_, offsetSeconds := createdAt.Zone()
 		reader.location, reader.isLocationAssumed = time.FixedZone("", offsetSeconds), false
 	}
@@ -66,10 +69,10 @@ func (r *timeReader) readTime(path, layout string) timeLimit {
 		return timeLimit{}
 	}
 	text := r.root.GetValue(path)
-	if instant, err := time.ParseInLocation(layout+"Z07:00", text, time.UTC); err == nil {
+	if instant, err := parseTime(layout+"Z07:00", text, time.UTC); err == nil {
 		return timeLimit{path: path, instant: instant}
 	}
-	instant, err := time.ParseInLocation(layout, text, cmp.Or(r.location, time.UTC))
+	instant, err := parseTime(layout, text, cmp.Or(r.location, time.UTC))
 	if err != nil {
 		r.err = cmp.Or[error](r.err, iso20022.NewError("DT01", "%s %.40q is not a date or time such as %s+01:00", path, text, layout))
 		return timeLimit{}
@@ -80,29 +83,32 @@ func (r *timeReader) readTime(path, layout string) timeLimit {
 	return timeLimit{path: path, instant: instant, hasAssumedZone: r.isLocationAssumed}
 }
 
-// readTimeOfDay returns the time on settlementDate, or without one on the current day, in the value's time zone.
-func (r *timeReader) readTimeOfDay(name string, settlementDate timeLimit) timeLimit {
+// readTimeOfDay returns the time on settlementDate, or without one on the day that defaultDay has in the value's time zone.
+func (r *timeReader) readTimeOfDay(name string, settlementDate timeLimit, defaultDay time.Time) timeLimit {
 	limit := r.readTime(r.transactionName+"/SttlmTmReq/"+name, time.TimeOnly)
 	if limit.path != "" {
-		limit.instant, limit.isUndated = setDate(limit.instant, cmp.Or(settlementDate.instant, r.now.In(limit.instant.Location()))), settlementDate.path == ""
+		dayOffset := limit.instant.YearDay() - 1 // 1 for 24:00:00.
+		date := cmp.Or(settlementDate.instant, defaultDay.In(limit.instant.Location()))
+		limit.instant, limit.isUndated = setDate(limit.instant, date.AddDate(0, 0, dayOffset)), settlementDate.path == ""
 	}
 	return limit
 }
 
-// readDeadline is readTimeOfDay, except that an earlier day of CreDtTm replaces the current day. That makes a
-// deadline stricter, but would let a start time pass too early.
+// readDeadline takes the day of CreDtTm if there is no settlementDate. The current day would postpone the deadline in each rerun.
 func (r *timeReader) readDeadline(name string, settlementDate timeLimit) timeLimit {
-	limit := r.readTimeOfDay(name, settlementDate)
-	if limit.path != "" {
-		limit.hasUnknownDay = limit.isUndated
-		for _, zoneLayout := range []string{"Z07:00", ""} {
-			if createdAt, err := time.ParseInLocation(dateTimeLayout+zoneLayout, r.root.GetValue("GrpHdr/CreDtTm"), limit.instant.Location()); err == nil {
-				limit.hasUnknownDay = limit.isUndated && setDate(limit.instant, createdAt.In(limit.instant.Location())).After(limit.instant)
-				limit = limit.moveToDay(createdAt)
-			}
+	today := r.readTimeOfDay(name, settlementDate, r.now)
+	if !today.isUndated {
+		return today
+	}
+	for _, zoneLayout := range []string{"Z07:00", ""} {
+		createdAt, err := parseTime(dateTimeLayout+zoneLayout, r.root.GetValue("GrpHdr/CreDtTm"), today.instant.Location())
+		if limit := r.readTimeOfDay(name, settlementDate, createdAt); err == nil && !limit.instant.After(today.instant) {
+			return limit
 		}
 	}
-	return limit
+	r.zoneErr = cmp.Or[error](r.zoneErr, iso20022.NewError("DT01",
+		"%s has no day, since IntrBkSttlmDt is absent and CreDtTm is not today or earlier; state IntrBkSttlmDt, or correct CreDtTm", today.path))
+	return today
 }
 
 func (r *timeReader) readSettlementDate() timeLimit {
@@ -125,7 +131,7 @@ func (p *parser) checkTimes(source *iso20022.Payment, payment *Payment) error {
 	var latestStart timeLimit
 	reader := newTimeReader(source, p.network.Reference.Time, p.options.Location)
 	date := reader.readSettlementDate()
-	for _, start := range []timeLimit{date, reader.readTime("AppHdr/BizPrcgDt", dateTimeLayout), reader.readTimeOfDay("FrTm", date)} {
+	for _, start := range []timeLimit{date, reader.readTime("AppHdr/BizPrcgDt", dateTimeLayout), reader.readTimeOfDay("FrTm", date, reader.now)} {
 		if start.instant.After(latestStart.instant) {
 			latestStart = start
 		}

@@ -47,8 +47,9 @@ func TestRecallFindsAnOriginalBeyondTheCheckpoint(t *testing.T) {
 	t.Parallel()
 	ledger := newSecondaryMessageLedger(t)
 	ledger.CommitOperations()
-	executeUncommittedTransfer(t, ledger)
-	status, body := postMessageWhileFinalizing(ledger, apitest.FormatRecallMessage(1))
+	postStandingOrder(t, ledger, 1)
+	ledger.ExecuteBlock(1)
+	status, body := postMessageWhileFinalizing(ledger, formatRecallWith(formatOriginalGroup("M1")))
 	require.Less(t, status, http.StatusBadRequest, body)
 }
 

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -21,15 +22,20 @@ func newSecondaryMessageLedger(t *testing.T) *apitest.Ledger {
 	return apitest.NewLedgerWithSecondaryFrom(t, time.Now(), fixture)
 }
 
-// newSecondaryRecallLedger is newSecondaryMessageLedger with a final transfer that has the EndToEndId E2E-1.
-func newSecondaryRecallLedger(t *testing.T) (ledger *apitest.Ledger, paid client.TransferRequest) {
-	t.Parallel()
-	ledger = newSecondaryMessageLedger(t)
-	paid = submitStandingOrder(t, ledger, ledger.Nodes[0], 30*time.Minute)
-	ledger.ExecuteBlock(1)
-	ledger.Commit()
-	ledger.WaitUntilStatus(ledger.Nodes[1], paid.ID, client.StatusFinal)
-	return ledger, paid
+// postStandingOrder has the first node of ledger store a transaction with the EndToEndId E2E-1, and the UETR and MsgId of number.
+func postStandingOrder(t *testing.T, ledger *apitest.Ledger, number int) {
+	transaction := strings.Replace(apitest.FormatCreditTransfer(1), apitest.FormatUETR(1), apitest.FormatUETR(number), 1)
+	status, body := postMessage(ledger.Nodes[0], "", strings.Replace(apitest.FormatTransferMessage(transaction), ">M1<", fmt.Sprintf(">M%d<", number), 1))
+	require.Equal(t, http.StatusAccepted, status, body)
+}
+
+// formatRecallWith returns a camt.056 for the EndToEndId E2E-1 that also has elements.
+func formatRecallWith(elements string) string {
+	return strings.Replace(apitest.FormatRecallMessage(1), "<CxlRsnInf>", elements+"<CxlRsnInf>", 1)
+}
+
+func formatOriginalGroup(messageID string) string {
+	return "<OrgnlGrpInf><OrgnlMsgId>" + messageID + "</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>"
 }
 
 // postMessageWhileFinalizing sends message to the second node, and advances the ledger once that request is planned.
@@ -56,26 +62,32 @@ func postMessageWhileFinalizing(ledger *apitest.Ledger, message string) (status 
 	return status, body
 }
 
-func TestRecallWithoutAnIDWaitsForAPaymentAtAnotherNode(t *testing.T) {
-	ledger, _ := newSecondaryRecallLedger(t)
-	pending := submitStandingOrder(t, ledger, ledger.Nodes[0], 30*time.Minute)
+func TestRecallDoesNotTakeAnEarlierPaymentForOneThatIsPendingAtAnotherNode(t *testing.T) {
+	t.Parallel()
+	ledger := newSecondaryMessageLedger(t)
+	postStandingOrder(t, ledger, 1)
 	ledger.ExecuteBlock(1)
-	ledger.WaitUntilStatus(ledger.Nodes[0], pending.ID, client.StatusTentative)
-	_, body := postMessageWhileFinalizing(ledger, apitest.FormatRecallMessage(1))
-	require.Contains(t, body, "can identify more than one transfer")
-}
-
-func TestRecallWithoutAnIDIsSentAfterTheWaitAndRepeatedAtOnce(t *testing.T) {
-	ledger, _ := newSecondaryRecallLedger(t)
-	status, body := postMessageWhileFinalizing(ledger, apitest.FormatRecallMessage(1))
+	ledger.Commit()
+	ledger.WaitUntilStatus(ledger.Nodes[1], apitest.FormatUETR(1), client.StatusFinal)
+	// The second node cannot tell whether the first one has stored the message M2.
+	for elements, expected := range map[string]string{"": "CH21", formatOriginalGroup("NOTPROVIDED"): "CH21", formatOriginalGroup("M2"): "NOOR"} {
+		status, body := postMessageWhileFinalizing(ledger, formatRecallWith(elements))
+		require.Equal(t, http.StatusUnprocessableEntity, status, body)
+		require.Contains(t, body, expected)
+	}
+	status, body := postMessageWhileFinalizing(ledger, formatRecallWith(formatOriginalGroup("M1")))
 	require.Less(t, status, http.StatusBadRequest, body)
-	status, body = postMessage(ledger.Nodes[1], "", apitest.FormatRecallMessage(1))
-	require.Less(t, status, http.StatusBadRequest, body)
+	status, body = postMessage(ledger.Nodes[1], "", formatRecallWith(formatOriginalGroup("M1")))
+	require.Less(t, status, http.StatusBadRequest, "a repeat needs no later checkpoint: %s", body)
 }
 
 func TestRecallWithAnIDDoesNotWaitForAnotherNode(t *testing.T) {
-	ledger, paid := newSecondaryRecallLedger(t)
-	message := strings.Replace(apitest.FormatRecallMessage(1), "<CxlRsnInf>", "<OrgnlUETR>"+paid.ID+"</OrgnlUETR><CxlRsnInf>", 1)
-	status, body := postMessage(ledger.Nodes[1], "", message)
+	t.Parallel()
+	ledger := newSecondaryMessageLedger(t)
+	postStandingOrder(t, ledger, 1)
+	ledger.ExecuteBlock(1)
+	ledger.Commit()
+	ledger.WaitUntilStatus(ledger.Nodes[1], apitest.FormatUETR(1), client.StatusFinal)
+	status, body := postMessage(ledger.Nodes[1], "", formatRecallWith("<OrgnlUETR>"+apitest.FormatUETR(1)+"</OrgnlUETR>"))
 	require.Equal(t, http.StatusAccepted, status, body)
 }

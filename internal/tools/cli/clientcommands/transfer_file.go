@@ -264,6 +264,7 @@ func printFileSummary(command *cobra.Command, results []paymentfile.Result) {
 	for _, status := range slices.Sorted(maps.Keys(counts)) {
 		parts = append(parts, fmt.Sprintf("%d %s", counts[status], status))
 	}
+	command.PrintErrf("File: %s\n", paymentfile.FormatTotals(results))
 	command.PrintErrf("Payments: %s\n", strings.Join(parts, ", "))
 	if repeatCount > 0 {
 		command.PrintErrf("%d of %d were already sent by an earlier run, and were NOT paid again.\n", repeatCount, len(results))
