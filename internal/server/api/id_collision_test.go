@@ -9,11 +9,18 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
+// newCollisionScenario has the rules of protocol version 2, the last one that stored a marker under the ID of another entry.
+func newCollisionScenario(t *testing.T) *idScenario {
+	t.Parallel()
+	return convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion2Fixture(4, 4, 4)))
+}
+
 func TestMarkerUnderTheIDOfATransferHidesNothing(t *testing.T) {
-	s := newIDScenario(t)
+	s := newCollisionScenario(t)
 	paid, rejected, reserved := newScenarioTransfer(1, 500), newScenarioTransfer(2, 500), newScenarioTransfer(3, 500)
 	rejected.CreditAccount = []byte("absent")
 	for _, test := range []struct {
@@ -42,7 +49,7 @@ func TestMarkerUnderTheIDOfATransferHidesNothing(t *testing.T) {
 }
 
 func TestCreditorKeepsItsCreditWithoutTheMarkerThatReplacedIt(t *testing.T) {
-	s := newIDScenario(t)
+	s := newCollisionScenario(t)
 	paid := newScenarioTransfer(1, 500)
 	entry := s.commitOperation(paid)
 	s.StopNode(s.creditor)
@@ -75,7 +82,7 @@ func TestMarkerNeverPassesForAPayment(t *testing.T) {
 }
 
 func TestMarkerOfAMarkerLeavesTheTransferExpired(t *testing.T) {
-	s := newIDScenario(t)
+	s := newCollisionScenario(t)
 	transfer := newScenarioTransfer(1, 500)
 	transfer.ExpiresAtMs = s.GetTime().UnixMilli() + 1
 	s.commitExpiry(*transfer.BuildExpiryMarker(0, true))
