@@ -47,7 +47,7 @@ func TestUnknownMessageTypeIsIgnored(t *testing.T) {
 	sender, receiver := cluster.startNode(0), cluster.startNode(1)
 	// The sender filters a queue entry by its first frame only.
 	frames := append(encodeFrame(testMessage{payload: []byte("before")}), encodeFrame(optionalMessage{})...)
-	sender.membership.Load().findPeer(1).enqueueFrame(LaneHistory, frames, sender.getUptime())
+	sender.membership.Load().findPeer(1).enqueueFrame(LaneHistory, queuedFrame{frame: frames, queuedAt: sender.getUptime()})
 	sender.sendPayload(LaneHistory, 1, []byte("after"))
 	receiver.expectMessage(t, 0, "before")
 	receiver.expectMessage(t, 0, "after")

@@ -34,9 +34,11 @@ type tcpState struct {
 	windowSegments          int
 	segmentSizeBytes        int
 	// The counts are totals of data segments, and wrap around.
-	sentCount, retransmittedCount uint32
-	isRecovering                  bool
-	usesBBR, isInStartup          bool
+	sentCount, retransmittedCount, deliveredCount uint32
+	// hasUndeliveredData is set while data is unsent or unacknowledged.
+	hasUndeliveredData   bool
+	isRecovering         bool
+	usesBBR, isInStartup bool
 }
 
 // restartPolicy decides when the congestion control of one connection restarts.

@@ -134,6 +134,10 @@ func (c *connection) takeFrames(buffers *writeBuffers) bool {
 		buffers.plaintext = c.buildProbeLocked(now, expectsReply).appendFrame(buffers.plaintext)
 		c.isProbeDue, c.lastProbeAt = false, now
 	}
+	buffers.dueAt = time.Time{}
+	if hasMessages && c.lane != LaneControl {
+		buffers.dueAt = p.getDueTime(l.queue.entries[0])
+	}
 	for sizeBytes := 0; !l.queue.isEmpty() && sizeBytes < maxWriteSizeBytes; {
 		frame := l.queue.popFrame()
 		// The check is per connection, because the peer may have changed its build since the frame was queued.

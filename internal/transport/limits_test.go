@@ -39,14 +39,14 @@ func TestTotalQueueLimitSparesShortQueues(t *testing.T) {
 	for range 20 {
 		slow := sendQueue{limits: &limits[LaneHistory], totalBytes: &totalBytes}
 		for range 40 {
-			slow.pushFrame(frame, 0)
+			slow.pushFrame(queuedFrame{frame: frame})
 		}
 	}
 	if actual, limit := totalBytes.Load(), int64(maxTotalQueuedBytes+20*len(frame)); actual > limit {
 		t.Fatalf("%d bytes are queued, expected at most %d", actual, limit)
 	}
 	fast := sendQueue{limits: &limits[LaneBlock], totalBytes: &totalBytes}
-	if !fast.pushFrame(frame, 0) {
+	if !fast.pushFrame(queuedFrame{frame: frame}) {
 		t.Fatal("an empty queue refused a frame")
 	}
 }

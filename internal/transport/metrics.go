@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -23,8 +25,9 @@ type laneMetrics struct {
 
 type metrics struct {
 	lanes                                                             [laneCount]laneMetrics
+	sentPayloadBytes                                                  *prometheus.CounterVec
 	droppedMessages                                                   *prometheus.CounterVec
-	ignoredMessages                                                   prometheus.Counter
+	ignoredMessages, uplinkWaitSeconds                                prometheus.Counter
 	invalidMessages, failedDials, failedHandshakes, failedConnections prometheus.Counter
 }
 
@@ -37,6 +40,10 @@ func newMetrics(registerer prometheus.Registerer, t *Transport) *metrics {
 	m := &metrics{
 		droppedMessages: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: prefix + "dropped_messages_total", Help: "Messages that were not sent."}, []string{"lane", "reason"}),
+		sentPayloadBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "sent_payload_bytes_total", Help: "Bytes of the messages queued for peers, by the number of their type.",
+		}, []string{"type"}),
+		uplinkWaitSeconds: newCounter("uplink_queue_seconds_total", "Time that connections waited for the uplink.", nil),
 		invalidMessages:   newCounter("invalid_messages_total", "Received messages that closed their connection.", nil),
 		ignoredMessages:   newCounter("ignored_messages_total", "Received messages of a type that this build does not handle.", nil),
 		failedDials:       newCounter("failed_dials_total", "Outbound connections that were not established.", nil),
@@ -57,6 +64,9 @@ func newMetrics(registerer prometheus.Registerer, t *Transport) *metrics {
 		func() float64 { return float64(t.queuedBytes.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "live_peers", Help: "Peers that responded recently."},
 		func() float64 { return float64(t.countLivePeers()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "uplink_bytes_per_second", Help: "The measured rate of the uplink, or 0 if it has not been full recently.",
+	}, func() float64 { return t.pacer.GetRate(time.Now()) })
 	return m
 }
 

@@ -86,7 +86,7 @@ func (p *peer) needsHeartbeatLocked(lane Lane, now time.Duration) bool {
 	return p.isMonitoredLocked(lane)
 }
 
-func (p *peer) enqueueFrame(lane Lane, frame []byte, now time.Duration) {
+func (p *peer) enqueueFrame(lane Lane, entry queuedFrame) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	hasBlockConnection := p.links[LaneBlock].isWarm || p.links[LaneBlock].active != nil
@@ -98,12 +98,12 @@ func (p *peer) enqueueFrame(lane Lane, frame []byte, now time.Duration) {
 	switch {
 	case p.isClosed:
 		p.transport.metrics.countDrops(lane, dropUnknownPeer, 1)
-	case !l.queue.pushFrame(frame, now):
+	case !l.queue.pushFrame(entry):
 		p.transport.metrics.countDrops(lane, dropQueueFull, 1)
 	case l.active != nil:
 		l.active.startWriterLocked()
-	case p.canDialLocked(lane, now):
-		p.startDialLocked(lane, now)
+	case p.canDialLocked(lane, entry.queuedAt):
+		p.startDialLocked(lane, entry.queuedAt)
 	}
 }
 
@@ -147,6 +147,7 @@ func (p *peer) attachConnection(c *connection, incarnation uint64, roundTripBoun
 	}
 	t, l, now := p.transport, &p.links[c.lane], p.transport.getUptime()
 	p.capabilities.Store(new(c.capabilities))
+	c.socket.sampled.peer = int(p.index)
 	t.metrics.lanes[c.lane].connections.Inc()
 	t.goroutines.Go(c.readFrames)
 	loser := c

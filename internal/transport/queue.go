@@ -11,6 +11,7 @@ const queueEntryOverheadBytes = 64
 type queuedFrame struct {
 	frame    []byte // Shared between recipients, and immutable.
 	queuedAt time.Duration
+	slack    time.Duration // That of Transport.SendWithSlack.
 }
 
 // sendQueue is the bounded FIFO of one link.
@@ -23,14 +24,14 @@ type sendQueue struct {
 
 func (q *sendQueue) isEmpty() bool { return len(q.entries) == 0 }
 
-// pushFrame reports whether the limits admit frame.
-func (q *sendQueue) pushFrame(frame []byte, now time.Duration) bool {
-	sizeBytes := len(frame) + queueEntryOverheadBytes
+// pushFrame reports whether the limits admit entry.
+func (q *sendQueue) pushFrame(entry queuedFrame) bool {
+	sizeBytes := len(entry.frame) + queueEntryOverheadBytes
 	if q.sizeBytes+sizeBytes > q.limits.maxQueuedBytes ||
 		(q.sizeBytes >= reservedQueueBytes && q.totalBytes.Load()+int64(sizeBytes) > maxTotalQueuedBytes) {
 		return false
 	}
-	q.entries = append(q.entries, queuedFrame{frame, now})
+	q.entries = append(q.entries, entry)
 	q.addSize(sizeBytes)
 	return true
 }

@@ -24,6 +24,9 @@ type socket struct {
 
 	mutex   sync.Mutex // crypto/tls also writes alerts and key updates from the reader goroutine.
 	pending *[]byte    // Receives the writes, unless nil.
+	dueAt   time.Time  // That of pending.
+
+	sampled sampledState
 }
 
 func newSocket(t *Transport, conn net.Conn) *socket {
@@ -55,9 +58,9 @@ func (s *socket) Write(data []byte) (int, error) {
 }
 
 // coalesceWrites runs write with its output collected in buffer, and then sends that output.
-func (s *socket) coalesceWrites(buffer *[]byte, write func() error) error {
+func (s *socket) coalesceWrites(buffer *[]byte, dueAt time.Time, write func() error) error {
 	s.mutex.Lock()
-	s.pending, *buffer = buffer, (*buffer)[:0]
+	s.pending, s.dueAt, *buffer = buffer, dueAt, (*buffer)[:0]
 	s.mutex.Unlock()
 	err := write()
 	s.mutex.Lock()
@@ -70,11 +73,7 @@ func (s *socket) coalesceWrites(buffer *[]byte, write func() error) error {
 }
 
 func (s *socket) flushLocked() error {
-	if err := s.SetWriteDeadline(time.Now().Add(s.transport.timing.writeTimeout)); err != nil {
-		return err
-	}
-	sizeBytes, err := s.Conn.Write(*s.pending)
-	s.metrics.sentBytes.Add(float64(sizeBytes))
+	err := s.writePaced(*s.pending, s.dueAt)
 	*s.pending = (*s.pending)[:0]
 	return err
 }
@@ -93,13 +92,15 @@ type writeBuffers struct {
 	frames     [][]byte
 	plaintext  []byte // The incomplete record that precedes frames.
 	ciphertext []byte
+	// dueAt orders the write on a full uplink. If it is zero, the write does not wait.
+	dueAt time.Time
 }
 
 var writeBufferPool = sync.Pool{New: func() any { return &writeBuffers{} }}
 
 // writeFrames sends the buffered frames in full records, and empties the buffers.
 func (b *writeBuffers) writeFrames(session *tls.Conn, s *socket) error {
-	err := s.coalesceWrites(&b.ciphertext, func() error { return b.encryptFrames(session) })
+	err := s.coalesceWrites(&b.ciphertext, b.dueAt, func() error { return b.encryptFrames(session) })
 	clear(b.frames)
 	b.frames, b.plaintext = b.frames[:0], b.plaintext[:0]
 	return err

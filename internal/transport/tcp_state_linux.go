@@ -37,6 +37,7 @@ func readTCPState(conn net.Conn) (state tcpState, isKnown bool) {
 			roundTrip: time.Duration(info.Rtt) * time.Microsecond, minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 			windowSegments: int(info.Snd_cwnd), segmentSizeBytes: int(info.Snd_mss),
 			sentCount: info.Data_segs_out, retransmittedCount: info.Total_retrans, isRecovering: info.Ca_state >= tcpRecoveryState,
+			deliveredCount: info.Delivered, hasUndeliveredData: info.Unacked > 0 || info.Notsent_bytes > 0,
 		}
 		// CUBIC and Reno report nothing. BBR's gain is zero until its first acknowledgment.
 		if bbr, err := unix.GetsockoptTCPCCBBRInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CC_INFO); err == nil {

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
+	"github.com/lindqvist-cooperative/ledger/internal/transport/uplink"
 )
 
 // Config holds the dependencies of a Transport.
@@ -80,6 +82,8 @@ type Transport struct {
 	connectionCount atomic.Uint64 // The source of hello.sequence.
 	queuedBytes     atomic.Int64  // The sum over all links.
 	receiveBudget   receiveBudget
+	pacer           *uplink.Pacer
+	deliveries      deliverySampler
 }
 
 // Listen binds the listen address. The caller must call Run, which releases it.
@@ -114,7 +118,7 @@ func Listen(config Config) (*Transport, error) {
 		config: config, timing: defaultTiming, listener: listener, tlsConfig: newTLSConfig(config.Network.GenesisHash), identities: identities,
 		capabilities: protocol.NewCapabilities(cmp.Or(config.ProtocolVersion, protocol.LatestVersion), config.OptionalMessageTypes...),
 		resolver:     resolver, startTime: time.Now(), incarnation: rand.Uint64(),
-		receiveBudget: receiveBudget{limitBytes: maxIncompleteFrameBytes},
+		receiveBudget: receiveBudget{limitBytes: maxIncompleteFrameBytes}, pacer: uplink.NewPacer(time.Now()),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.membership.Store(&membership{})
@@ -185,7 +189,10 @@ func (t *Transport) getUptime() time.Duration { return time.Since(t.startTime) }
 // Send encodes the message once and queues it for each recipient, dialing where necessary. It never
 // blocks. It ignores Self, and drops and counts what exceeds a limit or has a type that the recipient
 // does not handle.
-func (t *Transport) Send(lane Lane, envelope protocol.Envelope) {
+func (t *Transport) Send(lane Lane, envelope protocol.Envelope) { t.SendWithSlack(lane, envelope, 0) }
+
+// SendWithSlack is Send for a message that, on a full uplink, lets the messages of the next slack pass it.
+func (t *Transport) SendWithSlack(lane Lane, envelope protocol.Envelope, slack time.Duration) {
 	if len(envelope.Recipients) == 0 {
 		return
 	}
@@ -195,10 +202,11 @@ func (t *Transport) Send(lane Lane, envelope protocol.Envelope) {
 		t.metrics.countDrops(lane, dropOversized, len(envelope.Recipients))
 		return
 	}
+	t.metrics.sentPayloadBytes.WithLabelValues(strconv.Itoa(int(frame[0]))).Add(float64(len(frame) * len(envelope.Recipients)))
 	members, now := t.refreshMembership(), t.getUptime()
 	for _, recipient := range envelope.Recipients {
 		if p := members.findPeer(recipient); p != nil {
-			p.enqueueFrame(lane, frame, now)
+			p.enqueueFrame(lane, queuedFrame{frame, now, slack})
 		} else if recipient != t.config.Self {
 			t.metrics.countDrops(lane, dropUnknownPeer, 1)
 		}

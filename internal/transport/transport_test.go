@@ -220,7 +220,7 @@ func TestInvalidMessageClosesTheConnection(t *testing.T) {
 		t.Errorf("%v oversized messages were dropped, expected 1", actual)
 	}
 	header := appendFrameHeader(nil, testMessageType, uint32(limits[LaneControl].maxPayloadBytes+1))
-	sender.membership.Load().findPeer(7).enqueueFrame(LaneControl, header, sender.getUptime())
+	sender.membership.Load().findPeer(7).enqueueFrame(LaneControl, queuedFrame{frame: header, queuedAt: sender.getUptime()})
 	waitUntil(t, "the oversized frame is rejected", func() bool { return readCounter(t, receiver.metrics.invalidMessages) == 2 })
 }
 

@@ -235,12 +235,16 @@ func (p *Plan) resolveTraffic() error {
 	scenario := p.scenario
 	leadInRate := scenario.ratePerSecond
 	if scenario.isStep {
-		leadInRate = min(peakRatePerSecond, scenario.ratePerSecond/2)
+		leadInRate = min(peakRatePerSecond, scenario.ratePerSecond/4)
 	}
 	p.traffic = workload.Traffic{Senders: p.senders, ExcludedCreditors: listRemovedMembers(p.Spec.Faults), IsMaxSize: scenario.isMaxSize, Segments: []workload.Segment{
 		{Duration: scenario.leadIn, RatePerSecond: leadInRate},
 		{Duration: scenario.duration + scenario.recovery, RatePerSecond: scenario.ratePerSecond},
 	}}
+	if scenario.isStep && scenario.recovery > 0 {
+		p.traffic.Segments[1].Duration = scenario.duration
+		p.traffic.Segments = append(p.traffic.Segments, workload.Segment{Duration: scenario.recovery, RatePerSecond: leadInRate})
+	}
 	if scenario.hasGreedyMember {
 		p.addGreedyTraffic()
 	}

@@ -47,7 +47,7 @@ type Scenario struct {
 	protocolVersion            uint32  // Of genesis. The default is that of the options.
 	lossPercent                float64
 	leadIn, duration, recovery time.Duration
-	// isStep lowers the rate of the lead-in to the peak rate, or to half that of the main phase.
+	// isStep lowers the rate of the lead-in and of the recovery to the peak rate, or to a quarter of that of the main phase.
 	isStep bool
 
 	isMaxSize, isClientSigned, hasPayroll, isWide, isUneven, hasGreedyMember, disableStallRefusal bool
@@ -140,6 +140,11 @@ var Scenarios = []Scenario{
 	{Name: "throughput", Summary: "90,000 transfers/s for 2 minutes on 7 nodes", nodeCount: 7, ratePerSecond: 90_000, duration: 2 * time.Minute, p99: Target{Limit: 3}},
 	{Name: "overload", Summary: "a step to twice the highest sustained rate", ratePerSecond: 120_000, isStep: true, duration: time.Minute, allowsRefusals: true,
 		p99: Target{6, 3}, minThroughputShare: 0.9 / 2, note: "set --rate to twice the highest sustained rate"},
+	{Name: "link-overload", Summary: "a step to twice what the links carry, and back", ratePerSecond: 40_000, isStep: true, duration: time.Minute,
+		recovery: 30 * time.Second, allowsRefusals: true, p99: Target{expectedWaitSeconds, 6}, minThroughputShare: 0.7 / 2,
+		note: "use --packets and --link-mbit, and set --rate to twice the highest sustained rate"},
+	{Name: "first-file", Summary: "one file of 20,000 transfers on an idle harsh-lossy network", network: "harsh", lossPercent: 1, ratePerSecond: 10,
+		duration: payrollInterval, hasPayroll: true, payrollFile: Target{6, 4}, forbidsRefusals: true},
 	{Name: "partition-region", Summary: "one region cut off for 10 minutes", fault: faultPartitionRegion,
 		leadIn: faultLeadIn, duration: partitionDuration, recovery: 110 * time.Second, p99: Target{Limit: 2.5}, catchUp: Target{90, 30}},
 	{Name: "partition-region-max-size", Summary: "partition-region with 2 KB transfers", fault: faultPartitionRegion, isMaxSize: true,

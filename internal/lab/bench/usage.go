@@ -19,10 +19,11 @@ const (
 	metricResidentBytes      = "process_resident_memory_bytes"
 	metricReorganizationSize = "lindqvist_largest_reorganization_entries"
 	metricReceivedBytes      = "lindqvist_network_received_bytes_total"
+	metricSentPayloadBytes   = "lindqvist_network_sent_payload_bytes_total"
 	metricSentBytes          = "lindqvist_network_sent_bytes_total"
 )
 
-// usage accumulates one node's metrics across its restarts. Labeled series are summed.
+// usage accumulates one node's metrics across its restarts. Labeled series are summed, except metricSentPayloadBytes.
 type usage struct {
 	// increases holds each counter's growth since the first scrape.
 	increases map[string]float64
@@ -58,6 +59,8 @@ func (n *node) scrapeMetrics(ctx context.Context, now time.Duration) {
 		for _, metric := range family.GetMetric() {
 			if name == metricResidentBytes || name == metricStartTime || name == metricReorganizationSize {
 				values[name] = metric.GetGauge().GetValue()
+			} else if name == metricSentPayloadBytes {
+				values[name+"{type="+metric.GetLabel()[0].GetValue()+"}"] = metric.Counter.GetValue()
 			} else if metric.Counter != nil && (name == metricCPUSeconds || strings.HasPrefix(name, hostPrefix) || strings.HasPrefix(name, counterPrefix)) {
 				values[name] += metric.Counter.GetValue()
 			}

@@ -27,7 +27,7 @@ func (d driver) StartTimer(delay time.Duration, run func()) broadcast.Timer {
 
 func (d driver) TransmitEnvelope(envelope protocol.Envelope) {
 	if !d.isSuspendedRequest(envelope.Message) {
-		d.transport.Send(selectLane(envelope.Message), envelope)
+		d.transport.SendWithSlack(selectLane(envelope.Message), envelope, replica.GetSlack(d.self, envelope.Message))
 	}
 }
 

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+)
+
+// On a full uplink, messages leave in the order of their send time plus their slack. Unlike a strict priority, that starves none.
+const (
+	ownBlockSlack = 400 * time.Millisecond
+	responseSlack = 600 * time.Millisecond
+	historySlack  = 2 * time.Second
+)
+
+// GetSlack returns for how long a message of the node self lets later ones pass it. A batch has a slot to reach, and a
+// whole region waits for a relayed shard, so neither waits for the node's own block.
+func GetSlack(self protocol.MemberIndex, message protocol.Message) time.Duration {
+	shard, isShard := message.(*broadcast.ShardMessage)
+	switch messageRange := message.GetType().GetRange(); {
+	case IsBulk(message), messageRange == protocol.FirstSnapshotMessageType, messageRange == protocol.FirstBackfillMessageType:
+		return historySlack
+	case messageRange == protocol.FirstFetchMessageType, isShard && shard.IsRebroadcast:
+		return responseSlack
+	case messageRange == protocol.FirstBroadcastMessageType && (!isShard || shard.Producer == self):
+		return ownBlockSlack
+	}
+	return 0
+}
