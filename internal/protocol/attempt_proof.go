@@ -19,6 +19,8 @@ type AttemptProof struct {
 	Attempts  []Operation
 	Digest    Hash // Of the batch.
 	Signature Signature
+
+	needsVersion4 bool
 }
 
 // attemptProofMarker precedes the AttemptProof of a batch. In version 2 it is an empty list of extensions, which is invalid.
@@ -47,12 +49,13 @@ func readAttemptProof(reader *codec.Reader) *AttemptProof {
 	operationCount := source.readHeader(reader, false)
 	hasher := sha256.New()
 	hasher.Write(reader.GetBytesSince(startOffset))
-	proof := &AttemptProof{Key: source.Key}
+	proof := &AttemptProof{Key: source.Key, needsVersion4: source.NeedsVersion4}
 	for index := 0; index < operationCount && reader.GetError() == nil; index++ {
 		var hash Hash
 		if reader.ReadBool("flag of a proven operation") {
-			proof.Attempts = append(proof.Attempts, ReadOperation(reader))
-			hash = proof.Attempts[len(proof.Attempts)-1].Hash
+			attempt := ReadOperation(reader)
+			proof.Attempts, hash = append(proof.Attempts, attempt), attempt.Hash
+			proof.needsVersion4 = proof.needsVersion4 || attempt.NeedsVersion4()
 		} else {
 			hash = ReadHash(reader)
 		}

@@ -34,6 +34,8 @@ type Batch struct {
 	Encoded []byte
 	// NeedsVersion2 reports whether the batch is invalid in an epoch of protocol version 1. Decoding sets it.
 	NeedsVersion2 bool
+	// NeedsVersion4 reports whether the batch is invalid in an epoch before protocol version 4. Decoding sets it.
+	NeedsVersion4 bool
 }
 
 var errEmptyBatch = errors.New("a batch needs at least one operation")
@@ -123,6 +125,7 @@ func ReadBatch(reader *codec.Reader) *Batch {
 		}
 		hasher.Write(operation.Hash[:])
 		batch.NeedsVersion2 = batch.NeedsVersion2 || operation.NeedsVersion2()
+		batch.NeedsVersion4 = batch.NeedsVersion4 || operation.NeedsVersion4()
 	}
 	if batch.AttemptProof != nil {
 		batch.AttemptProof.checkMarkers(reader, batch.Operations)
@@ -146,8 +149,10 @@ func (b *Batch) readHeader(reader *codec.Reader, allowsProof bool) (operationCou
 	b.NeedsVersion2 = true
 	if encoded := reader.ReadBytes("extensions size", maxExtensionsBytes); len(encoded) == 0 && allowsProof && reader.GetError() == nil {
 		b.AttemptProof = readAttemptProof(reader)
+		b.NeedsVersion4 = b.AttemptProof.needsVersion4
 	} else {
 		b.Extensions = checkExtensions(reader, encoded)
+		b.NeedsVersion4 = b.Extensions.needsVersion4()
 	}
 	return reader.ReadCount("operation count", MaxBatchOperationCount)
 }
@@ -157,7 +162,8 @@ func (b *Batch) AppendTo(buffer []byte) []byte { return append(buffer, b.Encoded
 
 // IsValidIn reports whether the protocol version of configuration has every kind and extension that b uses.
 func (b *Batch) IsValidIn(configuration *Configuration) bool {
-	return (!b.NeedsVersion2 || configuration.IsVersion2()) && (b.AttemptProof == nil || configuration.IsVersion3())
+	return (!b.NeedsVersion2 || configuration.IsVersion2()) && (b.AttemptProof == nil || configuration.IsVersion3()) &&
+		(!b.NeedsVersion4 || configuration.IsVersion4())
 }
 
 // CountSignatures returns the signatures in b, which count toward Parameters.MaxBlockSignatures.

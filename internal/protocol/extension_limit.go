@@ -12,7 +12,7 @@ func (o *Operation) CountUnusedExtensionBytes() int {
 	sizeBytes := len(o.Extensions)
 	switch {
 	case sizeBytes <= MaxUnusedExtensionBytes:
-	case o.Kind == KindExpiryMarker:
+	case o.Kind == KindExpiryMarker, o.Kind == KindCancellation:
 		sizeBytes -= len(o.Extensions.GetValue(ExtensionExpiredAttempt))
 	case o.Kind == KindReturn, o.Kind == KindRecall, o.Kind == KindRecallRefusal:
 		sizeBytes -= len(o.Extensions.GetValue(ExtensionEntryProof))

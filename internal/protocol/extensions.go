@@ -15,8 +15,21 @@ const (
 	ExtensionPredecessor
 	// ExtensionLabel holds a public label that the debtor chose, or the preimage of a token revocation's ID.
 	ExtensionLabel
-	// ExtensionExpiredAttempt holds the operation whose expiry a marker records.
+	// ExtensionExpiredAttempt holds the operation whose expiry a marker records, or that a cancellation cancels.
 	ExtensionExpiredAttempt
+
+	// ExtensionFingerprint holds a Fingerprint. It is the first tag of protocol version 4.
+	ExtensionFingerprint
+	// ExtensionSettleBy holds, as a varint, the last ledger time in Unix milliseconds at which a transfer can settle.
+	ExtensionSettleBy
+	// ExtensionCredential identifies the named API token that submitted the operation.
+	ExtensionCredential
+	// ExtensionCounterCredential identifies the named API token that agreed to the counter leg of an exchange.
+	ExtensionCounterCredential
+	// ExtensionReturnedTotal holds, as a varint, the sum of the earlier returns of a return's original, in minor units.
+	ExtensionReturnedTotal
+	// ExtensionSequence holds the Sequence of a batch.
+	ExtensionSequence
 
 	extensionTagCount
 )
@@ -34,7 +47,36 @@ func (e Extensions) GetValue(tag ExtensionTag) []byte {
 	if len(e) == 0 {
 		return nil
 	}
-	return readExtensionValues(codec.NewReader(e))[tag]
+	for storedTag, value := range e.iterateValues {
+		if storedTag == tag {
+			return value
+		}
+	}
+	return nil
+}
+
+func (e Extensions) iterateValues(yield func(ExtensionTag, []byte) bool) {
+	for reader := codec.NewReader(e); reader.HasMore(); {
+		if !yield(readExtension(reader)) {
+			return
+		}
+	}
+}
+
+func readExtension(reader *codec.Reader) (ExtensionTag, []byte) {
+	return ExtensionTag(reader.ReadBounded("extension tag", uint64(extensionTagCount-1))), reader.ReadBytes("extension size", maxExtensionsBytes)
+}
+
+func (e Extensions) needsVersion4() bool {
+	if len(e) == 0 {
+		return false
+	}
+	for tag := range e.iterateValues {
+		if tag >= ExtensionFingerprint {
+			return true
+		}
+	}
+	return false
 }
 
 // ReplaceValue returns a copy of e in which tag has value. An empty value removes the tag.
@@ -50,10 +92,9 @@ func (e Extensions) ReplaceValue(tag ExtensionTag, value []byte) (replaced Exten
 }
 
 func readExtensionValues(reader *codec.Reader) (values [extensionTagCount][]byte) {
-	for previousTag := uint64(0); reader.HasMore(); {
-		tag := reader.ReadBounded("extension tag", uint64(extensionTagCount-1))
-		values[tag] = reader.ReadBytes("extension size", maxExtensionsBytes)
-		if tag <= previousTag || len(values[tag]) == 0 {
+	for previousTag := ExtensionTag(0); reader.HasMore(); {
+		tag, value := readExtension(reader)
+		if values[tag] = value; tag <= previousTag || len(value) == 0 {
 			reader.Fail("extension %d is empty or does not follow tag %d in ascending order", tag, previousTag)
 		}
 		previousTag = tag
@@ -71,7 +112,11 @@ func checkExtensions(reader *codec.Reader, encoded []byte) Extensions {
 	if len(encoded) == 0 {
 		reader.Fail("extensions size is 0, expected at least one extension")
 	}
-	if _, err := codec.Decode(encoded, readExtensionValues); err != nil {
+	_, err := codec.Decode(encoded, readExtensionValues)
+	if err == nil {
+		err = Extensions(encoded).checkValues()
+	}
+	if err != nil {
 		reader.Fail("extensions: %w", err)
 	}
 	return encoded

@@ -36,6 +36,12 @@ const (
 	KindRecallRefusal
 	// KindTokenRevocation only consumes its ID, by which the other nodes of Member recognize a revoked API token.
 	KindTokenRevocation
+	// KindCancellation consumes an unused ID with OutcomeCancelled. It may hold the attempt that it cancels.
+	KindCancellation
+	// KindNote only consumes its ID, and publishes its ExtensionLabel.
+	KindNote
+	// KindFence ends the authority of the credentials that its Payload names.
+	KindFence
 
 	// KindCount is one more than the highest kind.
 	KindCount
@@ -101,6 +107,10 @@ var kindDefinitions = [KindCount]kindDefinition{
 	KindRecall:          defineLinkedKind("recall", linkedByDebtor, EffectNone, EffectNone),
 	KindRecallRefusal:   defineLinkedKind("recall_refusal", linkedByCreditor, EffectNone, EffectNone),
 	KindTokenRevocation: {name: "token_revocation", needsVersion2: true},
+
+	KindCancellation: {name: "cancellation", needsVersion2: true},
+	KindNote:         {name: "note", needsVersion2: true},
+	KindFence:        {name: "fence", hasPayload: true, needsVersion2: true},
 }
 
 func defineLinkedKind(name string, role linkRole, memberEffect, creditorEffect Effect) kindDefinition {

@@ -12,6 +12,9 @@ import (
 // extensionsFlag is added to the encoded kind of an operation with extensions. No kind of version 1 has it.
 const extensionsFlag = 64
 
+// reservedKindFlag is kept for operations whose memo is stored apart from them. Decoding refuses it.
+const reservedKindFlag = 32
+
 // Operation is the envelope of every ledger command.
 type Operation struct {
 	Kind          OperationKind
@@ -39,6 +42,11 @@ func (o *Operation) NeedsVersion2() bool {
 	return kindDefinitions[o.Kind].needsVersion2 || len(o.Extensions) > 0
 }
 
+// NeedsVersion4 reports whether o is invalid in an epoch before protocol version 4.
+func (o *Operation) NeedsVersion4() bool {
+	return o.Kind >= KindCancellation || o.Extensions.needsVersion4()
+}
+
 // GetMaxSizeBytes returns an upper bound of the encoded size of o.
 func (o *Operation) GetMaxSizeBytes() int {
 	const maxFixedSizeBytes, maxLengthPrefixBytes = 52, 2
@@ -61,7 +69,8 @@ func (k OperationKey) ToggleExpiryMarker() OperationKey {
 
 // GetCounterparty returns Creditor, or Member if the operation does not use Creditor.
 func (o *Operation) GetCounterparty() MemberIndex {
-	if o.Kind == KindGovernance || o.Kind.IsSignableByNode() || (o.Kind == KindRedeem && len(o.DebitAccount) > 0) {
+	isOwnRecord := o.Kind == KindGovernance || o.Kind.IsSignableByNode() || o.Kind == KindCancellation || o.Kind == KindNote || o.Kind == KindFence
+	if isOwnRecord || (o.Kind == KindRedeem && len(o.DebitAccount) > 0) {
 		return o.Member
 	}
 	return o.Creditor
@@ -111,7 +120,7 @@ func (o *Operation) CheckExtensionsSize() error {
 func (o *Operation) readFields(reader *codec.Reader, maxExtensionsSizeBytes int) {
 	startOffset := reader.GetOffset()
 	flaggedKind := OperationKind(reader.ReadBounded("operation kind", math.MaxUint8))
-	if kind := flaggedKind &^ extensionsFlag; kind == 0 || kind >= KindCount {
+	if kind := flaggedKind &^ extensionsFlag; kind == 0 || kind >= min(KindCount, reservedKindFlag) {
 		reader.Fail("operation kind %d is undefined", flaggedKind)
 	} else {
 		o.Kind = kind
@@ -199,6 +208,8 @@ func GetExchangeTerms(operation *Operation, leg *CounterLeg) []byte {
 	if !operation.HasAgreedMemo() {
 		terms.Memo = nil
 	}
-	terms.SetPredecessor(NoPredecessor) // The debtor's node adds it after the creditor has signed.
+	// The debtor's node adds these two after the creditor has signed.
+	terms.SetPredecessor(NoPredecessor)
+	terms.Extensions = terms.Extensions.ReplaceValue(ExtensionCredential, nil)
 	return terms.AppendTo(nil)
 }

@@ -33,6 +33,14 @@ const (
 	OutcomeReturnExceedsOriginal
 	OutcomeOriginalTooOld
 	OutcomeMemoryQuotaExceeded
+	// OutcomeExpiredEntry records that the operation executed after its expiry. It is the first outcome of protocol version 4.
+	OutcomeExpiredEntry
+	// OutcomeCancelled is that of a KindCancellation.
+	OutcomeCancelled
+	// OutcomeDuplicatePayment means that another origin wrote the operation's Fingerprint after its CheckedSlot.
+	OutcomeDuplicatePayment
+	// OutcomeOutdatedFingerprint means that the Fingerprint has an outdated KeyGeneration or CheckedSlot.
+	OutcomeOutdatedFingerprint
 )
 
 // Outcomes that take no position and consume nothing.
@@ -74,6 +82,10 @@ var rejectionReasons = map[Outcome][2]string{
 	OutcomeOriginalNotProven:        {"NOOR", "the proof does not show that the original was applied"},
 	OutcomeReturnExceedsOriginal:    {"AM09", "the returns together would exceed the original amount"},
 	OutcomeOriginalTooOld:           {"TM01", "the original precedes the returned totals that the ledger retains"},
+	OutcomeExpiredEntry:             {"AB03", "the expiry passed before the operation executed"},
+	OutcomeCancelled:                {"DS02", "the member cancelled the operation"},
+	OutcomeDuplicatePayment:         {"AM05", "an equal payment executed first"},
+	OutcomeOutdatedFingerprint:      {"FF01", "the check for equal payments used a replaced memo key or an old checkpoint"},
 }
 
 // GetReason returns the ISO 20022 code and description of a rejection as the API shows them, or empty

@@ -59,12 +59,7 @@ func (o *Operation) BuildExpiryMarker(expiresAtMs int64, isVersion2 bool) *Opera
 		return marker
 	}
 	marker.SetPredecessor(o.GetPredecessor())
-	copied := *o
-	copied.Extensions = copied.Extensions.ReplaceValue(ExtensionEntryProof, nil)
-	// Only an attempt with an invalid payload is too large.
-	if extensions := marker.Extensions.ReplaceValue(ExtensionExpiredAttempt, copied.AppendTo(nil)); len(extensions) <= maxExtensionsBytes {
-		marker.Extensions = extensions
-	}
+	marker.embedAttempt(o)
 	return marker
 }
 
@@ -74,7 +69,7 @@ func (o *Operation) DecodeExpiredAttempt() *Operation {
 		return nil
 	}
 	attempt, err := codec.Decode(o.Extensions.GetValue(ExtensionExpiredAttempt), ReadOperation)
-	if err != nil || attempt.GetKey() != o.GetKey().ToggleExpiryMarker() {
+	if err != nil || attempt.NeedsVersion4() || attempt.GetKey() != o.GetKey().ToggleExpiryMarker() {
 		return nil
 	}
 	return &attempt

@@ -112,7 +112,7 @@ func (e *execution) executeBatch(batch *protocol.Batch) error {
 			outcome = protocol.OutcomeLifetimeExceeded
 		case !isReferenceKnown:
 			outcome = protocol.OutcomeUnknownReference
-		case operation.NeedsVersion2() && !e.layer.Configuration.IsVersion2():
+		case operation.NeedsVersion2() && !e.layer.Configuration.IsVersion2(), batch.NeedsVersion4 && !e.layer.Configuration.IsVersion4():
 			outcome = protocol.OutcomeUnsupportedVersion
 		case !HasAuthority(e.layer.Configuration, operation.Member, batch.Key, operation.Kind),
 			!hasValidProofKey, !HasProvenID(e.layer.Configuration, batch, operation), e.isPrematureMarker(operation):

@@ -29,6 +29,8 @@ var kindRules = [protocol.KindCount]func(*execution, *protocol.Operation) protoc
 	protocol.KindRecallRefusal: (*execution).applyNotice,
 
 	protocol.KindTokenRevocation: (*execution).applyMarker,
+	protocol.KindNote:            (*execution).applyMarker,
+	protocol.KindCancellation:    (*execution).applyCancellation,
 }
 
 // applyOperation runs an authorized first occurrence. A rejection changes no account.
@@ -53,6 +55,10 @@ func (e *execution) applyOperation(operation *protocol.Operation) protocol.Outco
 
 func (e *execution) applyMarker(*protocol.Operation) protocol.Outcome {
 	return protocol.OutcomeApplied
+}
+
+func (e *execution) applyCancellation(*protocol.Operation) protocol.Outcome {
+	return protocol.OutcomeCancelled
 }
 
 // applyPostings applies all postings of operation, or none. They name distinct accounts, except in

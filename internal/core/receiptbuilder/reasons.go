@@ -25,4 +25,8 @@ var format1Reasons = map[protocol.Outcome]struct{ code, detail string }{
 	protocol.OutcomeOriginalNotProven:        {"NOOR", "the proof does not show that the original was applied"},
 	protocol.OutcomeReturnExceedsOriginal:    {"AM09", "the returns together would exceed the original amount"},
 	protocol.OutcomeOriginalTooOld:           {"TM01", "the original precedes the returned totals that the ledger retains"},
+	protocol.OutcomeExpiredEntry:             {"AB03", "the expiry passed before the operation executed"},
+	protocol.OutcomeCancelled:                {"DS02", "the member cancelled the operation"},
+	protocol.OutcomeDuplicatePayment:         {"AM05", "an equal payment executed first"},
+	protocol.OutcomeOutdatedFingerprint:      {"FF01", "the check for equal payments used a replaced memo key or an old checkpoint"},
 }

@@ -1,0 +1,23 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"github.com/google/uuid"
+)
+
+// An ID is dated if it is a UUID of version 7 with a time before the year 2100. From protocol version 4 on, it cannot
+// execute long before that time, so a node that lacks older IDs can still tell that it is unused.
+const (
+	datedUUIDVersion = 7
+	datedEndUnixMs   = 4102444800000
+)
+
+// NewDatedID returns a random ID that is dated with the current time.
+func NewDatedID() OperationID { return uuid.Must(uuid.NewV7()) }
+
+// GetIDTimeMs returns the Unix time of a dated ID.
+func GetIDTimeMs(id OperationID) (timeMs int64, isDated bool) {
+	timeMs = int64(binary.BigEndian.Uint64(id[:]) >> 16)
+	return timeMs, id.Version() == datedUUIDVersion && id.Variant() == uuid.RFC4122 && timeMs < datedEndUnixMs
+}
