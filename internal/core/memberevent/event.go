@@ -7,8 +7,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// InvolvesMember excludes the expiry markers of protocol version 1, whose events only the accepting node has.
+// InvolvesMember excludes notes, and the expiry markers of protocol version 1, whose events only the accepting node has.
 func InvolvesMember(operation *protocol.Operation, member protocol.MemberIndex) bool {
+	if operation.Kind == protocol.KindNote {
+		return false
+	}
 	if operation.Kind == protocol.KindExpiryMarker {
 		return operation.Member == member && operation.DecodeExpiredAttempt() != nil
 	}

@@ -35,6 +35,7 @@ type server struct {
 	batchVerifier    batchVerifier
 	outboxReferences outboxReferences
 	submissionLog    *submissionLog
+	barrier          *sharedBarrier
 	metricsGroup     singleflight.Group
 	problemCounter   *prometheus.CounterVec
 
@@ -76,6 +77,7 @@ func NewHandler(config Config) *Handler {
 			Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"}),
 	}
 	server.verifiableMemoLimiter = memo.NewVerifiableLimiter()
+	server.barrier = newSharedBarrier()
 	server.submissionLog = newSubmissionLog(config.Logger)
 	server.submissionLog.syncOutput = config.SyncLog
 	server.registerMonitoring()

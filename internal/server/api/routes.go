@@ -48,6 +48,7 @@ func (s *server) listRoutes() []route {
 		withScope(client.ScopeSubmit, s.listSubmissionRoutes()...),
 		withScope(client.ScopeSubmit, s.listAcceptanceRoutes()...),
 		withScope(client.ScopeSubmit, s.listBulkRoutes()...),
+		withScope(client.ScopeSubmit, s.listNoteRoutes()...),
 		withScope(client.ScopeRead, s.listLedgerRoutes()...),
 		withScope(client.ScopeRead, s.listGovernanceRoutes()...),
 		withScope(client.ScopeRead, s.listNodeRoutes()...),
