@@ -42,6 +42,8 @@ type Config struct {
 	IsCurrent func() bool
 	// CountNodes returns the number of the member's nodes, including removed ones. It decreases only in a replay of the ledger.
 	CountNodes func() int
+	// IdentityKey distinguishes the charges of this node from those of the member's other nodes.
+	IdentityKey protocol.PublicKey
 	// ListPeers returns the identity keys of the member's other nodes that are not removed.
 	ListPeers func() []protocol.PublicKey
 	// ListFormerPeers, unless nil, returns the identity keys of other nodes that the ledger has removed or replaced at or after since.

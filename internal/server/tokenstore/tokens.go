@@ -49,6 +49,7 @@ type definition struct {
 // Token is a credential with its permissions.
 type Token struct {
 	definition
+	credential protocol.Credential
 	// Validity ends when the token is revoked.
 	Validity    context.Context
 	endValidity context.CancelFunc
@@ -60,13 +61,19 @@ type Token struct {
 }
 
 func newToken(defined definition) *Token {
-	token := &Token{definition: defined}
+	token := &Token{definition: defined, credential: protocol.NewCredential(defined.Request.Name, 0)}
+	if defined.LedgerSize != nil {
+		token.credential.LedgerSize = *defined.LedgerSize
+	}
 	token.Validity, token.endValidity = context.WithCancel(context.Background())
 	return token
 }
 
 // GetName returns the name by which logs and approvals refer to t.
 func (t *Token) GetName() string { return t.Request.Name }
+
+// GetCredential returns the credential of a named token, without NodeData.
+func (t *Token) GetCredential() protocol.Credential { return t.credential }
 
 // IsRoot reports whether t is the token in the node's token file.
 func (t *Token) IsRoot() bool { return t.isRoot }

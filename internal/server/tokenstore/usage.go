@@ -19,6 +19,8 @@ type usageKey struct {
 type usage struct {
 	day   int64 // Days since 1970. It never decreases, even if the node replays an old ledger.
 	spent uint64
+	// paid is the part of spent that the first countedSize entries of the ledger have applied or keep reserved.
+	paid, countedSize uint64
 	// isUndecided is set, and the whole limit spent, until ConfirmTime knows whether the token is older than the store.
 	isUndecided bool
 	// holds are the amounts that requests in progress may still spend. The file counts them as spent.
@@ -29,7 +31,9 @@ type usageRecord struct {
 	Key         usageKey
 	Day         int64
 	Spent       uint64
-	IsUndecided bool `json:",omitzero"`
+	IsUndecided bool   `json:",omitzero"`
+	Paid        uint64 `json:",omitzero"`
+	CountedSize uint64 `json:",omitzero"`
 }
 
 // activeNodes is the number of the member's nodes that are not removed, and when this store first saw that number.
@@ -113,7 +117,7 @@ func (s *Store) findUsageLocked(token *Token, currency protocol.CurrencyCode) *u
 
 func (u *usage) advanceDay(today int64) {
 	if !u.isUndecided && u.day < today {
-		u.day, u.spent = today, 0
+		u.day, u.spent, u.paid = today, 0, 0
 	}
 }
 
@@ -141,7 +145,7 @@ func (s *Store) captureUsage() usageState {
 		state.HeldApprovalIDs = append(state.HeldApprovalIDs, ids...)
 	}
 	for key, current := range s.usages {
-		record := usageRecord{key, current.day, current.spent, current.isUndecided}
+		record := usageRecord{key, current.day, current.spent, current.isUndecided, current.paid, current.countedSize}
 		for _, amount := range current.holds {
 			record.Spent = addSaturating(record.Spent, amount)
 		}
@@ -156,6 +160,6 @@ func (s *Store) restoreUsage(state usageState) {
 	s.startTime, s.activeNodes = state.StartTime, state.ActiveNodes
 	s.wasShared.Store(state.WasShared)
 	for _, record := range state.Records {
-		s.usages[record.Key] = &usage{record.Day, record.Spent, record.IsUndecided, map[*Spending]uint64{}}
+		s.usages[record.Key] = &usage{record.Day, record.Spent, record.Paid, record.CountedSize, record.IsUndecided, map[*Spending]uint64{}}
 	}
 }

@@ -1,0 +1,157 @@
+package tokenstore
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// The credential of a payment that counts against a daily limit names the day and the node of that charge. So the final ledger
+// shows which charges to refund, and is a lower bound of each sum even if the usage file is outdated. See journal/token-limits.md.
+
+// The protocol.Credential.NodeData of a charge is the day, followed by the start of the node's identity key.
+const (
+	chargeDayBytes  = 2
+	chargeNodeBytes = 4
+)
+
+// ChargeEvent is what has happened to a charged payment.
+type ChargeEvent uint8
+
+// The events.
+const (
+	// ChargePaid is an entry that applied or reserved the payment.
+	ChargePaid ChargeEvent = iota
+	// ChargeUnpaid is an entry that rejected, expired or cancelled the payment.
+	ChargeUnpaid
+	// ChargeReleased is the refusal or timeout of a payment that had a ChargePaid.
+	ChargeReleased
+)
+
+// Charge is an event of a payment of the member.
+type Charge struct {
+	Event      ChargeEvent
+	Position   uint64 // Of the entry that is the event.
+	Credential []byte
+	Amount     uint64
+	Currency   protocol.CurrencyCode
+}
+
+// EncodeCredential returns the credential for the operations of a request of token. It must precede BeginSpending, so that the
+// credential names no later day than that of the charge.
+func (s *Store) EncodeCredential(token *Token) []byte {
+	credential := token.credential
+	if len(token.listUsageKeys()) > 0 {
+		credential.NodeData = s.encodeChargeData(getDay(s.config.GetLedgerTime()))
+	}
+	return credential.AppendTo(nil)
+}
+
+// encodeChargeData omits the key of a member's only node, so that a rotation of that key changes nothing.
+func (s *Store) encodeChargeData(day int64) string {
+	data := binary.BigEndian.AppendUint16(make([]byte, 0, chargeDayBytes+chargeNodeBytes), uint16(day))
+	if s.config.CountNodes() > 1 {
+		data = append(data, s.config.IdentityKey[:chargeNodeBytes]...)
+	}
+	return string(data)
+}
+
+// FindUncountedPosition returns the first position that ApplyCharges needs. There is none without a valid token with a daily limit.
+func (s *Store) FindUncountedPosition() (position uint64, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tokens := *s.tokensByHash.Load()
+	position = math.MaxUint64
+	for key, current := range s.usages {
+		if token := tokens[key.Token]; token != nil && !token.IsRevoked() && !current.isUndecided {
+			position, isFound = min(position, max(current.countedSize, token.credential.LedgerSize)), true
+		}
+	}
+	return position, isFound
+}
+
+// chargeKey selects the usages of a Charge. Two nodes can create tokens with equal credentials.
+type chargeKey struct {
+	credential string
+	currency   protocol.CurrencyCode
+}
+
+// indexUsagesLocked returns the decided usages of the current day.
+func (s *Store) indexUsagesLocked() map[chargeKey][]*usage {
+	usages, tokens, today := map[chargeKey][]*usage{}, *s.tokensByHash.Load(), getDay(s.config.GetLedgerTime())
+	for key, current := range s.usages {
+		token := tokens[key.Token]
+		if token == nil || token.IsRevoked() || current.isUndecided {
+			continue
+		}
+		if len(current.holds) == 0 { // A request in progress must be charged to the day under which the file has its hold.
+			current.advanceDay(today)
+		}
+		credential := token.credential
+		credential.NodeData = s.encodeChargeData(current.day)
+		selector := chargeKey{string(credential.AppendTo(nil)), key.Currency}
+		usages[selector] = append(usages[selector], current)
+	}
+	return usages
+}
+
+// ApplyCharges counts charges, which are those of the positions from firstPosition up to endPosition, exclusive. Each
+// position counts once, also after a restart, because the usage file holds a sum together with its countedSize.
+func (s *Store) ApplyCharges(charges []Charge, firstPosition, endPosition uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	usages, tokens := s.indexUsagesLocked(), *s.tokensByHash.Load()
+	for key, current := range s.usages {
+		if token := tokens[key.Token]; token != nil {
+			current.countedSize = max(current.countedSize, token.credential.LedgerSize)
+		}
+	}
+	for _, charge := range charges {
+		candidates := usages[chargeKey{string(charge.Credential), charge.Currency}]
+		for _, current := range candidates {
+			isAttributable := len(candidates) == 1 || charge.Event == ChargePaid
+			if isAttributable && firstPosition <= current.countedSize && current.countedSize <= charge.Position {
+				current.applyCharge(charge)
+			}
+		}
+	}
+	for _, candidates := range usages {
+		for _, current := range candidates {
+			if firstPosition <= current.countedSize {
+				current.countedSize = max(current.countedSize, endPosition)
+			}
+		}
+	}
+}
+
+func (u *usage) applyCharge(charge Charge) {
+	if charge.Event == ChargePaid {
+		u.paid = addSaturating(u.paid, charge.Amount)
+	} else {
+		u.spent -= min(u.spent, charge.Amount)
+	}
+	if charge.Event == ChargeReleased {
+		u.paid -= min(u.paid, charge.Amount)
+	}
+	u.spent = max(u.spent, u.paid)
+}
+
+// IncludePendingCharges raises each sum to its paid amount plus its part of pending, the payments that can still get an entry.
+func (s *Store) IncludePendingCharges(pending []Charge) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	usages, sums := s.indexUsagesLocked(), map[*usage]uint64{}
+	for _, charge := range pending {
+		for _, current := range usages[chargeKey{string(charge.Credential), charge.Currency}] {
+			sums[current] = addSaturating(sums[current], charge.Amount)
+			current.spent = max(current.spent, addSaturating(current.paid, sums[current]))
+		}
+	}
+}
+
+// SyncUsage stores the progress of ApplyCharges, which shortens the recount after a restart.
+func (s *Store) SyncUsage() error {
+	s.usageFile.version.Add(1)
+	return s.usageFile.syncChanges()
+}
