@@ -77,6 +77,7 @@ type Details struct {
 	DecisionPosition *uint64   `json:"decision_position,omitzero" nullable:"false" doc:"The entry that settled or released this transfer, if it was reserved."`
 	DecisionTime     time.Time `json:"decision_time,omitzero" doc:"The ledger time of the entry at decision_position."`
 	RetryOf          *uint64   `json:"retry_of,omitzero" nullable:"false" doc:"The position of the rejection or expiry marker that this attempt follows."`
+	SettleBy         time.Time `json:"settle_by,omitzero" doc:"The last ledger time at which the transfer can credit its creditor."`
 	Label            string    `json:"label,omitzero"`
 }
 

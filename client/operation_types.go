@@ -19,6 +19,7 @@ type TransferRequest struct {
 	Memo          string          `json:"memo,omitzero" doc:"Up to 2,048 bytes of UTF-8 that only the debtor and the creditor can read."`
 	Payment       *PaymentDetails `json:"payment,omitzero" doc:"Party data, sent as the encrypted memo. It excludes memo."`
 	ExpiresAt     time.Time       `json:"expires_at,omitzero" doc:"The last ledger time at which it can execute. Default: ledger time plus the default lifetime."`
+	SettleBy      time.Time       `json:"settle_by,omitzero" doc:"The last ledger time at which the creditor can be credited, also if the transfer is reserved. It is public, and limits expires_at."`
 	RetryOf       *uint64         `json:"retry_of,omitzero" nullable:"false" doc:"Makes one new attempt under the ID: the position of its rejection with AM04, or the marker_position of its expiry."`
 	Label         string          `json:"label,omitzero" doc:"Up to 64 bytes of UTF-8 that every member can read."`
 
@@ -116,7 +117,7 @@ func (s Status) IsTerminal() bool {
 
 // Operation is a transfer or another ledger command, with its state.
 type Operation struct {
-	Type             string          `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance,expiry_marker,account_policy,acceptance,refusal,timeout,return,recall,recall_refusal,token_revocation"`
+	Type             string          `json:"type" enum:"transfer,open_account,issue,redeem,exchange,governance,expiry_marker,account_policy,acceptance,refusal,timeout,return,recall,recall_refusal,token_revocation,cancellation,note,fence"`
 	ID               string          `json:"id" format:"uuid"`
 	Debtor           string          `json:"debtor" doc:"The member that signed the operation."`
 	DebitAccount     string          `json:"debit_account,omitzero"`
@@ -137,7 +138,7 @@ type Operation struct {
 	ReasonDetail     string          `json:"reason_detail,omitzero"`
 	MarkerPosition   *uint64         `json:"marker_position,omitzero" nullable:"false" doc:"The entry that records this attempt's expiry."`
 	Details
-	DecisionDeadline time.Time `json:"decision_deadline,omitzero" doc:"The ledger time after which a reserved transfer is released. A stall postpones it."`
+	DecisionDeadline time.Time `json:"decision_deadline,omitzero" doc:"The ledger time until which a reserved transfer is not released. A stall postpones it, up to settle_by."`
 	ReturnedAmount   string    `json:"returned_amount,omitzero" doc:"The sum of the transfer's final returns."`
 	// OmitsUnprovenFields marks a result from another member's node, in which an absent field may be unknown.
 	OmitsUnprovenFields bool `json:"omits_unproven_fields,omitzero" doc:"Set only by the Go client, on a result from another member's node: returned_amount and other fields that no receipt proves are unknown."`

@@ -215,6 +215,9 @@ func (s *Signer) completeOperation(operation protocol.Operation, err error) (pro
 		if time.Since(s.createdAt) < s.maxLifetime/2 {
 			operation.ExpiresAtMs = min(operation.ExpiresAtMs, s.referenceTime.Add(s.maxLifetime).UnixMilli())
 		}
+		if settleByMs, isPresent := operation.GetSettleByMs(); isPresent {
+			operation.ExpiresAtMs = min(operation.ExpiresAtMs, settleByMs)
+		}
 	}
 	if err := s.checkExpiry(&operation); err != nil {
 		return operation, err

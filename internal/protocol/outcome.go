@@ -41,6 +41,12 @@ const (
 	OutcomeDuplicatePayment
 	// OutcomeOutdatedFingerprint means that the Fingerprint has an outdated KeyGeneration or CheckedSlot.
 	OutcomeOutdatedFingerprint
+	OutcomeSettleByPassed
+	OutcomeInactiveDebtor
+	// OutcomeFenced means that a KindFence has ended a Credential of the operation.
+	OutcomeFenced
+	// OutcomeCutOff means that the batch or the counter leg may precede a cutoff of its member. See governance.MemberTimes.
+	OutcomeCutOff
 )
 
 // Outcomes that take no position and consume nothing.
@@ -86,6 +92,10 @@ var rejectionReasons = map[Outcome][2]string{
 	OutcomeCancelled:                {"DS02", "the member cancelled the operation"},
 	OutcomeDuplicatePayment:         {"AM05", "an equal payment executed first"},
 	OutcomeOutdatedFingerprint:      {"FF01", "the check for equal payments used a replaced memo key or an old checkpoint"},
+	OutcomeSettleByPassed:           {"TM01", "the transfer's settle_by has passed"},
+	OutcomeInactiveDebtor:           {"DNOR", "the debtor was suspended or removed after the reservation, which can only be refused or time out"},
+	OutcomeFenced:                   {"DS02", "the API token that requested the operation or its counter leg is revoked"},
+	OutcomeCutOff:                   {"DS02", "the operation or its counter leg may have been signed before a suspension or the loss of a payment key"},
 }
 
 // GetReason returns the ISO 20022 code and description of a rejection as the API shows them, or empty

@@ -139,6 +139,10 @@ func (s *Session) updateMember(member protocol.MemberIndex, change *Change) erro
 			return err
 		}
 	}
+	// The log does not hold the reference. This is the last check, so that an audit reproduces the rate limits without it.
+	if s.referenceTimeMs < s.state.GetMemberTimes(member).ChangedAtMs {
+		return ErrOutdatedUpdate
+	}
 	if usages != nil {
 		*usages = limit.takeTokens(*usages, member, 1, s.timeMs)
 	}
@@ -217,6 +221,9 @@ func (s *Session) setConfiguration(next *protocol.Configuration, isVoted bool) {
 		if s.recordRevisions(next, isVoted); changesAvailability(s.current, next) {
 			s.state.nodesChangedAtMs = s.timeMs
 		}
+	}
+	if s.initial.IsVersion4() {
+		s.recordMemberTimes(next, isVoted)
 	}
 	var revokedMembers []protocol.MemberIndex
 	for index := range s.current.Members {

@@ -24,12 +24,15 @@ type State struct {
 	nodesChangedAtMs int64
 	revisions        []revision // In order of position.
 	version3Usage    [limitCount][]rateUsage
+	memberTimes      []MemberTimes // In order of member. Only protocol version 4 adds any.
 }
 
 const (
 	maxProposalCount = MaxOpenProposalsPerMember * protocol.MaxMemberCount
 	// version3Marker starts the encoding of protocol version 3. No earlier encoding starts with it, because it is no proposal count.
 	version3Marker = maxProposalCount + 1
+	// memberTimesMarker starts an encoding in which memberTimes precede that of protocol version 3.
+	memberTimesMarker = version3Marker + 1
 )
 
 // Proposal is the tally of an open proposal. The change itself is in the entry at Position and in
@@ -57,6 +60,9 @@ func (s State) GetTentativeEpochs() []*protocol.Configuration {
 
 // AppendTo appends the encoding of s.
 func (s State) AppendTo(buffer []byte) []byte {
+	if len(s.memberTimes) > 0 {
+		buffer = codec.AppendList(codec.AppendUint(buffer, uint64(memberTimesMarker)), s.memberTimes, MemberTimes.appendTo)
+	}
 	if s.isVersion3 {
 		buffer = codec.AppendUint(buffer, uint64(version3Marker))
 	}
@@ -76,6 +82,12 @@ func (s State) AppendTo(buffer []byte) []byte {
 
 // ReadState decodes a state. The result does not alias the buffer.
 func ReadState(reader *codec.Reader) (s State) {
+	if lookahead := *reader; lookahead.ReadUint("proposal count") == memberTimesMarker {
+		*reader = lookahead
+		if s.memberTimes = codec.ReadList(reader, "member count", protocol.MaxMemberCount, readMemberTimes); len(s.memberTimes) == 0 {
+			reader.Fail("member count is 0, expected at least 1")
+		}
+	}
 	if lookahead := *reader; lookahead.ReadUint("proposal count") == version3Marker {
 		*reader, s.isVersion3 = lookahead, true
 	}

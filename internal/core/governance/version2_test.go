@@ -79,8 +79,8 @@ func TestRevokedKeyCannotBeSetAgain(t *testing.T) {
 	actions := []governance.Action{buildRotation(50), revocation, buildRotation(51)}
 	// Tentative execution passes the ends of epochs that the network does not know yet.
 	state, configuration := h.state, h.configuration
-	for _, action := range actions {
-		session := governance.NewSession(state, configuration, h.network, 0)
+	for index, action := range actions {
+		session := governance.NewSession(state, configuration, h.network, int64(1+index))
 		if err := session.ApplyAction(5, 0, action.Encode()); err != nil {
 			t.Fatal(err)
 		}

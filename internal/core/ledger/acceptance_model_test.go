@@ -39,8 +39,8 @@ type acceptanceModel struct {
 	entries   []modelEntry
 	leaves    []protocol.Hash
 	// extensionSlots has, for each ledger size at which a chain block ended, the slot of the next entry.
-	extensionSlots map[int]protocol.Slot
-	isVersion3     bool
+	extensionSlots         map[int]protocol.Slot
+	isVersion3, isVersion4 bool
 	// refundableSlotCount counts the slots since the last stall. In protocol version 3, a stall returns up to maxAnchorAgeSlots of them.
 	refundableSlotCount int
 }
@@ -62,10 +62,14 @@ func (m *acceptanceModel) advanceTo(slot, lastRunningSlot protocol.Slot) (releas
 		m.refundableSlotCount = 0
 	}
 	m.slot, m.extensionSlots[len(m.leaves)] = slot, slot
+	anchorAgeSlots := 0 // In protocol version 4, the anchor must have passed the deadline.
+	if m.isVersion4 {
+		anchorAgeSlots = int(slot) - (int(lastRunningSlot) - maxAnchorAgeSlots)
+	}
 	for index := range m.transfers {
 		transfer := &m.transfers[index]
 		transfer.remainingSlots -= runningSlotCount
-		if transfer.isOpen && transfer.remainingSlots < 0 {
+		if transfer.isOpen && transfer.remainingSlots < -anchorAgeSlots {
 			transfer.isOpen, released = false, append(released, *transfer)
 			m.balances[transfer.Debtor] += transfer.Amount
 		}

@@ -45,6 +45,7 @@ func checkAcceptanceAndReturnsMatchModel(t *testing.T) {
 		start := chain.CommitBlock(100).Checkpoint
 		model := &acceptanceModel{slot: start.Slot, balances: [...]uint64{openingBalance, openingBalance, openingBalance}, extensionSlots: map[int]protocol.Slot{}}
 		model.isVersion3, model.refundableSlotCount = chain.Network.Configuration.IsVersion3(), int(start.Slot)
+		model.isVersion4 = chain.Network.Configuration.IsVersion4()
 		run := &acceptanceRun{t: t, random: rand.New(rand.NewPCG(seed, 0)), chain: chain, blocks: []acceptanceBlock{{model, start.Block}}, entryCounts: entryCounts}
 		for range 30 {
 			for range 1 + run.random.IntN(6) {
@@ -146,6 +147,9 @@ func (r *acceptanceRun) addBlock(parent acceptanceBlock) {
 	}
 	header := protocol.Header{Slot: parent.slot + 1 + protocol.Slot(r.random.IntN(3)), Parents: []protocol.Hash{parent.hash}}
 	header.Anchor.Slot = header.Slot - maxAnchorAgeSlots + 6 - protocol.Slot(r.random.IntN(10))
+	if r.chain.Network.Configuration.IsVersion4() && r.random.IntN(2) == 0 { // Only a recent anchor passes a deadline.
+		header.Anchor.Slot = header.Slot - 1 - protocol.Slot(r.random.IntN(3))
+	}
 	block := protocol.SignBlock(r.chain.Network.GenesisHash, protocoltest.GetSigner(0, "consensus"), header, batches)
 	diff, err := r.chain.Executor.Execute(parent.hash, []*protocol.Block{block})
 	if err != nil {

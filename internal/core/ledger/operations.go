@@ -29,12 +29,19 @@ var kindRules = [protocol.KindCount]func(*execution, *protocol.Operation) protoc
 	protocol.KindRecallRefusal: (*execution).applyNotice,
 
 	protocol.KindTokenRevocation: (*execution).applyMarker,
+	protocol.KindFence:           (*execution).applyFence,
 	protocol.KindNote:            (*execution).applyMarker,
 	protocol.KindCancellation:    (*execution).applyCancellation,
 }
 
 // applyOperation runs an authorized first occurrence. A rejection changes no account.
 func (e *execution) applyOperation(operation *protocol.Operation) protocol.Outcome {
+	if outcome := e.checkRevocations(operation); outcome != protocol.OutcomeApplied {
+		return outcome
+	}
+	if outcome := e.checkSettleBy(operation); outcome != protocol.OutcomeApplied {
+		return outcome
+	}
 	kind := operation.Kind
 	// A decision never fails for its counterparty, and a redemption may name a removed member.
 	needsActiveCreditor := kind.HasAmount() && kind != protocol.KindRedeem && !kind.IsDecision()
@@ -139,6 +146,9 @@ func (e *execution) applyExchange(operation *protocol.Operation) protocol.Outcom
 		return protocol.OutcomeZeroAmount
 	case !HasAuthority(e.layer.Configuration, operation.Creditor, leg.Key, operation.Kind):
 		return protocol.OutcomeCounterpartyUnauthorized
+	}
+	if outcome := e.checkCounterLegRevocations(operation); outcome != protocol.OutcomeApplied {
+		return outcome
 	}
 	return e.applyPostings(operation)
 }

@@ -36,6 +36,8 @@ const (
 	tableWindowPauses                   // First slot -> end slot of a windowPause.
 	tableMarkers                        // Like tableRetriable, with a bit per expiry marker of protocol version 3.
 	tableFirstVersion3Slot              // The empty key -> the result of GetFirstVersion3Slot.
+	tableSettleBySlots                  // Reservation.settleBySlot, position -> key in tableReservations.
+	tableFences                         // Member, suffix, subject -> what fences.go defines for the suffix.
 
 	tableCount
 )

@@ -18,11 +18,30 @@ type Reservation struct {
 	// deadline is the last reading of the reservation clock at which the creditor can decide.
 	deadline uint64
 	slot     protocol.Slot // Of the transfer's entry.
+	// settleBySlot is the last slot in which the transfer can settle, or 0 if it has no protocol.ExtensionSettleBy.
+	settleBySlot protocol.Slot
+}
+
+func (r Reservation) encodeValue() string {
+	value := codec.AppendUint(codec.AppendUint(r.AppendTo(nil), r.deadline), r.slot)
+	if r.settleBySlot != 0 {
+		value = codec.AppendUint(value, r.settleBySlot)
+	}
+	return string(value)
+}
+
+// isPastSettleBy reports whether slot is too late for the settlement of r.
+func (r Reservation) isPastSettleBy(slot protocol.Slot) bool {
+	return r.settleBySlot != 0 && r.settleBySlot < slot
 }
 
 func decodeReservation(value string) Reservation {
 	return requireDecoded(codec.Decode([]byte(value), func(reader *codec.Reader) Reservation {
-		return Reservation{protocol.ReadOriginal(reader), reader.ReadUint("deadline"), protocol.ReadSlot(reader)}
+		reservation := Reservation{Original: protocol.ReadOriginal(reader), deadline: reader.ReadUint("deadline"), slot: protocol.ReadSlot(reader)}
+		if reader.HasMore() {
+			reservation.settleBySlot = protocol.Slot(reader.ReadUint("settle_by slot"))
+		}
+		return reservation
 	}))
 }
 
@@ -91,16 +110,40 @@ func (e *execution) writeReservation(reservation Reservation, isOpen bool) {
 	var value, indexValue string
 	countDelta, amountDelta := uint64(1), reservation.Amount
 	if isOpen {
-		value, indexValue = string(codec.AppendUint(codec.AppendUint(reservation.AppendTo(nil), reservation.deadline), reservation.slot)), key
+		value, indexValue = reservation.encodeValue(), key
 	} else {
 		countDelta, amountDelta = -countDelta, -amountDelta
 	}
 	e.setValue(tableReservations, key, value)
 	e.setValue(tableDeadlines, encodeNumberKey(reservation.deadline)+encodeNumberKey(reservation.Position), indexValue)
+	if reservation.settleBySlot != 0 {
+		e.setValue(tableSettleBySlots, encodeNumberKey(uint64(reservation.settleBySlot))+encodeNumberKey(reservation.Position), indexValue)
+	}
 	e.setValue(tableIncoming, encodePositionKey(reservation.Creditor, reservation.Position), indexValue)
 	e.addNumber(tableReservationCounts, encodePairKey(reservation.Debtor, reservation.Creditor), countDelta)
 	e.addNumber(tableClock, slotCountKeyPrefix+encodeNumberKey(uint64(reservation.slot)), countDelta)
 	e.addNumber(tableReservedAmounts, encodeMemberKey(reservation.Debtor, []byte(reservation.DebitAccount)), amountDelta)
+}
+
+// checkSettleBy returns protocol.OutcomeApplied unless operation states a settle_by that has passed.
+func (e *execution) checkSettleBy(operation *protocol.Operation) protocol.Outcome {
+	if settleByMs, isPresent := operation.GetSettleByMs(); isPresent && settleByMs < e.timeMs {
+		return protocol.OutcomeSettleByPassed
+	}
+	return protocol.OutcomeApplied
+}
+
+// checkSettlement returns protocol.OutcomeApplied unless protocol version 4 rejects every acceptance of reservation.
+func (e *execution) checkSettlement(reservation Reservation) protocol.Outcome {
+	suspendedAtMs := e.layer.Governance.GetMemberTimes(reservation.Debtor).SuspendedAtMs
+	switch {
+	case !e.layer.Configuration.IsVersion4():
+	case reservation.isPastSettleBy(e.layer.Checkpoint.Slot): // MaxTimeoutsPerBlock has delayed its timeout.
+		return protocol.OutcomeSettleByPassed
+	case !e.layer.Configuration.IsActive(reservation.Debtor) || e.network.GetSlotTimeMs(reservation.slot) <= suspendedAtMs:
+		return protocol.OutcomeInactiveDebtor
+	}
+	return protocol.OutcomeApplied
 }
 
 // reserveTransfer stores debited, which is the debit account after transfer, and opens the reservation.
@@ -117,7 +160,11 @@ func (e *execution) reserveTransfer(transfer *protocol.Operation, debited *loade
 		e.setNumber(tableClock, startedKey, 1)
 	}
 	deadline := e.getReservationClock() + uint64(e.network.Timing.CountSlots(1000*policy.TimeoutSeconds))
-	e.writeReservation(Reservation{protocol.NewOriginal(transfer, e.getNextPosition()), deadline, e.layer.Checkpoint.Slot}, true)
+	reservation := Reservation{Original: protocol.NewOriginal(transfer, e.getNextPosition()), deadline: deadline, slot: e.layer.Checkpoint.Slot}
+	if settleByMs, isPresent := transfer.GetSettleByMs(); isPresent {
+		reservation.settleBySlot = reservation.slot + protocol.Slot((settleByMs-e.timeMs)/e.network.Timing.SlotMs)
+	}
+	e.writeReservation(reservation, true)
 	return protocol.OutcomeReserved
 }
 
@@ -130,6 +177,11 @@ func (e *execution) applyDecision(decision *protocol.Operation) protocol.Outcome
 	reservation, isOpen := e.layer.Records.FindReservation(link.GetKey())
 	if !isOpen || reservation.Original != link.Original {
 		return protocol.OutcomeNotReserved
+	}
+	if decision.Kind == protocol.KindAcceptance {
+		if outcome := e.checkSettlement(reservation); outcome != protocol.OutcomeApplied {
+			return outcome
+		}
 	}
 	return e.closeReservation(reservation, decision)
 }

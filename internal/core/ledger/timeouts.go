@@ -27,9 +27,13 @@ const (
 	slotCountKeyPrefix = "z"
 )
 
-// GetDeadlineSlot returns the last slot in which an open reservation can be decided, unless finality stalls.
+// GetDeadlineSlot returns the last slot in which an open reservation is sure not to time out.
 func (r *Records) GetDeadlineSlot(reservation Reservation) protocol.Slot {
-	return protocol.Slot(reservation.deadline + r.GetNumber(tableClock, pausedSlotsKey))
+	policySlot := protocol.Slot(reservation.deadline + r.GetNumber(tableClock, pausedSlotsKey))
+	if reservation.isPastSettleBy(policySlot) {
+		return reservation.settleBySlot
+	}
+	return policySlot
 }
 
 // GetMinDeadlineSlot returns a lower bound of every result that Records.GetDeadlineSlot has had for r.
@@ -71,15 +75,25 @@ func (e *execution) pauseReservationClock() {
 	e.addNumber(tableClock, pausedSlotsKey, uint64(header.Slot-stallStart))
 }
 
-// listOverdueKeys returns the transfers to time out, by deadline and position.
+// listOverdueKeys returns the transfers to time out: those past their settle_by, and then those past their policy's timeout. Each
+// group is in order of that time and of position. A transfer can be in both.
 func (e *execution) listOverdueKeys() (keys []protocol.OperationKey) {
-	records, clock := e.layer.Records, e.getReservationClock()
-	for deadlineKey, reservationKey := range records.IterateTable(tableDeadlines, "") {
-		if decodeNumberKey(deadlineKey) >= clock || len(keys) == MaxTimeoutsPerBlock {
-			break
+	records := e.layer.Records
+	appendKeys := func(table Table, clock uint64) {
+		for deadlineKey, reservationKey := range records.IterateTable(table, "") {
+			if decodeNumberKey(deadlineKey) >= clock || len(keys) == MaxTimeoutsPerBlock {
+				break
+			}
+			keys = append(keys, decodeReservation(records.GetValue(tableReservations, reservationKey)).GetKey())
 		}
-		keys = append(keys, decodeReservation(records.GetValue(tableReservations, reservationKey)).GetKey())
 	}
+	appendKeys(tableSettleBySlots, uint64(e.layer.Checkpoint.Slot))
+	clock := e.getReservationClock()
+	if e.layer.Configuration.IsVersion4() { // The anchor stops at the start of a stall, maxAnchorAgeMs before the clock is paused.
+		header := e.layer.Blocks[len(e.layer.Blocks)-1].Header
+		clock -= min(clock, uint64(header.Slot-header.Anchor.Slot))
+	}
+	appendKeys(tableDeadlines, clock)
 	return keys
 }
 
@@ -97,7 +111,7 @@ func (e *execution) releaseOverdue() error {
 	}
 	for _, key := range keys {
 		reservation, isOpen := e.layer.Records.FindReservation(key)
-		if !isOpen || reservation.deadline >= e.getReservationClock() {
+		if !isOpen || (reservation.deadline >= e.getReservationClock() && !reservation.isPastSettleBy(e.layer.Checkpoint.Slot)) {
 			continue
 		}
 		timeout := e.buildTimeout(reservation)

@@ -19,6 +19,7 @@ type Details struct {
 	DecisionPosition *uint64   `json:"decision_position,omitzero"`
 	DecisionTime     time.Time `json:"decision_time,omitzero"`
 	RetryOf          *uint64   `json:"retry_of,omitzero"`
+	SettleBy         time.Time `json:"settle_by,omitzero"`
 	Label            string    `json:"label,omitzero"`
 }
 
@@ -26,6 +27,9 @@ type Details struct {
 func DescribeDetails(configuration *protocol.Configuration, operation *protocol.Operation) (details Details, reason string) {
 	details.RetryOf = operation.GetPredecessor().GetPosition()
 	details.Label = strings.ToValidUTF8(string(operation.Extensions.GetValue(protocol.ExtensionLabel)), "\uFFFD")
+	if settleByMs, isPresent := operation.GetSettleByMs(); isPresent {
+		details.SettleBy = time.UnixMilli(settleByMs).UTC()
+	}
 	switch {
 	case operation.Kind == protocol.KindAccountPolicy:
 		if policy, err := protocol.DecodeAccountPolicy(operation.Payload); err == nil {

@@ -29,4 +29,8 @@ var format1Reasons = map[protocol.Outcome]struct{ code, detail string }{
 	protocol.OutcomeCancelled:                {"DS02", "the member cancelled the operation"},
 	protocol.OutcomeDuplicatePayment:         {"AM05", "an equal payment executed first"},
 	protocol.OutcomeOutdatedFingerprint:      {"FF01", "the check for equal payments used a replaced memo key or an old checkpoint"},
+	protocol.OutcomeSettleByPassed:           {"TM01", "the transfer's settle_by has passed"},
+	protocol.OutcomeInactiveDebtor:           {"DNOR", "the debtor was suspended or removed after the reservation, which can only be refused or time out"},
+	protocol.OutcomeFenced:                   {"DS02", "the API token that requested the operation or its counter leg is revoked"},
+	protocol.OutcomeCutOff:                   {"DS02", "the operation or its counter leg may have been signed before a suspension or the loss of a payment key"},
 }

@@ -19,7 +19,7 @@ import (
 type Fields struct {
 	ID, DebitAccount, Creditor, CreditAccount, Amount, Currency, Memo string
 	Payment                                                           *iso20022.PaymentDetails
-	ExpiresAt                                                         time.Time
+	ExpiresAt, SettleBy                                               time.Time
 	RetryOf                                                           *uint64
 	Label                                                             string
 	DuplicateCheck                                                    *DuplicateCheck
@@ -95,6 +95,7 @@ func BuildOperation(epoch *protocol.Epoch, kind protocol.OperationKind, member p
 	operation.Memo = parser.parseMemo(text[memoOffset:])
 	operation.ExpiresAtMs = parser.parseExpiry(fields.ExpiresAt, kind == protocol.KindExchange)
 	parser.addExtensions(&operation, &fields)
+	parser.addSettleBy(&operation, fields.SettleBy)
 	parser.checkDuplicateCheck(fields.DuplicateCheck, kind == protocol.KindTransfer)
 	return operation, cmp.Or(parser.err, CheckIDs(operation))
 }
@@ -254,8 +255,26 @@ func (p *parser) parseExpiry(expiresAt time.Time, isRequired bool) int64 {
 		}
 		return 0
 	}
-	if expiresAt.UnixMilli() <= 0 || expiresAt.UTC().Year() > 9999 {
-		p.rejectField("expires_at", "DT01", "%s is outside the years 1970 to 9999", expiresAt.Format(time.RFC3339))
+	return p.parseTime("expires_at", expiresAt)
+}
+
+func (p *parser) parseTime(field string, instant time.Time) int64 {
+	if instant.UnixMilli() <= 0 || instant.UTC().Year() > 9999 {
+		p.rejectField(field, "DT01", "%s is outside the years 1970 to 9999", instant.Format(time.RFC3339))
 	}
-	return expiresAt.UnixMilli()
+	return instant.UnixMilli()
+}
+
+// addSettleBy encodes settleBy only in a transfer. Every other kind settles when it executes, so its expiry suffices.
+func (p *parser) addSettleBy(operation *protocol.Operation, settleBy time.Time) {
+	if settleBy.IsZero() {
+		return
+	}
+	settleByMs := p.parseTime("settle_by", settleBy)
+	if settleByMs < operation.ExpiresAtMs {
+		p.rejectField("settle_by", "DT01", "%s is before expires_at", settleBy.Format(time.RFC3339Nano))
+	}
+	if operation.Kind == protocol.KindTransfer {
+		operation.SetSettleByMs(settleByMs)
+	}
 }

@@ -15,8 +15,14 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
-// findMessageDeadline is paymentfile.FindDeadline for reserved, whose plaintext memo is memo.
+const settleByField = "settle_by"
+
+// findMessageDeadline returns the settle_by of reserved, which execution enforces too. Without one, it is paymentfile.FindDeadline
+// for the plaintext memo, which only the creditor's node can enforce.
 func (s *server) findMessageDeadline(reserved ledger.Entry, memo string) (deadline time.Time, path string) {
+	if settleByMs, isPresent := reserved.Operation.GetSettleByMs(); isPresent {
+		return time.UnixMilli(settleByMs).UTC(), settleByField
+	}
 	records, sentAt := s.Store.GetHead().Records, s.Network.GetSlotTime(reserved.Slot)
 	findDeadline := func(timeoutAt time.Time) (time.Time, string) {
 		return paymentfile.FindDeadline(memo, sentAt, timeoutAt)
@@ -78,6 +84,9 @@ func (s *server) applyMessageDeadline(acceptance *protocol.Operation, reserved l
 
 // limitDefaultExpiry is outbox.SubmitOptions.LimitDefaultExpiry. An explicit expiry in its place would revive an expired attempt.
 func (s *server) limitDefaultExpiry(operation *protocol.Operation, defaultExpiryMs int64) (int64, error) {
+	if settleByMs, isPresent := operation.GetSettleByMs(); isPresent {
+		return min(defaultExpiryMs, settleByMs), nil
+	}
 	_, deadline, path, err := s.findAcceptanceDeadline(operation)
 	if path == "" {
 		return defaultExpiryMs, err
@@ -129,6 +138,10 @@ func (s *server) checkBatchDeadlines(batch *protocol.Batch) error {
 }
 
 func newDeadlineProblem(field string, reserved ledger.Entry, deadline time.Time, path string) *client.Problem {
-	return withReason("TM01", newFieldProblem(http.StatusUnprocessableEntity, field, "%s of %s, which is %s, has passed; refuse the transfer",
-		path, reserved.Operation.ID, deadline.Format(time.RFC3339)))
+	advice := "refuse the transfer"
+	if path == settleByField {
+		advice = "the ledger releases the transfer"
+	}
+	return withReason("TM01", newFieldProblem(http.StatusUnprocessableEntity, field, "%s of %s, which is %s, has passed; %s",
+		path, reserved.Operation.ID, deadline.Format(time.RFC3339), advice))
 }

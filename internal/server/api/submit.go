@@ -23,6 +23,9 @@ func (s *server) buildOperation(kind protocol.OperationKind, fields operationbui
 
 // sealMemo encrypts the memo of the result of a builder.
 func (s *server) sealMemo(operation protocol.Operation, err error) (protocol.Operation, error) {
+	if _, hasSettleBy := operation.GetSettleByMs(); err == nil && hasSettleBy && !s.Network.GetCurrentEpoch().IsVersion4() {
+		err = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "settle_by needs protocol version 4, which is not active yet")
+	}
 	if err == nil {
 		seal := s.Keyring.Seal
 		if len(operation.Memo) > 0 && s.Network.GetCurrentEpoch().IsVersion3() && s.verifiableMemoLimiter.Allow() {

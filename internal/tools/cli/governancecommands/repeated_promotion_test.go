@@ -35,7 +35,10 @@ type promotionFixture struct {
 }
 
 func newPromotionFixture(t *testing.T) promotionFixture {
-	fixture := protocoltest.NewFixture(4, 4, 4)
+	return newPromotionFixtureFrom(t, protocoltest.NewFixture(4, 4, 4))
+}
+
+func newPromotionFixtureFrom(t *testing.T, fixture *protocoltest.Fixture) promotionFixture {
 	members, node := &fixture.Genesis.Configuration.Members, protocoltest.NewMember(50)
 	*members = append(*members, (*members)[promotingMember].NewSecondary(1, node.Address, node.Keys.Identity, node.Keys.Consensus))
 	return promotionFixture{apitest.NewLedgerFrom(t, 2, fixture), t}
@@ -90,8 +93,22 @@ func TestNodeChangesAreRefusedWhileAPromotionIsPending(t *testing.T) {
 	require.NoError(t, f.submitBatch(0, f.signUpdate(promotionUpdate)), "a promotion of the former primary")
 }
 
-func TestPromotionThatWasSignedBeforeAnotherIsRefused(t *testing.T) {
-	f := newPromotionFixture(t)
+func TestUpdateThatIsPendingAtAnotherNodeDoesNotChangeThePromotedNode(t *testing.T) {
+	for _, update := range []governance.Update{promotionUpdate, {Address: "127.0.0.1:100"}} {
+		f := newPromotionFixture(t)
+		promotion, stranded := f.signUpdate(promotionUpdate), f.signUpdate(update)
+		require.NoError(t, f.submitBatch(1, promotion))
+		f.ExecuteBlock(1)
+		require.NoError(t, f.submitBatch(0, stranded))
+		f.Commit()
+		f.StartFinalizing()
+		require.ErrorIs(t, f.runSubmitCommand(f.Nodes[0].Handler, stranded), administration.ErrRejected)
+		require.Equal(t, protocoltest.NewMember(50).Address, f.fetchState().Current.Members[promotingMember].Address)
+	}
+}
+
+func TestPromotionThatWasSignedBeforeAnotherIsRefusedInVersion3(t *testing.T) {
+	f := newPromotionFixtureFrom(t, protocoltest.NewVersion3Fixture(4, 4, 4))
 	first, second, removal := f.signUpdate(promotionUpdate), f.signUpdate(promotionUpdate), f.signUpdate(governance.Update{RemoveSecondary: 1})
 	commitAddress := func(member protocol.MemberIndex, address string) {
 		f.CommitOperations(governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{Address: address}}.BuildOperation(member, protocol.OperationID{1}, 0))
@@ -116,8 +133,8 @@ func TestExpiredPromotionBlocksNoOther(t *testing.T) {
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, f.submitBatch(0, second)) }, time.Minute, 5*time.Millisecond)
 }
 
-func TestCommandFailsIfAPromotionAtAnotherNodeRevertsItsOwn(t *testing.T) {
-	f := newPromotionFixture(t)
+func TestCommandFailsIfAPromotionAtAnotherNodeRevertsItsOwnInVersion3(t *testing.T) {
+	f := newPromotionFixtureFrom(t, protocoltest.NewVersion3Fixture(4, 4, 4))
 	first, second := f.signUpdate(promotionUpdate), f.signUpdate(promotionUpdate)
 	require.NoError(t, f.submitBatch(1, first))
 	commitPromotions := sync.OnceFunc(func() {

@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A fence ends the credentials of a revoked API token, and a cutoff everything that a member signed before a suspension or the
+// loss of its payment key. Both need protocol version 4. See journal/fences.md.
+
+// MaxFencesPerMember bounds the token names with a fence. A further name evicts the one with the oldest fence. It equals the
+// number of tokens that a member's nodes can create, so those nodes never cause an eviction.
+const MaxFencesPerMember = 10_000
+
+// The suffixes of a member's keys in tableFences.
+const (
+	fenceCountSuffix    = "c" // -> the number of fenced names.
+	fenceNameSuffix     = "n" // And a name hash -> the highest fenced Credential.LedgerSize, and the position of the last fence.
+	fencePositionSuffix = "p" // And the position of a name's last fence -> its name hash.
+)
+
+func encodeFenceKey(member protocol.MemberIndex, suffix, subject string) string {
+	return encodeMemberKey(member, nil) + suffix + subject
+}
+
+func decodeFence(value string) (maxLedgerSize, position uint64) {
+	return decodeNumberKey(value), decodeNumberKey(value[len(value)/2:])
+}
+
+// IsFenced reports whether a fence of member has ended credential.
+func (r *Records) IsFenced(member protocol.MemberIndex, credential protocol.Credential) bool {
+	if r.countKeys(tableFences) == 0 {
+		return false
+	}
+	value := r.GetValue(tableFences, encodeFenceKey(member, fenceNameSuffix, string(credential.NameHash[:])))
+	if value == "" {
+		return false
+	}
+	maxLedgerSize, _ := decodeFence(value)
+	return credential.LedgerSize <= maxLedgerSize
+}
+
+// applyFence rejects a bound above the fence's position, which would end tokens that do not exist yet.
+func (e *execution) applyFence(fence *protocol.Operation) protocol.Outcome {
+	credential, err := protocol.DecodeCredential(fence.Payload)
+	if err != nil || credential.NodeData != "" || credential.LedgerSize > e.getNextPosition() {
+		return protocol.OutcomeInvalidOperation
+	}
+	member, nameHash, position := fence.Member, string(credential.NameHash[:]), encodeNumberKey(e.getNextPosition())
+	maxLedgerSize := max(credential.LedgerSize, e.deleteFence(member, nameHash))
+	countKey := encodeFenceKey(member, fenceCountSuffix, "")
+	if e.layer.Records.GetNumber(tableFences, countKey) == MaxFencesPerMember {
+		_, oldestNameHash := e.layer.Records.findFirst(tableFences, encodeFenceKey(member, fencePositionSuffix, ""))
+		e.deleteFence(member, oldestNameHash)
+	}
+	e.setValue(tableFences, encodeFenceKey(member, fenceNameSuffix, nameHash), encodeNumberKey(maxLedgerSize)+position)
+	e.setValue(tableFences, encodeFenceKey(member, fencePositionSuffix, position), nameHash)
+	e.addNumber(tableFences, countKey, 1)
+	return protocol.OutcomeApplied
+}
+
+// deleteFence returns the bound of the deleted fence, or 0 if nameHash has none.
+func (e *execution) deleteFence(member protocol.MemberIndex, nameHash string) uint64 {
+	nameKey, countKey := encodeFenceKey(member, fenceNameSuffix, nameHash), encodeFenceKey(member, fenceCountSuffix, "")
+	value := e.layer.Records.GetValue(tableFences, nameKey)
+	if value == "" {
+		return 0
+	}
+	maxLedgerSize, position := decodeFence(value)
+	e.setValue(tableFences, nameKey, "")
+	e.setValue(tableFences, encodeFenceKey(member, fencePositionSuffix, encodeNumberKey(position)), "")
+	e.setNumber(tableFences, countKey, e.layer.Records.GetNumber(tableFences, countKey)-1)
+	return maxLedgerSize
+}
+
+// checkCredential returns protocol.OutcomeApplied if the encoded credential of member is absent or valid.
+func (e *execution) checkCredential(member protocol.MemberIndex, encoded []byte) protocol.Outcome {
+	if encoded == nil {
+		return protocol.OutcomeApplied
+	}
+	switch credential, err := protocol.DecodeCredential(encoded); {
+	case err != nil || credential.LedgerSize > e.getNextPosition(): // No fence could end such a credential.
+		return protocol.OutcomeInvalidOperation
+	case e.layer.Records.IsFenced(member, credential):
+		return protocol.OutcomeFenced
+	}
+	return protocol.OutcomeApplied
+}
+
+// IsCutOff reports whether a cutoff ends operation, if its batch cites the block at referenceTimeMs or a node admitted it there.
+func (s *Summary) IsCutOff(operation *protocol.Operation, referenceTimeMs int64) bool {
+	return referenceTimeMs < s.Governance.GetMemberTimes(operation.Member).CutoffAtMs && operation.Kind.IsRevocable()
+}
+
+// checkRevocations returns protocol.OutcomeApplied unless a cutoff or a fence has ended operation.
+func (e *execution) checkRevocations(operation *protocol.Operation) protocol.Outcome {
+	switch {
+	case e.layer.IsCutOff(operation, e.referenceTimeMs):
+		return protocol.OutcomeCutOff
+	case len(operation.Extensions) == 0 || !operation.Kind.IsRevocable():
+		return protocol.OutcomeApplied
+	}
+	return e.checkCredential(operation.Member, operation.Extensions.GetValue(protocol.ExtensionCredential))
+}
+
+// GetMinCounterLegExpiryMs returns the lowest expiry that proves a counter leg of member to be newer than its last suspension.
+func (s *Summary) GetMinCounterLegExpiryMs(member protocol.MemberIndex, timing protocol.Timing) int64 {
+	if suspendedAtMs := s.Governance.GetMemberTimes(member).SuspendedAtMs; suspendedAtMs > 0 {
+		return suspendedAtMs + timing.MaxLifetimeMs + 1
+	}
+	return 0
+}
+
+// checkCounterLegRevocations is checkRevocations for the counter leg of exchange.
+func (e *execution) checkCounterLegRevocations(exchange *protocol.Operation) protocol.Outcome {
+	if exchange.ExpiresAtMs < e.layer.GetMinCounterLegExpiryMs(exchange.Creditor, e.network.Timing) {
+		return protocol.OutcomeCutOff
+	}
+	return e.checkCredential(exchange.Creditor, exchange.Extensions.GetValue(protocol.ExtensionCounterCredential))
+}
