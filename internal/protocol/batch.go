@@ -116,7 +116,7 @@ func ReadBatch(reader *codec.Reader) *Batch {
 	hasher.Write(reader.GetBytesSince(startOffset))
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
-		operation.readFields(reader, maxExtensionsBytes)
+		operation.readFields(reader, false)
 		if operation.Member != batch.Operations[0].Member {
 			reader.Fail("operation %d has member %d, expected %d", index, operation.Member, batch.Operations[0].Member)
 		}

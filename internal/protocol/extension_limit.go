@@ -7,6 +7,10 @@ import "fmt"
 // validity: nodes neither accept nor include a larger operation, and protocol version 3 rejects one that is in a block.
 const MaxUnusedExtensionBytes = 1 << 10
 
+func (k OperationKind) hasEntryProof() bool {
+	return k == KindReturn || k == KindRecall || k == KindRecallRefusal
+}
+
 // CountUnusedExtensionBytes returns a number that exceeds MaxUnusedExtensionBytes only if it is the size of those extensions of o.
 func (o *Operation) CountUnusedExtensionBytes() int {
 	sizeBytes := len(o.Extensions)
@@ -14,7 +18,7 @@ func (o *Operation) CountUnusedExtensionBytes() int {
 	case sizeBytes <= MaxUnusedExtensionBytes:
 	case o.Kind == KindExpiryMarker, o.Kind == KindCancellation:
 		sizeBytes -= len(o.Extensions.GetValue(ExtensionExpiredAttempt))
-	case o.Kind == KindReturn, o.Kind == KindRecall, o.Kind == KindRecallRefusal:
+	case o.Kind.hasEntryProof():
 		sizeBytes -= len(o.Extensions.GetValue(ExtensionEntryProof))
 	}
 	return sizeBytes

@@ -37,6 +37,10 @@ const (
 // maxExtensionsBytes holds an EntryProof of the largest recall, which includes another.
 const maxExtensionsBytes = 12 << 10
 
+// maxProofExtensionsBytes replaces maxExtensionsBytes in protocol version 4 for the kinds that have an EntryProof.
+// Version 2 applied transfers whose own extensions reach maxExtensionsBytes.
+const maxProofExtensionsBytes = 32 << 10
+
 // Extensions is the encoding of the optional fields of protocol version 2: pairs of a tag and a
 // nonempty value, by ascending tag. An operation or batch without any has its version 1 encoding.
 // Execution ignores a tag where no rule reads it.
@@ -64,7 +68,7 @@ func (e Extensions) iterateValues(yield func(ExtensionTag, []byte) bool) {
 }
 
 func readExtension(reader *codec.Reader) (ExtensionTag, []byte) {
-	return ExtensionTag(reader.ReadBounded("extension tag", uint64(extensionTagCount-1))), reader.ReadBytes("extension size", maxExtensionsBytes)
+	return ExtensionTag(reader.ReadBounded("extension tag", uint64(extensionTagCount-1))), reader.ReadBytes("extension size", maxProofExtensionsBytes)
 }
 
 func (e Extensions) needsVersion4() bool {

@@ -1,9 +1,19 @@
 package protocol
 
-import "github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+import (
+	"encoding/binary"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
 
 // FingerprintDigest is a truncated HMAC of a payment's content under a memo key of its member.
 type FingerprintDigest [16]byte
+
+// GetReturnDigest returns the digest of every return of the transfer at originalPosition. It needs no key, since the position is public.
+func GetReturnDigest(originalPosition uint64) (digest FingerprintDigest) {
+	binary.BigEndian.PutUint64(digest[8:], originalPosition)
+	return digest
+}
 
 // Origin identifies the source of a payment: a hash of a file's reference or of a return's ID. It is zero for a stated ID.
 type Origin [6]byte

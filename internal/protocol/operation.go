@@ -44,7 +44,7 @@ func (o *Operation) NeedsVersion2() bool {
 
 // NeedsVersion4 reports whether o is invalid in an epoch before protocol version 4.
 func (o *Operation) NeedsVersion4() bool {
-	return o.Kind >= KindCancellation || o.Extensions.needsVersion4()
+	return o.Kind >= KindCancellation || len(o.Extensions) > maxExtensionsBytes || o.Extensions.needsVersion4()
 }
 
 // GetMaxSizeBytes returns an upper bound of the encoded size of o.
@@ -98,26 +98,30 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 
 // ReadOperation decodes an operation and sets its Hash.
 func ReadOperation(reader *codec.Reader) (o Operation) {
-	o.readFields(reader, maxExtensionsBytes)
+	o.readFields(reader, false)
 	return o
 }
 
 // ReadOversizedOperation is ReadOperation for an operation that may fail CheckExtensionsSize, and that no block may then hold.
 func ReadOversizedOperation(reader *codec.Reader) (o Operation) {
-	o.readFields(reader, 2*maxExtensionsBytes)
+	o.readFields(reader, true)
 	return o
 }
 
 // CheckExtensionsSize returns an error if ReadOperation would refuse the size of the extensions of o.
 func (o *Operation) CheckExtensionsSize() error {
-	if len(o.Extensions) > maxExtensionsBytes {
-		return fmt.Errorf("extensions size %d exceeds the maximum %d", len(o.Extensions), maxExtensionsBytes)
+	maxSizeBytes := maxExtensionsBytes
+	if o.Kind.hasEntryProof() && o.GetPredecessor() == NoPredecessor {
+		maxSizeBytes = maxProofExtensionsBytes
+	}
+	if len(o.Extensions) > maxSizeBytes {
+		return fmt.Errorf("extensions size %d exceeds the maximum %d", len(o.Extensions), maxSizeBytes)
 	}
 	return nil
 }
 
 // readFields decodes into o, which is zero.
-func (o *Operation) readFields(reader *codec.Reader, maxExtensionsSizeBytes int) {
+func (o *Operation) readFields(reader *codec.Reader, allowsOversize bool) {
 	startOffset := reader.GetOffset()
 	flaggedKind := OperationKind(reader.ReadBounded("operation kind", math.MaxUint8))
 	if kind := flaggedKind &^ extensionsFlag; kind == 0 || kind >= min(KindCount, reservedKindFlag) {
@@ -138,7 +142,10 @@ func (o *Operation) readFields(reader *codec.Reader, maxExtensionsSizeBytes int)
 		o.Payload = reader.ReadBytes("payload size", MaxPayloadBytes)
 	}
 	if flaggedKind&extensionsFlag != 0 {
-		o.Extensions = readExtensions(reader, maxExtensionsSizeBytes)
+		o.Extensions = readExtensions(reader, maxProofExtensionsBytes)
+		if err := o.CheckExtensionsSize(); err != nil && !allowsOversize {
+			reader.Fail("%w", err)
+		}
 	}
 	o.Hash = sha256.Sum256(reader.GetBytesSince(startOffset))
 }

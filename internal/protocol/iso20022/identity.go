@@ -14,6 +14,7 @@ const detailsMemoPrefix = MemoPrefix + `2,"message":"` + transferDefinition + `"
 // Identity holds the values by which a pacs.008 transaction is recognized in another message, with or without its UETR.
 type Identity struct {
 	MessageID, InstructionID, EndToEndID, TransactionID string
+	HasUETR                                             bool
 	// Customers has the names and accounts of Dbtr and Cdtr. It is nil for a memo of format 1, which may have shortened them.
 	Customers []string
 }
@@ -49,6 +50,7 @@ func FindIdentity(memo []byte) (_ Identity, isFound bool) {
 		InstructionID: transaction.Identifiers.GetValue("InstrId"),
 		EndToEndID:    transaction.Identifiers.GetValue("EndToEndId"),
 		TransactionID: transaction.Identifiers.GetValue("TxId"),
+		HasUETR:       transaction.Identifiers.GetValue("UETR") != "",
 		Customers: []string{
 			transaction.Debtor.GetValue("Nm"), getAccountID(transaction.DebtorAccount),
 			transaction.Creditor.GetValue("Nm"), getAccountID(transaction.CreditorAccount),

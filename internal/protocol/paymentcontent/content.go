@@ -21,6 +21,7 @@ type Content struct {
 	Format1Digest protocol.Hash
 	MessageID     string
 	HasEndToEndID bool
+	HasUETR       bool
 }
 
 // Describe returns the content of a transfer with the plaintext memo.
@@ -33,6 +34,7 @@ func Describe(creditAccount, memo []byte) Content {
 	return Content{
 		Digest:        hashFields(append(identifiers, identity.Customers...)...),
 		IsMessage:     true,
+		HasUETR:       identity.HasUETR,
 		Format1Digest: hashFields(identifiers...),
 		MessageID:     identity.MessageID,
 		HasEndToEndID: identity.EndToEndID != "" && !strings.EqualFold(identity.EndToEndID, iso20022.NotProvided),

@@ -135,11 +135,9 @@ func (s *Store) openFiles() (err error) {
 	if s.merkleNodes, err = arrayfile.Open(fs, s.getPath(merkleFileName), len(protocol.Hash{})); err != nil {
 		return err
 	}
-	var references memberhistory.References
-	if s.config.NewReferences != nil {
-		if references, err = s.config.NewReferences(s.config.Network); err != nil {
-			return err
-		}
+	references, err := s.loadReferences()
+	if err != nil {
+		return err
 	}
 	historyConfig := memberhistory.Config{
 		FS: fs, Directory: s.getPath(memberHistoryDirectory), Member: s.config.Self, References: references, MemtableElementCount: s.limits.historyMemtableElementCount,

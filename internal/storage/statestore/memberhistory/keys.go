@@ -34,6 +34,9 @@ type References struct {
 	// Extract returns the keys of entry. It is called concurrently, and during commits. Only keyed
 	// hashes of its results are stored. Nil means that no entry has any.
 	Extract func(entry ledger.Entry) []string
+	// ExtractVersion3, unless nil, replaces Extract for the entries that may have been signed before protocol version 4.
+	// The owner of the history applies it.
+	ExtractVersion3 func(entry ledger.Entry) []string
 	// Secret keys those hashes, and must change only with Version. It is never stored, unlike the index's own hash key.
 	Secret [16]byte
 }

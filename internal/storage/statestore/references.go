@@ -1,0 +1,43 @@
+package statestore
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
+)
+
+// loadReferences returns the result of Config.NewReferences, with an Extract that applies ExtractVersion3 where that is due.
+func (s *Store) loadReferences() (memberhistory.References, error) {
+	if s.config.NewReferences == nil {
+		return memberhistory.References{}, nil
+	}
+	references, err := s.config.NewReferences(s.config.Network)
+	if extract := references.Extract; references.ExtractVersion3 != nil {
+		references.Extract = func(entry ledger.Entry) []string {
+			if s.MayPredateVersion4(entry.Slot) {
+				return references.ExtractVersion3(entry)
+			}
+			return extract(entry)
+		}
+	}
+	return references, err
+}
+
+// MayPredateVersion4 reports whether an operation that executed in slot can have been signed before the activation
+// of protocol version 4. The result for a committed slot never changes.
+func (s *Store) MayPredateVersion4(slot protocol.Slot) bool {
+	if s.config.Network.Configuration.IsVersion4() {
+		return false
+	}
+	transitions, timing := s.GetTransitions(), s.config.Network.Timing
+	index := sort.Search(len(transitions), func(index int) bool { return transitions[index].Configuration.IsVersion4() })
+	return index == len(transitions) || slot <= transitions[index].Certificate.Checkpoint.Slot+timing.CountSlots(timing.MaxLifetimeMs)
+}
+
+// IterateCandidates is that of memberhistory.History, for the member's own entries up to head. It ignores gaps.
+func (s *Store) IterateCandidates(head Head, references ...string) iter.Seq2[ledger.Entry, error] {
+	return s.history.IterateCandidates(references, head.Checkpoint.LedgerSize)
+}
