@@ -17,6 +17,8 @@ type execution struct {
 	session *governance.Session
 	// referenceTimeMs is the ledger time of the block that the executing batch cites.
 	referenceTimeMs int64
+	// fingerprintKeys concatenates the keys that the chain block has written to tableFingerprints.
+	fingerprintKeys []byte
 	// ownsAmounts reports whether the layer's supply maps are copies of the parent's.
 	ownsAmounts bool
 	// entryBuckets is indexed by member. It and poolUsages are loaded on first use.
@@ -58,6 +60,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 		if target.Configuration.IsVersion2() {
 			e.recordParentLogRoot()
 			e.storeAttempts()
+			e.storeFingerprints()
 		}
 		extendLog(target.Diff)
 	}

@@ -13,3 +13,15 @@ func SetMaxReturnedTotalCount(t *testing.T, count int) {
 	maxReturnedTotalCount = count
 	t.Cleanup(func() { maxReturnedTotalCount = previous })
 }
+
+// SetMaxFingerprintCount replaces the limit until the test ends.
+func SetMaxFingerprintCount(t testing.TB, count uint64) {
+	previous := maxFingerprintCount
+	maxFingerprintCount = count
+	t.Cleanup(func() { maxFingerprintCount = previous })
+}
+
+// CountFingerprintRecords returns the size of the two tables of fingerprints.
+func (r *Records) CountFingerprintRecords() int {
+	return r.countKeys(tableFingerprints) + r.countKeys(tableFingerprintSlots)
+}

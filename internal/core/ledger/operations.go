@@ -13,7 +13,7 @@ import (
 
 // kindRules holds the execution of each kind that a member can submit. A rule receives a well-formed operation.
 var kindRules = [protocol.KindCount]func(*execution, *protocol.Operation) protocol.Outcome{
-	protocol.KindTransfer:     (*execution).applyPostings,
+	protocol.KindTransfer:     (*execution).applyTransfer,
 	protocol.KindOpenAccount:  (*execution).openAccount,
 	protocol.KindIssue:        (*execution).applyIssuance,
 	protocol.KindRedeem:       (*execution).applyRedemption,

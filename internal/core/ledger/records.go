@@ -38,6 +38,9 @@ const (
 	tableFirstVersion3Slot              // The empty key -> the result of GetFirstVersion3Slot.
 	tableSettleBySlots                  // Reservation.settleBySlot, position -> key in tableReservations.
 	tableFences                         // Member, suffix, subject -> what fences.go defines for the suffix.
+	tableFingerprints                   // Member, digest -> fingerprintWrites.
+	tableFingerprintSlots               // Slot -> the keys that its chain block wrote to tableFingerprints, concatenated.
+	tableFingerprintTotals              // The number of those keys, and the last evicted slot.
 
 	tableCount
 )

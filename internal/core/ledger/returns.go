@@ -7,8 +7,8 @@ import (
 )
 
 // maxReturnedTotalCount bounds the returned totals of all members, which take about 70 bytes each. On
-// overflow, the member that holds the most loses its oldest, and can no longer return transfers up to that one.
-// Only tests change it.
+// overflow, the member that holds the most loses its oldest. A return of a transfer up to that one must then state
+// the total. Only tests change it.
 var maxReturnedTotalCount = 8_000_000
 
 // recordParentLogRoot keeps the root of the log that the chain block extends, for as long as an operation
@@ -88,6 +88,11 @@ func (e *execution) applyNotice(operation *protocol.Operation) protocol.Outcome 
 	return outcome
 }
 
+// HasReturnedAmount reports whether GetReturnedAmount knows the sum, which it does unless that may have been evicted.
+func (r *Records) HasReturnedAmount(creditor protocol.MemberIndex, position uint64) bool {
+	return r.countKeys(tableReturnMinimums) == 0 || position >= r.GetNumber(tableReturnMinimums, encodeMemberKey(creditor, nil))
+}
+
 // GetReturnedAmount returns the sum of the returns of the transfer to creditor at position.
 func (r *Records) GetReturnedAmount(creditor protocol.MemberIndex, position uint64) uint64 {
 	if r.countKeys(tableReturnedAmounts) == 0 {
@@ -101,20 +106,32 @@ func (e *execution) applyReturn(operation *protocol.Operation) protocol.Outcome 
 	if outcome != protocol.OutcomeApplied {
 		return outcome
 	}
-	memberKey, returnedAmount := encodeMemberKey(original.Creditor, nil), e.layer.Records.GetReturnedAmount(original.Creditor, original.Position)
-	switch {
-	case original.Position < e.layer.Records.GetNumber(tableReturnMinimums, memberKey):
-		return protocol.OutcomeOriginalTooOld
-	case operation.Amount > original.Amount-returnedAmount:
+	returnedAmount := e.layer.Records.GetReturnedAmount(original.Creditor, original.Position)
+	isEvicted := !e.layer.Records.HasReturnedAmount(original.Creditor, original.Position)
+	fingerprint, hasFingerprint := operation.GetFingerprint()
+	if isEvicted {
+		// A false total costs only the member that signs it.
+		var isStated bool
+		if returnedAmount, isStated = operation.GetReturnedTotal(); !isStated || !hasFingerprint {
+			return protocol.OutcomeOriginalTooOld
+		}
+	}
+	if returnedAmount > original.Amount-operation.Amount {
 		return protocol.OutcomeReturnExceedsOriginal
 	}
-	outcome = e.applyPostings(operation)
-	if outcome != protocol.OutcomeApplied {
+	if e.layer.Configuration.IsVersion4() {
+		// A return that a client signed has no fingerprint. It is not checked, but later returns are checked against it.
+		fingerprint.Digest, fingerprint.AllowsEqual = protocol.GetReturnDigest(original.Position), fingerprint.AllowsEqual || !hasFingerprint
+		outcome = e.applyWithFingerprint(operation, fingerprint, isEvicted)
+	} else {
+		outcome = e.applyPostings(operation)
+	}
+	if outcome != protocol.OutcomeApplied || isEvicted {
 		return outcome
 	}
 	e.setNumber(tableReturnedAmounts, encodePositionKey(original.Creditor, original.Position), returnedAmount+operation.Amount)
 	if returnedAmount == 0 {
-		e.addNumber(tableReturnCounts, memberKey, 1)
+		e.addNumber(tableReturnCounts, encodeMemberKey(original.Creditor, nil), 1)
 	}
 	if e.layer.Records.countKeys(tableReturnedAmounts) > maxReturnedTotalCount {
 		e.evictReturnedTotal()

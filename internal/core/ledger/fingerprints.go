@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A member's node searches its history for equal payments through protocol.Fingerprint.CheckedSlot. Execution covers the
+// later slots, for which the keyed state retains the recent fingerprints (journal/fingerprints.md).
+
+// maxFingerprintCount bounds the retained fingerprints of all members. On overflow the oldest chain blocks lose theirs, and
+// an operation that was checked before those gets protocol.OutcomeOutdatedFingerprint. Only tests change it.
+var maxFingerprintCount uint64 = 2_000_000
+
+const (
+	// minEvictionCount is the number of fingerprints that a chain block may evict beyond the number that it adds.
+	minEvictionCount = 2000
+	// fingerprintKeySizeBytes is the size of a member index and a digest.
+	fingerprintKeySizeBytes = 2 + len(protocol.FingerprintDigest{})
+)
+
+// The keys of tableFingerprintTotals.
+const (
+	fingerprintCountKey = "c" // The number of keys that tableFingerprintSlots lists.
+	evictedSlotKey      = "e" // The last slot whose fingerprints were evicted.
+)
+
+// fingerprintWrites summarizes the payments of one fingerprint. The zero value has none.
+type fingerprintWrites struct {
+	lastSlot   protocol.Slot
+	lastOrigin protocol.Origin
+	// otherOriginSlot is the last slot in which an origin other than lastOrigin paid.
+	otherOriginSlot protocol.Slot
+}
+
+func (w fingerprintWrites) encodeValue() string {
+	buffer := append(make([]byte, 0, len(w.lastOrigin)+2*binary.MaxVarintLen64), w.lastOrigin[:]...)
+	return string(binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(w.lastSlot)), uint64(w.otherOriginSlot)))
+}
+
+func (r *Records) getFingerprintWrites(key string) (writes fingerprintWrites) {
+	value := r.GetValue(tableFingerprints, key)
+	slots := []byte(value[copy(writes.lastOrigin[:], value):])
+	lastSlot, sizeBytes := binary.Uvarint(slots)
+	otherOriginSlot, _ := binary.Uvarint(slots[sizeBytes:])
+	writes.lastSlot, writes.otherOriginSlot = protocol.Slot(lastSlot), protocol.Slot(otherOriginSlot)
+	return writes
+}
+
+// getLastSlotExcept returns the last slot in which an origin other than origin paid, or 0.
+func (w fingerprintWrites) getLastSlotExcept(origin protocol.Origin) protocol.Slot {
+	if origin == w.lastOrigin {
+		return w.otherOriginSlot
+	}
+	return w.lastSlot
+}
+
+// CountFingerprints returns the number of retained fingerprints.
+func (r *Records) CountFingerprints() uint64 {
+	return r.GetNumber(tableFingerprintTotals, fingerprintCountKey)
+}
+
+// applyTransfer is applyPostings, after the checks of the transfer's fingerprint.
+func (e *execution) applyTransfer(operation *protocol.Operation) protocol.Outcome {
+	if len(operation.Extensions) == 0 {
+		return e.applyPostings(operation)
+	}
+	fingerprint, isPresent := operation.GetFingerprint()
+	if !isPresent {
+		return e.applyPostings(operation)
+	}
+	// Equal payments have different digests under different keys.
+	if !fingerprint.AllowsEqual && int(fingerprint.KeyGeneration) != len(e.layer.Configuration.Members[operation.Member].Keys.Memo)-1 {
+		return protocol.OutcomeOutdatedFingerprint
+	}
+	return e.applyWithFingerprint(operation, fingerprint, false)
+}
+
+// applyWithFingerprint is applyPostings, unless another origin has paid fingerprint after its CheckedSlot. With
+// needsExactHistory, any such payment prevents it, even if fingerprint allows equal ones.
+func (e *execution) applyWithFingerprint(operation *protocol.Operation, fingerprint protocol.Fingerprint, needsExactHistory bool) protocol.Outcome {
+	key, records := encodeMemberKey(operation.Member, fingerprint.Digest[:]), e.layer.Records
+	writes, evictedSlot := records.getFingerprintWrites(key), protocol.Slot(records.GetNumber(tableFingerprintTotals, evictedSlotKey))
+	next := fingerprintWrites{e.layer.Checkpoint.Slot, fingerprint.Origin, writes.getLastSlotExcept(fingerprint.Origin)}
+	switch checkedSlot := fingerprint.CheckedSlot; {
+	case !fingerprint.AllowsEqual && next.otherOriginSlot > checkedSlot:
+		return protocol.OutcomeDuplicatePayment
+	case fingerprint.AllowsEqual && !needsExactHistory:
+	case checkedSlot < evictedSlot, checkedSlot >= next.lastSlot, needsExactHistory && writes.lastSlot > checkedSlot:
+		return protocol.OutcomeOutdatedFingerprint
+	}
+	outcome := e.applyPostings(operation)
+	if outcome.IsRejection() || next == writes {
+		return outcome
+	}
+	e.setValue(tableFingerprints, key, next.encodeValue())
+	if writes.lastSlot != next.lastSlot {
+		e.fingerprintKeys = append(e.fingerprintKeys, key...)
+	}
+	return outcome
+}
+
+// storeFingerprints lists the chain block's fingerprints under its slot, and evicts those that are too old or too many.
+func (e *execution) storeFingerprints() {
+	slot, timing := e.layer.Checkpoint.Slot, e.network.Timing
+	previousCount := e.layer.Records.CountFingerprints()
+	count := previousCount + uint64(len(e.fingerprintKeys)/fingerprintKeySizeBytes)
+	if count > previousCount {
+		e.setValue(tableFingerprintSlots, encodeNumberKey(uint64(slot)), string(e.fingerprintKeys))
+	}
+	for count > 0 && count+minEvictionCount > previousCount {
+		slotKey, keys := e.layer.Records.findFirst(tableFingerprintSlots, "")
+		oldestSlot := protocol.Slot(decodeNumberKey(slotKey))
+		if count <= maxFingerprintCount && oldestSlot+timing.CountSlots(timing.MaxLifetimeMs) >= slot {
+			break
+		}
+		for ; keys != ""; keys, count = keys[fingerprintKeySizeBytes:], count-1 {
+			if key := keys[:fingerprintKeySizeBytes]; e.layer.Records.getFingerprintWrites(key).lastSlot == oldestSlot {
+				e.setValue(tableFingerprints, key, "")
+			}
+		}
+		e.setValue(tableFingerprintSlots, slotKey, "")
+		e.setNumber(tableFingerprintTotals, evictedSlotKey, uint64(oldestSlot))
+	}
+	if count != previousCount {
+		e.setNumber(tableFingerprintTotals, fingerprintCountKey, count)
+	}
+}

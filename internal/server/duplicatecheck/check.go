@@ -1,0 +1,86 @@
+package duplicatecheck
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
+)
+
+// ErrUnavailable is wrapped by every reason for which the node cannot check a payment yet.
+var ErrUnavailable = errors.New("this node cannot tell whether an equal payment was paid")
+
+var (
+	errNeedsVersion4 = fmt.Errorf("%w until the members activate protocol version 4; before that, state an id, UETR or RtrId", ErrUnavailable)
+	errHistoryGap    = fmt.Errorf("%w while it lacks a part of its member's history; repeat the request when history.member_gaps in its status is empty", ErrUnavailable)
+)
+
+// Payment is an earlier payment that is final, or reserved and undecided.
+type Payment struct {
+	ledger.Entry
+	IsReserved bool
+	// HasOrigin is false if the equal operation had no fingerprint.
+	HasOrigin bool
+}
+
+// Check checks the operations of one request against one checkpoint. It is not safe for concurrent use.
+type Check struct {
+	Index
+	network *protocol.Network
+	store   *statestore.Store
+	head    statestore.Head
+	gaps    []statestore.Gap
+
+	// The first transfer sets these.
+	fingerprinter *memo.Fingerprinter
+	memoKeysErr   error
+	// paymentsByQuery spares the identical rows of a request the repeats of a long search.
+	paymentsByQuery map[query]*Payment
+}
+
+// NewCheck returns a check against the head of store, which must index its entries by index.ListKeys.
+func NewCheck(index Index, network *protocol.Network, store *statestore.Store) *Check {
+	head := store.GetHead() // The gaps that are read afterwards include those of this head.
+	return &Check{Index: index, network: network, store: store, head: head, gaps: store.GetCoverage().Gaps}
+}
+
+// isWithin reports whether slot is at most window older than the checkpoint.
+func (c *Check) isWithin(window time.Duration, slot protocol.Slot) bool {
+	return slot+c.network.Timing.CountSlots(window.Milliseconds()) >= c.head.Checkpoint.Slot
+}
+
+// checkMemoKeys fails if the keyring lacks the newest memo key, or one that was the newest within messageWindow.
+func (c *Check) checkMemoKeys() error {
+	configuration := c.head.Configuration
+	for configuration.Number > 0 && c.isWithin(messageWindow, c.store.GetEpochEndSlot(configuration.Number-1)) {
+		previous, err := c.network.GetEpoch(configuration.Number - 1)
+		if err != nil {
+			return err
+		} else if int(c.Self) >= len(previous.Members) {
+			break
+		}
+		configuration = previous.Configuration
+	}
+	firstGeneration := len(configuration.Members[c.Self].Keys.Memo) - 1
+	for _, key := range c.head.Configuration.Members[c.Self].Keys.Memo[firstGeneration:] {
+		if !c.Keyring.HasKey(key) {
+			return fmt.Errorf("%w, because it lacks the member's memo key %s; install that key, or allow equal payments", ErrUnavailable, key)
+		}
+	}
+	return nil
+}
+
+// hashOrigin returns the zero Origin exactly for the empty name.
+func hashOrigin(name string) (origin protocol.Origin) {
+	if name != "" {
+		digest := sha256.Sum256([]byte("lindqvist/origin" + name))
+		origin = protocol.Origin(digest[:])
+		origin[0] |= 1
+	}
+	return origin
+}

@@ -1,0 +1,120 @@
+// Package duplicatecheck finds the earlier payments that a row of a payment file, or a return, would repeat under another ID.
+//
+// It searches the member's history through one checkpoint, and names that checkpoint in the operation's
+// protocol.Fingerprint. Execution covers the later entries. journal/fingerprints.md has the reasons.
+package duplicatecheck
+
+import (
+	"encoding/binary"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/paymentcontent"
+)
+
+// The prefixes of the keys in the member's history. No UTF-8 text starts like them. Stated IDs have keys of their own, so
+// a row with a stated ID reads none of the equal rows that it may follow, however many there are.
+const (
+	statedKeyPrefix        = "\xfes" // And the content.
+	derivedKeyPrefix       = "\xfed" // And the content. The ID is or may be derived from a file's reference.
+	returnKeyPrefix        = "\xfer" // And the original's position.
+	derivedReturnKeyPrefix = "\xfeq" // The same, for a pacs.004 without a RtrId.
+)
+
+// derivedIDVersion is the UUID version of every ID that a release has derived from a reference.
+const derivedIDVersion = 4
+
+// Index defines the keys by which a Check finds the entries of the member Self.
+type Index struct {
+	Self    protocol.MemberIndex
+	Keyring *memo.Keyring
+}
+
+// ListKeys returns the keys of entry. isoMemo is the result of OpenISOMemo. Before
+// protocol version 4 nothing marked the rows of files, so with mayPredateVersion4 every outgoing transfer has keys.
+func (x Index) ListKeys(entry ledger.Entry, isoMemo []byte, mayPredateVersion4 bool) []string {
+	operation := entry.Operation
+	if operation.Kind == protocol.KindReturn {
+		return x.listReturnKeys(entry, isoMemo)
+	}
+	transfer := x.getOwnTransfer(operation)
+	if transfer == nil {
+		return nil
+	}
+	fingerprint, hasFingerprint := transfer.GetFingerprint()
+	mayBeRow, plaintext := hasFingerprint || mayPredateVersion4, isoMemo
+	if plaintext == nil {
+		if !mayBeRow {
+			return nil
+		}
+		var err error
+		if plaintext, err = x.Keyring.Open(transfer); err != nil {
+			return nil // Check.checkMemoKeys covers a missing key.
+		}
+	}
+	content := paymentcontent.Describe(transfer.CreditAccount, plaintext)
+	if !mayBeRow && !content.IsMessage {
+		return nil
+	}
+	prefix := statedKeyPrefix
+	if fingerprint.Origin != (protocol.Origin{}) || (!hasFingerprint && transfer.ID.Version() == derivedIDVersion && !content.HasUETR) {
+		prefix = derivedKeyPrefix
+	}
+	key := prefix + encodeContent(transfer, content.Digest)
+	if content.MessageID == "" {
+		return []string{key}
+	}
+	return []string{key, key + content.MessageID}
+}
+
+// getOwnTransfer returns the member's transfer that operation is or cancels, or nil.
+func (x Index) getOwnTransfer(operation *protocol.Operation) *protocol.Operation {
+	if operation.Kind == protocol.KindCancellation {
+		operation = operation.DecodeCancelledAttempt()
+	}
+	if operation == nil || operation.Kind != protocol.KindTransfer || operation.Member != x.Self {
+		return nil
+	}
+	return operation
+}
+
+func (x Index) listReturnKeys(entry ledger.Entry, isoMemo []byte) []string {
+	link, err := entry.Operation.DecodeLink()
+	if err != nil || entry.Outcome != protocol.OutcomeApplied {
+		return nil
+	}
+	keys := []string{encodeReturnKey(returnKeyPrefix, link.Position)}
+	if entry.Operation.Member == x.Self && lacksReturnID(entry.Operation, isoMemo) {
+		keys = append(keys, encodeReturnKey(derivedReturnKeyPrefix, link.Position))
+	}
+	return keys
+}
+
+// lacksReturnID reports whether the stored return operation, with the memo plaintext, is a pacs.004 without a RtrId.
+func lacksReturnID(operation *protocol.Operation, plaintext []byte) bool {
+	if fingerprint, isPresent := operation.GetFingerprint(); isPresent {
+		return fingerprint.Origin != protocol.Origin{}
+	}
+	return iso20022.LacksReturnID(string(plaintext))
+}
+
+// encodeContent returns the fixed-size encoding of everything that makes transfer equal to another.
+func encodeContent(transfer *protocol.Operation, digest protocol.Hash) string {
+	buffer := binary.BigEndian.AppendUint16(make([]byte, 0, 64), uint16(transfer.Creditor))
+	return string(digest.AppendTo(append(binary.BigEndian.AppendUint64(buffer, transfer.Amount), transfer.Currency[:]...)))
+}
+
+func encodeReturnKey(prefix string, originalPosition uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(prefix), originalPosition))
+}
+
+// OpenISOMemo returns the plaintext memo of operation, or nil unless that is readable and starts with iso20022.MemoPrefix.
+func (x Index) OpenISOMemo(operation *protocol.Operation) []byte {
+	if !x.Keyring.HasPrefix(operation, iso20022.MemoPrefix) {
+		return nil
+	}
+	plaintext, _ := x.Keyring.Open(operation) // It is nil after an error.
+	return plaintext
+}
