@@ -58,6 +58,8 @@ const (
 	OutcomeUnknownReference
 	OutcomeUnsupportedVersion
 	OutcomeEntryQuotaExceeded
+	// OutcomeDeferred means that an earlier batch of the same Sequence has not executed yet.
+	OutcomeDeferred
 )
 
 // HasPosition reports whether the occurrence became a ledger entry.

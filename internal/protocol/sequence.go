@@ -6,23 +6,23 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-// SequenceID is random, and identifies an ordered request among those of its member.
+// SequenceID identifies an ordered request among those of its member.
 type SequenceID [8]byte
 
 // Sequence is the batch extension that orders the batches of one request.
 type Sequence struct {
-	ID       SequenceID
-	FirstRow uint32 // The index of the batch's first operation in the sequence.
+	ID    SequenceID
+	Index uint32 // The number of earlier batches in the sequence.
 }
 
 // AppendTo appends the encoding of s.
 func (s Sequence) AppendTo(buffer []byte) []byte {
-	return codec.AppendUint(append(buffer, s.ID[:]...), s.FirstRow)
+	return codec.AppendUint(append(buffer, s.ID[:]...), s.Index)
 }
 
 func readSequence(reader *codec.Reader) (s Sequence) {
 	reader.ReadInto(s.ID[:])
-	s.FirstRow = uint32(reader.ReadBounded("first row", math.MaxInt32))
+	s.Index = uint32(reader.ReadBounded("batch index", math.MaxInt32))
 	return s
 }
 

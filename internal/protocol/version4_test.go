@@ -42,7 +42,7 @@ func TestVersion4FormatRoundTripsAndIsInvalidInVersion3(t *testing.T) {
 	_, hasTotal := decoded.GetReturnedTotal()
 	require.True(t, hasTotal)
 
-	sequence := protocol.Sequence{ID: [8]byte{4}, FirstRow: 500}
+	sequence := protocol.Sequence{ID: [8]byte{4}, Index: 500}
 	decodedSequence, _ := decodeBatch(protocol.Extensions(nil).ReplaceValue(protocol.ExtensionSequence, sequence.AppendTo(nil)), plain).GetSequence()
 	require.Equal(t, sequence, decodedSequence)
 }

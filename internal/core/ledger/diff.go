@@ -27,6 +27,8 @@ type Diff struct {
 	Timeouts []protocol.Operation
 	// Outcomes has one element per operation of Blocks, in order.
 	Outcomes []protocol.Outcome
+	// Resumed are the buffered batches that the chain block executed. Their entries follow those of Blocks.
+	Resumed []ResumedBatch
 	// FirstPosition is the ledger size before the chain block.
 	FirstPosition uint64
 	// Accounts has one element per account that was opened, debited or credited.
@@ -57,30 +59,52 @@ func AppendEntry(buffer []byte, entry Entry) []byte {
 
 // GetEntries returns the entries that the diff appends, in order.
 func (d *Diff) GetEntries() iter.Seq[Entry] {
-	return IterateEntries(d.Timeouts, d.Blocks, d.Outcomes, d.FirstPosition, d.Checkpoint.Slot)
+	return IterateEntries(d.Timeouts, d.Blocks, d.Outcomes, d.Resumed, d.FirstPosition, d.Checkpoint.Slot)
 }
 
-// IterateEntries returns timeouts, and then the operations of blocks that have a position. outcomes has one
-// element per operation of blocks.
-func IterateEntries(timeouts []protocol.Operation, blocks []*protocol.Block, outcomes []protocol.Outcome, firstPosition uint64, slot protocol.Slot) iter.Seq[Entry] {
+// IterateBatches yields the batches of Blocks and then those of Resumed, each with the outcomes of its operations.
+func (d *Diff) IterateBatches() iter.Seq2[*protocol.Batch, []protocol.Outcome] {
+	return iterateBatches(d.Blocks, d.Outcomes, d.Resumed)
+}
+
+func iterateBatches(blocks []*protocol.Block, outcomes []protocol.Outcome, resumed []ResumedBatch) iter.Seq2[*protocol.Batch, []protocol.Outcome] {
+	return func(yield func(*protocol.Batch, []protocol.Outcome) bool) {
+		remaining := outcomes
+		for _, block := range blocks {
+			for _, batch := range block.Batches {
+				if !yield(batch, remaining[:len(batch.Operations)]) {
+					return
+				}
+				remaining = remaining[len(batch.Operations):]
+			}
+		}
+		for _, batch := range resumed {
+			if !yield(batch.Batch, batch.Outcomes) {
+				return
+			}
+		}
+	}
+}
+
+// IterateEntries returns timeouts, and then the operations of blocks and of resumed that have a position. outcomes has
+// one element per operation of blocks.
+func IterateEntries(timeouts []protocol.Operation, blocks []*protocol.Block, outcomes []protocol.Outcome, resumed []ResumedBatch,
+	firstPosition uint64, slot protocol.Slot) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		position, outcomeIndex := firstPosition, 0
+		position := firstPosition
 		for index := range timeouts {
 			if !yield(Entry{position, slot, &timeouts[index], protocol.OutcomeApplied}) {
 				return
 			}
 			position++
 		}
-		for _, block := range blocks {
-			for _, batch := range block.Batches {
-				for index := range batch.Operations {
-					if outcome := outcomes[outcomeIndex]; outcome.HasPosition() {
-						if !yield(Entry{position, slot, &batch.Operations[index], outcome}) {
-							return
-						}
-						position++
+		for batch, batchOutcomes := range iterateBatches(blocks, outcomes, resumed) {
+			for index, outcome := range batchOutcomes {
+				if outcome.HasPosition() {
+					if !yield(Entry{position, slot, &batch.Operations[index], outcome}) {
+						return
 					}
-					outcomeIndex++
+					position++
 				}
 			}
 		}

@@ -50,10 +50,13 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 	e.checksReservedIDs = e.hasStaleReservation()
 	for _, block := range target.Blocks {
 		for _, batch := range block.Batches {
-			if err := e.executeBatch(batch); err != nil {
+			if err := e.executeOrDeferBatch(batch); err != nil {
 				return err
 			}
 		}
+	}
+	if err := e.resumeDueBatches(); err != nil {
+		return err
 	}
 	e.storeEntryBuckets()
 	if len(target.consumptions) > 0 {
@@ -70,6 +73,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 			target.Configuration, target.Checkpoint.NextConfiguration = next, next.ComputeHash()
 		}
 	}
+	e.pruneSequences()
 	return nil
 }
 

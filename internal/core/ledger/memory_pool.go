@@ -51,7 +51,7 @@ func (s *Summary) computePoolUsage(pool memoryPool) *poolUsage {
 	usage := &poolUsage{memoryPool: pool, guaranteedBytesPerWeight: pool.capacityBytes / guaranteedShareDivisor / totalWeight}
 	usage.freeBytes = pool.capacityBytes - usage.guaranteedBytesPerWeight*totalWeight
 	for key, value := range s.Records.IterateTable(pool.table, "") {
-		member := protocol.MemberIndex(key[0])<<8 | protocol.MemberIndex(key[1])
+		member := decodeMemberKey(key)
 		usage.freeBytes -= max(0, int64(decodeNumber(value))-usage.guaranteedBytesPerWeight*s.getActiveWeight(member))
 	}
 	return usage

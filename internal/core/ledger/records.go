@@ -41,6 +41,9 @@ const (
 	tableFingerprints                   // Member, digest -> fingerprintWrites.
 	tableFingerprintSlots               // Slot -> the keys that its chain block wrote to tableFingerprints, concatenated.
 	tableFingerprintTotals              // The number of those keys, and the last evicted slot.
+	tableSequences                      // Member, protocol.SequenceID -> sequenceState.
+	tableBufferedBatches                // Key in tableSequences, index -> encoded batch.
+	tableSequenceBytes                  // Member -> its use of sequencePool.
 
 	tableCount
 )
@@ -216,6 +219,11 @@ func (e *execution) addNumber(table Table, key string, delta uint64) {
 // encodeMemberKey returns member followed by suffix.
 func encodeMemberKey(member protocol.MemberIndex, suffix []byte) string {
 	return string([]byte{byte(member >> 8), byte(member)}) + string(suffix)
+}
+
+// decodeMemberKey returns the member at the start of key.
+func decodeMemberKey(key string) protocol.MemberIndex {
+	return protocol.MemberIndex(key[0])<<8 | protocol.MemberIndex(key[1])
 }
 
 func encodeNumberKey(number uint64) string { return string(binary.BigEndian.AppendUint64(nil, number)) }

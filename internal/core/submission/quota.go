@@ -146,8 +146,10 @@ func (q *Queue) HandleCommit(now time.Time, diffs []*ledger.Diff) {
 	}
 	for _, diff := range diffs {
 		ledgerTime := q.network.GetSlotTime(diff.Checkpoint.Slot)
-		visitBatches(diff, func(block *protocol.Block, batch *protocol.Batch, outcomes []protocol.Outcome) {
+		for batch, outcomes := range diff.IterateBatches() {
 			q.quotas.peaks.chargeEntries(ledgerTime, epoch, batch, outcomes)
+		}
+		visitBatches(diff, func(block *protocol.Block, batch *protocol.Batch, outcomes []protocol.Outcome) {
 			if block.Producer != q.self {
 				return
 			}

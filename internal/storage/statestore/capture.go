@@ -12,15 +12,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 )
 
-// snapshotIntervalEntryCount bounds the entries that a node executes after a snapshot: 4.4 minutes at 8,000/s.
-const snapshotIntervalEntryCount = 1 << 21
-
-// isSnapshotPoint reports whether every node takes a snapshot after the chain block current. The rule
-// depends on the final chain only, so that the nodes' snapshots are equal.
 func (s *Store) isSnapshotPoint(parent, current heightEntry) bool {
-	timing := s.config.Network.Timing
-	intervalSlots := timing.CountSlots(timing.MergeDepthMs)
-	return parent.Slot/intervalSlots != current.Slot/intervalSlots || parent.ledgerSize/snapshotIntervalEntryCount != current.ledgerSize/snapshotIntervalEntryCount
+	return ledger.IsSnapshotPoint(s.config.Network.Timing, parent.Slot, current.Slot, parent.ledgerSize, current.ledgerSize)
 }
 
 // Capture is the state at a snapshot point, while commits continue. It must be released.
@@ -124,7 +117,7 @@ func (c *Capture) ScanKeys(afterHeight uint64, visit func(block ConsumedKeys, is
 		return err
 	}
 	err = s.log.Scan(first.location, func(location recordlog.Location, payload []byte) error {
-		if len(payload) > 0 && payload[0] == chainRecordType {
+		if isChainRecord(payload) {
 			return nil
 		}
 		record, err := codec.Decode(payload, readCommitRecord)

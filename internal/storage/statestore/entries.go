@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -119,34 +120,46 @@ func (s *Store) readEntryRange(baseHeight uint64, head Head, from, end uint64) (
 // appendEntries appends the entries of record with a position in [from, end). It reads only the
 // blocks that hold one.
 func (s *Store) appendEntries(entries []ledger.Entry, record *ChainRecord, from, end uint64) ([]ledger.Entry, error) {
-	for entry := range ledger.IterateEntries(record.Timeouts, nil, nil, record.FirstPosition, record.Checkpoint.Slot) {
-		if from <= entry.Position && entry.Position < end {
-			entries = append(entries, entry)
-		}
-	}
-	nextPosition, remainingOutcomes := record.FirstPosition+uint64(len(record.Timeouts)), record.Outcomes
-	for index, hash := range record.Blocks {
-		firstPosition, outcomes := nextPosition, remainingOutcomes[:record.OperationCounts[index]]
-		remainingOutcomes = remainingOutcomes[len(outcomes):]
+	nextPosition, slot := record.FirstPosition+uint64(len(record.Timeouts)), record.Checkpoint.Slot
+	// takePositions returns the first position of outcomes, and whether any of their entries is in the range.
+	takePositions := func(outcomes []protocol.Outcome) (firstPosition uint64, isNeeded bool) {
+		firstPosition = nextPosition
 		for _, outcome := range outcomes {
 			if outcome.HasPosition() {
 				nextPosition++
 			}
 		}
-		if max(from, firstPosition) >= min(end, nextPosition) {
-			continue
-		}
-		block, err := s.blocks.readBlock(hash)
-		if err != nil {
-			return nil, err
-		}
-		for entry := range ledger.IterateEntries(nil, []*protocol.Block{block}, outcomes, firstPosition, record.Checkpoint.Slot) {
+		return firstPosition, max(from, firstPosition) < min(end, nextPosition)
+	}
+	appendRange := func(candidates iter.Seq[ledger.Entry]) {
+		for entry := range candidates {
 			if entry.Position >= end {
-				return entries, nil
-			}
-			if entry.Position >= from {
+				return
+			} else if entry.Position >= from {
 				entries = append(entries, entry)
 			}
+		}
+	}
+	appendRange(ledger.IterateEntries(record.Timeouts, nil, nil, nil, record.FirstPosition, slot))
+	remainingOutcomes := record.Outcomes
+	for index, hash := range record.Blocks {
+		outcomes := remainingOutcomes[:record.OperationCounts[index]]
+		remainingOutcomes = remainingOutcomes[len(outcomes):]
+		if firstPosition, isNeeded := takePositions(outcomes); isNeeded {
+			block, err := s.blocks.readBlock(hash)
+			if err != nil {
+				return nil, err
+			}
+			appendRange(ledger.IterateEntries(nil, []*protocol.Block{block}, outcomes, nil, firstPosition, slot))
+		}
+	}
+	for _, resumed := range record.resumed {
+		if firstPosition, isNeeded := takePositions(resumed.outcomes); isNeeded {
+			batch, err := protocol.DecodeBatch(resumed.encoded)
+			if err != nil {
+				return nil, fmt.Errorf("%w: the batch at position %d: %w", ErrCorrupt, firstPosition, err)
+			}
+			appendRange(ledger.IterateEntries(nil, nil, nil, []ledger.ResumedBatch{{Batch: batch, Outcomes: resumed.outcomes}}, firstPosition, slot))
 		}
 	}
 	return entries, nil

@@ -253,7 +253,7 @@ func (s *Store) replayLog(start *headState, imageHeight uint64) (err error) {
 }
 
 func (s *Store) replayRecord(location recordlog.Location, payload []byte) error {
-	if len(payload) > 0 && payload[0] == chainRecordType {
+	if isChainRecord(payload) {
 		return nil
 	}
 	record, err := codec.Decode(payload, readCommitRecord)

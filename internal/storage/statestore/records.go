@@ -17,7 +17,13 @@ import (
 const (
 	chainRecordType  = 1
 	commitRecordType = 2
+	// resumingChainRecordType is a chain record that starts with its resumed batches.
+	resumingChainRecordType = 3
 )
+
+func isChainRecord(payload []byte) bool {
+	return len(payload) > 0 && (payload[0] == chainRecordType || payload[0] == resumingChainRecordType)
+}
 
 // ChainRecord describes one committed chain block.
 type ChainRecord struct {
@@ -30,10 +36,14 @@ type ChainRecord struct {
 	FirstPosition   uint64
 	BodySizeBytes   int                   // The sum over Blocks.
 	Certificate     *protocol.Certificate // Nil unless the chain block was the last of its commit.
+	resumed         []resumedBatch        // The last entries.
 }
 
 func newChainRecord(diff *ledger.Diff) ChainRecord {
 	record := ChainRecord{Checkpoint: diff.Checkpoint, Outcomes: diff.Outcomes, Timeouts: diff.Timeouts, FirstPosition: diff.FirstPosition}
+	for _, batch := range diff.Resumed {
+		record.resumed = append(record.resumed, resumedBatch{batch.Encoded, batch.Outcomes})
+	}
 	for _, block := range diff.Blocks {
 		record.Blocks = append(record.Blocks, block.Hash)
 		record.OperationCounts = append(record.OperationCounts, block.OperationCount)
@@ -43,16 +53,18 @@ func newChainRecord(diff *ledger.Diff) ChainRecord {
 }
 
 func (r *ChainRecord) appendTo(buffer []byte) []byte {
-	buffer = r.Checkpoint.AppendTo(append(buffer, chainRecordType))
+	if len(r.resumed) == 0 {
+		buffer = append(buffer, chainRecordType)
+	} else {
+		buffer = codec.AppendList(append(buffer, resumingChainRecordType), r.resumed, resumedBatch.appendTo)
+	}
+	buffer = r.Checkpoint.AppendTo(buffer)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.FirstPosition), r.BodySizeBytes)
 	buffer = codec.AppendList(buffer, r.Blocks, protocol.Hash.AppendTo)
 	for _, count := range r.OperationCounts {
 		buffer = codec.AppendUint(buffer, count)
 	}
-	for _, outcome := range r.Outcomes {
-		buffer = append(buffer, byte(outcome))
-	}
-	buffer = appendOptionalCertificate(buffer, r.Certificate)
+	buffer = appendOptionalCertificate(appendOutcomes(buffer, r.Outcomes), r.Certificate)
 	for index := range r.Timeouts {
 		buffer = r.Timeouts[index].AppendTo(buffer)
 	}
@@ -60,7 +72,9 @@ func (r *ChainRecord) appendTo(buffer []byte) []byte {
 }
 
 func readChainRecord(reader *codec.Reader) (r ChainRecord) {
-	if recordType := reader.ReadUint("record type"); recordType != chainRecordType {
+	if recordType := reader.ReadUint("record type"); recordType == resumingChainRecordType {
+		r.resumed = codec.ReadList(reader, "resumed batch count", ledger.MaxResumedOperationCount, readResumedBatch)
+	} else if recordType != chainRecordType {
 		reader.Fail("record type is %d, expected %d", recordType, chainRecordType)
 	}
 	r.Checkpoint = protocol.ReadCheckpoint(reader)
@@ -73,11 +87,7 @@ func readChainRecord(reader *codec.Reader) (r ChainRecord) {
 		r.OperationCounts[index] = uint32(reader.ReadBounded("operation count", math.MaxUint32))
 		totalCount += int(r.OperationCounts[index])
 	}
-	outcomes := reader.ReadFixed(totalCount)
-	r.Outcomes = make([]protocol.Outcome, len(outcomes))
-	for index, outcome := range outcomes {
-		r.Outcomes[index] = protocol.Outcome(outcome)
-	}
+	r.Outcomes = readOutcomes(reader, totalCount)
 	r.Certificate = readOptionalCertificate(reader)
 	for reader.HasMore() {
 		r.Timeouts = append(r.Timeouts, protocol.ReadOperation(reader))
