@@ -15,6 +15,8 @@ const (
 	// A TCP segment of segmentSizeBytes has segmentHeaderBytes of TCP and IP headers.
 	segmentSizeBytes   = 1448
 	segmentHeaderBytes = 52
+	// Before minRoundTripSegments of a burst, the kernel's smoothed round trip is that of earlier, delayed acknowledgments.
+	minRoundTripSegments = 16
 	// deliverySampleInterval is the time between two readings of a socket with undelivered data.
 	deliverySampleInterval = 10 * time.Millisecond
 )
@@ -69,7 +71,8 @@ type sampledState struct {
 	peer int
 	// hasNewData is set from a write until the next sample.
 	isWatched, hasNewData bool
-	deliveredCount        uint32
+	// firstCount is the deliveredCount at which the watch began.
+	deliveredCount, firstCount uint32
 }
 
 // watchSocket must precede a write.
@@ -83,7 +86,7 @@ func (d *deliverySampler) watchSocket(s *socket) {
 	if !isKnown {
 		return
 	}
-	s.sampled.isWatched, s.sampled.deliveredCount = true, state.deliveredCount
+	s.sampled.isWatched, s.sampled.deliveredCount, s.sampled.firstCount = true, state.deliveredCount, state.deliveredCount
 	if d.sockets = append(d.sockets, s); len(d.sockets) == 1 {
 		s.transport.goroutines.Go(d.sampleSockets)
 	}
@@ -107,6 +110,9 @@ func (d *deliverySampler) sampleSockets() {
 func (s *socket) reportDeliveryLocked(interval time.Duration) {
 	sampled := &s.sampled
 	state, isKnown := readTCPState(s.Conn)
+	if state.deliveredCount-sampled.firstCount < minRoundTripSegments {
+		state.roundTrip = 0
+	}
 	if count := state.deliveredCount - sampled.deliveredCount; isKnown && count > 0 {
 		s.transport.pacer.RecordDelivery(time.Now(), uplink.Delivery{
 			Peer: sampled.peer, SizeBytes: int(count) * (state.segmentSizeBytes + segmentHeaderBytes),

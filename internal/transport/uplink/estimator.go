@@ -24,14 +24,15 @@ const (
 	minQueuedPeerCount = 3
 	// minBytesPerSecond is 8 Mbit/s. A queue at a lower rate has another cause than this node's traffic.
 	minBytesPerSecond = 1e6
-	// A window is busy if it reaches busyShare of the rate with which it is compared.
-	busyShare = 0.75
-	// A busy window without a queue raises the limit above its own rate by minGain, plus gainPerSecond since the last saturation.
-	minGain       = 1.05
-	gainPerSecond = 0.03
+	// The capacity is a mean of at most maxSampleWeight saturated windows. A pause of episodeGap halves the weight of the earlier ones.
+	maxSampleWeight = 100
+	episodeGap      = 200 * time.Millisecond
+	// A window without a queue that reaches busyShare of the limit raises it by minGain, and each further one by twice as much.
+	busyShare = 0.7
+	minGain   = 0.08
 	// A peak counts for one to two peakLifetime. A limit ends limitLifetime after the last saturation.
 	peakLifetime  = 6 * time.Second
-	limitLifetime = 30 * time.Second
+	limitLifetime = time.Minute
 )
 
 // Delivery describes the bytes that a peer has newly acknowledged.
@@ -40,6 +41,7 @@ type Delivery struct {
 	// SizeBytes includes the packets' headers.
 	SizeBytes int
 	// RoundTrip is that of the newest packet, and MinRoundTrip that of the path without a queue. Neither includes AckDelay.
+	// RoundTrip is zero if it is unknown.
 	RoundTrip, MinRoundTrip time.Duration
 	// AckDelay is how long the peer held the acknowledgment.
 	AckDelay time.Duration
@@ -47,10 +49,18 @@ type Delivery struct {
 	Interval time.Duration
 }
 
-// bin holds the bytes that left the uplink during one binDuration.
+// bin describes one binDuration.
 type bin struct {
-	sizeBytes, queuedBytes int
-	queuedPeers            uint64 // Has bit Delivery.Peer % 64.
+	// sizeBytes left the uplink. measuredBytes entered it and had a Delivery.RoundTrip, which showed a queue for queuedBytes.
+	sizeBytes, measuredBytes, queuedBytes int
+	queuedPeers                           uint64 // Has bit Delivery.Peer % 64.
+}
+
+func (b *bin) addBin(other bin) {
+	b.sizeBytes += other.sizeBytes
+	b.measuredBytes += other.measuredBytes
+	b.queuedBytes += other.queuedBytes
+	b.queuedPeers |= other.queuedPeers
 }
 
 // recentMax is the maximum of the values of the last one to two peakLifetime.
@@ -78,23 +88,32 @@ type estimator struct {
 	feedbackDelay recentMax[time.Duration]
 	peakRate      recentMax[float64]
 	// limit is in bytes per second, and zero if the link has not been saturated for limitLifetime.
-	limit       float64
-	saturatedAt time.Duration
+	limit                        float64
+	capacity, sampleWeight, gain float64
+	saturatedAt, nextRaiseAt     time.Duration
 }
 
 func (e *estimator) recordDelivery(now time.Duration, delivery Delivery) {
 	e.feedbackDelay.addValue(now, delivery.MinRoundTrip)
 	e.evaluateBins(now)
-	departedAt := now - max(0, delivery.MinRoundTrip) - min(max(0, delivery.AckDelay), maxDeliveryInterval)
-	spannedCount := int(max(1, min(delivery.Interval, maxDeliveryInterval).Round(binDuration)/binDuration))
-	for offset := range int64(spannedCount) {
-		if index := int64(departedAt/binDuration) - offset; index >= e.nextIndex {
-			b := &e.bins[index%binCount]
-			if b.sizeBytes += delivery.SizeBytes / spannedCount; delivery.RoundTrip-delivery.MinRoundTrip >= minQueueDelay {
-				b.queuedBytes += delivery.SizeBytes / spannedCount
-				b.queuedPeers |= 1 << (uint(delivery.Peer) % 64)
-			}
+	acknowledgedAt := now - min(max(0, delivery.AckDelay), maxDeliveryInterval)
+	spannedCount := max(1, min(delivery.Interval, maxDeliveryInterval).Round(binDuration)/binDuration)
+	departed := bin{sizeBytes: delivery.SizeBytes / int(spannedCount)}
+	entered := bin{measuredBytes: departed.sizeBytes}
+	if delivery.RoundTrip-delivery.MinRoundTrip >= minQueueDelay {
+		entered.queuedBytes, entered.queuedPeers = departed.sizeBytes, 1<<(uint(delivery.Peer)%64)
+	}
+	for offset := range spannedCount {
+		e.addToBin(acknowledgedAt-offset*binDuration-max(0, delivery.MinRoundTrip), departed)
+		if delivery.RoundTrip > 0 {
+			e.addToBin(acknowledgedAt-offset*binDuration-delivery.RoundTrip, entered)
 		}
+	}
+}
+
+func (e *estimator) addToBin(instant time.Duration, addition bin) {
+	if index := int64(instant / binDuration); index >= e.nextIndex {
+		e.bins[index%binCount].addBin(addition)
 	}
 }
 
@@ -107,24 +126,31 @@ func (e *estimator) evaluateBins(now time.Duration) {
 		var window bin
 		for offset := range int64(windowBinCount) {
 			b := e.bins[(e.nextIndex+binCount-offset)%binCount]
-			window = bin{window.sizeBytes + b.sizeBytes, window.queuedBytes + b.queuedBytes, window.queuedPeers | b.queuedPeers}
+			window.addBin(b)
 		}
-		e.evaluateWindow(time.Duration(e.nextIndex)*binDuration, window)
+		e.evaluateWindow(time.Duration(e.nextIndex)*binDuration, window, feedbackDelay)
 		e.bins[(e.nextIndex+binCount-windowBinCount+1)%binCount] = bin{}
 	}
 	if e.nextIndex = max(e.nextIndex, endIndex); now-e.saturatedAt > limitLifetime {
-		e.limit = 0
+		e.limit, e.sampleWeight = 0, 0
 	}
 }
 
-func (e *estimator) evaluateWindow(endTime time.Duration, window bin) {
+func (e *estimator) evaluateWindow(endTime time.Duration, window bin, feedbackDelay time.Duration) {
 	rate := float64(window.sizeBytes) / (windowBinCount * binDuration).Seconds()
 	peakRate := e.peakRate.addValue(endTime, rate)
-	isSaturated := 100*window.queuedBytes >= saturatedPercent*window.sizeBytes && bits.OnesCount64(window.queuedPeers) >= minQueuedPeerCount
+	isSaturated := 100*window.queuedBytes >= saturatedPercent*window.measuredBytes && 3*window.measuredBytes >= window.sizeBytes &&
+		bits.OnesCount64(window.queuedPeers) >= minQueuedPeerCount
 	switch {
-	case isSaturated && rate >= max(minBytesPerSecond, busyShare*peakRate):
-		e.limit, e.saturatedAt = peakRate, endTime
-	case !isSaturated && e.limit > 0 && rate >= busyShare*e.limit:
-		e.limit = max(e.limit, rate*(minGain+gainPerSecond*(endTime-e.saturatedAt).Seconds()))
+	case isSaturated && rate >= max(minBytesPerSecond, peakRate/2):
+		if endTime-e.saturatedAt > episodeGap {
+			e.sampleWeight /= 2
+		}
+		e.sampleWeight = min(e.sampleWeight+1, maxSampleWeight)
+		e.capacity += (rate - e.capacity) / e.sampleWeight
+		e.limit, e.saturatedAt, e.nextRaiseAt, e.gain = e.capacity, endTime, endTime+episodeGap, minGain
+	case 2*window.queuedBytes <= window.measuredBytes && e.limit > 0 && rate >= busyShare*e.limit && endTime >= e.nextRaiseAt:
+		e.limit, e.sampleWeight = e.limit*(1+e.gain), e.sampleWeight/2
+		e.nextRaiseAt, e.gain = endTime+feedbackDelay, min(2*e.gain, 1)
 	}
 }

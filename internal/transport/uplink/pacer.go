@@ -96,6 +96,7 @@ func (p *Pacer) chargeLocked(now time.Time, sizeBytes int) {
 	if now.Sub(p.idleAt) > burstDuration {
 		p.busySince = now
 	}
+	p.estimator.evaluateBins(now.Sub(p.startTime))
 	if rate := p.estimator.limit; rate > 0 {
 		p.idleAt = now.Add(min(max(p.idleAt.Sub(now), 0)+time.Duration(float64(sizeBytes)/rate*float64(time.Second)), maxDebt))
 	}
