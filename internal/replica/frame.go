@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
-	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -43,7 +43,7 @@ func (f EncodedFrame) DecodeMessage() (protocol.Message, error) {
 		if f.Type == TypeLagNotice {
 			return protocol.DecodeMessage(f.Type, f.Payload, readLagNotice)
 		}
-		return voterelay.DecodeMessage(f.Type, f.Payload)
+		return finality.DecodeMessage(f.Type, f.Payload)
 	case protocol.FirstSubmissionMessageType:
 		return submission.DecodeMessage(f.Type, f.Payload)
 	case protocol.FirstFetchMessageType:

@@ -18,7 +18,7 @@ func (s connectedSet) GetRoundTripTime(member protocol.MemberIndex) (time.Durati
 
 func TestPeerIsUnreachableExactlyWhileItLags(t *testing.T) {
 	const laggingMember, observer = 0, 1
-	epoch := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis).GetCurrentEpoch()
+	epoch := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis).GetCurrentEpoch()
 	now, connected := time.Unix(1000, 0), connectedSet{}
 	notifier := lagNotifier{self: laggingMember, connected: connected, notifiedAt: map[protocol.MemberIndex]time.Time{}}
 	view := &currentPeers{connected: connectedSet{laggingMember: true}, getTime: func() time.Time { return now }}

@@ -43,7 +43,7 @@ type testHandler struct {
 const senderIndex = 1
 
 func newTestHandler() testHandler {
-	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(5, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(5, 4, 4).Genesis)
 	driver := &recordingDriver{now: network.StartTime}
 	return testHandler{newPeerHandler(Config{Core: consensus.Config{Network: network, Self: 4}, Driver: driver}, nil), driver}
 }
@@ -74,7 +74,7 @@ func (h testHandler) signBlock(t *testing.T, headerMask, batchMask byte) *protoc
 	if err != nil {
 		t.Fatal(err)
 	}
-	header := protocol.Header{Producer: h.network.GetCurrentEpoch().GetSlotProducers(1)[0], Slot: 1, Parents: []protocol.Hash{h.network.GenesisHash}}
+	header := protocol.Header{Producer: h.network.GetCurrentEpoch().GetSlotProducers(1)[0], Slot: 1, PreferredStride: 1, Parents: []protocol.Hash{h.network.GenesisHash}}
 	return protocol.SignBlock(h.network.GenesisHash, flippingSigner{protocoltest.GetSigner(header.Producer, "consensus"), headerMask}, header, []*protocol.Batch{batch})
 }
 

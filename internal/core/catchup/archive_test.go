@@ -13,7 +13,7 @@ import (
 // One of 100 peers has the history, and each of its responses has one segment, as at the end of an epoch.
 func TestReplayKeepsAskingTheOnlyPeerWithTheHistory(t *testing.T) {
 	const peerCount, archive, segmentCount = 100, 57, 50
-	network, chain := protocol.NewNetwork(protocoltest.NewVersion1Fixture(peerCount, 4, 4).Genesis), newGeneratedChain(segmentCount)
+	network, chain := protocol.NewNetwork(protocoltest.NewFixture(peerCount, 4, 4).Genesis), newGeneratedChain(segmentCount)
 	later := *network.GetCurrentEpoch().Configuration
 	later.Number++
 	network.SetProvenEpochs(&protocol.ProvenEpochs{Last: protocol.NewEpoch(network.GenesisHash, &later)})

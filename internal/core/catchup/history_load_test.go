@@ -22,7 +22,7 @@ func (returningRegionView) GetRoundTripTime(member protocol.MemberIndex) (time.D
 
 func TestReturningRegionSpreadsItsRequestsOverMembersWithoutARole(t *testing.T) {
 	const memberCount, signerCount = 400, 100
-	network, chain := protocol.NewNetwork(protocoltest.NewVersion1Fixture(memberCount, 50, signerCount).Genesis), newGeneratedChain(100)
+	network, chain := protocol.NewNetwork(protocoltest.NewFixture(memberCount, 50, signerCount).Genesis), newGeneratedChain(100)
 	response, _, err := NewServer(chain).serveHistory(0)
 	if err != nil {
 		t.Fatal(err)

@@ -62,7 +62,7 @@ func (c generatedChain) serveRequests(t *testing.T, now time.Time, fetcher *Fetc
 // the peak counts of the headers and of the bodies that waited for execution.
 func measureCatchUp(t *testing.T, blockCount int) (peakHeaderCount, peakBodyCount int) {
 	const stepsPerSegment = 10
-	network, chain := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis), newGeneratedChain(blockCount)
+	network, chain := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), newGeneratedChain(blockCount)
 	host, now := setHost{newNumberedHash(0): true}, network.GetSlotTime(1_000_000)
 	fetcher := NewFetcher(Config{Network: network, Peers: host, Host: host})
 	fetcher.SetHistoryOnly(true)

@@ -23,7 +23,7 @@ type pullDriver struct {
 }
 
 func newPullDriver() *pullDriver {
-	network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(pullMemberCount, pullMemberCount, pullMemberCount).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(pullMemberCount, pullMemberCount, pullMemberCount).Genesis)
 	host := setHost{network.GenesisHash: true}
 	return &pullDriver{NewFetcher(Config{Network: network, Peers: host, Host: host}), host, network.GetSlotTime(pullSlot), map[protocol.Hash]*protocol.Header{}}
 }

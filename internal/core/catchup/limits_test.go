@@ -34,7 +34,7 @@ func TestInventedParentsDoNotDisplaceHonestBlocks(t *testing.T) {
 	const byzantineProducer, honestProducer, currentSlot, parentCount = 1, 2, 10_000, 192
 	for name, slotStep := range map[string]int{"backfilled slots": -1, "future slots": 1} {
 		t.Run(name, func(t *testing.T) {
-			network := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis)
+			network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 			host, now := setHost{network.GenesisHash: true}, network.GetSlotTime(currentSlot)
 			fetcher := NewFetcher(Config{Network: network, Peers: host, Host: host})
 			// The headers form a tree in which each has parentCount parents of its own.

@@ -11,7 +11,7 @@ import (
 func TestSlowLinkCarriesFewCopiesOfHistory(t *testing.T) {
 	const blockCount = 500
 	for _, timePerBlock := range []time.Duration{40 * time.Millisecond, 200 * time.Millisecond, time.Second} {
-		network, chain := protocol.NewNetwork(protocoltest.NewVersion1Fixture(40, 40, 40).Genesis), newGeneratedChain(blockCount)
+		network, chain := protocol.NewNetwork(protocoltest.NewFixture(40, 40, 40).Genesis), newGeneratedChain(blockCount)
 		host, start := setHost{newNumberedHash(0): true}, network.GetSlotTime(1_000_000)
 		fetcher := NewFetcher(Config{Network: network, Peers: host, Host: host})
 		fetcher.SetHistoryOnly(true)
@@ -50,7 +50,7 @@ func TestLateBlocksDoNotPostponeRequestsWhileTimelyOnesArrive(t *testing.T) {
 }
 
 func TestPullModeLastsLongerAfterARelapse(t *testing.T) {
-	network, chain := protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 4, 4).Genesis), newGeneratedChain(1000)
+	network, chain := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), newGeneratedChain(1000)
 	host := setHost{newNumberedHash(0): true}
 	fetcher := NewFetcher(Config{Network: network, Peers: host, Host: host})
 	height, now := 0, network.StartTime

@@ -19,7 +19,7 @@ type unclaimedFixture struct {
 }
 
 func newUnclaimedFixture() *unclaimedFixture {
-	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(4, 4, 4).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	host := setHost{network.GenesisHash: true}
 	f := &unclaimedFixture{Fetcher: NewFetcher(Config{Network: network, Peers: host, Host: host}), now: network.GetSlotTime(liveSlot)}
 	f.RegisterBlock(&protocol.Header{Slot: liveSlot})

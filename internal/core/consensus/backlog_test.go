@@ -15,7 +15,7 @@ import (
 
 // newStalledCore returns a core of protocol version 2 that has no role.
 func newStalledCore(t *testing.T) *scriptedCore {
-	return newScriptedCoreFromFixture(t, protocoltest.NewVersion2Fixture(5, 4, 4))
+	return newScriptedCoreFromFixture(t, protocoltest.NewFixture(5, 4, 4))
 }
 
 // signChain returns blocks of producer on top of parent, one in each of blockCount slots from firstSlot on.

@@ -13,7 +13,7 @@ import (
 
 func TestOneBlockPerSlotHoldsAFullBatchAt50BlocksPerSecond(t *testing.T) {
 	for version, expectedCount := range map[uint32]int{protocol.Version2: 10, protocol.Version3: 1} {
-		genesis := protocoltest.NewVersion2Fixture(10, 10, 4).Genesis
+		genesis := protocoltest.NewFixture(10, 10, 4).Genesis
 		genesis.Configuration.ProtocolVersion, genesis.Configuration.Parameters.ProducersPerSlot = version, 10
 		network := protocol.NewNetwork(genesis)
 		blocks, validCount := dag.New(consensus.NewDAGConfig(network)), 0

@@ -1,16 +1,12 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
-
-// citationLag is how many views a candidate's own anchor may be below the signer's.
-const citationLag = 2
 
 const resumeDelay = 15 * time.Second
 
@@ -27,56 +23,6 @@ var (
 
 // votingChain is the Core as its finality.Machine sees it.
 type votingChain struct{ *Core }
-
-// SelectCandidate implements finality.Chain.
-func (c votingChain) SelectCandidate(now time.Time, anchor protocol.Anchor) (protocol.Checkpoint, bool) {
-	if c.adoptAnchor(anchor); anchor != c.chain.anchor {
-		return protocol.Checkpoint{}, false
-	}
-	if c.chain.candidateVersion != c.chain.version {
-		c.chain.candidate, c.chain.candidateVersion = c.findCandidate(), c.chain.version
-	}
-	if c.chain.candidate == nil {
-		return protocol.Checkpoint{}, false
-	}
-	checkpoint, isVotable := c.executeForVote(anchor, c.chain.candidate)
-	return checkpoint, isVotable && !c.isInFuture(now, checkpoint.Slot)
-}
-
-// CitesRecentView reports whether block is recent enough to be a regular candidate above anchorView.
-func CitesRecentView(block *dag.Block, anchorView protocol.View) bool {
-	cited := block.Anchor.View
-	return cited.Epoch == anchorView.Epoch && cited.Number+citationLag >= anchorView.Number
-}
-
-// findCandidate returns the lowest chain block above the anchor that cites a recent view, once it
-// has its lead. The step thus grows when views are slow.
-func (c *Core) findCandidate() *dag.Block {
-	chain := &c.chain
-	if c.isAnchorCapped() {
-		return chain.anchorBlock
-	}
-	above, highest := chain.getBlocksAbove(chain.anchorBlock), chain.getHighestWithin(chain.anchorBlock, stepLimit)
-	index := slices.IndexFunc(above, func(block *dag.Block) bool {
-		return CitesRecentView(block, chain.anchor.View) || (block == highest && block != chain.getBest())
-	})
-	if index < 0 {
-		return nil
-	}
-	candidate, lead := above[index], 0
-	for _, block := range chain.descendants {
-		if block.HasOnChain(candidate) {
-			lead++
-		} else if block.Slot >= candidate.Slot {
-			lead--
-		}
-	}
-	// After a split, the heavier side can have fewer blocks. A backlog of a full step settles the choice.
-	if lead < c.config.MinimumLead && highest == chain.getBest() {
-		return nil
-	}
-	return candidate
-}
 
 // isAnchorCapped reports whether no checkpoint may pass the anchor until it is finalized.
 func (c *Core) isAnchorCapped() bool {

@@ -17,7 +17,7 @@ type selectedChain struct {
 	// isUncertified is set while final comes from a snapshot. The view that finalized it is then unknown,
 	// so a notarization above anchor may be an abandoned one.
 	isUncertified bool
-	// epoch is that of the anchor. From protocol version 2 on, updateForkChoice sets the best block.
+	// epoch is that of the anchor. updateForkChoice sets the best block.
 	epoch *protocol.Epoch
 	// descendants are the blocks with anchorBlock on their chain, itself included.
 	descendants []*dag.Block
@@ -29,9 +29,7 @@ type selectedChain struct {
 	acceptedAt map[*dag.Block]time.Time
 
 	// version changes with any of the above, and invalidates what was derived from them.
-	version          uint64
-	candidateVersion uint64
-	candidate        *dag.Block // Nil if there is none with its lead.
+	version uint64
 	// retryAt is when a candidate's slot stops being in the future, or zero.
 	retryAt time.Time
 }
@@ -58,8 +56,6 @@ func (s *selectedChain) setAnchor(network *protocol.Network, anchor protocol.Anc
 	s.epoch, _ = network.GetEpoch(anchor.View.Epoch) // The anchor's certificate was verified against it.
 	s.descendants, s.contenders = listChainDescendants(s.descendants, block), nil
 	switch best := s.getBest(); {
-	case !s.epoch.IsVersion2():
-		s.setBest(slices.MaxFunc(s.descendants, dag.CompareScore))
 	case best.HasOnChain(block):
 		s.setBest(best)
 	default:
@@ -76,9 +72,7 @@ func (s *selectedChain) addBlock(now time.Time, block *dag.Block) {
 		} else {
 			s.contenders = nil
 		}
-		if s.version++; !s.epoch.IsVersion2() && dag.CompareScore(block, s.getBest()) > 0 {
-			s.setBest(block)
-		}
+		s.version++
 	}
 }
 

@@ -94,10 +94,7 @@ func (c *Core) dependsOnEquivocator(now time.Time, block *dag.Block) bool {
 // findBestParent returns the best descendant of the anchor that a block of slot may cite, or nil, and the
 // quota that it leaves for the other parents.
 func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protocol.Slot, availability *forkchoice.Availability) (best *dag.Block, _ dag.Quota) {
-	quotas := map[*dag.Block]dag.Quota{c.chain.anchorBlock: c.newCitationQuota(now, epoch)}
-	if epoch.IsVersion2() {
-		quotas[c.chain.anchorBlock] = limitRareBlocks(quotas[c.chain.anchorBlock], availability)
-	}
+	quotas := map[*dag.Block]dag.Quota{c.chain.anchorBlock: limitRareBlocks(c.newCitationQuota(now, epoch), availability)}
 	for _, block := range c.chain.descendants[1:] { // Each follows its selected parent.
 		if parentQuota, isCitable := quotas[block.SelectedParent]; isCitable && c.dag.KeepsMergeMargin(block) {
 			if quota, isWithinQuota := parentQuota.SubtractCosts(block.GetMergeset(), []*dag.Block{block}); isWithinQuota {
@@ -111,14 +108,6 @@ func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protoco
 		canBeParent := isCitable && block.Slot < firstSlot && dag.CanFollowAnchor(c.chain.anchor, block.Anchor)
 		return canBeParent && (block == c.chain.anchorBlock || availability.IsExtensible(block))
 	}
-	if epoch.IsVersion2() {
-		best = c.selector.FindParent(c.getForkChoiceState(now), isUsable)
-		return best, quotas[best]
-	}
-	for block := range quotas {
-		if isUsable(block) && (best == nil || dag.CompareScore(block, best) > 0) {
-			best = block
-		}
-	}
+	best = c.selector.FindParent(c.getForkChoiceState(now), isUsable)
 	return best, quotas[best]
 }

@@ -8,20 +8,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // Members 1 to 3 each cite two blocks of member 0, which has equivocated. Every citing block is within the
 // quota by itself.
 func TestOwnBlockCitesOnlyWhatPeersCanImport(t *testing.T) {
-	versiontest.RunOnVersions(t, checkOwnBlockCitesOnlyWhatPeersCanImport)
-}
-
-func checkOwnBlockCitesOnlyWhatPeersCanImport(t *testing.T) {
-	maxCitedBytes := uint32(protocol.GetDefaultParameters().MaxBlockBytes)
-	if versiontest.SelectVersion(t, protocol.Version1) >= protocol.Version2 {
-		maxCitedBytes = forkchoice.MaxRareBytes
-	}
+	const maxCitedBytes = forkchoice.MaxRareBytes
 	for name, testCase := range map[string]struct {
 		getSlot       func(number int) protocol.Slot
 		sizeBytes     uint32
@@ -78,8 +70,10 @@ func TestFinalizationRefundsThePeerThatCitedEquivocations(t *testing.T) {
 	for round := range protocol.Slot(2) {
 		header := protocol.Header{Producer: 2, Slot: 2*round + 2, Anchor: genesis}
 		var variants []protocol.Message
+		blocks := map[protocol.Hash]*protocol.Block{}
 		for number := range variantCount {
 			variant := c.signVariant(protocol.Header{Slot: 2*round + 1, Anchor: genesis, Parents: []protocol.Hash{base}}, number)
+			blocks[variant.Hash] = variant
 			header.Parents, variants = append(header.Parents, variant.Hash), append(variants, &catchup.BlockResponse{Block: variant})
 		}
 		citing := c.signBlock(header)
@@ -88,9 +82,16 @@ func TestFinalizationRefundsThePeerThatCitedEquivocations(t *testing.T) {
 		if !c.hasBlock(citing) {
 			t.Fatalf("the block of round %d was not accepted", round)
 		}
+		accepted := c.GetDAG().GetBlock(citing.Hash)
+		_, err := c.reference.Executor.Execute(base, []*protocol.Block{blocks[accepted.SelectedParent.Hash]})
+		c.requireNoError(err)
+		var merged []*protocol.Block
+		for _, block := range accepted.GetMergeset() {
+			merged = append(merged, blocks[block.Hash])
+		}
+		diff, err := c.reference.Executor.Execute(accepted.SelectedParent.Hash, append(merged, citing))
+		c.requireNoError(err)
 		c.now, base = c.now.Add(c.network.GetSlotDuration()), citing.Hash
-		c.deliverMessages()
-		c.deliverMessages() // Tentative execution follows the output of an own block.
-		c.deliverMessages(finality.NewCertificateMessage(newCertificate(protocol.VoteFinalize, protocol.View{Number: uint64(1 + round)}, c.executed)))
+		c.deliverMessages(finality.NewCertificateMessage(newCertificate(protocol.VoteFinalize, protocol.View{Number: uint64(1 + round)}, diff.Checkpoint)))
 	}
 }

@@ -119,19 +119,14 @@ type Config struct {
 	// transfers continue through a partition, and is off by default because the backlog then delays
 	// finality for minutes afterwards. Turn it on to test long merges (journal/catch-up.md).
 	IgnoresStalls bool
-	// MinimumLead is how far the blocks that extend a candidate must outnumber those that bypass it.
-	MinimumLead int
 	// VoteDissemination selects the recipients of votes.
 	VoteDissemination voterelay.Mode
 	// AdjustVoting, if set, changes the voting configuration. The simulator plants bugs with it.
 	AdjustVoting func(*finality.Config)
 }
 
-// Defaults of Config.
-const (
-	DefaultStallTimeout = 30 * time.Second
-	DefaultMinimumLead  = 2
-)
+// DefaultStallTimeout is the default of Config.StallTimeout.
+const DefaultStallTimeout = 30 * time.Second
 
 // Core is one node's protocol state. It is not safe for concurrent use.
 type Core struct {
@@ -182,7 +177,7 @@ func (c *Core) handleMessage(now time.Time, from protocol.MemberIndex, verified 
 	case protocol.FirstFinalityMessageType:
 		if inventory, isInventory := message.(*forkchoice.Inventory); !isInventory {
 			c.recordFinalizeVotes(now, message)
-			c.voting.HandleMessage(now, from, voterelay.UnwrapMessage(verified))
+			c.voting.HandleMessage(now, from, verified)
 		} else if c.chain.epoch.IsSigner(from) || c.chain.epoch.IsProducer(from) {
 			c.handleInventory(now, from, inventory)
 		}

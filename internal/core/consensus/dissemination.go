@@ -17,7 +17,7 @@ const (
 	confirmationLagFactor = 5
 )
 
-// inventoryState schedules the inventories of protocol version 2.
+// inventoryState schedules the inventories.
 type inventoryState struct {
 	// reportedSlot is the last slot of the latest round for which a report was due, and dueAt the time of the next.
 	reportedSlot       protocol.Slot
@@ -31,7 +31,7 @@ type inventoryState struct {
 // sendInventoryIfDue reports to a round's producers Δ before they produce.
 func (c *Core) sendInventoryIfDue(now time.Time) {
 	inventory, epoch := &c.inventory, c.chain.epoch
-	if !epoch.IsVersion2() || c.isIdle(now) || (!epoch.IsSigner(c.config.Self) && !epoch.IsProducer(c.config.Self)) {
+	if epoch.IsReadOnly() || c.isIdle(now) || (!epoch.IsSigner(c.config.Self) && !epoch.IsProducer(c.config.Self)) {
 		inventory.dueAt = time.Time{}
 		return
 	}
@@ -86,7 +86,7 @@ func (c *Core) sendInventoryIfDue(now time.Time) {
 
 // isIdle reports whether the network has neither operations nor a lagging anchor, and so skips most rounds.
 func (c *Core) isIdle(now time.Time) bool {
-	return c.chain.epoch.IsVersion2() && c.selector.IsIdle(c.network.GetSlotAt(now)) && now.Sub(c.progress.finalizedAt) < protocol.IdleInterval+historyPollDelay
+	return c.selector.IsIdle(c.network.GetSlotAt(now)) && now.Sub(c.progress.finalizedAt) < protocol.IdleInterval+historyPollDelay
 }
 
 func (c *Core) isAnchorLagging(state forkchoice.State) bool {

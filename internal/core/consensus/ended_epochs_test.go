@@ -14,14 +14,20 @@ import (
 // forgedView is a view of epoch 0 that the signers never reached.
 var forgedView = protocol.View{Number: 1000}
 
+func (c *scriptedCore) buildRotation(signer protocol.MemberIndex) protocol.Operation {
+	key := protocoltest.GetSigner(signer, "rotated consensus")
+	update := &governance.Update{ConsensusKey: key.GetPublicKey()}
+	update.AddProofs(c.network.GenesisHash, c.network.Configuration.GetMemberName(signer), key)
+	return governance.Action{Type: governance.ActionUpdate, Update: update}.BuildOperation(signer, protocol.OperationID{1}, 0)
+}
+
 // rotateKeys ends epoch 0 with a block in which signers replace their consensus keys. It returns that block
 // and the first anchor of epoch 1.
 func (c *scriptedCore) rotateKeys(signers ...protocol.MemberIndex) (*protocol.Block, protocol.Anchor) {
 	c.t.Helper()
 	var updates []protocol.Operation
 	for _, signer := range signers {
-		update := &governance.Update{ConsensusKey: protocoltest.GetSigner(signer, "rotated consensus").GetPublicKey()}
-		updates = append(updates, governance.Action{Type: governance.ActionUpdate, Update: update}.BuildOperation(signer, protocol.OperationID{1}, 0))
+		updates = append(updates, c.buildRotation(signer))
 	}
 	block, checkpoint := c.deliverFirstBlock(updates...)
 	c.deliverMessages(certificateCarriers["history response"](newCertificate(protocol.VoteFinalize, protocol.View{Number: 1}, checkpoint), block.Header))
@@ -86,24 +92,18 @@ func TestEndOfAnEpochRevokesItsPendingCertificates(t *testing.T) {
 }
 
 // A block that was in transit at the epoch's end must enter the DAG, or its honest descendants could not.
-func TestLateAnchorIsAcceptedButCitedOnlyIfCurrentKeysProveIt(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		rotated         []protocol.MemberIndex
-		expectsCitation bool
-	}{"one retired key": {[]protocol.MemberIndex{1}, true}, "two retired keys": {[]protocol.MemberIndex{1, 2}, false}} {
-		t.Run(name, func(t *testing.T) {
-			c := newScriptedCore(t)
-			end, _ := c.rotateKeys(testCase.rotated...)
-			certificate := newCertificate(protocol.VoteNotarize, protocol.View{Number: 2}, protocol.Checkpoint{Block: end.Hash, Slot: end.Slot})
-			block := c.signBlock(protocol.Header{Slot: 10, Anchor: certificate.GetAnchor(), Parents: []protocol.Hash{end.Hash}})
-			c.deliverMessages(&catchup.BlockResponse{Block: block}, &catchup.AnchorResponse{Certificate: certificate})
-			if !c.hasBlock(block) {
-				t.Fatal("the block was not accepted")
-			}
-			if actual := c.hasInPast(c.waitForOwnBlock(), block); actual != testCase.expectsCitation {
-				t.Errorf("the own block cites it: %t, expected %t", actual, testCase.expectsCitation)
-			}
-		})
+// Its anchor is superseded, so peers need no certificate for it, even if retired keys signed that.
+func TestLateAnchorOfAnEndedEpochIsAcceptedAndCited(t *testing.T) {
+	c := newScriptedCore(t)
+	end, _ := c.rotateKeys(1, 2)
+	certificate := newCertificate(protocol.VoteNotarize, protocol.View{Number: 2}, protocol.Checkpoint{Block: end.Hash, Slot: end.Slot})
+	block := c.signBlock(protocol.Header{Slot: 10, Anchor: certificate.GetAnchor(), Parents: []protocol.Hash{end.Hash}})
+	c.deliverMessages(&catchup.BlockResponse{Block: block})
+	if !c.hasBlock(block) {
+		t.Fatal("the block was not accepted")
+	}
+	if !c.hasInPast(c.waitForOwnBlock(), block) {
+		t.Error("the own block does not cite the late block")
 	}
 }
 
@@ -132,8 +132,7 @@ func TestRetiredKeyCannotExcludeItsMember(t *testing.T) {
 
 func TestRetiredKeysCannotRaiseTheNotarizedSlotDuringTheLastCommit(t *testing.T) {
 	c := newScriptedCore(t)
-	update := &governance.Update{ConsensusKey: protocoltest.GetSigner(1, "rotated consensus").GetPublicKey()}
-	end, checkpoint := c.deliverFirstBlock(governance.Action{Type: governance.ActionUpdate, Update: update}.BuildOperation(1, protocol.OperationID{1}, 0))
+	end, checkpoint := c.deliverFirstBlock(c.buildRotation(1))
 	for _, certificate := range []*protocol.Certificate{
 		newCertificate(protocol.VoteFinalize, protocol.View{Number: 1}, checkpoint),
 		newCertificate(protocol.VoteNotarize, forgedView, protocol.Checkpoint{Block: protocol.Hash{1}, Slot: 100_000}),

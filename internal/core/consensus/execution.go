@@ -20,7 +20,6 @@ type tentativeState struct {
 	// uncommitted are the final diffs that the state store does not have yet.
 	uncommitted  []*ledger.Diff
 	chainVersion uint64
-	lastSlot     protocol.Slot // When the chain was last executed to its end.
 	dueAt        time.Time
 	// cachedBytes is the body size executed since off-chain diffs were last dropped.
 	cachedBytes uint64
@@ -82,18 +81,13 @@ func (c *Core) executeChainBlock(chainBlock *dag.Block) (*ledger.Diff, error) {
 	return c.executor.Execute(chainBlock.SelectedParent.Hash, bodies)
 }
 
-// executeTentatively follows the selected chain. In protocol version 1 it does so at most once per slot, because
-// the tip flips between parallel blocks far more often than that.
+// executeTentatively follows the selected chain.
 func (c *Core) executeTentatively(now time.Time) {
 	state, chain := &c.tentative, &c.chain
 	if !chain.retryAt.After(now) {
 		chain.retryAt = time.Time{}
 	}
 	if state.dueAt = (time.Time{}); state.chainVersion == chain.version || c.progress.isFarBehind {
-		return
-	}
-	if slot := c.network.GetSlotAt(now); slot == state.lastSlot && !chain.epoch.IsVersion2() {
-		state.dueAt = c.network.GetSlotTime(slot + 1)
 		return
 	}
 	if c.output.NeedsSync() { // Votes, blocks and commits leave first.
@@ -111,7 +105,7 @@ func (c *Core) executeTentatively(now time.Time) {
 	if step := chain.getHighestWithin(executed, tentativeStepLimit); step.Height < target.Height {
 		target, state.dueAt = step, now
 	} else {
-		state.chainVersion, state.lastSlot = chain.version, c.network.GetSlotAt(now)
+		state.chainVersion = chain.version
 	}
 	summary := c.executeTo(target)
 	if summary == nil {

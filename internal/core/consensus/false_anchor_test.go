@@ -12,7 +12,7 @@ import (
 // An anchor below the highest notarization needs no certificate, so it can name another block at the position
 // of the producer's own anchor. A child of such a block is invalid.
 func TestProducerDoesNotExtendFalseAnchorAtItsOwnPosition(t *testing.T) {
-	c := newScriptedCoreFromFixture(t, protocoltest.NewVersion2Fixture(5, 5, 4))
+	c := newScriptedCoreFromFixture(t, protocoltest.NewFixture(5, 5, 4))
 	first, checkpoint := c.deliverFirstBlock()
 	notarization := newCertificate(protocol.VoteNotarize, protocol.View{Number: 1}, checkpoint)
 	unheldNotarization := newCertificate(protocol.VoteNotarize, protocol.View{Number: 4}, protocol.Checkpoint{Block: protocol.Hash{4}, Slot: 4})
@@ -32,7 +32,7 @@ func TestProducerDoesNotExtendFalseAnchorAtItsOwnPosition(t *testing.T) {
 
 // The reservation clock stops while the chain's anchors are old, so a false anchor must not look more recent.
 func TestAnchorAfterEveryNotarizedSlotNeedsItsCertificate(t *testing.T) {
-	c := newScriptedCoreFromFixture(t, protocoltest.NewVersion2Fixture(5, 5, 4))
+	c := newScriptedCoreFromFixture(t, protocoltest.NewFixture(5, 5, 4))
 	first, checkpoint := c.deliverFirstBlock()
 	c.deliverMessages(finality.NewCertificateMessage(newCertificate(protocol.VoteNotarize, protocol.View{Number: 4}, checkpoint)))
 

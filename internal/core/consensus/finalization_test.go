@@ -10,14 +10,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestNodeFinalizesOnlyItsOwnExecutionResult(t *testing.T) {
-	versiontest.RunOnVersions(t, checkNodeFinalizesOnlyItsOwnExecutionResult)
-}
-
-func checkNodeFinalizesOnlyItsOwnExecutionResult(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		alterCheckpoint     func(*protocol.Checkpoint)
 		expectedError       error

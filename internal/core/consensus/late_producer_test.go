@@ -13,7 +13,7 @@ import (
 func TestLateProducerKeepsItsBlockWithinTheRelayLimit(t *testing.T) {
 	const self, batchCount, batchOperationCount, limitBytes = 4, 10, 20, 128 << 10
 	for _, isLate := range []bool{false, true} {
-		c := newScriptedCoreFromFixture(t, protocoltest.NewVersion2Fixture(5, 5, 4))
+		c := newScriptedCoreFromFixture(t, protocoltest.NewFixture(5, 5, 4))
 		c.deliverMessages()
 		if isLate {
 			c.GetSchedule().SetLateProducers([]protocol.MemberIndex{self})

@@ -49,7 +49,7 @@ func (c *Core) DelegateProduction(delegate func(header protocol.Header, batches 
 func (c *Core) produceIfDue(now time.Time) {
 	state := &c.production
 	epoch, err := c.network.GetEpoch(c.chain.anchor.View.Epoch)
-	if state.dueAt = (time.Time{}); err != nil || !epoch.IsProducer(c.config.Self) || c.selectSigner(epoch) == nil {
+	if state.dueAt = (time.Time{}); err != nil || epoch.IsReadOnly() || !epoch.IsProducer(c.config.Self) || c.selectSigner(epoch) == nil {
 		return
 	}
 	oldestRound := c.selector.GetSchedule().GetRound(c.network.GetSlotAt(now.Add(-maxProductionDelay)))
@@ -71,7 +71,7 @@ func (c *Core) produceIfDue(now time.Time) {
 
 func (c *Core) getProductionTime(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) time.Time {
 	startTime := c.selector.GetStartTime(slot)
-	if now.Before(startTime) || !epoch.IsVersion2() {
+	if now.Before(startTime) {
 		return startTime
 	}
 	return c.selector.GetProductionTime(c.getForkChoiceState(now), slot)
@@ -99,7 +99,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 		// The queue may already accept the batches of the next epoch's version. Their senders resend them.
 		batches = slices.DeleteFunc(batches, func(batch *protocol.Batch) bool { return !batch.IsValidIn(epoch.Configuration) })
 	}
-	if epoch.IsVersion2() && len(batches) == 0 && !c.selector.NeedsEmptyBlock(c.getForkChoiceState(now), slot, best, c.chain.final) {
+	if len(batches) == 0 && !c.selector.NeedsEmptyBlock(c.getForkChoiceState(now), slot, best, c.chain.final) {
 		return
 	}
 	firstSlot := c.selector.GetSchedule().GetRound(slot).FirstSlot
@@ -107,11 +107,9 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 		return tip.Slot >= firstSlot || c.fetcher.IsEquivocator(now, tip.Producer) || !availability.IsMergeable(tip)
 	})
 	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
-	if epoch.IsVersion2() {
-		header.PreferredStride = c.selector.GetPreferredStride(slot)
-		header.LateProducers = c.selector.ListLateProducers(epoch, slot)
-		header.QueueDelayMs = c.production.queueDelayMs
-	}
+	header.PreferredStride = c.selector.GetPreferredStride(slot)
+	header.LateProducers = c.selector.ListLateProducers(epoch, slot)
+	header.QueueDelayMs = c.production.queueDelayMs
 	if delegate := c.production.delegate; delegate != nil && delegate(header, batches) {
 		return
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/ledgertest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 )
 
@@ -34,7 +33,7 @@ type scriptedCore struct {
 }
 
 func newScriptedCore(t *testing.T) *scriptedCore {
-	return newScriptedCoreFromFixture(t, versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(5, 5, 4)))
+	return newScriptedCoreFromFixture(t, protocoltest.NewFixture(5, 5, 4))
 }
 
 func newScriptedCoreFromFixture(t *testing.T, fixture *protocoltest.Fixture) *scriptedCore {
@@ -49,7 +48,7 @@ func newScriptedCoreFromFixture(t *testing.T, fixture *protocoltest.Fixture) *sc
 	t.Cleanup(func() { c.requireNoError(blocks.Close()) })
 	c.Core, err = consensus.NewCore(consensus.Config{
 		Network: c.network, Self: self, Signer: protocoltest.GetSigner(self, "consensus"), Peers: reachablePeers{}, Blocks: blocks, State: c.state,
-		StallTimeout: time.Hour, MinimumLead: consensus.DefaultMinimumLead,
+		StallTimeout: time.Hour,
 	}, c.now, consensus.StoredState{Head: c.state.GetHead(), VoteLog: finality.GetInitialLog(), IsVoteLogIntact: true})
 	c.requireNoError(err)
 	return c

@@ -14,7 +14,7 @@ import (
 // maxCandidateCount bounds the votes that a signer casts at once. They are for the highest chain blocks.
 const maxCandidateCount = 8
 
-// forkChoiceState caches the fork choice of protocol version 2.
+// forkChoiceState caches the fork choice.
 type forkChoiceState struct {
 	// The selected chain is valid for chainVersion and until retryAt.
 	chainVersion uint64
@@ -43,9 +43,6 @@ func (c *Core) getForkChoiceState(now time.Time) forkchoice.State {
 // updateForkChoice makes the block that is ready for a vote the tip of the selected chain. Only that chain is
 // executed, so a tentative result is rarely reversed.
 func (c *Core) updateForkChoice(now time.Time) {
-	if !c.chain.epoch.IsVersion2() {
-		return
-	}
 	cache := &c.forkChoice
 	c.updatePacketLoss(now)
 	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)

@@ -13,7 +13,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/ledgertest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 )
 
@@ -29,7 +28,7 @@ func listProducedSlots(t *testing.T, disk vfs.FS, hasVoteLog bool, start, end ti
 			t.Fatal(err)
 		}
 	}
-	fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(4, 4, 4))
+	fixture := protocoltest.NewFixture(4, 4, 4)
 	network, genesisTime := protocol.NewNetwork(fixture.Genesis), fixture.Genesis.StartTime
 	state, err := ledgertest.NewState(network, fixture.Balances)
 	requireNoError(err)
@@ -42,7 +41,7 @@ func listProducedSlots(t *testing.T, disk vfs.FS, hasVoteLog bool, start, end ti
 	}
 	config := consensus.Config{
 		Network: network, Signer: protocoltest.GetSigner(0, "consensus"), Peers: unreachablePeers{}, Blocks: blocks, State: state,
-		StallTimeout: time.Hour, MinimumLead: consensus.DefaultMinimumLead, GetClockOffset: getClockOffset,
+		StallTimeout: time.Hour, GetClockOffset: getClockOffset,
 	}
 	for _, applyOption := range options {
 		applyOption(&config)
@@ -61,10 +60,6 @@ func listProducedSlots(t *testing.T, disk vfs.FS, hasVoteLog bool, start, end ti
 }
 
 func TestRestartWithClockBehindSignsNoSlotTwice(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRestartWithClockBehindSignsNoSlotTwice)
-}
-
-func checkRestartWithClockBehindSignsNoSlotTwice(t *testing.T) {
 	const stopTime, clockOffset = 10 * time.Second, 6 * time.Second
 	for name, test := range map[string]struct{ keepsBlocks, keepsVoteLog bool }{"intact disk": {true, true}, "lost disk": {}, "removed block store": {keepsVoteLog: true}} {
 		t.Run(name, func(t *testing.T) {
@@ -88,10 +83,6 @@ func checkRestartWithClockBehindSignsNoSlotTwice(t *testing.T) {
 }
 
 func TestBlockSignedUnderAClockAheadCostsOnlyItsSlot(t *testing.T) {
-	versiontest.RunOnVersions(t, checkBlockSignedUnderAClockAheadCostsOnlyItsSlot)
-}
-
-func checkBlockSignedUnderAClockAheadCostsOnlyItsSlot(t *testing.T) {
 	const clockOffset = 24 * time.Hour
 	disk := vfs.NewMem()
 	futureSlots := listProducedSlots(t, disk, true, clockOffset, clockOffset+2*time.Second, nil)
@@ -103,10 +94,6 @@ func checkBlockSignedUnderAClockAheadCostsOnlyItsSlot(t *testing.T) {
 }
 
 func TestNoBlockIsSignedUntilTheClockIsCorroborated(t *testing.T) {
-	versiontest.RunOnVersions(t, checkNoBlockIsSignedUntilTheClockIsCorroborated)
-}
-
-func checkNoBlockIsSignedUntilTheClockIsCorroborated(t *testing.T) {
 	for _, isCorroborated := range []bool{false, true} {
 		slots := listProducedSlots(t, vfs.NewMem(), true, 0, 10*time.Second, nil, func(config *consensus.Config) {
 			config.IsClockCorroborated = func() bool { return isCorroborated }

@@ -18,7 +18,6 @@ func (m *Machine) castVote(statement protocol.Statement) bool {
 	vote := protocol.SignVote(m.config.Network.GenesisHash, m.config.Self, m.signer, statement)
 	m.logVote(vote)
 	m.outgoingVotes = append(m.outgoingVotes, vote)
-	m.voter.retransmissionDeadline = m.clock.elapsed + retransmissionInterval
 	m.statistics.CastVoteCount++
 	return true
 }
@@ -34,11 +33,6 @@ func (m *Machine) queueLoggedVote(kind protocol.VoteKind, number uint64) {
 func (m *Machine) flushVotes() {
 	for votes := range slices.Chunk(m.outgoingVotes, maxMessageVoteCount) {
 		message := &VoteMessage{Votes: votes}
-		for _, vote := range votes {
-			if state := m.views[vote.View.Number]; vote.Kind == protocol.VoteNotarize && state != nil && state.nominations.followed != nil {
-				message.Citations = append(message.Citations, Citation{vote.View, state.nominations.followed.Nominator})
-			}
-		}
 		m.output.SyncedMessages = append(m.output.SyncedMessages, protocol.Envelope{Recipients: slices.Clone(m.epoch.Signers), Message: message})
 	}
 	m.outgoingVotes = nil

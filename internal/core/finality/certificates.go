@@ -11,7 +11,6 @@ type viewState struct {
 	// certificates and tallies are indexed by the kinds notarize, finalize and skip.
 	certificates [protocol.VoteTieBreak]*protocol.Certificate
 	tallies      [protocol.VoteTieBreak]tally
-	nominations  nominationRound
 }
 
 // getNotarization returns proof that the view is notarized, or nil. A finalization is such proof,
@@ -82,15 +81,7 @@ func (m *Machine) addCertificate(certificate *protocol.Certificate, source certi
 
 func (m *Machine) storeCertificate(certificate *protocol.Certificate) bool {
 	number := certificate.View.Number
-	if certificate.Kind == protocol.VoteTieBreak {
-		if number <= m.getTieBreakEndView() {
-			return false
-		}
-		m.tieBreak = certificate
-		maps.DeleteFunc(m.tieBreakTallies, func(endView uint64, _ *tally) bool { return endView <= number })
-		return true
-	}
-	if number <= m.finalView || (number < m.lowestView && certificate.Kind != protocol.VoteFinalize) {
+	if certificate.Kind == protocol.VoteTieBreak || number <= m.finalView || (number < m.lowestView && certificate.Kind != protocol.VoteFinalize) {
 		return false
 	}
 	state := m.getOrCreateView(number)
@@ -103,10 +94,8 @@ func (m *Machine) storeCertificate(certificate *protocol.Certificate) bool {
 	}
 	if certificate.Kind == protocol.VoteSkip {
 		m.statistics.SkippedViewCount++
-		m.recordFailedView(number)
 	} else {
 		m.anchorView = max(m.anchorView, number)
-		m.voter.hasNewNotarization = true
 	}
 	if certificate.Kind == protocol.VoteFinalize {
 		m.final, m.finalView = certificate, number
@@ -115,9 +104,7 @@ func (m *Machine) storeCertificate(certificate *protocol.Certificate) bool {
 		m.pull.finalizationDeadline = never
 	}
 	m.updateViews(number)
-	if m.slotVoter != nil {
-		m.recordSlotCertificate(certificate)
-	}
+	m.recordSlotCertificate(certificate)
 	return true
 }
 
@@ -126,60 +113,10 @@ func (m *Machine) updateViews(certifiedView uint64) {
 	if certifiedView >= m.view {
 		m.view = certifiedView + 1
 		m.pull.lagDeadline = never
-		maps.DeleteFunc(m.tieBreakTallies, func(endView uint64, _ *tally) bool { return endView <= m.view })
-	}
-	m.firstUnskippedView = max(m.firstUnskippedView, m.anchorView+1)
-	for m.views[m.firstUnskippedView].getSkipCertificate() != nil {
-		m.firstUnskippedView++
-	}
-	if m.slotVoter != nil {
-		m.firstUnskippedView = m.view // Its votes need no skip certificates as justification.
-	} else {
-		m.reviewPastViews()
 	}
 	m.lowestView = max(m.finalView, m.anchorView-min(m.anchorView, maxRetainedViewCount))
-	for number, state := range m.views {
-		if number < m.lowestView {
-			delete(m.views, number)
-		} else if number+maxPastViewCount < m.view && m.slotVoter == nil {
-			*state = viewState{certificates: state.certificates}
-		}
-	}
+	maps.DeleteFunc(m.views, func(number uint64, _ *viewState) bool { return number < m.lowestView })
 	m.recordProgress()
-}
-
-// isCaughtUp reports whether every view between the anchor and the current view has a skip certificate.
-func (m *Machine) isCaughtUp() bool { return m.firstUnskippedView == m.view }
-
-// justification is a notarized checkpoint that a vote in the current view may extend.
-type justification struct {
-	anchor protocol.Anchor
-	// epochEnd is set if the checkpoint ends the current epoch. It is then the only valid candidate.
-	epochEnd *protocol.Checkpoint
-}
-
-func (j justification) permitsCandidate(candidate protocol.Checkpoint) bool {
-	return j.epochEnd == nil || *j.epochEnd == candidate
-}
-
-// findJustifiedAnchor succeeds if anchorView is notarized and every later view below the current one
-// has a skip certificate. None of those views can be finalized, so no finalization conflicts with a
-// block that extends the anchor.
-func (m *Machine) findJustifiedAnchor(anchorView uint64) (justification, bool) {
-	if anchorView < m.lowestView || anchorView > m.anchorView {
-		return justification{}, false
-	}
-	for number := anchorView + 1; number < m.view; number++ {
-		if m.views[number].getSkipCertificate() == nil {
-			return justification{}, false
-		}
-	}
-	notarized, isHeld := m.findNotarized(anchorView)
-	result := justification{anchor: notarized.GetAnchor()}
-	if notarized.Checkpoint.EndsEpoch() {
-		result.epochEnd = new(notarized.Checkpoint)
-	}
-	return result, isHeld
 }
 
 // findNotarized returns the statement that a held certificate notarizes at position. Position 0 is the start of the epoch.

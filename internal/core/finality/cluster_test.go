@@ -11,7 +11,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 type scheduledEvent struct {
@@ -81,7 +80,7 @@ type testNode struct {
 }
 
 func newCluster(t testing.TB, seed uint64, memberCount, signerCount int) *cluster {
-	return newClusterFromGenesis(t, seed, versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(memberCount, 1, signerCount)).Genesis)
+	return newClusterFromGenesis(t, seed, protocoltest.NewFixture(memberCount, 1, signerCount).Genesis)
 }
 
 func newClusterFromGenesis(t testing.TB, seed uint64, genesis *protocol.Genesis) *cluster {

@@ -8,14 +8,10 @@ import (
 
 // Chain is the signer's view of the DAG and the ledger. The block of an anchor may be missing.
 type Chain interface {
-	// SelectCandidate returns the regular candidate once it has its lead. Every checkpoint that a
-	// Chain returns has anchor on its selected chain, is within the caps, is not in the future, and is
-	// validated and executed. Each Advance calls it until the signer has voted.
-	SelectCandidate(now time.Time, anchor protocol.Anchor) (protocol.Checkpoint, bool)
 	// SelectNomination returns the highest block of the selected chain that was held at heldSince,
 	// within the caps. It may be the anchor's block.
 	SelectNomination(now time.Time, anchor protocol.Anchor, heldSince time.Time) (protocol.Hash, bool)
-	// EvaluateNomination checks block against the nomination's own anchor as SelectCandidate would.
+	// EvaluateNomination requires block to extend anchor, and to be within the caps, executed and not in the future.
 	// Unless the own candidate is capped, block must also reach the blue score of the highest own
 	// chain block that was held at heldSince. It starts a fetch from nominator if block is missing.
 	EvaluateNomination(now time.Time, anchor protocol.Anchor, block protocol.Hash, nominator protocol.MemberIndex,
@@ -41,9 +37,8 @@ type Config struct {
 	Network *protocol.Network
 	Self    protocol.MemberIndex
 	// Signer holds the consensus key. The machine votes only in epochs that list its public key.
-	Signer protocol.Signer
-	Chain  Chain
-	// SlotChain is required from protocol version 2 on.
+	Signer    protocol.Signer
+	Chain     Chain
 	SlotChain SlotChain
 	Peers     protocol.PeerView
 	// Nonce must differ at every start.

@@ -32,8 +32,6 @@ func (d *delayEstimator) getBound() time.Duration {
 	return min(d.measured+d.measured/2*time.Duration(d.raiseCount), maxDelayBound)
 }
 
-func (d *delayEstimator) isNetworkSlow() bool { return d.measured >= slowNetworkDelayBound }
-
 // updateEstimate measures the round trip to the nearest quorum. Signers that delay their responses sort last,
 // so they affect it only when no quorum exists without them.
 func (d *delayEstimator) updateEstimate(elapsed time.Duration, config Config, epoch *protocol.Epoch) {

@@ -8,7 +8,7 @@ import (
 
 // forwardCertificate sends a new certificate on if this signer is a forwarder of its view: to the
 // other regions' forwarders, and to the members of the regions that it serves. A plain member thus
-// receives regionForwarderCount copies, whatever the size of the network.
+// receives slotForwarderCount copies, whatever the size of the network.
 func (m *Machine) forwardCertificate(certificate *protocol.Certificate) {
 	forwarders := m.GetForwarders(certificate.View.Number)
 	ownRegionIndex := m.committee.regionIndexes[m.config.Self]

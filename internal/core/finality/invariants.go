@@ -7,9 +7,9 @@ import (
 )
 
 func (m *Machine) assertViewInvariants() {
-	if m.finalView > m.lowestView || m.lowestView > m.anchorView || m.anchorView >= m.firstUnskippedView || m.firstUnskippedView > m.view {
-		invariant.ReportViolation("final view %d, lowest view %d, anchor view %d, first unskipped view %d and view %d are out of order",
-			m.finalView, m.lowestView, m.anchorView, m.firstUnskippedView, m.view)
+	if m.finalView > m.lowestView || m.lowestView > m.anchorView || m.anchorView >= m.view {
+		invariant.ReportViolation("final view %d, lowest view %d, anchor view %d and view %d are out of order",
+			m.finalView, m.lowestView, m.anchorView, m.view)
 	}
 	if m.anchorView > 0 && m.views[m.anchorView].getNotarization() == nil {
 		invariant.ReportViolation("anchor view %d has no notarization", m.anchorView)
@@ -27,13 +27,8 @@ func (m *Machine) assertVoteIsJustified(statement protocol.Statement) {
 			invariant.ReportViolation("finalize vote in view %s for a checkpoint without a notarization", statement.View)
 		}
 	}
-	if m.slotVoter != nil {
-		if statement.Kind != protocol.VoteFinalize && slotvote.GetView(statement.View.Number) != slotvote.GetView(m.view) {
-			invariant.ReportViolation("%s vote at position %s outside the view of position %d", statement.Kind, statement.View, m.view)
-		}
-	} else if statement.Kind == protocol.VoteNotarize && (statement.View.Number != m.view || !m.isCaughtUp()) {
-		invariant.ReportViolation("notarize vote in view %s, with current view %d and no skip certificate for view %d",
-			statement.View, m.view, m.firstUnskippedView)
+	if statement.Kind != protocol.VoteFinalize && slotvote.GetView(statement.View.Number) != slotvote.GetView(m.view) {
+		invariant.ReportViolation("%s vote at position %s outside the view of position %d", statement.Kind, statement.View, m.view)
 	}
 }
 

@@ -12,17 +12,12 @@ const MaxMessageCertificateCount = 256
 const (
 	// maxMessageVoteCount bounds the votes in one message. More votes take more messages.
 	maxMessageVoteCount = 32
-	// Votes and nominations outside this window around the current view are dropped and counted.
-	maxFutureViewCount = 8
-	maxPastViewCount   = 32
 	// maxRetainedViewCount bounds the unfinalized views that are kept below the anchor.
 	maxRetainedViewCount = 256
 	// maxAnnouncedCount bounds the memory of certificates already output. The oldest is forgotten.
 	maxAnnouncedCount = 2048
 	// maxAttachedSkipCount bounds the skip certificates in one reply or nomination. The rest are pulled.
 	maxAttachedSkipCount = 8
-	// maxRetransmittedViewCount bounds the latest views whose own votes are retransmitted.
-	maxRetransmittedViewCount = 8
 	// maxForwardedViewAge is the number of views after which a certificate is no longer forwarded.
 	maxForwardedViewAge = 4
 	// minRequestInterval limits each peer's requests of one type. Faster ones are dropped and counted.
@@ -37,18 +32,8 @@ const (
 	// in view v needs a certificate for v-1, whose honest voters have logged one for v-2.
 	recoveryViewMargin = 3
 
-	tieBreakWindowViewCount = 1024
-	// repeatedFailureViewCount is the greatest distance of two failed views that ask for a long window.
-	repeatedFailureViewCount = 64
-	// From a measured Δ of slowNetworkDelayBound on, a signer asks for a long window without any failure,
-	// windowRenewalViewCount views before the current one ends.
-	slowNetworkDelayBound  = 300 * time.Millisecond
-	windowRenewalViewCount = 16
-	nominatorCount         = 16
-	regionRelayCount       = 6
-	regionForwarderCount   = 3
-	slotForwarderCount     = 5
-	demotionDuration       = 4 * time.Hour
+	nominatorCount     = 16
+	slotForwarderCount = 5
 
 	requestRetryInterval   = 500 * time.Millisecond
 	retransmissionInterval = time.Second

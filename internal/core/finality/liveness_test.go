@@ -43,10 +43,10 @@ func TestHealthyNetworkNeedsNoRepair(t *testing.T) {
 	c.runFor(10 * time.Second)
 	expectEqual(t, "repairs", repairCount, c.sumStatistic(countRepairs))
 	viewCount := int(c.highestFinal.Slot - startSlot)
-	if viewCount < 60 || member.final.Checkpoint.Slot+3 < c.highestFinal.Slot {
+	if slotCount := int(10_000 / c.genesis.Timing.SlotMs); viewCount < slotCount-1 || member.final.Checkpoint.Slot+3 < c.highestFinal.Slot {
 		c.fail("finalized %d views; a plain member is at slot %d of %d", viewCount, member.final.Checkpoint.Slot, c.highestFinal.Slot)
 	}
-	if maxCount := 2 * regionForwarderCount * (viewCount + 2); member.receivedCertificateCount > maxCount {
+	if maxCount := 2 * slotForwarderCount * (viewCount + 2); member.receivedCertificateCount > maxCount {
 		t.Fatalf("a plain member received %d certificates, expected at most %d", member.receivedCertificateCount, maxCount)
 	}
 	if len(signer.log) > 80 || signer.machine.GetStatistics().CompactionCount == 0 {
@@ -106,7 +106,7 @@ func TestSignersStartAtDifferentTimes(t *testing.T) {
 	}
 }
 
-func TestSignersWithoutTheAnchorBlockSkip(t *testing.T) {
+func TestFinalityResumesOnceSignersHaveTheAnchorBlock(t *testing.T) {
 	c := newCluster(t, 1, 4, 4)
 	c.startAll()
 	c.waitForFinality(2 * time.Second)
@@ -114,8 +114,7 @@ func TestSignersWithoutTheAnchorBlockSkip(t *testing.T) {
 		node.chain.isBlocked = true
 	}
 	c.nodes[3].side = 1
-	// The chain of skip certificates becomes longer than one reply, and the last signer misses all of it.
-	c.waitUntil("20 skipped views", 3*time.Minute, func() bool { return c.nodes[0].machine.GetStatistics().SkippedViewCount >= 20 })
+	c.runFor(3 * time.Minute)
 	c.stopNode(c.nodes[2])
 	c.nodes[0].chain.isBlocked, c.nodes[1].chain.isBlocked, c.nodes[3].side = false, false, 0
 	c.waitForFinality(30 * time.Second)
@@ -145,80 +144,30 @@ func TestHourWithoutQuorumHasBoundedCost(t *testing.T) {
 func TestDelayBoundRisesOnASlowNetworkAndRecovers(t *testing.T) {
 	c := newCluster(t, 1, 4, 4)
 	c.maxDelay = 2500 * time.Millisecond // PeerView keeps reporting 300 ms round trips.
+	c.splitCandidates()
 	c.startAll()
 	c.waitForFinality(2 * time.Minute)
 	if delayBound := c.nodes[0].machine.GetStatus().DelayBound; delayBound <= minDelayBound {
 		t.Fatalf("the delay bound is %s, expected a raise", delayBound)
 	}
 	c.maxDelay = 150 * time.Millisecond
+	for _, node := range c.nodes {
+		node.chain.branch = 0
+	}
 	c.runFor(40 * time.Second)
 	expectEqual(t, "delay bound", minDelayBound, c.nodes[0].machine.GetStatus().DelayBound)
 }
 
-// A skip after a quorum of disagreeing votes, or after a third of skip votes, would fail every view.
-func TestInvalidVotesTriggerNoSkip(t *testing.T) {
-	c := newCluster(t, 1, 10, 10)
-	c.addAdversary(0, 1, 2).castsInvalidVotes = true
-	c.startAll()
-	c.runFor(20 * time.Second)
-	expectEqual(t, "skip votes", 0, c.sumStatistic(func(s Statistics) uint64 { return s.EarlySkipCount + s.TimeoutCount }))
-	c.waitForFinality(time.Second)
-}
-
-// A local trigger for tie-break views would switch the signer whose view of finality lags.
-func TestOneLaggingSignerStartsNoTieBreakView(t *testing.T) {
-	c := newCluster(t, 1, 7, 7)
-	c.isDropped = func(_, to protocol.MemberIndex, message protocol.Message) bool {
-		certificates, votes := splitMessage(message)
-		return to == 0 && (len(votes) > 0 || (len(certificates) > 0 && certificates[0].Kind == protocol.VoteFinalize))
+func TestNominatorsEndAPermanentSplit(t *testing.T) {
+	for _, byzantineIndexes := range [][]int{nil, {0, 1, 2}} {
+		c := newCluster(t, 1, 10, 10)
+		c.addAdversary(byzantineIndexes...).splitsNominations = true
+		c.splitCandidates()
+		c.startAll()
+		for c.elapsed < 2*time.Minute {
+			c.waitForFinality(12 * time.Second)
+		}
 	}
-	c.startAll()
-	c.runFor(20 * time.Second)
-	_, hasRequested := c.syncedVotes[0][voteKey{protocol.VoteTieBreak, protocol.View{Number: tieBreakWindowViewCount}}]
-	expectEqual(t, "the lagging signer cast tie_break", true, hasRequested)
-	expectEqual(t, "tie-break views", 0, c.sumStatistic(func(s Statistics) uint64 { return s.TieBreakViewCount }))
-}
-
-func TestTieBreakViewsEndAPermanentSplit(t *testing.T) {
-	c := newCluster(t, 1, 7, 7)
-	c.splitCandidates()
-	c.startAll()
-	c.waitForFinality(4 * time.Second)
-	for c.nodes[0].machine.view < 2*tieBreakWindowViewCount+30 { // Each window ends with a new split.
-		c.waitForFinality(4 * time.Second)
-	}
-}
-
-// With nominations only in the view after a skipped one, a late notarization made signers disagree
-// about the rule of every view.
-func TestLateNotarizationsDoNotStallFinality(t *testing.T) {
-	c := newCluster(t, 1, 10, 10)
-	byzantineMembers := c.addAdversary(0, 1, 2)
-	byzantineMembers.releasesLateNotarizations, byzantineMembers.splitsNominations = true, true
-	c.splitCandidates()
-	c.startAll()
-	for c.elapsed < 2*time.Minute {
-		c.waitForFinality(8 * time.Second)
-	}
-	if byzantineMembers.lateNotarizationCount == 0 {
-		t.Fatal("the adversary released no notarization")
-	}
-}
-
-// Without demotion, a third of the tie-break views would keep failing.
-func TestSplittingNominatorsAreDemoted(t *testing.T) {
-	c := newCluster(t, 1, 10, 10)
-	c.addAdversary(0, 1, 2).splitsNominations = true
-	c.splitCandidates()
-	c.startAll()
-	machine := c.nodes[5].machine
-	c.waitUntil("3 demotions", time.Minute, func() bool { return len(machine.GetStatus().DemotedSigners) == 3 })
-	for _, member := range machine.GetStatus().DemotedSigners {
-		expectEqual(t, "a demoted signer is Byzantine", true, c.nodes[member].isByzantine)
-	}
-	skippedCount := machine.GetStatistics().SkippedViewCount
-	c.waitUntil("the end of the window", tieBreakWindowViewCount*2*time.Minute/256, func() bool { return machine.view >= tieBreakWindowViewCount-2 })
-	expectEqual(t, "skipped views", skippedCount, machine.GetStatistics().SkippedViewCount)
 }
 
 func TestEpochsReplaceTheWholeCommittee(t *testing.T) {

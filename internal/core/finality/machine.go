@@ -18,7 +18,6 @@ type Machine struct {
 	delay      delayEstimator
 	log        voteLog
 	announced  statementSet
-	demotions  demotionList
 	peers      []peerState // By member index.
 	evidence   []Evidence
 	statistics Statistics
@@ -45,21 +44,13 @@ type epochState struct {
 	// later finalization.
 	transition *protocol.Certificate
 	// final is the highest finalization of this epoch, if any.
-	final    *protocol.Certificate
-	tieBreak *protocol.Certificate
+	final *protocol.Certificate
 
 	// lowestView <= anchorView < view, and finalView <= lowestView. view is one above the highest
 	// view with a notarization, finalization or skip certificate.
 	finalView, lowestView, anchorView, view uint64
-	// firstUnskippedView is the first view above anchorView without a skip certificate.
-	firstUnskippedView uint64
-	// reviewedView is the highest view that reviewPastViews has passed.
-	reviewedView    uint64
-	views           map[uint64]*viewState // From lowestView on.
-	tieBreakTallies map[uint64]*tally
+	views                                   map[uint64]*viewState // From lowestView on.
 
-	// voter is the signer's state in protocol version 1. slotVoter takes its place in version 2, and is otherwise nil.
-	voter     voterState
 	slotVoter *slotVoter
 	pull      pullState
 	query     queryState
@@ -137,18 +128,15 @@ func (m *Machine) enterEpoch(epoch *protocol.Epoch, transition *protocol.Certifi
 	m.epochState = epochState{
 		epoch:      epoch,
 		committee:  newCommittee(m.config.Network.GenesisHash, epoch),
-		isSigner:   epoch.IsSigner(self) && signer.GetPublicKey() == key,
+		isSigner:   !epoch.IsReadOnly() && epoch.IsSigner(self) && signer.GetPublicKey() == key,
 		signer:     signer,
 		transition: transition,
-		view:       1, firstUnskippedView: 1,
-		views: map[uint64]*viewState{}, tieBreakTallies: map[uint64]*tally{},
-		voter: voterState{retransmissionDeadline: m.clock.elapsed},
-		pull:  pullState{lagDeadline: never, finalizationDeadline: never},
+		view:       1,
+		views:      map[uint64]*viewState{},
+		pull:       pullState{lagDeadline: never, finalizationDeadline: never},
 	}
 	m.peers = append(m.peers, make([]peerState, len(epoch.Members)-len(m.peers))...)
-	if epoch.IsVersion2() {
-		m.slotVoter = m.newSlotVoter()
-	}
+	m.slotVoter = m.newSlotVoter()
 	m.outgoingVotes = nil
 	m.recordProgress()
 	m.replayLoggedCertificates()
@@ -181,9 +169,7 @@ func (m *Machine) HandleMessage(now time.Time, from protocol.MemberIndex, messag
 
 func (m *Machine) handleNomination(from protocol.MemberIndex, message *NominationMessage) {
 	m.addPeerCertificates(message.Certificates)
-	if m.slotVoter == nil {
-		m.handleViewNomination(from, message)
-	} else if from == message.Nomination.Nominator {
+	if from == message.Nomination.Nominator {
 		m.peers[from].latestNomination, m.needsAdvance = new(message.Nomination), true
 	}
 }
@@ -204,12 +190,8 @@ func (m *Machine) Advance(now time.Time) {
 		if m.isQuerying() {
 			m.advanceRestart()
 		}
-		switch {
-		case !m.isSigner || !m.isResumed:
-		case m.slotVoter != nil:
+		if m.isSigner && m.isResumed {
 			m.advanceSlotVoting()
-		default:
-			m.advanceVoting()
 		}
 		m.advancePull()
 	}
@@ -227,10 +209,8 @@ func (m *Machine) GetDeadline() time.Time {
 		return m.clock.convertToTime(min(m.pull.getDeadline(), m.query.retryDeadline))
 	case !m.isSigner:
 		return m.clock.convertToTime(m.pull.getDeadline())
-	case m.slotVoter != nil:
-		return m.clock.convertToTime(min(m.pull.getDeadline(), m.slotVoter.deadline))
 	}
-	return m.clock.convertToTime(min(m.pull.getDeadline(), m.voter.getDeadline(m.clock.elapsed)))
+	return m.clock.convertToTime(min(m.pull.getDeadline(), m.slotVoter.deadline))
 }
 
 // TakeOutput returns and clears the pending effects. The votes since the last call share one message.

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // driver feeds scripted messages to member 0.
@@ -25,7 +27,7 @@ type driver struct {
 
 // newDriver returns a signer that has completed its restart query and whose chain offers no candidate.
 func newDriver(t testing.TB, signerCount int) *driver {
-	network := protocol.NewNetwork(versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(signerCount, 1, signerCount)).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(signerCount, 1, signerCount).Genesis)
 	d := &driver{t: t, chain: &fakeChain{tree: newBlockTree(), isBlocked: true}, now: network.StartTime, records: GetInitialLog(),
 		roundTripTimes: map[protocol.MemberIndex]time.Duration{}}
 	d.restart(Config{Network: network, Signer: protocoltest.GetSigner(0, "consensus"), Chain: d.chain, SlotChain: fakeSlotChain{d.chain, network}, Peers: d})
@@ -54,6 +56,11 @@ func (d *driver) advance(duration time.Duration) Output {
 	}
 	d.records = append(d.records, output.LogRecords...)
 	return output
+}
+
+// offerCandidate sets the clock to slot, and lets the chain offer a candidate.
+func (d *driver) offerCandidate(slot protocol.Slot) {
+	d.now, d.chain.isBlocked = d.config.Network.GetSlotTime(slot), false
 }
 
 func (d *driver) deliver(from protocol.MemberIndex, message protocol.Message) Output {
@@ -112,48 +119,22 @@ func expectVotes(t *testing.T, expected string, output Output) {
 	expectEqual(t, "votes", expected, strings.Join(descriptions, ", "))
 }
 
-func TestFinalizeCoversPastViewsUnlessSkipped(t *testing.T) {
-	d := newDriver(t, 4)
-	expectVotes(t, "skip 0.1, tie_break 0.16", d.advance(d.getRegularTimeout()))
-	expectVotes(t, "tie_break 0.1024", d.deliverCertificate(newStatement(protocol.VoteSkip, 3, 0)))
-	expectVotes(t, "", d.deliverCertificate(newStatement(protocol.VoteNotarize, 1, 1)))
-	expectVotes(t, "finalize 0.2", d.deliverCertificate(newStatement(protocol.VoteNotarize, 2, 1)))
-}
-
-func TestNotarizeWaitsForEverySkipCertificate(t *testing.T) {
-	d := newDriver(t, 4)
-	d.deliverCertificate(newStatement(protocol.VoteSkip, 2, 0))
-	d.chain.isBlocked = false
-	output := d.advance(requestRetryInterval)
-	expectVotes(t, "", output)
-	expectEqual(t, "requested view", 1, output.Messages[0].Message.(*CertificateRequest).Progress.FirstUnskippedView)
-	expectVotes(t, "notarize 0.3", d.deliverCertificate(newStatement(protocol.VoteSkip, 1, 0)))
-}
-
 func TestVotesOfOneOutputShareAMessage(t *testing.T) {
 	d := newDriver(t, 4)
-	d.chain.isBlocked = false
+	d.offerCandidate(2)
 	output := d.deliverCertificate(newStatement(protocol.VoteNotarize, 1, 1))
-	expectVotes(t, "finalize 0.1, notarize 0.2", output)
+	expectVotes(t, "notarize 0.2, finalize 0.1", output)
 	expectEqual(t, "messages", 1, len(output.SyncedMessages))
 	if err := d.config.Network.Verify(output.SyncedMessages[0].Message); err != nil {
 		t.Fatal(err)
 	}
+	d.offerCandidate(6)
 	expectVotes(t, "notarize 0.6", d.deliverCertificate(newStatement(protocol.VoteFinalize, 5, 1)))
-}
-
-func TestEarlySkipNeedsAnUnreachableQuorum(t *testing.T) {
-	d := newDriver(t, 7)
-	for index, blockNumber := range []byte{1, 1, 2, 2} {
-		expectVotes(t, "", d.deliverVote(protocol.MemberIndex(1+index), newStatement(protocol.VoteNotarize, 1, blockNumber)))
-	}
-	expectVotes(t, "", d.deliverVote(4, newStatement(protocol.VoteNotarize, 1, 3))) // A second vote does not count.
-	expectVotes(t, "skip 0.1", d.deliverVote(5, newStatement(protocol.VoteNotarize, 1, 3)))
 }
 
 func TestOwnVoteCountsOnlyAfterItsSync(t *testing.T) {
 	d := newDriver(t, 4)
-	d.chain.isBlocked = false
+	d.offerCandidate(1)
 	envelope := d.advance(0).SyncedMessages[0]
 	statement := envelope.Message.(*VoteMessage).Votes[0].Statement
 	d.deliverVote(1, statement)
@@ -164,20 +145,23 @@ func TestOwnVoteCountsOnlyAfterItsSync(t *testing.T) {
 
 func TestRestartRepeatsVotesAndCertificates(t *testing.T) {
 	d := newDriver(t, 4)
-	d.chain.isBlocked = false
+	d.offerCandidate(2)
 	expected := d.deliverCertificate(newStatement(protocol.VoteNotarize, 1, 1))
 	d.chain.branch = 1
 	config := d.config
 	config.Nonce = Nonce{1}
 	expectEqual(t, "certificate", expected.Certificates[0].Statement, d.restart(config).Certificates[0].Statement)
 	expectVotes(t, "", d.respondToQuery(RestartReply{})) // These replies predate the restart.
-	actual := d.respondToQuery(RestartReply{Nonce: config.Nonce})
-	expectEqual(t, "votes are identical", true, slices.Equal(collectVotes(expected), collectVotes(actual)))
+	expectVotes(t, "", d.respondToQuery(RestartReply{Nonce: config.Nonce}))
+	d.chain.isBlocked = true
+	require.ElementsMatch(t, collectVotes(expected), collectVotes(d.advance(2*retransmissionInterval)))
 }
 
 func TestReplayBelowTheTruncationPointIsIgnored(t *testing.T) {
 	d := newDriver(t, 4)
-	oldVotes := collectVotes(d.advance(d.getRegularTimeout()))
+	d.offerCandidate(1)
+	oldVotes := collectVotes(d.advance(0))
+	require.NotEmpty(t, oldVotes)
 	d.config.CompactionRecordCount = 1
 	d.deliverCertificate(newStatement(protocol.VoteFinalize, 5, 1))
 	d.restart(d.config)
@@ -195,57 +179,62 @@ func TestRecoveryConditions(t *testing.T) {
 	d.records = nil
 	d.restart(d.config)
 	d.respondToQuery(RestartReply{IsRecovering: true})
-	d.respondToQuery(RestartReply{Certificates: []*protocol.Certificate{d.certify(newStatement(protocol.VoteSkip, 9, 0))}})
-	expectEqual(t, "first voting view without the skip certificates", 0, d.GetStatus().FirstVotingView.Number)
-	epochEnd := newStatement(protocol.VoteNotarize, 8, 1)
-	epochEnd.Checkpoint.NextConfiguration = protocol.Hash{1}
-	d.deliverCertificate(epochEnd)
-	expectEqual(t, "first voting view at an epoch's end", 0, d.GetStatus().FirstVotingView.Number)
-	expectVotes(t, "", d.deliverCertificate(newStatement(protocol.VoteNotarize, 9, 2)))
-	expectEqual(t, "first voting view", 12, d.GetStatus().FirstVotingView.Number)
+	expectEqual(t, "needs recovery after replies of recovering signers", true, d.GetStatus().NeedsRecovery)
+	d.respondToQuery(RestartReply{Certificates: []*protocol.Certificate{d.certify(newStatement(protocol.VoteNotarize, 9, 2))}})
+	firstPosition := slotvote.PackPosition(slotvote.RecoveryViewMargin, 0)
+	expectEqual(t, "first voting position", firstPosition, d.GetStatus().FirstVotingView.Number)
 	expectEqual(t, "the reply says recovering", true, d.deliver(1, &RestartQuery{}).Messages[0].Message.(*RestartReply).IsRecovering)
 	expectVotes(t, "", d.deliverCertificate(newStatement(protocol.VoteNotarize, 11, 2)))
-	expectVotes(t, "finalize 0.12", d.deliverCertificate(newStatement(protocol.VoteNotarize, 12, 2)))
+	notarization := newStatement(protocol.VoteNotarize, firstPosition+12, 2)
+	expectVotes(t, "finalize "+notarization.View.String(), d.deliverCertificate(notarization))
+}
+
+func TestFloodsFromAByzantineSignerAreBounded(t *testing.T) {
+	d := newDriver(t, 4)
+	d.deliverCertificate(newStatement(protocol.VoteFinalize, 1, 1))
+	sentCount := 0
+	for index := range uint64(5000) {
+		for kind := range protocol.VoteTieBreak + 1 {
+			for _, position := range []uint64{1 + index, slotvote.PackPosition(index, 2), slotvote.GetSkipPosition(index)} {
+				d.deliverVote(3, newStatement(kind, position, 1))
+			}
+			d.deliverVote(3, newStatement(kind, 2, byte(index)))
+		}
+		nomination := Nomination{View: protocol.View{Number: 2 + index/2*(index%2)}, Nominator: 3, Block: protocol.Hash{byte(index)}}
+		d.deliver(3, &NominationMessage{Nomination: nomination})
+		sentCount += len(d.deliver(3, &CertificateRequest{}).Messages) + len(d.deliver(3, &RestartQuery{}).Messages)
+	}
+	expectEqual(t, "responses", 2, sentCount)
+	// The open slots of the current view, one slot of the next view, and the skip positions of both.
+	expectEqual(t, "positions", int(maxVoteLead/d.config.Network.GetSlotDuration())+3, len(d.views))
+	expectEqual(t, "checkpoints at a position", 1, len(d.views[2].tallies[protocol.VoteNotarize].groups))
+	expectEqual(t, "evidence", 1, len(d.evidence))
+	expectEqual(t, "view", 2, d.view)
+}
+
+func TestSignerCastsNoVoteInAReadOnlyEpoch(t *testing.T) {
+	for _, fixture := range []*protocoltest.Fixture{protocoltest.NewVersion1Fixture(4, 1, 4), protocoltest.NewVersion2Fixture(4, 1, 4)} {
+		d := newDriver(t, 4)
+		d.config.Network = protocol.NewNetwork(fixture.Genesis)
+		d.restart(d.config)
+		d.respondToQuery(RestartReply{})
+		d.offerCandidate(2)
+		output := d.deliverCertificate(newStatement(protocol.VoteNotarize, 1, 1))
+		expectVotes(t, "", output)
+		expectEqual(t, "certificates", 1, len(output.Certificates))
+		expectEqual(t, "mode", ModeObserving, d.GetStatus().Mode)
+	}
 }
 
 func TestNoCandidatePassesTheEpochEnd(t *testing.T) {
 	d := newDriver(t, 4)
-	d.chain.isBlocked = false // This chain wrongly offers a child of the last block.
+	d.offerCandidate(2) // This chain wrongly offers a child of the last block.
 	epochEnd := newStatement(protocol.VoteNotarize, 1, 1)
 	epochEnd.Checkpoint.NextConfiguration = protocol.Hash{1}
 	expectVotes(t, "finalize 0.1", d.deliverCertificate(epochEnd))
 }
 
-func TestNominationsFollowPriorityAndAreRelayed(t *testing.T) {
-	d := newDriver(t, 100)
-	d.deliverCertificate(newStatement(protocol.VoteTieBreak, tieBreakWindowViewCount, 0))
-	d.unreachable = d.committee.getRegion(0).signers // Makes member 0 its region's relay.
-	d.deliverCertificate(newStatement(protocol.VoteSkip, 1, 0))
-	d.unreachable, d.chain.isBlocked = nil, false
-	nominators := slices.DeleteFunc(d.selectNominators(), func(member protocol.MemberIndex) bool { return member == 0 })
-	expectEqual(t, "other nominators", nominatorCount, len(nominators))
-	nominate := func(from, nominator protocol.MemberIndex, branch byte) (Output, protocol.Checkpoint) {
-		candidate := d.chain.tree.getCandidate(protocol.Anchor{Block: d.config.Network.GenesisHash}, branch)
-		return d.deliver(from, &NominationMessage{Nomination: Nomination{View: protocol.View{Number: 2}, Nominator: nominator, Block: candidate.Block}}), candidate
-	}
-	output, _ := nominate(nominators[2], nominators[2], 2)
-	expectVotes(t, "", output)
-	expectEqual(t, "recipients of the relay", 19, len(output.Messages[0].Recipients))
-	output, _ = nominate(nominators[3], nominators[3], 3)
-	expectEqual(t, "relays of an outranked nomination", 0, len(output.Messages))
-	output, expected := nominate(nominators[5], nominators[1], 1)
-	expectEqual(t, "relays of a relayed nomination", 0, len(output.Messages))
-	expectEqual(t, "deadline", 2*minDelayBound, d.GetDeadline().Sub(d.now))
-	message := d.advance(2 * minDelayBound).SyncedMessages[0].Message.(*VoteMessage)
-	expectEqual(t, "checkpoint", expected, message.Votes[0].Checkpoint)
-	expectEqual(t, "cited nominator", nominators[1], message.Citations[0].Nominator)
-}
-
 func TestDoubleVotesBecomeEvidence(t *testing.T) {
-	versiontest.RunOnVersions(t, checkDoubleVotesBecomeEvidence)
-}
-
-func checkDoubleVotesBecomeEvidence(t *testing.T) {
 	d := newDriver(t, 7)
 	d.deliverVote(6, newStatement(protocol.VoteNotarize, 1, 1))
 	d.deliverVote(6, newStatement(protocol.VoteSkip, 1, 0))
@@ -257,27 +246,6 @@ func checkDoubleVotesBecomeEvidence(t *testing.T) {
 	expectEqual(t, "evidence count", 2, len(evidence))
 	expectEqual(t, "first vote of member 6", protocol.VoteSkip, evidence[0].First.Kind)
 	expectEqual(t, "second signer", 2, evidence[1].Second.Signer)
-}
-
-func TestFloodsFromAByzantineSignerAreBounded(t *testing.T) {
-	d := newDriver(t, 4)
-	d.deliverCertificate(newStatement(protocol.VoteFinalize, 1, 1))
-	sentCount := 0
-	for index := range uint64(5000) {
-		for kind := range protocol.VoteTieBreak + 1 {
-			d.deliverVote(3, newStatement(kind, 1+index, 1))
-			d.deliverVote(3, newStatement(kind, 2, byte(index)))
-		}
-		d.deliver(3, &NominationMessage{Nomination: Nomination{View: protocol.View{Number: 2 + index/2*(index%2)}, Nominator: 3, Block: protocol.Hash{byte(index)}}})
-		sentCount += len(d.deliver(3, &CertificateRequest{}).Messages) + len(d.deliver(3, &RestartQuery{}).Messages)
-	}
-	expectEqual(t, "responses", 2, sentCount)
-	expectEqual(t, "views", 2+maxFutureViewCount, len(d.views))
-	expectEqual(t, "tie-break tallies: two short windows and a long one", 3, len(d.tieBreakTallies))
-	expectEqual(t, "checkpoints in a view", 1, len(d.views[2].tallies[protocol.VoteNotarize].groups))
-	expectEqual(t, "nominations in a view", 1, len(d.views[2].nominations.received))
-	expectEqual(t, "evidence", 1, len(d.evidence))
-	expectEqual(t, "view", 2, d.view)
 }
 
 func TestOldCertificatesAreOutputOnce(t *testing.T) {
@@ -307,12 +275,15 @@ func TestAThirdCannotInflateTheDelayBound(t *testing.T) {
 func TestClockStepBackwardDelaysNoTimeout(t *testing.T) {
 	d := newDriver(t, 4)
 	d.advance(-10 * time.Minute)
-	expectVotes(t, "skip 0.1, tie_break 0.16", d.advance(d.getRegularTimeout()))
+	requestCount := d.GetStatistics().CertificateRequestCount
+	d.advance(d.getRegularTimeout() + protocol.IdleInterval)
+	expectEqual(t, "certificate requests", requestCount+1, d.GetStatistics().CertificateRequestCount)
 }
 
 func TestWrongKeyOrLogPreventsVoting(t *testing.T) {
 	d := newDriver(t, 4)
-	d.advance(d.getRegularTimeout())
+	d.offerCandidate(1)
+	expectVotes(t, "notarize 0.1", d.advance(0))
 	config := d.config
 	config.Signer = protocoltest.GetSigner(1, "consensus")
 	d.restart(config)

@@ -65,7 +65,7 @@ func readCitation(reader *codec.Reader) Citation {
 // VoteMessage carries the votes of one signer.
 type VoteMessage struct {
 	Votes     []protocol.Vote
-	Citations []Citation
+	Citations []Citation // No signer sends or uses them. They remain in the encoding.
 }
 
 // GetType implements protocol.Message.
@@ -172,9 +172,10 @@ type Progress struct {
 	View       protocol.View // The current view.
 	FinalView  uint64
 	AnchorView uint64
-	// FirstUnskippedView is the first view above AnchorView without a skip certificate.
+	// FirstUnskippedView is the first view whose skip certificate the sender asks for.
 	FirstUnskippedView uint64
-	TieBreakEndView    uint64
+	// TieBreakEndView is always 0, and remains in the encoding.
+	TieBreakEndView uint64
 }
 
 func (p Progress) appendTo(buffer []byte) []byte {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
@@ -51,8 +52,7 @@ func TestSecondWipeDoesNotRecoverInAnEndedEpoch(t *testing.T) {
 	}
 	c.waitForEpoch(node, 1)
 	c.runFor(5 * time.Second)
-	_, hasVoted := c.syncedVotes[4][voteKey{protocol.VoteNotarize, protocol.View{Epoch: 1, Number: 2}}]
-	expectEqual(t, "a vote in epoch 1", true, hasVoted)
+	expectEqual(t, "epoch of the last vote", 1, node.machine.slotVoter.history.GetLastVote().View.Epoch)
 	lastView := node.machine.GetStatus().View
 
 	c.wipeNode(node)
@@ -116,19 +116,15 @@ func TestNonSignerQueriesOnlyWhileRecovering(t *testing.T) {
 	expectEqual(t, "queries with an intact log", 0, queryCounts[5])
 }
 
-func TestRestartReplyGivesANonSignerSkipCertificates(t *testing.T) {
+func TestRestartReplyGivesANonSignerTheCurrentView(t *testing.T) {
 	c := newCluster(t, 1, 5, 4)
-	for _, node := range c.nodes {
-		node.chain.isBlocked = true // Every view is skipped.
-	}
+	c.wipeNode(c.nodes[0]) // Its recovery ends the first views.
 	c.startAll()
-	c.waitUntil("view 3", time.Minute, func() bool { return c.nodes[0].machine.view >= 3 })
+	c.waitForMode(c.nodes[0], ModeVoting)
 	c.wipeNode(c.nodes[4])
 	c.startNode(c.nodes[4])
 	c.waitForRecovery(c.nodes[4])
-	if actual := c.nodes[4].machine.GetStatus().FirstVotingView.Number; actual < 2+recoveryViewMargin {
-		t.Fatalf("the first voting view is %d, expected at least %d", actual, 2+recoveryViewMargin)
-	}
+	expectEqual(t, "first voting view", 2*slotvote.RecoveryViewMargin, slotvote.GetView(c.nodes[4].machine.GetStatus().FirstVotingView.Number))
 }
 
 // TestRandomWipesOfAChangingSigner wipes a member that is a signer only in odd epochs. The cluster

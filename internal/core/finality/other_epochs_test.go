@@ -5,12 +5,11 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // addEpochWithRotatedKey publishes epoch 1, in which member 0 has another consensus key.
 func (d *driver) addEpochWithRotatedKey() {
-	next := versiontest.ApplyVersion(d.t, protocoltest.NewVersion1Fixture(4, 1, 4)).Genesis.Configuration
+	next := protocoltest.NewFixture(4, 1, 4).Genesis.Configuration
 	next.Number, next.Members[0].Keys.Consensus = 1, protocoltest.GetSigner(0, "rotated consensus").GetPublicKey()
 	d.config.Network.AddEpoch(&next)
 }
@@ -42,10 +41,6 @@ func TestAssertionStopsAFinalizeVoteWithoutANotarization(t *testing.T) {
 }
 
 func TestRecoveryEndsOnceTheKeyOfItsProofIsRetired(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRecoveryEndsOnceTheKeyOfItsProofIsRetired)
-}
-
-func checkRecoveryEndsOnceTheKeyOfItsProofIsRetired(t *testing.T) {
 	revealVote := func(d *driver, epoch uint32) {
 		vote := protocol.Vote{Statement: newStatement(protocol.VoteNotarize, 1000, 1)}
 		vote.View.Epoch = epoch

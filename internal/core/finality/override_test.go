@@ -6,7 +6,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func hasVoteOfKind(output Output, kind protocol.VoteKind) bool {
@@ -14,10 +13,6 @@ func hasVoteOfKind(output Output, kind protocol.VoteKind) bool {
 }
 
 func TestAdoptedFinalizeVoteLocksOnlyUpToTheAnchor(t *testing.T) {
-	versiontest.RunOnVersions(t, checkAdoptedFinalizeVoteLocksOnlyUpToTheAnchor)
-}
-
-func checkAdoptedFinalizeVoteLocksOnlyUpToTheAnchor(t *testing.T) {
 	anchorPosition, lostPosition := slotvote.PackPosition(0, 90), slotvote.PackPosition(0, 95)
 	reply := RestartReply{Votes: []protocol.Vote{{Statement: newStatement(protocol.VoteFinalize, lostPosition, 2)}}}
 	for _, isRestarted := range []bool{false, true} {
@@ -33,12 +28,4 @@ func checkAdoptedFinalizeVoteLocksOnlyUpToTheAnchor(t *testing.T) {
 		d.deliverCertificate(newStatement(protocol.VoteNotarize, lostPosition, 2))
 		expectEqual(t, "lock once its notarization is held", lostPosition, d.slotVoter.history.GetLock())
 	}
-}
-
-func TestOverriddenSignerOfVersion1SkipsAViewWithoutANotarization(t *testing.T) {
-	d := newDriver(t, 4)
-	d.records = GetOverrideRecords()
-	d.restart(d.config)
-	d.respondToQuery(RestartReply{Votes: []protocol.Vote{{Statement: newStatement(protocol.VoteFinalize, 1, 1)}}})
-	expectEqual(t, "a skip vote is cast", true, hasVoteOfKind(d.advance(d.getRegularTimeout()), protocol.VoteSkip))
 }

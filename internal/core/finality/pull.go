@@ -28,10 +28,7 @@ func (p *pullState) getDeadline() time.Duration {
 // recordProgress updates the timers after a new certificate or epoch.
 func (m *Machine) recordProgress() {
 	m.needsAdvance = true
-	m.pull.silenceDeadline = m.clock.elapsed + m.getRegularTimeout()
-	if m.slotVoter != nil {
-		m.pull.silenceDeadline += protocol.IdleInterval
-	}
+	m.pull.silenceDeadline = m.clock.elapsed + m.getRegularTimeout() + protocol.IdleInterval
 	if m.anchorView > m.finalView {
 		m.pull.finalizationDeadline = min(m.pull.finalizationDeadline, m.clock.elapsed+3*m.delay.getBound())
 	}
@@ -59,9 +56,6 @@ func (m *Machine) advancePull() {
 		m.pull.lagDeadline, m.pull.hasInformedPeer = never, false
 		m.pull.nextRequestTime = m.clock.elapsed + requestRetryInterval
 	}
-	if m.isSigner && !m.isCaughtUp() {
-		m.pull.lagDeadline = min(m.pull.lagDeadline, m.clock.elapsed+m.delay.getBound()/2)
-	}
 }
 
 // appendLiveSigner appends the next live one of signers, in an order that starts differently for each node.
@@ -77,7 +71,7 @@ func (m *Machine) appendLiveSigner(recipients, signers []protocol.MemberIndex) [
 }
 
 func (m *Machine) getProgress() Progress {
-	return Progress{m.qualifyView(m.view), m.finalView, m.anchorView, m.firstUnskippedView, m.getTieBreakEndView()}
+	return Progress{m.qualifyView(m.view), m.finalView, m.anchorView, m.view, 0}
 }
 
 // admitRequest applies minRequestInterval to one peer's requests of one type.
@@ -120,9 +114,6 @@ func (m *Machine) collectMissingCertificates(progress Progress, includesSkips bo
 	}
 	if !includesSkips {
 		return certificates
-	}
-	if m.getTieBreakEndView() > max(progress.TieBreakEndView, m.view) {
-		certificates = append(certificates, m.tieBreak)
 	}
 	certificates = m.appendSkipCertificates(certificates, max(m.anchorView+1, progress.FirstUnskippedView))
 	if highest := m.views[m.view-1].getSkipCertificate(); highest != nil && m.view > progress.View.Number && !slices.Contains(certificates, highest) {

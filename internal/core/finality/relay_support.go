@@ -1,7 +1,6 @@
 package finality
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -18,10 +17,7 @@ func (m *Machine) GetDelayBound() time.Duration { return m.delay.getBound() }
 // GetForwarders returns, by region, the live signers that forward the certificates of a view of the
 // current epoch.
 func (m *Machine) GetForwarders(view uint64) [][]protocol.MemberIndex {
-	if m.slotVoter != nil {
-		return m.selectRegionalSigners(view, slotForwarderCount)
-	}
-	return m.selectRegionalSigners(view, regionForwarderCount)
+	return m.selectRegionalSigners(view, slotForwarderCount)
 }
 
 // BuildCertificateRequest returns a request for the certificates that the machine lacks.
@@ -38,20 +34,6 @@ func (m *Machine) IsCertificateNeeded(statement protocol.Statement) bool {
 		return statement.View.Number >= m.view
 	}
 	return statement.View.Number > m.finalView && m.views[statement.View.Number].getSkipCertificate() == nil
-}
-
-// FindSplitView returns the current view if it is regular and no checkpoint can reach a quorum in it.
-func (m *Machine) FindSplitView() (protocol.View, bool) {
-	return m.qualifyView(m.view), m.slotVoter == nil && m.view >= m.getTieBreakEndView() && m.isNotarizationUnreachable()
-}
-
-// ListSplitVotes returns the counted notarize votes of the view that FindSplitView found, by statement.
-func (m *Machine) ListSplitVotes() []*protocol.Certificate {
-	var groups []*protocol.Certificate
-	for group := range slices.Values(m.views[m.view].tallies[protocol.VoteNotarize].groups) {
-		groups = append(groups, assembleCertificate(&group))
-	}
-	return groups
 }
 
 // FindNotarization returns the held notarization or finalization of view, or nil.

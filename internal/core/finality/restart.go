@@ -92,10 +92,8 @@ func (m *Machine) tryResume() bool {
 		return false
 	}
 	firstSafeView := m.qualifyView(m.view - 1 + recoveryViewMargin)
-	if m.slotVoter != nil {
-		firstSafeView.Number = slotvote.PackPosition(slotvote.GetView(m.view)+slotvote.RecoveryViewMargin, 0)
-		m.slotVoter.pacer.RecordVotingStart(m.clock.now)
-	}
+	firstSafeView.Number = slotvote.PackPosition(slotvote.GetView(m.view)+slotvote.RecoveryViewMargin, 0)
+	m.slotVoter.pacer.RecordVotingStart(m.clock.now)
 	switch m.log.trust {
 	case trustRecovering:
 		// If the epoch may have ended, the next one may be at any view, and its signers must be asked.
@@ -116,19 +114,14 @@ func (m *Machine) tryResume() bool {
 	}
 	// A member that is no signer queries again once it is one, like any member with an intact log.
 	m.isResumed, m.query.firstSafeView = m.isSigner, firstSafeView
-	m.voter = voterState{retransmissionDeadline: m.clock.elapsed, hasNewNotarization: true}
 	return true
 }
 
-// mayEpochHaveEnded applies to the certificates of a quorum of reliable replies. In protocol version 2, a reply's
+// mayEpochHaveEnded applies to the certificates of a quorum of reliable replies. A reply's
 // sender may have forgotten a finalize vote of any earlier view, so only an anchor in the current view excludes it.
 func (m *Machine) mayEpochHaveEnded() bool {
-	if m.slotVoter != nil {
-		anchor, _ := m.findNotarized(m.anchorView)
-		return anchor.Checkpoint.EndsEpoch() || slotvote.GetView(m.anchorView) < slotvote.GetView(m.view)
-	}
-	justified, isJustified := m.findJustifiedAnchor(m.anchorView)
-	return !isJustified || justified.epochEnd != nil
+	anchor, _ := m.findNotarized(m.anchorView)
+	return anchor.Checkpoint.EndsEpoch() || slotvote.GetView(m.anchorView) < slotvote.GetView(m.view)
 }
 
 func selectLaterView(a, b protocol.View) protocol.View {
@@ -210,9 +203,7 @@ func (m *Machine) handleMissingVote(vote protocol.Vote) {
 			m.logRollbackProof(vote.View)
 		}
 	case m.log.isAdoptable(vote.View):
-		// In protocol version 1, a finalize vote bars the skip vote that a view without a notarization needs.
-		barsSkip := m.slotVoter == nil && vote.Kind == protocol.VoteFinalize && vote.View.Compare(m.qualifyView(m.anchorView)) > 0
-		if !barsSkip && !m.log.hasConflict(vote.Statement) {
+		if !m.log.hasConflict(vote.Statement) {
 			m.logVote(vote)
 		}
 	default:

@@ -10,7 +10,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 var seedCount = flag.Uint64("seeds", 60, "the number of seeds of TestRandomFaults")
@@ -32,10 +31,6 @@ func (c *cluster) waitForMode(node *testNode, mode Mode) {
 }
 
 func TestPowerLossOnAllNodes(t *testing.T) {
-	versiontest.RunOnVersions(t, checkPowerLossOnAllNodes)
-}
-
-func checkPowerLossOnAllNodes(t *testing.T) {
 	c := newCluster(t, 1, 5, 4)
 	c.addEpoch(40, 1, 4)
 	c.addEpoch(80, 0, 4)
@@ -66,10 +61,6 @@ func TestLogAheadOfTheLedger(t *testing.T) {
 }
 
 func TestLostLogsRecover(t *testing.T) {
-	versiontest.RunOnVersions(t, checkLostLogsRecover)
-}
-
-func checkLostLogsRecover(t *testing.T) {
 	for name, getLog := range map[string]func(backup [][]byte) [][]byte{
 		"missing":           func([][]byte) [][]byte { return nil },
 		"empty":             func([][]byte) [][]byte { return [][]byte{} },
@@ -95,9 +86,8 @@ func checkLostLogsRecover(t *testing.T) {
 			}
 			c.waitUntil("a synced vote", time.Second, func() bool {
 				for key := range c.syncedVotes[0] {
-					if c.genesis.Configuration.IsVersion2() { // A view then has one position per slot.
-						key.view.Number = slotvote.PackPosition(slotvote.GetView(key.view.Number), 0)
-					}
+					// A view then has one position per slot.
+					key.view.Number = slotvote.PackPosition(slotvote.GetView(key.view.Number), 0)
 					if key == (voteKey{protocol.VoteNotarize, firstVotingView}) {
 						return true
 					}
@@ -143,6 +133,7 @@ func TestOverrideResumesAStalledRecovery(t *testing.T) {
 	c.nodes[0].log = append(c.nodes[0].log, GetOverrideRecords()...)
 	c.startNode(c.nodes[0])
 	c.waitForFinality(8 * time.Second)
+	c.runFor(viewChangeInterval) // Member 1 needs a second view change.
 	c.waitForMode(c.nodes[1], ModeVoting)
 }
 
@@ -170,7 +161,6 @@ func TestRandomFaults(t *testing.T) {
 		c.addEpoch(protocol.Slot(20+c.random.IntN(15)), 1, 7)
 		byzantineMembers := c.addAdversary([]int{3, 4}[:seed%3]...)
 		byzantineMembers.echoesVotes, byzantineMembers.splitsNominations = true, true
-		byzantineMembers.releasesLateNotarizations = len(byzantineMembers.byzantineMembers) > 0
 		honestNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.isByzantine })
 		c.startAll()
 		for range 40 {

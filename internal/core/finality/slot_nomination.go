@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// nominatorTurn is the last resort of protocol version 2: one signer selects among the existing chains.
+// nominatorTurn is the last resort: one signer selects among the existing chains.
 type nominatorTurn struct {
 	isActive     bool
 	position     uint64
@@ -54,7 +54,7 @@ func (m *Machine) startNominatorTurn(position uint64) {
 }
 
 func (m *Machine) recordIfStallVote(vote protocol.Vote) {
-	if slot := slotvote.GetSlot(vote.View.Number); m.slotVoter != nil && m.slotVoter.pacer.IsStallSlot(slot) {
+	if slot := slotvote.GetSlot(vote.View.Number); m.slotVoter.pacer.IsStallSlot(slot) {
 		m.peers[vote.Signer].stallSlot = max(m.peers[vote.Signer].stallSlot, slot)
 	}
 }
@@ -101,7 +101,18 @@ func (m *Machine) resetDelayIfSignerReturned() {
 	}
 }
 
+// nominateChain does nothing while no quorum is live. Nobody forwards a nomination, so it could not get a certificate,
+// and each vote for it would stay in a vote log until the stall ends.
 func (m *Machine) nominateChain(delayBound time.Duration) {
+	liveCount := 0
+	for _, signer := range m.epoch.Signers {
+		if m.isLive(signer) {
+			liveCount++
+		}
+	}
+	if liveCount < m.epoch.Quorum {
+		return
+	}
 	anchor, _ := m.findNotarized(m.anchorView)
 	block, isSelected := m.config.Chain.SelectNomination(m.clock.now, anchor.GetAnchor(), m.clock.now.Add(-delayBound))
 	turn := &m.slotVoter.turn

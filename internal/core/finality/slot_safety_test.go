@@ -10,7 +10,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // slotExplorer takes the steps of spec/slot_votes.pml at random, on three real machines. The fourth signer has cast
@@ -144,12 +143,8 @@ func (e *slotExplorer) checkCertificates() (finalizationCount int) {
 
 func TestSlotVotesAreSafeUnderAnySchedule(t *testing.T) {
 	testtier.RequireFull(t)
-	versiontest.RunOnVersions(t, checkSlotVotesAreSafeUnderAnySchedule)
-}
-
-func checkSlotVotesAreSafeUnderAnySchedule(t *testing.T) {
 	const runsPerSeed, stepCount = 20, 600
-	network := protocol.NewNetwork(versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(4, 1, 4)).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 1, 4).Genesis)
 	runCount, finalizationCount := runsPerSeed**seedCount, 0
 	for seed := range runCount {
 		e := newSlotExplorer(t, seed, network)
@@ -162,16 +157,13 @@ func checkSlotVotesAreSafeUnderAnySchedule(t *testing.T) {
 	expectEqual(t, "more finalizations than runs", true, finalizationCount > int(runCount))
 }
 
-// Odd seeds start in protocol version 1, and switch with the first epoch's end.
 func TestRandomFaultsWithSlotVotes(t *testing.T) {
 	testtier.RequireFull(t)
 	for seed := range *seedCount {
-		genesis := protocoltest.NewVersion2Fixture(9, 1, 7).Genesis
-		genesis.Configuration.ProtocolVersion -= uint32(seed % 2)
+		genesis := protocoltest.NewFixture(9, 1, 7).Genesis
 		c := newClusterFromGenesis(t, seed, genesis)
 		for epoch := 1; epoch <= 4; epoch++ {
 			c.addEpoch(protocol.Slot(8*epoch+c.random.IntN(7)), 1+epoch%2, 7)
-			c.configurations[epoch].ProtocolVersion = protocol.Version2
 		}
 		c.addAdversary(3).echoesVotes = true
 		honestNodes := slices.Delete(slices.Clone(c.nodes), 3, 4)

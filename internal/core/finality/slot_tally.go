@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// In protocol version 2, votes for slots outside this window around the present are dropped and counted.
+// Votes for slots outside this window around the present are dropped and counted.
 const (
 	maxVoteAge  = 30 * time.Second
 	maxVoteLead = 2 * time.Second

@@ -12,7 +12,7 @@ import (
 // covers the needs of every signer, so a Byzantine one cannot use it up.
 const viewChangeInterval = 15 * time.Second
 
-// ViewRequest asks the signers of an epoch of protocol version 2 to end the views below that of Position.
+// ViewRequest asks the signers of an epoch to end the views below that of Position.
 type ViewRequest struct {
 	protocol.Unsigned
 	Position protocol.View
@@ -44,7 +44,7 @@ func (m *Machine) requestViewIfBlocked() {
 }
 
 func (m *Machine) handleViewRequest(from protocol.MemberIndex, request *ViewRequest) {
-	if m.slotVoter == nil || request.Position.Epoch != m.epoch.Number || !m.epoch.IsSigner(from) {
+	if request.Position.Epoch != m.epoch.Number || !m.epoch.IsSigner(from) {
 		return
 	}
 	view, requestedView := slotvote.GetView(m.view), slotvote.GetView(request.Position.Number)

@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// SlotChain is the signer's view of the DAG and the ledger in protocol version 2.
+// SlotChain is the signer's view of the DAG and the ledger.
 type SlotChain interface {
 	// SelectVotes returns the votes that are ready. Every checkpoint is validated, executed and within the caps.
 	SelectVotes(now time.Time, request VoteRequest) VoteSelection
@@ -47,7 +47,7 @@ type Candidate struct {
 	Checkpoint protocol.Checkpoint
 }
 
-// slotVoter is the state of a signer in an epoch of protocol version 2.
+// slotVoter is the state of a signer in an epoch.
 type slotVoter struct {
 	history *slotvote.History
 	pacer   slotvote.Pacer
@@ -194,7 +194,7 @@ func (m *Machine) castSelectedVotes(selection VoteSelection, delayBound time.Dur
 	}
 }
 
-// castSlotNotarizeVote is the only path to a notarize vote of version 2.
+// castSlotNotarizeVote is the only path to a notarize vote.
 func (m *Machine) castSlotNotarizeVote(candidate Candidate, justifiedPosition uint64) {
 	position := slotvote.PackPosition(slotvote.GetView(m.view), candidate.Slot)
 	vote := protocol.Statement{Kind: protocol.VoteNotarize, View: m.qualifyView(position), Checkpoint: candidate.Checkpoint}
@@ -205,7 +205,7 @@ func (m *Machine) castSlotNotarizeVote(candidate Candidate, justifiedPosition ui
 	}
 }
 
-// castSlotFinalizeVotes is the only path to a finalize vote of version 2. It covers the notarizations from firstPosition on.
+// castSlotFinalizeVotes is the only path to a finalize vote. It covers the notarizations from firstPosition on.
 func (m *Machine) castSlotFinalizeVotes(firstPosition uint64) {
 	for _, position := range m.slotVoter.unfinalized {
 		vote, _ := m.findNotarized(position)

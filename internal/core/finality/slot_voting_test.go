@@ -6,12 +6,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
-// newSlotDriver returns one of four signers of protocol version 2, during its restart query.
+// newSlotDriver returns one of four signers, during its restart query.
 func newSlotDriver(t testing.TB, records [][]byte) *driver {
-	network := protocol.NewNetwork(versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(4, 1, 4)).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 1, 4).Genesis)
 	d := &driver{t: t, chain: &fakeChain{tree: newBlockTree(), isBlocked: true}, now: network.GetSlotTime(100), records: records}
 	d.restart(Config{Network: network, Signer: protocoltest.GetSigner(0, "consensus"), Chain: d.chain, SlotChain: fakeSlotChain{d.chain, network}, Peers: d})
 	return d
@@ -49,10 +48,6 @@ func TestViewChangeWithoutVotesDelaysTheNextGrant(t *testing.T) {
 // The other honest voter of an epoch's last finalization may have lost its log too. Only a notarization above
 // that signer's forgotten votes proves that the epoch has not ended.
 func TestRecoveryWaitsForANotarizationInTheCurrentView(t *testing.T) {
-	versiontest.RunOnVersions(t, checkRecoveryWaitsForANotarizationInTheCurrentView)
-}
-
-func checkRecoveryWaitsForANotarizationInTheCurrentView(t *testing.T) {
 	d := newSlotDriver(t, nil)
 	d.deliverCertificate(newStatement(protocol.VoteNotarize, slotvote.PackPosition(0, 90), 1))
 	d.deliverCertificate(newSkipStatement(1))

@@ -27,18 +27,15 @@ func (m Mode) String() string { return [...]string{"observing", "querying", "rec
 
 // Statistics counts events since the start.
 type Statistics struct {
-	// StartedViewCount counts the views in which this signer could vote. TieBreakViewCount is a part of it.
-	StartedViewCount, TieBreakViewCount uint64
+	// TieBreakViewCount counts the nominators' turns in which a quorum was live.
+	TieBreakViewCount uint64
 	// FinalizationCount and SkippedViewCount count certificates of open views.
-	FinalizationCount, SkippedViewCount uint64
-	// TimeoutCount and EarlySkipCount count own skip votes by cause.
-	TimeoutCount, EarlySkipCount          uint64
+	FinalizationCount, SkippedViewCount   uint64
 	CastVoteCount, RetransmittedVoteCount uint64
 	ForwardedCertificateCount             uint64
 	CertificateRequestCount               uint64
-	DemotionCount                         uint64
 	CompactionCount                       uint64
-	// ConflictCount counts the anchors that conflicted with the previous one, in protocol version 2.
+	// ConflictCount counts the anchors that conflicted with the previous one.
 	ConflictCount uint64
 	// DoubleVoteCount counts conflicting votes of any signer.
 	DoubleVoteCount uint64
@@ -52,7 +49,7 @@ type Statistics struct {
 
 // Status is a snapshot of a Machine for operators. It shares no mutable memory with the machine.
 type Status struct {
-	// In protocol version 2, these are packed positions.
+	// These are packed positions.
 	View, AnchorView, FinalView, FirstVotingView protocol.View
 	// ViewNumber is the current view without a slot. NotarizedSlot is the slot of the anchor's block.
 	ViewNumber     uint64
@@ -69,8 +66,7 @@ type Status struct {
 	DelayBound          time.Duration
 	SignerCount, Quorum int
 	// HeardSigners sent a message in the last 10 seconds, and include Self. Only a signer hears all.
-	HeardSigners   []protocol.MemberIndex
-	DemotedSigners []protocol.MemberIndex
+	HeardSigners []protocol.MemberIndex
 	// Evidence has the first double vote of each member since the start.
 	Evidence   []Evidence
 	Statistics Statistics
@@ -83,33 +79,26 @@ func (m *Machine) GetStatistics() Statistics { return m.statistics }
 func (m *Machine) GetStatus() Status {
 	status := Status{
 		View: m.qualifyView(m.view), AnchorView: m.qualifyView(m.anchorView), FinalView: m.qualifyView(m.finalView),
-		FirstVotingView: m.log.firstVotingView, IsTieBreakView: m.voter.isTieBreak && m.voter.startedView == m.view,
-		DelayBound: m.delay.getBound(), SignerCount: len(m.epoch.Signers), Quorum: m.epoch.Quorum,
+		FirstVotingView: m.log.firstVotingView,
+		DelayBound:      m.delay.getBound(), SignerCount: len(m.epoch.Signers), Quorum: m.epoch.Quorum,
 		Evidence: slices.Clone(m.evidence), Statistics: m.statistics, NeedsRecovery: m.log.trust == trustRecovering,
 		LastLoggedEpoch: m.log.restoredEpoch,
 	}
 	anchor, _ := m.findNotarized(m.anchorView)
-	status.ViewNumber, status.NotarizedSlot = m.removeSlot(status.View).Number, anchor.Checkpoint.Slot
-	if m.slotVoter != nil {
-		status.IsTieBreakView = m.slotVoter.turn.isActive
-	}
+	status.ViewNumber, status.NotarizedSlot = removeSlot(status.View).Number, anchor.Checkpoint.Slot
+	status.IsTieBreakView = m.slotVoter.turn.isActive
 	status.Mode, status.Reason = m.describeMode()
 	for _, signer := range m.epoch.Signers {
 		if signer == m.config.Self || m.peers[signer].heardUntil > m.clock.elapsed {
 			status.HeardSigners = append(status.HeardSigners, signer)
 		}
 	}
-	for _, entry := range m.demotions {
-		status.DemotedSigners = append(status.DemotedSigners, entry.member)
-	}
 	return status
 }
 
-// removeSlot returns the view of a position of protocol version 2, and a view of version 1 unchanged.
-func (m *Machine) removeSlot(view protocol.View) protocol.View {
-	if m.slotVoter != nil {
-		view.Number = slotvote.GetView(view.Number)
-	}
+// removeSlot returns the view of a position.
+func removeSlot(view protocol.View) protocol.View {
+	view.Number = slotvote.GetView(view.Number)
 	return view
 }
 
@@ -118,6 +107,8 @@ func (m *Machine) describeMode() (Mode, string) {
 	switch {
 	case !m.epoch.IsSigner(m.config.Self):
 		return ModeObserving, ""
+	case m.epoch.IsReadOnly():
+		return ModeObserving, fmt.Sprintf("epoch %d has protocol version %d, which this build only replays", m.epoch.Number, m.epoch.ProtocolVersion)
 	case !m.isSigner:
 		return ModeObserving, fmt.Sprintf("the consensus key is %s, but epoch %d lists %s",
 			m.config.Signer.GetPublicKey(), m.epoch.Number, m.epoch.Members[m.config.Self].Keys.Consensus)
@@ -135,8 +126,8 @@ func (m *Machine) describeMode() (Mode, string) {
 		return ModeQuerying, fmt.Sprintf("the restart query needs replies from %d other signers, and has %d", requiredCount, len(counted))
 	case !m.log.isViewOpen(m.qualifyView(m.view)):
 		return ModeRecovering, fmt.Sprintf("the current view %s is below the first voting view %s",
-			m.removeSlot(m.qualifyView(m.view)), m.removeSlot(selectLaterView(m.log.firstVotingView, m.log.truncationView)))
-	case m.slotVoter != nil && m.anchorView < m.log.getLowestLock(m.epoch.Number):
+			removeSlot(m.qualifyView(m.view)), removeSlot(selectLaterView(m.log.firstVotingView, m.log.truncationView)))
+	case m.anchorView < m.log.getLowestLock(m.epoch.Number):
 		return ModeRecovering, "recovery waits for a notarization by the other signers; if too few remain, only an operator override resumes voting"
 	case m.isEpochEnded():
 		return ModeVoting, fmt.Sprintf("epoch %d has ended and its last block is not yet executed", m.epoch.Number)

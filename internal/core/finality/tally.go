@@ -68,12 +68,9 @@ func (m *Machine) handleVotes(from protocol.MemberIndex, message *VoteMessage) {
 			continue
 		}
 		if vote.Kind == protocol.VoteNotarize && vote.Signer == from {
-			m.views[vote.View.Number].nominations.recordCitation(vote.View, message.Citations)
 			m.needsAdvance = m.needsAdvance || len(votes.groups) > 1
 		}
-		if m.slotVoter != nil {
-			m.joinSkipVotes(group)
-		}
+		m.joinSkipVotes(group)
 		if len(group.Signatures) == m.epoch.Quorum {
 			m.addCertificate(assembleCertificate(group), sourcePeer)
 		}
@@ -89,15 +86,7 @@ func assembleCertificate(group *protocol.Certificate) *protocol.Certificate {
 // selectTally returns the tally for vote, or nil if its view is outside the window. It also notes what
 // the vote reveals: a certificate that this node lacks, or a double vote.
 func (m *Machine) selectTally(from protocol.MemberIndex, vote protocol.Vote) *tally {
-	if vote.Kind == protocol.VoteTieBreak {
-		return m.selectTieBreakTally(vote.View.Number)
-	}
-	admitVote := m.admitViewVote
-	if m.slotVoter != nil {
-		admitVote = m.admitSlotVote
-	}
-	isAdmitted := admitVote(from, vote)
-	if !isAdmitted {
+	if vote.Kind == protocol.VoteTieBreak || !m.admitSlotVote(from, vote) {
 		return nil
 	}
 	state := m.getOrCreateView(vote.View.Number)

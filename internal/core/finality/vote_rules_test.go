@@ -9,7 +9,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestOverriddenSignerDoesNotCountForAnotherRecovery(t *testing.T) {
@@ -23,7 +22,7 @@ func TestOverriddenSignerDoesNotCountForAnotherRecovery(t *testing.T) {
 
 func TestRecoveryCountsOnlySignersOfItsEpoch(t *testing.T) {
 	d := newDriver(t, 4)
-	d.config.Network, d.records = protocol.NewNetwork(protocoltest.NewVersion1Fixture(5, 1, 4).Genesis), nil
+	d.config.Network, d.records = protocol.NewNetwork(protocoltest.NewFixture(5, 1, 4).Genesis), nil
 	d.restart(d.config)
 	for _, member := range []protocol.MemberIndex{1, 2, 4} {
 		d.deliver(member, &RestartReply{})
@@ -66,10 +65,6 @@ func TestVotesForDifferentResultsOfOneBlockFormNoCertificate(t *testing.T) {
 
 // The signer may have voted in the next epoch before it lost its log.
 func TestSlotRecoveryWaitsAtANotarizedEpochEnd(t *testing.T) {
-	versiontest.RunOnVersions(t, checkSlotRecoveryWaitsAtANotarizedEpochEnd)
-}
-
-func checkSlotRecoveryWaitsAtANotarizedEpochEnd(t *testing.T) {
 	d, epochEnd := newSlotDriver(t, nil), newStatement(protocol.VoteNotarize, 90, 1)
 	epochEnd.Checkpoint.NextConfiguration = protocol.Hash{1}
 	d.deliverCertificate(epochEnd)
@@ -79,7 +74,7 @@ func checkSlotRecoveryWaitsAtANotarizedEpochEnd(t *testing.T) {
 
 func TestOnlyASignerCanRequestAView(t *testing.T) {
 	d := newSlotDriver(t, GetInitialLog())
-	d.config.Network = protocol.NewNetwork(protocoltest.NewVersion2Fixture(5, 1, 4).Genesis)
+	d.config.Network = protocol.NewNetwork(protocoltest.NewFixture(5, 1, 4).Genesis)
 	d.restart(d.config)
 	d.respondToQuery(RestartReply{})
 	request := &ViewRequest{Position: protocol.View{Number: slotvote.PackPosition(1, 0)}}
@@ -96,7 +91,7 @@ func TestSignerJoinsOnlySkipVotesThatIncludeAnHonestOne(t *testing.T) {
 
 func TestProducersGetANotarizationOnlyWhileItIsContested(t *testing.T) {
 	d := newSlotDriver(t, GetInitialLog())
-	d.config.Network = protocol.NewNetwork(protocoltest.NewVersion2Fixture(4, 4, 4).Genesis)
+	d.config.Network = protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	d.restart(d.config)
 	d.respondToQuery(RestartReply{})
 	genesis := protocol.Anchor{Block: d.config.Network.GenesisHash}

@@ -153,7 +153,7 @@ func (m *Machine) appendRecord(record []byte) {
 func (m *Machine) logVote(vote protocol.Vote) {
 	m.log.votes[voteKey{vote.Kind, vote.View}] = vote
 	m.appendRecord(encodeVoteRecord(vote))
-	if m.slotVoter != nil && vote.View.Epoch == m.epoch.Number {
+	if vote.View.Epoch == m.epoch.Number {
 		m.slotVoter.recordVote(vote.Statement, m.log.isAdoptable(vote.View))
 		m.slotVoter.applyAdoptedLock(m.anchorView)
 	}
@@ -188,7 +188,7 @@ func (m *Machine) compactLog() {
 	}) {
 		records = append(records, encodeVoteRecord(vote))
 	}
-	certificates := []*protocol.Certificate{m.transition, m.tieBreak}
+	certificates := []*protocol.Certificate{m.transition}
 	if m.finalView < m.lowestView {
 		certificates = append(certificates, m.final)
 	}

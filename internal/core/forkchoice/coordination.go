@@ -176,27 +176,10 @@ func (s *Selector) FindSupported(state State) *dag.Block {
 			}
 		}
 	}
-	if supported == anchorBlock && (s.isAnchorOverdue(state) || s.mayLackHonestMajority(state.Epoch)) {
+	if supported == anchorBlock && s.isAnchorOverdue(state) {
 		return nil
 	}
 	return supported
-}
-
-// mayLackHonestMajority reports whether so many voters state no preference, as those of release 0.2.0 do, that a
-// majority may need Byzantine signers. That release does not run protocol version 3.
-func (s *Selector) mayLackHonestMajority(epoch *protocol.Epoch) bool {
-	if epoch.IsVersion3() {
-		return false
-	}
-	uncoordinatedCount := 0
-	for _, signer := range s.listVoters(epoch) {
-		if inventory, isKnown := s.inventories[signer]; isKnown {
-			if _, hasPreference := inventory.GetPreference(); !hasPreference {
-				uncoordinatedCount++
-			}
-		}
-	}
-	return 2*(epoch.Quorum-uncoordinatedCount) <= len(epoch.Signers)
 }
 
 func (s *Selector) isAnchorOverdue(state State) bool {

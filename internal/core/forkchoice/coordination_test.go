@@ -103,17 +103,6 @@ func TestPreferenceAwaitsTheBestBlockOfARoundAndIsThenHeld(t *testing.T) {
 	require.Same(t, first, f.FindPreferred(f.state), "no majority has followed")
 }
 
-func TestSignersAwaitNoPreferencesIfAMajorityMayNeedByzantineOnes(t *testing.T) {
-	for uncoordinatedCount, isAwaited := range map[protocol.MemberIndex]bool{3: true, 4: false} {
-		f := newCoordinatingFixture(t)
-		f.addInventories(isAnySigner, f.addBlock(1, 0, 0, f.genesis))
-		f.addPreferences(0, signerCount-uncoordinatedCount, f.genesis.Hash)
-		require.Equal(t, isAwaited, f.FindSupported(f.state) == f.genesis, "%d voters without a preference", uncoordinatedCount)
-		f.addFinalizeVotes(func(signer protocol.MemberIndex) bool { return signer < signerCount-uncoordinatedCount })
-		require.Same(t, f.genesis, f.FindSupported(f.state), "those signers do not vote")
-	}
-}
-
 func TestSignersSupportTheHighestBlockThatMostPreferencesExtend(t *testing.T) {
 	const half = signerCount / 2
 	f := newCoordinatingFixture(t)

@@ -79,9 +79,6 @@ func (s *Selector) AddInventory(now time.Time, member protocol.MemberIndex, inve
 
 // resolveInventories returns the held blocks of each inventory that arrived after since, in ascending order of member.
 func (s *Selector) resolveInventories(state State, since time.Time) (reports []report) {
-	if !state.Epoch.IsVersion2() {
-		return nil // Their senders have entered the next epoch first.
-	}
 	for _, member := range slices.Sorted(maps.Keys(s.inventories)) {
 		inventory := s.inventories[member]
 		// Without the block of its anchor, an inventory says nothing about that block's past.

@@ -1,4 +1,4 @@
-// Package forkchoice selects, in protocol version 2, the block that a producer extends and the block that a
+// Package forkchoice selects the block that a producer extends and the block that a
 // signer votes for. GHOSTDAG's blue score decides, except among nearly equal scores. No rule here affects
 // validity, color, order or safety: nodes that choose differently only delay a checkpoint.
 package forkchoice

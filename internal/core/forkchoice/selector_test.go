@@ -34,6 +34,7 @@ func (f *fixture) GetRoundTripTime(member protocol.MemberIndex) (time.Duration, 
 func newFixture(t *testing.T) *fixture { return newFixtureWithProducers(t, signerCount) }
 
 func newFixtureWithProducers(t *testing.T, producerCount int) *fixture {
+	// The scenarios need the producer schedule of this genesis. The selector does not depend on the version.
 	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(producerCount+1, producerCount, signerCount).Genesis)
 	graph := dag.New(dag.Config{
 		GenesisHash: network.GenesisHash, MergeDepthSlots: 1000, GetPriority: network.GetBlockPriority,

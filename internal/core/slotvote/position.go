@@ -1,4 +1,4 @@
-// Package slotvote holds the vote rules of protocol version 2. History decides which votes are safe, and Pacer
+// Package slotvote holds the vote rules. History decides which votes are safe, and Pacer
 // when a safe vote is cast. finality.Machine signs, logs, counts and sends them.
 //
 // A vote names a position: a view and a slot, in that order. Signers vote at every slot without waiting

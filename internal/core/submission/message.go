@@ -13,7 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-// The message types. Only the first exists in protocol version 1.
+// The message types.
 const (
 	BatchMessageType = protocol.FirstSubmissionMessageType + iota
 	QuotaMessageType

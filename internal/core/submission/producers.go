@@ -48,7 +48,7 @@ type producerHistory struct {
 	blockTimeout   time.Duration
 	// nextSlot is the first slot whose blocks are not overdue yet.
 	nextSlot protocol.Slot
-	// Producers make empty blocks from activeSlot until before idleSlot. In version 1, they always do.
+	// Producers make empty blocks from activeSlot until before idleSlot.
 	activeSlot, idleSlot protocol.Slot
 	omissionStreak       int
 	learnedMargin        time.Duration

@@ -66,7 +66,7 @@ func getDispatchLimits(blockLimits BlockLimits) usage {
 	return limits
 }
 
-// getMessageLimits returns the size of the messages for the new work. In version 2, a block that is much
+// getMessageLimits returns the size of the messages for the new work. A block that is much
 // larger than the others becomes final later, so a file is spread thinly unless that takes longer than spreadTime.
 func (r *Router) getMessageLimits() usage {
 	const spreadTime = 2 * time.Second

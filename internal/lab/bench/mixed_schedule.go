@@ -25,13 +25,11 @@ func (p *Plan) IsPromiseCheck() bool { return p.scenario.fault == faultMixed }
 
 func getMixedGroupSize(spec labnet.Spec) int { return max(1, spec.SignerCount/minByzantineSignerCount) }
 
-// resolveMixedCluster adds secondary nodes, which a genesis of protocol version 1 cannot have.
+// resolveMixedCluster adds secondary nodes.
 func (p *Plan) resolveMixedCluster() {
 	p.options.MergeDepth = cmp.Or(p.options.MergeDepth, mixedMergeDepth)
 	p.Spec.MaxReplayEntryCount = cmp.Or(p.Spec.MaxReplayEntryCount, mixedMaxReplayEntryCount)
-	if p.Spec.ProtocolVersion != protocol.Version1 {
-		p.Spec.SecondaryCount = 3 * getMixedGroupSize(p.Spec)
-	}
+	p.Spec.SecondaryCount = 3 * getMixedGroupSize(p.Spec)
 }
 
 // buildMixedSchedule overlaps every kind of fault on four groups of signers. The first two have secondary nodes.
@@ -84,18 +82,17 @@ func buildMixedSchedule(spec labnet.Spec, start, end time.Duration) (faults []la
 	addOutage(136, labnet.ActionRestoreDisk, fourth)
 	addOutage(147, labnet.ActionKill, allNodes)
 	addOutage(157, labnet.ActionWipe, second)
-	if spec.ProtocolVersion == protocol.Version1 {
+	if spec.ProtocolVersion < protocol.LatestVersion {
 		addAction(58, labnet.ActionActivate)
-	} else {
-		firstSecondaries, secondSecondaries := listMemberRange(spec.NodeCount, size), listMemberRange(spec.NodeCount+size, size)
-		// These nodes reach all but their member's other node, so only the ledger can carry a token's revocation.
-		addFault(3, labnet.Fault{Action: labnet.ActionPartition, Sides: [][]int{listMemberRange(2*size, size), listMemberRange(spec.NodeCount+2*size, size)}})
-		addFault(72, labnet.Fault{Action: labnet.ActionHeal})
-		addAction(44, labnet.ActionBackup, secondSecondaries)
-		addOutage(60, labnet.ActionKill, secondSecondaries)
-		addOutage(78, labnet.ActionWipe, firstSecondaries)
-		addOutage(141, labnet.ActionRestoreBackup, secondSecondaries)
 	}
+	firstSecondaries, secondSecondaries := listMemberRange(spec.NodeCount, size), listMemberRange(spec.NodeCount+size, size)
+	// These nodes reach all but their member's other node, so only the ledger can carry a token's revocation.
+	addFault(3, labnet.Fault{Action: labnet.ActionPartition, Sides: [][]int{listMemberRange(2*size, size), listMemberRange(spec.NodeCount+2*size, size)}})
+	addFault(72, labnet.Fault{Action: labnet.ActionHeal})
+	addAction(44, labnet.ActionBackup, secondSecondaries)
+	addOutage(60, labnet.ActionKill, secondSecondaries)
+	addOutage(78, labnet.ActionWipe, firstSecondaries)
+	addOutage(141, labnet.ActionRestoreBackup, secondSecondaries)
 	if spec.SignerCount >= minByzantineSignerCount {
 		addFault(2, labnet.Fault{Action: labnet.ActionByzantine, Members: listMemberRange(3*size, size), Behaviors: []string{"mixed"}})
 	}

@@ -163,7 +163,7 @@ func (p *Plan) resolveCluster() (err error) {
 	spec.IsUneven = scenario.isUneven
 	spec.ProtocolVersion = cmp.Or(scenario.protocolVersion, spec.ProtocolVersion)
 	if spec.ReleasedBinary != "" {
-		spec.ProtocolVersion = protocol.Version1
+		spec.ProtocolVersion = protocol.OldestLiveVersion
 	}
 	if scenario.fault == faultMixed {
 		p.resolveMixedCluster()

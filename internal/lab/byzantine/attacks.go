@@ -8,7 +8,7 @@ import (
 // The tactics, which have no name of their own. An attack combines them.
 const (
 	withholdVotes behavior = mixedAll << (iota + 1)
-	// earlySkip casts a skip vote at the start of each view, and in version 2 requests the next.
+	// earlySkip casts a skip vote at the start of each view, and requests the next.
 	earlySkip
 	// flipAnchors completes notarizations in private, and reveals each where it conflicts with the honest chain.
 	flipAnchors

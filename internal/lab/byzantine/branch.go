@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -30,8 +29,7 @@ type branchState struct {
 
 // trackAnchor releases a private branch that a new notarization has made useless, or whose time is over.
 func (m *machine) trackAnchor() {
-	// Version 2 casts no skip vote at a timeout, which releases the branch in version 1.
-	isTimedOut := m.getEpoch().IsVersion2() && !m.behaviors.hasAny(periodicLateBranch) &&
+	isTimedOut := !m.behaviors.hasAny(periodicLateBranch) &&
 		len(m.branch.private) > 0 && m.now.Sub(m.node.Network.GetSlotTime(m.branch.private[0].Slot)) > 6*m.delayBound
 	if !m.behaviors.hasAny(lateBranch) || isTimedOut {
 		m.releaseBranch()
@@ -46,7 +44,7 @@ func (m *machine) trackAnchor() {
 
 // hasPrivateAnchor reports whether withheld votes may complete notarizations that no honest node has.
 func (m *machine) hasPrivateAnchor() bool {
-	return m.getEpoch().IsVersion2() && m.behaviors.hasAny(periodicLateBranch)
+	return m.behaviors.hasAny(periodicLateBranch)
 }
 
 // listParentCandidates returns the anchor's block, and then the other blocks that header can have as its selected parent.
@@ -106,9 +104,6 @@ func (m *machine) selectRivalParents(header *protocol.Header) {
 
 // canBeBypassed reports whether honest signers may still vote against block when the block of header reaches them.
 func (m *machine) canBeBypassed(block *dag.Block, header *protocol.Header) bool {
-	if !m.getEpoch().IsVersion2() {
-		return consensus.CitesRecentView(block, header.Anchor.View)
-	}
 	if m.hasPrivateAnchor() {
 		return true
 	}

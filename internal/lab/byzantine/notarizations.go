@@ -56,7 +56,7 @@ func (m *machine) collectHiddenVote(vote protocol.Vote) {
 	m.lockOneSigner()
 	// In version 2 no view change marks the end of a failed vote, so late-notarization waits for Δ/2 to 2Δ,
 	// by position. After the longer delays, a higher notarization usually exists already.
-	if m.behaviors.hasAny(lateNotarization) && epoch.IsVersion2() {
+	if m.behaviors.hasAny(lateNotarization) {
 		signers := m.selectHonest(epoch.Signers)
 		delay := time.Duration(1+vote.View.Number%4) * m.delayBound / 2
 		m.runAfter(delay, func() { m.revealNotarization(hidden, signers[vote.View.Number%uint64(len(signers))]) })

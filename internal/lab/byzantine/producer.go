@@ -44,10 +44,10 @@ func (m *machine) produceBlock(header protocol.Header, batches []*protocol.Batch
 	if !m.behaviors.hasAny(producerBehaviors) {
 		return false
 	}
-	if m.behaviors.hasAny(falseReports) && m.getEpoch().IsVersion2() {
+	if m.behaviors.hasAny(falseReports) {
 		header.LateProducers = m.listFalselyReportedProducers()
 	}
-	if m.behaviors.hasAny(falseRegionReports) && m.getEpoch().IsVersion2() {
+	if m.behaviors.hasAny(falseRegionReports) {
 		header.LateProducers = m.listFalseWithholdingReports()
 	}
 	if m.behaviors.hasAny(timelyIfReported) && m.core.GetSchedule().IsLateProducer(m.config.Self) {

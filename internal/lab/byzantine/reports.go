@@ -12,7 +12,7 @@ const lagNoticeInterval = 2 * time.Second
 
 // sendFalseLagNotice tells the honest members that this node is far behind.
 func (m *machine) sendFalseLagNotice() {
-	if !m.behaviors.hasAny(falseLagNotice) || !m.getEpoch().IsVersion2() || m.now.Before(m.nextLagNoticeAt) {
+	if !m.behaviors.hasAny(falseLagNotice) || m.now.Before(m.nextLagNoticeAt) {
 		return
 	}
 	m.nextLagNoticeAt = m.now.Add(lagNoticeInterval)

@@ -10,7 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// retainedViewCount is how many views, or in version 2 slots, back a Byzantine member remembers honest votes.
+// retainedViewCount is how many slots back a Byzantine member remembers honest votes.
 const retainedViewCount = 16
 
 type signerState struct {
@@ -42,8 +42,8 @@ func (m *machine) observeVotes(from protocol.MemberIndex, message protocol.Messa
 	if !m.behaviors.hasAny(doubleVote) || len(echoed) == 0 {
 		return
 	}
-	// Honest signers of version 2 rarely differ at one position, so one side gets votes for another block.
-	if epoch := m.getEpoch(); epoch.IsVersion2() && slices.Contains(m.splitHonest(epoch.Signers)[1], from) {
+	// Honest signers rarely differ at one position, so one side gets votes for another block.
+	if epoch := m.getEpoch(); slices.Contains(m.splitHonest(epoch.Signers)[1], from) {
 		for index, statement := range echoed {
 			if statement.Kind.HasCheckpoint() {
 				echoed[index].Checkpoint.Block[0]++
@@ -112,7 +112,7 @@ func (m *machine) rewriteVotes(signers []protocol.MemberIndex, message *finality
 	honest := m.selectHonest(signers)
 	for _, vote := range message.Votes {
 		// In version 2, a finalize vote follows the notarize votes of later positions.
-		if vote.Kind != protocol.VoteTieBreak && (vote.View.Compare(m.signer.view) >= 0 || m.getEpoch().IsVersion2()) {
+		if vote.Kind != protocol.VoteTieBreak {
 			m.handleOwnVote(vote.Statement, honest)
 		}
 	}
@@ -130,12 +130,10 @@ func (m *machine) rewriteVotes(signers []protocol.MemberIndex, message *finality
 func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.MemberIndex) {
 	state, view := &m.signer, statement.View
 	skip := protocol.Statement{Kind: protocol.VoteSkip, View: view}
-	if m.getEpoch().IsVersion2() {
-		if statement.Kind == protocol.VoteSkip {
-			return
-		}
-		skip.View.Number = slotvote.GetSkipPosition(slotvote.GetView(view.Number))
+	if statement.Kind == protocol.VoteSkip {
+		return
 	}
+	skip.View.Number = slotvote.GetSkipPosition(slotvote.GetView(view.Number))
 	if m.behaviors.hasAny(earlySkip) && skip.View != state.skippedView {
 		state.skippedView = skip.View
 		m.sendMessage(m.selectHonest(m.getEpoch().Signers), m.signVotes(skip))
@@ -168,10 +166,10 @@ func (m *machine) handleOwnVote(statement protocol.Statement, honest []protocol.
 	}
 }
 
-// requestNextView ends a view of version 2 as a recovering signer would. Requests are rate limited, so the members take turns.
+// requestNextView ends a view as a recovering signer would. Requests are rate limited, so the members take turns.
 func (m *machine) requestNextView(position protocol.View) {
 	view := slotvote.GetView(position.Number)
-	if m.getEpoch().IsVersion2() && m.config.Members[view%uint64(len(m.config.Members))] == m.config.Self {
+	if m.config.Members[view%uint64(len(m.config.Members))] == m.config.Self {
 		position.Number = slotvote.PackPosition(view+1, 0)
 		m.sendMessage(m.selectHonest(m.getEpoch().Signers), &finality.ViewRequest{Position: position})
 	}

@@ -63,7 +63,7 @@ func TestSignersAttestAReleasedBackupAndCompleteItsHistory(t *testing.T) {
 	startNode(t, configs[2])
 	startNode(t, configs[3])
 	waitForStatus(t, restored, "an attested state without a gap", func(status client.StatusReport) bool {
-		return status.State == client.NodeReady && len(status.History.MemberGaps) == 0
+		return status.State == client.NodeStalled && len(status.History.MemberGaps) == 0
 	})
 	require.NoFileExists(t, markerPath)
 	assertMemberTransfers(t, restored, genesis, "member-000", 0)

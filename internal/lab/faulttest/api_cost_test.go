@@ -19,16 +19,10 @@ import (
 )
 
 // BenchmarkAPICost reports the CPU time of a member's node, above that of a node that is no party, per own
-// transfer at 2,000/s and per replayed event. With LINDQVIST_RELEASED_BINARY, it measures that executable instead.
+// transfer at 2,000/s and per replayed event.
 func BenchmarkAPICost(b *testing.B) {
 	b.Setenv("GOMAXPROCS", "2")
-	layout, releasedBinary := devnet.Layout{NodeCount: signerCount, ProtocolVersion: 2}, os.Getenv("LINDQVIST_RELEASED_BINARY")
-	binary := releasedBinary
-	if releasedBinary == "" {
-		binary = buildProductionBinary(b)
-	} else {
-		layout.ProtocolVersion = 1
-	}
+	layout, binary := devnet.Layout{NodeCount: signerCount}, buildProductionBinary(b)
 	network, err := devnet.Open(b.Context(), devnet.Options{Layout: layout})
 	requireNoError(b, err)
 	defer func() { requireNoError(b, network.Stop()) }()
@@ -47,7 +41,7 @@ func BenchmarkAPICost(b *testing.B) {
 	})
 	b.Run("client", func(b *testing.B) {
 		// The client of release 0.1.0 does not coalesce.
-		measureOwnTransfers(b, network.Nodes, client.Config{HTTPClient: client.NewHTTPClient(nil), DisablesCoalescing: releasedBinary != ""})
+		measureOwnTransfers(b, network.Nodes, client.Config{HTTPClient: client.NewHTTPClient(nil)})
 	})
 	b.Run("events", func(b *testing.B) { measureEventReplay(b, network.Nodes) })
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
@@ -77,15 +76,12 @@ func readRepeatedly(path string) func(context.Context, devnet.Node) {
 }
 
 // BenchmarkClientLoad fails if a load takes a node with two cores above 1 GiB, or more than doubles
-// the p99 of a light user. With LINDQVIST_RELEASED_BINARY, it measures that executable instead.
+// the p99 of a light user.
 func BenchmarkClientLoad(b *testing.B) {
 	b.Setenv("GOMAXPROCS", "2")
-	network, err := devnet.Open(b.Context(), devnet.Options{Layout: devnet.Layout{NodeCount: signerCount, ProtocolVersion: protocol.Version1}})
+	network, err := devnet.Open(b.Context(), devnet.Options{Layout: devnet.Layout{NodeCount: signerCount}})
 	requireNoError(b, err)
 	defer func() { requireNoError(b, network.Stop()) }()
-	if releasedBinary := os.Getenv("LINDQVIST_RELEASED_BINARY"); releasedBinary != "" {
-		network.Nodes[0].Command[0] = releasedBinary
-	}
 	requireNoError(b, network.StartAndWait(b.Context()))
 	node, history := network.Nodes[0], make([]client.TransferRequest, 20_000)
 	for index := range history {

@@ -1,7 +1,6 @@
 package faulttest
 
 import (
-	"errors"
 	"os"
 	"testing"
 	"time"
@@ -15,9 +14,8 @@ import (
 func TestRepeatOfExpiredTransferDoesNotPayAfterLostDisk(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	t.Run("version 1", func(t *testing.T) { checkRepeatAfterLostDisk(t, protocol.Version1) })
-	t.Run("version 2", func(t *testing.T) { checkRepeatAfterLostDisk(t, protocol.Version2) })
 	t.Run("version 3", func(t *testing.T) { checkRepeatAfterLostDisk(t, protocol.Version3) })
+	t.Run("version 4", func(t *testing.T) { checkRepeatAfterLostDisk(t, protocol.Version4) })
 }
 
 func checkRepeatAfterLostDisk(t *testing.T, version uint32) {
@@ -39,14 +37,9 @@ func checkRepeatAfterLostDisk(t *testing.T, version uint32) {
 	c.startNodes(t, debtorIndex)
 	transfer.ExpiresAt = time.Time{}
 	repeat, err := debtor.SubmitTransfer(ctx, transfer, wait)
-	problem, _ := errors.AsType[*client.Problem](err)
-	if version >= protocol.Version2 {
-		// The marker holds the attempt, so the node can report it without its own record.
-		if err != nil || repeat.Status != client.StatusExpired || repeat.MarkerPosition == nil {
-			t.Fatalf("repeat %+v with error %v, expected status expired with a marker_position", repeat, err)
-		}
-	} else if problem == nil || problem.Field != "expires_at" {
-		t.Fatalf("repeat %+v with error %v, expected a problem with the field expires_at", repeat, err)
+	// The marker holds the attempt, so the node can report it without its own record.
+	if err != nil || repeat.Status != client.StatusExpired || repeat.MarkerPosition == nil {
+		t.Fatalf("repeat %+v with error %v, expected status expired with a marker_position", repeat, err)
 	}
 
 	transfer.ExpiresAt = time.Now().Add(time.Minute)

@@ -54,7 +54,7 @@ func openPastNode(t *testing.T, node devnet.Node, self protocol.MemberIndex) (*p
 	requireNoError(t, err)
 	n.core, err = consensus.NewCore(consensus.Config{
 		Network: network, Self: self, Signer: protocol.NewSigner(nodeConfig.Keys.Consensus), Peers: loopbackPeers{}, Blocks: n.blocks, State: n.state,
-		StallTimeout: nodeConfig.StallTimeout, MinimumLead: nodeConfig.MinimumLead, Nonce: [16]byte{1},
+		StallTimeout: nodeConfig.StallTimeout, Nonce: [16]byte{1},
 	}, network.StartTime, consensus.StoredState{Head: n.state.GetHead().Summary, VoteLog: votes.Records, IsVoteLogIntact: votes.IsIntact})
 	requireNoError(t, err)
 	return n, protocol.NewSigner(*nodeConfig.Keys.Payment)

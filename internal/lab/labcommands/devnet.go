@@ -27,7 +27,6 @@ func NewDevnetCommand() *cobra.Command {
 	flags.StringVar(&spec.LogDirectory, "log-dir", "", "write the nodes' logs to `DIR` (default: each member's directory)")
 	flags.BoolVar(&spec.ServesProfiles, "pprof", false, "serve pprof from each node, at the URL in its member's "+profileURLFileName)
 	flags.BoolVar(&spec.DisableStallRefusal, "ignore-stalls", false, "keep accepting transfers while finality is stalled")
-	flags.IntVar(&spec.MinimumLead, "minimum-lead", 0, "set consensus.minimum_lead in a new devnet")
 	faultsPath := flags.String("faults", "", "apply the schedule in JSON `FILE`, counted from when all nodes are ready")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		spec.Directory, spec.BalancesFile = shared.Directory, shared.BalancesFile

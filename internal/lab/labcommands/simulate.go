@@ -17,7 +17,7 @@ import (
 
 // searchScenarios draw a whole configuration from each seed. The other scenarios measure latency.
 var searchScenarios = map[string]func(seed uint64) simulator.Config{
-	"random": simulator.NewRandomConfig, "random-version-3": simulator.NewRandomVersion3Config, "adversary": simulator.NewAdversaryConfig,
+	"random": simulator.NewRandomConfig, "adversary": simulator.NewAdversaryConfig,
 }
 
 const defaultSearchSeedCount, defaultLatencySeedCount = 1000, 3
@@ -35,12 +35,12 @@ func NewSimulateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "simulate",
 		Short: "Search for faults or measure latency in the deterministic simulator",
-		Long: "In the scenarios random, random-version-3 and adversary, each seed determines a small network and its faults. The other\n" +
+		Long: "In the scenarios random and adversary, each seed determines a small network and its faults. The other\n" +
 			"scenarios measure latency. Seeds run in parallel on GOMAXPROCS cores. With --seeds 1, a search is traced.",
 		Args: cobra.NoArgs,
 	}
 	flags, latencyFlags := command.Flags(), pflag.NewFlagSet("", pflag.ContinueOnError)
-	flags.StringVar(&scenario.Name, "scenario", "random", "`NAME`: random, random-version-3, adversary, "+strings.Join(simulator.ScenarioNames, ", "))
+	flags.StringVar(&scenario.Name, "scenario", "random", "`NAME`: random, adversary, "+strings.Join(simulator.ScenarioNames, ", "))
 	flags.Uint64Var(&runs.firstSeed, "seed", 0, "first seed")
 	flags.Uint64Var(&runs.seedCount, "seeds", 0, fmt.Sprintf("number of consecutive seeds (default %d for a search, %d for latency)", defaultSearchSeedCount, defaultLatencySeedCount))
 	flags.Uint32Var(&runs.protocolVersion, "protocol-version", 0, "protocol version in genesis (default: the latest for latency, and drawn from the seed for a search)")

@@ -18,7 +18,7 @@ func TestSlotParametersGiveValidGenesis(t *testing.T) {
 		{SlotParameters{K: 8}, 8, 400},
 		{SlotParameters{K: 200}, 200, 1000},
 	} {
-		genesis := protocoltest.NewVersion1Fixture(4, 4, 4).Genesis
+		genesis := protocoltest.NewFixture(4, 4, 4).Genesis
 		parameters := &genesis.Configuration.Parameters
 		if err := test.overrides.Apply(&genesis.Timing, parameters); err != nil {
 			t.Fatal(err)
@@ -31,7 +31,7 @@ func TestSlotParametersGiveValidGenesis(t *testing.T) {
 
 func TestSlotParametersRefuseInvalidValues(t *testing.T) {
 	for _, overrides := range []SlotParameters{{SlotDuration: 1500 * time.Microsecond}, {SlotDuration: -time.Second}, {ProducersPerSlot: -1}, {K: -1}} {
-		genesis := protocoltest.NewVersion1Fixture(4, 4, 4).Genesis
+		genesis := protocoltest.NewFixture(4, 4, 4).Genesis
 		if overrides.Apply(&genesis.Timing, &genesis.Configuration.Parameters) == nil {
 			t.Errorf("%+v: expected an error", overrides)
 		}

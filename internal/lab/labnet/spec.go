@@ -52,8 +52,6 @@ type Spec struct {
 	// DisableStallRefusal starts each node with --ignore-stalls.
 	DisableStallRefusal bool
 
-	// These apply when Directory is created.
-	MinimumLead         int
 	Retention           time.Duration
 	MaxReplayEntryCount uint64
 	VoteDissemination   voterelay.Mode
@@ -105,7 +103,6 @@ func (s *Spec) buildOptions() devnet.Options {
 
 func (s *Spec) adjustConfig(directory string, file *config.File) error {
 	file.Consensus.VoteDissemination = s.VoteDissemination.String()
-	file.Consensus.MinimumLead = cmp.Or(s.MinimumLead, file.Consensus.MinimumLead)
 	file.History.MaxReplayEntries = cmp.Or(s.MaxReplayEntryCount, file.History.MaxReplayEntries)
 	if s.Retention != 0 {
 		file.History.Retention = s.Retention.String()

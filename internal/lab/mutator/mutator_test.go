@@ -25,7 +25,7 @@ func TestCertificateIsWrappedInTypesThatWereNeverObserved(t *testing.T) {
 			actual = append(actual, carrierType.Name())
 		}
 	}
-	for _, expected := range []string{"CertificateMessage", "RestartReply", "SplitMessage"} {
+	for _, expected := range []string{"CertificateMessage", "RestartReply", "NominationMessage"} {
 		if !slices.Contains(actual, expected) {
 			t.Errorf("the carriers are %v, expected %s among them", actual, expected)
 		}

@@ -122,10 +122,10 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 	for _, name := range slices.Concat(byzantine.Attacks, byzantine.CoordinationAttacks) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, version := range slotVoteVersions {
+			for _, version := range liveVersions {
 				expected, actual := expectedTraces[name], traceAttack(t, name, version, 1)
 				// A revelation needs a split of the honest votes, which some schedules lack.
-				for seed := uint64(2); seed <= 3 && version == protocol.Version3 && expected.hasRevelation && !actual.hasRevelation; seed++ {
+				for seed := uint64(2); seed <= 3 && expected.hasRevelation && !actual.hasRevelation; seed++ {
 					actual = traceAttack(t, name, version, seed)
 				}
 				if actual != expected {
@@ -136,16 +136,20 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 	}
 }
 
-// Version 1 follows a nominator in every view on harsh, and never on a healthy wan.
+// Signers follow a nominator after a pause of too many of them, and never on a healthy network.
 func TestOrderingShowsWhenANominatorDecides(t *testing.T) {
 	t.Parallel()
-	for network, expectedNominator := range map[string]bool{"wan": false, "harsh": true} {
-		actual := runOrFail(t, newScenarioConfig(t, Scenario{Name: "steady", Network: network, Duration: 8 * time.Second}, protocol.Version1)).Ordering
-		if (actual.NominatedViews.GetPercent() > 50) != expectedNominator || (actual.DisplacedBlocks.GetPercent() > 10) != expectedNominator {
-			t.Errorf("%s: %+v, expected many nominated views and displaced blocks: %t", network, actual, expectedNominator)
+	for _, hasPause := range []bool{false, true} {
+		config := newScenarioConfig(t, Scenario{Name: "steady", Duration: quorumPause}, protocol.LatestVersion)
+		if hasPause {
+			config.Faults = []Fault{{Kind: FaultPause, At: faultStart, Duration: 8 * time.Second, Members: listMemberRange(10, 6)}}
 		}
-		if actual.UncitedTipBlocks.Total == 0 || actual.UncitedTipBlocks.Count > 0 || actual.ReversedTransfers.Count == 0 {
-			t.Errorf("%s: %+v, expected reversals, and blocks that cite every tip", network, actual)
+		actual := runOrFail(t, config).Ordering
+		if (actual.NominatedViews.Count > 0) != hasPause {
+			t.Errorf("%+v, expected nominated views: %t", actual, hasPause)
+		}
+		if !hasPause && (actual.UncitedTipBlocks.Total == 0 || actual.UncitedTipBlocks.Count > 0 || actual.DisplacedBlocks.GetPercent() > 10) {
+			t.Errorf("%+v, expected few displaced blocks, and blocks that cite every tip", actual)
 		}
 	}
 }
@@ -153,7 +157,7 @@ func TestOrderingShowsWhenANominatorDecides(t *testing.T) {
 // The replay without anchors must accept the blocks that exceed the base size limit.
 func TestOrderingAcceptsBlocksAboveTheBaseSizeLimit(t *testing.T) {
 	t.Parallel()
-	config := newScenarioConfig(t, Scenario{Name: "max-size", Duration: 4 * time.Second}, protocol.Version2)
+	config := newScenarioConfig(t, Scenario{Name: "max-size", Duration: 4 * time.Second}, protocol.LatestVersion)
 	if actual := runOrFail(t, config).Ordering.DisplacedBlocks; actual.Total == 0 || actual.Count == actual.Total {
 		t.Errorf("displaced blocks: %+v, expected some blocks to keep their position", actual)
 	}

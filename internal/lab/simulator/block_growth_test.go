@@ -11,7 +11,7 @@ import (
 func TestBlocksGrowToCarryALoadAboveTheBaseLimit(t *testing.T) {
 	const blocksPerSecond, baseTransfersPerSecond, restartTime = 10, 200, 16 * time.Second
 	result, err := Run(Config{
-		MemberCount: 8, ProducerCount: 7, SignerCount: 7, ProtocolVersion: protocol.Version2, GetRoundTripTime: GetNamedNetwork(labnet.NetworkWAN),
+		MemberCount: 8, ProducerCount: 7, SignerCount: 7, GetRoundTripTime: GetNamedNetwork(labnet.NetworkWAN),
 		Duration: 24 * time.Second, RecoveryTimeout: 60 * time.Second, TransfersPerSecond: baseTransfersPerSecond * 13 / 10,
 		OperationSizeBytes: protocol.MaxBatchSizeBytes * blocksPerSecond / baseTransfersPerSecond,
 		AdjustGenesis: func(genesis *protocol.Genesis) {

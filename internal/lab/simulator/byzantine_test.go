@@ -22,11 +22,8 @@ import (
 // attackRecord is the result of a run, with what the Byzantine members were seen to send.
 type attackRecord struct {
 	Result
-	// oldNominationCount counts own nominations over three slots below the best block, and lateVoteCount the
-	// notarize votes that go to one signer alone.
-	oldNominationCount, lateVoteCount, historyResponseCount, wrappedCertificateCount uint64
-	// doubleVoteCount counts the messages to other signers with a finalize vote and a skip vote of one view.
-	doubleVoteCount uint64
+	// oldNominationCount counts own nominations over three slots below the best block.
+	oldNominationCount, historyResponseCount, wrappedCertificateCount uint64
 	// conflictingVoteCount and conflictingNominationCount count those that differ from an earlier one of their sender and position.
 	conflictingVoteCount, conflictingNominationCount uint64
 	// unknownBlockVoteCount counts the notarize votes for a block that their sender lacks, and revelationCount the
@@ -40,16 +37,14 @@ type attackRecord struct {
 // quorumPause is how long the setting "nominations" has no quorum of honest signers.
 const quorumPause = 15 * time.Second
 
-// runAttack runs ten nodes of which three have fault. For the behaviors that need it, every regular
-// view is split, or five plain members are cut off and then fetch history, or two honest signers
+// runAttack runs ten nodes of which three have fault. For the behaviors that need it,
+// five plain members are cut off and then fetch history, or two honest signers
 // pause until the nominators take turns.
 func runAttack(t *testing.T, version uint32, seed uint64, fault, setting string) attackRecord {
 	var record attackRecord
 	config := newAttackConfig(seed, "wan", fault, 10, 10, 30*time.Second)
 	config.TransfersPerSecond = 20
 	switch setting {
-	case "split views":
-		config.SplitsRegularViews = true
 	case "nominations":
 		config.Faults = []Fault{{Kind: FaultPause, At: faultStart, Duration: quorumPause, Members: listMemberRange(8, 2)}}
 	case "catch-up":
@@ -94,12 +89,6 @@ func (r *attackRecord) observeHooks(self protocol.MemberIndex, hooks Hooks) Hook
 				r.oldNominationCount++
 			}
 		case *finality.VoteMessage:
-			if len(envelope.Recipients) == 1 && envelope.Recipients[0] != self && message.Votes[0].Kind == protocol.VoteNotarize {
-				r.lateVoteCount++
-			}
-			if len(envelope.Recipients) > 1 && isDoubleVote(message.Votes) {
-				r.doubleVoteCount++
-			}
 			if vote := message.Votes[0]; vote.Kind == protocol.VoteNotarize && vote.Signer == self {
 				countConflict(&r.conflictingVoteCount, votedBlocks, vote.View, vote.Checkpoint.Block)
 				if core.GetDAG().GetBlock(vote.Checkpoint.Block) == nil {
@@ -128,10 +117,6 @@ func (r *attackRecord) observeHooks(self protocol.MemberIndex, hooks Hooks) Hook
 	}
 }
 
-func isDoubleVote(votes []protocol.Vote) bool {
-	return len(votes) == 2 && votes[0].View == votes[1].View && votes[0].Kind == protocol.VoteFinalize && votes[1].Kind == protocol.VoteSkip
-}
-
 // attackEffect is a count that an attack must raise above that of the same run with a control fault.
 type attackEffect struct {
 	setting, control string
@@ -139,49 +124,34 @@ type attackEffect struct {
 }
 
 var attackEffects = map[string]attackEffect{
-	"equivocate":           {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
-	"equivocation-flood":   {"", "healthy", func(r attackRecord) int64 { return int64(min(r.EvidenceCount, r.DroppedBlockCount)) }},
-	"withhold-blocks":      {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestTimeoutCount) }},
-	"withhold-shards":      {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount / 100) }},
-	"partial-delivery":     {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount / 100) }},
-	"late-branch":          {"", "healthy", func(r attackRecord) int64 { return int64(r.LargestReorganization) }},
-	"periodic-late-branch": {"", "late-branch", func(r attackRecord) int64 { return int64(r.LargestReorganization) }},
-	"balance":              {"", "silent", func(r attackRecord) int64 { return int64(r.AnchorOverrideCount + r.SkippedViewCount) }},
-	"stale-parents":        {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
-	"backfill":             {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
-	"censor":               {"", "healthy", func(r attackRecord) int64 { return int64(r.OmissionCount / 20) }},
-	"full-blocks":          {"", "healthy", func(r attackRecord) int64 { return int64(r.ExecutedOperationCount / 1e6) }},
-	"invalid-blocks":       {"", "healthy", func(r attackRecord) int64 { return int64(r.InvalidBlockCount) }},
-	"silent":               {"", "censor", func(r attackRecord) int64 { return -int64(r.FinalBlockCount / 100) }},
-	"double-vote":          {"", "censor", func(r attackRecord) int64 { return int64(r.doubleVoteCount / 100) }},
-	// With the Byzantine members' votes in, one dissenting honest signer ends a view early instead of at its timeout.
-	"invalid-vote":          {"split views", "silent", func(r attackRecord) int64 { return int64(r.EarlySkipCount) }},
-	"split-nomination":      {"split views", "balance", func(r attackRecord) int64 { return int64(r.DemotionCount) }},
-	"stale-nomination":      {"split views", "split-nomination", func(r attackRecord) int64 { return int64(r.oldNominationCount) }},
-	"late-notarization":     {"split views", "balance", func(r attackRecord) int64 { return int64(r.lateVoteCount) }},
-	"late-vote":             {"", "healthy", func(r attackRecord) int64 { return -int64(r.ViewCount / 20) }},
+	"equivocate":            {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
+	"equivocation-flood":    {"", "healthy", func(r attackRecord) int64 { return int64(min(r.EvidenceCount, r.DroppedBlockCount)) }},
+	"withhold-blocks":       {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestTimeoutCount) }},
+	"withhold-shards":       {"", "censor", func(r attackRecord) int64 { return int64(r.announcementCount / 10) }},
+	"partial-delivery":      {"", "censor", func(r attackRecord) int64 { return int64(r.partialDeliveryCount / 10) }},
+	"late-branch":           {"", "healthy", func(r attackRecord) int64 { return int64(r.LargestReorganization) }},
+	"periodic-late-branch":  {"", "late-branch", func(r attackRecord) int64 { return int64(r.LargestReorganization) }},
+	"balance":               {"", "silent", func(r attackRecord) int64 { return int64(r.AnchorOverrideCount + r.SkippedViewCount) }},
+	"stale-parents":         {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
+	"backfill":              {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
+	"censor":                {"", "healthy", func(r attackRecord) int64 { return int64(r.OmissionCount / 20) }},
+	"full-blocks":           {"", "healthy", func(r attackRecord) int64 { return int64(r.ExecutedOperationCount / 1e6) }},
+	"invalid-blocks":        {"", "healthy", func(r attackRecord) int64 { return int64(r.InvalidBlockCount) }},
+	"silent":                {"", "censor", func(r attackRecord) int64 { return -int64(r.FinalBlockCount / 100) }},
+	"double-vote":           {"", "censor", func(r attackRecord) int64 { return int64(r.conflictingVoteCount / 100) }},
+	"invalid-vote":          {"", "silent", func(r attackRecord) int64 { return int64(r.unknownBlockVoteCount / 100) }},
+	"split-nomination":      {"nominations", "balance", func(r attackRecord) int64 { return int64(r.conflictingNominationCount) }},
+	"stale-nomination":      {"nominations", "balance", func(r attackRecord) int64 { return int64(r.oldNominationCount) }},
+	"late-notarization":     {"", "balance", func(r attackRecord) int64 { return int64(r.revelationCount) }},
+	"late-vote":             {"", "healthy", func(r attackRecord) int64 { return r.GetLatency(500, faultStart, forever).Milliseconds() / 20 }},
 	"false-history":         {"catch-up", "healthy", func(r attackRecord) int64 { return int64(r.RejectedHistoryCount) }},
 	"stall-history":         {"catch-up", "censor", func(r attackRecord) int64 { return -int64(r.historyResponseCount) }},
 	"request-flood":         {"", "healthy", func(r attackRecord) int64 { return int64(r.RefusedRequestCount / 100) }},
 	"withhold-certificates": {"", "censor", func(r attackRecord) int64 { return int64(r.wrappedCertificateCount) }},
-	"sponsor-equivocations": {"", "healthy", func(r attackRecord) int64 { return int64(min(r.EvidenceCount, r.RequestedBlockCount/100)) }},
+	"sponsor-equivocations": {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
 	"invent-parents":        {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount / 100) }},
 	"mixed-all":             {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount/100 + r.EvidenceCount) }},
 	"mixed":                 {"", "healthy", func(r attackRecord) int64 { return int64(r.RequestedBlockCount/100 + r.EvidenceCount) }},
-}
-
-// version2AttackEffects replaces the counts that version 2 lacks, since it has no views that fail, and those that
-// its quarantine of late producers keeps low.
-var version2AttackEffects = map[string]attackEffect{
-	"withhold-shards":       {"", "censor", func(r attackRecord) int64 { return int64(r.announcementCount / 10) }},
-	"partial-delivery":      {"", "censor", func(r attackRecord) int64 { return int64(r.partialDeliveryCount / 10) }},
-	"sponsor-equivocations": {"", "healthy", func(r attackRecord) int64 { return int64(r.EvidenceCount) }},
-	"double-vote":           {"", "censor", func(r attackRecord) int64 { return int64(r.conflictingVoteCount / 100) }},
-	"invalid-vote":          {"", "silent", func(r attackRecord) int64 { return int64(r.unknownBlockVoteCount / 100) }},
-	"late-vote":             {"", "healthy", func(r attackRecord) int64 { return r.GetLatency(500, faultStart, forever).Milliseconds() / 20 }},
-	"late-notarization":     {"", "balance", func(r attackRecord) int64 { return int64(r.revelationCount) }},
-	"split-nomination":      {"nominations", "balance", func(r attackRecord) int64 { return int64(r.conflictingNominationCount) }},
-	"stale-nomination":      {"nominations", "balance", func(r attackRecord) int64 { return int64(r.oldNominationCount) }},
 }
 
 func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
@@ -194,9 +164,6 @@ func checkEveryAttack(t *testing.T, version uint32) {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()
 			effect, seedCount := attackEffects[behavior], uint64(1)
-			if replacement, isReplaced := version2AttackEffects[behavior]; isReplaced && version >= protocol.Version2 {
-				effect = replacement
-			}
 			if effect.setting == "nominations" {
 				seedCount = 4 // A run has few turns, and a third of them are a Byzantine member's.
 			}
@@ -244,24 +211,6 @@ func TestTimelyDoubleVotesBecomeEvidence(t *testing.T) {
 	})
 }
 
-// The control behaves the same, except that it nominates one block. Its late blocks also cause some demotions.
-func TestSplitNominationsDemoteEveryByzantineNominator(t *testing.T) {
-	testtier.RequireFull(t)
-	t.Parallel()
-	var attackedCount, controlCount uint64
-	for seed := uint64(1); seed <= 8; seed++ {
-		attacked := runAttack(t, protocol.Version1, seed, "split-nomination", "split views")
-		require.Len(t, attacked.DemotedSigners, 7)
-		for _, demoted := range attacked.DemotedSigners {
-			require.Subset(t, demoted, listFaultyThird(10, 10), "seed %d", seed)
-		}
-		attackedCount += attacked.DemotionCount
-		controlCount += runAttack(t, protocol.Version1, seed, "balance", "split views").DemotionCount
-	}
-	t.Logf("%d demotions with the split, and %d without", attackedCount, controlCount)
-	require.Greater(t, 2*attackedCount, 3*controlCount)
-}
-
 // A third of the signers can hold the anchor only by luck, so one honest signer is paused too.
 func TestLateBranchReordersSecondsOfTransfers(t *testing.T) {
 	testtier.RequireFull(t)
@@ -280,21 +229,6 @@ func checkLateBranch(t *testing.T, version uint32) {
 	if latency := result.GetLatency(990, faultStart-onsetDuration, forever); latency > 6*time.Second {
 		t.Errorf("p99 is %s of simulated time, expected at most 6 s", latency)
 	}
-}
-
-// Views that fail by early skips last a round trip, so on a LAN many windows pass within one timeout.
-func TestTieBreakWindowsFollowFastSplitViews(t *testing.T) {
-	testtier.RequireFull(t)
-	t.Parallel()
-	config := newAttackConfig(1, "lan", "healthy", 5, 5, 0)
-	config.GetRoundTripTime = func(_, _ protocol.MemberIndex) time.Duration { return 4 * time.Millisecond }
-	config.SplitsRegularViews, config.SplitsAt, config.BypassesVoteLimits = true, 0, true
-	config.TransfersPerSecond, config.LateMessagesPerMille, config.Duration = 5, 0, 30*time.Second
-	if result := runOrFail(t, config); result.ViewCount < 5*2048 {
-		t.Errorf("five signers started %d views, expected each to pass two windows of 1,024", result.ViewCount)
-	}
-	config.BypassesVoteLimits = false // A node's limits slow the views down, and must not stop finality.
-	runOrFail(t, config)
 }
 
 // The Byzantine members are a third of both committees, and attack while each replaces the other.

@@ -79,7 +79,7 @@ func TestWrongClocksCostTimeOnlyWhileTheyAreWrong(t *testing.T) {
 }
 
 func TestSignerFollowsACertifiedTimeThatNoQuorumReports(t *testing.T) {
-	for _, version := range []uint32{protocol.Version1, protocol.Version2} {
+	for _, version := range liveVersions {
 		// Members 0 to 2 finalize a future slot. Member 0 stops before member 3 can measure their times.
 		config := newWANConfig(4, 4, 4, 15*time.Second, newClockStep(0, 3, time.Hour, 2, 9), newRestart(0, 3, 3),
 			Fault{Kind: FaultPartition, Members: listMemberRange(3, 1), At: time.Second, Duration: 7 * time.Second},
@@ -93,7 +93,8 @@ func TestSignerFollowsACertifiedTimeThatNoQuorumReports(t *testing.T) {
 
 func TestSignersFollowAFutureNotarizationThatIsNotFinal(t *testing.T) {
 	// The outage starts at several times, so that one falls between a notarization and its finalization.
-	for version, firstOutageTime := range map[uint32]time.Duration{protocol.Version1: 5 * time.Second, protocol.Version2: 4300 * time.Millisecond} {
+	const firstOutageTime = 4300 * time.Millisecond
+	for _, version := range liveVersions {
 		for delay := time.Duration(0); delay <= 400*time.Millisecond; delay += 100 * time.Millisecond {
 			config := newWANConfig(4, 4, 4, 12*time.Second, newClockStep(0, 4, time.Hour, 2, 8), newRestart(0, 4, 3),
 				Fault{Kind: FaultPowerLoss, Members: listMemberRange(0, 4), At: firstOutageTime + delay, Duration: 5 * time.Second})
@@ -109,7 +110,7 @@ func TestCheckerAcceptsAVoteBelowTheVotersFinalBlockAfterPruning(t *testing.T) {
 	// The outage exceeds the retention, so the first finalization after it prunes the last committed block.
 	config := newWANConfig(4, 4, 4, 25*time.Second,
 		Fault{Kind: FaultPowerLoss, Members: listMemberRange(0, 4), At: 3 * time.Second, Duration: 17 * time.Second}, newClockStep(0, 2, -day, 5, 21))
-	config.Seed, config.ProtocolVersion, config.GetRoundTripTime = 6, protocol.Version2, GetNamedNetwork("lan")
+	config.Seed, config.ProtocolVersion, config.GetRoundTripTime = 6, protocol.LatestVersion, GetNamedNetwork("lan")
 	config.AdjustGenesis = func(genesis *protocol.Genesis) { genesis.Timing.MergeDepthMs, genesis.Timing.EpochGraceMs = 4000, 2000 }
 	checkStall(t, runOrFail(t, config), 3*time.Second, 20*time.Second)
 }

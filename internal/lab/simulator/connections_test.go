@@ -13,7 +13,7 @@ import (
 
 func TestMessagesUseTheConnectionsOfTheTransport(t *testing.T) {
 	const producer, signer, plainMember, neighbor, roundTripTime = 0, 4, 6, 1, 100 * time.Millisecond
-	s := &simulation{fixture: protocoltest.NewVersion1Fixture(7, 4, 5)}
+	s := &simulation{fixture: protocoltest.NewFixture(7, 4, 5)}
 	s.GetRoundTripTime = func(_, _ protocol.MemberIndex) time.Duration { return roundTripTime }
 	for member := range protocol.MemberIndex(7) {
 		node := newNode(s, member)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
@@ -20,7 +19,6 @@ func runSeedsOnHarsh(t *testing.T, scenario Scenario, seedCount uint64, test fun
 			t.Parallel()
 			config, err := scenario.NewConfig(seed)
 			require.NoError(t, err)
-			config.ProtocolVersion = protocol.LatestVersion
 			test(t, config)
 		})
 	}
@@ -36,15 +34,6 @@ func TestCoordinationEndsAfterAPause(t *testing.T) {
 		result := runOrFail(t, config)
 		require.Greater(t, result.GetLatency(500, faultStart+10*time.Second, faultStart+20*time.Second), 2500*time.Millisecond, "the median while coordinating")
 		checkLatencyLimit(t, result, 990, faultStart+finalityPause.Duration+30*time.Second, 2500*time.Millisecond)
-	})
-}
-
-func TestFalsePreferencesDoNotDelayANetworkWithUncoordinatedSigners(t *testing.T) {
-	testtier.RequireFull(t)
-	scenario := Scenario{Name: "byzantine", Behaviors: []string{"false-reports-large"}, MemberCount: 25, TransfersPerSecond: 100, Duration: 30 * time.Second}
-	runSeedsOnHarsh(t, scenario, 3, func(t *testing.T, config Config) {
-		config.ProtocolVersion, config.UncoordinatedMembers, config.Faults = protocol.Version2, listMemberRange(17, 8), []Fault{finalityPause}
-		checkLatencyLimit(t, runWithinPromisedLatency(t, config), 500, faultStart+10*time.Second, 3*time.Second)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
-	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
 )
@@ -31,7 +30,7 @@ func (p *process) isEarlyVote(message protocol.Message) bool {
 	if message.GetType().GetRange() != protocol.FirstFinalityMessageType {
 		return false
 	}
-	votes, isVotes := voterelay.UnwrapMessage(protocol.AssumeVerified(message)).GetMessage().(*finality.VoteMessage)
+	votes, isVotes := message.(*finality.VoteMessage)
 	return isVotes && slices.ContainsFunc(votes.Votes, func(vote protocol.Vote) bool { return vote.View.Epoch > p.core.GetEpochNumber() })
 }
 

@@ -83,6 +83,6 @@ func measureDissemination(b *testing.B, newConfig func(seed uint64) Config) {
 	}
 	reportLatency(b, &pooled)
 	for unit, total := range totals {
-		b.ReportMetric(float64(total)/float64(pooled.ViewCount), unit)
+		b.ReportMetric(float64(total)/float64(pooled.FinalizationCount), unit)
 	}
 }

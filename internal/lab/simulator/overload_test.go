@@ -19,7 +19,7 @@ const startupTime = 4 * time.Second
 // newOverloadConfig has 16 signers and producers. For 30 s, the four other members raise the load to twice the capacity.
 func newOverloadConfig(slowCount int) Config {
 	return Config{
-		MemberCount: 20, ProducerCount: 16, SignerCount: 16, ProtocolVersion: protocol.Version2, GetRoundTripTime: GetNamedNetwork(labnet.NetworkWAN),
+		MemberCount: 20, ProducerCount: 16, SignerCount: 16, GetRoundTripTime: GetNamedNetwork(labnet.NetworkWAN),
 		Duration: 48 * time.Second, RecoveryTimeout: 60 * time.Second, TransfersPerSecond: 50, OperationSizeBytes: 20_000,
 		Overload: Overload{
 			At: 8 * time.Second, Duration: 30 * time.Second, Members: listMemberRange(16, 4), TransfersPerSecond: 2*overloadCapacity - 50,

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
@@ -22,12 +21,12 @@ func runWithinPromisedLatency(t *testing.T, config Config) Result {
 	return result
 }
 
-// requirePromisedLatency runs three seeds of scenario on harsh, in each of slotVoteVersions. maxSettledLatency bounds
+// requirePromisedLatency runs three seeds of scenario on harsh, in each of liveVersions. maxSettledLatency bounds
 // the p99 from 20 s after the fault on.
 func requirePromisedLatency(t *testing.T, scenario Scenario, maxSettledLatency time.Duration) {
 	scenario.Network, scenario.Duration = "harsh", 40*time.Second
 	scenario.ProducerCount, scenario.SignerCount = scenario.MemberCount, scenario.MemberCount
-	for _, version := range slotVoteVersions {
+	for _, version := range liveVersions {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			for seed := range uint64(3) {
 				config, err := scenario.NewConfig(seed)
@@ -76,7 +75,6 @@ func TestAttacksOnManyProducersKeepThePromisedLatencyFromTheirOnset(t *testing.T
 				t.Parallel()
 				config, err := scenario.NewConfig(seed)
 				require.NoError(t, err)
-				config.ProtocolVersion = protocol.LatestVersion
 				runWithinPromisedLatency(t, config)
 			})
 		}

@@ -12,16 +12,14 @@ import (
 )
 
 // parameterVariant is one row of journal/parameters.md. A k of 0 is the default, or the honest anticone size.
-type parameterVariant struct{ slotMs, producersPerSlot, k, lead int }
+type parameterVariant struct{ slotMs, producersPerSlot, k int }
 
 var parameterVariants = []parameterVariant{
-	{200, 2, 0, 2},
-	{100, 2, 0, 2}, {400, 2, 0, 2},
-	{200, 1, 0, 2}, {200, 4, 0, 2},
-	{200, 2, 2, 2}, {200, 2, 4, 2}, {200, 2, 8, 2}, {200, 2, 128, 2},
-	{200, 2, 0, 1}, {200, 2, 0, 3},
-	{100, 1, 0, 1}, {100, 1, 0, 2}, {100, 1, 0, 3}, {100, 2, 0, 3}, {400, 4, 0, 2},
-	{200, 1, 0, 1}, {200, 1, 0, 3},
+	{200, 2, 0},
+	{100, 2, 0}, {400, 2, 0},
+	{200, 1, 0}, {200, 4, 0},
+	{200, 2, 2}, {200, 2, 4}, {200, 2, 8}, {200, 2, 128},
+	{100, 1, 0}, {400, 4, 0},
 }
 
 // BenchmarkParameters reports latency against skipped views, red blocks and anchor overrides, with 100
@@ -31,7 +29,7 @@ func BenchmarkParameters(b *testing.B) {
 		{"wan", "healthy"}, {"wan", "crash"}, {"wan", "mixed"}, {"wan", "equivocate"}, {"harsh", "healthy"}, {"harsh", "crash"}, {"harsh", "mixed"},
 	} {
 		for _, variant := range parameterVariants {
-			name := fmt.Sprintf("%s/%s/slot%d-producers%d-k%d-lead%d", scenario[0], scenario[1], variant.slotMs, variant.producersPerSlot, variant.k, variant.lead)
+			name := fmt.Sprintf("%s/%s/slot%d-producers%d-k%d", scenario[0], scenario[1], variant.slotMs, variant.producersPerSlot, variant.k)
 			b.Run(name, func(b *testing.B) { measureParameters(b, scenario[0], scenario[1], variant) })
 		}
 	}
@@ -43,7 +41,7 @@ func measureParameters(b *testing.B, network, fault string, variant parameterVar
 	var worstP99 time.Duration
 	for seed := uint64(1); b.Loop(); seed++ {
 		config := newAttackConfig(seed, network, fault, 50, 100, time.Minute)
-		config.MinimumLead, config.VoteDissemination = variant.lead, voterelay.ModeDirect
+		config.VoteDissemination = voterelay.ModeDirect
 		config.AdjustGenesis = func(genesis *protocol.Genesis) {
 			if err := slots.Apply(&genesis.Timing, &genesis.Configuration.Parameters); err != nil {
 				b.Fatal(err)
@@ -59,13 +57,13 @@ func measureParameters(b *testing.B, network, fault string, variant parameterVar
 	reportLatency(b, &pooled)
 	b.ReportMetric(worstP99.Seconds(), "worst-p99-s")
 	b.ReportMetric(100*float64(pooled.RedBlockCount)/float64(pooled.FinalBlockCount), "red-%")
-	b.ReportMetric(100*float64(pooled.AnchorOverrideCount)/float64(pooled.ViewCount), "override-%")
-	b.ReportMetric(100*float64(pooled.TieBreakViewCount)/float64(pooled.ViewCount), "tie-break-%")
+	b.ReportMetric(100*float64(pooled.AnchorOverrideCount)/float64(pooled.FinalizationCount), "override-%")
+	b.ReportMetric(100*float64(pooled.TieBreakViewCount)/float64(pooled.FinalizationCount), "tie-break-%")
 	b.ReportMetric(float64(len(pooled.CommitTimes))/float64(b.N)/(faultStart+time.Minute).Seconds(), "checkpoints/s")
 }
 
 func reportLatency(b *testing.B, pooled *Result) {
 	b.ReportMetric(pooled.GetLatency(500, faultStart-onsetDuration, math.MaxInt64).Seconds(), "p50-s")
 	b.ReportMetric(pooled.GetLatency(990, faultStart-onsetDuration, math.MaxInt64).Seconds(), "p99-s")
-	b.ReportMetric(100*float64(pooled.SkippedViewCount)/float64(pooled.ViewCount), "skipped-%")
+	b.ReportMetric(100*float64(pooled.SkippedViewCount)/float64(pooled.FinalizationCount), "skipped-%")
 }

@@ -8,21 +8,14 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestFinalityResumesWhenOnlyLateProducersAreLeft(t *testing.T) {
-	t.Parallel()
-	versiontest.RunOnVersions(t, checkFinalityResumesWhenOnlyLateProducersAreLeft)
-}
-
-func checkFinalityResumesWhenOnlyLateProducersAreLeft(t *testing.T) {
 	t.Parallel()
 	const crashTime = 10 * time.Second
 	config := newWANConfig(16, 7, 16, 35*time.Second,
 		Fault{Kind: FaultPause, At: 4 * time.Second, Duration: 2 * time.Second, Members: listMemberRange(0, 2)},
 		Fault{Kind: FaultPowerLoss, At: crashTime, Duration: forever, Members: listMemberRange(2, 5)})
-	config.ProtocolVersion = versiontest.SelectVersion(t, protocol.Version2)
 	result := runOrFail(t, config)
 	require.Less(t, result.GetLatency(1000, crashTime+10*time.Second, forever), 3*time.Second)
 	require.Zero(t, countBetween(result.RefusalTimes, crashTime+12*time.Second, forever))
@@ -31,13 +24,8 @@ func checkFinalityResumesWhenOnlyLateProducersAreLeft(t *testing.T) {
 func TestLagNoticesAndFalseReportsDoNotPreventAQuarantine(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	versiontest.RunOnVersions(t, checkLagNoticesAndFalseReportsDoNotPreventAQuarantine)
-}
-
-func checkLagNoticesAndFalseReportsDoNotPreventAQuarantine(t *testing.T) {
-	t.Parallel()
 	scenario := Scenario{Name: "byzantine", Behaviors: []string{"false-reports-large"}, Duration: 30 * time.Second}
-	result := runOrFail(t, newScenarioConfig(t, scenario, versiontest.SelectVersion(t, protocol.Version2)))
+	result := runOrFail(t, newScenarioConfig(t, scenario, protocol.LatestVersion))
 	require.Less(t, result.GetLatency(990, faultStart+10*time.Second, forever), 3*time.Second)
 }
 
@@ -49,7 +37,6 @@ func TestFalseInventoriesAndWithheldBlocksCauseNoRefusal(t *testing.T) {
 		MemberCount: 25, ProducerCount: 25, SignerCount: 25, TransfersPerSecond: 8000,
 	}.NewConfig(1)
 	require.NoError(t, err)
-	config.ProtocolVersion = protocol.Version2
 	result := runOrFail(t, config)
 	require.Zero(t, result.CountScenarioRefusals())
 	require.Less(t, result.GetScenarioLatency(990), 12*time.Second)

@@ -23,26 +23,18 @@ type scenarioGenerator struct {
 // NewRandomConfig returns a small network with random faults, all derived from seed. The Byzantine members, and
 // the nodes that lose their disks, stay within a third of the signers, so the run must be safe
 // throughout and live after the faults end.
-// It runs protocol version 1 or 2.
+// Half of the networks start on the previous protocol version, and activate the latest one by vote.
 func NewRandomConfig(seed uint64) Config {
-	g := drawScenario(seed, slices.Concat(byzantine.Behaviors, byzantine.Attacks))
-	g.drawProtocolVersion()
-	return g.config
-}
-
-// NewRandomVersion3Config is NewRandomConfig for protocol version 3, which half of the networks activate by vote. It also
-// draws from byzantine.CoordinationAttacks.
-func NewRandomVersion3Config(seed uint64) Config {
-	g := drawScenario(seed, slices.Concat(byzantine.Behaviors, byzantine.Attacks, byzantine.CoordinationAttacks))
-	g.config.ProtocolVersion = []uint32{protocol.Version1, protocol.Version2, protocol.Version3, protocol.Version3}[g.IntN(4)]
-	if g.config.ProtocolVersion != protocol.Version3 {
-		g.drawActivation(protocol.Version3)
+	g := drawScenario(seed)
+	if g.IntN(4) < 2 {
+		g.config.ProtocolVersion = protocol.OldestLiveVersion
+		g.drawActivation(protocol.LatestVersion)
 	}
 	return g.config
 }
 
-// drawScenario draws everything but the protocol version. Byzantine members show some of behaviorNames.
-func drawScenario(seed uint64, behaviorNames []string) *scenarioGenerator {
+// drawScenario draws everything but the protocol version.
+func drawScenario(seed uint64) *scenarioGenerator {
 	g := &scenarioGenerator{Rand: rand.New(rand.NewPCG(seed, 2))}
 	signerCount := []int{4, 4, 4, 5, 7, 7}[g.IntN(6)]
 	memberCount := signerCount + g.IntN(3)
@@ -52,9 +44,10 @@ func drawScenario(seed uint64, behaviorNames []string) *scenarioGenerator {
 		GetRoundTripTime: func(a, b protocol.MemberIndex) time.Duration {
 			return roundTripTime * time.Duration(1+(uint64(a)+uint64(b)+seed)%3) / 3
 		},
-		MinimumLead: 1 + g.IntN(3), IgnoresStalls: g.IntN(4) == 0, TransfersPerSecond: 5,
-		Duration: g.drawDuration(8*time.Second, 25*time.Second), RecoveryTimeout: 60 * time.Second,
+		TransfersPerSecond: 5, RecoveryTimeout: 60 * time.Second,
 	}
+	g.discardDraw(3)
+	g.config.IgnoresStalls, g.config.Duration = g.IntN(4) == 0, g.drawDuration(8*time.Second, 25*time.Second)
 	if g.IntN(20) == 0 {
 		g.config.Duration *= 4 // Long enough for stalls, history streaming and pruning.
 	}
@@ -63,7 +56,7 @@ func drawScenario(seed uint64, behaviorNames []string) *scenarioGenerator {
 	for range 1 + g.IntN(6) {
 		g.config.Faults = append(g.config.Faults, g.drawFault())
 	}
-	g.drawAttack(behaviorNames)
+	g.drawAttack(slices.Concat(byzantine.Behaviors, byzantine.Attacks, byzantine.CoordinationAttacks))
 	g.drawLargeBlocks()
 	if g.IntN(4) == 0 {
 		g.config.VoteDissemination = voterelay.ModeRegional
@@ -75,15 +68,8 @@ func drawScenario(seed uint64, behaviorNames []string) *scenarioGenerator {
 	return g
 }
 
-// drawProtocolVersion starts half of the networks on version 2, and activates it by vote in half of the others.
-func (g *scenarioGenerator) drawProtocolVersion() {
-	switch g.IntN(4) {
-	case 0, 1:
-		g.config.ProtocolVersion = protocol.Version2
-	case 2:
-		g.drawActivation(protocol.Version2)
-	}
-}
+// discardDraw replaces the draw of a deleted parameter, so that each seed in the journal keeps its scenario.
+func (g *scenarioGenerator) discardDraw(limit int) { g.IntN(limit) }
 
 func (g *scenarioGenerator) drawActivation(version uint32) {
 	g.config.Faults = append(g.config.Faults, Fault{

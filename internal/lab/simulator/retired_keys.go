@@ -38,9 +38,8 @@ func (s *simulation) rotateKeys() {
 	for _, node := range s.nodes {
 		node.process.runNow(func(p *process) {
 			update := &governance.Update{ConsensusKey: getRotatedKey(p.member)}
-			if epoch := p.network.GetCurrentEpoch(); epoch.IsVersion2() {
-				update.AddProofs(p.network.GenesisHash, epoch.GetMemberName(p.member), hashSigner{update.ConsensusKey})
-			}
+			epoch := p.network.GetCurrentEpoch()
+			update.AddProofs(p.network.GenesisHash, epoch.GetMemberName(p.member), hashSigner{update.ConsensusKey})
 			p.submitActions(governance.Action{Type: governance.ActionUpdate, Update: update})
 		})
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -82,7 +81,7 @@ func (s Scenario) NewConfig(seed uint64) (Config, error) {
 	s.Network = cmp.Or(s.Network, conditions.network, labnet.NetworkWAN)
 	config := Config{
 		Seed: seed, MemberCount: s.MemberCount, ProducerCount: s.ProducerCount, SignerCount: s.SignerCount, MeasuresOrdering: true,
-		GetRoundTripTime: GetNamedNetwork(s.Network), LateMessagesPerMille: s.LateMessagesPerMille, MinimumLead: consensus.DefaultMinimumLead,
+		GetRoundTripTime: GetNamedNetwork(s.Network), LateMessagesPerMille: s.LateMessagesPerMille,
 		LossPercent: s.LossPercent, Duration: faultStart + s.Duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: min(s.TransfersPerSecond, simulatedTransfersPerSecond),
 	}
 	if err := s.validateParameters(); err != nil {

@@ -10,11 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestMain(m *testing.M) {
@@ -25,8 +23,8 @@ func TestMain(m *testing.M) {
 func newWANConfig(memberCount, producerCount, signerCount int, duration time.Duration, faults ...Fault) Config {
 	return Config{
 		Seed: 1, MemberCount: memberCount, ProducerCount: producerCount, SignerCount: signerCount,
-		GetRoundTripTime: GetNamedNetwork("wan"), MinimumLead: consensus.DefaultMinimumLead,
-		Duration: duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: 5, Faults: faults,
+		GetRoundTripTime: GetNamedNetwork("wan"),
+		Duration:         duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: 5, Faults: faults,
 	}
 }
 
@@ -47,9 +45,9 @@ func runOrFail(t *testing.T, config Config) Result {
 	return result
 }
 
-// runOnEachVersion runs test in parallel for each protocol version that a ledger can have. The older versions need the full tier.
+// runOnEachVersion runs test in parallel for each protocol version that this build runs. The older one needs the full tier.
 func runOnEachVersion(t *testing.T, test func(t *testing.T, version uint32)) {
-	for version := uint32(protocol.Version1); version <= protocol.LatestVersion; version++ {
+	for version := uint32(protocol.OldestLiveVersion); version <= protocol.LatestVersion; version++ {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			if version != protocol.LatestVersion {
 				testtier.RequireFull(t)
@@ -60,8 +58,8 @@ func runOnEachVersion(t *testing.T, test func(t *testing.T, version uint32)) {
 	}
 }
 
-// slotVoteVersions are the protocol versions with rounds, inventories and coordination.
-var slotVoteVersions = []uint32{protocol.Version2, protocol.Version3}
+// liveVersions are the protocol versions that this build runs.
+var liveVersions = []uint32{protocol.OldestLiveVersion, protocol.LatestVersion}
 
 // runVersion is runOrFail with version in genesis.
 func runVersion(t *testing.T, version uint32, config Config) Result {
@@ -91,17 +89,8 @@ func checkStall(t *testing.T, result Result, from, to time.Duration) {
 }
 
 func TestRandomFaultsKeepPromises(t *testing.T) {
-	testtier.RequireFull(t)
-	checkRandomFaults(t, NewRandomConfig)
-}
-
-func TestRandomFaultsKeepPromisesOnVersion3(t *testing.T) {
-	checkRandomFaults(t, NewRandomVersion3Config)
-}
-
-func checkRandomFaults(t *testing.T, newConfig func(seed uint64) Config) {
 	var epochCount, segmentCount, tieBreakViewCount uint64
-	RunSeeds(t.Context(), 0, selectSeedCount(40, 300), newConfig, func(_ uint64, result Result, err error) {
+	RunSeeds(t.Context(), 0, selectSeedCount(40, 600), NewRandomConfig, func(_ uint64, result Result, err error) {
 		if err != nil {
 			t.Error(err)
 		}
@@ -124,27 +113,13 @@ func TestSeedDeterminesRun(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	versiontest.RunOnVersions(t, checkPlantedBugsAreCaught)
-}
-
-func checkPlantedBugsAreCaught(t *testing.T) {
 	const seedCount = 1000
-	newConfig, chainBug := NewRandomConfig, BugNoChainCheck
-	if versiontest.SelectVersion(t, protocol.Version1) == protocol.Version3 {
-		chainBug = BugNoSlotChainCheck
-		newConfig = func(seed uint64) (config Config) {
-			for ; config.ProtocolVersion != protocol.Version3; seed += seedCount { // Half of the seeds start on an older version.
-				config = NewRandomVersion3Config(seed)
-			}
-			return config
-		}
-	}
-	for name, bug := range map[string]Bug{"no chain check": chainBug, "no fsync": BugNoSyncBeforeVote, "small quorum": BugSmallQuorum} {
+	for name, bug := range map[string]Bug{"no chain check": BugNoSlotChainCheck, "no fsync": BugNoSyncBeforeVote, "small quorum": BugSmallQuorum} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			RunSeeds(ctx, 0, seedCount, func(seed uint64) Config {
-				config := newConfig(seed)
+				config := NewRandomConfig(seed)
 				config.Bug = bug
 				return config
 			}, func(_ uint64, _ Result, err error) {

@@ -10,9 +10,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
-func newVersion2Config(duration time.Duration, faults ...Fault) Config {
+func newTenSignerConfig(duration time.Duration, faults ...Fault) Config {
 	config := newWANConfig(10, 10, 10, duration, faults...)
-	config.ProtocolVersion, config.TransfersPerSecond = protocol.Version2, 20
+	config.TransfersPerSecond = 20
 	return config
 }
 
@@ -25,7 +25,7 @@ func checkLatencyLimit(t *testing.T, result Result, perMille int, from, limit ti
 
 func TestOneGenesisServesBothNetworksWithoutANominator(t *testing.T) {
 	for network, limit := range map[string]time.Duration{"wan": 1200 * time.Millisecond, "harsh": 2800 * time.Millisecond} {
-		config := newVersion2Config(30 * time.Second)
+		config := newTenSignerConfig(30 * time.Second)
 		config.GetRoundTripTime = GetNamedNetwork(network)
 		result := runOrFail(t, config)
 		checkLatencyLimit(t, result, 990, 12*time.Second, limit)
@@ -36,15 +36,15 @@ func TestOneGenesisServesBothNetworksWithoutANominator(t *testing.T) {
 }
 
 func TestSignerWithALostLogSoonCompletesQuorums(t *testing.T) {
-	config := newVersion2Config(25*time.Second,
+	config := newTenSignerConfig(25*time.Second,
 		Fault{Kind: FaultEmptyDisk, At: 5 * time.Second, Duration: time.Second, Members: listMemberRange(9, 1)},
 		Fault{Kind: FaultPowerLoss, At: 13 * time.Second, Duration: forever, Members: listMemberRange(0, 3)})
 	checkLatencyLimit(t, runOrFail(t, config), 1000, 18*time.Second, 2500*time.Millisecond)
 }
 
-func TestActivationOfVersion2RefusesNoTransfer(t *testing.T) {
-	config := newVersion2Config(20*time.Second, Fault{Kind: FaultEpochChange, At: 8 * time.Second, Change: &governance.Change{ProtocolVersion: protocol.Version2}})
-	config.ProtocolVersion = protocol.Version1
+func TestActivationRefusesNoTransfer(t *testing.T) {
+	config := newTenSignerConfig(20*time.Second, Fault{Kind: FaultEpochChange, At: 8 * time.Second, Change: &governance.Change{ProtocolVersion: protocol.LatestVersion}})
+	config.ProtocolVersion = protocol.OldestLiveVersion
 	result := runOrFail(t, config)
 	if refusalCount := countBetween(result.RefusalTimes, 5*time.Second, forever); result.FinalEpoch != 1 || refusalCount > 0 {
 		t.Errorf("the final epoch is %d with %d refusals, expected epoch 1 and none", result.FinalEpoch, refusalCount)
@@ -55,7 +55,7 @@ func TestActivationOfVersion2RefusesNoTransfer(t *testing.T) {
 
 func TestSlotVotesResumeAfterASplit(t *testing.T) {
 	const splitAt, healedAt = 5 * time.Second, 65 * time.Second
-	config := newVersion2Config(100*time.Second, Fault{Kind: FaultPartition, At: splitAt, Duration: healedAt - splitAt, Members: listMemberRange(0, 4)})
+	config := newTenSignerConfig(100*time.Second, Fault{Kind: FaultPartition, At: splitAt, Duration: healedAt - splitAt, Members: listMemberRange(0, 4)})
 	result := runOrFail(t, config)
 	checkStall(t, result, splitAt, healedAt)
 	if countBetween(result.CommitTimes, healedAt, healedAt+5*time.Second) == 0 {
@@ -65,7 +65,7 @@ func TestSlotVotesResumeAfterASplit(t *testing.T) {
 }
 
 func TestIdleNetworkSkipsMostRounds(t *testing.T) {
-	config := newVersion2Config(45 * time.Second)
+	config := newTenSignerConfig(45 * time.Second)
 	config.TransfersPerSecond = 0
 	result := runOrFail(t, config)
 	if count := countBetween(result.CommitTimes, 5*time.Second, 45*time.Second); count < 16 || count > 24 || result.TieBreakViewCount > 0 {
@@ -85,22 +85,7 @@ func TestNoAttackDelaysSlotVotesBeyondTheRequiredTime(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			config.ProtocolVersion = protocol.Version2
 			checkLatencyLimit(t, runOrFail(t, config), 1000, faultStart-onsetDuration, 12*time.Second)
 		})
-	}
-}
-
-func TestProducerInAVersion1EpochSendsNoRebroadcast(t *testing.T) {
-	// Members that enter version 2 first send inventories to the others. The run fails if a peer rejects a message.
-	for _, seed := range []uint64{15, 37} {
-		config := newWANConfig(7, 4, 7, 10*time.Second,
-			Fault{Kind: FaultPartition, At: 2 * time.Second, Duration: 6 * time.Second, Members: listMemberRange(1, 4), IsOneWay: true, FlapPeriod: 1150 * time.Millisecond},
-			Fault{Kind: FaultEpochChange, At: 4 * time.Second, Change: &governance.Change{ProtocolVersion: protocol.Version2}})
-		config.Seed, config.ProtocolVersion, config.MaxEpochEntryDelay = seed, protocol.Version1, 2*time.Second
-		config.OperationSizeBytes, config.AdjustGenesis = 10_000, moveToOneRegion
-		if actual := runOrFail(t, config).FinalEpoch; actual != 1 {
-			t.Errorf("seed %d: the final epoch is %d, expected 1", seed, actual)
-		}
 	}
 }

@@ -87,7 +87,7 @@ func TestNodeReadsOpeningBalances(t *testing.T) {
 	if err := accounts.WriteBalances(file); err != nil {
 		t.Fatal(err)
 	}
-	genesis, names := protocoltest.NewVersion1Fixture(4, 4, 4).Genesis, []string{}
+	genesis, names := protocoltest.NewFixture(4, 4, 4).Genesis, []string{}
 	genesis.BalancesHash = sha256.Sum256(file.Bytes())
 	err := protocol.NewNetwork(genesis).ReadOpeningBalances(file, func(row protocol.OpeningBalance) error {
 		account, err := accounts.ParseAccount(string(row.Account))

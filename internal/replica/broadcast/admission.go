@@ -93,7 +93,7 @@ func (b *Broadcaster) findProducer(id blockID) (*protocol.Epoch, *producerState,
 // admitLocked returns the record of id. It verifies proof, the producer's signature over id, only
 // to create a record, and only after the limits have admitted that.
 func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, id blockID, isRebroadcast bool, proof protocol.Signed) (record *blockRecord, isNew bool, err error) {
-	if epoch.IsVersion2() && b.exceedsGrowth(epoch, proof) {
+	if b.exceedsGrowth(epoch, proof) {
 		return nil, false, dropOversized
 	}
 	network, now := b.config.Network, b.config.GetTime()

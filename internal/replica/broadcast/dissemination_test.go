@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 var measuredBlockCount = flag.Int("measure", 0, "blocks per row of TestMeasureDissemination; 0 skips it")
@@ -136,10 +135,6 @@ func TestMemberWithoutTheBodyAnnouncesAPeerThatHasIt(t *testing.T) {
 }
 
 func TestWrongClockDoesNotStopDissemination(t *testing.T) {
-	versiontest.RunOnVersions(t, checkWrongClockDoesNotStopDissemination)
-}
-
-func checkWrongClockDoesNotStopDissemination(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newTestNetwork(t, 40, time.Hour)
 		for slot := range protocol.Slot(100) {

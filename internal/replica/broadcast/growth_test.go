@@ -11,7 +11,7 @@ func TestABlockAboveTheBaseLimitIsDeliveredOnlyAfterGrowth(t *testing.T) {
 	for _, memberCount := range []int{5, 30} { // Whole blocks, and shards.
 		for growthPercent, expected := range map[int]bool{0: false, protocol.MaxBlockGrowthPercent: true} {
 			synctest.Test(t, func(t *testing.T) {
-				network := newVersionedNetwork(t, memberCount, 0, protocol.Version2)
+				network := newTestNetwork(t, memberCount, 0)
 				for _, node := range network.nodes {
 					node.config.Network.GetCurrentEpoch().Parameters.MaxBlockBytes = protocol.MaxBatchSizeBytes
 					node.SetBlockGrowth(growthPercent)

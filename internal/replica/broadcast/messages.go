@@ -124,9 +124,6 @@ func (c *Commitment) CollectSignatures(checks *protocol.SignatureChecks) error {
 	if err != nil {
 		return err
 	}
-	if c.IsRebroadcast && !epoch.IsVersion2() {
-		return fmt.Errorf("protocol version %d has no rebroadcast", epoch.ProtocolVersion)
-	}
 	if !slices.Contains(epoch.GetSlotProducers(c.Slot), c.Producer) {
 		return fmt.Errorf("producer %d does not own slot %d", c.Producer, c.Slot)
 	}

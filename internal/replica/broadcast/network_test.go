@@ -9,7 +9,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 const (
@@ -54,12 +53,7 @@ type testNode struct {
 
 // newTestNetwork starts every member. Slot 0 starts clockOffset before the local time.
 func newTestNetwork(t testing.TB, memberCount int, clockOffset time.Duration) *testNetwork {
-	return newVersionedNetwork(t, memberCount, clockOffset, versiontest.SelectVersion(t, protocol.Version1))
-}
-
-func newVersionedNetwork(t testing.TB, memberCount int, clockOffset time.Duration, version uint32) *testNetwork {
-	genesis := protocoltest.NewVersion1Fixture(memberCount, max(4, memberCount/8), max(4, memberCount/4)).Genesis
-	genesis.Configuration.ProtocolVersion = version
+	genesis := protocoltest.NewFixture(memberCount, max(4, memberCount/8), max(4, memberCount/4)).Genesis
 	genesis.StartTime = time.Now().Add(-clockOffset)
 	n := &testNetwork{t: t, network: protocol.NewNetwork(genesis), random: rand.NewChaCha8([32]byte{})}
 	for member := range protocol.MemberIndex(memberCount) {
@@ -177,9 +171,7 @@ func (n *testNetwork) buildBlock(slot protocol.Slot, sizeBytes int) *protocol.Bl
 	}
 	header := protocol.Header{Producer: n.network.GetCurrentEpoch().GetSlotProducers(slot)[0], Slot: slot, Parents: make([]protocol.Hash, 4)}
 	_, _ = n.random.Read(header.Parents[0][:])
-	if n.network.Configuration.IsVersion2() {
-		header.PreferredStride = 1
-	}
+	header.PreferredStride = 1
 	return protocol.SignBlock(n.network.GenesisHash, protocoltest.GetSigner(header.Producer, "consensus"), header, batches)
 }
 

@@ -11,7 +11,7 @@ import (
 
 func TestRebroadcastReachesOnlyTheRegionThatLacksTheBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := newVersionedNetwork(t, 60, 0, protocol.Version2)
+		n := newTestNetwork(t, 60, 0)
 		isCutOff := func(member protocol.MemberIndex) bool { return int(member)%len(protocoltest.Regions) == 4 }
 		cited, own := n.buildBlock(1, 100_000), n.buildBlock(2, 100_000)
 		n.isLost = func(_, to protocol.MemberIndex, _ protocol.Message) bool { return isCutOff(to) }
@@ -36,7 +36,7 @@ func TestRebroadcastReachesOnlyTheRegionThatLacksTheBlock(t *testing.T) {
 
 func TestRebroadcastsOfOneTurnAreLimited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := newVersionedNetwork(t, 40, 0, protocol.Version2)
+		n := newTestNetwork(t, 40, 0)
 		publication := protocol.Publication{Block: n.buildBlock(2, 20_000)}
 		for range protocol.MaxRebroadcastCount + 4 {
 			publication.Rebroadcasts = append(publication.Rebroadcasts, protocol.Rebroadcast{Block: n.buildBlock(1, 20_000), Regions: protocoltest.Regions})

@@ -16,7 +16,7 @@ func TestBlockAboveItsProducersRelayLimitIsNeitherRelayedNorPulled(t *testing.T)
 		isRelayed      bool
 	}{"at the limit": {0, 0, true}, "above the limit": {0, 1, false}, "above the limit of another producer": {1, 1, true}} {
 		synctest.Test(t, func(t *testing.T) {
-			network := newVersionedNetwork(t, 60, 0, protocol.Version2)
+			network := newTestNetwork(t, 60, 0)
 			block := network.buildBlock(0, 100_000)
 			limitBytes := newCommitment(block.Header).SizeBytes - testCase.excessBytes
 			for _, node := range network.nodes {

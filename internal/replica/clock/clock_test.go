@@ -34,7 +34,7 @@ type testCluster struct {
 
 // newCluster starts one node per wall clock offset. The first signerCount are signers.
 func newCluster(t *testing.T, signerCount int, wallOffsets ...time.Duration) *testCluster {
-	c := &testCluster{t: t, network: protocol.NewNetwork(protocoltest.NewVersion1Fixture(len(wallOffsets), 4, signerCount).Genesis)}
+	c := &testCluster{t: t, network: protocol.NewNetwork(protocoltest.NewFixture(len(wallOffsets), 4, signerCount).Genesis)}
 	for _, offset := range wallOffsets {
 		node := &testNode{cluster: c, wallOffset: offset}
 		node.Clock = clock.New(node)

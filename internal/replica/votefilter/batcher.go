@@ -14,7 +14,7 @@ const (
 	// detecting a lag, a double vote or a split.
 	maxHoldDuration = 250 * time.Millisecond
 	// maxViewDistance bounds the rounds. A vote further from the highest certified view is not held.
-	// In protocol version 2 it counts slots, and must cover an idle interval or a lag of several seconds.
+	// It counts slots, and must cover an idle interval or a lag of several seconds.
 	maxViewDistance = 64
 )
 

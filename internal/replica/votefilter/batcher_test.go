@@ -24,7 +24,7 @@ type batcherFixture struct {
 
 func newBatcherFixture(signerCount int) *batcherFixture {
 	f := &batcherFixture{}
-	f.filter = New(protocol.NewNetwork(protocoltest.NewVersion1Fixture(signerCount, 1, signerCount).Genesis), func(network *protocol.Network, values []protocol.Signed) []error {
+	f.filter = New(protocol.NewNetwork(protocoltest.NewFixture(signerCount, 1, signerCount).Genesis), func(network *protocol.Network, values []protocol.Signed) []error {
 		if len(values) > 0 {
 			f.batchSizes = append(f.batchSizes, len(values))
 		}

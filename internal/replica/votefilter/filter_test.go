@@ -11,7 +11,7 @@ import (
 )
 
 func newFilter() *Filter {
-	return New(protocol.NewNetwork(protocoltest.NewVersion1Fixture(4, 1, 4).Genesis), protocol.VerifyAll)
+	return New(protocol.NewNetwork(protocoltest.NewFixture(4, 1, 4).Genesis), protocol.VerifyAll)
 }
 
 func signVote(filter *Filter, member protocol.MemberIndex, kind protocol.VoteKind, view uint64, block byte) protocol.Vote {

@@ -37,7 +37,7 @@ func TestLoadAppliesDefaultsRelativeToTheFile(t *testing.T) {
 	actual, err := Load(writeConfig(t, directory, "\uFEFF"+strings.ReplaceAll(minimalText, "\n", "\r\n")), io.Discard)
 	require.NoError(t, err)
 	if actual.DataDirectory != filepath.Join(directory, "data") || actual.APIListenAddress != DefaultAPIListenAddress || actual.APICertificate != nil ||
-		actual.StallTimeout != consensus.DefaultStallTimeout || actual.MinimumLead != consensus.DefaultMinimumLead || actual.IgnoresStalls {
+		actual.StallTimeout != consensus.DefaultStallTimeout || actual.IgnoresStalls {
 		t.Errorf("unexpected defaults: %+v", actual)
 	}
 	if actual.Keys.Identity != keys[PurposeIdentity] || actual.Keys.Consensus != keys[PurposeConsensus] ||
@@ -55,7 +55,6 @@ func TestCreatedFileReadsBackAndIsNeverOverwritten(t *testing.T) {
 	expected.Member, expected.DataDirectory, expected.Peer.ListenAddress = "bank", `a "quoted" \ <å> path`, "[::1]:7400"
 	expected.Keys.MemoFiles = []string{"old.key", "new.key"}
 	expected.API.TLSCertificateFile, expected.API.TLSKeyFile = "api.crt", "api.key"
-	expected.Consensus.MinimumLead = 5
 	require.NoError(t, expected.Create(path))
 	require.ErrorContains(t, new(GetDefaultFile()).Create(path), "exists")
 	if actual, err := ReadFile(path); err != nil || !reflect.DeepEqual(actual, expected) {
@@ -81,7 +80,6 @@ func TestErrorsNameTheKey(t *testing.T) {
 		minimalText + "[consensus]\nstall_timeout = 30":           "line 5 (stall_timeout = 30)",
 		minimalText + "[consensus]\nstall_timeout = '30'":         "consensus.stall_timeout",
 		minimalText + "[history]\nmax_id_filter_mib = 0":          "history.max_id_filter_mib",
-		minimalText + "[consensus]\nminimum_lead = 0":             "consensus.minimum_lead",
 		minimalText + "[log]\nlevel = 'loud'\nformat = 'xml'":     "log.format",
 		minimalText + "[log]\nlevel = 'info'\nlevel = 'debug'":    "level",
 	} {

@@ -18,11 +18,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/node"
 )
 
-// Bounds of the consensus keys. Outside them a healthy node would refuse transfers or stop voting.
-const (
-	minStallTimeout = time.Second
-	maxMinimumLead  = 64
-)
+// Below minStallTimeout, a healthy node would refuse transfers.
+const minStallTimeout = time.Second
 
 // Load reads the configuration at path and the files that it names. The node logs to logOutput.
 func Load(path string, logOutput io.Writer) (node.Config, error) {
@@ -168,12 +165,9 @@ func (r *resolver) resolveConsensus(f *File, config *node.Config) {
 	if err != nil || stallTimeout < minStallTimeout {
 		r.recordError("consensus.stall_timeout", fmt.Errorf("%q is not a duration of at least %s, such as \"30s\"", f.Consensus.StallTimeout, minStallTimeout))
 	}
-	if lead := f.Consensus.MinimumLead; lead < 1 || lead > maxMinimumLead {
-		r.recordError("consensus.minimum_lead", fmt.Errorf("%d is outside the range 1 to %d", lead, maxMinimumLead))
-	}
 	config.MaxIDFilterSizeBytes = r.resolveIDFilterLimit(f)
 	config.AcceptsUnverifiableIDs = f.History.AcceptsUnverifiableIDs
-	config.StallTimeout, config.MinimumLead = stallTimeout, f.Consensus.MinimumLead
+	config.StallTimeout = stallTimeout
 	config.VoteDissemination, err = voterelay.ParseMode(f.Consensus.VoteDissemination)
 	r.recordError("consensus.vote_dissemination", err)
 }

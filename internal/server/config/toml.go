@@ -55,9 +55,9 @@ type File struct {
 	} `toml:"api"`
 	Consensus struct {
 		StallTimeout      string `toml:"stall_timeout"`
-		MinimumLead       int    `toml:"minimum_lead"`
 		VoteDissemination string `toml:"vote_dissemination"`
-		// Every file of release 0.1.0 has these keys. They have no effect.
+		// The files of earlier releases have these keys. They have no effect.
+		RetiredMinimumLead   int    `toml:"minimum_lead"`
 		RetiredIgnoreStalls  bool   `toml:"ignore_stalls"`
 		RetiredBroadcastMode string `toml:"broadcast_mode"`
 	} `toml:"consensus"`
@@ -79,7 +79,6 @@ func GetDefaultFile() File {
 	file.SetKeyDirectory(KeyDirectoryName)
 	file.API.ListenAddress, file.API.TokenFile, file.API.TokensDirectory = DefaultAPIListenAddress, "api.token", "tokens"
 	file.Consensus.StallTimeout = consensus.DefaultStallTimeout.String()
-	file.Consensus.MinimumLead = consensus.DefaultMinimumLead
 	file.Consensus.VoteDissemination = voterelay.ModeAutomatic.String()
 	file.History.Retention, file.History.MaxReplayEntries = RetainAll, snapshot.DefaultMaxReplayEntryCount
 	file.History.MaxIDFilterMiB = idindex.DefaultMaxFilterSizeBytes >> 20

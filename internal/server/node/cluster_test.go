@@ -79,7 +79,7 @@ func startFixtureCluster(t *testing.T, fixture *protocoltest.Fixture, adjustConf
 				Identity: protocoltest.GetSeed(member, "identity"), Consensus: protocoltest.GetSeed(member, "consensus"),
 				Payment: new(protocoltest.GetSeed(member, "payment")), Memo: [][32]byte{protocoltest.GetSeed(member, "memo")},
 			},
-			APIToken: uuid.NewString(), TokensDirectory: t.TempDir(), StallTimeout: consensus.DefaultStallTimeout, MinimumLead: consensus.DefaultMinimumLead,
+			APIToken: uuid.NewString(), TokensDirectory: t.TempDir(), StallTimeout: consensus.DefaultStallTimeout,
 			History: snapshot.Settings{MaxReplayEntryCount: snapshot.DefaultMaxReplayEntryCount},
 			Logger:  slog.New(slog.DiscardHandler), Hooks: Hooks{Dial: c.dialMember},
 		}

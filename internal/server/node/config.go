@@ -50,7 +50,6 @@ type Config struct {
 	// StallTimeout, IgnoresStalls and MinimumLead are those of consensus.Config.
 	StallTimeout      time.Duration
 	IgnoresStalls     bool
-	MinimumLead       int
 	VoteDissemination voterelay.Mode
 
 	History snapshot.Settings

@@ -231,7 +231,7 @@ func (n *node) openNetwork() (err error) {
 func (n *node) openReplica(consensusSigner protocol.Signer, stored consensus.StoredState) (err error) {
 	config := consensus.Config{
 		Network: n.network, Self: n.self, Signer: consensusSigner, Peers: n.transport, Blocks: n.blocks, State: n.state,
-		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, MinimumLead: n.MinimumLead, GetClockOffset: n.clock.GetSignerOffset, VoteDissemination: n.VoteDissemination,
+		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, GetClockOffset: n.clock.GetSignerOffset, VoteDissemination: n.VoteDissemination,
 		IsClockCorroborated: n.clock.IsCorroborated,
 	}
 	rand.Read(config.Nonce[:])

@@ -120,7 +120,7 @@ func TestDescriptorProvesPossessionOfEveryKey(t *testing.T) {
 
 func getTerms() Terms {
 	return Terms{
-		Name: "test", StartTime: protocoltest.NewVersion1Fixture(4, 4, 4).Genesis.StartTime, Timing: protocol.GetDefaultTiming(), Parameters: protocol.GetDefaultParameters(),
+		Name: "test", StartTime: protocoltest.NewFixture(4, 4, 4).Genesis.StartTime, Timing: protocol.GetDefaultTiming(), Parameters: protocol.GetDefaultParameters(),
 		Currencies: []protocol.Currency{{Code: protocoltest.USD, Issuers: []protocol.Issuer{{Member: "bank-1"}, {Member: "bank-0"}}}, {Code: protocoltest.EUR}},
 	}
 }

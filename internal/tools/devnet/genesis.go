@@ -95,9 +95,7 @@ func (l *Layout) buildGenesis(placements []Placement, keys []config.PrivateKeys,
 			Name: description.Member, Region: description.Region, IsProducer: description.IsProducer, IsSigner: description.IsSigner,
 			Address: placement.PeerAddress, BIC: getBIC(member), Keys: keys[member].GetPublicKeys(),
 		})
-		if configuration.IsVersion2() {
-			configuration.Members[member].QuotaWeight = l.QuotaWeight
-		}
+		configuration.Members[member].QuotaWeight = l.QuotaWeight
 	}
 	for member, placement := range placements[l.NodeCount:] {
 		nodeKeys := keys[l.NodeCount+member].GetPublicKeys()

@@ -46,7 +46,7 @@ type Layout struct {
 	Timing                                *protocol.Timing
 	Parameters                            *protocol.Parameters
 	ProtocolVersion                       uint32 // Of genesis.
-	QuotaWeight                           uint16 // Of every member in a genesis of protocol version 2. Zero selects the default.
+	QuotaWeight                           uint16 // Of every member. Zero selects the default.
 	// SecondaryCount gives each of the first members a secondary node, beyond NodeCount. To GetKeys and
 	// GetPlacement, the secondary of a member has the index NodeCount + member.
 	SecondaryCount int
@@ -94,8 +94,8 @@ func (l *Layout) createLayout(ports *loopback.PortReservations) (*protocol.Genes
 	if err := l.ApplyDefaults(); err != nil {
 		return nil, err
 	}
-	if version := cmp.Or(l.ProtocolVersion, protocol.LatestVersion); l.SecondaryCount > 0 && version < protocol.Version2 {
-		return nil, fmt.Errorf("secondary nodes need protocol version %d, and this devnet would start on version %d", protocol.Version2, version)
+	if err := protocol.CheckLiveVersion(cmp.Or(l.ProtocolVersion, protocol.LatestVersion)); err != nil {
+		return nil, err
 	}
 	if err := config.CheckAbsent(l.listPaths(l.NodeCount)...); err != nil {
 		return nil, fmt.Errorf("%s holds no complete devnet, but %w", l.Directory, err)

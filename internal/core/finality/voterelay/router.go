@@ -30,8 +30,6 @@ const (
 type Statistics struct {
 	// RelayedVoteCount counts the own votes sent to relays, and FallbackCount those later sent to all.
 	RelayedVoteCount, FallbackCount uint64
-	// SplitCount counts the views whose split this signer reported as a relay.
-	SplitCount uint64
 }
 
 // pendingVote is an own vote that went to relays only.
@@ -43,12 +41,11 @@ type pendingVote struct {
 
 // Router rewrites the output of one finality.Machine. It is deterministic, and not safe for concurrent use.
 type Router struct {
-	machine       *finality.Machine
-	self          protocol.MemberIndex
-	mode          Mode
-	pendingVotes  []pendingVote
-	lastSplitView protocol.View
-	statistics    Statistics
+	machine      *finality.Machine
+	self         protocol.MemberIndex
+	mode         Mode
+	pendingVotes []pendingVote
+	statistics   Statistics
 }
 
 // NewRouter returns the router for the machine of member self.
@@ -71,7 +68,6 @@ func (r *Router) TakeOutput(now time.Time) finality.Output {
 		output.SyncedMessages = r.appendRoutedVotes(output.SyncedMessages, now, envelope)
 	}
 	r.runFallbacks(now, &output)
-	r.reportSplit(&output)
 	return output
 }
 
@@ -79,7 +75,7 @@ func (r *Router) TakeOutput(now time.Time) finality.Output {
 // votes that cite a nomination, and retransmissions.
 func (r *Router) appendRoutedVotes(envelopes []protocol.Envelope, now time.Time, envelope protocol.Envelope) []protocol.Envelope {
 	message, isVotes := envelope.Message.(*finality.VoteMessage)
-	if !isVotes || len(message.Citations) > 0 {
+	if !isVotes {
 		return append(envelopes, envelope)
 	}
 	var directVotes []protocol.Vote
@@ -134,24 +130,6 @@ func (r *Router) runFallbacks(now time.Time, output *finality.Output) {
 		pending.requestCount++
 		pending.deadline = r.computeRetryDeadline(now)
 	}
-}
-
-// reportSplit lets the signers of a relay's region skip early, as they would with all votes in hand.
-func (r *Router) reportSplit(output *finality.Output) {
-	view, isSplit := r.machine.FindSplitView()
-	if !isSplit || view == r.lastSplitView {
-		return
-	}
-	r.lastSplitView = view
-	if !slices.Contains(slices.Concat(r.machine.GetForwarders(view.Number)...), r.self) {
-		return
-	}
-	epoch := r.machine.GetEpoch()
-	recipients := slices.DeleteFunc(slices.Clone(epoch.GetRegionPeers(epoch.Members[r.self].Region)), func(member protocol.MemberIndex) bool {
-		return member == r.self || !epoch.IsSigner(member)
-	})
-	output.Messages = append(output.Messages, protocol.Envelope{Recipients: recipients, Message: &SplitMessage{r.machine.ListSplitVotes()}})
-	r.statistics.SplitCount++
 }
 
 // GetDeadline returns when TakeOutput is next needed without any event, or the zero time if never.

@@ -1,7 +1,6 @@
 package voterelay
 
 import (
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -13,13 +12,19 @@ import (
 
 const signerCount = 40
 
-var fixture = protocoltest.NewVersion1Fixture(signerCount, 1, signerCount)
+var fixture = protocoltest.NewFixture(signerCount, 1, signerCount)
 
 // fixedChain always has the same candidate, and every peer is live.
 type fixedChain struct{ finality.Chain }
 
-func (fixedChain) SelectCandidate(time.Time, protocol.Anchor) (protocol.Checkpoint, bool) {
-	return protocol.Checkpoint{Block: protocol.Hash{1}, Slot: 1}, true
+func (fixedChain) SelectVotes(time.Time, finality.VoteRequest) finality.VoteSelection {
+	return finality.VoteSelection{Candidates: []finality.Candidate{{Slot: 1, Checkpoint: protocol.Checkpoint{Block: protocol.Hash{1}, Slot: 1}}}}
+}
+
+func (fixedChain) Extends(_, _ protocol.Hash) bool { return true }
+
+func (fixedChain) GetBlockDelayBound(_ time.Time, delayBound time.Duration) time.Duration {
+	return delayBound
 }
 
 func (fixedChain) GetRoundTripTime(protocol.MemberIndex) (time.Duration, bool) { return 0, true }
@@ -34,7 +39,8 @@ func newTestSigner(t *testing.T, self protocol.MemberIndex, mode Mode) *testSign
 	t.Helper()
 	now := fixture.Genesis.StartTime
 	machine, err := finality.NewMachine(finality.Config{
-		Network: protocol.NewNetwork(fixture.Genesis), Self: self, Signer: protocoltest.GetSigner(self, "consensus"), Chain: fixedChain{}, Peers: fixedChain{},
+		Network: protocol.NewNetwork(fixture.Genesis), Self: self, Signer: protocoltest.GetSigner(self, "consensus"),
+		Chain: fixedChain{}, SlotChain: fixedChain{}, Peers: fixedChain{},
 	}, now, nil, finality.GetInitialLog(), true)
 	if err != nil {
 		t.Fatal(err)
@@ -51,7 +57,7 @@ func (s *testSigner) advance() finality.Output {
 }
 
 func (s *testSigner) receive(message protocol.Message) {
-	s.machine.HandleMessage(s.now, 0, UnwrapMessage(protocol.AssumeVerified(message)))
+	s.machine.HandleMessage(s.now, 0, protocol.AssumeVerified(message))
 }
 
 func findVoteRecipients(output finality.Output, kind protocol.VoteKind) []protocol.MemberIndex {
@@ -81,7 +87,7 @@ func TestVoteGoesToRelaysAndThenToAll(t *testing.T) {
 	expected := append(slices.Concat(s.machine.GetForwarders(1)...), 0)
 	actual := findVoteRecipients(s.advance(), protocol.VoteNotarize)
 	slices.Sort(expected)
-	if slices.Sort(actual); !slices.Equal(slices.Compact(expected), actual) || len(actual) > 16 {
+	if slices.Sort(actual); !slices.Equal(slices.Compact(expected), actual) || len(actual) > 26 {
 		t.Fatalf("expected recipients %v, actual %v", expected, actual)
 	}
 	for s.GetStatistics().FallbackCount == 0 {
@@ -102,54 +108,5 @@ func TestCertificateCancelsFallback(t *testing.T) {
 	s.advance()
 	if slices.ContainsFunc(s.pendingVotes, func(pending pendingVote) bool { return pending.vote.Statement == signGroup(1, 0, 0).Statement }) {
 		t.Error("the notarize vote is still pending after its certificate")
-	}
-}
-
-func TestRelayReportsSplitAndRecipientSkips(t *testing.T) {
-	relays := newTestSigner(t, 0, ModeRegional).machine.GetForwarders(1)[0]
-	relay := newTestSigner(t, relays[0], ModeRegional)
-	relay.receive(&SplitMessage{[]*protocol.Certificate{signGroup(2, 0, 20), signGroup(3, 20, 40)}})
-	messages := relay.advance().Messages
-	index := slices.IndexFunc(messages, func(envelope protocol.Envelope) bool { return envelope.Message.GetType() == TypeSplit })
-	if index < 0 || len(messages[index].Recipients) != signerCount/5-1 {
-		t.Fatalf("expected a split message for the region's other signers, actual %v", messages)
-	}
-	if relay.advance(); relay.GetStatistics().SplitCount != 1 {
-		t.Errorf("expected one report, actual %+v", relay.GetStatistics())
-	}
-	decoded, err := DecodeMessage(TypeSplit, messages[index].Message.AppendTo(nil))
-	if err != nil || !reflect.DeepEqual(messages[index].Message, decoded) || protocol.NewNetwork(fixture.Genesis).Verify(decoded) != nil {
-		t.Fatalf("decoded %v, error %v", decoded, err)
-	}
-	recipient := newTestSigner(t, messages[index].Recipients[0], ModeRegional)
-	recipient.advance()
-	recipient.receive(decoded)
-	if actual := findVoteRecipients(recipient.advance(), protocol.VoteSkip); len(actual) != signerCount {
-		t.Errorf("expected a skip vote for all signers, actual recipients %v", actual)
-	}
-}
-
-func TestFalseSplitOfOneThirdTriggersNoSkip(t *testing.T) {
-	s := newTestSigner(t, 0, ModeRegional)
-	s.receive(&SplitMessage{[]*protocol.Certificate{signGroup(2, 1, 7), signGroup(3, 7, 14)}})
-	if actual := findVoteRecipients(s.advance(), protocol.VoteSkip); actual != nil {
-		t.Errorf("expected no skip vote, actual recipients %v", actual)
-	}
-}
-
-func TestInvalidSplitMessagesAreRefused(t *testing.T) {
-	forged, otherView, otherKind := signGroup(2, 0, 2), signGroup(3, 2, 4), signGroup(2, 0, 2)
-	forged.Signatures[1].Signature[0] ^= 1
-	otherView.View.Number, otherKind.Kind = 2, protocol.VoteFinalize
-	for name, groups := range map[string][]*protocol.Certificate{
-		"empty": nil, "forged": {forged}, "two views": {signGroup(2, 0, 2), otherView}, "finalize": {otherKind},
-		"repeated signer": {signGroup(2, 0, 2), signGroup(3, 1, 3)}, "no signer": {signGroup(2, signerCount, signerCount+1)},
-	} {
-		if protocol.NewNetwork(fixture.Genesis).Verify(&SplitMessage{groups}) == nil {
-			t.Errorf("%s: expected an error", name)
-		}
-	}
-	if _, err := DecodeMessage(TypeSplit, []byte{1}); err == nil {
-		t.Error("expected an error for a truncated payload")
 	}
 }
