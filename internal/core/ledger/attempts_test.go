@@ -12,17 +12,18 @@ import (
 )
 
 func TestEntriesOfAnIDFormAChain(t *testing.T) {
-	versiontest.RunOnVersions(t, checkEntriesOfAnIDFormAChain)
+	checkEntriesOfAnIDFormAChain(t, protocoltest.NewVersion2Fixture(4, 4, 4))
+	checkEntriesOfAnIDFormAChain(t, protocoltest.NewVersion3Fixture(4, 4, 4))
 }
 
-func checkEntriesOfAnIDFormAChain(t *testing.T) {
+func checkEntriesOfAnIDFormAChain(t *testing.T, fixture *protocoltest.Fixture) {
 	type idModel struct {
 		latest   protocol.Predecessor
 		isClosed bool
 		// rejectedAtHeight is that of latest, if it is a rejection. No operation of the same block can follow it.
 		rejectedAtHeight int
 	}
-	chain, random := chaintest.NewChain(t, versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(4, 4, 4))), rand.New(rand.NewPCG(1, 0))
+	chain, random := chaintest.NewChain(t, fixture), rand.New(rand.NewPCG(1, 0))
 	models, ledgerSize, successorCount := map[uint64]idModel{}, uint64(0), 0
 	for height := 1; height <= 300; height++ {
 		var operations []protocol.Operation

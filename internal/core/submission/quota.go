@@ -182,7 +182,7 @@ func countRejectedBytes(batch *protocol.Batch, outcomes []protocol.Outcome) int 
 	for index, outcome := range outcomes {
 		sizeBytes := batch.Operations[index].GetMaxSizeBytes()
 		totalBytes += sizeBytes
-		if outcome.IsRejection() {
+		if outcome.IsRejection() && outcome != protocol.OutcomeExpiredEntry { // An outage expires an honest member's operations.
 			rejectedBytes += sizeBytes
 		}
 	}

@@ -17,7 +17,7 @@ const (
 	urgentTimeoutPercent = 145
 	// maxFailureCount is the number of failed rounds after which a dispatch is rate-limited.
 	maxFailureCount = 8
-	// From farResendFailureCount failed rounds on, every second resend of a message above maxCopiedSizeBytes goes to the farther half of the producers.
+	// From farResendFailureCount failed rounds on, every second resend goes to the farther half of the producers.
 	farResendFailureCount = 3
 	// resendMarginIncrement is added to a dispatch's margin for each failed round above lateOmissionCount.
 	resendMarginIncrement = 200 * time.Millisecond
@@ -250,7 +250,7 @@ func (r *Router) scheduleResend(now time.Time, failed *dispatch) {
 func (r *Router) selectSkippedProducers(failed *dispatch) []protocol.MemberIndex {
 	// A bypass starts a new dispatch, and only the batch's round counts the earlier ones.
 	failureCount := failed.failureCount + failed.handles[0].round
-	if failed.usage.SizeBytes <= maxCopiedSizeBytes || failureCount < farResendFailureCount || (failureCount-farResendFailureCount)%2 != 0 {
+	if failureCount < farResendFailureCount || (failureCount-farResendFailureCount)%2 != 0 {
 		return nil
 	}
 	var producers []protocol.MemberIndex
