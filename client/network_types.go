@@ -131,6 +131,7 @@ type Peer struct {
 	ClockOffsetMs   int64   `json:"clock_offset_ms"`
 	LastError       string  `json:"last_error,omitzero"`
 	ProtocolVersion uint32  `json:"protocol_version,omitzero" doc:"The highest version of its build, once it has connected."`
+	Path            string  `json:"path,omitzero" enum:"tcp,datagrams,tcp_fallback" doc:"How votes and blocks reach it. tcp_fallback means that UDP is blocked."`
 }
 
 // PeerList is the response of GET /v1/peers.

@@ -8,7 +8,8 @@ func (s MessageTypeSet) Contains(messageType MessageType) bool {
 	return s[messageType/8]&(1<<(messageType%8)) != 0
 }
 
-func (s *MessageTypeSet) addType(messageType MessageType) { s[messageType/8] |= 1 << (messageType % 8) }
+// AddType adds messageType to the set.
+func (s *MessageTypeSet) AddType(messageType MessageType) { s[messageType/8] |= 1 << (messageType % 8) }
 
 // Capabilities is what a peer's build implements. It is the peer's own claim, so it may select a
 // peer or a message, but never decide validity.
@@ -27,11 +28,11 @@ func NewCapabilities(protocolVersion uint32, optionalTypes ...MessageType) Capab
 	capabilities := Capabilities{ProtocolVersion: protocolVersion}
 	for _, bounds := range requiredMessageTypeRanges {
 		for messageType := bounds[0]; messageType <= bounds[1]; messageType++ {
-			capabilities.MessageTypes.addType(messageType)
+			capabilities.MessageTypes.AddType(messageType)
 		}
 	}
 	for _, messageType := range optionalTypes {
-		capabilities.MessageTypes.addType(messageType)
+		capabilities.MessageTypes.AddType(messageType)
 	}
 	return capabilities
 }

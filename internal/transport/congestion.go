@@ -74,7 +74,7 @@ func (p *restartPolicy) recordState(now time.Duration, state tcpState) (isRestar
 	return true
 }
 
-// maintainCongestionControlLocked publishes the send window, and restarts BBR if that is due.
+// maintainCongestionControlLocked selects the path, publishes the send window, and restarts BBR if that is due.
 func (c *connection) maintainCongestionControlLocked(now time.Duration) {
 	isIdle := !c.isWriting && now-time.Duration(c.lastMessageAtNs.Load()) > maxCheckedIdleTime
 	if isIdle || now-c.restartPolicy.checkedAt < stateCheckInterval {
@@ -82,7 +82,10 @@ func (c *connection) maintainCongestionControlLocked(now time.Duration) {
 	}
 	c.restartPolicy.checkedAt = now
 	state, isKnown := c.peer.readTCPState(c.socket.Conn)
-	if !isKnown || state.minRoundTrip < minManagedRoundTrip {
+	if !isKnown {
+		return
+	}
+	if c.selectPathLocked(state); state.minRoundTrip < minManagedRoundTrip {
 		return
 	}
 	// The window is only briefly that of a drain.

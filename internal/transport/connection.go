@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/transport/datagram"
 )
 
 // connection is one authenticated TLS session. It has a reader goroutine, and a writer goroutine
@@ -16,6 +17,7 @@ import (
 type connection struct {
 	peer     *peer
 	lane     Lane
+	isDialer bool
 	sequence uint64 // Assigned by the member with the lower index.
 	socket   *socket
 	session  *tls.Conn
@@ -34,14 +36,15 @@ type connection struct {
 	receivedProbe                          probe         // The latest, which the next probe echoes.
 	probeReceivedAt                        time.Duration
 	restartPolicy                          restartPolicy
+	datagrams                              *datagram.Session // Nil unless both hellos offered one.
 }
 
-// getLastHeardAt returns when bytes last arrived. Backpressure from Handle is not the peer's silence.
-func (c *connection) getLastHeardAt(now time.Duration) time.Duration {
+// getLastHeardAtLocked returns when bytes last arrived. Backpressure from Handle is not the peer's silence.
+func (c *connection) getLastHeardAtLocked(now time.Duration) time.Duration {
 	if c.isHandling.Load() {
 		return now
 	}
-	return time.Duration(c.socket.lastReadAtNs.Load())
+	return max(time.Duration(c.socket.lastReadAtNs.Load()), c.getLastDatagramAckAtLocked(now))
 }
 
 func (c *connection) readFrames() {
@@ -71,18 +74,8 @@ func (c *connection) readFrame(messageType protocol.MessageType, sizeBytes uint3
 	if err != nil {
 		return fmt.Errorf("read a message of %d bytes: %w", sizeBytes, err)
 	}
-	t.metrics.lanes[c.lane].receivedMessages.Inc()
 	c.isHandling.Store(true)
-	if t.capabilities.MessageTypes.Contains(messageType) {
-		handleFrame := t.config.Handle
-		if c.peer.isRemoved {
-			handleFrame = t.config.HandleRemoved
-		}
-		err = handleFrame(c.peer.index, messageType, payload)
-	} else {
-		t.metrics.ignoredMessages.Inc()
-	}
-	if err != nil {
+	if err := c.peer.handleMessage(c.lane, messageType, payload); err != nil {
 		return c.rejectMessage(messageType, err)
 	}
 	nowNs := int64(t.getUptime())
@@ -92,6 +85,19 @@ func (c *connection) readFrame(messageType protocol.MessageType, sizeBytes uint3
 	c.isHandling.Store(false)
 	c.isReceiving.Store(false)
 	return nil
+}
+
+func (p *peer) handleMessage(lane Lane, messageType protocol.MessageType, payload []byte) error {
+	t := p.transport
+	t.metrics.lanes[lane].receivedMessages.Inc()
+	switch {
+	case !t.capabilities.MessageTypes.Contains(messageType):
+		t.metrics.ignoredMessages.Inc()
+		return nil
+	case p.isRemoved:
+		return t.config.HandleRemoved(p.index, messageType, payload)
+	}
+	return t.config.Handle(p.index, messageType, payload)
 }
 
 func (c *connection) rejectMessage(messageType protocol.MessageType, cause error) error {
@@ -156,7 +162,7 @@ func (c *connection) takeFrames(buffers *writeBuffers) bool {
 		t.metrics.lanes[c.lane].sentMessages.Add(float64(len(buffers.frames)))
 		c.lastMessageAtNs.Store(int64(now))
 	}
-	if expectsReply && c.getLastHeardAt(now) >= c.awaitsReplySince {
+	if expectsReply && c.getLastHeardAtLocked(now) >= c.awaitsReplySince {
 		c.awaitsReplySince = now
 	}
 	c.lastWriteAt = now

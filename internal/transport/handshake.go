@@ -70,7 +70,7 @@ func (t *Transport) establishConnection(ctx context.Context, conn net.Conn, tlsC
 	defer cancel()
 	cancelClose := context.AfterFunc(ctx, func() { conn.Close() })
 
-	c, startedAt := &connection{lane: lane, socket: newSocket(t, conn)}, t.getUptime()
+	c, startedAt := &connection{lane: lane, isDialer: dialed != nil, socket: newSocket(t, conn)}, t.getUptime()
 	tlsConfig.Certificates = []tls.Certificate{t.selectCertificate(dialed, lane)}
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if c.peer, err = t.identifyPeer(state); err == nil && dialed != nil && c.peer != dialed {
@@ -88,7 +88,7 @@ func (t *Transport) establishConnection(ctx context.Context, conn net.Conn, tlsC
 	} else {
 		c.session, roundTripCount = tls.Client(c.socket, tlsConfig), 2
 	}
-	remote, err := c.exchangeHellos(ctx, dialed != nil)
+	remote, err := c.exchangeHellos(ctx)
 	if !cancelClose() {
 		err = ctx.Err()
 	}
@@ -113,11 +113,11 @@ type hello struct {
 }
 
 // exchangeHellos completes the TLS handshake, and sets the lane, the sequence and the capabilities of c.
-func (c *connection) exchangeHellos(ctx context.Context, isDialer bool) (remote hello, err error) {
+func (c *connection) exchangeHellos(ctx context.Context) (remote hello, err error) {
 	if err := c.session.HandshakeContext(ctx); err != nil {
 		return remote, err
 	}
-	if !isDialer {
+	if !c.isDialer {
 		remote, err = c.readHello()
 		if err != nil {
 			return remote, err
@@ -130,7 +130,7 @@ func (c *connection) exchangeHellos(ctx context.Context, isDialer bool) (remote 
 	t := c.peer.transport
 	c.sequence = t.connectionCount.Add(1)
 	err = c.writeHello(hello{c.lane, t.incarnation, c.sequence})
-	if err == nil && isDialer {
+	if err == nil && c.isDialer {
 		remote, err = c.readHello()
 	}
 	if c.peer.index < t.config.Self {
@@ -146,7 +146,11 @@ type capabilitiesHello struct {
 }
 
 func (c *connection) writeHello(local hello) error {
-	return binary.Write(c.session, binary.BigEndian, capabilitiesHello{local, c.peer.transport.capabilities})
+	capabilities := c.peer.transport.capabilities
+	if c.offersDatagrams() {
+		capabilities.MessageTypes.AddType(datagramCapability)
+	}
+	return binary.Write(c.session, binary.BigEndian, capabilitiesHello{local, capabilities})
 }
 
 func (c *connection) readHello() (hello, error) {

@@ -26,13 +26,18 @@ type laneMetrics struct {
 type metrics struct {
 	lanes                                                             [laneCount]laneMetrics
 	sentPayloadBytes                                                  *prometheus.CounterVec
+	sentDatagramBytes, receivedDatagramBytes                          prometheus.Counter
 	droppedMessages                                                   *prometheus.CounterVec
 	ignoredMessages, uplinkWaitSeconds                                prometheus.Counter
 	invalidMessages, failedDials, failedHandshakes, failedConnections prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, t *Transport) *metrics {
-	const prefix = "lindqvist_network_"
+	const (
+		prefix            = "lindqvist_network_"
+		receivedBytesHelp = "Bytes received, with framing, probes, parity and encryption."
+		sentBytesHelp     = "Bytes sent, with framing, probes, parity and encryption."
+	)
 	factory := promauto.With(registerer)
 	newCounter := func(name, help string, labels prometheus.Labels) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help, ConstLabels: labels})
@@ -53,12 +58,19 @@ func newMetrics(registerer prometheus.Registerer, t *Transport) *metrics {
 	for lane := range laneCount {
 		labels := prometheus.Labels{"lane": lane.String()}
 		m.lanes[lane] = laneMetrics{
-			receivedBytes:    newCounter("received_bytes_total", "Bytes received, with framing, probes and TLS records.", labels),
-			sentBytes:        newCounter("sent_bytes_total", "Bytes sent, with framing, probes and TLS records.", labels),
+			receivedBytes:    newCounter("received_bytes_total", receivedBytesHelp, labels),
+			sentBytes:        newCounter("sent_bytes_total", sentBytesHelp, labels),
 			receivedMessages: newCounter("received_messages_total", "Messages received, without probes.", labels),
 			sentMessages:     newCounter("sent_messages_total", "Messages sent, without probes.", labels),
 			connections:      factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "connections", Help: "Established connections.", ConstLabels: labels}),
 		}
+	}
+	m.receivedDatagramBytes = newCounter("received_bytes_total", receivedBytesHelp, prometheus.Labels{"lane": "datagram"})
+	m.sentDatagramBytes = newCounter("sent_bytes_total", sentBytesHelp, prometheus.Labels{"lane": "datagram"})
+	for _, path := range []Path{PathTCP, PathDatagrams, PathTCPFallback} {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: prefix + "peer_paths", Help: "Live peers, by how their votes and blocks travel.", ConstLabels: prometheus.Labels{"path": string(path)},
+		}, func() float64 { return float64(t.countPeersOnPath(path)) })
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "queued_bytes", Help: "Bytes in all send queues."},
 		func() float64 { return float64(t.queuedBytes.Load()) })

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/transport/datagram"
 )
 
 // peer is another member under one identity key and address.
@@ -23,6 +24,7 @@ type peer struct {
 	liveRoundTripNs atomic.Int64                          // Zero while the peer is not live.
 	sendWindowBytes atomic.Int64                          // That of the block lane, or zero if unknown.
 	capabilities    atomic.Pointer[protocol.Capabilities] // From the latest handshake; nil before the first.
+	datagrams       atomic.Pointer[datagram.Session]      // That of the block lane's active connection, or nil.
 
 	mutex       sync.Mutex // Guards the fields below, and the marked fields of the peer's connections.
 	links       [laneCount]link
@@ -150,9 +152,13 @@ func (p *peer) attachConnection(c *connection, incarnation uint64, roundTripBoun
 	c.socket.sampled.peer = int(p.index)
 	t.metrics.lanes[c.lane].connections.Inc()
 	t.goroutines.Go(c.readFrames)
+	if c.offersDatagrams() && c.capabilities.MessageTypes.Contains(datagramCapability) {
+		t.goroutines.Go(c.openDatagramSession)
+	}
 	loser := c
 	if l.active == nil || c.sequence > l.active.sequence {
 		loser, l.active = l.active, c
+		p.publishSessionLocked()
 		c.isProbeDue = true
 		c.startWriterLocked()
 	}
@@ -184,12 +190,16 @@ func (p *peer) closeConnectionLocked(c *connection, cause error) {
 	// Close waits for a write in progress on some net.Conn implementations, so it runs unlocked.
 	t.goroutines.Go(func() { c.socket.closeSocket(cause != nil) })
 	t.metrics.lanes[c.lane].connections.Dec()
+	if c.datagrams != nil {
+		c.datagrams.Close()
+	}
 	if c == l.superseded {
 		l.superseded = nil
 		return
 	}
 	// Both members notice the close at once; the jitter makes simultaneous dials unlikely.
 	l.active, l.nextDialAt = nil, now+rand.N(t.timing.redialInterval/2)
+	p.publishSessionLocked()
 	if cause != nil {
 		p.lastError = cause
 		t.metrics.failedConnections.Inc()
@@ -218,7 +228,7 @@ func (p *peer) closePeer() {
 
 func (p *peer) wasHeardWithinLocked(now, duration time.Duration) bool {
 	for lane := range laneCount {
-		if c := p.links[lane].active; c != nil && now-c.getLastHeardAt(now) < duration {
+		if c := p.links[lane].active; c != nil && now-c.getLastHeardAtLocked(now) < duration {
 			return true
 		}
 	}
@@ -272,7 +282,7 @@ var errReplyTimeout = errors.New("the peer did not respond within the reply time
 func (p *peer) maintainConnectionLocked(c *connection, now, resumedAt time.Duration) {
 	timing := &p.transport.timing
 	c.maintainCongestionControlLocked(now)
-	if c.getLastHeardAt(now) >= c.awaitsReplySince {
+	if c.getLastHeardAtLocked(now) >= c.awaitsReplySince {
 		c.awaitsReplySince = 0
 	}
 	if c.awaitsReplySince == 0 && c.isWriting && now-c.lastWriteAt >= timing.heartbeatInterval {

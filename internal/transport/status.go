@@ -11,6 +11,7 @@ import (
 type PeerStatus struct {
 	Member protocol.MemberIndex
 	IsLive bool
+	Path   Path
 	// RoundTripTime and ClockOffset are zero unless IsLive. ClockOffset is the peer's reported time minus
 	// the local wall clock, and is meaningful if HasClockOffset.
 	RoundTripTime, ClockOffset time.Duration
@@ -34,6 +35,9 @@ func (t *Transport) GetRoundTripTime(member protocol.MemberIndex) (time.Duration
 // GetSendWindow implements protocol.SendWindowView without taking a lock.
 func (t *Transport) GetSendWindow(member protocol.MemberIndex) int {
 	if p := t.membership.Load().findPeer(member); p != nil {
+		if session := p.findActiveSession(); session != nil {
+			return session.GetWindowBytes()
+		}
 		return int(p.sendWindowBytes.Load())
 	}
 	return 0
@@ -103,7 +107,7 @@ func (t *Transport) GetPeers() []PeerStatus {
 func (p *peer) getStatus() (status PeerStatus, isRelevant bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	status = PeerStatus{Member: p.index, IsLive: p.liveRoundTripNs.Load() != 0}
+	status = PeerStatus{Member: p.index, IsLive: p.liveRoundTripNs.Load() != 0, Path: p.getPath()}
 	if status.IsLive {
 		status.RoundTripTime, status.HasClockOffset = p.samples.roundTrip, p.samples.hasClockOffset
 	}

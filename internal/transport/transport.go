@@ -2,7 +2,8 @@
 //
 // A pair of members has at most one active connection per lane, used in both directions. Delivery is
 // best effort: a message can be lost when a queue overflows or a connection fails, and two messages
-// can be reordered when a connection is replaced. docs/network.md describes the protocol.
+// can be reordered when a connection is replaced. Far peers get the types of Config.AllowsDatagrams
+// over UDP, in any order. docs/network.md describes the protocol.
 package transport
 
 import (
@@ -23,6 +24,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
+	"github.com/lindqvist-cooperative/ledger/internal/transport/datagram"
 	"github.com/lindqvist-cooperative/ledger/internal/transport/uplink"
 )
 
@@ -41,11 +43,13 @@ type Config struct {
 	ProtocolVersion uint32
 	// OptionalMessageTypes are the types that Handle accepts besides the required ones. Any other type is ignored.
 	OptionalMessageTypes []protocol.MessageType
+	// AllowsDatagrams reports whether messages of a type may arrive out of order and twice. If it is nil, all peers use TCP.
+	AllowsDatagrams func(messageType protocol.MessageType) bool
 	// Clock supplies the time in probes, and the reference for the peers' times.
 	Clock *clock.Clock
 	// Dial opens a connection to peer, and nil selects TCP. ctx bounds the dial only.
 	Dial func(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error)
-	// Handle runs on the connection's reader goroutine and owns payload. Blocking is backpressure,
+	// Handle runs concurrently for each lane and path of a peer, and owns payload. Blocking is backpressure,
 	// and an error closes the connection. It must return once the context of Run has ended.
 	Handle func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error
 	// HandleRemoved replaces Handle for the frames of removed members. If it is nil, they cannot connect.
@@ -65,7 +69,8 @@ type Transport struct {
 	timing       timing
 	metrics      *metrics
 	listener     net.Listener
-	resolver     hostResolver // Nil if Config.Dial takes host names.
+	endpoint     *datagram.Endpoint // Nil if all peers use TCP.
+	resolver     hostResolver       // Nil if Config.Dial takes host names.
 	tlsConfig    *tls.Config
 	identities   []identity
 	startTime    time.Time
@@ -124,6 +129,7 @@ func Listen(config Config) (*Transport, error) {
 	t.membership.Store(&membership{})
 	t.refreshMembership()
 	t.metrics = newMetrics(config.Registerer, t)
+	t.listenForDatagrams()
 	return t, nil
 }
 
@@ -181,6 +187,9 @@ func (t *Transport) stopTransport() {
 	}
 	t.membershipMutex.Unlock()
 	t.goroutines.Wait()
+	if t.endpoint != nil {
+		t.endpoint.Close()
+	}
 }
 
 // getUptime returns the monotonic time that all timestamps of this package use.
@@ -203,10 +212,10 @@ func (t *Transport) SendWithSlack(lane Lane, envelope protocol.Envelope, slack t
 		return
 	}
 	t.metrics.sentPayloadBytes.WithLabelValues(strconv.Itoa(int(frame[0]))).Add(float64(len(frame) * len(envelope.Recipients)))
-	members, now := t.refreshMembership(), t.getUptime()
+	members, outgoing := t.refreshMembership(), outgoingFrame{queuedFrame: queuedFrame{frame, t.getUptime(), slack}, lane: lane}
 	for _, recipient := range envelope.Recipients {
 		if p := members.findPeer(recipient); p != nil {
-			p.enqueueFrame(lane, queuedFrame{frame, now, slack})
+			p.sendFrame(&outgoing)
 		} else if recipient != t.config.Self {
 			t.metrics.countDrops(lane, dropUnknownPeer, 1)
 		}

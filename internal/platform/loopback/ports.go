@@ -1,4 +1,4 @@
-// Package loopback reserves TCP ports for the nodes of devnets and tests.
+// Package loopback reserves ports for the nodes of devnets and tests.
 package loopback
 
 import (
@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -25,10 +26,10 @@ const (
 	pollInterval       = 20 * time.Millisecond
 )
 
-// PortReservations keeps other devnets off ports, whether or not a node listens on them. The locks on
-// a port are sockets, which the kernel releases with the process.
+// PortReservations keeps other devnets off ports, whether or not a node listens on them. The lock on
+// a port is a socket, which the kernel releases with the process.
 type PortReservations struct {
-	locks map[string][]net.PacketConn
+	locks map[string]net.PacketConn
 	// candidates starts at a random port, so that a stopped devnet's ports are unlikely to be taken.
 	candidates []int
 }
@@ -44,7 +45,7 @@ func NewPortReservations() *PortReservations {
 	for index := range candidates {
 		candidates[index] = firstPort + (start+index)%portCount
 	}
-	return &PortReservations{locks: map[string][]net.PacketConn{}, candidates: candidates}
+	return &PortReservations{locks: map[string]net.PacketConn{}, candidates: candidates}
 }
 
 // ReserveFreeAddress reserves any free port of 127.0.0.1.
@@ -60,9 +61,9 @@ func (r *PortReservations) ReserveFreeAddress() (string, error) {
 	return "", fmt.Errorf("no loopback port from %d up is free: %w", firstPort, err)
 }
 
-// ReserveAddress fails if address is reserved or has a listener.
+// ReserveAddress fails if address is reserved, or is in use for TCP or UDP.
 func (r *PortReservations) ReserveAddress(address string) error {
-	lock, err := net.ListenPacket("udp", address)
+	lock, err := lockPort(address)
 	if err != nil {
 		return err
 	}
@@ -70,17 +71,25 @@ func (r *PortReservations) ReserveAddress(address string) error {
 	if err != nil {
 		return errors.Join(err, lock.Close())
 	}
-	locks := []net.PacketConn{lock}
-	if runtime.GOOS == "linux" {
-		// An abstract socket has no file, and belongs to the network namespace, as the port does.
-		namedLock, err := net.ListenPacket("unixgram", "@lindqvist-port-"+strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
-		if err != nil {
-			return errors.Join(err, lock.Close(), listener.Close())
-		}
-		locks = append(locks, namedLock)
-	}
-	r.locks[address] = locks
+	r.locks[address] = lock
 	return listener.Close()
+}
+
+// lockPort leaves the UDP port free on Linux, where a node binds it for its datagrams.
+func lockPort(address string) (net.PacketConn, error) {
+	if runtime.GOOS != "linux" {
+		return net.ListenPacket("udp", address)
+	}
+	// An abstract socket has no file, and belongs to the network namespace, as the port does.
+	lock, err := net.ListenPacket("unixgram", "@lindqvist-port-"+address[strings.LastIndex(address, ":")+1:])
+	if err != nil {
+		return nil, err
+	}
+	conn, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, conn.Close()
 }
 
 // ReserveStoredAddress reserves an address that a configuration file fixes.
@@ -100,9 +109,7 @@ func (r *PortReservations) ReserveStoredAddress(ctx context.Context, address str
 
 // ReleaseAll ends every reservation.
 func (r *PortReservations) ReleaseAll() {
-	for _, locks := range r.locks {
-		for _, lock := range locks {
-			lock.Close()
-		}
+	for _, lock := range r.locks {
+		lock.Close()
 	}
 }

@@ -171,6 +171,7 @@ func (n *node) GetPeers() []api.PeerStatus {
 		peers = append(peers, api.PeerStatus{
 			Member: member.Name, Region: member.Region, Address: member.Address, IsConnected: peer.IsLive, LastError: peer.LastError,
 			RoundTripTimeMs: float64(peer.RoundTripTime) / float64(time.Millisecond), ClockOffsetMs: peer.ClockOffset.Milliseconds(), ProtocolVersion: capabilities.ProtocolVersion,
+			Path: string(peer.Path),
 		})
 	}
 	return peers

@@ -86,6 +86,7 @@ func (e *environment) showPeers(command *cobra.Command, apiClient *client.Client
 		connection := strings.TrimSuffix("disconnected: "+peer.LastError, ": ")
 		if peer.IsConnected {
 			connection = fmt.Sprintf("round trip %.1f ms, clock offset %d ms", peer.RoundTripTimeMs, peer.ClockOffsetMs)
+			connection += map[string]string{"datagrams": ", over UDP", "tcp_fallback": ", over TCP because UDP is blocked"}[peer.Path]
 		}
 		rows = append(rows, []string{peer.Member, peer.Region, peer.Address, connection})
 	}

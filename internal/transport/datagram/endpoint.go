@@ -1,0 +1,185 @@
+// Package datagram carries unordered messages over UDP, encrypted with keys from a TLS connection. Reed-Solomon parity repairs
+// most losses without a round trip, and a session returns its messages to the caller when its path fails.
+// docs/network.md describes the protocol, and journal/datagrams.md has the measurements.
+package datagram
+
+import (
+	cryptorand "crypto/rand"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lindqvist-cooperative/ledger/internal/transport/uplink"
+)
+
+// Endpoint is one UDP socket with its sessions. Its methods are safe for concurrent use.
+type Endpoint struct {
+	socket     *socket
+	getUptime  func() time.Duration
+	runTask    func(task func())
+	wakeSignal chan struct{}
+	closed     chan struct{}
+	goroutines sync.WaitGroup
+
+	mutex  sync.Mutex
+	engine *engine
+}
+
+// Config holds the dependencies of an Endpoint.
+type Config struct {
+	Address *net.UDPAddr
+	// Pacer limits what all sessions and the node's TCP connections send together. The sessions report their deliveries to it.
+	Pacer *uplink.Pacer
+	// SentBytes and ReceivedBytes count the UDP payloads of the sessions.
+	SentBytes, ReceivedBytes prometheus.Counter
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Listen binds config.Address, and serves it until Close.
+func Listen(config Config) (*Endpoint, error) {
+	socket, err := openSocket(config.Address)
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	startTime := time.Now()
+	e := &Endpoint{
+		socket: socket, getUptime: func() time.Duration { return time.Since(startTime) }, wakeSignal: make(chan struct{}, 1),
+		closed: make(chan struct{}), engine: newEngine(config, startTime, rand.New(rand.NewChaCha8(seed))),
+	}
+	e.runTask = e.goroutines.Go
+	e.goroutines.Go(e.sendPackets)
+	e.goroutines.Go(e.receivePackets)
+	return e, nil
+}
+
+// Close releases the socket, and waits for the running callbacks. Every session must have been closed.
+func (e *Endpoint) Close() error {
+	close(e.closed)
+	defer e.goroutines.Wait()
+	return e.socket.conn.Close()
+}
+
+// GetReceiveBufferBytes returns what the kernel has granted of SocketBufferBytes.
+func (e *Endpoint) GetReceiveBufferBytes() int { return e.socket.receiveBufferBytes }
+
+// updateEngine runs update under the lock, and then starts the work that update has caused.
+func (e *Endpoint) updateEngine(update func(now time.Duration)) {
+	e.mutex.Lock()
+	previousWakeAt := e.engine.wakeAt
+	update(e.getUptime())
+	tasks, isEarlier := e.engine.tasks, e.engine.wakeAt < previousWakeAt
+	e.engine.tasks = nil
+	e.mutex.Unlock()
+	if isEarlier {
+		select {
+		case e.wakeSignal <- struct{}{}:
+		default:
+		}
+	}
+	for _, task := range tasks {
+		e.runTask(task)
+	}
+}
+
+func (e *Endpoint) sendPackets() {
+	batch, timer := &sendBatch{}, time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-e.wakeSignal:
+		case <-e.closed:
+			return
+		}
+		var wakeAt time.Duration
+		e.updateEngine(func(now time.Duration) {
+			e.engine.writeBatch(batch, now)
+			wakeAt = e.engine.wakeAt
+		})
+		e.engine.metrics.sendErrors.Add(float64(e.socket.writeBatch(batch)))
+		timer.Reset(wakeAt - e.getUptime())
+	}
+}
+
+// maxSocketDelay bounds the effect of a step of the wall clock, which the kernel's timestamps follow.
+const maxSocketDelay = 200 * time.Millisecond
+
+func (e *Endpoint) receivePackets() {
+	var runs []receivedRun
+	for {
+		var err error
+		// An unconnected UDP socket has no other permanent error.
+		if runs, err = e.socket.readBatch(runs[:0]); errors.Is(err, net.ErrClosed) {
+			return
+		}
+		// In this order, a pause between the two readings makes an arrival later, which the minimum over a sample ignores.
+		wallTime, readAt := time.Now(), e.getUptime()
+		for _, run := range runs {
+			receivedAt := readAt
+			if !run.receivedAt.IsZero() {
+				receivedAt -= min(max(wallTime.Sub(run.receivedAt), 0), maxSocketDelay)
+			}
+			e.updateEngine(func(now time.Duration) {
+				for packet := range slices.Chunk(run.data, run.packetSizeBytes) {
+					e.engine.handlePacket(packet, receivedAt, now)
+				}
+			})
+		}
+	}
+}
+
+// OpenSession returns a session in StatePassive. The caller must close it.
+func (e *Endpoint) OpenSession(config SessionConfig) (session *Session, err error) {
+	e.updateEngine(func(time.Duration) {
+		if session, err = e.engine.openSession(config); err == nil {
+			session.endpoint = e
+		}
+	})
+	return session, err
+}
+
+// Close passes the unacknowledged messages to SessionConfig.HandleFallback, and does not wait for callbacks.
+func (s *Session) Close() {
+	s.endpoint.updateEngine(func(time.Duration) { s.engine.closeSession(s) })
+}
+
+// SetSending starts to probe the path, or returns the session to StatePassive.
+func (s *Session) SetSending(isEnabled bool) {
+	if isEnabled == (s.GetState() == StatePassive) {
+		s.endpoint.updateEngine(func(now time.Duration) { s.setSending(isEnabled, now) })
+	}
+}
+
+// SendMessage queues message without blocking, or returns ErrInactive or ErrQueueFull. Of the messages that
+// are not urgent, the one with the earliest dueAt leaves first.
+func (s *Session) SendMessage(message *Message, dueAt time.Time) (err error) {
+	prepared := s.prepareMessage(message)
+	prepared.rank = dueAt.Sub(s.engine.startTime)
+	s.endpoint.updateEngine(func(now time.Duration) { err = s.queueMessage(prepared, now) })
+	return err
+}
+
+// GetTimeSinceAck returns how long ago the peer last showed that the path works in both directions. It takes no lock.
+func (s *Session) GetTimeSinceAck() time.Duration {
+	return s.endpoint.getUptime() - time.Duration(s.lastAckAtNs.Load())
+}
+
+func (s *Session) deliverMessages(class Class) {
+	for {
+		s.endpoint.mutex.Lock()
+		message := s.takeDelivery(class)
+		s.endpoint.mutex.Unlock()
+		if message == nil {
+			return
+		}
+		s.config.HandleMessage(class, message.decodePayload())
+	}
+}
